@@ -187,6 +187,20 @@ def test_a_worker_that_was_stopped_at_its_time_limit_frees_its_place(start_clust
         wait_until(answers, "a worker beside a client that does not read")
 
 
+@pytest.mark.parametrize("port", ["http", "postgresql"])
+def test_a_slow_reader_keeps_no_memory_from_others_past_its_time_limit(start_cluster, port):
+    node = start_cluster(settings={"sql.workers": 2, "sql.time_limit": "4s"}).office[0]
+    wide_rows = "SELECT repeat('x', 15000000) FROM range({})".format
+    with contextlib.ExitStack() as stack:
+        if port == "http":
+            assert stack.enter_context(post_raw(node, wide_rows(4))).recv(12) == b"HTTP/1.1 200"
+        else:
+            slow = stack.enter_context(contextlib.closing(psycopg.connect(node.pg))).pgconn
+            slow.send_query(wide_rows(4).encode())
+            assert select.select([slow.socket], [], [], 30)[0]
+        wait_until(lambda: node.post("/sql", wide_rows(1)).status == 200, "memory", timeout=30)
+
+
 def test_a_session_that_idles_in_a_transaction_ends_if_it_asked_for_that(session):
     session.execute("SET idle_in_transaction_session_timeout = 100; BEGIN")
     assert select.select([session.pgconn.socket], [], [], 60)[0]

@@ -29,6 +29,8 @@ struct HttpRequest {
   std::string principal;                       // the name of the caller's token
   // Whether the caller has hung up. Valid while the handler and its stream run.
   std::function<bool()> abandoned;
+  // Cuts the connection, from any thread. Valid for as long.
+  std::function<void()> hang_up = [] {};
   // When it reached this machine, on the monotonic clock, plus the time that its upload took.
   // A connection's first request is dated back by the time that the TLS handshake took.
   Duration arrived_at{};

@@ -145,6 +145,7 @@ Result<HttpRequest> HttpConnection::read_head() {
     request.headers[absl::AsciiStrToLower(std::string(field.name_string()))] = field.value();
   }
   request.abandoned = [&socket = state_->socket] { return socket.peer_hung_up(); };
+  request.hang_up = [&socket = state_->socket] { socket.shut_down(); };
   if (state_->answered_before) state_->handshake_took = {};
   request.arrived_at = activity.received_at - state_->handshake_took;
   state_->head_arrived_at = request.arrived_at;

@@ -91,11 +91,17 @@ void Channel::send_report(char type, std::string_view severity, std::string_view
 }
 
 Status Channel::flush() {
+  writing_ = true;
   Status sent = socket_.write(out_);
+  writing_ = false;
   out_.clear();
   // Half a message may have left, so nothing more can follow.
   if (!sent.ok()) socket_.shut_down();
   return sent;
+}
+
+void Channel::hang_up_if_writing() {
+  if (writing_) socket_.shut_down();
 }
 
 void Channel::rest() { out_.shrink_to_fit(); }

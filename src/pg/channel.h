@@ -64,6 +64,8 @@ class Channel {
 
   Status flush();
   Status flush_if_full();
+  // From any thread.
+  void hang_up_if_writing();
   // Frees the memory that past messages took.
   void rest();
 
@@ -73,6 +75,7 @@ class Channel {
 
   Socket& socket_;
   std::string out_;
+  std::atomic<bool> writing_ = false;
 };
 
 }  // namespace weir::pg

@@ -56,13 +56,15 @@ Executor::Executor(Channel& channel, Session& session, Variables& variables,
       variables_(variables),
       still_allowed_(std::move(still_allowed)) {
   restart_timeout();
-  session_.watch([this, abandoned = std::move(abandoned)] {
-    if (cancelled_) return absl::CancelledError("the query was cancelled");
-    if (std::chrono::steady_clock::now() > deadline_) {
-      return absl::CancelledError("the query was cancelled at its statement_timeout");
-    }
-    return abandoned() ? absl::CancelledError("the client has left") : ok();
-  });
+  session_.watch(
+      [this, abandoned = std::move(abandoned)] {
+        if (cancelled_) return absl::CancelledError("the query was cancelled");
+        if (std::chrono::steady_clock::now() > deadline_) {
+          return absl::CancelledError("the query was cancelled at its statement_timeout");
+        }
+        return abandoned() ? absl::CancelledError("the client has left") : ok();
+      },
+      [&channel] { channel.hang_up_if_writing(); });
 }
 
 Status Executor::prepare(const std::string& name, Prepared prepared, size_t statement_bytes) {

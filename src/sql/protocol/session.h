@@ -89,7 +89,9 @@ class Session {
   // An IANA name. It is "UTC" at first, and stays as it was if `name` is invalid.
   virtual Status set_time_zone(const std::string& name) = 0;
   // Polled while a statement runs or waits for a worker. An error ends the statement, with that.
-  virtual void watch(std::function<Status()> may_go_on) = 0;
+  // Any thread may call `hang_up` while a cursor is open, as Loan says. It must end a write that
+  // waits for the client.
+  virtual void watch(std::function<Status()> may_go_on, std::function<void()> hang_up) = 0;
   // For all that the client holds, except its cursors' rows, which have one of their own.
   virtual Allowance& allowance() = 0;
 

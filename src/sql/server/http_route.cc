@@ -75,9 +75,11 @@ Result<HttpResponse> respond(SqlEngine& engine, const HttpRequest& request) {
   WEIR_TRY(check_spelling_of_zone(request));
   auto answer = std::make_shared<Answer>(Answer{.session = engine.open_session()});
   WEIR_ASSIGN(answer->format, format_of(request));
-  answer->session->watch([abandoned = request.abandoned] {
-    return abandoned && abandoned() ? absl::CancelledError("the client has left") : ok();
-  });
+  answer->session->watch(
+      [abandoned = request.abandoned] {
+        return abandoned && abandoned() ? absl::CancelledError("the client has left") : ok();
+      },
+      request.hang_up);
   if (const std::string zone = request.parameter("time_zone"); !zone.empty()) {
     WEIR_TRY(answer->session->set_time_zone(zone));
   }

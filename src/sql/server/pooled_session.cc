@@ -10,28 +10,36 @@ constexpr size_t kReadAheadBytesMax = size_t{64} << 10;
 class PooledSession final : public Session {
  public:
   PooledSession(WorkerPool& pool, CommonAllowance& common, LocateSources locate)
-      : pool_(pool), allowance_(common), rows_allowance_(common), locate_(std::move(locate)) {}
+      : pool_(pool),
+        common_(common),
+        allowance_(common),
+        rows_allowance_(common),
+        locate_(std::move(locate)) {}
 
   Status set_time_zone(const std::string& name) override;
-  void watch(std::function<Status()> may_go_on) override { may_go_on_ = std::move(may_go_on); }
+  void watch(std::function<Status()> may_go_on, std::function<void()> hang_up) override {
+    may_go_on_ = std::move(may_go_on);
+    hang_up_ = std::move(hang_up);
+  }
   Allowance& allowance() override { return allowance_; }
-  Allowance& rows_allowance() { return rows_allowance_; }
-  const WorkerPool& pool() const { return pool_; }
   Result<Description> describe(SqlRequest request) override;
   Result<std::unique_ptr<Cursor>> execute(SqlRequest asked) override;
 
  private:
   friend class Exchange;
+  friend class WorkerCursor;
 
   WorkerRequest for_worker(WorkerRequest::Verb verb, SqlRequest request) const;
   Result<std::string> ask_worker(WorkerRequest request);
 
   WorkerPool& pool_;
+  CommonAllowance& common_;
   Allowance allowance_;
   Allowance rows_allowance_;  // apart, so that a cursor's rows leave room to close it
   LocateSources locate_;
   std::string time_zone_ = "UTC";
   std::function<Status()> may_go_on_ = [] { return ok(); };
+  std::function<void()> hang_up_ = [] {};
 };
 
 // One request to a worker, which it holds until the answer has ended.
@@ -72,11 +80,15 @@ class Exchange {
 class WorkerCursor final : public Cursor {
  public:
   explicit WorkerCursor(PooledSession& session)
-      : pool_(session.pool()), exchange_(session), charge_(session.rows_allowance()) {}
+      : session_(session),
+        pool_(session.pool_),
+        exchange_(session),
+        charge_(session.rows_allowance_) {}
 
   Status open(WorkerRequest request, const Locations& sources) {
     WEIR_TRY(exchange_.begin(std::move(request), sources));
     began_at_ = WorkerProcess::Clock::now();
+    loan_.emplace(session_.common_, monotonic_now() + pool_.time_limit(), session_.hang_up_);
     WEIR_TRY(exchange_.receive(frame_));
     WEIR_ASSIGN(head_, wire::decode<AnswerHead>(frame_.body));
     outcome_.notices = head_.notices;
@@ -134,7 +146,9 @@ class WorkerCursor final : public Cursor {
     return charge_.resize(std::max(charge_.bytes(), weight * kBytesPerWeight));
   }
 
+  PooledSession& session_;
   const WorkerPool& pool_;
+  std::optional<Loan> loan_;  // outlives the charge
   // The time limit also holds for rows that are at hand, or an idle client would keep them.
   WorkerProcess::Clock::time_point began_at_;
   Exchange exchange_;

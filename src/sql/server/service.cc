@@ -34,7 +34,6 @@ class Service final : public SqlEngine {
         sources_(sources),
         scans_(runtime_, sources, host.peer_http()),
         pool_(worker_setup(host), host.settings().get(kWorkers)),
-        time_limit_(host.settings().get(kTimeLimit)),
         common_(common_allowance(host.settings().get(kWorkers))) {}
 
   Status start() { return pool_.start(); }
@@ -43,7 +42,7 @@ class Service final : public SqlEngine {
     return open_pooled_session(pool_, common_, [this] { return begin_locating(); });
   }
 
-  Duration time_limit() const override { return time_limit_; }
+  Duration time_limit() const override { return pool_.time_limit(); }
 
  private:
   Result<Located> begin_locating() {
@@ -74,7 +73,6 @@ class Service final : public SqlEngine {
   Sources& sources_;
   ScanService scans_;
   WorkerPool pool_;
-  const Duration time_limit_;
   CommonAllowance common_;
 };
 

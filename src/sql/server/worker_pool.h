@@ -68,6 +68,7 @@ class WorkerPool {
   void release(std::shared_ptr<WorkerProcess> worker, bool finished);
   // Fails if a statement that began then is past its time limit.
   Status check_time(WorkerProcess::Clock::time_point began) const;
+  Duration time_limit() const { return setup_.time_limit; }
 
  private:
   Status add_worker();
