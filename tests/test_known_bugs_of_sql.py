@@ -1,12 +1,20 @@
 """Known issues of SQL. Each is expected to fail."""
 
+import psycopg
+
 from harness.known import expect, known_bug
 
 
-@known_bug("`epoch_ms(n)` is taken for a local time behind a window function")
-def test_a_clock_of_utc_is_not_local_behind_a_window(shared_cluster):
-    statement = """SELECT t = TIMESTAMPTZ '2024-07-01 00:00:00Z'
-        FROM (SELECT max(epoch_ms(1719792000000)) OVER () AS t)"""
-    response = shared_cluster.office[0].post("/sql?time_zone=Europe/Stockholm", statement)
-    if "AT TIME ZONE" not in response.text:
-        expect(response.ok().json()["rows"] == [[True]], response.text)
+@known_bug("a session zone that is an offset which no place has kept is refused")
+def test_any_offset_is_a_session_zone(shared_cluster):
+    def midnight_in(zone):
+        try:
+            session.execute(f"SET TimeZone = '{zone}'")
+        except psycopg.Error as error:
+            return str(error)
+        return session.execute("SELECT to_timestamp(0)::text").fetchone()[0]
+
+    with psycopg.connect(shared_cluster.office[0].pg, autocommit=True) as session:
+        assert midnight_in("GMT-05:30") == "1970-01-01 05:30:00+05:30"
+        answer = midnight_in("GMT-05:45")
+    expect(answer == "1970-01-01 05:45:00+05:45", answer)
