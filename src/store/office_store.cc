@@ -145,6 +145,11 @@ std::optional<bool> OfficeStore::check_seal(Range range, uint64_t row_checksum) 
   const Stored stored = found->second.stored;
   if (!stored.file || stored.range() != range) return std::nullopt;
   if (stored.header().row_checksum == row_checksum) return true;
+  // A plant names only its newest few seals, which it still repeats. Of older ones its word could
+  // take every copy away.
+  constexpr uint64_t kSealsBackMax = 8;
+  if (stored.header().seals_before + kSealsBackMax < history().newest().era().applied().seals)
+    return std::nullopt;
   mismatch_ = range;
   history().newest().condemn(stored);
   return false;

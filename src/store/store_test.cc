@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "store/test_node.h"
 
 namespace weir::test_store {
@@ -83,6 +85,21 @@ TEST_F(StoreTest, ASealThatDiffersAlarmsAndIsWantedAgain) {
   EXPECT_EQ(node.offer(chain.sealed[2]), Verdict::apply);
   EXPECT_EQ(node.store->stats().damaged_spans, 0);
   EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
+}
+
+TEST_F(StoreTest, APlantsWordDestroysNoFileAndCountsOnlyForTheNewest) {
+  chain.add_seals(9);
+  node.offer(chain.sealed);
+  EXPECT_EQ(node.office().check_seal(range_of(chain.sealed[0]), 1), std::nullopt);
+  node.power_cycle();
+  EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
+
+  EXPECT_EQ(node.office().check_seal(range_of(chain.sealed.back()), 1), false);
+  world.scheduler.run_for(10ms);
+  node.power_cycle();
+  EXPECT_THAT(node.machine.disk.image(),
+              testing::Contains(
+                  testing::Pair(testing::EndsWith(".differs"), **chain.sealed.back()->bytes())));
 }
 
 TEST_F(StoreTest, ARebuiltPlantIsAFork) {

@@ -111,8 +111,13 @@ void History::begin_era(Opened opened, const LineageBreak* facts) {
   const Position start = std::max(facts->old_last + offsets_.back() + 1, facts->new_after);
   offsets_.push_back(start - facts->new_after);
   breaks_.push_back(*facts);
+  Forerunner forerunner{&newest().era(), Position{UINT64_MAX}};
+  if (!goes_on_past_a_gap(*facts) && facts->shared_era < ingesters_.size()) {
+    forerunner = {&ingesters_[facts->shared_era]->era(), facts->shared_through};
+  }
+  if (forerunner.era->lineage() != facts->lineage) forerunner = {};
   ingesters_.push_back(std::make_unique<SpanIngester>(context_, facts->lineage, facts->new_after,
-                                                      std::move(opened.era)));
+                                                      std::move(opened.era), forerunner));
 }
 
 void History::add_break(uint64_t breaks_before, LineageBreak facts, Callback<Status> done) {

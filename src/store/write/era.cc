@@ -31,11 +31,12 @@ void Tally::count(const Stored& stored, int sign) {
   rows += sign * stored.header().row_count;
 }
 
-Era::Era(std::shared_ptr<Catalog> catalog, uint64_t lineage, Position origin)
+Era::Era(std::shared_ptr<Catalog> catalog, uint64_t lineage, Position origin, Forerunner forerunner)
     : catalog_(std::move(catalog)),
       given_lineage_(lineage),
       lineage_(lineage),
       origin_(origin),
+      forerunner_(forerunner),
       floor_{.boundary = {.position = origin}},
       sealed_(floor_),
       applied_(floor_) {}
@@ -64,7 +65,6 @@ void Era::insert(Arrival arrival, bool durable) {
   const Range range = range_of(header);
   const Entry* cover = covering(range);
   presume_names(arrival);
-  std::erase_if(arrival.unnamed, [&](SeriesId id) { return ids_.to_store(id).has_value(); });
 
   const bool needless =
       range.last <= floor_.position() || (end_ && range.after >= *end_) ||
@@ -97,6 +97,34 @@ void Era::presume_names(Arrival& arrival) {
     return named.id < arrival.stored.header().series_before && known.has(named);
   });
   arrival.names.shrink_to_fit();
+  name_by_forerunner(arrival.unnamed);
+}
+
+// If this era begins within the shared history, any other id is registered here, and so named anew
+// before it is read. Otherwise only those count that were registered by the end of that history.
+std::optional<SeriesId> Era::inherited_id(SeriesId id) const {
+  const auto& [earlier, shared] = forerunner_;
+  if (earlier == nullptr) return std::nullopt;
+  SeriesId count = earlier->applied_.series;
+  if (origin_ > shared && earlier->applied_.position() > shared) {
+    const auto next = earlier->entries_.upper_bound(shared);
+    const bool is_known = earlier->floor_.position() <= shared && next != earlier->entries_.end();
+    count = is_known ? next->second.stored.header().series_before : 0;
+  }
+  if (id >= count) return std::nullopt;
+  const std::optional<SeriesId> own = earlier->ids_.to_store(id);
+  return own ? own : earlier->inherited_id(id);
+}
+
+void Era::name_by_forerunner(std::vector<SeriesId>& unnamed) {
+  std::erase_if(unnamed, [&](SeriesId id) {
+    if (ids_.to_store(id)) return true;
+    const std::optional<SeriesId> store_id = inherited_id(id);
+    if (!store_id || ids_.to_lineage(*store_id)) return false;
+    ids_.add(id, *store_id);
+    shared_ids_.reset();
+    return true;
+  });
 }
 
 // After a skipped gap a name may only have been presumed, and readers do not rely on the count.
@@ -300,7 +328,7 @@ void Era::advance() {
   for (auto next = entries_.upper_bound(applied_.position()); next != entries_.end(); ++next) {
     Entry& entry = next->second;
     if (entry.stored.range().after > applied_.position()) break;
-    std::erase_if(entry.unnamed, [&](SeriesId id) { return ids_.to_store(id).has_value(); });
+    name_by_forerunner(entry.unnamed);
     if (!entry.durable || !entry.unnamed.empty()) break;
     if (repeats_a_name(entry.names)) {
       drop_held(next->first);

@@ -28,6 +28,14 @@ struct Tally {
   void count(const Stored& stored, int sign);
 };
 
+class Era;
+
+// An earlier era whose history a later one has too, and so also its numbering of series.
+struct Forerunner {
+  const Era* era = nullptr;
+  Position shared_through;
+};
+
 class Era {
  public:
   struct Entry : Arrival {
@@ -43,7 +51,8 @@ class Era {
   };
 
   // The first era has no lineage yet, and an origin of 0.
-  Era(std::shared_ptr<Catalog> catalog, uint64_t lineage, Position origin);
+  Era(std::shared_ptr<Catalog> catalog, uint64_t lineage, Position origin,
+      Forerunner forerunner = {});
 
   uint64_t lineage() const { return lineage_; }
   Position origin() const { return origin_; }
@@ -146,6 +155,8 @@ class Era {
   void erase_inside(Entries& entries, Range range);
   void retire(const Stored& stored);
   void advance();
+  std::optional<SeriesId> inherited_id(SeriesId id) const;
+  void name_by_forerunner(std::vector<SeriesId>& unnamed);
   void learn_names(const std::vector<NamedSeries>& names);
   void learn_notes(const SpanNotes& notes);
 
@@ -153,6 +164,7 @@ class Era {
   uint64_t given_lineage_;
   uint64_t lineage_;
   Position origin_;
+  Forerunner forerunner_;
   std::optional<Position> end_;
   Mark floor_;
   Mark sealed_;

@@ -57,6 +57,50 @@ TEST_P(NamesTest, ASpanThatGivesANewSeriesAnOldNameIsNeverApplied) {
   EXPECT_EQ(node.table(), real.table_at(real.last().position));
 }
 
+// As after a gap that was given up, or a restore.
+TEST_P(NamesTest, AQuietSeriesFromBeforeABreakHoldsNothingUp) {
+  real.add({.writes = {{"quiet", 1}}});
+  real.add_seals(2);
+  Chain restored = real;
+  restored.random.seed(2);
+  const Position shared = real.last().position;
+  real.add({.writes = {{"only_old", 1}}});
+  node.offer(real.live);
+  const Position before = real.last().position;
+  Chain& next = GetParam() ? restored : real;
+  LineageBreak facts{before, real.lineage(), shared};
+  facts.shared_through = facts.doubted_through = shared;
+  if (!GetParam()) {
+    real.add_seals(2);
+    facts = {before, real.lineage(), real.last().position};
+  }
+  ASSERT_EQ(node.start_lineage(facts), ok());
+  EXPECT_EQ(node.offer(next.add({.writes = {{"fresh", 2}}})), Verdict::apply);
+  EXPECT_EQ(node.offer(next.add({.writes = {{"quiet", 2}, {"fresh", 3}}})), Verdict::apply);
+  node.power_cycle();
+  Table expected = real.table_at(before);
+  next.play({facts.new_after, next.last().position}, expected,
+            node.store->position().value - next.last().position.value);
+  EXPECT_EQ(node.table(), expected);
+}
+
+// The old history has given this id to another series.
+TEST_P(NamesTest, ASeriesFromTheLostStartOfARestoredPlantWaitsForItsOwnName) {
+  real.add_seals(2);
+  Chain restored = real;
+  restored.random.seed(2);
+  const Position shared = real.last().position;
+  real.add({.writes = {{"only_old", 1}}, .closes_seal = GetParam()});
+  node.offer(real.live);
+  restored.add({.writes = {{"only_new", 1}}});
+  restored.add_seals(2);
+  LineageBreak facts{real.last().position, real.lineage(), restored.last().position};
+  facts.shared_through = facts.doubted_through = shared;
+  ASSERT_EQ(node.start_lineage(facts), ok());
+  EXPECT_EQ(node.offer(restored.add({.writes = {{"a", 1}}})), Verdict::apply);
+  EXPECT_EQ(node.offer(restored.add({.writes = {{"only_new", 2}}})), Verdict::hold);
+}
+
 TEST_P(NamesTest, KnownBugACloneFromInsideASkippedGapNamesASeriesOfThatGap) {
   real.add_seals(1);
   node.offer(real.live);

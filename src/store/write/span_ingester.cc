@@ -20,9 +20,9 @@ std::vector<SpanPtr> spans_in(const Era& era, Range range, bool files) {
 }  // namespace
 
 SpanIngester::SpanIngester(StoreContext& context, uint64_t lineage, Position origin,
-                           OpenedEra opened)
+                           OpenedEra opened, Forerunner forerunner)
     : context_(context),
-      era_(context.catalog, lineage, origin),
+      era_(context.catalog, lineage, origin, forerunner),
       folder_(std::move(opened.folder)),
       journal_(context, era_, folder_, std::move(opened.journal), [this] { settle(); }),
       sweeper_(context, folder_, std::move(opened.recovered.lost)) {
@@ -144,12 +144,16 @@ void SpanIngester::drop_held(Callback<Status> done, Position from) {
   settle();
 }
 
+// An office's file may be the only copy, and a plant's word about it may be wrong.
 void SpanIngester::condemn(const Stored& stored) {
   stored.file->condemn();
   era_.mark_damaged(stored);
-  context_.runtime.on_lane(context_.lanes.files, [folder = folder_, path = stored.file->path()] {
-    folder->remove({path}).IgnoreError();  // tried again when its replacement comes
-  });
+  context_.runtime.on_lane(
+      context_.lanes.files, [&fs = context_.fs, folder = folder_, path = stored.file->path(),
+                             keeps = context_.options.journal] {
+        if (keeps) fs.link(path, path + ".differs").IgnoreError();
+        folder->remove({path}).IgnoreError();  // tried again when its replacement comes
+      });
   settle();
 }
 
@@ -166,6 +170,7 @@ void SpanIngester::admit(Candidate candidate, Done done) {
   const Position last = header.last.position;
   const bool sealed = header.kind == SpanKind::sealed;
   Verdict verdict = era_.judge(header, candidate.inner);
+  if (verdict == Verdict::apply && !sealed) era_.presume_names(candidate.arrival);
   if (verdict == Verdict::apply && !candidate.arrival.unnamed.empty()) verdict = Verdict::hold;
   if (verdict == Verdict::apply && era_.repeats_a_name(candidate.arrival.names)) {
     discard_draft(candidate);

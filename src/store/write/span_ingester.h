@@ -21,7 +21,8 @@ class SpanIngester {
  public:
   using Done = Callback<Result<Verdict>>;
 
-  SpanIngester(StoreContext& context, uint64_t lineage, Position origin, OpenedEra opened);
+  SpanIngester(StoreContext& context, uint64_t lineage, Position origin, OpenedEra opened,
+               Forerunner forerunner = {});
   SpanIngester(const SpanIngester&) = delete;
   ~SpanIngester();
 
