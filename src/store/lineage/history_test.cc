@@ -340,8 +340,9 @@ TEST_F(LineageTest, ADeletionPastASkippedGapHidesRowsFromBeforeIt) {
   a.offer(old.live[0]);
   ASSERT_EQ(a.start_lineage({Position{3}, old.lineage(), old.last().position}), ok());
   EXPECT_EQ(a.offer(old.add({.erasure = Erasure{{"quiet"}, 0, 9}, .closes_seal = true})),
-            Verdict::hold);
-  EXPECT_EQ(a.offer(old.sealed.back()), Verdict::apply);
+            Verdict::apply);
+  EXPECT_EQ(a.table(), Table());
+  a.power_cycle();
   EXPECT_EQ(a.table(), Table());
 }
 
