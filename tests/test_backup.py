@@ -1,8 +1,12 @@
 """Backing up, verifying and restoring when nodes or files have failed or moved."""
 
+import contextlib
 import shutil
 
-from harness import free_hosts, site_nodes, wait_until, weir
+import pytest
+from test_store import span_files
+
+from harness import free_hosts, site_nodes, small_volume, wait_until, weir
 from harness.known import expect, known_bug
 
 SMALL_BUDGET = {"budget.outage": "5s", "budget.catch_up": "2s"}
@@ -107,3 +111,34 @@ def test_a_plant_that_is_restored_on_new_machines_revives_no_token(cluster, tmp_
         return status < 500 and status
 
     expect(wait_until(verdict, "a verdict") == 401, "the revoked token writes")
+
+
+def test_a_backup_that_runs_out_of_room_says_what_it_has_set_aside(start_cluster, tmp_path):
+    cluster = start_cluster(settings={**SMALL_BUDGET, "office.retention": "pmu *=3s"})
+    plant = cluster.substations[0]
+    with contextlib.ExitStack() as stack:
+        try:
+            volume = stack.enter_context(small_volume(tmp_path / "volume", 8 << 20))
+        except PermissionError as error:
+            pytest.skip(f"no volume to fill: {error}")
+        backup, ballast = volume / "backup", volume / "ballast"
+        command = ("backup", backup, *cluster.office[0].target)
+        plant.write("pmu v=1 1")
+        cluster.wait_current(plant)
+        wait_until(lambda: weir(*command), "a backup")
+
+        def has_erased_since_the_backup(node):
+            plant.write("pmu v=2")
+            thinned = [file for file in span_files(node) if not file.name.endswith("-0.span")]
+            return any(int(file.name.split("-")[0]) > backed_up for file in thinned)
+
+        backed_up = plant.leader().status()["committed"]
+        for node in cluster.replicas():
+            wait_until(lambda: has_erased_since_the_backup(node), "expiry")
+        for pages in range(4, 400, 2):
+            ballast.write_bytes(bytes(shutil.disk_usage(volume).free - 4096 * pages))
+            done = weir(*command, check=False)
+            ballast.unlink()
+            if aside := next(backup.glob("earlier/s01/*/chains/s01"), None):
+                break
+        assert str(aside.parent.parent) in done.stdout + done.stderr

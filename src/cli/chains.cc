@@ -44,13 +44,18 @@ Status ask_a_replica(const Credentials& credentials, const boost::json::value& c
                      const std::function<Result<Target::Call>()>& make_call) {
   std::vector<std::string> causes;
   for (const std::string& url : replicas_of(chain)) {
-    WEIR_ASSIGN(const Target::Call call, make_call());
-    const Result<boost::json::object> said = call_while_alive({url, credentials}, call);
+    const Result<Target::Call> call = make_call();
+    const Result<boost::json::object> said =
+        call.ok() ? call_while_alive({url, credentials}, *call) : call.status();
+    // A try that failed may have changed something, and only its answer says what.
+    const std::string earlier =
+        causes.empty() ? "" : fmt::format("\n  An earlier try failed: {}", fmt::join(causes, "; "));
     if (said.ok()) {
-      fmt::print("{}\n", std::string_view(said->at("done").as_string()));
+      fmt::print("{}{}\n", std::string_view(said->at("done").as_string()), earlier);
       return ok();
     }
-    if (!absl::IsUnavailable(said.status())) return said.status();
+    if (!call.ok() || !absl::IsUnavailable(said.status()))
+      return {said.status().code(), message_of(said.status()) + earlier};
     std::string cause = message_of(said.status());
     if (std::ranges::count(causes, cause) == 0) causes.push_back(std::move(cause));
   }
