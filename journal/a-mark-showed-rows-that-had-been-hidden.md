@@ -5,10 +5,16 @@ lifted, it gave more rows, with no refusal.
 
 **Cause.** The guard knows only what this copy has erased, and it had erased nothing.
 
-**Fix.** A mark that saw retention at work is refused by a copy that has erased nothing. Where something is erased, the guard already reaches
-26 hours past it, which covers the rows that were waiting to be thinned.
+**Fix.** A mark's erasure number now holds two positions: how far rows of any series were missing, and how far those of some rule were. A copy that still has such rows refuses the reads that reach them.
+Only the rules that are on record say which series those are; a site that has had none takes all. The number's hash also covers the rules in force.
 
-**Cost.** An office's mark is refused at a plant that has expired nothing, once the office has. Rows that a rule hid for over 26 hours
-without thinning them, as on a full disk, or while only other series had been erased, can still come back.
+**What failed.** The first fix refused a whole mark if it had seen retention at work and this copy had erased nothing. That refused every mark from the time of a rule that matched no series, and it missed
+rows that were hidden for over 26 hours. An independent test of the operator's tools also showed that two settings which swapped places gave the same hash, so no guard was set.
 
-**Test.** `MarksTest.RowsThatWereHiddenAtTheMarkDoNotComeBack`.
+**Rejected.** A hash of the mark's setting would name the series exactly, but not at a site that never had that setting.
+
+**Left.** A mark of 0.2.0 has only a hash. It is checked against all former rules if this copy has no thinned file, and otherwise only against what is erased.
+
+**Cost.** An office's mark is refused at a plant for the times that the office's rules had reached, whatever the series.
+
+**Tests.** `src/query/marks_test.cc`, `test_a_mark_outlives_a_rule_that_matched_nothing`.

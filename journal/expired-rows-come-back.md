@@ -12,11 +12,15 @@ if its settings agree with the retention that it has on record. Erasing still wa
 
 The first version counted the spans that a reader sees. A fault test then showed rows that went early and came back, while live spans stood in for a damaged file.
 
-**Left.** After an upgrade from 0.1.0 or a whole restore there is no record, and nothing can tell the old setting from a typo. Hiding by a typo would silently drop rows from
-answers, so expired rows that are still stored show until the retention is confirmed. A compaction that is delayed until some of its files have expired also shows
-their rows until the new file does.
+After an upgrade from 0.1.0 or a whole restore there is no record, and nothing can tell the old setting from a typo. Hiding by a typo would silently drop rows from
+answers, and showing them brings expired rows back. So a query that reaches such rows is refused until the retention is confirmed. After an upgrade those are only the rows that 0.1.0 was hiding as it stopped, which
+the first start notes. The same note keeps hidden what 0.2.0 had hidden in an open seal.
+
+A late compaction merged expired files with younger ones, and so showed their rows again. It now waits until all of a run have expired alike.
+
+**Cost.** A restored office refuses reads of rows that are older than its retention until that is confirmed or lengthened.
 
 `weir backup --prune` removes only what has been erased. Its test took "not shown" for "erased", and so failed now and then; it now waits for both.
 
-**Tests.** `expired_rows_test.cc`. The models of two fault tests took "erased" for "not shown": `replicas_test.cc` now also leaves out what has expired, and
+**Tests.** `expired_rows_test.cc`, `tests/test_expired_rows.py`. The models of two fault tests took "erased" for "not shown": `replicas_test.cc` now also leaves out what has expired, and
 `APowerCutAtAnyStepOfExpiryLeavesAWholeSuffix` lifts the retention before it looks.

@@ -8,7 +8,7 @@
 
 **Fix.** Nothing is inferred. A store with rows and no record erases nothing until a peer's record comes, or an operator confirms.
 
-**Cost.** After an upgrade from 0.1.0, every retention must be confirmed once, also one that was at work. Until then, rows that a rule had hidden
-and not yet erased show.
+**Cost.** After an upgrade from 0.1.0, every retention must be confirmed once, also one that was at work. Until then, a query that reaches rows which a rule had hidden
+and not yet erased is [refused](expired-rows-come-back.md).
 
 **Test.** `ATypoCloseToTheOldSettingErasesNothingUntilItIsConfirmed`. It replaces `AnUpgradeKeepsTheRetentionThatTheFilesShow`, which asserted the inference.

@@ -5,16 +5,11 @@ import time
 
 import pytest
 from test_postgresql import psql
-from test_store import SMALL_BUDGET, span_files
-from test_upgrade import upgrade
 
 from harness import wait_until
 from harness.clocks import Clocks
 from harness.known import expect, known_bug
 from harness.lone_plant import LonePlant
-from harness.releases import FIRST
-
-DAY_NS = 86400 * 10**9
 
 
 @known_bug("a sample that is saved while a whole plant's clocks are days slow is never `latest`")
@@ -39,29 +34,6 @@ def test_a_whole_plant_that_was_days_slow_hides_nothing_from_latest(tmp_path):
         set_all(0)
         latest = plant.leader().sql("SELECT value FROM latest")["rows"]
         expect(latest == [[0]], f"latest is {latest}")
-
-
-@known_bug("a mark of 0.1.0 answers without a forecast that 0.1.0 erased")
-def test_a_first_release_mark_is_refused_for_an_erased_forecast(start_cluster):
-    rule = {"office.retention": "forecast *=5s"}
-    cluster = start_cluster(settings=SMALL_BUDGET | rule, binary=FIRST.program)
-    plant, next_month_ns = cluster.substations[0], time.time_ns() + 30 * DAY_NS
-    plant.write(f"forecast v=1 {next_month_ns}")
-    cluster.wait_current(plant)
-    [[mark]] = cluster.rows("SELECT mark()")
-
-    def has_erased(node):
-        plant.write("clock v=1")
-        files = sorted(span_files(node))
-        return len(files) > 3 and not any(path.name.endswith("-0.span") for path in files[:3])
-
-    for node in cluster.replicas():
-        wait_until(lambda: has_erased(node), "expiry")
-    upgrade(cluster.office)
-    cluster.wait_current(plant)
-    query = f"SELECT value FROM read_samples(as_of := '{mark}') WHERE time_ns >= {next_month_ns}"
-    answer = wait_until(lambda: (a := cluster.office[0].post("/sql", query)).status != 503 and a)
-    expect(answer.status != 200 or answer.json()["rows"] == [[1]], answer.text)
 
 
 @known_bug("over PostgreSQL, some forms answer as in DuckDB, or fail")

@@ -9,29 +9,6 @@ from harness.clocks import Clocks
 from harness.known import expect, known_bug
 
 
-@known_bug("once a rule that matched no series is taken out, the marks of its time are refused")
-def test_a_mark_outlives_a_rule_that_matched_nothing(start_cluster):
-    rule = "debug*=4s"
-    cluster = start_cluster(settings=SMALL_BUDGET | {"office.retention": rule})
-    plant = cluster.substations[0]
-    plant.write("meter v=1")
-    for _ in range(40):  # until the first files are older than the rule
-        plant.write("clock v=1")
-        time.sleep(0.3)
-    cluster.wait_current(plant)
-    [[mark]] = cluster.rows("SELECT mark()")
-    query = f"SELECT value FROM read_samples(as_of := '{mark}') WHERE key = 'meter'"
-    assert cluster.rows(query) == [[1]]
-    for node in cluster.office:
-        node.kill()
-    for node in cluster.office:
-        node.start("--set", "office.retention=10y")
-    cluster.wait_current(plant)
-    time.sleep(3)
-    answer = wait_until(lambda: (a := cluster.office[0].post("/sql", query)).status != 503 and a)
-    expect(answer.status == 200 and answer.json()["rows"] == [[1]], answer.text)
-
-
 @known_bug("with a slow plant, one slow office clock hides `latest` on the other nodes too")
 def test_one_slow_office_clock_hides_nothing_from_latest_on_other_nodes(start_cluster, tmp_path):
     cluster = start_cluster()

@@ -7,7 +7,6 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until, weir
-from harness.known import expect, known_bug
 from harness.releases import FIRST
 from test_upgrade import upgrade
 
@@ -273,29 +272,14 @@ def test_a_released_store_keeps_its_lineage_break_and_its_retention(start_cluste
     query = "SELECT value FROM samples WHERE key IN ('old', 'm') ORDER BY time"
     wait_until(lambda: plant.write("clock v=1") or cluster.rows(query) == [[110], [2]], "expiry")
 
-    # 0.1.0 may hide the row a moment before it erases it, and only an erasure shows the rule.
-    def has_erased(node):
-        plant.write("clock v=1")
-        files = span_files(node)
-        return files and not any(path.name.endswith("-0.span") for path in files)
-
-    for node in cluster.replicas():
-        wait_until(lambda: has_erased(node), f"thinned files on {node}")
-
+    # The row may be only hidden, and nothing then shows that the rule is the old one.
     upgrade(cluster.office)
-    assert cluster.rows(query) == [[110], [2]]
+    answer = wait_until(lambda: (answer := office.post("/sql", query)).status != 503 and answer)
+    if answer.status == 200:
+        assert answer.json()["rows"] == [[110], [2]]
+    else:
+        assert "weir retention s01" in answer.text
+    assert cluster.rows(query.replace("'old', ", "")) == [[110], [2]]
     assert cluster.rows("SELECT new_value FROM corrections WHERE key = 'm'") == [[110]]
     assert "to 'old *' 3s, the rest for ever" in admin(office, "retention", "s01", "--confirm")
     assert cluster.rows(query) == [[110], [2]]
-
-
-@known_bug("rows that 0.1.0 had hidden but not erased show again until the retention is confirmed")
-def test_rows_that_the_first_release_had_hidden_stay_gone_after_the_upgrade(start_cluster):
-    rule = {"office.retention": "old *=3s", "budget.catch_up": "1h"}
-    cluster = start_cluster(settings=rule, binary=FIRST.program)
-    plant, query = cluster.substations[0], "SELECT value FROM samples WHERE key = 'old'"
-    plant.write("old v=1 1")
-    cluster.wait_current(plant)
-    wait_until(lambda: plant.write("clock v=1") or cluster.rows(query) == [], "expiry")
-    upgrade(cluster.office)
-    expect(cluster.rows(query) == [], "the expired row is back")

@@ -42,7 +42,8 @@ class MarksTest : public testing::Test {
 
   bool passes(const Selection& selection, const ScanKind& kind = SampleScan{}) const {
     CollectedPages pages;
-    const SnapshotPtr snapshot = must(node.store->snapshot()->guarded_since(marked));
+    const SnapshotPtr snapshot =
+        must(node.store->snapshot()->for_query(MarkedErasure{marked, of_earlier_release}));
     const Status status = run_scan(*snapshot, selection, kind, pages);
     EXPECT_TRUE(status.ok() || absl::IsFailedPrecondition(status)) << status;
     return status.ok();
@@ -60,6 +61,7 @@ class MarksTest : public testing::Test {
   Chain chain{1};
   Node node{world, "a"};
   uint64_t marked = 0;
+  bool of_earlier_release = false;
 };
 
 TEST_F(MarksTest, AfterExpiryOnlyLaterTimesOrANewerMarkPass) {
@@ -77,7 +79,7 @@ TEST_F(MarksTest, AfterExpiryOnlyLaterTimesOrANewerMarkPass) {
 TEST_F(MarksTest, RowsThatWereHiddenAtTheMarkDoNotComeBack) {
   const auto rows_unless_refused = [&]() -> std::optional<size_t> {
     CollectedPages pages;
-    const Result<SnapshotPtr> snapshot = node.store->snapshot()->guarded_since(marked);
+    const Result<SnapshotPtr> snapshot = node.store->snapshot()->for_query(MarkedErasure{marked});
     if (!snapshot.ok() || !run_scan(**snapshot, {{0}}, SampleScan{}, pages).ok()) return {};
     size_t rows = 0;
     for (const Page& page : pages.all) rows += page.size();
@@ -93,6 +95,64 @@ TEST_F(MarksTest, RowsThatWereHiddenAtTheMarkDoNotComeBack) {
   keep({}, 0s);
   const size_t lifted = rows_unless_refused().value_or(at_the_mark);
   EXPECT_EQ(lifted, at_the_mark);
+}
+
+// The office is restored from a backup that has days of rows which had expired at the mark.
+TEST_F(MarksTest, RowsThatHadExpiredAtTheMarkDoNotComeBackFromABackup) {
+  keep({.rules = {{"breaker *", 39s}}});
+  chain.clock_error_ns = 5 * kDayNs;
+  const Selection late{{0}, chain.now_ns() + 5 * kDayNs, chain.now_ns() + 5 * kDayNs};
+  chain.add({.writes = {{"a", late.from_ns}, {"b", late.from_ns}}, .closes_seal = true});
+  chain.clock_error_ns = 0;
+  chain.add_seals(10);
+  keep({});
+  node.offer(chain.live);
+  for (const RetentionSetting& setting : {RetentionSetting{.rules = {{"a *", 10s}}}, {10s}}) {
+    keep(setting, 0s);
+    marked = node.store->snapshot()->erasure();
+    node.stop();
+    const std::vector<RetentionSetting> so_far{setting};
+    ASSERT_EQ(RetentionControl::note_restored(node.machine.disk, "data"), ok());
+    ASSERT_EQ(RetentionControl::remember_in_backup(node.machine.disk, "data", so_far), ok());
+    keep({});
+    ASSERT_TRUE(node.table().contains({"a", late.from_ns}));
+    EXPECT_FALSE(passes(late));
+    EXPECT_EQ(passes({{1}, late.from_ns, late.to_ns}), !setting.rules.empty());
+    EXPECT_TRUE(passes({{0, 1}, kLaterNs + 1}));
+  }
+}
+
+TEST_F(MarksTest, ARuleThatMatchedNothingRefusesNothingOnceItIsGone) {
+  keep({.rules = {{"debug *", 10s}}});
+  const SnapshotPtr then = node.store->snapshot();
+  keep({});
+  marked = then->erasure();
+  EXPECT_TRUE(passes({{0, 1, 2, 3, 4}}));
+  marked = 12345;
+  of_earlier_release = true;
+  EXPECT_TRUE(passes({{0, 1, 2, 3, 4}}));
+}
+
+TEST_F(MarksTest, ARuleThatIsPutBackIsNoticed) {
+  const RetentionSetting both{.rules = {{"b *", 10s}, {"breaker *", 10s}}};
+  keep(both, 0s);
+  ASSERT_EQ(RetentionControl::note_restored(node.machine.disk, "data"), ok());
+  ASSERT_EQ(RetentionControl::remember_in_backup(node.machine.disk, "data", {both}), ok());
+  keep({.rules = {{"b *", 10s}}});
+  marked = node.store->snapshot()->erasure();
+  EXPECT_TRUE(passes({{2}}));
+  keep(both);
+  EXPECT_FALSE(passes({{2}}));
+}
+
+TEST_F(MarksTest, WhatARuleErasedIsMissedThoughItsRecordIsLost) {
+  keep({.rules = {{"a *", 10s}}});
+  node.stop();
+  ASSERT_EQ(node.machine.disk.remove("data/retention"), ok());
+  keep({});
+  EXPECT_FALSE(passes({{0}}));
+  EXPECT_TRUE(passes({{0}, kLaterNs + 1}));
+  EXPECT_TRUE(passes({{1, 2}}));
 }
 
 TEST_F(MarksTest, AValueInForceMustStillBeThere) {

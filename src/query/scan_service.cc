@@ -62,9 +62,9 @@ Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request) {
         "what it marked",
         snapshot->position());
   }
-  if (request.erasure) {
-    WEIR_ASSIGN(snapshot, snapshot->guarded_since(*request.erasure));
-  }
+  std::optional<MarkedErasure> marked;
+  if (request.erasure) marked = {*request.erasure, !request.history};
+  WEIR_ASSIGN(snapshot, snapshot->for_query(marked));
   std::vector<SeriesId>& series = request.selection.series;
   if (std::ranges::adjacent_find(series, std::greater_equal()) != series.end()) {
     return invalid("a scan's series must be sorted");

@@ -4,12 +4,14 @@
 
 #include "span/layout.h"
 #include "span/reader.h"
+#include "span/thinned.h"
 
 namespace weir {
 
 void add_ahead(std::vector<StampedAhead>& list, const StampedAhead& entry) {
-  const auto known = std::ranges::lower_bound(list, entry.series, {}, &StampedAhead::series);
-  if (known == list.end() || known->series != entry.series) {
+  const auto key = [](const StampedAhead& one) { return std::pair(one.series, is_untimed(one)); };
+  const auto known = std::ranges::lower_bound(list, key(entry), {}, key);
+  if (known == list.end() || key(*known) != key(entry)) {
     list.insert(known, entry);
   } else {
     known->from_ns = std::min(known->from_ns, entry.from_ns);
@@ -41,6 +43,18 @@ Status add_erased_ahead(std::vector<StampedAhead>& list, const Span& span) {
   if (span.header().expired_checksum == 0) return ok();
   WEIR_ASSIGN(const codec::NoteSection section, codec::read_note_section(span));
   for (const StampedAhead& entry : section.erased_ahead) add_ahead(list, entry);
+  return ok();
+}
+
+Status add_untimed(std::vector<StampedAhead>& list, const SpanPtr& span) {
+  const SpanHeader& header = span->header();
+  if (span->version() > 1 || header.expired_checksum == 0 ||
+      header.series_after == header.series_before) {
+    return ok();
+  }
+  const auto is_new = [&](const NamedSeries& series) { return series.id >= header.series_before; };
+  WEIR_ASSIGN(const ThinnedSeries thinned, thinned_series(span, is_new));
+  for (const NamedSeries& series : thinned.lost) add_ahead(list, untimed(series.id));
   return ok();
 }
 

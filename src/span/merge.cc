@@ -73,6 +73,7 @@ class Merger {
   Status add_input(const SpanPtr& input, std::vector<codec::Tick>& ticks) {
     WEIR_TRY(check_cancelled());
     WEIR_TRY(add_erased_ahead(sections_.erased_ahead, *input));
+    WEIR_TRY(add_untimed(sections_.erased_ahead, input));
     // Each input mostly names the same series, so the next name is the likeliest place.
     auto next = known_names_.begin();
     WEIR_TRY(input->for_each_name([&](const NamedSeries& series) {

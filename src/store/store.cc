@@ -27,10 +27,8 @@ std::optional<Alarm> disk_alarm(const StoreStats& stats) {
 }  // namespace
 
 struct Store::State {
-  State(std::unique_ptr<History> opened, std::optional<RetentionRecord> record, NodeName node)
-      : history(std::move(opened)),
-        upkeep(*history),
-        retention(*history, std::move(record), std::move(node)) {}
+  State(std::unique_ptr<History> opened, const RetentionControl::Saved& saved, NodeName node)
+      : history(std::move(opened)), upkeep(*history), retention(*history, saved, std::move(node)) {}
 
   const Era& era() const { return history->newest().era(); }
 
@@ -41,9 +39,8 @@ struct Store::State {
 
 Status Store::recover(Environment environment, const StoreOptions& options) {
   WEIR_ASSIGN(auto history, History::open(environment, options));
-  WEIR_ASSIGN(auto record, RetentionControl::load(environment.fs, options.folder));
-  state_ =
-      std::make_unique<State>(std::move(history), std::move(record), environment.transport.self());
+  WEIR_ASSIGN(const auto saved, RetentionControl::load(environment.fs, options.folder));
+  state_ = std::make_unique<State>(std::move(history), saved, environment.transport.self());
   return ok();
 }
 

@@ -10,9 +10,10 @@ namespace {
 
 // A second name takes no room, but not every volume gives one.
 Status add_file(const Stored& stored, SegmentFolder& to) {
-  const Result<Draft> linked = to.link_draft(stored.file->path());
+  Result<Draft> linked = to.link_draft(stored.file->path());
   if (!linked.ok()) return copy_span_file(stored, to);
-  return to.publish(*linked, stored.range(), stored.file->name().thinned).status();
+  linked->thinned = stored.file->name().thinned;
+  return to.publish(*linked, stored.range()).status();
 }
 
 // The run goes to the era after `breaks`. `ledgers` are by era. The folder appears whole or not at

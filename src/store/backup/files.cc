@@ -28,10 +28,11 @@ Status check_span_file(const std::shared_ptr<const File>& file) {
 }
 
 Status copy_span_file(const Stored& stored, SegmentFolder& to) {
-  WEIR_ASSIGN(const Draft draft, to.begin_draft());
+  WEIR_ASSIGN(Draft draft, to.begin_draft());
+  draft.thinned = stored.file->name().thinned;
   Status status = copy_bytes(*stored.file, *draft.file);
   if (status.ok()) status = check_span_file(draft.file);
-  if (status.ok()) return to.publish(draft, stored.range(), stored.file->name().thinned).status();
+  if (status.ok()) return to.publish(draft, stored.range()).status();
   to.discard(draft);
   return absl::IsDataLoss(status) ? stored.blame(status) : status;
 }

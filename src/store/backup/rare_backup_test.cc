@@ -83,6 +83,20 @@ TEST_F(BackupTest, ARestoredStoreKnowsWhatAFormerRuleErasedAndFollowsNoRetention
   EXPECT_NE(node.store->snapshot()->erasure(), 0);
 }
 
+TEST_F(BackupTest, ADamagedListOfFormerRulesIsAFaultThatTheNextRunMends) {
+  keep_only({.rules = {{"a *", 5s}}});
+  RetentionControl& control = node.store->retention_control();
+  control.heed({control.report()}, 1);
+  chain.add_seals(20);
+  node.offer(chain.sealed);
+  world.scheduler.run_for(5s);
+  must(back_up());
+  node.machine.disk.flip_bit("backup/retention", 8 * 20);
+  EXPECT_EQ(check().faults, std::vector<std::string>{"backup/retention is damaged"});
+  must(back_up());
+  EXPECT_TRUE(check().faults.empty());
+}
+
 TEST_F(RareBackupTest, AReplicaThatHasYetToThinOlderFilesWritesNone) {
   const RetentionSetting setting{.rules = {{"a *", 10s}}};
   StoreOptions thinning = office_options();

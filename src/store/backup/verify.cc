@@ -3,6 +3,7 @@
 #include "store/backup/backup.h"
 #include "store/backup/files.h"
 #include "store/lineage/history.h"
+#include "store/upkeep/retention_control.h"
 
 namespace weir {
 
@@ -22,6 +23,9 @@ class Verifier {
     const std::vector<LineageBreak> breaks =
         read_small(backup_ + "/" + kBreaksFileName, decode_breaks)
             .value_or(std::vector<LineageBreak>());
+    if (const Status read = RetentionControl::check(fs_, backup_); !read.ok()) {
+      fault("{}", message_of(read));
+    }
     if (breaks.size() < extent.era) fault("{}/{} is missing", backup_, kBreaksFileName);
     for (size_t era = 0; era <= breaks.size(); ++era) {
       const LineageBreak* before = era == 0 ? nullptr : &breaks[era - 1];

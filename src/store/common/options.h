@@ -8,6 +8,7 @@
 #include "base/ordinal.h"
 #include "base/runtime.h"
 #include "base/time.h"
+#include "store/common/holdings.h"
 
 namespace weir {
 
@@ -27,6 +28,15 @@ struct RetentionSetting {
   bool operator==(const RetentionSetting&) const = default;
 };
 
+// The series that `setting` keeps for no longer than `age` have expired up to a position.
+struct HiddenRows {
+  RetentionSetting setting;
+  Duration age{};
+  EraPosition through;
+
+  bool operator==(const HiddenRows&) const = default;
+};
+
 // The retention that is in force for a chain. Replicas keep it on disk, and pass it to each other.
 struct RetentionRecord {
   uint64_t version = 0;  // rises with each change
@@ -36,6 +46,13 @@ struct RetentionRecord {
   // If the record was inferred from the files, and they could not bear out all of the node's
   // settings: those settings.
   std::optional<RetentionSetting> unproven;
+  // With `unproven`: the files are from a backup, which keeps the rows that have expired.
+  bool restored = false;
+  // `setting` is not followed, since a change waits that would keep some series for longer.
+  bool suspended = false;
+  // What had expired when a retention was lengthened, or under an earlier release. It stays hidden,
+  // since some replicas may have erased it and others not. With `unproven`, it is only assumed.
+  std::vector<HiddenRows> hidden;
 
   bool operator==(const RetentionRecord&) const = default;
 };
@@ -45,6 +62,7 @@ struct RetentionReport {
   RetentionSetting setting;  // by its own settings
   std::optional<RetentionRecord> in_force;
   bool has_rows = false;
+  std::vector<HiddenRows> expired;  // by the setting in force, at its position
 };
 
 // Says, at any later time, whether the merged seal that ends at `last` may become a file.

@@ -7,6 +7,23 @@
 #include "store/common/retention_setting.h"
 
 namespace weir::storage {
+namespace {
+
+void merge(std::vector<HiddenRows>& list, const std::vector<HiddenRows>& more) {
+  for (const HiddenRows& rows : more) {
+    const auto known = std::ranges::find_if(list, [&](const HiddenRows& one) {
+      return one.setting == rows.setting && one.age == rows.age;
+    });
+    if (known == list.end()) {
+      list.push_back(rows);
+    } else if (std::tie(known->through.era, known->through.position) <
+               std::tie(rows.through.era, rows.through.position)) {
+      known->through = rows.through;
+    }
+  }
+}
+
+}  // namespace
 
 std::optional<RetentionSetting> RetentionVote::pending() const {
   if (!agreed_ || !in_force_ || !shortens(in_force_->setting, *agreed_)) return std::nullopt;
@@ -19,10 +36,16 @@ std::optional<RetentionSetting> RetentionVote::followed() const {
   return in_force_->setting;
 }
 
-void RetentionVote::count(const std::vector<RetentionReport>& heard, size_t replica_count) {
+void RetentionVote::count(const std::vector<RetentionReport>& heard, size_t replica_count,
+                          const std::vector<HiddenRows>& own_expired) {
+  const std::optional<RetentionSetting> before = in_touch_ ? followed() : std::nullopt;
+  in_touch_ = 2 * heard.size() > replica_count;
   for (const RetentionReport& report : heard) {
     if (report.in_force) adopt(*report.in_force);
   }
+  // Reads may have gone on here since a peer ended the setting.
+  if (before && shortens(in_force_->setting, *before)) merge(in_force_->hidden, own_expired);
+  const std::optional<RetentionRecord> so_far = in_force_;
   const auto votes_for = [&](const RetentionSetting& setting) {
     return static_cast<size_t>(std::ranges::count(heard, setting, &RetentionReport::setting));
   };
@@ -36,7 +59,22 @@ void RetentionVote::count(const std::vector<RetentionReport>& heard, size_t repl
                         (!in_force_ || std::ranges::none_of(heard, &RetentionReport::has_rows));
     if (is_new || (in_force_ && !pending())) put_in_force(*agreed_);
   }
+  if (so_far && agreed_ && !so_far->unproven) keep_hidden(*so_far, heard);
   differs_ = agreed_ ? agreed_ != own_ : votes_for(own_) < heard.size();
+}
+
+// Two replicas have confirmed each read, so one in any majority has come as far as that read had.
+// A report from an older record does not count: its replica may have gone on after that had ended.
+void RetentionVote::keep_hidden(const RetentionRecord& so_far,
+                                const std::vector<RetentionReport>& heard) {
+  if (!so_far.suspended && shortens(*agreed_, so_far.setting) && in_touch_) {
+    for (const RetentionReport& report : heard) {
+      if (report.in_force && report.in_force->version == so_far.version) {
+        merge(in_force_->hidden, report.expired);
+      }
+    }
+  }
+  in_force_->suspended = !followed();
 }
 
 bool RetentionVote::confirm(const RetentionSetting& setting) {
@@ -51,9 +89,17 @@ void RetentionVote::adopt(const RetentionRecord& theirs) {
   const auto rank = [](const RetentionRecord& record) {
     return std::pair(record.version, !record.unproven);
   };
-  if (!in_force_ || rank(theirs) > rank(*in_force_)) {
-    in_force_ = theirs;
-  } else if (rank(theirs) == rank(*in_force_) && shortens(theirs.setting, in_force_->setting)) {
+  if (!in_force_) in_force_ = theirs;
+  // What is only assumed to have expired counts only while nothing is known.
+  std::vector<HiddenRows> hidden;
+  for (const RetentionRecord* record : {&std::as_const(*in_force_), &theirs}) {
+    if (!record->unproven || (theirs.unproven && in_force_->unproven))
+      merge(hidden, record->hidden);
+  }
+  if (rank(theirs) > rank(*in_force_)) in_force_ = theirs;
+  in_force_->hidden = std::move(hidden);
+  if (rank(theirs) == rank(*in_force_)) in_force_->restored |= theirs.restored;
+  if (rank(theirs) == rank(*in_force_) && shortens(theirs.setting, in_force_->setting)) {
     put_in_force(shortens(in_force_->setting, theirs.setting) ? RetentionSetting{}
                                                               : theirs.setting);
   }
@@ -61,7 +107,13 @@ void RetentionVote::adopt(const RetentionRecord& theirs) {
 
 void RetentionVote::put_in_force(const RetentionSetting& setting) {
   if (!in_force_) in_force_ = RetentionRecord{.setting = setting};
+  if (in_force_->unproven) {
+    std::erase_if(in_force_->hidden,
+                  [&](const HiddenRows& rows) { return rows.setting != setting; });
+  }
   in_force_->unproven.reset();
+  in_force_->restored = false;
+  in_force_->suspended = false;
   if (in_force_->setting == setting) return;
   ++in_force_->version;
   RetentionSetting before = std::exchange(in_force_->setting, setting);

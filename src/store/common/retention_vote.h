@@ -7,6 +7,8 @@
 // Say 10y is in force. One node restarts with 2h: it is outvoted. A second does: 2h is agreed and
 // pending, and all three go on following 10y. An operator confirms on one replica: 2h is in force
 // there, in a record with a higher version, which the others adopt as soon as they hear it.
+//
+// A longer retention brings nothing back. The record then notes how far the old one had come.
 #pragma once
 
 #include <optional>
@@ -25,13 +27,16 @@ class RetentionVote {
   const RetentionSetting& own() const { return own_; }
   const std::optional<RetentionRecord>& in_force() const { return in_force_; }
   std::optional<RetentionSetting> pending() const;
+  // Whether a majority was heard at the last count. Otherwise the record may be an old disk's.
+  bool is_in_touch() const { return in_touch_; }
   // What to expire by. Empty until a setting is agreed, while the one in force is only assumed, and
   // while it would erase something that the agreed one keeps.
   std::optional<RetentionSetting> followed() const;
 
   // `heard` has the reports of those of the chain's `replica_count` replicas that are up, this
-  // one's included.
-  void count(const std::vector<RetentionReport>& heard, size_t replica_count);
+  // one's included. `own_expired` is as in its report.
+  void count(const std::vector<RetentionReport>& heard, size_t replica_count,
+             const std::vector<HiddenRows>& own_expired = {});
   // Puts `setting` in force, and returns true, if it is the pending one or is in force already.
   bool confirm(const RetentionSetting& setting);
 
@@ -43,11 +48,13 @@ class RetentionVote {
  private:
   bool is_due(Duration oldest_age) const;
   void adopt(const RetentionRecord& theirs);
+  void keep_hidden(const RetentionRecord& so_far, const std::vector<RetentionReport>& heard);
   void put_in_force(const RetentionSetting& setting);
 
   RetentionSetting own_;
   std::optional<RetentionRecord> in_force_;
   std::optional<RetentionSetting> agreed_;  // the last that had a majority
+  bool in_touch_ = false;
   bool differs_ = false;  // from the agreed setting, or without one from any other
 };
 

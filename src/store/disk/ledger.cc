@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "base/wire.h"
+#include "span/ahead.h"
 
 namespace weir::storage {
 namespace {
@@ -50,6 +51,7 @@ Result<Ledger> decode_ledger(std::string_view bytes) {
   WEIR_ASSIGN(Ledger ledger, wire::decode<Ledger>(body));
   for (const NamedSeries& named : ledger.names) {
     if (named.id >= ledger.floor.series) return corrupt("series {} is not registered", named.id);
+    if (framed.version == 1) add_ahead(ledger.erased_ahead, untimed(named.id));
   }
   return ledger;
 }

@@ -5,6 +5,7 @@
 
 #include "base/hash.h"
 #include "base/test_golden.h"
+#include "span/ahead.h"
 
 namespace weir::storage {
 namespace {
@@ -23,7 +24,7 @@ TEST(StoreFormat, TheDocumentedLedgerIsWrittenAndRead) {
     EXPECT_EQ(read.floor, ledger.floor);
     EXPECT_EQ(read.notes, ledger.notes);
     EXPECT_EQ(read.names, ledger.names);
-    EXPECT_EQ(read.erased_ahead, version == 1 ? std::vector<StampedAhead>() : ledger.erased_ahead);
+    EXPECT_EQ(read.erased_ahead, version == 1 ? std::vector{untimed(0)} : ledger.erased_ahead);
   }
 }
 

@@ -151,8 +151,8 @@ Result<Draft> SegmentFolder::copy_draft(const std::string& path) {
 
 void SegmentFolder::discard(const Draft& draft) { fs_.remove(draft.path).IgnoreError(); }
 
-Result<Stored> SegmentFolder::publish(const Draft& draft, Range range, uint64_t thinned) {
-  const SpanFileName name{range, ++serial_, thinned};
+Result<Stored> SegmentFolder::publish(const Draft& draft, Range range) {
+  const SpanFileName name{range, ++serial_, draft.thinned};
   const std::string path = folder_ + "/" + name.text();
   const Status published = abandoned ? unavailable("the store is closed")
                                      : publish_written(fs_, *draft.file, draft.path, path);
@@ -166,12 +166,13 @@ Result<Stored> SegmentFolder::publish(const Draft& draft, Range range, uint64_t 
 
 Result<Stored> SegmentFolder::make_file(Range range, uint64_t thinned,
                                         absl::FunctionRef<Status(File&)> write) {
-  WEIR_ASSIGN(const Draft draft, begin_draft());
+  WEIR_ASSIGN(Draft draft, begin_draft());
+  draft.thinned = thinned;
   if (Status written = write(*draft.file); !written.ok()) {
     discard(draft);
     return written;
   }
-  return publish(draft, range, thinned);
+  return publish(draft, range);
 }
 
 Status SegmentFolder::remove(const std::vector<std::string>& paths) {

@@ -13,6 +13,7 @@ namespace weir::storage {
 struct Draft {
   std::string path;
   std::shared_ptr<File> file;
+  uint64_t thinned = 0;  // for its SpanFileName
 };
 
 struct LostFile {
@@ -43,7 +44,7 @@ class SegmentFolder {
   Result<Draft> copy_draft(const std::string& path);
   void discard(const Draft& draft);
   // Makes the draft a durable span file, or else discards it.
-  Result<Stored> publish(const Draft& draft, Range range, uint64_t thinned = 0);
+  Result<Stored> publish(const Draft& draft, Range range);
   // A draft, filled by `write`, and published.
   Result<Stored> make_file(Range range, uint64_t thinned, absl::FunctionRef<Status(File&)> write);
 

@@ -245,6 +245,7 @@ void Pull::install(const Item& item, Fetched fetched, Callback<Status> done) {
         }
         done(status_of(verdict, range.last));
       });
+  if (fetched.draft) fetched.draft->thinned = item.thinned;
   if (!fetched.draft) {
     ingester().offer(share(std::move(fetched.bytes)), peer_applied_, std::move(judged));
   } else if (goal_.compacted) {

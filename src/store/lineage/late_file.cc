@@ -3,84 +3,88 @@
 #include <ranges>
 #include <set>
 
+#include "base/damage.h"
 #include "span/merge.h"
+#include "span/thinned.h"
 #include "store/read/snapshot_parts.h"
 
 namespace weir::storage {
 namespace {
 
-// The stages in the names of the files that follow `range` of the ingester's era.
-std::set<uint64_t> stages_after(const History& history, const SpanIngester& ingester, Range range) {
-  std::set<uint64_t> stages;
-  for (const auto& one : history.ingesters() | std::views::reverse) {
-    const bool is_own = one.get() == &ingester;
+// The files that lack rows, and hold the end of `range` of the ingester's era or follow it.
+std::vector<Stored> thinned_from(const History& history, const SpanIngester& ingester,
+                                 Range range) {
+  std::vector<Stored> files;
+  const auto is_earlier = [&](const auto& one) { return one.get() != &ingester; };
+  for (const auto& one : history.ingesters() | std::views::drop_while(is_earlier)) {
     const Era::Entries& entries = one->era().entries();
-    for (auto next = entries.upper_bound(is_own ? range.last : Position{}); next != entries.end();
-         ++next) {
-      if (next->second.stored.file) stages.insert(next->second.stored.file->name().thinned);
+    for (auto next = entries.lower_bound(one.get() == &ingester ? range.last : Position{});
+         next != entries.end(); ++next) {
+      if (next->second.stored.header().expired_checksum != 0) files.push_back(next->second.stored);
     }
-    if (is_own) break;
   }
-  stages.erase(0);
-  return stages;
+  return files;
 }
 
-std::optional<Duration> start_of_last_thinned(const Era& era, Position after) {
-  for (const auto& [last, entry] : era.entries() | std::views::reverse) {
-    if (last <= after) break;
-    if (entry.stored.header().expired_checksum != 0) return entry.stored.header().after.log_time;
+Result<std::set<SeriesId>> erased_series(const PastThinning& past, const Span& span) {
+  std::set<SeriesId> erased;
+  std::map<SeriesName, SeriesId> open;
+  WEIR_TRY(span.for_each_name([&](const NamedSeries& series) {
+    const auto expires = [&](const auto& rules) {
+      return rules.first.expired(SeriesView::of(series.name), rules.second);
+    };
+    if (std::ranges::any_of(past.named, expires)) {
+      erased.insert(series.id);
+    } else {
+      open.emplace(series.name, series.id);
+    }
+  }));
+  LostSeries search;
+  for (const SpanPtr& later : past.later) {
+    if (search.decided_count() == open.size()) break;
+    const Status read =
+        search.look_at(later, [&](const SeriesName& name) { return open.contains(name); });
+    if (!is_damage(read)) WEIR_TRY(read);
   }
-  return std::nullopt;
+  for (const SeriesName& name : search.lost()) erased.insert(open.at(name));
+  return erased;
 }
 
 Status write_thinned(const PastThinning& past, const Draft& whole, File& out) {
   WEIR_ASSIGN(const SpanPtr span, Span::open(whole.file));
-  const Boundary& last = span->header().last;
-  WEIR_ASSIGN(const std::vector<NamedSeries> names, span->names());
-  std::set<SeriesId> erased;
-  for (const auto& [id, name] : names) {
-    if (past.has_erased(SeriesView::of(name), last.log_time)) erased.insert(id);
-  }
+  WEIR_ASSIGN(const std::set<SeriesId> erased, erased_series(past, *span));
   const MergeOptions options{.expired = [&](SeriesId id) { return erased.contains(id); },
-                             .ahead_after_ns = plausible_until(last.wall_ns)};
+                             .ahead_after_ns = plausible_until(span->header().last.wall_ns)};
   return merge_spans({&span, 1}, options, out).status();
 }
 
 }  // namespace
 
-bool PastThinning::has_erased(const SeriesView& name, Duration written) const {
-  const auto by_name = [&](const auto& one) { return one.first.expired(name, one.second); };
-  const auto by_candidate = [&](const Retention& retention) {
-    return retention.expired(name, std::max(reached - written, Duration{}) + *retention.shortest());
-  };
-  return std::ranges::any_of(named, by_name) ||
-         (!candidates.empty() && std::ranges::all_of(candidates, by_candidate));
-}
-
 std::optional<PastThinning> PastThinning::after(const History& history,
                                                 const SpanIngester& ingester, Range range) {
-  std::vector<RetentionSetting> settings = history.context().retention_so_far;
-  std::erase_if(settings, [](const RetentionSetting& one) { return one.rules.empty(); });
-  const Era& era = ingester.era();
-  if (settings.empty() || !era.wants(range, SpanKind::sealed)) return std::nullopt;
-
-  const std::set<uint64_t> stages = stages_after(history, ingester, range);
-  const std::optional<Duration> reached = start_of_last_thinned(era, range.last);
-  PastThinning past{.reached = reached.value_or(0ns)};
-  for (const RetentionSetting& setting : settings) {
+  if (!ingester.era().wants(range, SpanKind::sealed)) return std::nullopt;
+  PastThinning past;
+  std::set<uint64_t> stages;
+  for (const Stored& stored : thinned_from(history, ingester, range)) {
+    if (stored.file) stages.insert(stored.file->name().thinned);
+    // The file that it replaces is damaged, and might tell one of its parts more than another.
+    const auto own = ingester.era().entries().find(stored.range().last);
+    const bool is_replaced = own != ingester.era().entries().end() &&
+                             own->second.stored.span == stored.span && stored.range().covers(range);
+    if (!is_replaced) past.later.push_back(stored.span);
+  }
+  for (const LostFile& lost : ingester.lost()) {
+    const auto name = SpanFileName::parse(lost.path.substr(lost.path.rfind('/') + 1));
+    if (name && lost.range.last >= range.last) stages.insert(name->thinned);
+  }
+  stages.erase(0);
+  for (const RetentionSetting& setting : history.context().retention_so_far) {
     const Retention retention(setting);
-    std::set<Duration> lengths{setting.keep};
-    for (const RetentionRule& rule : setting.rules) lengths.insert(rule.keep);
-    for (const Duration length : lengths) {
+    for (const Duration length : retention.lengths()) {
       if (stages.contains(retention.stage(length))) past.named.emplace_back(retention, length);
     }
-    const std::optional<Duration> shortest = retention.shortest();
-    if (!reached || !shortest) continue;
-    // A rule that is longer than that file is old has not thinned it. Later eras add to its age.
-    const Duration age = era.entries().rbegin()->second.stored.header().last.log_time - *reached;
-    if (era.end() || age >= *shortest) past.candidates.push_back(retention);
   }
-  if (past.named.empty() && past.candidates.empty()) return std::nullopt;
+  if (past.named.empty() && past.later.empty()) return std::nullopt;
   return past;
 }
 

@@ -1,5 +1,7 @@
 #include <gtest/gtest-spi.h>
 
+#include "span/merge.h"
+#include "store/disk/span_file.h"
 #include "store/seal_files.h"
 #include "store/test_node.h"
 #include "store/upkeep/retention_control.h"
@@ -7,69 +9,164 @@
 namespace weir::test_store {
 namespace {
 
-// As a replica of one does at each tick.
-void follow_own_settings(Node& node) {
-  RetentionControl& control = node.store->retention_control();
-  control.heed({control.report()}, 1);
+// The first file has "brief" and "lasting", and the second a correction of "brief".
+class LateFile : public testing::Test {
+ protected:
+  LateFile() {
+    node.options.compact = false;
+    chain.add(
+        {.writes = {{"brief", 1, ValueType::integer, 111}, {"lasting", 1}}, .closes_seal = true});
+    chain.add({.writes = {{"brief", 1, ValueType::integer, 222}}, .closes_seal = true});
+    chain.add_seals(4);
+  }
+
+  void follow(const std::vector<RetentionRule>& rules) {
+    node.options.retention_rules = rules;
+    node.start();
+    RetentionControl& control = node.store->retention_control();
+    control.heed({control.report()}, 1);
+    ASSERT_EQ(control.confirm({.rules = rules}), ok());
+    world.scheduler.run_for(1s);
+  }
+
+  // As after a restore, the store then knows its former rules, but not how far they had come.
+  void lift_the_rules() {
+    const std::vector<RetentionSetting> so_far = node.store->retention_control().settings_so_far();
+    node.stop();
+    ASSERT_EQ(RetentionControl::note_restored(node.machine.disk, "data"), ok());
+    ASSERT_EQ(RetentionControl::remember_in_backup(node.machine.disk, "data", so_far), ok());
+    follow({});
+  }
+
+  void take_all() {
+    node.offer(chain.sealed);
+    world.scheduler.run_for(5s);
+  }
+
+  void erase_brief_and_lift_the_rule() {
+    follow({{"brief *", 5s}, {"lasting *", 60s}});
+    take_all();
+    lift_the_rules();
+    chain.add_seals(40);
+    take_all();
+  }
+
+  // As compaction and copying did up to release 0.2.0.
+  void drop_stages() {
+    node.stop();
+    for (const std::string& path : node.span_files()) {
+      ASSERT_EQ(node.machine.disk.rename(path, path.substr(0, path.rfind('-')) + "-0.span"), ok());
+    }
+    node.start();
+  }
+
+  void expect_resending_the_first_seals_changes_nothing(size_t count = 1) {
+    const Table before = node.table();
+    ASSERT_FALSE(before.contains({"brief", 1}));
+    ASSERT_TRUE(before.contains({"lasting", 1}));
+    ASSERT_EQ(node.machine.disk.remove(node.span_files().front()), ok());
+    node.start();
+    SealFiles files(node.office(), [](const SpanPtr&, const std::string&) {});
+    for (const SpanPtr& seal : part(chain.sealed, 0, count)) {
+      ASSERT_EQ(publish_file(node.machine.disk, "data/resent", **seal->bytes()), ok());
+      const auto verdict = world.wait<Result<Verdict>>([&](const auto& done) {
+        files.offer("data/resent", range_of(seal), SealFiles::By::link, done);
+      });
+      ASSERT_EQ(must(verdict), Verdict::apply);
+    }
+    EXPECT_EQ(node.table(), before);
+  }
+
+  // The rule gets as far as the ninth file, and is lifted. The next run of eight has both kinds.
+  void erase_brief_in_part_of_a_run() {
+    chain.add_seals(2);
+    chain.add({.writes = {{"brief", 1, ValueType::integer, 333}}, .closes_seal = true});
+    chain.add_seals(3);
+    chain.add({.writes = {{"brief", 2}}, .closes_seal = true});
+    follow({{"brief *", 7s}});
+    take_all();
+    lift_the_rules();
+    chain.add_seals(10);
+    take_all();
+  }
+
+  World world;
+  Chain chain{1};
+  Node node{world, "a"};
+};
+
+TEST_F(LateFile, AResentFileIsThinnedByARuleThatHasSinceBeenTakenOut) {
+  erase_brief_and_lift_the_rule();
+  expect_resending_the_first_seals_changes_nothing();
+  drop_stages();
+  expect_resending_the_first_seals_changes_nothing();
 }
 
-// `former` were in force only while the store was empty. Compaction and copying drop stages.
-void expect_a_resent_file_changes_nothing(const std::vector<RetentionRule>& former,
-                                          bool drops_stages) {
-  World world;
-  Chain chain(1);
-  StoreOptions options = office_options();
-  options.compact = false;
-  options.retention_rules = former;
-  Node node(world, "a", options);
-  follow_own_settings(node);
-  world.scheduler.run_for(1s);
-  node.options.retention_rules = {{"brief *", 5s}, {"lasting *", 60s}};
-  node.start();
-  follow_own_settings(node);
-  chain.add(
-      {.writes = {{"brief", 1, ValueType::integer, 111}, {"lasting", 1}}, .closes_seal = true});
-  chain.add({.writes = {{"brief", 1, ValueType::integer, 222}}, .closes_seal = true});
-  chain.add_seals(4);
-  node.offer(chain.sealed);
-  world.scheduler.run_for(5s);
+TEST_F(LateFile, FormerRulesThatErasedNothingNeitherEraseNorReviveRows) {
+  follow({{"lasting *", 30s}});
+  follow({{"lasting *", 24h}});
+  follow({{"other *", 5s}});
+  erase_brief_and_lift_the_rule();
+  expect_resending_the_first_seals_changes_nothing();
+  drop_stages();
+  expect_resending_the_first_seals_changes_nothing();
+}
 
-  node.options.retention_rules = {};
+// Release 0.1.0 kept no record of the rule that thinned the files.
+TEST_F(LateFile, ARuleThatIsOnRecordErasesNothingOfAnEndedEraBeforeItsTime) {
+  node.options.retention_rules = {{"brief *", 5s}};
   node.start();
-  follow_own_settings(node);
-  chain.add_seals(40);
-  node.offer(chain.sealed);
-  world.scheduler.run_for(5s);
+  take_all();
+  follow({{"lasting *", 24h}});
+  const Position end = chain.last().position;
+  ASSERT_EQ(node.start_lineage({.old_last = end, .lineage = chain.lineage(), .new_after = end + 6}),
+            ok());
+  expect_resending_the_first_seals_changes_nothing();
+}
+
+TEST_F(LateFile, AFileThatWasTheLastToBeThinnedRevivesNothing) {
+  follow({{"brief *", 9s}});
+  take_all();
+  lift_the_rules();
+  ASSERT_TRUE(node.span_files()[1].ends_with("-0.span"));
   const Table before = node.table();
-  ASSERT_FALSE(before.contains({"brief", 1}));
-  ASSERT_TRUE(before.contains({"lasting", 1}));
-
-  ASSERT_EQ(node.machine.disk.remove(node.span_files().front()), ok());
-  for (const std::string& path : drops_stages ? node.span_files() : std::vector<std::string>()) {
-    ASSERT_EQ(node.machine.disk.rename(path, path.substr(0, path.rfind('-')) + "-0.span"), ok());
-  }
-  node.start();
+  const uint64_t rows = node.store->stats().row_count;
+  node.machine.disk.flip_bit(node.span_files().front(), 8 * (chain.sealed[0]->size_bytes() / 2));
+  node.store->suspect(range_of(chain.sealed[0]));
+  world.scheduler.run_for(5s);
   ASSERT_EQ(publish_file(node.machine.disk, "data/resent", **chain.sealed[0]->bytes()), ok());
   SealFiles files(node.office(), [](const SpanPtr&, const std::string&) {});
   const auto verdict = world.wait<Result<Verdict>>([&](const auto& done) {
     files.offer("data/resent", range_of(chain.sealed[0]), SealFiles::By::link, done);
   });
   ASSERT_EQ(must(verdict), Verdict::apply);
+  EXPECT_EQ(node.store->stats().row_count, rows);
   EXPECT_EQ(node.table(), before);
 }
 
-TEST(LateFile, AResentFileIsThinnedByARuleThatHasSinceBeenTakenOut) {
-  for (const bool drops_stages : {false, true})
-    expect_a_resent_file_changes_nothing({}, drops_stages);
+TEST_F(LateFile, CompactionKeepsWhatShowsThatAFileHasLostASeries) {
+  erase_brief_in_part_of_a_run();
+  node.options.compact = true;
+  node.start();
+  world.scheduler.run_for(10s);
+  ASSERT_EQ(range_of(node.store->spans_after({}, 1)[0]).last, end_of(chain.sealed[7]));
+  node.options.compact = false;
+  drop_stages();
+  expect_resending_the_first_seals_changes_nothing(8);
 }
 
-TEST(LateFile, AFormerRuleThatErasedNothingErasesNothingOfAResentFile) {
-  expect_a_resent_file_changes_nothing({{"lasting *", 30s}}, false);
-  expect_a_resent_file_changes_nothing({{"lasting *", 24h}}, true);
-}
-
-TEST(LateFile, KnownBugACorrectedValueComesBackIfNothingSaysWhichFormerRuleErasedIt) {
-  EXPECT_NONFATAL_FAILURE(expect_a_resent_file_changes_nothing({{"other *", 5s}}, true), "before");
+// Such a file looks just as it would if the rule had taken out some other series.
+TEST_F(LateFile, KnownBugACorrectedValueComesBackIfAnEarlierReleaseMergedAwayTheSigns) {
+  erase_brief_in_part_of_a_run();
+  for (const size_t first : {0, 8}) {
+    const std::vector<SpanPtr> files = node.store->spans_after({}, 16);
+    const SpanPtr merged = must(merge_spans(part(files, first, first + 8), {}));
+    const storage::SpanFileName name{range_of(merged), 1000};
+    ASSERT_EQ(publish_file(node.machine.disk, "data/era-0/" + name.text(), **merged->bytes()),
+              ok());
+  }
+  node.start();
+  EXPECT_NONFATAL_FAILURE(expect_resending_the_first_seals_changes_nothing(8), "before");
 }
 
 }  // namespace

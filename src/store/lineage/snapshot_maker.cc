@@ -1,31 +1,10 @@
 #include "store/lineage/snapshot_maker.h"
 
-#include <set>
-
-#include "base/hash.h"
-#include "base/wire.h"
 #include "store/lineage/history.h"
 #include "store/lineage/stretch_resolver.h"
 #include "store/write/merge_plan.h"
 
 namespace weir::storage {
-namespace {
-
-// Longest first, without "for ever".
-std::set<Duration, std::greater<>> lengths_in(const RetentionSetting& setting) {
-  std::set<Duration, std::greater<>> lengths{setting.keep};
-  for (const RetentionRule& rule : setting.rules) lengths.insert(rule.keep);
-  lengths.erase(0ns);
-  return lengths;
-}
-
-auto expired_at(const RetentionSetting& setting, Duration age) {
-  return [retention = Retention(setting), age](const SeriesView& name) {
-    return retention.expired(name, age);
-  };
-}
-
-}  // namespace
 
 SnapshotPtr SnapshotMaker::snapshot() {
   if (snapshot_) return snapshot_;
@@ -59,19 +38,27 @@ SnapshotPtr SnapshotMaker::snapshot() {
   parts->last =
       newest.applied() == newest.floor() ? parts->eras.back().floor : newest.applied().boundary;
   parts->last.position = history_.position();
-  add_lapses(*parts);
-  add_erasures(*parts);
-  const std::pair state(rewrites, parts->erasure);
+  expired_.add_to(*parts);
+  const std::pair state(rewrites, parts->stamp.hash);
   if (std::exchange(memo_state_, state) != state || !memo_) memo_ = std::make_shared<NewestMemo>();
   parts->memo = memo_;
   return snapshot_ = std::make_shared<const Snapshot>(std::move(parts));
+}
+
+std::vector<HiddenRows> SnapshotMaker::expired_by(const RetentionSetting& setting,
+                                                  bool open_seal_too) {
+  if (setting == RetentionSetting{}) return {};
+  return expired_.expired_by(snapshot()->parts().pieces, setting, open_seal_too);
 }
 
 void SnapshotMaker::forget() {
   snapshot_ = nullptr;
   stretch_work_.clear();
   // The list would keep files that have been replaced from being removed.
-  if (files_.pieces && files_.state != state_of_files()) files_ = {};
+  if (files_.pieces && files_.state != state_of_files()) {
+    files_ = {};
+    expired_.forget_files();
+  }
 }
 
 std::function<void()> SnapshotMaker::stretch_work() {
@@ -105,10 +92,8 @@ void SnapshotMaker::list_files() {
     const Era& spans = history_.ingesters()[era]->era();
     add_pieces(era, {{}, (era < working ? spans.applied() : spans.sealed()).position()}, *pieces);
   }
-  const auto last_thinned = std::find_if(pieces->rbegin(), pieces->rend(), [](const Piece& piece) {
-    return piece.stored.header().expired_checksum != 0;
-  });
-  files_ = {state_of_files(), pieces, static_cast<size_t>(pieces->rend() - last_thinned)};
+  expired_.note_files(*pieces);
+  files_ = {state_of_files(), pieces};
 }
 
 // Those that end in `range`.
@@ -138,26 +123,6 @@ EraView SnapshotMaker::view_of(size_t era) const {
   return view;
 }
 
-// Spans that stand in for a damaged file are as old as that file.
-Duration SnapshotMaker::age_of(const Piece& piece) const {
-  const Era::Entries& entries = history_.ingesters()[piece.era]->era().entries();
-  const auto whole = entries.lower_bound(piece.stored.range().last);
-  return history_.age_of(piece.era,
-                         (whole != entries.end() ? whole->second.stored : piece.stored).header());
-}
-
-size_t SnapshotMaker::count_as_old_as(const PieceList& pieces, Duration age) const {
-  const auto is_as_old = [&](const Piece& piece) { return age_of(piece) >= age; };
-  size_t count = std::ranges::partition_point(pieces, is_as_old) - pieces.begin();
-  // Whole seals only, or rows would come back when their live spans became one younger file.
-  while (count > 0 && !pieces[count - 1].stored.file &&
-         !pieces[count - 1].stored.header().closes_seal() &&
-         (count == pieces.size() || pieces[count].era == pieces[count - 1].era)) {
-    --count;
-  }
-  return count;
-}
-
 // For the last era of `parts`.
 void SnapshotMaker::add_stretch(SnapshotParts& parts, uint64_t& stages) {
   const std::shared_ptr<ResolvedSpans>& copies = history_.resolved(parts.eras.size() - 1);
@@ -175,7 +140,7 @@ void SnapshotMaker::add_stretch(SnapshotParts& parts, uint64_t& stages) {
     const bool thinned = oldest->stored.file && oldest->stored.file->name().thinned != 0;
     if (!options.retention_awaited || thinned) {
       const Retention retention(options);
-      const Duration age = age_of(*oldest);
+      const Duration age = expired_.age_of(*oldest);
       doubt->expired = [retention, age, catalog = parts.catalog](SeriesId series) {
         return retention.expired(catalog->name(series), age);
       };
@@ -186,94 +151,6 @@ void SnapshotMaker::add_stretch(SnapshotParts& parts, uint64_t& stages) {
   parts.eras.back().stretch.emplace(doubt->stretch).resolve =
       std::bind_front(&StretchResolver::resolve, resolver);
   stretch_work_.emplace_back([resolver] { resolver->resolve_files(); });
-}
-
-bool SnapshotMaker::hides_expired_rows() const {
-  return retention_known_ || !history_.context().options.retention_awaited;
-}
-
-// Each replica erases in its own time, and a peer may supply a file that is thinned already. So
-// readers hide whatever has expired by the snapshot's position, and all replicas answer alike.
-void SnapshotMaker::add_lapses(SnapshotParts& parts) {
-  const StoreOptions& options = history_.context().options;
-  if (!hides_expired_rows()) return;
-  const RetentionSetting setting{options.retention, options.retention_rules};
-  std::vector<std::pair<size_t, uint64_t>> ends;
-  for (const Duration age : lengths_in(setting)) {
-    const size_t count = count_as_old_as(parts.pieces, age);
-    if (count == (ends.empty() ? 0 : ends.back().first)) continue;
-    ends.emplace_back(count, Retention(setting).stage(age));
-    const Piece& last = parts.pieces[count - 1];
-    parts.lapses.push_back(
-        {history_.shown(last.era, last.stored.range().last), expired_at(setting, age)});
-  }
-  if (ends != files_.lapse_ends) {
-    files_.overdue = false;
-    files_.hidden_ahead.clear();
-    size_t next = 0;
-    for (const auto& [end, stage] : ends) {
-      for (; next < end; ++next) {
-        const Stored& stored = parts.pieces[next].stored;
-        if (stored.file && stored.file->name().thinned == stage) continue;
-        files_.overdue = true;
-        add_hidden(parts.pieces[next], files_.hidden_ahead);
-      }
-    }
-    files_.lapse_ends = std::move(ends);
-  }
-  if (!files_.overdue) parts.lapses.clear();
-  parts.hidden_ahead = files_.hidden_ahead;
-}
-
-void SnapshotMaker::add_hidden(const Piece& piece, std::vector<HiddenAhead>& hidden) const {
-  const SpanHeader& header = piece.stored.header();
-  const int64_t after_ns = history_.ingesters()[piece.era]->era().ahead_after_ns(header.last);
-  if (header.max_time_ns > after_ns || header.expired_checksum != 0) {
-    hidden.push_back({piece, after_ns});
-  }
-}
-
-void SnapshotMaker::add_erased(SnapshotParts& parts, size_t era, const Mark& through,
-                               std::function<bool(const SeriesView&)> expired) const {
-  const SeriesId series_end = parts.has_plant_ids ? through.series : parts.series_count;
-  parts.erased.push_back({history_.ingesters()[era]->era().plausible_through_ns(through.boundary),
-                          series_end, std::move(expired)});
-  // Positive as a BIGINT.
-  parts.erasure = checksum(wire::encode(std::pair(era, through.position())), parts.erasure) / 4 + 1;
-}
-
-void SnapshotMaker::add_erasures(SnapshotParts& parts) const {
-  const size_t era = history_.first_kept_era();
-  const Era& spans = history_.ingesters()[era]->era();
-  if (spans.floor().position() > spans.origin()) add_erased(parts, era, spans.floor(), nullptr);
-  for (size_t earlier = 0; earlier < era; ++earlier) {
-    for (const auto& [last, entry] : history_.ingesters()[earlier]->era().entries()) {
-      add_hidden({entry.stored, earlier}, parts.hidden_ahead);
-    }
-  }
-
-  const StoreOptions& options = history_.context().options;
-  const RetentionSetting own{options.retention, options.retention_rules};
-  if (hides_expired_rows()) {
-    add_erasures_by(own, SIZE_MAX, parts);
-  } else if (!own.rules.empty()) {
-    add_erasures_by(own, files_.thinned_count, parts);
-  }
-  for (const RetentionSetting& setting : earlier_retention_) {
-    if (setting != own && !setting.rules.empty())
-      add_erasures_by(setting, files_.thinned_count, parts);
-  }
-}
-
-// In no more than the first `count_max` pieces.
-void SnapshotMaker::add_erasures_by(const RetentionSetting& setting, size_t count_max,
-                                    SnapshotParts& parts) const {
-  for (const Duration age : lengths_in(setting)) {
-    const size_t count = std::min(count_as_old_as(parts.pieces, age), count_max);
-    if (count == 0) continue;
-    const Piece& last = parts.pieces[count - 1];
-    add_erased(parts, last.era, end_of(last.stored.header()), expired_at(setting, age));
-  }
 }
 
 }  // namespace weir::storage

@@ -2,45 +2,192 @@
 
 #include "base/time.h"
 #include "span/ahead.h"
+#include "span/thinned.h"
 
 namespace weir::storage {
 namespace {
 
 // In the ids of the era's lineage.
-Result<std::vector<StampedAhead>> read_ahead(const SnapshotParts& parts, size_t era) {
+Result<std::vector<StampedAhead>> read_ahead(const SnapshotParts& parts, size_t era,
+                                             bool untimed_too) {
   std::vector<StampedAhead> list = *parts.eras[era].erased_ahead;
+  const auto add_erased = [&](const Stored& stored) {
+    Status read = add_erased_ahead(list, *stored.span);
+    if (untimed_too) read.Update(add_untimed(list, stored.span));
+    return read.ok() ? read : stored.blame(read);
+  };
   for (const Piece& piece : parts.pieces) {
-    if (piece.era != era) continue;
-    const Status read = add_erased_ahead(list, *piece.stored.span);
-    if (!read.ok()) return piece.stored.blame(read);
+    if (piece.era == era) WEIR_TRY(add_erased(piece.stored));
   }
   for (const HiddenAhead& hidden : parts.hidden_ahead) {
     if (hidden.piece.era != era) continue;
     const Stored& stored = hidden.piece.stored;
-    Status read = add_ahead(list, stored.span, hidden.after_ns);
-    read.Update(add_erased_ahead(list, *stored.span));
+    const Status read = add_ahead(list, stored.span, hidden.after_ns);
     if (!read.ok()) return stored.blame(read);
+    WEIR_TRY(add_erased(stored));
   }
+  if (!untimed_too) std::erase_if(list, is_untimed);
   return list;
+}
+
+Range shown_range(const SnapshotParts& parts, const Piece& piece) {
+  const EraView& era = parts.eras[piece.era];
+  return {era.shown(piece.stored.range().after), era.shown(piece.stored.range().last)};
+}
+
+// A mark of 0.2.0 says only that something was missing. If this copy has erased by the same means,
+// the guard of what it has erased reaches far past what was only hidden.
+ErasureStamp stamp_of_earlier_release(const SnapshotParts& parts, uint64_t marked) {
+  if (marked == 0 || parts.thinned_through > Position{}) return {};
+  if (parts.has_had_rules) return {.by_rules = parts.last.position};
+  return {.of_all = parts.erased.empty() ? parts.last.position : Position{}};
+}
+
+// The hash of 0.2.0 does not tell two settings apart, and has nothing of a rule that is unknown.
+bool is_unchanged(const SnapshotParts& parts, const MarkedErasure& marked) {
+  if (!marked.of_earlier_release) return marked.erasure == parts.stamp.pack();
+  return marked.erasure == parts.erasure && parts.lifted.empty() &&
+         (marked.erasure != 0 || parts.thinned_through == Position{});
 }
 
 }  // namespace
 
-Result<std::shared_ptr<const ErasedRows>> ErasedRows::of(const SnapshotParts& parts, Status lack,
-                                                         std::string remedy) {
-  auto rows = std::make_shared<ErasedRows>();
-  rows->lack_ = std::move(lack);
-  rows->remedy_ = std::move(remedy);
-  rows->catalog_ = parts.catalog;
-  rows->erased_ = parts.erased;
-  for (size_t era = 0; era < parts.eras.size(); ++era) {
-    WEIR_ASSIGN(const std::vector<StampedAhead> list, read_ahead(parts, era));
-    for (const StampedAhead& entry : list) {
-      const std::optional<SeriesId> series = parts.eras[era].ids->to_store(entry.series);
-      if (series) rows->ahead_[*series].push_back(entry);
-    }
+ErasedRows::ErasedRows(const SnapshotParts& parts, Status lack, std::string remedy)
+    : earlier_(parts.guard),
+      lack_(std::move(lack)),
+      remedy_(std::move(remedy)),
+      source_(parts.source),
+      catalog_(parts.catalog) {}
+
+Result<ErasedRows::Ptr> ErasedRows::of(const SnapshotParts& parts, Status lack,
+                                       std::string remedy) {
+  auto rows = std::make_shared<ErasedRows>(parts, std::move(lack), std::move(remedy));
+  WEIR_TRY(rows->add_erased(parts, false));
+  return rows;
+}
+
+Result<ErasedRows::Ptr> ErasedRows::for_query(const SnapshotParts& parts,
+                                              const std::optional<MarkedErasure>& marked) {
+  // Release 0.1.0 said nothing of erasures in its marks.
+  const bool may_be_first_release = marked && marked->of_earlier_release && marked->erasure == 0;
+  const bool has_changed = marked && !is_unchanged(parts, *marked);
+  if (!has_changed && parts.unconfirmed.empty()) return nullptr;
+
+  auto rows = std::make_shared<ErasedRows>(
+      parts, refused("retention has erased rows since the mark was taken, or was hiding some then"),
+      "restore a backup");
+  rows->add_unconfirmed(parts);
+  if (has_changed) {
+    WEIR_TRY(rows->add_erased(parts, may_be_first_release));
+    WEIR_TRY(rows->add_missing_at_mark(parts, *marked));
   }
   return rows;
+}
+
+void ErasedRows::add_unconfirmed(const SnapshotParts& parts) {
+  auto piece = parts.pieces.begin();
+  for (const auto& [lapse, stage] : parts.unconfirmed) {
+    Unconfirmed rows{.expired = lapse.expired};
+    for (; piece != parts.pieces.end(); ++piece) {
+      const Range range = shown_range(parts, *piece);
+      if (range.after >= lapse.through) break;
+      const Stored& stored = piece->stored;
+      if (!stored.file || stored.file->name().thinned != stage) {
+        rows.from_ns = std::min(rows.from_ns, stored.header().min_time_ns);
+        rows.to_ns = std::max(rows.to_ns, stored.header().max_time_ns);
+      }
+      if (range.last > lapse.through) break;  // a shorter length may reach further into it
+    }
+    if (rows.from_ns <= rows.to_ns) unconfirmed_.push_back(std::move(rows));
+  }
+}
+
+Status ErasedRows::add_erased(const SnapshotParts& parts, bool untimed_too) {
+  erased_ = parts.erased;
+  for (size_t era = 0; era < parts.eras.size(); ++era) {
+    WEIR_ASSIGN(const std::vector<StampedAhead> list, read_ahead(parts, era, untimed_too));
+    add_ahead_of(parts.eras[era], list, nullptr);
+  }
+  for (const auto& [lapse, stage] : parts.formerly_hidden) {
+    WEIR_TRY(add_stored(parts, {{}, lapse.through}, lapse.expired, stage));
+  }
+  return add_erased_by_unknown_rules(parts);
+}
+
+// The record of a rule may be lost, or be from before there was one. The files still tell.
+Status ErasedRows::add_erased_by_unknown_rules(const SnapshotParts& parts) {
+  LostSeries search;
+  std::optional<int64_t> through_ns;
+  for (const Piece& piece : parts.pieces) {
+    const Stored& stored = piece.stored;
+    if (stored.header().expired_checksum == 0 ||
+        (stored.file && std::ranges::count(parts.known_stages, stored.file->name().thinned) > 0)) {
+      continue;
+    }
+    const Status read = search.look_at(stored.span, [](const SeriesName&) { return true; });
+    if (!read.ok()) return stored.blame(read);
+    through_ns = std::max(through_ns, std::optional(stored.header().last.wall_ns));
+  }
+  if (!through_ns) return ok();
+  erased_.push_back(
+      {plausible_until(*through_ns), parts.series_count,
+       [lost = search.lost()](const SeriesView& name) { return lost.contains(name.copy()); }});
+  return ok();
+}
+
+// This copy may have rows that the mark's lacked: the retention has been lengthened before they
+// were erased, or they have been restored, or the mark is from the other site.
+Status ErasedRows::add_missing_at_mark(const SnapshotParts& parts, const MarkedErasure& marked) {
+  const ErasureStamp then = marked.of_earlier_release
+                                ? stamp_of_earlier_release(parts, marked.erasure)
+                                : ErasureStamp::unpack(marked.erasure);
+  // Rounded as the mark's positions are.
+  const ErasureStamp gone =
+      ErasureStamp::unpack(ErasureStamp{parts.stamp.of_all, parts.thinned_through}.pack());
+  if (then.of_all > gone.of_all) {
+    WEIR_TRY(add_stored(parts, {parts.stamp.of_all, then.of_all}, nullptr));
+  }
+  if (then.by_rules <= gone.by_rules) return ok();
+  if (!parts.has_had_rules) {
+    return add_stored(parts, {parts.thinned_through, then.by_rules}, nullptr);
+  }
+  for (const Lapse& lapse : parts.lifted) {
+    const Range range{parts.thinned_through, std::min(lapse.through, then.by_rules)};
+    WEIR_TRY(add_stored(parts, range, lapse.expired));
+  }
+  return ok();
+}
+
+// Counts the rows that were written in `shown` as erased, if `expired` picks their series. Files
+// with `stage` in their names have none.
+Status ErasedRows::add_stored(const SnapshotParts& parts, Range shown, const Picks& expired,
+                              std::optional<uint64_t> stage) {
+  if (shown.after >= shown.last) return ok();
+  std::vector<const Piece*> pieces;
+  for (const Piece& piece : parts.pieces) {
+    const bool has_none = piece.stored.file && piece.stored.file->name().thinned == stage;
+    if (!has_none && shown_range(parts, piece).overlaps(shown)) pieces.push_back(&piece);
+  }
+  if (pieces.empty()) return ok();
+  const int64_t through_ns = plausible_until(pieces.back()->stored.header().last.wall_ns);
+  erased_.push_back({through_ns, parts.series_count, expired});
+  std::vector<std::vector<StampedAhead>> by_era(parts.eras.size());
+  for (const Piece* piece : pieces) {
+    const Status read = add_ahead(by_era[piece->era], piece->stored.span, through_ns);
+    if (!read.ok()) return piece->stored.blame(read);
+  }
+  for (size_t era = 0; era < by_era.size(); ++era) {
+    add_ahead_of(parts.eras[era], by_era[era], expired);
+  }
+  return ok();
+}
+
+void ErasedRows::add_ahead_of(const EraView& era, const std::vector<StampedAhead>& list,
+                              const Picks& expired) {
+  for (const StampedAhead& entry : list) {
+    const std::optional<SeriesId> series = era.ids->to_store(entry.series);
+    if (series && (!expired || expired(catalog_->name(*series)))) ahead_[*series].push_back(entry);
+  }
 }
 
 Status ErasedRows::check(const Selection& selection) const {
@@ -60,7 +207,16 @@ Status ErasedRows::check_newest(const Selection& selection, const Rows& newest) 
 
 Status ErasedRows::check(SeriesId series, int64_t from_ns, int64_t to_ns) const {
   if (from_ns > to_ns) return ok();
+  if (earlier_) WEIR_TRY(earlier_->check(series, from_ns, to_ns));
   const SeriesView name = catalog_->name(series);
+  for (const Unconfirmed& rows : unconfirmed_) {
+    if (from_ns > rows.to_ns || to_ns < rows.from_ns || !rows.expired(name)) continue;
+    return refused(
+        "the retention of {} is not confirmed since an upgrade or a restore, and by it the rows "
+        "of '{} {}' up to {} may have expired. Run `weir retention {}`, and confirm it or correct "
+        "the setting. Until then, leave that series or those times out",
+        source_, name.key, name.field, format_wall(rows.to_ns), source_);
+  }
   const auto refuse = [&](const std::string& times) {
     return Status(lack_.code(),
                   fmt::format("{}, and this query may need some: those of '{} {}' {}. Leave that "
@@ -76,6 +232,7 @@ Status ErasedRows::check(SeriesId series, int64_t from_ns, int64_t to_ns) const 
   const auto found = ahead_.find(series);
   if (found == ahead_.end()) return ok();
   for (const StampedAhead& ahead : found->second) {
+    if (is_untimed(ahead)) return refuse("at any time, since release 0.1.0 did not note which");
     if (from_ns <= ahead.to_ns && to_ns >= ahead.from_ns) {
       return refuse(
           fmt::format("from {} to {}", format_wall(ahead.from_ns), format_wall(ahead.to_ns)));

@@ -1,7 +1,10 @@
-// Where a snapshot may lack rows because retention has erased them.
+// Where retention keeps a snapshot from giving the answer that its reader must get.
 //
-// For a series, that is all times up to kClockLeadMax after its last erased row was written, and
-// the times of its erased rows that were stamped further ahead (span/ahead.h).
+// Under a mark, that is where rows are erased, and where they were missing when the mark was taken.
+// For a series, those are all times up to kClockLeadMax after the last such row was written, and
+// the times of such rows that were stamped further ahead (span/ahead.h).
+//
+// For any reader, it is where stored rows may have expired by a retention that is not confirmed.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -12,23 +15,49 @@ namespace weir::storage {
 
 class ErasedRows {
  public:
-  // Reads the disk if rules have erased rows. `lack` says why the reader must not do without them.
-  static Result<std::shared_ptr<const ErasedRows>> of(const SnapshotParts& parts, Status lack,
-                                                      std::string remedy);
+  using Ptr = std::shared_ptr<const ErasedRows>;
 
-  // Each fails as `lack` does if such a row may be among those selected.
+  // Both read the disk if rules have erased rows, and keep any guard that `parts` has already.
+  // As Snapshot::guarded.
+  static Result<Ptr> of(const SnapshotParts& parts, Status lack, std::string remedy);
+  // As Snapshot::for_query. Null if nothing more is to be refused.
+  static Result<Ptr> for_query(const SnapshotParts& parts,
+                               const std::optional<MarkedErasure>& marked);
+
+  ErasedRows(const SnapshotParts& parts, Status lack, std::string remedy);
+
+  // Each fails if such a row may be among those selected.
   Status check(const Selection& selection) const;
   // Here, only the times from each series' row in `newest` on count.
   Status check_newest(const Selection& selection, const Rows& newest) const;
 
  private:
+  using Picks = std::function<bool(const SeriesView&)>;  // null picks all
+
+  struct Unconfirmed {
+    int64_t from_ns = std::numeric_limits<int64_t>::max();
+    int64_t to_ns = std::numeric_limits<int64_t>::min();
+    Picks expired;
+  };
+
+  void add_unconfirmed(const SnapshotParts& parts);
+  Status add_erased(const SnapshotParts& parts, bool untimed_too);
+  Status add_erased_by_unknown_rules(const SnapshotParts& parts);
+  Status add_missing_at_mark(const SnapshotParts& parts, const MarkedErasure& marked);
+  Status add_stored(const SnapshotParts& parts, Range shown, const Picks& expired,
+                    std::optional<uint64_t> stage = {});
+  void add_ahead_of(const EraView& era, const std::vector<StampedAhead>& list,
+                    const Picks& expired);
   Status check(SeriesId series, int64_t from_ns, int64_t to_ns) const;
 
+  Ptr earlier_;
   Status lack_;
   std::string remedy_;
+  std::string source_;
   std::shared_ptr<const Catalog> catalog_;
+  std::vector<Unconfirmed> unconfirmed_;
   std::vector<Erased> erased_;
-  absl::flat_hash_map<SeriesId, std::vector<StampedAhead>> ahead_;  // one for each era
+  absl::flat_hash_map<SeriesId, std::vector<StampedAhead>> ahead_;
 };
 
 }  // namespace weir::storage

@@ -22,6 +22,11 @@ size_t era_at(const SnapshotParts& parts, Position position) {
          parts.breaks.begin();
 }
 
+SnapshotPtr with_guard(SnapshotParts parts, ErasedRows::Ptr guard) {
+  parts.guard = std::move(guard);
+  return std::make_shared<const Snapshot>(std::make_shared<SnapshotParts>(std::move(parts)));
+}
+
 // Reads a piece's boundaries only when a position lies inside it, and once for a run of these.
 class BoundaryFinder {
  public:
@@ -74,22 +79,16 @@ bool Snapshot::had_series(SeriesId id, SeriesId registered) const {
   });
 }
 
-uint64_t Snapshot::erasure() const { return parts_->erasure; }
+uint64_t Snapshot::erasure() const { return parts_->stamp.pack(); }
 
-Result<SnapshotPtr> Snapshot::guarded_since(uint64_t marked) const {
-  // Rows that were only hidden may be back. Once some are erased, the guard reaches far past those.
-  if (marked != 0 && erasure() == 0) {
-    return refused(
-        "retention had taken out rows when the mark was taken, and this copy has them all");
-  }
-  if (marked == erasure()) return std::make_shared<const Snapshot>(parts_);
-  return guarded(refused("retention has erased rows since the mark was taken"), "restore a backup");
+Result<SnapshotPtr> Snapshot::for_query(const std::optional<MarkedErasure>& marked) const {
+  WEIR_ASSIGN(ErasedRows::Ptr guard, ErasedRows::for_query(*parts_, marked));
+  return guard ? with_guard(*parts_, std::move(guard)) : std::make_shared<const Snapshot>(parts_);
 }
 
 Result<SnapshotPtr> Snapshot::guarded(Status lack, std::string remedy) const {
-  auto parts = std::make_shared<SnapshotParts>(*parts_);
-  WEIR_ASSIGN(parts->guard, ErasedRows::of(*parts_, std::move(lack), std::move(remedy)));
-  return std::make_shared<const Snapshot>(std::move(parts));
+  WEIR_ASSIGN(ErasedRows::Ptr guard, ErasedRows::of(*parts_, std::move(lack), std::move(remedy)));
+  return with_guard(*parts_, std::move(guard));
 }
 
 Result<Rows> Snapshot::newest(const Selection& selection) const {

@@ -71,6 +71,12 @@ struct ShownBreak {
   LineageBreak facts;
 };
 
+// What Snapshot::erasure was when a mark was taken.
+struct MarkedErasure {
+  uint64_t erasure = 0;
+  bool of_earlier_release = false;  // 0.2.0 gave a mere hash, and 0.1.0 always 0
+};
+
 class Snapshot;
 using SnapshotPtr = std::shared_ptr<const Snapshot>;
 
@@ -109,12 +115,14 @@ class Snapshot {
   // Whether the series existed at this position, given what `registered` was there.
   bool had_series(SeriesId id, SeriesId registered) const;
 
-  // Changes whenever retention erases rows, and is 0 until it has. Replicas may differ in it.
+  // Says what retention has taken out (erasure_stamp.h), and is 0 until it has. Replicas may differ
+  // in it.
   uint64_t erasure() const;
-  // For a reader who wants the answers that it got when `erasure` was `marked`. If that has
-  // changed, each read of the result is `refused` if it may reach a row that has ever been erased,
-  // since such rows cannot say when they went.
-  Result<SnapshotPtr> guarded_since(uint64_t marked) const;
+  // A read of the result is `refused` if it may reach a stored row that has expired by
+  // a retention that is not confirmed. With `marked`, the reader wants the answers that it got
+  // under that erasure. If that has changed, a read is also refused if it may reach a row that was
+  // missing then, or has ever been erased, since such rows cannot say when they went.
+  Result<SnapshotPtr> for_query(const std::optional<MarkedErasure>& marked) const;
   // Each read of the result that may reach an erased row fails as `lack` does, and names `remedy`.
   Result<SnapshotPtr> guarded(Status lack, std::string remedy) const;
 
@@ -144,6 +152,9 @@ class Snapshot {
 
   // `landmarks` are of one history of `lineage`, in plant positions and any order.
   Result<Parting> parting_from(uint64_t lineage, std::vector<Landmark> landmarks) const;
+
+  // For the rest of this module.
+  const storage::SnapshotParts& parts() const { return *parts_; }
 
  private:
   Result<Rows> find_newest(const Selection& selection, bool plausible_first) const;

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <span>
 
+#include "store/read/erasure_stamp.h"
 #include "store/read/piece_list.h"
 #include "store/read/snapshot.h"
 
@@ -94,8 +95,17 @@ struct SnapshotParts {
   std::vector<Lapse> lapses;
   std::vector<Erased> erased;
   std::vector<HiddenAhead> hidden_ahead;
-  std::shared_ptr<const ErasedRows> guard;      // see Snapshot::guarded_since
-  uint64_t erasure = 0;                         // as Snapshot::erasure
+  uint64_t erasure = 0;  // a hash of where `erased` ends, which is all that a mark of 0.2.0 has
+  ErasureStamp stamp;
+  Position thinned_through;  // shown: the end of the last file that lacks rows
+  bool has_had_rules = false;
+  std::vector<Lapse> lifted;  // what settings with rules would hide that are not in force
+  // These two have each lapse with the stage that is in the name of a file that it has thinned.
+  std::vector<std::pair<Lapse, uint64_t>> formerly_hidden;  // among `lapses`, by former settings
+  // What a retention that waits to be confirmed may have hidden before. Longest first.
+  std::vector<std::pair<Lapse, uint64_t>> unconfirmed;
+  std::vector<uint64_t> known_stages;           // of all settings that are on record
+  std::shared_ptr<const ErasedRows> guard;      // see Snapshot::guarded
   std::shared_ptr<NewestMemo> memo;             // may be null
   std::shared_ptr<std::atomic<bool>> was_read;  // tells the store that bundles are worth making
 };

@@ -43,6 +43,97 @@ TEST_P(ExpiredRows, AreGoneFromAReplicaThatHasYetToEraseThemAlsoJustAfterItsStar
   EXPECT_NE(slow.store->snapshot()->erasure(), 0);
 }
 
+TEST_P(ExpiredRows, StayGoneFromAReplicaThatWasOffWhileTheRetentionWasLengthened) {
+  start(prompt);
+  start(slow);
+  slow.power_cycle();
+  slow.offer(part(chain.sealed, 0, 10));
+  prompt.offer(chain.sealed);
+  world.scheduler.run_for(10s);
+  const Table table = prompt.table();
+
+  for (Node* node : {&prompt, &slow}) {
+    node->options.retention = {};
+    node->options.retention_rules = {};
+    node->start();
+  }
+  // The one that is behind is the first to hear the other.
+  RetentionControl& late = slow.store->retention_control();
+  RetentionControl& early = prompt.store->retention_control();
+  late.heed({late.report(), early.report()}, 3);
+  early.heed({late.report(), early.report()}, 3);
+  slow.offer(chain.sealed);
+  EXPECT_EQ(slow.table(), table);
+  EXPECT_EQ(prompt.table(), table);
+  world.scheduler.run_for(10s);
+  EXPECT_EQ(slow.store->floor(), prompt.store->floor());
+
+  chain.add_seals(50);
+  slow.offer(chain.sealed);
+  world.scheduler.run_for(10s);
+  EXPECT_EQ(slow.table().size(), table.size() + 200);
+}
+
+TEST_P(ExpiredRows, StayGoneWhileAChangeWaitsButNoMoreExpire) {
+  start(slow);
+  slow.power_cycle();
+  slow.offer(chain.sealed);
+  const size_t rows = slow.table().size();
+  slow.options.retention = {};
+  slow.options.retention_rules = {{"b *", 1s}};
+  for (size_t restart = 0; restart < 3; ++restart) {
+    slow.start();
+    RetentionControl& control = slow.store->retention_control();
+    control.heed({control.report()}, 1);
+    ASSERT_TRUE(control.vote().pending());
+    chain.add_seals(10);
+    slow.offer(chain.sealed);
+    world.scheduler.run_for(5s);
+    EXPECT_EQ(slow.table().size(), rows + 40 * (restart + 1));
+  }
+}
+
+// Its peers had ended the retention long before it came so far.
+TEST_P(ExpiredRows, AreNotThoseThatALoneReplicaHidByAnOutdatedRecord) {
+  start(prompt);
+  start(slow);
+  prompt.options.retention = {};
+  prompt.options.retention_rules = {};
+  prompt.start();
+  RetentionControl& current = prompt.store->retention_control();
+  current.heed({current.report(), current.report()}, 3);
+  slow.power_cycle();
+  for (Node* node : {&prompt, &slow}) node->offer(chain.sealed);
+  RetentionControl& outdated = slow.store->retention_control();
+  outdated.heed({outdated.report()}, 3);
+  for (RetentionControl* control : {&current, &outdated, &current}) {
+    control->heed({current.report(), current.report(), outdated.report()}, 3);
+  }
+  EXPECT_EQ(prompt.table().size(), 200);
+  EXPECT_EQ(slow.table().size(), 200);
+}
+
+TEST_P(ExpiredRows, DoNotComeBackWhenACompactionIsLate) {
+  chain.add_seals(150);
+  (GetParam() ? slow.options.retention_rules.emplace_back("a *").keep : slow.options.retention) =
+      392s;
+  slow.options.retention_awaited = true;
+  slow.options.compact = false;
+  slow.start();
+  slow.store->retention_control().heed({slow.store->retention_control().report()}, 1);
+  world.scheduler.run_for(5s);
+  // It hears no peer, and so erases nothing.
+  slow.start();
+  slow.offer(chain.sealed);
+  const Table table = slow.table();
+  ASSERT_LT(table.size(), 800);
+  slow.options.compact = true;
+  slow.start();
+  world.scheduler.run_for(60s);
+  ASSERT_LT(slow.span_files().size(), 50);
+  EXPECT_EQ(slow.table(), table);
+}
+
 INSTANTIATE_TEST_SUITE_P(ByARule, ExpiredRows, testing::Bool());
 
 }  // namespace

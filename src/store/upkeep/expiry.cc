@@ -9,7 +9,9 @@ namespace weir::storage {
 void Expiry::expire() {
   const std::optional<Duration> keep = Retention(context_.options).longest();
   if (context_.options.retention_awaited) return;
-  if (!keep || busy_ || (!context_.options.journal && !pinned_after_)) return;
+  const Position expired = history_.snapshots().all_expired_through();
+  if ((!keep && expired == Position{}) || busy_ || (!context_.options.journal && !pinned_after_))
+    return;
   for (size_t era = 0; era <= history_.working_era(); ++era) {
     SpanIngester& ingester = *history_.ingesters()[era];
     const bool damaged = !ingester.era().damage().empty();
@@ -17,10 +19,12 @@ void Expiry::expire() {
     for (const auto& [last, entry] : ingester.era().entries()) {
       // Each expiry rewrites the ledger with all names, so the first file waits for company,
       // unless there is damage: peers that have expired a file can no longer repair it.
-      Duration age_min = floor || damaged ? *keep : *keep + *keep / 64;
-      if (era < history_.first_kept_era()) age_min = 0ns;
-      if (last > ingester.era().sealed().position() || last > pinned_after_.value_or(last) ||
-          history_.age_of(era, entry.stored.header()) < age_min) {
+      const Duration age = history_.age_of(era, entry.stored.header());
+      const bool is_due = history_.shown(era, last) <= expired ||
+                          (keep && (era < history_.first_kept_era() ||
+                                    age >= (floor || damaged ? *keep : *keep + *keep / 64)));
+      if (!is_due || last > ingester.era().sealed().position() ||
+          last > pinned_after_.value_or(last)) {
         break;
       }
       floor = end_of(entry.stored.header());

@@ -58,12 +58,13 @@ Result<Stored> MergeJob::perform(SegmentFolder& folder, const Catalog& catalog,
     return Stored{.span = std::move(merged)};
   }
   WEIR_ASSIGN(const MergedDraft merged, make_draft(folder, catalog, ids));
-  return folder.publish(merged.draft, range(), thinned);
+  return folder.publish(merged.draft, range());
 }
 
 Result<MergedDraft> MergeJob::make_draft(SegmentFolder& folder, const Catalog& catalog,
                                          const IdMap& ids) const {
-  WEIR_ASSIGN(const Draft draft, folder.begin_draft());
+  WEIR_ASSIGN(Draft draft, folder.begin_draft());
+  draft.thinned = thinned;
   const Result<uint64_t> fingerprint = write_and_check(
       draft, spans_of(inputs), options_of(*this, folder, catalog, ids), catalog, ids);
   if (fingerprint.ok()) return MergedDraft{draft, *fingerprint};

@@ -24,8 +24,8 @@ struct MergeJob {
 
   std::vector<Stored> inputs;
   SpanKind kind = SpanKind::sealed;  // a live merger is a bundle, and stays in memory
-  // For thinning: the new file's SpanFileName::thinned, and the series to leave out.
-  uint64_t thinned = 0;
+  uint64_t thinned = 0;              // for the new file's SpanFileName
+  // For thinning: the series to leave out.
   std::function<bool(const SeriesView&)> expired;
   int64_t ahead_after_ns = std::numeric_limits<int64_t>::max();  // as in MergeOptions
 };

@@ -23,6 +23,39 @@ uint64_t size_of(const std::vector<Stored>& spans) {
   return bytes;
 }
 
+// The one in the names of all the files, or 0.
+uint64_t shared_stage(const std::vector<Stored>& files) {
+  const uint64_t stage = files.front().file->name().thinned;
+  const auto has_it = [&](const Stored& stored) { return stored.file->name().thinned == stage; };
+  return std::ranges::all_of(files, has_it) ? stage : 0;
+}
+
+// A merger is as young as its last file, so it would show what has expired in the first. That file
+// also ages during the merge, which takes far less than the run's length.
+bool expire_alike(const History& history, size_t era, const std::vector<Stored>& run) {
+  const Retention retention(history.context().options);
+  const Duration oldest = history.age_of(era, run.front().header());
+  const Duration youngest = history.age_of(era, run.back().header());
+  return retention.stage(youngest) == retention.stage(oldest + (oldest - youngest));
+}
+
+// A file shows that it has lost a series by having none of its rows (span/thinned.h), and a merger
+// must still show that. A name tells only of the last setting that has thinned the file.
+bool are_thinned_alike(const std::vector<Stored>& run,
+                       const std::vector<RetentionSetting>& settings) {
+  const auto lacks_rows = [](const Stored& stored) {
+    return stored.header().expired_checksum != 0;
+  };
+  std::vector<RetentionSetting> with_rules;
+  for (const RetentionSetting& setting : settings) {
+    if (!setting.rules.empty() && std::ranges::count(with_rules, setting) == 0) {
+      with_rules.push_back(setting);
+    }
+  }
+  return std::ranges::none_of(run, lacks_rows) ||
+         (shared_stage(run) != 0 && with_rules.size() <= 1);
+}
+
 }  // namespace
 
 Merger::Merger(History& history, const DiskSpace& disk, const Expiry& expiry)
@@ -104,9 +137,14 @@ void Merger::compact() {
     if (ingester->era().held().file_bytes > 0) continue;
     // A doubted stretch would have to be resolved again, and readers would wait for that.
     std::vector<Stored> spans =
-        plan_compaction(ingester->era(), context_.options, history_.doubted(era));
+        plan_compaction(ingester->era(), context_.options, history_.doubted(era),
+                        [&](const std::vector<Stored>& run) {
+                          return expire_alike(history_, era, run) &&
+                                 are_thinned_alike(run, context_.retention_so_far);
+                        });
     if (spans.empty() || disk_.free_bytes < 3 * size_of(spans)) continue;
-    MergeJob job{std::move(spans)};
+    const uint64_t stage = shared_stage(spans);
+    MergeJob job{std::move(spans), SpanKind::sealed, stage};
     if (context_.copy_compacted && context_.runtime.now() >= compact_alone_until_) {
       return copy_compacted(era, job.range());
     }

@@ -17,7 +17,22 @@ constexpr Framing<uint16_t> kFirstFraming{"WEIRKEEP", 1};
 constexpr Framing<uint16_t> kFraming{"WEIRKEEP", 2};
 constexpr Duration kSaveAgainAfter = 5s;
 
-std::string path_in(const std::string& folder) { return folder + "/retention"; }
+// Those of a RetentionRecord that version 1 lacks.
+struct LaterFields {
+  bool restored = false;
+  bool suspended = false;
+  std::vector<HiddenRows> hidden;
+};
+
+std::string path_in(const std::string& folder) {
+  return folder + "/" + RetentionControl::kFileName;
+}
+
+Status write_record(FileSystem& fs, const std::string& folder, const RetentionRecord& record) {
+  return publish_file(fs, path_in(folder), kFraming.wrap(wire::encode(record)));
+}
+
+RetentionRecord record_of_backup() { return {.unproven = RetentionSetting{}, .restored = true}; }
 
 RetentionSetting setting_of(const StoreOptions& options) {
   return {options.retention, options.retention_rules};
@@ -43,12 +58,18 @@ Duration oldest_age(const History& history) {
 
 // Nothing in the files can tell the old setting from a typo that is close to it.
 std::optional<RetentionRecord> first_record(const History& history,
-                                            std::optional<RetentionRecord> saved) {
-  const bool is_backups = saved && saved->unproven == RetentionSetting{};
-  if (!is_backups && (saved || !has_rows(history))) return saved;
-  RetentionRecord assumed = saved.value_or(RetentionRecord{});
-  assumed.unproven = setting_of(history.context().options);
-  return assumed;
+                                            const RetentionControl::Saved& saved) {
+  const bool is_backups = saved.record && saved.record->unproven == RetentionSetting{};
+  if (!saved.record && !has_rows(history)) return std::nullopt;
+  RetentionRecord record = saved.record.value_or(RetentionRecord{});
+  if (is_backups || !saved.record) record.unproven = setting_of(history.context().options);
+  if (saved.is_first_version || !saved.record) {
+    // Those releases hid nothing without rules, and did not wait for a seal to close.
+    const RetentionSetting setting = record.unproven.value_or(record.setting);
+    if (!setting.rules.empty()) record.hidden = history.snapshots().expired_by(setting, true);
+    history.snapshots().forget();
+  }
+  return record;
 }
 
 // A rule that may now pick other series than when it was put in force must be confirmed again.
@@ -64,50 +85,68 @@ RetentionRecord from_first_version(RetentionRecord record) {
 
 }  // namespace
 
-Result<std::optional<RetentionRecord>> RetentionControl::load(FileSystem& fs,
-                                                              const std::string& folder) {
+Result<RetentionControl::Saved> RetentionControl::load(FileSystem& fs, const std::string& folder) {
   const Result<std::string> bytes = read_replicated_file(fs, path_in(folder));
-  if (absl::IsNotFound(bytes.status())) return std::nullopt;
+  if (absl::IsNotFound(bytes.status())) return Saved{};
   WEIR_TRY(bytes.status());
   if (const auto first = kFirstFraming.unwrap(*bytes, path_in(folder)); first.ok()) {
-    WEIR_ASSIGN(RetentionRecord record, wire::decode<RetentionRecord>(*first));
-    return from_first_version(std::move(record));
+    const std::string later_fields = wire::encode(LaterFields{});
+    WEIR_ASSIGN(RetentionRecord record,
+                wire::decode<RetentionRecord>(std::string(*first) + later_fields));
+    return Saved{from_first_version(std::move(record)), true};
   }
   const Result<std::string_view> body = kFraming.unwrap(*bytes, path_in(folder));
-  if (body.ok()) return wire::decode<RetentionRecord>(*body);
+  if (body.ok()) {
+    WEIR_ASSIGN(RetentionRecord record, wire::decode<RetentionRecord>(*body));
+    return Saved{std::move(record)};
+  }
   if (!absl::IsDataLoss(body.status())) return body.status();
   log::warning("{}, and must come from a peer", message_of(body.status()));
-  return std::nullopt;
+  return Saved{.is_damaged = true};
 }
 
 Status RetentionControl::remember_in_backup(FileSystem& fs, const std::string& folder,
                                             const std::vector<RetentionSetting>& settings) {
-  WEIR_ASSIGN(const std::optional<RetentionRecord> saved, load(fs, folder));
-  RetentionRecord record = saved.value_or(RetentionRecord{.unproven = RetentionSetting{}});
+  WEIR_ASSIGN(const Saved saved, load(fs, folder));
+  RetentionRecord record = saved.record.value_or(record_of_backup());
   const size_t known = record.earlier.size();
   for (const RetentionSetting& setting : settings) {
     if (setting.rules.empty() || std::ranges::count(record.earlier, setting) > 0) continue;
     record.earlier.push_back(setting);
   }
-  if (record.earlier.size() == known) return ok();
-  return publish_file(fs, path_in(folder), kFraming.wrap(wire::encode(record)));
+  return record.earlier.size() == known && !saved.is_damaged ? ok()
+                                                             : write_record(fs, folder, record);
 }
 
-RetentionControl::RetentionControl(History& history, std::optional<RetentionRecord> record,
-                                   std::string node)
+Status RetentionControl::check(FileSystem& fs, const std::string& folder) {
+  WEIR_ASSIGN(const Saved saved, load(fs, folder));
+  return saved.is_damaged ? corrupt("{} is damaged", path_in(folder)) : ok();
+}
+
+Status RetentionControl::note_restored(FileSystem& fs, const std::string& folder) {
+  return write_record(fs, folder, record_of_backup());
+}
+
+RetentionControl::RetentionControl(History& history, const Saved& saved, std::string node)
     : history_(history),
       node_(std::move(node)),
-      saved_(std::move(record)),
-      vote_(setting_of(history.context().options), first_record(history, saved_)) {
+      saved_(saved.is_first_version ? std::nullopt : saved.record),
+      vote_(setting_of(history.context().options), first_record(history, saved)) {
   tell_snapshots();
 }
 
 RetentionReport RetentionControl::report() const {
-  return {vote_.own(), vote_.in_force(), has_rows(history_)};
+  return {vote_.own(), vote_.in_force(), has_rows(history_), expired()};
+}
+
+std::vector<HiddenRows> RetentionControl::expired() const {
+  const std::optional<RetentionRecord>& record = vote_.in_force();
+  if (!record || record->unproven || record->suspended) return {};
+  return history_.snapshots().expired_by(record->setting, false);
 }
 
 void RetentionControl::heed(const std::vector<RetentionReport>& heard, size_t replica_count) {
-  vote_.count(heard, replica_count);
+  vote_.count(heard, replica_count, expired());
   follow();
 }
 
@@ -129,7 +168,9 @@ void RetentionControl::follow() {
   const bool awaited = !vote_.followed();
   // Readers of a doubted stretch must know the rules that have probably thinned its files.
   const RetentionSetting setting = in_force->unproven.value_or(in_force->setting);
-  if (awaited == options.retention_awaited && setting == setting_of(options)) return;
+  if (awaited == options.retention_awaited && setting == setting_of(options) && told_ == in_force) {
+    return;
+  }
   options.retention = setting.keep;
   options.retention_rules = setting.rules;
   options.retention_awaited = awaited;
@@ -148,11 +189,15 @@ std::vector<RetentionSetting> RetentionControl::settings_so_far() const {
 void RetentionControl::tell_snapshots() {
   std::vector<RetentionSetting> settings = history_.context().retention_so_far = settings_so_far();
   settings.push_back(vote_.own());
-  history_.snapshots().set_earlier_retention(std::move(settings));
-  const RetentionRecord record = vote_.in_force().value_or(RetentionRecord{});
-  // This node's own settings must agree, or its record may be that of an old disk.
-  history_.snapshots().set_retention_known(vote_.in_force() && !record.unproven &&
-                                           record.setting == vote_.own());
+  told_ = vote_.in_force();
+  const RetentionRecord record = told_.value_or(RetentionRecord{});
+  history_.snapshots().set_retention(
+      {.so_far = std::move(settings),
+       // This node's own settings must agree, or its record may be that of an old disk.
+       .known = told_ && !record.unproven && !record.suspended && record.setting == vote_.own(),
+       .unconfirmed = record.unproven ? std::optional(vote_.own()) : std::nullopt,
+       .restored = record.restored,
+       .hidden = record.hidden});
 }
 
 // Expiry does not wait for this, since on a full disk it must come first.
@@ -163,8 +208,9 @@ void RetentionControl::save() {
   save_at_ = Duration::max();
   context.runtime.offload(
       context.lanes.files,
-      [&fs = context.fs, path = path_in(context.options.folder),
-       bytes = kFraming.wrap(wire::encode(*record))] { return publish_file(fs, path, bytes); },
+      [&fs = context.fs, folder = context.options.folder, record = *record] {
+        return write_record(fs, folder, record);
+      },
       lifetime_.guard([this, &context, record](const Status& status) {
         if (status.ok()) saved_ = record;
         save_at_ = context.runtime.now() + (status.ok() ? 0s : kSaveAgainAfter);

@@ -14,18 +14,29 @@ class History;
 
 class RetentionControl {
  public:
-  // Blocks on the disk. Empty if the file is missing or damaged.
-  static Result<std::optional<RetentionRecord>> load(FileSystem& fs, const std::string& folder);
+  static constexpr const char* kFileName = "retention";
+
+  struct Saved {
+    std::optional<RetentionRecord> record;  // empty if the file is missing or damaged
+    bool is_first_version = false;
+    bool is_damaged = false;
+  };
+
+  // Blocks on the disk.
+  static Result<Saved> load(FileSystem& fs, const std::string& folder);
+  static Status check(FileSystem& fs, const std::string& folder);
 
   // Blocks on the disk. Adds `settings` to those that a backup remembers as having thinned files.
   // They come back with a restore, but none comes into force.
   static Status remember_in_backup(FileSystem& fs, const std::string& folder,
                                    const std::vector<RetentionSetting>& settings);
+  // Blocks on the disk. For a folder into which a backup is about to be copied, which may lack
+  // the file.
+  static Status note_restored(FileSystem& fs, const std::string& folder);
 
-  // A store with rows and no `record` was upgraded or restored. It erases nothing until a peer's
+  // A store with rows and no record was upgraded or restored. It erases nothing until a peer's
   // record has come, or the setting has been confirmed.
-  RetentionControl(storage::History& history, std::optional<RetentionRecord> record,
-                   std::string node);
+  RetentionControl(storage::History& history, const Saved& saved, std::string node);
   RetentionControl(const RetentionControl&) = delete;
 
   const storage::RetentionVote& vote() const { return vote_; }
@@ -40,6 +51,7 @@ class RetentionControl {
   std::vector<Alarm> alarms() const;
 
  private:
+  std::vector<HiddenRows> expired() const;
   void follow();
   void tell_snapshots();
   void save();
@@ -47,6 +59,7 @@ class RetentionControl {
   storage::History& history_;
   std::string node_;
   std::optional<RetentionRecord> saved_;
+  std::optional<RetentionRecord> told_;  // to the snapshots
   storage::RetentionVote vote_;
   Duration save_at_ = Duration::min();  // no sooner; never while one is under way
   Lifetime lifetime_;

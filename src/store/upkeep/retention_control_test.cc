@@ -84,7 +84,8 @@ TEST_F(RetentionControlTest, RowsThatWaitBehindAGapAreRowsToo) {
 TEST_F(RetentionControlTest, ARuleThatWasConfirmedWhilePatternsMatchedBytesWaitsAgain) {
   const RetentionSetting setting{60s, {{"? *", 20s}}};
   fill_under({});
-  const std::string record = wire::encode(RetentionRecord{.setting = setting});
+  std::string record = wire::encode(RetentionRecord{.setting = setting});
+  record.resize(record.size() - 3);  // version 1 lacks the last three fields
   ASSERT_EQ(publish_file(node.machine.disk, "data/retention",
                          Framing<uint16_t>{"WEIRKEEP", 1}.wrap(record)),
             ok());
@@ -163,7 +164,21 @@ TEST_F(RetentionControlTest, ReadsTheFirstVersionOfItsFile) {
             ok());
   const RetentionRecord record{
       1, {3ns, {{"a *", 2ns}}}, {{0ns, {{"b *", 1ns}}}}, RetentionSetting{1ns}};
-  EXPECT_EQ(must(RetentionControl::load(node.machine.disk, "data")), record);
+  EXPECT_EQ(must(RetentionControl::load(node.machine.disk, "data")).record, record);
+}
+
+TEST_F(RetentionControlTest, ReadsAndWritesTheSecondVersionOfItsFile) {
+  const RetentionRecord record{.version = 1,
+                               .setting = {3ns, {{"a *", 2ns}}},
+                               .earlier = {{0ns, {{"b *", 1ns}}}},
+                               .unproven = RetentionSetting{1ns},
+                               .restored = true,
+                               .hidden = {{{1ns}, 1ns, {0, Position{9}}}}};
+  control().heed({{.in_force = record}}, 3);
+  world.scheduler.run_for(1s);
+  EXPECT_EQ(to_hex(must(read_file(node.machine.disk, "data/retention"))),
+            to_hex(golden("store-retention-2.bin")));
+  EXPECT_EQ(must(RetentionControl::load(node.machine.disk, "data")).record, record);
 }
 
 }  // namespace

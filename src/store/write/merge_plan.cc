@@ -58,7 +58,8 @@ std::vector<Stored> plan_bundle(const Era& era) {
   return {};
 }
 
-std::vector<Stored> plan_compaction(const Era& era, const StoreOptions& options, Range left_alone) {
+std::vector<Stored> plan_compaction(const Era& era, const StoreOptions& options, Range left_alone,
+                                    absl::FunctionRef<bool(const std::vector<Stored>&)> may_merge) {
   const std::optional<Duration> shortest_retention = Retention(options).shortest();
   const uint64_t margin = era.complete() ? 0 : kSealsLeftAlone;
   for (const uint64_t seals : {512, 64, 8}) {
@@ -74,7 +75,7 @@ std::vector<Stored> plan_compaction(const Era& era, const StoreOptions& options,
       if (run.empty() && header.seals_before % seals != 0) continue;
       run.push_back(entry.stored);
       if (run.size() > 1 && header.seals_after == run.front().header().seals_before + seals &&
-          fits_one_file(run, shortest_retention)) {
+          fits_one_file(run, shortest_retention) && may_merge(run)) {
         return run;
       }
     }
@@ -97,6 +98,13 @@ std::optional<Duration> Retention::shortest() const {
     if (rule.keep > 0ns) shortest = std::min(rule.keep, shortest.value_or(rule.keep));
   }
   return shortest;
+}
+
+std::set<Duration, std::greater<>> Retention::lengths() const {
+  std::set<Duration, std::greater<>> lengths;
+  for (const RetentionRule& rule : rules_) lengths.insert(rule.keep);
+  lengths.erase(0ns);
+  return lengths;
 }
 
 Duration Retention::keep_of(const SeriesView& name) const {

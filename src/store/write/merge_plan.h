@@ -13,8 +13,10 @@ std::vector<Stored> plan_seal(const Era& era, Position after);
 // The newest live spans, once there are 16 of them, and again at 256.
 std::vector<Stored> plan_bundle(const Era& era);
 // The files of 8, 64 or 512 seals that begin at a multiple of that count, so that whatever two
-// replicas make nests or is disjoint. Files that overlap `left_alone` are in no run.
-std::vector<Stored> plan_compaction(const Era& era, const StoreOptions& options, Range left_alone);
+// replicas make nests or is disjoint. Files that overlap `left_alone` are in no run, and a run is
+// given only if `may_merge` says so.
+std::vector<Stored> plan_compaction(const Era& era, const StoreOptions& options, Range left_alone,
+                                    absl::FunctionRef<bool(const std::vector<Stored>&)> may_merge);
 
 // Answers for rows whose write is `age` old.
 class Retention {
@@ -26,6 +28,8 @@ class Retention {
   // After this, no series is kept. Empty if some are kept for ever.
   std::optional<Duration> longest() const;
   std::optional<Duration> shortest() const;
+  // Longest first, without "for ever".
+  std::set<Duration, std::greater<>> lengths() const;
 
   // Duration::max() is for ever.
   Duration keep_of(const SeriesView& name) const;

@@ -11,6 +11,7 @@ namespace {
 void note_ahead(std::vector<StampedAhead>& list, const SpanPtr& span, int64_t after_ns) {
   Status read = add_ahead(list, span, after_ns);
   read.Update(add_erased_ahead(list, *span));
+  read.Update(add_untimed(list, span));
   const SpanHeader& header = span->header();
   if (read.ok() || header.max_time_ns <= after_ns) return;
   for (SeriesId series = 0; series < header.series_after; ++series) {

@@ -1,0 +1,250 @@
+#include "store/lineage/expired_rows.h"
+
+#include "base/hash.h"
+#include "base/wire.h"
+#include "store/lineage/history.h"
+#include "store/write/merge_plan.h"
+
+namespace weir::storage {
+namespace {
+
+auto expired_at(const Retention& retention, Duration age) {
+  return [retention, age](const SeriesView& name) { return retention.expired(name, age); };
+}
+
+void raise(Position& position, Position to) { position = std::max(position, to); }
+
+}  // namespace
+
+void ExpiredRows::set_facts(Facts facts) {
+  facts_ = std::move(facts);
+  known_stages_.clear();
+  for (const RetentionSetting& setting : facts_.so_far) {
+    const Retention retention(setting);
+    for (const Duration age : retention.lengths()) known_stages_.push_back(retention.stage(age));
+  }
+}
+
+void ExpiredRows::note_files(const std::vector<Piece>& files) {
+  const auto last_thinned = std::find_if(files.rbegin(), files.rend(), [](const Piece& piece) {
+    return piece.stored.header().expired_checksum != 0;
+  });
+  files_ = {.thinned_count = static_cast<size_t>(files.rend() - last_thinned)};
+}
+
+void ExpiredRows::add_to(SnapshotParts& parts) {
+  if (hides()) add_lapses(parts);
+  add_floor(parts);
+  add_erasures(parts);
+  facts_.unconfirmed ? add_unconfirmed(parts) : add_formerly_hidden(parts);
+  if (files_.thinned_count > 0) {
+    parts.thinned_through = shown_end(parts.pieces[files_.thinned_count - 1]);
+    raise(parts.stamp.by_rules, parts.thinned_through);
+  }
+  // Two settings may have reached the same positions.
+  parts.known_stages = known_stages_;
+  parts.stamp.hash = checksum(wire::encode(own_setting().rules), parts.erasure);
+}
+
+bool ExpiredRows::hides() const {
+  return facts_.known || !history_.context().options.retention_awaited;
+}
+
+RetentionSetting ExpiredRows::own_setting() const {
+  const StoreOptions& options = history_.context().options;
+  return {options.retention, options.retention_rules};
+}
+
+Position ExpiredRows::shown_end(const Piece& piece) const {
+  return history_.shown(piece.era, piece.stored.range().last);
+}
+
+// Spans that stand in for a damaged file are as old as that file.
+Duration ExpiredRows::age_of(const Piece& piece) const {
+  const Era::Entries& entries = history_.ingesters()[piece.era]->era().entries();
+  const auto whole = entries.lower_bound(piece.stored.range().last);
+  return history_.age_of(piece.era,
+                         (whole != entries.end() ? whole->second.stored : piece.stored).header());
+}
+
+size_t ExpiredRows::count_as_old_as(const PieceList& pieces, Duration age) const {
+  const auto is_as_old = [&](const Piece& piece) { return age_of(piece) >= age; };
+  return std::ranges::partition_point(pieces, is_as_old) - pieces.begin();
+}
+
+// Whole seals only, or rows would come back when their live spans became one younger file.
+size_t ExpiredRows::count_expired(const PieceList& pieces, Duration age) const {
+  size_t count = count_as_old_as(pieces, age);
+  while (count > 0 && !pieces[count - 1].stored.file &&
+         !pieces[count - 1].stored.header().closes_seal() &&
+         (count == pieces.size() || pieces[count].era == pieces[count - 1].era)) {
+    --count;
+  }
+  return count;
+}
+
+void ExpiredRows::add_lapses(SnapshotParts& parts) {
+  const Retention retention(own_setting());
+  std::vector<std::pair<size_t, uint64_t>> ends;
+  for (const Duration age : retention.lengths()) {
+    const size_t count = count_expired(parts.pieces, age);
+    if (count == (ends.empty() ? 0 : ends.back().first)) continue;
+    ends.emplace_back(count, retention.stage(age));
+    parts.lapses.push_back({shown_end(parts.pieces[count - 1]), expired_at(retention, age)});
+  }
+  if (ends != files_.lapse_ends) {
+    files_.overdue = false;
+    files_.hidden_ahead.clear();
+    size_t next = 0;
+    for (const auto& [end, stage] : ends) {
+      for (; next < end; ++next) {
+        const Stored& stored = parts.pieces[next].stored;
+        if (stored.file && stored.file->name().thinned == stage) continue;
+        files_.overdue = true;
+        add_hidden(parts.pieces[next], files_.hidden_ahead);
+      }
+    }
+    files_.lapse_ends = std::move(ends);
+  }
+  if (!files_.overdue) parts.lapses.clear();
+  parts.hidden_ahead = files_.hidden_ahead;
+}
+
+std::vector<HiddenRows> ExpiredRows::expired_by(const PieceList& pieces,
+                                                const RetentionSetting& setting,
+                                                bool open_seal_too) const {
+  std::vector<HiddenRows> hidden;
+  const size_t era = history_.first_kept_era();
+  const Era& oldest = history_.ingesters()[era]->era();
+  const SpanHeader erased{.last = oldest.floor().boundary};
+  for (const Duration age : Retention(setting).lengths()) {
+    const size_t count = open_seal_too ? count_as_old_as(pieces, age) : count_expired(pieces, age);
+    if (count > 0) {
+      const Piece& last = pieces[count - 1];
+      hidden.push_back({setting, age, {last.era, last.stored.range().last}});
+    } else if (erased.last.position > oldest.origin() && history_.age_of(era, erased) >= age) {
+      // A plant's node may also have dropped younger files, for lack of room.
+      hidden.push_back({setting, age, {era, erased.last.position}});
+    }
+  }
+  return hidden;
+}
+
+// No further than the store has come.
+Position ExpiredRows::shown(EraPosition position) const {
+  if (position.era > history_.working_era()) return history_.position();
+  const Era& era = history_.ingesters()[position.era]->era();
+  return history_.shown(position.era, std::min(position.position, era.read_through()));
+}
+
+Position ExpiredRows::all_expired_through() const {
+  Position through;
+  if (facts_.unconfirmed) return through;
+  for (const HiddenRows& rows : facts_.hidden) {
+    if (rows.age == Retention(rows.setting).longest()) raise(through, shown(rows.through));
+  }
+  return through;
+}
+
+void ExpiredRows::add_formerly_hidden(SnapshotParts& parts) const {
+  for (const HiddenRows& rows : facts_.hidden) {
+    const Position through = shown(rows.through);
+    const auto last = std::ranges::lower_bound(
+        parts.pieces, through, {}, [this](const Piece& piece) { return shown_end(piece); });
+    if (last == parts.pieces.end() ||
+        history_.shown(last->era, last->stored.range().after) >= through) {
+      continue;
+    }
+    const Retention retention(rows.setting);
+    const auto expired = expired_at(retention, rows.age);
+    add_erased(parts, last->era, end_of(last->stored.header()), expired);
+    raise(rows.age == retention.longest() ? parts.stamp.of_all : parts.stamp.by_rules, through);
+    parts.lapses.push_back({through, expired});
+    parts.formerly_hidden.push_back({{through, expired}, retention.stage(rows.age)});
+  }
+}
+
+// A typo must not hide rows, and the right setting must not show them again. Nothing tells which
+// this is. A backup keeps all that has expired; an earlier release left only what it was hiding.
+void ExpiredRows::add_unconfirmed(SnapshotParts& parts) const {
+  const RetentionSetting& setting = *facts_.unconfirmed;
+  const std::vector<HiddenRows> hidden =
+      facts_.restored ? expired_by(parts.pieces, setting, false) : facts_.hidden;
+  const Retention retention(setting);
+  for (const Duration age : retention.lengths()) {
+    for (const HiddenRows& rows : hidden) {
+      if (rows.setting != setting || rows.age != age) continue;
+      parts.unconfirmed.push_back(
+          {{shown(rows.through), expired_at(retention, age)}, retention.stage(age)});
+    }
+  }
+}
+
+void ExpiredRows::add_hidden(const Piece& piece, std::vector<HiddenAhead>& hidden) const {
+  const SpanHeader& header = piece.stored.header();
+  const int64_t after_ns = history_.ingesters()[piece.era]->era().ahead_after_ns(header.last);
+  if (header.max_time_ns > after_ns || header.expired_checksum != 0) {
+    hidden.push_back({piece, after_ns});
+  }
+}
+
+void ExpiredRows::add_erased(SnapshotParts& parts, size_t era, const Mark& through,
+                             std::function<bool(const SeriesView&)> expired) const {
+  const SeriesId series_end = parts.has_plant_ids ? through.series : parts.series_count;
+  parts.erased.push_back({history_.ingesters()[era]->era().plausible_through_ns(through.boundary),
+                          series_end, std::move(expired)});
+  parts.erasure = checksum(wire::encode(std::pair(era, through.position())), parts.erasure) / 4 + 1;
+}
+
+void ExpiredRows::add_floor(SnapshotParts& parts) const {
+  const size_t era = history_.first_kept_era();
+  const Era& spans = history_.ingesters()[era]->era();
+  if (spans.floor().position() > spans.origin()) {
+    add_erased(parts, era, spans.floor(), nullptr);
+    parts.stamp.of_all = history_.shown(era, spans.floor().position());
+  }
+  for (size_t earlier = 0; earlier < era; ++earlier) {
+    for (const auto& [last, entry] : history_.ingesters()[earlier]->era().entries()) {
+      add_hidden({entry.stored, earlier}, parts.hidden_ahead);
+    }
+  }
+}
+
+void ExpiredRows::add_erasures(SnapshotParts& parts) const {
+  const RetentionSetting own = own_setting();
+  if (hides()) {
+    const Retention retention(own);
+    for (const Duration age : retention.lengths()) {
+      const size_t count = count_expired(parts.pieces, age);
+      if (count == 0) continue;
+      const Piece& last = parts.pieces[count - 1];
+      add_erased(parts, last.era, end_of(last.stored.header()), expired_at(retention, age));
+      raise(age == retention.longest() ? parts.stamp.of_all : parts.stamp.by_rules,
+            shown_end(last));
+    }
+    parts.has_had_rules = !own.rules.empty();
+  } else {
+    add_lifted(own, parts);
+  }
+  for (const RetentionSetting& setting : facts_.so_far) {
+    if (setting != own) add_lifted(setting, parts);
+  }
+}
+
+// A setting that hides nothing now. It has erased nothing beyond the last file that lacks rows.
+void ExpiredRows::add_lifted(const RetentionSetting& setting, SnapshotParts& parts) const {
+  if (setting.rules.empty()) return;
+  parts.has_had_rules = true;
+  const Retention retention(setting);
+  for (const Duration age : retention.lengths()) {
+    // A mark may also be from an earlier release, which hid the spans of an open seal.
+    const size_t count = count_as_old_as(parts.pieces, age);
+    if (count == 0) continue;
+    parts.lifted.push_back({shown_end(parts.pieces[count - 1]), expired_at(retention, age)});
+    if (files_.thinned_count == 0) continue;
+    const Piece& last = parts.pieces[std::min(count, files_.thinned_count) - 1];
+    add_erased(parts, last.era, end_of(last.stored.header()), expired_at(retention, age));
+  }
+}
+
+}  // namespace weir::storage

@@ -1,0 +1,75 @@
+// Tells each snapshot of a history what retention has taken out of it. On the loop.
+//
+// Each replica erases in its own time, and a peer may supply a file that is thinned already. So
+// readers hide whatever has expired by the snapshot's position, and all replicas answer alike.
+#pragma once
+
+#include "store/common/options.h"
+#include "store/read/snapshot_parts.h"
+
+namespace weir::storage {
+
+class History;
+
+class ExpiredRows {
+ public:
+  // What RetentionControl knows, besides the store's options.
+  struct Facts {
+    std::vector<RetentionSetting> so_far;  // those that may have thinned files
+    // Whether the options are known to be in force, though the store may not erase by them yet.
+    bool known = false;
+    // This node's setting, while none is on record since an upgrade or a restore.
+    std::optional<RetentionSetting> unconfirmed;
+    bool restored = false;
+    std::vector<HiddenRows> hidden;
+  };
+
+  explicit ExpiredRows(const History& history) : history_(history) {}
+
+  void set_facts(Facts facts);
+  // Must follow each change to the files of the snapshots.
+  void note_files(const std::vector<Piece>& files);
+  void forget_files() { files_ = {}; }
+
+  // `parts` has its eras and pieces.
+  void add_to(SnapshotParts& parts);
+
+  // How far each length of `setting` reaches into `pieces`.
+  std::vector<HiddenRows> expired_by(const PieceList& pieces, const RetentionSetting& setting,
+                                     bool open_seal_too) const;
+  // The shown position up to which a former retention has expired every series.
+  Position all_expired_through() const;
+  Duration age_of(const Piece& piece) const;
+
+ private:
+  struct Files {
+    size_t thinned_count = 0;  // up to the last that lacks rows
+    // How many pieces each lapse covered when last asked, and whether any was still to be thinned.
+    std::vector<std::pair<size_t, uint64_t>> lapse_ends;
+    bool overdue = false;
+    std::vector<HiddenAhead> hidden_ahead;  // of those
+  };
+
+  bool hides() const;
+  RetentionSetting own_setting() const;
+  Position shown_end(const Piece& piece) const;
+  size_t count_as_old_as(const PieceList& pieces, Duration age) const;
+  size_t count_expired(const PieceList& pieces, Duration age) const;
+  Position shown(EraPosition position) const;
+  void add_lapses(SnapshotParts& parts);
+  void add_formerly_hidden(SnapshotParts& parts) const;
+  void add_unconfirmed(SnapshotParts& parts) const;
+  void add_hidden(const Piece& piece, std::vector<HiddenAhead>& hidden) const;
+  void add_erased(SnapshotParts& parts, size_t era, const Mark& through,
+                  std::function<bool(const SeriesView&)> expired) const;
+  void add_floor(SnapshotParts& parts) const;
+  void add_erasures(SnapshotParts& parts) const;
+  void add_lifted(const RetentionSetting& setting, SnapshotParts& parts) const;
+
+  const History& history_;
+  Facts facts_;
+  std::vector<uint64_t> known_stages_;
+  Files files_;
+};
+
+}  // namespace weir::storage

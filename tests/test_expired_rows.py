@@ -1,0 +1,120 @@
+"""Rows that have expired stay gone, and a mark repeats its answer or is refused."""
+
+import time
+
+from test_store import SMALL_BUDGET, admin, span_files
+from test_upgrade import upgrade
+
+from harness import wait_until, weir
+from harness.releases import FIRST, SECOND
+
+DAY_NS = 86400 * 10**9
+OLD = "SELECT value FROM samples WHERE key = 'old'"
+# A seal is then far longer than the rule, so the row is hidden and not erased.
+HIDING = {"office.retention": "old *=3s", "budget.catch_up": "1h"}
+
+
+def verdict(node, query):
+    return wait_until(lambda: (answer := node.post("/sql", query)).status != 503 and answer)
+
+
+def write_and_outlive(cluster):
+    plant = cluster.substations[0]
+    plant.write("old v=1 1\nkept v=2 1")
+    cluster.wait_current(plant)
+    wait_until(lambda: plant.write("clock v=1") or cluster.rows(OLD) == [], "expiry")
+
+
+def confirm(cluster):
+    wait_until(lambda: admin(cluster.office[0], "retention", "s01", "--confirm"), "a confirmation")
+    for node in cluster.replicas():
+        wait_until(lambda: "No change is waiting" in admin(node, "retention", "s01"))
+
+
+def assert_refused_until_confirmed(cluster):
+    for node in cluster.office:
+        answer = verdict(node, OLD)
+        assert answer.status == 409 and "weir retention s01" in answer.text, answer.text
+    confirm(cluster)
+    assert cluster.rows(OLD) == []
+
+
+def test_rows_that_the_first_release_had_hidden_stay_gone_after_the_upgrade(start_cluster):
+    cluster = start_cluster(settings=HIDING, binary=FIRST.program)
+    write_and_outlive(cluster)
+    upgrade(cluster.office)
+    assert cluster.rows("SELECT value FROM samples WHERE key = 'kept'") == [[2]]
+    assert_refused_until_confirmed(cluster)
+
+
+def test_rows_that_the_second_release_hid_in_an_open_seal_stay_gone(start_cluster):
+    cluster = start_cluster(settings=HIDING, binary=SECOND.program)
+    write_and_outlive(cluster)
+    upgrade(cluster.office)
+    assert cluster.rows(OLD) == []
+    assert cluster.rows("SELECT value FROM samples WHERE key = 'kept'") == [[2]]
+
+
+def test_a_whole_restore_shows_no_row_that_has_expired(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SMALL_BUDGET | {"office.retention": "8s"})
+    plant, office, backup = cluster.substations[0], cluster.office[0], tmp_path / "backup"
+    plant.write("old v=1 1")
+    cluster.wait_current(plant)
+    weir("backup", backup, *office.target)
+    wait_until(
+        lambda: plant.write("clock v=1")
+        or weir("backup", backup, *office.target)
+        and cluster.rows(OLD) == [],
+        "expiry",
+    )
+    weir("backup", backup, *office.target)
+    for node in cluster.office:
+        node.wipe()
+    for node in cluster.office:
+        config = node.folder / "weir.toml"
+        weir("restore", backup, "--confirm", "--config", config)
+        node.start()
+    cluster.wait_current(plant)
+    assert_refused_until_confirmed(cluster)
+
+
+def test_a_mark_outlives_a_rule_that_matched_nothing(start_cluster):
+    cluster = start_cluster(settings=SMALL_BUDGET | {"office.retention": "debug*=4s"})
+    plant = cluster.substations[0]
+    plant.write("meter v=1")
+    has_acted = "SELECT erasure <> 0 FROM chains"
+    wait_until(lambda: plant.write("clock v=1") or cluster.rows(has_acted) == [[True]], "the rule")
+    [[mark]] = cluster.rows("SELECT mark()")
+    query = f"SELECT value FROM read_samples(as_of := '{mark}') WHERE key = 'meter'"
+    assert cluster.rows(query) == [[1]]
+    for node in cluster.office:
+        node.kill()
+    for node in cluster.office:
+        node.start("--set", "office.retention=0")
+    for node in cluster.replicas():
+        wait_until(lambda: "for ever. No change is waiting" in admin(node, "retention", "s01"))
+    assert cluster.rows(query) == [[1]]
+
+
+def test_a_first_release_mark_is_refused_for_an_erased_forecast(start_cluster):
+    rule = {"office.retention": "forecast *=5s"}
+    cluster = start_cluster(settings=SMALL_BUDGET | rule, binary=FIRST.program)
+    plant, next_month_ns = cluster.substations[0], time.time_ns() + 30 * DAY_NS
+    plant.write(f"forecast v=1 {next_month_ns}\nmeter v=2 {next_month_ns}")
+    cluster.wait_current(plant)
+    [[mark]] = cluster.rows("SELECT mark()")
+
+    def has_erased(node):
+        plant.write("clock v=1")
+        files = sorted(span_files(node))
+        return len(files) > 3 and not any(path.name.endswith("-0.span") for path in files[:3])
+
+    for node in cluster.replicas():
+        wait_until(lambda: has_erased(node), "expiry")
+    upgrade(cluster.office)
+    cluster.wait_current(plant)
+    confirm(cluster)
+    query = f"SELECT value FROM read_samples(as_of := '{mark}') WHERE time_ns >= {next_month_ns}"
+    answer = verdict(cluster.office[0], query)
+    assert answer.status == 409 and "0.1.0 did not note" in answer.text, answer.text
+    assert cluster.rows(query + " AND key = 'meter'") == [[2]]
