@@ -11,3 +11,23 @@ A queue that dies with its node can still cost a resend both its passes. That lo
 **Cost.** One small request for each file.
 
 **Tests.** `Import.TheHeadOfAnExportedFileAsksWhetherItsSpansAreStored`, and `tests/test_import.py`.
+
+## In several lots
+
+**Found by** an independent test of that fix: each lot but the last exited with 1, where release 0.2.0 gave 0.
+
+**Cause.** A span may lie in two files, and the head of the first asked for it too.
+
+**Fix.** A head asks only for the spans that end in its file. A lot that comes before its predecessor still fails, since that looks the same as a predecessor that was dropped. The message says what to do.
+
+**Test.** `test_an_export_can_be_imported_in_several_lots`.
+
+## From before a break
+
+**Found by** an independent test of the runbook: an export of the old history, imported after `new-lineage`, exited with 0 and stored nothing.
+
+**Cause.** Replicas drop all packets of a history that a ruling has ended, and the check passed such an export unseen. It did the same for a forked chain.
+
+**Fix.** Such an export is refused with the cause, and a forked chain is checked like any other.
+
+**Test.** `Import.AnExportOfAHistoryThatARulingHasEndedIsRefused`.

@@ -42,6 +42,19 @@ def test_an_import_fails_unless_its_spans_are_stored(start_cluster, tmp_path):
     cluster.wait_for_state("s01", "live")
 
 
+def test_an_export_can_be_imported_in_several_lots(start_cluster, tmp_path):
+    cluster = start_cluster(settings=TINY)
+    code, disk = halt_behind_a_large_span(cluster), tmp_path / "disk"
+    weir("export", code, disk, *cluster.substations[0].leader().target)
+    for number, file in enumerate(sorted(disk.iterdir())):
+        lot = tmp_path / f"lot{number}"
+        lot.mkdir()
+        file.rename(lot / file.name)
+        weir("import", lot, *cluster.office[0].target, timeout=120)
+    assert number > 0
+    cluster.wait_for_state("s01", "live")
+
+
 def test_an_export_that_meets_a_damaged_file_has_it_repaired(start_cluster, tmp_path):
     cluster = start_cluster(settings=TINY)
     code, node = halt_behind_a_large_span(cluster), cluster.substations[0].followers()[0]

@@ -78,22 +78,5 @@ TEST(KnownBug, TheOldPlantVouchesForASuccessorThatRanBesideItAndWasThenLongOff) 
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(through_ns, began_ns), "through_ns");
 }
 
-TEST(KnownBug, AStolenKeyCrowdsGenuineUploadsOutOfANodeThatIsCutOff) {
-  World world({.office = {.chain = {.spool_bytes_max = 100'000}}});
-  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o6"); };
-  world.run_for(5s);
-  world.network.isolate("o6");
-  TestPlant& genuine = world.plant();
-  genuine.machine().pause_for(200s);
-  TestPlant& thief = world.start_plant("s01");
-  world.run_for(195s);
-  thief.stop();
-  world.run_for(1s);
-  const auto kept = [&] { return world.machine("o6").disk.list("/data/deferred/s01").value(); };
-  const std::vector<std::string> before = kept();
-  world.run_for(15s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept() != before), "kept()");
-}
-
 }  // namespace
 }  // namespace weir::office

@@ -211,8 +211,12 @@ void Office::take(Intake::Offer offer) {
   intake_.take(std::move(offer));
 }
 
-void Office::take_file(SharedBytes bytes, Callback<Result<Receipt>> done, Duration upload_took) {
-  take({.file = std::move(bytes), .accepted = std::move(done), .upload_took = upload_took});
+void Office::take_file(SharedBytes bytes, Callback<Result<Receipt>> done, Duration upload_took,
+                       std::string uploader) {
+  take({.file = std::move(bytes),
+        .accepted = std::move(done),
+        .upload_took = upload_took,
+        .uploader = std::move(uploader)});
 }
 
 void Office::pin(const std::string& source, Callback<Result<PinnedSource>> done) {

@@ -32,7 +32,8 @@ class Office final : public Sources {
   void watch_directory(std::function<void(const Directory&)> listener);
 
   // An error means that no replica took the file; a bad file has a receipt that says why.
-  void take_file(SharedBytes bytes, Callback<Result<Receipt>> done, Duration upload_took = {});
+  void take_file(SharedBytes bytes, Callback<Result<Receipt>> done, Duration upload_took = {},
+                 std::string uploader = {});
 
   std::vector<SourceLocation> locate() const override { return *published(); }
   Locations published() const override { return published_; }

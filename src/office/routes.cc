@@ -23,8 +23,10 @@ constexpr const char* kBackupPath = "/admin/backup";
 HttpResponse take_file(Runtime& runtime, Office& office, HttpRequest& request) {
   const auto receipt = await<Result<Receipt>>(
       runtime, kUploadTimeout,
-      [&office, bytes = share(std::move(request.body)), took = request.upload_took](
-          auto reply) mutable { office.take_file(std::move(bytes), std::move(reply), took); });
+      [&office, bytes = share(std::move(request.body)), took = request.upload_took,
+       uploader = request.principal](auto reply) mutable {
+        office.take_file(std::move(bytes), std::move(reply), took, uploader);
+      });
   if (!receipt.ok()) return error_response(receipt.status());
   if (receipt->cut_off) {
     return error_response(

@@ -4,6 +4,7 @@
 #include <bitset>
 
 #include "base/hash.h"
+#include "base/wire.h"
 #include "link/format/diode_file.h"
 
 namespace weir::office {
@@ -14,21 +15,23 @@ class DeferredUploads::Sieve {
  public:
   explicit Sieve(std::vector<Runs> at_replicas) : at_replicas_(std::move(at_replicas)) {}
 
-  ParkedFiles::Contents sift(std::string_view file, KeyId key) {
+  ParkedFiles::Contents sift(std::string_view file, Owner owner) {
     const FileHead head = read_head_unverified(file);
     if (head.rejection) return {};
+    const uint64_t keys = checksum(wire::encode(head.signed_with));
     if (stripes_.size() > kStripesKnownMax) stripes_.clear();
-    const auto is_new = [&](const PacketLabel& label) { return !unknown_in(label, key).empty(); };
+    const auto is_new = [&](const PacketLabel& label) { return !unknown_in(label, keys).empty(); };
     const std::vector<Packet> sound = unpack(head, file, is_new).packets;
 
     const Manifest& manifest = head.manifest;
     ParkedFiles::Contents contents{fmt::format("{:020}-{:016x}", manifest.log_time.count(),
                                                checksum(file.substr(0, head.head_bytes)))};
+    contents.owner = owner;
     uint64_t offset = head.head_bytes;
     auto next = sound.begin();
     for (const PacketLabel& label : manifest.packets) {
       if (next != sound.end() && next->label == label) {
-        if (learn(label, key)) contents.pieces[offset] = next->bytes;
+        if (learn(label, keys)) contents.pieces[offset] = next->bytes;
         ++next;
       }
       offset += label.size_bytes();
@@ -50,12 +53,12 @@ class DeferredUploads::Sieve {
 
   // A packet of several terms is of use only to a replica that still has the others by then. So it
   // never stands in for a plain one.
-  std::vector<Term> unknown_in(const PacketLabel& label, KeyId key) const {
+  std::vector<Term> unknown_in(const PacketLabel& label, uint64_t keys) const {
     std::vector<Term> terms = label.terms;
     std::erase_if(terms, [&](const Term& term) {
       const auto has_it = [&](const Runs& kept) { return kept.covers(term.span.range); };
       if (!at_replicas_.empty() && std::ranges::all_of(at_replicas_, has_it)) return true;
-      const auto stripe = stripes_.find({key, term.span, term.stripe});
+      const auto stripe = stripes_.find({keys, term.span, term.stripe});
       if (stripe == stripes_.end()) return false;
       const Shards& known =
           label.terms.size() == 1 ? stripe->second.plain : stripe->second.solvable;
@@ -65,10 +68,10 @@ class DeferredUploads::Sieve {
   }
 
   // Whether the packet is new.
-  bool learn(const PacketLabel& label, KeyId key) {
-    const std::vector<Term> unknown = unknown_in(label, key);
+  bool learn(const PacketLabel& label, uint64_t keys) {
+    const std::vector<Term> unknown = unknown_in(label, keys);
     if (unknown.size() == 1) {
-      Stripe& stripe = stripes_[{key, unknown[0].span, unknown[0].stripe}];
+      Stripe& stripe = stripes_[{keys, unknown[0].span, unknown[0].stripe}];
       stripe.solvable.set(unknown[0].shard);
       if (label.terms.size() == 1) stripe.plain.set(unknown[0].shard);
     }
@@ -76,8 +79,9 @@ class DeferredUploads::Sieve {
   }
 
   std::vector<Runs> at_replicas_;
-  // By key too, or a file under one that proves revoked would have stood in for a genuine one.
-  std::map<std::tuple<KeyId, SpanLabel, uint32_t>, Stripe> stripes_;
+  // By the set of keys too, or a file under one that proves revoked would have stood in for a file
+  // that the next key has also signed.
+  std::map<std::tuple<uint64_t, SpanLabel, uint32_t>, Stripe> stripes_;
 };
 
 DeferredUploads::DeferredUploads(Environment environment, ParkedFiles::Options options,
@@ -85,35 +89,64 @@ DeferredUploads::DeferredUploads(Environment environment, ParkedFiles::Options o
     : files_(environment, std::move(options), std::move(take)) {}
 
 void DeferredUploads::note(const Destinations& destinations) {
-  sieve_.reset();
-  dropping_ = false;
+  sieves_.clear();
+  dropping_.clear();
   at_replicas_.clear();
   for (const Destination& replica : destinations.up) at_replicas_.push_back(replica.wants.kept);
 }
 
-void DeferredUploads::keep(SharedBytes file, KeyId key, Task done) {
-  keep_read([file = std::move(file)] { return file; }, key, std::move(done));
+DeferredUploads::Owner DeferredUploads::owner_of(std::string_view uploader, KeyId key) {
+  return checksum(uploader, key);
 }
 
-void DeferredUploads::keep(std::shared_ptr<const File> file, KeyId key, Task done) {
+bool DeferredUploads::make_room(std::map<std::string, DeferredUploads>& chains,
+                                const std::string& source, const ParkedFiles::Need& need) {
+  const std::map<Owner, uint64_t>& beside = chains.at(source).files_.bytes_by_owner();
+  uint64_t most = (beside.contains(need.owner) ? beside.at(need.owner) : 0) + 2 * need.bytes;
+  std::optional<std::pair<DeferredUploads*, Owner>> largest;
+  for (auto& [name, chain] : chains) {
+    if (need.is_at_bound && name != source) continue;
+    for (const auto& [owner, bytes] : chain.files_.bytes_by_owner()) {
+      if (bytes <= most) continue;
+      most = bytes;
+      largest = {&chain, owner};
+    }
+  }
+  if (!largest) return false;
+  const auto [chain, owner] = *largest;
+  chain->note_dropped(owner);
+  return chain->files_.drop_newest(owner, need.bytes);
+}
+
+// The sieve may count on packets that are not on the disk.
+void DeferredUploads::note_dropped(Owner owner) {
+  dropping_.insert(owner);
+  sieves_.erase(owner);
+}
+
+void DeferredUploads::keep(SharedBytes file, Owner owner, Task done) {
+  keep_read([file = std::move(file)] { return file; }, owner, std::move(done));
+}
+
+void DeferredUploads::keep(std::shared_ptr<const File> file, Owner owner, Task done) {
   auto read = [file = std::move(file)]() -> Result<SharedBytes> {
     WEIR_ASSIGN(const uint64_t size, file->size());
     WEIR_ASSIGN(std::string bytes, file->read(0, std::min(size, kFileBytesMax)));
     return share(std::move(bytes));
   };
-  keep_read(std::move(read), key, std::move(done));
+  keep_read(std::move(read), owner, std::move(done));
 }
 
-void DeferredUploads::keep_read(std::function<Result<SharedBytes>()> read, KeyId key, Task done) {
-  if (!sieve_) sieve_ = std::make_shared<Sieve>(at_replicas_);
-  auto sift = [sieve = sieve_, read = std::move(read), key]() -> Result<ParkedFiles::Contents> {
+void DeferredUploads::keep_read(std::function<Result<SharedBytes>()> read, Owner owner, Task done) {
+  std::shared_ptr<Sieve>& sieve = sieves_[owner];
+  if (!sieve) sieve = std::make_shared<Sieve>(at_replicas_);
+  auto sift = [sieve, read = std::move(read), owner]() -> Result<ParkedFiles::Contents> {
     WEIR_ASSIGN(const SharedBytes file, read());
-    return sieve->sift(*file, key);
+    return sieve->sift(*file, owner);
   };
-  files_.keep(std::move(sift), [this, done = std::move(done)](const Status& kept) mutable {
-    dropping_ = !kept.ok();
-    // The sieve may count on packets that did not reach the disk.
-    if (dropping_) sieve_.reset();
+  files_.keep(std::move(sift), [this, owner, done = std::move(done)](const Status& kept) mutable {
+    dropping_.erase(owner);
+    if (!kept.ok()) note_dropped(owner);
     done();
   });
 }

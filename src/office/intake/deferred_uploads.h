@@ -6,6 +6,8 @@
 // bring something new, each in its place; the others are holes.
 #pragma once
 
+#include <set>
+
 #include "link/format/keys.h"
 #include "office/intake/destinations.h"
 #include "office/intake/parked_files.h"
@@ -14,29 +16,37 @@ namespace weir::office {
 
 class DeferredUploads {
  public:
+  // Stands for an uploader's token, and the key that verified the file, if this node knows one. A
+  // node that is out of touch cannot tell which owner is genuine, so each has a share of the room.
+  using Owner = uint64_t;
+  static Owner owner_of(std::string_view uploader, KeyId key);
+  // Takes what `source` needs from the owner that has most, if that one has more than the needy.
+  static bool make_room(std::map<std::string, DeferredUploads>& chains, const std::string& source,
+                        const ParkedFiles::Need& need);
+
   DeferredUploads(Environment environment, ParkedFiles::Options options, ParkedFiles::Take take);
 
   // What these replicas have now need not be kept later.
   void note(const Destinations& destinations);
-  // `key` is the one that verified the file, or 0 if this node does not know its key.
-  void keep(SharedBytes file, KeyId key, Task done);
+  void keep(SharedBytes file, Owner owner, Task done);
   // The same for a file in a folder.
-  void keep(std::shared_ptr<const File> file, KeyId key, Task done);
+  void keep(std::shared_ptr<const File> file, Owner owner, Task done);
   void set_offering(bool offering) { files_.set_offering(offering); }
 
   const ParkedFiles& files() const { return files_; }
-  // Whether the last upload found no room.
-  bool is_dropping() const { return dropping_; }
+  // Whether the last upload of some owner found no room, or its files have had to make some.
+  bool is_dropping() const { return !dropping_.empty(); }
 
  private:
   class Sieve;
 
-  void keep_read(std::function<Result<SharedBytes>()> read, KeyId key, Task done);
+  void note_dropped(Owner owner);
+  void keep_read(std::function<Result<SharedBytes>()> read, Owner owner, Task done);
 
   ParkedFiles files_;
   std::vector<Runs> at_replicas_;  // the plant's files that each had, when last heard
-  std::shared_ptr<Sieve> sieve_;   // used on the files' lane alone
-  bool dropping_ = false;
+  std::map<Owner, std::shared_ptr<Sieve>> sieves_;  // used on the files' lane alone
+  std::set<Owner> dropping_;
 };
 
 }  // namespace weir::office

@@ -1,3 +1,6 @@
+#include <gtest/gtest-spi.h>
+
+#include "link/format/cut_span.h"
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -149,6 +152,76 @@ TEST(DeferredUploads, StopAtTheirBoundWithAnAlarm) {
   EXPECT_EQ(deferred_bytes(world, "o6"), kept);
   const auto has_alarm = Contains(Field(&Alarm::code, "packets_dropped"));
   EXPECT_THAT(world.office("o6").overview().alarms, has_alarm);
+}
+
+// The thief has the plant's key and `token`, and fills the folder before the plant's files come.
+bool keeps_genuine_uploads_beside_a_thief_with(const std::string& token) {
+  World world({.office = {.chain = {.spool_bytes_max = 100'000}}});
+  std::string uploader = "diode";
+  world.link().divert = [&](const SharedBytes& file) {
+    world.machine("o6").post([&world, file, uploader] {
+      world.office("o6").take_file(file, [](const auto&) {}, {}, uploader);
+    });
+  };
+  world.run_for(5s);
+  world.network.isolate("o6");
+  world.plant().machine().pause_for(200s);
+  world.run_for(1s);
+  uploader = token;
+  TestPlant& thief = world.start_plant("s01");
+  world.run_for(195s);
+  thief.stop();
+  world.run_for(1s);
+  uploader = "diode";
+  const std::vector<std::string> before = deferred(world, "o6");
+  world.run_for(15s);
+  EXPECT_LT(deferred_bytes(world, "o6"), 110'000);
+  return !std::ranges::includes(before, deferred(world, "o6"));
+}
+
+TEST(DeferredUploads, AStolenKeyCrowdsOutNoUploadsOfAnotherToken) {
+  EXPECT_TRUE(keeps_genuine_uploads_beside_a_thief_with("stolen"));
+}
+
+TEST(DeferredUploads, KnownBugThePlantsOwnKeyWithTheDiodesOwnTokenCrowdsThemOut) {
+  const bool keeps_them = keeps_genuine_uploads_beside_a_thief_with("diode");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_them), "keeps_them");
+}
+
+TEST(DeferredUploads, RepeatsThatANewKeyHasSignedTooAreKeptAgain) {
+  World world({});
+  const SigningKey next = test_key("next");
+  bool signs_with_both = false;
+  deliver_to_cut_off(world, "o6");
+  world.link().divert = [&](const SharedBytes& file) {
+    const FileHead head = read_head_unverified(*file);
+    std::vector<SigningKey> keys{TestPlant::key_of("s01")};
+    if (signs_with_both) keys.push_back(next);
+    const Unpacked all = unpack(head, *file, [](const PacketLabel&) { return true; });
+    Manifest manifest = head.manifest;
+    manifest.packets.clear();
+    std::string signed_anew;
+    for (const SharedBytes& piece : pack("s01", manifest, all.packets, keys)) signed_anew += *piece;
+    world.deliver(share(std::move(signed_anew)), "o6");
+  };
+  world.run_for(8s);
+  signs_with_both = true;
+  world.run_for(3 * kSmallBudget.catch_up);
+  const Position written = world.plant().store().applied().position;
+  world.run_for(1s);
+  world.link().loss = 1;
+  const auto run_on_a_peer = [&](const std::string& verb, std::map<std::string, std::string> key) {
+    return world.outcome_of<Result<std::string>>([&](const auto& done) {
+      world.office("o1").run({.verb = verb, .arguments = key, .actor = "ada"}, done);
+    });
+  };
+  ASSERT_EQ(
+      run_on_a_peer("add-key", {{"source", "s01"}, {"key", next.public_key().hex()}}).status(),
+      ok());
+  ASSERT_EQ(run_on_a_peer("revoke-key", kKey).status(), ok());
+  end_link_and_mend_network(world);
+  world.run_for(10s);
+  EXPECT_GE(position(world), written);
 }
 
 }  // namespace

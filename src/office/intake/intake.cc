@@ -61,6 +61,9 @@ struct Intake::Job {
     return head.manifest.standing == Standing::exported && size == head.head_bytes &&
            std::holds_alternative<SharedBytes>(offer.file);
   }
+  DeferredUploads::Owner owner() const {
+    return DeferredUploads::owner_of(offer.uploader, head.key_id);
+  }
   Origin origin() const {
     return {head.source, newest_epoch(head.manifest), head.manifest.head.landmark()};
   }
@@ -104,6 +107,7 @@ void Intake::adopt(const Directory& directory) {
   for (const auto& [source, record] : directory.sources) {
     ParkedFiles::Options own = deferral_;
     own.folder += "/" + source;
+    own.make_room = std::bind_front(&DeferredUploads::make_room, std::ref(deferred_), source);
     deferred_.try_emplace(source, environment_, own, std::bind_front(&Intake::take_deferred, this));
     std::vector<PublicKey>& keys = keyring[source];
     for (const std::string& hex : record.keys) {
@@ -167,7 +171,7 @@ bool Intake::knows_keys(const SourceRecord& record) const {
 void Intake::turn_away(const JobPtr& job, const Status& why) {
   const auto* upload = std::get_if<SharedBytes>(&job->offer.file);
   if (upload == nullptr || job->patient()) return finish(*job, why);
-  deferred_.at(job->head.source).keep(*upload, job->head.key_id, [this, job, why] {
+  deferred_.at(job->head.source).keep(*upload, job->owner(), [this, job, why] {
     finish(*job, why);
   });
 }
@@ -218,7 +222,14 @@ void Intake::route(const JobPtr& job) {
       job->head.manifest.standing == Standing::exported) {
     return finish(*job, unavailable("{} takes nothing until its fork has been ruled on", source));
   }
-  if (job->asks_if_stored()) return finish(*job, check_stored(*job, record));
+  if (job->head.manifest.standing == Standing::exported &&
+      record.retired_epochs.contains(job->origin().epoch)) {
+    return finish(*job,
+                  refused("this was exported by a history of {} that a ruling has ended or "
+                          "dismissed, and the office takes nothing more of that. Keep the export",
+                          source));
+  }
+  if (job->asks_if_stored()) return finish(*job, check_stored(*job));
   job->awaits_ruling = job->patient() && awaits_ruling(*job, record);
   if (!job->destinations.forked) deferred_.at(source).note(job->destinations);
   const bool keeps =
@@ -238,9 +249,7 @@ void Intake::pass_on(const JobPtr& job) {
 void Intake::keep_for_the_ruling(const JobPtr& job) {
   DeferredUploads& deferred = deferred_.at(job->head.source);
   std::visit(
-      [&](const auto& file) {
-        deferred.keep(file, job->head.key_id, [this, job] { pass_on(job); });
-      },
+      [&](const auto& file) { deferred.keep(file, job->owner(), [this, job] { pass_on(job); }); },
       job->offer.file);
 }
 
@@ -288,11 +297,12 @@ std::map<std::string, Position> Intake::piled_heads() const {
 }
 
 // A replica that has taken a packet may still drop it, for lack of room or in a crash.
-Status Intake::check_stored(const Job& job, const SourceRecord& record) {
-  const bool of_earlier_history = record.retired_epochs.contains(job.origin().epoch);
-  if (job.destinations.forked || of_earlier_history) return ok();
+Status Intake::check_stored(const Job& job) {
   for (const PacketLabel& packet : job.head.manifest.packets) {
-    const Range range = packet.terms.front().span.range;
+    const Term& term = packet.terms.front();
+    // A span that goes on in the next file is asked for there, which may be in a later import.
+    if (term.stripe + 1 < term.span.stripes() || term.shard + 1 < term.span.data_shards) continue;
+    const Range range = term.span.range;
     const auto lacks = [&](const Destination& replica) {
       const bool counts_in_earlier_era =
           replica.holdings && replica.holdings->era != replica.holdings->breaks;
@@ -300,8 +310,10 @@ Status Intake::check_stored(const Job& job, const SourceRecord& record) {
     };
     if (std::ranges::all_of(job.destinations.up, lacks)) {
       return unavailable(
-          "no replica of {} has kept all that was imported. Look for the alarms "
-          "packets_dropped and span_refused, and import it again",
+          "no replica of {} has kept all that was imported. If the export is in several lots, "
+          "begin with its "
+          "first files. Otherwise look for the alarms forked, packets_dropped and span_refused, "
+          "and import it again",
           job.head.source);
     }
   }

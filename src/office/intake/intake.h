@@ -50,6 +50,7 @@ class Intake {
     // Runs after that, once the file is no longer needed.
     Done finished = [](const Result<Receipt>&) {};
     Duration upload_took{};  // zero if it lay in a folder
+    std::string uploader;    // the name of its token; empty for a folder
   };
 
   Intake(Environment environment, const Roster& roster, Forwarder::Options options);
@@ -88,7 +89,7 @@ class Intake {
   void pass_on(const JobPtr& job);
   void keep_for_the_ruling(const JobPtr& job);
   bool awaits_ruling(const Job& job, const SourceRecord& record);
-  static Status check_stored(const Job& job, const SourceRecord& record);
+  static Status check_stored(const Job& job);
   void unpack_then(const JobPtr& job, bool bulk, Callback<std::vector<Packet>> then);
   void send_live(const JobPtr& job, const std::vector<Packet>& packets);
   void send_bulk(const JobPtr& job);

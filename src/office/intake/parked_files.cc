@@ -1,6 +1,7 @@
 #include "office/intake/parked_files.h"
 
 #include <charconv>
+#include <ranges>
 
 #include "base/hash.h"
 #include "link/receive/spool.h"
@@ -13,6 +14,7 @@ constexpr size_t kTakingMax = 8;
 constexpr Duration kRetryAfter = 1s;
 // A file's length includes its holes, so its name ends in this and the bytes that it really holds.
 constexpr char kSizeMark = '+';
+constexpr char kOwnerMark = '~';
 
 using Sizes = std::map<std::string, uint64_t>;
 
@@ -26,6 +28,20 @@ uint64_t size_of(FileSystem& fs, const std::string& folder, const std::string& n
   return size;
 }
 
+uint64_t owner_of(const std::string& name) {
+  uint64_t owner = 0;
+  if (const size_t mark = name.rfind(kOwnerMark); mark != std::string::npos) {
+    std::from_chars(name.data() + mark + 1, name.data() + name.size(), owner, 16);
+  }
+  return owner;
+}
+
+uint64_t size_of(const ParkedFiles::Contents& contents) {
+  uint64_t size = 0;
+  for (const auto& [offset, bytes] : contents.pieces) size += bytes->size();
+  return size;
+}
+
 Result<Sizes> list(FileSystem& fs, const std::string& folder) {
   WEIR_ASSIGN(const std::vector<std::string> names, fs.list(folder));
   Sizes sizes;
@@ -33,18 +49,22 @@ Result<Sizes> list(FileSystem& fs, const std::string& folder) {
   return sizes;
 }
 
+enum class Room : uint8_t { none, unless_the_disk_is_full, made };
+
 // Gives the file, if it has added one.
 Result<Sizes> write(FileSystem& fs, const std::string& folder,
-                    const ParkedFiles::Contents& contents) {
+                    const ParkedFiles::Contents& contents, Room room) {
   if (contents.pieces.empty()) return Sizes{};
-  uint64_t size = 0;
-  for (const auto& [offset, bytes] : contents.pieces) size += bytes->size();
-  const std::string name = fmt::format("{}{}{}.weir", contents.name, kSizeMark, size);
+  const uint64_t size = size_of(contents);
+  const std::string owner =
+      contents.owner == 0 ? "" : fmt::format("{}{:016x}", kOwnerMark, contents.owner);
+  const std::string name = fmt::format("{}{}{}{}.weir", contents.name, owner, kSizeMark, size);
   const std::string path = folder + "/" + name;
   if (fs.open(path, OpenMode::read).ok()) return Sizes{};
+  if (room == Room::none) return no_space("{} takes no more", folder);
   WEIR_TRY(fs.make_folder(folder));
   WEIR_ASSIGN(const DiskSpace disk, fs.space(folder));
-  if (is_nearly_full(disk)) return no_space("its disk is nearly full");
+  if (room != Room::made && is_nearly_full(disk)) return no_space("its disk is nearly full");
 
   const std::string temporary_path = path + std::string(kTemporarySuffix);
   WEIR_ASSIGN(const auto file, fs.open(temporary_path, OpenMode::replace));
@@ -69,7 +89,10 @@ ParkedFiles::ParkedFiles(Environment environment, Options options, Take take)
 }
 
 void ParkedFiles::add(Sizes files, bool to_offer) {
-  for (const auto& [name, size] : files) bytes_ += size;
+  for (const auto& [name, size] : files) {
+    bytes_ += size;
+    bytes_by_owner_[owner_of(name)] += size;
+  }
   if (!to_offer) {
     declined_ += files.size();
     return;
@@ -79,23 +102,68 @@ void ParkedFiles::add(Sizes files, bool to_offer) {
 }
 
 void ParkedFiles::keep(std::function<Result<Contents>()> make, Callback<Status> done) {
-  if (bytes_ >= options_.bytes_max || writing_ >= options_.writing_max) {
+  if (writing_ >= options_.writing_max) {
     ++dropped_files_;
     return done(no_space("{} takes no more", options_.folder));
   }
   ++writing_;
+  const Room room = bytes_ < options_.bytes_max ? Room::unless_the_disk_is_full : Room::none;
+  const auto contents = std::make_shared<Contents>();
   environment_.runtime.offload(
       lane_,
-      [&fs = environment_.fs, folder = options_.folder, make = std::move(make)]() -> Result<Sizes> {
-        WEIR_ASSIGN(const Contents contents, make());
-        return write(fs, folder, contents);
+      [&fs = environment_.fs, folder = options_.folder, make = std::move(make), contents,
+       room]() -> Result<Sizes> {
+        WEIR_ASSIGN(*contents, make());
+        return write(fs, folder, *contents, room);
       },
-      [this, done = std::move(done)](const Result<Sizes>& added) mutable {
-        --writing_;
-        dropped_files_ += added.ok() ? 0 : 1;
-        add(added.value_or(Sizes{}), options_.offers_own);
-        done(added.status());
+      [this, contents, room, done = std::move(done)](const Result<Sizes>& added) mutable {
+        if (!absl::IsResourceExhausted(added.status()) ||
+            !options_.make_room({contents->owner, size_of(*contents), room == Room::none})) {
+          return written(added, std::move(done));
+        }
+        environment_.runtime.offload(
+            lane_,
+            [&fs = environment_.fs, folder = options_.folder, contents] {
+              return write(fs, folder, *contents, Room::made);
+            },
+            [this, done = std::move(done)](const Result<Sizes>& again) mutable {
+              written(again, std::move(done));
+            });
       });
+}
+
+void ParkedFiles::written(const Result<Sizes>& added, Callback<Status> done) {
+  --writing_;
+  dropped_files_ += added.ok() ? 0 : 1;
+  add(added.value_or(Sizes{}), options_.offers_own);
+  done(added.status());
+}
+
+bool ParkedFiles::drop_newest(uint64_t owner, uint64_t bytes) {
+  Sizes dropped;
+  uint64_t freed = 0;
+  for (const auto& [name, size] : waiting_ | std::views::reverse) {
+    if (freed >= bytes) break;
+    if (owner_of(name) != owner) continue;
+    dropped[name] = size;
+    freed += size;
+  }
+  for (const auto& [name, size] : dropped) {
+    waiting_.erase(name);
+    remove(name, size);
+  }
+  dropped_files_ += dropped.size();
+  return freed >= bytes;
+}
+
+void ParkedFiles::remove(const std::string& name, uint64_t size) {
+  bytes_ -= size;
+  const uint64_t owner = owner_of(name);
+  bytes_by_owner_[owner] -= size;
+  if (bytes_by_owner_[owner] == 0) bytes_by_owner_.erase(owner);
+  environment_.runtime.on_lane(lane_, [&fs = environment_.fs, path = options_.folder + "/" + name] {
+    fs.remove(path).IgnoreError();
+  });
 }
 
 void ParkedFiles::set_offering(bool offering) {
@@ -139,11 +207,7 @@ void ParkedFiles::settle(const std::string& name, uint64_t size, const Result<bo
     });
   }
   if (*used) {
-    bytes_ -= size;
-    environment_.runtime.on_lane(lane_,
-                                 [&fs = environment_.fs, path = options_.folder + "/" + name] {
-                                   fs.remove(path).IgnoreError();
-                                 });
+    remove(name, size);
   } else {
     ++declined_;
   }
