@@ -299,6 +299,11 @@ LOADED = {
         [],
         series("kw", "a ", key="meter,table=7\\ "),
     ),
+    "influx 2: a string of one space": (
+        flux(" ", kind="string"),
+        [],
+        series("kw", " ", key="meter,bay=7"),
+    ),
     "influx 2: a pivot": (
         pivot("true,true"),
         [],
@@ -625,6 +630,7 @@ REFUSED = {
         )
         for text in ("0042", "2.10", "(1)", "1,5")
     },
+    "influx 2: cut in its last tag": (flux(1, 2, bay=17)[:-2], [], ["line 6: '1' seems cut"]),
     "first rows: no time": (table("Time,Status\n,Open", "Closed"), [], ["line 2: it has no time"]),
 }
 

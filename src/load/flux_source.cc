@@ -59,6 +59,11 @@ class FluxWalk {
       return invalid("it has more cells than line {} names", table_.header.line);
     if (row.is_unended && row.width < table_.header.cells.size())
       return invalid("the file ends in the middle of this row");
+    const std::string_view last = row.cell(table_.header.cells.size() - 1);
+    if (row.is_unended && last != table_.last_cell && table_.last_cell.starts_with(last))
+      return invalid("{} seems cut, since it lacks a line end and goes on in the row above",
+                     shown(last));
+    table_.last_cell = last;
     return take_record(row);
   }
 
@@ -70,6 +75,7 @@ class FluxWalk {
  private:
   struct Table {
     SampleRow groups, types, defaults, header;
+    std::string last_cell;  // of the row before
   };
 
   static bool is_annotation(std::string_view cell) {
@@ -80,7 +86,9 @@ class FluxWalk {
   Status take_record(const Row& row) {
     const std::vector<std::string>& names = table_.header.cells;
     const auto cell_at = [&](size_t column) {
-      return row.cell(column).empty() ? table_.defaults.cell(column) : row.cell(column);
+      if (!row.cell(column).empty()) return row.cell(column);
+      const bool is_spaces = table_.types.cell(column) == "string" && !row.text(column).empty();
+      return is_spaces ? row.text(column) : table_.defaults.cell(column);
     };
     const auto text_at = [&](size_t column) {
       return row.cell(column).empty() ? cell_at(column) : row.text(column);

@@ -17,7 +17,8 @@ bool NameCensus::count_some() {
     const SeriesView name = catalog_.name(counted_);
     const std::string_view measurement = measurement_of(name.key);
     const uint64_t bytes = name_bytes_[measurement] += bytes_of(name);
-    if (bytes > largest_.name_bytes) largest_ = {measurement, bytes};
+    if (bytes > largest_.name_bytes) largest_ = {measurement, bytes, largest_.of_bytes};
+    largest_.of_bytes += bytes_of(name);
   }
   return counted_ == all;
 }

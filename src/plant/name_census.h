@@ -20,6 +20,7 @@ class NameCensus {
   struct Largest {
     std::string_view measurement;  // points into the catalog
     uint64_t name_bytes = 0;
+    uint64_t of_bytes = 0;  // that all measurements take
   };
 
   static uint64_t open_to_all(uint64_t name_bytes_max) { return name_bytes_max / 5 * 4; }

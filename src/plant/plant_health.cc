@@ -46,14 +46,15 @@ std::vector<Alarm> Plant::own_alarms() const {
                       "Look for a collector that puts a changing value in a tag, or raise "
                       "plant.series_max."});
   }
-  if (catalog_.name_bytes() >= options_.name_bytes_max / 5 * 3) {
-    const NameCensus::Largest largest = names_.largest();
+  // By the census, which is a moment behind the catalog, or it might name the wrong measurement.
+  if (const NameCensus::Largest largest = names_.largest();
+      largest.of_bytes >= options_.name_bytes_max / 5 * 3) {
     alarms.push_back(
         {"names_limit",
          fmt::format(
              "names take {}% of their {} MiB, and those of '{:.80}' take {}%; its new series "
              "are refused at 80% in all, and any other at 100%",
-             catalog_.name_bytes() * 100 / options_.name_bytes_max, options_.name_bytes_max >> 20,
+             largest.of_bytes * 100 / options_.name_bytes_max, options_.name_bytes_max >> 20,
              printable(largest.measurement), largest.name_bytes * 100 / options_.name_bytes_max),
          "Look for a collector that puts a changing text in a tag, then raise plant.names_mb."});
   }

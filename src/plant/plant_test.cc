@@ -219,6 +219,18 @@ TEST_F(Substation, TheLastCopyOfAFileOutlastsATimeOfFailingReads) {
   EXPECT_EQ(verify(*store.spans_after({}, 1).at(0)), ok());
 }
 
+TEST_F(Substation, TheAlarmOfManyNamesBlamesTheFloodFromItsFirstMoment) {
+  name_bytes_max = 1000;
+  for (Node& node : nodes) stop(node);
+  for (Node& node : nodes) start(node);
+  ASSERT_EQ(write(leader(), "feeder", 1, 1), ok());
+  scheduler.run_for(2s);
+  Node& node = leader();
+  ASSERT_EQ(write(node, "flood,id=" + std::string(650, 'x'), 1, 1), ok());
+  ASSERT_TRUE(scheduler.run_until([&] { return !node.plant->alarms().empty(); }, 2s));
+  EXPECT_THAT(node.plant->alarms().front().message, testing::HasSubstr("'flood'"));
+}
+
 TEST_F(Substation, WritesThatRaceOnThreeNodesCannotPassTheSeriesLimit) {
   std::vector<Status> outcomes;
   for (Node& node : nodes) {

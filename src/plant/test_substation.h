@@ -55,6 +55,7 @@ class Substation : public testing::Test {
                                     .keys = {test_key("s01")},
                                     .outbox = std::make_shared<CountingOutbox>(node)}};
     options.series_max = kSeriesMax;
+    options.name_bytes_max = name_bytes_max;
     options.headroom_bytes_max = headroom_bytes_max;
     for (const NodeName& name : names) options.peer_urls[name] = node.peers_url;
     options.peer_urls[node.machine.self()] = node.url;
@@ -133,6 +134,7 @@ class Substation : public testing::Test {
     return values;
   }
 
+  uint64_t name_bytes_max = PlantOptions{}.name_bytes_max;
   const std::vector<NodeName> names = {"a", "b", "c"};
   fake::Scheduler scheduler{7};
   fake::Network network{scheduler};

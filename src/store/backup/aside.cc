@@ -66,7 +66,7 @@ Result<std::vector<LineageBreak>> find_lost_breaks(FileSystem& fs, const std::st
   WEIR_ASSIGN(const Recovered first, read_era(fs, era_folder_in(backup, {}, 0)));
   for (const std::string& name : names) {
     if (first.ledger || !first.spans.empty() || count != 1 || !name.starts_with("era-1-")) continue;
-    WEIR_ASSIGN(const Recovered run, read_era(fs, backup + "/" + name));
+    WEIR_ASSIGN(const Recovered run, read_era(fs, fmt::format("{}/{}", backup, name)));
     if (!run.spans.empty()) known = {break_before(run.spans.front().stored.header())};
   }
   known.resize(count);
