@@ -20,6 +20,9 @@
 | A burst raises the peak for any length of time | A day's silence then had room for an exchange: 99 such totals were wrong, and 23 once a burst counted for one step only |
 | A rest at random times may end in a silence | A hanging collector often dies next. 59 such totals were wrong, and 29 once the meter had to stop at that time of day |
 | Two lost polls are a silence | Stray zeros then withheld 6 of 60 sound meters. A silence counts only if it is over an eighth of the pause |
+| Any pause that keeps to the timetable shows how rests end | A collector that was frozen half of the time had a timetable of its own. A rise that may be a catch-up now counts only if it comes at that time on a third of the days |
+| A night is compared with all other pauses | Polls that came before a refresh outnumbered a boiler's nights, and 16 of 16 were withheld |
+| A gap after a standstill is a silence | So is every rest of a register that is sent on change and each hour: 16 of 208 were withheld, and 3 are now |
 
 ## Cost
 
@@ -28,22 +31,22 @@
 
 | Event | 0.2.0 | Before | Now |
 |---|---|---|---|
-| Sound | 741 / 0 / 0 | 718 / 0 / 23 | 732 / 0 / 9 |
+| Sound | 741 / 0 / 0 | 718 / 0 / 23 | 731 / 0 / 10 |
 | Sound, with an outage | 679 / 23 / 39 | 627 / 0 / 114 | 642 / 0 / 99 |
 | Sound, shut down for days at an edge | 741 / 0 / 0 | 498 / 0 / 243 | 474 / 0 / 267 |
 | Sound, with a power cut at an edge | 741 / 0 / 0 | 706 / 0 / 35 | 717 / 0 / 24 |
-| A freeze at an edge | 251 / 275 / 215 | 240 / 192 / 309 | 231 / 101 / 409 |
+| A freeze at an edge | 251 / 275 / 215 | 240 / 192 / 309 | 231 / 100 / 410 |
 | The same, and then a silence | 280 / 409 / 52 | 256 / 243 / 242 | 214 / 108 / 419 |
 | A freeze within the period | 467 / 5 / 269 | 428 / 2 / 311 | 440 / 0 / 301 |
-| Frequent freezes | 497 / 150 / 94 | 397 / 102 / 242 | 426 / 71 / 244 |
-| A freeze each night | 344 / 351 / 46 | 307 / 303 / 131 | 304 / 179 / 258 |
+| Frequent freezes | 497 / 150 / 94 | 397 / 102 / 242 | 416 / 66 / 259 |
+| A freeze each night | 344 / 351 / 46 | 307 / 303 / 131 | 304 / 176 / 261 |
 | Frequent freezes, and an exchange in a silence | 0 / 347 / 394 | 0 / 89 / 652 | 0 / 25 / 716 |
 | Frozen for over three weeks | 0 / 631 / 110 | 0 / 607 / 134 | 0 / 0 / 741 |
 | Dead for over three weeks, and exchanged | 0 / 736 / 5 | 0 / 709 / 32 | 0 / 0 / 741 |
 
-The rules were adjusted with these seeds at hand. Seeds 100 to 123 give 17,784 more meters. There, wrong totals fell from 4,489 to 1,002.
-Of those, 609 repeat no reading at the edge or are off by one digit. 34 were withheld before, of which 15 are boilers that were never billed at all.
-Of 5,928 sound meters, 5,095 were billed and 5,127 are now, but 183 lost their total. Most of these have a shutdown or a power cut at an edge that
+The rules were adjusted with these seeds at hand. Seeds 100 to 123 give 17,784 more meters. There, wrong totals fell from 4,489 to 989.
+Of those, 606 repeat no reading at the edge or are off by one digit. 29 were withheld before, about half of them boilers that were never billed at all.
+Of 5,928 sound meters, 5,095 were billed and 5,129 are now, but 183 lost their total. Most of these have a shutdown or a power cut at an edge that
 has not ended yet, or a register that is read every six hours or turns within 24 steps.
 
 ## What is left

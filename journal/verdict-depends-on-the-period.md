@@ -6,8 +6,9 @@
 - **Fix:** Time is cut into fixed weeks, and each is judged with three weeks on each side (`meter_weeks.h`). Thinning starts afresh each week and knows no edges. A reading
   beside an edge that was thinned out is put back afterward, with the verdict of its step. If two weeks differ on which reading a step starts from, that step is `suspect`.
 - **Not chosen:** Learning from all history reads years for one day's answer. A window of a few days would withhold a load that comes once a week, which a month's bill accepted.
-- **Cost:** A query reads three to four weeks more on each side, and checks each reading about seven times.
+- **Cost:** A query reads three to four weeks more on each side, and checks each reading about seven times. For one meter, in single runs on a busy machine, a month of readings at 1 Hz took 266 ms
+  where it took 66, and a day 130 ms where it took 4. A day of quarter-hourly readings took 2 ms where it took 0.3.
   A mark is refused once retention has erased rows within that reach, where it was three days.
-  A series that keeps falling, over 16,384 times a day, keeps only twelve readings a minute after that, so that the longer reach fits in memory.
+  A series that keeps falling, over 16,384 times a day, keeps only twelve readings a minute after that, and a side ends at 65,536 readings, so that the longer reach fits in memory.
 - **Test:** `Energy.WhetherALoadIsSuspectDoesNotDependOnThePeriod`, `EnergySites.AnIntervalIsTheSameInEveryPeriodAndTotalsAddUp`.
   `MarksTest.AnInvoicePassesWhileTheReadingsAroundItAreKept` now keeps seven weeks of readings.

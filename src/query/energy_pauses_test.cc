@@ -195,6 +195,12 @@ TEST(EnergyPauses, ABoilerIsBilledWhateverItsMorningBurst) {
   }
 }
 
+TEST(EnergyPauses, ACollectorThatIsFrozenHalfOfTheTimeKeepsNoTimetable) {
+  std::vector<Freeze> freezes;
+  for (int at = kStop % 110 + 80; at < 2 * kStop; at += 110) freezes.push_back({at, at + 60});
+  EXPECT_EQ(Site(steady).meter(freezes).total(freezes[0].from, kStop).flags, "stuck");
+}
+
 TEST(EnergyPauses, AStandstillOfMonthsIsJudgedByHowItEnds) {
   constexpr int kDies = 10 * kDay;
   constexpr int kEnds = 150 * kDay;

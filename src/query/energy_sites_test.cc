@@ -26,6 +26,25 @@ TEST(EnergySites, SoundOnesAreBilled) {
   EXPECT_GE(billed, all * 0.97);
 }
 
+TEST(EnergySites, PollsThatComeBeforeARefreshSayNothingOnABoilersNights) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    const Site site(seed, {.name = "early", .poll = 10, .refresh = 15}, Load::boiler, Event::none);
+    EXPECT_EQ(bill(site).amount, site.taken()) << seed;
+  }
+}
+
+TEST(EnergySites, ARegisterThatIsSentOnChangeAndEachHourIsBilled) {
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    const Site site(seed, {"on_change", 5, 100}, Load::heater, Event::none);
+    test_store::Tick tick;
+    for (const Write& write : site.samples().writes) {
+      const bool is_due = write.time_ns / kMinuteNs % kHour == 0;
+      if (is_due || write.bits != tick.writes.back().bits) tick.writes.push_back(write);
+    }
+    EXPECT_EQ(Meter(tick).total(kStart / 15, kStop / 15).amount, site.taken()) << seed;
+  }
+}
+
 // A freeze that repeats no reading by the edge leaves no trace there.
 TEST(EnergySites, AFreezeAtASiteThatNeverRestsIsNotBilled) {
   for (const Event event :

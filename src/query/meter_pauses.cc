@@ -22,8 +22,10 @@ constexpr double kClockSlackNs = Duration(90min).count();
 constexpr double kDayNs = Duration(24h).count();
 // A standstill by the clock that lasts this long is a night, however it ends.
 constexpr double kNightNs = Duration(5h).count();
-// The rests of a night say nothing on a pause of an hour in the middle of work.
+// The rests of a night say nothing on a pause of an hour in the middle of work, and a poll that
+// came before the register was refreshed says nothing on a night.
 constexpr double kLongerPeerMax = 4;
+constexpr double kShorterPeerMax = 16;
 // A pause is compared with this many on each side. What it has in common with this share of them
 // is the meter's habit. A smaller share will do for one that keeps to the timetable.
 constexpr size_t kPeersEachSide = 256;
@@ -40,11 +42,12 @@ struct Facts : Pause {
 
   // Of the rise after it, if there is one:
   double load = 0;
-  double stands_out = 0;    // from the loads next to it, up to kStandOutRatio
-  bool is_lone = false;     // the register then stands still again
-  bool is_tick = false;     // it is no more than the last digit may have held back
-  bool is_small = false;    // it cannot make up for the pause
-  bool interrupts = false;  // it makes up for a short pause in the middle of work
+  double stands_out = 0;      // from the loads next to it, up to kStandOutRatio
+  bool is_lone = false;       // the register then stands still again
+  bool is_tick = false;       // it is no more than the last digit may have held back
+  bool is_small = false;      // it cannot make up for the pause
+  bool may_catch_up = false;  // it is too much for one step, and not for the whole pause
+  bool interrupts = false;    // it makes up for a short pause in the middle of work
 };
 
 bool is_witness(const Facts& pause) { return pause.is_witness; }
@@ -113,13 +116,15 @@ class PauseJudge {
     return load_of(amount, length_ns);
   }
 
-  // A silence that is short beside the pause cannot hide its catch-up.
-  End end_after(size_t last, double pause_ns) const {
+  // A silence that is short beside the pause cannot hide its catch-up. A register that is sent on
+  // change, and seldom otherwise, is not silent until it misses one of those `repeats`.
+  End end_after(size_t last, double pause_ns, double repeats) const {
     if (last + 1 == readings_.size()) return End::open;
     if (is_break(last + 1)) return End::broken;
-    return load_.is_silence(at(last), at(last + 1)) && 8 * step_ns(last + 1) > pause_ns
-               ? End::silence
-               : End::seen;
+    const double usual_ns =
+        std::max(pause_ns / 8, repeats > 1 ? kPauseSpacings * pause_ns / repeats : 0);
+    return load_.is_silence(at(last), at(last + 1)) && step_ns(last + 1) > usual_ns ? End::silence
+                                                                                    : End::seen;
   }
 
   // Finds the pauses, and learns how the meter runs between them.
@@ -135,7 +140,7 @@ class PauseJudge {
       const bool pauses =
           repeats > 0 && length_ns * (1 + 1 / repeats) > kPauseSpacings * load_.spacing_ns;
       timetable_.note(at(first).time_ns, at(last).time_ns, pauses);
-      const End end = end_after(last, length_ns);
+      const End end = end_after(last, length_ns, repeats);
       if (pauses && !(end == End::broken && is_break(last)))
         pauses_.push_back({{first, last}, end, length_ns});
       if (end != End::seen) continue;
@@ -180,6 +185,8 @@ class PauseJudge {
         amount >= low * ((pause.end == End::seen ? own_ns : 0) + kCatchUpShareMin * hidden_ns);
     pause.is_tick = amount < (makes_up ? kOneTick : kTwoTicks) * tick_;
     pause.is_small = pause.is_tick || !makes_up;
+    pause.may_catch_up =
+        pause.load > kAlikeRatio * high_ && amount <= kAlikeRatio * high_ * (own_ns + hidden_ns);
 
     const size_t since = index > 0 ? pauses_[index - 1].last : 0;
     const size_t until = later != nullptr ? later->first : readings_.size() - 1;
@@ -203,8 +210,31 @@ class PauseJudge {
     }
     for (Facts* pause : freezes) pause->is_on_time = false;
     for (Facts& pause : pauses_) {
-      pause.is_witness = pause.end == End::seen && (pause.is_small || pause.is_on_time);
+      pause.is_witness =
+          pause.end == End::seen &&
+          (pause.is_small || (pause.is_on_time && (!pause.may_catch_up || ends_daily(pause))));
     }
+  }
+
+  // Whether a pause like it ends at that time on a third of the days within a week.
+  bool ends_daily(const Facts& pause) const {
+    const auto end_ns = [&](const Facts& one) { return elapsed_ns(at(0), at(one.last)); };
+    const double slack_ns =
+        std::max(std::min(pause.length_ns / 8, kClockSlackNs), load_.spacing_ns);
+    size_t days = 0;
+    size_t alike = 0;
+    for (int day = -7; day <= 7; ++day) {
+      const double then_ns = end_ns(pause) + day * kDayNs;
+      if (day == 0 || then_ns < 0 || then_ns > elapsed_ns(at(0), *readings_.back())) continue;
+      ++days;
+      const auto first = std::ranges::lower_bound(pauses_, then_ns - slack_ns, {}, end_ns);
+      const auto end = std::ranges::upper_bound(pauses_, then_ns + slack_ns, {}, end_ns);
+      alike +=
+          std::any_of(first, end, [&](const Facts& other) { return 2 * other.load >= pause.load; })
+              ? 1
+              : 0;
+    }
+    return 3 * alike >= days;
   }
 
   static bool is_share(size_t part, size_t all, double share) {
@@ -220,7 +250,7 @@ class PauseJudge {
     size_t all = 0;
     size_t count = 0;
     for (size_t other = index - std::min(index, kPeersEachSide); other < end; ++other) {
-      if (other == index || !compares(pauses_[other])) continue;
+      if (other == index || !std::invoke(compares, pauses_[other])) continue;
       ++all;
       count += std::invoke(test, pauses_[other]) ? 1 : 0;
     }
@@ -239,7 +269,8 @@ class PauseJudge {
     }
     const auto compares = [&](const Facts& other) {
       return other.is_witness &&
-             (pause.is_witness || other.length_ns <= kLongerPeerMax * pause.length_ns);
+             (pause.is_witness || other.length_ns <= kLongerPeerMax * pause.length_ns) &&
+             (!other.is_small || other.length_ns * kShorterPeerMax >= pause.length_ns);
     };
     // Bursts vary more than loads do.
     const auto ends_alike = [&](const Facts& other) {
@@ -274,7 +305,12 @@ class PauseJudge {
     const bool may_have_run =
         timetable_.working_ns(at(pause.last).time_ns, at(pause.last + 1).time_ns) > 0;
     if (!pause.is_on_time) return false;
-    return rise(pause.last + 1) < kTwoTicks * tick_ ||
+    const auto ends_in_silence = [](const Facts& other) { return other.end == End::silence; };
+    const bool is_sent_on_change =
+        is_common(pause, &Facts::is_on_time, ends_in_silence, kCommonShareOnTime);
+    return rise(pause.last + 1) <
+               std::max(kTwoTicks * tick_,
+                        is_sent_on_change ? kAlikeRatio * high_ * load_.spacing_ns : 0) ||
            (may_have_run && is_common(pause, compares, starts_alike, 2 * kCommonShare, 1));
   }
 

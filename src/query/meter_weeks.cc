@@ -10,11 +10,12 @@ namespace weir {
 namespace {
 
 constexpr int64_t kSideWeeks = kIdleReachNs / kWeekNs;
-// The search for the meter at work gives up after a year, or this many readings. It goes on while
-// the register has shown next to nothing but zero.
+// The search for the meter at work gives up after a year, unless the register has shown next to
+// nothing but zero.
 constexpr int64_t kSideWeeksMax = 53;
-constexpr size_t kSideReadingsMax = 65536;
 constexpr uint64_t kNotZeroMin = 8;
+// Three weeks of a fast meter are 60,480 readings. Only a series that keeps falling has far more.
+constexpr size_t kSideReadingsMax = 65536;
 // What is read at a time of a meter whose sides reach further than most.
 constexpr int64_t kFurtherWeeks = 12;
 // Their qualities and serial numbers are held together.
@@ -35,8 +36,8 @@ class Side {
 
   // Whether it needs no readings that are this many weeks away, or more.
   bool ends_before(int64_t weeks) const {
-    const bool gives_up = weeks > weeks_max_ || size_ >= kSideReadingsMax;
-    return weeks > kSideWeeks && (is_at_work() || (gives_up && not_zero_ >= kNotZeroMin));
+    if (size_ >= kSideReadingsMax) return true;
+    return weeks > kSideWeeks && (is_at_work() || (weeks > weeks_max_ && not_zero_ >= kNotZeroMin));
   }
   size_t size() const { return size_; }
 
