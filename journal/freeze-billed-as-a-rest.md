@@ -44,9 +44,9 @@
 | Frozen for over three weeks | 0 / 631 / 110 | 0 / 607 / 134 | 0 / 0 / 741 |
 | Dead for over three weeks, and exchanged | 0 / 736 / 5 | 0 / 709 / 32 | 0 / 0 / 741 |
 
-The rules were adjusted with these seeds at hand. Seeds 100 to 123 give 17,784 more meters. There, wrong totals fell from 4,489 to 989.
+The rules were adjusted with these seeds at hand. Seeds 100 to 123 give 17,784 more meters. There, wrong totals fell from 4,489 to 987.
 Of those, 606 repeat no reading at the edge or are off by one digit. 29 were withheld before, about half of them boilers that were never billed at all.
-Of 5,928 sound meters, 5,095 were billed and 5,129 are now, but 183 lost their total. Most of these have a shutdown or a power cut at an edge that
+Of 5,928 sound meters, 5,095 were billed and 5,119 are now, but 193 lost their total. Most of these have a shutdown or a power cut at an edge that
 has not ended yet, or a register that is read every six hours or turns within 24 steps.
 
 ## What is left

@@ -201,6 +201,16 @@ TEST(EnergyPauses, ACollectorThatIsFrozenHalfOfTheTimeKeepsNoTimetable) {
   EXPECT_EQ(Site(steady).meter(freezes).total(freezes[0].from, kStop).flags, "stuck");
 }
 
+TEST(EnergyPauses, OneEarlierPowerCutDoesNotExcuseAFreezeThatHasNotEnded) {
+  const Site site([](int at) { return at > 500 && at < 520 ? 0 : steady(at); });
+  EXPECT_EQ(site.meter({{kStop - 12, kStop + 4, INT32_MAX}}).total(kDay, kStop).flags, "stuck");
+}
+
+TEST(EnergyPauses, AnIdleSeasonThatEndsWithATrialRunIsBilled) {
+  const Site site([](int at) { return at < 3 * kDay || at == 26 * kDay + 40 ? office(at) : 0; });
+  EXPECT_EQ(site.meter().total(kDay, kStop).amount, site.taken(kDay, kStop));
+}
+
 TEST(EnergyPauses, AStandstillOfMonthsIsJudgedByHowItEnds) {
   constexpr int kDies = 10 * kDay;
   constexpr int kEnds = 150 * kDay;

@@ -31,6 +31,8 @@ constexpr double kShorterPeerMax = 16;
 constexpr size_t kPeersEachSide = 256;
 constexpr double kCommonShare = 0.25;
 constexpr double kCommonShareOnTime = 0.05;
+// One earlier power cut does not excuse a standstill that has no end to judge it by.
+constexpr size_t kRandomRestsMin = 3;
 
 enum class End : uint8_t { seen, open, silence, broken };
 
@@ -51,6 +53,7 @@ struct Facts : Pause {
 };
 
 bool is_witness(const Facts& pause) { return pause.is_witness; }
+bool is_idle(const Facts& pause) { return pause.length_ns >= static_cast<double>(kIdleReachNs); }
 
 // The last digit of a coarse register, or 0. It is the least rise, comes often, and the next larger
 // one is twice as much.
@@ -86,7 +89,7 @@ class PauseJudge {
     for (Facts& pause : pauses_) {
       if (!pause.is_rest || pause.end == End::open || pause.end == End::broken) continue;
       pause.is_rest =
-          (!freezes_often || ends_plainly(pause)) && (!may_turn(pause) || is_habit(pause));
+          (!freezes_often || ends_plainly(pause)) && (!may_turn(pause) || is_habit(pause, 1));
     }
     return {pauses_.begin(), pauses_.end()};
   }
@@ -221,6 +224,7 @@ class PauseJudge {
     const auto end_ns = [&](const Facts& one) { return elapsed_ns(at(0), at(one.last)); };
     const double slack_ns =
         std::max(std::min(pause.length_ns / 8, kClockSlackNs), load_.spacing_ns);
+    const auto is_alike = [&](const Facts& other) { return 2 * other.load >= pause.load; };
     size_t days = 0;
     size_t alike = 0;
     for (int day = -7; day <= 7; ++day) {
@@ -229,10 +233,7 @@ class PauseJudge {
       ++days;
       const auto first = std::ranges::lower_bound(pauses_, then_ns - slack_ns, {}, end_ns);
       const auto end = std::ranges::upper_bound(pauses_, then_ns + slack_ns, {}, end_ns);
-      alike +=
-          std::any_of(first, end, [&](const Facts& other) { return 2 * other.load >= pause.load; })
-              ? 1
-              : 0;
+      alike += std::any_of(first, end, is_alike) ? 1 : 0;
     }
     return 3 * alike >= days;
   }
@@ -257,13 +258,15 @@ class PauseJudge {
     return count >= count_min && is_share(count, all, share);
   }
 
+  // A rise that stands out may be the catch-up of a freeze that ran on into a rest. After weeks, it
+  // is rather a trial run.
   bool ends_plainly(const Facts& pause) const {
-    return pause.is_tick || (pause.is_small && pause.stands_out < kStandOutRatio &&
-                             pause.load <= kAlikeRatio * high_);
+    const bool stands_out = pause.stands_out >= kStandOutRatio && !is_idle(pause);
+    return pause.is_tick || (pause.is_small && !stands_out && pause.load <= kAlikeRatio * high_);
   }
 
   bool ends_as_rests_do(const Facts& pause) const {
-    if (pause.load <= kAlikeRatio * high_ && (pause.is_on_time || is_habit(pause)) &&
+    if (pause.load <= kAlikeRatio * high_ && (pause.is_on_time || is_habit(pause, 1)) &&
         (!pause.is_lone || is_common(pause, is_witness, &Facts::is_lone, 0))) {
       return true;
     }
@@ -282,18 +285,21 @@ class PauseJudge {
   }
 
   // Whether the meter is used to a rest of this length, by its timetable or at any time.
-  bool is_habit(const Facts& pause) const {
+  bool is_habit(const Facts& pause, size_t random_rests_min) const {
     const auto compares = [&](const Facts& other) {
       return 2 * other.length_ns >= pause.length_ns &&
              (pause.is_on_time ||
               (!other.is_on_time && other.length_ns <= kLongerPeerMax * pause.length_ns));
     };
-    return is_common(pause, compares, is_witness, pause.is_on_time ? 0 : kCommonShare, 1);
+    return pause.is_on_time
+               ? is_common(pause, compares, is_witness, 0, 1)
+               : is_common(pause, compares, is_witness, kCommonShare, random_rests_min);
   }
 
   // A silence hides any catch-up. So the meter must be one that stops at this time of day, unless
   // it took next to nothing.
   bool rests_until_silence(const Facts& pause) const {
+    if (!pause.is_on_time) return false;
     const auto compares = [&](const Facts& other) {
       return other.is_witness && 2 * other.length_ns >= pause.length_ns;
     };
@@ -302,24 +308,22 @@ class PauseJudge {
                               static_cast<double>(at(pause.first).time_ns);
       return std::abs(std::remainder(apart_ns, kDayNs)) <= kClockSlackNs;
     };
-    const bool may_have_run =
-        timetable_.working_ns(at(pause.last).time_ns, at(pause.last + 1).time_ns) > 0;
-    if (!pause.is_on_time) return false;
     const auto ends_in_silence = [](const Facts& other) { return other.end == End::silence; };
     const bool is_sent_on_change =
         is_common(pause, &Facts::is_on_time, ends_in_silence, kCommonShareOnTime);
-    return rise(pause.last + 1) <
-               std::max(kTwoTicks * tick_,
-                        is_sent_on_change ? kAlikeRatio * high_ * load_.spacing_ns : 0) ||
-           (may_have_run && is_common(pause, compares, starts_alike, 2 * kCommonShare, 1));
+    const double plain = is_sent_on_change ? kAlikeRatio * high_ * load_.spacing_ns : 0;
+    if (rise(pause.last + 1) < std::max(kTwoTicks * tick_, plain)) return true;
+    return timetable_.working_ns(at(pause.last).time_ns, at(pause.last + 1).time_ns) > 0 &&
+           is_common(pause, compares, starts_alike, 2 * kCommonShare, 1);
   }
 
   bool is_rest(const Facts& pause) const {
-    const bool is_idle = pause.length_ns >= static_cast<double>(kIdleReachNs);
     if (pause.end == End::seen) return ends_plainly(pause) || ends_as_rests_do(pause);
-    if (pause.end != End::silence) return (is_idle && pause.end == End::open) || is_habit(pause);
+    if (pause.end != End::silence)
+      return (is_idle(pause) && pause.end == End::open) || is_habit(pause, kRandomRestsMin);
     const double most = load_.at_peak(at(pause.last), at(pause.last + 1)) + load_.burst();
-    return rise(pause.last + 1) <= most && (is_idle ? pause.is_small : rests_until_silence(pause));
+    return rise(pause.last + 1) <= most &&
+           (is_idle(pause) ? pause.is_small : rests_until_silence(pause));
   }
 
   const Readings& readings_;
