@@ -31,3 +31,6 @@ A queue that dies with its node can still cost a resend both its passes. That lo
 **Fix.** Such an export is refused with the cause, and a forked chain is checked like any other.
 
 **Test.** `Import.AnExportOfAHistoryThatARulingHasEndedIsRefused`.
+
+**Still open.** The export cannot fill the old history's gap. Its packets name positions that the new history uses too, so they need a receiver of their own. And a dismissed clone's export would pass for it, unless each span is
+attached by its hash to what follows the gap, which an import in the order of its files does not allow. `EarlierGapTest.KnownBugAnExportOfTheOldHistoryDoesNotFillIt` is expected to fail.

@@ -5,6 +5,7 @@ import time
 import tomllib
 
 from harness import wait_until
+from harness.known import expect, known_bug
 from harness.site import free_hosts
 from harness.throttle import Throttle
 
@@ -15,27 +16,33 @@ PEER_BYTES_PER_S = 2e6
 DROPPED = ("weir_office_overflow_bytes_total", "weir_office_dropped_bytes_total")
 
 
-def slow_down(nodes, stack):
+def slow_down(nodes, stack, queue_s=0):
     """Moves each node's peer port, and puts a throttle where the others still look for it."""
     for node, hidden in zip(nodes, free_hosts(len(nodes)).split(",")):
         known = tomllib.loads((node.folder / "weir.toml").read_text())["node"]["peer_listen"]
         node.restart("--set", f"node.peer_listen={hidden}")
         ports = (int(address.rpartition(":")[2]) for address in (known, hidden))
-        stack.enter_context(Throttle(*ports, PEER_BYTES_PER_S))
+        stack.enter_context(Throttle(*ports, PEER_BYTES_PER_S, queue_s))
+
+
+def build_backlog(cluster, start_load):
+    """Writes it during an outage, which then ends. Gives the load and its last position."""
+    [plant] = cluster.substations
+    cluster.wait_current(plant)
+    plant.faults(mode="blackhole")
+    load = start_load(plant, start="2026-01-01T00:00:00Z", batch="1s", **BACKLOG)
+    load.wait()
+    time.sleep(5)  # until the live spans' repeats are over, which do not queue
+    saved = plant.leader().status()["applied"]
+    plant.faults(mode="pass")
+    return load, saved
 
 
 def test_slow_peer_ports_delay_a_catch_up_and_lose_nothing(start_cluster, start_load):
     cluster = start_cluster(settings=BUDGET)
-    [plant] = cluster.substations
     with contextlib.ExitStack() as stack:
         slow_down(cluster.office, stack)
-        cluster.wait_current(plant)
-        plant.faults(mode="blackhole")
-        load = start_load(plant, start="2026-01-01T00:00:00Z", batch="1s", **BACKLOG)
-        load.wait()
-        time.sleep(5)  # until the live spans' repeats are over, which do not queue
-        saved = plant.leader().status()["applied"]
-        plant.faults(mode="pass")
+        load, saved = build_backlog(cluster, start_load)
         states, alarms, limits = set(), set(), set()
 
         def two_replicas_have_it():
@@ -52,3 +59,17 @@ def test_slow_peer_ports_delay_a_catch_up_and_lose_nothing(start_cluster, start_
         load.check(cluster)
         for node in cluster.office:
             assert not any(n for name, n in node.metrics().items() if name.startswith(DROPPED))
+
+
+@known_bug("a catch-up fills a long queue in the office's network, and queries fail", strict=False)
+def test_a_catch_up_leaves_the_chain_readable_behind_a_long_queue(start_cluster, start_load):
+    cluster = start_cluster(settings=BUDGET)
+    with contextlib.ExitStack() as stack:
+        slow_down(cluster.office, stack, queue_s=8)
+        saved = build_backlog(cluster, start_load)[1]
+        deadline = time.monotonic() + 240
+        while cluster.chain()["applied"] < saved:
+            assert time.monotonic() < deadline
+            for node in cluster.office:
+                answer = node.post("/sql", "SELECT count(*) FROM latest")
+                expect(answer.status == 200, answer.text)

@@ -1,4 +1,8 @@
 // Offices that lack a file from before a lineage break, as after a restore.
+#include <gtest/gtest-spi.h>
+
+#include "link/format/resend_code.h"
+#include "link/send/export.h"
 #include "office/test_world.h"
 #include "store/disk/span_file.h"
 #include "store/test_node.h"
@@ -20,6 +24,7 @@ class EarlierGapTest : public testing::Test {
     const std::vector<SpanPtr> backup = world.plant().history();
     parted = world.plant().store().applied().position;
     world.run_for(40s);
+    exported = export_after(parted);
     world.plant().stop();
     world.start_plant("s01", backup);
     EXPECT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
@@ -29,6 +34,15 @@ class EarlierGapTest : public testing::Test {
     const SnapshotPtr before = world.read().value().snapshot;
     old_last = before->breaks().at(0).facts.old_last;
     shown = test_store::table_of(before);
+  }
+
+  SharedBytes export_after(Position position) {
+    const PlantStore& store = world.plant().store();
+    const std::string code = resend_code("s01", store.lineage(), {position, store.position()});
+    std::string file;
+    const Export made = Export::prepare(store, {TestPlant::key_of("s01")}, code).value();
+    EXPECT_EQ(made.write([&](std::string_view piece) { return file += piece, ok(); }), ok());
+    return share(std::move(file));
   }
 
   // Restarts all nodes without their files of era 0 at `position`. Gives what those covered.
@@ -81,6 +95,7 @@ class EarlierGapTest : public testing::Test {
   World world{{.nodes = 3}};
   Position parted;
   Position old_last;
+  SharedBytes exported;  // the old history's own part
   test_store::Table shown;
 };
 
@@ -105,6 +120,14 @@ TEST_F(EarlierGapTest, OneThatThePlantNeverHadIsGivenUpAndAllAfterItIsKept) {
   EXPECT_EQ(breaks[1].facts.old_last, old_last);
   world.restart_from("o2", {});
   expect_all_is_back_but(lost);
+}
+
+TEST_F(EarlierGapTest, KnownBugAnExportOfTheOldHistoryDoesNotFillIt) {
+  lose_files_at(old_last - (old_last - parted) / 4);
+  expect_halts_with("gap_lost");
+  world.deliver(exported);
+  const bool is_filled = world.reaches(ChainState::live);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_filled), "is_filled");
 }
 
 TEST_F(EarlierGapTest, TheLostEndOfAnEraIsGivenUp) {
