@@ -36,7 +36,7 @@ Release 0.2.0's figures depend on where its one slow carousel happens to stand. 
 At 14 times there is no ladder. There the overlay is slower than in 0.2.0, since last chances take a share of it (full-link-that-keeps-failing-halts.md).
 
 **What failed on the way.** The rate of new shards ripples with each seal, so a link just under the limit seemed large enough half of the time, and raised no alarm. And a new leader began with a live rate of zero, and
-chose a form that its link had no room for.
+chose a form that its link had no room for. The ladder also slowed the overlay enough to stay needed for ever after one slow spell, so the need is judged by the overlay alone.
 
 **Cost.** Plant and office keep three windows of files on such a link. Labels add up to a sixth to the ladder's packets. Below about six times the live data, echoes still have little room.
 

@@ -19,6 +19,17 @@ void Carousel::hurry(Position last) {
   }
 }
 
+void Carousel::skip_to(Position position) {
+  cursor_ = std::max(cursor_, position);
+  std::erase_if(flying_,
+                [&](const Flying& one) { return one.span->shape().range.last <= position; });
+  std::erase_if(flights_, [&](const Flight& flight) {
+    if (flight.span->shape().range.last > position) return false;
+    if (flight.in_turn) bytes_to_go_ -= flight.shards_left * ShardOrder{flight.span}.cost_bytes();
+    return true;
+  });
+}
+
 void Carousel::earn(Duration elapsed) { credit_.earn(bytes_per_s_, elapsed, plan_.arrears_max()); }
 
 std::optional<ShardOrder> Carousel::next(absl::FunctionRef<bool(const Span&)> wanted) {

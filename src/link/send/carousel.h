@@ -24,8 +24,8 @@ class Carousel {
   Carousel(const Store& store, const Plan& plan, Range range, uint64_t seed);
 
   void extend_to(Position last) { window_.last = last; }
-  // No more spans up to `position` begin.
-  void skip_to(Position position) { cursor_ = std::max(cursor_, position); }
+  // Gives up the spans up to `position`, even in mid-flight.
+  void skip_to(Position position);
   // Sends the sealed span that ends at `last` now, out of turn, whether or not it is in the window.
   // It keeps no span from beginning in its turn.
   void hurry(Position last);

@@ -33,6 +33,10 @@ constexpr double kResendShareMin = 0.25;
 constexpr double kResendLiveMultiple = 3;
 constexpr double kResendSpareShare = 0.75;
 
+// Once it has begun, the ladder goes on until the overlay alone would be this much quicker than it
+// need be.
+constexpr double kLadderEndsBelow = 1.1;
+
 // The overlay counts as slower than planned only if it sends less than this of what is due. So
 // that a few packets prove nothing, this many are added to both sums.
 constexpr double kPaceTolerated = 0.9;
@@ -66,6 +70,7 @@ Schedule::Schedule(const Store& store, const Plan& plan, Cursors cursors, Durati
       replanned_at_(log_time),
       live_bytes_per_s_(recent_bytes_per_s(store, log_time)),
       kept_turn_(std::min(cursors.slowest_turn, plan.useful_turn_max)),
+      turn_alone_(kept_turn_),
       slowest_turn_(kept_turn_) {
   clock_.pause(cursors.noted_at, log_time);
   for (SpanPtr& span : store.spans_after(store.sealed().position)) {
@@ -167,16 +172,17 @@ void Schedule::replan(double capacity_bytes_per_s) {
   hiccup_bytes_ +=
       (hiccup_bytes - hiccup_bytes_) *
       std::min(to_seconds(elapsed) / to_seconds(2 * plan_.budget.seal_interval()), 1.0);
-  const Demand demand{live_bytes_per_s_, std::max(hiccup_bytes_, hiccup_bytes / 2),
-                      needs_ladder_ ? std::optional(ladder_.wanted_bytes_per_s()) : std::nullopt,
-                      overlay.demand(now_)};
+  Demand demand{live_bytes_per_s_, std::max(hiccup_bytes_, hiccup_bytes / 2),
+                needs_ladder_ ? std::optional(ladder_.wanted_bytes_per_s()) : std::nullopt,
+                overlay.demand(now_)};
   const double resend_max = tend_resends();
   const double spare =
       std::max(capacity_bytes_per_s - live_bytes_per_s_, capacity_bytes_per_s / 10);
   const double resend_min = std::min(
       {resend_max, kResendSpareShare * spare,
        std::max(kResendShareMin * capacity_bytes_per_s, kResendLiveMultiple * live_bytes_per_s_)});
-  shares_ = share_out(plan_, demand, plan_.repeatable(capacity_bytes_per_s - resend_min));
+  const double repeatable = plan_.repeatable(capacity_bytes_per_s - resend_min);
+  shares_ = share_out(plan_, demand, repeatable);
   if (resend_) {
     const double taken = backlog_ ? 0 : shares_.total;
     resend_->set_rate(
@@ -186,6 +192,13 @@ void Schedule::replan(double capacity_bytes_per_s) {
   choose_backlog_way(demand.sealed, capacity_bytes_per_s);
   overlay.set_pace(wavering(plan_, shares_.pace, now_), now_);
   follow_turn(elapsed);
+  turn_alone_ = kept_turn_;
+  // The ladder slows the overlay, which must not be what keeps it needed.
+  if (std::exchange(demand.ladder_bytes_per_s, std::nullopt)) {
+    const double gain =
+        to_seconds(share_out(plan_, demand, repeatable).turn) / to_seconds(shares_.turn);
+    turn_alone_ = from_seconds(to_seconds(kept_turn_) * std::min(kLadderEndsBelow * gain, 1.0));
+  }
   if (kept_turn_ >= plan_.useful_turn_max) {
     steps_ = ladder_steps(plan_, shares_.ladder_form, ladder_.lateness());
     return passes_.clear();
@@ -228,7 +241,7 @@ void Schedule::move_window() {
   const auto age_of = [&](const Span& span) {
     return clock_.between(span.header().last.log_time, now_);
   };
-  needs_ladder_ = !window.empty() && plan_.needs_ladder(kept_turn_, age_of(*window.front()));
+  needs_ladder_ = !window.empty() && plan_.needs_ladder(turn_alone_, age_of(*window.front()));
   ladder_.take(window, age_of, needs_ladder_);
   overlay_.expire(std::max(window_after_, store_.floor().position));
   overlay_.logic().begin_last_chances(

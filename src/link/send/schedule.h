@@ -90,6 +90,7 @@ class Schedule {
   double packets_due_ = 0;
   double packets_sent_ = 0;
   Duration kept_turn_;
+  Duration turn_alone_;    // that the overlay would keep without the ladder
   Duration slowest_turn_;  // which the window is sized for
   std::vector<CatchUpStep> steps_;
   std::vector<CatchUpStep> passes_;

@@ -157,6 +157,19 @@ TEST_F(LadderTest, KnownBugALinkOfTwiceTheLiveDataHasNoRoomForIt) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals_unhelped), "heals_unhelped");
 }
 
+TEST_F(LadderTest, EndsAfterASlowSpellOnALinkThatDoesNotNeedIt) {
+  for (const double multiple : {11.5, 13.5}) {
+    Link& link = start(multiple);
+    link.faults.mbit /= 2;
+    link.scheduler.run_for(3min);
+    link.faults.mbit *= 2;
+    link.scheduler.run_for(6min);
+    const Forecast planned = forecast(Plan(budget_of(multiple)), {kLiveBytesPerS, 1});
+    EXPECT_EQ(planned.shares.ladder, 0);
+    EXPECT_LT(link.office.newest.budget.catch_up, planned.catch_up_p95 * 14 / 10) << multiple;
+  }
+}
+
 TEST(SlowSpell, LeavesNoLongerATraceInTheWindowThanItLasted) {
   const Budget budget{.outage = 10min, .catch_up = 30s, .link_mbit = 8, .files_per_hour = 18'000};
   Link link(2, budget, 10'000);
