@@ -61,6 +61,7 @@ void AlarmWatch::load() {
 void AlarmWatch::save() {
   if (is_saved_ || saving_) return;
   std::vector<Row> rows;
+  rows.reserve(told_.size());
   for (const auto& [key, alarm] : told_) {
     rows.emplace_back(key.first, key.second, alarm.message, alarm.action);
   }

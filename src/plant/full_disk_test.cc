@@ -313,6 +313,39 @@ TEST_F(Substation, ReadsThatFailForAWhileOnTwoNodesLoseNoWrite) {
   EXPECT_EQ(read(spared), saved);
 }
 
+TEST_F(Substation, KnownBugAFileThatNoNodeCouldReadAtItsStartIsNotTriedAgain) {
+  write_for(20s);
+  for (Node& node : nodes) stop(node);
+  for (Node& node : nodes) {
+    node.machine.disk.faults.reads_fail_as_bad_sectors = true;
+    node.machine.disk.faults.read_fails = [](const std::string& path, auto /*offset*/) {
+      return path.find("/000000000000-") != std::string::npos;
+    };
+    start(node);
+  }
+  scheduler.run_for(5s);
+  for (Node& node : nodes) node.machine.disk.faults = {};
+  scheduler.run_for(2min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_read(nodes[0])), "can_read");
+}
+
+// As after an upgrade from a release that kept none.
+TEST_F(Substation, KnownBugTwoFullDisksWithNoHeadroomStopQueries) {
+  write_for(2s);
+  for (Node& node : nodes) stop(node);
+  for (Node& node : nodes) {
+    fake::Disk& disk = node.machine.disk;
+    disk.remove("/data/headroom").IgnoreError();
+    if (&node != &nodes[0]) disk.faults.capacity_bytes = disk.used_bytes();
+    start(node);
+  }
+  scheduler.run_for(30s);
+  // More entries than the log's files have room for.
+  bool answers = true;
+  for (int reads = 0; reads < 1000 && answers; ++reads) answers = can_read(nodes[0]);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answers), "answers");
+}
+
 TEST_F(Substation, CheckpointsThatCannotBeReadForAWhileLoseNoRegister) {
   ASSERT_EQ(act(leader(), {.note = Note{"token", "valid"}}), ok());
   write_for(10s);

@@ -197,6 +197,17 @@ TEST_F(Strangers, ReportsThatWaitedForAFrozenNodeVouchForNoToken) {
   EXPECT_FALSE(frozen.plant->hears_leader());
 }
 
+// No clock that the node can read has moved, so it cannot tell that any time has passed.
+TEST_F(Strangers, KnownBugASuspendedNodeKeepsWhatWasLeftOfItsLease) {
+  Node& suspended = follower();
+  scheduler.run_for(2s);
+  ASSERT_TRUE(suspended.plant->hears_leader());
+  network.isolate(suspended.machine.self());
+  suspended.machine.suspend_for(10s);
+  scheduler.run_for(10s + 100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(suspended.plant->hears_leader()), "hears_leader");
+}
+
 TEST_F(Strangers, AnOverrideByATokenWhoseRevocationTheNodeMissedDoesNothing) {
   Node& lone = follower();
   Node& witness = leader();

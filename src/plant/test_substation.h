@@ -120,6 +120,11 @@ class Substation : public testing::Test {
         .value();
   }
 
+  bool can_read(Node& node) {
+    return outcome_of<Result<SnapshotPtr>>([&](auto done) { node.plant->read(std::move(done)); })
+        .ok();
+  }
+
   Values read(Node& node) {
     const SnapshotPtr history = snapshot(node);
     const std::unique_ptr<Scan> scan = history->scan(everything(*history));
