@@ -57,9 +57,9 @@ struct Record {
 constexpr size_t kMagicBytes = 8;
 
 void load_retention(FileSystem& fs) {
-  const Result<std::optional<RetentionRecord>> record = RetentionControl::load(fs, "/data");
-  if (!record.ok()) return;
-  storage::RetentionVote vote({.keep = 1h}, *record);
+  const Result<RetentionControl::Saved> saved = RetentionControl::load(fs, "/data");
+  if (!saved.ok()) return;
+  storage::RetentionVote vote({.keep = 1h}, saved->record);
   vote.count({{vote.own(), RetentionRecord{.version = 1}, true}}, 1);
   static_cast<void>(vote.alarms("s", "a", 2h));
 }
