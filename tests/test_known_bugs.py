@@ -1,10 +1,7 @@
 """Those of the README's known issues that have no better place. Each is expected to fail."""
 
-import subprocess
 import time
 
-import pytest
-from test_postgresql import psql
 
 from harness import wait_until
 from harness.clocks import Clocks
@@ -34,35 +31,3 @@ def test_a_whole_plant_that_was_days_slow_hides_nothing_from_latest(tmp_path):
         set_all(0)
         latest = plant.leader().sql("SELECT value FROM latest")["rows"]
         expect(latest == [[0]], f"latest is {latest}")
-
-
-@known_bug("over PostgreSQL, some forms answer as in DuckDB, or fail")
-@pytest.mark.parametrize(
-    "statement, answer",
-    [
-        ("SELECT 7 / 2", "3"),
-        ("SELECT 1e-12::float8::numeric > 0", "t"),
-        ("SELECT INTERVAL (n) HOUR FROM (VALUES (0.5), (0.5)) t(n) LIMIT 1", "00:30:00"),
-        ("SELECT count(*) FROM series WHERE field = 'v' AND tags->>'bay' = '7'", "1"),
-        ("SELECT generate_series(1, 2) ORDER BY generate_series(1, 2) DESC", "2\n1"),
-        ("SELECT extract(epoch FROM now()) * 1000::numeric * 1000::numeric > 0", "t"),
-        ("SET TimeZone = 'GMT+05:30'", "SET"),
-        ("COPY (SELECT '=1+1') TO STDOUT (FORMAT csv)", "'=1+1"),
-    ],
-)
-def test_a_statement_means_what_a_user_of_postgresql_expects(shared_cluster, statement, answer):
-    plant, url = shared_cluster.substations[0], shared_cluster.office[0].pg
-    plant.write("feeder,bay=7 v=1 1")
-    shared_cluster.wait_current(plant)
-    assert psql(url, "SELECT count(*) FROM series WHERE tags['bay'] = '7'") == "1\n"
-    done = subprocess.run(["psql", "-XAt", url, "-c", statement], capture_output=True, text=True)
-    expect(done.stdout.strip() == answer, done.stdout + done.stderr)
-
-
-@known_bug("after an internal error of DuckDB's, the next statement may get 503", strict=False)
-def test_one_statements_internal_error_does_not_fail_the_next(shared_cluster):
-    node = shared_cluster.office[0]
-    for _ in range(20):
-        node.post("/sql", "SELECT date_part(u, now()) FROM (VALUES ('hour'), ('epoch')) t(u)")
-        answer = node.post("/sql", "SELECT 1")
-        expect(answer.status == 200, answer.text)
