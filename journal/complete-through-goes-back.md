@@ -19,7 +19,20 @@ run beside the old one was vouched for by the old one's time. The ruling's time,
 begun. Capping by that still failed the tester's script, whose new plant had been off for a moment. So if that time is before the old history's end, the old one counts only up to the parting.
 An overlap that is shorter than the new plant's outages still goes unseen. There "never overstates" and "never goes back" conflict, and the time goes back.
 
-**Left.** The time is not synced to disk. If both replicas of a read restart while the plant is idle and its link is down, it falls back to
-the last write. Queries are then refused or give NULL, and none is wrong.
+**Second fix.** Independent tests showed that it still went back at the ruling for a plain restore, even to NULL, and that it was decided in four places. The parting was taken for the
+start of its stored file, so the restored plant seemed to have run beside the old one. All rules are now in `CompleteThrough`.
 
-**Tests.** `clocks_test.cc`. `FollowsAClockThatStepsBack` asserted the bug, and is now `StandsStillWhileThePlantsClockIsBehindIt`.
+- A ruling records when the new history began to save writes of its own, and lowers the time to that. Log time stands still only before an election. So a manifest can be traced back to the parting
+  if the rival has had no election since but the one that it started with. Otherwise only the parting's own time is safe. That also ends the overstatement for a successor that was long off.
+- Each replica saves the time once a second, with the position at which it holds, and a backup carries it. A restored office therefore has a time that was checked against the office's clock.
+- A time that a peer gave before a ruling is not taken after it.
+
+**Beyond any fix.** A restored plant that held two elections unheard sends the same manifests as a clone that ran for as long last week, and was then off. One needs the old time and the other the parting's.
+The office takes the earlier, so the time goes back until the new history arrives.
+
+**Left.** If all replicas die within a second of their link, the time can go back by that second. Saving it before each read would cost every query a sync. A backup of 0.2.0 has no checked time.
+
+**Cost.** One small synced file a second for each replica. The directory's third format gains a field.
+
+**Tests.** `clocks_test.cc`, `test_complete_through_does_not_go_back_at_a_ruling_for_a_restored_plant` and `test_a_restored_office_vouches_for_no_instant_of_an_outage`.
+`FollowsAClockThatStepsBack` asserted the bug, and is now `StandsStillWhileThePlantsClockIsBehindIt`.

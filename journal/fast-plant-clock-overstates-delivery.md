@@ -13,7 +13,7 @@ the time: a moment was before the last file arrived, by at least the log time be
 A cap at the office's present time alone failed the test after a restart: it wears off during an outage. So a replica that has no file to
 check by takes the time from its peers. Only if none of them has one, as after a whole restore, does the history's own time count.
 
-**Left.** With a fast plant, the time can be late by the diode's delay, which the office cannot tell from the clock's error. An office that has
-heard no file since a whole restore can check it only against its present time.
+**Left.** With a fast plant, the time can be late by the diode's delay, which the office cannot tell from the clock's error. A restored office takes
+[the time that its backup holds](complete-through-goes-back.md).
 
 **Tests.** `clocks_test.cc`, and `test_a_whole_plant_that_is_fast_vouches_for_no_instant_of_an_outage`.

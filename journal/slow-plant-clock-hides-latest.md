@@ -10,7 +10,8 @@ a sample that was saved then never became the newest.
 
 **Fix.** A plant goes by the median of its three clocks (`plant/site_clock.h`), also for lines without a time. And `latest` cuts at the
 present by the plant's clock or the office's, whichever is later, so that a whole plant that is slow hides nothing at the office either. That was at first the asked node's
-clock, and an independent test of the fix showed a fast one making a forecast the newest. It is now the earlier of the clocks of the read's two replicas.
+clock, and an independent test of the fix showed a fast one making a forecast the newest. The earlier of the clocks of the read's two replicas then let one slow clock hide a slow plant's samples
+on every node. It is now the median of the three replicas' clocks, by the plant's own code (`node/peer_clocks.h`), and that also bounds `complete_through`.
 
 Judging old writes by the plant's present clock less their age was considered, and would have mended stored history too. But a clock that is set
 right looks like one that is set forward, and log time omits outages, so samples from devices with wrong clocks would have become the newest.

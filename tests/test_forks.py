@@ -68,6 +68,23 @@ def test_a_mark_of_another_history_is_refused(cluster, tmp_path):
     assert_refused(at_office, query(wednesday))
 
 
+def test_complete_through_does_not_go_back_at_a_ruling_for_a_restored_plant(cluster, tmp_path):
+    plant = cluster.substations[0]
+    plant.write("m value=1 1")
+    with_all_stopped(plant.nodes, lambda node: node.back_up(tmp_path / node.name))
+    plant.write("m value=2 2")
+    cluster.wait_current(plant)
+    through = "SELECT complete_through_ns FROM chains"
+    [[before_ns]] = cluster.rows(through)
+    with_all_stopped(plant.nodes, lambda node: node.restore(tmp_path / node.name))
+    plant.write("m value=3 3")
+    cluster.wait_for_state("s01", "forked")
+    plant.faults(mode="blackhole")  # to keep the moment after the ruling in view
+    rule(cluster)
+    wait_until(lambda: cluster.chain()["breaks"], "the break")
+    assert min(cluster.rows(through)[0][0] or 0 for _ in range(20)) >= before_ns
+
+
 def test_replicas_that_release_0_2_0_left_with_the_wrong_history_are_mended(start_cluster):
     cluster = start_cluster(binary=RELEASED)
     plant = cluster.substations[0]

@@ -6,7 +6,6 @@ import pytest
 
 from harness import wait_until, weir
 from harness.clocks import Clocks
-from harness.known import expect, known_bug
 
 HOUR_NS = 3600 * 10**9
 LATEST = "SELECT value FROM latest WHERE key = 'breaker'"
@@ -66,7 +65,6 @@ def test_a_whole_plant_that_is_fast_vouches_for_no_instant_of_an_outage(cluster,
     assert cluster.rows(now) == [[None]]
 
 
-@known_bug("a restored office that has heard no file takes a fast plant clock up to its own")
 def test_a_restored_office_vouches_for_no_instant_of_an_outage(cluster, clocks, tmp_path):
     plant = cluster.substations[0]
     clocks.set(plant.nodes, 3600)
@@ -82,5 +80,20 @@ def test_a_restored_office_vouches_for_no_instant_of_an_outage(cluster, clocks, 
     for node in cluster.office:
         weir("restore", tmp_path / "backup", "--confirm", "--config", node.folder / "weir.toml")
         node.start()
-    rows = cluster.rows(undelivered)
-    expect(rows != [[1]], f"the breaker had opened, and the office says {rows}")
+    assert cluster.rows(undelivered) == [[None]]
+    delivered = f"SELECT value FROM values_at({time.time_ns() - HOUR_NS // 2})"
+    assert cluster.rows(delivered) == [[1]]
+
+
+def test_one_slow_office_clock_hides_nothing_from_latest_of_a_slow_plant(cluster, tmp_path):
+    plant, (slow, peer, third) = cluster.substations[0], cluster.replicas()
+    # The true time is an hour past this machine's, so the plant and `slow` are an hour slow.
+    right = [node for node in cluster.office if node is not slow]
+    Clocks(right, tmp_path).set(right, 3600)
+    now_ns = time.time_ns() + HOUR_NS
+    plant.write(f"breaker closed=1 {now_ns - HOUR_NS}\nbreaker closed=0 {now_ns}")
+    cluster.wait_current(plant)
+    wait_until(lambda: peer.replica_states() == ["open"] * 3, "open replicas")
+    third.kill()  # only so that the read's second replica is certain
+    for node in (peer, slow):
+        assert wait_until(lambda: node.sql(LATEST))["rows"] == [[0]], node

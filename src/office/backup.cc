@@ -1,6 +1,7 @@
 #include "office/backup.h"
 
 #include "office/cluster/kinship.h"
+#include "office/cluster/state_file.h"
 
 namespace weir::office {
 namespace {
@@ -80,7 +81,7 @@ void ChainBackup::prepare(Office& office, const std::string& source,
   office.read_through_quorum(
       source, [&office, done = std::move(done)](const Result<OfficeStore*>& store) mutable {
         if (!store.ok()) return done(store.status());
-        done(ChainBackup(**store, office.directory()));
+        done(ChainBackup(**store, office.directory(), office.replica((*store)->source())->complete_through()));
       });
 }
 
@@ -166,6 +167,7 @@ Result<std::string> ChainBackup::write(FileSystem& unfenced, const std::string& 
     const std::string chain = folder.chain(source_);
     WEIR_ASSIGN(BackupReport report,
                 prune ? store_.write_and_prune(fs, chain) : store_.write(fs, chain, aside));
+    WEIR_TRY(save_state(fs, chain + "/" + CompleteThrough::Saved::kFileName, through_));
     const Status split = prune ? ok() : split_asides(fs, folder, aside);
     WEIR_TRY(folder.note_contents(source_, !prune));
     WEIR_TRY(prune ? fs.remove(folder.earlier(source_)) : split);

@@ -21,8 +21,8 @@ class ChainBackup {
                             bool prune);
 
  private:
-  ChainBackup(OfficeStore& store, Directory directory)
-      : source_(store.source()), store_(store), directory_(std::move(directory)) {}
+  ChainBackup(OfficeStore& store, Directory directory, CompleteThrough::Saved through)
+      : source_(store.source()), store_(store), directory_(std::move(directory)), through_(through) {}
 
   Status check_directory(FileSystem& fs, const BackupFolder& folder, const Directory& saved) const;
   Status save_directory(FileSystem& fs, const BackupFolder& folder);
@@ -32,6 +32,7 @@ class ChainBackup {
   std::string source_;
   Backup store_;
   Directory directory_;
+  CompleteThrough::Saved through_;
 };
 
 }  // namespace weir::office

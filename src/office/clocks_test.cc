@@ -69,6 +69,69 @@ TEST(CompleteThrough, OutlastsARulingAndARestartWhileTheNewHistoryIsAwaited) {
   EXPECT_LE(through_ns(world.read()), through_ns(before));
 }
 
+TEST(CompleteThrough, DoesNotGoBackAtARulingForARestoredPlant) {
+  for (const auto start : {TestPlant::Start::from_disk, TestPlant::Start::with_memory}) {
+    World world({.nodes = 3});
+    world.run_for(13s);
+    const std::vector<SpanPtr> backup = world.plant().history();
+    world.run_for(40s);
+    world.plant().idle = true;
+    world.run_for(20s);
+    world.plant().stop();
+    world.run_for(1s);
+    const int64_t before_ns = through_ns(world.read());
+    world.start_plant("s01", backup, start);
+    world.run_for(3s);
+    // An election that comes once the office has heard the plant hides nothing.
+    world.plant().stop();
+    world.start_plant("s01", std::vector(world.plant().history()));
+    world.run_for(3s);
+    world.link().loss = 1;
+    ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+    world.run_for(3s);
+    EXPECT_EQ(through_ns(world.read()), before_ns);
+  }
+}
+
+TEST(CompleteThrough, OfAnIdlePlantOutlastsARestartOfEveryReplica) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  world.plant().idle = true;
+  world.run_for(30s);
+  world.link().loss = 1;
+  world.run_for(2s);
+  const int64_t before_ns = through_ns(world.read());
+  for (const NodeName& name : world.replicas()) world.restart(name);
+  world.run_for(5s);
+  EXPECT_EQ(through_ns(world.read()), before_ns);
+}
+
+TEST(CompleteThrough, OneFastClockAtTheOfficeDoesNotLetAFastPlantVouchForTheFuture) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  world.machine("o1").wall_origin_ns += Duration(1h).count();
+  world.plant().machine().wall_origin_ns += Duration(1h).count();
+  world.run_for(5s);
+  EXPECT_LE(through_ns(world.read_on("o1")), true_ns(world));
+}
+
+TEST(CompleteThrough, TheOldPlantDoesNotVouchForOneThatRanBesideItAndWasThenLongOff) {
+  World world({.nodes = 3});
+  world.run_for(5s);
+  const int64_t began_ns = true_ns(world);
+  TestPlant next(world.network, "next", "s01", kSmallBudget, [](const SharedBytes&) {});
+  world.run_for(90s);
+  next.stop();
+  world.plant().stop();
+  world.run_for(120s);
+  world.start_plant("s01", next.history());
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  world.link().loss = 1;
+  ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  world.run_for(3s);
+  EXPECT_LE(through_ns(world.read()), began_ns);
+}
+
 TEST(CompleteThrough, TheOldPlantsTimeDoesNotVouchForOneThatRanBesideIt) {
   World world({});
   world.run_for(5s);

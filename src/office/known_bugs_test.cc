@@ -60,23 +60,5 @@ TEST(KnownBug, AFastPlantClockHidesASteadyDelayFromTheLag) {
       EXPECT_TRUE(report.lag >= 29s || report.lag_basis == LagBasis::least_delay), "lag_basis");
 }
 
-TEST(KnownBug, TheOldPlantVouchesForASuccessorThatRanBesideItAndWasThenLongOff) {
-  World world({.nodes = 3});
-  world.run_for(5s);
-  const int64_t began_ns = world.plant().machine().wall_ns();
-  TestPlant next(world.network, "next", "s01", kSmallBudget, [](const SharedBytes&) {});
-  world.run_for(90s);
-  next.stop();
-  world.plant().stop();
-  world.run_for(120s);
-  world.start_plant("s01", next.history());
-  ASSERT_TRUE(world.reaches(ChainState::forked));
-  world.link().loss = 1;
-  ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
-  world.run_for(3s);
-  const int64_t through_ns = world.read().value().status.complete_through_ns.value_or(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(through_ns, began_ns), "through_ns");
-}
-
 }  // namespace
 }  // namespace weir::office

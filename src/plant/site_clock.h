@@ -1,15 +1,14 @@
 // A plant node's Runtime, with a wall clock that no single machine can put wrong.
 //
 // The nodes tell each other their clocks, and each goes by the median of the three. That stamps
-// log entries, manifests and lines without a time. A peer that falls silent keeps its vote: its
-// last reading runs on by this node's monotonic clock. Of only two clocks the later counts, since
+// log entries, manifests and lines without a time. Of only two clocks the later counts, since
 // the office can tell a plant that is fast, but not one that is slow from a slow diode.
 #pragma once
 
-#include <map>
 #include <mutex>
 
 #include "base/environment.h"
+#include "node/peer_clocks.h"
 
 namespace weir {
 
@@ -35,22 +34,13 @@ class SiteClock final : public Runtime {
   void on_lane(const Lane& lane, Task work) override { own_.on_lane(lane, std::move(work)); }
 
  private:
-  struct PeerClock {
-    int64_t wall_ns = 0;
-    Duration read_at{};
-    std::optional<Duration> behind_since;  // since when its messages have shown an earlier time
-
-    int64_t at(Duration now) const;
-  };
-
   void tell_peers();
-  void hear(const NodeName& peer, int64_t wall_ns);
 
   Runtime& own_;
   Transport& transport_;
   std::vector<NodeName> peers_;
   mutable std::mutex mutex_;
-  std::map<NodeName, PeerClock> clocks_;
+  PeerClocks clocks_;
   bool is_outvoted_ = false;
   Lifetime lifetime_;
 };

@@ -44,7 +44,7 @@ struct SourceStatus {
   std::optional<int64_t> complete_through_ns;
   // The plant's own clock at that moment, which may be wrong. Absent at a plant.
   std::optional<int64_t> plant_wall_ns;
-  // The earlier of the clocks of the replicas that took part. Absent at a plant.
+  // The median of the replicas' clocks. Absent at a plant.
   std::optional<int64_t> office_wall_ns;
 };
 

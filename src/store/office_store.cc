@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/wall.h"
 #include "store/lineage/history.h"
 #include "store/read/snapshot_parts.h"
 
@@ -198,38 +197,12 @@ Position OfficeStore::shown_in(size_t era, Position plant_position) const {
   return history().shown(era, plant_position);
 }
 
-namespace {
-
-// A boundary no later than where the new history parted from the earlier ones.
-Boundary before_parting(const History& history, const LineageBreak& facts) {
-  if (facts.shared_through == Position{}) return {};
-  const Era::Entries& entries = history.ingesters()[facts.shared_era]->era().entries();
-  const auto found = entries.lower_bound(facts.shared_through);
-  if (found == entries.end()) return {};
-  const SpanHeader& header = found->second.stored.header();
-  if (header.last.position == facts.shared_through) return header.last;
-  return header.after.position <= facts.shared_through ? header.after : Boundary{};
-}
-
-}  // namespace
-
-std::optional<int64_t> OfficeStore::earlier_lineages_wall_ns() const {
-  std::optional<int64_t> wall_ns;
-  for (size_t index = 0; index < breaks().size() && index <= history().working_era(); ++index) {
+std::optional<std::pair<size_t, Boundary>> OfficeStore::last_shown() const {
+  for (size_t index = history().working_era() + 1; index-- > 0;) {
     const Era& era = history().ingesters()[index]->era();
-    if (era.applied().position() == era.origin()) continue;
-    const LineageBreak& facts = breaks()[index];
-    const Boundary shared = before_parting(history(), facts);
-    const Duration own_course = std::max(facts.log_time - shared.log_time, 0ns);
-    // Log time omits outages, so this is only the latest time at which the next can have begun.
-    const int64_t next_began_ns = add_saturating(facts.wall_ns, -own_course.count());
-    const int64_t end_ns = era.applied().boundary.wall_ns;
-    const bool ran_beside = own_course > 0ns && next_began_ns < end_ns;
-    if (ran_beside && shared.position == Position{}) continue;
-    wall_ns = std::max(
-        wall_ns, std::optional(std::min(ran_beside ? shared.wall_ns : end_ns, next_began_ns)));
+    if (era.applied().position() > era.origin()) return std::pair(index, era.applied().boundary);
   }
-  return wall_ns;
+  return std::nullopt;
 }
 
 bool OfficeStore::lacks(const Holdings& peer) const {

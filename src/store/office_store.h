@@ -74,9 +74,8 @@ class OfficeStore final : public Store {
   EraPosition complete_through() const;
   uint64_t hash_at_position() const;
   Position shown_in(size_t era, Position plant_position) const;
-  // The plant's latest wall time at the end of what is shown of any lineage but the newest. If the
-  // next one ran beside it, it counts only up to where the two parted.
-  std::optional<int64_t> earlier_lineages_wall_ns() const;
+  // The last era that shows anything, and its last boundary.
+  std::optional<std::pair<size_t, Boundary>> last_shown() const;
   // Whether a peer with these holdings has something that this store lacks.
   bool lacks(const Holdings& peer) const;
 

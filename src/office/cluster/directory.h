@@ -62,6 +62,8 @@ struct BreakRecord {
   std::optional<Descent> followed;  // if it is another history, and not the same one past a gap
   // Set if it gives up a gap in this earlier era, and so takes that number among the breaks.
   std::optional<uint64_t> splits_era;
+  // The history that is followed saved nothing of its own before this wall time, if one is known.
+  std::optional<int64_t> began_ns;
 };
 
 struct SourceRecord {

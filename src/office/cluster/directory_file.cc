@@ -92,7 +92,7 @@ constexpr uint32_t kVersion = 3;
 using StoredEntry = std::variant<version_2::Patch, version_2::Directory, Patch, Directory>;
 
 BreakRecord upgrade(const version_1::BreakRecord& old) {
-  return {old.facts.upgraded(), old.ended_at, old.followed};
+  return {old.facts.upgraded(), old.ended_at, old.followed, std::nullopt, old.facts.wall_ns};
 }
 
 SourceRecord upgrade(const version_1::SourceRecord& old) {

@@ -45,6 +45,13 @@ std::optional<Successor> successor_among(const std::vector<const ReplicaReport*>
     if (!best || knowledge(*successor) > knowledge(*best)) best = successor;
     best->old_head = old_head = std::max(old_head, successor->old_head);
   }
+  // One that has heard the rival for longer may know better when it began.
+  for (const ReplicaReport* report : reports) {
+    const std::optional<Successor>& other = report->chain.successor;
+    if (best && other && best->rival && other->rival && !best->rival->contradicts(*other->rival)) {
+      best->began_ns = std::max(best->began_ns, other->began_ns);
+    }
+  }
   return best;
 }
 

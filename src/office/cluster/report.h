@@ -89,6 +89,7 @@ struct Successor {
   // has it, and the break that gives the gap up.
   std::string resend_code;
   std::optional<LineageBreak> past_gap;
+  std::optional<int64_t> began_ns;  // as in BreakRecord
   Position old_head;  // the furthest plant position that has been heard of the chain's own history
 };
 
@@ -128,6 +129,7 @@ struct ReplicaReport {
   std::set<NodeName> dissenters;  // the peers that hold another history
   uint64_t lineage = 0;
   uint64_t stored_bytes = 0;
+  int64_t wall_ns = 0;  // its node's clock
   RetentionReport retention;
   std::optional<Fork> fork;
   std::vector<Landmark> foreign_landmarks;  // as ForkWatch::foreign_landmarks

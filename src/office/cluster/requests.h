@@ -42,7 +42,6 @@ struct Confirm {
     std::optional<std::pair<Position, uint64_t>> stuck_at;
     DirectoryState directory;                    // spares the statement's roll call a question
     std::optional<int64_t> complete_through_ns;  // at `open_at`
-    int64_t wall_ns = 0;                         // its own clock, if it agrees
   };
 
   ChainRef chain;

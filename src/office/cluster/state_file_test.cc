@@ -46,6 +46,7 @@ TEST(StateFile, ADirectoryOfVersion3Opens) {
   const SourceRecord& source = directory.sources.at("s01");
   EXPECT_EQ(source.breaks.at(0).facts.old_hash, 6);
   EXPECT_EQ(source.breaks.at(0).splits_era, 0);
+  EXPECT_EQ(source.breaks.at(0).began_ns, 4);
   EXPECT_EQ(source.held_dropped_by, 1);
   EXPECT_EQ(source.placement.move.value().next_joining, "o3");
   EXPECT_EQ(directory.heirs.at("o1").boot, 5);
@@ -63,6 +64,15 @@ TEST(StateFile, LogEntriesOfVersion2AndOfThisOneAreToldApart) {
   facts.old_hash = 6;
   const DirectoryEntry patch = Patch{.based_on = 9, .sources = directory.sources};
   EXPECT_EQ(wire::encode(decode_entry(encode_entry(patch)).value()), wire::encode(patch));
+}
+
+TEST(StateFile, ACompleteThroughOfVersion1Opens) {
+  const auto saved =
+      load_state<CompleteThrough::Saved>(posix_file_system(), golden_path("office-through-1.bin"))
+          .value();
+  EXPECT_EQ(saved.position, Position{9});
+  EXPECT_EQ(saved.through_ns, 4);
+  EXPECT_EQ(saved.last_file.value().wall_ns, 5);
 }
 
 TEST(StateFile, AReplicasMemoryOfVersion1Opens) {

@@ -27,29 +27,32 @@ Destinations Destinations::of(const std::string& source, const SourceRecord& rec
     destination.takes_sealed =
         report->state != ReplicaState::leaving && report->state != ReplicaState::failed;
     found.fills_through = std::max(found.fills_through, report->fills_through);
+    found.foreign_landmarks.insert(report->foreign_landmarks.begin(),
+                                   report->foreign_landmarks.end());
     // A replica that lags may not see the fork itself.
     if (!report->fork || report->fork->rulings < record.rulings) continue;
     found.forked = true;
     found.foreign_epochs.insert(report->fork->rival_epochs.begin(),
                                 report->fork->rival_epochs.end());
-    found.foreign_landmarks.insert(report->foreign_landmarks.begin(),
-                                   report->foreign_landmarks.end());
   }
   if (found.forked)
     found.foreign_epochs.insert(record.retired_epochs.begin(), record.retired_epochs.end());
   return found;
 }
 
+bool Destinations::names_a_foreign_landmark(const Manifest& manifest) const {
+  const auto is_foreign = [this](const Landmark& landmark) {
+    return foreign_landmarks.contains(landmark);
+  };
+  return !foreign_landmarks.empty() && std::ranges::any_of(landmarks_in(manifest), is_foreign);
+}
+
 bool Destinations::may_continue_old_history(const Manifest& manifest) const {
   const auto is_behind = [&](const Destination& replica) {
     return replica.holdings && replica.holdings->applied < manifest.head.position;
   };
-  const auto is_foreign = [this](const Landmark& landmark) {
-    return foreign_landmarks.contains(landmark);
-  };
   return forked && manifest.standing == Standing::leading && std::ranges::any_of(up, is_behind) &&
-         !foreign_epochs.contains(newest_epoch(manifest)) &&
-         std::ranges::none_of(landmarks_in(manifest), is_foreign);
+         !foreign_epochs.contains(newest_epoch(manifest)) && !names_a_foreign_landmark(manifest);
 }
 
 bool Destinations::wanted_by(const Destination& destination, const PacketLabel& packet) const {

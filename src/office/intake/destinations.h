@@ -20,13 +20,14 @@ struct Destinations {
   size_t majority = 1;
   bool forked = false;  // then none takes any packet, but sealed ones up to `fills_through`
   Position fills_through;
-  // What shows a file not to be of a forked chain's own history.
+  // What shows a file not to be of the chain's own history. The epochs are only of a forked chain.
   std::set<uint64_t> foreign_epochs;
   std::set<Landmark> foreign_landmarks;
 
   static Destinations of(const std::string& source, const SourceRecord& record,
                          const Roster& roster);
 
+  bool names_a_foreign_landmark(const Manifest& manifest) const;
   // Whether a file that the fork keeps out may have some of the chain's own history that it lacks.
   bool may_continue_old_history(const Manifest& manifest) const;
   bool wanted_by(const Destination& destination, const PacketLabel& packet) const;

@@ -52,6 +52,8 @@ struct Intake::Job {
   bool backlogged = false;
   bool cut_off = false;
   bool awaits_ruling = false;
+  // Its packets could overtake the manifest, by which a replica would know them for what they are.
+  bool is_set_aside = false;
   std::optional<Rejection> damage;
   Status unread;
 
@@ -69,7 +71,7 @@ struct Intake::Job {
   }
 
   bool wanted(const PacketLabel& packet, bool bulk) const {
-    if (bulk != (patient() || packet.kind() != SpanKind::live)) return false;
+    if (is_set_aside || bulk != (patient() || packet.kind() != SpanKind::live)) return false;
     return bulk && backlogged ? destinations.wanted_by_all(packet)
                               : destinations.wanted_by_any(packet);
   }
@@ -206,6 +208,8 @@ void Intake::route(const JobPtr& job) {
     diodes_.note(source, job->head.manifest, job->offer.upload_took, now);
   }
   job->destinations = Destinations::of(source, record, roster_);
+  job->is_set_aside =
+      !job->destinations.forked && job->destinations.names_a_foreign_landmark(job->head.manifest);
   job->backlogged = forwarder_.is_backlogged(source);
   job->cut_off = is_cut_off_from(source);
   if (job->cut_off) last_cut_off_ = {now, source};

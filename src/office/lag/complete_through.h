@@ -1,20 +1,48 @@
-// The time up to which a replica has everything that its plant saved.
+// The time up to which a replica has everything that its plant saved. All its rules are here.
 //
 // It is the plant's wall time at the newest moment that the replica holds, but never later than the
 // office's own clock allows: that moment was before the last file arrived, by at least the log time
-// between the two. So a plant whose clocks are fast cannot vouch for the future. It never goes
-// back, so a plant whose clocks step back takes nothing away.
+// between the two. So a plant whose clocks are fast cannot vouch for the future.
+//
+// It is a maximum, so a plant whose clocks step back takes nothing away. Only a ruling lowers it,
+// to the time at which the history that is now followed may have begun to save writes of its own.
 #pragma once
 
+#include <vector>
+
 #include "office/lag/lag.h"
+#include "span/model.h"
 
 namespace weir::office {
 
 class CompleteThrough {
  public:
-  // `anchor` is a file that was heard before a restart.
-  explicit CompleteThrough(const std::optional<Anchor>& anchor);
+  // An operator's choice of another history.
+  struct Ruling {
+    uint64_t era = 0;                 // that it ended
+    Position ended_at;                // shown
+    std::optional<int64_t> began_ns;  // as in BreakRecord
+    Instant heard;                    // the chosen plant's log time, by the office's wall time
+  };
 
+  // Kept in a replica's store, and in its backups.
+  struct Saved {
+    static constexpr std::string_view kMagic = "WEIROTHR";
+    static constexpr const char* kFileName = "complete-through";
+
+    uint64_t rulings = 0;
+    Position position;  // shown
+    std::optional<int64_t> through_ns;
+    std::optional<Instant> last_file;
+  };
+
+  // `anchor` is a file that was heard before a restart.
+  CompleteThrough(const std::optional<Anchor>& anchor, Saved saved);
+
+  // All so far, oldest first. Call it before anything else.
+  void follow(std::vector<Ruling> rulings);
+  // Where the store stands, as a shown position.
+  void stand_at(Position position);
   // A file that is newer than all before it.
   void heard(Instant sent, int64_t arrived_wall_ns);
   // The replica has all that was saved until `margin` before this moment of the plant's.
@@ -22,14 +50,22 @@ class CompleteThrough {
   void reach(Instant moment, Duration margin, int64_t wall_now_ns);
   // A time that has passed these checks already, on a peer that stood no further than this replica.
   void vouch(std::optional<int64_t> through_ns) { through_ns_ = std::max(through_ns_, through_ns); }
-  // The replica has lost the end of what it held.
-  void retract() { through_ns_.reset(); }
 
   std::optional<int64_t> ns() const { return through_ns_; }
+  // For a read whose replicas both lack a time: one that stops at a gap before a break, or of an
+  // office that was filled from exports or from an earlier release's backup. It then goes by the
+  // last boundary that is shown, which lies in `era`.
+  std::optional<int64_t> unchecked_ns(uint64_t era, int64_t boundary_wall_ns, int64_t wall_now_ns) const;
+  Saved saved() const;
 
  private:
+  std::vector<Ruling> rulings_;
+  uint64_t rulings_heeded_;
+  Position position_;
   std::optional<Instant> last_file_;  // its log time, and its arrival by the office's clock
   std::optional<int64_t> through_ns_;
+  // A time that holds only once the store has come as far again, and that bounds any other so long.
+  std::optional<std::pair<Position, int64_t>> ahead_;
 };
 
 }  // namespace weir::office

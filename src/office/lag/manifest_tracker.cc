@@ -14,24 +14,19 @@ constexpr Duration kHeartbeatMargin = 1s;
 
 }  // namespace
 
-ManifestTracker::ManifestTracker(Duration transit, ManifestMemory memory)
+ManifestTracker::ManifestTracker(Duration transit, ManifestMemory memory, CompleteThrough::Saved saved)
     : transit_(transit),
       estimator_(transit, memory.lag),
       sessions_(std::move(memory.sessions)),
-      through_(memory.lag.anchor) {}
+      through_(memory.lag.anchor, saved) {}
 
 // Another history's log time is its own, so of the clocks only their offset is kept.
 void ManifestTracker::start_over(bool keep_sessions) {
   ManifestMemory kept{{estimator_.memory().clock_offset}};
   if (keep_sessions) kept.sessions = sessions_;
-  const std::optional<int64_t> through_ns = through_.ns();
+  CompleteThrough through = std::move(through_);
   *this = ManifestTracker(transit_, std::move(kept));
-  vouch(through_ns);
-}
-
-void ManifestTracker::retract() {
-  complete_.reset();
-  through_.retract();
+  through_ = std::move(through);
 }
 
 std::optional<int64_t> ManifestTracker::plant_wall_ns() const {

@@ -26,7 +26,7 @@ struct ManifestMemory {
 
 class ManifestTracker {
  public:
-  ManifestTracker(Duration transit, ManifestMemory memory);
+  ManifestTracker(Duration transit, ManifestMemory memory, CompleteThrough::Saved saved = {});
 
   // A manifest of the chain's own history. `applied` is where the store stands.
   void heard(const Manifest& manifest, uint64_t file_bytes, Instant arrived,
@@ -37,8 +37,9 @@ class ManifestTracker {
   // Forgets what was heard of the history, and keeps what holds for any that follows.
   void start_over(bool keep_sessions);
   // The store has lost the end of what it held.
-  void retract();
-  void vouch(std::optional<int64_t> through_ns) { through_.vouch(through_ns); }
+  void retract() { complete_.reset(); }
+  CompleteThrough& through() { return through_; }
+  const CompleteThrough& through() const { return through_; }
   void suggest_offset(std::optional<Duration> offset) { estimator_.suggest_offset(offset); }
   void suggest_clock(const PlantClock& clock, Duration now) {
     estimator_.suggest_clock(clock, now);

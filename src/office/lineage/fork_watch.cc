@@ -57,6 +57,7 @@ ForkWatch::Claim ForkWatch::judge(const Manifest& manifest, bool is_set_aside) {
   }
   // A history that has had an election since it was set aside forks the chain anew.
   is_set_aside |= is_own(newest_epoch(manifest)) && set_aside_landmarks_.follow(manifest);
+  if (is_set_aside) set_aside_heard_at_ = runtime_.now();
   if (is_set_aside || record_.retired_epochs.contains(newest_epoch(manifest))) {
     if (!is_still_sent(manifest)) return Claim::retired;
     declare("the history that was set aside is the only one being sent");
@@ -96,6 +97,11 @@ void ForkWatch::tick() {
 }
 
 void ForkWatch::note_parting(const PartingSearch::Finding& found) {
+  const Descent rival = descent_of(found.manifest);
+  if (!beginning_ || beginning_->rival.contradicts(rival) ||
+      rival.head.position < beginning_->rival.head.position) {
+    beginning_ = {rival, beginning_of(found.manifest, found.parting, runtime_.wall_ns())};
+  }
   if (!found.parting.from_newest) return;
   rival_landmarks_.add(found.manifest, found.parting.apart->position);
   std::erase_if(own_since_fork_,
@@ -149,11 +155,13 @@ void ForkWatch::heed_rulings() {
   }
   if (dismissed) {
     set_aside_landmarks_.add(rival_landmarks_);
+    set_aside_heard_at_ = runtime_.now();
   } else {
     set_aside_landmarks_ = {};
   }
   rival_landmarks_ = {};
   own_since_fork_.clear();
+  if (!dismissed) beginning_.reset();
   rulings_ = record_.rulings;
   own_.reset();
   rival_.reset();
@@ -174,7 +182,7 @@ bool ForkWatch::is_own(uint64_t epoch) const {
 }
 
 std::vector<Landmark> ForkWatch::foreign_landmarks() const {
-  if (!fork_) return {};
+  if (!fork_ && runtime_.now() - set_aside_heard_at_ > kRetiredHeardFor) return {};
   std::vector<Landmark> landmarks = rival_landmarks_.sample();
   std::ranges::copy(set_aside_landmarks_.sample(), std::back_inserter(landmarks));
   return landmarks;
@@ -202,6 +210,9 @@ std::optional<Successor> ForkWatch::successor() const {
   std::vector<Epoch> old_epochs;
   if (rival_) old_epochs = manifests_.newest() ? manifests_.newest()->epochs : furthest_.epochs;
   Successor successor = successor_of_fork(store_, found->manifest, found->parting, old_epochs);
+  successor.began_ns = rival_ && beginning_
+                           ? beginning_->wall_ns
+                           : beginning_of(found->manifest, found->parting, runtime_.wall_ns());
   if (!rival_) {
     successor.may_be_own = knows_epoch_of(store_, found->manifest);
     return successor;

@@ -56,7 +56,8 @@ class ForkWatch {
   bool is_own(uint64_t epoch) const;
   // Whether a file with this head is of a history that was set aside, though its epoch goes on.
   bool is_set_aside(const Landmark& head) const { return set_aside_landmarks_.has(head); }
-  // While the chain is forked: boundaries by which a file is known not to be of its own history.
+  // Boundaries by which a file is known not to be of the chain's own history. Empty once the chain
+  // is not forked, and no such file has come for a while.
   std::vector<Landmark> foreign_landmarks() const;
   // If the rival parted only in what is held behind a gap: how far it has the chain's own history.
   // The gap may be filled up to there, whichever history is chosen.
@@ -70,6 +71,11 @@ class ForkWatch {
     Duration log_time{};
     Duration at{};
     Position position;  // of the store
+  };
+
+  struct Beginning {
+    Descent rival;
+    std::optional<int64_t> wall_ns;
   };
 
   bool is_still_sent(const Manifest& retired);
@@ -94,7 +100,9 @@ class ForkWatch {
   std::map<Landmark, Manifest> own_since_fork_;
   ForeignLandmarks rival_landmarks_;
   ForeignLandmarks set_aside_landmarks_;
+  std::optional<Beginning> beginning_;  // as the rival's first files showed it
   Duration rival_heard_at_{};
+  Duration set_aside_heard_at_{};
   std::optional<Heard> retired_since_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/wall.h"
+
 namespace weir::office {
 namespace {
 
@@ -124,6 +126,23 @@ Successor successor_of_fork(const OfficeStore& store, const Manifest& rival, con
     successor.past_gap = {.lineage = store.lineage(), .new_after = *seal};
   }
   return successor;
+}
+
+// Log time stands still only before an election. So the rival can be traced back to the parting, or
+// to the election with which it started from there, but not through a later one.
+std::optional<int64_t> beginning_of(const Manifest& rival, const Parting& parting, int64_t wall_now_ns) {
+  const Boundary& shared = parting.shared_boundary;
+  Duration began = shared.log_time;
+  size_t elections = 0;
+  for (const Epoch& epoch : rival.epochs) {
+    if (epoch.first <= shared.position) continue;
+    if (++elections > 1 || epoch.follows != parting.shared) {
+      return shared.position == Position{} ? std::nullopt : std::optional(shared.wall_ns);
+    }
+    began = epoch.log_time;
+  }
+  const Duration course = std::max(rival.log_time - began, 0ns);
+  return add_saturating(std::min(rival.wall_ns, wall_now_ns), -course.count());
 }
 
 Successor successor_of_gap(const OfficeStore& store, const Manifest& newest) {

@@ -42,10 +42,8 @@ void QuorumRead::finish(uint64_t id, Result<PinnedSource> outcome) {
   auto read = reads_.extract(id);
   if (!read) return;
   failure_ = message_of(outcome.status());
-  // No replica has heard a file, as after a restore. Only the history itself can tell.
-  if (outcome.ok() && !outcome->status.complete_through_ns && outcome->status.plant_wall_ns) {
-    outcome->status.complete_through_ns =
-        std::min(*outcome->status.plant_wall_ns, runtime_.wall_ns());
+  if (outcome.ok() && !outcome->status.complete_through_ns) {
+    outcome->status.complete_through_ns = reader_.unchecked_through_ns();
   }
   if (read.mapped().done) read.mapped().done(std::move(outcome));
 }
@@ -73,6 +71,12 @@ void QuorumRead::advance_read(uint64_t id) {
   }
   if (reader_.is_frozen()) return;
 
+  // A ruling may have lowered the time that went with the floor.
+  const uint64_t version = reader_.chain().placement_version;
+  if (std::exchange(read.placement_version, version) != version) {
+    read.floor.reset();
+    read.floor_through_ns.reset();
+  }
   if (reader_.position() < read.floor.value_or(Position{})) return;
   reader_.vouch(read.floor_through_ns);
   const PinnedSource pinned = reader_.pin_own();
@@ -106,7 +110,7 @@ void QuorumRead::hurry() {
 void QuorumRead::ask(uint64_t id, const NodeName& peer, const PinnedSource& pinned,
                      bool above_floor) {
   const Boundary last = pinned.snapshot->last();
-  auto answered = [this, id, peer, pinned, last, above_floor,
+  auto answered = [this, id, peer, pinned, last, above_floor, version = reader_.chain().placement_version,
                    start = starts_[peer]](const Result<Confirm::Reply>& reply) {
     if (reply.ok() && !reply->stuck_at) note_opinion(peer, reply->agrees, last.position);
     const auto found = reads_.find(id);
@@ -114,6 +118,7 @@ void QuorumRead::ask(uint64_t id, const NodeName& peer, const PinnedSource& pinn
     Read& read = found->second;
     read.asking.erase(peer);
     read.obstacles[peer] = obstacle_in(reply);
+    if (version != reader_.chain().placement_version) return;  // asked again at the next tick
     if (reply.ok() && reply->stuck_at) return take_floor(id, peer, *reply, pinned.snapshot);
     if (!reply.ok() || !reply->agrees) return;  // asked again at the next tick
     // A floor is only a position, and a gated peer may have passed it on a rival's history.
@@ -122,11 +127,10 @@ void QuorumRead::ask(uint64_t id, const NodeName& peer, const PinnedSource& pinn
     if (!above_floor && *reply->open_at > last.position) return lower_floor(id, *reply);
     quickest_ = peer;
     PinnedSource confirmed = pinned;
-    confirmed.status.office_wall_ns = std::min(runtime_.wall_ns(), reply->wall_ns);
     if (*reply->open_at <= last.position) {
       std::optional<int64_t>& through_ns = confirmed.status.complete_through_ns;
       through_ns = std::max(through_ns, reply->complete_through_ns);
-      if (reader_.position() >= last.position) reader_.vouch(through_ns);
+      vouch(version, last.position, through_ns);
     }
     confirmed.directories = {{reader_.self(), reader_.directory_state()}, {peer, reply->directory}};
     finish(id, std::move(confirmed));
@@ -200,13 +204,11 @@ void QuorumRead::compare(Question question, SnapshotPtr snapshot) {
         own->position == question.request.position && own->hash == question.request.hash;
     note_opinion(question.from, agrees, question.request.position);
     if (agrees && question.open_at) agreed_ = std::max(agreed_, own->landmark());
-    if (agrees && reader_.position() >= own->position)
-      reader_.vouch(question.request.complete_through_ns);
+    if (agrees) vouch(question.request.chain.placement_version, own->position, question.request.complete_through_ns);
     question.respond(Confirm::Reply{.agrees = agrees,
                                     .open_at = question.open_at,
                                     .directory = reader_.directory_state(),
-                                    .complete_through_ns = question.through_ns,
-                                    .wall_ns = runtime_.wall_ns()});
+                                    .complete_through_ns = question.through_ns});
   };
   if (position == snapshot->position()) return answer(snapshot->last());
   if (position == Position{}) return answer(Boundary{});
@@ -217,6 +219,11 @@ void QuorumRead::compare(Question question, SnapshotPtr snapshot) {
         return boundaries.front();
       },
       lifetime_.guard(std::move(answer)));
+}
+
+// A ruling changes the placement's version, and may have lowered a time from before it.
+void QuorumRead::vouch(uint64_t placement_version, Position position, std::optional<int64_t> through_ns) {
+  if (placement_version == reader_.chain().placement_version && reader_.position() >= position) reader_.vouch(through_ns);
 }
 
 // Histories that have parted never meet again, so agreement on an earlier position proves nothing.

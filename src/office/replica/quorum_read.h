@@ -35,6 +35,8 @@ class QuorumRead {
     virtual PinnedSource pin_own() const = 0;
     // Raises what `pin_own` gives.
     virtual void vouch(std::optional<int64_t> complete_through_ns) = 0;
+    // As CompleteThrough::unchecked_ns.
+    virtual std::optional<int64_t> unchecked_through_ns() const = 0;
     virtual DirectoryState directory_state() const = 0;
     virtual const NodeName& self() const = 0;
     // Whether it is through its gate, and may answer.
@@ -80,6 +82,7 @@ class QuorumRead {
     // The higher answer of two open replicas, once there is one.
     std::optional<Position> floor;
     std::optional<int64_t> floor_through_ns;
+    uint64_t placement_version = 0;  // under which those two were given
     std::set<NodeName> asking;
     std::optional<std::pair<NodeName, PinnedSource>> held_back;  // one of `asking`
     std::map<NodeName, std::string_view> obstacles;  // what each peer's last answer lacked
@@ -102,6 +105,7 @@ class QuorumRead {
   void lower_floor(uint64_t id, const Confirm::Reply& open);
   void finish(uint64_t id, Result<PinnedSource> outcome);
   void compare(Question question, SnapshotPtr snapshot);
+  void vouch(uint64_t placement_version, Position position, std::optional<int64_t> through_ns);
   void note_opinion(const NodeName& peer, bool agrees, Position position);
 
   Runtime& runtime_;

@@ -16,9 +16,8 @@ constexpr Duration kLivePatience = 100ms;
 constexpr Duration kAwaitedPatience = 1s;
 constexpr Duration kCatchUpPatience = 5s;
 constexpr Duration kRememberEvery = 5s;
+constexpr Duration kRememberThroughEvery = 1s;
 constexpr uint64_t kUnappliedBytesMax = 64 << 20;
-
-std::string memory_path(const std::string& folder) { return folder + "/replica"; }
 
 }  // namespace
 
@@ -34,6 +33,7 @@ Result<Replica::Disk> Replica::load(Environment environment, const std::string& 
   Disk disk{.folder = folder};
   WEIR_TRY(environment.fs.make_folder(folder));
   WEIR_ASSIGN(disk.memory, load_state<ReplicaMemory>(environment.fs, memory_path(folder)));
+  disk.through = load_state<CompleteThrough::Saved>(environment.fs, through_path(folder)).value_or(CompleteThrough::Saved{});
   WEIR_TRY(storage::adopt_inserted_breaks(environment.fs, store_options.folder, facts_of(breaks)));
   WEIR_ASSIGN(disk.store, OfficeStore::open(environment, store_options));
   return disk;
@@ -58,7 +58,7 @@ Replica::Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord
       quorum_read_(node.environment.runtime, node.calls, *this),
       dissent_(peers_, quorum_read_, repair_),
       lone_damage_(*store_, peers_),
-      manifests_(options.transit, std::move(disk.memory.hearing)),
+      manifests_(options.transit, std::move(disk.memory.hearing), disk.through),
       forks_(node.environment.runtime, *store_, record_, manifests_, std::move(disk.memory.forks)),
       replays_(node.environment.runtime, *store_, record_),
       old_ends_(node.environment.runtime, *store_, record_, [this] { store_changed(); }),
@@ -116,13 +116,13 @@ void Replica::adopt(SourceRecord record) {
   // What was heard before a ruling may be of the history that it set aside.
   if (record.rulings != record_.rulings && !record_.placement.replicas.empty()) {
     manifests_.start_over(false);
-    // The old plant's time says nothing of what the new one has saved.
-    if (record.breaks.size() != record_.breaks.size()) manifests_.retract();
     if (record.held_dropped_by > record_.rulings) store_->drop_held();
   }
   if (record.breaks.size() != record_.breaks.size()) unapplied_.clear();
   record_ = std::move(record);
   installer_.receiver().set_generation(record_.rulings);
+  follow_rulings();
+  clocks_.forget_all_but(peers());
   forks_.heed_rulings();
   // Detaching ends a pull, which a stopped replica must not go on with.
   if (state() == ReplicaState::leaving) node_.exchange.detach(store_->source());
@@ -148,13 +148,14 @@ void Replica::store_changed() {
     manifests_.retract();
   }
   position_ = store_->position();
+  manifests_.through().stand_at(position_);
   // Across a gap, or to an empty store, a rival passes for the chain's own.
   if (const std::optional<Manifest>& heard = manifests_.newest();
       heard && store_->contradicts(heard->lineage, heard->epochs, heard->head)) {
     manifests_.start_over(true);
   }
   if (!is_between_lineages()) {
-    manifests_.applied(newest_shown(), node_.environment.runtime.wall_ns());
+    manifests_.applied(newest_shown(), wall_ns());
     old_ends_.look();
   }
   if (old_ends_.are_right()) gate_.advance();
@@ -186,6 +187,7 @@ void Replica::tick(bool may_open, bool node_is_busy) {
   earlier_gap_.examine(*store_, manifests_.newest(), facts.peer_is_ahead || !is_open(), now(),
                        chain_report_);
   if (now() - remembered_at_ >= kRememberEvery) remember();
+  if (now() - through_remembered_at_ >= kRememberThroughEvery) remember_through();
 }
 
 bool Replica::is_catching_up() const {
@@ -230,7 +232,7 @@ bool Replica::hear(const Manifest& manifest, uint64_t file_bytes, bool is_set_as
   if (claim != ForkWatch::Claim::own) return false;
   for (const SealSum& seal : manifest.seals) store_->check_seal(seal.range, seal.row_checksum);
   if (manifest.standing == Standing::leading) {
-    manifests_.heard(manifest, file_bytes, {now(), node_.environment.runtime.wall_ns()},
+    manifests_.heard(manifest, file_bytes, {now(), wall_ns()},
                      newest_shown());
   }
   return true;
@@ -286,6 +288,9 @@ void Replica::heed_peers() {
   for (const NodeName& peer : peers_.holders()) {
     if (const ReplicaReport* report = peers_.report_of(peer)) {
       forks_.adopt(report->fork);
+      if (record_.placement.is_replica(peer) && report->state != ReplicaState::failed) {
+        clocks_.hear(peer, report->wall_ns, now() - node_.roster.silent_for(peer));
+      }
       manifests_.suggest_offset(report->chain.clock_offset);
       if (const std::optional<PlantClock>& clock = report->chain.plant_clock) {
         manifests_.suggest_clock(*clock, now() - node_.roster.silent_for(peer));
@@ -313,46 +318,6 @@ std::optional<Successor> Replica::successor() const {
   const std::optional<Manifest>& newest = manifests_.newest();
   if (chain_report_.state != ChainState::halted || !newest) return forks_.successor();
   return successor_of_gap(*store_, *newest);
-}
-
-void Replica::remember() {
-  remembered_at_ = now();
-  ReplicaMemory memory{forks_.memory(), manifests_.memory()};
-  std::string bytes = wire::encode(memory);
-  if (bytes == remembered_) return;
-  remembered_ = std::move(bytes);
-  node_.environment.runtime.offload(
-      kDiskLane,
-      [&fs = node_.environment.fs, path = memory_path(folder_), memory = std::move(memory)] {
-        return save_state(fs, path, memory);
-      },
-      lifetime_.guard([this](const Status& saved) {
-        if (!saved.ok()) remembered_.clear();
-      }));
-}
-
-PinnedSource Replica::pin_own() const {
-  ChainState state = forked_ ? ChainState::forked : chain_report_.state;
-  // Not left to the next tick: reads turn to whichever replica still says "live".
-  if (diagnosis_.is_long_silent(manifests_, now())) state = std::max(state, ChainState::silent);
-  SourceStatus status{.state = std::string(name_of(state)),
-                      .newest = std::max(chain_report_.newest, store_->position()),
-                      .complete_through_ns = manifests_.complete_through_ns(),
-                      .plant_wall_ns = manifests_.plant_wall_ns(),
-                      .office_wall_ns = node_.environment.runtime.wall_ns()};
-  // What is heard is about the newest lineage, which may not yet have begun to show.
-  if (const std::optional<int64_t> earlier_ns = store_->earlier_lineages_wall_ns()) {
-    status.plant_wall_ns = std::max(status.plant_wall_ns, earlier_ns);
-    if (std::optional<int64_t>& through_ns = status.complete_through_ns) {
-      through_ns =
-          std::max(*through_ns, std::min(*earlier_ns, node_.environment.runtime.wall_ns()));
-    }
-  }
-  if (const Result<Duration> lag = manifests_.lag(now()); lag.ok()) {
-    status.lag_s = to_seconds(*lag);
-    status.lag_basis = name_of(manifests_.lag_basis());
-  }
-  return {std::move(status), store_->snapshot()};
 }
 
 // A newer placement is on its way here with the next reports, and the sender asks again.

@@ -2,6 +2,7 @@
 // each applies what reaches it, and takes what it missed from the others.
 #pragma once
 
+#include "node/peer_clocks.h"
 #include "office/cluster/directory.h"
 #include "office/cluster/options.h"
 #include "office/cluster/roll_call.h"
@@ -47,6 +48,7 @@ class Replica final : QuorumRead::Reader {
     std::string folder;
     std::unique_ptr<OfficeStore> store;
     ReplicaMemory memory;
+    CompleteThrough::Saved through;
   };
 
   static constexpr std::string_view kDiskLane = "office-disk";
@@ -91,23 +93,30 @@ class Replica final : QuorumRead::Reader {
   void check_invariants() const;
   ReplicaReport report() const;
   void report(Metrics& metrics) const;
+  CompleteThrough::Saved complete_through() const { return manifests_.through().saved(); }
   OfficeStore& store() { return *store_; }
   SpanReceiver& receiver() { return installer_.receiver(); }
   // Of the last sealed packets that it took as its own history's.
   const Origin& last_origin() const { return last_origin_; }
 
  private:
+  static std::string memory_path(const std::string& folder) { return folder + "/replica"; }
+  static std::string through_path(const std::string& folder) { return store_folder(folder) + "/" + CompleteThrough::Saved::kFileName; }
+
   ChainRef chain() const override { return {store_->source(), record_.placement.version}; }
   std::vector<NodeName> peers() const override { return peers_.replicas(); }
   Position position() const override { return store_->position(); }
   PinnedSource pin_own() const override;
-  void vouch(std::optional<int64_t> through_ns) override { manifests_.vouch(through_ns); }
+  void vouch(std::optional<int64_t> through_ns) override { manifests_.through().vouch(through_ns); }
+  std::optional<int64_t> unchecked_through_ns() const override;
   bool is_open() const override { return state() == ReplicaState::open; }
   bool is_frozen() const override;
   DirectoryState directory_state() const override { return node_.roll_call.state(); }
   const NodeName& self() const override { return node_.environment.transport.self(); }
 
   Duration now() const { return node_.environment.runtime.now(); }
+  // By the median of the replicas' clocks.
+  int64_t wall_ns() const;
   ReplicaState state() const;
   Status check(const NodeName& from, const ChainRef& chain) const;
 
@@ -133,7 +142,11 @@ class Replica final : QuorumRead::Reader {
   void heed_peers();
   void heed_retention();
   std::optional<Successor> successor() const;
+  void follow_rulings();
   void remember();
+  void remember_through();
+  template <class State>
+  void save(std::string path, State state, std::string& saved);
   std::vector<Alarm> alarms() const;
 
   Node node_;
@@ -149,6 +162,7 @@ class Replica final : QuorumRead::Reader {
   QuorumRead quorum_read_;
   Dissent dissent_;
   LoneDamage lone_damage_;
+  PeerClocks clocks_;
   ManifestTracker manifests_;
   ForkWatch forks_;
   ReplaySieve replays_;
@@ -169,6 +183,8 @@ class Replica final : QuorumRead::Reader {
   uint64_t unapplied_bytes_ = 0;
   Duration remembered_at_{};
   std::string remembered_;
+  Duration through_remembered_at_{};
+  std::string through_remembered_;
   Lifetime lifetime_;
 };
 

@@ -98,6 +98,7 @@ ReplicaReport Replica::report() const {
           .dissenters = dissent_.dissenters(),
           .lineage = store_->lineage(),
           .stored_bytes = stats.file_bytes + stats.held_bytes + stats.live_bytes,
+          .wall_ns = node_.environment.runtime.wall_ns(),
           .retention = store_->retention_control().report(),
           .fork = forks_.fork(),
           .foreign_landmarks = forks_.foreign_landmarks(),

@@ -142,11 +142,13 @@ std::optional<Alarm> unreadable_alarm(const std::string& source, const Placement
     }
   }
   if (lacks_majority(placement, roster)) {
-    return Alarm{"chain_unreadable",
-                 fmt::format("{} cannot be read while {} are down", source,
-                             fmt::join(down_among(placement.replicas, roster), " and ")),
-                 "Bring one of them back, or mend this node's network if they are up. If both are "
-                 "lost, see the runbook."};
+    return Alarm{
+        "chain_unreadable",
+        fmt::format("{} cannot be read while {} are down", source,
+                    fmt::join(down_among(placement.replicas, roster), " and ")),
+        fmt::format("Bring back enough of them that {} of its replicas run, or mend this node's "
+                    "network if they are up. If they are lost, see the runbook.",
+                    placement.majority())};
   }
   if (reasons.size() < placement.replicas.size()) return std::nullopt;
   return Alarm{"chain_unreadable",

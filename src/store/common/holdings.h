@@ -105,6 +105,7 @@ struct Parting {
   bool from_newest = false;       // one of those is missing from its newest lineage
   // Past `shared`, where a range begins that has expired or was given up.
   std::optional<Position> unseen_after;
+  Boundary shared_boundary;  // `shared` with its times
 };
 
 // What is read of one lineage.

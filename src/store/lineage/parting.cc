@@ -29,10 +29,13 @@ const Piece* piece_for(const SnapshotParts& parts, size_t era, Position position
   return covers ? &*piece : nullptr;
 }
 
-Result<bool> lists(const Stored& stored, const Landmark& landmark) {
-  if (landmark.position == stored.range().last) return landmark == stored.header().last.landmark();
-  WEIR_ASSIGN(const std::vector<Boundary> boundaries, all_boundaries(stored));
-  return std::ranges::count(boundaries, landmark, &Boundary::landmark) > 0;
+Result<std::optional<Boundary>> find_in(const Stored& stored, const Landmark& landmark) {
+  std::vector<Boundary> boundaries{stored.header().last};
+  if (landmark.position != stored.range().last) {
+    WEIR_ASSIGN(boundaries, all_boundaries(stored));
+  }
+  const auto found = std::ranges::find(boundaries, landmark, &Boundary::landmark);
+  return found == boundaries.end() ? std::nullopt : std::optional(*found);
 }
 
 Position seal_at_or_before(const SnapshotParts& parts, size_t era, Position position) {
@@ -65,12 +68,13 @@ Result<Parting> Snapshot::parting_from(uint64_t lineage, std::vector<Landmark> l
     for (const size_t era : eras) {
       const Piece* piece = piece_for(parts, era, landmark.position);
       if (piece == nullptr) continue;
-      WEIR_ASSIGN(const bool shared, lists(piece->stored, landmark));
+      WEIR_ASSIGN(const std::optional<Boundary> shared, find_in(piece->stored, landmark));
       if (!shared) {
         lacked_by = era;
         continue;
       }
       parting.shared = landmark;
+      parting.shared_boundary = *shared;
       parting.era = era;
       parting.seal = seal_at_or_before(parts, era, landmark.position);
       break;
