@@ -10,4 +10,7 @@ A replica that copied from a peer got 13 MB at once, which queued for 7 s. A fix
 
 **Still open.** No answer is wrong and nothing is lost: the queries fail with 503, and the catch-up ends. An office that is short of processor has not been examined again.
 
+The chains that never became current at 95% of each link (full-links.md) are no case of this. Those machines could not take the diodes' traffic even by bare TCP, so up to 43% of the files were lost before the office,
+far beyond the budget.
+
 **Test.** `test_a_catch_up_leaves_the_chain_readable_behind_a_long_queue` is expected to fail.

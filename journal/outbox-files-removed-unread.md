@@ -14,7 +14,8 @@ Two more cases were mended later.
 - On the plant's own volume, files went by age until reads had shown, so a diode that was stopped as a node started lost them. There, a file now waits for its read from the first moment.
 
 **What failed on the way.** The second was first undone, since a diode that maps its files under `noatime` left no trace and stopped its chain. The kernel does report that such a file is closed, so that now counts,
-until a true read has been seen: a scan also opens files. Each file has a watch of its own too, for a diode that reads through a hard link.
+unless most files are truly read: a scan also opens files. Each file has a watch of its own too, for a diode that reads through a hard link.
+A stalled outbox got one further file, to see whether the diode had passed over the others. A diode that starts later and takes only new files missed that too, so now there is one every 30 s, and ever more seldom.
 
 **Cost.** A diode that reads a snapshot of such a volume is never seen to read. The plant then stops, with `outbox_stalled`, and loses nothing.
 

@@ -114,7 +114,7 @@ class MirroredFolderOutbox final : public FolderOutbox {
   }
 
   // A reader that maps its files only opens and closes them. So does a scan for new files, and
-  // that counts only as long as no true read has been seen.
+  // that counts only while most files are not truly read.
   bool has_been_read(const std::string& name) override {
     const auto touched = touched_.find(name);
     if (touched != touched_.end() && (touched->second & IN_ACCESS) != 0) return true;
@@ -123,7 +123,7 @@ class MirroredFolderOutbox final : public FolderOutbox {
         facts.st_atim.tv_sec != 0) {
       return true;
     }
-    return touched != touched_.end() && !has_seen_a_read_;
+    return touched != touched_.end() && 2 * files_read_ < files_touched_;
   }
 
   bool shows_every_read() const override { return shows_every_read_; }
@@ -151,8 +151,10 @@ class MirroredFolderOutbox final : public FolderOutbox {
                                  : report->len > 0       ? report->name
                                                          : "";
         if ((report->mask & kReads) == 0 || !name.ends_with(kDiodeFileSuffix)) continue;
-        touched_[name] |= report->mask;
-        has_seen_a_read_ |= (report->mask & IN_ACCESS) != 0;
+        uint32_t& reported = touched_[name];
+        files_touched_ += reported == 0 ? 1 : 0;
+        files_read_ += (report->mask & ~reported & IN_ACCESS) != 0 ? 1 : 0;
+        reported |= report->mask;
       }
     }
   }
@@ -161,7 +163,8 @@ class MirroredFolderOutbox final : public FolderOutbox {
   std::string staged_name_;                  // of the file that is being put
   std::map<int, std::string> watched_;       // this process's files, by their watches
   std::map<std::string, uint32_t> touched_;  // what has been reported of each
-  bool has_seen_a_read_ = false;
+  uint64_t files_touched_ = 0;
+  uint64_t files_read_ = 0;
   bool shows_every_read_ = false;
   bool marks_ = false;  // whether the volume lets the time be set
 };

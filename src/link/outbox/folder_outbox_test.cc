@@ -55,6 +55,13 @@ TEST_F(MirroredFolder, SeesAReaderThatMapsItsFiles) {
   EXPECT_THAT(read_files(), testing::ElementsAre("a.weir"));
 }
 
+TEST_F(MirroredFolder, OneReadByAPersonDoesNotHideAReaderThatMaps) {
+  ASSERT_EQ(outbox_->put("c.weir", {share("x")}), ok());
+  open_and("a.weir", read_it);
+  for (const char* name : {"b.weir", "c.weir"}) open_and(name, [](int) {});
+  EXPECT_EQ(read_files().size(), 3);
+}
+
 TEST_F(MirroredFolder, SeesAReadThroughAHardLink) {
   std::filesystem::create_hard_link(folder_ + "/a.weir", folder_ + "/.staging/link");
   open_and(".staging/link", read_it);

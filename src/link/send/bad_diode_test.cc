@@ -82,6 +82,20 @@ TEST(BadDiode, AFormerLeaderRemovesWhatItLeftForOneThatNeverDeletes) {
   EXPECT_EQ(link.plant.outbox->files.size(), 0);
 }
 
+TEST(BadDiode, OneThatStartsLateAndTakesOnlyNewFilesIsNoticed) {
+  Link link(6, kBudget, kLiveBytesPerS);
+  link.faults.mode = DiodeMode::stall;
+  link.plant.start_sender();
+  link.scheduler.run_for(1min);
+  auto& files = link.plant.outbox->files;
+  const size_t old_files = files.size();
+  for (int look = 0; look < 2000; ++look) {
+    link.scheduler.run_for(20ms);
+    files.resize(old_files);
+  }
+  EXPECT_FALSE(link.plant.sender->stats().stalled);
+}
+
 TEST(BadDiode, FilesDoNotAgeWhileItsServerIsDown) {
   Link link(6, kBudget, kLiveBytesPerS);
   link.faults.mode = DiodeMode::stall;

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kRetryInterval = 250ms;
 constexpr Duration kCheckInterval = 2s;
 constexpr Duration kProbeAfter = 2s;
+constexpr Duration kProbeAgainMin = 30s;
 // A diode that loses large files would otherwise leave the office with nothing to diagnose it by.
 constexpr int kLargeFilesInARowMax = 100;
 constexpr Duration kReliefAfter = 2s;
@@ -97,7 +98,7 @@ void Dispatcher::list() {
         }
         if (resting_ || !gauge_.full()) {
           full_since_.reset();
-          probed_ = false;
+          probed_at_.reset();
         } else if (!full_since_) {
           full_since_ = runtime_.now();
         }
@@ -140,7 +141,12 @@ bool Dispatcher::flowing() const { return stalled_for() == Duration{}; }
 
 bool Dispatcher::wants_probe() const {
   if (awaits_upload()) return false;
-  if (full_since_) return !probed_ && runtime_.now() - *full_since_ > kProbeAfter;
+  const Duration now = runtime_.now();
+  // A diode that starts late may take only files that appear after that.
+  if (full_since_ && probed_at_) {
+    return now - *probed_at_ > std::max(kProbeAgainMin, (*probed_at_ - *full_since_) / 4);
+  }
+  if (full_since_) return now - *full_since_ > kProbeAfter;
   return large_files_in_a_row_ >= kLargeFilesInARowMax && ready();
 }
 
@@ -181,7 +187,7 @@ void Dispatcher::send(Cargo cargo, Task done) {
   cargo.manifest.outbox = {.bytes_before = bytes_, .remove_after = remove_after_};
   connection->upload = {++uploads_begun_, runtime_.now(), cargo.manifest.session,
                         cargo.manifest.counter};
-  probed_ = full_since_.has_value();
+  probed_at_ = full_since_ ? std::optional(runtime_.now()) : std::nullopt;
   gauge_.begin_file(runtime_.now());
   std::string name = file_name(cargo.manifest, runtime_.random());
   auto shared = std::make_shared<Cargo>(std::move(cargo));

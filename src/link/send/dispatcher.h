@@ -37,9 +37,9 @@ class Dispatcher {
   bool ready() const;
   // Whether files are leaving about as fast as they are made.
   bool flowing() const;
-  // Whether to send a heartbeat out of turn. One goes into a stalled outbox: if the diode takes it,
-  // the files before it were passed over, and hold nothing up any more. And one follows each
-  // hundred large files, in case only small ones cross.
+  // Whether to send a heartbeat out of turn. One goes into a stalled outbox now and then: if the
+  // diode takes it, the files before it were passed over, and hold nothing up any more. And one
+  // follows each hundred large files, in case only small ones cross.
   bool wants_probe() const;
   // The packets of a file that could not be written, which belong in the next.
   std::optional<Cargo> take_returned();
@@ -110,7 +110,7 @@ class Dispatcher {
   Duration tidy_at_{};
   bool surveying_ = false;
   bool checking_ = false;
-  bool probed_ = false;
+  std::optional<Duration> probed_at_;  // during this stall
   int large_files_in_a_row_ = 0;
   std::deque<Cargo> returned_;
   uint64_t uploads_begun_ = 0;
