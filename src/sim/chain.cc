@@ -9,9 +9,6 @@ namespace {
 
 constexpr Duration kSettleLimit = 30s;
 constexpr Duration kHealLimit = 60s;
-// A sender that has met a slow diode tries a higher rate only after this. Meanwhile it says that
-// catching up takes longer. On a wide link even its least rate is ample.
-constexpr Duration kSlowLinkRemembered = 2min;
 constexpr Duration kLagPromised = 10s;
 constexpr Duration kOperatorPatience = 6s;
 constexpr double kCalmLoss = 0.02;
@@ -226,9 +223,7 @@ void Chain::require_convergence() {
   if (has_rival() && !break_allowed_) leave_one_plant();
   break_allowed_ = has_rival();
   const auto is_whole = [&](const View& view) { return shown_.has_all_of(view, *whole); };
-  const auto has_excuse = [&] { return run_.scale != Scale::wide_link && !keeps_its_budget(); };
-  if (!office_comes_to(is_whole, kHealLimit) &&
-      !(has_excuse() && office_comes_to(is_whole, kSlowLinkRemembered))) {
+  if (!office_comes_to(is_whole, kHealLimit)) {
     return fail(has_rival() ? "the operator cannot resolve the fork"
                             : "P1: the office does not catch up");
   }
