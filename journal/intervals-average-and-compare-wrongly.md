@@ -9,6 +9,8 @@ Its parser truncates the count, and Weir's check saw only constants.
 **Fix.** `sql/engine/intervals.cc` has a mean of its own, and gives an interval one sign wherever DuckDB compares, sorts or groups it, and in the functions that order their arguments.
 Giving it one sign where it is made would be simpler, but `'1 month -1 day'` must keep its meaning in a calendar. The count is checked in each row, and a fraction is refused.
 
-**Cost.** `min`, `max` and their kin give a length with mixed signs in its plain form: `23:00:00` for `1 day -01:00:00`.
+**What failed.** At first `min`, `max` and their kin got their arguments with one sign too. A test of the fix found that they then gave `29 days` back for `'1 month -1 day'`. Those four are now Weir's own.
+
+**Cost.** `quantile_disc`, `mode`, `list_sort` and `list_min` refuse a length whose parts differ in sign. `median` gives its plain form.
 
 **Tests.** `IntervalsTest`, and `test_lengths_of_time` in `tests/test_postgresql_differential.py`.

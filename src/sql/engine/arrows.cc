@@ -23,8 +23,9 @@ bool picks_by_constant(const std::vector<std::string_view>& tokens, size_t at) {
   const std::string_view after = at + 2 < tokens.size() ? tokens[at + 2] : "";
   if (key[0] != '\'' && key[0] != '$' && !absl::ascii_isdigit(key[0])) return false;
   if (is_arrow(after)) return true;
+  const std::string_view before = tokens[at - 2];
   const bool may_be_lambda =
-      tokens[at - 1] == ")" || tokens[at - 2] == "," || tokens[at - 2] == ":=";
+      tokens[at - 1] == ")" || before == "(" || before == "," || before == ":=";
   return !may_be_lambda && after != "||";
 }
 

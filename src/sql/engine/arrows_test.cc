@@ -26,6 +26,9 @@ TEST_F(ArrowsTest, WhatAlreadyWorkedKeepsItsMeaningAndItsName) {
             R"(["1","2","3","->>"])");
   EXPECT_EQ(run("SELECT list_transform([1], n -> 2 * n), list_reduce([1, 2], (a, b) -> 5 + a)"),
             "[[2],6]");
+  EXPECT_EQ(
+      run("SELECT [1, 7].list_filter(n -> 5 < n), COLUMNS(c -> 'a' = c) FROM (SELECT 3 AS a)"),
+      "[[7],3]");
   const Description described = describe("SELECT tags->>'bay', tags->'bay' FROM series");
   EXPECT_EQ(described.columns[0].name, "(tags ->> 'bay')");
   EXPECT_EQ(described.columns[1].name, "(tags -> 'bay')");

@@ -31,34 +31,46 @@ interval_t with_one_sign(interval_t length) {
           static_cast<int64_t>(micros % kDayMicros)};
 }
 
+interval_t same_if_of_one_sign(interval_t length) {
+  const interval_t plain = with_one_sign(length);
+  if (plain.months == length.months && plain.days == length.days) return length;
+  throw BinderException(
+      "this function cannot order '%s', whose parts differ in sign: use ORDER BY, min or max",
+      Interval::ToString(length));
+}
+
+using Mend = interval_t (*)(interval_t);
+
 bool holds_intervals(const LogicalType& type) {
   return TypeVisitor::Contains(type, LogicalTypeId::INTERVAL);
 }
 
+template <Mend kMend>
 void give_one_sign(Vector& flat, idx_t count) {
   const PhysicalType type = flat.GetType().InternalType();
   if (type == PhysicalType::LIST) {
-    give_one_sign(ListVector::GetEntry(flat), ListVector::GetListSize(flat));
+    give_one_sign<kMend>(ListVector::GetEntry(flat), ListVector::GetListSize(flat));
   } else if (type == PhysicalType::ARRAY) {
-    give_one_sign(ArrayVector::GetEntry(flat), count * ArrayType::GetSize(flat.GetType()));
+    give_one_sign<kMend>(ArrayVector::GetEntry(flat), count * ArrayType::GetSize(flat.GetType()));
   } else if (type == PhysicalType::STRUCT) {
-    for (const auto& field : StructVector::GetEntries(flat)) give_one_sign(*field, count);
+    for (const auto& field : StructVector::GetEntries(flat)) give_one_sign<kMend>(*field, count);
   } else if (type == PhysicalType::INTERVAL) {
     auto* lengths = FlatVector::GetData<interval_t>(flat);
     for (idx_t row = 0; row < count; ++row) {
-      if (!FlatVector::IsNull(flat, row)) lengths[row] = with_one_sign(lengths[row]);
+      if (!FlatVector::IsNull(flat, row)) lengths[row] = kMend(lengths[row]);
     }
   }
 }
 
 // False if `operand` holds no lengths, and so stays as it is.
+template <Mend kMend = with_one_sign>
 bool order_by_length(ExpressionPtr& operand) {
   const LogicalType type = operand->return_type;
   if (!holds_intervals(type)) return false;
-  const ScalarFunction function("with_one_sign", {type}, type,
-                                [](DataChunk& given, ExpressionState&, Vector& result) {
+  const ScalarFunction function(kMend == with_one_sign ? "with_one_sign" : "of_one_sign", {type},
+                                type, [](DataChunk& given, ExpressionState&, Vector& result) {
                                   VectorOperations::Copy(given.data[0], result, given.size(), 0, 0);
-                                  give_one_sign(result, given.size());
+                                  give_one_sign<kMend>(result, given.size());
                                   if (given.AllConstant())
                                     result.SetVectorType(VectorType::CONSTANT_VECTOR);
                                 });
@@ -68,41 +80,115 @@ bool order_by_length(ExpressionPtr& operand) {
   return true;
 }
 
-// DuckDB has a hook for what it compares, sorts or groups, but these functions do not call it.
+bool is_shorter(interval_t first, interval_t second) {
+  return with_one_sign(first) < with_one_sign(second);
+}
+
+template <bool kLongest>
+void keep_extreme(std::optional<interval_t>& kept, interval_t length) {
+  if (!kept || (kLongest ? is_shorter(*kept, length) : is_shorter(length, *kept))) kept = length;
+}
+
+template <bool kLongest>
+void extreme_of_arguments(DataChunk& given, ExpressionState&, Vector& result) {
+  for (idx_t row = 0; row < given.size(); ++row) {
+    std::optional<interval_t> kept;
+    for (const Vector& argument : given.data) {
+      const Value length = argument.GetValue(row);
+      if (!length.IsNull()) keep_extreme<kLongest>(kept, IntervalValue::Get(length));
+    }
+    result.SetValue(row, kept ? Value::INTERVAL(*kept) : Value(LogicalType::INTERVAL));
+  }
+  if (given.AllConstant()) result.SetVectorType(VectorType::CONSTANT_VECTOR);
+}
+
+// NOLINTBEGIN(readability-identifier-naming): DuckDB chooses these names
+template <bool kLongest>
+struct Extreme {
+  using Kept = std::optional<interval_t>;
+
+  static bool IgnoreNull() { return true; }
+  static void Initialize(Kept& kept) { new (&kept) Kept; }
+  template <class, class, class>
+  static void ConstantOperation(Kept& kept, const interval_t& length, AggregateUnaryInput&, idx_t) {
+    keep_extreme<kLongest>(kept, length);
+  }
+  template <class, class, class>
+  static void Operation(Kept& kept, const interval_t& length, AggregateUnaryInput&) {
+    keep_extreme<kLongest>(kept, length);
+  }
+  template <class, class>
+  static void Combine(const Kept& part, Kept& kept, AggregateInputData&) {
+    if (part) keep_extreme<kLongest>(kept, *part);
+  }
+  template <class, class>
+  static void Finalize(Kept& kept, interval_t& extreme, AggregateFinalizeData& out) {
+    if (!kept) return out.ReturnNull();
+    extreme = *kept;
+  }
+
+  static AggregateFunction function() {
+    AggregateFunction made =
+        AggregateFunction::UnaryAggregate<Kept, interval_t, interval_t, Extreme>(
+            LogicalType::INTERVAL, LogicalType::INTERVAL);
+    made.name = kLongest ? "max" : "min";
+    return made;
+  }
+};
+// NOLINTEND(readability-identifier-naming)
+
+// DuckDB has a hook for what it compares, sorts or groups, but these functions do not call it. One
+// that gives an argument back must give it as it was, since '1 month -1 day' is not '29 days' in a
+// calendar.
+void order_arguments(std::string_view name, vector<ExpressionPtr>& arguments) {
+  static const std::set<std::string_view> kMeasuring{
+      "approx_quantile", "array_contains", "array_has",     "array_position", "contains",
+      "list_contains",   "list_has",       "list_position", "median",         "quantile_cont"};
+  static const std::set<std::string_view> kPicking{
+      "array_sort", "greatest", "least", "list_reverse_sort", "list_sort",
+      "max",        "min",      "mode",  "quantile",          "quantile_disc"};
+  if (name.starts_with("arg_m") || name == "argmax" || name == "argmin" || name == "max_by" ||
+      name == "min_by") {
+    order_by_length(arguments[1]);
+  } else if (kMeasuring.contains(name)) {
+    std::ranges::for_each(arguments, order_by_length<>);
+  } else if (kPicking.contains(name)) {
+    std::ranges::for_each(arguments, order_by_length<same_if_of_one_sign>);
+  }
+}
+
+void mend_aggregate(AggregateFunction& function, bool is_distinct,
+                    vector<ExpressionPtr>& arguments) {
+  if (function.return_type == LogicalType::INTERVAL &&
+      (function.name == "min" || function.name == "max")) {
+    function = function.name == "max" ? Extreme<true>::function() : Extreme<false>::function();
+  } else if (is_distinct && function.name == "count") {
+    order_by_length(arguments[0]);
+  } else {
+    order_arguments(function.name, arguments);
+  }
+}
+
+void mend_call(BoundFunctionExpression& call) {
+  const std::string& name = call.function.name;
+  if (call.return_type == LogicalType::INTERVAL && (name == "greatest" || name == "least")) {
+    call.function.function =
+        name == "least" ? extreme_of_arguments<false> : extreme_of_arguments<true>;
+    return;
+  }
+  const Value* aggregate = name.starts_with("list_aggr") && call.children.size() == 2
+                               ? constant_of(*call.children[1])
+                               : nullptr;
+  order_arguments(aggregate != nullptr ? aggregate->ToString() : name, call.children);
+}
+
 void order_arguments_by_length(Expression& expression) {
-  static const std::set<std::string_view> kOrdering{"approx_quantile",
-                                                    "arg_max",
-                                                    "arg_max_null",
-                                                    "arg_min",
-                                                    "arg_min_null",
-                                                    "argmax",
-                                                    "argmin",
-                                                    "array_sort",
-                                                    "greatest",
-                                                    "least",
-                                                    "list_aggr",
-                                                    "list_aggregate",
-                                                    "list_contains",
-                                                    "list_reverse_sort",
-                                                    "list_sort",
-                                                    "max",
-                                                    "max_by",
-                                                    "median",
-                                                    "min",
-                                                    "min_by",
-                                                    "mode",
-                                                    "quantile",
-                                                    "quantile_cont",
-                                                    "quantile_disc"};
-  const auto mend = [](std::string_view name, bool is_distinct, vector<ExpressionPtr>& arguments) {
-    if (is_distinct || kOrdering.contains(name)) std::ranges::for_each(arguments, order_by_length);
-  };
   if (auto* call = dynamic_cast<BoundFunctionExpression*>(&expression)) {
-    mend(call->function.name, false, call->children);
+    mend_call(*call);
   } else if (auto* all = dynamic_cast<BoundAggregateExpression*>(&expression)) {
-    mend(all->function.name, all->IsDistinct(), all->children);
+    mend_aggregate(all->function, all->IsDistinct(), all->children);
   } else if (auto* window = dynamic_cast<BoundWindowExpression*>(&expression)) {
-    if (window->aggregate) mend(window->aggregate->name, window->distinct, window->children);
+    if (window->aggregate) mend_aggregate(*window->aggregate, window->distinct, window->children);
   }
 }
 

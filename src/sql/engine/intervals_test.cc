@@ -34,9 +34,9 @@ TEST_F(IntervalsTest, DaysLessHoursAreOrderedByTheirLength) {
         "SELECT arg_max(hours, {0}), arg_min(hours, {0}) FROM v WHERE hours BETWEEN 18 AND 21",
         "SELECT min({0}) = {1}, max({0}) > {2} FROM v WHERE hours BETWEEN 18 AND 21",
         "SELECT min({0}) OVER () = {1} FROM v WHERE hours > 17",
-        "SELECT quantile_disc({0}, 0.7) = {2} FROM v WHERE hours < 22",
+        "SELECT median({0}) = {2} FROM v WHERE hours BETWEEN 19 AND 21",
         "SELECT greatest({0}, {2}) = {2} FROM v",
-        "SELECT list_sort(list({0}))[2] = {1}, list_min(list({0})[2:]) = {1} FROM v",
+        "SELECT list_position(list({0} ORDER BY hours), {1}) FROM v",
         "SELECT count(DISTINCT x) FROM (SELECT {0} FROM v UNION ALL SELECT {1}) u(x)"}) {
     const auto ask = [&](auto... words) {
       return run(lengths + fmt::format(fmt::runtime(shape), words...));
@@ -46,6 +46,22 @@ TEST_F(IntervalsTest, DaysLessHoursAreOrderedByTheirLength) {
   EXPECT_EQ(run("SELECT (DATE '2024-02-01' + length)::DATE FROM (SELECT INTERVAL '1 month -1 day' "
                 "AS length) ORDER BY length"),
             R"(["2024-02-29"])");
+}
+
+TEST_F(IntervalsTest, ALengthThatIsPickedKeepsItsMeaningInACalendar) {
+  const auto day_after = [](const char* pick) {
+    return fmt::format(
+        "SELECT (DATE '2024-01-01' + {})::DATE FROM (VALUES (INTERVAL '1 month -1 day')) v(i)",
+        pick);
+  };
+  for (const char* pick : {"max(i)", "min(i) OVER ()", "least(i, NULL, INTERVAL 1 YEAR)",
+                           "arg_max(i, i)", "list_first(list(DISTINCT i))"}) {
+    EXPECT_EQ(run(day_after(pick)), R"(["2024-01-31"])") << pick;
+  }
+  for (const char* pick : {"quantile_disc(i, 0.5)", "list_sort([i])[1]", "list_min([i])"}) {
+    EXPECT_THAT(message_of(try_run(day_after(pick)).status()),
+                testing::HasSubstr("differ in sign"));
+  }
 }
 
 TEST_F(IntervalsTest, AnIntervalDoesNotDropTheFractionOfAColumn) {
