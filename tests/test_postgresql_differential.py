@@ -234,6 +234,27 @@ def test_a_zone_that_is_an_offset_counts_westward(compare, zone):
     compare([(f"SELECT {form}",) for form in forms], zone)
 
 
+def test_rows(compare):
+    rows = """(VALUES ('a', 4::bigint, '2024-05-01 12:00:00Z'::timestamptz, 1.5::float),
+        ('b', 5, '2024-05-01 13:00:00Z', NULL)) v(k, n, t, x)"""
+    conditions = [
+        "(k, t) = ('a', '2024-05-01T12:00:00Z')",
+        "(k, t) IN (('a', '2024-05-01 14:00:00'), ('b', '2024-05-01 14:00:00'))",
+        "(k, t) NOT IN (('a', '2024-05-01T12:00:00Z'))",
+        "(k, n) = ('a', 4.4)",
+        "(k, n) IN (('a', '04'), ('b', '6'))",
+        "(k, n) NOT IN (VALUES ('a', 4), ('c', NULL))",
+        "(k, n) NOT IN (SELECT 'a', 4 UNION SELECT 'c', NULL)",
+        "(k, x) IN (VALUES ('a', 1.5), ('b', NULL))",
+        "timestamptz '2024-05-01 01:00:00' <= ANY (SELECT t::date FROM (SELECT t) u)",
+        "timestamptz '2024-05-01 01:00:00' <= ANY (SELECT date '2024-05-01' FROM pg_type)",
+    ]
+    cases = [(f"SELECT k FROM {rows} WHERE {condition} ORDER BY k",) for condition in conditions]
+    for default in ("'2024-05-02'", "date '2024-05-02'", "timestamp '2024-05-02 01:00'"):
+        cases.append((f"SELECT lead(t, 1, {default}) OVER (ORDER BY t) FROM {rows} ORDER BY k",))
+    compare(cases, "Europe/Stockholm")
+
+
 def test_other_forms(compare):
     compare(
         [

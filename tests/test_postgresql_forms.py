@@ -1,6 +1,8 @@
 """Statements whose rewriting for PostgreSQL's clients must keep their meaning."""
 
 import asyncio
+from datetime import datetime, timezone
+from decimal import Decimal
 
 import asyncpg
 import psycopg
@@ -98,3 +100,44 @@ def test_asyncpg_gives_any_number_for_integer_arithmetic(shared_cluster):
         assert (got, type(got)) == (answer, type(answer)), statement
     with pytest.raises(asyncpg.DataError, match="cast each parameter"):
         asyncio.run(ask("SELECT n * $1", 0.5))
+
+
+@pytest.mark.parametrize(
+    "statement, cause",
+    [
+        ("SELECT max(v) FROM (SELECT 412.5::float AS v UNION ALL SELECT '50')", "make text of"),
+        ("SELECT '2024-05-01' EXCEPT SELECT now()", "make text of"),
+        ("SELECT lag(n, 1, n / 2) OVER () FROM range(3) r(n)", "would be rounded"),
+        ("SELECT (1, 2) <> ANY (SELECT 1, 3)", "use EXISTS"),
+    ],
+)
+def test_what_duckdb_would_get_wrong_is_refused_with_the_cause(session, statement, cause):
+    with pytest.raises(psycopg.Error, match=cause):
+        session.execute(statement)
+
+
+def test_a_label_may_stand_among_numbers_in_a_union(session):
+    statement = "SELECT 1 UNION ALL SELECT 'total' UNION ALL SELECT NULL"
+    assert session.execute(statement).fetchall() == [("1",), ("total",), (None,)]
+
+
+@pytest.mark.parametrize(
+    "form, parameters, answer",
+    [
+        ("3::numeric(9, 1) * $1::numeric", [Decimal("1.25")], Decimal("3.75")),
+        ("'a' || $1::text", ["b"], "ab"),
+        ("extract(epoch FROM $1::timestamptz)", [datetime.fromtimestamp(5, timezone.utc)], 5),
+        ("round(1.25::numeric, $1::int)", [1], Decimal("1.3")),
+        ("split_part('a,b', ',', $1::int)", [2], "b"),
+        ("year(date_trunc($1::text, now())) * 0 + $2::int", ["year", 7], 7),
+    ],
+)
+def test_a_cast_parameter_is_described_as_it_runs(shared_cluster, form, parameters, answer):
+    async def ask():
+        connection = await asyncpg.connect(shared_cluster.office[0].pg)
+        try:
+            return await connection.fetchval(f"SELECT {form}", *parameters)
+        finally:
+            await connection.close()
+
+    assert asyncio.run(ask()) == answer

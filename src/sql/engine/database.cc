@@ -3,13 +3,14 @@
 #include <duckdb.hpp>
 #include <duckdb/main/extension/extension_loader.hpp>
 #include <duckdb/main/valid_checker.hpp>
-#include <duckdb/planner/planner.hpp>
 
 #include "sql/engine/aggregates.h"
 #include "sql/engine/arithmetic.h"
 #include "sql/engine/calendar.h"
 #include "sql/engine/casts.h"
+#include "sql/engine/comparisons.h"
 #include "sql/engine/containment.h"
+#include "sql/engine/description.h"
 #include "sql/engine/fractions.h"
 #include "sql/engine/intervals.h"
 #include "sql/engine/postgresql.h"
@@ -105,8 +106,6 @@ struct Database::State {
   explicit State(const WorkerSetup& setup) : world(setup) {}
 
   void apply_session(const WorkerRequest& request);
-  void infer_from_operators(WorkerRequest request, Description& description) const;
-  Description describe(const WorkerRequest& request) const;
   std::string recall_description(const WorkerRequest& request);
   Status execute(const WorkerRequest& request, const Send& send, bool& sent);
   Result<std::string> attempt(const WorkerRequest& request, const Send& send, bool& sent);
@@ -146,58 +145,12 @@ void Database::State::apply_session(const WorkerRequest& request) {
   time_zone = request.time_zone;
 }
 
-// DuckDB leaves a parameter open if it meets an operator with several overloads, as in `value *
-// $1`.
-void Database::State::infer_from_operators(WorkerRequest request, Description& description) const {
-  request.parameters.clear();
-  for (const SqlType type : description.parameters) request.parameters.push_back({.type = type});
-  for (const auto& [index, type] : types_met(runner->context(), request)) {
-    if (type.IsIntegral()) {
-      description.numbers.push_back(index);
-    } else if (type.IsNumeric()) {
-      description.parameters[index] = describe_column("", type).type;
-    }
-  }
-}
-
-Description Database::State::describe(const WorkerRequest& request) const {
-  ClientContext& context = runner->context();
-  const unique_ptr<SQLStatement> statement = parse_query(context, request.statement);
-  Description description;
-  for (const Parameter& parameter : request.parameters) {
-    description.parameters.push_back(parameter.type);
-  }
-  description.parameters.resize(std::max(request.parameters.size(), parameter_count(*statement)));
-  // The first pass finds the types of the parameters, and the second those of the columns.
-  for (const bool last : {false, true}) {
-    Planner planner(context);
-    for (size_t index = 0; index < description.parameters.size(); ++index) {
-      const Parameter null{.type = description.parameters[index]};
-      if (last || null.type != SqlType::unknown) {
-        planner.parameter_data[std::to_string(index + 1)] =
-            BoundParameterData(parameter_value(context, null));
-      }
-    }
-    context.RunFunctionInTransaction([&] { planner.CreatePlan(statement->Copy()); });
-    for (const auto& [name, found] : planner.value_map) {
-      const SqlType type = describe_column("", found->return_type).type;
-      description.parameters[std::stoul(name) - 1] =
-          type == SqlType::json ? SqlType::unknown : type;
-    }
-    if (!last) infer_from_operators(request, description);
-    if (last || statement->named_param_map.empty()) {
-      description.columns = describe_columns(planner.names, planner.types);
-      check_size(description.columns);
-      break;
-    }
-  }
-  return description;
-}
-
 std::string Database::State::recall_description(const WorkerRequest& request) {
   std::string key = wire::encode(request);
   if (const auto kept = descriptions.find(key); kept != descriptions.end()) return kept->second;
-  std::string description = wire::encode(describe(request));
+  const Description described = describe_statement(runner->context(), request);
+  check_size(described.columns);
+  std::string description = wire::encode(described);
   if (descriptions.size() >= kDescriptionsMax) descriptions.clear();
   if (key.size() + description.size() <= kKeptDescriptionBytesMax) {
     descriptions.emplace(std::move(key), description);
@@ -252,6 +205,7 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
     // The constructor would drop optimizer extensions from `config`.
     add_plan_checks(state->database->instance->config);
     add_fraction_rules(state->database->instance->config);
+    add_comparison_rules(state->database->instance->config);
     add_literal_checks(state->database->instance->config);
     ExtensionLoader loader(*state->database->instance, "weir");
     Connection connection(*state->database);

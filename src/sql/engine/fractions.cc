@@ -1,11 +1,7 @@
 #include "sql/engine/fractions.h"
 
-#include <duckdb/common/types/decimal.hpp>
 #include <duckdb/function/cast/cast_function_set.hpp>
-#include <duckdb/optimizer/optimizer_extension.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
-#include <duckdb/planner/expression_iterator.hpp>
-#include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/planner.hpp>
 
 #include "sql/engine/containment.h"
@@ -17,8 +13,6 @@ namespace weir {
 namespace {
 
 using namespace duckdb;
-
-constexpr uint8_t kTextScale = 10;
 
 bool is_untyped(const Parameter& parameter) {
   return parameter.type == SqlType::unknown || parameter.type == SqlType::text;
@@ -62,50 +56,6 @@ void visit_casts_of_parameters(ClientContext& context, const WorkerRequest& requ
   });
 }
 
-// The type in which to compare, if this operand would be rounded in its present one.
-std::optional<LogicalType> wider_type_for(const Expression& operand) {
-  if (!is_implicit_cast(operand)) return {};
-  const Expression& given = *operand.Cast<BoundCastExpression>().child;
-  const LogicalType& type = operand.return_type;
-  if (type == LogicalType::FLOAT && given.return_type.IsIntegral()) return LogicalType::DOUBLE;
-  const bool is_coarse = type.IsIntegral() || (type.id() == LogicalTypeId::DECIMAL &&
-                                               DecimalType::GetScale(type) < kTextScale);
-  if (!is_coarse || given.return_type != LogicalType::VARCHAR || given.IsFoldable()) return {};
-  return LogicalType::DECIMAL(Decimal::MAX_WIDTH_DECIMAL, kTextScale);
-}
-
-void widen(ClientContext& context, const std::vector<ExpressionPtr*>& operands) {
-  std::optional<LogicalType> type;
-  for (const ExpressionPtr* operand : operands) type = type ? type : wider_type_for(**operand);
-  if (!type) return;
-  for (ExpressionPtr* operand : operands) {
-    if (wider_type_for(**operand)) {
-      *operand = ExpressionPtr(std::move((*operand)->Cast<BoundCastExpression>().child));
-    }
-    *operand = BoundCastExpression::AddCastToType(context, std::move(*operand), *type);
-  }
-}
-
-// For IN (SELECT ...) and ANY, DuckDB binds its cast apart from the session. That one takes each
-// local time for one in UTC, and is not mended (casts.h).
-void bind_cast_again(ClientContext& context, Expression& operand) {
-  if (operand.GetExpressionClass() != ExpressionClass::BOUND_CAST) return;
-  auto& cast = operand.Cast<BoundCastExpression>();
-  GetCastFunctionInput input(context);
-  cast.bound_cast =
-      CastFunctionSet::Get(context).GetCastFunction(cast.source_type(), cast.return_type, input);
-}
-
-void widen_joins(ClientContext& context, LogicalOperator& plan) {
-  if (auto* join = dynamic_cast<LogicalComparisonJoin*>(&plan)) {
-    for (JoinCondition& each : join->conditions) {
-      bind_cast_again(context, *each.right);
-      widen(context, {&each.left, &each.right});
-    }
-  }
-  for (const auto& child : plan.children) widen_joins(context, *child);
-}
-
 }  // namespace
 
 WorkerRequest with_exact_parameters(ClientContext& context, WorkerRequest request) {
@@ -132,22 +82,6 @@ std::map<size_t, LogicalType> types_met(ClientContext& context, const WorkerRequ
   return types;
 }
 
-void widen_comparisons(ClientContext& context, LogicalOperator& plan) {
-  widen_joins(context, plan);
-  visit_all(plan, [&](Expression& expression) {
-    if (expression.GetExpressionClass() != ExpressionClass::BOUND_COMPARISON &&
-        expression.GetExpressionClass() != ExpressionClass::BOUND_BETWEEN &&
-        expression.GetExpressionType() != ExpressionType::COMPARE_IN &&
-        expression.GetExpressionType() != ExpressionType::COMPARE_NOT_IN) {
-      return;
-    }
-    std::vector<ExpressionPtr*> operands;
-    ExpressionIterator::EnumerateChildren(expression,
-                                          [&](ExpressionPtr& each) { operands.push_back(&each); });
-    widen(context, operands);
-  });
-}
-
 void add_fraction_rules(DBConfig& config) {
   // A function then takes both operands as DOUBLE, and FLOAT only if it has no other form.
   constexpr int64_t kLastResort = 10'000;
@@ -160,12 +94,6 @@ void add_fraction_rules(DBConfig& config) {
   // So that `value * $1` multiplies by a number. A text costs 20 as any other type.
   config.GetCastFunctions().RegisterCastFunction(Id::STRING_LITERAL, LogicalType::INTERVAL,
                                                  DefaultCasts::GetDefaultCastFunction, 21);
-  OptimizerExtension extension;
-  extension.pre_optimize_function = [](OptimizerExtensionInput& input,
-                                       unique_ptr<LogicalOperator>& plan) {
-    widen_comparisons(input.context, *plan);
-  };
-  config.optimizer_extensions.push_back(extension);
 }
 
 }  // namespace weir

@@ -3,7 +3,6 @@
 //
 // - A parameter without a type is rounded to fit an integer or a decimal, so that
 //   `int_value * $1` with 0.001 would be 0.
-// - So is a text from a row, so that `tags['kv'] = 10` would hold for '10.4'.
 // - An integer is rounded to the seven digits of a four-byte float.
 #pragma once
 
@@ -22,9 +21,7 @@ WorkerRequest with_exact_parameters(duckdb::ClientContext& context, WorkerReques
 std::map<size_t, duckdb::LogicalType> types_met(duckdb::ClientContext& context,
                                                 const WorkerRequest& request);
 
-// Has the comparisons of a bound plan made in a type that holds both sides.
-void widen_comparisons(duckdb::ClientContext& context, duckdb::LogicalOperator& plan);
-// That for each plan, and the like for arithmetic.
+// Has functions take their operands in a type that holds them.
 void add_fraction_rules(duckdb::DBConfig& config);
 
 }  // namespace weir

@@ -10,7 +10,7 @@
 #include <duckdb/planner/planner.hpp>
 #include <set>
 
-#include "sql/engine/fractions.h"
+#include "sql/engine/comparisons.h"
 #include "sql/tables/query.h"
 #include "sql/tables/scan_use.h"
 #include "sql/tables/volatility.h"
@@ -81,7 +81,7 @@ SelectPlan::SelectPlan(ClientContext& context, unique_ptr<SQLStatement> select,
   planner.parameter_data = bindings;
   planner.CreatePlan(std::move(select));
   if (!planner.properties.bound_all_parameters) throw ParameterNotResolvedException();
-  widen_comparisons(context, *planner.plan);  // the optimizer never sees those that are lifted
+  mend_comparisons(context, *planner.plan);  // the optimizer never sees those that are lifted
   lifting_.lift(context, planner.plan, outline);
   reusable_ = !planner.properties.always_require_rebind &&
               lifting_.is_free(outline, outline.slot_of_now()) &&

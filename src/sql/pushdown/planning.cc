@@ -97,6 +97,8 @@ void add_planning(DBConfig& config) {
       OptimizerType::JOIN_FILTER_PUSHDOWN,  // it runs last, below
       OptimizerType::COMPRESSED_MATERIALIZATION,
       OptimizerType::EMPTY_RESULT_PULLUP,  // it takes an ASOF LEFT JOIN for an inner one
+      // It casts the bounds of a column in UTC, and then drops conditions that they seem to settle.
+      OptimizerType::STATISTICS_PROPAGATION,
   };
   OptimizerExtension extension;
   extension.pre_optimize_function = [](OptimizerExtensionInput& input,

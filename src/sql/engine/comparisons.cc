@@ -1,0 +1,239 @@
+#include "sql/engine/comparisons.h"
+
+#include <duckdb/common/types/decimal.hpp>
+#include <duckdb/function/cast/cast_function_set.hpp>
+#include <duckdb/optimizer/optimizer_extension.hpp>
+#include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+#include <duckdb/planner/operator/list.hpp>
+
+#include "sql/tables/expressions.h"
+#include "sql/tables/literals.h"
+
+namespace weir {
+namespace {
+
+using namespace duckdb;
+using Id = LogicalTypeId;
+using Operands = std::vector<ExpressionPtr*>;
+
+constexpr uint8_t kTextScale = 10;
+
+LogicalType type_for_texts() {
+  return LogicalType::DECIMAL(Decimal::MAX_WIDTH_DECIMAL, kTextScale);
+}
+
+uint8_t scale_of(const LogicalType& type) {
+  return type.id() == Id::DECIMAL ? DecimalType::GetScale(type) : 0;
+}
+
+bool is_exact(const LogicalType& type) { return type.IsIntegral() || type.id() == Id::DECIMAL; }
+bool is_coarse(const LogicalType& type) { return is_exact(type) && scale_of(type) < kTextScale; }
+
+// Whether its text orders and compares otherwise than it does itself.
+bool suffers_as_text(const LogicalType& type) {
+  return type.IsNumeric() || type.IsTemporal() || type == LogicalType::BOOLEAN;
+}
+
+// The type in which to compare, if this operand would be rounded in its present one.
+std::optional<LogicalType> wider_type_for(const Expression& operand) {
+  if (!is_implicit_cast(operand)) return {};
+  const Expression& given = *operand_of_cast(operand);
+  const LogicalType& type = operand.return_type;
+  if (type == LogicalType::FLOAT && given.return_type.IsIntegral()) return LogicalType::DOUBLE;
+  if (!is_coarse(type) || given.return_type != LogicalType::VARCHAR || given.IsFoldable())
+    return {};
+  return type_for_texts();
+}
+
+// The same for rows and lists, part by part: `chosen`, changed where it does not hold `given`.
+LogicalType holding(const LogicalType& chosen, const LogicalType& given) {
+  if (chosen.id() == Id::LIST && given.id() == Id::LIST) {
+    return LogicalType::LIST(
+        holding(ListType::GetChildType(chosen), ListType::GetChildType(given)));
+  }
+  if (chosen.id() == Id::STRUCT && given.id() == Id::STRUCT) {
+    child_list_t<LogicalType> fields = StructType::GetChildTypes(chosen);
+    const bool by_place = StructType::IsUnnamed(chosen) || StructType::IsUnnamed(given);
+    for (size_t place = 0; auto& [name, type] : fields) {
+      for (size_t other = 0; const auto& field : StructType::GetChildTypes(given)) {
+        if (by_place ? other == place : field.first == name) type = holding(type, field.second);
+        ++other;
+      }
+      ++place;
+    }
+    return LogicalType::STRUCT(std::move(fields));
+  }
+  if (chosen == LogicalType::VARCHAR && suffers_as_text(given)) {
+    return is_coarse(given) ? type_for_texts() : given;
+  }
+  if (is_exact(chosen) && scale_of(given) > scale_of(chosen)) {
+    return LogicalType::DECIMAL(Decimal::MAX_WIDTH_DECIMAL, scale_of(given));
+  }
+  return chosen;
+}
+
+// DuckDB takes any cast of a row for one that it may undo on the other side, and so would round a
+// constant there.
+void hide_cast(ExpressionPtr& operand) {
+  if (operand_of_cast(*operand) == nullptr || operand->IsFoldable()) return;
+  const LogicalType type = operand->return_type;
+  vector<ExpressionPtr> arguments;
+  arguments.push_back(std::move(operand));
+  operand = make_uniq<BoundFunctionExpression>(
+      type, ScalarFunction("as_cast", {type}, type, ScalarFunction::NopFunction),
+      std::move(arguments), nullptr);
+}
+
+void widen_nested(ClientContext& context, const Operands& operands) {
+  const LogicalType chosen = (*operands[0])->return_type;
+  LogicalType type = chosen;
+  for (const ExpressionPtr* operand : operands) {
+    if (is_implicit_cast(**operand)) type = holding(type, operand_of_cast(**operand)->return_type);
+  }
+  for (ExpressionPtr* operand : operands) {
+    if (type != chosen && is_implicit_cast(**operand)) {
+      *operand = ExpressionPtr(std::move((*operand)->Cast<BoundCastExpression>().child));
+    }
+    *operand = BoundCastExpression::AddCastToType(context, std::move(*operand), type);
+    hide_cast(*operand);
+  }
+}
+
+void widen(ClientContext& context, const Operands& operands) {
+  if ((*operands[0])->return_type.IsNested()) return widen_nested(context, operands);
+  std::optional<LogicalType> type;
+  for (const ExpressionPtr* operand : operands) type = type ? type : wider_type_for(**operand);
+  if (!type) return;
+  for (ExpressionPtr* operand : operands) {
+    if (wider_type_for(**operand)) {
+      *operand = ExpressionPtr(std::move((*operand)->Cast<BoundCastExpression>().child));
+    }
+    *operand = BoundCastExpression::AddCastToType(context, std::move(*operand), *type);
+  }
+}
+
+// The default of `lead` and `lag` is cast to the type of the values.
+void check_default(const BoundWindowExpression& window) {
+  const Expression* given = window.default_expr && is_implicit_cast(*window.default_expr)
+                                ? operand_of_cast(*window.default_expr)
+                                : nullptr;
+  if (given == nullptr || given->IsFoldable() || !is_exact(window.return_type)) return;
+  if (given->return_type.IsFloating() ||
+      scale_of(given->return_type) > scale_of(window.return_type)) {
+    throw BinderException("the default %s would be rounded to fit %s: cast one of them",
+                          given->ToString(), window.return_type.ToString());
+  }
+}
+
+void mend(ClientContext& context, Expression& expression) {
+  if (auto* cast = dynamic_cast<BoundCastExpression*>(&expression)) {
+    GetCastFunctionInput input(context);
+    input.query_location = cast->GetQueryLocation();
+    cast->bound_cast = CastFunctionSet::Get(context).GetCastFunction(cast->source_type(),
+                                                                     cast->return_type, input);
+  } else if (const auto* window = dynamic_cast<const BoundWindowExpression*>(&expression)) {
+    check_default(*window);
+  } else if (expression.GetExpressionClass() == ExpressionClass::BOUND_COMPARISON ||
+             expression.GetExpressionClass() == ExpressionClass::BOUND_BETWEEN ||
+             expression.GetExpressionType() == ExpressionType::COMPARE_IN ||
+             expression.GetExpressionType() == ExpressionType::COMPARE_NOT_IN) {
+    Operands operands;
+    ExpressionIterator::EnumerateChildren(expression,
+                                          [&](ExpressionPtr& each) { operands.push_back(&each); });
+    widen(context, operands);
+  }
+}
+
+// The tables whose column only decides whether a row passes, so that NULL is as good as false.
+void note_plain_tests(const Expression& condition, std::set<idx_t>& tables) {
+  if (const auto* column = dynamic_cast<const BoundColumnRefExpression*>(&condition)) {
+    tables.insert(column->binding.table_index);
+  } else if (condition.GetExpressionClass() == ExpressionClass::BOUND_CONJUNCTION) {
+    visit_operands(condition, [&](const Expression& part) { note_plain_tests(part, tables); });
+  }
+}
+
+// DuckDB compares a row with those of a subquery column by column, and keeps one flag for all the
+// NULLs in them. Here they equal each other, as in any other comparison of rows.
+void mend_test_of_rows(LogicalComparisonJoin& join, bool is_plain_test) {
+  std::vector<ExpressionType*> own;  // the others tie a subquery to the row that it refers to
+  for (JoinCondition& each : join.conditions) {
+    if (each.comparison != ExpressionType::COMPARE_NOT_DISTINCT_FROM)
+      own.push_back(&each.comparison);
+  }
+  if (own.size() < 2) return;
+  if (*own[0] != ExpressionType::COMPARE_EQUAL) {
+    throw BinderException("a row is compared with a subquery's only by IN or NOT IN: use EXISTS");
+  }
+  if (is_plain_test) return;
+  for (ExpressionType* comparison : own) *comparison = ExpressionType::COMPARE_NOT_DISTINCT_FROM;
+}
+
+// What the branches of a set operation give for one of its columns.
+void collect_column(const LogicalOperator& plan, size_t column,
+                    std::vector<const Expression*>& given) {
+  if (plan.type == LogicalOperatorType::LOGICAL_PROJECTION) {
+    if (column < plan.expressions.size()) given.push_back(plan.expressions[column].get());
+  } else if (dynamic_cast<const LogicalSetOperation*>(&plan) != nullptr ||
+             plan.type == LogicalOperatorType::LOGICAL_DISTINCT) {
+    for (const auto& child : plan.children) collect_column(*child, column, given);
+  }
+}
+
+// One quoted value in a branch makes text of the whole column, whose type is settled by now.
+void check_branches(ClientContext& context, const LogicalSetOperation& operation) {
+  for (size_t column = 0; column < operation.column_count; ++column) {
+    std::vector<const Expression*> given;
+    collect_column(operation, column, given);
+    const auto cast = std::ranges::find_if(given, [](const Expression* each) {
+      return each->return_type == LogicalType::VARCHAR && is_implicit_cast(*each) &&
+             suffers_as_text(operand_of_cast(*each)->return_type);
+    });
+    if (cast == given.end()) continue;
+    const LogicalType& type = operand_of_cast(**cast)->return_type;
+    for (const Expression* each : given) {
+      const Value* text = constant_of(*each);
+      std::string error;
+      if (Value read; text != nullptr && text->TryCastAs(context, type, read, &error)) {
+        throw BinderException(
+            "%s would make text of the %s in another branch: cast it to that type, or that to text",
+            text->ToSQLString(), type.ToString());
+      }
+    }
+  }
+}
+
+void mend_operators(ClientContext& context, LogicalOperator& plan, std::set<idx_t>& plain_tests) {
+  if (plan.type == LogicalOperatorType::LOGICAL_FILTER) {
+    for (const ExpressionPtr& condition : plan.expressions)
+      note_plain_tests(*condition, plain_tests);
+  } else if (auto* join = dynamic_cast<LogicalComparisonJoin*>(&plan)) {
+    for (JoinCondition& each : join->conditions) widen(context, {&each.left, &each.right});
+    if (join->join_type == JoinType::MARK) {
+      mend_test_of_rows(*join, plain_tests.contains(join->mark_index));
+    }
+  } else if (const auto* operation = dynamic_cast<const LogicalSetOperation*>(&plan)) {
+    check_branches(context, *operation);
+  }
+  for (const auto& child : plan.children) mend_operators(context, *child, plain_tests);
+}
+
+}  // namespace
+
+void mend_comparisons(ClientContext& context, LogicalOperator& plan) {
+  std::set<idx_t> plain_tests;
+  mend_operators(context, plan, plain_tests);
+  visit_all(plan, [&](Expression& expression) { mend(context, expression); });
+}
+
+void add_comparison_rules(DBConfig& config) {
+  OptimizerExtension extension;
+  extension.pre_optimize_function = [](OptimizerExtensionInput& input,
+                                       unique_ptr<LogicalOperator>& plan) {
+    mend_comparisons(input.context, *plan);
+  };
+  config.optimizer_extensions.push_back(extension);
+}
+
+}  // namespace weir
