@@ -22,6 +22,7 @@ epoch with the pile. And a node that was down reported nothing.
 Keeping the rival's files as well would fill the disk during every long fork, and `lost-start` already names what that plant cannot send again.
 
 **What failed on the way.** A resumed plant passes for the chain's own for half a second. Finding it out made a replica forget how far it had heard either history, and the ruling named no risk.
+The simulator then found a dismissed history that became the chain's own through spans held behind a gap. Its end now counts as heard too.
 
 **Cost.** If both plants ran for a while, following the new one takes two rulings. An old plant that goes on running fills `deferred/`, up to `office.spool_max`.
 

@@ -16,7 +16,9 @@ named no risk, and 72 of 72 samples that only the office had were gone. `dismiss
 **Rejected.** Ending the old lineage at the last held span would need one command only. But replicas hold different spans, live ones only in
 memory, and the parting would have to be placed among spans that nobody has applied.
 
-**Cost.** Such a ruling takes two steps. A script that rules on a lossy link may need `--accept held-data`. The last unsealed minute behind a
-gap that cannot be filled still needs that too: an era cannot begin in the middle of a seal.
+**Cost.** Such a ruling takes two steps. A script that rules on a lossy link may need `--accept held-data`.
+
+**The last unsealed minute** behind a gap at first needed `held-data` too, because its live spans name only the series that they register. An era now takes the names of the one before it.
+So `old-gap` goes on at the nearest held span of either kind, and the era's first file is the rest of that seal. A tick that uses a series from inside the gap has no name anywhere, and cannot be kept.
 
 **Tests.** `HeldData.*` in `src/office/lineage/held_data_test.cc`.

@@ -16,7 +16,10 @@ on every node. It is now the median of the three replicas' clocks, by the plant'
 Judging old writes by the plant's present clock less their age was considered, and would have mended stored history too. But a clock that is set
 right looks like one that is set forward, and log time omits outages, so samples from devices with wrong clocks would have become the newest.
 
-**Left.** A sample that is saved while most of a plant's clocks are over 26 hours slow still counts as stamped ahead.
+That left a sample hidden for good if most of a plant's clocks were over 26 hours slow when it was saved. Two witnesses settle it (`store/read/write_times.h`): the write counts as
+later only if an earlier span says so, which no outage does, and the present agrees, which a clock that was once fast does not.
+
+**Left.** A plant whose clocks were that slow from its very first write has no earlier witness. Setting them right looks just like an outage. That matters only to a series that also has older, sound samples.
 
 **Cost.** Eight small messages a second from each node.
 

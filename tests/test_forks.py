@@ -1,6 +1,9 @@
 """What a restored or rebuilt plant leaves behind: marks, and replicas of release 0.2.0."""
 
 import shutil
+import time
+
+from test_store import SMALL_BUDGET
 
 from harness import BINARY, ROOT, wait_until, weir
 
@@ -79,10 +82,40 @@ def test_complete_through_does_not_go_back_at_a_ruling_for_a_restored_plant(clus
     with_all_stopped(plant.nodes, lambda node: node.restore(tmp_path / node.name))
     plant.write("m value=3 3")
     cluster.wait_for_state("s01", "forked")
+    time.sleep(3)  # until the old history no longer counts as being sent
     plant.faults(mode="blackhole")  # to keep the moment after the ruling in view
     rule(cluster)
     wait_until(lambda: cluster.chain()["breaks"], "the break")
     assert min(cluster.rows(through)[0][0] or 0 for _ in range(20)) >= before_ns
+
+
+def test_a_restored_office_gives_up_nothing_from_before_a_parting(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SMALL_BUDGET)
+    plant, office = cluster.substations[0], cluster.office[0]
+    plant.write("m value=1 1")
+    with_all_stopped(plant.nodes, lambda node: node.back_up(tmp_path / node.name))
+    plant.write("m value=2 2")
+    cluster.wait_current(plant)
+    with_all_stopped(plant.nodes, lambda node: node.restore(tmp_path / node.name))
+    plant.write("m value=3 3")
+    rule(cluster)
+    cluster.wait_for_rows(VALUES, [[1], [2], [3]])
+
+    def lose_the_old_history(node):
+        shutil.rmtree(node.data / "chains/s01/store/era-0", ignore_errors=True)
+
+    def follow_the_runbook():
+        for alarm in cluster.chain()["alarms"]:
+            if alarm["code"] == "gap_unsent":
+                weir("resend", alarm["resend_code"], *plant.leader().target)
+            if alarm["code"] == "gap_lost":
+                weir("source", "new-lineage", "s01", "--reason", "lost", *office.target)
+        time.sleep(1)
+        return len(cluster.chain()["breaks"]) == 2
+
+    with_all_stopped(cluster.office, lose_the_old_history)
+    wait_until(follow_the_runbook, "the gap's break")
+    cluster.wait_for_rows(VALUES, [[1], [3]])
 
 
 def test_replicas_that_release_0_2_0_left_with_the_wrong_history_are_mended(start_cluster):

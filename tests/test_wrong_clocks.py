@@ -6,6 +6,7 @@ import pytest
 
 from harness import wait_until, weir
 from harness.clocks import Clocks
+from harness.lone_plant import LonePlant
 
 HOUR_NS = 3600 * 10**9
 LATEST = "SELECT value FROM latest WHERE key = 'breaker'"
@@ -29,6 +30,28 @@ def test_a_leader_that_is_days_slow_hides_nothing_from_latest(cluster, clocks):
     cluster.wait_current(plant)
     for node in (*plant.nodes, cluster.office[0]):
         assert node.sql(LATEST)["rows"] == [[0]], node
+
+
+def test_a_whole_plant_that_was_days_slow_hides_nothing_from_latest(tmp_path):
+    with LonePlant(tmp_path / "plant") as plant:
+        plant.start()
+        clocks = Clocks(plant.nodes, tmp_path)
+        plant.write(f"breaker closed=1 {time.time_ns()}")
+        assert plant.leader().sql("SELECT value FROM latest")["rows"] == [[1]]
+
+        def set_all(ahead_s):
+            clocks.set(plant.nodes, ahead_s)
+            through = "SELECT complete_through_ns / 1e9 FROM chains"
+            for node in plant.nodes:
+                wait_until(
+                    lambda: abs(node.sql(through)["rows"][0][0] - time.time() - ahead_s) < 600
+                )
+
+        set_all(-2 * 86400)
+        plant.write(f"breaker closed=0 {time.time_ns()}")
+        assert plant.leader().sql("SELECT count(*) FROM samples")["rows"] == [[2]]
+        set_all(0)
+        assert plant.leader().sql("SELECT value FROM latest")["rows"] == [[0]]
 
 
 def test_a_whole_plant_that_steps_back_turns_nothing_back_at_the_office(cluster, clocks):

@@ -2,6 +2,7 @@
 
 #include "query/sibling_fields.h"
 #include "span/rows.h"
+#include "store/read/write_times.h"
 
 namespace weir {
 namespace {
@@ -12,14 +13,19 @@ constexpr size_t kSeriesAtOnce = 8192;
 // The store remembers each series' very newest row, which is nearly always the one wanted now.
 Result<Rows> newest_of_present(const Snapshot& snapshot, const Selection& selection) {
   WEIR_ASSIGN(Rows newest, snapshot.newest({.series = selection.series}));
-  Selection ahead{.to_ns = selection.to_ns};
+  const std::optional<int64_t> slow_ns =
+      storage::last_row_of_a_slow_clock(snapshot.parts(), selection.to_ns);
+  const auto is_doubted = [&](size_t row) {
+    return newest.time_ns[row] > selection.to_ns || newest.time_ns[row] < slow_ns;
+  };
+  Selection doubted{.to_ns = selection.to_ns};
   for (size_t row = 0; row < newest.size(); ++row) {
-    if (newest.time_ns[row] > selection.to_ns) ahead.series.push_back(newest.series[row]);
+    if (is_doubted(row)) doubted.series.push_back(newest.series[row]);
   }
-  if (ahead.series.empty()) return newest;
-  WEIR_ASSIGN(Rows rows, snapshot.newest_plausible(ahead));
+  if (doubted.series.empty()) return newest;
+  WEIR_ASSIGN(Rows rows, snapshot.newest_plausible(doubted));
   for (size_t row = 0; row < newest.size(); ++row) {
-    if (newest.time_ns[row] <= selection.to_ns) append_rows(rows, newest, row, row + 1);
+    if (!is_doubted(row)) append_rows(rows, newest, row, row + 1);
   }
   sort_rows(rows);
   return rows;

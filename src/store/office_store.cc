@@ -73,6 +73,14 @@ std::optional<Position> OfficeStore::first_held_seal() const {
   return first_held_seal_in(history().newest().era());
 }
 
+std::optional<Position> OfficeStore::first_held_span() const {
+  const Era& era = history().newest().era();
+  const auto next = era.entries().upper_bound(era.applied().position());
+  if (next == era.entries().end()) return std::nullopt;
+  const Position after = next->second.stored.range().after;
+  return after > era.applied().position() ? after : first_held_seal();
+}
+
 absl::AnyInvocable<Position()> OfficeStore::held_seal_shared_with(
     std::vector<Landmark> landmarks) const {
   struct Candidate {
@@ -123,6 +131,18 @@ std::optional<EarlierGap> OfficeStore::earlier_gap() const {
 
 Position OfficeStore::shared_with_newest(size_t era) const {
   return history().shared_with_newest(era);
+}
+
+std::vector<Range> OfficeStore::shared_damage() const {
+  std::vector<Range> ranges;
+  for (size_t era = 0; era < history().working_era(); ++era) {
+    for (const Range& range : history().ingesters()[era]->era().damage()) {
+      if (range.last <= shared_with_newest(era) && ranges.size() < kHeldRunsMax)
+        ranges.push_back(range);
+    }
+  }
+  std::ranges::sort(ranges);
+  return ranges;
 }
 
 std::vector<std::string> OfficeStore::folders_made_from(size_t era) const {

@@ -41,6 +41,9 @@ class OfficeStore final : public Store {
   // Where the nearest held sealed span begins: the first place to go on from, past a lost range.
   std::optional<Position> first_held_seal() const;
 
+  // The same for a span of either kind, unless the nearest only waits for names.
+  std::optional<Position> first_held_span() const;
+
   // For a lane: gives the last held end of a seal at or before one of `landmarks` that a held span
   // has too, or 0. The history of those landmarks then has all that the store lacks up to there.
   absl::AnyInvocable<Position()> held_seal_shared_with(std::vector<Landmark> landmarks) const;
@@ -52,6 +55,8 @@ class OfficeStore final : public Store {
   std::optional<EarlierGap> earlier_gap() const;
   // Up to here, the plant that is followed now has the history of that earlier era too.
   Position shared_with_newest(size_t era) const;
+  // The damaged ranges of complete earlier eras that this plant can mend, in order.
+  std::vector<Range> shared_damage() const;
   // What to remove, once the store is closed, so that this era is fetched again.
   std::vector<std::string> folders_made_from(size_t era) const;
 

@@ -320,9 +320,12 @@ void SpanReceiver::update_wants(const Manifest* newest) {
   if (holdings.era != holdings.breaks) return;
   const Position sealed = store_.sealed().position;
   Position sound_after;
-  for (const Range& damaged : holdings.damaged) {
+  std::vector<Range> damage = store_.shared_damage();
+  std::ranges::copy(holdings.damaged, std::back_inserter(damage));
+  std::ranges::sort(damage);
+  for (const Range& damaged : damage) {
     wants_.stored.append({sound_after, std::min(damaged.after, sealed)});
-    sound_after = damaged.last;
+    sound_after = std::max(sound_after, damaged.last);
     wants_.solving |= damaged.last > window_after_;
   }
   wants_.stored.append({sound_after, sealed});

@@ -121,6 +121,7 @@ struct ReplicaReport {
   uint64_t hash = 0;               // at that position
   std::vector<uint64_t> old_ends;  // as OldEnds::hashes
   Holdings holdings;
+  std::vector<Range> shared_damage;  // as OfficeStore::shared_damage
   Wants wants;
   bool copies_later = false;      // it is the third copy (replica/third_copy.h)
   bool leans_on_peers = false;    // it has lately had to fetch from them what it lacked

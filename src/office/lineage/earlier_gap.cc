@@ -8,10 +8,6 @@ namespace {
 // Time to hear from the peers, and for a file that is on its way to land.
 constexpr Duration kHaltAfter = 3s;
 
-bool is_inside(Position position, Range range) {
-  return range.after < position && position < range.last;
-}
-
 ChainAlarm alarm_of(const OfficeStore& store, const GapReport& gap,
                     std::optional<Range> resendable) {
   const std::string lacks = fmt::format(
@@ -34,29 +30,13 @@ ChainAlarm alarm_of(const OfficeStore& store, const GapReport& gap,
 
 }  // namespace
 
-void EarlierGapWatch::note_packets(const OfficeStore& store,
-                                   const std::vector<PacketLabel>& labels) {
-  const size_t era = store.complete_through().era;
-  if (era == store.breaks().size()) return;
-  const Position shared = store.shared_with_newest(era);
-  for (const PacketLabel& label : labels) {
-    for (const Term& term : label.terms) {
-      if (term.span.kind == SpanKind::sealed && is_inside(shared, term.span.range)) {
-        parting_seal_ = term.span.range;
-      }
-    }
-  }
-}
-
 void EarlierGapWatch::examine(const OfficeStore& store, const std::optional<Manifest>& newest,
                               bool awaits_peers, Duration now, ChainReport& report) {
   const std::optional<EarlierGap> earlier = store.earlier_gap();
   if (std::exchange(position_, store.position()) != store.position()) stuck_since_.reset();
   if (!earlier) return;
   const Gap& gap = earlier->gaps.front();
-  Position shared_through = store.shared_with_newest(earlier->era);
-  if (parting_seal_ && is_inside(shared_through, *parting_seal_))
-    shared_through = parting_seal_->after;
+  const Position shared_through = store.shared_with_newest(earlier->era);
   const Range shared{gap.after.position, std::min(gap.last.position, shared_through)};
   const Position kept_after = newest ? newest->kept_after.position : Position{};
   const bool plant_has_gap = shared.after < shared.last && kept_after <= shared.after;

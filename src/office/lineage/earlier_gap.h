@@ -13,11 +13,8 @@ class EarlierGapWatch {
   // filling it. `newest` is the last manifest of the plant that is followed.
   void examine(const OfficeStore& store, const std::optional<Manifest>& newest, bool awaits_peers,
                Duration now, ChainReport& report);
-  // The plant's seal in which the histories parted is of no use. Its label tells where it begins.
-  void note_packets(const OfficeStore& store, const std::vector<PacketLabel>& labels);
 
  private:
-  std::optional<Range> parting_seal_;
   Position position_;
   std::optional<Duration> stuck_since_;
 };

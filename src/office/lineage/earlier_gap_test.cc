@@ -14,8 +14,6 @@ using testing::Contains;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-constexpr uint64_t kSealPositionsMax = 100;
-
 class EarlierGapTest : public testing::Test {
  protected:
   // The plant is restored from half way, and followed.
@@ -106,7 +104,7 @@ TEST_F(EarlierGapTest, ThePartThatThePlantSharesIsResentAndOnlyTheRestIsGivenUp)
   EXPECT_THAT(message_of(world.run("new-lineage", kRuling).status()), HasSubstr("needless-loss"));
   ASSERT_TRUE(world.plant().sender().resend(world.chain().report.alarms.at(0).resend_code).ok());
   ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
-  expect_all_is_back_but({parted - kSealPositionsMax, lost.last});
+  expect_all_is_back_but({parted, lost.last});
 }
 
 TEST_F(EarlierGapTest, OneThatThePlantNeverHadIsGivenUpAndAllAfterItIsKept) {

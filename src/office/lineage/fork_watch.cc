@@ -154,10 +154,12 @@ void ForkWatch::heed_rulings() {
     furthest_ = record_.breaks.back().followed.value_or(Descent());
   }
   if (dismissed) {
+    if (rival_) dismissed_ = descent_of(*rival_);
     set_aside_landmarks_.add(rival_landmarks_);
     set_aside_heard_at_ = runtime_.now();
   } else {
     set_aside_landmarks_ = {};
+    dismissed_.reset();
   }
   rival_landmarks_ = {};
   own_since_fork_.clear();
@@ -226,6 +228,11 @@ std::optional<Successor> ForkWatch::successor() const {
     successor.resend_code = resend_code(store_.source(), rival_->lineage, missing);
   }
   successor.old_head = furthest_.head.position;
+  // What was held behind a gap may have made a dismissed history the chain's own after all.
+  if (dismissed_ && dismissed_->contradicts(descent_of(*rival_)) &&
+      !store_.contradicts(dismissed_->lineage, dismissed_->epochs, dismissed_->head)) {
+    successor.old_head = std::max(successor.old_head, dismissed_->head.position);
+  }
   const std::optional<Duration> own_heard_at = manifests_.heard_at();
   successor.contested = own_heard_at && *own_heard_at > rival_heard_at_ - kContestedWithin;
   return successor;

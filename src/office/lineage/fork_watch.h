@@ -101,6 +101,7 @@ class ForkWatch {
   ForeignLandmarks rival_landmarks_;
   ForeignLandmarks set_aside_landmarks_;
   std::optional<Beginning> beginning_;  // as the rival's first files showed it
+  std::optional<Descent> dismissed_;    // the last rival that was
   Duration rival_heard_at_{};
   Duration set_aside_heard_at_{};
   std::optional<Heard> retired_since_;

@@ -117,6 +117,29 @@ TEST_F(HeldData, ItOutlastsAPlantThatWasRestoredFromBeforeTheGap) {
   expect_shows(saved, after_gap);
 }
 
+TEST_F(HeldData, SoDoesTheLastUnsealedStretchBehindAGap) {
+  world.link().loss = 1;
+  world.run_for(40s);
+  const uint64_t seals = world.plant().store().seal_count();
+  ASSERT_TRUE(world.eventually([&] { return world.plant().store().seal_count() > seals; }));
+  world.run_for(1500ms);
+  // The link is back for the last ticks of a seal that is never closed, and for a few repeats.
+  world.link().loss = 0;
+  after_gap = world.plant().store().applied().position;
+  world.run_for(100ms);
+  const test_store::Table saved = replace_plant({});
+  ASSERT_THAT(refusal(), HasSubstr("--accept old-gap"));
+  for (int gap = 0; gap < 30 && !rule("new-lineage").ok(); ++gap) {
+    ASSERT_EQ(rule("new-lineage", "old-gap"), ok());
+    world.run_for(4s);
+  }
+  catch_up_by_the_runbook();
+  expect_shows(saved, after_gap);
+  for (const NodeName& node : world.up()) world.restart(node);
+  world.run_for(10s);
+  expect_shows(saved, after_gap);
+}
+
 TEST_F(HeldData, ADismissedCloneThatRestartsDoesNotPassForThePlant) {
   halt_at_a_gap();
   // The clone has all that the chain shows, so only the plant's manifests tell the two apart.

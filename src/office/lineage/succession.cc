@@ -121,16 +121,17 @@ Successor successor_of_fork(const OfficeStore& store, const Manifest& rival, con
       successor.retired_epochs.push_back(epoch.id);
     }
   }
-  if (const std::optional<Position> seal = store.first_held_seal();
-      seal > store.applied().position) {
-    successor.past_gap = {.lineage = store.lineage(), .new_after = *seal};
+  if (const std::optional<Position> held = store.first_held_span();
+      held > store.applied().position) {
+    successor.past_gap = {.lineage = store.lineage(), .new_after = *held};
   }
   return successor;
 }
 
 // Log time stands still only before an election. So the rival can be traced back to the parting, or
 // to the election with which it started from there, but not through a later one.
-std::optional<int64_t> beginning_of(const Manifest& rival, const Parting& parting, int64_t wall_now_ns) {
+std::optional<int64_t> beginning_of(const Manifest& rival, const Parting& parting,
+                                    int64_t wall_now_ns) {
   const Boundary& shared = parting.shared_boundary;
   Duration began = shared.log_time;
   size_t elections = 0;

@@ -33,7 +33,8 @@ Result<Replica::Disk> Replica::load(Environment environment, const std::string& 
   Disk disk{.folder = folder};
   WEIR_TRY(environment.fs.make_folder(folder));
   WEIR_ASSIGN(disk.memory, load_state<ReplicaMemory>(environment.fs, memory_path(folder)));
-  disk.through = load_state<CompleteThrough::Saved>(environment.fs, through_path(folder)).value_or(CompleteThrough::Saved{});
+  disk.through = load_state<CompleteThrough::Saved>(environment.fs, through_path(folder))
+                     .value_or(CompleteThrough::Saved{});
   WEIR_TRY(storage::adopt_inserted_breaks(environment.fs, store_options.folder, facts_of(breaks)));
   WEIR_ASSIGN(disk.store, OfficeStore::open(environment, store_options));
   return disk;
@@ -232,8 +233,7 @@ bool Replica::hear(const Manifest& manifest, uint64_t file_bytes, bool is_set_as
   if (claim != ForkWatch::Claim::own) return false;
   for (const SealSum& seal : manifest.seals) store_->check_seal(seal.range, seal.row_checksum);
   if (manifest.standing == Standing::leading) {
-    manifests_.heard(manifest, file_bytes, {now(), wall_ns()},
-                     newest_shown());
+    manifests_.heard(manifest, file_bytes, {now(), wall_ns()}, newest_shown());
   }
   return true;
 }
@@ -278,7 +278,6 @@ void Replica::take(const Origin& origin, PacketRun packets, Callback<Status> don
                      return done(unavailable("the sender of these spans has not been heard yet"));
                    }
                    last_origin_ = origin;
-                   earlier_gap_.note_packets(*store_, packets.labels);
                    installer_.receiver().take(std::move(packets), std::move(done));
                  });
 }

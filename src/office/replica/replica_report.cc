@@ -90,6 +90,7 @@ ReplicaReport Replica::report() const {
           .hash = store_->hash_at_position(),
           .old_ends = old_ends_.hashes(),
           .holdings = store_->holdings(),
+          .shared_damage = store_->shared_damage(),
           .wants = installer_.receiver().wants(),
           .copies_later = third_copy_.is_this(),
           .leans_on_peers = repair_.has_pulled_lately(),

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -28,7 +26,7 @@ TEST(DamageAlarm, TheOnlyCopyOfAFileGetsAResendCodeThatMendsIt) {
   EXPECT_TRUE(world.eventually([&] { return code_in(world.chain()).empty(); }));
 }
 
-TEST(DamageAlarm, KnownBugAFileFromBeforeANewLineageGetsNoResendCode) {
+TEST(DamageAlarm, SoDoesOneFromBeforeANewLineageThatThePlantShares) {
   World world({.nodes = 1, .office = {.chain = {.store = {.scrub_period = 3s}}}});
   world.run_for(30s);
   const std::vector<SpanPtr> backup = world.plant().history();
@@ -44,8 +42,11 @@ TEST(DamageAlarm, KnownBugAFileFromBeforeANewLineageGetsNoResendCode) {
   disk.flip_bit(path, 4 * disk.image().at(path).size());
   ASSERT_TRUE(world.eventually(
       [&] { return world.office("o1").replica("s01")->store().stats().damaged_spans > 0; }));
-  const bool gets_code = world.eventually([&] { return !code_in(world.chain()).empty(); }, 10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(gets_code), "gets_code");
+  ASSERT_TRUE(world.eventually([&] { return !code_in(world.chain()).empty(); }, 10s));
+
+  ASSERT_TRUE(world.plant().sender().resend(code_in(world.chain())).ok());
+  EXPECT_TRUE(world.eventually(
+      [&] { return world.office("o1").replica("s01")->store().stats().damaged_spans == 0; }, 60s));
 }
 
 }  // namespace

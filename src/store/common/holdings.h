@@ -53,7 +53,7 @@ struct EraPosition {
 struct LineageBreak {
   Position old_last;     // the earlier lineage is read up to this plant position
   uint64_t lineage = 0;  // of the spans to take from now on; it may equal the earlier one
-  Position new_after;    // 0, or the plant position after which a sealed span begins
+  Position new_after;    // 0, or the plant position after which a span begins
   int64_t wall_ns = 0;
   std::string actor;
   std::string reason;

@@ -2,6 +2,7 @@
 
 #include "base/damage.h"
 #include "base/log.h"
+#include "store/lineage/cut_span.h"
 #include "store/lineage/late_file.h"
 
 namespace weir::storage {
@@ -169,12 +170,16 @@ Position History::shared_with_newest(size_t era) const {
 
 SpanIngester* History::taker_of(Range range) const {
   if (is_above_ceiling(range)) return nullptr;
-  const size_t working = working_era();
-  const Era& era = ingesters_[working]->era();
-  const bool fills =
-      era.end() && range.after < *era.end() && range.last <= shared_with_newest(working) &&
-      era.wants(range, SpanKind::sealed) && !newest().era().wants(range, SpanKind::sealed);
-  return fills ? ingesters_[working].get() : &newest();
+  if (newest().era().wants(range, SpanKind::sealed)) return &newest();
+  for (size_t index = 0; index < breaks_.size() && index <= working_era(); ++index) {
+    const Era& era = ingesters_[index]->era();
+    const Range shared{range.after, std::min(range.last, shared_with_newest(index))};
+    // Only a gap takes part of a span. A damaged file needs the rest of its own too.
+    const bool fits = shared == range || shared.last > era.applied().position();
+    if (fits && range.after >= era.origin() && era.wants(shared, SpanKind::sealed))
+      return ingesters_[index].get();
+  }
+  return &newest();
 }
 
 // Up to the end of the stretch nothing in the era tells the two histories apart, and beyond it the
@@ -200,12 +205,26 @@ void History::offer(SpanIngester& ingester, const Draft& draft, Range range,
                done(verdict.ok() && *verdict == Verdict::fork ? Verdict::discard : verdict);
              };
            }
-           if (!refusal) return offer_thinned_alike(ingester, draft, range, std::move(done));
+           if (!refusal) return offer_shared_part(ingester, draft, range, std::move(done));
            context_.runtime.on_lane(context_.lanes.files, [folder = ingester.folder(), draft] {
              folder->discard(draft);
            });
            done(*std::move(refusal));
          });
+}
+
+void History::offer_shared_part(SpanIngester& ingester, const Draft& draft, Range range,
+                                SpanIngester::Done done) {
+  const auto found = std::ranges::find(ingesters_, &ingester, &std::unique_ptr<SpanIngester>::get);
+  const Position shared = shared_with_newest(found - ingesters_.begin());
+  if (range.last <= shared) return offer_thinned_alike(ingester, draft, range, std::move(done));
+  context_.runtime.offload(
+      context_.lanes.install[0],
+      [folder = ingester.folder(), draft, shared] { return cut_span(*folder, draft, shared); },
+      lifetime_.guard([this, &ingester, part = Range{range.after, shared},
+                       done = std::move(done)](const Result<Draft>& cut) mutable {
+        cut.ok() ? offer_thinned_alike(ingester, *cut, part, std::move(done)) : done(cut.status());
+      }));
 }
 
 void History::offer_thinned_alike(SpanIngester& ingester, const Draft& draft, Range range,

@@ -50,8 +50,8 @@ class History {
 
   // Up to here, the history that the newest era follows is known to be that of `era` as well.
   Position shared_with_newest(size_t era) const;
-  // The era that takes the plant's sealed span of this range: the newest, unless it fills a gap in
-  // an earlier one. Null beyond the ceiling.
+  // The era that takes the plant's sealed span of this range: the newest, unless it fills a gap or
+  // mends a file in an earlier one, as far as they share that history. Null beyond the ceiling.
   SpanIngester* taker_of(Range range) const;
   // While it is set, no span from the plant that ends after it is wanted.
   void set_ceiling(std::optional<Position> ceiling) { ceiling_ = ceiling; }
@@ -74,6 +74,8 @@ class History {
   void begin_era(Opened opened, const LineageBreak* facts);
   void screen(absl::AnyInvocable<Result<SpanPtr>()> open,
               Callback<std::optional<Result<Verdict>>> then);
+  void offer_shared_part(SpanIngester& ingester, const Draft& draft, Range range,
+                         SpanIngester::Done done);
   void offer_thinned_alike(SpanIngester& ingester, const Draft& draft, Range range,
                            SpanIngester::Done done);
   void announce_change();

@@ -6,6 +6,7 @@
 #include "span/rows.h"
 #include "store/read/erased_rows.h"
 #include "store/read/piece_reader.h"
+#include "store/read/write_times.h"
 
 namespace weir {
 
@@ -15,10 +16,6 @@ namespace {
 
 constexpr int64_t kTimeMin = std::numeric_limits<int64_t>::min();
 constexpr int64_t kTimeMax = std::numeric_limits<int64_t>::max();
-
-int64_t surely_plausible_until(const SpanHeader& header) {
-  return plausible_until(std::min(header.after.wall_ns, header.last.wall_ns));
-}
 
 // `implausible` is for series known to have no other rows, and only lets the search skip spans.
 enum class Counted { all, plausible, implausible };
@@ -54,6 +51,11 @@ class Search {
 
   Status run(std::span<Seeker* const> seekers) {
     const PieceList& pieces = parts_.pieces;
+    // An open end says nothing of the present.
+    const std::vector<int64_t> sure_until =
+        counted_ == Counted::plausible && slice_.to_ns != kTimeMax
+            ? surely_plausible_until(parts_, slice_.to_ns)
+            : std::vector<int64_t>();
     std::vector<int64_t> latest_through(pieces.size());  // in this piece or an older one
     for (size_t i = 0; i < pieces.size(); ++i) {
       latest_through[i] = std::max(i > 0 ? latest_through[i - 1] : kTimeMin,
@@ -65,10 +67,8 @@ class Search {
       if (i + 1 == pieces.size() || piece.era != pieces[i + 1].era) open_era(piece.era, seekers);
       const SpanHeader& header = piece.stored.header();
       if (!may_hold(header, slice_)) continue;
-      if (counted_ == Counted::implausible &&
-          header.max_time_ns <= surely_plausible_until(header)) {
-        continue;
-      }
+      sure_until_ns_ = sure_until.empty() ? surely_plausible_until(header) : sure_until[i];
+      if (counted_ == Counted::implausible && header.max_time_ns <= sure_until_ns_) continue;
       if (unpruned_rows_ >= open_.size()) close_settled(piece, latest_through[i]);
       if (!open_.empty()) WEIR_TRY(read(piece));
     }
@@ -133,8 +133,7 @@ class Search {
     const Position last = last_read_of(piece);
     for (auto block = blocks.rbegin(); block != blocks.rend(); ++block) {
       if (!may_improve(*block, reader.first_choice(block->first_series), last)) continue;
-      const bool doubtful = counted_ == Counted::plausible &&
-                            block->max_time_ns > surely_plausible_until(piece.stored.header());
+      const bool doubtful = counted_ == Counted::plausible && block->max_time_ns > sure_until_ns_;
       if (block->has_summary && block->summary.type != ValueType::string && !doubtful &&
           block->max_time_ns <= slice_.to_ns && !reader.may_hide(*block)) {
         open_[reader.first_choice(block->first_series)]->take(
@@ -175,9 +174,8 @@ class Search {
   }
 
   Result<bool> plausible(const Piece& piece, size_t row) {
-    const SpanHeader& header = piece.stored.header();
     const int64_t time_ns = rows_.time_ns[row];
-    if (counted_ != Counted::plausible || time_ns <= surely_plausible_until(header)) return true;
+    if (counted_ != Counted::plausible || time_ns <= sure_until_ns_) return true;
     if (boundaries_.empty()) {
       WEIR_ASSIGN(boundaries_, all_boundaries(piece.stored));
     }
@@ -193,6 +191,7 @@ class Search {
   std::vector<Seeker*> open_;  // in the slice's order
   size_t unpruned_rows_ = 0;
   Rows rows_;
+  int64_t sure_until_ns_ = 0;         // of the piece being read
   std::vector<Boundary> boundaries_;  // of the piece being read, once needed
 };
 

@@ -137,7 +137,7 @@ class Snapshot {
   // `to_ns`. By series, without positions. If `to_ns` is left open, a row that leads its write by
   // more than kClockLeadMax counts only in a series that has no other.
   Result<Rows> newest(const Selection& selection) const;
-  // The same, with that rule whatever `to_ns` is.
+  // The same, with that rule whatever `to_ns` is, which stands for the present (write_times.h).
   Result<Rows> newest_plausible(const Selection& selection) const;
 
   // In order of position. Every deletion is there, and lists those of `series` (sorted) that it
