@@ -10,4 +10,7 @@ checked too, since the mark's history may have had some.
 
 **Cost.** Marks are 20 characters longer for each source. Marks of earlier releases have no hash, and still cannot be checked.
 
+Such a mark's `complete_through` might tell: a restored plant's epoch begins after it. That check is not built. It would miss a plant that was resumed with its memory,
+and refuse sound marks of plants whose clocks differ.
+
 **Test.** `test_a_mark_of_another_history_is_refused` in `tests/test_forks.py`.

@@ -6,6 +6,7 @@ import pytest
 
 from harness import wait_until, weir
 from harness.clocks import Clocks
+from harness.known import expect, known_bug
 from harness.lone_plant import LonePlant
 
 HOUR_NS = 3600 * 10**9
@@ -52,6 +53,25 @@ def test_a_whole_plant_that_was_days_slow_hides_nothing_from_latest(tmp_path):
         assert plant.leader().sql("SELECT count(*) FROM samples")["rows"] == [[2]]
         set_all(0)
         assert plant.leader().sql("SELECT value FROM latest")["rows"] == [[0]]
+
+
+@known_bug("nothing earlier shows that a plant's clocks were slow from its first write")
+def test_a_plant_that_began_days_slow_hides_nothing_from_latest(tmp_path):
+    with LonePlant(tmp_path / "plant") as plant:
+        plant.start()
+        clocks = Clocks(plant.nodes, tmp_path)
+        clocks.set(plant.nodes, -2 * 86400)
+        for node in plant.nodes:
+            node.wipe()
+        for node in plant.nodes:
+            node.start(env=clocks.environment(node))
+        now_ns = time.time_ns()
+        plant.write(f"breaker closed=1 {now_ns - 72 * HOUR_NS}\nbreaker closed=0 {now_ns}")
+        plant.leader().sql(LATEST)
+        clocks.set(plant.nodes, 0)
+        time.sleep(1)  # the nodes compare their clocks four times a second
+        latest = plant.leader().sql(LATEST)["rows"]
+        expect(latest == [[0]], f"latest is {latest}")
 
 
 def test_a_whole_plant_that_steps_back_turns_nothing_back_at_the_office(cluster, clocks):

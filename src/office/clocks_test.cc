@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -104,6 +106,45 @@ TEST(CompleteThrough, OfAnIdlePlantOutlastsARestartOfEveryReplica) {
   for (const NodeName& name : world.replicas()) world.restart(name);
   world.run_for(5s);
   EXPECT_EQ(through_ns(world.read()), before_ns);
+}
+
+// A clone that ran for those 2 s long ago, and was then off, would send the same manifests.
+TEST(CompleteThrough, KnownBugGoesBackIfARestoredPlantHadTwoElectionsUnheard) {
+  World world({.nodes = 3});
+  world.run_for(5s);
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(20s);
+  world.plant().stop();
+  world.link().loss = 1;
+  world.start_plant("s01", backup);
+  world.run_for(2s);
+  world.plant().stop();
+  const int64_t before_ns = through_ns(world.read());
+  world.link().loss = 0;
+  world.start_plant("s01", std::vector(world.plant().history()));
+  world.run_for(3s);
+  world.link().loss = 1;
+  ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  world.run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(through_ns(world.read()), before_ns), "before_ns");
+}
+
+TEST(CompleteThrough, KnownBugGoesBackIfAllReplicasDieWithTheirLink) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  world.plant().idle = true;
+  bool went_back = false;
+  for (int round = 0; round < 3; ++round) {
+    world.link().loss = 0;
+    world.run_for(10300ms);
+    const int64_t before_ns = through_ns(world.read());
+    world.link().loss = 1;
+    for (const NodeName& name : world.replicas()) world.restart(name);
+    world.run_for(5s);
+    went_back |= through_ns(world.read()) < before_ns;
+    EXPECT_GE(through_ns(world.read()), before_ns - Duration(1500ms).count());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(went_back), "went_back");
 }
 
 TEST(CompleteThrough, OneFastClockAtTheOfficeDoesNotLetAFastPlantVouchForTheFuture) {

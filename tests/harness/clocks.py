@@ -12,13 +12,16 @@ class Clocks:
     """Restarts `nodes`, each with a clock of its own that is right at first."""
 
     def __init__(self, nodes: Iterable[Node], folder: Path):
-        library = preloadable(ROOT / "tests/checker/wrong_clock.c", folder)
+        self._library = preloadable(ROOT / "tests/checker/wrong_clock.c", folder)
         self._files = {node: folder / f"{node.name}.clock" for node in nodes}
         for node, file in self._files.items():
             file.write_bytes(bytes(8))
             node.kill()
-        for node, file in self._files.items():
-            node.start(env={"LD_PRELOAD": str(library), "WRONG_CLOCK": str(file)})
+        for node in self._files:
+            node.start(env=self.environment(node))
+
+    def environment(self, node: Node) -> dict[str, str]:
+        return {"LD_PRELOAD": str(self._library), "WRONG_CLOCK": str(self._files[node])}
 
     def set(self, nodes: Iterable[Node], ahead_s: int) -> None:
         for node in nodes:
