@@ -11,7 +11,7 @@ Making the function give an instant, or the local clock, needs no check at all. 
 A type of its own is dropped by every function that has a fixed result type.
 
 **Fix.** Nothing is followed (`sql/tables/utc_clocks.cc`). Each call is counted as it is bound, and one under `AT TIME ZONE` is taken off again. While any is left, the statement may cast no column of
-timestamps or dates to an instant. Casts of constants and of instants, and lengths of time, are not affected.
+timestamps, dates or texts to an instant. Casts of constants and of instants, and lengths of time, are not affected.
 
 **Cost.** A statement that shows a bare `epoch_ms(n)` and, apart from that, compares a column of local times with an instant is refused too. The message says to add `AT TIME ZONE 'UTC'`.
 

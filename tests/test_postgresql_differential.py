@@ -221,6 +221,8 @@ def test_a_series_of_dates_has_every_hour_of_a_long_day(compare):
         for stop in ("date '2024-10-28'", "timestamp '2024-10-28'")
         for unit in ("hour", "day")
     ]
+    by_column = "generate_series(date '2024-10-27', date '2024-10-28', step)"
+    cases.append((f"SELECT count(*) FROM (VALUES (interval '1 hour')) v(step), {by_column}",))
     compare(cases, "Europe/Oslo")
 
 
@@ -260,6 +262,7 @@ def test_other_forms(compare):
         [
             ("SELECT generate_series(1, 3) ORDER BY generate_series(1, 3) DESC",),
             ("SELECT -generate_series(1, 3) AS n ORDER BY -generate_series(1, 3)",),
+            ("SELECT extract(epoch FROM timetz '12:00:00.5+02')",),
             ("SELECT 9007199254740993::numeric(38, 0) % 1000::numeric",),
             ("SELECT floor(sum(9007199254740993::bigint)) % 10",),
             ("SELECT extract(epoch FROM date '2024-05-01') * 1000::numeric * 1000::numeric",),

@@ -29,6 +29,11 @@ TEST_F(ArrowsTest, WhatAlreadyWorkedKeepsItsMeaningAndItsName) {
   EXPECT_EQ(
       run("SELECT [1, 7].list_filter(n -> 5 < n), COLUMNS(c -> 'a' = c) FROM (SELECT 3 AS a)"),
       "[[7],3]");
+  EXPECT_EQ(run(R"(PIVOT (SELECT '{"a": 7}'::JSON AS j) ON (j->>'a') IN ('7') USING count(*))"),
+            "[1]");
+  EXPECT_EQ(
+      run(R"(SELECT v FROM (UNPIVOT (SELECT '{"a": 7}'::JSON AS j) ON (j->>'a') INTO NAME n VALUE v))"),
+      R"(["7"])");
   const Description described = describe("SELECT tags->>'bay', tags->'bay' FROM series");
   EXPECT_EQ(described.columns[0].name, "(tags ->> 'bay')");
   EXPECT_EQ(described.columns[1].name, "(tags -> 'bay')");

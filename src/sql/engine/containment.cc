@@ -2,15 +2,19 @@
 
 #include <absl/strings/numbers.h>
 
+#include <duckdb/catalog/catalog_entry/table_function_catalog_entry.hpp>
+#include <duckdb/main/extension/extension_loader.hpp>
 #include <duckdb/optimizer/optimizer_extension.hpp>
 #include <duckdb/parser/parser.hpp>
 #include <duckdb/parser/statement/explain_statement.hpp>
+#include <duckdb/parser/tableref/subqueryref.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 #include <set>
 
 #include "sql/engine/aggregates.h"
 #include "sql/engine/arrows.h"
 #include "sql/engine/postgresql.h"
+#include "sql/tables/nanoseconds.h"
 #include "sql/tables/parse_tree.h"
 #include "sql/tables/tables.h"
 
@@ -127,6 +131,18 @@ size_t parameter_count(const SQLStatement& statement) {
     count = std::max(count, number);
   }
   return count;
+}
+
+void mend_inner_statements(ExtensionLoader& loader) {
+  TableFunction& query = loader.GetTableFunction("query").functions.functions.front();
+  static const table_function_bind_replace_t kParse = query.bind_replace;
+  query.bind_replace = [](ClientContext& context, TableFunctionBindInput& input) {
+    unique_ptr<TableRef> parsed = kParse(context, input);
+    QueryNode& inner = *parsed->Cast<SubqueryRef>().subquery->node;
+    mend_percentiles(inner);
+    keep_nanoseconds(inner, {});
+    return parsed;
+  };
 }
 
 void add_plan_checks(DBConfig& config) {

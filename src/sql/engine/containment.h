@@ -13,6 +13,8 @@ extern const char* const kLockDownSql;
 // Throws unless `text` is exactly one SELECT, or EXPLAIN of one, with only numbered parameters.
 duckdb::unique_ptr<duckdb::SQLStatement> parse_query(duckdb::ClientContext& context,
                                                      const std::string& text);
+// query('...') parses a statement of its own, which `parse_query` never sees.
+void mend_inner_statements(duckdb::ExtensionLoader& loader);
 // The highest n of the statement's $n.
 size_t parameter_count(const duckdb::SQLStatement& statement);
 

@@ -220,6 +220,7 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
     mend_aggregates(*state->database->instance);
     mend_casts(state->database->instance->config);
     register_argument_checks(loader);
+    mend_inner_statements(loader);
     register_scan_tables(loader);
     register_info_tables(loader);
     register_postgresql_functions(loader);

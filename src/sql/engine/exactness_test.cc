@@ -132,6 +132,7 @@ TEST_F(ExactnessTest, ADayOfUtcIsNotTakenForALocalOne) {
   for (const char* statement :
        {"SELECT now() > d FROM (SELECT date_trunc('day', epoch_ms(n)) AS d FROM range(2) r(n))",
         "FROM values_at(date_trunc('day', epoch_ms(1714564800000)))",
+        "SELECT t::TIMESTAMPTZ FROM (SELECT epoch_ms(0)::TEXT AS t)",
         "FROM values_at([epoch_ms(1714564800000)][1])",
         "SELECT now() > t::TIMESTAMP FROM (SELECT '2024-05-01 14:00:00+02'::TIMESTAMP_NS AS t)"}) {
     EXPECT_THAT(refusal(statement), HasSubstr("AT TIME ZONE 'UTC'")) << statement;
@@ -200,6 +201,12 @@ TEST_F(ExactnessTest, ATrialThatFailsLeavesTheStatementToBeDescribed) {
   EXPECT_EQ(
       describe("FROM trend($1::timestamptz, $2::timestamptz, $3::interval)").parameters.size(), 3);
   EXPECT_EQ(describe("FROM energy_total($1::date, $2::date)").parameters.size(), 2);
+}
+
+TEST_F(ExactnessTest, AStatementInsideAnotherHasItsPercentilesMended) {
+  EXPECT_EQ(run("FROM query('SELECT percentile_disc(0) WITHIN GROUP (ORDER BY range DESC) FROM "
+                "range(5)')"),
+            "[4]");
 }
 
 TEST_F(ExactnessTest, WhatIsClearIsNotRefused) {

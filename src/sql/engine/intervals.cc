@@ -4,9 +4,12 @@
 
 #include <cmath>
 #include <duckdb/common/type_visitor.hpp>
+#include <duckdb/optimizer/optimizer.hpp>
 #include <duckdb/optimizer/optimizer_extension.hpp>
+#include <duckdb/planner/binder.hpp>
 #include <duckdb/planner/collation_binding.hpp>
 #include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/operator/list.hpp>
 
 #include "sql/engine/overloads.h"
 #include "sql/tables/expressions.h"
@@ -35,7 +38,8 @@ interval_t same_if_of_one_sign(interval_t length) {
   const interval_t plain = with_one_sign(length);
   if (plain.months == length.months && plain.days == length.days) return length;
   throw BinderException(
-      "this function cannot order '%s', whose parts differ in sign: use ORDER BY, min or max",
+      "this operation cannot compare '%s', whose parts differ in sign: use DISTINCT, ORDER BY, min "
+      "or max",
       Interval::ToString(length));
 }
 
@@ -145,8 +149,8 @@ void order_arguments(std::string_view name, vector<ExpressionPtr>& arguments) {
       "approx_quantile", "array_contains", "array_has",     "array_position", "contains",
       "list_contains",   "list_has",       "list_position", "median",         "quantile_cont"};
   static const std::set<std::string_view> kPicking{
-      "array_sort", "greatest", "least", "list_reverse_sort", "list_sort",
-      "max",        "min",      "mode",  "quantile",          "quantile_disc"};
+      "array_sort", "list_distinct", "greatest", "least",    "list_reverse_sort", "list_sort",
+      "max",        "min",           "mode",     "quantile", "quantile_disc"};
   if (name.starts_with("arg_m") || name == "argmax" || name == "argmin" || name == "max_by" ||
       name == "min_by") {
     order_by_length(arguments[1]);
@@ -189,6 +193,27 @@ void order_arguments_by_length(Expression& expression) {
     mend_aggregate(all->function, all->IsDistinct(), all->children);
   } else if (auto* window = dynamic_cast<BoundWindowExpression*>(&expression)) {
     if (window->aggregate) mend_aggregate(*window->aggregate, window->distinct, window->children);
+  }
+}
+
+// UNION, INTERSECT and EXCEPT would keep two spellings of one length apart.
+void check_set_operations(Binder& binder, LogicalOperator& plan) {
+  const auto* operation = dynamic_cast<const LogicalSetOperation*>(&plan);
+  const bool compares = operation != nullptr &&
+                        !(operation->setop_all && plan.type == LogicalOperatorType::LOGICAL_UNION);
+  for (unique_ptr<LogicalOperator>& child : plan.children) {
+    check_set_operations(binder, *child);
+    if (!compares) continue;
+    child->ResolveOperatorTypes();
+    if (std::ranges::none_of(child->types, holds_intervals)) continue;
+    vector<ExpressionPtr> columns;
+    for (const ColumnBinding& column : child->GetColumnBindings()) {
+      columns.push_back(make_uniq<BoundColumnRefExpression>(child->types[columns.size()], column));
+      order_by_length<same_if_of_one_sign>(columns.back());
+    }
+    auto checked = make_uniq<LogicalProjection>(binder.GenerateTableIndex(), std::move(columns));
+    checked->AddChild(std::move(child));
+    child = std::move(checked);
   }
 }
 
@@ -288,9 +313,10 @@ void mend_intervals(ExtensionLoader& loader) {
       CollationCallback([](ClientContext&, ExpressionPtr& operand, const LogicalType&,
                            CollationType) { return order_by_length(operand); }));
   OptimizerExtension extension;
-  extension.pre_optimize_function = [](OptimizerExtensionInput&,
+  extension.pre_optimize_function = [](OptimizerExtensionInput& input,
                                        unique_ptr<LogicalOperator>& plan) {
     visit_all(*plan, order_arguments_by_length);
+    check_set_operations(input.optimizer.binder, *plan);
   };
   config.optimizer_extensions.push_back(extension);
 }

@@ -58,10 +58,16 @@ TEST_F(IntervalsTest, ALengthThatIsPickedKeepsItsMeaningInACalendar) {
                            "arg_max(i, i)", "list_first(list(DISTINCT i))"}) {
     EXPECT_EQ(run(day_after(pick)), R"(["2024-01-31"])") << pick;
   }
-  for (const char* pick : {"quantile_disc(i, 0.5)", "list_sort([i])[1]", "list_min([i])"}) {
+  for (const char* pick : {"quantile_disc(i, 0.5)", "list_sort([i])[1]", "list_min([i])",
+                           "(SELECT i EXCEPT SELECT INTERVAL 29 DAY)"}) {
     EXPECT_THAT(message_of(try_run(day_after(pick)).status()),
                 testing::HasSubstr("differ in sign"));
   }
+}
+
+TEST_F(IntervalsTest, ASetOperationTakesPlainLengths) {
+  EXPECT_EQ(run("SELECT count(*) FROM (SELECT 1, INTERVAL 1 DAY UNION SELECT 1, INTERVAL 24 HOUR)"),
+            "[1]");
 }
 
 TEST_F(IntervalsTest, AnIntervalDoesNotDropTheFractionOfAColumn) {

@@ -74,6 +74,10 @@ std::optional<hugeint_t> micros_in(interval_t length) {
 
 std::optional<hugeint_t> micros_in(dtime_t clock) { return clock.micros; }
 
+std::optional<hugeint_t> micros_in(dtime_tz_t clock) {
+  return clock.time().micros - clock.offset() * Interval::MICROS_PER_SEC;
+}
+
 template <class Given>
 ScalarFunction exact_epoch(const LogicalType& type) {
   return {{type}, epoch_type(), [](DataChunk& arguments, ExpressionState&, Vector& out) {
@@ -143,6 +147,9 @@ void wrap_start_of(ParsedExpression& series) {
   if (arguments.size() != 3) return;
   vector<unique_ptr<ParsedExpression>> all;
   for (const auto& argument : arguments) all.push_back(argument->Copy());
+  // The type is settled before a parameter or a column has its value, which may be hours.
+  if (all[2]->HasParameter() || !all[2]->IsScalar())
+    all[2] = make_uniq<ConstantExpression>("1 hour");
   arguments[0] = make_uniq<FunctionExpression>(kSeriesStart, std::move(all));
 }
 
@@ -197,6 +204,7 @@ void register_postgresql_functions(ExtensionLoader& loader) {
   epochs.AddFunction(exact_epoch<timestamp_t>(LogicalType::TIMESTAMP_TZ));
   epochs.AddFunction(exact_epoch<interval_t>(LogicalType::INTERVAL));
   epochs.AddFunction(exact_epoch<dtime_t>(LogicalType::TIME));
+  epochs.AddFunction(exact_epoch<dtime_tz_t>(LogicalType::TIME_TZ));
   loader.RegisterFunction(std::move(epochs));
   leave_room_in_products(overload_of(loader, "*", {LogicalTypeId::DECIMAL, LogicalTypeId::DECIMAL}),
                          overload_of(loader, "*", {LogicalType::DOUBLE, LogicalType::DOUBLE}));

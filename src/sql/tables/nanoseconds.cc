@@ -3,13 +3,11 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 
-#include <duckdb/catalog/catalog_entry/table_function_catalog_entry.hpp>
 #include <duckdb/common/type_visitor.hpp>
 #include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/main/extension/extension_loader.hpp>
 #include <duckdb/parser/expression/list.hpp>
 #include <duckdb/parser/parsed_expression_iterator.hpp>
-#include <duckdb/parser/tableref/subqueryref.hpp>
 #include <duckdb/parser/tableref/table_function_ref.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
@@ -198,15 +196,6 @@ void register_argument_checks(ExtensionLoader& loader) {
   wrapper.bind_expression = bind_argument;
   wrapper.null_handling = FunctionNullHandling::SPECIAL_HANDLING;
   loader.RegisterFunction(std::move(wrapper));
-
-  // query('...') parses a statement of its own.
-  TableFunction& query = loader.GetTableFunction("query").functions.functions.front();
-  static const table_function_bind_replace_t kParse = query.bind_replace;
-  query.bind_replace = [](ClientContext& context, TableFunctionBindInput& input) {
-    unique_ptr<TableRef> parsed = kParse(context, input);
-    keep_nanoseconds(*parsed->Cast<SubqueryRef>().subquery->node, {});
-    return parsed;
-  };
 }
 
 void keep_nanoseconds(QueryNode& query, std::span<const Parameter> parameters) {

@@ -12,9 +12,9 @@ namespace {
 
 using namespace duckdb;
 
-// DuckDB's iterator goes through every query but those in expressions and in DESCRIBE or
-// SUMMARIZE, and shows only their expressions and tables. A query with a WITH clause may hold
-// another's parts again, hence the sets.
+// DuckDB's iterator goes through every query but those in expressions, DESCRIBE, SUMMARIZE and
+// the ON of a PIVOT, and shows only their expressions and tables. A query with a WITH clause may
+// hold another's parts again, hence the sets.
 struct Parts {
   std::set<SelectNode*> selects;
   std::set<TableFunctionRef*> table_functions;
@@ -43,7 +43,17 @@ struct Parts {
       add_selects(*table.Cast<SubqueryRef>().subquery->node);
     } else if (table.type == TableReferenceType::SHOW_REF && table.Cast<ShowRef>().query) {
       add(*table.Cast<ShowRef>().query);
+    } else if (table.type == TableReferenceType::PIVOT) {
+      for (PivotColumn& pivot : table.Cast<PivotRef>().pivots) add(pivot);
     }
+  }
+
+  void add(PivotColumn& pivot) {
+    for (unique_ptr<ParsedExpression>& expression : pivot.pivot_expressions) add(expression);
+    for (PivotColumnEntry& entry : pivot.entries) {
+      if (entry.expr) add(entry.expr);
+    }
+    if (pivot.subquery) add(*pivot.subquery);
   }
 
   void add_selects(QueryNode& query) {

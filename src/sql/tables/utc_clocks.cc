@@ -67,17 +67,15 @@ bool has_loose_clock_text(const Expression& expression) {
   return found;
 }
 
-bool is_clock_column(const Expression& expression) {
-  return holds_clocks(expression.return_type) &&
-         (expression.GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF ||
-          expression.GetExpressionClass() == ExpressionClass::BOUND_REF);
+bool is_column(const Expression& expression) {
+  return expression.GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF ||
+         expression.GetExpressionClass() == ExpressionClass::BOUND_REF;
 }
 
 Status refusal(ClientContext& context, const std::string& what) {
   return invalid(
-      "{} would be taken for a time in {}, but epoch_ms(n) and its kin give one in UTC: add AT "
-      "TIME "
-      "ZONE 'UTC' right after each of them",
+      "{} would be taken for a time in {}, but epoch_ms(n) and its kin give one in UTC: add "
+      "AT TIME ZONE 'UTC' right after each of them",
       what, time_zone_of(context));
 }
 
@@ -91,7 +89,7 @@ Status check(ClientContext& context, const Expression& expression, bool any_is_l
     return clear;
   }
   visit_clock_parts(*operand, [&](const Expression& part) {
-    if (is_clock_call(part) || is_clock_text(part) || (any_is_loose && is_clock_column(part))) {
+    if (is_clock_call(part) || is_clock_text(part) || (any_is_loose && is_column(part))) {
       clear.Update(refusal(context, part.ToString()));
     }
   });

@@ -2,8 +2,8 @@
 // session with a zone, a cast to TIMESTAMPTZ would take that for a local time.
 //
 // Such a clock is loose unless `AT TIME ZONE` stands around it. Nothing here follows where it goes:
-// a statement that has a loose clock anywhere may not cast any column of timestamps or dates to
-// TIMESTAMPTZ. No statement may cast an expression that has one in it.
+// a statement that has a loose clock anywhere may not cast any column of timestamps, dates or texts
+// to TIMESTAMPTZ. No statement may cast an expression that has one in it.
 #pragma once
 
 #include <duckdb.hpp>
