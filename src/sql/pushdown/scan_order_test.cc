@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "sql/test_database.h"
 
 namespace weir::test_query {
@@ -68,6 +70,20 @@ TEST_F(ScanOrderTest, AnyOtherSubqueryKeepsTheOrder) {
   expect_in_order(
       "SELECT source, key, time_ns, (SELECT max(value) FROM latest l WHERE l.key = s.key AND "
       "l.value > s.value) FROM samples s");
+}
+
+// --gtest_random_seed=N tries other pairs.
+TEST_F(ScanOrderTest, AnyTwoConditionsKeepTheOrder) {
+  std::mt19937_64 random(GTEST_FLAG_GET(random_seed));
+  const auto any = [&] {
+    const auto& conditions = random() % 2 == 0 ? kStreaming : kOthers;
+    return conditions[random() % conditions.size()];
+  };
+  for (int round = 0; round < 10; ++round) {
+    std::string condition = "(" + any() + (round % 3 == 0 ? ") OR (" : ") AND (");
+    const std::string statement = scan(condition.append(any()) + ")");
+    EXPECT_TRUE(run(statement) == run(statement + " ORDER BY ALL")) << statement;
+  }
 }
 
 TEST_F(ScanOrderTest, APageHasTheRowsOfItsPlace) {
