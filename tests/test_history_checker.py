@@ -249,8 +249,7 @@ DOCTORED = {
     "a lookup ahead of its position": ("lookup", "points", {"rows": [[0, FIRST], [1, SECOND]]}),
     "a trend without a correction": ("lookup", "trend", {"rows": [[2, FIRST, FIRST]]}),
     "a value from after its instant": ("lookup", "value at", {"rows": [[2, FIRST]]}),
-    "a value withheld with no notice": ("lookup", "value at", {"rows": []}),
-    "a value that was not delivered": ("lookup", "value at", {"delivered": 0}),
+    "a value withheld": ("lookup", "value at", {"rows": []}),
     "a correction left out": ("lookup", "corrections", {"rows": []}),
     "two answers at one position": (
         "lookup",
@@ -296,6 +295,7 @@ ANEW = write("5", 1, ["y"], 82, 83)
 NODES = dict.fromkeys(["o1", "o2", "o4"], "active")
 AUDIT = [["", verb, 1] for verb in ("enrol", "replace-node", "revoke-key")] + [["s01", "resend", 1]]
 ECHO = {"code": "span_damaged", "message": "at the plant s01: 1 files are damaged"}
+OWN_DAMAGE = ECHO | {"message": "1 files"}
 HALT = dict(state="halted", gaps=[[1, 2]], alarms=[{"code": "gap_unsent", "resend_code": "1"}])
 
 
@@ -322,7 +322,7 @@ def eventful_history():
         "plant rot": dict(
             kind="fault", where="s01", what=["rot plant1 x.span"], start=-30, end=-29
         ),
-        "echo": status(35, alarms=[ECHO]),
+        "echo": status(35, alarms=[ECHO], lag_s=60),
         "outage": dict(kind="outage", source="s01", start=20, end=43, alarm_within_s=12),
         "halt": status(44, **HALT),
         "resend": order("resend", "resend 1", 50, "s01"),
@@ -360,7 +360,8 @@ EVENTFUL = {
     "damage long after the rot": ("harm", "mending", {"start": 30, "end": 31}),
     "damage at another site": ("harm", "mending", {"node": "s01/plant1", "chains": None}),
     "a plant's damage with no rot there": ("harm", "plant rot", {"where": "s02"}),
-    "the office's own damage": ("harm", "echo", status(35, alarms=[ECHO | {"message": "1 files"}])),
+    "the office's own damage": ("harm", "echo", status(35, alarms=[OWN_DAMAGE], lag_s=60)),
+    "an alarm that the plant has cleared": ("harm", "echo", status(35, alarms=[ECHO], lag_s=1)),
     "worse than damage": ("harm", "mending", {"alarms": ["span_damaged", "seal_mismatch"]}),
     "a halt with no code": ("unalarmed", "halt", status(44, **HALT | {"alarms": [{"code": "x"}]})),
     "a late alarm": ("unalarmed", "halt", {"start": 56, "end": 57}),

@@ -12,7 +12,6 @@ from harness import Node, Substation
 
 ENTRIES_MAX = 60
 DELETE_SHARE = 0.15
-BARELY_DELIVERED = {"delivered nothing": -1, "delivered through 1970-01-01T00:00:00": 0}
 
 _books = itertools.count(1)
 
@@ -90,9 +89,7 @@ class Shelf:
             if response:
                 answer = response.json()
                 event |= {"rows": answer["rows"], "position": position_in(answer, source)}
-                for notice, through_ns in BARELY_DELIVERED.items():
-                    if notice in str(answer.get("notices")):
-                        event["delivered"] = through_ns
+                event["notices"] = answer.get("notices")
             record.add("lookup", source=source, side=side, **event | asked)
 
     def _take_mark(self, roamer: Roamer, book: str) -> list[Event]:

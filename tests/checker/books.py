@@ -62,8 +62,6 @@ class Page:
         match lookup["question"]:
             case "latest":
                 return [list(pair) for pair in sorted(self.shown.items())[-1:]]
-            case "value at" if lookup.get("delivered", math.inf) < lookup["last"]:
-                return []
             case "value at":
                 until = [[at, v] for at, v in sorted(self.shown.items()) if at <= lookup["last"]]
                 return until[-1:]

@@ -9,7 +9,7 @@
 |        | {session: [count, highest, sum]}; cells, [[cell, value]]                           |
 | entry  | as a write, with book, number, cells [[page, time]], deletes [[page, first, last]] |
 | lookup | as a read, with question, book, page, first, last, perhaps mark; position, rows;   |
-|        | delivered, if a notice gives no complete_through (-1) or the time 0               |
+|        | notices, which no rule reads                                                       |
 | status | node, start, end, chains (none at a plant), alarms (codes)                         |
 | fault  | where ("s01", "s01 link" or "office"), what, start, end                            |
 | crash  | node, log                                                                          |

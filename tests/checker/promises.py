@@ -68,11 +68,20 @@ class Record:
 
     def echoes_rot(self, status: Event) -> bool:
         """Whether an office only repeats a plant's alarm of an earlier rot. It shows what it last
-        heard, however long ago. The plant's own statuses must still be clear in time."""
-        rots = [f for f in self.of["fault"] if any(what.startswith("rot ") for what in f["what"])]
-        plants = {fault["where"] for fault in rots if fault["start"] < status["end"]}
+        heard, so its lag must not say that it has heard of the time after the mending."""
+
+        def is_behind_rot(chain: Event) -> bool:
+            heard = status["start"] - (math.inf if chain["lag_s"] is None else chain["lag_s"])
+            return any(
+                fault["where"] == chain["source"]
+                and fault["start"] < status["end"]
+                and heard < fault["end"] + PLANT_RECOVERY_S + LAG_UNDERSTATED_MAX_S
+                for fault in self.of["fault"]
+                if any(what.startswith("rot ") for what in fault["what"])
+            )
+
         echoes = [
-            chain["source"] in plants and alarm["message"].startswith("at the plant")
+            is_behind_rot(chain) and alarm["message"].startswith("at the plant")
             for chain in status.get("chains", [])
             for alarm in chain["alarms"]
             if alarm["code"] == "span_damaged"
