@@ -3,7 +3,7 @@
 import shutil
 import time
 
-from test_store import SMALL_BUDGET
+from test_store import span_files
 
 from harness import BINARY, ROOT, wait_until, weir
 from harness.known import expect, known_bug
@@ -95,9 +95,12 @@ def test_a_mark_of_release_0_2_0_is_refused_by_a_restored_plant(start_cluster, t
 
 def test_complete_through_does_not_go_back_at_a_ruling_for_a_restored_plant(cluster, tmp_path):
     plant = cluster.substations[0]
-    plant.write("m value=1 1")
+    for _ in range(40):  # so that the parting lies well inside a stored file
+        plant.write("m value=1 1")
+        time.sleep(0.1)
     with_all_stopped(plant.nodes, lambda node: node.back_up(tmp_path / node.name))
     plant.write("m value=2 2")
+    time.sleep(4)
     cluster.wait_current(plant)
     through = "SELECT complete_through_ns FROM chains"
     [[before_ns]] = cluster.rows(through)
@@ -112,9 +115,12 @@ def test_complete_through_does_not_go_back_at_a_ruling_for_a_restored_plant(clus
 
 
 def test_a_restored_office_gives_up_nothing_from_before_a_parting(start_cluster, tmp_path):
-    cluster = start_cluster(settings=SMALL_BUDGET)
+    cluster = start_cluster(settings={"budget.outage": "20s", "budget.catch_up": "4s"})
     plant, office = cluster.substations[0], cluster.office[0]
-    plant.write("m value=1 1")
+    plant.write("first value=1 1")
+    wait_until(lambda: span_files(plant.leader()), "a seal")
+    plant.write("m value=1 1")  # in the seal that is open at the backup
+    cluster.wait_current(plant)
     with_all_stopped(plant.nodes, lambda node: node.back_up(tmp_path / node.name))
     plant.write("m value=2 2")
     cluster.wait_current(plant)
@@ -138,6 +144,9 @@ def test_a_restored_office_gives_up_nothing_from_before_a_parting(start_cluster,
     with_all_stopped(cluster.office, lose_the_old_history)
     wait_until(follow_the_runbook, "the gap's break")
     cluster.wait_for_rows(VALUES, [[1], [3]])
+    plant.write("m value=4 4")
+    cluster.wait_for_rows(VALUES, [[1], [3], [4]])
+    cluster.wait_for_state("s01", "live")
 
 
 def test_replicas_that_release_0_2_0_left_with_the_wrong_history_are_mended(start_cluster):

@@ -55,7 +55,7 @@ Status write_start(const Draft& whole, Position last, File& out) {
 
 Result<Draft> cut_span(SegmentFolder& folder, const Draft& whole, Position last) {
   Result<Draft> cut = folder.begin_draft();
-  const Status written = cut.ok() ? write_start(whole, last, *cut->file) : cut.status();
+  Status written = cut.ok() ? write_start(whole, last, *cut->file) : cut.status();
   folder.discard(whole);
   if (written.ok()) return cut;
   if (cut.ok()) folder.discard(*cut);

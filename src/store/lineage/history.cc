@@ -160,7 +160,9 @@ void History::add_break(uint64_t breaks_before, LineageBreak facts, Callback<Sta
 Position History::shared_with_newest(size_t era) const {
   Position shared{UINT64_MAX};
   for (const LineageBreak& facts : std::span(breaks_).subspan(era)) {
-    if (facts.lineage != ingesters_[era]->era().lineage()) return {};
+    // An era that has lost all its files knows no lineage, and then the breaks alone tell.
+    const uint64_t own = ingesters_[era]->era().lineage();
+    if (own != 0 && facts.lineage != own) return {};
     if (goes_on_past_a_gap(facts)) continue;
     if (facts.shared_era < era) return {};
     shared = std::min(shared, facts.shared_through);
