@@ -10,8 +10,11 @@
 
 **Fix.** While the planned rate is under eight times the live data, a ceiling lasts 2 s, and the plan follows a rise within 2 s. A diode for which no file has waited for two of its rounds does not poll.
 
+One more seed in 8,000 then failed in the same way. A burst of live data just after the spell overdrew an allowance that was still at its least, and that debt held all repeats back for over 10 s.
+Now the debt is at most a second's worth, the allowance rises to three quarters of what the diode is seen to take, and it climbs three times as fast while it has no ample room.
+
 A sender learns that a diode is quick again only by trying it, which takes up to 10 s. Files that are lost before then are mended as on the slow link, which took up to 30 s.
 
 **Cost.** On a link that stays so slow, the sender tries a higher rate every few seconds. Lag stayed under a second with live data on a third of the link.
 
-**Test.** `BadDiode.SoonAfterASlowSpellLostFilesAreMendedAtOnceAgain`.
+**Test.** `BadDiode.SoonAfterASlowSpellLostFilesAreMendedAtOnceAgain`, `BadDiode.ABurstJustAfterASlowSpellHoldsNoRepeatsBack`.

@@ -24,6 +24,7 @@ constexpr Duration kCeilingLife = 2min;
 // But without ample room for echoes, a lost file delays far more than a climb does. The sender then
 // also plans sooner with a rate that has risen.
 constexpr Duration kStarvedCeilingLife = 2s;
+constexpr double kStarvedClimb = 1.06;
 constexpr Duration kStarvedMeanMemory = 2s;
 constexpr int kGrowingFiles = 3;
 // A diode that polls this seldom shows a queue too late to steer by. But each visit shows how fast
@@ -230,7 +231,9 @@ void OutboxGauge::adapt(bool queueing) {
   } else if (polls_seldom()) {
     allowance_ = top_bytes_per_s();
   } else {
-    allowance_ *= kClimb;
+    const double climb = allowance_ < ample_bytes_per_s_ ? kStarvedClimb : kClimb;
+    // Live data may have shown that the diode takes more.
+    allowance_ = std::max(climb * allowance_, kFall * taken_bytes_per_s_);
     if (ceiling_) allowance_ = std::min(allowance_, ceiling_->bytes_per_s);
   }
   allowance_ = std::clamp(allowance_, least_bytes_per_s(), top_bytes_per_s());

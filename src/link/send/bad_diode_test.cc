@@ -129,6 +129,23 @@ TEST(BadDiode, SoonAfterASlowSpellLostFilesAreMendedAtOnceAgain) {
   }
 }
 
+TEST(BadDiode, ABurstJustAfterASlowSpellHoldsNoRepeatsBack) {
+  Link link(1, Budget{.catch_up = 20s, .link_mbit = 1.3, .files_per_hour = 18'000}, 300);
+  link.faults.drop = 0;
+  link.share_history(1h);
+  link.plant.start_sender();
+  link.faults.files_per_s = 3;
+  link.scheduler.run_for(15s);
+  link.faults.files_per_s = 0;
+  link.scheduler.run_for(1s);
+  link.plant.bytes_per_s = 150'000;
+  link.scheduler.run_for(400ms);
+  link.suffer(DiodeMode::blackhole, 200ms);
+  link.plant.bytes_per_s = 300;
+  link.scheduler.run_for(1s);
+  EXPECT_LT(link.time_to_current(1min), 7s);
+}
+
 TEST(BadDiode, OneThatTurnsDownLargeFilesGetsSmallerOnesAndTheSettingIsNamed) {
   Link link(7, Budget{.outage = 10min, .catch_up = 10s}, 100'000);
   link.share_history(10min);

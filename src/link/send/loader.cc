@@ -8,6 +8,9 @@ namespace {
 // Live data may use up an allowance that is too low, as that of a diode which takes few files is.
 // A backlog or a resend then still has this much of it.
 constexpr double kReservedShare = 0.1;
+// What live data has overdrawn holds the repeats back for at most this long. If it has left a
+// queue, the gauge sees that.
+constexpr Duration kDebtMax = 1s;
 // Cursors count the packets that are ready as sent, so those are only for this many files.
 constexpr int kFilesReady = 4;
 
@@ -63,7 +66,8 @@ void Loader::earn(const OutboxGauge& gauge, Duration elapsed) {
   const double allowance = gauge.allowance_bytes_per_s();
   const double share = without_heads(allowance, head_bytes_per_s()) / allowance;
   gauge.grant(link_.allowance, elapsed, share);
-  link_.allowance.forgive_beyond(static_cast<double>(plan_.file_bytes_max));
+  link_.allowance.forgive_beyond(
+      std::min<double>(plan_.file_bytes_max, allowance * to_seconds(kDebtMax)));
   gauge.grant(reserved_, elapsed, schedule_.office_waits() ? kReservedShare * share : 0);
   const double file_bytes = allowance * to_seconds(std::max(elapsed, plan_.tick));
   ready_bytes_max_ =
