@@ -128,6 +128,24 @@ TEST_F(EarlierGapTest, KnownBugAnExportOfTheOldHistoryDoesNotFillIt) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_filled), "is_filled");
 }
 
+TEST_F(EarlierGapTest, AWholeFirstEraCanBeGivenUp) {
+  for (const NodeName& node : world.up()) world.crash(node);
+  for (const NodeName node : {"o1", "o2", "o3"}) {
+    ASSERT_EQ(world.machine(node).disk.remove("/data/chains/s01/store/era-0"), ok());
+    ASSERT_EQ(world.machine(node).disk.remove("/data/chains/s01/spool"), ok());
+    world.start(node);
+  }
+  world.forget_reads();
+  expect_halts_with("gap_unsent");
+  std::map<std::string, std::string> forced = kRuling;
+  forced["accept"] = "needless-loss";
+  ASSERT_EQ(world.run("new-lineage", forced).status(), ok());
+  world.plant().idle = false;
+  world.run_for(10s);
+  EXPECT_EQ(world.chain().report.state, ChainState::live);
+  expect_all_is_back_but({Position{}, old_last});
+}
+
 TEST_F(EarlierGapTest, TheLostEndOfAnEraIsGivenUp) {
   const Range lost = lose_files_at(old_last);
   expect_halts_with("gap_lost");
