@@ -58,3 +58,13 @@ site that rests. A freeze that ends before the next poll repeats no reading at a
 - **Test:** `EnergyPauses.AFreezeIsSeenThough*`, `FrequentFreezes*`, `ATurnIsNotLost*`, `ABoilerIsBilled*`, `EnergySites.*`, `test_a_boiler_with_a_daily_burst_is_billed`, and
   `EnergyPauses.KnownBugAFreezeThatEndsLikeTheMetersOwnRestsIsBilled`. `Energy.PeriodsAddUpWhereverTheyAreCut` has meters that repeat a value by chance. It now takes
   a `stuck` interval's rise from its registers, and checks that only an interval at a repeated value is `stuck`.
+
+## Found by an independent test of this fix
+
+0.2.0 has all three too. The figures above are from before these changes, which cost five more sound meters of seeds 0 to 11 their total.
+
+| Showed as | Cause | Outcome |
+|---|---|---|
+| A meter that never rests froze over its quiet hours, and was billed | The load beside the pause was assumed for all of it | Only a meter that is known to rest gets that allowance. `EnergyPauses.AFreezeOverTheQuietHours*` |
+| A fast meter that froze in the last minute before the edge was billed | Thinning hid where the standstill began | A first reading that stands for several is in doubt too. `EnergyPauses.AFastMeterThatFreezes*` |
+| A fast meter's freeze of under two minutes is billed, and the total is off by that much load | Standstills are looked for after thinning | Open, and no fix has been tried. `EnergyPauses.KnownBugAFastMetersFreeze*` |

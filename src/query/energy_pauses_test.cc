@@ -211,6 +211,43 @@ TEST(EnergyPauses, AnIdleSeasonThatEndsWithATrialRunIsBilled) {
   EXPECT_EQ(site.meter().total(kDay, kStop).amount, site.taken(kDay, kStop));
 }
 
+TEST(EnergyPauses, AFreezeOverTheQuietHoursOfAMeterThatNeverRestsIsSeen) {
+  const Site site(
+      [](int at) { return at % kDay > 88 || at % kDay < 24 ? at % 7 + 10 : 5 * steady(at); });
+  EXPECT_EQ(site.meter({{kStop - 8, kStop + 23}}).total(kDay, kStop).flags, "stuck");
+}
+
+TEST(EnergyPauses, ALoadThatComesOnceAMonthIsBilled) {
+  test_store::Tick tick;
+  for (int at = 0; at <= 200 * kDay; at += 4) {
+    tick.writes.push_back(
+        whole("m", at * kQuarterNs, 5'000'000 + at + (at + 9 * kDay) / (30 * kDay) * 9000));
+  }
+  EXPECT_EQ(Meter(tick).total(170 * kDay, 200 * kDay).amount, 30 * kDay + 9000);
+}
+
+// It takes 10 in each poll of 5 s. Its value stands between these seconds from the end of day 1.
+Total bill_of_fast_meter(int from_s, int to_s) {
+  constexpr int kEdgeS = 2 * 86400;
+  test_store::Tick tick;
+  for (int second = 3; second < 3 * 86400; second += 5) {
+    const bool lags = second > kEdgeS + from_s && second < kEdgeS + to_s;
+    tick.writes.push_back(whole("m", second * test_store::kSecondNs,
+                                5'000'000 + 2 * (lags ? kEdgeS + from_s : second)));
+  }
+  return Meter(tick).total(kDay, 2 * kDay);
+}
+
+TEST(EnergyPauses, AFastMeterThatFreezesInTheLastMinuteIsSeen) {
+  EXPECT_EQ(bill_of_fast_meter(-52, 7200).flags, "stuck");
+}
+
+// Standstills are looked for after a fast meter has been thinned to two readings a minute.
+TEST(EnergyPauses, KnownBugAFastMetersFreezeOfAMinuteIsBilled) {
+  const double billed = bill_of_fast_meter(-32, 30).amount.value_or(2 * 86400);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(billed, 2 * 86400), "billed");
+}
+
 TEST(EnergyPauses, AStandstillOfMonthsIsJudgedByHowItEnds) {
   constexpr int kDies = 10 * kDay;
   constexpr int kEnds = 150 * kDay;

@@ -346,13 +346,13 @@ TEST(Energy, KnownBugAMeterThatHasBeenBrokenForThreeWeeksIsBilled) {
 }
 
 TEST(Energy, WhetherALoadIsSuspectDoesNotDependOnThePeriod) {
-  for (const int again : {1500, 3500}) {
-    const Meter meter = meter_of(4000, [&](int at) {
+  for (const int again : {1500, 19'000}) {
+    const Meter meter = meter_of(20'000, [&](int at) {
       return 200'000 + at * 100 + (at > 0 ? 5000 : 0) + std::clamp(at - again, 0, 9) * 5000;
     });
     const std::string line = again == 1500 ? "5100 ok" : "? suspect";
     EXPECT_EQ(meter.intervals(0, 1).at(0).line(), line);
-    EXPECT_EQ(meter.intervals(0, 4000).at(0).line(), line);
+    EXPECT_EQ(meter.intervals(0, 20'000).at(0).line(), line);
   }
 }
 

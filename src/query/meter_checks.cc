@@ -254,7 +254,14 @@ class Checker {
     // A collector that repeats its last value through an outage catches up in one leap.
     size_t frozen = before.last;
     while (frozen > before.first && value(frozen - 1) == from.value) --frozen;
-    if (continues(*readings_[frozen], to)) doubt(frozen + 1, after.first, kStuck);
+    if (frozen == before.last || !continues(*readings_[frozen], to)) return;
+    doubt_start(frozen);
+    doubt(frozen + 1, after.first, kStuck);
+  }
+
+  // A fast meter may have begun to stand still among the readings that were thinned out.
+  void doubt_start(size_t first) {
+    if (first > 0 && readings_[first]->count > 1) readings_[first]->may_lag = true;
   }
 
   // A few readings after the last break are a glitch if the meter comes back, which it still may.
@@ -285,6 +292,7 @@ class Checker {
       const Stretch& stretch =
           std::ranges::upper_bound(stretches, pause.first, {}, &Stretch::first)[-1];
       if (pause.is_rest || stretch.rises == 0) continue;
+      doubt_start(pause.first);
       for (size_t at = pause.first + 1; at <= pause.last; ++at) readings_[at]->may_lag = true;
     }
   }

@@ -182,7 +182,9 @@ class PauseJudge {
     pause.stands_out =
         pause.is_lone ? kStandOutRatio : std::min(pause.load / beside, kStandOutRatio);
 
-    const double low = std::max(low_, 0.9 * std::min(before, after));
+    // A meter that is not known to rest may have had its quiet hours meanwhile.
+    const bool rests = pauses_.size() > kRandomRestsMin;
+    const double low = std::max(low_, rests ? 0.9 * std::min(before, after) : 0);
     const double hidden_ns = pause.length_ns + step_ns(next) - own_ns;
     const bool makes_up =
         amount >= low * ((pause.end == End::seen ? own_ns : 0) + kCatchUpShareMin * hidden_ns);

@@ -16,6 +16,8 @@ constexpr int64_t kSideWeeksMax = 53;
 constexpr uint64_t kNotZeroMin = 8;
 // Three weeks of a fast meter are 60,480 readings. Only a series that keeps falling has far more.
 constexpr size_t kSideReadingsMax = 65536;
+// A week with a suspect step is judged again with this many, which show a load that comes monthly.
+constexpr int64_t kRareLoadWeeks = 26;
 // What is read at a time of a meter whose sides reach further than most.
 constexpr int64_t kFurtherWeeks = 12;
 // Their qualities and serial numbers are held together.
@@ -24,7 +26,7 @@ constexpr size_t kMetersAtOnce = 128;
 // What the readings on one side of a week show, from the nearest outwards.
 class Side {
  public:
-  explicit Side(int64_t weeks_max) : weeks_max_(weeks_max) {}
+  Side(int64_t weeks_min, int64_t weeks_max) : weeks_min_(weeks_min), weeks_max_(weeks_max) {}
 
   // A detour from which the register came back is no progress.
   void note(const Reading& reading) {
@@ -37,13 +39,14 @@ class Side {
   // Whether it needs no readings that are this many weeks away, or more.
   bool ends_before(int64_t weeks) const {
     if (size_ >= kSideReadingsMax) return true;
-    return weeks > kSideWeeks && (is_at_work() || (weeks > weeks_max_ && not_zero_ >= kNotZeroMin));
+    return weeks > weeks_min_ && (is_at_work() || (weeks > weeks_max_ && not_zero_ >= kNotZeroMin));
   }
   size_t size() const { return size_; }
 
  private:
   bool is_at_work() const { return progress_ > kWorkingChanges; }
 
+  const int64_t weeks_min_;
   const int64_t weeks_max_;
   size_t size_ = 0;
   uint64_t not_zero_ = 0;
@@ -177,8 +180,8 @@ class Judge {
   }
 
   // How many readings after the week it is judged with.
-  Result<size_t> side_after(int64_t week) {
-    for (Side side(kSideWeeksMax);;) {
+  Result<size_t> side_after(int64_t week, int64_t weeks_min) {
+    for (Side side(weeks_min, kSideWeeksMax);;) {
       for (size_t at = index_of(week + 1) + side.size(); at < readings_.size(); ++at) {
         if (side.ends_before(week_of(readings_[at].time_ns) - week)) return side.size();
         side.note(readings_[at]);
@@ -188,8 +191,8 @@ class Judge {
     }
   }
 
-  Result<size_t> side_before(int64_t week, int64_t weeks_max) {
-    for (Side side(weeks_max);;) {
+  Result<size_t> side_before(int64_t week, int64_t weeks_min, int64_t weeks_max) {
+    for (Side side(weeks_min, weeks_max);;) {
       for (size_t at = index_of(week) - side.size(); at-- > 0;) {
         if (side.ends_before(week - week_of(readings_[at].time_ns))) return side.size();
         side.note(readings_[at]);
@@ -202,10 +205,18 @@ class Judge {
 
   // Returns the week's readings, of which it has some.
   Result<std::span<const Reading>> judge(int64_t week) {
-    WEIR_ASSIGN(const size_t after, side_after(week));
+    WEIR_ASSIGN(const std::span<const Reading> own, judge_with(week, kSideWeeks));
+    const auto is_suspect = [](const Reading& reading) { return reading.flags == kSuspect; };
+    if (inquiry_.limit.is_stated() || std::ranges::none_of(own, is_suspect)) return own;
+    return judge_with(week, kRareLoadWeeks);
+  }
+
+  Result<std::span<const Reading>> judge_with(int64_t week, int64_t side_weeks) {
+    WEIR_ASSIGN(const size_t after, side_after(week, side_weeks));
     // A register that has not moved since is idle, whatever came over three weeks before.
     const bool is_idle = of_week(week)[0].value == readings_[index_of(week + 1) + after - 1].value;
-    WEIR_ASSIGN(const size_t before, side_before(week, is_idle ? kSideWeeks : kSideWeeksMax));
+    WEIR_ASSIGN(const size_t before,
+                side_before(week, side_weeks, is_idle ? kSideWeeks : kSideWeeksMax));
     const std::span<Reading> own = of_week(week);
     std::vector<Reading> view;
     for (const Reading& reading : std::span(own.data() - before, before + own.size() + after)) {

@@ -81,9 +81,9 @@ int64_t Rhythm::bursts_count_from_ns() const {
   return add_saturating(back(gap_count()).time_ns, -kBurstMaxNs);
 }
 
-// The last three gaps were alike, and the one to this time is much shorter.
+// The series or its last three gaps were regular, and the one to this time is much shorter.
 void Rhythm::note_burst(int64_t time_ns) {
-  const Burst burst{time_ns, pace_ns(0)};
+  const Burst burst{time_ns, is_periodic() ? period_ns() : pace_ns(0)};
   std::erase_if(bursts_, [&](const Burst& earlier) {
     return earlier.period_before_ns <= burst.period_before_ns ||
            earlier.start_ns < bursts_count_from_ns();
@@ -150,12 +150,7 @@ bool Rhythm::shows_measuring(ValueType type) const {
   const bool are_positions = std::ranges::all_of(noted, [](double value) {
     return std::abs(value) <= kPositionMax && value == std::trunc(value);
   });
-  if (is_float) return !are_positions;
-  // A tap changer moves by one position at a time.
-  size_t skips = 0;
-  for (size_t at = 1; at < noted.size(); ++at)
-    skips += std::abs(noted[at] - noted[at - 1]) > 1 ? 1 : 0;
-  if (are_positions && 2 * skips <= gap_count()) return false;
+  if (are_positions || is_float) return !are_positions;
   std::ranges::sort(noted);
   return noted.size() - std::ranges::unique(noted).size() > kStatusValuesMax;
 }

@@ -32,7 +32,7 @@ class Rhythm {
   // Samples must come in time order.
   void note(int64_t time_ns, double value) {
     if (count_ > 0) note_gap(gap_between(back(0).time_ns, time_ns), time_ns);
-    if (count_ == kGapsOfPace) sees_bursts_after_ns_ = time_ns;
+    if (count_ < kSamples) sees_bursts_after_ns_ = time_ns;
     samples_[count_++ % kSamples] = {time_ns, value};
   }
 
@@ -80,7 +80,8 @@ class Rhythm {
   void note_gap(int64_t gap_ns, int64_t time_ns) {
     const int64_t shorter_ns = std::min(gap_ns, last_gap_ns_);
     const bool alike = std::max(gap_ns, last_gap_ns_) - shorter_ns <= shorter_ns / 2;
-    if (!alike && gap_ns < last_gap_ns_ && (alike_ & 3) == 3) note_burst(time_ns);
+    if (!alike && gap_ns < last_gap_ns_ && ((alike_ & 3) == 3 || is_periodic()))
+      note_burst(time_ns);
     alike_ = (alike_ << 1 | (alike ? 1 : 0)) & ((1U << kPairsMax) - 1);
     reach_floor_ =
         (reach_floor_ << 1 | (gap_ns >= floor_ns_ ? 1 : 0)) & ((1U << (kSamples - 1)) - 1);

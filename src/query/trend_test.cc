@@ -222,8 +222,8 @@ TEST(Trend, ADeadSensorIsGivenUpEvenIfItIsNewOrReportsWholeNumbers) {
                       [&](int64_t time_ns, int n) { return whole("m", time_ns, value(n)); });
   };
   EXPECT_EQ(integers([](int n) { return 400 + 7 * n; }), 86400);
-  EXPECT_EQ(integers([](int n) { return n * 7 % 31; }), 86400);
-  // A tap changer, and a status word.
+  // A setpoint, a tap changer, and a status word.
+  EXPECT_EQ(integers([](int n) { return n * 7 % 31; }), 1'000'000);
   EXPECT_EQ(integers([](int n) { return 17 + n; }), 1'000'000);
   EXPECT_EQ(integers([](int n) { return 0x8000 + n % 3; }), 1'000'000);
 }
@@ -243,6 +243,12 @@ TEST(Trend, PollsAreHeldThroughALongBurst) {
           << burst.first << " " << polls;
     }
   }
+}
+
+TEST(Trend, AMissedPollOrAnEventBeforeABurstDoesNotLoseThePeriod) {
+  EXPECT_EQ(held_after({{40, 900}, {1, 1800}, {1, 900}, {100, 0.02}, {1, 900}}, amps), 2700);
+  EXPECT_EQ(held_after({{40, 900}, {1, 100}, {1, 800}, {1, 900}, {100, 0.02}, {1, 900}}, amps),
+            2700);
 }
 
 TEST(Trend, ABurstGivesTheSameCoverageInEveryPeriod) {
