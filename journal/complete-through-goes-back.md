@@ -27,6 +27,8 @@ start of its stored file, so the restored plant seemed to have run beside the ol
 - Each replica saves the time once a second, with the position at which it holds, and a backup carries it. A restored office therefore has a time that was checked against the office's clock.
 - A time that a peer gave before a ruling is not taken after it.
 
+The first form of this took the unchecked time when a read ended, and the simulator showed that the store may have moved on by then. It is now taken with the pin.
+
 **Beyond any fix.** A restored plant that held two elections unheard sends the same manifests as a clone that ran for as long last week, and was then off. One needs the old time and the other the parting's.
 The office takes the earlier, so the time goes back until the new history arrives.
 

@@ -147,6 +147,28 @@ TEST(CompleteThrough, KnownBugGoesBackIfAllReplicasDieWithTheirLink) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(went_back), "went_back");
 }
 
+TEST(CompleteThrough, WithNoFileHeardItIsThatOfThePinnedHistory) {
+  World world({.nodes = 3});
+  world.link().loss = 1;
+  world.run_for(10s);
+  world.plant().stop();
+  const std::vector<SpanPtr>& spans = world.plant().history();
+  size_t reads = 0;
+  for (const SpanPtr& span : spans) {
+    for (const NodeName& name : world.up()) {
+      world.office(name).replica("s01")->store().offer(*span->bytes(), [](const auto&) {});
+    }
+    world.begin_read("o1", "s01", [&](const Result<PinnedSource>& pinned) {
+      if (!pinned.ok()) return;
+      ++reads;
+      EXPECT_LE(through_ns(pinned), pinned->snapshot->last().wall_ns);
+    });
+    world.run_for(1ms);
+  }
+  world.run_for(4s);
+  EXPECT_GT(reads, spans.size() / 2);
+}
+
 TEST(CompleteThrough, OneFastClockAtTheOfficeDoesNotLetAFastPlantVouchForTheFuture) {
   World world({.nodes = 3});
   world.run_for(3s);

@@ -21,6 +21,11 @@ std::string_view obstacle_in(const Result<Confirm::Reply>& reply) {
   return reply->agrees ? "is ahead of it" : "holds another history";
 }
 
+PinnedSource with_a_time(PinnedSource source, std::optional<int64_t> unchecked_through_ns) {
+  if (!source.status.complete_through_ns) source.status.complete_through_ns = unchecked_through_ns;
+  return source;
+}
+
 }  // namespace
 
 QuorumRead::~QuorumRead() {
@@ -42,9 +47,6 @@ void QuorumRead::finish(uint64_t id, Result<PinnedSource> outcome) {
   auto read = reads_.extract(id);
   if (!read) return;
   failure_ = message_of(outcome.status());
-  if (outcome.ok() && !outcome->status.complete_through_ns) {
-    outcome->status.complete_through_ns = reader_.unchecked_through_ns();
-  }
   if (read.mapped().done) read.mapped().done(std::move(outcome));
 }
 
@@ -79,11 +81,12 @@ void QuorumRead::advance_read(uint64_t id) {
   }
   if (reader_.position() < read.floor.value_or(Position{})) return;
   reader_.vouch(read.floor_through_ns);
-  const PinnedSource pinned = reader_.pin_own();
+  const Pin pinned = pin();
   const std::vector<NodeName> peers = reader_.peers();
-  if (peers.empty()) return finish(id, pinned);
+  if (peers.empty()) return finish(id, with_a_time(pinned.source, pinned.unchecked_through_ns));
   const bool is_first_try = read.done && read.asking.empty() && read.obstacles.empty();
-  const bool one_will_do = is_first_try && expects_quick_answer(peers, pinned.snapshot->position());
+  const bool one_will_do =
+      is_first_try && expects_quick_answer(peers, pinned.source.snapshot->position());
   for (const NodeName& peer : peers) {
     if (!read.asking.insert(peer).second) continue;
     if (one_will_do && peer != quickest_ && !read.held_back) {
@@ -107,10 +110,10 @@ void QuorumRead::hurry() {
   }
 }
 
-void QuorumRead::ask(uint64_t id, const NodeName& peer, const PinnedSource& pinned,
-                     bool above_floor) {
-  const Boundary last = pinned.snapshot->last();
-  auto answered = [this, id, peer, pinned, last, above_floor, version = reader_.chain().placement_version,
+void QuorumRead::ask(uint64_t id, const NodeName& peer, const Pin& pinned, bool above_floor) {
+  const Boundary last = pinned.source.snapshot->last();
+  auto answered = [this, id, peer, pinned, last, above_floor,
+                   version = reader_.chain().placement_version,
                    start = starts_[peer]](const Result<Confirm::Reply>& reply) {
     if (reply.ok() && !reply->stuck_at) note_opinion(peer, reply->agrees, last.position);
     const auto found = reads_.find(id);
@@ -119,25 +122,26 @@ void QuorumRead::ask(uint64_t id, const NodeName& peer, const PinnedSource& pinn
     read.asking.erase(peer);
     read.obstacles[peer] = obstacle_in(reply);
     if (version != reader_.chain().placement_version) return;  // asked again at the next tick
-    if (reply.ok() && reply->stuck_at) return take_floor(id, peer, *reply, pinned.snapshot);
+    if (reply.ok() && reply->stuck_at) return take_floor(id, peer, *reply, pinned.source.snapshot);
     if (!reply.ok() || !reply->agrees) return;  // asked again at the next tick
     // A floor is only a position, and a gated peer may have passed it on a rival's history.
     if (!reply->open_at || start != starts_[peer]) return;
     agreed_ = std::max(agreed_, last.landmark());
     if (!above_floor && *reply->open_at > last.position) return lower_floor(id, *reply);
     quickest_ = peer;
-    PinnedSource confirmed = pinned;
+    PinnedSource confirmed = pinned.source;
     if (*reply->open_at <= last.position) {
       std::optional<int64_t>& through_ns = confirmed.status.complete_through_ns;
       through_ns = std::max(through_ns, reply->complete_through_ns);
       vouch(version, last.position, through_ns);
     }
     confirmed.directories = {{reader_.self(), reader_.directory_state()}, {peer, reply->directory}};
-    finish(id, std::move(confirmed));
+    finish(id, with_a_time(std::move(confirmed), pinned.unchecked_through_ns));
   };
-  calls_.call(peer,
-              Confirm{reader_.chain(), last.position, last.hash, pinned.status.complete_through_ns},
-              kConfirmTimeout, lifetime_.guard(std::move(answered)));
+  calls_.call(
+      peer,
+      Confirm{reader_.chain(), last.position, last.hash, pinned.source.status.complete_through_ns},
+      kConfirmTimeout, lifetime_.guard(std::move(answered)));
 }
 
 // A peer on another history gives no floor, however short that history is: it may be the only one
@@ -172,7 +176,7 @@ bool QuorumRead::is_awaited() const {
 void QuorumRead::try_a_read() {
   read({});
   if (reader_.is_open() || reader_.is_frozen()) return;
-  const PinnedSource pinned = reader_.pin_own();
+  const Pin pinned = pin();
   for (const NodeName& peer : reader_.peers()) ask(kNoRead, peer, pinned, false);
 }
 
@@ -204,7 +208,9 @@ void QuorumRead::compare(Question question, SnapshotPtr snapshot) {
         own->position == question.request.position && own->hash == question.request.hash;
     note_opinion(question.from, agrees, question.request.position);
     if (agrees && question.open_at) agreed_ = std::max(agreed_, own->landmark());
-    if (agrees) vouch(question.request.chain.placement_version, own->position, question.request.complete_through_ns);
+    if (agrees)
+      vouch(question.request.chain.placement_version, own->position,
+            question.request.complete_through_ns);
     question.respond(Confirm::Reply{.agrees = agrees,
                                     .open_at = question.open_at,
                                     .directory = reader_.directory_state(),
@@ -222,8 +228,10 @@ void QuorumRead::compare(Question question, SnapshotPtr snapshot) {
 }
 
 // A ruling changes the placement's version, and may have lowered a time from before it.
-void QuorumRead::vouch(uint64_t placement_version, Position position, std::optional<int64_t> through_ns) {
-  if (placement_version == reader_.chain().placement_version && reader_.position() >= position) reader_.vouch(through_ns);
+void QuorumRead::vouch(uint64_t placement_version, Position position,
+                       std::optional<int64_t> through_ns) {
+  if (placement_version == reader_.chain().placement_version && reader_.position() >= position)
+    reader_.vouch(through_ns);
 }
 
 // Histories that have parted never meet again, so agreement on an earlier position proves nothing.

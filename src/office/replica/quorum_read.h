@@ -76,6 +76,11 @@ class QuorumRead {
   void forget_questions_to(const NodeName& peer) { ++starts_[peer]; }
 
  private:
+  // Both are of one moment, since the store may move on before a peer answers.
+  struct Pin {
+    PinnedSource source;
+    std::optional<int64_t> unchecked_through_ns;
+  };
   struct Read {
     Callback<Result<PinnedSource>> done;  // empty for a trial
     Duration began{};
@@ -84,8 +89,8 @@ class QuorumRead {
     std::optional<int64_t> floor_through_ns;
     uint64_t placement_version = 0;  // under which those two were given
     std::set<NodeName> asking;
-    std::optional<std::pair<NodeName, PinnedSource>> held_back;  // one of `asking`
-    std::map<NodeName, std::string_view> obstacles;  // what each peer's last answer lacked
+    std::optional<std::pair<NodeName, Pin>> held_back;  // one of `asking`
+    std::map<NodeName, std::string_view> obstacles;     // what each peer's last answer lacked
   };
   struct Question {
     NodeName from;
@@ -96,9 +101,10 @@ class QuorumRead {
     Duration deadline{};
   };
 
+  Pin pin() const { return {reader_.pin_own(), reader_.unchecked_through_ns()}; }
   void advance_read(uint64_t id);
   std::string why_unfinished(const Read& read) const;
-  void ask(uint64_t id, const NodeName& peer, const PinnedSource& pinned, bool above_floor);
+  void ask(uint64_t id, const NodeName& peer, const Pin& pinned, bool above_floor);
   bool expects_quick_answer(const std::vector<NodeName>& peers, Position position) const;
   void take_floor(uint64_t id, const NodeName& peer, const Confirm::Reply& stuck,
                   SnapshotPtr snapshot);

@@ -172,12 +172,13 @@ Position History::shared_with_newest(size_t era) const {
 
 SpanIngester* History::taker_of(Range range) const {
   if (is_above_ceiling(range)) return nullptr;
-  if (newest().era().wants(range, SpanKind::sealed)) return &newest();
+  const bool newest_wants = newest().era().wants(range, SpanKind::sealed);
   for (size_t index = 0; index < breaks_.size() && index <= working_era(); ++index) {
     const Era& era = ingesters_[index]->era();
     const Range shared{range.after, std::min(range.last, shared_with_newest(index))};
-    // Only a gap takes part of a span. A damaged file needs the rest of its own too.
-    const bool fits = shared == range || shared.last > era.applied().position();
+    // Only a gap takes part of a span, and it comes first: the newest era takes the span in which
+    // the two parted only once the earlier ones are whole.
+    const bool fits = shared == range ? !newest_wants : shared.last > era.applied().position();
     if (fits && range.after >= era.origin() && era.wants(shared, SpanKind::sealed))
       return ingesters_[index].get();
   }
@@ -197,22 +198,23 @@ void History::offer(SharedBytes bytes, SpanIngester::Done done) {
 
 void History::offer(SpanIngester& ingester, const Draft& draft, Range range,
                     SpanIngester::Done done) {
-  screen([file = draft.file] { return Span::open(file); },
-         [this, &ingester, draft, range,
-          done = std::move(done)](std::optional<Result<Verdict>> refusal) mutable {
-           if (&ingester != taker_of(range)) refusal = Verdict::discard;
-           // A conflict in an earlier era says nothing against the history that is followed now.
-           if (&ingester != &newest()) {
-             done = [done = std::move(done)](const Result<Verdict>& verdict) mutable {
-               done(verdict.ok() && *verdict == Verdict::fork ? Verdict::discard : verdict);
-             };
-           }
-           if (!refusal) return offer_shared_part(ingester, draft, range, std::move(done));
-           context_.runtime.on_lane(context_.lanes.files, [folder = ingester.folder(), draft] {
-             folder->discard(draft);
-           });
-           done(*std::move(refusal));
-         });
+  auto screened = [this, &ingester, draft, range,
+                   done = std::move(done)](std::optional<Result<Verdict>> refusal) mutable {
+    if (&ingester != taker_of(range)) refusal = Verdict::discard;
+    // A conflict in an earlier era says nothing against the history that is followed now.
+    if (&ingester != &newest()) {
+      done = [done = std::move(done)](const Result<Verdict>& verdict) mutable {
+        done(verdict.ok() && *verdict == Verdict::fork ? Verdict::discard : verdict);
+      };
+    }
+    if (!refusal) return offer_shared_part(ingester, draft, range, std::move(done));
+    context_.runtime.on_lane(context_.lanes.files,
+                             [folder = ingester.folder(), draft] { folder->discard(draft); });
+    done(*std::move(refusal));
+  };
+  // An earlier era takes nothing from beyond the parting, so there is nothing to look up.
+  if (&ingester != &newest()) return screened(std::nullopt);
+  screen([file = draft.file] { return Span::open(file); }, std::move(screened));
 }
 
 void History::offer_shared_part(SpanIngester& ingester, const Draft& draft, Range range,
