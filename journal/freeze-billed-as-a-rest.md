@@ -68,3 +68,5 @@ site that rests. A freeze that ends before the next poll repeats no reading at a
 | A meter that never rests froze over its quiet hours, and was billed | The load beside the pause was assumed for all of it | Only a meter that is known to rest gets that allowance. `EnergyPauses.AFreezeOverTheQuietHours*` |
 | A fast meter that froze in the last minute before the edge was billed | Thinning hid where the standstill began | A first reading that stands for several is in doubt too. `EnergyPauses.AFastMeterThatFreezes*` |
 | A fast meter's freeze of under two minutes is billed, and the total is off by that much load | Standstills are looked for after thinning | Open, and no fix has been tried. `EnergyPauses.KnownBugAFastMetersFreeze*` |
+
+That test's own models also showed a cost: 2 of 120 sound meters with random runs lost their month to `stuck`, and welders with uneven loads 22 of 3,072 quarter hours.

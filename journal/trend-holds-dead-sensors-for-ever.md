@@ -10,4 +10,4 @@
   A temperature in whole degrees with a deadband of one gives the same samples as a tap changer. The first of each pair must be held and the second not, or the other way round,
   and no function of the samples can do both. 0.2.0 promises to hold them, so they are held. Only `hold` can tell them apart.
 - **Cost:** A float setting that has changed two to seven times now needs `hold`, as one with more changes already did.
-- **Test:** `Trend.ADeadSensorIsGivenUpEvenIfItIsNewOrReportsWholeNumbers`, `Trend.KnownBugASensorThatDiesAfterTwoSamplesIsHeldForEver`.
+- **Test:** `Trend.ADeadSensorIsGivenUpEvenIfItIsNewOrReportsWholeNumbers`, `Trend.KnownBug*HeldForEver`.

@@ -283,6 +283,13 @@ TEST(Trend, KnownBugASensorThatDiesAfterTwoSamplesIsHeldForEver) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(held_s, 86400), "held_s");
 }
 
+// Its samples, whole degrees at uneven times, are just those of a tap changer.
+TEST(Trend, KnownBugADeadSensorOfSmallWholeNumbersIsHeldForEver) {
+  const auto degrees = [](int64_t time_ns, int n) { return whole("m", time_ns, 17 + n); };
+  const double held_s = held_after({{2, 5}, {2, 90}, {2, 20}, {2, 300}, {2, 7}}, degrees);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(held_s, 86400), "held_s");
+}
+
 TEST(Trend, TheMeansOfHugeValuesAreFinite) {
   Chain chain(1);
   chain.add({.writes = {real("m", 0, 1.5e308), real("m", kSecondNs, 1.5e308),
