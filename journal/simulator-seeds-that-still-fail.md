@@ -1,0 +1,13 @@
+# Simulator seeds that still fail
+
+**Found by** 20,000 new seeds, run after the link's fixes. None showed lost packets, a chain that a slow diode's old rate held back, or lag in the calm, which earlier runs had. These failed:
+
+| Seeds | What | State |
+|---|---|---|
+| 5 | A read at position 0 was given the `complete_through` of a later position | The time is now taken with the pin |
+| 3 | A ruling named no risk, and left out a position of the original plant | Not shown to be mended |
+| 1 | A chain with a second history showed too low a lag | Open |
+| 1 | A plant whose leader had two damaged files did not settle in 30 s | Open |
+| 1 | The office was still catching up after 60 s | Open. A leader that had evicted the gap's start kept the lead for 30 s, and repeated resends were slower each time |
+
+Any change gives a seed another course, so these have no test of their own.
