@@ -12,8 +12,9 @@ secret and said "office1". Ancestry does not help here, since the copy's directo
 takes messages only from the process that answers there. If the address is unknown or silent it takes only reports, which an empty node
 needs to find its office, and which show a firewall that blocks one direction.
 
-So while a real node is down, its copy's reports can make it seem to be up on the nodes that the copy dials. No directory, file or vote gets through.
+At first such reports counted, so a copy could make a real node that was down seem up. Those in the name of a node whose address is silent now only guide an empty node, and raise
+`office_node_unreachable`.
 
-**Cost.** One more request to each peer after either has started. A node that cannot reach a peer takes nothing but reports from it.
+**Cost.** One more request to each peer after either has started. A node that cannot reach a peer counts it as down, even if its reports come.
 
-**Test.** `TcpTransport.ACopyOfAPeerIsNotHeard*`.
+**Test.** `TcpTransport.ACopyOfAPeerIsNotHeard*`, `test_a_running_copy_makes_no_node_that_is_down_seem_up`.

@@ -10,8 +10,10 @@ A lack of descriptors or rights is no damage.
 The first version cut the replicated log after ten failed tries. A second independent test then failed the reads of all three nodes for 8 s, and every saved write was gone.
 Now a node cuts only while both peers answer that their logs are whole. And EIO counts as a bad sector only if a new file beside it can be written and read, and the read then fails again.
 An unreadable checkpoint is read again each second, and is not written over until a peer or the log has supplied its registers.
-The fix was undone for an office's journal and state files. Giving those up on every replica at once would take shown rows or revocations back, and the store cannot ask its peers first. Such a replica or node still refuses to open, and names the file.
+The first fix for an office's journal and state files was undone for the same reason: giving those up on every node at once took shown rows and revocations back. Now a replica cuts its journal, or forgets its `replica` file, only
+while both peers are open. A node that cannot read its directory, its access file or its keep list counts as down and writes none of them. It tries the file again each second, until a quorum of other nodes has told it what they know.
+An office of one node has nobody to ask, and still refuses to start.
 
 **Cost:** A sync for each read that gives EIO. A node with a bad sector in its log waits while a peer is down.
 
-**Test:** `Files/BadSector.*`, `BadSector.InAnOfficesFileIsMendedFromAPeerAndTheFileKeptUntilThen`, `Substation.ReadsThatFailForAWhileOnTwoNodesLoseNoWrite`, `Substation.CheckpointsThatCannotBeReadForAWhileLoseNoRegister`, `test_a_bad_sector_is_mended_and_a_disk_that_reads_nothing_is_left_alone`.
+**Test:** `Office/BadStateFile.*`, `Files/BadSector.*`, `BadSector.InAnOfficesFileIsMendedFromAPeerAndTheFileKeptUntilThen`, `Substation.ReadsThatFailForAWhileOnTwoNodesLoseNoWrite`, `Substation.CheckpointsThatCannotBeReadForAWhileLoseNoRegister`, `test_a_bad_sector_is_mended_and_a_disk_that_reads_nothing_is_left_alone`.

@@ -86,6 +86,36 @@ def test_an_office_whose_nodes_had_moved_is_restored_at_new_addresses(tmp_path):
             node.kill()
 
 
+def test_a_running_copy_makes_no_node_that_is_down_seem_up(tmp_path):
+    plant, site = tmp_path / "plant", tmp_path / "office"
+    init = ("init", "plant", "--source", "s01", "--outbox", tmp_path, "--hosts", free_hosts(1))
+    weir(*init, "--plaintext", "--dir", plant, "--data", plant / "data")
+    *hosts, elsewhere = free_hosts(4).split(",")
+    init = ("init", "office", "--source", plant / "s01.pub", "--hosts", ",".join(hosts))
+    weir(*init, "--plaintext", "--dir", site, "--data", site / "data")
+    shutil.copytree(site / "office3", site / "office3-copy")
+    config = site / "office3-copy" / "weir.toml"
+    text = config.read_text().replace("data/office3", "data/copy")
+    for step in range(3):
+        old, new = (int(host.rpartition(":")[2]) + step for host in (hosts[2], elsewhere))
+        text = text.replace(f":{old}", f":{new}")
+    config.write_text(text)
+    first, second, _, copy = site_nodes(site, "office")
+    try:
+        for node in (first, second, copy):
+            node.start()
+
+        def is_noticed():
+            status = first.status()
+            assert not status["nodes"][2]["up"]
+            return "in the name of office3" in str(status)
+
+        wait_until(is_noticed, "an alarm")
+    finally:
+        for node in (first, second, copy):
+            node.kill()
+
+
 @known_bug("a plant that is restored without its `revoked` files takes a revoked token again")
 def test_a_plant_that_is_restored_on_new_machines_revives_no_token(cluster, tmp_path):
     plant = cluster.substations[0]

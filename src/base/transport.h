@@ -39,7 +39,8 @@ class Transport {
   virtual void listen(std::string_view channel, Handler handler) = 0;
   // A copy of this site, as for a drill, has its names and secrets, and may dial its nodes. After
   // this call, a message counts only if its sender is the process at that name's address. Where
-  // that address is unknown or does not answer, `open_channel` still gets through.
+  // that address is unknown, `open_channel` still gets through. Where it does not answer, those
+  // messages come on a channel of that name and "-unproven".
   virtual void shut_out_copies(std::string_view /*open_channel*/) {}
   // Says where a peer listens now. An empty `url` forgets it.
   virtual void locate(const NodeName& peer, const std::string& url) = 0;

@@ -41,26 +41,30 @@ void TcpTransport::shut_out_copies(std::string_view open_channel) {
   open_channel_ = open_channel;
 }
 
-bool TcpTransport::admits(Caller& caller) {
+std::optional<std::string> TcpTransport::admit(Caller& caller) {
   std::unique_lock lock(mutex_);
-  if (!open_channel_) return true;
+  if (!open_channel_) return caller.channel;
   const bool is_open = caller.channel == open_channel_;
   const auto known = destinations_.find(caller.name);
-  if (known == destinations_.end()) return is_open;
-  if (known->second.process == caller.process) return true;
-  if (monotonic_now() < caller.ask_at) return is_open && !caller.is_copy;
+  if (known == destinations_.end()) return is_open ? open_channel_ : std::nullopt;
+  if (known->second.process == caller.process) return caller.channel;
+  const auto unproven = [&]() -> std::optional<std::string> {
+    if (!is_open || caller.is_copy) return std::nullopt;
+    return caller.channel + "-unproven";
+  };
+  if (monotonic_now() < caller.ask_at) return unproven();
   const std::string url = known->second.url;
   lock.unlock();
   const Result<std::string> process =
       HttpClient(credentials_)
           .fetch({.url = url + "/process?to=" + url_escape(caller.name), .timeout = kAskTimeout});
   caller.ask_at = monotonic_now() + kAskAgainAfter;
-  if (!process.ok()) return is_open && !caller.is_copy;
+  if (!process.ok()) return unproven();
   caller.is_copy = *process != caller.process;
   lock.lock();
   const auto still = destinations_.find(caller.name);
   if (still != destinations_.end() && still->second.url == url) still->second.process = *process;
-  return !caller.is_copy;
+  return caller.is_copy ? std::nullopt : std::optional(caller.channel);
 }
 
 void TcpTransport::send(const NodeName& to, std::string_view channel, std::string message) {
@@ -132,7 +136,6 @@ std::vector<Alarm> TcpTransport::alarms() const {
 
 void TcpTransport::receive(Socket& socket, Caller caller) {
   const NodeName from = caller.name;
-  const std::string channel = caller.channel;
   // While the loop is this far behind, reading stops, and the sender's queue takes the strain.
   constexpr size_t kUnhandledBytesMax = size_t{16} << 20;
   constexpr size_t kTaskBytes = 256;
@@ -141,10 +144,11 @@ void TcpTransport::receive(Socket& socket, Caller caller) {
   while (true) {
     Result<std::string> message = read_peer_message(socket);
     if (!message.ok()) return;
-    if (!admits(caller)) continue;
+    const std::optional<std::string> channel = admit(caller);
+    if (!channel) continue;
     const size_t bytes = message->size() + kTaskBytes;
     *unhandled_bytes += bytes;
-    runtime_.dispatch([=, this, message = *std::move(message)]() mutable {
+    runtime_.dispatch([=, this, channel = *channel, message = *std::move(message)]() mutable {
       deliver(from, channel, std::move(message));
       *unhandled_bytes -= bytes;
     });

@@ -41,8 +41,8 @@ class TcpTransport final : public Transport {
     bool is_copy = false;
   };
 
-  // Blocks.
-  bool admits(Caller& caller);
+  // Blocks. The channel on which to deliver the caller's next message, if any.
+  std::optional<std::string> admit(Caller& caller);
   void send_over(size_t links_max, const NodeName& to, std::string_view channel,
                  std::string message);
   void receive(Socket& socket, Caller caller);

@@ -6,36 +6,6 @@
 namespace weir::office {
 namespace {
 
-World::Options keeping_20s() {
-  return {.nodes = 3, .adjust = [](const NodeName&, OfficeOptions& options) {
-            options.chain.store.retention = 20s;
-          }};
-}
-
-Position floor_of(World& world) {
-  return world.office("o1").replica("s01")->store().floor().position;
-}
-
-TEST(KnownBug, TheRowsOfAnIdlePlantNeverExpire) {
-  World world(keeping_20s());
-  world.run_for(10s);
-  world.plant().idle = true;
-  world.run_for(60s);
-  ASSERT_EQ(world.chain().report.state, ChainState::live);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(floor_of(world), Position{}), "floor_of");
-}
-
-TEST(KnownBug, TheRowsOfAFullOfficeStopAgeingSoRetentionFreesNothing) {
-  World world(keeping_20s());
-  world.run_for(10s);
-  for (const NodeName& name : world.up()) {
-    fake::Disk& disk = world.machine(name).disk;
-    disk.faults.capacity_bytes = disk.used_bytes();
-  }
-  world.run_for(60s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(floor_of(world), Position{}), "floor_of");
-}
-
 TEST(KnownBug, AShorterRetentionCannotBeConfirmedWhileTwoVotersAreFull) {
   World world({.nodes = 3});
   world.run_for(5s);

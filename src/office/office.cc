@@ -9,6 +9,8 @@ namespace weir::office {
 namespace {
 
 constexpr std::string_view kReportChannel = "office-reports";
+// Where TcpTransport puts the reports of a node whose address does not answer.
+constexpr std::string_view kUnprovenChannel = "office-reports-unproven";
 constexpr uint64_t kTicksPerSurvey = 8;
 constexpr uint64_t kTicksPerDiskCheck = 20;
 constexpr Duration kCommandTimeout = 8s;
@@ -20,10 +22,17 @@ constexpr Duration kAuditRetryAfter = 1s;
 constexpr Duration kDeafAfter = 10s;
 constexpr Duration kClientsFor = 10s;
 
-Alarm deaf_alarm(const NodeName& node, const std::string& url) {
+Alarm deaf_alarm(const NodeName& node, const std::string& url, bool is_up) {
+  const std::string action =
+      "Check that this is its peer port, and that no firewall is in the way.";
+  if (is_up) {
+    return {"office_node_unreachable",
+            fmt::format("{} is up, but gets nothing that this node sends to {}", node, url),
+            action};
+  }
   return {"office_node_unreachable",
-          fmt::format("{} is up, but gets nothing that this node sends to {}", node, url),
-          "Check that this is its peer port, and that no firewall is in the way."};
+          fmt::format("reports come in the name of {}, but nothing answers at {}", node, url),
+          action + " If that node is down, a copy of it is running elsewhere."};
 }
 
 }  // namespace
@@ -57,7 +66,10 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
       landing_(environment, options_.landing, std::bind_front(&Office::take, this)),
       disk_(environment, options_.data_folder) {
   environment.transport.shut_out_copies(kReportChannel);
-  environment.transport.listen(kReportChannel, std::bind_front(&Office::receive_report, this));
+  environment.transport.listen(kReportChannel,
+                               std::bind_front(&Office::receive_report, this, true));
+  environment.transport.listen(kUnprovenChannel,
+                               std::bind_front(&Office::receive_report, this, false));
   calls_.serve<OfficeCommand>([this](const NodeName&, OfficeCommand command, auto respond) {
     DirectoryLog* log = seat_.log();
     if (log == nullptr) return respond(unavailable("the office's directory has a new leader"));
@@ -127,10 +139,15 @@ std::unique_ptr<DirectoryLog> Office::make_log(const NodeName& seat) {
       [this](const Directory& committed) { directory_.offer(committed); });
 }
 
-// Whether the node's reports have long said that it does not hear this one.
+// Whether reports in the node's name have long come, and show that it does not hear this one.
 bool Office::is_deaf(const NodeName& node) {
   const NodeReport* report = roster_.report_of(node);
-  if (report == nullptr || !report->unheard.contains(self())) deaf_for_ticks_.erase(node);
+  const auto unproven = unproven_at_.find(node);
+  const bool seems_so =
+      report != nullptr ? report->unheard.contains(self())
+                        : unproven != unproven_at_.end() &&
+                              environment_.runtime.now() - unproven->second < Roster::kDownAfter;
+  if (!seems_so) deaf_for_ticks_.erase(node);
   return ++deaf_for_ticks_[node] > kDeafAfter / Roster::kReportEvery;
 }
 
@@ -165,7 +182,7 @@ void Office::send_report() {
   for (const auto& [node, record] : nodes_) {
     if (node == self()) continue;
     if (!roster_.is_up(node)) report.unheard.insert(node);
-    if (is_deaf(node)) report.alarms.push_back(deaf_alarm(node, record.url));
+    if (is_deaf(node)) report.alarms.push_back(deaf_alarm(node, record.url, roster_.is_up(node)));
   }
   std::set<NodeName> due = guides_;
   for (NodeName& node : pace_.due_for(report, self(), directory_.intended(), roster_)) {
@@ -185,7 +202,7 @@ void Office::send_report() {
   roster_.record(self(), std::move(report));
 }
 
-void Office::receive_report(const NodeName& from, std::string_view message) {
+void Office::receive_report(bool is_proven, const NodeName& from, std::string_view message) {
   Result<ReportMessage> received = wire::decode<ReportMessage>(message);
   if (!received.ok()) return;
   auto& [report, copy, sender, echoes] = *received;
@@ -199,7 +216,9 @@ void Office::receive_report(const NodeName& from, std::string_view message) {
     guides_.insert(from);
     environment_.transport.locate(from, sender.url);
   }
-  if (counts) roster_.record(from, std::move(report), echoes[self()]);
+  // It may be from a copy of the office, while the node itself is down.
+  if (!is_proven) unproven_at_[from] = environment_.runtime.now();
+  if (counts && is_proven) roster_.record(from, std::move(report), echoes[self()]);
 }
 
 void Office::take(Intake::Offer offer) {

@@ -91,7 +91,7 @@ class Office final : public Sources {
   std::unique_ptr<DirectoryLog> make_log(const NodeName& seat);
   bool is_deaf(const NodeName& node);
   void send_report();
-  void receive_report(const NodeName& from, std::string_view message);
+  void receive_report(bool is_proven, const NodeName& from, std::string_view message);
   void audit_gate(const std::string& source, const std::string& nodes, const std::string& actor);
   void send_to_leader(const OfficeCommand& command, Duration given_at,
                       Calls::Respond<OfficeCommand> done);
@@ -121,6 +121,7 @@ class Office final : public Sources {
   DiskWatch disk_;
   LagHistory lag_history_;
   std::map<NodeName, int64_t> deaf_for_ticks_;
+  std::map<NodeName, Duration> unproven_at_;  // when such a report last came
   Duration client_seen_at_ = Duration::min();
   uint64_t ticks_ = 0;
 };

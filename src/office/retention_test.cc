@@ -39,6 +39,26 @@ TEST(Retention, AMistypedSettingErasesNothingUntilMostNodesHaveItAndItIsConfirme
   EXPECT_THAT(world.alarm_codes(), testing::IsEmpty());
 }
 
+void fill_disk(World& world, const NodeName& name) {
+  fake::Disk& disk = world.machine(name).disk;
+  disk.faults.capacity_bytes = disk.used_bytes();
+}
+
+TEST(Retention, TheRowsOfAFullOfficeGoOnAgeingAndNoneGoesEarly) {
+  World world({.nodes = 3, .adjust = [](const NodeName&, OfficeOptions& options) {
+                 options.chain.store.retention = 20s;
+               }});
+  world.run_for(10s);
+  for (const NodeName& name : world.up()) fill_disk(world, name);
+  for (int second = 0; second < 40; ++second) {
+    world.run_for(1s);
+    const Duration now = world.plant().store().applied().log_time;
+    const Boundary floor = world.office("o1").replica("s01")->store().floor();
+    ASSERT_TRUE(floor.position == Position{} || now - floor.log_time >= 20s) << second;
+  }
+  for (const NodeName& name : world.up()) EXPECT_GT(floor_on(world, name), Position{});
+}
+
 TEST(Retention, TwoReplicasThatAreStuckBehindItDoNotOutvoteTheThird) {
   World world({.nodes = 3, .adjust = [](const NodeName&, OfficeOptions& options) {
                  options.chain.store.retention = 20s;

@@ -33,6 +33,13 @@ class FullDisk : public Substation {
   }
 };
 
+TEST_F(Substation, AnIdlePlantsRowsGoOnAgeing) {
+  write_for(2s);
+  const Duration written = store_of(leader()).applied().log_time;
+  scheduler.run_for(150s);
+  EXPECT_GT(store_of(leader()).applied().log_time, written + 100s);
+}
+
 TEST_F(FullDisk, TimeWithoutALeaderCountsAgainstNoFile) {
   write_for(10s);
   scheduler.run_for(2s);

@@ -15,6 +15,9 @@ constexpr uint64_t kUnmergedBytesMin = uint64_t{40} << 20;
 constexpr uint64_t kUnmergedBytesMax = uint64_t{128} << 20;
 // An idle plant's log still grows with notes and reads, and only a seal lets it be trimmed.
 constexpr uint64_t kIdleEntriesMax = 4096;
+// Rows age by the log time of the newest span, so it also closes an empty seal now and then.
+constexpr int kIdleSealIntervals = 10;
+constexpr Duration kIdleMin = 1min;
 
 std::vector<NodeName> others(std::vector<NodeName> names, const NodeName& self) {
   std::erase(names, self);
@@ -141,7 +144,12 @@ bool Replica::is_routine(std::string_view payload) const {
 
 bool Replica::seal_is_due() const {
   const std::optional<Duration> began = machine_->seal_began();
-  if (!began) return applied_ - machine_->last_boundary().position > kIdleEntriesMax;
+  if (!began) {
+    const Boundary& last = machine_->last_boundary();
+    return applied_ - last.position > kIdleEntriesMax ||
+           log_.log_time() - last.log_time >=
+               std::max(kIdleSealIntervals * options_.seal_interval, kIdleMin);
+  }
   // The size is known only once the previous seal's last tick has been encoded.
   const bool full = store_->seal_count() + 1 == machine_->open_seal() &&
                     spans_.open_seal_bytes() >= options_.seal_bytes_max;

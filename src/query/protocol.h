@@ -14,8 +14,8 @@ inline constexpr const char* kScanPath = "/scan/3";
 // Random for each worker, which gives it as the parameter `worker` of that request.
 using WorkerId = std::string;
 
-// Names a pinned snapshot on one node, until it is released, runs out, or its worker has no
-// connection to that node.
+// Names a pinned snapshot on one node, until it is released, runs out, or its worker closes
+// the connection that it named in the request.
 using LeaseId = uint64_t;
 inline constexpr LeaseId kNoLease = 0;
 
@@ -91,6 +91,7 @@ struct PinRequest {
   // The statement has no other scan. If that one runs early, or no series matches, the snapshot is
   // then not leased, and needs no release.
   bool is_only_scan = false;
+  WorkerId tether;  // that connection's
 };
 
 struct PinReply {

@@ -1,5 +1,7 @@
 #include "query/remote_snapshot.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <numeric>
 #include <thread>
@@ -52,19 +54,24 @@ Result<std::unique_ptr<RemoteSnapshot>> RemoteSnapshot::pin(ReplicaLinks& links,
 
 Result<PinReply> RemoteSnapshot::pin_at(size_t replica, Duration patience) {
   const std::string& url = location_.replicas[replica].url;
+  WEIR_ASSIGN(auto tether, links_.tether_to(url, patience));
+  request_.tether = tether->id;
   WEIR_ASSIGN(ReplicaLinks::Call call, links_.call(url, request_, patience));
   Frame frame;
   WEIR_TRY(call.next(frame));
   if (frame.kind != FrameKind::head) return corrupt("a pin without a reply");
+  absl::Cleanup abandon = [&] { links_.drop_tether(url); };
   WEIR_ASSIGN(PinReply reply, wire::decode<PinReply>(frame.body));
   WEIR_TRY(receive_names(call, reply.names));
   const Result<ScanRequest> scan = early_scan_of(request_, reply);
-  if (!scan.ok()) {
+  if (scan.ok()) {
+    early_.emplace(wire::encode(*scan), Holder{replica, reply.lease, reply.catalog_id},
+                   std::move(call));
+  } else {
     WEIR_TRY(call.next(frame));
-    return reply;
   }
-  early_.emplace(wire::encode(*scan), Holder{replica, reply.lease, reply.catalog_id},
-                 std::move(call));
+  std::move(abandon).Cancel();
+  tethers_.push_back(std::move(tether));
   return reply;
 }
 

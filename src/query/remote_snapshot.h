@@ -64,6 +64,7 @@ class RemoteSnapshot {
   PinRequest request_;
   PinReply facts_;
   std::mutex mutex_;
+  std::vector<std::shared_ptr<const ReplicaLinks::Tether>> tethers_;  // of each pin
   std::optional<Holder> holder_;
   std::optional<EarlyScan> early_;
 };

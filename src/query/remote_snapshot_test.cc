@@ -243,6 +243,20 @@ TEST_F(RemoteSnapshotTest, AScanThatNobodyReadsEndsWithItsLease) {
   EXPECT_TRUE(comes_to_be_held_by(held, holders));
 }
 
+TEST_F(RemoteSnapshotTest, APinThatCannotBeReleasedEndsThoughItsWorkerLives) {
+  const SnapshotPtr held = first.peek("s01");
+  const int64_t holders = held.use_count();
+  auto snapshot = must(pin());
+  first.slowness = 100ms;
+  request.tether = "closed";
+  Frame frame;
+  ASSERT_FALSE(must(links.call(first.address().url, request, 1ms)).next(frame).ok());
+  ASSERT_TRUE(links.failed_lately(first.address().url));
+  EXPECT_EQ(must(count_rows(*snapshot, [] {})), 3 * kRowsPerSeries);
+  snapshot.reset();
+  EXPECT_TRUE(comes_to_be_held_by(held, holders));
+}
+
 TEST_F(RemoteSnapshotTest, AGatedReplicaIsPassedOver) {
   first.gated = true;
   EXPECT_EQ(must(pin())->facts().position, ahead.snapshot()->position());

@@ -29,34 +29,37 @@ Status ReplicaLinks::Call::next(Frame& frame) {
   return frame.kind == FrameKind::error ? decode_error(frame.body) : ok();
 }
 
-ReplicaLinks::ReplicaLinks(Credentials credentials) : credentials_(std::move(credentials)) {
-  std::random_device chance;
-  target_ = fmt::format("{}?worker={:08x}{:08x}", kScanPath, chance(), chance());
-}
-
-Result<std::unique_ptr<Socket>> ReplicaLinks::connect(const std::string& url, Duration patience) {
-  auto opened = connect_upgraded(url, target_, credentials_, patience);
+Result<std::unique_ptr<Socket>> ReplicaLinks::connect(const std::string& url, const WorkerId& id,
+                                                      Duration patience) {
+  auto opened =
+      connect_upgraded(url, fmt::format("{}?worker={}", kScanPath, id), credentials_, patience);
   if (!opened.ok()) return note_failure(url, opened.status());
   return opened;
 }
 
-Status ReplicaLinks::tether_to(const std::string& url, Duration patience) {
+auto ReplicaLinks::tether_to(const std::string& url, Duration patience)
+    -> Result<std::shared_ptr<const Tether>> {
   std::unique_lock lock(mutex_);
-  std::unique_ptr<Socket>& tether = nodes_[url].tether;
-  if (tether != nullptr && !tether->peer_hung_up()) return ok();
+  std::shared_ptr<const Tether>& tether = nodes_[url].tether;
+  if (tether != nullptr && !tether->socket->peer_hung_up()) return tether;
   lock.unlock();
-  WEIR_ASSIGN(auto opened, connect(url, patience));
+  std::random_device chance;
+  WorkerId id = fmt::format("{:08x}{:08x}", chance(), chance());
+  WEIR_ASSIGN(auto opened, connect(url, id, patience));
   lock.lock();
-  tether = std::move(opened);
-  return ok();
+  return tether = std::make_shared<const Tether>(Tether{std::move(id), std::move(opened)});
+}
+
+void ReplicaLinks::drop_tether(const std::string& url) {
+  const std::scoped_lock lock(mutex_);
+  nodes_[url].tether.reset();
 }
 
 Result<ReplicaLinks::Call> ReplicaLinks::call(const std::string& url, const ReplicaRequest& request,
                                               Duration patience) {
-  if (std::holds_alternative<PinRequest>(request)) WEIR_TRY(tether_to(url, patience));
   std::unique_ptr<Socket> socket = take_idle(url);
   if (socket == nullptr) {
-    WEIR_ASSIGN(socket, connect(url, patience));
+    WEIR_ASSIGN(socket, connect(url, {}, patience));
   }
   socket->set_timeout(patience);
   if (Status sent = FrameWriter(*socket).request(request); !sent.ok()) {
@@ -66,7 +69,8 @@ Result<ReplicaLinks::Call> ReplicaLinks::call(const std::string& url, const Repl
 }
 
 void ReplicaLinks::release(const std::string& url, LeaseId lease) {
-  if (lease == kNoLease || failed_lately(url)) return;
+  if (lease == kNoLease) return;
+  if (failed_lately(url)) return drop_tether(url);
   Result<Call> sent = call(url, ReleaseRequest{lease}, kReleasePatience);
   if (sent.ok()) keep(url, std::move(sent->socket_));
 }
@@ -96,6 +100,7 @@ Status ReplicaLinks::note_failure(const std::string& url, const Status& error) {
   const std::scoped_lock lock(mutex_);
   Node& node = nodes_[url];
   node.idle.clear();
+  node.tether.reset();
   node.suspect_until = std::chrono::steady_clock::now() + kSuspicion;
   return unavailable("{}", message_of(error));
 }

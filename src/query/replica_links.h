@@ -31,7 +31,19 @@ class ReplicaLinks {
     std::unique_ptr<Socket> socket_;
   };
 
-  explicit ReplicaLinks(Credentials credentials);
+  // A connection that carries nothing. The node keeps the leases that name it while it is open, so
+  // whoever has one holds this too. After a failure the next pin gets a new one, and a lease that
+  // was never heard of, or could not be released, ends with the last that is still in use.
+  struct Tether {
+    WorkerId id;
+    std::unique_ptr<Socket> socket;
+  };
+
+  explicit ReplicaLinks(Credentials credentials) : credentials_(std::move(credentials)) {}
+
+  Result<std::shared_ptr<const Tether>> tether_to(const std::string& url, Duration patience);
+  // For a caller that leaves a lease there without releasing it.
+  void drop_tether(const std::string& url);
 
   // The call fails if the replica is silent for `patience`.
   Result<Call> call(const std::string& url, const ReplicaRequest& request, Duration patience);
@@ -45,27 +57,25 @@ class ReplicaLinks {
     return wire::decode<Reply>(frame.body);
   }
 
-  // On a node that has failed lately, the lease is left to run out.
+  // On a node that has failed lately, the lease is left to end with its tether.
   void release(const std::string& url, LeaseId lease);
 
   bool failed_lately(const std::string& url);
 
  private:
   struct Node {
-    // Carries nothing. While it is open, the node keeps this worker's leases.
-    std::unique_ptr<Socket> tether;
+    std::shared_ptr<const Tether> tether;
     std::vector<std::unique_ptr<Socket>> idle;
     std::chrono::steady_clock::time_point suspect_until;
   };
 
-  Result<std::unique_ptr<Socket>> connect(const std::string& url, Duration patience);
-  Status tether_to(const std::string& url, Duration patience);
+  Result<std::unique_ptr<Socket>> connect(const std::string& url, const WorkerId& id,
+                                          Duration patience);
   std::unique_ptr<Socket> take_idle(const std::string& url);
   void keep(const std::string& url, std::unique_ptr<Socket> socket);
   Status note_failure(const std::string& url, const Status& error);
 
   Credentials credentials_;
-  std::string target_;
   std::mutex mutex_;
   std::map<std::string, Node> nodes_;
 };

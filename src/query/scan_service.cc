@@ -193,7 +193,7 @@ std::optional<Status> ScanService::answer_from(const SnapshotPtr& expected, Pinn
     reply.status = pinned->status;
     reply.directories = pinned->directories;
     if (needs_lease(request, reply)) {
-      WEIR_ASSIGN(reply.lease, grant(request.source, *snapshot, connection));
+      WEIR_ASSIGN(reply.lease, grant(request, *snapshot, connection));
     }
     if (!request.names) return writer.head(wire::encode(reply));
     return send_names(**snapshot, reply.names, [&] { return wire::encode(reply); }, writer);
@@ -256,13 +256,13 @@ Result<std::string> ScanService::answer(const AuditRequest& request, Connection&
   return wire::encode(events);
 }
 
-Result<LeaseId> ScanService::grant(const std::string& source, SnapshotPtr snapshot,
+Result<LeaseId> ScanService::grant(const PinRequest& request, SnapshotPtr snapshot,
                                    const Connection& connection) {
   const std::scoped_lock lock(mutex_);
   if (leases_.size() >= kLeasesMax) return unavailable("{} snapshots are pinned", kLeasesMax);
   // Random, so that a restarted node honours no lease of its former life.
   const LeaseId lease = runtime_.random();
-  leases_[lease] = {source, std::move(snapshot), connection.deadline, connection.worker};
+  leases_[lease] = {request.source, std::move(snapshot), connection.deadline, request.tether};
   return lease;
 }
 

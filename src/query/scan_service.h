@@ -53,7 +53,7 @@ class ScanService {
   uint64_t catalog_id_of(const Snapshot& snapshot);
   Names names_of(const std::string& source, const Snapshot& snapshot, const NamesWanted& wanted);
 
-  Result<LeaseId> grant(const std::string& source, SnapshotPtr snapshot,
+  Result<LeaseId> grant(const PinRequest& request, SnapshotPtr snapshot,
                         const Connection& connection);
   // The connection's answer must then end with the lease.
   Result<Lease> leased(LeaseId lease, Connection& connection);

@@ -63,6 +63,7 @@ class Replica final : public Sources {
   std::vector<SourceLocation> locate() const override { return {}; }
   void pin(const std::string&, Callback<Result<PinnedSource>> done) override {
     ++pin_count;
+    std::this_thread::sleep_for(slowness.load());
     if (gated) return done(unavailable("gated"));
     done(PinnedSource{{.complete_through_ns = snapshot_->last().wall_ns}, snapshot_});
   }
@@ -71,6 +72,7 @@ class Replica final : public Sources {
 
   SnapshotPtr guess;  // what `peek` gives, if not the snapshot itself
   std::atomic<bool> gated = false;
+  std::atomic<Duration> slowness{};
   std::atomic<int> pin_count = 0;
 
  private:

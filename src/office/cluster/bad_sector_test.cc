@@ -1,7 +1,9 @@
+#include <absl/strings/match.h>
 #include <gtest/gtest.h>
 
 #include "fake/machine.h"
 #include "office/cluster/state_file.h"
+#include "office/test_world.h"
 
 namespace weir::office {
 namespace {
@@ -16,6 +18,70 @@ TEST(StateFile, ThatCannotBeReadIsNotTakenForAMissingOne) {
   disk.faults.reads_fail_as_bad_sectors = true;
   EXPECT_FALSE(read_state(disk, "/data/state", "TEST", 1).ok());
 }
+
+// The file is one whose path has this text.
+class BadStateFile : public testing::TestWithParam<std::string> {
+ protected:
+  BadStateFile() {
+    world.run_for(15s);
+    EXPECT_EQ(world.run("add-key", {{"source", "s01"}, {"key", World::key_of("new")}}).status(),
+              ok());
+    EXPECT_TRUE(world.catches_up());
+    version = world.any().directory().version;
+  }
+
+  // A file that is written anew lies elsewhere on the disk.
+  void spoil(const NodeName& name) {
+    world.crash(name);
+    fake::Disk& disk = world.machine(name).disk;
+    fake::Disk::Image bad = disk.image();
+    std::erase_if(bad, [](const auto& file) { return !absl::StrContains(file.first, GetParam()); });
+    ASSERT_FALSE(bad.empty());
+    disk.faults.reads_fail_as_bad_sectors = true;
+    disk.faults.read_fails = [bad](const std::string& path, auto) { return bad.contains(path); };
+  }
+
+  World world{{.nodes = 3, .office = {.access_file = "/access"}}};
+  uint64_t version = 0;
+};
+
+TEST_P(BadStateFile, OnOneNodeIsMendedByTheOthers) {
+  spoil("o1");
+  world.start("o1");
+  ASSERT_TRUE(world.eventually([&] { return world.read_on("o1").ok(); }));
+  EXPECT_GE(world.office("o1").directory().version, version);
+  world.crash("o2");
+  EXPECT_TRUE(world.catches_up());
+}
+
+TEST_P(BadStateFile, OnAllNodesForAWhileLosesNothing) {
+  world.link().loss = 1;
+  std::map<NodeName, fake::Disk::Image> before;
+  const std::vector<NodeName> names = world.up();
+  for (const NodeName& name : names) spoil(name);
+  for (const NodeName& name : names) {
+    before[name] = world.machine(name).disk.image();
+    world.start(name);
+  }
+  world.run_for(20s);
+  EXPECT_FALSE(world.read().ok());
+  for (const NodeName& name : names) {
+    fake::Disk& disk = world.machine(name).disk;
+    const fake::Disk::Image now = disk.image();
+    for (const auto& [path, bytes] : before[name]) {
+      EXPECT_TRUE(!absl::StrContains(path, GetParam()) ||
+                  (now.contains(path) && now.at(path) == bytes))
+          << path;
+    }
+    disk.faults.read_fails = nullptr;
+  }
+  ASSERT_TRUE(world.eventually([&] { return world.read().ok(); }));
+  EXPECT_EQ(world.any().directory().sources.at("s01").keys.size(), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Office, BadStateFile,
+                         testing::Values("/data/directory", "/access", "/s01/replica",
+                                         "/journal/"));
 
 }  // namespace
 }  // namespace weir::office

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/damage.h"
 #include "base/log.h"
 #include "office/cluster/directory_file.h"
 #include "office/cluster/growth.h"
@@ -45,11 +46,20 @@ Status DirectoryCopy::save(FileSystem& fs, const std::string& folder,
 
 Result<DirectoryCopy::Opened> DirectoryCopy::open(FileSystem& fs, const OfficeOptions& options) {
   Opened opened;
-  WEIR_ASSIGN(opened.directory, load(fs, options.data_folder, options.seed));
+  const auto unless_unread = [&]<class T>(Result<T> loaded, const T& fallback) -> Result<T> {
+    if (!is_bad_sector(loaded.status()) || options.seed.nodes.size() == 1) return loaded;
+    opened.unread = loaded.status();
+    return fallback;
+  };
+  WEIR_ASSIGN(opened.directory,
+              unless_unread(load(fs, options.data_folder, options.seed), options.seed));
   Directory& directory = opened.directory;
   WEIR_ASSIGN(const std::optional<Directory> growth, grown(directory, options.seed));
-  WEIR_ASSIGN(const Access note, load_state<Access>(fs, options.access_file));
-  WEIR_ASSIGN(KeptAccess kept, load_state<KeptAccess>(fs, kept_path_in(options.data_folder)));
+  WEIR_ASSIGN(const Access note,
+              unless_unread(load_state<Access>(fs, options.access_file), Access{}));
+  WEIR_ASSIGN(
+      KeptAccess kept,
+      unless_unread(load_state<KeptAccess>(fs, kept_path_in(options.data_folder)), KeptAccess{}));
   if (kept.names.empty() ? !is_of_another_office(note, directory.access) : kept.has_own_note) {
     directory.merge_access(note);
   }
@@ -69,17 +79,52 @@ DirectoryCopy::DirectoryCopy(Environment environment, const OfficeOptions& optio
       roster_(roster),
       changed_(std::move(changed)),
       peers_(environment.runtime, environment.transport.self(), opened.directory),
-      kept_(std::move(opened.kept)),
-      list_count_(opened.directory.access.count_above_all()),
-      remembers_access_(opened.directory.access.origin != 0),
-      newest_(opened.directory),
       started_(environment.runtime.now()) {
+  begin_with(std::move(opened));
+  environment_.transport.listen(kChannel, [this](const NodeName& from, const std::string& message) {
+    const auto received = wire::decode<Directory>(message);
+    if (!received.ok()) return;
+    if (!unread_.ok()) offered_by_.insert(from);
+    offer(*received);
+  });
+}
+
+void DirectoryCopy::begin_with(Opened opened) {
+  kept_ = std::move(opened.kept);
+  unread_ = opened.unread;
+  list_count_ = opened.directory.access.count_above_all();
+  remembers_access_ = opened.directory.access.origin != 0;
+  newest_ = opened.directory;
   adopt(std::move(opened.directory));
   // The data folder and the access file may each have what the other lacks.
-  if (directory_.version > 0) retry_at_ = started_;
-  environment_.transport.listen(kChannel, [this](const NodeName&, const std::string& message) {
-    if (const auto received = wire::decode<Directory>(message); received.ok()) offer(*received);
-  });
+  if (directory_.version > 0 || !unread_.ok()) retry_at_ = started_;
+}
+
+void DirectoryCopy::mend_unread() {
+  if (saving_) return;
+  const auto has_told = [&](const NodeName& node) {
+    const CopyReport* copy = peers_.of(node);
+    return copy != nullptr && peers_.is_partner(node) && copy->pedigree.version > 0 &&
+           copy->pedigree.version <= newest_.version &&
+           (offered_by_.contains(node) || copy->access_digest == newest_.access.digest());
+  };
+  if (is_quorum(newest_.electorate(), has_told)) {
+    log::warning("{}. Its contents have come from the other nodes", message_of(unread_));
+    unread_ = ok();
+    must_save_ = true;
+    return save_next();
+  }
+  if (environment_.runtime.now() < retry_at_) return;
+  saving_ = true;
+  environment_.runtime.offload(
+      "office-directory", [this] { return open(environment_.fs, options_); },
+      [this](Result<Opened> opened) {
+        saving_ = false;
+        retry_at_ = environment_.runtime.now() + kSaveAgainAfter;
+        if (!opened.ok() || !opened->unread.ok()) return;
+        begin_with(*std::move(opened));
+        changed_();
+      });
 }
 
 void DirectoryCopy::offer(const Directory& directory) {
@@ -101,7 +146,7 @@ void DirectoryCopy::offer(const Directory& directory) {
 }
 
 void DirectoryCopy::save_next() {
-  if (!must_save_ || std::exchange(saving_, true)) return;
+  if (!must_save_ || !unread_.ok() || std::exchange(saving_, true)) return;
   must_save_ = false;
   retry_at_.reset();
   struct Outcome {
@@ -169,16 +214,20 @@ CopyReport DirectoryCopy::report(bool vouched_for) const {
   return {.pedigree = peers_.own(),
           .access_digest = access_digest_,
           .rivals = peers_.rivals(),
-          .remembers_access = !kept_ && (remembers_access_ || vouched_for),
-          .has_keep_list = kept_.has_value()};
+          .remembers_access = !stands_aside() && (remembers_access_ || vouched_for),
+          .stands_aside = stands_aside()};
 }
 
 bool DirectoryCopy::hear(const NodeName& node, CopyReport copy) {
   peers_.record(node, std::move(copy));
-  return !kept_ && peers_.is_partner(node);
+  return !stands_aside() && peers_.is_partner(node);
 }
 
-Status DirectoryCopy::check_no_keep_list() const {
+Status DirectoryCopy::check_takes_part() const {
+  if (!unread_.ok()) {
+    return unavailable("{} cannot read its own state, and too few nodes have given theirs: {}",
+                       environment_.transport.self(), message_of(unread_));
+  }
   if (!kept_) return ok();
   return unavailable(
       "{} was restored with --keep, and has heard too few nodes to tell whether the office "
@@ -269,8 +318,8 @@ std::vector<Alarm> DirectoryCopy::alarms() const {
                       "No query is answered until then. Start those nodes. If one cannot be "
                       "started, and the first node has kept its disk, run `weir override` there."});
   }
-  if (kept_ && environment_.runtime.now() - started_ >= kAlarmAfter) {
-    alarms.push_back({"directory_waiting", message_of(check_no_keep_list()),
+  if (stands_aside() && environment_.runtime.now() - started_ >= kAlarmAfter) {
+    alarms.push_back({"directory_waiting", message_of(check_takes_part()),
                       "It counts as down until then. Start the other nodes."});
   }
   if (!peers_.rivals().empty()) alarms.push_back(rivals_alarm());
@@ -283,7 +332,7 @@ std::vector<Alarm> DirectoryCopy::alarms() const {
 }
 
 bool DirectoryCopy::has_heard_enough() const {
-  if (grown_ || kept_ || peers_.hears_of_later_copy()) return false;
+  if (grown_ || stands_aside() || peers_.hears_of_later_copy()) return false;
   const std::vector<NodeName> members = directory_.members();
   const size_t heard = std::ranges::count_if(members, std::bind_front(&Roster::is_up, &roster_));
   // A copy from the settings may be that of a new node, which others have yet to tell better.
@@ -303,6 +352,7 @@ bool DirectoryCopy::lacks_this_copy(const NodeName& node) const {
 }
 
 void DirectoryCopy::tick() {
+  if (!unread_.ok()) return mend_unread();
   current_ = !grown_ && (current_ || has_heard_enough());
   settle_keep_list();
   if (current_ && std::exchange(note_is_withheld_, false)) retry_at_ = started_;

@@ -1,6 +1,10 @@
 // This node's copy of the directory. A node that hears of an older copy sends its own there, so a
 // change reaches every node that is up, whether or not the directory's log still has a leader.
 // Only a descendant takes a copy's place (kinship.h).
+//
+// A file with a bad sector may be readable later, and may hold the last word of a revocation. So
+// the node then counts as down and writes nothing, until it can read the file after all, or a
+// quorum of nodes with readable copies has told it what they know.
 #pragma once
 
 #include "base/environment.h"
@@ -16,6 +20,7 @@ class DirectoryCopy {
   struct Opened {
     Directory directory;
     std::optional<KeptAccess> kept;
+    Status unread;  // a file had a bad sector, and was taken for missing
   };
 
   // These block on the disk. `load` gives `seed` if the folder has no copy yet.
@@ -43,8 +48,9 @@ class DirectoryCopy {
   // Whether the rest of that node's report counts.
   bool hear(const NodeName& node, CopyReport copy);
   const PeerCopies& peers() const { return peers_; }
-  // `unavailable` until it is settled whether the list of a restore counts (kept_access.h).
-  Status check_no_keep_list() const;
+  // `unavailable` until it is settled whether the list of a restore counts (kept_access.h), and
+  // while a file is unread.
+  Status check_takes_part() const;
 
   // Whether this node has, since it started, heard enough of the office to open its replicas.
   bool is_current() const { return current_; }
@@ -62,6 +68,9 @@ class DirectoryCopy {
   std::vector<Alarm> alarms() const;
 
  private:
+  void begin_with(Opened opened);
+  void mend_unread();
+  bool stands_aside() const { return kept_ || !unread_.ok(); }
   void save_next();
   void adopt(Directory directory);
   bool is_lone_voter() const;
@@ -79,8 +88,10 @@ class DirectoryCopy {
   Directory directory_;
   PeerCopies peers_;
   std::optional<KeptAccess> kept_;
-  uint64_t list_count_;           // for `kept_`
-  bool kept_is_settled_ = false;  // in `newest_`
+  Status unread_;
+  std::set<NodeName> offered_by_;  // while a file is unread
+  uint64_t list_count_ = 0;        // for `kept_`
+  bool kept_is_settled_ = false;   // in `newest_`
   bool remembers_access_ = false;
   bool note_is_withheld_ = false;
   uint64_t access_digest_ = 0;

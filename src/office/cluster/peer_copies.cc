@@ -24,7 +24,7 @@ std::optional<Kinship> PeerCopies::kinship_with(const NodeName& node) const {
 }
 
 bool PeerCopies::is_partner(const NodeName& node) const {
-  return kinship_with(node) == Kinship::kin && !entries_.at(node).copy.has_keep_list;
+  return kinship_with(node) == Kinship::kin && !entries_.at(node).copy.stands_aside;
 }
 
 std::set<NodeName> PeerCopies::rivals() const {

@@ -15,7 +15,7 @@ struct CopyReport {
   std::set<NodeName> rivals;
   // See kept_access.h.
   bool remembers_access = false;
-  bool has_keep_list = false;
+  bool stands_aside = false;  // it has a keep list, or a file that it cannot read
 };
 
 // A report as it is sent. A rival reads only what follows `report`.

@@ -95,7 +95,7 @@ bool RollCall::is_confirmed(const Request& request) const {
     return (request.voices != Voices::voters || directory_.seat_of(node)) && agrees(node, request);
   };
   // An override must get through while the office grows, since it is what ends that wait.
-  return directory_.version > 0 && copy_.check_no_keep_list().ok() &&
+  return directory_.version > 0 && copy_.check_takes_part().ok() &&
          (request.voices == Voices::all || copy_.check_not_growing().ok()) &&
          is_quorum(electorate_, counts);
 }
@@ -108,7 +108,7 @@ Status RollCall::why_unconfirmed(const Request& request) const {
         "other nodes",
         self);
   }
-  WEIR_TRY(copy_.check_no_keep_list());
+  WEIR_TRY(copy_.check_takes_part());
   WEIR_TRY(copy_.check_not_growing());
   if (request.voices == Voices::voters) {
     return unavailable("{} cannot tell whether it knows every command. That takes two of {}", self,
@@ -235,7 +235,7 @@ void RollCall::advance() {
 }
 
 std::vector<Alarm> RollCall::alarms() const {
-  if (vouched_for_ || directory_.version == 0 || !copy_.check_no_keep_list().ok() ||
+  if (vouched_for_ || directory_.version == 0 || !copy_.check_takes_part().ok() ||
       !copy_.peers().rivals().empty() || !copy_.check_not_growing().ok() ||
       environment_.runtime.now() - started_ < kAlarmAfter) {
     return {};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/damage.h"
 #include "base/log.h"
 #include "office/cluster/state_file.h"
 #include "office/lineage/succession.h"
@@ -32,9 +33,11 @@ Result<Replica::Disk> Replica::load(Environment environment, const std::string& 
   store_options.retention_awaited = true;
   Disk disk{.folder = folder};
   WEIR_TRY(environment.fs.make_folder(folder));
-  WEIR_ASSIGN(disk.memory, load_state<ReplicaMemory>(environment.fs, memory_path(folder)));
   disk.through = load_state<CompleteThrough::Saved>(environment.fs, through_path(folder))
                      .value_or(CompleteThrough::Saved{});
+  Result<ReplicaMemory> memory = load_state<ReplicaMemory>(environment.fs, memory_path(folder));
+  if (is_bad_sector(memory.status()) && store_options.cut_at_bad_sector) memory = ReplicaMemory{};
+  WEIR_ASSIGN(disk.memory, std::move(memory));
   WEIR_TRY(storage::adopt_inserted_breaks(environment.fs, store_options.folder, facts_of(breaks)));
   WEIR_ASSIGN(disk.store, OfficeStore::open(environment, store_options));
   return disk;
@@ -311,6 +314,10 @@ void Replica::heed_retention() {
       heard.push_back(report->retention);
   }
   control.heed(heard, record_.placement.replicas.size());
+  const std::optional<Manifest>& manifest = manifests_.newest();
+  if (manifest && !forked_ && !is_between_lineages() && manifest->lineage == store_->lineage()) {
+    control.hear_plant_at(manifest->log_time);
+  }
 }
 
 std::optional<Successor> Replica::successor() const {

@@ -154,10 +154,20 @@ void ReplicaSet::tick(bool directory_is_current) {
 void ReplicaSet::open(const std::string& source, Slot& slot) {
   slot.busy = true;
   slot.removed = false;
+  // A read error may pass. Replicas that all gave up a journal for one would take shown rows back.
+  const std::vector<NodeName> peers =
+      ChainPeers{node_.environment.transport.self(), source,
+                 directory_.sources.at(source).placement, node_.roster}
+          .replicas();
+  ChainOptions options = options_for(source);
+  options.store.cut_at_bad_sector =
+      !peers.empty() && std::ranges::all_of(peers, [&](const NodeName& peer) {
+        return node_.roster.is_open(peer, source);
+      });
   node_.environment.runtime.offload(
       Replica::kDiskLane,
-      [environment = node_.environment, source, folder = folder_for(source),
-       options = options_for(source), breaks = directory_.sources.at(source).breaks,
+      [environment = node_.environment, source, folder = folder_for(source), options,
+       breaks = directory_.sources.at(source).breaks,
        wrong = slot.wrong_folders]() -> Result<Replica::Disk> {
         for (const std::string& path : wrong) WEIR_TRY(environment.fs.remove(path));
         return Replica::load(environment, source, folder, options, breaks);

@@ -48,7 +48,8 @@ struct RetentionRecord {
   std::optional<RetentionSetting> unproven;
   // With `unproven`: the files are from a backup, which keeps the rows that have expired.
   bool restored = false;
-  // `setting` is not followed, since a change waits that would keep some series for longer.
+  // `setting` is not followed: the replicas' settings differ, or a change waits that would keep
+  // some series for longer.
   bool suspended = false;
   // What had expired when a retention was lengthened, or under an earlier release. It stays hidden,
   // since some replicas may have erased it and others not. With `unproven`, it is only assumed.
@@ -79,6 +80,9 @@ struct StoreOptions {
   bool compact = false;
   // One replica then compacts, and the others check and keep its files (journal/compaction.md).
   bool share_compaction = true;
+
+  // Drops the journal from a bad sector on. Only for a store whose peers have all of it.
+  bool cut_at_bad_sector = false;
 
   // How many closed seals may be merged at once. More than one only helps a bulk load.
   size_t seal_lanes = 1;

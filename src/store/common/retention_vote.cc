@@ -58,8 +58,10 @@ void RetentionVote::count(const std::vector<RetentionReport>& heard, size_t repl
     const bool is_new = heard.size() >= replica_count &&
                         (!in_force_ || std::ranges::none_of(heard, &RetentionReport::has_rows));
     if (is_new || (in_force_ && !pending())) put_in_force(*agreed_);
+  } else if (heard.size() >= replica_count) {
+    agreed_.reset();  // or only those that have not restarted would go on expiring
   }
-  if (so_far && agreed_ && !so_far->unproven) keep_hidden(*so_far, heard);
+  if (so_far && (agreed_ || in_touch_) && !so_far->unproven) keep_hidden(*so_far, heard);
   differs_ = agreed_ ? agreed_ != own_ : votes_for(own_) < heard.size();
 }
 
@@ -67,7 +69,7 @@ void RetentionVote::count(const std::vector<RetentionReport>& heard, size_t repl
 // A report from an older record does not count: its replica may have gone on after that had ended.
 void RetentionVote::keep_hidden(const RetentionRecord& so_far,
                                 const std::vector<RetentionReport>& heard) {
-  if (!so_far.suspended && shortens(*agreed_, so_far.setting) && in_touch_) {
+  if (!so_far.suspended && in_touch_ && (!agreed_ || shortens(*agreed_, so_far.setting))) {
     for (const RetentionReport& report : heard) {
       if (report.in_force && report.in_force->version == so_far.version) {
         merge(in_force_->hidden, report.expired);
@@ -75,6 +77,10 @@ void RetentionVote::keep_hidden(const RetentionRecord& so_far,
     }
   }
   in_force_->suspended = !followed();
+}
+
+void RetentionVote::note_expired(const HiddenRows& rows) {
+  if (in_force_) merge(in_force_->hidden, {rows});
 }
 
 bool RetentionVote::confirm(const RetentionSetting& setting) {

@@ -37,6 +37,8 @@ class RetentionVote {
   // one's included. `own_expired` is as in its report.
   void count(const std::vector<RetentionReport>& heard, size_t replica_count,
              const std::vector<HiddenRows>& own_expired = {});
+  // Adds to what stays hidden.
+  void note_expired(const HiddenRows& rows);
   // Puts `setting` in force, and returns true, if it is the pending one or is in force already.
   bool confirm(const RetentionSetting& setting);
 

@@ -13,8 +13,10 @@ Result<std::vector<SpanPtr>> Journal::recover(Position position) {
     if (lasts_.back() > position) spans.push_back(std::move(span));
     return ok();
   };
-  const RecordLog::Options options{
-      .folder = folder_, .segment_bytes = uint64_t{4} << 20, .cut_at_damage = true};
+  const RecordLog::Options options{.folder = folder_,
+                                   .segment_bytes = uint64_t{4} << 20,
+                                   .cut_at_damage = true,
+                                   .cut_at_bad_sector = std::exchange(cut_at_bad_sector_, false)};
   WEIR_ASSIGN(log_, RecordLog::open(fs_, options, visit));
   if (!log_->damage().ok()) log::warning("journal cut short: {}", message_of(log_->damage()));
   return spans;

@@ -12,7 +12,9 @@ namespace weir::storage {
 // one lane. Unlike its log it outlasts a failure: the next call opens the log again.
 class Journal {
  public:
-  Journal(FileSystem& fs, std::string folder) : fs_(fs), folder_(std::move(folder)) {}
+  // With `cut_at_bad_sector`, the first recovery takes a bad sector for damage.
+  Journal(FileSystem& fs, std::string folder, bool cut_at_bad_sector = false)
+      : fs_(fs), folder_(std::move(folder)), cut_at_bad_sector_(cut_at_bad_sector) {}
 
   // The spans that end after `position`, in the order written, up to any damage.
   Result<std::vector<SpanPtr>> recover(Position position);
@@ -26,6 +28,7 @@ class Journal {
 
   FileSystem& fs_;
   std::string folder_;
+  bool cut_at_bad_sector_;
   std::unique_ptr<RecordLog> log_;
   std::deque<Position> lasts_;  // of the log's newest records
 };

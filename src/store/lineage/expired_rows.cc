@@ -146,6 +146,19 @@ Position ExpiredRows::all_expired_through() const {
   return through;
 }
 
+std::vector<std::pair<Retention, Duration>> ExpiredRows::former_rules_that_reached(
+    const Piece& piece) const {
+  std::vector<std::pair<Retention, Duration>> rules;
+  if (facts_.unconfirmed) return rules;
+  const Position start = history_.shown(piece.era, piece.stored.range().after);
+  for (const HiddenRows& rows : facts_.hidden) {
+    if (!rows.setting.rules.empty() && shown(rows.through) > start) {
+      rules.emplace_back(Retention(rows.setting), rows.age);
+    }
+  }
+  return rules;
+}
+
 void ExpiredRows::add_formerly_hidden(SnapshotParts& parts) const {
   for (const HiddenRows& rows : facts_.hidden) {
     const Position through = shown(rows.through);

@@ -6,6 +6,7 @@
 
 #include "store/common/options.h"
 #include "store/read/snapshot_parts.h"
+#include "store/write/merge_plan.h"
 
 namespace weir::storage {
 
@@ -39,6 +40,8 @@ class ExpiredRows {
                                      bool open_seal_too) const;
   // The shown position up to which a former retention has expired every series.
   Position all_expired_through() const;
+  // Each with the age that it had found the piece to have.
+  std::vector<std::pair<Retention, Duration>> former_rules_that_reached(const Piece& piece) const;
   Duration age_of(const Piece& piece) const;
 
  private:

@@ -42,7 +42,8 @@ Result<History::Opened> open_era(FileSystem& fs, const StoreOptions& options,
                                  const std::vector<LineageBreak>& breaks, size_t era) {
   OpenedEra opened{.folder = folder_of_era(fs, options, breaks, era)};
   if (options.journal) {
-    opened.journal = std::make_shared<Journal>(fs, opened.folder->journal_folder());
+    opened.journal =
+        std::make_shared<Journal>(fs, opened.folder->journal_folder(), options.cut_at_bad_sector);
   }
   const bool partial = era > 0 && breaks[era - 1].new_after.value > 0;
   WEIR_ASSIGN(opened.recovered, opened.folder->recover(opened.journal.get(), partial));

@@ -135,17 +135,22 @@ void SnapshotMaker::add_stretch(SnapshotParts& parts, uint64_t& stages) {
   // back once the one that it repeats, or that corrected it, had been thinned out.
   const StoreOptions& options = history_.context().options;
   const Piece* oldest = first_piece_since(parts, *doubt);
+  std::vector<std::pair<Retention, Duration>> rules;
+  if (oldest) rules = expired_.former_rules_that_reached(*oldest);
   if (oldest && !options.retention_rules.empty()) {
     // Rules that await their peers' may be wrong, unless they have been in force before.
     const bool thinned = oldest->stored.file && oldest->stored.file->name().thinned != 0;
     if (!options.retention_awaited || thinned) {
-      const Retention retention(options);
-      const Duration age = expired_.age_of(*oldest);
-      doubt->expired = [retention, age, catalog = parts.catalog](SeriesId series) {
-        return retention.expired(catalog->name(series), age);
-      };
-      stages += retention.stage(age);
+      rules.emplace_back(Retention(options), expired_.age_of(*oldest));
     }
+  }
+  for (const auto& [retention, age] : rules) stages += retention.stage(age);
+  if (!rules.empty()) {
+    doubt->expired = [rules, catalog = parts.catalog](SeriesId series) {
+      return std::ranges::any_of(rules, [&](const auto& rule) {
+        return rule.first.expired(catalog->name(series), rule.second);
+      });
+    };
   }
   const auto resolver = std::make_shared<const StretchResolver>(parts, *doubt, stages, copies);
   parts.eras.back().stretch.emplace(doubt->stretch).resolve =

@@ -6,6 +6,7 @@
 #include "base/wire.h"
 #include "store/common/retention_pattern.h"
 #include "store/lineage/history.h"
+#include "store/write/merge_plan.h"
 
 namespace weir {
 
@@ -56,6 +57,15 @@ Duration oldest_age(const History& history) {
   return {};
 }
 
+// Those hid nothing without rules, and did not wait for a seal to close.
+std::vector<HiddenRows> hidden_by_earlier_release(const History& history,
+                                                  const RetentionSetting& setting) {
+  if (setting.rules.empty()) return {};
+  std::vector<HiddenRows> hidden = history.snapshots().expired_by(setting, true);
+  history.snapshots().forget();
+  return hidden;
+}
+
 // Nothing in the files can tell the old setting from a typo that is close to it.
 std::optional<RetentionRecord> first_record(const History& history,
                                             const RetentionControl::Saved& saved) {
@@ -63,11 +73,10 @@ std::optional<RetentionRecord> first_record(const History& history,
   if (!saved.record && !has_rows(history)) return std::nullopt;
   RetentionRecord record = saved.record.value_or(RetentionRecord{});
   if (is_backups || !saved.record) record.unproven = setting_of(history.context().options);
-  if (saved.is_first_version || !saved.record) {
-    // Those releases hid nothing without rules, and did not wait for a seal to close.
-    const RetentionSetting setting = record.unproven.value_or(record.setting);
-    if (!setting.rules.empty()) record.hidden = history.snapshots().expired_by(setting, true);
-    history.snapshots().forget();
+  // Release 0.2.0 did not note whether it was following the setting.
+  record.suspended |= saved.is_first_version;
+  if (record.unproven && (saved.is_first_version || !saved.record)) {
+    record.hidden = hidden_by_earlier_release(history, *record.unproven);
   }
   return record;
 }
@@ -132,6 +141,13 @@ RetentionControl::RetentionControl(History& history, const Saved& saved, std::st
       node_(std::move(node)),
       saved_(saved.is_first_version ? std::nullopt : saved.record),
       vote_(setting_of(history.context().options), first_record(history, saved)) {
+  if (saved.record) {
+    expired_at_start_ = history.snapshots().expired_by(saved.record->setting, false);
+    history.snapshots().forget();
+  }
+  if (saved.is_first_version && saved.record && !saved.record->unproven) {
+    hidden_if_followed_ = hidden_by_earlier_release(history, saved.record->setting);
+  }
   tell_snapshots();
 }
 
@@ -142,11 +158,46 @@ RetentionReport RetentionControl::report() const {
 std::vector<HiddenRows> RetentionControl::expired() const {
   const std::optional<RetentionRecord>& record = vote_.in_force();
   if (!record || record->unproven || record->suspended) return {};
-  return history_.snapshots().expired_by(record->setting, false);
+  if (vote_.followed() || record->setting == vote_.own()) {
+    return history_.snapshots().expired_by(record->setting, false);
+  }
+  // It has started with another setting, and has hidden nothing of what it has caught up on since.
+  const bool is_same =
+      !expired_at_start_.empty() && expired_at_start_[0].setting == record->setting;
+  return is_same ? expired_at_start_ : std::vector<HiddenRows>();
 }
 
 void RetentionControl::heed(const std::vector<RetentionReport>& heard, size_t replica_count) {
   vote_.count(heard, replica_count, expired());
+  if (vote_.is_in_touch()) {
+    for (const HiddenRows& rows : std::exchange(hidden_if_followed_, {})) {
+      if (vote_.followed() == rows.setting) vote_.note_expired(rows);
+    }
+  }
+  follow();
+}
+
+void RetentionControl::hear_plant_at(Duration log_time) {
+  const std::optional<RetentionSetting> setting = vote_.followed();
+  if (!absl::IsResourceExhausted(history_.context().disk_failure) || !setting ||
+      !vote_.is_in_touch()) {
+    return;
+  }
+  const std::optional<Duration> keep = Retention(*setting).longest();
+  const size_t era = history_.working_era();
+  // After a fork, age may stand still for a while.
+  SpanHeader just_before{.last = history_.newest().era().applied().boundary};
+  const Duration ahead = log_time - just_before.last.log_time;
+  just_before.last.log_time -= 1ns;
+  if (!keep || ahead <= 0ns || era != history_.breaks().size() ||
+      history_.age_of(era, just_before) == 0ns) {
+    return;
+  }
+  // Only whole files free room without taking any.
+  const RetentionSetting sooner{std::max(*keep - ahead, 1ns)};
+  for (const HiddenRows& rows : history_.snapshots().expired_by(sooner, false)) {
+    vote_.note_expired({*setting, *keep, rows.through});
+  }
   follow();
 }
 

@@ -45,6 +45,9 @@ class RetentionControl {
   std::vector<RetentionSetting> settings_so_far() const;
   // As RetentionVote::count. Call it regularly.
   void heed(const std::vector<RetentionReport>& heard, size_t replica_count);
+  // The plant of the newest lineage has come to this log time. A store that has no room to follow
+  // it counts that time toward its rows' age, or it would never free any.
+  void hear_plant_at(Duration log_time);
   // `refused` unless the replicas agree on `setting`. The caller has audited it.
   Status confirm(const RetentionSetting& setting);
 
@@ -61,7 +64,9 @@ class RetentionControl {
   std::optional<RetentionRecord> saved_;
   std::optional<RetentionRecord> told_;  // to the snapshots
   storage::RetentionVote vote_;
-  Duration save_at_ = Duration::min();  // no sooner; never while one is under way
+  std::vector<HiddenRows> expired_at_start_;
+  std::vector<HiddenRows> hidden_if_followed_;  // by release 0.2.0, as it stopped
+  Duration save_at_ = Duration::min();          // no sooner; never while one is under way
   Lifetime lifetime_;
 };
 

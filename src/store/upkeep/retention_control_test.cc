@@ -98,6 +98,46 @@ TEST_F(RetentionControlTest, ARuleThatWasConfirmedWhilePatternsMatchedBytesWaits
   EXPECT_FALSE(node.alarmed("retention_unconfirmed"));
 }
 
+TEST_F(RetentionControlTest, AnUpgradeErasesNothingThatAWaitingChangeHadKept) {
+  fill_under({});
+  const RetentionSetting waiting{.rules = {{"debug *", 5s}}};
+  for (const RetentionSetting& old : {RetentionSetting{10s}, {.rules = {{"a *", 10s}}}}) {
+    node.stop();
+    std::string record = wire::encode(RetentionRecord{.setting = old});
+    record.resize(record.size() - 3);
+    ASSERT_EQ(publish_file(node.machine.disk, "data/retention",
+                           Framing<uint16_t>{"WEIRKEEP", 1}.wrap(record)),
+              ok());
+    restart_with(waiting);
+    ASSERT_EQ(control().confirm(waiting), ok());
+    world.scheduler.run_for(5s);
+    EXPECT_EQ(node.table().size(), 200);
+  }
+}
+
+TEST_F(RetentionControlTest, RowsThatWereKeptWhileTheSettingsDifferedOutlastALongerOne) {
+  restart_with({10s});
+  const auto hear = [&](Duration second, Duration third) {
+    control().heed({control().report(), {.setting = {second}}, {.setting = {third}}}, 3);
+  };
+  hear(1000s, 2000s);
+  node.offer(chain.sealed);
+  world.scheduler.run_for(5s);
+  EXPECT_EQ(node.table().size(), 200);
+  restart_with({1000s});
+  EXPECT_EQ(node.table().size(), 200);
+}
+
+TEST_F(RetentionControlTest, WhatANodeCatchesUpOnAloneUnderALongerSettingIsKept) {
+  restart_with({10s});
+  node.options.retention = 1000s;
+  node.start();
+  node.offer(chain.sealed);
+  control().heed({control().report()}, 1);
+  world.scheduler.run_for(5s);
+  EXPECT_EQ(node.table().size(), 200);
+}
+
 TEST_F(RetentionControlTest, ATypoMadeWithTheUpgradeErasesNothing) {
   fill_under({60s});
   const Table table = node.table();
