@@ -7,7 +7,12 @@
 | 5 | A read at position 0 was given the `complete_through` of a later position | The time is now taken with the pin |
 | 3 | A ruling named no risk, and left out a position of the original plant | Not shown to be mended |
 | 1 | A chain with a second history showed too low a lag | Open |
-| 1 | A plant whose leader had two damaged files did not settle in 30 s | Open |
+| 1 | A plant whose leader had two damaged files did not settle in 30 s | Probably as seed 115, below |
 | 1 | The office was still catching up after 60 s | Open. A leader that had evicted the gap's start kept the lead for 30 s, and repeated resends were slower each time |
 
 Any change gives a seed another course, so these have no test of their own.
+
+Seed 115 failed with "the plant does not take writes again", though it took them. Full disks had made two nodes drop old files, and two of those then rotted on the third, behind a sound one.
+The check wanted a read of everything from each node, which can only be refused there. Dropping the sound files too, as 0.2.0 did, would destroy last copies that the office may still ask for.
+So the check now takes a saved write from a node whose every damaged file is such a last copy, and a whole read from all others. That such reads fail until the file expires is a known issue:
+`FullDisk.KnownBugADamagedLastCopyBehindASoundFileStaysInTheWayOfReads`.

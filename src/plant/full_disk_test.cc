@@ -140,6 +140,21 @@ TEST_F(FullDisk, AReadThatMayNeedRowsThatOnlyADeadNodeKeepsIsRefused) {
   EXPECT_EQ(guarded()->scan(everything(*history))->next(rows).status(), ok());
 }
 
+TEST_F(FullDisk, KnownBugADamagedLastCopyBehindASoundFileStaysInTheWayOfReads) {
+  write_for(20s);
+  Node& keeper = leader();
+  const Range second = range_of(store_of(keeper).spans_after(Position{}).at(1)->header());
+  for (Node& node : nodes) {
+    if (&node != &keeper) store_of(node).evict_oldest(3);
+  }
+  scheduler.run_for(5s);
+  rot(keeper, second);
+  scheduler.run_for(5s);
+  ASSERT_EQ(store_of(keeper).stats().damaged_spans, 1);
+  scheduler.run_for(2min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(store_of(keeper).stats().damaged_spans, 0), "damaged_spans");
+}
+
 TEST_F(FullDisk, ADeadNodeThatKeptNoMoreThanTheOthersStopsNoRead) {
   write_for(20s);
   for (Node& node : nodes) store_of(node).evict_oldest(1);

@@ -257,20 +257,41 @@ void Substation::read(Node& node, Callback<const View&> seen) {
   });
 }
 
+// No read of everything can succeed there: the rows are nowhere, and the node keeps the sound files
+// before them, which are last copies too. All other damage must have been mended.
+bool Substation::has_rotten_last_copy(const Node& node) const {
+  if (!node.plant || !site_.has_rot(node)) return false;
+  const PlantStore& store = node.plant->replica().store();
+  const std::vector<Range> damage = store.proved_damage();
+  const auto is_last_copy = [&](const Range& range) {
+    return std::ranges::all_of(nodes_, [&](const auto& other) {
+      return other.get() == &node ||
+             (other->plant && other->plant->replica().store().floor().position >= range.last);
+    });
+  };
+  return !damage.empty() && damage.size() == store.stats().damaged_spans &&
+         damage.front().after > store.floor().position && std::ranges::all_of(damage, is_last_copy);
+}
+
 std::optional<View> Substation::settle(Duration limit) {
   retries_.renew();
   const Duration deadline = run_.now() + limit;
   std::optional<View> whole;
   for (const auto& node : nodes_) {
     const auto shown = std::make_shared<std::optional<View>>();
-    while (!*shown && run_.now() < deadline && !run_.failed()) {
-      node->machine.post([this, &node = *node, shown] {
+    const auto saved = std::make_shared<bool>(false);
+    const auto must_refuse = [&] { return *saved && has_rotten_last_copy(*node); };
+    while (!*shown && !must_refuse() && run_.now() < deadline && !run_.failed()) {
+      node->machine.post([this, &node = *node, shown, saved] {
         const RequestId id = run_.next_id();
-        write(node, id, random_write(run_, id),
-              [this, &node, shown] { read(node, [shown](const View& view) { *shown = view; }); });
+        write(node, id, random_write(run_, id), [this, &node, shown, saved] {
+          *saved = true;
+          read(node, [shown](const View& view) { *shown = view; });
+        });
       });
       run_.await([&] { return shown->has_value(); }, 5s);
     }
+    if (!*shown && must_refuse()) continue;
     if (!*shown) return std::nullopt;
     whole = **shown;
   }

@@ -55,6 +55,7 @@ class Substation {
   void write(Node& node, RequestId id, Effects effects, Callback<> saved);
   void erase(Node& node);
   void submit(Node& node, RequestId id, Effects effects, SharedBytes entry, Callback<> saved);
+  bool has_rotten_last_copy(const Node& node) const;
   void read(Node& node, Callback<const View&> seen);
 
   Run& run_;
