@@ -37,7 +37,8 @@ void PeerClocks::hear(const NodeName& peer, int64_t wall_ns, Duration now) {
 }
 
 void PeerClocks::forget_all_but(const std::vector<NodeName>& peers) {
-  std::erase_if(clocks_, [&](const auto& clock) { return std::ranges::count(peers, clock.first) == 0; });
+  std::erase_if(clocks_,
+                [&](const auto& clock) { return std::ranges::count(peers, clock.first) == 0; });
 }
 
 int64_t PeerClocks::median_ns(int64_t own_ns, Duration now, OfTwo of_two) const {

@@ -81,7 +81,8 @@ void ChainBackup::prepare(Office& office, const std::string& source,
   office.read_through_quorum(
       source, [&office, done = std::move(done)](const Result<OfficeStore*>& store) mutable {
         if (!store.ok()) return done(store.status());
-        done(ChainBackup(**store, office.directory(), office.replica((*store)->source())->complete_through()));
+        done(ChainBackup(**store, office.directory(),
+                         office.replica((*store)->source())->complete_through()));
       });
 }
 

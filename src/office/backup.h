@@ -22,7 +22,10 @@ class ChainBackup {
 
  private:
   ChainBackup(OfficeStore& store, Directory directory, CompleteThrough::Saved through)
-      : source_(store.source()), store_(store), directory_(std::move(directory)), through_(through) {}
+      : source_(store.source()),
+        store_(store),
+        directory_(std::move(directory)),
+        through_(through) {}
 
   Status check_directory(FileSystem& fs, const BackupFolder& folder, const Directory& saved) const;
   Status save_directory(FileSystem& fs, const BackupFolder& folder);

@@ -21,8 +21,8 @@ SiteClock::SiteClock(Environment environment, std::vector<NodeName> nodes)
                     lifetime_.guard([this](const NodeName& from, const std::string& text) {
                       const Result<int64_t> wall_ns = wire::decode<int64_t>(text);
                       if (!wall_ns.ok() || std::ranges::count(peers_, from) == 0) return;
-const std::lock_guard lock(mutex_);
-clocks_.hear(from, *wall_ns, own_.now());
+                      const std::lock_guard lock(mutex_);
+                      clocks_.hear(from, *wall_ns, own_.now());
                     }));
 }
 
@@ -42,7 +42,8 @@ void SiteClock::tell_peers() {
   const int64_t own_ns = own_.wall_ns();
   for (const NodeName& peer : peers_) transport_.send(peer, kChannel, wire::encode(own_ns));
   std::unique_lock lock(mutex_);
-  const bool is_outvoted = clocks_.median_ns(own_ns, own_.now(), PeerClocks::OfTwo::later) != own_ns;
+  const bool is_outvoted =
+      clocks_.median_ns(own_ns, own_.now(), PeerClocks::OfTwo::later) != own_ns;
   lock.unlock();
   if (!std::exchange(is_outvoted_, is_outvoted) && is_outvoted) {
     log::warning("this machine's clock says {}, so the node goes by its peers', which say {}",

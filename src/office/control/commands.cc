@@ -274,8 +274,10 @@ class Planner {
     facts.wall_ns = wall_ns_;
     facts.actor = command_.actor;
     facts.reason = argument("reason");
-    source->pending_break = BreakRecord{
-        .facts = facts, .followed = successor->rival, .splits_era = successor->splits_era, .began_ns = successor->began_ns};
+    source->pending_break = BreakRecord{.facts = facts,
+                                        .followed = successor->rival,
+                                        .splits_era = successor->splits_era,
+                                        .began_ns = successor->began_ns};
     if (successor->rival) source->retired_epochs.erase(newest_epoch(*successor->rival));
     ++source->placement.version;
     return fmt::format("{} goes on with lineage {:016x} after its position {}{}: {}", name,

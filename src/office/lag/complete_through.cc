@@ -25,7 +25,8 @@ void CompleteThrough::follow(std::vector<Ruling> rulings) {
   if (rulings_heeded_ > rulings_.size()) ahead_.reset();
   for (; rulings_heeded_ < rulings_.size(); ++rulings_heeded_) {
     const Ruling& ruling = rulings_[rulings_heeded_];
-    through_ns_ = position_ > ruling.ended_at ? std::nullopt : std::min(through_ns_, ruling.began_ns);
+    through_ns_ =
+        position_ > ruling.ended_at ? std::nullopt : std::min(through_ns_, ruling.began_ns);
     if (ahead_ && (ahead_->first > ruling.ended_at || !ruling.began_ns)) ahead_.reset();
     if (ahead_ && ruling.began_ns) ahead_->second = std::min(ahead_->second, *ruling.began_ns);
     last_file_ = ruling.heard;
@@ -57,7 +58,8 @@ void CompleteThrough::reach(Instant moment, Duration margin, int64_t wall_now_ns
 
 std::optional<int64_t> CompleteThrough::unchecked_ns(uint64_t era, int64_t boundary_wall_ns,
                                                      int64_t wall_now_ns) const {
-  std::optional<int64_t> through_ns = std::min({boundary_wall_ns, wall_now_ns, ahead_ ? ahead_->second : INT64_MAX});
+  std::optional<int64_t> through_ns =
+      std::min({boundary_wall_ns, wall_now_ns, ahead_ ? ahead_->second : INT64_MAX});
   for (const Ruling& ruling : rulings_) {
     if (ruling.era >= era) through_ns = std::min(through_ns, ruling.began_ns);
   }

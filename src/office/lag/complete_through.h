@@ -55,7 +55,8 @@ class CompleteThrough {
   // For a read whose replicas both lack a time: one that stops at a gap before a break, or of an
   // office that was filled from exports or from an earlier release's backup. It then goes by the
   // last boundary that is shown, which lies in `era`.
-  std::optional<int64_t> unchecked_ns(uint64_t era, int64_t boundary_wall_ns, int64_t wall_now_ns) const;
+  std::optional<int64_t> unchecked_ns(uint64_t era, int64_t boundary_wall_ns,
+                                      int64_t wall_now_ns) const;
   Saved saved() const;
 
  private:

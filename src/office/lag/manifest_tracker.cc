@@ -14,7 +14,8 @@ constexpr Duration kHeartbeatMargin = 1s;
 
 }  // namespace
 
-ManifestTracker::ManifestTracker(Duration transit, ManifestMemory memory, CompleteThrough::Saved saved)
+ManifestTracker::ManifestTracker(Duration transit, ManifestMemory memory,
+                                 CompleteThrough::Saved saved)
     : transit_(transit),
       estimator_(transit, memory.lag),
       sessions_(std::move(memory.sessions)),

@@ -21,7 +21,8 @@ Successor successor_of_fork(const OfficeStore& store, const Manifest& rival, con
                             const std::vector<Epoch>& old_epochs);
 
 // A wall time before which that plant saved nothing of its own, if its manifest can tell one.
-std::optional<int64_t> beginning_of(const Manifest& rival, const Parting& parting, int64_t wall_now_ns);
+std::optional<int64_t> beginning_of(const Manifest& rival, const Parting& parting,
+                                    int64_t wall_now_ns);
 
 // For the same plant, past a gap.
 Successor successor_of_gap(const OfficeStore& store, const Manifest& newest);

@@ -101,7 +101,9 @@ class Replica final : QuorumRead::Reader {
 
  private:
   static std::string memory_path(const std::string& folder) { return folder + "/replica"; }
-  static std::string through_path(const std::string& folder) { return store_folder(folder) + "/" + CompleteThrough::Saved::kFileName; }
+  static std::string through_path(const std::string& folder) {
+    return store_folder(folder) + "/" + CompleteThrough::Saved::kFileName;
+  }
 
   ChainRef chain() const override { return {store_->source(), record_.placement.version}; }
   std::vector<NodeName> peers() const override { return peers_.replicas(); }

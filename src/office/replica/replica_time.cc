@@ -13,7 +13,11 @@ void Replica::follow_rulings() {
   for (size_t era = 0; era < record_.breaks.size(); ++era) {
     const BreakRecord& record = record_.breaks[era];
     if (!record.followed) continue;
-    rulings.push_back({era, record.ended_at, record.began_ns, {std::max(record.facts.log_time, record.followed->head.log_time), record.facts.wall_ns}});
+    rulings.push_back(
+        {era,
+         record.ended_at,
+         record.began_ns,
+         {std::max(record.facts.log_time, record.followed->head.log_time), record.facts.wall_ns}});
   }
   manifests_.through().follow(std::move(rulings));
 }
@@ -61,12 +65,14 @@ void Replica::remember() {
   save(memory_path(folder_), ReplicaMemory{forks_.memory(), manifests_.memory()}, remembered_);
 }
 
-// A slow disk must not gather a queue of these, so the next is due a while after the last has ended.
+// A slow disk must not gather a queue of these, so the next is due a while after the last has
+// ended.
 void Replica::remember_through() {
   through_remembered_at_ = Duration::max();
   save(through_path(folder_), complete_through(), through_remembered_);
   node_.environment.runtime.offload(
-      kDiskLane, [] { return ok(); }, lifetime_.guard([this](const Status& /*waited*/) { through_remembered_at_ = now(); }));
+      kDiskLane, [] { return ok(); },
+      lifetime_.guard([this](const Status& /*waited*/) { through_remembered_at_ = now(); }));
 }
 
 }  // namespace weir::office
