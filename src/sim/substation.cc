@@ -241,7 +241,10 @@ void Substation::read(Node& node, Callback<const View&> seen) {
     if (!snapshot.ok()) return;
     const Position floor = node.plant->replica().store().floor().position;
     const Result<View> view = view_of(**snapshot, floor);
-    if (absl::IsDataLoss(view.status()) && site_.has_rot(node)) return run_.mark("damage refused");
+    if (absl::IsDataLoss(view.status()) && site_.has_rot(node)) {
+      refused_for_damage_ = &node;
+      return run_.mark("damage refused");
+    }
     if (!view.ok()) return run_.require(at(node.name(), view.status()));
     run_.note("{}: shows position {}", node.name(), view->position);
     run_.mark("plant read");
@@ -280,7 +283,10 @@ std::optional<View> Substation::settle(Duration limit) {
   for (const auto& node : nodes_) {
     const auto shown = std::make_shared<std::optional<View>>();
     const auto saved = std::make_shared<bool>(false);
-    const auto must_refuse = [&] { return *saved && has_rotten_last_copy(*node); };
+    refused_for_damage_ = nullptr;
+    const auto must_refuse = [&] {
+      return *saved && refused_for_damage_ == node.get() && has_rotten_last_copy(*node);
+    };
     while (!*shown && !must_refuse() && run_.now() < deadline && !run_.failed()) {
       node->machine.post([this, &node = *node, shown, saved] {
         const RequestId id = run_.next_id();

@@ -72,7 +72,8 @@ class Substation {
   std::vector<std::unique_ptr<Node>> nodes_;
   Ledger ledger_;
   std::shared_ptr<int> awaited_ = std::make_shared<int>();  // each open request holds a share
-  std::map<Position, Views> views_;  // by the floor of the node that showed them
+  std::map<Position, Views> views_;           // by the floor of the node that showed them
+  const Node* refused_for_damage_ = nullptr;  // the last to refuse a read so
   Lifetime retries_;
   Lifetime lifetime_;
 };
