@@ -9,3 +9,6 @@
 **Cost:** The operator runs `weir resend` twice, and once more after a change of leader.
 
 **Test:** `FullDisk.ADamagedLastCopyIsCalledLostOnceTheOfficeHasAllBeforeIt`.
+
+Queries at the plant that need the damaged file are refused until it is the oldest. That is no bug: its rows are nowhere else, and an answer without them would be wrong.
+Queries of other times work, as `FullDisk.ADamagedLastCopyStopsOnlyTheReadsThatNeedIt` shows.

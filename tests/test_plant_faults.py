@@ -87,7 +87,6 @@ def test_rows_that_only_a_dead_node_keeps_are_not_left_out(tmp_path):
             ballast = fill(node, 4 << 20)
             wait_until(lambda: node.status()["kept_after"] >= written, "an eviction", 120)
             ballast.unlink()
-        time.sleep(7)  # nodes that drop a file within 5 s of each other keep the same
         keeper.kill()
 
         def settled_answer():

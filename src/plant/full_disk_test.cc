@@ -24,10 +24,25 @@ class FullDisk : public Substation {
   }
   static Position floor_of(const Node& node) { return store_of(node).floor().position; }
 
-  static void rot(Node& node, Range range) {
+  // How a query's read of all series from `from_ns` on ends.
+  Status read_guarded(Node& node, int64_t from_ns = 0) {
+    const SnapshotPtr history = node.plant->guard_dropped(snapshot(node)).value();
+    Selection selection = everything(*history);
+    selection.from_ns = from_ns;
+    const std::unique_ptr<Scan> scan = history->scan(selection, {.positions = true});
+    for (Rows rows;;) {
+      WEIR_ASSIGN(const bool more, scan->next(rows));
+      if (!more) return ok();
+    }
+  }
+
+  // Flips `bits` that are spread evenly over the file.
+  static void rot(Node& node, Range range, uint64_t bits = 1) {
     for (const auto& [path, bytes] : node.machine.disk.image()) {
       const auto name = storage::SpanFileName::parse(path.substr(path.rfind('/') + 1));
-      if (name && name->range == range) node.machine.disk.flip_bit(path, 4 * bytes.size());
+      for (uint64_t bit = 1; name && name->range == range && bit <= bits; ++bit) {
+        node.machine.disk.flip_bit(path, 8 * bytes.size() * bit / (bits + 1));
+      }
     }
     store_of(node).suspect(range);
   }
@@ -124,49 +139,57 @@ TEST_F(FullDisk, AReadThatMayNeedRowsThatOnlyADeadNodeKeepsIsRefused) {
   scheduler.run_for(10s);
   stop(keeper);
   scheduler.run_for(10s);
-  const auto guarded = [&] { return leader().plant->guard_dropped(snapshot(leader())).value(); };
-  const SnapshotPtr history = guarded();
-  Selection selection = everything(*history);
-  Rows rows;
-  const Status whole = history->scan(selection)->next(rows).status();
+  const Status whole = read_guarded(leader());
   EXPECT_TRUE(absl::IsUnavailable(whole)) << whole;
   EXPECT_THAT(message_of(whole), testing::HasSubstr("bring " + keeper.machine.self() + " back"));
-  selection.from_ns = leader().plant->wall_ns() + Duration(27h).count();
-  EXPECT_EQ(history->scan(selection)->next(rows).status(), ok());
+  EXPECT_EQ(read_guarded(leader(), leader().plant->wall_ns() + Duration(27h).count()), ok());
 
   keeper.machine.disk.restore({});
   start(keeper);
   scheduler.run_for(30s);
-  EXPECT_EQ(guarded()->scan(everything(*history))->next(rows).status(), ok());
+  EXPECT_EQ(read_guarded(leader()), ok());
 }
 
-TEST_F(FullDisk, KnownBugADamagedLastCopyBehindASoundFileStaysInTheWayOfReads) {
+TEST_F(FullDisk, SoIsOneWhenThatNodeDiesAsTheOthersDropThem) {
+  write_for(10s);
+  Node& keeper = follower();
+  for (Node& node : nodes) {
+    if (&node != &keeper) store_of(node).evict_oldest(2);
+  }
+  scheduler.run_for(1s);
+  stop(keeper);
+  scheduler.run_for(10s);
+  EXPECT_TRUE(absl::IsUnavailable(read_guarded(leader()))) << read_guarded(leader());
+}
+
+TEST_F(FullDisk, ADeadNodeStopsNoReadUntilTheOthersDropWhatItHas) {
   write_for(20s);
+  for (Node& node : nodes) store_of(node).evict_oldest(1);
+  scheduler.run_for(10s);
+  stop(follower());
+  scheduler.run_for(10s);
+  EXPECT_EQ(read_guarded(leader()), ok());
+  store_of(leader()).evict_oldest(1);
+  scheduler.run_for(1s);
+  EXPECT_TRUE(absl::IsUnavailable(read_guarded(leader()))) << read_guarded(leader());
+}
+
+// Its rows are nowhere else, so no answer that would have them can be right.
+TEST_F(FullDisk, ADamagedLastCopyStopsOnlyTheReadsThatNeedIt) {
+  write_for(20s);
+  ASSERT_EQ(write(leader(), "later", 1000, 7), ok());
   Node& keeper = leader();
   const Range second = range_of(store_of(keeper).spans_after(Position{}).at(1)->header());
   for (Node& node : nodes) {
     if (&node != &keeper) store_of(node).evict_oldest(3);
   }
   scheduler.run_for(5s);
-  rot(keeper, second);
-  scheduler.run_for(5s);
-  ASSERT_EQ(store_of(keeper).stats().damaged_spans, 1);
+  rot(keeper, second, 20);
   scheduler.run_for(2min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(store_of(keeper).stats().damaged_spans, 0), "damaged_spans");
-}
-
-TEST_F(FullDisk, ADeadNodeThatKeptNoMoreThanTheOthersStopsNoRead) {
-  write_for(20s);
-  for (Node& node : nodes) store_of(node).evict_oldest(1);
-  scheduler.run_for(10s);
-  Node& dead = follower();
-  stop(dead);
-  scheduler.run_for(10s);
-  store_of(leader()).evict_oldest(1);
-  scheduler.run_for(10s);
-  const SnapshotPtr history = leader().plant->guard_dropped(snapshot(leader())).value();
-  Rows rows;
-  EXPECT_EQ(history->scan(everything(*history))->next(rows), Result<bool>(true));
+  ASSERT_EQ(store_of(keeper).stats().damaged_spans, 1);
+  EXPECT_EQ(floor_of(keeper), Position{});
+  EXPECT_TRUE(absl::IsDataLoss(read_guarded(keeper))) << read_guarded(keeper);
+  EXPECT_EQ(read_guarded(keeper, 1000), ok());
 }
 
 TEST_F(FullDisk, ThePlantRefusesWritesButGoesOnSendingAndAnswering) {
@@ -335,21 +358,35 @@ TEST_F(Substation, ReadsThatFailForAWhileOnTwoNodesLoseNoWrite) {
   EXPECT_EQ(read(spared), saved);
 }
 
-TEST_F(Substation, KnownBugAFileThatNoNodeCouldReadAtItsStartIsNotTriedAgain) {
+// The parameter says which of the sealed files it is, from the first to the last.
+class UnreadableEverywhere : public Substation, public testing::WithParamInterface<double> {};
+
+TEST_P(UnreadableEverywhere, AFileThatNoNodeCouldReadAtItsStartIsTriedAgain) {
   write_for(20s);
+  scheduler.run_for(5s);
+  const std::vector<SpanPtr> files = store_of(leader()).spans_after({});
+  const auto index = static_cast<size_t>(GetParam() * static_cast<double>(files.size() - 1));
+  const std::string name = fmt::format("/{:012}-", files.at(index)->header().after.position);
   for (Node& node : nodes) stop(node);
   for (Node& node : nodes) {
     node.machine.disk.faults.reads_fail_as_bad_sectors = true;
-    node.machine.disk.faults.read_fails = [](const std::string& path, auto /*offset*/) {
-      return path.find("/000000000000-") != std::string::npos;
+    node.machine.disk.faults.read_fails = [&](const std::string& path, auto /*offset*/) {
+      return path.ends_with(".span") && path.find(name) != std::string::npos;
     };
     start(node);
+    ASSERT_EQ(store_of(node).stats().damaged_spans, 1);
   }
-  scheduler.run_for(5s);
+  scheduler.run_for(12s);
   for (Node& node : nodes) node.machine.disk.faults = {};
-  scheduler.run_for(2min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_read(nodes[0])), "can_read");
+  scheduler.run_for(20s);
+  write_for(5s);
+  for (Node& node : nodes) {
+    EXPECT_EQ(read(node), saved);
+    EXPECT_THAT(node.plant->alarms(), testing::IsEmpty());
+  }
 }
+
+INSTANTIATE_TEST_SUITE_P(Files, UnreadableEverywhere, testing::Values(0, 0.5, 1));
 
 // As after an upgrade from a release that kept none.
 TEST_F(Substation, KnownBugTwoFullDisksWithNoHeadroomStopQueries) {

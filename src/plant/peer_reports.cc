@@ -34,10 +34,14 @@ void PeerReports::broadcast(NodeReport own) {
   for (const NodeName& peer : peers_) environment_.transport.send(peer, kChannel, message);
 }
 
-const NodeReport* PeerReports::fresh(const NodeName& peer) const {
+const NodeReport* PeerReports::last(const NodeName& peer) const {
   const auto heard = heard_.find(peer);
-  if (heard == heard_.end() || !heard->second.report || silence(peer) > kFreshFor) return nullptr;
-  return &*heard->second.report;
+  return heard == heard_.end() || !heard->second.report ? nullptr : &*heard->second.report;
+}
+
+const NodeReport* PeerReports::fresh(const NodeName& peer) const {
+  const NodeReport* report = last(peer);
+  return report != nullptr && silence(peer) <= kFreshFor ? report : nullptr;
 }
 
 const NodeReport* PeerReports::current(const NodeName& peer) const {

@@ -59,7 +59,9 @@ class PeerReports {
 
   const std::vector<NodeName>& peers() const { return peers_; }
   void broadcast(NodeReport own);
-  // The newest report of `peer`, unless it has been silent for 3 s.
+  // The newest report of `peer` since this node started, if there is one.
+  const NodeReport* last(const NodeName& peer) const;
+  // The same, unless it has been silent for 3 s.
   const NodeReport* fresh(const NodeName& peer) const;
   // The same, if it is known to have been made in the last 3 s. A fresh one may have waited in a
   // socket while this node was frozen.

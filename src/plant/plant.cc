@@ -334,7 +334,6 @@ void Plant::keep_house() {
   count_evicted();
   evict_if_full();
   evict_if_beyond_repair();
-  watch_keepers();
   yield_if_evicted();
   replica_->reports().broadcast(own_report());
   environment_.runtime.after(PeerReports::kInterval, lifetime_.guard([this] { keep_house(); }));

@@ -145,7 +145,6 @@ class Plant final : private SenderHost {
   void evict_if_beyond_repair();
   bool has_evicted() const;
   void yield_if_evicted();
-  void watch_keepers();
 
   // plant_health.cc
   std::vector<Alarm> own_alarms() const;
@@ -171,13 +170,6 @@ class Plant final : private SenderHost {
   RegisterListener register_listener_;
   Duration leader_known_at_;
   Duration kept_most_at_;  // when no peer last kept more
-  // By peer: when it was last heard to keep no more than this node, and whether it then kept more
-  // for long. A peer that has not been heard since this node started is not here.
-  struct Keeping {
-    Duration level_at{};
-    bool keeps_more = false;
-  };
-  std::map<NodeName, Keeping> keepings_;
   std::optional<Duration> evicted_at_;
   Duration yield_at_ = Duration::min();
   std::deque<Range> evicting_needed_;    // what the link still needs, of the last files to go

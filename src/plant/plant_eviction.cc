@@ -172,29 +172,16 @@ std::vector<NodeName> Plant::peers_that_keep_more() const {
   return peers;
 }
 
-void Plant::watch_keepers() {
-  const Duration now = environment_.runtime.now();
-  const Position floor = replica_->store().floor().position;
-  for (const NodeName& peer : replica_->reports().peers()) {
-    const NodeReport* report = replica_->reports().fresh(peer);
-    if (report == nullptr) continue;
-    // One that is still copying the history says nothing yet of what it will keep.
-    const bool keeps_more = report->floor.position < floor && report->sealed >= floor;
-    Keeping& keeping = keepings_.try_emplace(peer, now - kYieldPatience).first->second;
-    if (!keeps_more) keeping.level_at = now;
-    keeping.keeps_more = now - keeping.level_at >= kYieldPatience;
-  }
-}
-
-// What the running nodes drop while a peer is down, that peer would have dropped too, unless it
-// kept more before.
+// A peer that is silent has at most what it last reported.
 Result<SnapshotPtr> Plant::guard_dropped(SnapshotPtr snapshot) const {
   if (!has_evicted()) return snapshot;
-  for (const NodeName& peer : replica_->reports().peers()) {
-    const auto keeping = keepings_.find(peer);
-    const NodeReport* report = replica_->reports().fresh(peer);
-    if (keeping == keepings_.end() ? report != nullptr : !keeping->second.keeps_more) continue;
-    if (report != nullptr && report->floor.position >= replica_->store().floor().position) continue;
+  const Position floor = replica_->store().floor().position;
+  const PeerReports& reports = replica_->reports();
+  for (const NodeName& peer : reports.peers()) {
+    if (const NodeReport* last = reports.last(peer); last && last->floor.position >= floor)
+      continue;
+    // One that is copying the history has nothing that joins on to this node's files.
+    if (const NodeReport* now = reports.fresh(peer); now && now->sealed < floor) continue;
     return snapshot->guarded(
         unavailable("a full disk has dropped rows here that {} may still have", peer),
         fmt::format("bring {} back", peer));

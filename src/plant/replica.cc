@@ -88,7 +88,7 @@ void Replica::start(Listener listener) {
     store_->approve_seals_with(std::bind_front(&SealAgreement::approve, &agreement_));
   }
   store_->start();
-  found_later_files_ = store_->stats().held_bytes > 0;
+  found_later_files_ = store_->stats().held_bytes > 0 || store_->stats().damaged_spans > 0;
   exchange_.attach(*store_, reports_.peers());
   offers_.listen([this](SpanMaker::Offer offer) {
     if (log_.role() == LogRole::follower) spans_.offer(std::move(offer));

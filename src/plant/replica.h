@@ -153,7 +153,7 @@ class Replica final : private ReplicatedLog::Application {
   bool paused_ = false;
   bool catching_up_ = false;  // from its first try until the state machine restarts
   bool catch_up_held_ = false;
-  bool found_later_files_ = false;  // behind a gap, at the start
+  bool found_later_files_ = false;  // behind a gap or unreadable, at the start
   uint64_t pulls_ = 0;
   std::optional<Duration>
       costly_since_;  // when a catch-up first passed over a peer that keeps less

@@ -94,7 +94,7 @@ Status SegmentFolder::recover_files(Recovered& recovered, NamesSeen* seen) {
         stored.ok() ? read_arrival(*stored, seen ? &seen->known : nullptr) : stored.status();
     if (is_damage(arrival.status())) {
       log::warning("{} is unreadable: {}", path, message_of(arrival.status()));
-      recovered.lost.push_back({path, name.range});
+      recovered.lost.push_back({path, name.range, is_bad_sector(arrival.status()), name.thinned});
       continue;
     }
     if (!arrival.ok()) return at(path, arrival.status());

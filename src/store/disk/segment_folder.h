@@ -19,6 +19,8 @@ struct Draft {
 struct LostFile {
   std::string path;
   Range range;
+  bool may_be_sound = false;  // the disk failed to read it
+  uint64_t thinned = 0;       // of its SpanFileName
 };
 
 struct Recovered {

@@ -12,6 +12,7 @@ constexpr Duration kRecheckAfter = 5s;
 void Scrub::advance(Duration elapsed) {
   const bool recheck = checks_running_ == 0 && context_.runtime.now() >= recheck_at_;
   check_suspects(recheck);
+  if (recheck) retry_lost();
   const Duration period = context_.options.scrub_period;
   if (period == 0ns || checks_running_ > 0) return;
 
@@ -46,6 +47,30 @@ void Scrub::check_suspects(bool recheck) {
         check(*ingester, entry.stored, verify);
       }
     }
+  }
+}
+
+// No peer may have a file that the disk failed to read at the start. It comes in as a copy would.
+void Scrub::retry_lost() {
+  for (const auto& ingester : history_.ingesters()) {
+    const auto lost = std::ranges::find_if(ingester->lost(), [&](const LostFile& file) {
+      return file.may_be_sound && file.range.after <= ingester->era().applied().position();
+    });
+    if (lost == ingester->lost().end()) continue;
+    ++checks_running_;
+    auto ended = lifetime_.guard([this](const Result<Verdict>& /*verdict*/) {
+      --checks_running_;
+      recheck_at_ = context_.runtime.now() + kRecheckAfter;
+    });
+    context_.runtime.offload(
+        context_.lanes.tidy,
+        [folder = ingester->folder(), path = lost->path] { return folder->copy_draft(path); },
+        lifetime_.guard([this, &ingester = *ingester, file = *lost,
+                         ended = std::move(ended)](Result<Draft> draft) mutable {
+          if (!draft.ok()) return ended(draft.status());
+          draft->thinned = file.thinned;
+          history_.offer(ingester, *draft, file.range, std::move(ended));
+        }));
   }
 }
 
