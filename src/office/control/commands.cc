@@ -232,7 +232,13 @@ class Planner {
     const std::string name = argument("source");
     std::optional<Successor> successor = successor_among(open);
     if (!successor) {
-      return refused("{} is neither halted nor forked, or no plant has been heard to follow", name);
+      const auto waits = [](const ReplicaReport* one) {
+        return one->chain.state >= ChainState::halted;
+      };
+      if (std::ranges::none_of(open, waits))
+        return refused("{} is neither halted nor forked", name);
+      return refused("no plant has been heard for {} to follow; try again when its files arrive",
+                     name);
     }
     if (successor->contested) {
       return refused(

@@ -71,6 +71,23 @@ TEST(Fork, AStrayCloneCanBeDismissed) {
   EXPECT_TRUE(snapshot->breaks().empty());
 }
 
+// The operator who repeats a ruling whose answer was lost must not be told that it is done.
+TEST(Fork, ARulingThatHasNoPlantToFollowSaysSo) {
+  World world({});
+  world.run_for(3s);
+  const auto refusal = [&] { return message_of(world.run("new-lineage", kRuling).status()); };
+  EXPECT_THAT(refusal(), testing::HasSubstr("neither halted nor forked"));
+  world.plant().stop();
+  TestPlant& rebuilt = world.start_plant("s01");
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  rebuilt.stop();
+  world.run_for(1s);
+  for (const NodeName& node : world.up()) world.restart(node);
+  ASSERT_TRUE(world.eventually([&] { return world.open_replicas() == 3; }));
+  world.run_for(3s);
+  EXPECT_THAT(refusal(), testing::StartsWith("no plant has been heard"));
+}
+
 // Leaves o1 cut off, with a history that o2 and o3 do not have.
 void split_histories(World& world) {
   world.run_for(3s);
