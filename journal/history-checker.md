@@ -486,7 +486,7 @@ The first run's logs show connections between living nodes timing out. Probably 
 
 - Runs last minutes: no 8-hour window, and no expiry or eviction at a plant. No rule requires that a
   retention erases anything, or that a dead node's chains move by themselves.
-- No clone, resumed snapshot, `dismiss-fork` or office backup.
+- No clone, resumed snapshot or `dismiss-fork`.
 - No `energy` or means of `trend`, and no retention that is confirmed. Other tests have them, but under no storm.
 - No rule reads `lag_basis` or an answer's notices, or bounds how long lag stays null before the clocks are right.
 - No rule holds a write's answer to its 4 s, or judges the answer to an upload. Nothing runs a node outside its certificate's validity.
@@ -495,4 +495,4 @@ The first run's logs show connections between living nodes timing out. Probably 
 - `incomplete` stops at a plant's first clock step.
 - `late` says something only where a chain's whole way is spared, as in seed 175104.
 - The checker cannot choose the replica that answers, so the last comparison may not read all three.
-- No sync fails but for want of space. Real machines have no operator who adds or replaces a node.
+- Real machines have no operator who adds or replaces a node.

@@ -40,6 +40,14 @@ def test_the_promises_hold_while_operators_work_in_a_storm(tmp_path):
     subprocess.run([*CHECKER, "check", run / "history.jsonl"], check=True)
 
 
+def test_each_backup_that_is_taken_in_a_storm_is_whole(tmp_path):
+    run = tmp_path / "run"
+    options = "--seed 3 --seconds 15 --longest 2 --rate 3000 --writers 2 --readers 1".split()
+    options += "--patience 120 --set budget.outage=300s --set budget.catch_up=5s".split()
+    subprocess.run([*CHECKER, "record", run, *options, "--also", "backups", "syncs"], check=True)
+    subprocess.run([*CHECKER, "check", run / "history.jsonl"], check=True)
+
+
 @contextlib.contextmanager
 def forgetful_node():
     """Closes each connection after one answer. Also yields a way to have a client ask once."""
@@ -166,6 +174,7 @@ def sound_history():
     events = {f"write {index}": event for index, event in enumerate(ORDER)} | {
         "early": read("office", 2.5, 10, ORDER[:2]) | {"complete_through": 104},
         "middle": read("office", 7, 20, ORDER[:4]),
+        "backup": read("backup", 7.5, 20, ORDER[:4]),
         "plant": read("plant", 8, 20, ORDER[:4]),
         "late": read("office", 60, 40, ORDER),
         "final": read("office", 71, 50, ORDER),
@@ -213,6 +222,7 @@ DOCTORED = {
     "two histories": ("diverged", "plant", read("plant", 4, 20, [A1, B1, A2, UNKNOWN])),
     "two states at one position": ("position", "early", {"position": 20}),
     "a shorter prefix": ("backward", "early", {"start": 7.6, "end": 7.7}),
+    "a backup that is too old": ("backward", "backup", read("backup", 7.5, 10, ORDER[:2])),
     "a lower position": ("backward", "final", {"position": 39}),
     "a stale plant read": ("stale", "plant", read("plant", 6.5, 15, ORDER[:3])),
     "a saved write lost": ("lost", "final", read("office", 71, 45, ORDER[:5])),

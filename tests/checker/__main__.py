@@ -78,6 +78,8 @@ def parse_arguments() -> argparse.Namespace:
             parser.error("one-landing needs uploads to a node that stays: not moves or folders")
         if "retention" in also and {"enrol", "catch-ups"} & also:
             parser.error("a chain with no rows takes any retention: not with enrol or catch-ups")
+        if "backups" in also and ({"enrol", "moves", "restore"} & also or options.fill):
+            parser.error("backups go back on the same office: no enrol, moves, restore or --fill")
         if options.history and "catch-ups" not in also:
             parser.error("--history needs --also catch-ups")
     return options

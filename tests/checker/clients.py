@@ -131,13 +131,18 @@ def shown_by(rows: list[Any]) -> Event:
     return shown
 
 
-def read_once(roamer: Roamer, source: str, side: str, record: Recorder) -> bool:
+def ask_query(roamer: Roamer, source: str) -> Event:
     event, response = roamer.ask("POST", "/sql", QUERY.format(source))
     if response:
         answer = response.json()
         event |= shown_by(answer["rows"]) | {"position": position_in(answer, source)}
+    return event
+
+
+def read_once(roamer: Roamer, source: str, side: str, record: Recorder) -> bool:
+    event = ask_query(roamer, source)
     record.add("read", source=source, side=side, **event)
-    return response is not None
+    return bool(event["status"] == 200)
 
 
 def reader(nodes: list[Node], side: str) -> Callable[..., None]:

@@ -3,6 +3,7 @@
 from functools import partial
 
 from checker import catch_ups, disasters
+from checker.backups import Backups
 from checker.faults import FOLDER_FAULTS, SCRUB_PERIOD_S, ClusterStorm, LinkStorm, Storm
 from checker.history import Recorder
 from checker.operators import Desk, OfficeOperator, PlantOperator
@@ -25,6 +26,8 @@ ON_ONE_MACHINE = {
     "keys": "signing keys are rotated",
     "replace": "plant nodes are destroyed, and replaced at other addresses",
     "restore": "in the end s01 is restored from a backup, and gets a new lineage",
+    "backups": "the office is backed up again and again, and in the end each is restored and read",
+    "syncs": "a node's syncs fail",
     "rot": "bits flip in stored files",
     "folders": "the diode takes files from a folder, and puts them in one",
     "one-landing": "each diode delivers to one office node, and knows no other",
@@ -89,6 +92,10 @@ def write_script(
         script.in_storm.append(partial(disasters.back_up_plant, storms["s01"], plan.seconds))
         script.restore = partial(disasters.restore_plant, first, storms["s01"])
         script.rule = partial(disasters.follow_new_lineage, "s01", office, plan.chance("ruling"))
+    if "backups" in also:
+        backups, chance = Backups(cluster, office, storms["office"]), plan.chance("backups")
+        script.clients.append(backups.take)
+        script.read_backups = partial(backups.read_each, chance=chance)
     if "postgresql" in also:
         from checker import postgresql  # the only part that needs more than the standard library
 
@@ -99,6 +106,8 @@ def write_script(
             storm.further_kinds += ["rot", "rot", "damage", "damage"]
         if isinstance(storm, ClusterStorm) and "retention" in also:
             storm.further_kinds += ["mistype_all"] * 2
+        if isinstance(storm, ClusterStorm) and "syncs" in also:
+            storm.further_kinds += ["fail_syncs"] * 3
         if isinstance(storm, LinkStorm) and "folders" in also:
             storm.faults += FOLDER_FAULTS
     return script

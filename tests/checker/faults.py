@@ -275,6 +275,11 @@ class ClusterStorm(Storm):
         yield f"damage {node} {damaged.relative_to(node.data)}" if damaged else f"restart {node}"
 
     @contextlib.contextmanager
+    def fail_syncs(self, node: Node) -> Fault:
+        with self.machines.failing_syncs(node):
+            yield f"fail_syncs {node}"
+
+    @contextlib.contextmanager
     def clock(self, node: Node) -> Fault:
         offset_s = self.chance.choice([-1, 1]) * self.chance.choice([3, 90, 7200, 400 * 86400])
         self.machines.set_clock(node, offset_s)

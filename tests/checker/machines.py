@@ -63,7 +63,8 @@ class Machines:
         self._plant_hosts = [list(itertools.islice(self._hosts, 4)) for _ in range(substations)]
         self._data, self._late, self._settings = folder / "data", late, settings
         self.cluster = self._write_sites(folder)
-        self._clock_library = preloadable(Path(__file__).with_name("wrong_clock.c"), folder)
+        sources = map(Path(__file__).with_name, ("wrong_clock.c", "failing_syncs.c"))
+        self._libraries = " ".join(str(preloadable(source, folder)) for source in sources)
 
     def _write_sites(self, folder: Path) -> Cluster:
         office = ",".join(self._office_hosts)
@@ -202,8 +203,15 @@ class Machines:
         _batch(["tc"], [f"qdisc delete {port} root"])
 
     def start(self, node: Node, *arguments: str) -> None:
-        clock = {"LD_PRELOAD": str(self._clock_library), "WRONG_CLOCK": str(node.folder / "clock")}
-        node.start(*arguments, wait=False, env=clock)
+        env = {"LD_PRELOAD": self._libraries, "WRONG_CLOCK": str(node.folder / "clock")}
+        env["FAILING_SYNCS"] = str(node.folder / "syncs-fail")
+        node.start(*arguments, wait=False, env=env)
+
+    @contextlib.contextmanager
+    def failing_syncs(self, node: Node) -> Iterator[None]:
+        (node.folder / "syncs-fail").touch()
+        yield
+        (node.folder / "syncs-fail").unlink()
 
     def set_clock(self, node: Node, offset_s: int) -> None:
         """Steps its wall clock, for good."""

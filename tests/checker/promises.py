@@ -116,7 +116,8 @@ def never_shorter(
 
 def never_backward(reads: list[Event], measure: Measure) -> Iterator[Violation]:
     office = [read for read in reads if read["side"] == "office"]
-    yield from never_shorter(office, office, measure)
+    backups = [read for read in reads if read["side"] == "backup"]
+    yield from never_shorter(office, office + backups, measure)
     yield from never_shorter(reads, [read for read in reads if read["side"] == "plant"], measure)
 
 

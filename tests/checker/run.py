@@ -45,6 +45,7 @@ class Script:
     blind: list[Substation] = field(default_factory=list)  # whose links are dead at the start
     restore: Callable[[Recorder], None] | None = None  # the first plant, after the last read
     rule: Callable[[], None] | None = None  # on the fork that follows
+    read_backups: Callable[[Recorder], None] | None = None  # in the place of the office, at last
 
 
 @contextlib.contextmanager
@@ -237,6 +238,8 @@ def record_run(cluster: Cluster, script: Script, plan: Plan, record: Recorder) -
         for load in loads:
             load.stop()
         record_the_end(loads)
+    if script.read_backups:
+        script.read_backups(record)
     if script.restore:
         restored = cluster.substations[0]
         script.restore(record)
