@@ -13,6 +13,9 @@ The clock also rests while the outbox fails beside a full disk, which it may be 
 
 That test also upgraded a plant in mid-stall, and writes waited for a whole new budget. With no note to start from, the clock now counts one seal's length for each file that has not left.
 
+A plant that is upgraded with two disks already full has no `headroom` to give back. No fix is possible there while all its files are young: a query needs a leader, a leader needs a vote and an entry on two disks,
+and the only bytes that could be freed are saved samples that the link has not had its chance to carry. `Substation.KnownBugTwoFullDisksWithNoHeadroomStopQueries` shows it.
+
 **Cost:** 16 MiB of each disk. Writes stop up to 256 MiB earlier. A full disk frees its first file after 8 h 30 min of sending, not 8 h 20 min of any time. A program that also takes the headroom still stops the plant, but no file ages meanwhile.
 
 **Test:** `FullDisk.TimeWithoutALeaderCountsAgainstNoFile` and the four after it; `test_a_plant_with_full_disks_refuses_writes_and_goes_on_answering`.

@@ -8,8 +8,8 @@
 
 #include <map>
 
-#include "base/environment.h"
 #include "base/ordinal.h"
+#include "plant/note_file.h"
 
 namespace weir {
 
@@ -34,10 +34,8 @@ class PeerAddresses {
     std::string configured_url;
   };
 
-  void save();
-
   Environment environment_;
-  std::string path_;
+  NoteFile<std::map<NodeName, Learned>> file_;
   std::map<NodeName, std::string> configured_;
   std::map<NodeName, std::string> in_use_;
   std::map<NodeName, Learned> learned_;

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "base/environment.h"
+#include "plant/note_file.h"
 
 namespace weir {
 
@@ -28,10 +28,8 @@ class Unaudited {
   void save(Task saved);
 
  private:
-  Environment environment_;
-  std::string path_;
+  NoteFile<std::vector<Command>> file_;
   std::vector<Command> commands_;
-  Lifetime lifetime_;
 };
 
 }  // namespace weir
