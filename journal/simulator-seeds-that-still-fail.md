@@ -14,4 +14,4 @@ Any change gives a seed another course, so these have no test of their own.
 
 Seed 115 failed with "the plant does not take writes again", though it took them. Full disks had made two nodes drop old files, and two of those then rotted on the third, behind a sound one.
 The check wanted a read of everything from each node, which can only be refused there. Dropping the sound files too, as 0.2.0 did, would destroy last copies that the office may still ask for.
-So the check now takes a saved write and a refusal for damage from a node whose every damaged file is such a last copy, and a whole read from all others. [That refusal is right](damaged-last-copy-was-promised.md).
+So the check now takes a saved write, a refusal for damage and a full read of the later requests from a node whose every damaged file is such a last copy, and a whole read from all others. [That refusal is right](damaged-last-copy-was-promised.md).

@@ -69,6 +69,7 @@ Status Ledger::covers(const View& view, Duration time, const Origin& origin) con
     }
   }
   for (const auto& [id, request] : requests_) {
+    if (id < origin.first) continue;
     if (request.saved_at < time && request.submitted_at > resumed && !view.requests.contains(id)) {
       return violation("saved request {} is missing at position {}", id, view.position);
     }

@@ -46,6 +46,7 @@ struct Origin {
   std::set<Cell> overruled;  // if the break has a doubt: what `base` changed after the parting
   // If known: all requests up to the end of that doubt. No later one may rank below `base`.
   std::optional<std::set<RequestId>> within_doubt;
+  RequestId first = 0;  // earlier requests were not read
 };
 
 // A request takes its place in the history within this long, or never (docs/guarantees.md).
@@ -61,6 +62,7 @@ class Ledger {
   // what the other went on to write.
   void doubt_since(Duration time);
   Duration parted_at() const { return parted_at_; }
+  RequestId newest() const { return requests_.empty() ? 0 : requests_.rbegin()->first; }
   // The cells of the requests in `view` that had no answer by `time`.
   std::set<Cell> touched_since(Duration time, const View& view) const;
 

@@ -239,10 +239,13 @@ void Substation::read(Node& node, Callback<const View&> seen) {
   node.plant->read([this, &node, began = run_.now(),
                     seen = std::move(seen)](const Result<SnapshotPtr>& snapshot) mutable {
     if (!snapshot.ok()) return;
+    newest_request_by_.emplace((*snapshot)->position(), ledger_.newest());
     const Position floor = node.plant->replica().store().floor().position;
     const Result<View> view = view_of(**snapshot, floor);
     if (absl::IsDataLoss(view.status()) && site_.has_rot(node)) {
-      refused_for_damage_ = &node;
+      if (has_rotten_last_copy(node) && read_above_damage(node, **snapshot, began)) {
+        refused_for_damage_ = &node;
+      }
       return run_.mark("damage refused");
     }
     if (!view.ok()) return run_.require(at(node.name(), view.status()));
@@ -274,6 +277,21 @@ bool Substation::has_rotten_last_copy(const Node& node) const {
   };
   return !damage.empty() && damage.size() == store.stats().damaged_spans &&
          damage.front().after > store.floor().position && std::ranges::all_of(damage, is_last_copy);
+}
+
+// Whether a read of the requests that are too new to be in a damaged file gives any. It must lack
+// none that was saved.
+bool Substation::read_above_damage(const Node& node, const Snapshot& snapshot, Duration began) {
+  const Position damage_end = node.plant->replica().store().proved_damage().back().last;
+  const auto by_then = newest_request_by_.lower_bound(damage_end);
+  if (by_then == newest_request_by_.end()) return false;
+  const RequestId first = by_then->second + 1;
+  const Result<View> view = view_of(snapshot, damage_end, first);
+  if (!view.ok()) run_.note("{}: above the damage: {}", node.name(), message_of(view.status()));
+  if (!view.ok() || view->requests.empty()) return false;
+  run_.mark("plant read above damage");
+  run_.require(at(node.name() + ": P1", ledger_.covers(*view, began, {.first = first})));
+  return true;
 }
 
 std::optional<View> Substation::settle(Duration limit) {

@@ -56,6 +56,7 @@ class Substation {
   void erase(Node& node);
   void submit(Node& node, RequestId id, Effects effects, SharedBytes entry, Callback<> saved);
   bool has_rotten_last_copy(const Node& node) const;
+  bool read_above_damage(const Node& node, const Snapshot& snapshot, Duration began);
   void read(Node& node, Callback<const View&> seen);
 
   Run& run_;
@@ -72,8 +73,9 @@ class Substation {
   std::vector<std::unique_ptr<Node>> nodes_;
   Ledger ledger_;
   std::shared_ptr<int> awaited_ = std::make_shared<int>();  // each open request holds a share
-  std::map<Position, Views> views_;           // by the floor of the node that showed them
-  const Node* refused_for_damage_ = nullptr;  // the last to refuse a read so
+  std::map<Position, Views> views_;                  // by the floor of the node that showed them
+  const Node* refused_for_damage_ = nullptr;         // the last to refuse only what has rotted
+  std::map<Position, RequestId> newest_request_by_;  // no later one is in the history up to there
   Lifetime retries_;
   Lifetime lifetime_;
 };

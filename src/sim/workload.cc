@@ -79,9 +79,11 @@ std::pair<Act, Effects> random_deletion(Run& run, RequestId id, const Catalog& c
   return {act, effects};
 }
 
-Result<View> view_of(const Snapshot& snapshot, Position floor) {
+Result<View> view_of(const Snapshot& snapshot, Position floor, RequestId first) {
   View view{.position = snapshot.position()};
-  const std::unique_ptr<Scan> scan = snapshot.scan(everything(snapshot));
+  Selection selection = everything(snapshot);
+  if (first > 0) selection.from_ns = static_cast<int64_t>(first);
+  const std::unique_ptr<Scan> scan = snapshot.scan(selection);
   for (Rows rows;;) {
     WEIR_ASSIGN(const bool more, scan->next(rows));
     if (!more) break;
@@ -101,7 +103,8 @@ Result<View> view_of(const Snapshot& snapshot, Position floor) {
   }
   for (const AuditEvent& event : snapshot.audit()) {
     if (event.action != "delete" || event.position <= floor) continue;
-    if (view.requests.insert(std::stoull(event.detail)).second) continue;
+    const RequestId id = std::stoull(event.detail);
+    if (id < first || view.requests.insert(id).second) continue;
     return violation("P5: deletion {} is shown twice", event.detail);
   }
   return view;

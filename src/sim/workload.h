@@ -20,7 +20,8 @@ std::string lines_of(RequestId id, const Effects& effects);
 std::pair<Act, Effects> random_deletion(Run& run, RequestId id, const Catalog& catalog);
 
 // `corrupt` if the snapshot's files are damaged; a violation if it shows a cell twice. The traces
-// of deletions never expire, so those up to `floor` are left out here.
-Result<View> view_of(const Snapshot& snapshot, Position floor = {});
+// of deletions never expire, so those up to `floor` are left out here. With `first`, only the times
+// from there on are read, which gives the traces of that request and of later ones.
+Result<View> view_of(const Snapshot& snapshot, Position floor = {}, RequestId first = 0);
 
 }  // namespace weir::sim
