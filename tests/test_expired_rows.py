@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 from test_store import SMALL_BUDGET, admin, span_files
 from test_upgrade import upgrade
 
@@ -78,7 +79,18 @@ def test_a_whole_restore_shows_no_row_that_has_expired(start_cluster, tmp_path):
     assert_refused_until_confirmed(cluster)
 
 
-def test_a_mark_outlives_a_rule_that_matched_nothing(start_cluster):
+def test_the_rows_of_an_idle_plant_expire_at_the_office(start_cluster):
+    cluster = start_cluster(settings=SMALL_BUDGET | {"office.retention": "20s"})
+    plant = cluster.substations[0]
+    plant.write("old v=1 1")
+    cluster.wait_for_rows(OLD, [[1]])
+    # An idle plant tells the time once a minute at most.
+    wait_until(lambda: cluster.rows(OLD) == [], "expiry", 150)
+
+
+# The first takes effect at once. The second shortens the rest, and so waits to be confirmed.
+@pytest.mark.parametrize("later, state", [("0", "for ever. No change"), ("10y", "--confirm")])
+def test_a_mark_outlives_a_rule_that_matched_nothing(start_cluster, later, state):
     cluster = start_cluster(settings=SMALL_BUDGET | {"office.retention": "debug*=4s"})
     plant = cluster.substations[0]
     plant.write("meter v=1")
@@ -90,9 +102,9 @@ def test_a_mark_outlives_a_rule_that_matched_nothing(start_cluster):
     for node in cluster.office:
         node.kill()
     for node in cluster.office:
-        node.start("--set", "office.retention=0")
+        node.start("--set", f"office.retention={later}")
     for node in cluster.replicas():
-        wait_until(lambda: "for ever. No change is waiting" in admin(node, "retention", "s01"))
+        wait_until(lambda: state in admin(node, "retention", "s01"))
     assert cluster.rows(query) == [[1]]
 
 
@@ -113,8 +125,9 @@ def test_a_first_release_mark_is_refused_for_an_erased_forecast(start_cluster):
         wait_until(lambda: has_erased(node), "expiry")
     upgrade(cluster.office)
     cluster.wait_current(plant)
-    confirm(cluster)
     query = f"SELECT value FROM read_samples(as_of := '{mark}') WHERE time_ns >= {next_month_ns}"
+    assert verdict(cluster.office[0], query).status == 409
+    confirm(cluster)
     answer = verdict(cluster.office[0], query)
     assert answer.status == 409 and "0.1.0 did not note" in answer.text, answer.text
     assert cluster.rows(query + " AND key = 'meter'") == [[2]]

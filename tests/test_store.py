@@ -250,7 +250,10 @@ def test_a_typo_made_with_the_upgrade_erases_nothing_when_it_comes_due(start_clu
     assert [count_on(node) for node in nodes] == [100] * 3
 
 
-def test_a_released_store_keeps_its_lineage_break_and_its_retention(start_cluster, tmp_path):
+@pytest.mark.parametrize("erased", [False, True], ids=["at once", "once erased"])
+def test_a_released_store_keeps_its_lineage_break_and_its_retention(
+    start_cluster, tmp_path, erased
+):
     rule = {"office.retention": "old *=3s"}
     cluster = start_cluster(settings=SMALL_BUDGET | rule, binary=FIRST.program)
     plant, office = cluster.substations[0], cluster.office[0]
@@ -272,13 +275,21 @@ def test_a_released_store_keeps_its_lineage_break_and_its_retention(start_cluste
     query = "SELECT value FROM samples WHERE key IN ('old', 'm') ORDER BY time"
     wait_until(lambda: plant.write("clock v=1") or cluster.rows(query) == [[110], [2]], "expiry")
 
-    # The row may be only hidden, and nothing then shows that the rule is the old one.
+    def has_erased(node):
+        plant.write("clock v=1")
+        files = span_files(node)
+        return files and not any(path.name.endswith("-0.span") for path in files)
+
+    for node in cluster.replicas() if erased else []:
+        wait_until(lambda: has_erased(node), f"thinned files on {node}")
+
     upgrade(cluster.office)
     answer = wait_until(lambda: (answer := office.post("/sql", query)).status != 503 and answer)
-    if answer.status == 200:
-        assert answer.json()["rows"] == [[110], [2]]
+    if erased or answer.status == 200:
+        assert answer.ok().json()["rows"] == [[110], [2]]
     else:
-        assert "weir retention s01" in answer.text
+        # The row was only hidden, and nothing then shows that the rule is the old one.
+        assert answer.status == 409 and "weir retention s01" in answer.text
     assert cluster.rows(query.replace("'old', ", "")) == [[110], [2]]
     assert cluster.rows("SELECT new_value FROM corrections WHERE key = 'm'") == [[110]]
     assert "to 'old *' 3s, the rest for ever" in admin(office, "retention", "s01", "--confirm")
