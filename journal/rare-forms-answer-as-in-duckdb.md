@@ -1,14 +1,24 @@
-# A few rare forms answer as in DuckDB
+# A few rare forms answered as in DuckDB
 
-Found by an independent test of clients, and confirmed against PostgreSQL 15 where that has the form. They are open: no fix has been tried.
+Found by an independent test of clients, and confirmed against PostgreSQL 15 where that has the form. 0.2.0 has them all. Reading DuckDB's source for each showed the kin in the second column.
 
-| Form | Answer | Cause |
-|---|---|---|
-| `round(145 / 1000.0, 2)` | 0.14 | a quotient is a double, and the nearest one lies below the half |
-| `median` of an even number of intervals | the lower of the middle two | DuckDB does not interpolate them |
-| `'0.123456789 hours'` | 3 ms short | it reads six decimals of a unit |
-| an instant less `'1 day 1 hour'`, across a change of the clocks | an hour from PostgreSQL's | it takes the hours off before the days |
-| `x <> ALL(list)` for a list that is NULL | true | it takes that for an empty list |
-| `count(b)` and `b IS NULL` of an outer join's whole row | as if the row were there | it makes a struct of the NULL columns |
+| Form | Its kin | Cause | Fix |
+|---|---|---|---|
+| `round(145 / 1000.0, 2)` gave 0.14 | `trunc(0.29, 2)` of a float gave 0.28, and `round_even` missed halves | DuckDB multiplies by a power of ten | `engine/rounding.cc` goes by the fewest digits that read back the same, as a cast to a decimal does |
+| `median` of two intervals gave the shorter | | it does not interpolate them | a median of Weir's own |
+| `'0.123456789 hours'` was 3 ms short | `'2 hours -00:30'` was negative, `'01:30:00 ago'` positive, and `'0.05 months'` one day | its reading of texts | `tables/length_text.cc` reads them as PostgreSQL does |
+| an instant less `'1 day 1 hour'` was an hour off across a change of the clocks | a day that ended in the repeated hour ended in its first run; series of instants | it takes hours off before days, and leaves the choice of run to ICU | months, days and the rest are added in turn, through the same cast that reads a local time |
+| `x <> ALL(list)` was true for a list that is NULL | `NOT x = ANY(list)` | its parser unnests the list | such a list counts as one NULL |
+| `count(b)` and `b IS NULL` saw a row that an outer join had not found | `count(b.*)`, `(x, y) IS NULL`, and over PostgreSQL `FROM unnest(...) x` | it makes a struct of the NULL columns, and its parser takes `count(b.*)` for `count(*)` | the table's rows get a further column that is true, and the struct is NULL without it |
 
-**Test.** `test_a_rare_form_answers_as_in_sql` in `tests/test_known_bugs_of_sql.py` is expected to fail.
+## What failed on the way
+
+- Taking a row whose columns are all NULL for a missing one would miscount a real row of NULLs, hence the further column.
+- `count(b.*)` was first spelt with `COLUMNS`, which DuckDB refuses in `HAVING`, and twice in one expression.
+- A column without a name is named by its expression, so mending the expression renamed it. The comparison with a plain DuckDB showed that, and such columns now get their old names first.
+- Refusing a series that goes back by days and hours left the repeated hour, so Weir makes series of instants itself.
+
+**Cost.** `round(1.005::float, 2)` is now 1.01. Beside an outer join, a whole row is refused inside a subquery or after its columns were grouped, and so is `count(b.*)` if a column is named `b` too.
+A median of intervals over a moving window takes time by the window's size.
+
+**Tests.** In `tests/test_postgresql_differential.py`, the five from `test_quotients_are_rounded_by_their_digits` on; in `tests/test_postgresql_forms.py`, `test_a_form_that_postgresql_lacks` and the two after it.

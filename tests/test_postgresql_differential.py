@@ -131,6 +131,77 @@ def test_numbers(compare):
     compare(cases)
 
 
+def test_quotients_are_rounded_by_their_digits(compare):
+    dice = random.Random(SEED)
+    forms = [
+        f"{dice.choice(['round', 'trunc'])}({dice.randint(-3000, 3000) * 5} / "
+        f"{10 ** dice.randint(1, 4)}.0, {dice.randint(-1, 3)})"
+        for _ in range(600)
+    ]
+    compare([("SELECT round(145 / 1000.0, 2), trunc(29 / 100.0, 2)",)])
+    compare([(f"SELECT {form}",) for form in forms])
+
+
+@pytest.mark.parametrize("zone", ZONES)
+def test_adding_a_length_across_a_change_of_the_clocks(compare, zone):
+    dice = random.Random(SEED)
+    forms = [
+        "{t} + {i}, {i} + {t}",
+        "{t} - -{i}",
+        "g FROM generate_series({t}, {t} + 3 * {i}, {i}) g",
+        "generate_series({t}, {t} + 3 * {i}, {i})",
+    ]
+    cases = []
+    for _ in range(150):
+        form = dice.choice(forms)
+        days, hours = dice.choice([1, -1, 2, -2]), dice.choice([0, 0, 1, 2])
+        hours *= days // abs(days) if "series" in form else dice.choice([1, -1])
+        months = 0 if "series" in form else dice.choice([0, 0, 1, -1])
+        time = datetime.datetime.fromisoformat(dice.choice(CHANGES))
+        time += datetime.timedelta(days=-days - 30 * months, minutes=dice.randrange(-120, 120, 15))
+        length = f"interval '{months} months {days} days {hours} hours'"
+        cases.append(("SELECT " + form.format(t=f"timestamptz '{time}Z'", i=length),))
+    compare(cases, zone)
+
+
+def test_lengths_as_texts(compare):
+    dice = random.Random(SEED)
+    units = ["years", "months", "weeks", "days", "hours", "minutes", "seconds"]
+    texts = ["0.123456789 hours", "2 hours -00:30", "01:30:00 ago", "10:00:00 2 days"]
+    for _ in range(300):
+        parts = [
+            f"{dice.choice(['', '-', '+'])}{dice.randint(0, 40)}"
+            f"{dice.choice(['', '.05', '.99', '.3333333', '.123456789'])} {unit}"
+            for unit in dice.sample(units, dice.randint(1, 3))
+        ]
+        texts.append(" ".join(parts) + dice.choice(["", "", " ago"]))
+    compare([(f"SELECT timestamp '2024-01-31' + interval '{text}'",) for text in texts])
+
+
+def test_a_list_that_is_null(compare):
+    rows = "(VALUES (1, ARRAY[1, 2]), (2, NULL), (3, ARRAY[]::int[]), (4, ARRAY[NULL, 5])) v(n, l)"
+    tests = [f"n {test}({of})" for test in ("= ANY", "<> ALL", "< ALL") for of in ("l", "NULL")]
+    tests += ["n <> ALL(SELECT unnest(l))", "n <> ALL(ARRAY[1, 2])"]
+    cases = [(f"SELECT {test} FROM {rows} ORDER BY n",) for test in tests]
+    cases += [(f"SELECT n FROM {rows} WHERE {test} ORDER BY n",) for test in tests]
+    compare([*cases, (f"SELECT n FROM {rows} WHERE n <> ALL(%s::int[])", None)])
+
+
+@pytest.mark.parametrize("kind", ["LEFT", "RIGHT", "FULL", "INNER"])
+def test_the_whole_row_of_an_outer_join(compare, kind):
+    join = f"FROM (VALUES (1), (2)) a(n) {kind} JOIN (VALUES (1, 2), (5, 5)) b(k, m) ON n = k"
+    forms = [
+        f"count(a), count(b), count(DISTINCT b), count(a.*) + 10 * count(b.*) {join}",
+        f"n, b IS NULL, a IS NOT NULL, row_to_json(b) IS NULL, count(b) OVER () {join} ORDER BY n",
+        f"n {join} GROUP BY n HAVING count(b.*) = 0",
+        f"count(b) FROM (SELECT b {join} GROUP BY b) g",
+        f"count(c) {join} LEFT JOIN (SELECT NULL::int) c(z) ON b IS NULL",
+        f"(n, m) IS NULL, (n, m) IS NOT NULL, (k, m) IS NULL {join} ORDER BY n",
+        "count(b) FROM (VALUES (1), (2)) a(n) LEFT JOIN LATERAL (SELECT 7 WHERE n > 1) b ON true",
+    ]
+    compare([(f"SELECT {form}",) for form in forms])
+
+
 @pytest.mark.parametrize("zone", ZONES)
 def test_times(compare, zone):
     dice = random.Random(SEED)
@@ -269,6 +340,7 @@ def test_other_forms(compare):
             ("SELECT generate_series(1, 3)",),
             ("WITH g AS (SELECT generate_series(1, 3) * 2 AS n) SELECT sum(n) FROM g",),
             ("SELECT t FROM generate_series(1, 3) t",),
+            ("SELECT t::text FROM unnest(ARRAY[1, 2]) t",),
             (r"SELECT '\x00ff41'::bytea",),
             ("SELECT current_setting(%s::varchar), current_setting('nothing', true)", "TimeZone"),
             ("SELECT count(*) FROM pg_enum",),

@@ -141,3 +141,53 @@ def test_a_cast_parameter_is_described_as_it_runs(shared_cluster, form, paramete
             await connection.close()
 
     assert asyncio.run(ask()) == answer
+
+
+JOIN = "FROM (VALUES (1), (2)) a(n) LEFT JOIN (VALUES (1, 2)) b(n, m) USING (n)"
+HOURS = "FROM (VALUES (1), (2), (NULL), (4), (8)) v(n)"
+
+
+@pytest.mark.parametrize(
+    "form, answer",
+    [
+        ("round(0.145::real, 2)", "0.15"),
+        ("round_even(1015 / 1000.0, 2)", "1.02"),
+        ("roundbankers(1.005, 2)", "1.0"),
+        ("[round(x, 500), round(x, -500)] FROM (SELECT 1.5::float) v(x)", "[1.5, 0.0]"),
+        ("round('inf'::float, 2)", "inf"),
+        (f"median(to_hours(n)) {HOURS}", "03:00:00"),
+        (f"median(to_days(n)) {HOURS} WHERE n < 3", "1 day 12:00:00"),
+        (
+            f"median(to_hours(n)) OVER (ORDER BY n ROWS 1 PRECEDING) {HOURS} LIMIT 1 OFFSET 2",
+            "03:00:00",
+        ),
+        ("list_median([interval '1 day -1 hour', interval '22 hours'])", "22:30:00"),
+        (f"count(struct_pack(*COLUMNS('m'))) {JOIN}", "2"),
+        (f"* FROM query('SELECT count(b.*) {JOIN}')", "1"),
+        ("x.unnest FROM unnest([7]) x", "7"),
+    ],
+)
+def test_a_form_that_postgresql_lacks(session, form, answer):
+    assert session.execute(f"SELECT x::text FROM (SELECT {form}) t(x)").fetchone()[0] == answer
+
+
+@pytest.mark.parametrize(
+    "form, cause",
+    [
+        (f"(SELECT b IS NULL) {JOIN}", "name its columns"),
+        (f"count(m.*) {JOIN.replace(' b(', ' m(')}", "give the table another"),
+        ("interval '1:30.5'", "not a length of time"),
+        ("now() AT TIME ZONE '+02'", "not an offset"),
+    ],
+)
+def test_an_unclear_form_is_refused(session, form, cause):
+    with pytest.raises(psycopg.Error, match=cause):
+        session.execute(f"SELECT {form}")
+
+
+def test_a_rewritten_column_keeps_its_name(session):
+    columns = session.execute("SELECT 1 = ANY(NULL), (1, 2) IS NULL").description
+    assert [column.name for column in columns] == [
+        "(1 = ANY(SELECT unnest(NULL)))",
+        '(main."row"(1, 2) IS NULL)',
+    ]

@@ -7,7 +7,7 @@
 #include <duckdb/parser/expression/list.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 
-#include "sql/engine/intervals.h"
+#include "sql/engine/length_aggregates.h"
 #include "sql/pushdown/partial_aggregates.h"
 #include "sql/tables/expressions.h"
 #include "sql/tables/parse_tree.h"
@@ -109,7 +109,11 @@ void mend_aggregates(DatabaseInstance& database) {
   AggregateFunction& median = overloads_of(database, "median").front();
   static const bind_aggregate_function_t kBindMedian = median.bind;
   median.bind = [](ClientContext& context, AggregateFunction& function,
-                   vector<unique_ptr<Expression>>& arguments) {
+                   vector<unique_ptr<Expression>>& arguments) -> unique_ptr<FunctionData> {
+    if (arguments[0]->return_type == LogicalType::INTERVAL) {
+      function = median_of_intervals();
+      return nullptr;
+    }
     if (arguments[0]->return_type.id() == LogicalTypeId::DECIMAL) {
       arguments[0] =
           BoundCastExpression::AddCastToType(context, std::move(arguments[0]), LogicalType::DOUBLE);

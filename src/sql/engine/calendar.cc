@@ -5,6 +5,7 @@
 
 #include "sql/engine/overloads.h"
 #include "sql/tables/expressions.h"
+#include "sql/tables/filters.h"
 #include "sql/tables/time_text.h"
 
 namespace weir {
@@ -79,6 +80,59 @@ std::vector<int64_t> count_hours(ClientContext& context, DataChunk& arguments) {
   return counts;
 }
 
+// Moves each instant by the months or the days of its length, as the local calendar has them.
+void move_dates(ClientContext& context, std::span<timestamp_t> instants,
+                std::span<const interval_t> lengths, int32_t interval_t::* unit) {
+  std::vector<size_t> rows;
+  for (size_t row = 0; row < lengths.size(); ++row) {
+    if (lengths[row].*unit != 0) rows.push_back(row);
+  }
+  if (rows.empty()) return;
+  Vector moved(LogicalType::TIMESTAMP_TZ, rows.size());
+  Vector clocks(LogicalType::TIMESTAMP, rows.size());
+  for (size_t at = 0; at < rows.size(); ++at) {
+    FlatVector::GetData<timestamp_t>(moved)[at] = instants[rows[at]];
+  }
+  VectorOperations::Cast(context, moved, clocks, rows.size());
+  for (size_t at = 0; at < rows.size(); ++at) {
+    interval_t step{};
+    step.*unit = lengths[rows[at]].*unit;
+    timestamp_t& clock = FlatVector::GetData<timestamp_t>(clocks)[at];
+    clock = Interval::Add(clock, step);
+  }
+  VectorOperations::Cast(context, clocks, moved, rows.size());
+  for (size_t at = 0; at < rows.size(); ++at) {
+    instants[rows[at]] = FlatVector::GetData<timestamp_t>(moved)[at];
+  }
+}
+
+interval_t negated(interval_t length) {
+  if (length.months == INT32_MIN || length.days == INT32_MIN || length.micros == INT64_MIN) {
+    throw OutOfRangeException("interval value is out of range");
+  }
+  return Interval::Invert(length);
+}
+
+// The instant is the argument at `kInstant`, and the length the other.
+template <size_t kInstant, bool kSubtracts>
+void add_arguments(DataChunk& arguments, ExpressionState& state, Vector& result) {
+  const bool is_constant = arguments.AllConstant();
+  const idx_t count = is_constant ? 1 : arguments.size();
+  result.SetVectorType(VectorType::FLAT_VECTOR);
+  VectorOperations::Copy(arguments.data[kInstant], result, count, 0, 0);
+  Vector given(LogicalType::INTERVAL, count);
+  VectorOperations::Copy(arguments.data[1 - kInstant], given, count, 0, 0);
+  const std::span instants(FlatVector::GetData<timestamp_t>(result), count);
+  const std::span lengths(FlatVector::GetData<interval_t>(given), count);
+  for (idx_t row = 0; row < count; ++row) {
+    if (FlatVector::IsNull(given, row)) FlatVector::SetNull(result, row, true);
+    if (FlatVector::IsNull(result, row) || !Timestamp::IsFinite(instants[row])) lengths[row] = {};
+    if (kSubtracts) lengths[row] = negated(lengths[row]);
+  }
+  add_lengths(state.GetContext(), instants, lengths);
+  if (is_constant) result.SetVectorType(VectorType::CONSTANT_VECTOR);
+}
+
 // The zone is the last word of the argument at `index`. A function that `tries` gives NULL for an
 // unclear one.
 void check_zones(ScalarFunction& overload, size_t index, bool tries = false) {
@@ -135,6 +189,22 @@ void check_zones_in_formats(ScalarFunction& overload) {
 
 }  // namespace
 
+void add_lengths(ClientContext& context, std::span<timestamp_t> instants,
+                 std::span<const interval_t> lengths) {
+  const bool has_dates = std::ranges::any_of(
+      lengths, [](interval_t length) { return length.months != 0 || length.days != 0; });
+  const bool is_local = has_dates && has_time_zone(context);
+  if (is_local) {
+    move_dates(context, instants, lengths, &interval_t::months);
+    move_dates(context, instants, lengths, &interval_t::days);
+  }
+  for (size_t row = 0; row < lengths.size(); ++row) {
+    const interval_t rest = is_local ? Interval::FromMicro(lengths[row].micros) : lengths[row];
+    if (rest.months != 0 || rest.days != 0 || rest.micros != 0)
+      instants[row] = Interval::Add(instants[row], rest);
+  }
+}
+
 void mend_calendar_functions(ExtensionLoader& loader) {
   const LogicalType instant = LogicalType::TIMESTAMP_TZ;
   const LogicalType unit = LogicalType::VARCHAR;
@@ -155,6 +225,10 @@ void mend_calendar_functions(ExtensionLoader& loader) {
     check_zones_in_formats<false>(overload_of(loader, "strptime", {unit, formats}));
     check_zones_in_formats<true>(overload_of(loader, "try_strptime", {unit, formats}));
   }
+  const LogicalType length = LogicalType::INTERVAL;
+  overload_of(loader, "+", {instant, length}).function = add_arguments<0, false>;
+  overload_of(loader, "+", {length, instant}).function = add_arguments<1, false>;
+  overload_of(loader, "-", {instant, length}).function = add_arguments<0, true>;
   overload_of(loader, "-", {instant, instant}).function = [](DataChunk& arguments, ExpressionState&,
                                                              Vector& result) {
     BinaryExecutor::Execute<timestamp_t, timestamp_t, interval_t>(

@@ -7,7 +7,9 @@
 #include <duckdb/common/types/decimal.hpp>
 #include <duckdb/function/cast/cast_function_set.hpp>
 
+#include "sql/engine/rounding.h"
 #include "sql/tables/filters.h"
+#include "sql/tables/length_text.h"
 #include "sql/tables/literals.h"
 #include "sql/tables/time_text.h"
 
@@ -84,6 +86,24 @@ bool cast_texts(Vector& texts, Vector& result, idx_t count, CastParameters& para
   return all;
 }
 
+bool cast_lengths(Vector& texts, Vector& result, idx_t count, CastParameters& parameters) {
+  bool all = true;
+  for (idx_t row = 0; row < count; ++row) {
+    FlatVector::SetNull(result, row, FlatVector::IsNull(texts, row));
+    if (FlatVector::IsNull(texts, row)) continue;
+    const Result<interval_t> length =
+        read_length_text(FlatVector::GetData<string_t>(texts)[row].GetString());
+    if (length.ok()) {
+      FlatVector::GetData<interval_t>(result)[row] = *length;
+      continue;
+    }
+    HandleCastError::AssignError(message_of(length.status()), parameters);
+    FlatVector::SetNull(result, row, true);
+    all = false;
+  }
+  return all;
+}
+
 // Calls `use` with the units of a flat vector of decimals, in whatever integers those have.
 template <class Use>
 void with_units(Vector& decimals, Use use) {
@@ -99,35 +119,12 @@ void with_units(Vector& decimals, Use use) {
   }
 }
 
-// In units of 10^-scale, with halves rounded away from zero. PostgreSQL goes by the digits that
-// every float of the size has right, and other clients get the fewest that read back the same.
-template <class Float>
-std::optional<hugeint_t> units_of(Float number, int width, int scale, bool as_postgresql) {
-  std::array<char, 32> text{};
-  constexpr auto kFormat = std::chars_format::scientific;
-  constexpr int kDecimals = std::numeric_limits<Float>::digits10 - 1;
-  char* const end = as_postgresql
-                        ? std::to_chars(text.begin(), text.end(), number, kFormat, kDecimals).ptr
-                        : std::to_chars(text.begin(), text.end(), number, kFormat).ptr;
-  char* const exponent = std::find(text.begin(), end, 'e');
-  if (exponent == end) return {};
-  const int kept = std::stoi(exponent + 1) + 1 + scale;  // digits
-  std::string digits;
-  std::copy_if(text.begin(), exponent, std::back_inserter(digits), absl::ascii_isdigit);
-  if (kept < 0 || number == 0) return 0;
-  if (kept > width) return {};
-  digits.resize(std::max<size_t>(digits.size(), kept + 1), '0');
-  hugeint_t units = 0;
-  for (int index = 0; index < kept; ++index) units = units * 10 + (digits[index] - '0');
-  if (digits[kept] >= '5') units += 1;
-  if (units >= Hugeint::POWERS_OF_TEN[width]) return {};
-  return number < 0 ? -units : units;
-}
-
 template <class Float>
 bool cast_floats(Vector& floats, Vector& result, idx_t count, CastParameters& parameters) {
   const LogicalType& type = result.GetType();
-  const bool as_postgresql = parameters.cast_data->Cast<Mended>().as_postgresql;
+  const Rounding rounding = parameters.cast_data->Cast<Mended>().as_postgresql
+                                ? Rounding::as_postgresql
+                                : Rounding::nearest;
   bool all = true;
   with_units(result, [&]<class Integer>(Integer* out) {
     for (idx_t row = 0; row < count; ++row) {
@@ -135,7 +132,7 @@ bool cast_floats(Vector& floats, Vector& result, idx_t count, CastParameters& pa
       if (FlatVector::IsNull(floats, row)) continue;
       const Float number = FlatVector::GetData<Float>(floats)[row];
       if (const auto units = units_of(number, DecimalType::GetWidth(type),
-                                      DecimalType::GetScale(type), as_postgresql)) {
+                                      DecimalType::GetScale(type), rounding)) {
         out[row] = Hugeint::Cast<Integer>(*units);
         continue;
       }
@@ -169,6 +166,7 @@ bool cast_decimals(Vector& decimals, Vector& result, idx_t count, CastParameters
 
 cast_function_t mended_cast(const LogicalType& source, const LogicalType& target) {
   if (source.HasAlias()) return nullptr;
+  if (source.id() == Id::VARCHAR && target.id() == Id::INTERVAL) return flattened<cast_lengths>;
   if (source.id() == Id::VARCHAR && target.IsTemporal()) return flattened<cast_texts>;
   if (source.id() == Id::DECIMAL && target.id() == Id::DOUBLE) return flattened<cast_decimals>;
   if (target.id() != Id::DECIMAL) return nullptr;

@@ -13,7 +13,9 @@
 
 #include "sql/engine/aggregates.h"
 #include "sql/engine/arrows.h"
+#include "sql/engine/null_lists.h"
 #include "sql/engine/postgresql.h"
+#include "sql/engine/whole_rows.h"
 #include "sql/tables/nanoseconds.h"
 #include "sql/tables/parse_tree.h"
 #include "sql/tables/tables.h"
@@ -64,6 +66,12 @@ void check_kind(const SQLStatement& statement) {
   }
 }
 
+void mend_parsed(QueryNode& query) {
+  mend_percentiles(query);
+  mend_null_lists(query);
+  mend_parsed_rows(query);
+}
+
 absl::StatusCode code_of(ExceptionType type) {
   switch (type) {
     case ExceptionType::PARSER:
@@ -104,7 +112,7 @@ unique_ptr<SQLStatement> parse_query(ClientContext& context, const std::string& 
   }
   Parser parser(context.GetParserOptions());
   try {
-    parser.ParseQuery(disguise_arrows(text));
+    parser.ParseQuery(disguise_arrows(spell_out_row_counts(text)));
   } catch (const std::exception& exception) {
     ErrorData error(exception);
     error.AddErrorLocation(text);
@@ -116,7 +124,7 @@ unique_ptr<SQLStatement> parse_query(ClientContext& context, const std::string& 
   }
   QueryNode& query = query_of(*parser.statements[0]);
   restore_arrows(query);
-  mend_percentiles(query);
+  mend_parsed(query);
   if (speaks_postgresql(context)) expand_series(query);
   return std::move(parser.statements[0]);
 }
@@ -137,9 +145,10 @@ void mend_inner_statements(ExtensionLoader& loader) {
   TableFunction& query = loader.GetTableFunction("query").functions.functions.front();
   static const table_function_bind_replace_t kParse = query.bind_replace;
   query.bind_replace = [](ClientContext& context, TableFunctionBindInput& input) {
+    if (Value& text = input.inputs[0]; !text.IsNull()) text = spell_out_row_counts(text.ToString());
     unique_ptr<TableRef> parsed = kParse(context, input);
     QueryNode& inner = *parsed->Cast<SubqueryRef>().subquery->node;
-    mend_percentiles(inner);
+    mend_parsed(inner);
     keep_nanoseconds(inner, {});
     return parsed;
   };

@@ -12,9 +12,13 @@
 #include "sql/engine/containment.h"
 #include "sql/engine/description.h"
 #include "sql/engine/fractions.h"
+#include "sql/engine/instant_series.h"
 #include "sql/engine/intervals.h"
+#include "sql/engine/null_lists.h"
 #include "sql/engine/postgresql.h"
+#include "sql/engine/rounding.h"
 #include "sql/engine/runner.h"
+#include "sql/engine/whole_rows.h"
 #include "sql/pushdown/planning.h"
 #include "sql/tables/conversion.h"
 #include "sql/tables/literals.h"
@@ -214,8 +218,12 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
                                        kJoinKeysMax));
     declare_volatility(loader);
     mend_calendar_functions(loader);
+    mend_instant_series(loader);
     count_utc_clocks(loader);
     mend_arithmetic(loader);
+    mend_rounding(loader);
+    register_null_lists(loader);
+    mend_whole_rows(loader);
     mend_intervals(loader);
     mend_aggregates(*state->database->instance);
     mend_casts(state->database->instance->config);
@@ -225,7 +233,8 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
     register_info_tables(loader);
     register_postgresql_functions(loader);
     add_planning(state->database->instance->config);
-    for (const char* script : {kTableViewsSql, kPostgresqlMacrosSql, kLockDownSql}) {
+    for (const char* script :
+         {kTableViewsSql, kPostgresqlMacrosSql, kRoundingMacrosSql, kLockDownSql}) {
       run_script(connection, script);
     }
     spell_out_defaults(state->database->instance->config);

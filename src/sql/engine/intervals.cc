@@ -84,10 +84,6 @@ bool order_by_length(ExpressionPtr& operand) {
   return true;
 }
 
-bool is_shorter(interval_t first, interval_t second) {
-  return with_one_sign(first) < with_one_sign(second);
-}
-
 template <bool kLongest>
 void keep_extreme(std::optional<interval_t>& kept, interval_t length) {
   if (!kept || (kLongest ? is_shorter(*kept, length) : is_shorter(length, *kept))) kept = length;
@@ -217,52 +213,6 @@ void check_set_operations(Binder& binder, LogicalOperator& plan) {
   }
 }
 
-struct Sums {
-  int64_t count;
-  int64_t months;
-  int64_t days;
-  hugeint_t micros;
-};
-
-// NOLINTBEGIN(readability-identifier-naming): DuckDB chooses these names
-struct Mean {
-  static bool IgnoreNull() { return true; }
-  static void Initialize(Sums& sums) { sums = {0, 0, 0, 0}; }
-
-  template <class, class, class>
-  static void ConstantOperation(Sums& sums, const interval_t& length, AggregateUnaryInput&,
-                                idx_t count) {
-    const auto times = static_cast<int64_t>(count);
-    add({times, length.months * times, length.days * times, hugeint_t(length.micros) * times},
-        sums);
-  }
-  template <class, class, class>
-  static void Operation(Sums& sums, const interval_t& length, AggregateUnaryInput&) {
-    add({1, length.months, length.days, length.micros}, sums);
-  }
-  template <class, class>
-  static void Combine(const Sums& part, Sums& sums, AggregateInputData&) {
-    add(part, sums);
-  }
-
-  // What is left of the months goes to the days, and what is left of those to the microseconds.
-  template <class, class>
-  static void Finalize(Sums& sums, interval_t& mean, AggregateFinalizeData& out) {
-    if (sums.count == 0) return out.ReturnNull();
-    const int64_t days = sums.days + sums.months % sums.count * kMonthDays;
-    const hugeint_t micros = sums.micros + hugeint_t(days % sums.count) * kDayMicros;
-    const int64_t half = micros < 0 ? -sums.count / 2 : sums.count / 2;
-    mean = {NumericCast<int32_t>(sums.months / sums.count), NumericCast<int32_t>(days / sums.count),
-            Hugeint::Cast<int64_t>((micros + half) / sums.count)};
-  }
-
-  static void add(const Sums& part, Sums& sums) {
-    sums = {sums.count + part.count, sums.months + part.months, sums.days + part.days,
-            sums.micros + part.micros};
-  }
-};
-// NOLINTEND(readability-identifier-naming)
-
 void refuse_fractions(DataChunk& arguments, ExpressionState&, Vector& result) {
   UnaryExecutor::Execute<double, double>(arguments.data[0], result, arguments.size(), [](double n) {
     if (n == std::trunc(n)) return n;
@@ -287,11 +237,8 @@ unique_ptr<FunctionData> bind_count(ClientContext&, ScalarFunction&,
 
 }  // namespace
 
-AggregateFunction mean_of_intervals(const char* name) {
-  AggregateFunction mean = AggregateFunction::UnaryAggregate<Sums, interval_t, interval_t, Mean>(
-      LogicalType::INTERVAL, LogicalType::INTERVAL);
-  mean.name = name;
-  return mean;
+bool is_shorter(interval_t first, interval_t second) {
+  return with_one_sign(first) < with_one_sign(second);
 }
 
 void mend_intervals(ExtensionLoader& loader) {

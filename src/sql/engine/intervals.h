@@ -3,7 +3,6 @@
 // - It compares months, days and microseconds in turn, and so takes '1 day -4 hours' for longer
 //   than '23 hours'. Whatever orders lengths now sees them with one sign in all three. A few
 //   functions that pick among lengths refuse one whose signs differ.
-// - Its mean adds the remainder of the division to the quotient.
 // - `INTERVAL (n) HOUR` and its kin would drop a fraction of n, which is now refused.
 #pragma once
 
@@ -12,6 +11,7 @@
 namespace weir {
 
 void mend_intervals(duckdb::ExtensionLoader& loader);
-duckdb::AggregateFunction mean_of_intervals(const char* name);
+// With months of 30 days.
+bool is_shorter(duckdb::interval_t first, duckdb::interval_t second);
 
 }  // namespace weir

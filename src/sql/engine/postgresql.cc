@@ -118,9 +118,13 @@ void leave_room_in_products(ScalarFunction& overload, const ScalarFunction& of_d
   };
 }
 
-bool is_series(const ParsedExpression& expression) {
+bool is_call_of(const ParsedExpression& expression, const char* name) {
   return expression.GetExpressionClass() == ExpressionClass::FUNCTION &&
-         expression.Cast<FunctionExpression>().function_name == "generate_series";
+         expression.Cast<FunctionExpression>().function_name == name;
+}
+
+bool is_series(const ParsedExpression& expression) {
+  return is_call_of(expression, "generate_series");
 }
 
 // A series of dates in steps of hours is one of instants, or it would miss an hour as summer time
@@ -180,9 +184,19 @@ void unnest_series_in(SelectNode& select) {
 }  // namespace
 
 void expand_series(QueryNode& query) {
-  visit_parse_tree(query, unnest_series_in, [](TableFunctionRef& table) {
-    if (!is_series(*table.function)) return;
-    wrap_start_of(*table.function);
+  // A statement may also call the column of `unnest` by DuckDB's name for it.
+  bool names_unnest = false;
+  visit_parsed_expressions(query, [&](const unique_ptr<ParsedExpression>& expression) {
+    const auto* column = dynamic_cast<const ColumnRefExpression*>(expression.get());
+    names_unnest = names_unnest ||
+                   (column != nullptr && std::ranges::count(column->column_names, "unnest") > 0);
+  });
+  visit_parse_tree(query, unnest_series_in, [&](TableFunctionRef& table) {
+    if (is_series(*table.function)) {
+      wrap_start_of(*table.function);
+    } else if (names_unnest || !is_call_of(*table.function, "unnest")) {
+      return;
+    }
     if (!table.alias.empty() && table.column_name_alias.empty()) {
       table.column_name_alias = {table.alias};
     }

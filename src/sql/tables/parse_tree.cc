@@ -82,6 +82,28 @@ QueryNode& query_of(SQLStatement& statement) {
   return *statement.Cast<SelectStatement>().node;
 }
 
+bool has_star(const ParsedExpression& expression) {
+  bool found = expression.GetExpressionClass() == ExpressionClass::STAR;
+  ParsedExpressionIterator::EnumerateChildren(
+      expression, [&](const ParsedExpression& child) { found = found || has_star(child); });
+  return found;
+}
+
+void keep_names(QueryNode& query, const std::function<bool(const ParsedExpression&)>& test) {
+  // An item's name spells out those of its subqueries, so none is set until all are known.
+  std::vector<std::pair<ParsedExpression*, std::string>> names;
+  const auto name_items = [&](SelectNode& select) {
+    for (unique_ptr<ParsedExpression>& item : select.select_list) {
+      if (!item->GetAlias().empty() || has_star(*item)) continue;
+      bool found = false;
+      Parts{.on_expression = [&](const auto& part) { found = found || test(*part); }}.add(item);
+      if (found) names.emplace_back(item.get(), item->ToString());
+    }
+  };
+  visit_parse_tree(query, name_items, [](TableFunctionRef&) {});
+  for (auto& [item, name] : names) item->SetAlias(std::move(name));
+}
+
 void visit_parse_tree(QueryNode& query, const std::function<void(SelectNode&)>& on_select,
                       const std::function<void(TableFunctionRef&)>& on_table_function) {
   Parts parts;

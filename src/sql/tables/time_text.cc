@@ -17,7 +17,8 @@ constexpr size_t kTextMax = 100;  // std::regex recurses for each character
 // for several zones, or for half a year.
 Status check_zone_name(const std::string& name) {
   // DuckDB drops every zero from such an offset, and so takes UTC+10 for UTC+1.
-  if (name.starts_with("UTC+") || name.starts_with("UTC-")) {
+  const std::string_view offset = std::string_view(name).substr(name.starts_with("UTC") ? 3 : 0);
+  if (offset.starts_with('+') || offset.starts_with('-')) {
     return invalid("a time zone is a name such as Europe/Stockholm, not an offset");
   }
   constexpr std::array kShortNames{"CET",  "CUBA", "EET",  "EIRE", "EST", "GB", "GMT",
