@@ -1,16 +1,21 @@
-# A catch-up fills a queue in the office's network, and queries fail
+# A catch-up filled a queue in the office's network, and queries failed
 
 **Found by** the history checker on real machines whose traffic was capped (history-checker.md). Chains were unreadable on and off for 30 s.
 
-**Cause.** Packets, copies between peers, reports and reads have connections of their own, but share the network's queue. Where that holds seconds, as a traffic shaper's may, reports and confirmations wait behind the catch-up,
-and a living peer seems down. With ports of 2 MB/s and a queue of 8 s, some queries get 503.
+**Cause.** Packets, copies between peers, reports and reads have connections of their own, but share the network's queue. Where that holds seconds, as a traffic shaper's may, reports and confirmations waited behind the catch-up,
+and a living peer seemed down. With ports of 2 MB/s and a queue of 8 s, some queries got 503.
 
-**Tried.** The forwarder kept in flight only what a replica acknowledged within 400 ms. That was not enough, and was taken out again. Three parcels of 2 MB, the least that could be in flight, already queued for 3 s.
-A replica that copied from a peer got 13 MB at once, which queued for 7 s. A fix needs smaller parcels and the same pacing for those copies.
+**What failed on the way.** The forwarder kept in flight only what a replica acknowledged within 400 ms. That was not enough, and was taken out again. Three parcels of 2 MB, the least that could be in flight, already queued for 3 s.
+A replica that copied from a peer got 13 MB at once, which queued for 7 s.
 
-**Still open.** No answer is wrong and nothing is lost: the queries fail with 503, and the catch-up ends. An office that is short of processor has not been examined again.
+**Fix.** The pacing is now below both, in the connections that carry bulk messages (`net/paced_stream.h`). A message goes in pieces, and the reader answers each. A connection keeps in flight what it has written and had answered
+in the last 300 ms, and 16 kB more. If it has the rate r and a round trip takes d, then r d is in flight and r (300 ms - d) has been answered. So d settles at 150 ms, whatever the rate and however many connections share the queue.
+A plant's nodes copy their files over the same connections.
+
+**Cost.** A bulk message after a pause takes about eight more round trips. Peers that are over 150 ms apart get only a few hundred kB a second for each connection; the office's own timeouts already assume much less.
+The catch-up through ports of 2 MB/s took 100 s, and 107 s before.
 
 The chains that never became current at 95% of each link (full-links.md) are no case of this. Those machines could not take the diodes' traffic even by bare TCP, so up to 43% of the files were lost before the office,
 far beyond the budget.
 
-**Test.** `test_a_catch_up_leaves_the_chain_readable_behind_a_long_queue` is expected to fail.
+**Test.** `test_a_catch_up_leaves_the_chain_readable_behind_a_long_queue`.

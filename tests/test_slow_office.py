@@ -5,7 +5,6 @@ import time
 import tomllib
 
 from harness import wait_until
-from harness.known import expect, known_bug
 from harness.site import free_hosts
 from harness.throttle import Throttle
 
@@ -61,7 +60,6 @@ def test_slow_peer_ports_delay_a_catch_up_and_lose_nothing(start_cluster, start_
             assert not any(n for name, n in node.metrics().items() if name.startswith(DROPPED))
 
 
-@known_bug("a catch-up fills a long queue in the office's network, and queries fail", strict=False)
 def test_a_catch_up_leaves_the_chain_readable_behind_a_long_queue(start_cluster, start_load):
     cluster = start_cluster(settings=BUDGET)
     with contextlib.ExitStack() as stack:
@@ -72,4 +70,4 @@ def test_a_catch_up_leaves_the_chain_readable_behind_a_long_queue(start_cluster,
             assert time.monotonic() < deadline
             for node in cluster.office:
                 answer = node.post("/sql", "SELECT count(*) FROM latest")
-                expect(answer.status == 200, answer.text)
+                assert answer.status == 200, answer.text

@@ -64,7 +64,7 @@ void PeerLink::send(std::string message) {
   {
     const std::lock_guard lock(mutex_);
     if (unsent_bytes_ >= options_.queue_bytes_max) return;
-    if (unsent_bytes_ == 0 && message.size() <= kDirectBytesMax && socket_ &&
+    if (!options_.paced && unsent_bytes_ == 0 && message.size() <= kDirectBytesMax && socket_ &&
         socket_->has_room_for(message.size())) {
       if (!write_messages(*socket_, {&message, 1}).ok()) socket_.reset();
       return;
@@ -114,19 +114,31 @@ Status PeerLink::write_all(const std::vector<std::string>& messages) {
   if (!socket_ || socket_->peer_hung_up()) {
     WEIR_ASSIGN(socket_, connect_upgraded(options_.url, options_.upgrade_target,
                                           options_.credentials, kPeerTimeout));
+    paced_ = {};
   }
   socket_->set_timeout(kPeerTimeout);
+  if (options_.paced) return write_paced(messages);
   const Status written = write_messages(*socket_, messages);
   socket_->set_timeout(kDirectTimeout);
   return written;
 }
 
-Result<std::string> read_peer_message(Socket& socket) {
+Status PeerLink::write_paced(const std::vector<std::string>& messages) {
+  for (const std::string& message : messages) {
+    std::string length;
+    append_length(length, message);
+    WEIR_TRY(socket_->write(length, !message.empty()));
+    WEIR_TRY(paced_.write(*socket_, message));
+  }
+  return ok();
+}
+
+Result<std::string> read_peer_message(Socket& socket, bool paced) {
   uint32_t size = 0;
   WEIR_TRY(socket.read(reinterpret_cast<char*>(&size), sizeof size));
   if (size > Transport::kMessageBytesMax) return too_large("a peer message of {} bytes", size);
   std::string message(size, '\0');
-  WEIR_TRY(socket.read(message.data(), size));
+  WEIR_TRY(paced ? read_pieces(socket, message) : socket.read(message.data(), size));
   return message;
 }
 

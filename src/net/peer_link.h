@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "net/http_client.h"
+#include "net/paced_stream.h"
 #include "net/socket.h"
 
 namespace weir {
@@ -21,6 +22,7 @@ class PeerLink {
     std::string upgrade_target;  // path and query
     Credentials credentials;
     size_t queue_bytes_max = 0;
+    bool paced = false;  // see paced_stream.h; only the thread then writes
   };
 
   explicit PeerLink(Options options);
@@ -37,9 +39,11 @@ class PeerLink {
  private:
   void run();
   Status write_all(const std::vector<std::string>& messages);
+  Status write_paced(const std::vector<std::string>& messages);
 
   const Options options_;
   std::unique_ptr<Socket> socket_;  // the thread's while anything is unsent
+  PacedWriter paced_;               // of that socket
   mutable std::mutex mutex_;
   std::condition_variable wake_;
   std::vector<std::string> waiting_;
@@ -52,6 +56,6 @@ class PeerLink {
 };
 
 // The receiving end of a PeerLink.
-Result<std::string> read_peer_message(Socket& socket);
+Result<std::string> read_peer_message(Socket& socket, bool paced = false);
 
 }  // namespace weir

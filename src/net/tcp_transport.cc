@@ -27,7 +27,7 @@ TcpTransport::TcpTransport(NodeName self, Runtime& runtime, HttpServer& server,
     // With a wrong address in a config, one node could otherwise count as two in a quorum.
     if (request.parameter("to") != self_) return error_response(refused("this is {}", self_));
     const Caller caller{request.parameter("from"), request.parameter("process"),
-                        request.parameter("channel")};
+                        request.parameter("channel"), request.parameter("paced") == "true"};
     return HttpResponse{.upgrade = [this, caller](Socket& socket) { receive(socket, caller); }};
   });
   server.route("GET", "/process", Role::admin, [this](const HttpRequest& request) {
@@ -68,14 +68,14 @@ std::optional<std::string> TcpTransport::admit(Caller& caller) {
 }
 
 void TcpTransport::send(const NodeName& to, std::string_view channel, std::string message) {
-  send_over(1, to, channel, std::move(message));
+  send_over(false, to, channel, std::move(message));
 }
 
 void TcpTransport::send_bulk(const NodeName& to, std::string_view channel, std::string message) {
-  send_over(kBulkLinksMax, to, channel, std::move(message));
+  send_over(true, to, channel, std::move(message));
 }
 
-void TcpTransport::send_over(size_t links_max, const NodeName& to, std::string_view channel,
+void TcpTransport::send_over(bool bulk, const NodeName& to, std::string_view channel,
                              std::string message) {
   if (to == self_) {
     return runtime_.post(
@@ -90,6 +90,7 @@ void TcpTransport::send_over(size_t links_max, const NodeName& to, std::string_v
   auto found = channels.find(channel);
   if (found == channels.end()) found = channels.try_emplace(std::string(channel)).first;
   auto& links = found->second;
+  const size_t links_max = bulk ? kBulkLinksMax : 1;
   auto link = std::ranges::min_element(links, {}, &PeerLink::unsent_bytes);
   const auto are_all_busy = [&] {
     // Bytes that only wait for a handshake are no reason for five more handshakes.
@@ -98,10 +99,11 @@ void TcpTransport::send_over(size_t links_max, const NodeName& to, std::string_v
   };
   if (links.empty() || (links.size() < links_max && are_all_busy())) {
     const std::string target =
-        fmt::format("/messages?from={}&process={}&to={}&channel={}", url_escape(self_), process_,
-                    url_escape(to), url_escape(channel));
-    link = links.insert(links.end(), std::make_unique<PeerLink>(PeerLink::Options{
-                                         url, target, credentials_, kQueueBytesMax / links_max}));
+        fmt::format("/messages?from={}&process={}&to={}&channel={}&paced={}", url_escape(self_),
+                    process_, url_escape(to), url_escape(channel), bulk);
+    link = links.insert(links.end(),
+                        std::make_unique<PeerLink>(PeerLink::Options{
+                            url, target, credentials_, kQueueBytesMax / links_max, bulk}));
   }
   (*link)->send(std::move(message));
 }
@@ -142,7 +144,7 @@ void TcpTransport::receive(Socket& socket, Caller caller) {
   const auto unhandled_bytes = std::make_shared<std::atomic<size_t>>(0);
   socket.set_timeout(0s);
   while (true) {
-    Result<std::string> message = read_peer_message(socket);
+    Result<std::string> message = read_peer_message(socket, caller.paced);
     if (!message.ok()) return;
     const std::optional<std::string> channel = admit(caller);
     if (!channel) continue;

@@ -37,14 +37,14 @@ class TcpTransport final : public Transport {
     NodeName name;
     std::string process;
     std::string channel;
+    bool paced = false;
     Duration ask_at{};  // no sooner, at its name's address
     bool is_copy = false;
   };
 
   // Blocks. The channel on which to deliver the caller's next message, if any.
   std::optional<std::string> admit(Caller& caller);
-  void send_over(size_t links_max, const NodeName& to, std::string_view channel,
-                 std::string message);
+  void send_over(bool bulk, const NodeName& to, std::string_view channel, std::string message);
   void receive(Socket& socket, Caller caller);
   void deliver(const NodeName& from, const std::string& channel, std::string message);
 
