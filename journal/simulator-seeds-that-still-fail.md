@@ -8,7 +8,7 @@
 | 3 | A ruling named no risk, and left out a position of the original plant | Not shown to be mended |
 | 1 | A chain with a second history showed too low a lag | Open |
 | 1 | A plant whose leader had two damaged files did not settle in 30 s | Probably as seed 115, below |
-| 1 | The office was still catching up after 60 s | Open. A leader that had evicted the gap's start kept the lead for 30 s, and repeated resends were slower each time |
+| 1 | The office was still catching up after 60 s | [Mended](resends-waited-behind-second-passes.md) |
 
 Any change gives a seed another course, so these have no test of their own.
 

@@ -62,6 +62,18 @@ TEST(BadDiode, ResendsOfRangesThatOverlapShareTheirPasses) {
   EXPECT_LE(link.plant.sender->stats().resending.size(), 3);
 }
 
+TEST(BadDiode, ANewResendGoesBeforeTheSecondPassOfAnother) {
+  Link link(10, kBudget, kLiveBytesPerS);
+  link.plant.build_history(2min);
+  link.plant.start_sender();
+  const Range first{{0}, {2}};
+  const Range second{{4}, {6}};
+  for (const Range& range : {first, second}) {
+    ASSERT_EQ(link.plant.sender->resend(resend_code(kSource, kLineage, range)).status(), ok());
+  }
+  EXPECT_EQ(link.plant.sender->stats().resending, (std::vector{first, second, first, second}));
+}
+
 TEST(BadDiode, ARateThatLeavesAResendNoRoomIsRefused) {
   Link link(4, kBudget, kLiveBytesPerS);
   link.plant.start_sender();

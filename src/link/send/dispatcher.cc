@@ -12,7 +12,7 @@ constexpr Duration kProbeAgainMin = 30s;
 // A diode that loses large files would otherwise leave the office with nothing to diagnose it by.
 constexpr int kLargeFilesInARowMax = 100;
 constexpr Duration kReliefAfter = 2s;
-// A small test write may succeed where files fail, so a failure is remembered for this long.
+// A small test write may succeed where files fail, so their failure is remembered for this long.
 constexpr Duration kBrokenMemory = 30s;
 constexpr Duration kStallAlarmAfter = 30s;
 
@@ -124,8 +124,8 @@ void Dispatcher::check() {
       lifetime_.guard([this](const Status& prepared) {
         checking_ = false;
         check_at_ = runtime_.now() + kCheckInterval;
-        if (!prepared.ok()) return failed(prepared);
-        if (broken_at_ && runtime_.now() - *broken_at_ > kBrokenMemory) broken_at_.reset();
+        if (!prepared.ok()) return failed(prepared, true);
+        if (doubted_until_ < runtime_.now()) broken_at_.reset();
       }));
 }
 
@@ -244,19 +244,22 @@ void Dispatcher::sent(Connections::iterator connection, std::string name, const 
   large_files_in_a_row_ = file.bytes > kSmallFileBytes ? large_files_in_a_row_ + 1 : 0;
   failing_since_.reset();
   broken_at_.reset();
+  doubted_until_.reset();
   check_at_ = runtime_.now() + kCheckInterval;
   // The delay of a file that was passed was its connection's, not the link's.
   const Duration began = upload.passed ? runtime_.now() : upload.began;
   gauge_.wrote(std::move(name), file.bytes, cargo.in_backlog, began, runtime_.now());
 }
 
-void Dispatcher::failed(const Status& error) {
+void Dispatcher::failed(const Status& error, bool in_test) {
   error_ = error;
   retry_at_ = runtime_.now() + kRetryInterval;
   if (!failing_since_) failing_since_ = runtime_.now();
   const bool diode_is_slow = absl::IsFailedPrecondition(error) || absl::IsOutOfRange(error) ||
                              (absl::IsResourceExhausted(error) && gauge_.waiting_files() > 0);
-  if (!diode_is_slow) broken_at_ = runtime_.now();
+  if (diode_is_slow) return;
+  broken_at_ = runtime_.now();
+  if (!in_test) doubted_until_ = runtime_.now() + kBrokenMemory;
 }
 
 std::optional<Alarm> Dispatcher::alarm() const {

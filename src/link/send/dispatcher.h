@@ -86,7 +86,7 @@ class Dispatcher {
   void list();
   uint64_t next_counter(uint64_t session) const;
   void sent(Connections::iterator connection, std::string name, const Written& file, Cargo cargo);
-  void failed(const Status& error);
+  void failed(const Status& error, bool in_test = false);
   Duration stalled_for() const;
 
   Runtime& runtime_;
@@ -103,6 +103,7 @@ class Dispatcher {
   std::optional<Duration> full_since_;
   std::optional<Duration> failing_since_;  // until a file is written
   std::optional<Duration> broken_at_;      // the latest failure that is this node's own
+  std::optional<Duration> doubted_until_;  // after such a failure that was no test write's
   Duration retry_at_{};
   Duration check_at_{};
   Status error_;

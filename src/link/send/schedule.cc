@@ -325,6 +325,15 @@ Status Schedule::resend(Range range) {
   if (resends_.size() >= kResendsMax * kResendPasses) {
     return refused("{} ranges are already waiting to be sent again", kResendsMax);
   }
+  // One pass is mostly enough, so a new range goes before the second passes of others.
+  if (passes == 0) {
+    auto place = resends_.begin();
+    const auto overlaps_place = [&](const Range& earlier) { return earlier.overlaps(*place); };
+    while (place != resends_.end() && std::none_of(resends_.begin(), place, overlaps_place))
+      ++place;
+    resends_.insert(place, range);
+    ++passes;
+  }
   resends_.insert(resends_.end(), kResendPasses - passes, range);
   return ok();
 }

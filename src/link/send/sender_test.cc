@@ -389,6 +389,21 @@ TEST(Sender, UnwritableOutboxAsksForAHandOverButABusyDiodeDoesNot) {
   EXPECT_LT(link.time_to_current(30s), 3s);
 }
 
+// A leader that has dropped files hands over only to a node that says so.
+TEST(Sender, AFormerLeadersOutboxCountsAsWritableAsSoonAsALongFaultEnds) {
+  Link link(18, kTiny, 20'000);
+  link.plant.start_sender();
+  link.scheduler.run_for(2s);
+  link.plant.outbox->error = io_error("not mounted");
+  link.scheduler.run_for(3s);
+  link.plant.sender->follow();
+  link.scheduler.run_for(1min);
+  EXPECT_FALSE(link.plant.sender->outbox_writable());
+  link.plant.outbox->error = ok();
+  link.scheduler.run_for(3s);
+  EXPECT_TRUE(link.plant.sender->outbox_writable());
+}
+
 TEST(Sender, LeaderThatCannotCommitVouchesForNoLaterMoment) {
   Link link(20, kTiny, 20'000);
   link.plant.start_sender();
