@@ -14,6 +14,8 @@ Let the link carry C times the live data. The sender does not see outages, so it
   (Martinian and Sundberg's burst codes): XOR spans that lie B apart. Any link above the live rate will do, if T may be long enough.
 - **Several outages.** Two that follow each other closely are one of twice the length. So no link heals every series of outages within the budget, unless the plant keeps repeating everything for ever, and the link
   is up for over 1 / C of the time. Release 0.2.0 did the former on small links: its window grew without bound, and so did its catch-up and the plant's disk.
+  In full: let the plant send nothing about a sample once it is W old, and let the link be up for a time u between outages of B. Over a long series it carries C u / (B + u) times the live data, so it must fall behind
+  if u < B / (C - 1), and what is then W old is gone. At 4.3 times, with 8 hours, that is a link that returns for under 2.4 hours at a time. A further rung would move the count of such outages that heal from two to three, and no more.
 - **Weir's format.** An office can cancel only a file whose bytes it has. Live spans and the sealed span are different bytes, so the sealed one must cross too before it can ride in a code. That makes
   2 + B / T, and with parity, labels and `link.share` about 2.6 + 1.4 B / T. Going lower needs a code over live spans, which each replica would have to keep for days. That is a new format, and was not built.
 
@@ -40,6 +42,6 @@ chose a form that its link had no room for. The ladder also slowed the overlay e
 
 **Cost.** Plant and office keep three windows of files on such a link. Labels add up to a sixth to the ladder's packets. Below about six times the live data, echoes still have little room.
 
-**Still open.** Under 3.3 times the live data an outage needs a resend, and under 4.3 times so may a second one.
+**Still open.** Under 3.3 times the live data an outage needs a resend, and under 4.3 times so may a second one. Under 14 times so may a third, if each comes before the stated catch-up of the one before is over.
 
-**Tests.** `LadderTest.*`, of which two are expected to fail, and `SmallLink.*`.
+**Tests.** `LadderTest.*`, of which three are expected to fail, and `SmallLink.*`.

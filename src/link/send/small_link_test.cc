@@ -150,6 +150,19 @@ TEST_F(LadderTest, KnownBugInHalvesASecondOutageOverItsRungNeedsAResend) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals_unhelped), "heals_unhelped");
 }
 
+// Each comes before the catch-up that the plant states is over, so together they are one long one.
+TEST_F(LadderTest, KnownBugOutagesThatCoverEveryRungNeedAResend) {
+  Link& link = start(7);
+  for (const Duration length : {100s, 110s, 110s}) {
+    link.suffer(DiodeMode::blackhole, length);
+    link.scheduler.run_for(30s);
+  }
+  const bool heals_unhelped = link.time_to_current(5min) < 5min;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals_unhelped), "heals_unhelped");
+  ASSERT_TRUE(link.plant.sender->resend(code_of_all_gaps(link)).ok());
+  EXPECT_LT(link.time_to_current(5min), 5min);
+}
+
 TEST_F(LadderTest, KnownBugALinkOfTwiceTheLiveDataHasNoRoomForIt) {
   Link& link = start(2);
   link.suffer(DiodeMode::blackhole, 30s);
