@@ -30,7 +30,7 @@ class FolderOutbox : public Outbox {
       if (!fs_.list(folder).ok()) WEIR_TRY(fs_.make_folder(folder));
     }
     Status written = stage({share("probe")});
-    if (written.ok()) mark_unread(staged_);
+    if (written.ok()) try_out(staged_);
     WEIR_TRY(fs_.remove(staged_));
     return written;
   }
@@ -53,9 +53,11 @@ class FolderOutbox : public Outbox {
 
  protected:
   const std::string& folder() const { return folder_; }
+  const std::string& staging() const { return staging_; }
 
  private:
   virtual void mark_unread(const std::string& /*path*/) {}
+  virtual void try_out(const std::string& /*probe*/) {}
 
   Status stage(const std::vector<SharedBytes>& pieces) {
     WEIR_ASSIGN(const auto file, fs_.open(staged_, OpenMode::replace));
@@ -82,6 +84,11 @@ bool is_on_own_volume(const std::string& folder) {
          std::ranges::count(kOwn, static_cast<uint32_t>(volume.f_type)) > 0;
 }
 
+bool has_access_time(const std::string& path) {
+  struct stat facts{};
+  return ::stat(path.c_str(), &facts) == 0 && facts.st_atim.tv_sec != 0;
+}
+
 // The kernel reports each read that is made through this machine, even under `noatime`. A read on
 // another machine shows at best in the access time. That starts at zero, so the first read moves it
 // even under `relatime`.
@@ -99,8 +106,9 @@ class MirroredFolderOutbox final : public FolderOutbox {
 
   Result<std::vector<std::string>> waiting() override {
     // Again each time, since a volume may have been mounted over the folder.
-    shows_every_read_ =
-        ::inotify_add_watch(watcher_, folder().c_str(), kReads) >= 0 && is_on_own_volume(folder());
+    const bool is_watched = ::inotify_add_watch(watcher_, folder().c_str(), kReads) >= 0;
+    reads_have_shown_ = ::access(reminder().c_str(), F_OK) == 0;
+    shows_every_read_ = is_watched && (reads_have_shown_ || is_on_own_volume(folder()));
     WEIR_ASSIGN(std::vector<std::string> names, FolderOutbox::waiting());
     take_reports();
     const std::set<std::string_view> listed(names.begin(), names.end());
@@ -113,23 +121,36 @@ class MirroredFolderOutbox final : public FolderOutbox {
     return names;
   }
 
-  // A reader that maps its files only opens and closes them. So does a scan for new files, and
-  // that counts only while most files are not truly read.
+  // On a volume without access times, a reader that maps its files is seen only to open and close
+  // them. So is a scan for new files, and that counts only until the diode is known to truly read.
   bool has_been_read(const std::string& name) override {
     const auto touched = touched_.find(name);
     if (touched != touched_.end() && (touched->second & IN_ACCESS) != 0) return true;
-    struct stat facts{};
-    if (marks_ && ::stat((folder() + "/" + name).c_str(), &facts) == 0 &&
-        facts.st_atim.tv_sec != 0) {
-      return true;
-    }
-    return touched != touched_.end() && 2 * files_read_ < files_touched_;
+    if (marks_ && has_access_time(folder() + "/" + name)) return true;
+    return touched != touched_.end() && opening_counts();
+  }
+
+  void remember_that_reads_show() override {
+    if (!reads_have_shown_ && !opening_counts()) ::mkdir(reminder().c_str(), 0777);
   }
 
   bool shows_every_read() const override { return shows_every_read_; }
 
  private:
   static constexpr uint32_t kReads = IN_ACCESS | IN_CLOSE_NOWRITE;
+
+  // It stays with the volume that it speaks of. A folder is nothing that a diode would send.
+  std::string reminder() const { return staging() + "/reads-show"; }
+
+  bool opening_counts() const {
+    return !keeps_access_times_ && !reads_have_shown_ && 2 * files_read_ < files_touched_;
+  }
+
+  void try_out(const std::string& probe) override {
+    mark_unread(probe);
+    keeps_access_times_ = marks_ && !has_access_time(probe) &&
+                          read_file(posix_file_system(), probe).ok() && has_access_time(probe);
+  }
 
   void mark_unread(const std::string& path) override {
     const std::array<timespec, 2> times{{{}, {.tv_nsec = UTIME_OMIT}}};
@@ -166,7 +187,9 @@ class MirroredFolderOutbox final : public FolderOutbox {
   uint64_t files_touched_ = 0;
   uint64_t files_read_ = 0;
   bool shows_every_read_ = false;
-  bool marks_ = false;  // whether the volume lets the time be set
+  bool reads_have_shown_ = false;
+  bool keeps_access_times_ = true;  // until a probe shows otherwise
+  bool marks_ = false;              // whether the volume lets the time be set
 };
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -12,22 +14,34 @@ namespace {
 
 class MirroredFolder : public testing::Test {
  protected:
-  MirroredFolder() {
-    EXPECT_EQ(outbox_->prepare(), ok());
+  void SetUp() override {
+    restart();
     for (const char* name : {"a.weir", "b.weir"}) EXPECT_EQ(outbox_->put(name, {share("x")}), ok());
     EXPECT_EQ(outbox_->waiting().value().size(), 2);
   }
   ~MirroredFolder() override { std::filesystem::remove_all(folder_); }
 
-  // Leaves no access time.
-  void open_and(const std::string& name, const std::function<void(int file)>& use) const {
-    const int file = ::open((folder_ + "/" + name).c_str(), O_RDONLY | O_NOATIME);
+  void restart() {
+    outbox_ = mirrored_folder_outbox(folder_, folder_ + "/.staging");
+    EXPECT_EQ(outbox_->prepare(), ok());
+    EXPECT_EQ(outbox_->waiting().status(), ok());
+  }
+
+  // By default, leaves no access time.
+  void open_and(const std::string& name, const std::function<void(int file)>& use,
+                int flags = O_NOATIME) const {
+    const int file = ::open((folder_ + "/" + name).c_str(), O_RDONLY | flags);
     use(file);
     ::close(file);
   }
   static void read_it(int file) {
     char byte = 0;
     EXPECT_EQ(::read(file, &byte, 1), 1);
+  }
+  static void map_it(int file) {
+    void* mapped = ::mmap(nullptr, 1, PROT_READ, MAP_SHARED, file, 0);
+    EXPECT_EQ(*static_cast<char*>(mapped), 'x');
+    ::munmap(mapped, 1);
   }
 
   std::vector<std::string> read_files() {
@@ -37,7 +51,21 @@ class MirroredFolder : public testing::Test {
   }
 
   const std::string folder_ = fmt::format("/dev/shm/weir-outbox-{}", ::getpid());
-  const std::unique_ptr<Outbox> outbox_ = mirrored_folder_outbox(folder_, folder_ + "/.staging");
+  std::unique_ptr<Outbox> outbox_;
+};
+
+// As on a volume that is mounted with `noatime`.
+class WithoutAccessTimes : public MirroredFolder {
+ protected:
+  void SetUp() override {
+    std::filesystem::create_directory(folder_);
+    const int folder = ::open(folder_.c_str(), O_RDONLY);
+    const int flags = FS_NOATIME_FL;
+    const int outcome = ::ioctl(folder, FS_IOC_SETFLAGS, &flags);
+    ::close(folder);
+    if (outcome != 0) GTEST_SKIP() << "tmpfs has this flag from Linux 6.0";
+    MirroredFolder::SetUp();
+  }
 };
 
 TEST_F(MirroredFolder, SeesAReadThatLeavesNoAccessTime) {
@@ -47,15 +75,34 @@ TEST_F(MirroredFolder, SeesAReadThatLeavesNoAccessTime) {
 }
 
 TEST_F(MirroredFolder, SeesAReaderThatMapsItsFiles) {
-  open_and("a.weir", [](int file) {
-    void* mapped = ::mmap(nullptr, 1, PROT_READ, MAP_SHARED, file, 0);
-    EXPECT_EQ(*static_cast<char*>(mapped), 'x');
-    ::munmap(mapped, 1);
-  });
+  open_and("a.weir", map_it, 0);
   EXPECT_THAT(read_files(), testing::ElementsAre("a.weir"));
 }
 
-TEST_F(MirroredFolder, OneReadByAPersonDoesNotHideAReaderThatMaps) {
+TEST_F(MirroredFolder, AScanThatOnlyOpensIsNoReadThoughNothingHasBeenReadYet) {
+  for (const char* name : {"a.weir", "b.weir"}) open_and(name, [](int) {}, 0);
+  EXPECT_THAT(read_files(), testing::IsEmpty());
+}
+
+TEST_F(WithoutAccessTimes, SeesAReaderThatMapsItsFilesAlsoAfterARestart) {
+  open_and("a.weir", map_it);
+  EXPECT_THAT(read_files(), testing::ElementsAre("a.weir"));
+  outbox_->remember_that_reads_show();
+  restart();
+  open_and("b.weir", map_it);
+  EXPECT_THAT(read_files(), testing::ElementsAre("b.weir"));
+}
+
+TEST_F(WithoutAccessTimes, AScanIsNoReadAfterARestartIfTheDiodeTrulyReadBefore) {
+  open_and("a.weir", read_it);
+  EXPECT_THAT(read_files(), testing::ElementsAre("a.weir"));
+  outbox_->remember_that_reads_show();
+  restart();
+  open_and("b.weir", [](int) {});
+  EXPECT_THAT(read_files(), testing::IsEmpty());
+}
+
+TEST_F(WithoutAccessTimes, OneReadByAPersonDoesNotHideAReaderThatMaps) {
   ASSERT_EQ(outbox_->put("c.weir", {share("x")}), ok());
   open_and("a.weir", read_it);
   for (const char* name : {"b.weir", "c.weir"}) open_and(name, [](int) {});
@@ -68,7 +115,7 @@ TEST_F(MirroredFolder, SeesAReadThroughAHardLink) {
   EXPECT_THAT(read_files(), testing::ElementsAre("a.weir"));
 }
 
-TEST_F(MirroredFolder, AScanThatOnlyOpensIsNoReadOfADiodeThatReads) {
+TEST_F(WithoutAccessTimes, AScanThatOnlyOpensIsNoReadOfADiodeThatReads) {
   open_and("a.weir", read_it);
   open_and("b.weir", [](int) {});
   EXPECT_THAT(read_files(), testing::ElementsAre("a.weir"));

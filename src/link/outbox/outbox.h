@@ -34,6 +34,8 @@ class Outbox {
   virtual bool has_been_read(const std::string& /*name*/) { return false; }
   // Whether no reader can go unseen, as of the last `waiting`.
   virtual bool shows_every_read() const { return false; }
+  // The diode's reads have shown for long enough to be relied on, also after a restart.
+  virtual void remember_that_reads_show() {}
 
   // The same outbox by a connection of its own, if it takes two files at once. Does not block.
   virtual std::shared_ptr<Outbox> second_connection() { return nullptr; }

@@ -169,7 +169,9 @@ std::vector<std::string> OutboxGauge::forget_stale(Duration now) {
 }
 
 void OutboxGauge::note_read(Duration now) {
-  if (!sees_takes(now) && (!read_at_ || now - *read_at_ > kReadPauseMax)) reading_since_ = now;
+  const bool paused =
+      !read_at_ || now - *read_at_ > std::max(kReadPauseMax, remove_after_.value_or(0s));
+  if (paused && !reads_have_lasted()) reading_since_ = now;
   read_at_ = now;
 }
 
@@ -177,8 +179,7 @@ void OutboxGauge::note_read(Duration now) {
 // go on. Once they have gone on for long, their end means that the diode has stopped.
 bool OutboxGauge::sees_takes(Duration now) const {
   if (!remove_after_ || reads_are_trusted_) return true;
-  return read_at_ &&
-         (now - *read_at_ < *remove_after_ || *read_at_ - reading_since_ >= *remove_after_);
+  return reads_have_lasted() || (read_at_ && now - *read_at_ < *remove_after_);
 }
 
 void OutboxGauge::measure(const TakenFiles& taken, Duration now) {

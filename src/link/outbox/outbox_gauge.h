@@ -34,6 +34,10 @@ class OutboxGauge {
   std::vector<std::string> tidy(const std::vector<OutboxFile>& listing, Duration now);
   // Before a listing: see Outbox::shows_every_read.
   void trust_reads(bool trusted) { reads_are_trusted_ = trusted; }
+  // Whether reads have gone on for so long that their end would mean that the diode has stopped.
+  bool reads_have_lasted() const {
+    return remove_after_ && read_at_ && *read_at_ - reading_since_ >= *remove_after_;
+  }
   // A listing has failed. The diode may be down too, so no file ages until the next listing.
   void lose_sight() { lost_sight_ = true; }
   // The outbox has turned down a file for its size. Files are at most half as large for a while.

@@ -27,7 +27,8 @@ struct Listing {
   bool shows_every_read = false;
 };
 
-Result<Listing> list_files(Outbox& outbox) {
+Result<Listing> list_files(Outbox& outbox, bool reads_have_lasted) {
+  if (reads_have_lasted) outbox.remember_that_reads_show();
   WEIR_ASSIGN(const std::vector<std::string> names, outbox.waiting());
   Listing listing{.shows_every_read = outbox.shows_every_read()};
   for (const std::string& name : names) listing.files.push_back({name, outbox.has_been_read(name)});
@@ -80,7 +81,10 @@ void Dispatcher::list() {
   surveying_ = true;
   const auto connection = next_connection();
   runtime_.offload(
-      connection->lane, [outbox = connection->outbox] { return list_files(*outbox); },
+      connection->lane,
+      [outbox = connection->outbox, lasted = gauge_.reads_have_lasted()] {
+        return list_files(*outbox, lasted);
+      },
       lifetime_.guard([this, connection](const Result<Listing>& waiting) {
         surveying_ = false;
         if (!waiting.ok()) {
