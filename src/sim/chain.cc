@@ -292,7 +292,8 @@ void Chain::answer_alarms(const office::ChainView& chain) {
   }
 }
 
-// The operator tries what a refusal advises, and then accepts just the risks that it names.
+// The operator tries what a refusal advises, and then accepts just the risks that it names, of
+// those that a second history can cause. A refusal for any other must end by itself.
 void Chain::rule(const office::ChainReport& report) {
   const std::string refusal = std::exchange(refusal_, {});
   // What follows `start` in the refusal.
@@ -320,7 +321,9 @@ void Chain::rule(const office::ChainReport& report) {
     return run_.run_for(kOperatorPatience);
   } else if (!follows_advice) {
     command.verb = "new-lineage";
-    command.arguments["accept"] = risks;
+    std::vector<std::string_view> taken{"held-data", "lost-start"};
+    std::erase_if(taken, [&](auto risk) { return risks.find(risk) == std::string::npos; });
+    command.arguments["accept"] = fmt::format("{}", fmt::join(taken, ","));
   }
   if (follows_advice) run_.mark("advice of a ruling followed");
   if (!command.arguments["accept"].empty()) {

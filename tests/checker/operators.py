@@ -20,6 +20,7 @@ from checker.run import running
 from harness import Node, Substation, wait_until, weir
 
 COMMAND_TIMEOUT_S = 20
+RISKS_OF_A_RESTORE = {"held-data", "lost-start"}
 RETRY_S = 0.3
 FIRST_SPANS_S = 15
 Chore = Callable[[], None]
@@ -79,13 +80,15 @@ class Desk:
     def insist(self, verb: str, words: list[str], chance: random.Random, done: str = "") -> None:
         """Repeats a command until it succeeds, or is refused with `done` after an earlier try.
 
-        A try accepts only the risks that the last refusal has named.
+        A try accepts only the risks that the last refusal has named, and only those that a
+        restored plant can cause. A refusal for any other must end by itself.
         """
 
         def attempt() -> bool:
             time.sleep(RETRY_S if tries else 0)
-            named = re.search(r"use (--accept) (\S+)", tries[-1][2]) if tries else None
-            accept = list(named.groups()) if named else []
+            named = re.search(r"use --accept (\S+)", tries[-1][2]) if tries else None
+            risks = RISKS_OF_A_RESTORE.intersection(named[1].split(",") if named else [])
+            accept = ["--accept", ",".join(sorted(risks))] if risks else []
             tries.append(self._run(words + accept, self._any_node(chance)))
             _, code, said = tries[-1]
             assert code == 0 or (done and done in said and len(tries) > 1), said
