@@ -44,7 +44,7 @@ def test_each_backup_that_is_taken_in_a_storm_is_whole(tmp_path):
     run = tmp_path / "run"
     options = "--seed 3 --seconds 15 --longest 2 --rate 3000 --writers 2 --readers 1".split()
     options += "--patience 120 --set budget.outage=300s --set budget.catch_up=5s".split()
-    subprocess.run([*CHECKER, "record", run, *options, "--also", "backups", "syncs"], check=True)
+    subprocess.run([*CHECKER, "record", run, *options, "--also", "backups", "disks"], check=True)
     subprocess.run([*CHECKER, "check", run / "history.jsonl"], check=True)
 
 

@@ -7,11 +7,11 @@ from harness.program import preloadable
 def test_a_node_whose_disk_hangs_is_reported_by_any_other_and_can_be_drained(cluster, tmp_path):
     plant, sick = cluster.substations[0], cluster.replicas()[-1]
     other = next(node for node in cluster.office if node not in cluster.replicas())
-    library, flag = preloadable(ROOT / "tests/harness/hung_disk.c", tmp_path), tmp_path / "hung"
+    library, flag = preloadable(ROOT / "tests/harness/bad_disk.c", tmp_path), tmp_path / "hung"
     with webhook() as (url, notices):
         other.restart("--set", f"alarms.webhook={url}")
         sick.kill()
-        sick.start(env={"LD_PRELOAD": str(library), "HUNG_DISK": str(flag)})
+        sick.start(env={"LD_PRELOAD": str(library), "BAD_DISK": str(tmp_path)})
         plant.write("m v=1 1")
         wait_until(lambda: other.replica_states() == ["open"] * 3, "three replicas")
 

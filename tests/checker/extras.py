@@ -27,7 +27,7 @@ ON_ONE_MACHINE = {
     "replace": "plant nodes are destroyed, and replaced at other addresses",
     "restore": "in the end s01 is restored from a backup, and gets a new lineage",
     "backups": "the office is backed up again and again, and in the end each is restored and read",
-    "syncs": "a node's syncs fail",
+    "disks": "a node's disk hangs, or fails each sync, write or read",
     "rot": "bits flip in stored files",
     "folders": "the diode takes files from a folder, and puts them in one",
     "one-landing": "each diode delivers to one office node, and knows no other",
@@ -106,8 +106,8 @@ def write_script(
             storm.further_kinds += ["rot", "rot", "damage", "damage"]
         if isinstance(storm, ClusterStorm) and "retention" in also:
             storm.further_kinds += ["mistype_all"] * 2
-        if isinstance(storm, ClusterStorm) and "syncs" in also:
-            storm.further_kinds += ["fail_syncs"] * 3
+        if isinstance(storm, ClusterStorm) and "disks" in also:
+            storm.further_kinds += ["bad_disk"] * 4
         if isinstance(storm, LinkStorm) and "folders" in also:
             storm.faults += FOLDER_FAULTS
     return script

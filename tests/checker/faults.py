@@ -275,9 +275,10 @@ class ClusterStorm(Storm):
         yield f"damage {node} {damaged.relative_to(node.data)}" if damaged else f"restart {node}"
 
     @contextlib.contextmanager
-    def fail_syncs(self, node: Node) -> Fault:
-        with self.machines.failing_syncs(node):
-            yield f"fail_syncs {node}"
+    def bad_disk(self, node: Node) -> Fault:
+        fault = self.chance.choice(["hung", "syncs", "writes", "reads"])
+        with self.machines.bad_disk(node, fault):
+            yield f"bad_disk {node} {fault}"
 
     @contextlib.contextmanager
     def clock(self, node: Node) -> Fault:

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from fleet_site import host_of, read_fleet, write_sites
 from harness import Cluster, Node, wait_until
-from harness.program import preloadable
+from harness.program import ROOT, preloadable
 
 ISOLATE = "unshare --user --map-root-user --net --pid --fork --kill-child --mount-proc".split()
 ISOLATED = "WEIR_CHECKER_ISOLATED"
@@ -63,7 +63,7 @@ class Machines:
         self._plant_hosts = [list(itertools.islice(self._hosts, 4)) for _ in range(substations)]
         self._data, self._late, self._settings = folder / "data", late, settings
         self.cluster = self._write_sites(folder)
-        sources = map(Path(__file__).with_name, ("wrong_clock.c", "failing_syncs.c"))
+        sources = [ROOT / "tests/checker/wrong_clock.c", ROOT / "tests/harness/bad_disk.c"]
         self._libraries = " ".join(str(preloadable(source, folder)) for source in sources)
 
     def _write_sites(self, folder: Path) -> Cluster:
@@ -204,14 +204,15 @@ class Machines:
 
     def start(self, node: Node, *arguments: str) -> None:
         env = {"LD_PRELOAD": self._libraries, "WRONG_CLOCK": str(node.folder / "clock")}
-        env["FAILING_SYNCS"] = str(node.folder / "syncs-fail")
+        env["BAD_DISK"] = str(node.folder)
         node.start(*arguments, wait=False, env=env)
 
     @contextlib.contextmanager
-    def failing_syncs(self, node: Node) -> Iterator[None]:
-        (node.folder / "syncs-fail").touch()
+    def bad_disk(self, node: Node, fault: str) -> Iterator[None]:
+        """`fault` is one that bad_disk.c knows."""
+        (node.folder / fault).touch()
         yield
-        (node.folder / "syncs-fail").unlink()
+        (node.folder / fault).unlink()
 
     def set_clock(self, node: Node, offset_s: int) -> None:
         """Steps its wall clock, for good."""

@@ -21,9 +21,13 @@ NEWS_SPREADS_S = 2
 CLOCK_DRIFT_MAX_S = 0.01
 CLOCKS_APART_MAX_S = 0.09  # within one plant
 # A node that raises one of these may have mended the harm, and so hidden a bug from every other
-# rule. The checker gives cause only for `span_damaged`, by the fault `rot`.
+# rule. The checker gives cause only for `span_damaged`, by `rot` and by failing reads.
 HARM = {"replicas_differ", "seal_mismatch", "span_damaged", "replicas_disagree", "log_diverged"}
 HARM |= {"spans_evicted", "gap_lost", "merge_wrong"}
+
+
+def spoils_spans(fault: Event) -> bool:
+    return any(what.startswith("rot ") or what.endswith(" reads") for what in fault["what"])
 
 
 class Record:
@@ -63,7 +67,7 @@ class Record:
             and status["start"] < fault["end"] + PLANT_RECOVERY_S
             and ("chains" in status or status["node"].startswith(fault["where"]))
             for fault in self.of["fault"]
-            if any(what.startswith("rot ") for what in fault["what"])
+            if spoils_spans(fault)
         )
 
     def echoes_rot(self, status: Event) -> bool:
@@ -77,7 +81,7 @@ class Record:
                 and fault["start"] < status["end"]
                 and heard < fault["end"] + PLANT_RECOVERY_S + LAG_UNDERSTATED_MAX_S
                 for fault in self.of["fault"]
-                if any(what.startswith("rot ") for what in fault["what"])
+                if spoils_spans(fault)
             )
 
         echoes = [
