@@ -6,7 +6,7 @@
 
 **Cause.** Any number that gave a year from 2001 to 2039 was taken for a count.
 
-**Fix.** The load stops if every time of the file also reads as a date in one spelling without separators (`load/digit_dates.h`).
+**Fix.** The load stops if every time of the file also reads as a date in one spelling without separators (`load/digit_dates.h`). Those of 14 and 17 digits count too, since a spreadsheet drops their leading zero.
 
 **Cost.** A file of true counts needs `--precision` if all of them happen to read as dates. One count in fifty does, and no run of more than 40 minutes at an ordinary pace.
 

@@ -11,7 +11,7 @@ where nearly all rows are whole and end in a number. Refusing every unended or s
 common. So a cut that leaves a last number as long as an earlier one cannot be told from a whole file: `1`, `22`, `333`, `4444` less its last
 two bytes is, byte for byte, what many programs write for `1`, `22`, `333`, `444`.
 
-The reader of InfluxDB 2's exports had no such check, and stored a sample of `bay=17` under `bay=1`. It now stops if the last cell is the start of the one above. It also dropped a string of only spaces.
+The reader of InfluxDB 2's exports had no such check, and stored a sample of `bay=17` under `bay=1`. It now stops if the last cell is the start of the one above, or a number shorter than all above it. It also dropped a string of only spaces.
 
 **Cost.** A file that leaves out its last delimiter in only a few rows is refused, and so is one with no last line end
 whose last number is its shortest.

@@ -6,6 +6,6 @@
 
 **Cause.** One date that could only have its day first settled the order for the whole file.
 
-**Fix.** It settles it only for dates with the same mark between their parts.
+**Fix.** It settles it only for dates with the same mark between their parts. A second independent test mixed British and American slashes, so leading zeros and the kind of clock must now agree too.
 
-**Test.** "date order: points say nothing of slashes" in `tests/test_load_cases.py`.
+**Test.** The cases named `date order` in `tests/test_load_cases.py`.

@@ -249,6 +249,21 @@ LOADED = {
         ["--measurement", "m"],
         series("a", 1.0, 2.0),
     ),
+    "files: titles that differ in other spellings of dates": (
+        {
+            "a.csv": "Report 2024-07 01.07.24 - 31.07.24 Rows: 1 20240801T0900Z\n"
+            + table("Time;a", "1", delimiter=";"),
+            "b.csv": f"Report 2024-08 01.08.24 - 31.08.24 Rows: 2 20240901T0900Z\nTime;a\n{T1};2\n",
+        },
+        ["--measurement", "m"],
+        series("a", 1.0, 2.0),
+    ),
+    "influx 1: numbers as it spells them": (
+        f"name,tags,time,a\nm,,{ns(T0)},1.5e+06\nm,,{ns(T1)},0.30000000000000004\n"
+        f"m,,{ns(T2)},-120000000000000000000000\n",
+        [],
+        series("a", 1.5e6, 0.1 + 0.2, -1.2e23),
+    ),
     "files: other titles over other series": (
         {
             "a.csv": "Meter: 7\n" + table("Time,a", "1"),
@@ -604,6 +619,48 @@ REFUSED = {
         ["--measurement", "m"],
         ["the title is 'Meter 7' in one and 'Meter 8'", "--tag"],
     ),
+    **{
+        f"files: the titles {one} and {other}": (
+            {"a.csv": f"{one}\n" + table("Time,a", "1"), "b.csv": f"{other}\nTime,a\n{T3},2\n"},
+            ["--measurement", "m"],
+            ["but the title is", "--tag"],
+        )
+        for one, other in [
+            ("Tag: FT-101", "Tag: FT-102"),
+            ("Flow FT-2023", "Flow FT-2024"),
+            ("Meter: 12-01", "Meter: 12-02"),
+            ("Meter name: 7", "Meter name: 8"),
+            ("OBIS 1.8.0", "OBIS 2.8.0"),
+            ("Energy A+", "Energy A-"),
+        ]
+    },
+    **{
+        f"date order: {other} says nothing of {unsure}": (
+            f"Time,a\n{unsure},1\n{other},2\n",
+            UTC,
+            [f"line 2: '{unsure}' could have the day or the month first"],
+        )
+        for unsure, other in [
+            ("10/11/2024 10:00 AM", "13/10/2024 10:00"),
+            ("11/3/2024 10:00", "13/03/2024 10:00"),
+        ]
+    },
+    "counts: thirteen digits that read as dates": (
+        "Time,a\n1152024101500,1\n1162024000000,2\n",
+        UTC,
+        ["a date as MMDDYYYYhhmmss", "--precision"],
+    ),
+    "influx 1: the string TRUE": (
+        f"name,tags,time,s\nrelay,bay=7,{ns(T0)},TRUE\n",
+        [],
+        ["line 2: InfluxDB writes no boolean as 'TRUE'", "--text-column"],
+    ),
+    "influx 2: cut in its last number": (
+        "#datatype,string,long,dateTime:RFC3339,double\n,result,table,_time,volts\n"
+        + "".join(f",,0,{t},{227.5 + i}\n" for i, t in enumerate(MINUTES[:4]))[:-4],
+        [],
+        ["line 6: '23' seems cut"],
+    ),
     "files: other units": (
         {"a.csv": table("Time,a\n,kWh", "2000"), "b.csv": f"Time,a\n,MWh\n{T3},3\n"},
         ["--measurement", "m"],
@@ -628,7 +685,7 @@ REFUSED = {
             [],
             [f"line 2: InfluxDB writes no number as '{text}'", "--text-column"],
         )
-        for text in ("0042", "2.10", "(1)", "1,5")
+        for text in ("0042", "2.10", "(1)", "1,5", "12E3", "89460612345678901234")
     },
     "influx 2: cut in its last tag": (flux(1, 2, bay=17)[:-2], [], ["line 6: '1' seems cut"]),
     "first rows: no time": (table("Time,Status\n,Open", "Closed"), [], ["line 2: it has no time"]),

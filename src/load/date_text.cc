@@ -102,12 +102,14 @@ bool scan_date(Scanner& in, DateText& date) {
   if (scan_compact_date(in, date)) return true;
   std::array<int, 3> digits{};
   for (size_t i = 0; i < digits.size(); ++i) {
+    if (i == 1 && !in.done()) date.style.mark = in.rest()[0];
     if (i > 0 && !in.take("-/., ")) return false;
     if (i > 0) in.skip(", ");
     const std::optional<Number> part = scan_date_part(in);
     if (!part) return false;
     date.parts[i] = part->value;
     digits[i] = part->digits;
+    if (i < 2 && part->value < 10) date.style.is_padded.at(i) = part->digits == 2;
   }
   if (digits[1] > 2 || (digits[0] == 0 && digits[1] == 0)) return false;
   if (digits[0] == 4) {
@@ -120,10 +122,11 @@ bool scan_date(Scanner& in, DateText& date) {
   return digits[0] <= 2 && (digits[2] == 2 || digits[2] == 4);
 }
 
-bool scan_half_day(Scanner& in, int& hour) {
+bool scan_half_day(Scanner& in, int& hour, DateStyle& style) {
   in.skip(" ");
   const bool afternoon = in.take_word("pm");
-  if (!afternoon && !in.take_word("am")) return true;
+  style.has_half_day = afternoon || in.take_word("am");
+  if (!*style.has_half_day) return true;
   if (hour < 1 || hour > 12) return false;
   hour = hour % 12 + (afternoon ? 12 : 0);
   return true;
@@ -147,7 +150,8 @@ bool scan_clock(Scanner& in, DateText& date) {
     date.nanosecond = fraction.value;
     in.skip("0");
   }
-  if (!scan_half_day(in, hour.value) || minute.value > 59 || second.value > 59) return false;
+  if (!scan_half_day(in, hour.value, date.style) || minute.value > 59 || second.value > 59)
+    return false;
   date.has_clock = true;
   date.could_be_period = second.digits == 0 && in.rest().starts_with('-');
   date.second_of_day = (hour.value * 60 + minute.value) * 60 + second.value;
@@ -165,6 +169,14 @@ bool scan_clock_and_offset(Scanner& in, DateText& date) {
 }
 
 }  // namespace
+
+bool DateStyle::agrees_with(const DateStyle& other) const {
+  const auto agree = [](std::optional<bool> a, std::optional<bool> b) {
+    return !a || !b || a == b;
+  };
+  return mark == other.mark && agree(has_half_day, other.has_half_day) &&
+         std::ranges::equal(is_padded, other.is_padded, agree);
+}
 
 bool is_word_of_dates(std::string_view word) {
   return number_of(word, kMonths) > 0 || number_of(word, kWeekdays) > 0 || word == "am" ||

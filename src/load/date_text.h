@@ -12,9 +12,21 @@ namespace weir::load {
 
 enum class DateOrder : uint8_t { dmy, mdy, ymd };
 
+// How a date is written, as far as it shows that.
+struct DateStyle {
+  char mark = ' ';                               // after its first part
+  std::array<std::optional<bool>, 2> is_padded;  // each of its first two parts, with a zero
+  std::optional<bool> has_half_day;              // AM or PM
+
+  auto operator<=>(const DateStyle&) const = default;
+  // Whether one program, with one setting, could have written both.
+  bool agrees_with(const DateStyle& other) const;
+};
+
 struct DateText {
   std::array<int, 3> parts{};      // of the date, as written
   std::optional<DateOrder> order;  // if the spelling itself settles it
+  DateStyle style;
   bool short_year = false;
   bool has_clock = false;
   int second_of_day = 0;

@@ -9,10 +9,13 @@
 namespace weir::load {
 namespace {
 
-// Each letter stands for one digit. Those of ten digits pass for seconds, and of sixteen for µs.
+// Each letter stands for one digit. Ten digits pass for seconds, thirteen for ms, and sixteen for
+// µs.
 constexpr auto kSpellings = std::to_array<std::string_view>(
     {"DDMMYYhhmm", "MMDDYYhhmm", "YYMMDDhhmm", "DDMMYYYYhh", "MMDDYYYYhh", "YYYYMMDDhhmmssff",
-     "DDMMYYYYhhmmssff", "MMDDYYYYhhmmssff"});
+     "DDMMYYYYhhmmssff", "MMDDYYYYhhmmssff", "DDMMYYYYhhmmss", "MMDDYYYYhhmmss",
+     "DDMMYYYYhhmmssfff", "MMDDYYYYhhmmssfff", "DDMMYYhhmmssffff", "MMDDYYhhmmssffff",
+     "YYMMDDhhmmssffff"});
 
 bool fits(std::string_view count, std::string_view spelling) {
   // A spreadsheet drops a leading zero.

@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "load/cell.h"
+#include "load/last_cells.h"
 #include "load/sample_counter.h"
 #include "load/source.h"
 #include "load/values.h"
@@ -63,7 +64,10 @@ class FluxWalk {
     if (row.is_unended && last != table_.last_cell && table_.last_cell.starts_with(last))
       return invalid("{} seems cut, since it lacks a line end and goes on in the row above",
                      shown(last));
+    if (const auto cut = row.is_unended ? table_.last_cells.find_cut(last, false) : std::nullopt)
+      return invalid("{}", *cut);
     table_.last_cell = last;
+    table_.last_cells.add(last);
     return take_record(row);
   }
 
@@ -76,6 +80,7 @@ class FluxWalk {
   struct Table {
     SampleRow groups, types, defaults, header;
     std::string last_cell;  // of the row before
+    LastCells last_cells;
   };
 
   static bool is_annotation(std::string_view cell) {

@@ -93,14 +93,9 @@ std::optional<std::string> TableWalk::find_cut(const Row& row) {
   const std::string_view last = row.cell(columns - 1);
   if (row.is_unended) {
     if (row.width < std::min(width_min_, columns)) return "the file ends in the middle of this row";
-    // Times are all about as long. It takes a few rows to show that of numbers.
     const bool is_time = layout_.columns.back().role == ColumnRole::time;
-    const bool is_number =
-        layout_.columns.back().is_field() && read_cell(last).kind == CellKind::number;
-    if (row.width == columns && last.size() < last_cell_bytes_min_ &&
-        (is_time ? last_cells_ > 0 : is_number && last_cells_ >= 3)) {
-      return fmt::format("{} seems cut, since it is shorter than all above it and lacks a line end",
-                         shown(last));
+    if (row.width == columns && (is_time || layout_.columns.back().is_field())) {
+      if (std::optional<std::string> cut = last_cells_.find_cut(last, is_time)) return cut;
     }
     if (row.width == columns && !is_time && is_start_of_earlier_text(last))
       return fmt::format("{} seems cut, since it lacks a line end and goes on in a row above",
@@ -111,9 +106,8 @@ std::optional<std::string> TableWalk::find_cut(const Row& row) {
     return fmt::format("it has {} cells, where the other rows have {}", row.width, columns);
   }
   width_min_ = std::min(width_min_, row.width);
+  last_cells_.add(last);
   if (!last.empty()) {
-    ++last_cells_;
-    last_cell_bytes_min_ = std::min(last_cell_bytes_min_, last.size());
     const bool is_word = !layout_.columns.back().is_field() || !absl::ascii_isdigit(last.back());
     if (is_word && layout_.columns.back().role != ColumnRole::time &&
         last_texts_.size() < kLastTextsMax && last.size() <= kLastTextBytesMax)

@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "load/last_cells.h"
 #include "load/repeated_hours.h"
 #include "load/second_tables.h"
 #include "load/table_layout.h"
@@ -78,8 +79,7 @@ class TableWalk {
   const TextFile* file_ = nullptr;
   // These are of the data rows so far.
   size_t width_min_ = SIZE_MAX;
-  uint64_t last_cells_ = 0;  // in the last column, and not empty
-  size_t last_cell_bytes_min_ = SIZE_MAX;
+  LastCells last_cells_;
   absl::flat_hash_set<std::string> last_texts_;
   std::string scratch_;
 };

@@ -93,7 +93,7 @@ std::optional<int64_t> TimeReader::read(std::string_view text, uint64_t line, Do
   const std::optional<DateText>& date = last_parsed_;
   if (!date) return std::nullopt;
   if (!last_midnight_s_ || date->parts != last_date_.parts || date->order != last_date_.order ||
-      date->short_year != last_date_.short_year) {
+      date->short_year != last_date_.short_year || date->style != last_date_.style) {
     const std::optional<absl::CivilDay> day = settle_day(*date, place);
     if (!day) return std::nullopt;
     last_date_ = *date;
@@ -132,8 +132,7 @@ std::optional<absl::CivilDay> TimeReader::settle_day(const DateText& date, const
   if (date.order) return day;
   used_order_ = true;
   if (!options_->date_order.empty()) return day;
-  const size_t mark = place.text.find_first_of("./-");
-  Spelling& spelling = spellings_[mark == std::string_view::npos ? ' ' : place.text[mark]];
+  Spelling& spelling = spellings_[date.style];
   if (spelling.is_proven) return day;
   const auto other = day_of(date, order_ == DateOrder::dmy ? DateOrder::mdy : DateOrder::dmy);
   spelling.is_proven = day && !other;
@@ -232,8 +231,11 @@ void TimeReader::finish(Doubts& doubts) const {
                  short_year_date_);
     return;
   }
-  for (const auto& [mark, spelling] : spellings_) {
-    if (spelling.is_proven || spelling.unsure_date.empty()) continue;
+  for (const auto& [style, spelling] : spellings_) {
+    const auto proves = [&style = style](const auto& other) {
+      return other.second.is_proven && other.first.agrees_with(style);
+    };
+    if (spelling.unsure_date.empty() || std::ranges::any_of(spellings_, proves)) continue;
     doubts.raise(
         Doubt::date_order,
         "{} could have the day or the month first, and no date of its spelling shows which. "

@@ -72,12 +72,12 @@ class TimeReader {
   std::optional<int64_t> offset_midnight_s_;  // of the day that `day_offset_s_` is for
   std::optional<int64_t> day_offset_s_;
   DateOrder order_ = DateOrder::dmy;
-  // By what follows a date's first part: 13.03.2024 says nothing of 3/11/2024.
+  // 13.03.2024 says nothing of 3/11/2024, nor 13/03/2024 10:00 of 3/11/2024 10:00 AM.
   struct Spelling {
     bool is_proven = false;
     std::string unsure_date;  // the first that another order reads differently, and its line
   };
-  std::map<char, Spelling> spellings_;
+  std::map<DateStyle, Spelling> spellings_;
   bool needs_month_first_ = false;
   bool used_order_ = false;
   bool used_zone_ = false;

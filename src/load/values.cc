@@ -52,16 +52,31 @@ bool is_huge_with_zero(std::string_view cell) {
          std::bit_width(whole >> std::countr_zero(whole)) > 53;
 }
 
-// Not so `0042`, `2.10` or `1,5`. A data frame that has passed the export on writes 2 as `2.0`.
+// Without its sign, point and exponent, and without zeros at either end.
+std::string significant_digits(std::string_view number) {
+  std::string digits(number.substr(0, number.find('e')));
+  std::erase_if(digits, [](char letter) { return letter == '.' || letter == '-'; });
+  digits.erase(digits.find_last_not_of('0') + 1);
+  return digits.erase(0, digits.find_first_not_of('0'));
+}
+
+// Not so `0042`, `2.10`, `1,5`, `12E3`, or more digits than a float or an integer has. A data frame
+// that has passed the export on writes 2 as `2.0`.
 bool is_spelled_as_by_influx(std::string_view number) {
   if (number.starts_with('-')) number.remove_prefix(1);
   if (number.ends_with(".0")) number.remove_suffix(2);
   double value = 0;
-  const bool is_plain = std::from_chars(number.begin(), number.end(), value).ptr == number.end();
+  if (std::from_chars(number.begin(), number.end(), value).ptr != number.end()) return false;
+  const size_t exponent = number.find_first_of("eE");
+  const bool has_exponent = exponent != number.npos;
+  if (has_exponent && number.substr(exponent, 2) != "e+" && number.substr(exponent, 2) != "e-")
+    return false;
   const bool leads_with_zero = number.size() > 1 && number[0] == '0' && number[1] != '.';
-  const bool trails_with_zero = number.ends_with('0') && number.find('.') != number.npos &&
-                                number.find_first_of("eE") == number.npos;
-  return is_plain && !leads_with_zero && !trails_with_zero;
+  const bool trails_with_zero =
+      number.ends_with('0') && number.find('.') != number.npos && !has_exponent;
+  const bool is_exact = integer_suffix(number) != '\0' ||
+                        significant_digits(number) == significant_digits(fmt::to_string(value));
+  return is_exact && !leads_with_zero && !trails_with_zero;
 }
 
 }  // namespace
@@ -127,6 +142,13 @@ void ValueRules::observe_cell(const Field& field, std::string_view cell, uint64_
       doubts.raise(Doubt::bad_value,
                    "line {}: InfluxDB writes no number as {}. Use --text-column if column {} holds "
                    "strings; else --float-column.",
+                   line, shown(cell), shown(layout_.columns[field.column].name));
+    }
+    // A data frame writes `True`.
+    if (reading.kind == CellKind::boolean && !cell.ends_with("rue") && !cell.ends_with("alse")) {
+      doubts.raise(Doubt::bad_value,
+                   "line {}: InfluxDB writes no boolean as {}. Use --text-column if column {} "
+                   "holds strings; else write true and false.",
                    line, shown(cell), shown(layout_.columns[field.column].name));
     }
   }
