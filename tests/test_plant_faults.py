@@ -71,6 +71,8 @@ def test_a_node_that_has_dropped_files_answers_with_the_rows_that_its_peers_have
         wait_until(lambda: cramped.status()["kept_after"] >= written, "an eviction", 120)
         ballast.unlink()
         assert wait_until(lambda: cramped.sql(COUNT))["rows"] == [[1]]
+        preview = "/delete?key=meter&from=0&until=2024-01-01T00:00:00Z"
+        assert wait_until(lambda: cramped.post(preview).ok()).json()["samples"] == 1
 
 
 def test_rows_that_only_a_dead_node_keeps_are_not_left_out(tmp_path):

@@ -1,10 +1,12 @@
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <charconv>
 
 #include "base/await.h"
 #include "base/wall.h"
+#include "net/http_client.h"
 #include "plant/bucket.h"
 #include "plant/client_watch.h"
 #include "plant/deletion.h"
@@ -17,6 +19,8 @@ namespace {
 namespace json = boost::json;
 
 constexpr size_t kExamplesMax = 10;
+constexpr const char* kCountPath = "/plant/count";
+constexpr Duration kCountTimeout = 10min;
 
 // RFC 3339, or nanoseconds.
 Result<int64_t> time_in(const HttpRequest& request, const std::string& name) {
@@ -65,13 +69,55 @@ std::string db_meant(const std::string& name, const Snapshot& snapshot) {
   return db;
 }
 
-Result<json::object> delete_range(Runtime& runtime, Plant& plant, const HttpRequest& http) {
+// As `Plant::read_whole` if `whole`.
+Result<SnapshotPtr> read_history(Runtime& runtime, Plant& plant, bool whole) {
+  return await<Result<SnapshotPtr>>(runtime, kOutcomeTimeout, [&plant, whole](auto reply) {
+    whole ? plant.read_whole(std::move(reply)) : plant.read(std::move(reply));
+  });
+}
+
+// The peer port of the node that keeps most, or nothing if that is this one.
+Result<std::string> keeper_url(Runtime& runtime, Plant& plant) {
+  return await<Result<std::string>>(runtime, kOutcomeTimeout, [&plant](auto reply) {
+    const std::vector<NodeName> keepers = plant.peers_that_keep_more();
+    reply(keepers.empty() ? "" : plant.url_of(keepers.front()));
+  });
+}
+
+Result<uint64_t> count_at(Host& host, const std::string& url, const HttpRequest& http) {
+  std::string query;
+  for (const char* name : {"db", "key", "field", "from", "until"}) {
+    query +=
+        fmt::format("{}{}={}", query.empty() ? '?' : '&', name, url_escape(http.parameter(name)));
+  }
+  WEIR_ASSIGN(
+      const HttpResponse answer,
+      HttpClient(host.peer_credentials())
+          .call({.method = "POST", .url = url + kCountPath + query, .timeout = kCountTimeout}));
+  uint64_t count = 0;
+  if (answer.status == 200 && absl::SimpleAtoi(answer.body, &count)) return count;
+  return unavailable("the node that keeps most could not count the samples: {}", answer.body);
+}
+
+Result<uint64_t> count_for_peer(Runtime& runtime, Plant& plant, const HttpRequest& http) {
   WEIR_ASSIGN(DeleteRequest request, read_request(http));
-  WEIR_ASSIGN(const SnapshotPtr snapshot,
-              await<Result<SnapshotPtr>>(runtime, kOutcomeTimeout,
-                                         [&plant](auto reply) { plant.read(std::move(reply)); }));
+  WEIR_ASSIGN(const SnapshotPtr snapshot, read_history(runtime, plant, true));
   request.pattern.db = db_meant(request.pattern.db, *snapshot);
   WEIR_ASSIGN(const DeletePlan plan, plan_deletion(*snapshot, request));
+  return plan.sample_count;
+}
+
+// The delete hides rows on every node, so they are counted where a query would find them.
+Result<json::object> delete_range(Host& host, Plant& plant, const HttpRequest& http) {
+  Runtime& runtime = host.environment().runtime;
+  WEIR_ASSIGN(DeleteRequest request, read_request(http));
+  WEIR_ASSIGN(const std::string keeper, keeper_url(runtime, plant));
+  WEIR_ASSIGN(const SnapshotPtr snapshot, read_history(runtime, plant, keeper.empty()));
+  request.pattern.db = db_meant(request.pattern.db, *snapshot);
+  WEIR_ASSIGN(DeletePlan plan, plan_deletion(*snapshot, request));
+  if (!keeper.empty()) {
+    WEIR_ASSIGN(plan.sample_count, count_at(host, keeper, http));
+  }
   const bool deletes = http.parameter("confirm") == "true" && !plan.deletion.series.empty();
   if (deletes) {
     const ClientWatch client(http);
@@ -99,11 +145,16 @@ Result<json::object> delete_range(Runtime& runtime, Plant& plant, const HttpRequ
 }  // namespace
 
 void mount_delete_route(Host& host, Plant& plant) {
-  host.http().route("POST", "/delete", Role::admin,
-                    [&runtime = host.environment().runtime, &plant](const HttpRequest& request) {
-                      const Result<json::object> answer = delete_range(runtime, plant, request);
-                      return answer.ok() ? json_response(*answer) : error_response(answer.status());
-                    });
+  host.http().route("POST", "/delete", Role::admin, [&host, &plant](const HttpRequest& request) {
+    const Result<json::object> answer = delete_range(host, plant, request);
+    return answer.ok() ? json_response(*answer) : error_response(answer.status());
+  });
+  host.peer_http().route(
+      "POST", kCountPath, Role::admin, [&host, &plant](const HttpRequest& request) {
+        const Result<uint64_t> count = count_for_peer(host.environment().runtime, plant, request);
+        return count.ok() ? HttpResponse{.body = std::to_string(*count)}
+                          : error_response(count.status());
+      });
 }
 
 }  // namespace weir

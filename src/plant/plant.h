@@ -67,6 +67,9 @@ class Plant final : private SenderHost {
   void act(const Act& act, Callback<Status> done) { write(encode_entry(act), std::move(done)); }
   // As Replica::read.
   void read(Callback<Result<SnapshotPtr>> done);
+  // The same for a user, who must get all that any node keeps: it is checked by `check_keeps_most`,
+  // and guarded by `guard_dropped`.
+  void read_whole(Callback<Result<SnapshotPtr>> done);
 
   // Each of these is audited. As Sender::resend, so `refused` unless this node leads.
   void resend(const std::string& actor, const std::string& code, std::optional<double> mbit,

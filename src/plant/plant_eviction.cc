@@ -144,6 +144,13 @@ bool Plant::has_evicted() const {
   return floor.position > Position{} && (keep == 0s || log_time() - floor.log_time < keep);
 }
 
+void Plant::read_whole(Callback<Result<SnapshotPtr>> done) {
+  if (const Status whole = check_keeps_most(); !whole.ok()) return done(whole);
+  read([this, done = std::move(done)](const Result<SnapshotPtr>& own) mutable {
+    done(own.ok() ? guard_dropped(*own) : own);
+  });
+}
+
 Status Plant::check_keeps_most() const {
   if (const std::vector<NodeName> peers = peers_that_keep_more(); !peers.empty()) {
     return unavailable("it has dropped files that {} still has", peers.front());

@@ -49,16 +49,15 @@ uint64_t PlantService::confirm_sources(Callback<Status> done) {
 
 void PlantService::pin(const std::string& source, Callback<Result<PinnedSource>> done) {
   if (source != plant_->options().replica.source) return done(not_found("no such source here"));
-  if (const Status whole = plant_->check_keeps_most(); !whole.ok()) return done(whole);
   // The read returns all that was saved before it began, however old its last boundary is.
   const int64_t began_ns = plant_->wall_ns();
-  plant_->read([this, began_ns, done = std::move(done)](const Result<SnapshotPtr>& own) mutable {
-    const Result<SnapshotPtr> snapshot = own.ok() ? plant_->guard_dropped(*own) : own;
-    if (!snapshot.ok()) return done(snapshot.status());
-    done(PinnedSource{
-        {.lag_s = 0, .newest = (*snapshot)->position(), .complete_through_ns = began_ns},
-        *snapshot});
-  });
+  plant_->read_whole(
+      [began_ns, done = std::move(done)](const Result<SnapshotPtr>& snapshot) mutable {
+        if (!snapshot.ok()) return done(snapshot.status());
+        done(PinnedSource{
+            {.lag_s = 0, .newest = (*snapshot)->position(), .complete_through_ns = began_ns},
+            *snapshot});
+      });
 }
 
 }  // namespace weir
