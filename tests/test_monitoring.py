@@ -161,3 +161,26 @@ def test_the_webhook_hears_no_end_from_a_node_that_reaches_no_replica(start_clus
         while heard[-1]["code"] != "chain_unreadable":
             heard.append(notices.get(timeout=60))
         assert [notice["text"] for notice in heard if notice["code"] == "silent"] == []
+
+
+def test_the_webhook_hears_no_end_from_replicas_that_have_not_heard_the_plant(start_cluster):
+    with webhook() as (url, notices):
+        cluster = start_cluster(settings={"plant.series_max": 20})
+        plant, holders = cluster.substations[0], cluster.replicas()
+        watcher = next(node for node in cluster.office if node not in holders)
+        watcher.restart("--set", f"alarms.webhook={url}")
+        plant.write("\n".join(f"m,id={number} v=1" for number in range(18)))
+        next_notice(notices, "series_limit")
+        plant.faults(mode="blackhole")
+        next_notice(notices, "silent")
+        for node in holders:
+            node.restart()
+            wait_until(lambda: watcher.replica_states() == ["open"] * 3, "three replicas")
+        # An end would have been posted before this alarm.
+        wait_until(lambda: "silent" in [a["code"] for a in cluster.chain()["alarms"]], "silence")
+        holders[0].kill()
+        heard = [notices.get(timeout=60)]
+        while heard[-1]["code"] != "office_node_down":
+            heard.append(notices.get(timeout=60))
+        ends = {notice["code"] for notice in heard if notice["state"] == "resolved"}
+        assert ends & {"silent", "series_limit"} == set()

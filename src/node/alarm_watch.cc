@@ -93,7 +93,9 @@ void AlarmWatch::poll() {
   }
   for (auto entry = open_.begin(); entry != open_.end();) {
     auto& [key, open] = *entry;
-    const auto is_seen_by = [&](const Sight& sees) { return sees(entry->first.first); };
+    const auto is_seen_by = [&](const Sight& sees) {
+      return sees(entry->first.first, entry->second.alarm);
+    };
     if (!current.contains(key) && !std::ranges::all_of(sights_, is_seen_by))
       open.held_until = runtime_.now() + kShowsWithin;
     const bool has_ended = !current.contains(key) && runtime_.now() >= open.held_until;

@@ -27,8 +27,8 @@ class AlarmWatch {
   // Posts one JSON notice. Runs on a lane.
   using Webhook = std::function<Status(const std::string& notice)>;
 
-  // Whether this node now hears enough of a subject to know its alarms.
-  using Sight = std::function<bool(const std::string& subject)>;
+  // Whether this node now hears enough of a subject to know of that alarm.
+  using Sight = std::function<bool(const std::string& subject, const Alarm& alarm)>;
 
   // Time for an alarm to show again on a node that has just started, or got its subject back.
   static constexpr Duration kShowsWithin = 30s;

@@ -22,7 +22,8 @@ struct Webhook : testing::Test {
       if (reachable) notices.push_back(notice);
       return reachable ? ok() : unavailable("down");
     });
-    watch->add([this] { return current; }, [this](const std::string&) { return is_seen; });
+    watch->add([this] { return current; },
+               [this](const std::string&, const Alarm&) { return is_seen; });
   }
 
   fake::Scheduler scheduler{1};

@@ -124,7 +124,7 @@ void Host::add_metrics(std::function<void(Metrics&)> collect) {
 }
 
 void Host::add_alarms(std::function<std::vector<std::pair<std::string, Alarm>>()> current,
-                      std::function<bool(const std::string&)> sees) {
+                      std::function<bool(const std::string&, const Alarm&)> sees) {
   state_->alarms.add(std::move(current), std::move(sees));
 }
 

@@ -48,7 +48,7 @@ class Host {
   // gives each one's subject: a source, or empty for this node. `sees` is AlarmWatch's Sight.
   void add_metrics(std::function<void(Metrics&)> collect);
   void add_alarms(std::function<std::vector<std::pair<std::string, Alarm>>()> current,
-                  std::function<bool(const std::string& subject)> sees = {});
+                  std::function<bool(const std::string& subject, const Alarm&)> sees = {});
 
   // `start` runs once the loop does, just before the client port opens. Its error ends the process.
   void on_run(std::function<Status()> start);

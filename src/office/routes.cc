@@ -133,15 +133,24 @@ Status confirm_admin(Runtime& runtime, Office& office, const HttpRequest& reques
   });
 }
 
+// Replicas learn these from the plant's files, and forget them when they restart.
+bool comes_by_the_link(const Alarm& alarm) {
+  constexpr auto kCodes = std::to_array<std::string_view>(
+      {"silent", "plant_no_quorum", "loss_over_budget", "files_too_large", "behind"});
+  return alarm.message.starts_with("at the plant ") || alarm.code.starts_with("gap_") ||
+         std::ranges::count(kCodes, alarm.code) > 0;
+}
+
 // Only a node that reports, and a chain with half of its replicas, show their alarms.
-bool sees(const Overview& overview, const std::string& subject) {
+bool sees(const Overview& overview, const std::string& subject, const Alarm& alarm) {
   const auto is_hidden_node = [&](const NodeView& node) {
     return node.name == subject && !node.report;
   };
   const auto is_hidden_chain = [&](const ChainView& chain) {
     const size_t heard = std::ranges::count_if(
         chain.replicas, [](const ReplicaView& replica) { return replica.state.has_value(); });
-    return chain.source == subject && heard * 2 < chain.replicas.size();
+    const bool is_unheard = !chain.report.plant && comes_by_the_link(alarm);
+    return chain.source == subject && (heard * 2 < chain.replicas.size() || is_unheard);
   };
   return std::ranges::none_of(overview.nodes, is_hidden_node) &&
          std::ranges::none_of(overview.chains, is_hidden_chain);
@@ -178,9 +187,10 @@ void mount_office(Host& host, Office& office) {
   office.watch_directory(
       [&host](const Directory& directory) { host.tokens().set_changes(directory.tokens); });
   host.add_metrics([&office](Metrics& metrics) { office.report(metrics); });
-  host.add_alarms(
-      [&office] { return office.own_alarms(); },
-      [&office](const std::string& subject) { return sees(office.overview(subject), subject); });
+  host.add_alarms([&office] { return office.own_alarms(); },
+                  [&office](const std::string& subject, const Alarm& alarm) {
+                    return sees(office.overview(subject), subject, alarm);
+                  });
 }
 
 }  // namespace weir::office
