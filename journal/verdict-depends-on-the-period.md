@@ -11,7 +11,7 @@
   A mark is refused once retention has erased rows within that reach, where it was three days.
   A series that keeps falling, over 16,384 times a day, keeps only twelve readings a minute after that, and a side ends at 65,536 readings, so that the longer reach fits in memory.
 - **Test:** `Energy.WhetherALoadIsSuspectDoesNotDependOnThePeriod`, `EnergySites.AnIntervalIsTheSameInEveryPeriodAndTotalsAddUp`.
-  `MarksTest.AnInvoicePassesWhileTheReadingsAroundItAreKept` now keeps seven weeks of readings.
+  `MarksTest.AnInvoicePassesWhileTheReadingsAroundItAreKept` now keeps seven weeks of readings, and finds the first invoice that passes to the second.
 
 **A regression of this fix**, found by an independent test: a pump that is tried once a month was `suspect` in every period, since seven weeks never hold three runs. A week with a
 `suspect` step is now judged again with 26 weeks on each side, which still depends on that week alone. A mark then needs that much history. A load that comes under three times in that time needs

@@ -214,7 +214,22 @@ TEST(EnergyPauses, AnIdleSeasonThatEndsWithATrialRunIsBilled) {
 TEST(EnergyPauses, AFreezeOverTheQuietHoursOfAMeterThatNeverRestsIsSeen) {
   const Site site(
       [](int at) { return at % kDay > 88 || at % kDay < 24 ? at % 7 + 10 : 5 * steady(at); });
-  EXPECT_EQ(site.meter({{kStop - 8, kStop + 23}}).total(kDay, kStop).flags, "stuck");
+  const Freeze night{kStop - 8, kStop + 23};
+  EXPECT_EQ(site.meter({night}).total(kDay, kStop).flags, "stuck");
+  // Other freezes do not show that it rests.
+  const auto at_noon = [](int day) { return Freeze{day * kDay + 48, day * kDay + 60}; };
+  const Meter meter = site.meter({at_noon(2), at_noon(6), at_noon(11), at_noon(17), night});
+  EXPECT_EQ(meter.total(kDay, kStop).flags, "stuck");
+}
+
+TEST(EnergyPauses, AValueThatFrozeJustBeforeItWasReadAtTheEdgeIsNotBilled) {
+  const Site site([](int at) {
+    if (at == kStop) return 200;
+    if (at == kStop + 9) return 9 * 500 + 300;
+    return at > kStop && at < kStop + 9 ? 0 : 500;
+  });
+  EXPECT_EQ(site.meter().total(kDay, kStop).flags, "stuck");
+  EXPECT_EQ(site.meter().total(kDay, kStop - 1).flags, "ok");
 }
 
 TEST(EnergyPauses, ALoadThatComesOnceAMonthIsBilled) {
@@ -224,28 +239,6 @@ TEST(EnergyPauses, ALoadThatComesOnceAMonthIsBilled) {
         whole("m", at * kQuarterNs, 5'000'000 + at + (at + 9 * kDay) / (30 * kDay) * 9000));
   }
   EXPECT_EQ(Meter(tick).total(170 * kDay, 200 * kDay).amount, 30 * kDay + 9000);
-}
-
-// It takes 10 in each poll of 5 s. Its value stands between these seconds from the end of day 1.
-Total bill_of_fast_meter(int from_s, int to_s) {
-  constexpr int kEdgeS = 2 * 86400;
-  test_store::Tick tick;
-  for (int second = 3; second < 3 * 86400; second += 5) {
-    const bool lags = second > kEdgeS + from_s && second < kEdgeS + to_s;
-    tick.writes.push_back(whole("m", second * test_store::kSecondNs,
-                                5'000'000 + 2 * (lags ? kEdgeS + from_s : second)));
-  }
-  return Meter(tick).total(kDay, 2 * kDay);
-}
-
-TEST(EnergyPauses, AFastMeterThatFreezesInTheLastMinuteIsSeen) {
-  EXPECT_EQ(bill_of_fast_meter(-52, 7200).flags, "stuck");
-}
-
-// Standstills are looked for after a fast meter has been thinned to two readings a minute.
-TEST(EnergyPauses, KnownBugAFastMetersFreezeOfAMinuteIsBilled) {
-  const double billed = bill_of_fast_meter(-32, 30).amount.value_or(2 * 86400);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(billed, 2 * 86400), "billed");
 }
 
 TEST(EnergyPauses, AStandstillOfMonthsIsJudgedByHowItEnds) {

@@ -390,7 +390,9 @@ TEST(Energy, AnIntervalIsTheSameInEveryPeriodThatHoldsIt) {
   }
 }
 
-TEST(Energy, PeriodsAddUpWhereverTheyAreCut) {
+// With silences and stray zeros. A value that repeats may have been frozen, so only if none does
+// must every rise be given.
+void expect_periods_to_add_up(uint64_t rise_min) {
   for (uint64_t seed = 0; seed < 30; ++seed) {
     Chain chain(seed);
     test_store::Tick tick{.writes = {whole("m", 0, 100000)}};
@@ -398,18 +400,18 @@ TEST(Energy, PeriodsAddUpWhereverTheyAreCut) {
     std::set<int64_t> repeated;
     for (int64_t time_ns = 0; time_ns < 2700 * kMinuteNs;) {
       time_ns += 1 + chain.random() % (chain.random() % 9 == 0 ? 200 * kMinuteNs : 8 * kMinuteNs);
-      const uint64_t rise = chain.random() % 50;
+      const uint64_t rise = std::max(chain.random() % 50, rise_min);
       if (rise == 0) repeated.insert(value);
       value += rise;
       tick.writes.push_back(whole("m", time_ns, chain.random() % 10 == 0 ? 0 : value));
     }
+    if (rise_min == 0) repeated.insert(value);
+    value += rise_min;
     tick.writes.push_back(whole("m", 3000 * kMinuteNs, value));
-    repeated.insert(value);
     const Meter meter(tick);
     const auto sum = [&](int first, int last) {
       int64_t energy = 0;
       for (const Interval& one : meter.intervals(first, last)) {
-        // A value that repeats may have been frozen. What such an interval shows still counts once.
         const bool is_stuck = one.flags.ends_with("stuck");
         EXPECT_TRUE(!is_stuck || repeated.contains(one.start) || repeated.contains(one.end));
         energy += is_stuck ? one.end - one.start : one.energy.value_or(0);
@@ -422,6 +424,9 @@ TEST(Energy, PeriodsAddUpWhereverTheyAreCut) {
     }
   }
 }
+
+TEST(Energy, PeriodsAddUpWhereverTheyAreCut) { expect_periods_to_add_up(1); }
+TEST(Energy, AnIntervalThatIsStuckStillCountsOnce) { expect_periods_to_add_up(0); }
 
 }  // namespace
 }  // namespace weir::test_query

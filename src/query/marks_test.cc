@@ -1,4 +1,5 @@
 // A scan as of a mark repeats its answer, or is refused if it reaches into what has been erased.
+#include "query/meter_history.h"
 #include "query/scans.h"
 #include "query/test_pages.h"
 #include "store/test_node.h"
@@ -178,7 +179,11 @@ TEST_F(MarksTest, AnInvoicePassesWhileTheReadingsAroundItAreKept) {
     return EnergyTotalScan{{.edges_ns = {end_ns - 60 * kSecondNs, end_ns}, .horizon_ns = kEndNs}};
   };
   EXPECT_TRUE(passes({{0}}, ending_at(kEndNs)));
-  EXPECT_FALSE(passes({{0}}, ending_at(kStartNs + 20 * kDayNs)));
+  // It reads the week of the day before its start, and the three before that.
+  const int64_t first_end_ns = start_of_week(week_of(kStartNs) + 4) + kDayNs + 60 * kSecondNs;
+  EXPECT_LE(first_end_ns, kStartNs + 29 * kDayNs);
+  EXPECT_TRUE(passes({{0}}, ending_at(first_end_ns)));
+  EXPECT_FALSE(passes({{0}}, ending_at(first_end_ns - kSecondNs)));
 }
 
 TEST_F(MarksTest, TheQualityOfASeriesMustBeThereToo) {

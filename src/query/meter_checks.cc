@@ -15,6 +15,8 @@ constexpr size_t kGlitchRisesMax = 3;
 // If a step is a smaller share of the modulus, a catch-up hardly ever lands within one of its
 // start.
 constexpr double kTurnShareMin = 0.01;
+// A step that has this share of the load before it was not cut short.
+constexpr double kWholeStepShare = 0.8;
 
 // Readings `first` to `last`, without a break between them.
 struct Stretch {
@@ -259,9 +261,16 @@ class Checker {
     doubt(frozen + 1, after.first, kStuck);
   }
 
-  // A fast meter may have begun to stand still among the readings that were thinned out.
+  // A value may have frozen before its first reading: among those that were thinned out, or early
+  // in a step that then falls short of the one before.
   void doubt_start(size_t first) {
-    if (first > 0 && readings_[first]->count > 1) readings_[first]->may_lag = true;
+    const auto load_to = [&](size_t at) {
+      const Reading& from = *readings_[at - 1];
+      return static_cast<double>(rise_between(from, *readings_[at], modulus_)) /
+             elapsed_ns(from, *readings_[at]);
+    };
+    const bool falls_short = first > 1 && load_to(first) < kWholeStepShare * load_to(first - 1);
+    if (falls_short || (first > 0 && readings_[first]->count > 1)) readings_[first]->may_lag = true;
   }
 
   // A few readings after the last break are a glitch if the meter comes back, which it still may.

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <utility>
 
+#include "query/meter_hitches.h"
 #include "query/sibling_fields.h"
 #include "span/rows.h"
 
@@ -89,6 +90,7 @@ class ReadingFold final : public SeriesFold {
     quality_ = qualities_.of(series);
     slot_ = last_slot_ = 0;
     week_ = INT64_MIN;
+    hitches_.emplace(Amount{metering_.modulus} * fraction_);
   }
 
   Status add(const Rows& rows, size_t row, size_t end) override {
@@ -106,10 +108,14 @@ class ReadingFold final : public SeriesFold {
     return check_size(history_);
   }
 
-  Status end() override { return visit_(history_); }
+  Status end() override {
+    history_.hitches = hitches_->finish();
+    return visit_(history_);
+  }
 
  private:
   void append(Reading reading) {
+    hitches_->note(reading);
     std::vector<Reading>& readings = history_.readings;
     if (const int64_t week = week_of(reading.time_ns); std::exchange(week_, week) != week) {
       week_first_ = readings.size();
@@ -156,6 +162,7 @@ class ReadingFold final : public SeriesFold {
   SiblingCursor quality_;
   size_t slot_ = 0;  // the first edge that is not before the last sample
   Pace pace_;
+  std::optional<HitchFinder> hitches_;
   int64_t week_ = 0;
   size_t week_first_ = 0;  // its first reading
   // Of the newest reading, and the step to it:

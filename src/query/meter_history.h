@@ -59,6 +59,13 @@ inline Amount rise_between(const Reading& from, const Reading& to, Amount modulu
   return to.value - from.value + ((to.flags & kRollover) != 0 ? modulus : 0);
 }
 
+// The readings after the first of these times, and up to the second, repeat a value that may have
+// been frozen (meter_hitches.h).
+struct Hitch {
+  int64_t since_ns = 0;
+  int64_t last_ns = 0;
+};
+
 // A fast meter is thinned to about two readings a minute, and an idle one to the ends of its
 // standstill. Both sides of every fall and leap stay. What stays of a week depends on the samples
 // of that week alone.
@@ -68,6 +75,7 @@ struct MeterHistory {
   // Those next to an edge of the period that were thinned out. Each counts from the last of
   // `readings` before it.
   std::vector<Reading> beside_edges;
+  std::vector<Hitch> hitches;  // in time order
   // kUnreadable and kBadQuality, for samples that gave no reading. Entry i is for the times up to
   // and including edge i, and the last is for those after the period.
   std::vector<uint16_t> left_out;

@@ -1,6 +1,7 @@
 #include "query/meter_pauses.h"
 
 #include <cmath>
+#include <utility>
 
 #include "query/meter_timetable.h"
 
@@ -71,7 +72,14 @@ class PauseJudge {
   PauseJudge(const Readings& readings, const MeterLoad& load, Amount modulus)
       : readings_(readings), load_(load), modulus_(modulus) {
     survey();
-    for (size_t index = 0; index < pauses_.size(); ++index) measure(index);
+    for (size_t index = 0; index < pauses_.size(); ++index) measure(index, false);
+    // Only pauses that no catch-up followed show that the meter rests at all.
+    const auto is_proven = [](const Facts& pause) {
+      return pause.end == End::seen && pause.is_small;
+    };
+    if (std::cmp_greater_equal(std::ranges::count_if(pauses_, is_proven), kRandomRestsMin)) {
+      for (size_t index = 0; index < pauses_.size(); ++index) measure(index, true);
+    }
     find_witnesses();
   }
 
@@ -164,7 +172,7 @@ class PauseJudge {
     high_ = of_rank(loads.size() - 1 - std::min<size_t>(2, loads.size() / 2));
   }
 
-  void measure(size_t index) {
+  void measure(size_t index, bool rests) {
     Facts& pause = pauses_[index];
     pause.is_on_time = timetable_.working_ns(at(pause.first).time_ns, at(pause.last).time_ns) <=
                        std::min(pause.length_ns / 8, kClockSlackNs);
@@ -183,7 +191,6 @@ class PauseJudge {
         pause.is_lone ? kStandOutRatio : std::min(pause.load / beside, kStandOutRatio);
 
     // A meter that is not known to rest may have had its quiet hours meanwhile.
-    const bool rests = pauses_.size() > kRandomRestsMin;
     const double low = std::max(low_, rests ? 0.9 * std::min(before, after) : 0);
     const double hidden_ns = pause.length_ns + step_ns(next) - own_ns;
     const bool makes_up =

@@ -114,6 +114,7 @@ class Judge {
     readings_.erase(readings_.begin(), readings_.begin() + index_of(first));
     doubt_seams();
     restore_edges();
+    doubt_hitches();
     return ok();
   }
 
@@ -169,6 +170,9 @@ class Judge {
     const auto& [snapshot, metering, limit, fraction, horizon_ns, out] = inquiry_;
     const auto insert = [&](const MeterHistory& part) {
       readings_.insert(readings_.begin() + at, part.readings.begin(), part.readings.end());
+      std::vector<Hitch>& hitches = history_.hitches;
+      hitches.insert(at == 0 ? hitches.begin() : hitches.end(), part.hitches.begin(),
+                     part.hitches.end());
       return check_size(history_);
     };
     WEIR_TRY(read_meters(snapshot, more, metering, fraction, insert, out));
@@ -253,7 +257,7 @@ class Judge {
     all.reserve(readings_.size() + history_.beside_edges.size());
     auto next = history_.beside_edges.begin();
     for (size_t at = 0; at < readings_.size(); ++at) {
-      const Reading& to = readings_[at];
+      Reading to = readings_[at];
       uint64_t counted = 0;
       for (; next != history_.beside_edges.end() && next->time_ns < to.time_ns; ++next) {
         if (at == 0) continue;
@@ -262,11 +266,23 @@ class Judge {
         Reading& reading = all.emplace_back(*next);
         reading.count -= std::exchange(counted, next->count);
         reading.may_lag = next->value == to.value ? to.may_lag : from.may_lag || to.may_lag;
-        reading.flags = is_good(from) ? to.flags : from.flags;
+        // A register that rolls over to exactly 0 counts on from a zero that is taken for stray.
+        const bool counts_on = from.flags == kStrayZero && next->value != 0;
+        reading.flags = is_good(from) || counts_on ? to.flags : from.flags;
+        if (is_good(reading)) to.flags &= ~kRollover;
       }
       all.emplace_back(to).count -= counted;
     }
     readings_ = std::move(all);
+  }
+
+  void doubt_hitches() {
+    for (const Hitch& hitch : history_.hitches) {
+      auto reading = std::ranges::upper_bound(readings_, hitch.since_ns, {}, &Reading::time_ns);
+      for (; reading != readings_.end() && reading->time_ns <= hitch.last_ns; ++reading) {
+        reading->may_lag = true;
+      }
+    }
   }
 
   const Inquiry& inquiry_;

@@ -20,6 +20,8 @@ constexpr size_t kGapsToGuess = 2;
 // A faster pace is a burst until it has lasted this long, if its gaps are under a minute.
 constexpr int64_t kBurstMaxNs = Duration(15min).count();
 constexpr int64_t kBurstGapMaxNs = Duration(1min).count();
+// A recording of a disturbance is at least this many times as fast as the polls.
+constexpr int kDisturbanceRatio = 100;
 // A tap changer has no position further from zero, and a status word takes few values.
 constexpr double kPositionMax = 40;
 constexpr size_t kStatusValuesMax = 8;
@@ -173,7 +175,10 @@ int64_t Rhythm::hold_ns(ValueType type) const {
     if (may_switch && shows_switching()) return kForever;
     const auto burst =
         std::ranges::lower_bound(bursts_, bursts_count_from_ns(), {}, &Burst::start_ns);
-    const bool is_burst = burst != bursts_.end() && may_be_burst();
+    // One that falls silent at a pace nearer to its old one may have been made faster, and failed.
+    const bool is_burst = burst != bursts_.end() && may_be_burst() &&
+                          (burst->period_before_ns >= times(period, kDisturbanceRatio) ||
+                           gap_back(0) > times(period, kPeriodsHeld));
     return times(std::max(period, is_burst ? burst->period_before_ns : 0), kPeriodsHeld);
   }
   if (!shows_measuring(type) && !shows_polling()) return kForever;

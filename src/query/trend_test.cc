@@ -210,7 +210,9 @@ TEST(Trend, AFewGapsThatAreAlikeAreNoNewPeriod) {
   EXPECT_EQ(held_after({{40, 10}, {20, 0.04}}, amps), 30);
   EXPECT_EQ(held_after({{40, 1}, {2, 3600}}, amps), 3);
   EXPECT_EQ(held_after({{40, 1}, {5, 60}}, amps), 180);
-  EXPECT_EQ(held_after({{40, 60}, {940, 1}}, amps), 3);
+  EXPECT_EQ(held_after({{40, 60}, {30, 1}}, amps), 3);
+  EXPECT_EQ(held_after({{40, 60}, {30, 1}, {1, 30}}, amps), 180);
+  EXPECT_EQ(held_after({{40, 900}, {940, 1}}, amps), 3);
 }
 
 TEST(Trend, ADeadSensorIsGivenUpEvenIfItIsNewOrReportsWholeNumbers) {

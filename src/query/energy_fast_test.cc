@@ -1,0 +1,107 @@
+// Meters that are read every few seconds, whose readings are thinned before they are judged.
+#include <random>
+
+#include "query/test_meter.h"
+
+namespace weir::test_query {
+namespace {
+
+using test_store::kSecondNs;
+
+constexpr int kDay = 96;  // quarter hours
+constexpr int kDayS = 86400;
+constexpr int kPollS = 5;
+
+// `shown` is called for each poll in turn.
+Meter fast_meter(int days, const std::function<int64_t(int second)>& shown) {
+  test_store::Tick tick;
+  for (int second = 3; second < days * kDayS; second += kPollS) {
+    tick.writes.push_back(whole("m", second * kSecondNs, shown(second)));
+  }
+  return Meter(tick);
+}
+
+// Of day 6, at whose end a week ends too. The value stands between these seconds from then.
+Total bill_with_freeze(int from_s, int to_s, int modulus = 0, int last_s = kDayS) {
+  constexpr int kEdgeS = 7 * kDayS;
+  test_store::Tick tick;
+  std::mt19937_64 random(from_s * 1000 + to_s);
+  int64_t count = 5'000'000;
+  for (int64_t second = 6 * kDayS - 3597, shown = 0; second < kEdgeS + last_s; second += kPollS) {
+    count += 900 + random() % 200;
+    if (second <= kEdgeS + from_s || second >= kEdgeS + to_s) shown = count;
+    tick.writes.push_back(whole("m", second * kSecondNs, modulus != 0 ? shown % modulus : shown));
+  }
+  return Meter(tick).total(6 * kDay, 7 * kDay, {.modulus = static_cast<uint64_t>(modulus)});
+}
+
+TEST(EnergyFast, AFreezeAcrossAnEdgeIsSeenHoweverShort) {
+  for (const int from_s : {-7, -12, -32, -52, -77, -107, -142, -232}) {
+    for (const int to_s : {1, 8, 30, 70, 7200}) {
+      EXPECT_EQ(bill_with_freeze(from_s, to_s).flags, "stuck") << from_s << " " << to_s;
+    }
+  }
+}
+
+TEST(EnergyFast, AFreezeThatHasNotEndedIsSeen) {
+  EXPECT_EQ(bill_with_freeze(-22, 7200, 0, 60).flags, "stuck");
+}
+
+TEST(EnergyFast, AFreezeBesideAnEdgeChangesNoBill) {
+  EXPECT_EQ(bill_with_freeze(-62, -3).flags, "ok");
+  EXPECT_EQ(bill_with_freeze(-2, 60).flags, "ok");
+}
+
+TEST(EnergyFast, ACollectorThatOftenFreezesForOverAMinuteHasNoExcuse) {
+  const auto shown = [](int second) {
+    const int frozen_s = (second + 72) % 900;
+    return 5'000'000 + 2 * (frozen_s < 80 ? second - frozen_s : second);
+  };
+  EXPECT_EQ(fast_meter(3, shown).total(kDay, 2 * kDay).flags, "stuck");
+}
+
+TEST(EnergyFast, SoundOnesThatRepeatValuesAreBilled) {
+  std::mt19937_64 random(1);
+  int64_t count = 5'000'000;
+  int left = 0;  // polls until it is switched
+  bool is_on = false;
+  const auto runs = [&](int on, int off) {
+    if (left-- == 0) left = static_cast<int>(random() % ((is_on = !is_on) ? on : off));
+    return is_on;
+  };
+  const std::map<std::string, std::function<int64_t(int)>> kinds{
+      {"is refreshed each minute", [](int second) { return 5'000'000 + second / 60 * 100; }},
+      {"is refreshed about as it is polled",
+       [&](int second) { return 5'000'000 + (second / kPollS - (random() % 5 == 0)) * 100; }},
+      {"counts few pulses", [&](int) { return count += std::poisson_distribution(1.5)(random); }},
+      {"rests", [&](int) { return count += runs(30, 20) ? 1000 : 0; }},
+      {"welds", [&](int) { return count += runs(6, 10) ? 200 + random() % 1000 : 0; }},
+      {"starts with a burst", [&](int second) {
+         const int phase = second / kPollS % 43;
+         return count += phase < 10 ? 0 : phase == 10 ? 600 : 100;
+       }}};
+  for (const auto& [name, shown] : kinds) {
+    const std::vector<Interval> all = fast_meter(4, shown).intervals(kDay, 3 * kDay);
+    EXPECT_GE(std::ranges::count(all, true, &Interval::exact), 2 * kDay * 0.97) << name;
+  }
+}
+
+// The zero itself is taken for stray, and the poll before it was missed.
+TEST(EnergyFast, TheReadingsAfterARollOverToZeroAreGood) {
+  constexpr int kModulus = 1'000'000;
+  test_store::Tick tick;
+  for (int second = 0; second < 3 * kDayS; second += kPollS) {
+    if (second == 2 * kDayS - kPollS) continue;
+    tick.writes.push_back(
+        whole("m", second * kSecondNs, (kModulus + 2 * (second - 2 * kDayS)) % kModulus));
+  }
+  const Meter meter(tick);
+  EXPECT_EQ(meter.total(kDay, 2 * kDay, {.modulus = kModulus}).amount, 2 * kDayS + 10);
+  const std::vector<Interval> two =
+      meter.intervals(2 * kDay - 1, 2 * kDay + 1, {.modulus = kModulus});
+  EXPECT_EQ(two[0].line(), "1810 rollover,stray_zero");
+  EXPECT_EQ(two[1].line(), "1790 ok");
+}
+
+}  // namespace
+}  // namespace weir::test_query
