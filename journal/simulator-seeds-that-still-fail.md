@@ -5,8 +5,8 @@
 | Seeds | What | State |
 |---|---|---|
 | 5 | A read at position 0 was given the `complete_through` of a later position | The time is now taken with the pin |
-| 3 | A ruling named no risk, and left out a position of the original plant | Not shown to be mended |
-| 1 | A chain with a second history showed too low a lag | Open |
+| 3 | A ruling named no risk, and left out a position of the original plant | [Mended](replicas-differed-on-which-history-was-the-rival.md) |
+| 1 | A chain with a second history showed too low a lag | [Mended](a-heartbeat-hid-an-outage-from-the-lag.md) |
 | 1 | A plant whose leader had two damaged files did not settle in 30 s | Probably as seed 115, below |
 | 1 | The office was still catching up after 60 s | [Mended](resends-waited-behind-second-passes.md) |
 

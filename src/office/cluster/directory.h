@@ -79,6 +79,7 @@ struct SourceRecord {
   bool awaited = false;          // it takes no file until its enrolment is settled (quorum.h)
   NodeName lands_on;             // where its diode delivers; empty if that is not known
   uint64_t held_dropped_by = 0;  // the last ruling that gave up the spans held behind a gap
+  std::optional<Descent> kept;   // the chain's own history, if the last ruling was a dismissal
 };
 
 // The nodes among which a quorum is counted (quorum.h).

@@ -45,6 +45,11 @@ std::optional<Successor> successor_among(const std::vector<const ReplicaReport*>
     if (!best || knowledge(*successor) > knowledge(*best)) best = successor;
     best->old_head = old_head = std::max(old_head, successor->old_head);
   }
+  // One that has not heard the rival since the last ruling has no `old_head` to give.
+  for (const ReplicaReport* report : reports) {
+    if (best && best->rival && best->rival->contradicts(report->own))
+      best->old_head = std::max(best->old_head, report->own.head.position);
+  }
   // One that has heard the rival for longer may know better when it began.
   for (const ReplicaReport* report : reports) {
     const std::optional<Successor>& other = report->chain.successor;

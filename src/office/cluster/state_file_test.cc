@@ -48,6 +48,7 @@ TEST(StateFile, ADirectoryOfVersion3Opens) {
   EXPECT_EQ(source.breaks.at(0).splits_era, 0);
   EXPECT_EQ(source.breaks.at(0).began_ns, 4);
   EXPECT_EQ(source.held_dropped_by, 1);
+  EXPECT_EQ(source.kept.value().lineage, 8);
   EXPECT_EQ(source.placement.move.value().next_joining, "o3");
   EXPECT_EQ(directory.heirs.at("o1").boot, 5);
 }

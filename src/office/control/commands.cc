@@ -11,6 +11,7 @@
 #include "office/cluster/quorum.h"
 #include "office/cluster/requests.h"
 #include "office/control/placement_planner.h"
+#include "office/lineage/dismissal.h"
 #include "office/lineage/risks.h"
 
 namespace weir::office {
@@ -284,6 +285,7 @@ class Planner {
                                         .followed = successor->rival,
                                         .splits_era = successor->splits_era,
                                         .began_ns = successor->began_ns};
+    source->kept.reset();
     if (successor->rival) source->retired_epochs.erase(newest_epoch(*successor->rival));
     ++source->placement.version;
     return fmt::format("{} goes on with lineage {:016x} after its position {}{}: {}", name,
@@ -294,18 +296,18 @@ class Planner {
   Result<std::string> dismiss_fork() {
     WEIR_ASSIGN(SourceRecord* const source, edit_source());
     WEIR_ASSIGN(const std::vector<const ReplicaReport*> open, witnesses(*source));
-    bool forked = false;
-    for (const ReplicaReport* report : open) {
-      if (!report->fork) continue;
-      forked = true;
-      source->retired_epochs.insert(report->fork->rival_epochs.begin(),
-                                    report->fork->rival_epochs.end());
+    const std::optional<Dismissal> dismissal = dismissal_among(open);
+    if (!dismissal) return refused("{} is not forked", argument("source"));
+    if (dismissal->drops_held) {
+      WEIR_TRY(accept({strayed_replica_risk(argument("source"))}, argument("accept")).status());
     }
-    if (!forked) return refused("{} is not forked", argument("source"));
+    source->retired_epochs.insert(dismissal->retired_epochs.begin(),
+                                  dismissal->retired_epochs.end());
+    source->kept = dismissal->kept;
     ++source->rulings;
     ++source->placement.version;
     const bool drops_held = is_named(kHeldData, argument("accept"));
-    if (drops_held) source->held_dropped_by = source->rulings;
+    if (drops_held && !dismissal->is_disputed) source->held_dropped_by = source->rulings;
     return fmt::format("{} keeps its history{}: {}", argument("source"),
                        drops_held ? fmt::format(", accepting {}", kHeldData) : "",
                        argument("reason"));

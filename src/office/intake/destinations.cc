@@ -24,6 +24,7 @@ Destinations Destinations::of(const std::string& source, const SourceRecord& rec
     if (report == nullptr || report->holdings.breaks != record.breaks.size()) continue;
     destination.holdings = report->holdings;
     destination.wants = report->wants;
+    destination.own = report->own;
     destination.takes_sealed =
         report->state != ReplicaState::leaving && report->state != ReplicaState::failed;
     found.fills_through = std::max(found.fills_through, report->fills_through);
@@ -34,6 +35,11 @@ Destinations Destinations::of(const std::string& source, const SourceRecord& rec
     found.forked = true;
     found.foreign_epochs.insert(report->fork->rival_epochs.begin(),
                                 report->fork->rival_epochs.end());
+  }
+  // Replicas may differ on which history is the rival (lineage/dismissal.h).
+  for (const Destination& replica : found.up) {
+    if (!replica.own.epochs.empty() && replica.own.epochs.back().first > replica.holdings->applied)
+      found.foreign_epochs.erase(replica.own.epochs.back().id);
   }
   if (found.forked)
     found.foreign_epochs.insert(record.retired_epochs.begin(), record.retired_epochs.end());
@@ -49,7 +55,8 @@ bool Destinations::names_a_foreign_landmark(const Manifest& manifest) const {
 
 bool Destinations::may_continue_old_history(const Manifest& manifest) const {
   const auto is_behind = [&](const Destination& replica) {
-    return replica.holdings && replica.holdings->applied < manifest.head.position;
+    return replica.holdings && replica.holdings->applied < manifest.head.position &&
+           !replica.own.contradicts(descent_of(manifest));
   };
   return forked && manifest.standing == Standing::leading && std::ranges::any_of(up, is_behind) &&
          !foreign_epochs.contains(newest_epoch(manifest)) && !names_a_foreign_landmark(manifest);

@@ -11,6 +11,7 @@ struct Destination {
   std::optional<Holdings> holdings;  // empty if it has not said yet
   Wants wants;
   bool takes_sealed = true;
+  Descent own;  // as in ReplicaReport
 
   bool wants_live(Range range) const;
 };

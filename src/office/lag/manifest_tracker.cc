@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/wall.h"
+
 namespace weir::office {
 namespace {
 
@@ -69,6 +71,9 @@ void ManifestTracker::heard(const Manifest& manifest, uint64_t file_bytes, Insta
   }
   if (!news) return;
 
+  if (newest_ && !manifest.epochs.empty() && newest_->epochs != manifest.epochs) {
+    end_moments_before(manifest.epochs.back().log_time);
+  }
   newest_ = manifest;
   heard_at_ = now;
   health_ = manifest.health;
@@ -81,6 +86,17 @@ void ManifestTracker::heard(const Manifest& manifest, uint64_t file_bytes, Insta
   through_.heard(sent, arrived.wall_ns);
   this->applied(applied, arrived.wall_ns);
   if (complete_) estimator_.still_held_at(complete_->plant);
+}
+
+// A new leader's log time goes on from the last entry, which its predecessor's heartbeats may have
+// passed. Such a moment would seem to lie after the election, and so after any outage before that.
+void ManifestTracker::end_moments_before(Duration elected_at) {
+  const auto move_back = [elected_at](Instant& plant) {
+    const Duration excess = std::max(plant.monotonic - elected_at + 1ns, 0ns);
+    plant = {plant.monotonic - excess, add_saturating(plant.wall_ns, -excess.count())};
+  };
+  if (complete_) move_back(complete_->plant);
+  for (Moment& moment : awaited_) move_back(moment.plant);
 }
 
 void ManifestTracker::overheard(const Manifest& manifest, Duration now) {

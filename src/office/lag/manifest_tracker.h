@@ -82,6 +82,7 @@ class ManifestTracker {
 
   Novelty note(const Manifest& manifest);
   bool takes_over(const Manifest& manifest, Novelty novelty, Duration now) const;
+  void end_moments_before(Duration elected_at);
   Moment moment_at(Position head, Instant plant, Duration now) const;
   void complete(const Moment& moment, Duration margin, int64_t wall_now_ns);
 

@@ -101,6 +101,29 @@ TEST_F(Outages, NorOneThatCameWhileTheLagWasKnown) {
   EXPECT_FALSE(hearing.lag(now).ok());
 }
 
+TEST_F(Outages, NorAHeartbeatThatRanAheadOfTheLog) {
+  const Duration elected_at = now + 100ms;
+  const auto hear_file = [&](uint64_t counter, Position head, std::vector<Epoch> epochs) {
+    const Manifest manifest{.epochs = std::move(epochs),
+                            .session = session,
+                            .counter = counter,
+                            .log_time = now - stood_still,
+                            .wall_ns = now.count(),
+                            .head = {.position = head}};
+    hearing.heard(manifest, 1000, {now, now.count()}, held);
+    now += 100ms;
+  };
+  // Too few to tell the lag by.
+  for (uint64_t counter = 1; counter <= 5; ++counter) hear_file(counter, held.position, {{}});
+  now += 20s;
+  stood_still = now - elected_at;
+  ++session;
+  for (uint64_t counter = 1; counter <= 50; ++counter) {
+    hear_file(counter, Position{9}, {{}, {.first = {8}, .id = 1, .log_time = elected_at}});
+  }
+  EXPECT_GE(hearing.lag(now).value_or(1h), 20s);
+}
+
 TEST_F(Outages, NorASecondOne) {
   stand_still(3s);
   hear();

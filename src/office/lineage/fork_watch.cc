@@ -12,14 +12,35 @@ namespace {
 // Two histories that were both heard within this are both being sent.
 constexpr Duration kContestedWithin = 2s;
 constexpr Duration kRetiredHeardFor = 10s;
+// A leader that cannot commit an entry gives up sooner.
+constexpr Duration kSavedWithin = 5s;
 constexpr size_t kRivalEpochsMax = 256;
+constexpr size_t kOthersMax = 16;
 constexpr size_t kOwnSinceForkMax = 512;
 
 std::string another_way(const Manifest& manifest) {
   return fmt::format("it is at position {}, by another way", manifest.head.position);
 }
 
+// Whether that history had left this epoch by `position`.
+bool has_left(const Descent& history, uint64_t epoch, Position position) {
+  const auto found = std::ranges::find(history.epochs, epoch, &Epoch::id);
+  return history.epochs.end() - found > 1 && std::next(found)->first <= position;
+}
+
 }  // namespace
+
+// An epoch that both histories share cannot be retired whole while the store lacks some of it.
+bool ForkWatch::is_retired(uint64_t epoch, Position head) const {
+  return record_.retired_epochs.contains(epoch) ||
+         (record_.kept && has_left(*record_.kept, epoch, head) && has_left(furthest_, epoch, head));
+}
+
+// A stopped chain takes a rival's packets for a gap that the two share.
+bool ForkWatch::is_foreign(uint64_t epoch, const Landmark& head) const {
+  return is_retired(epoch, head.position) || set_aside_landmarks_.has(head) ||
+         (!fork_ && has_left(furthest_, epoch, head.position));
+}
 
 // If only the history that was set aside goes on, at the pace of a living plant, then the ruling
 // was a mistake. Replays come faster, or out of order. Files that have waited for the ruling are
@@ -58,7 +79,7 @@ ForkWatch::Claim ForkWatch::judge(const Manifest& manifest, bool is_set_aside) {
   // A history that has had an election since it was set aside forks the chain anew.
   is_set_aside |= is_own(newest_epoch(manifest)) && set_aside_landmarks_.follow(manifest);
   if (is_set_aside) set_aside_heard_at_ = runtime_.now();
-  if (is_set_aside || record_.retired_epochs.contains(newest_epoch(manifest))) {
+  if (is_set_aside || is_retired(newest_epoch(manifest), manifest.head.position)) {
     if (!is_still_sent(manifest)) return Claim::retired;
     declare("the history that was set aside is the only one being sent");
   } else if (std::optional<std::string> evidence = evidence_against(manifest)) {
@@ -77,10 +98,38 @@ ForkWatch::Claim ForkWatch::judge(const Manifest& manifest, bool is_set_aside) {
   return Claim::rival;
 }
 
+// Across a gap, or to an empty store, a rival passes for the chain's own, and the chain's own for a
+// rival. The two change places once the store has come far enough to tell.
+void ForkWatch::follow_store() {
+  if (!store_.contradicts(furthest_.lineage, furthest_.epochs, furthest_.head)) return;
+  furthest_ = {};
+  if (!rival_ || record_.retired_epochs.contains(newest_epoch(*rival_)) ||
+      evidence_against(*rival_))
+    return;
+  furthest_ = descent_of(*rival_);
+  own_ = std::exchange(rival_, std::nullopt);
+  rival_search_.forget();
+  own_since_fork_.clear();
+  beginning_.reset();
+  if (fork_) std::erase_if(fork_->rival_epochs, [this](uint64_t epoch) { return is_own(epoch); });
+}
+
+// The plant would have saved that position by now. It can never fill the gap before such a span.
+void ForkWatch::look_for_stray_spans() {
+  const std::optional<Manifest>& newest = manifests_.newest();
+  if (fork_ || !record_.kept || !newest) return;
+  for (const Gap& gap : store_.gaps()) {
+    if (gap.last.position > newest->head.position &&
+        gap.last.log_time + kSavedWithin < newest->log_time) {
+      return declare(fmt::format("a span of it waits after position {}", gap.last.position));
+    }
+  }
+}
+
 void ForkWatch::tick() {
-  // Across a gap, or to an empty store, a rival passes for the chain's own.
-  if (store_.contradicts(furthest_.lineage, furthest_.epochs, furthest_.head)) furthest_ = {};
+  follow_store();
   if (store_.complete_through().era != store_.breaks().size()) return;
+  look_for_stray_spans();
   if (rival_) rival_search_.look(*rival_, [this] { note_parting(*rival_search_.finding()); });
   if (!own_) return;
   own_search_.look(*own_, [this] {
@@ -113,7 +162,18 @@ void ForkWatch::note_parting(const PartingSearch::Finding& found) {
   }
 }
 
+void ForkWatch::note_other(Descent other) {
+  const auto same = std::ranges::find_if(
+      others_, [&](const Descent& known) { return !known.contradicts(other); });
+  if (same == others_.end()) {
+    if (others_.size() < kOthersMax) others_.push_back(std::move(other));
+  } else if (same->head.position < other.head.position) {
+    *same = std::move(other);
+  }
+}
+
 void ForkWatch::note_rival(const Manifest& manifest) {
+  note_other(descent_of(manifest));
   if (rival_ && manifest.session == rival_->session && manifest.counter <= rival_->counter) return;
   rival_ = manifest;
   rival_heard_at_ = runtime_.now();
@@ -141,11 +201,20 @@ void ForkWatch::adopt(const std::optional<Fork>& peers_fork) {
   if (!fork_ && peers_fork && peers_fork->rulings >= record_.rulings) fork_ = peers_fork;
 }
 
-void ForkWatch::heed_rulings() {
+bool ForkWatch::adopt_kept() {
+  const std::optional<Descent>& kept = record_.kept;
+  if (!kept || store_.contradicts(kept->lineage, kept->epochs, kept->head)) return false;
+  const bool strayed = furthest_.contradicts(*kept);
+  if (strayed) note_other(furthest_);
+  if (strayed || furthest_.epochs.empty()) furthest_ = *kept;
+  return strayed;
+}
+
+bool ForkWatch::heed_rulings() {
   if (fork_ && fork_->rulings < record_.rulings) fork_.reset();
   // A dismissal keeps the history that has been heard, and with it what shows the rival for one.
   const bool dismissed = std::exchange(breaks_, record_.breaks.size()) == record_.breaks.size();
-  if (rulings_ >= record_.rulings) return;
+  if (rulings_ >= record_.rulings) return false;
   const bool gave_up_a_gap = !record_.breaks.empty() && !record_.breaks.back().followed;
   // Until the store has the history that was chosen, only this tells it from a third. Past a gap,
   // only this knows the epochs from before it.
@@ -154,12 +223,11 @@ void ForkWatch::heed_rulings() {
     furthest_ = record_.breaks.back().followed.value_or(Descent());
   }
   if (dismissed) {
-    if (rival_) dismissed_ = descent_of(*rival_);
     set_aside_landmarks_.add(rival_landmarks_);
     set_aside_heard_at_ = runtime_.now();
   } else {
     set_aside_landmarks_ = {};
-    dismissed_.reset();
+    others_.clear();
   }
   rival_landmarks_ = {};
   own_since_fork_.clear();
@@ -170,6 +238,7 @@ void ForkWatch::heed_rulings() {
   own_search_.forget();
   rival_search_.forget();
   retired_since_.reset();
+  return adopt_kept();
 }
 
 void ForkWatch::heed_store() {
@@ -216,7 +285,9 @@ std::optional<Successor> ForkWatch::successor() const {
                            ? beginning_->wall_ns
                            : beginning_of(found->manifest, found->parting, runtime_.wall_ns());
   if (!rival_) {
-    successor.may_be_own = knows_epoch_of(store_, found->manifest);
+    successor.may_be_own =
+        knows_epoch_of(store_, found->manifest) ||
+        (record_.kept && newest_epoch(*record_.kept) == newest_epoch(found->manifest));
     return successor;
   }
   if (const std::optional<Position> end = shared_gap_end();
@@ -228,10 +299,12 @@ std::optional<Successor> ForkWatch::successor() const {
     successor.resend_code = resend_code(store_.source(), rival_->lineage, missing);
   }
   successor.old_head = furthest_.head.position;
-  // What was held behind a gap may have made a dismissed history the chain's own after all.
-  if (dismissed_ && dismissed_->contradicts(descent_of(*rival_)) &&
-      !store_.contradicts(dismissed_->lineage, dismissed_->epochs, dismissed_->head)) {
-    successor.old_head = std::max(successor.old_head, dismissed_->head.position);
+  // What was held behind a gap may have made another history the chain's own after all.
+  for (const Descent& other : others_) {
+    if (other.contradicts(descent_of(*rival_)) &&
+        !store_.contradicts(other.lineage, other.epochs, other.head)) {
+      successor.old_head = std::max(successor.old_head, other.head.position);
+    }
   }
   const std::optional<Duration> own_heard_at = manifests_.heard_at();
   successor.contested = own_heard_at && *own_heard_at > rival_heard_at_ - kContestedWithin;

@@ -44,18 +44,20 @@ class ForkWatch {
   void tick();
   void declare(std::string evidence);
   void adopt(const std::optional<Fork>& peers_fork);
-  // Call it when the record has changed.
-  void heed_rulings();
+  // Call it when the record has changed. Says whether a dismissal has set aside the history that
+  // this replica had taken for the chain's own.
+  bool heed_rulings();
   // A span that was on its way when the fork was found may have made the rival's epoch the chain's
   // own. A dismissal must not set that aside.
   void heed_store();
 
   const std::optional<Fork>& fork() const { return fork_; }
+  const Descent& furthest() const { return furthest_; }
   ForkMemory memory() const { return {fork_, rulings_, furthest_}; }
   // Whether the chain's own history is known to have this epoch.
   bool is_own(uint64_t epoch) const;
-  // Whether a file with this head is of a history that was set aside, though its epoch goes on.
-  bool is_set_aside(const Landmark& head) const { return set_aside_landmarks_.has(head); }
+  // Whether the packets of a file with this newest epoch and head are known to be of no use.
+  bool is_foreign(uint64_t epoch, const Landmark& head) const;
   // Boundaries by which a file is known not to be of the chain's own history. Empty once the chain
   // is not forked, and no such file has come for a while.
   std::vector<Landmark> foreign_landmarks() const;
@@ -80,6 +82,11 @@ class ForkWatch {
 
   bool is_still_sent(const Manifest& retired);
   std::optional<std::string> evidence_against(const Manifest& manifest) const;
+  bool is_retired(uint64_t epoch, Position head) const;
+  bool adopt_kept();
+  void note_other(Descent other);
+  void follow_store();
+  void look_for_stray_spans();
   void note_parting(const PartingSearch::Finding& found);
   void note_rival(const Manifest& manifest);
 
@@ -101,7 +108,8 @@ class ForkWatch {
   ForeignLandmarks rival_landmarks_;
   ForeignLandmarks set_aside_landmarks_;
   std::optional<Beginning> beginning_;  // as the rival's first files showed it
-  std::optional<Descent> dismissed_;    // the last rival that was
+  // How far each history has been heard that was taken for a rival since the last break.
+  std::vector<Descent> others_;
   Duration rival_heard_at_{};
   Duration set_aside_heard_at_{};
   std::optional<Heard> retired_since_;

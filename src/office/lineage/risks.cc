@@ -75,6 +75,14 @@ Risk old_end_risk(const std::string& source, Range lacked) {
                   source, lacked.after + 1, lacked.last)};
 }
 
+Risk strayed_replica_risk(const std::string& source) {
+  return {std::string(kHeldData),
+          fmt::format("the two histories of {} parted in a gap, and one replica has taken the "
+                      "other one for the chain's own. This would delete what that replica holds "
+                      "behind the gap. Its peers keep theirs",
+                      source)};
+}
+
 bool is_named(std::string_view risk, const std::string& names) {
   const std::set<std::string> named = absl::StrSplit(names, ',');
   return named.contains(std::string(risk));

@@ -20,6 +20,8 @@ Risk held_data_risk(const Successor& successor, const std::string& source, Range
 Risk piled_files_risk(const std::string& source, const NodeName& node);
 // The same, if the old history has been heard to go on through `lacked`, in shown positions.
 Risk old_end_risk(const std::string& source, Range lacked);
+// Of a dismissal, while a replica holds spans of the history that it would set aside.
+Risk strayed_replica_risk(const std::string& source);
 
 bool is_named(std::string_view risk, const std::string& names);
 

@@ -127,7 +127,7 @@ void Replica::adopt(SourceRecord record) {
   installer_.receiver().set_generation(record_.rulings);
   follow_rulings();
   clocks_.forget_all_but(peers());
-  forks_.heed_rulings();
+  if (forks_.heed_rulings()) give_up_strayed_spans();
   // Detaching ends a pull, which a stopped replica must not go on with.
   if (state() == ReplicaState::leaving) node_.exchange.detach(store_->source());
   node_.exchange.attach(*store_, peers_.holders());
@@ -265,24 +265,23 @@ void Replica::take_live(LiveDelivery delivery) {
 }
 
 void Replica::take(const Origin& origin, PacketRun packets, Callback<Status> done) {
-  replays_.check(origin.epoch, origin.head, std::nullopt,
-                 [this, origin, packets = std::move(packets),
-                  done = std::move(done)](const Result<ReplaySieve::Kind>& kind) mutable {
-                   if (!kind.ok()) return done(kind.status());
-                   if (*kind != ReplaySieve::Kind::other ||
-                       record_.retired_epochs.contains(origin.epoch) ||
-                       forks_.is_set_aside(origin.head)) {
-                     return done(ok());
-                   }
-                   if (installer_.receiver().paused()) {
-                     return done(refused("{} is stopped, and takes no spans", store_->source()));
-                   }
-                   if (!forked_ && awaits_manifest_of(origin.epoch)) {
-                     return done(unavailable("the sender of these spans has not been heard yet"));
-                   }
-                   last_origin_ = origin;
-                   installer_.receiver().take(std::move(packets), std::move(done));
-                 });
+  replays_.check(
+      origin.epoch, origin.head, std::nullopt,
+      [this, origin, packets = std::move(packets),
+       done = std::move(done)](const Result<ReplaySieve::Kind>& kind) mutable {
+        if (!kind.ok()) return done(kind.status());
+        if (*kind != ReplaySieve::Kind::other || forks_.is_foreign(origin.epoch, origin.head)) {
+          return done(ok());
+        }
+        if (installer_.receiver().paused()) {
+          return done(refused("{} is stopped, and takes no spans", store_->source()));
+        }
+        if (!forked_ && awaits_manifest_of(origin.epoch)) {
+          return done(unavailable("the sender of these spans has not been heard yet"));
+        }
+        last_origin_ = origin;
+        installer_.receiver().take(std::move(packets), std::move(done));
+      });
 }
 
 // And acts on a fork, whoever found it.

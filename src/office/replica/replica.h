@@ -130,6 +130,7 @@ class Replica final : QuorumRead::Reader {
   void update_pause();
   bool is_between_lineages() const;
   void start_next_lineage();
+  void give_up_strayed_spans();
   Boundary newest_shown() const;
   std::optional<size_t> wrong_era() const;
   std::vector<const ReplicaReport*> peers_with_these_breaks() const;

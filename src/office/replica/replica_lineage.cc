@@ -39,6 +39,12 @@ void Replica::start_next_lineage() {
   }));
 }
 
+// They would be applied once the gap is filled, here and on the peers that fetch them.
+void Replica::give_up_strayed_spans() {
+  store_->drop_held();
+  unapplied_.clear();
+}
+
 // Reads stop at a gap in an earlier era, and then show nothing of the newest.
 Boundary Replica::newest_shown() const {
   return store_->complete_through().era == store_->breaks().size() ? store_->applied() : Boundary{};

@@ -102,6 +102,7 @@ ReplicaReport Replica::report() const {
           .wall_ns = node_.environment.runtime.wall_ns(),
           .retention = store_->retention_control().report(),
           .fork = forks_.fork(),
+          .own = forked_ ? forks_.furthest() : Descent(),
           .foreign_landmarks = forks_.foreign_landmarks(),
           .fills_through = fills_through_.value_or(Position{}),
           .alarms = alarms(),

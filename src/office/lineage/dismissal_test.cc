@@ -1,0 +1,152 @@
+// Two histories that part inside a gap, so that the store cannot tell which is the chain's own.
+#include "office/test_world.h"
+
+namespace weir::office {
+namespace {
+
+using testing::HasSubstr;
+
+class PartedInAGap : public testing::Test {
+ protected:
+  // Each plant's files go nowhere until a test says where.
+  PartedInAGap() {
+    world.run_for(3s);
+    world.link().divert = [this](const SharedBytes& file) {
+      const NodeName sender = read_head_unverified(*file).manifest.health.node;
+      for (const NodeName& node : lands_on[sender]) world.deliver(file, node);
+    };
+    world.run_for(40s);
+    original = &world.plant();
+    clone = &world.start_plant("s01", original->history());
+    world.run_for(30s);
+  }
+
+  void send(TestPlant* plant, std::vector<NodeName> nodes) {
+    lands_on[plant->machine().self()] = std::move(nodes);
+  }
+  void hold_an_election(TestPlant*& plant) {
+    plant->stop();
+    plant = &world.start_plant("s01", plant->history());
+    world.run_for(30s);
+  }
+
+  // o1 hears the clone first, and its peers the original.
+  void let_the_replicas_differ() {
+    for (const NodeName& node : world.up()) world.network.isolate(node);
+    send(clone, {"o1"});
+    send(original, {"o2", "o3"});
+    world.run_for(500ms);
+    send(clone, {"o1", "o2", "o3"});
+    send(original, {"o1", "o2", "o3"});
+    world.run_for(500ms);
+    world.network.faults.cut.clear();
+    world.run_for(3s);
+    ASSERT_EQ(world.chain().report.state, ChainState::forked);
+  }
+
+  Status rule(const std::string& verb, const std::string& accept = "") {
+    std::map<std::string, std::string> arguments = kRuling;
+    arguments["accept"] = accept;
+    return world.run(verb, arguments).status();
+  }
+
+  void expect_goes_on_with(TestPlant* plant) {
+    world.run_for(12s);
+    for (const ChainAlarm& alarm : world.chain().report.alarms) {
+      if (!alarm.resend_code.empty()) EXPECT_TRUE(plant->sender().resend(alarm.resend_code).ok());
+    }
+    ASSERT_TRUE(world.reaches(ChainState::live));
+    plant->idle = true;
+    world.run_for(8s);
+    for (const NodeName& node : world.up())
+      EXPECT_EQ(world.read_on(node).value().snapshot->last(), plant->store().applied());
+  }
+
+  World world{{.nodes = 3}};
+  std::map<NodeName, std::vector<NodeName>> lands_on;
+  TestPlant* original = nullptr;
+  TestPlant* clone = nullptr;
+};
+
+TEST_F(PartedInAGap, ADismissalKeepsWhatMostReplicasHeardFirstAndSetsOnlyTheOtherAside) {
+  hold_an_election(original);
+  let_the_replicas_differ();
+  clone->stop();
+  world.run_for(1s);
+  EXPECT_THAT(message_of(rule("dismiss-fork")), HasSubstr("--accept held-data"));
+  ASSERT_EQ(rule("dismiss-fork", "held-data"), ok());
+  EXPECT_TRUE(world.office("o2").replica("s01")->store().first_held_span());
+  expect_goes_on_with(original);
+}
+
+TEST_F(PartedInAGap, IfTheDismissedHistoryFillsItARulingNamesAllThatWasHeardOfThat) {
+  const std::vector<SpanPtr> filling = original->history();
+  const auto is_the_originals = [&](const SharedBytes& file) {
+    return read_head_unverified(*file).manifest.health.node == original->machine().self();
+  };
+  const SharedBytes delayed =
+      *std::find_if(world.link().sent.rbegin(), world.link().sent.rend(), is_the_originals);
+  hold_an_election(original);
+  send(clone, {"o1"});
+  world.run_for(1s);
+  send(clone, {});
+  world.run_for(1s);
+  send(original, {"o1"});
+  world.run_for(2s);
+  original->stop();
+  world.deliver(delayed);
+  world.run_for(1s);
+  ASSERT_EQ(rule("dismiss-fork", "held-data"), ok());
+  world.run_for(1s);
+
+  for (const SpanPtr& span : filling) {
+    for (const NodeName& node : world.up())
+      world.office(node).replica("s01")->store().offer(*span->bytes(), [](const auto&) {});
+    world.run_for(5ms);
+  }
+  send(clone, {"o1"});
+  world.run_for(4s);
+  EXPECT_THAT(message_of(rule("new-lineage")), HasSubstr("went on through"));
+}
+
+TEST_F(PartedInAGap, LateFilesOfADismissedPlantAreIgnoredThoughItsEpochIsShared) {
+  send(clone, {"o1"});
+  world.run_for(1s);
+  send(original, {"o1"});
+  world.run_for(2s);
+  original->stop();
+  world.run_for(1s);
+  ASSERT_EQ(rule("dismiss-fork"), ok());
+  for (const SharedBytes& file : std::vector(world.link().sent)) {
+    if (read_head_unverified(*file).manifest.health.node == original->machine().self())
+      world.deliver(file);
+  }
+  expect_goes_on_with(clone);
+}
+
+TEST(Dismissal, ASpanThatItLeavesBehindIsCalledAForkAndNotAGap) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  TestPlant& original = world.plant();
+  const std::vector<SpanPtr> image = original.history();
+  world.run_for(1s);
+  original.idle = true;
+  TestPlant& clone = world.start_plant("s01", image);
+  world.run_for(5s);
+  clone.stop();
+  world.run_for(1s);
+  for (const NodeName& node : world.up())
+    world.office(node).replica("s01")->store().offer(*clone.history().back()->bytes(), [](auto) {});
+  ASSERT_EQ(world.run("dismiss-fork", kRuling).status(), ok());
+  world.run_for(15s);
+  ASSERT_EQ(world.chain().report.state, ChainState::forked);
+
+  std::map<std::string, std::string> forced = kRuling;
+  forced["accept"] = "held-data";
+  ASSERT_EQ(world.run("dismiss-fork", forced).status(), ok());
+  world.run_for(8s);
+  EXPECT_EQ(world.chain().report.state, ChainState::live);
+}
+
+}  // namespace
+}  // namespace weir::office
