@@ -11,7 +11,5 @@
 | A time left stood beside a gap that was no longer sent | The two were drawn apart | The time is then unknown, unless the office has the data |
 | The CSV wrote minus infinity as `'-Infinity` | JSON gives it as a text, and texts that start with a minus are guarded | That one word is no formula, and is left as it is |
 
-**Left.** An error after the first MiB of an answer cuts the connection, as `POST /sql` documents. The page says so, and names `weir query`, which gives the reason.
-
 **Test.** `test_nothing_stale_stays_once_the_node_is_back`, `test_a_search_is_tried_again_though_no_chain_has_changed`,
 `test_a_chain_shows_no_figures_that_contradict_its_state`, `test_the_file_has_minus_infinity_as_it_is`.

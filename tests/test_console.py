@@ -293,8 +293,9 @@ def test_a_large_answer_can_be_cancelled_or_saved(shared_cluster, page, tmp_path
 
     run(page, """SELECT range, 'å"' || range AS text FROM range(1000000)""", "1,000,000 rows")
     assert download(page, tmp_path)[1:] == [[str(n), f'å"{n}'] for n in range(1_000_000)]
-    run(page, "SELECT if(range < 2e6, range, error('late')) FROM range(3000000)", "cut off")
-    assert not page.find("#download").is_enabled()
+    late = """SELECT if(range < 2e6, range, error('"rows":[late')) FROM range(3000000)"""
+    run(page, late, '"rows":[late')
+    assert not page.find("#download").is_enabled() and not page.text("#sql-result")
 
 
 def test_the_file_has_minus_infinity_as_it_is(shared_cluster, page, tmp_path):

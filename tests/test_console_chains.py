@@ -126,7 +126,7 @@ def test_a_search_is_tried_again_though_no_chain_has_changed(shared_cluster, pag
     fail_once = """
         const real = window.fetch;
         window.fetch = (path, options) => {
-          if (path !== "sql") return real(path, options);
+          if (!path.startsWith("sql")) return real(path, options);
           window.fetch = real;
           return Promise.reject(new TypeError("Failed to fetch"));
         };

@@ -1,6 +1,7 @@
 """No client of SQL can crash a node, fill its memory, or keep its workers."""
 
 import asyncio
+import concurrent.futures
 import contextlib
 import select
 import socket
@@ -85,6 +86,17 @@ def test_a_misspelt_zone_is_refused_and_not_ignored(node, name):
 def test_wide_rows_keep_their_values_and_order(node):
     rows = node.sql("SELECT range, repeat('x', range), MAP {'a': 'b'} FROM range(3000)")["rows"]
     assert rows == [[n, "x" * n, {"a": "b"}] for n in range(3000)]
+
+
+def test_large_answers_at_once_take_turns(node):
+    def ask(_):
+        return node.post("/sql", "SELECT repeat('x', 8000000) FROM range(3)", timeout=60)
+
+    with concurrent.futures.ThreadPoolExecutor(12) as pool:
+        answers = list(pool.map(ask, range(12)))
+    assert [answer.ok().json()["rows"] == [["x" * 8000000]] * 3 for answer in answers] == [
+        True
+    ] * 12
 
 
 def test_a_huge_row_or_error_stays_in_the_worker(node):

@@ -1,6 +1,6 @@
 // The node that served this page. The token stays in this tab.
 
-/** @typedef {{columns: string[], rows: unknown[][], notices?: string[]}} Answer */
+/** @typedef {{columns: string[], rows: unknown[][], notices?: string[], error?: string}} Answer */
 
 export class Refusal extends Error {
   /**
@@ -48,7 +48,7 @@ export async function status() {
  * @param {AbortSignal} signal
  */
 export function startSql(statement, signal) {
-  return call("sql", { method: "POST", body: statement, signal });
+  return call("sql?format=console", { method: "POST", body: statement, signal });
 }
 
 /**
@@ -58,7 +58,16 @@ export function startSql(statement, signal) {
  * @returns {Promise<Answer>}
  */
 export async function sql(statement, signal) {
-  return (await startSql(statement, signal)).json();
+  return whole(await (await startSql(statement, signal)).json());
+}
+
+/**
+ * An error that comes after the first rows were sent ends the answer, whose status was a success.
+ * @param {Answer} answer
+ */
+export function whole(answer) {
+  if (answer.error !== undefined) throw new Error(answer.error);
+  return answer;
 }
 
 /** Gives a function that aborts the signal that it gave before, and gives a new one. */

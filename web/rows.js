@@ -1,6 +1,8 @@
 // Reads an answer of POST /sql while it arrives. JSON.parse would round its numbers to doubles, and
 // would hold up the page for as long as a large answer takes.
 
+import { whole } from "./api.js";
+
 /** How deep in `{"rows": [[cell]]}` a row's cells lie. */
 const CELL_DEPTH = 3;
 const BUSY_MAX_MS = 30;
@@ -73,10 +75,10 @@ export async function readRows(response, signal, onRows) {
   let rested = performance.now();
   for (;;) {
     const piece = await reader.read().catch(() => {
-      throw new Error("The answer was cut off before its end. `weir query` tells why.");
+      throw new Error("The connection to the node broke before the answer's end.");
     });
     signal.throwIfAborted();
-    if (piece.done) return cutter.finish();
+    if (piece.done) return whole(cutter.finish());
     onRows(cutter.take(piece.value));
     if (performance.now() - rested < BUSY_MAX_MS) continue;
     await giveWay();

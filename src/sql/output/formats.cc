@@ -41,6 +41,8 @@ void append_rows(const Batch& batch, std::vector<Speller>& spellers, TextOut& ou
 
 class JsonFormat final : public ResultFormat {
  public:
+  explicit JsonFormat(bool tells_errors) : tells_errors_(tells_errors) {}
+
   std::string content_type() const override { return "application/json"; }
 
   void begin(const std::vector<ColumnInfo>& columns, std::string& out) override {
@@ -70,7 +72,14 @@ class JsonFormat final : public ResultFormat {
            serialize(boost::json::value_from(outcome.notices)) + "}\n";
   }
 
+  bool fail(const Status& error, std::string& out) override {
+    if (tells_errors_)
+      out += R"(],"error":)" + serialize(boost::json::value(message_of(error))) + "}\n";
+    return tells_errors_;
+  }
+
  private:
+  const bool tells_errors_;
   std::vector<Speller> spellers_;
   bool has_rows_ = false;
 };
@@ -227,7 +236,8 @@ class TableFormat final : public ResultFormat {
 
 }  // namespace
 
-std::unique_ptr<ResultFormat> json_format() { return std::make_unique<JsonFormat>(); }
+std::unique_ptr<ResultFormat> json_format() { return std::make_unique<JsonFormat>(false); }
+std::unique_ptr<ResultFormat> console_format() { return std::make_unique<JsonFormat>(true); }
 std::unique_ptr<ResultFormat> batches_format() { return std::make_unique<BatchesFormat>(); }
 std::unique_ptr<ResultFormat> csv_format() { return std::make_unique<CsvFormat>(); }
 std::unique_ptr<ResultFormat> table_format() { return std::make_unique<TableFormat>(); }

@@ -19,6 +19,10 @@ class ResultFormat {
 };
 
 std::unique_ptr<ResultFormat> json_format();
+// The same, but an answer that fails ends with "error". A browser drops what it has not handed to
+// the page yet if the connection is cut, and a program that does not ask for this would take the
+// rows for all.
+std::unique_ptr<ResultFormat> console_format();
 // The frames in which a worker answers (docs/internals/formats/scan.md).
 std::unique_ptr<ResultFormat> batches_format();
 // RFC 4180. A text that a spreadsheet would run as a formula gets an apostrophe before it.

@@ -56,6 +56,7 @@ std::vector<Parameter> parameters_of(const HttpRequest& request) {
 Result<std::unique_ptr<ResultFormat>> format_of(const HttpRequest& request) {
   const std::string name = request.parameter("format");
   if (name.empty() || name == "json") return json_format();
+  if (name == "console") return console_format();
   if (name == "batches") return batches_format();
   return invalid("format must be json or batches");
 }

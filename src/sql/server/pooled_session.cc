@@ -1,10 +1,13 @@
 #include "sql/server/pooled_session.h"
 
+#include <thread>
+
 namespace weir {
 namespace {
 
 // A front end holds a batch and its spelling, in which JSON may take six bytes for one.
 constexpr size_t kBytesPerWeight = 8;
+constexpr Duration kMemoryWaitMax = 10s;
 constexpr size_t kReadAheadBytesMax = size_t{64} << 10;
 
 class PooledSession final : public Session {
@@ -143,7 +146,14 @@ class WorkerCursor final : public Cursor {
   // The buffers keep their largest size. Each column has a few of its own.
   Status charge_for(const Frame& frame, size_t rows = 0) {
     const size_t weight = batch_weight(frame.body.size(), (rows + 4) * head_.columns.size());
-    return charge_.resize(std::max(charge_.bytes(), weight * kBytesPerWeight));
+    const size_t bytes = std::max(charge_.bytes(), weight * kBytesPerWeight);
+    // Other answers give their memory back as they end.
+    for (const Duration deadline = monotonic_now() + kMemoryWaitMax;;) {
+      Status charged = charge_.resize(bytes);
+      if (charged.ok() || monotonic_now() >= deadline) return charged;
+      WEIR_TRY(session_.may_go_on_());
+      std::this_thread::sleep_for(10ms);
+    }
   }
 
   PooledSession& session_;
