@@ -11,6 +11,8 @@ Giving it one sign where it is made would be simpler, but `'1 month -1 day'` mus
 
 **What failed.** At first `min`, `max` and their kin got their arguments with one sign too. A test of the fix found that they then gave `29 days` back for `'1 month -1 day'`. Those four are now Weir's own.
 
+A later independent test found that the edge of a `RANGE` frame over lengths was missed: a moving hour began again at each whole day. It gets one sign too.
+
 **Cost.** Set operations, `quantile_disc`, `mode`, `list_sort` and `list_min` refuse a length whose parts differ in sign. `median` gives its plain form.
 
 **Tests.** `IntervalsTest`, and `test_lengths_of_time` in `tests/test_postgresql_differential.py`.

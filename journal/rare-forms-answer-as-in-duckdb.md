@@ -7,7 +7,7 @@ Found by an independent test of clients, and confirmed against PostgreSQL 15 whe
 | `round(145 / 1000.0, 2)` gave 0.14 | `trunc(0.29, 2)` of a float gave 0.28, and `round_even` missed halves | DuckDB multiplies by a power of ten | `engine/rounding.cc` goes by the fewest digits that read back the same, as a cast to a decimal does |
 | `median` of two intervals gave the shorter | | it does not interpolate them | a median of Weir's own |
 | `'0.123456789 hours'` was 3 ms short | `'2 hours -00:30'` was negative, `'01:30:00 ago'` positive, and `'0.05 months'` one day | its reading of texts | `tables/length_text.cc` reads them as PostgreSQL does |
-| an instant less `'1 day 1 hour'` was an hour off across a change of the clocks | a day that ended in the repeated hour ended in its first run; series of instants | it takes hours off before days, and leaves the choice of run to ICU | months, days and the rest are added in turn, through the same cast that reads a local time |
+| an instant less `'1 day 1 hour'` was an hour off across a change of the clocks | `'1 month -1 second'` from 1 March ended on the 28th, in any zone; a day that ended in the repeated hour ended in its first run; series of instants | it takes hours off before days, and leaves the choice of run to ICU | months, days and the rest are added in turn, through the same cast that reads a local time |
 | `x <> ALL(list)` was true for a list that is NULL | `NOT x = ANY(list)` | its parser unnests the list | such a list counts as one NULL |
 | `count(b)` and `b IS NULL` saw a row that an outer join had not found | `count(b.*)`, `(x, y) IS NULL`, and over PostgreSQL `FROM unnest(...) x` | it makes a struct of the NULL columns, and its parser takes `count(b.*)` for `count(*)` | the table's rows get a further column that is true, and the struct is NULL without it |
 

@@ -151,7 +151,7 @@ def test_adding_a_length_across_a_change_of_the_clocks(compare, zone):
         "g FROM generate_series({t}, {t} + 3 * {i}, {i}) g",
         "generate_series({t}, {t} + 3 * {i}, {i})",
     ]
-    cases = []
+    cases = [("SELECT timestamptz '2023-03-01' + interval '1 month -1 second'",)]
     for _ in range(150):
         form = dice.choice(forms)
         days, hours = dice.choice([1, -1, 2, -2]), dice.choice([0, 0, 1, 2])
@@ -262,9 +262,13 @@ def test_lengths_of_time(compare):
         "min(i) <= {b}, max(i) >= {c}, count(DISTINCT i) FROM {rows}",
         "greatest({a}, {b}) > {a}, least({a}, {b}) < {a}",
         "round(extract(epoch FROM avg(i))) FROM {rows}",
+        "count(*) OVER (ORDER BY i RANGE interval '30 hours' PRECEDING) FROM {rows} ORDER BY n",
+        "count(*) OVER (ORDER BY i DESC RANGE BETWEEN interval '2 days' PRECEDING AND "
+        "interval '30 hours' FOLLOWING) FROM {rows} ORDER BY n",
+        "count(*) OVER (PARTITION BY i), rank() OVER (ORDER BY i) FROM {rows} ORDER BY n",
     ]
     cases = []
-    for _ in range(200):
+    for _ in range(400):
         a, b, c = length(), length(), length()
         rows = f"(VALUES (1, {a}), (2, {b}), (3, {c})) v(n, i)"
         cases.append(("SELECT " + dice.choice(forms).format(a=a, b=b, c=c, rows=rows),))

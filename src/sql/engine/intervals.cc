@@ -189,6 +189,10 @@ void order_arguments_by_length(Expression& expression) {
     mend_aggregate(all->function, all->IsDistinct(), all->children);
   } else if (auto* window = dynamic_cast<BoundWindowExpression*>(&expression)) {
     if (window->aggregate) mend_aggregate(*window->aggregate, window->distinct, window->children);
+    // The edges of a RANGE frame are compared with the key of its order.
+    for (ExpressionPtr* edge : {&window->start_expr, &window->end_expr}) {
+      if (*edge) order_by_length(*edge);
+    }
   }
 }
 
