@@ -28,17 +28,10 @@ DiskRoom::DiskRoom(Environment environment, const Store& store, const Budget& bu
     : runtime_(environment.runtime),
       store_(store),
       headroom_(environment, folder + "/headroom", headroom_bytes_max),
-      kept_for_(budget.outage + 2 * budget.catch_up) {}
+      held_(budget) {}
 
-void DiskRoom::measure(Duration log_time) {
-  if (counted_through_ < store_.sealed().position) {
-    for (const SpanPtr& span : store_.spans_after(counted_through_)) {
-      if (span->header().last.position > store_.sealed().position) break;
-      young_files_.add(span->header().last.log_time, span->size_bytes());
-    }
-    counted_through_ = store_.sealed().position;
-  }
-  young_files_.drop_before(log_time - kept_for_);
+void DiskRoom::measure(Duration log_time, Position carried) {
+  held_.update(store_, log_time, carried);
   back_fills_.drop_before(runtime_.now() - kMeasuredWithin);
   saved_.drop_before(runtime_.now() - kMeasuredWithin);
   for (auto& [last, dropped] : dropped_) {
@@ -94,7 +87,9 @@ bool DiskRoom::fits_back_fill(uint64_t entry_bytes) const {
   const uint64_t owed = owed_bytes(stats) - saved_.bytes + 2 * (recent + entry_bytes);
   // Old files go only now and then, and a back-fill must not outrun that.
   if (stats.disk.free_bytes < owed + reserve_of(stats.disk) / 2) return false;
-  return young_files_.bytes + owed <= (stats.disk.free_bytes + stats.file_bytes) / 3 * 2;
+  const uint64_t room = stats.disk.free_bytes + stats.file_bytes;
+  return held_.bytes() + owed <= room / 3 * 2 &&
+         held_.bytes() + owed + held_.coming_bytes() + reserve_of(stats.disk) <= room;
 }
 
 }  // namespace weir

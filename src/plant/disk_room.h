@@ -1,8 +1,8 @@
 // How a plant node shares its disk between history, back-fills and live data. On the loop.
 //
-// A file that is older than the link's window can be dropped to make room; a younger one cannot. So
-// young files may fill two thirds of what the store could have, and beyond that only live data is
-// taken. On a disk of 90 GB, a back-fill waits once the last 8 h 20 min have written 60 GB.
+// A file can be dropped to make room only once the link has finished with it. So the files that are
+// held may fill two thirds of what the store could have, and beyond that only live data is taken.
+// A back-fill waits sooner if live data would need the rest before the oldest of them may go.
 //
 // The last of the disk is a reserve, of 1 GiB on all but small disks:
 //
@@ -15,8 +15,8 @@
 #include <deque>
 #include <map>
 
-#include "link/plan/budget.h"
 #include "plant/headroom.h"
+#include "plant/held_files.h"
 #include "store/store.h"
 
 namespace weir {
@@ -27,10 +27,9 @@ class DiskRoom {
   DiskRoom(Environment environment, const Store& store, const Budget& budget,
            const std::string& folder, uint64_t headroom_bytes_max);
 
-  // Call now and then.
-  void measure(Duration log_time);
-  // Whether a file that ended at log time `made` stays in any case, so that it can be resent.
-  bool is_young(Duration made, Duration now) const { return now - made < kept_for_; }
+  // As HeldFiles::update.
+  void measure(Duration log_time, Position carried);
+  bool is_young(Duration made, Duration now) const { return held_.is_young(made, now); }
   // How much of the oldest history should go.
   uint64_t bytes_to_free() const;
 
@@ -68,9 +67,7 @@ class DiskRoom {
   Runtime& runtime_;
   const Store& store_;
   Headroom headroom_;
-  Duration kept_for_;
-  Position counted_through_;
-  Window young_files_;                   // by log time
+  HeldFiles held_;
   Window back_fills_;                    // by this node's clock
   std::map<Position, Dropped> dropped_;  // by their ends
   Window saved_;                         // by this node's clock

@@ -328,7 +328,7 @@ void Plant::keep_house() {
   replica_->heed_retention();
   replica_->seal_agreement().replace_overruled_files();
   names_.count_some();
-  disk_room_.measure(log_time());
+  disk_room_.measure(log_time(), sender_.stats().sending_after);
   replica_->hold_catch_up(!disk_room_.fits_write(0));
   time_hold_ups();
   count_evicted();

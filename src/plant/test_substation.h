@@ -51,7 +51,7 @@ class Substation : public testing::Test {
 
   void start(Node& node) {
     PlantOptions options{.replica = {.source = "s01", .folder = "/data"},
-                         .sender = {.budget = {.outage = 10s, .catch_up = 4s},
+                         .sender = {.budget = budget,
                                     .keys = {test_key("s01")},
                                     .outbox = std::make_shared<CountingOutbox>(node)}};
     options.series_max = kSeriesMax;
@@ -139,6 +139,7 @@ class Substation : public testing::Test {
     return values;
   }
 
+  Budget budget{.outage = 10s, .catch_up = 4s};
   uint64_t name_bytes_max = PlantOptions{}.name_bytes_max;
   const std::vector<NodeName> names = {"a", "b", "c"};
   fake::Scheduler scheduler{7};

@@ -1,0 +1,53 @@
+// A back-fill takes only the room that live data will not need.
+#include "plant/test_substation.h"
+
+namespace weir::test_substation {
+namespace {
+
+constexpr int kLiveRowsPerStep = 500;  // ten steps a second make about 40 kB
+
+// The parameter is the link's Mbit/s.
+class BackFill : public Substation, public testing::WithParamInterface<double> {
+ protected:
+  BackFill() { budget = {.outage = 30s, .catch_up = 4s, .link_mbit = GetParam()}; }
+
+  SharedBytes noise(int rows, int64_t from_ns) {
+    std::string lines;
+    for (int row = 0; row < rows; ++row) {
+      lines += fmt::format("m v={}i {}\n", scheduler.random() >> 1, from_ns + row);
+    }
+    return encode_entry(leader().plant->parse(lines, {})->batch);
+  }
+
+  // Live data, and a back-fill of `old_rows` each step if it is let in.
+  void run(Duration length, int old_rows) {
+    for (const Duration end = scheduler.now() + length; scheduler.now() < end;) {
+      Plant& plant = *leader().plant;
+      plant.write(noise(kLiveRowsPerStep, plant.wall_ns()),
+                  [this](const Status& outcome) { refused_live += outcome.ok() ? 0 : 1; });
+      const SharedBytes old = noise(old_rows + 1, back_filled);
+      if (old_rows > 0 && plant.admit_back_fill(old->size()).ok()) {
+        plant.write(old, [](const Status&) {});
+        back_filled += old_rows;
+      }
+      scheduler.run_for(100ms);
+    }
+  }
+
+  int refused_live = 0;
+  int64_t back_filled = 0;
+};
+
+TEST_P(BackFill, HoldsUpNoLiveWrite) {
+  for (Node& node : nodes) node.machine.disk.faults.capacity_bytes = 8'000'000;
+  run(20s, 0);
+  run(15s, 8 * kLiveRowsPerStep);
+  EXPECT_GT(back_filled, 100'000);
+  run(100s, 0);
+  EXPECT_EQ(refused_live, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, BackFill, testing::Values(2.5, 5, 100));
+
+}  // namespace
+}  // namespace weir::test_substation
