@@ -139,7 +139,6 @@ def test_the_webhook_hears_the_end_of_an_alarm_that_a_restart_mends(tmp_path):
             plant.write("\n".join(f"m,id={number} v=1" for number in range(10)))
             name = next_notice(notices, "series_limit")["node"]
             node = next(node for node in plant.nodes if node.name == name)
-            wait_until((node.data / "alarms").exists, "its note of the alarm")
             node.restart("--set", "plant.series_max=1000")
             while (notice := next_notice(notices, "series_limit"))["node"] != name:
                 pass

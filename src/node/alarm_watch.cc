@@ -74,6 +74,7 @@ void AlarmWatch::save() {
       [this](const Status& saved) {
         saving_ = false;
         is_saved_ &= saved.ok();
+        if (!posting_) post_next();
       });
 }
 
@@ -86,7 +87,10 @@ void AlarmWatch::collect(Metrics& metrics) const {
                   static_cast<double>(failed_posts_));
 }
 
+// A notice waits for the file, or a restart could lose its end. But it waits only for the next
+// poll.
 void AlarmWatch::poll() {
+  if (!posting_) post_next();
   std::map<Key, Alarm> current;
   for (const auto& source : sources_) {
     for (const auto& [subject, alarm] : source()) current[{subject, alarm.code}] = alarm;
@@ -107,6 +111,7 @@ void AlarmWatch::poll() {
   }
   firing_ = std::move(current);
   save();
+  if (!saving_ && !posting_) post_next();
   runtime_.after(1s, [this] { poll(); });
 }
 
@@ -129,7 +134,6 @@ void AlarmWatch::announce(const Key& key, const Alarm& alarm, bool firing) {
     told_[key] = alarm;
     is_saved_ = false;
   }
-  if (!posting_) post_next();
 }
 
 void AlarmWatch::post_next() {

@@ -20,6 +20,7 @@ struct Webhook : testing::Test {
     machine.kill();
     watch.emplace(machine, machine.disk, "/alarms", "o1", [this](const std::string& notice) {
       if (reachable) notices.push_back(notice);
+      noted_by_then = read_file(machine.disk, "/alarms").value_or("");
       return reachable ? ok() : unavailable("down");
     });
     watch->add([this] { return current; },
@@ -32,6 +33,7 @@ struct Webhook : testing::Test {
   bool reachable = true;
   bool is_seen = true;
   std::vector<std::string> notices;
+  std::string noted_by_then;
   const AlarmWatch::Alarms silent{{"s01", {"silent", "Silent for 10 s.", "Check the diode."}}};
   AlarmWatch::Alarms current = silent;
   std::optional<AlarmWatch> watch;
@@ -56,6 +58,15 @@ TEST_F(Webhook, HearsOnceOfTheEndOfAnAlarmThatARestartMends) {
     start();
     scheduler.run_for(1min);
     EXPECT_THAT(notices, ElementsAre(kFiring, kResolved));
+  }
+}
+
+TEST_F(Webhook, HearsOfNoAlarmThatARestartWouldForget) {
+  for (int64_t number = 0; number < 20; ++number) {
+    current[0].first = fmt::format("s{}", number);
+    current.push_back(current[0]);
+    ASSERT_TRUE(scheduler.run_until([&] { return std::ssize(notices) > number; }, 3s));
+    EXPECT_THAT(noted_by_then, HasSubstr(current[0].first));
   }
 }
 
