@@ -130,6 +130,13 @@ def test_a_label_may_stand_among_numbers_in_a_union(session):
         ("round(1.25::numeric, $1::int)", [1], Decimal("1.3")),
         ("split_part('a,b', ',', $1::int)", [2], "b"),
         ("year(date_trunc($1::text, now())) * 0 + $2::int", ["year", 7], 7),
+        ("3::hugeint * $1::numeric", [None], None),
+        ('coalesce(3::hugeint * $1::numeric, 4) AS "a""b"; -- end', [None], 4),
+        ("round(1.5 * $1::numeric, 2)", [None], None),
+        ("n || $1::text FROM range(3) r(n) ORDER BY n DESC", [None], None),
+        ("extract(epoch FROM now() - $1::timestamptz)", [None], None),
+        ("coalesce('a' || $1::text, $2::text)", [None, "b"], "b"),
+        ("[n] || [$1::int] || $2::int[] FROM range(1) r(n)", [1, None], None),
     ],
 )
 def test_a_cast_parameter_is_described_as_it_runs(shared_cluster, form, parameters, answer):
@@ -164,6 +171,7 @@ HOURS = "FROM (VALUES (1), (2), (NULL), (4), (8)) v(n)"
         ("list_median([interval '1 day -1 hour', interval '22 hours'])", "22:30:00"),
         (f"count(struct_pack(*COLUMNS('m'))) {JOIN}", "2"),
         (f"* FROM query('SELECT count(b.*) {JOIN}')", "1"),
+        (r"regexp_replace('a b', '(a) ', '\0\1\\')", r"a a\b"),
         ("x.unnest FROM unnest([7]) x", "7"),
     ],
 )
@@ -177,6 +185,8 @@ def test_a_form_that_postgresql_lacks(session, form, answer):
         (f"(SELECT b IS NULL) {JOIN}", "name its columns"),
         (f"count(m.*) {JOIN.replace(' b(', ' m(')}", "give the table another"),
         ("interval '1:30.5'", "not a length of time"),
+        (r"regexp_replace('a b', ' ', '\ ')", "a backslash must come before"),
+        (r"regexp_replace('a b', '(a) b', '\2')", "a backslash must come before"),
         ("now() AT TIME ZONE '+02'", "not an offset"),
     ],
 )

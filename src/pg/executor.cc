@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "pg/binary_values.h"
+#include "pg/retyping.h"
 #include "pg/types.h"
 
 namespace weir::pg {
@@ -207,15 +208,25 @@ Status Executor::start(Portal& portal, const std::string& sql) {
   WEIR_TRY(still_allowed_());
   if (portal.results) return ok();
   WEIR_TRY(apply_time_zone());
-  auto started = session_.execute({sql, portal.parameters, variables_.all()});
-  // The node may have learned of a revocation only now, and an error can quote data too.
-  WEIR_TRY(still_allowed_());
-  WEIR_ASSIGN(auto cursor, std::move(started));
+  const auto open = [&](const std::string& query) -> Result<std::unique_ptr<Cursor>> {
+    auto started = session_.execute({query, portal.parameters, variables_.all()});
+    // The node may have learned of a revocation only now, and an error can quote data too.
+    WEIR_TRY(still_allowed_());
+    return started;
+  };
+  WEIR_ASSIGN(auto cursor, open(sql));
   const auto& promised = portal.prepared.described_columns;
-  if (promised &&
-      !std::ranges::equal(*promised, cursor->columns(), {}, &ColumnInfo::type, &ColumnInfo::type)) {
-    return refused("the result's types depend on the parameters' values; cast each parameter");
+  const auto keeps_promise = [&] {
+    return !promised || std::ranges::equal(*promised, cursor->columns(), {}, &ColumnInfo::type,
+                                           &ColumnInfo::type);
+  };
+  if (const auto again = keeps_promise()
+                             ? std::nullopt
+                             : retyped(sql, portal.parameters, cursor->columns(), *promised)) {
+    cursor.reset();  // it holds a worker
+    WEIR_ASSIGN(cursor, open(*again));
   }
+  if (!keeps_promise()) return refused("{}", kTypesVary);
   Charge charge(allowance(), Charge::For::keeping);
   WEIR_TRY(charge.resize(2 * bytes_of(cursor->columns())));
   portal.results.emplace(std::move(cursor), variables_.time_zone(), std::move(charge));

@@ -16,6 +16,7 @@
 #include "sql/engine/intervals.h"
 #include "sql/engine/null_lists.h"
 #include "sql/engine/postgresql.h"
+#include "sql/engine/replacements.h"
 #include "sql/engine/rounding.h"
 #include "sql/engine/runner.h"
 #include "sql/engine/whole_rows.h"
@@ -221,6 +222,7 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
     mend_instant_series(loader);
     count_utc_clocks(loader);
     mend_arithmetic(loader);
+    check_replacements(loader);
     mend_rounding(loader);
     register_null_lists(loader);
     mend_whole_rows(loader);
