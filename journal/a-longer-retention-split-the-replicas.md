@@ -18,8 +18,7 @@ revived corrected values once a rule was lifted. It now goes by these notes too.
 **Rejected.** Taking the peers' floor and thinned files would show the rows until the copying was done. It would also spread what a cut-off replica had erased.
 
 **Left.** Replicas that came to differ in this way under 0.2.0 have no such note. Empty the one that has more rows.
-A replica's gate does not wait for its peers' records, so in principle it may show such rows for one tick after it opens. Making it wait changed the timing of two tests of gaps and forks, which then failed, and was left out.
-A replica that catches up alone under a longer setting, and restarts before it hears a peer, reports more as expired than it has hidden.
+The reports and the suspension have since given way to [one rule](a-lone-replica-reported-rows-as-expired.md).
 
 **Cost.** Lengthening no longer rescues rows that have expired and are still on disk. Each query matches the former rules against its series, for as long as those files are kept.
 

@@ -12,8 +12,9 @@
 #include "office/replica/replica.h"
 #include "span/test_spans.h"
 #include "store/backup/files.h"
+#include "store/common/retention_vote.h"
 #include "store/disk/ledger.h"
-#include "store/upkeep/retention_control.h"
+#include "store/upkeep/retention_file.h"
 
 namespace weir::fuzz {
 namespace {
@@ -57,9 +58,9 @@ struct Record {
 constexpr size_t kMagicBytes = 8;
 
 void load_retention(FileSystem& fs) {
-  const Result<RetentionControl::Saved> saved = RetentionControl::load(fs, "/data");
+  const Result<retention_file::Loaded> saved = retention_file::load(fs, "/data");
   if (!saved.ok()) return;
-  storage::RetentionVote vote({.keep = 1h}, saved->record);
+  storage::RetentionVote vote({.keep = 1h}, saved->contents.record);
   vote.count({{vote.own(), RetentionRecord{.version = 1}, true}}, 1);
   static_cast<void>(vote.alarms("s", "a", 2h));
 }

@@ -1,5 +1,6 @@
 // Retention across the replicas of a chain.
 #include "office/test_world.h"
+#include "store/test_chain.h"
 #include "store/upkeep/retention_control.h"
 
 namespace weir::office {
@@ -57,6 +58,32 @@ TEST(Retention, TheRowsOfAFullOfficeGoOnAgeingAndNoneGoesEarly) {
     ASSERT_TRUE(floor.position == Position{} || now - floor.log_time >= 20s) << second;
   }
   for (const NodeName& name : world.up()) EXPECT_GT(floor_on(world, name), Position{});
+}
+
+TEST(Retention, AReplicaShowsNoExpiredRowAsItOpens) {
+  std::set<NodeName> mistyped;
+  World world({.nodes = 3, .adjust = [&](const NodeName& node, OfficeOptions& options) {
+                 options.chain.store.retention_rules = {{"*", mistyped.contains(node) ? 1h : 10s}};
+                 options.chain.store.retention = 2h;
+               }});
+  world.run_for(5s);
+  world.crash("o1");
+  world.run_for(20s);
+  world.plant().idle = true;
+  world.run_for(3s);
+  const test_store::Table table = test_store::table_of(world.read().value().snapshot);
+  mistyped = {"o1"};
+  world.start("o1");
+  int answers = 0;
+  for (int step = 0; step < 1000; ++step) {
+    world.begin_read("o1", "s01", [&](const Result<PinnedSource>& pinned) {
+      if (pinned.ok() && ++answers < 50)
+        EXPECT_TRUE(test_store::table_of(pinned->snapshot) == table);
+    });
+    world.run_for(10ms);
+  }
+  world.run_for(4s);
+  EXPECT_GT(answers, 0);
 }
 
 TEST(Retention, TwoReplicasThatAreStuckBehindItDoNotOutvoteTheThird) {

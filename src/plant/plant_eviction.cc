@@ -141,7 +141,8 @@ std::optional<Boundary> Plant::lost_through() const {
 bool Plant::has_evicted() const {
   const Boundary& floor = replica_->store().floor();
   const Duration keep = replica_->store().retention().keep;
-  return floor.position > Position{} && (keep == 0s || log_time() - floor.log_time < keep);
+  return floor.position > replica_->store().formerly_expired_through() &&
+         (keep == 0s || log_time() - floor.log_time < keep);
 }
 
 void Plant::read_whole(Callback<Result<SnapshotPtr>> done) {

@@ -8,6 +8,9 @@
 namespace weir {
 namespace {
 
+// For this node's report to go out, and for the peers to heed it and answer.
+constexpr Duration kRetentionPatience = 6 * PeerReports::kInterval;
+
 // Beyond these, entries wait in the log, and in the end writers get 503.
 constexpr uint64_t kWaitingBytesMax = uint64_t{20} << 20;  // of ticks to encode: a million rows
 // Of closed seals: a third more than the last one, within these.
@@ -168,8 +171,23 @@ int64_t Replica::seal_period_at(Duration log_time) const {
 void Replica::read(Callback<Result<SnapshotPtr>> done) {
   submit(encode_entry(Tick{}), [this, done = std::move(done)](const Status& saved) mutable {
     if (!saved.ok()) return done(saved);
-    when_stored([this, done = std::move(done)]() mutable { done(store_->snapshot()); });
+    when_stored([this, done = std::move(done)]() mutable {
+      give_snapshot(environment_.runtime.now() + kRetentionPatience, std::move(done));
+    });
   });
+}
+
+void Replica::give_snapshot(Duration deadline, Callback<Result<SnapshotPtr>> done) {
+  const RetentionControl& control = store_->retention_control();
+  if (!control.may_answer()) heed_retention();
+  if (control.may_answer()) return done(store_->snapshot());
+  if (environment_.runtime.now() >= deadline) {
+    return done(unavailable("the nodes have yet to agree on what has expired"));
+  }
+  environment_.runtime.after(PeerReports::kInterval / 20,
+                             lifetime_.guard([this, deadline, done = std::move(done)]() mutable {
+                               give_snapshot(deadline, std::move(done));
+                             }));
 }
 
 void Replica::when_stored(Task task) {

@@ -115,6 +115,7 @@ class Replica final : private ReplicatedLog::Application {
   bool hear(const NodeName& peer, const NodeReport& report);
   bool ask_around_for_registers(Position target);
   void merge_registers(const Registers& theirs);
+  void give_snapshot(Duration deadline, Callback<Result<SnapshotPtr>> done);
   void restart_machine();
   void finish_catch_up(LogMark target, Callback<Result<LogMark>> done);
   bool seal_is_due() const;

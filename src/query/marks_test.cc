@@ -38,6 +38,8 @@ class MarksTest : public testing::Test {
     RetentionControl& control = node.store->retention_control();
     control.heed({control.report()}, 1);
     ASSERT_EQ(control.confirm(setting), ok());
+    control.heed({control.report()}, 1);
+    ASSERT_TRUE(world.scheduler.run_until([&] { return control.may_answer(); }, 1s));
     if (wait > 0s) world.scheduler.run_for(wait);
   }
 
@@ -113,8 +115,8 @@ TEST_F(MarksTest, RowsThatHadExpiredAtTheMarkDoNotComeBackFromABackup) {
     marked = node.store->snapshot()->erasure();
     node.stop();
     const std::vector<RetentionSetting> so_far{setting};
-    ASSERT_EQ(RetentionControl::note_restored(node.machine.disk, "data"), ok());
-    ASSERT_EQ(RetentionControl::remember_in_backup(node.machine.disk, "data", so_far), ok());
+    ASSERT_EQ(retention_file::note_restored(node.machine.disk, "data"), ok());
+    ASSERT_EQ(retention_file::remember_in_backup(node.machine.disk, "data", so_far), ok());
     keep({});
     ASSERT_TRUE(node.table().contains({"a", late.from_ns}));
     EXPECT_FALSE(passes(late));
@@ -137,8 +139,8 @@ TEST_F(MarksTest, ARuleThatMatchedNothingRefusesNothingOnceItIsGone) {
 TEST_F(MarksTest, ARuleThatIsPutBackIsNoticed) {
   const RetentionSetting both{.rules = {{"b *", 10s}, {"breaker *", 10s}}};
   keep(both, 0s);
-  ASSERT_EQ(RetentionControl::note_restored(node.machine.disk, "data"), ok());
-  ASSERT_EQ(RetentionControl::remember_in_backup(node.machine.disk, "data", {both}), ok());
+  ASSERT_EQ(retention_file::note_restored(node.machine.disk, "data"), ok());
+  ASSERT_EQ(retention_file::remember_in_backup(node.machine.disk, "data", {both}), ok());
   keep({.rules = {{"b *", 10s}}});
   marked = node.store->snapshot()->erasure();
   EXPECT_TRUE(passes({{2}}));

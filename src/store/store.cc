@@ -27,7 +27,7 @@ std::optional<Alarm> disk_alarm(const StoreStats& stats) {
 }  // namespace
 
 struct Store::State {
-  State(std::unique_ptr<History> opened, const RetentionControl::Saved& saved, NodeName node)
+  State(std::unique_ptr<History> opened, const retention_file::Loaded& saved, NodeName node)
       : history(std::move(opened)), upkeep(*history), retention(*history, saved, std::move(node)) {}
 
   const Era& era() const { return history->newest().era(); }
@@ -39,7 +39,7 @@ struct Store::State {
 
 Status Store::recover(Environment environment, const StoreOptions& options) {
   WEIR_ASSIGN(auto history, History::open(environment, options));
-  WEIR_ASSIGN(const auto saved, RetentionControl::load(environment.fs, options.folder));
+  WEIR_ASSIGN(const auto saved, retention_file::load(environment.fs, options.folder));
   state_ = std::make_unique<State>(std::move(history), saved, environment.transport.self());
   return ok();
 }
@@ -87,6 +87,10 @@ RetentionSetting Store::retention() const {
   const StoreOptions& options = state_->history->context().options;
   if (options.retention_awaited) return {};
   return {options.retention, options.retention_rules};
+}
+
+Position Store::formerly_expired_through() const {
+  return state_->history->snapshots().all_expired_through();
 }
 
 void Store::hold_sealing(bool held) { state_->upkeep.merger().hold_sealing(held); }

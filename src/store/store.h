@@ -85,8 +85,10 @@ class Store {
 
   // Which retention the store follows, and the change that waits to be confirmed.
   RetentionControl& retention_control() const;
-  // The setting that the store follows: for ever, until one is agreed.
+  // The setting that the store follows: for ever, while none is agreed.
   RetentionSetting retention() const;
+  // The shown position up to which all rows had expired when it last stopped following one.
+  Position formerly_expired_through() const;
 
   // ---- Health ----
 

@@ -52,6 +52,7 @@ void QuorumRead::finish(uint64_t id, Result<PinnedSource> outcome) {
 
 std::string QuorumRead::why_unfinished(const Read& read) const {
   if (reader_.is_frozen()) return "a new lineage is being started";
+  if (!reader_.knows_what_has_expired()) return "they have yet to agree on what has expired";
   std::vector<std::string> parts;
   for (const NodeName& peer : reader_.peers()) {
     const auto obstacle = read.obstacles.find(peer);
@@ -71,7 +72,7 @@ void QuorumRead::advance_read(uint64_t id) {
     return finish(id, unavailable("no second replica of {} confirms this one, since {}", source,
                                   why_unfinished(read)));
   }
-  if (reader_.is_frozen()) return;
+  if (reader_.is_frozen() || !reader_.knows_what_has_expired()) return;
 
   // A ruling may have lowered the time that went with the floor.
   const uint64_t version = reader_.chain().placement_version;

@@ -43,6 +43,8 @@ class QuorumRead {
     virtual bool is_open() const = 0;
     // Whether it must hold still for a moment, while a lineage break is agreed.
     virtual bool is_frozen() const = 0;
+    // As RetentionControl::may_answer.
+    virtual bool knows_what_has_expired() const = 0;
   };
 
   static constexpr Duration kReadTimeout = 3s;

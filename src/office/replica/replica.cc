@@ -351,6 +351,7 @@ void Replica::answer(const NodeName& from, const Confirm& confirm,
                      Calls::Respond<Confirm> respond) {
   if (const Status checked = check(from, confirm.chain); !checked.ok()) return respond(checked);
   if (is_frozen()) return respond(unavailable("{} is starting a new lineage", store_->source()));
+  if (!knows_what_has_expired()) return respond(unavailable("its retention is not settled"));
   quorum_read_.witness(from, confirm, std::move(respond));
 }
 

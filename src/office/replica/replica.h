@@ -21,6 +21,7 @@
 #include "office/replica/quorum_read.h"
 #include "office/replica/third_copy.h"
 #include "store/office_store.h"
+#include "store/upkeep/retention_control.h"
 
 namespace weir::office {
 
@@ -113,6 +114,7 @@ class Replica final : QuorumRead::Reader {
   std::optional<int64_t> unchecked_through_ns() const override;
   bool is_open() const override { return state() == ReplicaState::open; }
   bool is_frozen() const override;
+  bool knows_what_has_expired() const override { return store_->retention_control().may_answer(); }
   DirectoryState directory_state() const override { return node_.roll_call.state(); }
   const NodeName& self() const override { return node_.environment.transport.self(); }
 

@@ -28,9 +28,12 @@ uint64_t expired_checksum_in(const std::vector<Stored>& spans, Range range) {
 }
 
 // The first file that a rule is about to thin for the first time.
-std::optional<EraPosition> first_to_thin(const History& history) {
+std::optional<EraPosition> first_to_thin(const Store& store) {
+  const History& history = store.history();
   const StoreOptions& options = history.context().options;
-  if (options.retention_rules.empty() || options.retention_awaited) return std::nullopt;
+  const std::optional<RetentionRecord>& record = store.retention_control().vote().in_force();
+  const bool is_in_force = !options.retention_awaited || (record && !record->unproven);
+  if (options.retention_rules.empty() || !is_in_force) return std::nullopt;
   const Retention retention(options);
   for (size_t era = 0; era <= history.working_era(); ++era) {
     for (const auto& [last, entry] : history.ingesters()[era]->era().entries()) {
@@ -332,7 +335,7 @@ struct Backup::State {
   // the rest of that era.
   Status write_all() {
     WEIR_TRY(choose_what_to_forget());
-    WEIR_TRY(RetentionControl::remember_in_backup(*fs, folder, thinned_by));
+    WEIR_TRY(retention_file::remember_in_backup(*fs, folder, thinned_by));
     for (size_t index = 0; index < eras.size(); ++index) {
       WEIR_TRY(write_era(index));
       if (index < breaks.size() && index >= known_breaks.size()) {
@@ -391,7 +394,7 @@ Backup::Backup(OfficeStore& store)
   }
   const size_t working = store.history().working_era();
   state_->thinned_by = store.retention_control().settings_so_far();
-  state_->unthinned = first_to_thin(store.history());
+  state_->unthinned = first_to_thin(store);
   state_->extent = {working, state_->eras[working].applied.position()};
 }
 
@@ -429,7 +432,7 @@ Result<BackupReport> Backup::write(FileSystem& fs, const std::string& folder,
       state.has_other_eras() || state.has_rows_past_a_break() || (aside && state.is_cut_off());
   WEIR_TRY(begins_again ? state.begin_again() : state.write_all());
   for (const std::string& path : state.report.set_aside) {
-    WEIR_TRY(RetentionControl::remember_in_backup(fs, path, state.thinned_by));
+    WEIR_TRY(retention_file::remember_in_backup(fs, path, state.thinned_by));
   }
   return state.report;
 }

@@ -3,7 +3,7 @@
 #include "store/backup/backup.h"
 #include "store/backup/files.h"
 #include "store/lineage/history.h"
-#include "store/upkeep/retention_control.h"
+#include "store/upkeep/retention_file.h"
 
 namespace weir {
 
@@ -74,11 +74,11 @@ Result<BackupReport> restore_backup(FileSystem& fs, const std::string& backup,
   WEIR_TRY(fs.make_folder(folder));
   WEIR_ASSIGN(const std::vector<std::string> present, list_store(fs, folder));
   for (const std::string& path : present) {
-    if (path != RetentionControl::kFileName && std::ranges::find(paths, path) == paths.end()) {
+    if (path != retention_file::kName && std::ranges::find(paths, path) == paths.end()) {
       return refused("{} is not empty: it holds {}", folder, path);
     }
   }
-  WEIR_TRY(RetentionControl::note_restored(fs, folder));
+  WEIR_TRY(retention_file::note_restored(fs, folder));
   BackupReport report;
   for (const std::string& path : paths) {
     WEIR_TRY(restore_file(fs, fmt::format("{}/{}", backup, path),

@@ -3,7 +3,7 @@
 #include "store/backup/backup.h"
 #include "store/backup/files.h"
 #include "store/lineage/history.h"
-#include "store/upkeep/retention_control.h"
+#include "store/upkeep/retention_file.h"
 
 namespace weir {
 
@@ -23,7 +23,7 @@ class Verifier {
     const std::vector<LineageBreak> breaks =
         read_small(backup_ + "/" + kBreaksFileName, decode_breaks)
             .value_or(std::vector<LineageBreak>());
-    if (const Status read = RetentionControl::check(fs_, backup_); !read.ok()) {
+    if (const Status read = retention_file::check(fs_, backup_); !read.ok()) {
       fault("{}", message_of(read));
     }
     if (breaks.size() < extent.era) fault("{}/{} is missing", backup_, kBreaksFileName);

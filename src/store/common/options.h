@@ -33,6 +33,10 @@ struct HiddenRows {
   RetentionSetting setting;
   Duration age{};
   EraPosition through;
+  // Whose position that is. Another history's rows there may be young.
+  uint64_t lineage = 0;
+  uint64_t epoch = 0;
+  int64_t wall_ns = 0;
 
   bool operator==(const HiddenRows&) const = default;
 };
@@ -48,14 +52,24 @@ struct RetentionRecord {
   std::optional<RetentionSetting> unproven;
   // With `unproven`: the files are from a backup, which keeps the rows that have expired.
   bool restored = false;
-  // `setting` is not followed: the replicas' settings differ, or a change waits that would keep
-  // some series for longer.
-  bool suspended = false;
-  // What had expired when a retention was lengthened, or under an earlier release. It stays hidden,
-  // since some replicas may have erased it and others not. With `unproven`, it is only assumed.
+  // What had expired whenever a replica stopped following a setting. It stays hidden, since some
+  // replicas may have erased it and others not. With `unproven`, it is only assumed.
   std::vector<HiddenRows> hidden;
 
   bool operator==(const RetentionRecord&) const = default;
+};
+
+// How far the setting that a replica follows has come, for each of its lengths.
+struct ExpiryEdges {
+  // If a peer's edge for that length lies inside `range`, the two may differ at one position.
+  struct Uneven {
+    Duration age{};
+    uint64_t era = 0;
+    Range range;
+  };
+
+  std::vector<HiddenRows> expired;
+  std::vector<Uneven> uneven;
 };
 
 // What a replica tells its peers.
@@ -63,7 +77,8 @@ struct RetentionReport {
   RetentionSetting setting;  // by its own settings
   std::optional<RetentionRecord> in_force;
   bool has_rows = false;
-  std::vector<HiddenRows> expired;  // by the setting in force, at its position
+  std::optional<uint64_t> hiding;  // as RetentionVote::hiding
+  ExpiryEdges edges;
 };
 
 // Says, at any later time, whether the merged seal that ends at `last` may become a file.

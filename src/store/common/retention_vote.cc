@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
+#include "base/wire.h"
 #include "store/common/retention_setting.h"
 
 namespace weir::storage {
@@ -12,13 +14,13 @@ namespace {
 void merge(std::vector<HiddenRows>& list, const std::vector<HiddenRows>& more) {
   for (const HiddenRows& rows : more) {
     const auto known = std::ranges::find_if(list, [&](const HiddenRows& one) {
-      return one.setting == rows.setting && one.age == rows.age;
+      return one.setting == rows.setting && one.age == rows.age && one.lineage == rows.lineage;
     });
     if (known == list.end()) {
       list.push_back(rows);
-    } else if (std::tie(known->through.era, known->through.position) <
-               std::tie(rows.through.era, rows.through.position)) {
-      known->through = rows.through;
+    } else if (std::tie(known->through.era, known->through.position, known->epoch) <
+               std::tie(rows.through.era, rows.through.position, rows.epoch)) {
+      *known = rows;
     }
   }
 }
@@ -36,16 +38,20 @@ std::optional<RetentionSetting> RetentionVote::followed() const {
   return in_force_->setting;
 }
 
-void RetentionVote::count(const std::vector<RetentionReport>& heard, size_t replica_count,
-                          const std::vector<HiddenRows>& own_expired) {
-  const std::optional<RetentionSetting> before = in_touch_ ? followed() : std::nullopt;
+std::optional<uint64_t> RetentionVote::hiding() const {
+  if (!in_touch_) return std::nullopt;
+  uint64_t sum = checksum(wire::encode(followed().value_or(RetentionSetting{})));
+  if (!in_force_) return sum;
+  // Each replica has these in the order in which it heard of them.
+  for (const HiddenRows& rows : in_force_->hidden) sum += checksum(wire::encode(rows));
+  return sum;
+}
+
+void RetentionVote::count(const std::vector<RetentionReport>& heard, size_t replica_count) {
   in_touch_ = 2 * heard.size() > replica_count;
   for (const RetentionReport& report : heard) {
     if (report.in_force) adopt(*report.in_force);
   }
-  // Reads may have gone on here since a peer ended the setting.
-  if (before && shortens(in_force_->setting, *before)) merge(in_force_->hidden, own_expired);
-  const std::optional<RetentionRecord> so_far = in_force_;
   const auto votes_for = [&](const RetentionSetting& setting) {
     return static_cast<size_t>(std::ranges::count(heard, setting, &RetentionReport::setting));
   };
@@ -58,25 +64,10 @@ void RetentionVote::count(const std::vector<RetentionReport>& heard, size_t repl
     const bool is_new = heard.size() >= replica_count &&
                         (!in_force_ || std::ranges::none_of(heard, &RetentionReport::has_rows));
     if (is_new || (in_force_ && !pending())) put_in_force(*agreed_);
-  } else if (heard.size() >= replica_count) {
-    agreed_.reset();  // or only those that have not restarted would go on expiring
+  } else {
+    agreed_.reset();
   }
-  if (so_far && (agreed_ || in_touch_) && !so_far->unproven) keep_hidden(*so_far, heard);
   differs_ = agreed_ ? agreed_ != own_ : votes_for(own_) < heard.size();
-}
-
-// Two replicas have confirmed each read, so one in any majority has come as far as that read had.
-// A report from an older record does not count: its replica may have gone on after that had ended.
-void RetentionVote::keep_hidden(const RetentionRecord& so_far,
-                                const std::vector<RetentionReport>& heard) {
-  if (!so_far.suspended && in_touch_ && (!agreed_ || shortens(*agreed_, so_far.setting))) {
-    for (const RetentionReport& report : heard) {
-      if (report.in_force && report.in_force->version == so_far.version) {
-        merge(in_force_->hidden, report.expired);
-      }
-    }
-  }
-  in_force_->suspended = !followed();
 }
 
 void RetentionVote::note_expired(const HiddenRows& rows) {
@@ -119,7 +110,6 @@ void RetentionVote::put_in_force(const RetentionSetting& setting) {
   }
   in_force_->unproven.reset();
   in_force_->restored = false;
-  in_force_->suspended = false;
   if (in_force_->setting == setting) return;
   ++in_force_->version;
   RetentionSetting before = std::exchange(in_force_->setting, setting);

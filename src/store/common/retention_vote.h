@@ -8,7 +8,9 @@
 // pending, and all three go on following 10y. An operator confirms on one replica: 2h is in force
 // there, in a record with a higher version, which the others adopt as soon as they hear it.
 //
-// A longer retention brings nothing back. The record then notes how far the old one had come.
+// A replica *follows* the setting in force, and so hides and erases by it, only while it hears a
+// majority that agrees on a setting which keeps nothing longer. A replica that hears none may have
+// an outdated record.
 #pragma once
 
 #include <optional>
@@ -29,14 +31,16 @@ class RetentionVote {
   std::optional<RetentionSetting> pending() const;
   // Whether a majority was heard at the last count. Otherwise the record may be an old disk's.
   bool is_in_touch() const { return in_touch_; }
-  // What to expire by. Empty until a setting is agreed, while the one in force is only assumed, and
-  // while it would erase something that the agreed one keeps.
+  // What to expire by. Empty unless a setting is agreed, while the one in force is only assumed,
+  // and while it would erase something that the agreed one keeps.
   std::optional<RetentionSetting> followed() const;
+  // Equal on two replicas if they leave out the same rows at any one position. Empty while this one
+  // is out of touch.
+  std::optional<uint64_t> hiding() const;
 
   // `heard` has the reports of those of the chain's `replica_count` replicas that are up, this
-  // one's included. `own_expired` is as in its report.
-  void count(const std::vector<RetentionReport>& heard, size_t replica_count,
-             const std::vector<HiddenRows>& own_expired = {});
+  // one's included.
+  void count(const std::vector<RetentionReport>& heard, size_t replica_count);
   // Adds to what stays hidden.
   void note_expired(const HiddenRows& rows);
   // Puts `setting` in force, and returns true, if it is the pending one or is in force already.
@@ -50,12 +54,11 @@ class RetentionVote {
  private:
   bool is_due(Duration oldest_age) const;
   void adopt(const RetentionRecord& theirs);
-  void keep_hidden(const RetentionRecord& so_far, const std::vector<RetentionReport>& heard);
   void put_in_force(const RetentionSetting& setting);
 
   RetentionSetting own_;
   std::optional<RetentionRecord> in_force_;
-  std::optional<RetentionSetting> agreed_;  // the last that had a majority
+  std::optional<RetentionSetting> agreed_;  // at the last count
   bool in_touch_ = false;
   bool differs_ = false;  // from the agreed setting, or without one from any other
 };

@@ -33,12 +33,13 @@ TEST(RetentionVote, ANodeAloneOrAgainstItsOnlyPeerExpiresNothing) {
   EXPECT_THAT(codes_of(vote), ElementsAre("retention_differs"));
 }
 
-TEST(RetentionVote, TheOddOneFollowsTheOthersEvenOnceTheyAreDown) {
+TEST(RetentionVote, TheOddOneFollowsTheOthersForAsLongAsItHearsThem) {
   RetentionVote vote(kMistyped, kInForce);
   vote.count({saying(kMistyped), saying(kMeant), saying(kMeant)}, 3);
-  vote.count({saying(kMistyped)}, 3);
   EXPECT_EQ(vote.followed(), kMeant);
   EXPECT_THAT(codes_of(vote), ElementsAre("retention_differs"));
+  vote.count({saying(kMistyped)}, 3);
+  EXPECT_EQ(vote.followed(), std::nullopt);
 }
 
 TEST(RetentionVote, AShorterSettingWaitsToBeConfirmedOnAnyOneReplica) {

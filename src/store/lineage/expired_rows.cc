@@ -2,6 +2,8 @@
 
 #include "base/hash.h"
 #include "base/wire.h"
+#include "store/common/retention_setting.h"
+#include "store/lineage/hidden_rows.h"
 #include "store/lineage/history.h"
 #include "store/write/merge_plan.h"
 
@@ -10,6 +12,10 @@ namespace {
 
 auto expired_at(const Retention& retention, Duration age) {
   return [retention, age](const SeriesView& name) { return retention.expired(name, age); };
+}
+
+bool is_thinned(const Stored& stored, const std::set<uint64_t>& stages) {
+  return stored.file && stages.contains(stored.file->name().thinned);
 }
 
 void raise(Position& position, Position to) { position = std::max(position, to); }
@@ -46,9 +52,7 @@ void ExpiredRows::add_to(SnapshotParts& parts) {
   parts.stamp.hash = checksum(wire::encode(own_setting().rules), parts.erasure);
 }
 
-bool ExpiredRows::hides() const {
-  return facts_.known || !history_.context().options.retention_awaited;
-}
+bool ExpiredRows::hides() const { return !history_.context().options.retention_awaited; }
 
 RetentionSetting ExpiredRows::own_setting() const {
   const StoreOptions& options = history_.context().options;
@@ -59,12 +63,15 @@ Position ExpiredRows::shown_end(const Piece& piece) const {
   return history_.shown(piece.era, piece.stored.range().last);
 }
 
-// Spans that stand in for a damaged file are as old as that file.
-Duration ExpiredRows::age_of(const Piece& piece) const {
+// The damaged file for which `piece` stands in, or else itself.
+const Stored& ExpiredRows::whole_of(const Piece& piece) const {
   const Era::Entries& entries = history_.ingesters()[piece.era]->era().entries();
   const auto whole = entries.lower_bound(piece.stored.range().last);
-  return history_.age_of(piece.era,
-                         (whole != entries.end() ? whole->second.stored : piece.stored).header());
+  return whole != entries.end() ? whole->second.stored : piece.stored;
+}
+
+Duration ExpiredRows::age_of(const Piece& piece) const {
+  return history_.age_of(piece.era, whole_of(piece).header());
 }
 
 size_t ExpiredRows::count_as_old_as(const PieceList& pieces, Duration age) const {
@@ -112,36 +119,54 @@ void ExpiredRows::add_lapses(SnapshotParts& parts) {
 
 std::vector<HiddenRows> ExpiredRows::expired_by(const PieceList& pieces,
                                                 const RetentionSetting& setting,
-                                                bool open_seal_too) const {
+                                                Reach reach) const {
   std::vector<HiddenRows> hidden;
   const size_t era = history_.first_kept_era();
   const Era& oldest = history_.ingesters()[era]->era();
   const SpanHeader erased{.last = oldest.floor().boundary};
-  for (const Duration age : Retention(setting).lengths()) {
-    const size_t count = open_seal_too ? count_as_old_as(pieces, age) : count_expired(pieces, age);
+  const Retention retention(setting);
+  std::set<uint64_t> stages;  // at this length and the longer ones
+  for (const Duration age : retention.lengths()) {
+    stages.insert(retention.stage(age));
+    size_t count =
+        reach == Reach::open_seal_too ? count_as_old_as(pieces, age) : count_expired(pieces, age);
+    while (reach == Reach::erased && count > 0 && !is_thinned(pieces[count - 1].stored, stages)) {
+      --count;
+    }
     if (count > 0) {
       const Piece& last = pieces[count - 1];
-      hidden.push_back({setting, age, {last.era, last.stored.range().last}});
+      hidden.push_back(hidden_rows(history_, setting, age, last.era, last.stored.header().last));
     } else if (erased.last.position > oldest.origin() && history_.age_of(era, erased) >= age) {
       // A plant's node may also have dropped younger files, for lack of room.
-      hidden.push_back({setting, age, {era, erased.last.position}});
+      hidden.push_back(hidden_rows(history_, setting, age, era, erased.last));
     }
   }
   return hidden;
 }
 
-// No further than the store has come.
-Position ExpiredRows::shown(EraPosition position) const {
-  if (position.era > history_.working_era()) return history_.position();
-  const Era& era = history_.ingesters()[position.era]->era();
-  return history_.shown(position.era, std::min(position.position, era.read_through()));
+// A file expires with its newest write, so a peer that has missed a compaction hides that run of
+// seals sooner. And a file that came thinned from a peer lacks rows that have yet to expire here.
+ExpiryEdges ExpiredRows::edges_of(const PieceList& pieces, const RetentionSetting& setting) const {
+  ExpiryEdges edges{expired_by(pieces, setting, Reach::whole_seals)};
+  const Retention retention(setting);
+  std::set<uint64_t> stages;  // at this length and the longer ones
+  for (const Duration age : retention.lengths()) {
+    stages.insert(retention.stage(age));
+    const size_t count = count_expired(pieces, age);
+    if (count == pieces.size() || !whole_of(pieces[count]).file) continue;
+    const Stored& next = whole_of(pieces[count]);
+    Range range = next.range();
+    if (is_thinned(next, stages)) range.last = Position{UINT64_MAX};
+    edges.uneven.push_back({age, pieces[count].era, range});
+  }
+  return edges;
 }
 
 Position ExpiredRows::all_expired_through() const {
   Position through;
   if (facts_.unconfirmed) return through;
   for (const HiddenRows& rows : facts_.hidden) {
-    if (rows.age == Retention(rows.setting).longest()) raise(through, shown(rows.through));
+    if (rows.age == Retention(rows.setting).longest()) raise(through, proved_end(history_, rows));
   }
   return through;
 }
@@ -152,7 +177,7 @@ std::vector<std::pair<Retention, Duration>> ExpiredRows::former_rules_that_reach
   if (facts_.unconfirmed) return rules;
   const Position start = history_.shown(piece.era, piece.stored.range().after);
   for (const HiddenRows& rows : facts_.hidden) {
-    if (!rows.setting.rules.empty() && shown(rows.through) > start) {
+    if (!rows.setting.rules.empty() && hidden_end(history_, rows) > start) {
       rules.emplace_back(Retention(rows.setting), rows.age);
     }
   }
@@ -161,11 +186,16 @@ std::vector<std::pair<Retention, Duration>> ExpiredRows::former_rules_that_reach
 
 void ExpiredRows::add_formerly_hidden(SnapshotParts& parts) const {
   for (const HiddenRows& rows : facts_.hidden) {
-    const Position through = shown(rows.through);
+    const Position through = hidden_end(history_, rows);
     const auto last = std::ranges::lower_bound(
         parts.pieces, through, {}, [this](const Piece& piece) { return shown_end(piece); });
     if (last == parts.pieces.end() ||
         history_.shown(last->era, last->stored.range().after) >= through) {
+      continue;
+    }
+    // The setting that is followed may hide them anyway.
+    if (hides() && !shortens(own_setting(), rows.setting) &&
+        std::cmp_less(last - parts.pieces.begin(), count_expired(parts.pieces, rows.age))) {
       continue;
     }
     const Retention retention(rows.setting);
@@ -182,13 +212,13 @@ void ExpiredRows::add_formerly_hidden(SnapshotParts& parts) const {
 void ExpiredRows::add_unconfirmed(SnapshotParts& parts) const {
   const RetentionSetting& setting = *facts_.unconfirmed;
   const std::vector<HiddenRows> hidden =
-      facts_.restored ? expired_by(parts.pieces, setting, false) : facts_.hidden;
+      facts_.restored ? expired_by(parts.pieces, setting, Reach::whole_seals) : facts_.hidden;
   const Retention retention(setting);
   for (const Duration age : retention.lengths()) {
     for (const HiddenRows& rows : hidden) {
       if (rows.setting != setting || rows.age != age) continue;
       parts.unconfirmed.push_back(
-          {{shown(rows.through), expired_at(retention, age)}, retention.stage(age)});
+          {{hidden_end(history_, rows), expired_at(retention, age)}, retention.stage(age)});
     }
   }
 }

@@ -17,12 +17,16 @@ class ExpiredRows {
   // What RetentionControl knows, besides the store's options.
   struct Facts {
     std::vector<RetentionSetting> so_far;  // those that may have thinned files
-    // Whether the options are known to be in force, though the store may not erase by them yet.
-    bool known = false;
     // This node's setting, while none is on record since an upgrade or a restore.
     std::optional<RetentionSetting> unconfirmed;
     bool restored = false;
     std::vector<HiddenRows> hidden;
+  };
+
+  enum class Reach : uint8_t {
+    whole_seals,
+    open_seal_too,  // as earlier releases hid
+    erased,         // of those, the files that show it
   };
 
   explicit ExpiredRows(const History& history) : history_(history) {}
@@ -37,7 +41,8 @@ class ExpiredRows {
 
   // How far each length of `setting` reaches into `pieces`.
   std::vector<HiddenRows> expired_by(const PieceList& pieces, const RetentionSetting& setting,
-                                     bool open_seal_too) const;
+                                     Reach reach) const;
+  ExpiryEdges edges_of(const PieceList& pieces, const RetentionSetting& setting) const;
   // The shown position up to which a former retention has expired every series.
   Position all_expired_through() const;
   // Each with the age that it had found the piece to have.
@@ -56,9 +61,9 @@ class ExpiredRows {
   bool hides() const;
   RetentionSetting own_setting() const;
   Position shown_end(const Piece& piece) const;
+  const Stored& whole_of(const Piece& piece) const;
   size_t count_as_old_as(const PieceList& pieces, Duration age) const;
   size_t count_expired(const PieceList& pieces, Duration age) const;
-  Position shown(EraPosition position) const;
   void add_lapses(SnapshotParts& parts);
   void add_formerly_hidden(SnapshotParts& parts) const;
   void add_unconfirmed(SnapshotParts& parts) const;

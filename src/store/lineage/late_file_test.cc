@@ -33,8 +33,8 @@ class LateFile : public testing::Test {
   void lift_the_rules() {
     const std::vector<RetentionSetting> so_far = node.store->retention_control().settings_so_far();
     node.stop();
-    ASSERT_EQ(RetentionControl::note_restored(node.machine.disk, "data"), ok());
-    ASSERT_EQ(RetentionControl::remember_in_backup(node.machine.disk, "data", so_far), ok());
+    ASSERT_EQ(retention_file::note_restored(node.machine.disk, "data"), ok());
+    ASSERT_EQ(retention_file::remember_in_backup(node.machine.disk, "data", so_far), ok());
     follow({});
   }
 

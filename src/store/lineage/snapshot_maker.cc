@@ -46,9 +46,14 @@ SnapshotPtr SnapshotMaker::snapshot() {
 }
 
 std::vector<HiddenRows> SnapshotMaker::expired_by(const RetentionSetting& setting,
-                                                  bool open_seal_too) {
+                                                  ExpiredRows::Reach reach) {
   if (setting == RetentionSetting{}) return {};
-  return expired_.expired_by(snapshot()->parts().pieces, setting, open_seal_too);
+  return expired_.expired_by(snapshot()->parts().pieces, setting, reach);
+}
+
+ExpiryEdges SnapshotMaker::edges_of(const RetentionSetting& setting) {
+  if (setting == RetentionSetting{}) return {};
+  return expired_.edges_of(snapshot()->parts().pieces, setting);
 }
 
 void SnapshotMaker::forget() {

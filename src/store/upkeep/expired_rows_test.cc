@@ -23,6 +23,13 @@ class ExpiredRows : public testing::TestWithParam<bool> {
     world.scheduler.run_for(5s);
   }
 
+  // Up to the moment at which it may answer.
+  void follow(Node& node) {
+    RetentionControl& control = node.store->retention_control();
+    control.heed({control.report()}, 1);
+    ASSERT_TRUE(world.scheduler.run_until([&] { return control.may_answer(); }, 1s));
+  }
+
   World world;
   Chain chain{1};
   Node prompt{world, "a"};
@@ -36,9 +43,13 @@ TEST_P(ExpiredRows, AreGoneFromAReplicaThatHasYetToEraseThemAlsoJustAfterItsStar
   world.scheduler.run_for(10s);
   ASSERT_LT(prompt.table().size(), 200);
 
-  // Until it has heard its peers, it erases nothing.
+  // Until it has heard its peers, it erases nothing and answers nothing.
   slow.power_cycle();
   slow.offer(chain.sealed);
+  RetentionControl& control = slow.store->retention_control();
+  EXPECT_FALSE(control.may_answer());
+  follow(slow);
+  ASSERT_EQ(slow.span_files().size(), 50);
   EXPECT_EQ(slow.table(), prompt.table());
   EXPECT_NE(slow.store->snapshot()->erasure(), 0);
 }
@@ -76,9 +87,9 @@ TEST_P(ExpiredRows, StayGoneFromAReplicaThatWasOffWhileTheRetentionWasLengthened
 
 TEST_P(ExpiredRows, StayGoneWhileAChangeWaitsButNoMoreExpire) {
   start(slow);
-  slow.power_cycle();
   slow.offer(chain.sealed);
   const size_t rows = slow.table().size();
+  ASSERT_LT(rows, 200);
   slow.options.retention = {};
   slow.options.retention_rules = {{"b *", 1s}};
   for (size_t restart = 0; restart < 3; ++restart) {
@@ -125,13 +136,50 @@ TEST_P(ExpiredRows, DoNotComeBackWhenACompactionIsLate) {
   // It hears no peer, and so erases nothing.
   slow.start();
   slow.offer(chain.sealed);
+  follow(slow);
   const Table table = slow.table();
   ASSERT_LT(table.size(), 800);
   slow.options.compact = true;
   slow.start();
   world.scheduler.run_for(60s);
   ASSERT_LT(slow.span_files().size(), 50);
+  follow(slow);
   EXPECT_EQ(slow.table(), table);
+}
+
+TEST_P(ExpiredRows, AreTheSameOnAReplicaThatHasMissedACompaction) {
+  prompt.options.retention_awaited = slow.options.retention_awaited = true;
+  const auto both_heed = [&] {
+    for (int round = 0; round < 3; ++round) {
+      for (Node* node : {&prompt, &slow}) {
+        node->store->retention_control().heed(
+            {prompt.store->retention_control().report(), slow.store->retention_control().report()},
+            3);
+        world.scheduler.run_for(10ms);
+      }
+    }
+  };
+  slow.options.compact = false;
+  slow.start();
+  for (Node* node : {&prompt, &slow}) {
+    follow(*node);
+    node->offer(chain.sealed);
+  }
+  world.scheduler.run_for(10s);
+  ASSERT_LT(prompt.span_files().size(), slow.span_files().size());
+  for (Node* node : {&prompt, &slow}) start(*node);
+  both_heed();
+  RetentionControl& control = slow.store->retention_control();
+  ASSERT_EQ(control.confirm(control.vote().own()), ok());
+  for (int seal = 0; seal < 8; ++seal) {
+    both_heed();
+    EXPECT_TRUE(control.may_answer());
+    EXPECT_LT(slow.table().size(), 4 * chain.sealed.size());
+    EXPECT_EQ(slow.table(), prompt.table());
+    chain.add_seals(1);
+    for (Node* node : {&prompt, &slow}) node->offer(chain.sealed);
+    if (control.may_answer()) EXPECT_EQ(slow.table(), prompt.table());
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(ByARule, ExpiredRows, testing::Bool());

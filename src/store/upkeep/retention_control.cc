@@ -1,10 +1,5 @@
 #include "store/upkeep/retention_control.h"
 
-#include "base/damage.h"
-#include "base/framing.h"
-#include "base/log.h"
-#include "base/wire.h"
-#include "store/common/retention_pattern.h"
 #include "store/lineage/history.h"
 #include "store/write/merge_plan.h"
 
@@ -14,26 +9,7 @@ using namespace storage;
 
 namespace {
 
-constexpr Framing<uint16_t> kFirstFraming{"WEIRKEEP", 1};
-constexpr Framing<uint16_t> kFraming{"WEIRKEEP", 2};
 constexpr Duration kSaveAgainAfter = 5s;
-
-// Those of a RetentionRecord that version 1 lacks.
-struct LaterFields {
-  bool restored = false;
-  bool suspended = false;
-  std::vector<HiddenRows> hidden;
-};
-
-std::string path_in(const std::string& folder) {
-  return folder + "/" + RetentionControl::kFileName;
-}
-
-Status write_record(FileSystem& fs, const std::string& folder, const RetentionRecord& record) {
-  return publish_file(fs, path_in(folder), kFraming.wrap(wire::encode(record)));
-}
-
-RetentionRecord record_of_backup() { return {.unproven = RetentionSetting{}, .restored = true}; }
 
 RetentionSetting setting_of(const StoreOptions& options) {
   return {options.retention, options.retention_rules};
@@ -61,129 +37,133 @@ Duration oldest_age(const History& history) {
 std::vector<HiddenRows> hidden_by_earlier_release(const History& history,
                                                   const RetentionSetting& setting) {
   if (setting.rules.empty()) return {};
-  std::vector<HiddenRows> hidden = history.snapshots().expired_by(setting, true);
+  std::vector<HiddenRows> hidden =
+      history.snapshots().expired_by(setting, ExpiredRows::Reach::open_seal_too);
   history.snapshots().forget();
   return hidden;
 }
 
 // Nothing in the files can tell the old setting from a typo that is close to it.
 std::optional<RetentionRecord> first_record(const History& history,
-                                            const RetentionControl::Saved& saved) {
-  const bool is_backups = saved.record && saved.record->unproven == RetentionSetting{};
-  if (!saved.record && !has_rows(history)) return std::nullopt;
-  RetentionRecord record = saved.record.value_or(RetentionRecord{});
-  if (is_backups || !saved.record) record.unproven = setting_of(history.context().options);
-  // Release 0.2.0 did not note whether it was following the setting.
-  record.suspended |= saved.is_first_version;
-  if (record.unproven && (saved.is_first_version || !saved.record)) {
+                                            const retention_file::Loaded& loaded) {
+  const std::optional<RetentionRecord>& saved = loaded.contents.record;
+  const bool is_backups = saved && saved->unproven == RetentionSetting{};
+  if (!saved && !has_rows(history)) return std::nullopt;
+  RetentionRecord record = saved.value_or(RetentionRecord{});
+  if (is_backups || !saved) record.unproven = setting_of(history.context().options);
+  if (record.unproven && (loaded.is_first_version || !saved)) {
     record.hidden = hidden_by_earlier_release(history, *record.unproven);
   }
   return record;
 }
 
-// A rule that may now pick other series than when it was put in force must be confirmed again.
-RetentionRecord from_first_version(RetentionRecord record) {
-  if (std::ranges::none_of(record.setting.rules, differs_by_bytes, &RetentionRule::pattern)) {
-    return record;
-  }
-  ++record.version;
-  record.earlier.push_back(record.setting);
-  record.unproven = std::exchange(record.setting, {});
-  return record;
-}
-
 }  // namespace
 
-Result<RetentionControl::Saved> RetentionControl::load(FileSystem& fs, const std::string& folder) {
-  const Result<std::string> bytes = read_replicated_file(fs, path_in(folder));
-  if (absl::IsNotFound(bytes.status())) return Saved{};
-  WEIR_TRY(bytes.status());
-  if (const auto first = kFirstFraming.unwrap(*bytes, path_in(folder)); first.ok()) {
-    const std::string later_fields = wire::encode(LaterFields{});
-    WEIR_ASSIGN(RetentionRecord record,
-                wire::decode<RetentionRecord>(std::string(*first) + later_fields));
-    return Saved{from_first_version(std::move(record)), true};
-  }
-  const Result<std::string_view> body = kFraming.unwrap(*bytes, path_in(folder));
-  if (body.ok()) {
-    WEIR_ASSIGN(RetentionRecord record, wire::decode<RetentionRecord>(*body));
-    return Saved{std::move(record)};
-  }
-  if (!absl::IsDataLoss(body.status())) return body.status();
-  log::warning("{}, and must come from a peer", message_of(body.status()));
-  return Saved{.is_damaged = true};
-}
-
-Status RetentionControl::remember_in_backup(FileSystem& fs, const std::string& folder,
-                                            const std::vector<RetentionSetting>& settings) {
-  WEIR_ASSIGN(const Saved saved, load(fs, folder));
-  RetentionRecord record = saved.record.value_or(record_of_backup());
-  const size_t known = record.earlier.size();
-  for (const RetentionSetting& setting : settings) {
-    if (setting.rules.empty() || std::ranges::count(record.earlier, setting) > 0) continue;
-    record.earlier.push_back(setting);
-  }
-  return record.earlier.size() == known && !saved.is_damaged ? ok()
-                                                             : write_record(fs, folder, record);
-}
-
-Status RetentionControl::check(FileSystem& fs, const std::string& folder) {
-  WEIR_ASSIGN(const Saved saved, load(fs, folder));
-  return saved.is_damaged ? corrupt("{} is damaged", path_in(folder)) : ok();
-}
-
-Status RetentionControl::note_restored(FileSystem& fs, const std::string& folder) {
-  return write_record(fs, folder, record_of_backup());
-}
-
-RetentionControl::RetentionControl(History& history, const Saved& saved, std::string node)
+RetentionControl::RetentionControl(History& history, const retention_file::Loaded& loaded,
+                                   std::string node)
     : history_(history),
       node_(std::move(node)),
-      saved_(saved.is_first_version ? std::nullopt : saved.record),
-      vote_(setting_of(history.context().options), first_record(history, saved)) {
-  if (saved.record) {
-    expired_at_start_ = history.snapshots().expired_by(saved.record->setting, false);
-    history.snapshots().forget();
+      vote_(setting_of(history.context().options), first_record(history, loaded)),
+      saved_(loaded.contents) {
+  const std::optional<RetentionRecord>& record = loaded.contents.record;
+  if (loaded.is_first_version) {
+    // Release 0.2.0 did not note whether it was following the setting. What it erased is certain.
+    if (!record->unproven) {
+      hidden_if_followed_ = hidden_by_earlier_release(history, record->setting);
+      const std::vector<HiddenRows> erased =
+          history.snapshots().expired_by(record->setting, ExpiredRows::Reach::erased);
+      note(erased);
+      had_erased_all_ = erased == history.snapshots().expired_by(record->setting);
+    }
+    saved_.record.reset();
+  } else if (record && saved_.following == true) {
+    note(history.snapshots().expired_by(record->setting));
   }
-  if (saved.is_first_version && saved.record && !saved.record->unproven) {
-    hidden_if_followed_ = hidden_by_earlier_release(history, saved.record->setting);
+  if (saved_.following != false) {
+    const StoreContext& context = history.context();
+    saved_ = retention_file::save(context.fs, context.options.folder, saved_, to_save());
   }
+  tried_ = {.record = saved_.record};
   tell_snapshots();
+  history.snapshots().forget();
 }
 
 RetentionReport RetentionControl::report() const {
-  return {vote_.own(), vote_.in_force(), has_rows(history_), expired()};
+  return {vote_.own(), vote_.in_force(), has_rows(history_), vote_.hiding(), edges()};
 }
 
-std::vector<HiddenRows> RetentionControl::expired() const {
-  const std::optional<RetentionRecord>& record = vote_.in_force();
-  if (!record || record->unproven || record->suspended) return {};
-  if (vote_.followed() || record->setting == vote_.own()) {
-    return history_.snapshots().expired_by(record->setting, false);
+ExpiryEdges RetentionControl::edges() const {
+  return history_.snapshots().edges_of(following_.value_or(RetentionSetting{}));
+}
+
+// The edges that positions alone do not give every replica, and that must so be in the record.
+std::vector<HiddenRows> RetentionControl::expired_unevenly() const {
+  std::vector<HiddenRows> found;
+  const auto add = [&](const ExpiryEdges& one, const ExpiryEdges& other) {
+    for (const HiddenRows& rows : one.expired) {
+      const Position position = rows.through.position;
+      for (const auto& [age, era, range] : other.uneven) {
+        if (age == rows.age && era == rows.through.era && range.after < position &&
+            position < range.last) {
+          found.push_back(rows);
+        }
+      }
+    }
+  };
+  const ExpiryEdges own = edges();
+  for (const ExpiryEdges& theirs : heard_edges_) {
+    add(own, theirs);
+    add(theirs, own);
   }
-  // It has started with another setting, and has hidden nothing of what it has caught up on since.
-  const bool is_same =
-      !expired_at_start_.empty() && expired_at_start_[0].setting == record->setting;
-  return is_same ? expired_at_start_ : std::vector<HiddenRows>();
+  return found;
 }
 
 void RetentionControl::heed(const std::vector<RetentionReport>& heard, size_t replica_count) {
-  vote_.count(heard, replica_count, expired());
+  vote_.count(heard, replica_count);
+  // On a new disk, it may have yet to come as far as the reads in which it took part.
+  for (const ExpiryEdges& edges : heard_edges_) {
+    for (const HiddenRows& rows : edges.expired) {
+      if (rows.setting != vote_.followed()) vote_.note_expired(rows);
+    }
+  }
   if (vote_.is_in_touch()) {
     for (const HiddenRows& rows : std::exchange(hidden_if_followed_, {})) {
-      if (vote_.followed() == rows.setting) vote_.note_expired(rows);
+      if (vote_.followed() == rows.setting || (vote_.followed() && had_erased_all_))
+        vote_.note_expired(rows);
     }
+    heard_hiding_.emplace();
+    heard_edges_.clear();
+    for (const RetentionReport& report : heard) {
+      if (report.hiding) heard_hiding_->push_back(*report.hiding);
+      heard_edges_.push_back(report.edges);
+    }
+    note(expired_unevenly());
   }
   follow();
 }
 
-void RetentionControl::hear_plant_at(Duration log_time) {
-  const std::optional<RetentionSetting> setting = vote_.followed();
-  if (!absl::IsResourceExhausted(history_.context().disk_failure) || !setting ||
-      !vote_.is_in_touch()) {
-    return;
+bool RetentionControl::may_answer() const {
+  if (!heard_hiding_) return false;
+  storage::RetentionVote noted = vote_;
+  for (const HiddenRows& rows : expired_unevenly()) noted.note_expired(rows);
+  const std::optional<uint64_t> own = noted.hiding();
+  if (own && following_ == vote_.followed() && tried_ && tried_->record == noted.in_force() &&
+      std::ranges::all_of(*heard_hiding_, [&](uint64_t theirs) { return theirs == own; })) {
+    return true;
   }
-  const std::optional<Duration> keep = Retention(*setting).longest();
+  // A replica that hides more than this one, which hides nothing, waits for it.
+  const std::optional<RetentionRecord>& record = noted.in_force();
+  return !record ||
+         (record->hidden.empty() && history_.snapshots().expired_by(record->setting).empty());
+}
+
+void RetentionControl::note(const std::vector<HiddenRows>& expired) {
+  for (const HiddenRows& rows : expired) vote_.note_expired(rows);
+}
+
+void RetentionControl::hear_plant_at(Duration log_time) {
+  if (!absl::IsResourceExhausted(history_.context().disk_failure) || !following_) return;
+  const std::optional<Duration> keep = Retention(*following_).longest();
   const size_t era = history_.working_era();
   // After a fork, age may stand still for a while.
   SpanHeader just_before{.last = history_.newest().era().applied().boundary};
@@ -195,8 +175,10 @@ void RetentionControl::hear_plant_at(Duration log_time) {
   }
   // Only whole files free room without taking any.
   const RetentionSetting sooner{std::max(*keep - ahead, 1ns)};
-  for (const HiddenRows& rows : history_.snapshots().expired_by(sooner, false)) {
-    vote_.note_expired({*setting, *keep, rows.through});
+  for (HiddenRows rows : history_.snapshots().expired_by(sooner)) {
+    rows.setting = *following_;
+    rows.age = *keep;
+    vote_.note_expired(rows);
   }
   follow();
 }
@@ -214,9 +196,19 @@ std::vector<Alarm> RetentionControl::alarms() const {
 void RetentionControl::follow() {
   const std::optional<RetentionRecord>& in_force = vote_.in_force();
   if (!in_force) return;
+  const std::optional<RetentionSetting> wanted = vote_.followed();
+  if (following_ && following_ != wanted) {
+    note(edges().expired);
+    following_.reset();
+  }
+  // An attempt is enough, since on a full disk expiry must come first.
+  if (wanted == RetentionSetting{} ||
+      (tried_ && tried_->following == true && tried_->record->setting == wanted)) {
+    following_ = wanted;
+  }
   save();
   StoreOptions& options = history_.context().options;
-  const bool awaited = !vote_.followed();
+  const bool awaited = !following_;
   // Readers of a doubted stretch must know the rules that have probably thinned its files.
   const RetentionSetting setting = in_force->unproven.value_or(in_force->setting);
   if (awaited == options.retention_awaited && setting == setting_of(options) && told_ == in_force) {
@@ -244,27 +236,31 @@ void RetentionControl::tell_snapshots() {
   const RetentionRecord record = told_.value_or(RetentionRecord{});
   history_.snapshots().set_retention(
       {.so_far = std::move(settings),
-       // This node's own settings must agree, or its record may be that of an old disk.
-       .known = told_ && !record.unproven && !record.suspended && record.setting == vote_.own(),
        .unconfirmed = record.unproven ? std::optional(vote_.own()) : std::nullopt,
        .restored = record.restored,
        .hidden = record.hidden});
 }
 
-// Expiry does not wait for this, since on a full disk it must come first.
+retention_file::Contents RetentionControl::to_save() const {
+  return {vote_.in_force(), vote_.followed().value_or(RetentionSetting{}) != RetentionSetting{}};
+}
+
 void RetentionControl::save() {
   StoreContext& context = history_.context();
-  const std::optional<RetentionRecord>& record = vote_.in_force();
-  if (!record || record == saved_ || context.runtime.now() < save_at_) return;
-  save_at_ = Duration::max();
+  const retention_file::Contents wanted = to_save();
+  if (!tried_) return;
+  if (wanted == tried_ && (wanted == saved_ || context.runtime.now() < try_again_at_)) return;
+  tried_.reset();
   context.runtime.offload(
       context.lanes.files,
-      [&fs = context.fs, folder = context.options.folder, record = *record] {
-        return write_record(fs, folder, record);
+      [&fs = context.fs, folder = context.options.folder, found = saved_, wanted] {
+        return retention_file::save(fs, folder, found, wanted);
       },
-      lifetime_.guard([this, &context, record](const Status& status) {
-        if (status.ok()) saved_ = record;
-        save_at_ = context.runtime.now() + (status.ok() ? 0s : kSaveAgainAfter);
+      lifetime_.guard([this, &context, wanted](const retention_file::Contents& saved) {
+        saved_ = saved;
+        tried_ = wanted;
+        try_again_at_ = context.runtime.now() + kSaveAgainAfter;
+        follow();
       }));
 }
 

@@ -1,10 +1,18 @@
 // Makes a store follow the retention that its replicas' vote gives (retention_vote.h), and keeps
 // the one in force in the store's folder, so that no restart can shorten it. On the loop.
+//
+// While a store follows a setting, what has expired depends on its position alone. Whenever it
+// stops, it notes in the record how far it had come, and those rows stay hidden on every replica.
+// It stops when the setting changes, when it no longer hears a majority, and when it is killed: the
+// disk says that it was following, and the next start makes the note before it takes any span.
+//
+// Say 10 days are followed, and all nodes stop on day 30. One starts with 10 years, and notes day
+// 20. It then catches up alone to day 50, but follows nothing, so no restart makes that day 40.
 #pragma once
 
-#include "base/file_system.h"
 #include "base/runtime.h"
 #include "store/common/retention_vote.h"
+#include "store/upkeep/retention_file.h"
 
 namespace weir {
 
@@ -14,29 +22,12 @@ class History;
 
 class RetentionControl {
  public:
-  static constexpr const char* kFileName = "retention";
-
-  struct Saved {
-    std::optional<RetentionRecord> record;  // empty if the file is missing or damaged
-    bool is_first_version = false;
-    bool is_damaged = false;
-  };
-
-  // Blocks on the disk.
-  static Result<Saved> load(FileSystem& fs, const std::string& folder);
-  static Status check(FileSystem& fs, const std::string& folder);
-
-  // Blocks on the disk. Adds `settings` to those that a backup remembers as having thinned files.
-  // They come back with a restore, but none comes into force.
-  static Status remember_in_backup(FileSystem& fs, const std::string& folder,
-                                   const std::vector<RetentionSetting>& settings);
-  // Blocks on the disk. For a folder into which a backup is about to be copied, which may lack
-  // the file.
-  static Status note_restored(FileSystem& fs, const std::string& folder);
-
+  // Blocks on the disk, and must come before the store takes a span.
+  //
   // A store with rows and no record was upgraded or restored. It erases nothing until a peer's
   // record has come, or the setting has been confirmed.
-  RetentionControl(storage::History& history, const Saved& saved, std::string node);
+  RetentionControl(storage::History& history, const retention_file::Loaded& loaded,
+                   std::string node);
   RetentionControl(const RetentionControl&) = delete;
 
   const storage::RetentionVote& vote() const { return vote_; }
@@ -51,22 +42,33 @@ class RetentionControl {
   // `refused` unless the replicas agree on `setting`. The caller has audited it.
   Status confirm(const RetentionSetting& setting);
 
+  // Whether a query may read a snapshot taken now. After a start or a change, that waits until the
+  // replicas that are heard hide the same rows, or one could show what another has left out.
+  bool may_answer() const;
+
   std::vector<Alarm> alarms() const;
 
  private:
-  std::vector<HiddenRows> expired() const;
+  void note(const std::vector<HiddenRows>& expired);
+  ExpiryEdges edges() const;
+  std::vector<HiddenRows> expired_unevenly() const;
   void follow();
   void tell_snapshots();
+  retention_file::Contents to_save() const;
   void save();
 
   storage::History& history_;
   std::string node_;
-  std::optional<RetentionRecord> saved_;
-  std::optional<RetentionRecord> told_;  // to the snapshots
   storage::RetentionVote vote_;
-  std::vector<HiddenRows> expired_at_start_;
+  std::optional<RetentionSetting> following_;          // the vote's, once the disk has been told
+  std::optional<RetentionRecord> told_;                // to the snapshots
+  std::optional<std::vector<uint64_t>> heard_hiding_;  // empty until it has been in touch
+  std::vector<ExpiryEdges> heard_edges_;
   std::vector<HiddenRows> hidden_if_followed_;  // by release 0.2.0, as it stopped
-  Duration save_at_ = Duration::min();          // no sooner; never while one is under way
+  bool had_erased_all_ = false;  // that was due then, so it was following until a seal ago or less
+  retention_file::Contents saved_;
+  std::optional<retention_file::Contents> tried_;  // by the last save; empty while it is under way
+  Duration try_again_at_ = Duration::min();
   Lifetime lifetime_;
 };
 

@@ -36,6 +36,7 @@ class RetentionControlTest : public testing::Test {
   World world;
   Chain chain{1};
   Node node{world, "a"};
+  std::deque<Node> peers;
 };
 
 TEST_F(RetentionControlTest, NoNumberOfRestartsPutsAShorterRetentionInForce) {
@@ -85,7 +86,7 @@ TEST_F(RetentionControlTest, ARuleThatWasConfirmedWhilePatternsMatchedBytesWaits
   const RetentionSetting setting{60s, {{"? *", 20s}}};
   fill_under({});
   std::string record = wire::encode(RetentionRecord{.setting = setting});
-  record.resize(record.size() - 3);  // version 1 lacks the last three fields
+  record.resize(record.size() - 2);  // version 1 lacks the last two fields
   ASSERT_EQ(publish_file(node.machine.disk, "data/retention",
                          Framing<uint16_t>{"WEIRKEEP", 1}.wrap(record)),
             ok());
@@ -104,7 +105,7 @@ TEST_F(RetentionControlTest, AnUpgradeErasesNothingThatAWaitingChangeHadKept) {
   for (const RetentionSetting& old : {RetentionSetting{10s}, {.rules = {{"a *", 10s}}}}) {
     node.stop();
     std::string record = wire::encode(RetentionRecord{.setting = old});
-    record.resize(record.size() - 3);
+    record.resize(record.size() - 2);
     ASSERT_EQ(publish_file(node.machine.disk, "data/retention",
                            Framing<uint16_t>{"WEIRKEEP", 1}.wrap(record)),
               ok());
@@ -112,6 +113,28 @@ TEST_F(RetentionControlTest, AnUpgradeErasesNothingThatAWaitingChangeHadKept) {
     ASSERT_EQ(control().confirm(waiting), ok());
     world.scheduler.run_for(5s);
     EXPECT_EQ(node.table().size(), 200);
+  }
+}
+
+TEST_F(RetentionControlTest, WhatOneReplicaHadErasedBeforeAnUpgradeIsGoneFromAllUnderALongerOne) {
+  for (const RetentionSetting& old : {RetentionSetting{20s}, {.rules = {{"a *", 20s}}}}) {
+    node.stop();
+    node.machine.disk.restore({});
+    node.options.retention_awaited = false;
+    fill_under(old);
+    const Table table = node.table();
+    node.stop();
+    std::string record = wire::encode(RetentionRecord{.setting = old});
+    record.resize(record.size() - 2);
+    ASSERT_EQ(publish_file(node.machine.disk, "data/retention",
+                           Framing<uint16_t>{"WEIRKEEP", 1}.wrap(record)),
+              ok());
+    restart_with({});
+    Node& peer = peers.emplace_back(world, old.rules.empty() ? "b" : "c", node.options);
+    peer.offer(chain.sealed);
+    RetentionControl& theirs = peer.store->retention_control();
+    theirs.heed({theirs.report(), control().report()}, 3);
+    EXPECT_EQ(peer.table(), table);
   }
 }
 
@@ -136,6 +159,61 @@ TEST_F(RetentionControlTest, WhatANodeCatchesUpOnAloneUnderALongerSettingIsKept)
   control().heed({control().report()}, 1);
   world.scheduler.run_for(5s);
   EXPECT_EQ(node.table().size(), 200);
+}
+
+TEST_F(RetentionControlTest, ThatIsKeptAlsoIfItRestartsBeforeItHearsAPeer) {
+  restart_with({10s});
+  node.options.retention = 1000s;
+  node.start();
+  node.offer(chain.sealed);
+  restart_with({1000s});
+  EXPECT_EQ(node.table().size(), 200);
+}
+
+TEST_F(RetentionControlTest, ThatIsKeptAlsoIfItsDiskWasFullAtTheFirstStart) {
+  restart_with({10s});
+  node.offer(part(chain.sealed, 0, 10));
+  const size_t rows = node.table().size();
+  node.options.retention = 1000s;
+  const auto room = std::exchange(node.machine.disk.faults.capacity_bytes, 1);
+  node.start();
+  node.machine.disk.faults.capacity_bytes = room;
+  node.offer(chain.sealed);
+  restart_with({1000s});
+  EXPECT_GE(node.table().size(), rows + 160);
+}
+
+// Its peers may have lengthened the retention meanwhile.
+TEST_F(RetentionControlTest, AReplicaThatIsCutOffErasesNothing) {
+  restart_with({10s});
+  control().heed({control().report()}, 3);
+  node.offer(chain.sealed);
+  world.scheduler.run_for(5s);
+  restart_with({1000s});
+  EXPECT_EQ(node.table().size(), 200);
+}
+
+TEST_F(RetentionControlTest, WhatHasExpiredOfAnotherHistoryHidesNoneOfThisOne) {
+  Chain restored = chain;
+  restored.random.seed(2);
+  restored.clock_error_ns = 1000 * kSecondNs;  // it was restored that much later
+  for (Chain* one : {&chain, &restored}) {
+    one->add({.closes_seal = true, .opens_epoch = true});
+    one->add_seals(one == &chain ? 100 : 10);
+  }
+  Chain rebuilt(3);
+  rebuilt.add_seals(100);
+  restart_with({10s});
+  node.offer(chain.sealed);
+  restart_with({1000s});
+  for (const Chain* other : {&restored, &rebuilt}) {
+    Node& peer = peers.emplace_back(world, other == &rebuilt ? "b" : "c", node.options);
+    peer.offer(other->sealed);
+    RetentionControl& theirs = peer.store->retention_control();
+    theirs.heed({theirs.report(), control().report()}, 3);
+    world.scheduler.run_for(5s);
+    EXPECT_GE(peer.table().size(), other == &rebuilt ? 400 : 40);
+  }
 }
 
 TEST_F(RetentionControlTest, ATypoMadeWithTheUpgradeErasesNothing) {
@@ -204,7 +282,7 @@ TEST_F(RetentionControlTest, ReadsTheFirstVersionOfItsFile) {
             ok());
   const RetentionRecord record{
       1, {3ns, {{"a *", 2ns}}}, {{0ns, {{"b *", 1ns}}}}, RetentionSetting{1ns}};
-  EXPECT_EQ(must(RetentionControl::load(node.machine.disk, "data")).record, record);
+  EXPECT_EQ(must(retention_file::load(node.machine.disk, "data")).contents.record, record);
 }
 
 TEST_F(RetentionControlTest, ReadsAndWritesTheSecondVersionOfItsFile) {
@@ -213,12 +291,12 @@ TEST_F(RetentionControlTest, ReadsAndWritesTheSecondVersionOfItsFile) {
                                .earlier = {{0ns, {{"b *", 1ns}}}},
                                .unproven = RetentionSetting{1ns},
                                .restored = true,
-                               .hidden = {{{1ns}, 1ns, {0, Position{9}}}}};
+                               .hidden = {{{1ns}, 1ns, {0, Position{9}}, 7, 8, 5}}};
   control().heed({{.in_force = record}}, 3);
   world.scheduler.run_for(1s);
   EXPECT_EQ(to_hex(must(read_file(node.machine.disk, "data/retention"))),
             to_hex(golden("store-retention-2.bin")));
-  EXPECT_EQ(must(RetentionControl::load(node.machine.disk, "data")).record, record);
+  EXPECT_EQ(must(retention_file::load(node.machine.disk, "data")).contents.record, record);
 }
 
 }  // namespace
