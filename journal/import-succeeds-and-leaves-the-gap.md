@@ -28,9 +28,14 @@ A queue that dies with its node can still cost a resend both its passes. That lo
 
 **Cause.** Replicas drop all packets of a history that a ruling has ended, and the check passed such an export unseen. It did the same for a forked chain.
 
-**Fix.** Such an export is refused with the cause, and a forked chain is checked like any other.
+**First fix.** Such an export was refused with the cause, and a forked chain is checked like any other. That left the operator with signed rows that the office lacked and would not take.
 
-**Test.** `Import.AnExportOfAHistoryThatARulingHasEndedIsRefused`.
+**Fix.** The export goes to one replica by a way of its own (`lineage/old_import.h`), since its packets name positions that the new history uses too. A dismissed clone's export has the same positions, and a retired epoch as well.
+So a span is taken only if the earlier era has a boundary of the exporting plant at or after it: one that the manifest names, the end of another of its spans, or the hash at which the ruling ended the era.
+Spans wait on the disk until such a proof comes, which may be with the last file.
 
-**Still open.** The export cannot fill the old history's gap. Its packets name positions that the new history uses too, so they need a receiver of their own. And a dismissed clone's export would pass for it, unless each span is
-attached by its hash to what follows the gap, which an import in the order of its files does not allow. `EarlierGapTest.KnownBugAnExportOfTheOldHistoryDoesNotFillIt` is expected to fail.
+**Beyond any fix.** A plant that stood inside the gap when it exported has no such boundary, and its export looks like that of a clone which parted there. The import fails, and says so. It succeeds once what follows it is stored.
+
+**Cost.** On a chain with a break, each imported file waits for one more question to a replica.
+
+**Tests.** `EarlierGapTest.AnExport*`, `EarlierGapTest.AClonesExportDoesNotFillIt` and `Import.AnExportFromBeyondWhereARulingEndedItsHistoryIsRefused`.

@@ -48,4 +48,25 @@ struct BulkReceipt {
   bool no_room = false;
 };
 
+// An exported file, for one replica's earlier eras (lineage/old_import.h). It goes through Calls.
+struct OldExport {
+  static constexpr uint8_t kId = 1;
+  struct Reply {
+    bool is_ended = false;  // it is proved to be of a history that a ruling has ended
+    bool has_gaps = false;  // some earlier era lacks something
+    // Of the spans that end in this file.
+    bool lacks_some = false;
+    bool leaves_some_out = false;  // since no earlier era has a place for them
+  };
+
+  std::string source;
+  Manifest manifest;
+  std::vector<Packet> packets;  // none, to ask only
+};
+
+// A span that goes on in the next file is asked for there, which may be in a later import.
+inline bool ends_its_span(const Term& term) {
+  return term.stripe + 1 >= term.span.stripes() && term.shard + 1 >= term.span.data_shards;
+}
+
 }  // namespace weir::office

@@ -54,6 +54,7 @@ struct Intake::Job {
   bool awaits_ruling = false;
   // Its packets could overtake the manifest, by which a replica would know them for what they are.
   bool is_set_aside = false;
+  bool is_old_export = false;
   std::optional<Rejection> damage;
   Status unread;
 
@@ -71,6 +72,7 @@ struct Intake::Job {
   }
 
   bool wanted(const PacketLabel& packet, bool bulk) const {
+    if (is_old_export) return true;
     if (is_set_aside || bulk != (patient() || packet.kind() != SpanKind::live)) return false;
     return bulk && backlogged ? destinations.wanted_by_all(packet)
                               : destinations.wanted_by_any(packet);
@@ -99,6 +101,7 @@ Result<std::string> read_start(const File& file) {
 Intake::Intake(Environment environment, const Roster& roster, Forwarder::Options options)
     : environment_(environment),
       roster_(roster),
+      replicas_(options.own_replicas),
       deferral_{folder_of(options.folder) + "/deferred", options.disk_bytes_max, kDeferringMax},
       forwarder_(environment, roster, std::move(options)) {}
 
@@ -226,19 +229,67 @@ void Intake::route(const JobPtr& job) {
       job->head.manifest.standing == Standing::exported) {
     return finish(*job, unavailable("{} takes nothing until its fork has been ruled on", source));
   }
-  if (job->head.manifest.standing == Standing::exported &&
-      record.retired_epochs.contains(job->origin().epoch)) {
-    return finish(*job,
-                  refused("this was exported by a history of {} that a ruling has ended or "
-                          "dismissed, and the office takes nothing more of that. Keep the export",
-                          source));
+  const bool retired = record.retired_epochs.contains(job->origin().epoch);
+  if (job->head.manifest.standing == Standing::exported && (retired || !record.breaks.empty())) {
+    return sort_export(job, retired);
   }
+  route_to_newest(job, record);
+}
+
+void Intake::route_to_newest(const JobPtr& job, const SourceRecord& record) {
   if (job->asks_if_stored()) return finish(*job, check_stored(*job));
   job->awaits_ruling = job->patient() && awaits_ruling(*job, record);
-  if (!job->destinations.forked) deferred_.at(source).note(job->destinations);
+  if (!job->destinations.forked) deferred_.at(job->head.source).note(job->destinations);
   const bool keeps =
       !job->patient() && job->destinations.may_continue_old_history(job->head.manifest);
   keeps ? keep_for_the_ruling(job) : pass_on(job);
+}
+
+// A plant that was resumed with its memory keeps its epoch, so only a replica can tell an export of
+// the ended history from one of the present.
+void Intake::sort_export(const JobPtr& job, bool retired) {
+  ask_earlier_eras(job, {}, [this, job, retired](const OldExport::Reply& reply) {
+    const auto record = directory_->sources.find(job->head.source);
+    if (!retired && !reply.is_ended && record != directory_->sources.end())
+      return route_to_newest(job, record->second);
+    if (job->asks_if_stored() || !reply.has_gaps) return finish(*job, outcome_of(reply, *job));
+    job->is_old_export = true;
+    unpack_then(job, true, [this, job](std::vector<Packet> packets) {
+      ask_earlier_eras(job, std::move(packets),
+                       [this, job](const OldExport::Reply&) { finish(*job, ok()); });
+    });
+  });
+}
+
+// All files of an export go to one replica, since a span may lie in several.
+void Intake::ask_earlier_eras(const JobPtr& job, std::vector<Packet> packets,
+                              Callback<OldExport::Reply> then) {
+  const auto replica = std::ranges::find_if(job->destinations.up, [](const Destination& one) {
+    return one.holdings && one.takes_sealed;
+  });
+  if (replica == job->destinations.up.end()) {
+    return finish(*job, unavailable("no replica of {} is ready", job->head.source));
+  }
+  replicas_->send_old_export(
+      replica->node, {job->head.source, job->head.manifest, std::move(packets)},
+      [this, job, then = std::move(then)](const Result<OldExport::Reply>& reply) mutable {
+        reply.ok() ? then(*reply) : finish(*job, reply.status());
+      });
+}
+
+Status Intake::outcome_of(const OldExport::Reply& reply, const Job& job) {
+  if (reply.lacks_some) {
+    return unavailable(
+        "this was exported by an earlier history of {}, and not all of it is stored. Import all "
+        "its files together. If that fails too, it is a clone's, or it ends too early to show that "
+        "it is not: import what follows it first. Keep the export",
+        job.head.source);
+  }
+  if (!reply.leaves_some_out) return ok();
+  return refused(
+      "this was exported by a history of {} that a ruling has ended or dismissed. Some of it lies "
+      "outside what the office keeps of that, and it takes nothing more. Keep the export",
+      job.head.source);
 }
 
 void Intake::pass_on(const JobPtr& job) {
@@ -304,8 +355,7 @@ std::map<std::string, Position> Intake::piled_heads() const {
 Status Intake::check_stored(const Job& job) {
   for (const PacketLabel& packet : job.head.manifest.packets) {
     const Term& term = packet.terms.front();
-    // A span that goes on in the next file is asked for there, which may be in a later import.
-    if (term.stripe + 1 < term.span.stripes() || term.shard + 1 < term.span.data_shards) continue;
+    if (!ends_its_span(term)) continue;
     const Range range = term.span.range;
     const auto lacks = [&](const Destination& replica) {
       const bool counts_in_earlier_era =

@@ -86,6 +86,11 @@ class Intake {
   void turn_away(const JobPtr& job, const Status& why);
   void verify(const JobPtr& job);
   void route(const JobPtr& job);
+  void route_to_newest(const JobPtr& job, const SourceRecord& record);
+  void sort_export(const JobPtr& job, bool retired);
+  void ask_earlier_eras(const JobPtr& job, std::vector<Packet> packets,
+                        Callback<OldExport::Reply> then);
+  static Status outcome_of(const OldExport::Reply& reply, const Job& job);
   void pass_on(const JobPtr& job);
   void keep_for_the_ruling(const JobPtr& job);
   bool awaits_ruling(const Job& job, const SourceRecord& record);
@@ -97,6 +102,7 @@ class Intake {
 
   Environment environment_;
   const Roster& roster_;
+  OwnReplicas* replicas_;
   ParkedFiles::Options deferral_;                    // with the folder of all chains
   std::map<std::string, DeferredUploads> deferred_;  // by source
   std::map<std::string, Pile> piles_;                // by source

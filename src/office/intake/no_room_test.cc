@@ -54,16 +54,15 @@ TEST(NoRoom, AnImportIntoAForkedChainFails) {
   EXPECT_THAT(message_of(import_file(world, gap)), testing::HasSubstr("fork"));
 }
 
-TEST(Import, AnExportOfAHistoryThatARulingHasEndedIsRefused) {
+TEST(Import, AnExportFromBeyondWhereARulingEndedItsHistoryIsRefused) {
   World world({});
   const SharedBytes gap = halt_and_export(world);
-  ASSERT_EQ(import_file(world, gap), ok());
-  ASSERT_TRUE(world.catches_up());
   world.plant().stop();
   world.start_plant("s01");
-  ASSERT_TRUE(world.eventually(
-      [&] { return world.run("new-lineage", {{"source", "s01"}, {"reason", "rebuilt"}}).ok(); },
-      60s));
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  std::map<std::string, std::string> ruling = kRuling;
+  ruling["accept"] = "held-data";
+  ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", ruling).ok(); }, 60s));
   world.run_for(3s);
   EXPECT_THAT(message_of(import_file(world, gap)), testing::HasSubstr("takes nothing more"));
 }

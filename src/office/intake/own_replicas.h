@@ -1,6 +1,7 @@
-// What the forwarder asks of the replicas on its own node, to feed a lagging peer from them.
+// What the intake asks of the replicas on its own node, mostly to feed a lagging peer from them.
 #pragma once
 
+#include "base/runtime.h"
 #include "base/transport.h"
 #include "link/receive/solver.h"
 #include "office/intake/deliveries.h"
@@ -21,6 +22,9 @@ class OwnReplicas {
   // Sends `delivery`, each of whose labels names one such shard. Any that the replica no longer has
   // is left out.
   virtual void send_solved(const NodeName& to, BulkDelivery delivery) = 0;
+  // To the replica on any node.
+  virtual void send_old_export(const NodeName& to, const OldExport& file,
+                               Callback<Result<OldExport::Reply>> done) = 0;
 };
 
 }  // namespace weir::office

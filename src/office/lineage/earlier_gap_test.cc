@@ -1,6 +1,4 @@
 // Offices that lack a file from before a lineage break, as after a restore.
-#include <gtest/gtest-spi.h>
-
 #include "link/format/resend_code.h"
 #include "link/send/export.h"
 #include "office/test_world.h"
@@ -21,9 +19,19 @@ class EarlierGapTest : public testing::Test {
     world.run_for(40s);
     const std::vector<SpanPtr> backup = world.plant().history();
     parted = world.plant().store().applied().position;
+    TestPlant clone(
+        world.network, "clone", "s01", kSmallBudget,
+        [this](const SharedBytes& file) { sent_by_a_clone = file; }, backup);
     world.run_for(40s);
-    exported = export_after(parted);
+    exported = export_after(world.plant(), {});
+    exported_by_a_clone = export_after(clone, {});
+    clone.stop();
+    world.run_for(200ms);
+    world.link().loss = 1;
+    world.run_for(20s);
+    exported_later = export_after(world.plant(), {});
     world.plant().stop();
+    world.link().loss = 0;
     world.start_plant("s01", backup);
     EXPECT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
     EXPECT_TRUE(world.catches_up());
@@ -34,8 +42,22 @@ class EarlierGapTest : public testing::Test {
     shown = test_store::table_of(before);
   }
 
-  SharedBytes export_after(Position position) {
-    const PlantStore& store = world.plant().store();
+  // As `weir import` does: the file, and then its head alone.
+  Status import(const SharedBytes& file) {
+    const SharedBytes head = share(file->substr(0, read_head_unverified(*file).head_bytes));
+    Status status;
+    for (const SharedBytes& upload : {file, head}) {
+      status.Update(world
+                        .outcome_of<Result<Receipt>>(
+                            [&](const auto& done) { world.office("o3").take_file(upload, done); })
+                        .status());
+      world.run_for(1s);
+    }
+    return status;
+  }
+
+  static SharedBytes export_after(const TestPlant& plant, Position position) {
+    const PlantStore& store = plant.store();
     const std::string code = resend_code("s01", store.lineage(), {position, store.position()});
     std::string file;
     const Export made = Export::prepare(store, {TestPlant::key_of("s01")}, code).value();
@@ -93,7 +115,10 @@ class EarlierGapTest : public testing::Test {
   World world{{.nodes = 3}};
   Position parted;
   Position old_last;
-  SharedBytes exported;  // the old history's own part
+  SharedBytes exported;        // the old history
+  SharedBytes exported_later;  // and what the office never heard of it
+  SharedBytes exported_by_a_clone;
+  SharedBytes sent_by_a_clone;
   test_store::Table shown;
 };
 
@@ -120,12 +145,33 @@ TEST_F(EarlierGapTest, OneThatThePlantNeverHadIsGivenUpAndAllAfterItIsKept) {
   expect_all_is_back_but(lost);
 }
 
-TEST_F(EarlierGapTest, KnownBugAnExportOfTheOldHistoryDoesNotFillIt) {
+TEST_F(EarlierGapTest, AnExportOfTheOldHistoryFillsIt) {
   lose_files_at(old_last - (old_last - parted) / 4);
   expect_halts_with("gap_lost");
-  world.deliver(exported);
-  const bool is_filled = world.reaches(ChainState::live);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_filled), "is_filled");
+  EXPECT_EQ(import(exported), ok());
+  expect_all_is_back_but({});
+}
+
+TEST_F(EarlierGapTest, AnExportThatGoesOnBeyondTheOldEndFillsThatEndAndSaysWhatIsLeftOut) {
+  lose_files_at(old_last);
+  expect_halts_with("gap_lost");
+  EXPECT_THAT(message_of(import(exported_later)), HasSubstr("takes nothing more"));
+  expect_all_is_back_but({});
+}
+
+TEST_F(EarlierGapTest, AClonesExportDoesNotFillIt) {
+  world.deliver(sent_by_a_clone);
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  ASSERT_TRUE(world.eventually([&] { return world.run("dismiss-fork", kRuling).ok(); }));
+  world.run_for(1s);
+  lose_files_at(parted + 1);
+  expect_halts_with("gap_unsent");
+  const Position before = world.read().value().snapshot->position();
+  EXPECT_THAT(message_of(import(exported_by_a_clone)), HasSubstr("it is a clone's"));
+  world.run_for(5s);
+  EXPECT_LE(world.read().value().snapshot->position(), std::max(before, parted));
+  EXPECT_EQ(import(exported), ok());
+  expect_all_is_back_but({});
 }
 
 TEST_F(EarlierGapTest, AWholeFirstEraCanBeGivenUp) {

@@ -66,6 +66,7 @@ Replica::Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord
       forks_(node.environment.runtime, *store_, record_, manifests_, std::move(disk.memory.forks)),
       replays_(node.environment.runtime, *store_, record_),
       old_ends_(node.environment.runtime, *store_, record_, [this] { store_changed(); }),
+      old_import_(node.environment, *store_, folder_ + "/spool/import", options.spool_bytes_max),
       diagnosis_(options.silence, now()),
       gated_since_(now()) {
   store_->on_change([this] { store_changed(); });

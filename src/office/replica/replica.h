@@ -11,6 +11,7 @@
 #include "office/lineage/earlier_gap.h"
 #include "office/lineage/fork_watch.h"
 #include "office/lineage/old_ends.h"
+#include "office/lineage/old_import.h"
 #include "office/lineage/replay_sieve.h"
 #include "office/replica/diagnosis.h"
 #include "office/replica/dissent.h"
@@ -72,6 +73,7 @@ class Replica final : QuorumRead::Reader {
 
   void take(LiveDelivery delivery);
   void take(const Origin& origin, PacketRun packets, Callback<Status> done);
+  void take(OldExport file, OldImport::Done done);
   void read(Callback<Result<PinnedSource>> done) { quorum_read_.read(std::move(done)); }
   void hurry_reads() { quorum_read_.hurry(); }
   // Why the last read here failed, or empty. There is one every few seconds at least.
@@ -172,6 +174,7 @@ class Replica final : QuorumRead::Reader {
   ForkWatch forks_;
   ReplaySieve replays_;
   OldEnds old_ends_;
+  OldImport old_import_;
   Diagnosis diagnosis_;
   EarlierGapWatch earlier_gap_;
   ChainReport chain_report_;

@@ -39,6 +39,12 @@ void Replica::start_next_lineage() {
   }));
 }
 
+void Replica::take(OldExport file, OldImport::Done done) {
+  if (is_between_lineages() || wrong_era())
+    return done(unavailable("{} is starting a new lineage", store_->source()));
+  old_import_.take(std::move(file), std::move(done));
+}
+
 // They would be applied once the gap is filled, here and on the peers that fetch them.
 void Replica::give_up_strayed_spans() {
   store_->drop_held();

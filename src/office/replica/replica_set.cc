@@ -13,6 +13,8 @@ constexpr Duration kReopenAfter = 3s;
 constexpr Duration kRemoveAfter = 10min;
 // Longer than a restart keeps a replica from answering.
 constexpr Duration kFailingAfter = 5s;
+// One file may prove, and so install, all that came before it.
+constexpr Duration kImportTimeout = 30s;
 
 Status not_here(const std::string& source) {
   return unavailable("this node has no open copy of {}", source);
@@ -21,7 +23,10 @@ Status not_here(const std::string& source) {
 }  // namespace
 
 ReplicaSet::ReplicaSet(Replica::Node node, const OfficeOptions& options, const Directory& directory)
-    : node_(node), options_(options), directory_(directory) {
+    : node_(node),
+      options_(options),
+      directory_(directory),
+      imports_(node.environment, "office-imports") {
   serve();
 }
 
@@ -39,6 +44,11 @@ void ReplicaSet::serve() {
     Replica* replica = find(request.source);
     const Status forced = replica != nullptr ? replica->force_gate() : not_here(request.source);
     respond(forced.ok() ? Result<Done>(Done{}) : forced);
+  });
+  imports_.serve<OldExport>([this](const NodeName&, OldExport file, auto respond) {
+    Replica* replica = find(file.source);
+    if (replica == nullptr) return respond(not_here(file.source));
+    replica->take(std::move(file), std::move(respond));
   });
   node_.environment.transport.listen(kBulkChannel, std::bind_front(&ReplicaSet::take_bulk, this));
   node_.environment.transport.listen(
@@ -86,6 +96,11 @@ void ReplicaSet::send_solved(const NodeName& to, BulkDelivery delivery) {
   };
   if (replica == nullptr) return send({});
   replica->receiver().read_solved(std::move(labels), std::move(send));
+}
+
+void ReplicaSet::send_old_export(const NodeName& to, const OldExport& file,
+                                 Callback<Result<OldExport::Reply>> done) {
+  imports_.call(to, file, kImportTimeout, std::move(done));
 }
 
 Replica* ReplicaSet::find(const std::string& source) const {

@@ -21,6 +21,8 @@ class ReplicaSet final : public OwnReplicas {
 
   SolvedShards take_solved(const std::string& source) override;
   void send_solved(const NodeName& to, BulkDelivery delivery) override;
+  void send_old_export(const NodeName& to, const OldExport& file,
+                       Callback<Result<OldExport::Reply>> done) override;
 
   // Null unless this node holds the chain and has opened its store.
   Replica* find(const std::string& source) const;
@@ -52,6 +54,7 @@ class ReplicaSet final : public OwnReplicas {
   Replica::Node node_;
   const OfficeOptions& options_;
   const Directory& directory_;
+  Calls imports_;  // on a channel of their own, since no read may wait behind a file
   std::map<std::string, Slot> slots_;
   std::map<std::string, Duration> failing_since_;  // of reads, by source
 };

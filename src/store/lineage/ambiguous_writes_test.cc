@@ -52,6 +52,33 @@ class AmbiguousWrites : public testing::Test {
   Node b{world, "b"};
 };
 
+TEST_F(AmbiguousWrites, ARepeatOfWhatWasGivenUpUndoesNoLaterCorrection) {
+  old.add(write(5));
+  old.add({.writes = {{"deleted", 1}, {"untouched", 1}}, .closes_seal = true});
+  copy = old;
+  const Position resumed = old.last().position;
+  old.add(write(6));
+  old.add({.erasure = Erasure{{"deleted"}, 1, 1}, .closes_seal = true});
+  copy.add_seals(1);
+
+  a.offer(old.sealed.front());
+  ASSERT_EQ(a.start_lineage({.old_last = parted, .lineage = old.lineage(), .new_after = resumed}),
+            ok());
+  a.offer(old.sealed.back());
+  ASSERT_EQ(a.start_lineage({.old_last = old.last().position,
+                             .lineage = old.lineage(),
+                             .new_after = parted,
+                             .shared_through = parted,
+                             .doubted_through = copy.last().position,
+                             .log_time = copy.last().log_time}),
+            ok());
+  a.offer(copy.sealed);
+  const Table table = a.table();
+  EXPECT_EQ(table.at({"valve", 1}).bits, 6);
+  EXPECT_FALSE(table.contains({"deleted", 1}));
+  EXPECT_TRUE(table.contains({"untouched", 1}));
+}
+
 TEST_F(AmbiguousWrites, AnEqualValueLongAfterThePartingIsNew) {
   EXPECT_EQ(value_if_the_copy_writes_after(15), 5);
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "store/lineage/history.h"
 #include "store/read/versions.h"
 
 namespace weir::storage {
@@ -14,6 +15,27 @@ namespace {
 constexpr Duration kUnderWayFor = 10s;
 
 using SampleId = std::pair<SeriesId, int64_t>;  // a store id, and a time
+
+// Where the earlier history goes on, if it has given up this plant position.
+std::optional<Position> resumed_after(const Doubt& doubt, Position position) {
+  for (const auto& [range, resumed] : doubt.given_up) {
+    if (range.covers({position - 1, position})) return resumed;
+  }
+  return std::nullopt;
+}
+
+// Breaks of earlier releases must go on giving their answers, unless the gap was given up later.
+std::vector<std::pair<Range, Position>> given_up_since(const SnapshotParts& parts, size_t era,
+                                                       const LineageBreak& ruling) {
+  std::vector<std::pair<Range, Position>> gaps;
+  for (const ShownBreak& shown : std::span(parts.breaks).subspan(era)) {
+    const LineageBreak& facts = shown.facts;
+    if (!goes_on_past_a_gap(facts)) break;
+    if (ruling.log_time != 0ns || facts.wall_ns > ruling.wall_ns)
+      gaps.emplace_back(Range{facts.old_last, facts.new_after}, shown.position);
+  }
+  return gaps;
+}
 
 // One sample's writes since the last shared boundary, given in order: the earlier history's, then
 // the new one's. Those of the new one are repeats until one has a value that the earlier history
@@ -31,6 +53,7 @@ class Trail {
       last_earlier_ = position;
       return;
     }
+    if (resumed_after(doubt, position - doubt.offset)) return;
     const auto same = std::ranges::find(earlier_, value);
     if (same == earlier_.end()) {
       first_new_ = position;
@@ -206,10 +229,12 @@ std::optional<Doubt> find_doubt(SnapshotParts& parts, const LineageBreak& facts)
 
   Doubt doubt{.era = index,
               .repeated = era.repeated,
-              .parted = parent.shown(shared.position),
+              .parted = parent.shown(std::min(shared.position, parent.limit)),
               .era_begins = parts.breaks.back().position,
+              .offset = era.offset,
               .stretch = {.through = through},
-              .ends_soon = facts.log_time != 0ns};
+              .ends_soon = facts.log_time != 0ns,
+              .given_up = given_up_since(parts, shared.era, facts)};
   if (facts.election.position > Position{}) {
     doubt.stretch.election = facts.election.position;
     doubt.stretch.elected = parts.eras.at(facts.election.era).shown(facts.election.position);
@@ -286,10 +311,17 @@ Result<std::vector<size_t>> StretchJudge::overruled(const Rows& rows) const {
   const auto is_overruled = [&](SampleId sample, Position plant_position) {
     const Trail& trail = trails.at(sample);
     const Position position = era.shown(plant_position);
-    const bool repeats =
-        trail.repeats(position) && std::ranges::none_of(deletions, [&](const Deletion& deletion) {
-          return follows_own(doubt_, deletion, sample, position);
-        });
+    const std::optional<Position> resumed = resumed_after(doubt_, plant_position);
+    const auto deletes_since = [&](const Deletion& deletion) {
+      return deletion.position > *resumed && deletion.position < doubt_.era_begins &&
+             covers(deletion, sample);
+    };
+    const bool has_match = !resumed || trail.last_earlier() > *resumed ||
+                           std::ranges::any_of(deletions, deletes_since);
+    const bool repeats = has_match && trail.repeats(position) &&
+                         std::ranges::none_of(deletions, [&](const Deletion& deletion) {
+                           return follows_own(doubt_, deletion, sample, position);
+                         });
     return repeats || (doubt_.expired && doubt_.expired(sample.first)) ||
            (doubt_.stretch.may_be_dropped(plant_position) &&
             trail.last_earlier() > doubt_.stretch.elected) ||

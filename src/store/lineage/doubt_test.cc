@@ -1,5 +1,6 @@
 // A doubted stretch: its stored result, and under retention.
 #include "span/layout.h"
+#include "store/lineage/history.h"
 #include "store/test_node.h"
 
 namespace weir::test_store {
@@ -57,6 +58,31 @@ TEST(Lineage, ARuleThatNoPeerSharesHidesNothingOfADoubtedStretch) {
   options.retention_rules = {{"brief*", 1s}};
   options.retention_awaited = true;
   EXPECT_EQ(values_shown_while_ageing(options), Values{2});
+}
+
+TEST(Lineage, APlantThatGoesForwardAgainSharesAllOfItsFirstHistory) {
+  World world;
+  Node node(world, "a");
+  Chain first(1);
+  first.add_seals(1);
+  Chain rolled_back = first;
+  rolled_back.random.seed(2);
+  const Position parted = first.last().position;
+  first.add_seals(3);
+  rolled_back.add_seals(1);
+  node.offer(first.sealed);
+  LineageBreak facts{.old_last = first.last().position,
+                     .lineage = first.lineage(),
+                     .new_after = parted,
+                     .shared_through = parted};
+  ASSERT_EQ(node.start_lineage(facts), ok());
+  node.offer(rolled_back.sealed);
+  facts.old_last = rolled_back.last().position;
+  facts.new_after = facts.shared_through = first.last().position;
+  facts.log_time = first.last().log_time;
+  ASSERT_EQ(node.start_lineage(facts), ok());
+  EXPECT_EQ(node.store->history().shared_with_newest(0), first.last().position);
+  EXPECT_EQ(node.store->history().shared_with_newest(1), parted);
 }
 
 TEST(Lineage, ACopyOfARebuiltPlantOwesNothingToTheLineageBeforeThat) {

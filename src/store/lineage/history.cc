@@ -14,11 +14,6 @@ std::shared_ptr<SegmentFolder> folder_of_era(FileSystem& fs, const StoreOptions&
   return std::make_shared<SegmentFolder>(fs, options.folder + "/" + era_folder_name(era, facts));
 }
 
-// Another history may also begin beyond the old one's end, if its plant has expired the rest.
-bool goes_on_past_a_gap(const LineageBreak& facts) {
-  return facts.skips_a_gap() && facts.log_time == 0ns;
-}
-
 // The live spans that are held from `from` on. They have no file to hand down.
 std::vector<SharedBytes> live_spans_held(const Era& era, Position from) {
   std::vector<SharedBytes> spans;
@@ -56,6 +51,11 @@ Result<History::Opened> open_era(FileSystem& fs, const StoreOptions& options,
 }
 
 }  // namespace
+
+// Another history may also begin beyond the old one's end, if its plant has expired the rest.
+bool goes_on_past_a_gap(const LineageBreak& facts) {
+  return facts.skips_a_gap() && facts.log_time == 0ns;
+}
 
 Result<std::vector<LineageBreak>> read_breaks(FileSystem& fs, const std::string& folder) {
   const std::string path = folder + "/" + kBreaksFileName;
@@ -158,15 +158,19 @@ void History::add_break(uint64_t breaks_before, LineageBreak facts, Callback<Sta
           }));
 }
 
+// Each history names the earlier one that it parted from, so they form a tree. Two of them share
+// what every step of the way between them does.
 Position History::shared_with_newest(size_t era) const {
+  // An era that has lost all its files knows no lineage, and then the breaks alone tell.
+  const uint64_t own = ingesters_[era]->era().lineage();
   Position shared{UINT64_MAX};
-  for (const LineageBreak& facts : std::span(breaks_).subspan(era)) {
-    // An era that has lost all its files knows no lineage, and then the breaks alone tell.
-    const uint64_t own = ingesters_[era]->era().lineage();
+  for (size_t other = breaks_.size(); other != era;) {
+    if (other < era) std::swap(other, era);
+    const LineageBreak& facts = breaks_[--other];
     if (own != 0 && facts.lineage != own) return {};
     if (goes_on_past_a_gap(facts)) continue;
-    if (facts.shared_era < era) return {};
     shared = std::min(shared, facts.shared_through);
+    other = std::min<size_t>(other, facts.shared_era);
   }
   return shared;
 }

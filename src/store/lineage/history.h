@@ -64,6 +64,9 @@ class History {
   // The same for a sealed span of `range` in a draft of `ingester`, which this call takes over. It
   // may take the place of applied live spans: see SpanIngester::offer_seal.
   void offer(SpanIngester& ingester, const Draft& draft, Range range, SpanIngester::Done done);
+  // The same for a span that is known to be of that era's history.
+  void offer_thinned_alike(SpanIngester& ingester, const Draft& draft, Range range,
+                           SpanIngester::Done done);
 
   // Durably adds break number `breaks_before`, unless it is there already.
   void add_break(uint64_t breaks_before, LineageBreak facts, Callback<Status> done);
@@ -76,8 +79,6 @@ class History {
               Callback<std::optional<Result<Verdict>>> then);
   void offer_shared_part(SpanIngester& ingester, const Draft& draft, Range range,
                          SpanIngester::Done done);
-  void offer_thinned_alike(SpanIngester& ingester, const Draft& draft, Range range,
-                           SpanIngester::Done done);
   void announce_change();
   Duration ruled_at(size_t era) const;
   std::optional<size_t> last_doubting(size_t era, Position plant_position) const;
@@ -95,6 +96,8 @@ class History {
   Lifetime lifetime_;
 };
 
+// Whether the era after this break has the same history as the one before.
+bool goes_on_past_a_gap(const LineageBreak& facts);
 // Within a store's folder. `facts` is the break before the era, or null for the first.
 std::string era_folder_name(size_t era, const LineageBreak* facts);
 inline constexpr const char* kBreaksFileName = "breaks";

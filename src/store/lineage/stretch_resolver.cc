@@ -16,8 +16,9 @@ uint64_t StretchResolver::key_of(const Stored& span, Position limit) const {
         return deletion.position > header.after.position && deletion.position <= limit &&
                deletion.from_ns <= header.max_time_ns && deletion.to_ns >= header.min_time_ns;
       });
-  return checksum(wire::encode(std::array{span.span->fingerprint(), doubt.parted.value,
-                                          doubt.stretch.through.value, stages, deletions}));
+  const std::array facts{span.span->fingerprint(), doubt.parted.value, doubt.stretch.through.value,
+                         stages, deletions};
+  return checksum(wire::encode(facts) + wire::encode(doubt.given_up));
 }
 
 Result<Stored> StretchResolver::resolve(const Stored& span, Position limit,
