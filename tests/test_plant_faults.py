@@ -89,6 +89,9 @@ def test_rows_that_only_a_dead_node_keeps_are_not_left_out(tmp_path):
             ballast = fill(node, 4 << 20)
             wait_until(lambda: node.status()["kept_after"] >= written, "an eviction", 120)
             ballast.unlink()
+        keeper.pause()
+        preview = "/delete?key=meter&from=0&until=2024-01-01T00:00:00Z"
+        assert cramped[0].post(preview, timeout=30).status == 503
         keeper.kill()
 
         def settled_answer():

@@ -20,7 +20,6 @@ namespace json = boost::json;
 
 constexpr size_t kExamplesMax = 10;
 constexpr const char* kCountPath = "/plant/count";
-constexpr Duration kCountTimeout = 10min;
 
 // RFC 3339, or nanoseconds.
 Result<int64_t> time_in(const HttpRequest& request, const std::string& name) {
@@ -76,27 +75,41 @@ Result<SnapshotPtr> read_history(Runtime& runtime, Plant& plant, bool whole) {
   });
 }
 
-// The peer port of the node that keeps most, or nothing if that is this one.
-Result<std::string> keeper_url(Runtime& runtime, Plant& plant) {
-  return await<Result<std::string>>(runtime, kOutcomeTimeout, [&plant](auto reply) {
-    const std::vector<NodeName> keepers = plant.peers_that_keep_more();
-    reply(keepers.empty() ? "" : plant.url_of(keepers.front()));
+struct Keeper {
+  NodeName name;
+  std::string url;  // of its peer port
+};
+
+// The peer that keeps most, or nothing if this node keeps as much.
+Result<std::optional<Keeper>> keeper_of(Runtime& runtime, Plant& plant) {
+  return ask(runtime, [&plant]() -> std::optional<Keeper> {
+    const std::vector<NodeName> peers = plant.peers_that_keep_more();
+    if (peers.empty()) return std::nullopt;
+    return Keeper{peers.front(), plant.url_of(peers.front())};
   });
 }
 
-Result<uint64_t> count_at(Host& host, const std::string& url, const HttpRequest& http) {
-  std::string query;
+// A count may take minutes, so it goes on for as long as that peer is heard.
+Result<uint64_t> count_at(Host& host, Plant& plant, const Keeper& keeper, const HttpRequest& http) {
+  std::string url = keeper.url + kCountPath + "?";
   for (const char* name : {"db", "key", "field", "from", "until"}) {
-    query +=
-        fmt::format("{}{}={}", query.empty() ? '?' : '&', name, url_escape(http.parameter(name)));
+    url += fmt::format("{}{}={}", url.ends_with('?') ? "" : "&", name,
+                       url_escape(http.parameter(name)));
   }
-  WEIR_ASSIGN(
-      const HttpResponse answer,
+  const auto is_in_vain = [&] {
+    const auto is_heard = [&plant, name = keeper.name] {
+      return plant.replica().reports().fresh(name) != nullptr;
+    };
+    return !ask(host.environment().runtime, is_heard).value_or(false) ||
+           !http.check_still_wanted().ok();
+  };
+  const Result<std::string> text =
       HttpClient(host.peer_credentials())
-          .call({.method = "POST", .url = url + kCountPath + query, .timeout = kCountTimeout}));
+          .fetch({.method = "POST", .url = url, .timeout = 0s, .cancelled = is_in_vain});
   uint64_t count = 0;
-  if (answer.status == 200 && absl::SimpleAtoi(answer.body, &count)) return count;
-  return unavailable("the node that keeps most could not count the samples: {}", answer.body);
+  if (text.ok() && absl::SimpleAtoi(*text, &count)) return count;
+  return unavailable("{} keeps most, and could not count the samples: {}", keeper.name,
+                     message_of(text.status()));
 }
 
 Result<uint64_t> count_for_peer(Runtime& runtime, Plant& plant, const HttpRequest& http) {
@@ -111,12 +124,12 @@ Result<uint64_t> count_for_peer(Runtime& runtime, Plant& plant, const HttpReques
 Result<json::object> delete_range(Host& host, Plant& plant, const HttpRequest& http) {
   Runtime& runtime = host.environment().runtime;
   WEIR_ASSIGN(DeleteRequest request, read_request(http));
-  WEIR_ASSIGN(const std::string keeper, keeper_url(runtime, plant));
-  WEIR_ASSIGN(const SnapshotPtr snapshot, read_history(runtime, plant, keeper.empty()));
+  WEIR_ASSIGN(const std::optional<Keeper> keeper, keeper_of(runtime, plant));
+  WEIR_ASSIGN(const SnapshotPtr snapshot, read_history(runtime, plant, !keeper));
   request.pattern.db = db_meant(request.pattern.db, *snapshot);
   WEIR_ASSIGN(DeletePlan plan, plan_deletion(*snapshot, request));
-  if (!keeper.empty()) {
-    WEIR_ASSIGN(plan.sample_count, count_at(host, keeper, http));
+  if (keeper) {
+    WEIR_ASSIGN(plan.sample_count, count_at(host, plant, *keeper, http));
   }
   const bool deletes = http.parameter("confirm") == "true" && !plan.deletion.series.empty();
   if (deletes) {

@@ -174,6 +174,43 @@ TEST_F(FullDisk, ADeadNodeStopsNoReadUntilTheOthersDropWhatItHas) {
   EXPECT_TRUE(absl::IsUnavailable(read_guarded(leader()))) << read_guarded(leader());
 }
 
+// It keeps the only copies, and one of them is unreadable as it starts.
+class KeeperWithABadSector : public FullDisk {
+ protected:
+  Node& restart_keeper() {
+    write_for(20s);
+    Node& keeper = follower();
+    const Position second = store_of(keeper).spans_after({}).at(1)->header().after.position;
+    for (Node& node : nodes) {
+      if (&node != &keeper) store_of(node).evict_oldest(5);
+    }
+    scheduler.run_for(5s);
+    stop(keeper);
+    keeper.machine.disk.faults.reads_fail_as_bad_sectors = true;
+    keeper.machine.disk.faults.read_fails = [second](const std::string& path, auto /*offset*/) {
+      return path.ends_with(".span") && path.find(fmt::format("/{:012}-", second)) != path.npos;
+    };
+    start(keeper);
+    return keeper;
+  }
+};
+
+TEST_F(KeeperWithABadSector, KeepsThemIfTheFileCanSoonBeRead) {
+  Node& keeper = restart_keeper();
+  write_for(1min);
+  EXPECT_TRUE(absl::IsUnavailable(read_guarded(leader()))) << read_guarded(leader());
+  keeper.machine.disk.faults = {};
+  scheduler.run_for(20s);
+  EXPECT_EQ(read(keeper), saved);
+  EXPECT_EQ(floor_of(keeper), Position{});
+}
+
+TEST_F(KeeperWithABadSector, KnownBugGivesUpTheSoundOnesTooIfItNeverCan) {
+  Node& keeper = restart_keeper();
+  ASSERT_TRUE(scheduler.run_until([&] { return keeper.plant->knows_registers(); }, 11min));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(floor_of(keeper), Position{}), "floor_of");
+}
+
 // Its rows are nowhere else, so no answer that would have them can be right.
 TEST_F(FullDisk, ADamagedLastCopyStopsOnlyTheReadsThatNeedIt) {
   write_for(20s);

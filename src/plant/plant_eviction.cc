@@ -188,8 +188,6 @@ Result<SnapshotPtr> Plant::guard_dropped(SnapshotPtr snapshot) const {
   for (const NodeName& peer : reports.peers()) {
     if (const NodeReport* last = reports.last(peer); last && last->floor.position >= floor)
       continue;
-    // One that is copying the history has nothing that joins on to this node's files.
-    if (const NodeReport* now = reports.fresh(peer); now && now->sealed < floor) continue;
     return snapshot->guarded(
         unavailable("a full disk has dropped rows here that {} may still have", peer),
         fmt::format("bring {} back", peer));

@@ -231,6 +231,21 @@ TEST_F(Substation, TheAlarmOfManyNamesBlamesTheFloodFromItsFirstMoment) {
   EXPECT_THAT(node.plant->alarms().front().message, testing::HasSubstr("'flood'"));
 }
 
+TEST_F(Substation, TheAlarmOfManyNamesOutlastsARestart) {
+  series_max = 100'000;
+  for (Node& node : nodes) stop(node);
+  for (Node& node : nodes) start(node);
+  std::string lines;
+  for (int number = 0; number < 50'000; ++number) lines += fmt::format("m,n={} v=1 1\n", number);
+  Node& node = leader();
+  node.plant->write(encode_entry(node.plant->parse(lines, {})->batch), [](const Status&) {});
+  scheduler.run_for(10s);
+  name_bytes_max = store_of(node).catalog().name_bytes() * 10 / 7;
+  stop(node);
+  start(node);
+  EXPECT_THAT(node.plant->alarms(), testing::Contains(testing::Field(&Alarm::code, "names_limit")));
+}
+
 TEST_F(Substation, WritesThatRaceOnThreeNodesCannotPassTheSeriesLimit) {
   std::vector<Status> outcomes;
   for (Node& node : nodes) {

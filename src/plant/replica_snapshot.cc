@@ -6,6 +6,9 @@ namespace weir {
 namespace {
 
 constexpr Duration kCostlyPullPatience = 30s;
+// For a file of this node's own to become readable. After that, a third copy of what is new matters
+// more.
+constexpr Duration kUnreadFilePatience = 10min;
 
 }  // namespace
 
@@ -96,10 +99,13 @@ void Replica::catch_up(LogMark target, const std::vector<NodeName>& peers,
   const Position floor = reports_.fresh(able[turn])->floor.position;
   const bool others_may_keep_more =
       floor > reports_.fresh(able.front())->floor.position || !reports_.has_listened();
-  if (floor > store_->sealed().position && others_may_keep_more) {
+  if (floor > store_->sealed().position) {
     if (!costly_since_) costly_since_ = now;
-    if (now - *costly_since_ < kCostlyPullPatience) {
+    if (others_may_keep_more && now - *costly_since_ < kCostlyPullPatience) {
       return done(unavailable("another peer may keep more than {}", able[turn]));
+    }
+    if (store_->stats().has_unread_file && now - *costly_since_ < kUnreadFilePatience) {
+      return done(unavailable("{} has dropped a file that cannot be read here yet", able[turn]));
     }
   }
   const NodeName& peer = able[turn];
