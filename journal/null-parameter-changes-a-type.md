@@ -6,3 +6,10 @@
 - **Fix:** If the types differ and a parameter is NULL, the statement runs again inside one that casts its columns (`pg/retyping.h`). Only NULLs and widening casts pass.
 - **Cost:** Such a statement is begun twice.
 - **Test:** The cases with `None` of `test_a_cast_parameter_is_described_as_it_runs`.
+
+The same test found two more faults of descriptions. `test_a_parameters_first_use_gives_its_type` shows both.
+
+| Showed as | Cause | Fix |
+|---|---|---|
+| In `time >= $1 AND time < $1::date + 1`, asyncpg dropped the clock of its instant | Any cast gave the parameter its type | Its first use does, as in PostgreSQL |
+| JDBC failed to read `int_value * ?` with 1.25 | The column was described with the scale of the example, 0 | A second example shows whether the scale varies, and then none is given |

@@ -15,6 +15,14 @@ Found by an independent test of clients. 0.2.0 has all of these, and each gave a
 
 SQL's own answer for `NOT IN` would need each row compared with every row of the subquery that has a NULL, and would differ from what the manual promises for other comparisons of rows.
 
-**Fix.** `sql/engine/comparisons.cc`. **Cost.** Planning binds each cast again. A group by a date part always uses a hash table.
+A later independent test found three more:
+
+| Form | Cause | Now |
+|---|---|---|
+| The quoted value still made text through `VALUES`, a CTE or `LIMIT` | the check looked only at a branch's own select list | it follows the column to where it is made |
+| A row with a NULL was `IN` a subquery in a select list, and not in `WHERE` | only the first let NULLs be equal | such a match is NULL, as in SQL |
+| A recursive sum that started at `0.0` was rounded at each step | the steps are cast to the first rows' types | a value that the cast changes is refused. Refusing by type, as PostgreSQL does, would also refuse a date plus a day |
+
+**Fix.** `comparisons.cc`, `row_tests.cc` and `set_operations.cc` in `sql/engine`. **Cost.** Planning binds each cast again. A group by a date part always uses a hash table.
 
 **Tests.** `test_rows` in `tests/test_postgresql_differential.py`, and `test_what_duckdb_would_get_wrong_is_refused_with_the_cause` in `tests/test_postgresql_forms.py`.

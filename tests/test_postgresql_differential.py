@@ -197,7 +197,15 @@ def test_the_whole_row_of_an_outer_join(compare, kind):
         f"count(b) FROM (SELECT b {join} GROUP BY b) g",
         f"count(c) {join} LEFT JOIN (SELECT NULL::int) c(z) ON b IS NULL",
         f"(n, m) IS NULL, (n, m) IS NOT NULL, (k, m) IS NULL {join} ORDER BY n",
-        "count(b) FROM (VALUES (1), (2)) a(n) LEFT JOIN LATERAL (SELECT 7 WHERE n > 1) b ON true",
+        f'count(ALL b.*), count((b.*)), "count"(b.*) {join}',
+        f"(n, (k, m)) IS NOT NULL {join} ORDER BY n",
+        "count(g.*) FROM generate_series(1, 5) g WHERE left('ab', 1) = 'a'",
+    ]
+    forms += [
+        f"count(b) FROM (VALUES (1), (2)) a(n) LEFT JOIN LATERAL (SELECT {what} "
+        f"FROM (VALUES (1, 5)) v(k, m) WHERE k = n {grouping}) b ON true"
+        for what in ("7", "max(m)", "count(*)")
+        for grouping in ("", "GROUP BY k")
     ]
     compare([(f"SELECT {form}",) for form in forms])
 
@@ -275,6 +283,22 @@ def test_lengths_of_time(compare):
     compare(cases)
 
 
+def test_a_correlated_aggregate_has_a_row_of_nothing(compare):
+    totals = [
+        f"SELECT {what} FROM (VALUES (1, 5), (1, 6)) v(k, m) WHERE k = n {tail}"
+        for what in ("n + 0 * count(*)", "max(m)", "regr_count(m, k)", "1 IN (1, max(m))")
+        for tail in ("", "HAVING max(m) IS NULL", "LIMIT 1")
+    ]
+    rows = "FROM (VALUES (1), (2), (NULL)) a(n)"
+    cases = [(f"SELECT n, ({total}) {rows} ORDER BY n",) for total in totals]
+    for total in totals:
+        wider = total.replace("SELECT", "SELECT 7, n AS own,")
+        cases.append(
+            (f"SELECT *, b IS NULL {rows} LEFT JOIN LATERAL ({wider}) b ON true ORDER BY n",)
+        )
+    compare(cases)
+
+
 def test_statistics(compare):
     rows = "FROM (VALUES (1::float, 5::float), (2, 5), (4, 5)) v(x, flat)"
     forms = ["corr(x, flat)", "regr_slope(x, flat)", "regr_intercept(x, flat)", "regr_r2(x, flat)"]
@@ -327,6 +351,13 @@ def test_rows(compare):
         "timestamptz '2024-05-01 01:00:00' <= ANY (SELECT date '2024-05-01' FROM pg_type)",
     ]
     cases = [(f"SELECT k FROM {rows} WHERE {condition} ORDER BY k",) for condition in conditions]
+    for test in (
+        "(k, x) IN (VALUES ('a', 1.5), ('b', NULL))",
+        f"(k, x) IN (SELECT k, x FROM {rows})",
+    ):
+        cases.append(
+            (f"SELECT {test}, count(*) FILTER (WHERE {test}) FROM {rows} GROUP BY k, x ORDER BY k",)
+        )
     for default in ("'2024-05-02'", "date '2024-05-02'", "timestamp '2024-05-02 01:00'"):
         cases.append((f"SELECT lead(t, 1, {default}) OVER (ORDER BY t) FROM {rows} ORDER BY k",))
     compare(cases, "Europe/Stockholm")
@@ -344,6 +375,11 @@ def test_other_forms(compare):
             ("SELECT generate_series(1, 3)",),
             ("WITH g AS (SELECT generate_series(1, 3) * 2 AS n) SELECT sum(n) FROM g",),
             ("SELECT t FROM generate_series(1, 3) t",),
+            (
+                "WITH RECURSIVE r(d) AS (SELECT timestamp '2024-01-01' UNION ALL "
+                "SELECT (d::date + 1)::timestamp FROM r WHERE d < '2024-01-04') "
+                "SELECT max(d) FROM r",
+            ),
             ("SELECT t::text FROM unnest(ARRAY[1, 2]) t",),
             (r"SELECT '\x00ff41'::bytea",),
             ("SELECT current_setting(%s::varchar), current_setting('nothing', true)", "TimeZone"),

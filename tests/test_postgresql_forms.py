@@ -106,6 +106,13 @@ def test_asyncpg_gives_any_number_for_integer_arithmetic(shared_cluster):
     "statement, cause",
     [
         ("SELECT max(v) FROM (SELECT 412.5::float AS v UNION ALL SELECT '50')", "make text of"),
+        ("SELECT 412.5::float UNION ALL VALUES ('50')", "make text of"),
+        ("SELECT 412.5::float UNION ALL (SELECT '50' FROM series LIMIT 1)", "make text of"),
+        ("WITH c AS (SELECT '50' v) SELECT 412.5::float UNION FROM c", "make text of"),
+        (
+            "WITH RECURSIVE r(x) AS (SELECT 0.0 UNION ALL SELECT x + 0.25 FROM r) FROM r LIMIT 3",
+            "0.25 would be rounded",
+        ),
         ("SELECT '2024-05-01' EXCEPT SELECT now()", "make text of"),
         ("SELECT lag(n, 1, n / 2) OVER () FROM range(3) r(n)", "would be rounded"),
         ("SELECT (1, 2) <> ANY (SELECT 1, 3)", "use EXISTS"),
@@ -183,7 +190,7 @@ def test_a_form_that_postgresql_lacks(session, form, answer):
     "form, cause",
     [
         (f"(SELECT b IS NULL) {JOIN}", "name its columns"),
-        (f"count(m.*) {JOIN.replace(' b(', ' m(')}", "give the table another"),
+        (f"count(m.*) {JOIN.replace(' b(', ' m(')}", "count one of its columns"),
         ("interval '1:30.5'", "not a length of time"),
         (r"regexp_replace('a b', ' ', '\ ')", "a backslash must come before"),
         (r"regexp_replace('a b', '(a) b', '\2')", "a backslash must come before"),
@@ -196,8 +203,33 @@ def test_an_unclear_form_is_refused(session, form, cause):
 
 
 def test_a_rewritten_column_keeps_its_name(session):
-    columns = session.execute("SELECT 1 = ANY(NULL), (1, 2) IS NULL").description
+    percentile = "percentile_cont(0) WITHIN GROUP (ORDER BY pi() DESC)"
+    columns = session.execute(f"SELECT 1 = ANY(NULL), (1, 2) IS NULL, {percentile}").description
     assert [column.name for column in columns] == [
         "(1 = ANY(SELECT unnest(NULL)))",
         '(main."row"(1, 2) IS NULL)',
+        "quantile_cont(0 ORDER BY pi() DESC)",
     ]
+
+
+def test_a_parameters_first_use_gives_its_type(session):
+    def described(statement, types=None):
+        session.pgconn.prepare(b"", statement.encode(), types)
+        return session.pgconn.describe_prepared(b"")
+
+    def type_in(condition):
+        oid = described(f"SELECT 1 FROM samples WHERE {condition}").param_type(0)
+        return psycopg.postgres.types[oid].name
+
+    assert type_in("time >= $1 AND time < $1::date + 1") == "timestamptz"
+    assert type_in("time < $1::date + 1 AND time >= $1") == "date"
+    assert type_in("$1 IS NULL OR time < $1::date") == "date"
+    # JDBC fails on a value with more decimals than were described.
+    columns = described("SELECT 3 * $1, round(1.2345, $2), 1.5", [1700, 23])
+    assert [columns.fmod(index) for index in range(3)] == [-1, -1, (38 << 16 | 1) + 4]
+
+
+def test_parameters_that_are_equal_lengths_are_not_merged(session):
+    statement = b"SELECT max(date '2024-01-01' + $1)::text, max(date '2024-01-01' + $2)::text"
+    result = session.pgconn.exec_params(statement, [b"1 month", b"30 days"], [1186, 1186])
+    assert b"as long as another" in result.error_message

@@ -83,6 +83,10 @@ def test_a_misspelt_zone_is_refused_and_not_ignored(node, name):
     assert response.status == 400 and "time_zone" in response.text
 
 
+def test_a_zone_that_is_no_text_is_not_quoted(node):
+    assert "ASCII" in node.post("/sql?time_zone=%ff", "SELECT 1").json()["error"]
+
+
 def test_wide_rows_keep_their_values_and_order(node):
     rows = node.sql("SELECT range, repeat('x', range), MAP {'a': 'b'} FROM range(3000)")["rows"]
     assert rows == [[n, "x" * n, {"a": "b"}] for n in range(3000)]

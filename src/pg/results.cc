@@ -60,8 +60,9 @@ void send_row_description(Channel& channel, const std::vector<ColumnInfo>& colum
     for (size_t i = 0; i < columns.size(); ++i) {
       const Type& type = type_for(columns[i].type);
       // Precision and scale, without which ODBC assumes too few digits.
-      const int32_t modifier =
-          type.type == SqlType::numeric ? (38 << 16 | columns[i].scale) + 4 : -1;
+      const int32_t modifier = type.type == SqlType::numeric && columns[i].scale != kAnyScale
+                                   ? (38 << 16 | columns[i].scale) + 4
+                                   : -1;
       put_text(out, columns[i].name);
       put<int32_t>(out, 0);  // no table
       put<int16_t>(out, 0);  // no column of one

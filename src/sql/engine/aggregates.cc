@@ -49,13 +49,16 @@ void give_null_for_nan(AggregateFunction& overload) {
   };
 }
 
+bool is_descending_percentile(const ParsedExpression& expression) {
+  const auto* call = dynamic_cast<const FunctionExpression*>(&expression);
+  return call != nullptr && call->function_name.starts_with("quantile_") &&
+         call->children.size() == 1 && call->order_bys && call->order_bys->orders.size() == 1 &&
+         call->order_bys->orders[0].type == OrderType::DESCENDING;
+}
+
 void mend_percentile(unique_ptr<ParsedExpression>& expression) {
-  auto* call = dynamic_cast<FunctionExpression*>(expression.get());
-  if (call == nullptr || !call->function_name.starts_with("quantile_") ||
-      call->children.size() != 1 || !call->order_bys || call->order_bys->orders.size() != 1 ||
-      call->order_bys->orders[0].type != OrderType::DESCENDING) {
-    return;
-  }
+  if (!is_descending_percentile(*expression)) return;
+  auto* call = &expression->Cast<FunctionExpression>();
   unique_ptr<ParsedExpression>& fraction = call->children[0];
   const auto* constant = dynamic_cast<const ConstantExpression*>(fraction.get());
   if (constant == nullptr || !constant->value.type().IsNumeric()) {
@@ -83,7 +86,10 @@ ExpressionPtr bind_nonzero(FunctionBindExpressionInput& input) {
 
 }  // namespace
 
-void mend_percentiles(QueryNode& query) { visit_parsed_expressions(query, mend_percentile); }
+void mend_percentiles(QueryNode& query) {
+  keep_names(query, is_descending_percentile);
+  visit_parsed_expressions(query, mend_percentile);
+}
 
 void mend_aggregates(DatabaseInstance& database) {
   replace(database, sum_of_doubles("sum"));
@@ -107,12 +113,14 @@ void mend_aggregates(DatabaseInstance& database) {
     });
   }
   AggregateFunction& median = overloads_of(database, "median").front();
+  static const AggregateFunction kQuantiles = *std::ranges::find_if(
+      overloads_of(database, "quantile_disc"),
+      [](const auto& overload) { return overload.arguments.back().id() == LogicalTypeId::LIST; });
   static const bind_aggregate_function_t kBindMedian = median.bind;
   median.bind = [](ClientContext& context, AggregateFunction& function,
                    vector<unique_ptr<Expression>>& arguments) -> unique_ptr<FunctionData> {
     if (arguments[0]->return_type == LogicalType::INTERVAL) {
-      function = median_of_intervals();
-      return nullptr;
+      return bind_median_of_intervals(context, function, arguments, kQuantiles);
     }
     if (arguments[0]->return_type.id() == LogicalTypeId::DECIMAL) {
       arguments[0] =

@@ -7,6 +7,9 @@
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/list.hpp>
 
+#include "sql/engine/overloads.h"
+#include "sql/engine/row_tests.h"
+#include "sql/engine/set_operations.h"
 #include "sql/tables/expressions.h"
 #include "sql/tables/literals.h"
 
@@ -29,11 +32,6 @@ uint8_t scale_of(const LogicalType& type) {
 
 bool is_exact(const LogicalType& type) { return type.IsIntegral() || type.id() == Id::DECIMAL; }
 bool is_coarse(const LogicalType& type) { return is_exact(type) && scale_of(type) < kTextScale; }
-
-// Whether its text orders and compares otherwise than it does itself.
-bool suffers_as_text(const LogicalType& type) {
-  return type.IsNumeric() || type.IsTemporal() || type == LogicalType::BOOLEAN;
-}
 
 // The type in which to compare, if this operand would be rounded in its present one.
 std::optional<LogicalType> wider_type_for(const Expression& operand) {
@@ -78,11 +76,8 @@ LogicalType holding(const LogicalType& chosen, const LogicalType& given) {
 void hide_cast(ExpressionPtr& operand) {
   if (operand_of_cast(*operand) == nullptr || operand->IsFoldable()) return;
   const LogicalType type = operand->return_type;
-  vector<ExpressionPtr> arguments;
-  arguments.push_back(std::move(operand));
-  operand = make_uniq<BoundFunctionExpression>(
-      type, ScalarFunction("as_cast", {type}, type, ScalarFunction::NopFunction),
-      std::move(arguments), nullptr);
+  operand =
+      call_unlisted({"as_cast", {type}, type, ScalarFunction::NopFunction}, std::move(operand));
 }
 
 void widen_nested(ClientContext& context, const Operands& operands) {
@@ -145,85 +140,23 @@ void mend(ClientContext& context, Expression& expression) {
   }
 }
 
-// The tables whose column only decides whether a row passes, so that NULL is as good as false.
-void note_plain_tests(const Expression& condition, std::set<idx_t>& tables) {
-  if (const auto* column = dynamic_cast<const BoundColumnRefExpression*>(&condition)) {
-    tables.insert(column->binding.table_index);
-  } else if (condition.GetExpressionClass() == ExpressionClass::BOUND_CONJUNCTION) {
-    visit_operands(condition, [&](const Expression& part) { note_plain_tests(part, tables); });
-  }
-}
-
-// DuckDB compares a row with those of a subquery column by column, and keeps one flag for all the
-// NULLs in them. Here they equal each other, as in any other comparison of rows.
-void mend_test_of_rows(LogicalComparisonJoin& join, bool is_plain_test) {
-  std::vector<ExpressionType*> own;  // the others tie a subquery to the row that it refers to
-  for (JoinCondition& each : join.conditions) {
-    if (each.comparison != ExpressionType::COMPARE_NOT_DISTINCT_FROM)
-      own.push_back(&each.comparison);
-  }
-  if (own.size() < 2) return;
-  if (*own[0] != ExpressionType::COMPARE_EQUAL) {
-    throw BinderException("a row is compared with a subquery's only by IN or NOT IN: use EXISTS");
-  }
-  if (is_plain_test) return;
-  for (ExpressionType* comparison : own) *comparison = ExpressionType::COMPARE_NOT_DISTINCT_FROM;
-}
-
-// What the branches of a set operation give for one of its columns.
-void collect_column(const LogicalOperator& plan, size_t column,
-                    std::vector<const Expression*>& given) {
-  if (plan.type == LogicalOperatorType::LOGICAL_PROJECTION) {
-    if (column < plan.expressions.size()) given.push_back(plan.expressions[column].get());
-  } else if (dynamic_cast<const LogicalSetOperation*>(&plan) != nullptr ||
-             plan.type == LogicalOperatorType::LOGICAL_DISTINCT) {
-    for (const auto& child : plan.children) collect_column(*child, column, given);
-  }
-}
-
-// One quoted value in a branch makes text of the whole column, whose type is settled by now.
-void check_branches(ClientContext& context, const LogicalSetOperation& operation) {
-  for (size_t column = 0; column < operation.column_count; ++column) {
-    std::vector<const Expression*> given;
-    collect_column(operation, column, given);
-    const auto cast = std::ranges::find_if(given, [](const Expression* each) {
-      return each->return_type == LogicalType::VARCHAR && is_implicit_cast(*each) &&
-             suffers_as_text(operand_of_cast(*each)->return_type);
-    });
-    if (cast == given.end()) continue;
-    const LogicalType& type = operand_of_cast(**cast)->return_type;
-    for (const Expression* each : given) {
-      const Value* text = constant_of(*each);
-      std::string error;
-      if (Value read; text != nullptr && text->TryCastAs(context, type, read, &error)) {
-        throw BinderException(
-            "%s would make text of the %s in another branch: cast it to that type, or that to text",
-            text->ToSQLString(), type.ToString());
-      }
-    }
-  }
-}
-
-void mend_operators(ClientContext& context, LogicalOperator& plan, std::set<idx_t>& plain_tests) {
-  if (plan.type == LogicalOperatorType::LOGICAL_FILTER) {
-    for (const ExpressionPtr& condition : plan.expressions)
-      note_plain_tests(*condition, plain_tests);
-  } else if (auto* join = dynamic_cast<LogicalComparisonJoin*>(&plan)) {
+void widen_joins(ClientContext& context, LogicalOperator& plan) {
+  if (auto* join = dynamic_cast<LogicalComparisonJoin*>(&plan)) {
     for (JoinCondition& each : join->conditions) widen(context, {&each.left, &each.right});
-    if (join->join_type == JoinType::MARK) {
-      mend_test_of_rows(*join, plain_tests.contains(join->mark_index));
-    }
-  } else if (const auto* operation = dynamic_cast<const LogicalSetOperation*>(&plan)) {
-    check_branches(context, *operation);
   }
-  for (const auto& child : plan.children) mend_operators(context, *child, plain_tests);
+  for (const auto& child : plan.children) widen_joins(context, *child);
 }
 
 }  // namespace
 
+bool suffers_as_text(const LogicalType& type) {
+  return type.IsNumeric() || type.IsTemporal() || type == LogicalType::BOOLEAN;
+}
+
 void mend_comparisons(ClientContext& context, LogicalOperator& plan) {
-  std::set<idx_t> plain_tests;
-  mend_operators(context, plan, plain_tests);
+  check_branches(context, plan);
+  widen_joins(context, plan);
+  mend_row_tests(plan);
   visit_all(plan, [&](Expression& expression) { mend(context, expression); });
 }
 

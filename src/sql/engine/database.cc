@@ -10,7 +10,9 @@
 #include "sql/engine/casts.h"
 #include "sql/engine/comparisons.h"
 #include "sql/engine/containment.h"
+#include "sql/engine/correlated_totals.h"
 #include "sql/engine/description.h"
+#include "sql/engine/equal_lengths.h"
 #include "sql/engine/fractions.h"
 #include "sql/engine/instant_series.h"
 #include "sql/engine/intervals.h"
@@ -164,6 +166,7 @@ std::string Database::State::recall_description(const WorkerRequest& request) {
 }
 
 Status Database::State::execute(const WorkerRequest& request, const Send& send, bool& sent) {
+  check_equal_lengths(runner->context(), request);
   const std::vector<ColumnInfo> columns =
       runner->start(with_exact_parameters(runner->context(), request));
   check_size(columns);
@@ -211,6 +214,7 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
     add_plan_checks(state->database->instance->config);
     add_fraction_rules(state->database->instance->config);
     add_comparison_rules(state->database->instance->config);
+    add_correlated_totals(state->database->instance->config);
     add_literal_checks(state->database->instance->config);
     ExtensionLoader loader(*state->database->instance, "weir");
     Connection connection(*state->database);
@@ -227,6 +231,7 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
     register_null_lists(loader);
     mend_whole_rows(loader);
     mend_intervals(loader);
+    keep_equal_lengths_apart(state->database->instance->config);
     mend_aggregates(*state->database->instance);
     mend_casts(state->database->instance->config);
     register_argument_checks(loader);

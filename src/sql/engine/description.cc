@@ -1,6 +1,7 @@
 #include "sql/engine/description.h"
 
 #include <duckdb/parser/expression/cast_expression.hpp>
+#include <duckdb/parser/expression/constant_expression.hpp>
 #include <duckdb/parser/expression/parameter_expression.hpp>
 #include <duckdb/planner/planner.hpp>
 
@@ -22,16 +23,46 @@ SqlType type_of_parameter(const LogicalType& native) {
   return type == SqlType::json ? SqlType::unknown : type;
 }
 
-// DuckDB forgets the type of `$1::INT` if a function then wants a wider one.
-void take_types_from_casts(SQLStatement& statement, std::vector<SqlType>& types) {
+// Null unless `expression` is a parameter in a cast to a type that the parser knows.
+const ParameterExpression* parameter_in_cast(const ParsedExpression& expression) {
+  const auto* cast = dynamic_cast<const CastExpression*>(&expression);
+  if (cast == nullptr || cast->cast_type.id() == LogicalTypeId::USER) return nullptr;
+  return dynamic_cast<const ParameterExpression*>(cast->child.get());
+}
+
+// DuckDB forgets the type of `$1::INT` if a function then wants a wider one. As in PostgreSQL, a
+// parameter's first use decides, so a later cast counts only as a last resort.
+void take_types_from_casts(SQLStatement& statement, std::vector<SqlType>& types,
+                           bool as_last_resort) {
+  std::map<size_t, std::map<idx_t, SqlType>> uses;  // by the parameter, and its place in the text
   visit_parsed_expressions(query_of(statement), [&](unique_ptr<ParsedExpression>& expression) {
-    const auto* cast = dynamic_cast<const CastExpression*>(expression.get());
-    const auto* parameter =
-        cast != nullptr ? dynamic_cast<const ParameterExpression*>(cast->child.get()) : nullptr;
-    if (parameter == nullptr || cast->cast_type.id() == LogicalTypeId::USER) return;
-    SqlType& type = types[std::stoul(parameter->identifier) - 1];
-    if (type == SqlType::unknown) type = type_of_parameter(cast->cast_type);
+    const ParameterExpression* cast = parameter_in_cast(*expression);
+    const auto* use = cast != nullptr ? cast : dynamic_cast<ParameterExpression*>(expression.get());
+    if (use == nullptr || (cast == nullptr && as_last_resort)) return;
+    const optional_idx place = use->GetQueryLocation();
+    uses[std::stoul(use->identifier) - 1].emplace(
+        place.IsValid() ? place.GetIndex() : 0,
+        cast != nullptr ? type_of_parameter(expression->Cast<CastExpression>().cast_type)
+                        : SqlType::unknown);
   });
+  for (const auto& [index, all] : uses) {
+    if (types[index] == SqlType::unknown) types[index] = all.begin()->second;
+  }
+}
+
+// A copy in which the casts of parameters that are still open give them no type.
+unique_ptr<SQLStatement> without_later_casts(const SQLStatement& statement,
+                                             const std::vector<SqlType>& types) {
+  unique_ptr<SQLStatement> copy = statement.Copy();
+  visit_parsed_expressions(query_of(*copy), [&](unique_ptr<ParsedExpression>& expression) {
+    const ParameterExpression* use = parameter_in_cast(*expression);
+    if (use == nullptr || types[std::stoul(use->identifier) - 1] != SqlType::unknown ||
+        type_of_parameter(expression->Cast<CastExpression>().cast_type) == SqlType::unknown) {
+      return;
+    }
+    expression->Cast<CastExpression>().child = make_uniq<ConstantExpression>(Value());
+  });
+  return copy;
 }
 
 // DuckDB leaves a parameter open if it meets an operator with several overloads, as in `value *
@@ -49,8 +80,11 @@ void take_types_from_operators(ClientContext& context, WorkerRequest request,
   }
 }
 
-std::string example_of(SqlType type) {
+// A `second` one differs where that may change the scale of a decimal.
+std::string example_of(SqlType type, bool second) {
   switch (type) {
+    case SqlType::numeric:
+      return second ? "1.25" : "1";
     case SqlType::date:
     case SqlType::timestamp:
     case SqlType::timestamptz:
@@ -60,7 +94,7 @@ std::string example_of(SqlType type) {
     case SqlType::interval:
       return "1 day";
     default:
-      return "1";
+      return second ? "2" : "1";
   }
 }
 
@@ -70,11 +104,11 @@ class Trial {
  public:
   // `all` also gives the parameters of unknown type a value, which is a text.
   Trial(ClientContext& context, const SQLStatement& statement, const std::vector<SqlType>& types,
-        bool all)
+        bool all, bool second = false)
       : context_(context), statement_(statement) {
     for (size_t index = 0; index < types.size(); ++index) {
       if (all || types[index] != SqlType::unknown) {
-        given_[index] = {example_of(types[index]), types[index]};
+        given_[index] = {example_of(types[index], second), types[index]};
       }
     }
     if (bind()) return;
@@ -82,7 +116,7 @@ class Trial {
     if (!bind()) error_.Throw();
     for (size_t trials = 0; auto& [index, parameter] : given_) {
       if (++trials > kTrialsMax) break;
-      parameter.text = example_of(parameter.type);
+      parameter.text = example_of(parameter.type, second);
       if (!bind()) parameter.text.reset();
     }
   }
@@ -124,16 +158,27 @@ Description describe_statement(ClientContext& context, const WorkerRequest& requ
   std::vector<SqlType>& types = description.parameters;
   for (const Parameter& parameter : request.parameters) types.push_back(parameter.type);
   types.resize(std::max(types.size(), parameter_count(*statement)));
-  take_types_from_casts(*statement, types);
+  take_types_from_casts(*statement, types, false);
   if (std::ranges::count(types, SqlType::unknown) > 0) {
-    const Trial trial(context, *statement, types, false);
+    const unique_ptr<SQLStatement> bare = without_later_casts(*statement, types);
+    const Trial trial(context, *bare, types, false);
     for (const auto& [name, found] : trial.planner().value_map) {
       types[std::stoul(name) - 1] = type_of_parameter(found->return_type);
     }
+    take_types_from_casts(*statement, types, true);
     take_types_from_operators(context, request, description);
   }
   const Trial trial(context, *statement, types, true);
   description.columns = describe_columns(trial.planner().names, trial.planner().types);
+  if (!types.empty() &&
+      std::ranges::count(description.columns, SqlType::numeric, &ColumnInfo::type) > 0) {
+    const Trial other(context, *statement, types, true, true);
+    const std::vector<LogicalType>& others = other.planner().types;
+    for (size_t index = 0; index < std::min(others.size(), description.columns.size()); ++index) {
+      ColumnInfo& column = description.columns[index];
+      if (describe_column("", others[index]).scale != column.scale) column.scale = kAnyScale;
+    }
+  }
   return description;
 }
 

@@ -78,10 +78,12 @@ bool order_by_length(ExpressionPtr& operand) {
                                   if (given.AllConstant())
                                     result.SetVectorType(VectorType::CONSTANT_VECTOR);
                                 });
-  vector<ExpressionPtr> operands;
-  operands.push_back(std::move(operand));
-  operand = make_uniq<BoundFunctionExpression>(type, function, std::move(operands), nullptr);
+  operand = call_unlisted(function, std::move(operand));
   return true;
+}
+
+bool is_shorter(interval_t first, interval_t second) {
+  return with_one_sign(first) < with_one_sign(second);
 }
 
 template <bool kLongest>
@@ -132,6 +134,7 @@ struct Extreme {
         AggregateFunction::UnaryAggregate<Kept, interval_t, interval_t, Extreme>(
             LogicalType::INTERVAL, LogicalType::INTERVAL);
     made.name = kLongest ? "max" : "min";
+    forbid_copies(made);
     return made;
   }
 };
@@ -174,6 +177,7 @@ void mend_call(BoundFunctionExpression& call) {
   if (call.return_type == LogicalType::INTERVAL && (name == "greatest" || name == "least")) {
     call.function.function =
         name == "least" ? extreme_of_arguments<false> : extreme_of_arguments<true>;
+    forbid_copies(call.function);
     return;
   }
   const Value* aggregate = name.starts_with("list_aggr") && call.children.size() == 2
@@ -236,14 +240,11 @@ unique_ptr<FunctionData> bind_count(ClientContext&, ScalarFunction&,
   if (function.name != "trunc" || whole.return_type != LogicalType::DOUBLE) return nullptr;
   function = ScalarFunction("whole_count", function.arguments, whole.return_type, refuse_fractions);
   BaseScalarFunction::SetReturnsError(function);
+  forbid_copies(function);
   return nullptr;
 }
 
 }  // namespace
-
-bool is_shorter(interval_t first, interval_t second) {
-  return with_one_sign(first) < with_one_sign(second);
-}
 
 void mend_intervals(ExtensionLoader& loader) {
   for (const char* name :

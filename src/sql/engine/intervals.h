@@ -11,7 +11,5 @@
 namespace weir {
 
 void mend_intervals(duckdb::ExtensionLoader& loader);
-// With months of 30 days.
-bool is_shorter(duckdb::interval_t first, duckdb::interval_t second);
 
 }  // namespace weir

@@ -65,6 +65,58 @@ TEST_F(IntervalsTest, ALengthThatIsPickedKeepsItsMeaningInACalendar) {
   }
 }
 
+TEST_F(IntervalsTest, LengthsThatAreEqualAreNotTakenForEachOther) {
+  for (const char* shape : {"SELECT (t + {0})::DATE = (t + {1})::DATE FROM v",
+                            "SELECT max(t + {0}) = max(t + {1}) FROM v",
+                            "SELECT max(t + {0}) OVER () = max(t + {1}) OVER () FROM v",
+                            "SELECT count(*) = 0 FROM v WHERE t + {0} > '2024-01-31 12:00' AND t + "
+                            "{1} < '2024-01-31 12:00'",
+                            "SELECT list_transform([t], lambda u: u + {0}) = list_transform([t], "
+                            "lambda u: u + {1}) FROM v",
+                            "SELECT t + a = t + b FROM (SELECT t, {0} AS a, {1} AS b FROM v)"}) {
+    EXPECT_EQ(run("WITH v AS (SELECT TIMESTAMP '2024-01-01' + to_days(range) AS t FROM range(1)) " +
+                  fmt::format(fmt::runtime(shape), "INTERVAL 1 MONTH", "INTERVAL '30 days'")),
+              "[false]")
+        << shape;
+  }
+}
+
+// With a LIMIT, DuckDB would copy the CTE's plan for each use.
+TEST_F(IntervalsTest, ACteThatIsUsedTwiceKeepsItsMends) {
+  for (const char* column :
+       {"max(i) OVER ()", "greatest(i, INTERVAL '23:10')", "median(i) OVER (ORDER BY n)",
+        "INTERVAL (n) HOUR", "count(*) OVER (ORDER BY i RANGE INTERVAL 1 HOUR PRECEDING)",
+        "(n, 'a') = (1.4, 'a')"}) {
+    const auto ask = [&](const char* how) {
+      return run(fmt::format(
+          "WITH c AS {} (SELECT {} FROM (VALUES (1, INTERVAL '1 day -1 hour'), (2, INTERVAL "
+          "'23:30')) v(n, i)) FROM (FROM c UNION ALL FROM c LIMIT 9) ORDER BY ALL",
+          how, column));
+    };
+    EXPECT_EQ(ask(""), ask("MATERIALIZED")) << column;
+  }
+}
+
+TEST_F(IntervalsTest, ARunningMedianOfManyLengthsIsThatOfTheirSeconds) {
+  EXPECT_EQ(
+      run("SELECT count(*) FILTER (epoch(a) = b) FROM (SELECT median(to_seconds(range % 977)) "
+          "OVER w AS a, median(range % 977) OVER w AS b FROM range(40000) WINDOW w AS (ORDER "
+          "BY range))"),
+      "[40000]");
+  EXPECT_EQ(run("SELECT count(*) FILTER (epoch(a) = b) FROM (SELECT median(to_seconds(n)) AS a, "
+                "median(n) "
+                "AS b FROM (SELECT range, nullif(range % 977, 3) AS n FROM range(9000)) GROUP BY "
+                "range % 4000)"),
+            "[4000]");
+}
+
+TEST_F(IntervalsTest, ARecursiveQueryMayStepInAWiderType) {
+  EXPECT_EQ(
+      run("WITH RECURSIVE r(d, n) AS (SELECT DATE '2024-01-01', 8 UNION ALL SELECT d + INTERVAL "
+          "1 DAY, n / 2 FROM r WHERE n > 1) SELECT max(d), min(n) FROM r"),
+      R"(["2024-01-04",1])");
+}
+
 TEST_F(IntervalsTest, ASetOperationTakesPlainLengths) {
   EXPECT_EQ(run("SELECT count(*) FROM (SELECT 1, INTERVAL 1 DAY UNION SELECT 1, INTERVAL 24 HOUR)"),
             "[1]");

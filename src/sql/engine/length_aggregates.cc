@@ -1,8 +1,8 @@
 #include "sql/engine/length_aggregates.h"
 
-#include <algorithm>
+#include <duckdb/planner/expression/bound_constant_expression.hpp>
 
-#include "sql/engine/intervals.h"
+#include "sql/engine/overloads.h"
 
 namespace weir {
 namespace {
@@ -37,14 +37,18 @@ struct Mean {
     add(part, sums);
   }
 
-  // What is left of the months goes to the days, and what is left of those to the microseconds.
   template <class, class>
   static void Finalize(Sums& sums, interval_t& mean, AggregateFinalizeData& out) {
     if (sums.count == 0) return out.ReturnNull();
+    mean = of(sums);
+  }
+
+  // What is left of the months goes to the days, and what is left of those to the microseconds.
+  static interval_t of(const Sums& sums) {
     const int64_t days = sums.days + sums.months % sums.count * Interval::DAYS_PER_MONTH;
     const hugeint_t micros = sums.micros + hugeint_t(days % sums.count) * Interval::MICROS_PER_DAY;
     const int64_t half = micros < 0 ? -sums.count / 2 : sums.count / 2;
-    mean = {NumericCast<int32_t>(sums.months / sums.count), NumericCast<int32_t>(days / sums.count),
+    return {NumericCast<int32_t>(sums.months / sums.count), NumericCast<int32_t>(days / sums.count),
             Hugeint::Cast<int64_t>((micros + half) / sums.count)};
   }
 
@@ -53,45 +57,17 @@ struct Mean {
             sums.micros + part.micros};
   }
 };
-
-struct Median {
-  using Lengths = std::vector<interval_t>;
-
-  static bool IgnoreNull() { return true; }
-  static void Initialize(Lengths& all) { new (&all) Lengths; }
-  template <class>
-  static void Destroy(Lengths& all, AggregateInputData&) {
-    std::destroy_at(&all);
-  }
-
-  template <class, class, class>
-  static void ConstantOperation(Lengths& all, const interval_t& length, AggregateUnaryInput&,
-                                idx_t count) {
-    all.insert(all.end(), count, length);
-  }
-  template <class, class, class>
-  static void Operation(Lengths& all, const interval_t& length, AggregateUnaryInput&) {
-    all.push_back(length);
-  }
-  template <class, class>
-  static void Combine(const Lengths& part, Lengths& all, AggregateInputData&) {
-    all.insert(all.end(), part.begin(), part.end());
-  }
-
-  template <class, class>
-  static void Finalize(Lengths& all, interval_t& median, AggregateFinalizeData& out) {
-    if (all.empty()) return out.ReturnNull();
-    const auto middle = all.begin() + std::ssize(all) / 2;
-    std::nth_element(all.begin(), middle, all.end(), is_shorter);
-    median = *middle;
-    if (all.size() % 2 == 1) return;
-    const interval_t before = *std::max_element(all.begin(), middle, is_shorter);
-    Sums two{1, before.months, before.days, before.micros};
-    Mean::add({1, median.months, median.days, median.micros}, two);
-    Mean::Finalize<interval_t, Sums>(two, median, out);
-  }
-};
 // NOLINTEND(readability-identifier-naming)
+
+void put_mean_of_middle(const Value& middle, Vector& result, idx_t row) {
+  if (middle.IsNull()) return result.SetValue(row, Value(LogicalType::INTERVAL));
+  Sums sums{0, 0, 0, 0};
+  for (const Value& each : ListValue::GetChildren(middle)) {
+    const interval_t length = IntervalValue::Get(each);
+    Mean::add({1, length.months, length.days, length.micros}, sums);
+  }
+  result.SetValue(row, Value::INTERVAL(Mean::of(sums)));
+}
 
 }  // namespace
 
@@ -102,13 +78,35 @@ AggregateFunction mean_of_intervals(const char* name) {
   return mean;
 }
 
-AggregateFunction median_of_intervals() {
-  AggregateFunction median =
-      AggregateFunction::UnaryAggregateDestructor<Median::Lengths, interval_t, interval_t, Median,
-                                                  AggregateDestructorType::LEGACY>(
-          LogicalType::INTERVAL, LogicalType::INTERVAL);
-  median.name = "median";
-  return median;
+unique_ptr<FunctionData> bind_median_of_intervals(ClientContext& context,
+                                                  AggregateFunction& function,
+                                                  vector<unique_ptr<Expression>>& arguments,
+                                                  const AggregateFunction& quantiles) {
+  // Of an odd number, both are the one in the middle.
+  arguments.push_back(make_uniq<BoundConstantExpression>(
+      Value::LIST({Value::DOUBLE(0.5), Value::DOUBLE(0.5 + 1e-12)})));
+  function = quantiles;
+  unique_ptr<FunctionData> bound = quantiles.bind(context, function, arguments);
+  static const AggregateFunction kMiddle = function;
+  function.name = "median";
+  function.return_type = LogicalType::INTERVAL;
+  forbid_copies(function);
+  function.finalize = [](Vector& states, AggregateInputData& input, Vector& result, idx_t count,
+                         idx_t offset) {
+    Vector middles(kMiddle.return_type, count);
+    kMiddle.finalize(states, input, middles, count, 0);
+    for (idx_t row = 0; row < count; ++row) {
+      put_mean_of_middle(middles.GetValue(row), result, offset + row);
+    }
+  };
+  function.window = [](AggregateInputData& input, const WindowPartitionInput& partition,
+                       const_data_ptr_t shared, data_ptr_t own, const SubFrames& frames,
+                       Vector& result, idx_t row) {
+    Vector middle(kMiddle.return_type, 1);
+    kMiddle.window(input, partition, shared, own, frames, middle, 0);
+    put_mean_of_middle(middle.GetValue(0), result, row);
+  };
+  return bound;
 }
 
 }  // namespace weir

@@ -7,6 +7,11 @@
 namespace weir {
 
 duckdb::AggregateFunction mean_of_intervals(const char* name);
-duckdb::AggregateFunction median_of_intervals();
+// Makes `function` the mean of the middle two, which it has DuckDB's `quantile_disc` of a list
+// find.
+duckdb::unique_ptr<duckdb::FunctionData> bind_median_of_intervals(
+    duckdb::ClientContext& context, duckdb::AggregateFunction& function,
+    duckdb::vector<duckdb::unique_ptr<duckdb::Expression>>& arguments,
+    const duckdb::AggregateFunction& quantiles);
 
 }  // namespace weir

@@ -188,8 +188,11 @@ void expand_series(QueryNode& query) {
   bool names_unnest = false;
   visit_parsed_expressions(query, [&](const unique_ptr<ParsedExpression>& expression) {
     const auto* column = dynamic_cast<const ColumnRefExpression*>(expression.get());
-    names_unnest = names_unnest ||
-                   (column != nullptr && std::ranges::count(column->column_names, "unnest") > 0);
+    names_unnest =
+        names_unnest || (column != nullptr &&
+                         std::ranges::any_of(column->column_names, [](const std::string& name) {
+                           return absl::EqualsIgnoreCase(name, "unnest");
+                         }));
   });
   visit_parse_tree(query, unnest_series_in, [&](TableFunctionRef& table) {
     if (is_series(*table.function)) {

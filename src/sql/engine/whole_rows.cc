@@ -11,6 +11,7 @@
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/list.hpp>
+#include <span>
 
 #include "sql/protocol/tokens.h"
 #include "sql/tables/expressions.h"
@@ -29,9 +30,18 @@ bool is_word(std::string_view token, const char* word) {
   return absl::EqualsIgnoreCase({token.data(), token.size()}, word);
 }
 
-bool is_outer(std::string_view token) {
-  return is_word(token, "left") || is_word(token, "right") || is_word(token, "full") ||
-         is_word(token, "positional");
+bool names_outer_join(std::span<const std::string_view> tokens) {
+  const auto begins_one = [](std::string_view first, std::string_view second) {
+    return is_word(second, "join") &&
+           std::ranges::any_of(std::array{"left", "right", "full", "outer", "positional"},
+                               [&](const char* word) { return is_word(first, word); });
+  };
+  return std::ranges::adjacent_find(tokens, begins_one) != tokens.end();
+}
+
+bool is_row(const ParsedExpression& expression) {
+  const auto* call = dynamic_cast<const FunctionExpression*>(&expression);
+  return call != nullptr && call->function_name == "row" && !call->children.empty();
 }
 
 // The row in `(x, y) IS NULL` or its opposite.
@@ -40,10 +50,8 @@ FunctionExpression* tested_row(const ParsedExpression& expression) {
       expression.GetExpressionType() != ExpressionType::OPERATOR_IS_NOT_NULL) {
     return nullptr;
   }
-  auto* call =
-      dynamic_cast<FunctionExpression*>(expression.Cast<OperatorExpression>().children[0].get());
-  const bool is_row = call != nullptr && call->function_name == "row" && !call->children.empty();
-  return is_row ? call : nullptr;
+  ParsedExpression& operand = *expression.Cast<OperatorExpression>().children[0];
+  return is_row(operand) ? &operand.Cast<FunctionExpression>() : nullptr;
 }
 
 void mend_parsed_row(unique_ptr<ParsedExpression>& expression) {
@@ -51,6 +59,8 @@ void mend_parsed_row(unique_ptr<ParsedExpression>& expression) {
     auto all = make_uniq<ConjunctionExpression>(ExpressionType::CONJUNCTION_AND);
     all->AddExpression(make_uniq<ConstantExpression>(Value::BOOLEAN(true)));
     for (unique_ptr<ParsedExpression>& field : row->children) {
+      // A row within the row is a value, whatever it holds.
+      if (is_row(*field)) field = make_uniq<ConstantExpression>(Value::BOOLEAN(true));
       all->AddExpression(
           make_uniq<OperatorExpression>(expression->GetExpressionType(), std::move(field)));
     }
@@ -75,7 +85,7 @@ std::optional<ColumnBinding> column_of_whole_row(const Expression& expression) {
 
 ExpressionPtr bind_whole_row(FunctionBindExpressionInput& input) {
   if (column_of_whole_row(*input.children[0])) return std::move(input.children[0]);
-  throw BinderException("in count(%s.*), that name is a column's too: give the table another",
+  throw BinderException("in count(%s.*), that name is a column's too: count one of its columns",
                         input.children[0]->ToString());
 }
 
@@ -155,17 +165,24 @@ class RowMender {
 std::string spell_out_row_counts(const std::string& statement) {
   if (statement.find('*') == statement.npos) return statement;
   const std::vector<std::string_view> tokens = sql_tokens(statement);
-  if (std::ranges::none_of(tokens, is_outer)) return statement;
+  if (!names_outer_join(tokens)) return statement;
   std::string spelt;
   const char* rest = statement.data();
   for (size_t at = 0; at + 5 < tokens.size(); ++at) {
-    if (!is_word(tokens[at], "count") || tokens[at + 1] != "(" || tokens[at + 3] != "." ||
-        tokens[at + 4] != "*" || tokens[at + 5] != ")") {
+    if (!(is_word(tokens[at], "count") || is_word(tokens[at], R"("count")")) ||
+        tokens[at + 1] != "(")
       continue;
-    }
-    spelt += std::string_view(rest, tokens[at + 2].begin());
-    spelt += fmt::format("{}({})", kWholeRow, tokens[at + 2]);
-    rest = tokens[at + 5].data();
+    size_t first = at + 2;
+    while (first + 1 < tokens.size() && (tokens[first] == "(" || is_word(tokens[first], "all")))
+      ++first;
+    size_t star = first;
+    while (star + 3 < tokens.size() && tokens[star + 1] == ".") star += 2;
+    if (star == first || tokens[star] != "*" || tokens[star + 1] != ")") continue;
+    spelt += std::string_view(rest, tokens[first].begin());
+    spelt += fmt::format("{}({})", kWholeRow,
+                         std::string_view(tokens[first].begin(), tokens[star - 2].end()));
+    rest = tokens[star].end();
+    at = star;
   }
   return spelt.append(rest, statement.data() + statement.size());
 }

@@ -37,6 +37,9 @@ struct SqlInterval {
   int64_t micros = 0;
 };
 
+// Only in a description: the scale depends on the values of the parameters.
+inline constexpr uint8_t kAnyScale = UINT8_MAX;
+
 struct ColumnInfo {
   std::string name;
   SqlType type = SqlType::text;

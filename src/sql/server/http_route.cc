@@ -82,6 +82,8 @@ Result<HttpResponse> respond(SqlEngine& engine, const HttpRequest& request) {
       },
       request.hang_up);
   if (const std::string zone = request.parameter("time_zone"); !zone.empty()) {
+    // An error would quote it, and so might be no valid text.
+    if (!std::ranges::all_of(zone, absl::ascii_isascii)) return invalid("a zone's name is ASCII");
     WEIR_TRY(answer->session->set_time_zone(zone));
   }
   WEIR_ASSIGN(answer->cursor, answer->session->execute({request.body, parameters_of(request)}));
