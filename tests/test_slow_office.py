@@ -1,6 +1,9 @@
-"""An office whose network is far too slow for a catch-up is only slower."""
+"""An office whose network or processor is far too slow for a catch-up is only slower."""
 
 import contextlib
+import os
+import subprocess
+import sys
 import time
 import tomllib
 
@@ -37,6 +40,15 @@ def build_backlog(cluster, start_load):
     return load, saved
 
 
+def query_until_it_has(cluster, position):
+    deadline = time.monotonic() + 240
+    while cluster.chain()["applied"] < position:
+        assert time.monotonic() < deadline
+        for node in cluster.office:
+            answer = node.post("/sql", "SELECT count(*) FROM latest")
+            assert answer.status == 200, answer.text
+
+
 def test_slow_peer_ports_delay_a_catch_up_and_lose_nothing(start_cluster, start_load):
     cluster = start_cluster(settings=BUDGET)
     with contextlib.ExitStack() as stack:
@@ -64,10 +76,30 @@ def test_a_catch_up_leaves_the_chain_readable_behind_a_long_queue(start_cluster,
     cluster = start_cluster(settings=BUDGET)
     with contextlib.ExitStack() as stack:
         slow_down(cluster.office, stack, queue_s=8)
-        saved = build_backlog(cluster, start_load)[1]
-        deadline = time.monotonic() + 240
-        while cluster.chain()["applied"] < saved:
-            assert time.monotonic() < deadline
-            for node in cluster.office:
-                answer = node.post("/sql", "SELECT count(*) FROM latest")
-                assert answer.status == 200, answer.text
+        query_until_it_has(cluster, build_backlog(cluster, start_load)[1])
+
+
+@contextlib.contextmanager
+def on_one_core():
+    """The processes that start meanwhile share it."""
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {max(cores)})
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, cores)
+
+
+def test_a_catch_up_leaves_the_chain_readable_on_a_busy_processor(start_cluster, start_load):
+    cluster = start_cluster(settings=BUDGET)
+    with on_one_core():
+        for node in cluster.office:
+            node.restart()
+    load, saved = build_backlog(cluster, start_load)
+    with contextlib.ExitStack() as stack:
+        with on_one_core():
+            for _ in range(6):
+                rival = stack.enter_context(subprocess.Popen([sys.executable, "-c", "while 1: 0"]))
+                stack.callback(rival.kill)
+        query_until_it_has(cluster, saved)
+    load.check(cluster)

@@ -141,6 +141,21 @@ TEST(DeferredUploads, UnderAKeyAddedMeanwhileAreTakenIn) {
   EXPECT_GE(position(world), written);
 }
 
+TEST(DeferredUploads, WhatAFullDiskDroppedIsKeptWhenItIsRepeated) {
+  World world({});
+  deliver_to_cut_off(world, "o6");
+  world.run_for(5s);
+  fake::Disk& disk = world.machine("o6").disk;
+  disk.faults.full_under = "/deferred/";
+  world.run_for(kSmallBudget.outage / 2);
+  disk.faults = {};
+  const Position written = world.plant().store().applied().position;
+  world.run_for(3 * kSmallBudget.catch_up);
+  end_link_and_mend_network(world);
+  world.run_for(10s);
+  EXPECT_GE(position(world), written);
+}
+
 TEST(DeferredUploads, StopAtTheirBoundWithAnAlarm) {
   constexpr uint64_t kBound = 20'000;
   World world({.office = {.chain = {.spool_bytes_max = kBound}}});
