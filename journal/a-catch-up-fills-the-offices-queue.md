@@ -15,7 +15,10 @@ A plant's nodes copy their files over the same connections.
 **Cost.** A bulk message after a pause takes about eight more round trips. Peers that are over 150 ms apart get only a few hundred kB a second for each connection; the office's own timeouts already assume much less.
 The catch-up through ports of 2 MB/s took 100 s, and 107 s before.
 
+**A busy processor** was suspected of the same (baseline.md), and does not do it. Six office nodes shared one core with 2, 12 and 60 busy loops during a catch-up, and every query was answered.
+At 60 they took up to 10 s, the catch-up two minutes, and the status showed the lag of 70 s. Nothing can make up for a processor that has less time than the data needs.
+
 The chains that never became current at 95% of each link (full-links.md) are no case of this. Those machines could not take the diodes' traffic even by bare TCP, so up to 43% of the files were lost before the office,
 far beyond the budget.
 
-**Test.** `test_a_catch_up_leaves_the_chain_readable_behind_a_long_queue`.
+**Test.** `test_a_catch_up_leaves_the_chain_readable_behind_a_long_queue`, and `test_a_catch_up_leaves_the_chain_readable_on_a_busy_processor`, which needed no fix.

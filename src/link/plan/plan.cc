@@ -47,6 +47,9 @@ constexpr double kFirstFlightSlack = 1.1;
 // The rate of new shards jumps with each seal, and then fades to a seventh below its mean.
 constexpr double kSealRipple = 1.2;
 constexpr double kFirstFlightShareMax = 0.9;
+// Beside the ladder the overlay has little more than first flights, and must leave them their
+// slack.
+constexpr double kFirstFlightShareBesideLadder = 1 - kTrickleShare;
 // Passes allow for new spans that lengthen them by this share. Measured, any more lengthens a
 // catch-up by about this many times as much.
 constexpr double kGrowthMax = 0.25;
@@ -252,7 +255,8 @@ Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_p
   shares.total = live + shares.ladder + echoes + shares.hiccup + shares.last_chance + shares.sealed;
   shares.sealed_packets_per_s = shares.sealed / packet_bytes;
   const double first_flight_share =
-      std::clamp(first_flights / shares.sealed, 0.5, kFirstFlightShareMax);
+      std::clamp(first_flights / shares.sealed, 0.5,
+                 demand.ladder_bytes_per_s ? kFirstFlightShareBesideLadder : kFirstFlightShareMax);
   const double repeats_per_s = std::max(shares.sealed_packets_per_s - sealed.new_shards_per_s,
                                         shares.sealed_packets_per_s * (1 - first_flight_share));
   const double outgrown = std::max(steady_per_s / repeats_per_s - kGrowthMax, 0.0);

@@ -13,7 +13,7 @@
 namespace weir {
 
 // Windows count only time spent sending: log time, less the pauses in which the outbox took
-// nothing, nobody led, or a backlog was still leaving.
+// nothing, nobody led, a backlog was still leaving, or a resend left no room for repeats.
 struct SendingClock {
   struct Pause {
     Duration from{};

@@ -23,8 +23,10 @@ void Ladder::take(const std::vector<SpanPtr>& window, const AgeOf& age_of, bool 
   for (size_t rung = 0; rung < rungs_.size(); ++rung) {
     Carousel& carousel = rungs_[rung];
     const Duration due = plan_.rungs[rung];
-    // A rung that is far behind leaves its spans to the next older one.
-    Duration too_old = rung == 0 ? Duration::max() : plan_.rungs[rung - 1];
+    // A rung that is far behind leaves its spans to the next older one. But a backlog's spans all
+    // fall due at once, and the oldest rungs work those off if the link has room.
+    const bool is_last_resort = rung == 0 || (rung == kOutageRung && keeps_up_);
+    Duration too_old = is_last_resort ? Duration::max() : plan_.rungs[rung - 1];
     if (!needed || !has_begun_) too_old = std::min(too_old, due + std::min(due, horizon) / 2);
 
     carousel.skip_to(window.front()->header().after.position);
@@ -49,7 +51,13 @@ void Ladder::take(const std::vector<SpanPtr>& window, const AgeOf& age_of, bool 
   has_begun_ = true;
 }
 
-void Ladder::set_pace(LadderForm form, double bytes_per_s) {
+Position Ladder::done_through() const {
+  if (!has_begun_ || !keeps_up_) return Position{UINT64_MAX};
+  return std::min(rungs_[0].resume_after(), rungs_[kOutageRung].resume_after());
+}
+
+void Ladder::set_pace(LadderForm form, double bytes_per_s, bool keeps_up) {
+  keeps_up_ = keeps_up;
   form_ = form;
   bytes_per_s_ = bytes_per_s;
   for (Carousel& carousel : rungs_) carousel.set_rate(bytes_per_s);

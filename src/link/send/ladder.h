@@ -31,7 +31,11 @@ class Ladder {
   // For how long a span has been due that has not left.
   Duration lateness() const { return lateness_; }
 
-  void set_pace(LadderForm form, double bytes_per_s);
+  // All up to here has left by the rungs that heal the longest outage, or need not.
+  Position done_through() const;
+
+  // `keeps_up` says whether the link has lately had room for it.
+  void set_pace(LadderForm form, double bytes_per_s, bool keeps_up);
   void earn(Duration elapsed) { credit_.earn(bytes_per_s_, elapsed, plan_.arrears_max()); }
   // How far it is behind its rate, in seconds; not positive if it may not send.
   double owed_s() const { return bytes_per_s_ > 0 ? credit_.bytes() / bytes_per_s_ : 0; }
@@ -47,6 +51,7 @@ class Ladder {
   const Plan& plan_;
   std::vector<Carousel> rungs_;  // as in Plan::rungs
   bool has_begun_;
+  bool keeps_up_ = true;
   LadderForm form_ = LadderForm::whole;
   double bytes_per_s_ = 0;
   Credit credit_;

@@ -52,6 +52,11 @@ class LiveFeed {
   // Lets go of the spans whose sealed span has `flown`, and of more up to `sealed` if memory should
   // not hold them.
   void expire(Position flown, Position sealed);
+  // Lets go of the spans that have never left, since a backlog carries them.
+  void drop_unsent() {
+    unsent_.clear();
+    unsent_bytes_ = 0;
+  }
 
   void earn(const Shares& shares, Duration elapsed);
   // The packets for the next file. Only first sendings may overdraw the allowance.

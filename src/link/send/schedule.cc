@@ -36,6 +36,11 @@ constexpr double kResendSpareShare = 0.75;
 // Once it has begun, the ladder goes on until the overlay alone would be this much quicker than it
 // need be.
 constexpr double kLadderEndsBelow = 1.1;
+// A span waits for a ladder that is late for at most this many windows.
+constexpr int kLadderWindowsMax = 3;
+// A new leader needs this long to learn the diode's rate. Without a ladder meanwhile, the rungs
+// would pass over the spans that are due.
+constexpr Duration kLadderInheritedFor = 1min;
 
 // The overlay counts as slower than planned only if it sends less than this of what is due. So
 // that a few packets prove nothing, this many are added to both sums.
@@ -60,6 +65,8 @@ Schedule::Schedule(const Store& store, const Plan& plan, Cursors cursors, Durati
       live_(plan),
       overlay_(plan, cursors.overlay),
       ladder_(store, plan, cursors.rungs),
+      needs_ladder_(cursors.slowest_turn >= plan.useful_turn_max),
+      ladder_kept_until_(needs_ladder_ ? log_time + kLadderInheritedFor : Duration{}),
       resends_(std::move(cursors.resends)),
       taken_(std::min(cursors.sent, store.applied().position)),
       counted_(store.applied().position),
@@ -68,6 +75,7 @@ Schedule::Schedule(const Store& store, const Plan& plan, Cursors cursors, Durati
       clock_(std::move(cursors.clock)),
       now_(log_time),
       replanned_at_(log_time),
+      could_heal_at_(log_time),
       live_bytes_per_s_(recent_bytes_per_s(store, log_time)),
       kept_turn_(std::min(cursors.slowest_turn, plan.useful_turn_max)),
       turn_alone_(kept_turn_),
@@ -96,10 +104,21 @@ void Schedule::take_new_spans() {
     } else if (backlog_) {
       backlog_->extend_to(range.last);
     } else {
-      backlog_.emplace(store_, plan_, range, now_.count());
-      backlog_->set_rate(plan_.budget.link_bytes_per_s());
+      begin_backlog(range);
     }
   }
+}
+
+// A backlog stands in for all first flights before its end. The office can solve a rung only with
+// the files of the spans around it, so beside a ladder the backlog must really carry them.
+void Schedule::begin_backlog(Range range) {
+  if (ladder_is_at_work()) {
+    const Position flown = std::max(overlay_.logic().flown(), window_after_);
+    range.after = std::min({range.after, flown, live_.unsent_after().value_or(flown)});
+    live_.drop_unsent();
+  }
+  backlog_.emplace(store_, plan_, range, now_.count());
+  backlog_->set_rate(plan_.budget.link_bytes_per_s());
 }
 
 void Schedule::advance(Duration log_time, bool flowing, double capacity_bytes_per_s) {
@@ -108,7 +127,7 @@ void Schedule::advance(Duration log_time, bool flowing, double capacity_bytes_pe
   tend_backlog(sealed_before);
   // A long step means that this process was not running.
   const bool missed_ticks = now_ - before > std::max<Duration>(4 * plan_.tick, 1s);
-  if (!flowing || backlog_ || missed_ticks) {
+  if (!flowing || backlog_ || resend_starves_ || missed_ticks) {
     clock_.pause(before, now_);
   } else {
     packets_due_ += shares_.sealed_packets_per_s * to_seconds(now_ - before);
@@ -147,6 +166,10 @@ void Schedule::choose_backlog_way(const SealedDemand& sealed, double capacity_by
   const double beside_live = capacity_bytes_per_s - live_bytes_per_s_;
   if (beside_live >= kHurriedCopies * copy) {
     new_spans_ = NewSpans::live_and_sealed;
+    return;
+  }
+  if (ladder_is_at_work()) {
+    new_spans_ = NewSpans::sealed;
     return;
   }
   const double beside_sealed = capacity_bytes_per_s - copy;
@@ -188,7 +211,10 @@ void Schedule::replan(double capacity_bytes_per_s) {
     resend_->set_rate(
         std::clamp(capacity_bytes_per_s * kResendShareMax - taken, resend_min, resend_max));
   }
-  ladder_.set_pace(shares_.ladder_form, shares_.ladder);
+  const double whole_link = plan_.repeatable(plan_.budget.link_bytes_per_s());
+  resend_starves_ = resend_ && !shares_.can_heal && share_out(plan_, demand, whole_link).can_heal;
+  if (shares_.can_heal || resend_starves_) could_heal_at_ = now_;
+  ladder_.set_pace(shares_.ladder_form, shares_.ladder, has_had_room());
   choose_backlog_way(demand.sealed, capacity_bytes_per_s);
   overlay.set_pace(wavering(plan_, shares_.pace, now_), now_);
   follow_turn(elapsed);
@@ -226,22 +252,27 @@ double Schedule::stretch() const {
 
 void Schedule::move_window() {
   const Duration length = plan_.window(plan_.stretch(slowest_turn_));
-  const Duration oldest = clock_.wind_back(now_, length);
+  const Duration length_max = needs_ladder_ ? kLadderWindowsMax * length : length;
+  const Duration oldest = clock_.wind_back(now_, length_max);
+  const auto age_of = [&](const Span& span) {
+    return clock_.between(span.header().last.log_time, now_);
+  };
   const Position sent_once = sent();
+  const Position laddered = needs_ladder_ ? ladder_.done_through() : Position{};
   std::vector<SpanPtr> window;
   for (SpanPtr& span : store_.spans_after(window_after_)) {
     const Boundary& last = span->header().last;
     if (span->header().kind == SpanKind::live) break;
-    if (last.log_time < oldest && last.position <= sent_once) window_after_ = last.position;
+    const bool leaves =
+        last.log_time < oldest || (last.position <= laddered && age_of(*span) > length);
+    if (leaves && last.position <= sent_once) window_after_ = last.position;
     window.push_back(std::move(span));
   }
   overlay_.take(window, now_);
   std::erase_if(window,
                 [&](const SpanPtr& span) { return span->header().last.position <= window_after_; });
-  const auto age_of = [&](const Span& span) {
-    return clock_.between(span.header().last.log_time, now_);
-  };
-  needs_ladder_ = !window.empty() && plan_.needs_ladder(turn_alone_, age_of(*window.front()));
+  needs_ladder_ = !window.empty() && (now_ < ladder_kept_until_ ||
+                                      plan_.needs_ladder(turn_alone_, age_of(*window.front())));
   ladder_.take(window, age_of, needs_ladder_);
   overlay_.expire(std::max(window_after_, store_.floor().position));
   overlay_.logic().begin_last_chances(

@@ -55,10 +55,14 @@ class Schedule {
   };
 
   void replan(double capacity_bytes_per_s);
+  void begin_backlog(Range range);
   void tend_backlog(Position sealed_before);
   void choose_backlog_way(const SealedDemand& sealed, double capacity_bytes_per_s);
   double tend_resends();
   Position sent() const;
+  // Whether the link has lately had room for the ladder, which a short storm does not change.
+  bool has_had_room() const { return now_ - could_heal_at_ < plan_.last_chance(); }
+  bool ladder_is_at_work() const { return needs_ladder_ && has_had_room(); }
   void move_window();
   Duration measured_turn(Duration elapsed);
   void follow_turn(Duration elapsed);
@@ -69,19 +73,22 @@ class Schedule {
   LiveFeed live_;
   SealedFeed overlay_;
   Ladder ladder_;
-  bool needs_ladder_ = false;
+  bool needs_ladder_;
+  Duration ladder_kept_until_;
   std::optional<Carousel> backlog_;
   NewSpans new_spans_ = NewSpans::live_and_sealed;
   std::optional<Carousel> resend_;  // the first of `resends_`
   std::vector<Range> resends_;
-  Position taken_;    // all up to here has been sent or queued
-  Position counted_;  // in `new_live_bytes_`
+  bool resend_starves_ = false;  // it, or its limit, leaves the repeats too little room
+  Position taken_;               // all up to here has been sent or queued
+  Position counted_;             // in `new_live_bytes_`
   Position window_after_;
   Position sealed_;  // as of the last tick
   SendingClock clock_;
   Duration now_;
   Duration replanned_at_;
-  uint64_t new_live_bytes_ = 0;  // since then
+  Duration could_heal_at_;
+  uint64_t new_live_bytes_ = 0;  // since the last plan
   Duration unearned_{};          // time that has passed, and that no file has had the repeats of
   double live_bytes_per_s_;
   double hiccup_bytes_ = 0;  // the mean of late

@@ -145,6 +145,47 @@ TEST_F(LadderTest, NewLeadersGoOnWhereTheOldOnesStopped) {
   EXPECT_LT(link.time_to_current(2min), 2min);
 }
 
+// The backlog leaves faster than time passes, so the outage takes more than its length of data.
+TEST_F(LadderTest, HealsAnOutageThatTakesABacklogAlsoUnderNewLeaders) {
+  for (const int failovers : {0, 6}) {
+    Link& link = start(4.6);
+    link.faults.drop = 0;
+    link.suffer(DiodeMode::stall, 4min);
+    link.suffer(DiodeMode::blackhole, 55s);
+    link.plant.start_sender();
+    link.suffer(DiodeMode::blackhole, 55s);
+    for (int failover = 0; failover < failovers; ++failover) {
+      link.scheduler.run_for(90s);
+      link.plant.start_sender();
+    }
+    EXPECT_LT(link.time_to_current(15min), 15min) << failovers;
+  }
+}
+
+TEST_F(LadderTest, InHalvesHealsThoughLeadersKeepChanging) {
+  Link& link = start(3.8);
+  link.faults.drop = 0;
+  link.suffer(DiodeMode::blackhole, 110s);
+  const Position written = link.plant.store->applied().position;
+  for (int failover = 0; failover < 40; ++failover) {
+    link.scheduler.run_for(17300ms);
+    link.plant.start_sender();
+  }
+  EXPECT_GE(link.office.store->applied().position, written);
+}
+
+TEST_F(LadderTest, FirstFlightsMakeUpForAStorm) {
+  Link& link = start(3.7);
+  link.faults.drop = 0;
+  link.plant.bytes_per_s *= 3;
+  link.scheduler.run_for(15s);
+  link.plant.bytes_per_s /= 3;
+  link.scheduler.run_for(10min);
+  link.suffer(DiodeMode::blackhole, 1s);
+  link.scheduler.run_for(1s);
+  EXPECT_LT(link.time_to_current(1min), 15s);
+}
+
 TEST_F(LadderTest, KnownBugInHalvesASecondOutageOverItsRungNeedsAResend) {
   const bool heals_unhelped = heals_two_outages(3.7);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals_unhelped), "heals_unhelped");
@@ -217,6 +258,15 @@ TEST_F(LimitedResend, HealsAtTheLeastRateThatIsAccepted) {
   double mbit = 0.1;
   while (!link_.plant.sender->resend(code, mbit).ok()) mbit += 0.01;
   EXPECT_LT(link_.time_to_current(4min), 4min);
+}
+
+TEST_F(LimitedResend, AFileThatIsLostMeanwhileNeedsNoSecondCode) {
+  ASSERT_TRUE(link_.plant.sender->resend(code_of_all_gaps(link_), 0.8).ok());
+  for (int loss = 0; loss < 3; ++loss) {
+    link_.scheduler.run_for(20s);
+    link_.suffer(DiodeMode::blackhole, 200ms);
+  }
+  EXPECT_LT(link_.time_to_current(10min), 10min);
 }
 
 TEST_F(LimitedResend, EndsThoughTheLiveDataOutgrowsItsLimit) {

@@ -134,7 +134,7 @@ void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool sil
   last_seen_ = facts.now;
   if (gaps.empty()) {
     first_gap_ = {};
-    open_for_ = stood_for_ = stopped_for_ = 0s;
+    open_for_ = stood_for_ = stopped_for_ = longest_stated_ = 0s;
     progress_ = {};
     if (!facts.hearing.behind_since()) files_rebuilt_ = facts.hearing.loss().files_lost();
     return;
@@ -153,6 +153,8 @@ void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool sil
   if (resend_moved) resending_ = manifest->resending;
   open_for_ = resend_moved ? 0s : open_for_ + passed;
   stood_for_ = shrank || resend_moved ? 0s : stood_for_ + passed;
+  if (shrank || resend_moved) longest_stated_ = 0s;
+  if (manifest) longest_stated_ = std::max(longest_stated_, manifest->budget.catch_up);
 }
 
 std::optional<ChainAlarm> Diagnosis::halt_alarm(const std::vector<Gap>& gaps,
@@ -181,7 +183,7 @@ std::optional<ChainAlarm> Diagnosis::halt_alarm(const std::vector<Gap>& gaps,
   }
   // A plant of 0.2.0 states a catch-up without bound on such a link, and may never get there.
   const Duration catch_up_max = 3 * budget.outage + 8 * budget.catch_up_wanted;
-  const bool overdue = outlasts(stood_for_, std::min(budget.catch_up, catch_up_max));
+  const bool overdue = outlasts(stood_for_, std::min(longest_stated_, catch_up_max));
   const bool filling = facts.filling_after && *facts.filling_after <= gaps.front().after.position;
   if (!overdue && (filling || stopped_for_ < kUnsentGrace)) return std::nullopt;
 

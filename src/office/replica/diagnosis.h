@@ -59,6 +59,9 @@ class Diagnosis {
   // The first gap, and for how long files have come without any progress.
   Range first_gap_;
   Duration stood_for_{};
+  // The catch-up that the plant has stated in that time. A new leader states too short a one at
+  // first.
+  Duration longest_stated_{};
   Duration stopped_for_{};  // without its start moving
   Duration open_for_{};     // with any gap at all, since the last resend
   Duration missing_min_{};

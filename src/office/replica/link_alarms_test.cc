@@ -81,6 +81,24 @@ TEST(LinkAlarms, AGapOnALinkThatIsTooSmallHaltsWithACodeThatWorks) {
   EXPECT_EQ(world.plant().sender().resend(code).status(), ok());
 }
 
+// A new leader has yet to find that the diode is slower than link.mbit.
+TEST(LinkAlarms, AGapIsNotOverdueByAShorterCatchUpThatIsStatedLater) {
+  World world({});
+  world.run_for(5s);
+  Duration stated = 10 * kSmallBudget.catch_up;
+  rewrite(world, [&](Manifest& manifest) {
+    manifest.packets.clear();
+    manifest.sending_after = {};
+    manifest.budget.catch_up = stated;
+  });
+  world.run_for(stated);
+  stated = kSmallBudget.catch_up;
+  world.run_for(2s);
+  EXPECT_EQ(world.chain().report.state, ChainState::repairing);
+  world.run_for(12 * kSmallBudget.catch_up);
+  EXPECT_THAT(world.alarm_codes(), Contains("gap_overdue"));
+}
+
 TEST(LinkAlarms, AHaltAndItsCodeOutlastARollingRestartWhileTheDiodeIsDead) {
   World world({});
   world.run_for(3s);
