@@ -85,6 +85,22 @@ TEST_P(LaggingReplicas, HealAsSoonFromSolvedShardsAndTakeFewerBytes) {
   EXPECT_THAT(world_.alarm_codes(), IsEmpty());
 }
 
+// Each would have other packets, which a restart would keep apart.
+TEST_P(LaggingReplicas, GetEveryPacketIfFilesLandOnSeveralNodes) {
+  const std::vector<NodeName> nodes = world_.up();
+  for (const std::string& source : kSources) {
+    world_.link(source).divert = [&, turn = size_t{0}](const SharedBytes& file) mutable {
+      world_.deliver(file, nodes[turn++ % nodes.size()]);
+    };
+  }
+  expect_all_whole_within(kSmallBudget.catch_up + 1s);
+  for (const NodeName& node : nodes) {
+    Metrics metrics;
+    world_.office(node).report(metrics);
+    EXPECT_THAT(metrics.prometheus_text(), testing::HasSubstr("sent_solved_bytes_total 0"));
+  }
+}
+
 TEST_P(LaggingReplicas, NeedOneMoreTurnAtMostIfTheSolvingNodeIsLost) {
   world_.run_for(1s);
   world_.crash("o1");

@@ -98,6 +98,8 @@ class Forwarder {
     std::map<NodeName, Feed> feeds;
     std::map<uint64_t, Parcel> set_aside;  // on the disk, since no replica had room
     Duration bring_back_at{};
+    Duration landed_at{};    // the last parcel of a diode's
+    Duration alone_since{};  // with such parcels here, and no files on another replica's node
     // After a split, the replicas are heard again one by one.
     Duration awaits_all_until = Duration::min();
     // While the chain is forked, the parcels before this number wait for the ruling.
@@ -147,6 +149,7 @@ class Forwarder {
 
   // In forwarder_solved.cc.
   void measure_queues();
+  bool lands_here_alone(const std::string& source, Chain& chain) const;
   void withhold_from_laggards(Chain& chain, uint64_t number, Waiting& waiting) const;
   void queue_solved(const std::string& source, Chain& chain);
 

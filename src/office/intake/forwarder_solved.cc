@@ -11,6 +11,11 @@
 #include "office/intake/forwarder.h"
 
 namespace weir::office {
+namespace {
+
+constexpr Duration kLandingHeardWithin = 5 * Roster::kReportEvery;
+
+}  // namespace
 
 // Each busy chain has two peers, and one more share is left for the own replicas.
 void Forwarder::measure_queues() {
@@ -29,7 +34,23 @@ void Forwarder::measure_queues() {
   }
 }
 
+// If several nodes withheld packets, a restart would leave no replica with enough to solve them.
+bool Forwarder::lands_here_alone(const std::string& source, Chain& chain) const {
+  const auto lands_there = [&](const Destination& peer) {
+    const NodeReport* report = roster_.report_of(peer.node);
+    return peer.node != environment_.transport.self() && report != nullptr &&
+           report->landing.contains(source);
+  };
+  const Duration now = environment_.runtime.now();
+  if (now - std::exchange(chain.landed_at, now) > Roster::kDownAfter ||
+      std::ranges::any_of(chain.destinations.up, lands_there)) {
+    chain.alone_since = now;
+  }
+  return now - chain.alone_since >= kLandingHeardWithin;
+}
+
 void Forwarder::withhold_from_laggards(Chain& chain, uint64_t number, Waiting& waiting) const {
+  if (!lands_here_alone(waiting.parcel.origin.source, chain)) return;
   const std::vector<Destination>& up = chain.destinations.up;
   const auto own = std::ranges::find(up, environment_.transport.self(), &Destination::node);
   if (options_.own_replicas == nullptr || own == up.end() || !own->takes_sealed || !own->holdings ||
