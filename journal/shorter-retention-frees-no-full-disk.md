@@ -9,7 +9,10 @@
 **Fix.** It is always set aside. At first that took the room that held spans had just given up for a gap's filler, which an older test showed. So an office that keeps
 everything does not grow the reserve while a write waits.
 
-**Left.** With two of the three voters full, the confirmation cannot be recorded. A reserve of 256 KiB, from which a write of the directory's log cuts a piece when it finds no room, fixed that.
-It was left out because `EarlierGapTest.ThePartThatThePlantSharesIsResentAndOnlyTheRestIsGivenUp` then failed: its ruling was not refused for `needless-loss`. The cause is unknown, and may be a race that the reserve's writes only exposed.
+With two of the three voters full, the confirmation could not be recorded either. Each node now keeps 256 KiB in a file, `reserve`, and a write of the directory's log that finds no room cuts a piece off it.
+Freeing it all at once, as a plant does, would give it to the replicas.
 
-**Test.** `expiry_test.cc`.
+With that change, `EarlierGapTest.ThePartThatThePlantShares*` failed: its ruling was not refused for `needless-loss`. No data was at risk. The test's power cut brings back, by chance, files whose removal from the spool
+was not synced. The reserve's writes changed the draws, so that the replicas between them had all of the shared range and filled it themselves. The ruling then rightly gave up only what the plant never had. The test now removes the spool too.
+
+**Test.** `expiry_test.cc`, `Retention.AShorterOneIsConfirmedWhileTwoVotersAreFull`.

@@ -56,6 +56,7 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
       calls_(among_partners(), "office"),
       exchange_(environment),
       boot_(environment.runtime.random()),
+      room_(environment.fs, options_.data_folder + "/reserve"),
       seat_(self(), boot_, calls_, directory_.get(), std::bind_front(&Office::make_log, this)),
       roll_call_(environment, calls_, directory_, roster_),
       replicas_({environment, calls_, exchange_, roster_, roll_call_}, options_, directory_.get()),
@@ -64,7 +65,7 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
                options_.queue_memory_bytes, &replicas_}),
       too_new_(environment, options_.data_folder + "/too-new", options_.too_new_bytes_max, intake_),
       landing_(environment, options_.landing, std::bind_front(&Office::take, this)),
-      disk_(environment, options_.data_folder) {
+      disk_(environment, options_.data_folder, room_) {
   environment.transport.shut_out_copies(kReportChannel);
   environment.transport.listen(kReportChannel,
                                std::bind_front(&Office::receive_report, this, true));
@@ -135,7 +136,7 @@ void Office::publish_readers(bool directory_is_new) {
 
 std::unique_ptr<DirectoryLog> Office::make_log(const NodeName& seat) {
   return std::make_unique<DirectoryLog>(
-      among_partners(), options_, seat, directory(), roster_,
+      Environment{environment_.runtime, room_, partners_}, options_, seat, directory(), roster_,
       [this](const Directory& committed) { directory_.offer(committed); });
 }
 

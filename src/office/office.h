@@ -112,6 +112,7 @@ class Office final : public Sources {
   std::atomic<Locations> published_;
   std::function<void(const Directory&)> directory_listener_;
   uint64_t boot_;
+  ReservedRoom room_;
   Seat seat_;
   RollCall roll_call_;
   ReplicaSet replicas_;

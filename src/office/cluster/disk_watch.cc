@@ -17,7 +17,8 @@ void DiskWatch::check() {
   if (writes) write_at_ = runtime.now() + kWriteEvery;
   runtime.offload(
       kLane,
-      [&fs = environment_.fs, folder = folder_, writes] {
+      [&fs = environment_.fs, &room = room_, folder = folder_, writes] {
+        if (writes) room.refill();
         if (writes && publish_file(fs, folder + "/probe", "probe").ok()) {
           fs.remove(folder + "/probe").IgnoreError();
         }

@@ -4,13 +4,15 @@
 #include <optional>
 
 #include "base/environment.h"
+#include "office/cluster/reserved_room.h"
 
 namespace weir::office {
 
 class DiskWatch {
  public:
-  DiskWatch(Environment environment, std::string folder)
-      : environment_(environment), folder_(std::move(folder)) {}
+  // It also keeps `room` filled.
+  DiskWatch(Environment environment, std::string folder, ReservedRoom& room)
+      : environment_(environment), folder_(std::move(folder)), room_(room) {}
 
   // Call it every few seconds.
   void check();
@@ -22,6 +24,7 @@ class DiskWatch {
  private:
   Environment environment_;
   std::string folder_;
+  ReservedRoom& room_;
   DiskSpace space_;
   std::optional<Duration> writing_since_;
   Duration write_at_ = Duration::min();

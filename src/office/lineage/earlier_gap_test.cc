@@ -73,6 +73,8 @@ class EarlierGapTest : public testing::Test {
       fake::Disk::Image image = world.machine(node).disk.image();
       std::erase_if(image, [&](const auto& file) {
         const std::string& path = file.first;
+        // The power cut may bring back copies that the spool had removed, which would fill the gap.
+        if (path.find("/spool/") != std::string::npos) return true;
         if (path.find("/era-0/") == std::string::npos) return false;
         const auto name = storage::SpanFileName::parse(path.substr(path.rfind('/') + 1));
         if (!name) return true;
