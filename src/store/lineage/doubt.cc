@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "span/thinned.h"
 #include "store/lineage/history.h"
 #include "store/read/versions.h"
 
@@ -259,6 +260,13 @@ Result<StretchJudge> StretchJudge::make(const SnapshotParts& parts, const Doubt&
   std::vector<Piece> compared;
   std::ranges::copy_if(parts.pieces, std::back_inserter(compared),
                        [&](const Piece& piece) { return is_compared(parts, doubt, piece); });
+  // A backup does not say how far a former rule had come, but its files do.
+  LostSeries search;
+  for (const auto& [stored, era] : compared) {
+    if (era == doubt.era || stored.header().expired_checksum == 0) continue;
+    const Status read = search.look_at(stored.span, [](const SeriesName&) { return true; });
+    if (!read.ok()) return stored.blame(read);
+  }
   auto since = std::make_shared<SnapshotParts>(parts);
   since->pieces = {std::make_shared<std::vector<Piece>>(), std::move(compared)};
   since->was_read = std::make_shared<std::atomic<bool>>();
@@ -266,6 +274,7 @@ Result<StretchJudge> StretchJudge::make(const SnapshotParts& parts, const Doubt&
   StretchJudge judge;
   judge.doubt_ = doubt;
   judge.limit_ = limit;
+  judge.erased_ = search.lost();
   WEIR_ASSIGN(judge.tick_end_, end_of_doubt(parts, doubt, span));
   WEIR_ASSIGN(judge.earlier_stretches_, earlier_stretches(*since, doubt.stretch.through));
   judge.since_ = std::move(since);
@@ -323,6 +332,7 @@ Result<std::vector<size_t>> StretchJudge::overruled(const Rows& rows) const {
                            return follows_own(doubt_, deletion, sample, position);
                          });
     return repeats || (doubt_.expired && doubt_.expired(sample.first)) ||
+           (!erased_.empty() && erased_.contains(since_->catalog->name(sample.first).copy())) ||
            (doubt_.stretch.may_be_dropped(plant_position) &&
             trail.last_earlier() > doubt_.stretch.elected) ||
            std::ranges::any_of(deletions, [&](const Deletion& deletion) {

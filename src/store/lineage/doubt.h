@@ -6,6 +6,8 @@
 // corrected it to 6. The new lineage's 5 is a repeat, and the sample stays 6. A 7 would be new.
 #pragma once
 
+#include <set>
+
 #include "store/read/snapshot_parts.h"
 
 namespace weir::storage {
@@ -57,6 +59,7 @@ class StretchJudge {
   // The earlier eras from the parting on, and the stretch itself with all its rows.
   std::shared_ptr<const SnapshotParts> since_;
   std::vector<Range> earlier_stretches_;
+  std::set<SeriesName> erased_;  // by a rule, from the earlier eras since the parting
   Progress progress_;
 };
 

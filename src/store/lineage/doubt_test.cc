@@ -85,6 +85,31 @@ TEST(Lineage, APlantThatGoesForwardAgainSharesAllOfItsFirstHistory) {
   EXPECT_EQ(node.store->history().shared_with_newest(1), parted);
 }
 
+// As after a restore, whose record does not say how far the rule had come.
+TEST(Lineage, ARepeatOfWhatAFormerRuleErasedIsNotTakenForNew) {
+  StoreOptions options = office_options();
+  options.retention_rules = {{"brief*", 10s}};
+  World world;
+  Node node(world, "a", options);
+  Chain old(1);
+  old.add({.writes = {{"brief", 0}}, .closes_seal = true});
+  Chain copy = old;
+  copy.random.seed(2);
+  const Position shared = old.last().position;
+  old.add({.writes = {{"brief", 1, ValueType::integer, 111}}});
+  old.add({.writes = {{"brief", 1, ValueType::integer, 222}}, .closes_seal = true});
+  old.add_seals(20);
+  copy.add({.writes = {{"brief", 1, ValueType::integer, 111}, {"volts", 1}}});
+  node.offer(old.live);
+  world.scheduler.run_for(10s);
+  node.options.retention_rules = {};
+  node.start();
+  ASSERT_EQ(node.start_lineage(restored_from(old, shared, copy)), ok());
+  node.offer(copy.live);
+  EXPECT_FALSE(node.table().contains({"brief", 1}));
+  EXPECT_TRUE(node.table().contains({"volts", 1}));
+}
+
 TEST(Lineage, ACopyOfARebuiltPlantOwesNothingToTheLineageBeforeThat) {
   StoreOptions options = office_options();
   options.retention = 60s;
