@@ -11,7 +11,8 @@ The first version cut the replicated log after ten failed tries. A second indepe
 Now a node cuts only while both peers answer that their logs are whole. And EIO counts as a bad sector only if a new file beside it can be written and read, and the read then fails again.
 An unreadable checkpoint is read again each second, and is not written over until a peer or the log has supplied its registers.
 The first fix for an office's journal and state files was undone for the same reason: giving those up on every node at once took shown rows and revocations back. Now a replica cuts its journal, or forgets its `replica` file, only
-while both peers are open. A node that cannot read its directory, its access file or its keep list counts as down and writes none of them. It tries the file again each second, until a quorum of other nodes has told it what they know.
+while both peers are open, or after 10 s if they wait at their gates. Without the second case, a third test found all three waiting for each other after a whole restart.
+A node that cannot read its directory, its access file or its keep list counts as down and writes none of them. It tries the file again each second, until a quorum of other nodes has told it what they know.
 An office of one node has nobody to ask, and still refuses to start.
 
 **Cost:** A sync for each read that gives EIO. A node with a bad sector in its log waits while a peer is down.

@@ -250,6 +250,14 @@ std::optional<EraPosition> OfficeStore::damage_past_an_end() const {
   return std::nullopt;
 }
 
+bool OfficeStore::stops_at_unread_file() const {
+  const SpanIngester& ingester = *history().ingesters()[history().working_era()];
+  const Position applied = ingester.era().applied().position();
+  return std::ranges::any_of(ingester.lost(), [&](const LostFile& file) {
+    return file.may_be_sound && file.range.covers({applied, applied + 1});
+  });
+}
+
 void OfficeStore::give_up_damage(EraPosition from, Callback<Status> done) {
   const SpanIngester& ingester = *history().ingesters().at(from.era);
   std::vector<std::string> paths;

@@ -86,6 +86,8 @@ class OfficeStore final : public Store {
 
   // The end of a complete lineage, if proved damage reaches beyond it. No peer need have that.
   std::optional<EraPosition> damage_past_an_end() const;
+  // Whether it stops short of a file that the disk has failed to read, and that may be sound.
+  bool stops_at_unread_file() const;
   // Removes that lineage's damaged files from `from` on. Once the store is opened again they are a
   // gap, and what follows them is held.
   void give_up_damage(EraPosition from, Callback<Status> done);

@@ -54,6 +54,14 @@ TEST_P(BadStateFile, OnOneNodeIsMendedByTheOthers) {
   EXPECT_TRUE(world.catches_up());
 }
 
+TEST_P(BadStateFile, OnOneNodeIsMendedAlsoIfAllRestart) {
+  spoil("o1");
+  world.restart("o2");
+  world.restart("o3");
+  world.start("o1");
+  EXPECT_TRUE(world.eventually([&] { return world.read_on("o1").ok(); }));
+}
+
 TEST_P(BadStateFile, OnAllNodesForAWhileLosesNothing) {
   world.link().loss = 1;
   std::map<NodeName, fake::Disk::Image> before;
@@ -77,6 +85,33 @@ TEST_P(BadStateFile, OnAllNodesForAWhileLosesNothing) {
   }
   ASSERT_TRUE(world.eventually([&] { return world.read().ok(); }));
   EXPECT_EQ(world.any().directory().sources.at("s01").keys.size(), 2);
+}
+
+TEST(BadSpanFile, OnAllNodesForAWhileTakesNoRowBack) {
+  World world({.nodes = 3});
+  world.run_for(40s);
+  ASSERT_TRUE(world.catches_up());
+  world.link().loss = 1;
+  for (const NodeName& name : world.up()) world.crash(name);
+  for (const NodeName name : {"o1", "o2", "o3"}) {
+    fake::Disk& disk = world.machine(name).disk;
+    ASSERT_EQ(disk.remove("/data/chains/s01/spool"), ok());
+    ASSERT_EQ(disk.remove("/data/chains/s01/store/era-0/journal"), ok());
+  }
+  for (const NodeName name : {"o1", "o2", "o3"}) {
+    fake::Disk::Faults& faults = world.machine(name).disk.faults;
+    faults.reads_fail_as_bad_sectors = true;
+    faults.read_fails = [](const std::string& path, auto) {
+      return absl::StrContains(path, "/000000000000-");
+    };
+    world.start(name);
+  }
+  world.forget_reads();
+  world.run_for(10s);
+  EXPECT_FALSE(world.read().ok());
+  for (const NodeName& name : world.up()) world.machine(name).disk.faults.read_fails = nullptr;
+  ASSERT_TRUE(world.eventually([&] { return world.read().ok(); }));
+  EXPECT_GT(world.read().value().snapshot->position(), Position{1000});
 }
 
 INSTANTIATE_TEST_SUITE_P(Office, BadStateFile,

@@ -58,6 +58,16 @@ TEST_F(Moves, NoneBeginsOrGoesOnThatWouldFillADisk) {
   EXPECT_FALSE(next_placement().value().move);
 }
 
+TEST(MovesInAnOffice, OneThatFailedOnAFullDiskBeginsAgainOnceThereIsRoom) {
+  World world({.nodes = 4});
+  world.run_for(5s);
+  const auto room = std::exchange(world.machine("o4").disk.faults.capacity_bytes, 1);
+  ASSERT_EQ(world.run("drain-node", {{"node", "o1"}}).status(), ok());
+  world.run_for(15s);
+  world.machine("o4").disk.faults.capacity_bytes = room;
+  EXPECT_TRUE(world.eventually([&] { return std::ranges::count(world.replicas(), "o4") > 0; }));
+}
+
 TEST(MovesInAnOffice, AChainThatFitsNowhereRaisesAnAlarm) {
   World world({.nodes = 4});
   world.run_for(5s);

@@ -70,7 +70,8 @@ bool Gate::is_outranked(const PeerState& peer) const {
 void Gate::open() { opened_at_ = Landmark{store_.position(), store_.hash_at_position()}; }
 
 void Gate::advance() {
-  if (is_open() || !peers_) return;
+  // Its peers may be unable to read the same file.
+  if (is_open() || !peers_ || (!forced_ && store_.stops_at_unread_file())) return;
   const auto is_reached = [&](const auto& entry) {
     const PeerState& peer = entry.second;
     return peer.answer ? store_.position() >= peer.answer->position && !dissents(peer) : forced_;

@@ -11,6 +11,10 @@ namespace {
 constexpr Duration kReopenAfter = 3s;
 // Time for queries to finish with a copy that has moved away.
 constexpr Duration kRemoveAfter = 10min;
+// Time for a move that has failed here to begin on another node, if there is one.
+constexpr Duration kRetryMoveAfter = 1min;
+// Time for a read error to pass, while the peers wait for this replica at their gates.
+constexpr Duration kCutAfter = 10s;
 // Longer than a restart keeps a replica from answering.
 constexpr Duration kFailingAfter = 5s;
 // One file may prove, and so install, all that came before it.
@@ -159,6 +163,10 @@ void ReplicaSet::tick(bool directory_is_current) {
     } else if (slot.busy) {
       continue;
     } else if (!holds(record)) {
+      // No move comes to a node that has failed it, so it must have another chance.
+      const Duration shunned_for =
+          absl::IsResourceExhausted(slot.failure) ? kReopenAfter : kRetryMoveAfter;
+      if (slot.failed_since && now - *slot.closed_at >= shunned_for) slot = {};
       if (directory_is_current) remove_if_unneeded(source, slot);
     } else if (!slot.closed_at || now - *slot.closed_at >= kReopenAfter) {
       open(source, slot);
@@ -174,10 +182,14 @@ void ReplicaSet::open(const std::string& source, Slot& slot) {
       ChainPeers{node_.environment.transport.self(), source,
                  directory_.sources.at(source).placement, node_.roster}
           .replicas();
+  const bool has_waited =
+      slot.failed_since && node_.environment.runtime.now() - *slot.failed_since >= kCutAfter;
   ChainOptions options = options_for(source);
   options.store.cut_at_bad_sector =
       !peers.empty() && std::ranges::all_of(peers, [&](const NodeName& peer) {
-        return node_.roster.is_open(peer, source);
+        const ReplicaReport* report = node_.roster.replica_on(peer, source);
+        return node_.roster.is_open(peer, source) ||
+               (has_waited && report != nullptr && report->state == ReplicaState::gated);
       });
   node_.environment.runtime.offload(
       Replica::kDiskLane,
@@ -188,7 +200,10 @@ void ReplicaSet::open(const std::string& source, Slot& slot) {
         return Replica::load(environment, source, folder, options, breaks);
       },
       [this, source, &slot](Result<Replica::Disk> disk) {
-        slot = {.failure = disk.status(), .closed_at = node_.environment.runtime.now()};
+        const Duration now = node_.environment.runtime.now();
+        const Duration failed_since = slot.failed_since.value_or(now);
+        slot = {.failure = disk.status(), .closed_at = now};
+        if (!disk.ok()) slot.failed_since = failed_since;
         const auto record = directory_.sources.find(source);
         if (!disk.ok() || record == directory_.sources.end() || !holds(record->second)) return;
         slot.replica =

@@ -36,6 +36,7 @@ class ReplicaSet final : public OwnReplicas {
     std::unique_ptr<Replica> replica;
     bool busy = false;  // its folder is being opened or removed
     Status failure;
+    std::optional<Duration> failed_since;  // at each try
     bool removed = false;
     std::vector<std::string> wrong_folders;  // to remove before it is opened
     std::optional<Duration> closed_at;       // or failed to open
