@@ -60,6 +60,35 @@ TEST(Retention, TheRowsOfAFullOfficeGoOnAgeingAndNoneGoesEarly) {
   for (const NodeName& name : world.up()) EXPECT_GT(floor_on(world, name), Position{});
 }
 
+TEST(Retention, TheRowsOfAFullOfficeAgeAlsoIfSomethingElseTakesTheRoomThatIsFreed) {
+  World world({.nodes = 3, .adjust = [](const NodeName&, OfficeOptions& options) {
+                 options.chain.store.retention = 20s;
+               }});
+  world.run_for(10s);
+  const Position sealed = world.office("o1").replica("s01")->store().sealed().position;
+  // The chain halts, so its store writes nothing that could fail.
+  world.link().loss = 1;
+  world.run_for(60s);
+  for (const NodeName& name : world.up()) {
+    fake::Disk& disk = world.machine(name).disk;
+    ASSERT_EQ(publish_file(disk, "/other", std::string(20 << 20, 'x')), ok());
+    disk.faults.capacity_bytes = disk.used_bytes() + (900 << 10);
+  }
+  world.link().loss = 0;
+  world.run_for(10s);
+  for (const NodeName& name : world.up()) EXPECT_GE(floor_on(world, name), sealed);
+}
+
+TEST(Retention, AShorterOneIsConfirmedWhileTwoVotersAreFull) {
+  World world({.nodes = 3});
+  world.run_for(5s);
+  for (const char* name : {"o1", "o2"}) fill_disk(world, name);
+  for (int command = 0; command < 5; ++command) {
+    world.run_for(5s);
+    EXPECT_EQ(world.run("retention", {{"change", "s01 erases 1 row"}}).status(), ok());
+  }
+}
+
 TEST(Retention, AReplicaShowsNoExpiredRowAsItOpens) {
   std::set<NodeName> mistyped;
   World world({.nodes = 3, .adjust = [&](const NodeName& node, OfficeOptions& options) {

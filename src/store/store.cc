@@ -12,12 +12,10 @@ using namespace storage;
 namespace {
 
 constexpr double kDiskDaysMin = 7;
-constexpr uint64_t kDiskFreeBytesMin = uint64_t{1} << 30;
 
 std::optional<Alarm> disk_alarm(const StoreStats& stats) {
-  const uint64_t low_bytes = std::min(kDiskFreeBytesMin, stats.disk.total_bytes / 20);
   const bool filling = stats.disk_days_left && *stats.disk_days_left < kDiskDaysMin;
-  if (!filling && stats.disk.free_bytes >= low_bytes) return std::nullopt;
+  if (!filling && !is_low(stats.disk)) return std::nullopt;
   std::string message =
       fmt::format("the data disk has {} MB free", stats.disk.free_bytes / 1000000);
   if (stats.disk_days_left) message += fmt::format(", for {:.1f} days", *stats.disk_days_left);

@@ -36,6 +36,10 @@ void ExpiredRows::note_files(const std::vector<Piece>& files) {
     return piece.stored.header().expired_checksum != 0;
   });
   files_ = {.thinned_count = static_cast<size_t>(files.rend() - last_thinned)};
+  for (size_t index = 0; index < files.size(); ++index) {
+    const Stored& stored = files[index].stored;
+    if (stored.file) files_.stage_ends[stored.file->name().thinned] = index + 1;
+  }
 }
 
 void ExpiredRows::add_to(SnapshotParts& parts) {
@@ -149,14 +153,17 @@ std::vector<HiddenRows> ExpiredRows::expired_by(const PieceList& pieces,
 ExpiryEdges ExpiredRows::edges_of(const PieceList& pieces, const RetentionSetting& setting) const {
   ExpiryEdges edges{expired_by(pieces, setting, Reach::whole_seals)};
   const Retention retention(setting);
-  std::set<uint64_t> stages;  // at this length and the longer ones
+  size_t thinned_count = 0;  // at this length or a longer one
   for (const Duration age : retention.lengths()) {
-    stages.insert(retention.stage(age));
+    if (const auto end = files_.stage_ends.find(retention.stage(age));
+        end != files_.stage_ends.end()) {
+      thinned_count = std::max(thinned_count, end->second);
+    }
     const size_t count = count_expired(pieces, age);
     if (count == pieces.size() || !whole_of(pieces[count]).file) continue;
     const Stored& next = whole_of(pieces[count]);
     Range range = next.range();
-    if (is_thinned(next, stages)) range.last = Position{UINT64_MAX};
+    if (thinned_count > count) range.last = Position{UINT64_MAX};
     edges.uneven.push_back({age, pieces[count].era, range});
   }
   return edges;

@@ -51,7 +51,8 @@ class ExpiredRows {
 
  private:
   struct Files {
-    size_t thinned_count = 0;  // up to the last that lacks rows
+    size_t thinned_count = 0;               // up to the last that lacks rows
+    std::map<uint64_t, size_t> stage_ends;  // how many there are up to the last with that stage
     // How many pieces each lapse covered when last asked, and whether any was still to be thinned.
     std::vector<std::pair<size_t, uint64_t>> lapse_ends;
     bool overdue = false;

@@ -93,7 +93,7 @@ RetentionReport RetentionControl::report() const {
 }
 
 ExpiryEdges RetentionControl::edges() const {
-  return history_.snapshots().edges_of(following_.value_or(RetentionSetting{}));
+  return history_.snapshots().edges_of(vote_.followed().value_or(RetentionSetting{}));
 }
 
 // The edges that positions alone do not give every replica, and that must so be in the record.
@@ -162,7 +162,10 @@ void RetentionControl::note(const std::vector<HiddenRows>& expired) {
 }
 
 void RetentionControl::hear_plant_at(Duration log_time) {
-  if (!absl::IsResourceExhausted(history_.context().disk_failure) || !following_) return;
+  // Whatever expiry frees may go to the spool, and then none of the store's own writes fails.
+  const StoreContext& context = history_.context();
+  const bool is_full = context.disk_is_low || absl::IsResourceExhausted(context.disk_failure);
+  if (!is_full || !following_) return;
   const std::optional<Duration> keep = Retention(*following_).longest();
   const size_t era = history_.working_era();
   // After a fork, age may stand still for a while.
@@ -198,7 +201,7 @@ void RetentionControl::follow() {
   if (!in_force) return;
   const std::optional<RetentionSetting> wanted = vote_.followed();
   if (following_ && following_ != wanted) {
-    note(edges().expired);
+    note(history_.snapshots().expired_by(*following_));
     following_.reset();
   }
   // An attempt is enough, since on a full disk expiry must come first.

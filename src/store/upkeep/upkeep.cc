@@ -47,6 +47,7 @@ void Upkeep::measure_disk() {
         measuring_ = false;
         if (!space.ok()) return;
         disk_ = *space;
+        context_.disk_is_low = is_low(disk_);
         trend_.note(context_.runtime.now(), disk_.free_bytes);
       }));
 }

@@ -8,6 +8,11 @@
 
 namespace weir::storage {
 
+// Under 1 GiB, and under 5%, free.
+inline bool is_low(const DiskSpace& disk) {
+  return disk.free_bytes < std::min(uint64_t{1} << 30, disk.total_bytes / 20);
+}
+
 class Upkeep {
  public:
   explicit Upkeep(History& history);

@@ -48,7 +48,8 @@ struct StoreContext {
   Duration compaction_delay_max = 30min;
   Duration copied_at = Duration::min();  // when a file last went to or came from a peer
   uint64_t evicted_held_spans = 0;
-  Status disk_failure;  // of the latest write
+  bool disk_is_low = false;  // as of a moment ago
+  Status disk_failure;       // of the latest write
 };
 
 }  // namespace weir::storage
