@@ -19,8 +19,8 @@ changed, as a test of the fix found. A key that the audit trail names now counts
 
 Saving the directory last was considered. One chain that keeps failing would then keep every new substation from being restored.
 
-**Still open.** Release 0.2.0 gave an office a new origin at a restore with `--keep`. If the backup had no audit row, and 0.2.0 has not written to it since,
-nothing tells it from that of a second office with the same plants. The run is refused, and needs a new folder.
+Release 0.2.0 gave an office a new origin at a restore with `--keep`. If the backup had no audit row, the first fix refused it as another office's. Such a backup now counts as the office's own if the office has
+all its nodes at the same addresses, one of its keys, and the same history of the chain. A second office that the same plants feed has other addresses.
 
 **Cost.** An office that is rebuilt on new machines, or lacks a chain of the folder, needs a new folder.
 

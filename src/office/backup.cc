@@ -88,9 +88,13 @@ void ChainBackup::prepare(Office& office, const std::string& source,
 
 // One directory serves all chains, so it must suit those that this node does not write.
 Status ChainBackup::check_directory(FileSystem& fs, const BackupFolder& folder,
-                                    const Directory& saved) const {
+                                    const Directory& saved) {
   WEIR_ASSIGN(const std::set<std::string> sources, folder.sources());
-  if (!sources.empty() && !are_of_one_office(directory_, saved)) {
+  const auto goes_on_from_it = [&] {
+    return may_have_been_restored_from(directory_, saved) && sources.contains(source_) &&
+           store_.check_history(fs, folder.chain(source_)).ok();
+  };
+  if (!sources.empty() && !are_of_one_office(directory_, saved) && !goes_on_from_it()) {
     return refused("{} holds the backup of another office; back up to an empty folder",
                    folder.path());
   }

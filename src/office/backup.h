@@ -27,7 +27,7 @@ class ChainBackup {
         directory_(std::move(directory)),
         through_(through) {}
 
-  Status check_directory(FileSystem& fs, const BackupFolder& folder, const Directory& saved) const;
+  Status check_directory(FileSystem& fs, const BackupFolder& folder, const Directory& saved);
   Status save_directory(FileSystem& fs, const BackupFolder& folder);
   Status split_asides(FileSystem& fs, const BackupFolder& folder,
                       const Backup::NewFolder& aside) const;

@@ -112,6 +112,30 @@ TEST_F(OfficeBackupTest, AnotherOfficeIsRefusedAndChangesNothing) {
   EXPECT_TRUE(without_mark() == before);
 }
 
+TEST_F(OfficeBackupTest, AnOfficeThatTheLastReleaseGaveANewOriginKeepsItsFolder) {
+  ASSERT_EQ(back_up(world), ok());
+  const BackupFolder folder(volume, "/backup");
+  Directory saved = folder.directory().value();
+  ASSERT_TRUE(saved.audit.empty());
+  ++saved.access.origin;
+  // A second office that the same plant feeds has other addresses.
+  Directory second = saved;
+  second.nodes.at("o1").url = "http://elsewhere";
+  ASSERT_EQ(folder.save(second), ok());
+  EXPECT_THAT(message_of(back_up(world)), HasSubstr("another office"));
+  ASSERT_EQ(folder.save(saved), ok());
+  EXPECT_EQ(back_up(world), ok());
+  EXPECT_EQ(folder.directory()->access.origin, world.any().directory().access.origin);
+}
+
+TEST_F(OfficeBackupTest, ABadSectorInAnyFileThatARestoreCopiesIsAFault) {
+  ASSERT_EQ(back_up(world), ok());
+  volume.faults.read_fails = [](const std::string& path, auto) {
+    return path.ends_with(CompleteThrough::Saved::kFileName);
+  };
+  EXPECT_THAT(faults(), testing::ElementsAre(HasSubstr(CompleteThrough::Saved::kFileName)));
+}
+
 TEST_F(OfficeBackupTest, AnOfficeThatWasRestoredFromAnOlderBackupSavesItsDirectory) {
   ASSERT_EQ(back_up(world, "s01", "/weekly"), ok());
   add_tokens(world, 12);

@@ -69,6 +69,15 @@ Kinship kinship_of(const Directory& one, const Directory& other) {
   return kinship ? *kinship : second.kinship_with(first.pedigree()).value_or(Kinship::parted);
 }
 
+bool may_have_been_restored_from(const Directory& office, const Directory& backup) {
+  const auto is_there = [&](const auto& node) {
+    const auto own = office.nodes.find(node.first);
+    return own != office.nodes.end() && own->second.url == node.second.url;
+  };
+  return backup.audit.empty() && std::ranges::all_of(backup.nodes, is_there) &&
+         has_had_a_key_of(office, backup);
+}
+
 bool are_of_one_office(const Directory& one, const Directory& other) {
   if (kinship_of(one, other) == Kinship::foreign) return false;
   const bool proved =

@@ -44,6 +44,10 @@ Kinship kinship_of(const Directory& one, const Directory& other);
 // Stricter than `kinship_of`, where only their keys can tell two offices apart.
 bool are_of_one_office(const Directory& one, const Directory& other);
 
+// Release 0.2.0 gave an office a new origin at a restore with `--keep`. Only its first event then
+// ties it to its backup, or without one its addresses and keys.
+bool may_have_been_restored_from(const Directory& office, const Directory& backup);
+
 // Whether `later` is a later version of `earlier`, and may take its place.
 inline bool descends_from(const Directory& later, const Directory& earlier) {
   return later.version > earlier.version && kinship_of(later, earlier) == Kinship::kin;

@@ -159,14 +159,6 @@ TEST(Kinship, AnOfficeFromTheFirstReleaseIsItselfAfterItsOnlyKeyHasChanged) {
   EXPECT_FALSE(are_of_one_office(as_upgraded(), other));
 }
 
-// Its backup cannot be told from that of a second office which the same plants feed.
-TEST(Kinship, KnownBugAnOfficeThatTheLastReleaseGaveANewOriginNeedsANewBackupFolder) {
-  const Directory backup{.version = 1, .access = {.origin = 7}};
-  const Directory restored{.version = 2, .access = {.origin = 8}};
-  const bool is_itself = are_of_one_office(restored, backup);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_itself), "is_itself");
-}
-
 TEST(Kinship, AnEmptyDiskRejoinsAnOfficeOfWhichItsSettingsNameNoOtherNode) {
   World world({.nodes = 3});
   world.run_for(3s);

@@ -5,6 +5,7 @@
 #include "base/test_golden.h"
 #include "store/backup/files.h"
 #include "store/backup/test_backup.h"
+#include "store/upkeep/retention_control.h"
 
 namespace weir::test_store {
 namespace {
@@ -265,6 +266,20 @@ TEST_F(BackupTest, ReadsTheFirstVersionOfItsExtent) {
   ASSERT_EQ(publish_file(node.machine.disk, "data/extent", golden("backup-extent-1.bin")), ok());
   EXPECT_EQ(must(storage::read_extent(node.machine.disk, "data")),
             (storage::Extent{{1, Position{9}}}));
+}
+
+TEST_F(BackupTest, ARestoreNamesADamagedLedgerOrListOfRules) {
+  chain.add_seals(20);
+  node.offer(chain.sealed);
+  keep_only({10s});
+  must(back_up());
+  ASSERT_EQ(retention_file::remember_in_backup(node.machine.disk, "backup", {{0s, {{"a *", 1s}}}}),
+            ok());
+  const std::vector<std::string> paths{"backup/era-0/ledger", "backup/retention"};
+  for (const std::string& path : paths) node.machine.disk.flip_bit(path, 8 * 20);
+  damaged = true;
+  EXPECT_EQ(restore().damaged, paths);
+  EXPECT_TRUE(node.store->retention_control().vote().in_force().value().restored);
 }
 
 TEST_F(BackupTest, ADamagedFileInTheBackupBecomesAGap) {

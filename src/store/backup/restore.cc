@@ -2,6 +2,7 @@
 
 #include "store/backup/backup.h"
 #include "store/backup/files.h"
+#include "store/disk/ledger.h"
 #include "store/lineage/history.h"
 #include "store/upkeep/retention_file.h"
 
@@ -28,6 +29,15 @@ Result<std::vector<std::string>> list_store(FileSystem& fs, const std::string& f
   return paths;
 }
 
+// A store would take a damaged one for none, and say so only in its log.
+Status check_copy(const std::string& path, const std::shared_ptr<File>& copy) {
+  if (path.ends_with(".span")) return check_span_file(copy);
+  if (!path.ends_with("/ledger")) return ok();
+  WEIR_ASSIGN(const uint64_t size, copy->size());
+  WEIR_ASSIGN(const std::string bytes, copy->read(0, size));
+  return decode_ledger(bytes).status();
+}
+
 Status restore_file(FileSystem& fs, const std::string& from, const std::string& to,
                     BackupReport& report) {
   WEIR_TRY(fs.make_folder(folder_of(to)));
@@ -35,7 +45,7 @@ Status restore_file(FileSystem& fs, const std::string& from, const std::string& 
   WEIR_ASSIGN(const auto source, fs.open(from, OpenMode::read));
   WEIR_ASSIGN(const auto target, fs.open(temporary, OpenMode::stream));
   WEIR_TRY(copy_bytes(*source, *target));
-  const Status checked = to.ends_with(".span") ? check_span_file(target) : ok();
+  const Status checked = check_copy(to, target);
   if (absl::IsDataLoss(checked)) {
     report.damaged.push_back(from);
     return fs.remove(temporary);
@@ -81,6 +91,10 @@ Result<BackupReport> restore_backup(FileSystem& fs, const std::string& backup,
   WEIR_TRY(retention_file::note_restored(fs, folder));
   BackupReport report;
   for (const std::string& path : paths) {
+    if (path == retention_file::kName && absl::IsDataLoss(retention_file::check(fs, backup))) {
+      report.damaged.push_back(fmt::format("{}/{}", backup, path));
+      continue;
+    }
     WEIR_TRY(restore_file(fs, fmt::format("{}/{}", backup, path),
                           fmt::format("{}/{}", folder, path), report));
   }

@@ -17,7 +17,15 @@ class Verifier {
       : fs_(fs), backup_(std::move(backup)), scratch_(std::move(scratch)) {}
 
   Result<BackupCheck> run() {
-    WEIR_TRY(fs_.list(backup_).status());
+    WEIR_ASSIGN(const std::vector<std::string> names, fs_.list(backup_));
+    // A restore copies whatever else the office has put here.
+    for (const std::string& name : names) {
+      const bool is_checked_below = name.starts_with("era-") || name == kExtentFileName ||
+                                    name == kBreaksFileName || name == retention_file::kName;
+      if (is_checked_below || name.ends_with(kTemporarySuffix)) continue;
+      const std::string path = fmt::format("{}/{}", backup_, name);
+      sound(read_file(fs_, path), path);
+    }
     const auto [extent, held] =
         sound(read_extent(fs_, backup_)).value_or(std::nullopt).value_or(Extent{});
     const std::vector<LineageBreak> breaks =
