@@ -1,9 +1,7 @@
 """Backing up, verifying and restoring when nodes or files have failed or moved."""
 
-import contextlib
 import shutil
 
-import pytest
 from test_store import span_files
 
 from harness import free_hosts, site_nodes, small_volume, wait_until, weir
@@ -146,11 +144,7 @@ def test_a_plant_that_is_restored_on_new_machines_revives_no_token(cluster, tmp_
 def test_a_backup_that_runs_out_of_room_says_what_it_has_set_aside(start_cluster, tmp_path):
     cluster = start_cluster(settings={**SMALL_BUDGET, "office.retention": "pmu *=3s"})
     plant = cluster.substations[0]
-    with contextlib.ExitStack() as stack:
-        try:
-            volume = stack.enter_context(small_volume(tmp_path / "volume", 8 << 20))
-        except PermissionError as error:
-            pytest.skip(f"no volume to fill: {error}")
+    with small_volume(tmp_path / "volume", 8 << 20) as volume:
         backup, ballast = volume / "backup", volume / "ballast"
         command = ("backup", backup, *cluster.office[0].target)
         plant.write("pmu v=1 1")

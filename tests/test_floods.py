@@ -5,8 +5,6 @@ import datetime
 import shutil
 import time
 
-import pytest
-
 from harness import Probe, small_volume, wait_until
 
 # The link has room for the usual load's repeats, but not for those of ten times as much.
@@ -53,10 +51,7 @@ def test_a_week_of_back_fill_arrives_beside_live_data(start_cluster, start_load)
 def disks_that_fill(nodes, folder):
     """Moves each node to an empty volume. Gives a function that fills them, and one that frees."""
     with contextlib.ExitStack() as stack:
-        try:
-            volumes = [stack.enter_context(small_volume(folder / n.name, 48 << 20)) for n in nodes]
-        except PermissionError as error:
-            pytest.skip(f"no volume to fill: {error}")
+        volumes = [stack.enter_context(small_volume(folder / n.name, 48 << 20)) for n in nodes]
         for node, volume in zip(nodes, volumes):
             node.back_up(volume / "data")
             node.command += ["--set", f"node.data={volume}/data"]

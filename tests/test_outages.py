@@ -5,8 +5,6 @@ import contextlib
 import shutil
 import time
 
-import pytest
-
 from harness import Probe, small_volume, wait_until
 
 BUDGET = {"budget.outage": "60s", "budget.catch_up": "5s"}
@@ -89,10 +87,7 @@ def test_a_full_landing_folder_empties_and_the_rest_comes_again(start_cluster, s
     cluster = start_cluster(settings=BUDGET)
     plant, node = cluster.substations[0], cluster.office[2]
     with contextlib.ExitStack() as stack:
-        try:
-            landing = stack.enter_context(small_volume(cluster.folder / "landing", 1 << 20))
-        except PermissionError as error:
-            pytest.skip(f"no volume to fill: {error}")
+        landing = stack.enter_context(small_volume(cluster.folder / "landing", 1 << 20))
         plant.relay.restart("--set", f"relay.deliver={landing}")
         node.restart("--set", f"office.landing={landing}")
         load = start_load(plant, rate=3000)

@@ -19,10 +19,7 @@ COUNT = "SELECT count(*) FROM samples"
 
 
 def give_volume(stack, node, folder):
-    try:
-        volume = stack.enter_context(small_volume(folder / node.name, 64 << 20))
-    except PermissionError as error:
-        pytest.skip(f"no volume to fill: {error}")
+    volume = stack.enter_context(small_volume(folder / node.name, 64 << 20))
     stack.callback(node.kill)
     node.command += ["--set", f"node.data={volume}/data"]
     node.data = volume / "data"

@@ -4,8 +4,6 @@ import contextlib
 import datetime
 import time
 
-import pytest
-
 from harness import small_volume, wait_until
 from harness.lone_plant import LonePlant
 
@@ -42,10 +40,7 @@ def test_a_back_fill_leaves_room_for_live_data(tmp_path, start_load):
     with contextlib.ExitStack() as stack:
         plant = stack.enter_context(LonePlant(tmp_path))
         for node in plant.nodes:
-            try:
-                volume = stack.enter_context(small_volume(tmp_path / node.name, 64 << 20))
-            except PermissionError as error:
-                pytest.skip(f"no volume to fill: {error}")
+            volume = stack.enter_context(small_volume(tmp_path / node.name, 64 << 20))
             node.command += ["--set", f"node.data={volume}/data"]
         plant.start()
         start = datetime.datetime.now(datetime.timezone.utc) - datetime.timedelta(days=8)
