@@ -13,7 +13,8 @@ rows that were hidden for over 26 hours. An independent test of the operator's t
 
 **Rejected.** A hash of the mark's setting would name the series exactly, but not at a site that never had that setting.
 
-**Left.** A mark of 0.2.0 has only a hash. It is checked against all former rules if this copy has no thinned file, and otherwise only against what is erased.
+**Left.** A mark of 0.2.0 has only a hash. If a single length was at work, trying the end of each file finds how far it had come. With several, the hash runs over all their ends, and the former lengths are not known, so there are too many to try.
+Such a mark is checked against all former rules if this copy has no thinned file, and otherwise only against what is erased.
 
 **Cost.** An office's mark is refused at a plant for the times that the office's rules had reached, whatever the series.
 

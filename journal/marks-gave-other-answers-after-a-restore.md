@@ -8,9 +8,12 @@ with no refusal. So did a plant's mark at the office after a lineage break.
 **Fix.** A mark carries a hash of the boundary and of the breaks before it, which the scanning replica checks. A source with no matching series is
 checked too, since the mark's history may have had some.
 
-**Cost.** Marks are 20 characters longer for each source. Marks of earlier releases have no hash, and still cannot be checked.
+**Cost.** Marks are 20 characters longer for each source. 
 
-Such a mark's `complete_through` might tell: a restored plant's epoch begins after it. That check is not built. It would miss a plant that was resumed with its memory,
-and refuse sound marks of plants whose clocks differ.
+Marks of earlier releases have no hash, but they have a time by the plant's clock. A restored plant holds an election before it uses a position again. So such a mark is refused if the leader that wrote its position was elected
+more than a second after its time. Comparing with the write's own time would refuse many sound marks of plants whose clocks differ. This refuses only one that was taken within that difference of an election.
 
-**Test.** `test_a_mark_of_another_history_is_refused` in `tests/test_forks.py`.
+**Beyond a fix.** A plant that is resumed with its memory holds no election, and its clock may resume too. A mark that was taken at one site and is used at the other, after a break, names a position that both have.
+In each case the mark's text is the same as that of a sound mark of the history that is there now, so refusing it would refuse every old mark.
+
+**Test.** `test_a_mark_of_another_history_is_refused` and `test_a_mark_of_release_0_2_0_is_refused_by_a_restored_plant` in `tests/test_forks.py`.

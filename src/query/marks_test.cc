@@ -2,6 +2,7 @@
 #include "query/meter_history.h"
 #include "query/scans.h"
 #include "query/test_pages.h"
+#include "store/read/erasure_stamp.h"
 #include "store/test_node.h"
 #include "store/upkeep/retention_control.h"
 
@@ -134,6 +135,24 @@ TEST_F(MarksTest, ARuleThatMatchedNothingRefusesNothingOnceItIsGone) {
   marked = 12345;
   of_earlier_release = true;
   EXPECT_TRUE(passes({{0, 1, 2, 3, 4}}));
+}
+
+// A backup has the rows that were missing at the mark, and the length is now a longer one.
+TEST_F(MarksTest, OneOfTheLastReleaseTellsHowFarItsOnlyLengthHadErased) {
+  chain.clock_error_ns = 5 * kDayNs;
+  const Selection late{{0}, chain.now_ns() + 5 * kDayNs, chain.now_ns() + 5 * kDayNs};
+  chain.add({.writes = {{"a", late.from_ns}}, .closes_seal = true});
+  marked = storage::hash_erased_end(0, chain.last().position, 0);
+  of_earlier_release = true;
+  chain.clock_error_ns = 0;
+  chain.add_seals(2);
+  node.options.compact = false;
+  keep({});
+  node.offer(chain.live);
+  keep({20s});
+  ASSERT_TRUE(node.table().contains({"a", late.from_ns}));
+  EXPECT_FALSE(passes(late));
+  EXPECT_TRUE(passes({{0, 1}, kLaterNs + 1}));
 }
 
 TEST_F(MarksTest, ARuleThatIsPutBackIsNoticed) {

@@ -34,6 +34,8 @@ struct ScanRequest {
   std::optional<std::string> names;
   // With the `as_of` of a mark that has it: the PinReply's `history` when that was taken.
   std::optional<uint64_t> history;
+  // With the `as_of` of a mark that lacks it: the time through which the source was then complete.
+  std::optional<int64_t> marked_ns;
 };
 
 // The series whose db, key, field, measurement and tags are each in their list, where there is one.

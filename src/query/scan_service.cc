@@ -6,6 +6,7 @@
 
 #include "base/await.h"
 #include "base/hash.h"
+#include "base/wall.h"
 #include "base/wire.h"
 #include "query/delivery.h"
 #include "query/name_transfer.h"
@@ -51,6 +52,18 @@ uint64_t history_of(const Snapshot& snapshot) {
   return sum / 2;  // positive as a BIGINT
 }
 
+// Marks of release 0.2.0 or earlier do not name their history. But a plant that is restored holds
+// an election before it uses a position again, and no mark covers a leader of later than its time.
+Status check_age_of_mark(const Snapshot& snapshot, int64_t marked_ns) {
+  constexpr Duration kSlack = 1s;  // the office took up to a file interval off that time
+  const std::optional<int64_t> elected_ns = snapshot.elected_ns();
+  if (!elected_ns || *elected_ns <= add_saturating(marked_ns, kSlack.count())) return ok();
+  return refused(
+      "the mark is of {}, but what this site has at position {} was written after {}. So the plant "
+      "has been restored since, unless its clocks were wrong",
+      format_wall(marked_ns), snapshot.position(), format_wall(*elected_ns));
+}
+
 Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request) {
   if (request.as_of) {
     WEIR_ASSIGN(snapshot, snapshot->as_of(*request.as_of));
@@ -62,6 +75,7 @@ Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request) {
         "what it marked",
         snapshot->position());
   }
+  if (request.marked_ns) WEIR_TRY(check_age_of_mark(*snapshot, *request.marked_ns));
   std::optional<MarkedErasure> marked;
   if (request.erasure) marked = {*request.erasure, !request.history};
   WEIR_ASSIGN(snapshot, snapshot->for_query(marked));

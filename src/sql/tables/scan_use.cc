@@ -77,6 +77,7 @@ Result<ScanRequest> plan_source(ClientContext& context, const ScanUse& use, cons
                       .registered = delivered.registered,
                       .erasure = delivered.erasure,
                       .history = delivered.history};
+  if (use.mark && !delivered.history) request.marked_ns = delivered.complete_through_ns;
   WEIR_TRY(fit_to_delivery(delivered, request.kind, request.selection));
   return request;
 }

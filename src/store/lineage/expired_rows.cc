@@ -243,7 +243,7 @@ void ExpiredRows::add_erased(SnapshotParts& parts, size_t era, const Mark& throu
   const SeriesId series_end = parts.has_plant_ids ? through.series : parts.series_count;
   parts.erased.push_back({history_.ingesters()[era]->era().plausible_through_ns(through.boundary),
                           series_end, std::move(expired)});
-  parts.erasure = checksum(wire::encode(std::pair(era, through.position())), parts.erasure) / 4 + 1;
+  parts.erasure = hash_erased_end(era, through.position(), parts.erasure);
 }
 
 void ExpiredRows::add_floor(SnapshotParts& parts) const {

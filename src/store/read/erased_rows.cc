@@ -35,10 +35,17 @@ Range shown_range(const SnapshotParts& parts, const Piece& piece) {
   return {era.shown(piece.stored.range().after), era.shown(piece.stored.range().last)};
 }
 
-// A mark of 0.2.0 says only that something was missing. If this copy has erased by the same means,
-// the guard of what it has erased reaches far past what was only hidden.
+// A mark of 0.2.0 has only a hash of what was missing. That of a single length is found again by
+// trying each file. Otherwise, if this copy has erased by the same means, the guard of what it has
+// erased reaches far past what was only hidden.
 ErasureStamp stamp_of_earlier_release(const SnapshotParts& parts, uint64_t marked) {
-  if (marked == 0 || parts.thinned_through > Position{}) return {};
+  if (marked == 0) return {};
+  for (const Piece& piece : parts.pieces) {
+    if (hash_erased_end(piece.era, piece.stored.range().last, 0) != marked) continue;
+    const Position end = shown_range(parts, piece).last;
+    return parts.has_had_rules ? ErasureStamp{.by_rules = end} : ErasureStamp{.of_all = end};
+  }
+  if (parts.thinned_through > Position{}) return {};
   if (parts.has_had_rules) return {.by_rules = parts.last.position};
   return {.of_all = parts.erased.empty() ? parts.last.position : Position{}};
 }

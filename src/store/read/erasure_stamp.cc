@@ -1,5 +1,8 @@
 #include "store/read/erasure_stamp.h"
 
+#include "base/hash.h"
+#include "base/wire.h"
+
 namespace weir::storage {
 namespace {
 
@@ -34,6 +37,10 @@ uint64_t ErasureStamp::pack() const {
 ErasureStamp ErasureStamp::unpack(uint64_t number) {
   return {unpack_position(number >> (kHashBits + kPositionBits)),
           unpack_position(number >> kHashBits), number & mask(kHashBits)};
+}
+
+uint64_t hash_erased_end(size_t era, Position through, uint64_t hash) {
+  return checksum(wire::encode(std::pair(era, through)), hash) / 4 + 1;
 }
 
 }  // namespace weir::storage

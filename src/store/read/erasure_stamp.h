@@ -22,4 +22,7 @@ struct ErasureStamp {
   static ErasureStamp unpack(uint64_t number);
 };
 
+// Adds the end of what one length has erased to `hash`, as release 0.2.0 did for its marks.
+uint64_t hash_erased_end(size_t era, Position through, uint64_t hash);
+
 }  // namespace weir::storage
