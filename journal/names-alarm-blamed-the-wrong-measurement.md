@@ -4,8 +4,8 @@
 
 **Cause.** The alarm went by the catalog, and named the largest measurement of a census that had yet to count the flood. The webhook hears only an alarm's first text.
 
-**Fix.** The alarm goes by the census too. A second independent test then saw it end for 8 s after a blackout, so a node now counts all its names before it starts.
+**Fix.** The census finishes its count before the alarm is made. At first the alarm waited for the census, and a second independent test saw it end for 8 s after a blackout.
 
-**Cost.** It comes up to half a second later for each 20,000 new names.
+**Cost.** The loop may count for 50 ms for each million new names.
 
 **Test.** `Substation.TheAlarmOfManyNamesBlamesTheFloodFromItsFirstMoment`, `Substation.TheAlarmOfManyNamesOutlastsARestart`.

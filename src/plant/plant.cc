@@ -41,9 +41,6 @@ Plant::Plant(std::unique_ptr<SiteClock> clock, Environment environment, PlantOpt
 void Plant::start(RegisterListener listener) {
   register_listener_ = std::move(listener);
   clock_->start();
-  // Or its alarm would seem to end.
-  while (!names_.count_some()) {
-  }
   replica_->start({.role_changed = [this](LogRole role) { role_changed(role); },
                    .write_came = [this] { write_came(); },
                    .write_saved = [this](uint64_t bytes) { disk_room_.note_saved(bytes); },

@@ -163,7 +163,7 @@ class Plant final : private SenderHost {
   bool is_auditing_ = false;
   Sender sender_;
   const Catalog& catalog_;
-  NameCensus names_;
+  mutable NameCensus names_;  // an alarm may finish its count
   DiskRoom disk_room_;
   HeldUpClock held_up_;
   WriteRhythm rhythm_;

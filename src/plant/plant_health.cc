@@ -46,9 +46,11 @@ std::vector<Alarm> Plant::own_alarms() const {
                       "Look for a collector that puts a changing value in a tag, or raise "
                       "plant.series_max."});
   }
-  // By the census, which is a moment behind the catalog, or it might name the wrong measurement.
-  if (const NameCensus::Largest largest = names_.largest();
-      largest.of_bytes >= options_.name_bytes_max / 5 * 3) {
+  if (catalog_.name_bytes() >= options_.name_bytes_max / 5 * 3) {
+    // Or it might name the wrong measurement.
+    while (!names_.count_some()) {
+    }
+    const NameCensus::Largest largest = names_.largest();
     alarms.push_back(
         {"names_limit",
          fmt::format(
