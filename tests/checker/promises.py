@@ -269,12 +269,12 @@ def check_status(record: Record) -> Iterator[Violation]:
 
 
 def check_drops(record: Record) -> Iterator[Violation]:
-    """However busy the office is, only a lack of room may make it drop what it still needs."""
+    """However busy the office is, only a full or bad disk may make it drop what it still needs."""
     squeezes = [
         fault["start"]
         for fault in record.of["fault"]
         if fault["where"] == "office"
-        and any(what.startswith(("fill", "cramp")) for what in fault["what"])
+        and any(what.startswith(("fill", "cramp", "bad_disk")) for what in fault["what"])
     ]
     signs = [(s, "packets") for s in record.of["status"] if "packets_dropped" in s["alarms"]]
     for poll in record.of["intake"]:
