@@ -258,6 +258,21 @@ LOADED = {
         ["--measurement", "m"],
         series("a", 1.0, 2.0),
     ),
+    **{
+        f"files: the titles {one} and {other}": (
+            {"a.csv": f"{one}\n" + table("Time,a", "1"), "b.csv": f"{other}\nTime,a\n{T1},2\n"},
+            ["--measurement", "m"],
+            series("a", 1.0, 2.0),
+        )
+        for one, other in [
+            ("Energy Jul-2024", "Energy Aug-2024"),
+            ("Report 2024_07", "Report 2024_08"),
+            ("Report 2023", "Report 2024"),
+            ("Period:2024-07-01..2024-07-31", "Period:2024-08-01..2024-08-31"),
+            ("From 1 July to 31 July", "From 2 August to 30 August"),
+            ("Month: 7 Data points 744", "Month: 8 Data points 720"),
+        ]
+    },
     "influx 1: numbers as it spells them": (
         f"name,tags,time,a\nm,,{ns(T0)},1.5e+06\nm,,{ns(T1)},0.30000000000000004\n"
         f"m,,{ns(T2)},-120000000000000000000000\n",
@@ -632,6 +647,11 @@ REFUSED = {
             ("Meter name: 7", "Meter name: 8"),
             ("OBIS 1.8.0", "OBIS 2.8.0"),
             ("Energy A+", "Energy A-"),
+            ("Pump 1 readings", "Pump 2 readings"),
+            ("Tank 1 March 2024", "Tank 2 March 2024"),
+            ("FT_2023", "FT_2024"),
+            ("OBIS 1.8.10", "OBIS 2.8.10"),
+            ("S/N 21030511", "S/N 21030512"),
         ]
     },
     **{
@@ -645,6 +665,11 @@ REFUSED = {
             ("11/3/2024 10:00", "13/03/2024 10:00"),
         ]
     },
+    "date order: a day that fits two spellings proves neither": (
+        "Time,a\n01/10/2024 10:00,1\n30/10/2024 10:00,2\n11/1/2024 10:00,3\n",
+        UTC,
+        ["could have the day or the month first"],
+    ),
     "counts: thirteen digits that read as dates": (
         "Time,a\n1152024101500,1\n1162024000000,2\n",
         UTC,

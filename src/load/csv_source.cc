@@ -67,7 +67,7 @@ class CsvSource {
       preview.repeated = count.repeated;
     }
     preview.labels = sensor_columns.labels();
-    preview.headings = headings_of(layout_);
+    preview.headings = headings_of(layout_, preview);
     preview.series = values.series_hashes();
     describe(walk, values, preview);
     return preview;

@@ -111,6 +111,10 @@ bool scan_date(Scanner& in, DateText& date) {
     digits[i] = part->digits;
     if (i < 2 && part->value < 10) date.style.is_padded.at(i) = part->digits == 2;
   }
+  // No format pads the first part and not the second.
+  auto& [pads_first, pads_second] = date.style.is_padded;
+  if (pads_first == true) pads_second = pads_second.value_or(true);
+  if (pads_second == false) pads_first = pads_first.value_or(false);
   if (digits[1] > 2 || (digits[0] == 0 && digits[1] == 0)) return false;
   if (digits[0] == 4) {
     date.order = DateOrder::ymd;

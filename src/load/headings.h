@@ -7,6 +7,7 @@
 
 namespace weir::load {
 
-Preview::Headings headings_of(const TableLayout& layout);
+// `preview` gives the times of the rows.
+Preview::Headings headings_of(const TableLayout& layout, const Preview& preview);
 
 }  // namespace weir::load

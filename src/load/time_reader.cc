@@ -232,8 +232,12 @@ void TimeReader::finish(Doubts& doubts) const {
     return;
   }
   for (const auto& [style, spelling] : spellings_) {
-    const auto proves = [&style = style](const auto& other) {
-      return other.second.is_proven && other.first.agrees_with(style);
+    // 30/10/2024 says nothing of 11/1/2024 if it may have been written as 01/10/2024 was.
+    const auto proves = [this, &style = style](const auto& proof) {
+      return proof.second.is_proven && proof.first.agrees_with(style) &&
+             (proof.first == style || std::ranges::none_of(spellings_, [&](const auto& other) {
+                return proof.first.agrees_with(other.first) && !style.agrees_with(other.first);
+              }));
     };
     if (spelling.unsure_date.empty() || std::ranges::any_of(spellings_, proves)) continue;
     doubts.raise(
