@@ -228,7 +228,7 @@ const char* LineReader::read_string(Line::Field& field) {
   const char* text = at_ + 1;
   const char* quote = pass_bare_quotes(find_quote(text, end_), line_end_);
   if (quote == end_ || (quote + 1 != end_ && !ends_value(quote[1])) ||
-      (quote > line_end_ && !closes_from_afar(quote, end_))) {
+      (quote > line_end_ && !trusts_quotes_ && !closes_from_afar(quote, end_) && !is_sound())) {
     at_ = line_end_;
     return "unbalanced quotes";
   }
@@ -243,6 +243,17 @@ const char* LineReader::read_string(Line::Field& field) {
     return "string longer than 64 KiB";
   }
   return is_utf8(field.text) ? nullptr : "string is not UTF-8";
+}
+
+// Whether the whole body reads with no fault if each string ends at its next quote.
+bool LineReader::is_sound() {
+  if (!is_sound_) {
+    LineReader trusting(body_, unit_ns_, default_time_ns_);
+    trusting.trusts_quotes_ = true;
+    is_sound_ = true;
+    for (Line line; *is_sound_ && trusting.next(line);) is_sound_ = line.fault == nullptr;
+  }
+  return *is_sound_;
 }
 
 const char* LineReader::read_time(int64_t& time_ns) {

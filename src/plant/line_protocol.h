@@ -1,6 +1,7 @@
 // InfluxDB's line protocol, versions 1 and 2 (docs/writing.md).
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -55,6 +56,7 @@ class LineReader {
   const char* read_key(Line& line);
   const char* read_field(Line::Field& field);
   const char* read_string(Line::Field& field);
+  bool is_sound();
   const char* read_time(int64_t& time_ns);
   void skip_remaining_strings();
 
@@ -68,6 +70,8 @@ class LineReader {
   // The lines of one scan share their time.
   std::string_view last_time_text_;
   int64_t last_time_ns_ = 0;
+  bool trusts_quotes_ = false;
+  std::optional<bool> is_sound_;
 };
 
 // Checks a measurement with its tags, and sorts the tags by name.

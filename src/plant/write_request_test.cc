@@ -112,6 +112,38 @@ TEST_F(Write, TheLinesOfATextStayTextWhateverFollowsIt) {
   }
 }
 
+// Names have bare quotes, and texts have all that a line is made of.
+TEST(LineReader, ReadsEachLineOfABodyThatIsSoundAsItStands) {
+  std::mt19937 chance(7);
+  const auto some = [&](const std::vector<std::string>& parts, size_t min, size_t max) {
+    std::string text;
+    for (size_t left = min + chance() % (max - min + 1); left > 0; --left) {
+      text += parts[chance() % parts.size()];
+    }
+    return text;
+  };
+  const std::vector<std::string> in_tags = {"a", "\"", "\\=", "\\ ", "\\,", "1", "12\""};
+  const std::vector<std::string> in_texts = {"\n", "\n", "=", "=",    ",",   " ",  "\\\"",
+                                             "a",  "1",  "#", "\r\n", "x=1", " 12"};
+  for (int bodies = 0; bodies < 2000; ++bodies) {
+    std::string body;
+    for (int time = 0; time < 20; ++time) {
+      body += some({"m", "m", "m\""}, 1, 1) + some({",t=" + some(in_tags, 1, 3)}, 0, 1);
+      for (size_t field = 0, fields = 1 + chance() % 3; field < fields; ++field) {
+        body += fmt::format("{}{}{}={}", field == 0 ? ' ' : ',', field, some({"\""}, 0, 1),
+                            chance() % 5 < 3 ? '"' + some(in_texts, 0, 5) + '"' : "1.5");
+      }
+      body += fmt::format(" {}\n", time);
+    }
+    LineReader reader(body, 1, 0);
+    int64_t time = 0;
+    for (Line line; reader.next(line); ++time) {
+      ASSERT_TRUE(line.fault == nullptr && line.time_ns == time) << body;
+    }
+    ASSERT_EQ(time, 20) << body;
+  }
+}
+
 TEST_F(Write, KeepsAllFiveTypesExactly) {
   EXPECT_THAT(write(R"(m a=-0,b=-9223372036854775808i,c=18446744073709551615u,d=True,e="x" -5)"),
               ElementsAre("|m|a -5 float -0", "|m|b -5 integer -9223372036854775808",
