@@ -20,3 +20,6 @@ A row of the first run that was logged just after the turn was still stored an h
 now needs offsets on those rows.
 
 **Test.** `tests/test_load_cases.py`, the cases named `repeated hour`.
+
+A later independent test found rows an hour off in files that were sorted by hour and then by sensor, with gaps. There the whole file's clock went back once in that hour, but between two sensors.
+It now counts only in a file whose clock goes back nowhere else: the case "repeated hour: batches by sensor, one of which has a gap".

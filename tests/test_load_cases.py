@@ -410,6 +410,11 @@ REFUSED = {
         IN_ORDER,
         ["line 3", "oldest first"],
     ),
+    "repeated hour: batches by sensor, one of which has a gap": (
+        autumn("Time,Tag,a", "01:30,x,1", "01:00,y,2", "02:30,x,3", "02:00,y,4", "02:30,y,5"),
+        IN_ORDER,
+        ["line 4", "--repeated-hour first or second"],
+    ),
     "repeated hour: only one run": (
         autumn("Time,a", "02:00,1", "02:30,2", "03:00,3"),
         IN_ORDER,

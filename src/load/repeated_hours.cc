@@ -26,6 +26,7 @@ void RepeatedHours::follow(size_t owner, std::optional<Step>& before, const Step
                            uint64_t line) {
   const bool goes_back = before && now.time_ns < before->time_ns - __int128{kLateNsMax};
   const bool stays = before && before->hour == now.hour;
+  if (goes_back && owner == kWholeFile && !(stays && now.hour)) goes_back_elsewhere_ = true;
   if (goes_back && !stays && before->hour) passages_[{owner, *before->hour}].is_disordered = true;
   if (now.hour) {
     Passage& passage = passages_[{owner, *now.hour}];
@@ -52,7 +53,8 @@ uint64_t RepeatedHours::turn_line(size_t key_index, int64_t hour) const {
     const auto found = passages_.find({owner, hour});
     if (found == passages_.end() || found->second.is_disordered) continue;
     const Passage& passage = found->second;
-    if (passage.back_line > 0 && (owner == key_index || passage.is_credible))
+    if (passage.back_line > 0 &&
+        (owner == key_index || (passage.is_credible && !goes_back_elsewhere_)))
       return passage.back_line;
     // The clock of hourly readings never goes back: it shows one time twice.
     if (owner == key_index && passage.rows == 2) return passage.repeat_line;

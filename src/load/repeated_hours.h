@@ -1,8 +1,8 @@
 // For `--repeated-hour in-order`: finds where a file's rows pass from the first run of an hour that
 // occurred twice to the second.
 //
-// The sign is that the clock goes back. If the whole file shows it once, that holds for all its
-// sensors, also for one that was silent in one run. Otherwise each sensor's rows must show it.
+// The sign is that the clock goes back. If the whole file shows it just once, that holds for all
+// its sensors, also for one that was silent in one run. Otherwise each sensor's rows must show it.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -49,6 +49,7 @@ class RepeatedHours {
   uint64_t turn_line(size_t key_index, int64_t hour) const;
 
   std::optional<Step> last_;
+  bool goes_back_elsewhere_ = false;  // as in a file that is sorted by hour, and then by sensor
   std::vector<std::optional<Step>> last_by_key_;
   absl::btree_map<std::pair<size_t, int64_t>, Passage> passages_;  // by key and hour
 };
