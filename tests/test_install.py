@@ -274,6 +274,7 @@ def test_a_mistake_in_init_writes_nothing(tmp_path, hosts, options, cause):
         ("[plant]", "[budget]\nloss = 1.5\n[plant]", "budget.loss", ""),
         ("[plant]", "[office]\nlanding = 'in'\n[plant]", "office.landing", "also sets up a plant"),
         ("[auth]", "[auth]\nrevoked_file = ''", "auth.revoked_file", "must name a file"),
+        ("[auth]", "[auth]\nrevoked_file = '../../data/plant1/r'", "auth.revoked_file", "outside"),
         ("[link]", "[link]\nknown_hosts = 'absent'", "link.known_hosts", "cannot be read"),
         ("[plant]", "[plant]\nretention = '18m'", "plant.retention", "not months"),
         ('"link.key"', '"gone.key"', "link.key_file", "gone.key"),

@@ -81,7 +81,13 @@ class Checker {
     if (kind.name == "relay") return;
     const std::string key = kind.name == "office" ? "office.access_file" : "auth.revoked_file";
     if (settings_.text_of(key).empty()) return note(key, invalid("must name a file"));
-    check_writable(key, stdfs::absolute(settings_.resolve(settings_.text_of(key))).parent_path());
+    const auto place_of = [&](const std::string& setting) {
+      return stdfs::absolute(settings_.resolve(settings_.text_of(setting))).lexically_normal();
+    };
+    if (!place_of(key).lexically_relative(place_of("node.data")).string().starts_with("..")) {
+      return note(key, invalid("must lie outside node.data, or a restore would undo it"));
+    }
+    check_writable(key, place_of(key).parent_path());
   }
 
   void check_writable(const std::string& key, const std::string& folder) {
