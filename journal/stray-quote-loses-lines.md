@@ -11,10 +11,11 @@ with `dropped=1`, and one line was saved. If the later text began with a newline
 `=`, and that the next quote would close, opens a string of its own.
 
 A second test found that this refused a sound text that ends in `=`, if a later comment or tag had a bare quote. The next quote now counts only if its line is not sound by itself.
+A third test's fuzzer still lost lines in 8 of 250 valid bodies. So before a quote is doubted, the whole body is read once as it stands, and if that gives no fault, it counts.
 
 Going back to the first physical line whenever the joined line fails was not chosen. A line with a real text of several lines and a `NaN`
 would then have had that text read as samples. The check looks at one physical line, so a body is still read in linear time.
 
 Two stray quotes that make one valid line are still one line, as they are in InfluxDB.
 
-**Tests.** `AStrayQuoteCostsOnlyItsOwnLineWhateverQuoteComesNext` and `TheLinesOfATextStayTextWhateverFollowsIt` in `write_request_test.cc`.
+**Tests.** `AStrayQuoteCostsOnlyItsOwnLineWhateverQuoteComesNext` and `TheLinesOfATextStayTextWhateverFollowsIt` in `write_request_test.cc`, and `LineReader.ReadsEachLineOfABodyThatIsSoundAsItStands`.

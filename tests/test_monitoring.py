@@ -7,7 +7,10 @@ import queue
 import re
 import subprocess
 import threading
+import time
 import urllib.parse
+
+import pytest
 
 from harness import ROOT, Connection, free_hosts, wait_until
 from harness.lone_plant import LonePlant
@@ -162,7 +165,8 @@ def test_the_webhook_hears_no_end_from_a_node_that_reaches_no_replica(start_clus
         assert [notice["text"] for notice in heard if notice["code"] == "silent"] == []
 
 
-def test_the_webhook_hears_no_end_from_replicas_that_have_not_heard_the_plant(start_cluster):
+@pytest.mark.parametrize("code", ["silent", "plant_no_quorum"])
+def test_the_webhook_hears_no_end_from_replicas_that_have_not_heard_the_plant(start_cluster, code):
     with webhook() as (url, notices):
         cluster = start_cluster(settings={"plant.series_max": 20})
         plant, holders = cluster.substations[0], cluster.replicas()
@@ -170,16 +174,19 @@ def test_the_webhook_hears_no_end_from_replicas_that_have_not_heard_the_plant(st
         watcher.restart("--set", f"alarms.webhook={url}")
         plant.write("\n".join(f"m,id={number} v=1" for number in range(18)))
         next_notice(notices, "series_limit")
-        plant.faults(mode="blackhole")
-        next_notice(notices, "silent")
+        if code == "silent":
+            plant.faults(mode="blackhole")
+        for node in plant.followers() if code == "plant_no_quorum" else []:
+            node.kill()
+        next_notice(notices, code)
         for node in holders:
             node.restart()
-            wait_until(lambda: watcher.replica_states() == ["open"] * 3, "three replicas")
+            time.sleep(3)  # for it to open and hear the link, but not yet to raise the alarm
         # An end would have been posted before this alarm.
-        wait_until(lambda: "silent" in [a["code"] for a in cluster.chain()["alarms"]], "silence")
+        wait_until(lambda: code in [a["code"] for a in cluster.chain()["alarms"]], "the alarm")
         holders[0].kill()
         heard = [notices.get(timeout=60)]
         while heard[-1]["code"] != "office_node_down":
             heard.append(notices.get(timeout=60))
         ends = {notice["code"] for notice in heard if notice["state"] == "resolved"}
-        assert ends & {"silent", "series_limit"} == set()
+        assert ends & {code, "series_limit"} == set()

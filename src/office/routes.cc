@@ -149,7 +149,8 @@ bool sees(const Overview& overview, const std::string& subject, const Alarm& ala
   const auto is_hidden_chain = [&](const ChainView& chain) {
     const size_t heard = std::ranges::count_if(
         chain.replicas, [](const ReplicaView& replica) { return replica.state.has_value(); });
-    const bool is_unheard = !chain.report.plant && comes_by_the_link(alarm);
+    const bool may_last = alarm.code == "plant_no_quorum" && !chain.report.plant_has_quorum;
+    const bool is_unheard = may_last || (!chain.report.plant && comes_by_the_link(alarm));
     return chain.source == subject && (heard * 2 < chain.replicas.size() || is_unheard);
   };
   return std::ranges::none_of(overview.nodes, is_hidden_node) &&
