@@ -10,3 +10,8 @@ its start to know its delay. So it placed the moment by the new leader's clock, 
 **Fix.** At an election, each moment that a replica keeps is moved back to before it. The lag is then null until the data after the outage has come.
 
 **Test.** `Outages.NorAHeartbeatThatRanAheadOfTheLog`.
+
+## Short pauses were left out
+
+An independent check of a record saw lag 2 s too low in a catch-up with failovers. Pauses of up to 1 s and 2% of the data's age do not make the lag unknown, and were not counted either. Now they are added in full, so that lag errs high.
+Test: `Outages.AShortOneAfterOldDataIsCountedIn`.

@@ -29,12 +29,23 @@ start of its stored file, so the restored plant seemed to have run beside the ol
 
 The first form of this took the unchecked time when a read ended, and the simulator showed that the store may have moved on by then. It is now taken with the pin.
 
-**Beyond any fix.** A restored plant that held two elections unheard sends the same manifests as a clone that ran for as long last week, and was then off. One needs the old time and the other the parting's.
-The office takes the earlier, so the time goes back until the new history arrives.
+**Third fix.** Independent tests and the simulator found three more faults, and two were left from before.
 
-**Left.** If all replicas die within a second of their link, the time can go back by that second. Saving it before each read would cost every query a sync. A backup of 0.2.0 has no checked time.
+- It could go back by a second if all replicas died with their link. A heartbeat's time now counts only once it is saved. A boundary's counts at once, but no further than the saved file would allow after a restart.
+  A starting replica takes its peers' times at its gate, since only one of them may have saved it. Saving before each read would have cost every query a sync.
+- A fast plant vouched for what was still in a slow diode, because the bound was a file's arrival. It is now the arrival less the transit and the delay that the lag has measured.
+- A replica that was behind took a peer's time once it had reached that peer's position, though the peer stood on a clone's history. The hash at that position is now compared.
+- A restored plant with a slow clock seemed to have begun before the parting. The parting now bounds that.
+- A restored plant that held two elections unheard sends the same manifests as a clone that ran for as long last week, and was then off. One needs the old time and the other the parting's.
+  The new history's first own boundary tells them apart. So after a ruling that lowers the time, reads wait for that boundary.
 
-**Cost.** One small synced file a second for each replica. The directory's third format gains a field.
+**Beyond any fix.** If the restored plant's clock is slow, the time goes back to the parting until that clock is set, or has passed the old time. Its files look just like those of a plant that ran beside the old one, and
+whose diode holds them for as long. Only waiting for the clock would serve both, and it may be years slow.
+
+**Left.** That wait ends if the chain halts or falls silent, and the time then goes back until the boundary arrives. Waiting on would keep both promises, but a plant that died just after the ruling would leave all its chain's
+history unreadable for good, and with it every query over all sources. `CompleteThrough.KnownBugGoesBackIfThatHistoryDoesNotCome` is expected to fail. A backup of 0.2.0 has no checked time.
+
+**Cost.** One small synced file a second for each replica. The directory's third format gains a field. An idle chain's time is up to a second older. After a ruling that lowers the time, queries can get 503 for as long as a catch-up takes.
 
 **Tests.** `clocks_test.cc`, `test_complete_through_does_not_go_back_at_a_ruling_for_a_restored_plant` and `test_a_restored_office_vouches_for_no_instant_of_an_outage`.
 `FollowsAClockThatStepsBack` asserted the bug, and is now `StandsStillWhileThePlantsClockIsBehindIt`.

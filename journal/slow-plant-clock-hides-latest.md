@@ -19,7 +19,17 @@ right looks like one that is set forward, and log time omits outages, so samples
 That left a sample hidden for good if most of a plant's clocks were over 26 hours slow when it was saved. Two witnesses settle it (`store/read/write_times.h`): the write counts as
 later only if an earlier span says so, which no outage does, and the present agrees, which a clock that was once fast does not.
 
-**Left.** A plant whose clocks were that slow from its very first write has no earlier witness. Setting them right looks just like an outage. That matters only to a series that also has older, sound samples.
+**Beyond any fix.** A plant whose clocks were that slow from its very first write has no earlier witness. Take two runs, in each of which a series has a sample stamped a day before its write, and one stamped two days after it.
+In one, the plant's clocks are two days slow and are then set right, so the second sample is the newest. In the other they are right, the device's clock has leapt, and the plant's machines are then suspended for two days, so the first is.
+Log time omits a suspend, so the two plants store the same bytes and show the same clocks. Waiting tells nothing more. It matters only to a series that also has older, sound samples, and ends with its next sample.
+
+## With only two clocks
+
+**Found by** an independent check of a record. With one node down and the others restarted since, a fast clock put the plant's own `complete_through` ten minutes ahead on both.
+
+**Cause.** Of two clocks the later counts, since the office can check it. A plant's own queries have no such check.
+
+**Fix.** They go by the earlier of two, and stand still if that steps back. `latest` still cuts by the later. Test: `ThreeClocks.OfOnlyTwoNeitherVouchesForTheFutureNorTurnsTheTimeBack`.
 
 **Cost.** Eight small messages a second from each node.
 

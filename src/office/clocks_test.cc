@@ -108,9 +108,10 @@ TEST(CompleteThrough, OfAnIdlePlantOutlastsARestartOfEveryReplica) {
   EXPECT_EQ(through_ns(world.read()), before_ns);
 }
 
-// A clone that ran for those 2 s long ago, and was then off, would send the same manifests.
-TEST(CompleteThrough, KnownBugGoesBackIfARestoredPlantHadTwoElectionsUnheard) {
-  World world({.nodes = 3});
+// Stops the plant, and restores it with two elections that the office does not hear. A clone that
+// ran for those 2 s long ago, and was then off, would send the same manifests. Gives the time
+// before.
+int64_t restore_with_two_elections(World& world) {
   world.run_for(5s);
   const std::vector<SpanPtr> backup = world.plant().history();
   world.run_for(20s);
@@ -124,27 +125,109 @@ TEST(CompleteThrough, KnownBugGoesBackIfARestoredPlantHadTwoElectionsUnheard) {
   world.start_plant("s01", std::vector(world.plant().history()));
   world.run_for(3s);
   world.link().loss = 1;
-  ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
-  world.run_for(3s);
+  EXPECT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  return before_ns;
+}
+
+TEST(CompleteThrough, ReadsWaitUntilTheNewHistoryShowsThatItNeedNotGoBack) {
+  World world({.nodes = 3});
+  const int64_t before_ns = restore_with_two_elections(world);
+  world.run_for(1s);
+  world.link().loss = 0;
+  Result<PinnedSource> pinned = unavailable("no read yet");
+  ASSERT_TRUE(world.eventually([&] { return (pinned = world.read()).ok(); }));
+  EXPECT_GE(through_ns(pinned), before_ns);
+}
+
+TEST(CompleteThrough, KnownBugGoesBackIfThatHistoryDoesNotCome) {
+  World world({.nodes = 3});
+  const int64_t before_ns = restore_with_two_elections(world);
+  world.run_for(1min);
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(through_ns(world.read()), before_ns), "before_ns");
 }
 
-TEST(CompleteThrough, KnownBugGoesBackIfAllReplicasDieWithTheirLink) {
+TEST(CompleteThrough, ARestoredPlantsSlowClockTakesItNoFurtherBackThanTheParting) {
+  World world({.nodes = 3});
+  world.run_for(5s);
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(5s);
+  world.plant().stop();
+  world.start_plant("s01", backup).machine().wall_origin_ns -= Duration(1h).count();
+  world.run_for(4s);
+  world.link().loss = 1;
+  ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  world.run_for(1min);
+  EXPECT_GE(through_ns(world.read()), backup.back()->header().last.wall_ns);
+}
+
+TEST(CompleteThrough, DoesNotGoBackIfAllReplicasDieWithTheirLink) {
+  for (const Duration fast : {0s, 3600s}) {
+    World world({.nodes = 3});
+    world.plant().machine().wall_origin_ns += fast.count();
+    world.run_for(3s);
+    for (size_t round = 0; round < 9; ++round) {
+      world.plant().idle = round % 3 != 0;
+      world.link().loss = 0;
+      world.run_for(4300ms);
+      const int64_t before_ns = through_ns(world.read_on(world.replicas()[round % 3]));
+      EXPECT_GE(before_ns, true_ns(world) - Duration(5s).count());
+      world.link().loss = 1;
+      for (const NodeName& name : world.replicas()) world.restart(name);
+      world.run_for(5s);
+      EXPECT_GE(through_ns(world.read_on(world.replicas()[round / 3])), before_ns) << round;
+    }
+  }
+}
+
+TEST(CompleteThrough, AFastPlantVouchesForNothingThatIsStillInASlowDiode) {
+  World world({.nodes = 3});
+  world.run_for(10s);
+  world.plant().machine().wall_origin_ns += Duration(10min).count();
+  world.run_for(5s);
+  world.link().delay = 20s;
+  world.run_for(45s);
+  EXPECT_LE(through_ns(world.read()), true_ns(world) - Duration(19s).count());
+  EXPECT_GE(through_ns(world.read()), true_ns(world) - Duration(23s).count());
+}
+
+// o1 is behind when it reads, and o3 is ahead of it on a clone's history.
+TEST(CompleteThrough, AReplicaThatHasStrayedLendsNoTimeToAPeerThatCatchesUp) {
   World world({.nodes = 3});
   world.run_for(3s);
-  world.plant().idle = true;
-  bool went_back = false;
-  for (int round = 0; round < 3; ++round) {
-    world.link().loss = 0;
-    world.run_for(10300ms);
-    const int64_t before_ns = through_ns(world.read());
-    world.link().loss = 1;
-    for (const NodeName& name : world.replicas()) world.restart(name);
-    world.run_for(5s);
-    went_back |= through_ns(world.read()) < before_ns;
-    EXPECT_GE(through_ns(world.read()), before_ns - Duration(1500ms).count());
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(went_back), "went_back");
+  world.link().loss = 1;
+  world.run_for(1s);
+  const std::vector<SpanPtr> image = world.plant().history();
+  world.run_for(1s);
+  TestPlant& original = world.plant();
+  original.stop();
+  const int64_t stopped_ns = true_ns(world);
+  TestPlant& clone = world.start_plant("s01", image);
+  clone.idle = true;
+  world.run_for(10s);
+  clone.idle = false;
+  world.run_for(100ms);
+  clone.stop();
+  const auto offer = [&](const NodeName& node, const TestPlant& plant) {
+    for (const SpanPtr& span : plant.history())
+      world.office(node).replica("s01")->store().offer(*span->bytes(), [](const auto&) {});
+  };
+  world.network.isolate("o2");
+  offer("o2", original);
+  offer("o3", clone);
+  world.network.isolate("o3");
+  world.run_for(1s);
+  world.network.faults.cut.clear();
+  world.network.isolate("o2");
+  world.begin_read("o1", "s01", [](const auto&) {});
+  world.run_for(30ms);
+  world.network.isolate("o3");
+  ASSERT_LT(world.office("o1").replica("s01")->store().position(),
+            image.back()->header().last.position);
+  offer("o1", original);
+  world.run_for(1s);
+  world.network.faults.cut.clear();
+  world.run_for(2s);
+  EXPECT_LE(through_ns(world.read_on("o1")), stopped_ns);
 }
 
 TEST(CompleteThrough, WithNoFileHeardItIsThatOfThePinnedHistory) {

@@ -38,6 +38,15 @@ int64_t SiteClock::stamp_ns() const {
   return has_median ? wall_ns() : own_.wall_ns();
 }
 
+int64_t SiteClock::passed_ns() {
+  const std::lock_guard lock(mutex_);
+  const auto median_ns = [this, own_ns = own_.wall_ns()](PeerClocks::OfTwo of_two) {
+    return clocks_.median_ns(own_ns, own_.now(), of_two);
+  };
+  passed_ns_ = std::max(passed_ns_, median_ns(PeerClocks::OfTwo::earlier));
+  return passed_ns_ = std::min(passed_ns_, median_ns(PeerClocks::OfTwo::later));
+}
+
 void SiteClock::tell_peers() {
   const int64_t own_ns = own_.wall_ns();
   for (const NodeName& peer : peers_) transport_.send(peer, kChannel, wire::encode(own_ns));

@@ -22,6 +22,9 @@ class SiteClock final : public Runtime {
   // For lines without a time, which nothing corrects later. It takes both peers to outvote this
   // node.
   int64_t stamp_ns() const;
+  // For the plant's own queries, which no office checks: a time that has surely passed. Of two
+  // clocks the earlier counts, and it stands still if that one steps back.
+  int64_t passed_ns();
 
   Duration now() const override { return own_.now(); }
   uint64_t random() override { return own_.random(); }
@@ -41,6 +44,7 @@ class SiteClock final : public Runtime {
   std::vector<NodeName> peers_;
   mutable std::mutex mutex_;
   PeerClocks clocks_;
+  int64_t passed_ns_ = INT64_MIN;
   bool is_outvoted_ = false;
   Lifetime lifetime_;
 };

@@ -60,6 +60,27 @@ TEST_F(ThreeClocks, OnePeerAloneDoesNotStampAnothersLines) {
   EXPECT_EQ(clocks[0]->stamp_ns(), machines[0]->wall_ns());
 }
 
+TEST_F(ThreeClocks, OfOnlyTwoNeitherVouchesForTheFutureNorTurnsTheTimeBack) {
+  for (const auto& machine : machines) machine->kill();
+  for (const size_t node : {0, 1}) {
+    clocks[node] = std::make_unique<SiteClock>(machines[node]->environment(),
+                                               std::vector<NodeName>{"a", "b", "c"});
+    clocks[node]->start();
+  }
+  scheduler.run_for(1s);
+  std::array<int64_t, 2> before_ns{};
+  for (const Duration step : {0min, 10min, -20min, 10min}) {
+    step_clock(0, step);
+    scheduler.run_for(5s);
+    for (const size_t node : {0, 1}) {
+      const int64_t passed_ns = clocks[node]->passed_ns();
+      EXPECT_LE(passed_ns, machines[1]->wall_ns());
+      EXPECT_GE(passed_ns, std::exchange(before_ns[node], passed_ns));
+    }
+  }
+  EXPECT_EQ(before_ns[0], machines[1]->wall_ns());
+}
+
 TEST_F(ThreeClocks, AllThatAreSetTogetherAreFollowed) {
   for (size_t node = 0; node < 3; ++node) step_clock(node, -1h);
   scheduler.run_for(3s);

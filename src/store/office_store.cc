@@ -75,10 +75,13 @@ std::optional<Position> OfficeStore::first_held_seal() const {
 
 std::optional<Position> OfficeStore::first_held_span() const {
   const Era& era = history().newest().era();
-  const auto next = era.entries().upper_bound(era.applied().position());
-  if (next == era.entries().end()) return std::nullopt;
-  const Position after = next->second.stored.range().after;
-  return after > era.applied().position() ? after : first_held_seal();
+  Position after = era.reach();
+  for (auto next = era.entries().upper_bound(after); next != era.entries().end(); ++next) {
+    const Range range = next->second.stored.range();
+    if (range.after > after || next->second.unnamed.empty()) return range.after;
+    after = range.last;
+  }
+  return std::nullopt;
 }
 
 absl::AnyInvocable<Position()> OfficeStore::held_seal_shared_with(

@@ -41,7 +41,7 @@ class OfficeStore final : public Store {
   // Where the nearest held sealed span begins: the first place to go on from, past a lost range.
   std::optional<Position> first_held_seal() const;
 
-  // The same for a span of either kind, unless the nearest only waits for names.
+  // The same for a span of either kind, after any that are next in line and only wait for names.
   std::optional<Position> first_held_span() const;
 
   // For a lane: gives the last held end of a seal at or before one of `landmarks` that a held span

@@ -26,6 +26,7 @@ struct Probe {
     Boundary applied;
     // If it is open: no read that it took part in has shown more.
     std::optional<Landmark> shown;
+    std::optional<int64_t> complete_through_ns;  // at `position`
   };
 
   ChainRef chain;
@@ -42,6 +43,7 @@ struct Confirm {
     std::optional<std::pair<Position, uint64_t>> stuck_at;
     DirectoryState directory;                    // spares the statement's roll call a question
     std::optional<int64_t> complete_through_ns;  // at `open_at`
+    uint64_t open_hash = 0;                      // the same
   };
 
   ChainRef chain;

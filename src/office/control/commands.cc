@@ -200,14 +200,15 @@ class Planner {
   }
 
   // From the first to the last shown position that any replica holds behind a gap.
-  std::optional<Range> held_in(const SourceRecord& source) const {
+  std::optional<Range> held_in(const SourceRecord& source, const Successor& successor) const {
     std::optional<Range> held;
     for (const NodeName& node : source.placement.replicas) {
       const ReplicaReport* report = roster_.replica_on(node, argument("source"));
       if (report == nullptr || report->holdings.era != source.breaks.size()) continue;
       const uint64_t offset = report->position - report->holdings.applied;
       for (const Range& run : report->holdings.held) {
-        if (run.after <= report->holdings.applied) continue;  // it only waits for the disk
+        // It only waits for the disk, or for names that nothing will bring.
+        if (run.after <= report->holdings.applied && !successor.past_gap) continue;
         const Range shown{run.after + offset, run.last + offset};
         held = {std::min(held.value_or(shown).after, shown.after),
                 std::max(held.value_or(shown).last, shown.last)};
@@ -248,7 +249,8 @@ class Planner {
           "again if the fork comes back",
           name);
     }
-    const std::optional<Range> held = successor->rival ? held_in(*source) : std::nullopt;
+    const std::optional<Range> held =
+        successor->rival ? held_in(*source, *successor) : std::nullopt;
     const Position applied = open.front()->holdings.applied;
     const std::optional<NodeName> piled_on =
         successor->rival ? node_with_old_files(applied) : std::nullopt;

@@ -10,50 +10,75 @@ namespace {
 // Files overtake each other on their way to the replicas by less than this.
 constexpr Duration kDisorderMax = 10s;
 
+// The latest wall time that this file allows for a moment of the plant's.
+int64_t allowed_by(const Instant& file, const Instant& moment) {
+  return add_saturating(file.wall_ns, (moment.monotonic - file.monotonic).count());
+}
+
 }  // namespace
 
 CompleteThrough::CompleteThrough(const std::optional<Anchor>& anchor, Saved saved)
     : rulings_heeded_(saved.rulings), last_file_(saved.last_file) {
-  if (anchor && !last_file_) last_file_ = {anchor->sent.monotonic, anchor->arrived.wall_ns};
+  if (anchor && !last_file_) {
+    const Duration on_its_way = anchor->transit + anchor->delay;
+    last_file_ = {anchor->sent.monotonic,
+                  add_saturating(anchor->arrived.wall_ns, -on_its_way.count())};
+  }
+  saved_files_.fill(last_file_);
   if (saved.through_ns) ahead_ = {saved.position, *saved.through_ns};
 }
 
-// An absent time is less than any other, so an unknown beginning leaves none.
+// An absent time is less than any other, and so leaves none.
+void CompleteThrough::lower_to(std::optional<int64_t> ns) {
+  for (std::optional<int64_t>* one : {&through_ns_, &unsaved_ns_, &saving_ns_})
+    *one = std::min(*one, ns);
+}
+
 void CompleteThrough::follow(std::vector<Ruling> rulings) {
   rulings_ = std::move(rulings);
   // A restore can leave out the last breaks.
   if (rulings_heeded_ > rulings_.size()) ahead_.reset();
   for (; rulings_heeded_ < rulings_.size(); ++rulings_heeded_) {
     const Ruling& ruling = rulings_[rulings_heeded_];
-    through_ns_ =
-        position_ > ruling.ended_at ? std::nullopt : std::min(through_ns_, ruling.began_ns);
+    lowered_from_ns_ = through_ns_;
+    lower_to(position_ > ruling.ended_at ? std::nullopt : ruling.began_ns);
     if (ahead_ && (ahead_->first > ruling.ended_at || !ruling.began_ns)) ahead_.reset();
     if (ahead_ && ruling.began_ns) ahead_->second = std::min(ahead_->second, *ruling.began_ns);
     last_file_ = ruling.heard;
+    saved_files_.fill(last_file_);
   }
   rulings_heeded_ = rulings_.size();
 }
 
 void CompleteThrough::stand_at(Position position) {
-  if (std::exchange(position_, position) > position) through_ns_.reset();
+  if (std::exchange(position_, position) > position) lower_to(std::nullopt);
   if (!ahead_ || position < ahead_->first) return;
   vouch(ahead_->second);
   ahead_.reset();
 }
 
-void CompleteThrough::heard(Instant sent, int64_t arrived_wall_ns) {
-  last_file_ = {sent.monotonic, arrived_wall_ns};
+void CompleteThrough::heard(Instant sent, int64_t arrived_wall_ns, Duration on_its_way) {
+  last_file_ = {sent.monotonic, add_saturating(arrived_wall_ns, -on_its_way.count())};
   // If both sides now say that the time is yet to come, both were fast when it was reached.
   const int64_t now_ns = std::max(sent.wall_ns, arrived_wall_ns);
-  if (through_ns_ > add_saturating(now_ns, kDisorderMax.count())) through_ns_.reset();
+  if (std::max(through_ns_, unsaved_ns_) > add_saturating(now_ns, kDisorderMax.count()))
+    lower_to(std::nullopt);
 }
 
-void CompleteThrough::reach(Instant moment, Duration margin, int64_t wall_now_ns) {
+void CompleteThrough::reach(Instant boundary, int64_t wall_now_ns) {
   if (!last_file_) return;
-  const Duration later = moment.monotonic - last_file_->monotonic;
-  const int64_t wall_ns =
-      std::min({moment.wall_ns, wall_now_ns, add_saturating(last_file_->wall_ns, later.count())});
-  vouch(add_saturating(wall_ns, -margin.count()));
+  reach_heartbeat(boundary, 0s, wall_now_ns);
+  int64_t ns = std::min({boundary.wall_ns, wall_now_ns, allowed_by(*last_file_, boundary)});
+  for (const std::optional<Instant>& file : saved_files_) {
+    if (file) ns = std::min(ns, allowed_by(*file, boundary));
+  }
+  vouch(ns);
+}
+
+void CompleteThrough::reach_heartbeat(Instant moment, Duration margin, int64_t wall_now_ns) {
+  if (!last_file_) return;
+  const int64_t ns = std::min({moment.wall_ns, wall_now_ns, allowed_by(*last_file_, moment)});
+  unsaved_ns_ = std::max(unsaved_ns_, std::optional(add_saturating(ns, -margin.count())));
 }
 
 std::optional<int64_t> CompleteThrough::unchecked_ns(uint64_t era, int64_t boundary_wall_ns,
@@ -68,7 +93,19 @@ std::optional<int64_t> CompleteThrough::unchecked_ns(uint64_t era, int64_t bound
 
 CompleteThrough::Saved CompleteThrough::saved() const {
   if (ahead_ && !through_ns_) return {rulings_heeded_, ahead_->first, ahead_->second, last_file_};
-  return {rulings_heeded_, position_, through_ns_, last_file_};
+  return {rulings_heeded_, position_, std::max(through_ns_, unsaved_ns_), last_file_};
+}
+
+CompleteThrough::Saved CompleteThrough::begin_saving() {
+  saving_ns_ = ahead_ && !through_ns_ ? std::nullopt : unsaved_ns_;
+  saved_files_[1] = last_file_;
+  return saved();
+}
+
+void CompleteThrough::end_saving(bool succeeded) {
+  if (!succeeded) return;
+  vouch(saving_ns_);
+  saved_files_[0] = saved_files_[1];
 }
 
 }  // namespace weir::office

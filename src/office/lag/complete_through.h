@@ -1,13 +1,17 @@
 // The time up to which a replica has everything that its plant saved. All its rules are here.
 //
 // It is the plant's wall time at the newest moment that the replica holds, but never later than the
-// office's own clock allows: that moment was before the last file arrived, by at least the log time
+// office's own clock allows: that moment was before the last file left, by at least the log time
 // between the two. So a plant whose clocks are fast cannot vouch for the future.
 //
 // It is a maximum, so a plant whose clocks step back takes nothing away. Only a ruling lowers it,
 // to the time at which the history that is now followed may have begun to save writes of its own.
+//
+// No restart lowers it either, so it is only ever a time that the disk can give again: one that was
+// saved, or one that follows from the store's last boundary and a saved file.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "office/lag/lag.h"
@@ -43,11 +47,13 @@ class CompleteThrough {
   void follow(std::vector<Ruling> rulings);
   // Where the store stands, as a shown position.
   void stand_at(Position position);
-  // A file that is newer than all before it.
-  void heard(Instant sent, int64_t arrived_wall_ns);
-  // The replica has all that was saved until `margin` before this moment of the plant's.
-  // Without a file to check it by, that changes nothing, and the peers must tell.
-  void reach(Instant moment, Duration margin, int64_t wall_now_ns);
+  // A file that is newer than all before it, and is known to have been `on_its_way` for so long.
+  void heard(Instant sent, int64_t arrived_wall_ns, Duration on_its_way);
+  // The store has come to this boundary. Without a file to check it by, that changes nothing, and
+  // the peers must tell.
+  void reach(Instant boundary, int64_t wall_now_ns);
+  // The same for a heartbeat: the store has all that was saved until `margin` before it.
+  void reach_heartbeat(Instant moment, Duration margin, int64_t wall_now_ns);
   // A time that has passed these checks already, on a peer that stood no further than this replica.
   void vouch(std::optional<int64_t> through_ns) { through_ns_ = std::max(through_ns_, through_ns); }
 
@@ -57,14 +63,27 @@ class CompleteThrough {
   // last boundary that is shown, which lies in `era`.
   std::optional<int64_t> unchecked_ns(uint64_t era, int64_t boundary_wall_ns,
                                       int64_t wall_now_ns) const;
+  // Whether the last ruling has taken back a time that may have been given.
+  bool is_lowered() const { return through_ns_ < lowered_from_ns_; }
+  void accept_lowering() { lowered_from_ns_.reset(); }
+
   Saved saved() const;
+  // One save at a time.
+  Saved begin_saving();
+  void end_saving(bool succeeded);
 
  private:
+  void lower_to(std::optional<int64_t> ns);
+
   std::vector<Ruling> rulings_;
   uint64_t rulings_heeded_;
   Position position_;
-  std::optional<Instant> last_file_;  // its log time, and its arrival by the office's clock
+  std::optional<Instant> last_file_;  // its log time, and when it left by the office's clock
+  std::array<std::optional<Instant>, 2> saved_files_;  // the disk has one of these
   std::optional<int64_t> through_ns_;
+  std::optional<int64_t> unsaved_ns_;
+  std::optional<int64_t> saving_ns_;
+  std::optional<int64_t> lowered_from_ns_;
   // A time that holds only once the store has come as far again, and that bounds any other so long.
   std::optional<std::pair<Position, int64_t>> ahead_;
 };

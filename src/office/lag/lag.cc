@@ -310,7 +310,13 @@ Result<Duration> LagEstimator::office_time_of(Instant moment) const {
     return unavailable(
         "the plant has had an election since the last data held, and may have been down");
   }
-  return moment.monotonic + session_.baseline->difference - transit_;
+  // All the pauses since are counted in, although some may have come before the moment.
+  Duration difference = session_.baseline->difference;
+  if (moment.monotonic < session_.unbroken_from()) {
+    difference =
+        std::min(difference, std::prev(past_differences_.upper_bound(moment.monotonic))->second);
+  }
+  return moment.monotonic + difference - transit_;
 }
 
 }  // namespace weir::office

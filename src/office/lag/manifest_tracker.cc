@@ -83,7 +83,7 @@ void ManifestTracker::heard(const Manifest& manifest, uint64_t file_bytes, Insta
   if (!manifest.epochs.empty()) estimator_.leads_since(manifest.epochs.back().log_time);
   if (awaited_.size() >= kAwaitedMax) awaited_.pop_back();
   awaited_.push_back(moment_at(manifest.head.position, sent, now));
-  through_.heard(sent, arrived.wall_ns);
+  through_.heard(sent, arrived.wall_ns, transit_ + std::max(delay(), 0ns));
   this->applied(applied, arrived.wall_ns);
   if (complete_) estimator_.still_held_at(complete_->plant);
 }
@@ -117,19 +117,16 @@ ManifestTracker::Moment ManifestTracker::moment_at(Position head, Instant plant,
           estimator_.basis(), now};
 }
 
-void ManifestTracker::complete(const Moment& moment, Duration margin, int64_t wall_now_ns) {
-  complete_ = moment;
-  through_.reach(moment.plant, margin, wall_now_ns);
-}
-
 void ManifestTracker::applied(const Boundary& boundary, int64_t wall_now_ns) {
   if (boundary.position > (complete_ ? complete_->head : Position{})) {
-    complete(moment_at(boundary.position, {boundary.log_time, boundary.wall_ns}, {}), 0s,
-             wall_now_ns);
+    complete_ = moment_at(boundary.position, {boundary.log_time, boundary.wall_ns}, {});
+    through_.reach(complete_->plant, wall_now_ns);
   }
   for (; !awaited_.empty() && awaited_.front().head <= boundary.position; awaited_.pop_front()) {
     if (awaited_.front().head == boundary.position && newest_) {
-      complete(awaited_.front(), kHeartbeatMargin + newest_->budget.tick, wall_now_ns);
+      complete_ = awaited_.front();
+      through_.reach_heartbeat(complete_->plant, kHeartbeatMargin + newest_->budget.tick,
+                               wall_now_ns);
     }
   }
 }

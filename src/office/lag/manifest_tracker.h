@@ -84,7 +84,6 @@ class ManifestTracker {
   bool takes_over(const Manifest& manifest, Novelty novelty, Duration now) const;
   void end_moments_before(Duration elected_at);
   Moment moment_at(Position head, Instant plant, Duration now) const;
-  void complete(const Moment& moment, Duration margin, int64_t wall_now_ns);
 
   Duration transit_;
   LagEstimator estimator_;

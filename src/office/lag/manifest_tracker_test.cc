@@ -50,8 +50,11 @@ TEST_F(Completeness, NeverPassesTheArrivalOfTheLastFile) {
 struct Outages : testing::Test {
   void hear(Duration clock_behind = 0s) {
     ++session;
+    std::vector<Epoch> epochs;
+    if (names_elections) epochs.push_back({.id = session, .log_time = now - stood_still});
     for (uint64_t counter = 1; counter <= 100; ++counter, now += 100ms) {
-      const Manifest manifest{.session = session,
+      const Manifest manifest{.epochs = epochs,
+                              .session = session,
                               .counter = counter,
                               .log_time = now - stood_still,
                               .wall_ns = (now - clock_behind).count(),
@@ -73,6 +76,7 @@ struct Outages : testing::Test {
   Duration now = 107s;
   Duration stood_still{};
   uint64_t session = 0;
+  bool names_elections = false;
 };
 
 TEST_F(Outages, ALeaderWithASlowClockDoesNotMakeOneGoAway) {
@@ -122,6 +126,21 @@ TEST_F(Outages, NorAHeartbeatThatRanAheadOfTheLog) {
     hear_file(counter, Position{9}, {{}, {.first = {8}, .id = 1, .log_time = elected_at}});
   }
   EXPECT_GE(hearing.lag(now).value_or(1h), 20s);
+}
+
+TEST_F(Outages, AShortOneAfterOldDataIsCountedIn) {
+  names_elections = true;
+  hear();
+  Boundary old = last_heard();
+  old.position = old.position + 1;
+  const Duration written_at = now - 100ms;
+  now += 10min;
+  ++session;
+  hear();
+  stand_still(5s);
+  hear();
+  hearing.applied(old, now.count());
+  EXPECT_GE(hearing.lag(now).value(), now - written_at);
 }
 
 TEST_F(Outages, NorASecondOne) {

@@ -143,7 +143,9 @@ std::optional<int64_t> beginning_of(const Manifest& rival, const Parting& partin
     began = epoch.log_time;
   }
   const Duration course = std::max(rival.log_time - began, 0ns);
-  return add_saturating(std::min(rival.wall_ns, wall_now_ns), -course.count());
+  const int64_t began_ns = add_saturating(std::min(rival.wall_ns, wall_now_ns), -course.count());
+  // Its clock may be slow, as that of a reverted machine is.
+  return shared.position == Position{} ? began_ns : std::max(began_ns, shared.wall_ns);
 }
 
 Successor successor_of_gap(const OfficeStore& store, const Manifest& newest) {

@@ -30,13 +30,14 @@ void Gate::probe(const ChainRef& chain, const std::vector<NodeName>& peers) {
   for (const NodeName& peer : peers) {
     PeerState& state = (*peers_)[peer];
     if (std::exchange(state.asking, true)) continue;
-    auto answered = [this, &state](Result<Probe::Reply> reply) {
+    auto answered = [this, &state, version = chain.placement_version](Result<Probe::Reply> reply) {
       state.asking = false;
       // Any answer since the boot will do. A later one is lower only if the peer has lost its
       // disk, and then the earlier one might never be reached. A dissenter may come round.
       if (reply.ok() &&
           (!state.answer || reply->position < state.answer->position || dissents(state))) {
         state.answer = *std::move(reply);
+        state.placement_version = version;
         if (dissents(state) && state.answer->shown != state.shared) look_up_shown(state);
       }
     };
@@ -84,6 +85,20 @@ void Gate::advance() {
       (peers_->empty() || std::ranges::any_of(*peers_, is_reached))) {
     open();
   }
+}
+
+std::optional<int64_t> Gate::take_through_ns(uint64_t placement_version) {
+  std::optional<int64_t> latest;
+  if (!is_open() || !peers_) return latest;
+  for (auto& [name, peer] : *peers_) {
+    if (!peer.answer || !peer.answer->complete_through_ns) continue;
+    const std::optional<int64_t> ns = std::exchange(peer.answer->complete_through_ns, std::nullopt);
+    if (peer.placement_version == placement_version && !dissents(peer) &&
+        store_.position() >= peer.answer->position) {
+      latest = std::max(latest, ns);
+    }
+  }
+  return latest;
 }
 
 void Gate::force() {

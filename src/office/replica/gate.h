@@ -30,6 +30,9 @@ class Gate {
   bool is_open() const { return opened_at_.has_value(); }
   // Earlier reads may have shown that much.
   const std::optional<Landmark>& opened_at() const { return opened_at_; }
+  // Once it has opened: the latest time that a peer was complete through, which only that peer may
+  // have saved. A ruling changes the placement's version, and may have lowered it.
+  std::optional<int64_t> take_through_ns(uint64_t placement_version);
   std::vector<NodeName> silent_peers() const;
   // Those that hold another history. No override passes them.
   std::vector<NodeName> dissenting_peers() const;
@@ -37,6 +40,7 @@ class Gate {
  private:
   struct PeerState {
     std::optional<Probe::Reply> answer;
+    uint64_t placement_version = 0;  // of that answer
     bool asking = false;
     std::optional<Landmark> shared;  // the last `shown` of the peer that this store has too
   };

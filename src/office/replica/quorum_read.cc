@@ -80,9 +80,11 @@ void QuorumRead::advance_read(uint64_t id) {
     read.floor.reset();
     read.floor_through_ns.reset();
   }
-  if (reader_.position() < read.floor.value_or(Position{})) return;
-  reader_.vouch(read.floor_through_ns);
+  if (read.checking_floor || reader_.position() < read.floor.value_or(Position{})) return;
   const Pin pinned = pin();
+  if (read.floor_through_ns > pinned.source.status.complete_through_ns) {
+    return check_floor(id, pinned.source.snapshot);
+  }
   const std::vector<NodeName> peers = reader_.peers();
   if (peers.empty()) return finish(id, with_a_time(pinned.source, pinned.unchecked_through_ns));
   const bool is_first_try = read.done && read.asking.empty() && read.obstacles.empty();
@@ -128,7 +130,7 @@ void QuorumRead::ask(uint64_t id, const NodeName& peer, const Pin& pinned, bool 
     // A floor is only a position, and a gated peer may have passed it on a rival's history.
     if (!reply->open_at || start != starts_[peer]) return;
     agreed_ = std::max(agreed_, last.landmark());
-    if (!above_floor && *reply->open_at > last.position) return lower_floor(id, *reply);
+    if (!above_floor && *reply->open_at > last.position) return lower_floor(id, peer, *reply);
     quickest_ = peer;
     PinnedSource confirmed = pinned.source;
     if (*reply->open_at <= last.position) {
@@ -152,20 +154,40 @@ void QuorumRead::take_floor(uint64_t id, const NodeName& peer, const Confirm::Re
   if (!stuck.open_at || !stuck.stuck_at) return;
   const auto [position, hash] = *stuck.stuck_at;
   if (position > snapshot->position()) return;
-  auto compared = [this, id, stuck](const Result<Confirm::Reply>& own) {
-    if (own.ok() && own->agrees) lower_floor(id, stuck);
+  auto compared = [this, id, peer, stuck](const Result<Confirm::Reply>& own) {
+    if (own.ok() && own->agrees) lower_floor(id, peer, stuck);
   };
   compare({peer, {reader_.chain(), position, hash}, std::move(compared)}, std::move(snapshot));
 }
 
-void QuorumRead::lower_floor(uint64_t id, const Confirm::Reply& open) {
+void QuorumRead::lower_floor(uint64_t id, const NodeName& peer, const Confirm::Reply& open) {
   const auto read = reads_.find(id);
   if (read == reads_.end()) return;
   if (!read->second.floor || open.open_at < read->second.floor) {
     read->second.floor = open.open_at;
+    read->second.floor_hash = open.open_hash;
     read->second.floor_through_ns = open.complete_through_ns;
+    read->second.floor_from = peer;
   }
   advance_read(id);
+}
+
+// The peer may have reached its floor on a rival's history, whose time says nothing of this one.
+// `compare` takes the time over if the hash is the same.
+void QuorumRead::check_floor(uint64_t id, SnapshotPtr snapshot) {
+  Read& read = reads_.at(id);
+  read.checking_floor = true;
+  const Confirm floor{reader_.chain(), *read.floor, read.floor_hash,
+                      std::exchange(read.floor_through_ns, std::nullopt)};
+  auto compared = [this, id](const Result<Confirm::Reply>& own) {
+    const auto found = reads_.find(id);
+    if (found == reads_.end()) return;
+    found->second.checking_floor = false;
+    if (own.ok() && own->agrees) return advance_read(id);
+    found->second.floor.reset();  // asked again at the next tick
+    found->second.floor_through_ns.reset();
+  };
+  compare({read.floor_from, floor, std::move(compared)}, std::move(snapshot));
 }
 
 bool QuorumRead::is_awaited() const {
@@ -189,6 +211,7 @@ void QuorumRead::witness(const NodeName& from, const Confirm& request,
                     .request = request,
                     .respond = std::move(respond),
                     .through_ns = own.status.complete_through_ns,
+                    .open_hash = snapshot->last().hash,
                     .deadline = runtime_.now() + kWitnessPatience};
   if (reader_.is_open()) question.open_at = snapshot->position();
   if (snapshot->position() >= request.position) {
@@ -215,7 +238,8 @@ void QuorumRead::compare(Question question, SnapshotPtr snapshot) {
     question.respond(Confirm::Reply{.agrees = agrees,
                                     .open_at = question.open_at,
                                     .directory = reader_.directory_state(),
-                                    .complete_through_ns = question.through_ns});
+                                    .complete_through_ns = question.through_ns,
+                                    .open_hash = question.open_hash});
   };
   if (position == snapshot->position()) return answer(snapshot->last());
   if (position == Position{}) return answer(Boundary{});
@@ -262,7 +286,8 @@ void QuorumRead::advance() {
     } else {
       question->respond(Confirm::Reply{.open_at = question->open_at,
                                        .stuck_at = {{snapshot->position(), snapshot->last().hash}},
-                                       .complete_through_ns = question->through_ns});
+                                       .complete_through_ns = question->through_ns,
+                                       .open_hash = question->open_hash});
     }
     question = questions_.erase(question);
   }

@@ -88,8 +88,11 @@ class QuorumRead {
     Duration began{};
     // The higher answer of two open replicas, once there is one.
     std::optional<Position> floor;
+    uint64_t floor_hash = 0;
     std::optional<int64_t> floor_through_ns;
-    uint64_t placement_version = 0;  // under which those two were given
+    NodeName floor_from;
+    bool checking_floor = false;
+    uint64_t placement_version = 0;  // under which those were given
     std::set<NodeName> asking;
     std::optional<std::pair<NodeName, Pin>> held_back;  // one of `asking`
     std::map<NodeName, std::string_view> obstacles;     // what each peer's last answer lacked
@@ -100,6 +103,7 @@ class QuorumRead {
     Calls::Respond<Confirm> respond;
     std::optional<Position> open_at;
     std::optional<int64_t> through_ns;  // at `open_at`
+    uint64_t open_hash = 0;
     Duration deadline{};
   };
 
@@ -110,7 +114,8 @@ class QuorumRead {
   bool expects_quick_answer(const std::vector<NodeName>& peers, Position position) const;
   void take_floor(uint64_t id, const NodeName& peer, const Confirm::Reply& stuck,
                   SnapshotPtr snapshot);
-  void lower_floor(uint64_t id, const Confirm::Reply& open);
+  void lower_floor(uint64_t id, const NodeName& peer, const Confirm::Reply& open);
+  void check_floor(uint64_t id, SnapshotPtr snapshot);
   void finish(uint64_t id, Result<PinnedSource> outcome);
   void compare(Question question, SnapshotPtr snapshot);
   void vouch(uint64_t placement_version, Position position, std::optional<int64_t> through_ns);

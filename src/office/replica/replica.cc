@@ -88,7 +88,8 @@ ReplicaState Replica::state() const {
 }
 
 bool Replica::is_frozen() const {
-  return is_between_lineages() || !old_ends_.are_right() || old_ends_are_disputed();
+  return is_between_lineages() || !old_ends_.are_right() || old_ends_are_disputed() ||
+         manifests_.through().is_lowered();
 }
 
 // The replicas that it is to join, or has.
@@ -121,6 +122,7 @@ void Replica::adopt(SourceRecord record) {
   // What was heard before a ruling may be of the history that it set aside.
   if (record.rulings != record_.rulings && !record_.placement.replicas.empty()) {
     manifests_.start_over(false);
+    ruled_at_ = now();
     if (record.held_dropped_by > record_.rulings) store_->drop_held();
   }
   if (record.breaks.size() != record_.breaks.size()) unapplied_.clear();
@@ -164,6 +166,7 @@ void Replica::store_changed() {
     old_ends_.look();
   }
   if (old_ends_.are_right()) gate_.advance();
+  vouch(gate_.take_through_ns(record_.placement.version));
   quorum_read_.advance();
 }
 
@@ -191,6 +194,7 @@ void Replica::tick(bool may_open, bool node_is_busy) {
   chain_report_.successor = successor();
   earlier_gap_.examine(*store_, manifests_.newest(), facts.peer_is_ahead || !is_open(), now(),
                        chain_report_);
+  await_the_beginning();
   if (now() - remembered_at_ >= kRememberEvery) remember();
   if (now() - through_remembered_at_ >= kRememberThroughEvery) remember_through();
 }
@@ -343,6 +347,7 @@ Result<Probe::Reply> Replica::answer(const NodeName& from, const Probe& probe) {
   WEIR_TRY(check(joins ? self() : from, probe.chain));
   quorum_read_.forget_questions_to(from);
   Probe::Reply reply = Gate::answer_for(*store_);
+  reply.complete_through_ns = manifests_.complete_through_ns();
   if (is_open() && gate_.opened_at())
     reply.shown = std::max(*gate_.opened_at(), quorum_read_.agreed());
   return reply;

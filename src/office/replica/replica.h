@@ -150,6 +150,7 @@ class Replica final : QuorumRead::Reader {
   void heed_retention();
   std::optional<Successor> successor() const;
   void follow_rulings();
+  void await_the_beginning();
   void remember();
   void remember_through();
   template <class State>
@@ -182,6 +183,7 @@ class Replica final : QuorumRead::Reader {
   Origin last_origin_;
   Position position_;
   Duration gated_since_;
+  Duration ruled_at_{};  // when it learned of the last ruling
   bool starting_lineage_ = false;
   bool forked_ = false;
   std::optional<Position> fills_through_;

@@ -22,6 +22,22 @@ void Replica::follow_rulings() {
   manifests_.through().follow(std::move(rulings));
 }
 
+// A ruling lowers the time to when the new history may have begun. Its first own boundary tells
+// when it did, which is mostly after the old one's end. Reads wait for that while it is on its way.
+void Replica::await_the_beginning() {
+  CompleteThrough& through = manifests_.through();
+  if (!through.is_lowered() || is_between_lineages()) return;
+  const BreakRecord& last = record_.breaks.back();
+  const Position own_after =
+      last.followed ? std::min(last.facts.doubted_through, last.followed->head.position - 1) + 1
+                    : Position{};
+  const bool has_come = newest_shown().position >= std::max(last.facts.new_after + 1, own_after);
+  const bool is_silent =
+      now() - ruled_at_ >= options_.silence && diagnosis_.is_long_silent(manifests_, now());
+  if (has_come || is_silent || chain_report_.state == ChainState::halted || forked_)
+    through.accept_lowering();
+}
+
 std::optional<int64_t> Replica::unchecked_through_ns() const {
   const auto last = store_->last_shown();
   if (!last) return std::nullopt;
@@ -69,10 +85,12 @@ void Replica::remember() {
 // ended.
 void Replica::remember_through() {
   through_remembered_at_ = Duration::max();
-  save(through_path(folder_), complete_through(), through_remembered_);
+  save(through_path(folder_), manifests_.through().begin_saving(), through_remembered_);
   node_.environment.runtime.offload(
-      kDiskLane, [] { return ok(); },
-      lifetime_.guard([this](const Status& /*waited*/) { through_remembered_at_ = now(); }));
+      kDiskLane, [] { return ok(); }, lifetime_.guard([this](const Status& /*waited*/) {
+        manifests_.through().end_saving(!through_remembered_.empty());
+        through_remembered_at_ = now();
+      }));
 }
 
 }  // namespace weir::office

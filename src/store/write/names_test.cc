@@ -101,6 +101,20 @@ TEST_P(NamesTest, ASeriesFromTheLostStartOfARestoredPlantWaitsForItsOwnName) {
   EXPECT_EQ(node.offer(restored.add({.writes = {{"only_new", 2}}})), Verdict::hold);
 }
 
+TEST_P(NamesTest, TheTicksAfterOneThatLacksANameCanBeGoneOnFrom) {
+  real.add({.writes = {{"old", 1}}, .closes_seal = true});
+  node.offer(real.live);
+  const Position before = real.last().position;
+  real.add({.writes = {{"new", 1}}});
+  ASSERT_EQ(node.start_lineage({before, real.lineage(), real.last().position}), ok());
+  for (int ticks = GetParam() ? 2 : 1; ticks > 0; --ticks)
+    ASSERT_EQ(node.offer(real.add({.writes = {{"new", 2}}})), Verdict::hold);
+  EXPECT_EQ(node.office().first_held_span(), std::nullopt);
+  const Position nameless_through = real.last().position;
+  node.offer(real.add({.writes = {{"old", 2}}}));
+  EXPECT_EQ(node.office().first_held_span(), nameless_through);
+}
+
 TEST_P(NamesTest, KnownBugACloneFromInsideASkippedGapNamesASeriesOfThatGap) {
   real.add_seals(1);
   node.offer(real.live);
