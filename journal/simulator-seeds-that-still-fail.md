@@ -10,7 +10,12 @@
 | 1 | A plant whose leader had two damaged files did not settle in 30 s | Probably as seed 115, below |
 | 1 | The office was still catching up after 60 s | [Mended](resends-waited-behind-second-passes.md) |
 
-Any change gives a seed another course, so these have no test of their own.
+Any change gives a seed another course, so each cause has a directed test instead.
+
+Of the next 20,000 seeds, four failed on rulings, for causes that have since been mended. Of the 20,000 after those, one [lost packets in a restart](packets-were-withheld-on-several-nodes.md).
+
+`CatchUps.EachRarePathIsTaken` once went from 11 s to 57 s, which was chance. It runs seeds until it has seen each path, and the rarest come in a few worlds of a hundred. In each 100 worlds, before and after,
+a parcel was set aside 5.2 and 4.9 times, and the office restarted within a turn 4.9 and 4.1 times. A later change took the test back to 14 s.
 
 Seed 115 failed with "the plant does not take writes again", though it took them. Full disks had made two nodes drop old files, and two of those then rotted on the third, behind a sound one.
 The check wanted a read of everything from each node, which can only be refused there. Dropping the sound files too, as 0.2.0 did, would destroy last copies that the office may still ask for.

@@ -150,7 +150,7 @@ TEST_F(LadderTest, HealsAnOutageThatTakesABacklogAlsoUnderNewLeaders) {
   for (const int failovers : {0, 6}) {
     Link& link = start(4.6);
     link.faults.drop = 0;
-    link.suffer(DiodeMode::stall, 4min);
+    link.suffer(DiodeMode::stall, 7min);
     link.suffer(DiodeMode::blackhole, 55s);
     link.plant.start_sender();
     link.suffer(DiodeMode::blackhole, 55s);
