@@ -299,6 +299,24 @@ def test_a_correlated_aggregate_has_a_row_of_nothing(compare):
     compare(cases)
 
 
+def test_correlated_subqueries(compare):
+    a, b = "(VALUES (1), (2), (NULL)) a(n)", "(VALUES (1, 5), (1, 6)) b(k, m)"
+    cases = [
+        f"* FROM {a}, LATERAL (SELECT k, {total} FROM {b} WHERE k = n GROUP BY ROLLUP(k)) r"
+        for total in ("count(*)", "grouping(k)")
+    ]
+    cases += [
+        f"n, 0 FROM {a} WHERE {test} (SELECT 1 FROM {tables} {condition})"
+        for test in ("EXISTS", "NOT EXISTS")
+        for tables in (f"{b} WHERE", f"{b} JOIN c d(j) ON")
+        for condition in ("k IS DISTINCT FROM n", "NOT k IS NOT DISTINCT FROM n", "k <> n")
+    ]
+    cases.append(
+        "* FROM c a(n), LATERAL (SELECT k, count(*) FROM c WHERE k = n GROUP BY ROLLUP(k)) r"
+    )
+    compare([(f"WITH c(k) AS (VALUES (1), (2)) SELECT {case} ORDER BY 1, 2",) for case in cases])
+
+
 def test_statistics(compare):
     rows = "FROM (VALUES (1::float, 5::float), (2, 5), (4, 5)) v(x, flat)"
     forms = ["corr(x, flat)", "regr_slope(x, flat)", "regr_intercept(x, flat)", "regr_r2(x, flat)"]

@@ -115,6 +115,11 @@ def test_asyncpg_gives_any_number_for_integer_arithmetic(shared_cluster):
         ),
         ("SELECT '2024-05-01' EXCEPT SELECT now()", "make text of"),
         ("SELECT lag(n, 1, n / 2) OVER () FROM range(3) r(n)", "would be rounded"),
+        (
+            "WITH c(x) AS (VALUES (1), (2)) "
+            "SELECT (SELECT count(*) FROM c WHERE a.x IN (SELECT x FROM c)) FROM c a",
+            "use EXISTS",
+        ),
         ("SELECT (1, 2) <> ANY (SELECT 1, 3)", "use EXISTS"),
     ],
 )

@@ -13,25 +13,28 @@ namespace {
 
 using namespace duckdb;
 using Type = LogicalOperatorType;
+// The results that are not NULL of nothing. DuckDB knows that only of `count`.
+using Defaults = column_binding_map_t<int64_t>;
 
-void default_to_zero(ExpressionPtr& expression, const column_binding_set_t& counts) {
-  ExpressionIterator::EnumerateChildren(
-      *expression, [&](ExpressionPtr& each) { default_to_zero(each, counts); });
+void fill_in(ExpressionPtr& expression, const Defaults& defaults) {
+  ExpressionIterator::EnumerateChildren(*expression,
+                                        [&](ExpressionPtr& each) { fill_in(each, defaults); });
   const auto* column = dynamic_cast<const BoundColumnRefExpression*>(expression.get());
-  if (column == nullptr || !counts.contains(column->binding)) return;
+  if (column == nullptr || !defaults.contains(column->binding)) return;
   const LogicalType type = column->return_type;
+  const ColumnBinding binding = column->binding;
   auto either = make_uniq<BoundOperatorExpression>(ExpressionType::OPERATOR_COALESCE, type);
   either->children.push_back(std::move(expression));
-  either->children.push_back(make_uniq<BoundConstantExpression>(Value::Numeric(type, 0)));
+  either->children.push_back(
+      make_uniq<BoundConstantExpression>(Value::Numeric(type, defaults.at(binding))));
   expression = std::move(either);
 }
 
-// `counts` are the results that are 0 of nothing. DuckDB knows that only of `count`.
-void mend(LogicalOperator& plan, column_binding_set_t& counts) {
-  for (const auto& child : plan.children) mend(*child, counts);
-  if (!counts.empty()) {
+void mend(LogicalOperator& plan, Defaults& defaults) {
+  for (const auto& child : plan.children) mend(*child, defaults);
+  if (!defaults.empty()) {
     LogicalOperatorVisitor::EnumerateExpressions(
-        plan, [&](ExpressionPtr* each) { default_to_zero(*each, counts); });
+        plan, [&](ExpressionPtr* each) { fill_in(*each, defaults); });
   }
   // It has grouped the aggregate by the values referred to, and joins it with the list of those.
   if (plan.type != Type::LOGICAL_COMPARISON_JOIN ||
@@ -45,8 +48,13 @@ void mend(LogicalOperator& plan, column_binding_set_t& counts) {
     const std::string& name =
         totals.expressions[index]->Cast<BoundAggregateExpression>().function.name;
     if (name == "regr_count" || name == "approx_count_distinct" || name == "entropy") {
-      counts.emplace(totals.aggregate_index, index);
+      defaults[{totals.aggregate_index, index}] = 0;
     }
+  }
+  // `grouping` has a bit for each of its columns, none of which that row is grouped by.
+  for (size_t index = 0; index < totals.grouping_functions.size(); ++index) {
+    const size_t bits = totals.grouping_functions[index].size();
+    defaults[{totals.groupings_index, index}] = static_cast<int64_t>((uint64_t{1} << bits) - 1);
   }
 }
 
@@ -56,8 +64,8 @@ void add_correlated_totals(DBConfig& config) {
   OptimizerExtension extension;
   extension.pre_optimize_function = [](OptimizerExtensionInput&,
                                        unique_ptr<LogicalOperator>& plan) {
-    column_binding_set_t counts;
-    mend(*plan, counts);
+    Defaults defaults;
+    mend(*plan, defaults);
   };
   config.optimizer_extensions.push_back(extension);
 }

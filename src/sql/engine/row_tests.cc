@@ -11,6 +11,17 @@ namespace {
 
 using namespace duckdb;
 
+// DuckDB would fail with an internal error, which tells the client to try again.
+void check_reach(const Expression& operand, const vector<ColumnBinding>& at_hand) {
+  ExpressionIterator::VisitExpression<BoundColumnRefExpression>(operand, [&](const auto& column) {
+    if (std::ranges::count(at_hand, column.binding) > 0) return;
+    throw BinderException(
+        "within a subquery, %s of the query around it cannot be tested against a further subquery: "
+        "use EXISTS",
+        column.ToString());
+  });
+}
+
 class RowTests {
  public:
   void mend(LogicalOperator& plan) {
@@ -37,7 +48,9 @@ class RowTests {
 
   void mend_test(LogicalComparisonJoin& join) {
     std::vector<JoinCondition*> own;  // the others tie a subquery to the row that it refers to
+    const vector<ColumnBinding> at_hand = join.children[0]->GetColumnBindings();
     for (JoinCondition& each : join.conditions) {
+      check_reach(*each.left, at_hand);
       if (each.comparison != ExpressionType::COMPARE_NOT_DISTINCT_FROM) own.push_back(&each);
     }
     if (own.size() < 2) return;

@@ -6,6 +6,7 @@
 #include <duckdb/optimizer/rule/date_trunc_simplification.hpp>
 #include <duckdb/optimizer/rule/regex_optimizations.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 #include <duckdb/planner/operator/logical_order.hpp>
@@ -90,12 +91,34 @@ void push_down_work(ClientContext& context, LogicalOperator& plan) {
   push_down_sieve(plan);
 }
 
+bool tests_distinctness(LogicalOperator& plan) {
+  constexpr ExpressionType kTest = ExpressionType::COMPARE_DISTINCT_FROM;
+  const auto* join = dynamic_cast<const LogicalComparisonJoin*>(&plan);
+  bool found = join != nullptr &&
+               std::ranges::count(join->conditions, kTest, &JoinCondition::comparison) > 0;
+  LogicalOperatorVisitor::EnumerateExpressions(plan, [&](ExpressionPtr* each) {
+    ExpressionIterator::EnumerateExpression(
+        *each, [&](Expression& part) { found = found || part.GetExpressionType() == kTest; });
+  });
+  return found || std::ranges::any_of(plan.children,
+                                      [](const auto& child) { return tests_distinctness(*child); });
+}
+
+// The pass that turns a correlated subquery into a plain join takes IS DISTINCT FROM for <>. A
+// worker plans one statement at a time, so the setting is that statement's.
+void spare_distinctness(ClientContext& context, LogicalOperator& plan) {
+  auto& disabled = DBConfig::GetConfig(context).options.disabled_optimizers;
+  disabled.erase(OptimizerType::DELIMINATOR);
+  if (tests_distinctness(plan)) disabled.insert(OptimizerType::DELIMINATOR);
+}
+
 }  // namespace
 
 void add_planning(DBConfig& config) {
   config.options.disabled_optimizers = {
       OptimizerType::JOIN_FILTER_PUSHDOWN,  // it runs last, below
       OptimizerType::COMPRESSED_MATERIALIZATION,
+      OptimizerType::DUPLICATE_GROUPS,     // it merges columns of different grouping sets
       OptimizerType::EMPTY_RESULT_PULLUP,  // it takes an ASOF LEFT JOIN for an inner one
       // It casts the bounds of a column in UTC, and then drops conditions that they seem to settle.
       OptimizerType::STATISTICS_PROPAGATION,
@@ -104,6 +127,7 @@ void add_planning(DBConfig& config) {
   extension.pre_optimize_function = [](OptimizerExtensionInput& input,
                                        unique_ptr<LogicalOperator>& plan) {
     drop_faulty_rules(input.optimizer);
+    spare_distinctness(input.context, *plan);
     fold_views_into_scans(*plan);
     static_cast<Notes&>(*input.info).promises = order_promises_of(*plan);
   };
