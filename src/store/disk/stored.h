@@ -41,6 +41,8 @@ struct Arrival {
   SpanNotes notes;
   std::vector<NamedSeries> names;  // those that the span registers, or names otherwise than known
   std::vector<SeriesId> unnamed;   // used by a live span, and registered in a skipped gap
+  // The runs of ids, each from its first to its last, that it names just as they are presumed.
+  std::vector<std::pair<SeriesId, SeriesId>> bears_out;
 };
 
 // What a store takes a lineage's ids to stand for.

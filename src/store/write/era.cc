@@ -41,11 +41,6 @@ Era::Era(std::shared_ptr<Catalog> catalog, uint64_t lineage, Position origin, Fo
       sealed_(floor_),
       applied_(floor_) {}
 
-std::shared_ptr<const IdMap> Era::ids() const {
-  if (!shared_ids_) shared_ids_ = std::make_shared<IdMap>(ids_);
-  return shared_ids_;
-}
-
 void Era::close(Position end) {
   end_ = end;
   while (!entries_.empty()) {
@@ -81,60 +76,6 @@ void Era::insert(Arrival arrival, bool durable) {
     put({std::move(arrival), durable});
   }
   advance();
-}
-
-void Era::presume_names(Arrival& arrival) {
-  if (origin_.value == 0) return;
-  const KnownNames known{*catalog_, ids_};
-  for (const auto& [id, name] : arrival.names) {
-    if (ids_.to_store(id)) continue;
-    const SeriesId store_id = catalog_->add(SeriesView::of(name));
-    if (!ids_.to_lineage(store_id)) ids_.add(id, store_id);
-    shared_ids_.reset();
-  }
-  // The span that registers an id has the last word, whatever is presumed by then.
-  std::erase_if(arrival.names, [&](const NamedSeries& named) {
-    return named.id < arrival.stored.header().series_before && known.has(named);
-  });
-  arrival.names.shrink_to_fit();
-  name_by_forerunner(arrival.unnamed);
-}
-
-// If this era begins within the shared history, any other id is registered here, and so named anew
-// before it is read. Otherwise only those count that were registered by the end of that history.
-std::optional<SeriesId> Era::inherited_id(SeriesId id) const {
-  const auto& [earlier, shared] = forerunner_;
-  if (earlier == nullptr) return std::nullopt;
-  SeriesId count = earlier->applied_.series;
-  if (origin_ > shared && earlier->applied_.position() > shared) {
-    const auto next = earlier->entries_.upper_bound(shared);
-    const bool is_known = earlier->floor_.position() <= shared && next != earlier->entries_.end();
-    count = is_known ? next->second.stored.header().series_before : 0;
-  }
-  if (id >= count) return std::nullopt;
-  const std::optional<SeriesId> own = earlier->ids_.to_store(id);
-  return own ? own : earlier->inherited_id(id);
-}
-
-void Era::name_by_forerunner(std::vector<SeriesId>& unnamed) {
-  std::erase_if(unnamed, [&](SeriesId id) {
-    if (ids_.to_store(id)) return true;
-    const std::optional<SeriesId> store_id = inherited_id(id);
-    if (!store_id || ids_.to_lineage(*store_id)) return false;
-    ids_.add(id, *store_id);
-    shared_ids_.reset();
-    return true;
-  });
-}
-
-// After a skipped gap a name may only have been presumed, and readers do not rely on the count.
-bool Era::repeats_a_name(const std::vector<NamedSeries>& names) const {
-  return origin_.value == 0 && std::ranges::any_of(names, [&](const NamedSeries& named) {
-           const SeriesView view = SeriesView::of(named.name);
-           const std::optional<SeriesId> store_id =
-               catalog_->has_name(named.id, view) ? named.id : catalog_->find(view);
-           return store_id && ids_.to_lineage(*store_id).value_or(named.id) != named.id;
-         });
 }
 
 void Era::replace(const Stored& merged) {
@@ -328,12 +269,14 @@ void Era::advance() {
   for (auto next = entries_.upper_bound(applied_.position()); next != entries_.end(); ++next) {
     Entry& entry = next->second;
     if (entry.stored.range().after > applied_.position()) break;
+    if (!entry.unnamed.empty()) bear_out_by_the_run_from(next);
     name_by_forerunner(entry.unnamed);
     if (!entry.durable || !entry.unnamed.empty()) break;
     if (repeats_a_name(entry.names)) {
       drop_held(next->first);
       break;
     }
+    bear_out(entry);
     learn_names(std::exchange(entry.names, {}));
     learn_notes(std::exchange(entry.notes, {}));
     held_.remove(entry.stored);
@@ -346,19 +289,6 @@ void Era::advance() {
     sealed_ = end_of(next->second.stored.header());
   }
   ++version_;
-}
-
-void Era::learn_names(const std::vector<NamedSeries>& names) {
-  for (const auto& [id, name] : names) {
-    if (origin_.value == 0 && ids_.to_store(id)) continue;
-    // A plant's catalog has the name already, and comparing is far cheaper than finding.
-    const SeriesView view = SeriesView::of(name);
-    const SeriesId store_id = catalog_->has_name(id, view) ? id : catalog_->add(view);
-    if (ids_.to_store(id) == store_id && ids_.to_lineage(store_id) == id) continue;
-    if (ids_.to_store(id)) ++rewrites_;
-    ids_.add(id, store_id);
-    shared_ids_.reset();
-  }
 }
 
 void Era::learn_notes(const SpanNotes& notes) {

@@ -69,6 +69,8 @@ class Era {
   // Of everything applied, expired or not.
   const std::shared_ptr<const SpanNotes>& notes() const { return notes_; }
   std::shared_ptr<const IdMap> ids() const;
+  // Those of them that are not merely presumed. Null if the era has every registration.
+  std::shared_ptr<const IdMap> sure_ids() const;
   // Of the expired spans.
   const std::shared_ptr<const std::vector<StampedAhead>>& erased_ahead() const {
     return erased_ahead_;
@@ -107,9 +109,10 @@ class Era {
   // Takes a span that was judged `apply` or `hold`, in place of those inside it, and applies all
   // that it can. A span that has become needless meanwhile is retired.
   void insert(Arrival arrival, bool durable);
-  // Past a skipped gap, a span that is not applied may be the only one to name what the next live
-  // span uses. But it may be of another history, so its names count only until an applied span
-  // gives others. Leaves in `arrival` those that must be learned when it is applied.
+  // Past a skipped gap, each held file names all its series, which would fill the memory. So the
+  // era keeps those names once. But a held span may be of another history, so they are only
+  // presumed: no live span may use one before a span that is known to be of this history bears it
+  // out. Leaves in `arrival` those that must be learned when it is applied.
   void presume_names(Arrival& arrival);
   // Whether a span that registers these would give one name two ids. It is then never applied.
   bool repeats_a_name(const std::vector<NamedSeries>& names) const;
@@ -157,6 +160,9 @@ class Era {
   void advance();
   std::optional<SeriesId> inherited_id(SeriesId id) const;
   void name_by_forerunner(std::vector<SeriesId>& unnamed);
+  void make_sure_of(SeriesId id);
+  void bear_out(Entry& entry);
+  void bear_out_by_the_run_from(Entries::iterator next);
   void learn_names(const std::vector<NamedSeries>& names);
   void learn_notes(const SpanNotes& notes);
 
@@ -178,6 +184,8 @@ class Era {
       std::make_shared<std::vector<StampedAhead>>();
   IdMap ids_;
   mutable std::shared_ptr<const IdMap> shared_ids_;
+  IdMap sure_ids_;
+  mutable std::shared_ptr<const IdMap> shared_sure_ids_;
   std::vector<std::shared_ptr<const SpanFile>> retired_;
   std::vector<Stored> added_;
   Tally held_;

@@ -1,6 +1,4 @@
 // A store takes no series' name from another history, and none twice.
-#include <gtest/gtest-spi.h>
-
 #include "store/test_node.h"
 
 namespace weir::test_store {
@@ -115,7 +113,7 @@ TEST_P(NamesTest, TheTicksAfterOneThatLacksANameCanBeGoneOnFrom) {
   EXPECT_EQ(node.office().first_held_span(), nameless_through);
 }
 
-TEST_P(NamesTest, KnownBugACloneFromInsideASkippedGapNamesASeriesOfThatGap) {
+TEST_P(NamesTest, ACloneFromInsideASkippedGapNamesNoSeriesOfThatGap) {
   real.add_seals(1);
   node.offer(real.live);
   const Position before = real.last().position;
@@ -123,13 +121,31 @@ TEST_P(NamesTest, KnownBugACloneFromInsideASkippedGapNamesASeriesOfThatGap) {
   clone.random.seed(2);
   real.add({.writes = {{"breaker", 1}}, .closes_seal = true});
   ASSERT_EQ(node.start_lineage({before, real.lineage(), real.last().position}), ok());
-  for (int seals = 0; seals < 4; ++seals) clone.add({.writes = {{"test", 1}}, .closes_seal = true});
+  for (int seals = 0; seals < 6; ++seals) clone.add({.writes = {{"test", 1}}, .closes_seal = true});
   ASSERT_EQ(node.offer(clone.sealed.back()), Verdict::hold);
   if (GetParam()) node.power_cycle();
 
   node.offer(real.add({.writes = {{"breaker", 2}}, .closes_seal = true}));
-  const auto is_misnamed = [&] { return node.table().contains({"test", 2}); };
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_misnamed()), "is_misnamed");
+  EXPECT_FALSE(node.table().contains({"test", 2}));
+  node.offer(real.sealed.back());
+  EXPECT_TRUE(node.table().contains({"breaker", 2}));
+  EXPECT_EQ(node.offer(real.add({.writes = {{"breaker", 3}}})), Verdict::apply);
+}
+
+TEST_P(NamesTest, AFileThatFollowsWithNoGapNamesTheSeriesOfTicksWhoseSealIsLost) {
+  real.add_seals(1);
+  node.offer(real.live);
+  const Position before = real.last().position;
+  real.add({.writes = {{"breaker", 1}}, .closes_seal = true});
+  ASSERT_EQ(node.start_lineage({before, real.lineage(), real.last().position}), ok());
+  const SpanPtr tick = real.add({.writes = {{"breaker", 2}}, .closes_seal = true});
+  real.add({.writes = {{"breaker", 3}}, .closes_seal = true});
+  ASSERT_EQ(node.offer(real.sealed.back()), Verdict::hold);
+  if (GetParam()) node.power_cycle();
+  node.offer(tick);
+  world.scheduler.run_for(1s);
+  EXPECT_TRUE(node.table().contains({"breaker", 2}));
+  EXPECT_TRUE(node.table().contains({"breaker", 3}));
 }
 
 INSTANTIATE_TEST_SUITE_P(AlsoTheHarderWay, NamesTest, testing::Bool());

@@ -47,7 +47,7 @@ SpanIngester::~SpanIngester() { folder_->abandoned = true; }
 Candidate::Setting SpanIngester::setting() const {
   return {.source = context_.options.source,
           .catalog = context_.catalog,
-          .known = era_.origin().value > 0 ? era_.ids() : nullptr,
+          .known = era_.sure_ids(),
           .applied = era_.applied().position()};
 }
 

@@ -1,0 +1,115 @@
+// What the series ids of an Era's lineage stand for.
+#include <algorithm>
+
+#include "store/write/era.h"
+
+namespace weir::storage {
+
+std::shared_ptr<const IdMap> Era::ids() const {
+  if (!shared_ids_) shared_ids_ = std::make_shared<IdMap>(ids_);
+  return shared_ids_;
+}
+
+std::shared_ptr<const IdMap> Era::sure_ids() const {
+  if (origin_.value > 0 && !shared_sure_ids_) shared_sure_ids_ = std::make_shared<IdMap>(sure_ids_);
+  return shared_sure_ids_;
+}
+
+void Era::make_sure_of(SeriesId id) {
+  const std::optional<SeriesId> store_id = ids_.to_store(id);
+  if (origin_.value == 0 || !store_id || sure_ids_.to_store(id) == store_id) return;
+  sure_ids_.add(id, *store_id);
+  shared_sure_ids_.reset();
+}
+
+void Era::bear_out(Entry& entry) {
+  for (const auto& [first, last] : std::exchange(entry.bears_out, {})) {
+    for (SeriesId id = first; id <= last; ++id) make_sure_of(id);
+  }
+}
+
+// Spans that meet agree on their hash there. So all in a run from `applied` are of this history.
+void Era::bear_out_by_the_run_from(Entries::iterator next) {
+  for (Position end = applied_.position();
+       next != entries_.end() && next->second.stored.range().after <= end; end = (next++)->first) {
+    bear_out(next->second);
+  }
+}
+
+void Era::presume_names(Arrival& arrival) {
+  if (origin_.value == 0) return;
+  const KnownNames known{*catalog_, ids_};
+  for (const auto& [id, name] : arrival.names) {
+    if (ids_.to_store(id)) continue;
+    const SeriesId store_id = catalog_->add(SeriesView::of(name));
+    if (!ids_.to_lineage(store_id)) ids_.add(id, store_id);
+    shared_ids_.reset();
+  }
+  // The span that registers an id has the last word, whatever is presumed by then.
+  std::erase_if(arrival.names, [&](const NamedSeries& named) {
+    if (named.id >= arrival.stored.header().series_before || !known.has(named)) return false;
+    auto& runs = arrival.bears_out;
+    if (runs.empty() || runs.back().second + 1 != named.id) runs.emplace_back(named.id, named.id);
+    runs.back().second = named.id;
+    return true;
+  });
+  arrival.names.shrink_to_fit();
+  name_by_forerunner(arrival.unnamed);
+}
+
+// If this era begins within the shared history, any other id is registered here, and so named anew
+// before it is read. Otherwise only those count that were registered by the end of that history.
+std::optional<SeriesId> Era::inherited_id(SeriesId id) const {
+  const auto& [earlier, shared] = forerunner_;
+  if (earlier == nullptr) return std::nullopt;
+  SeriesId count = earlier->applied_.series;
+  if (origin_ > shared && earlier->applied_.position() > shared) {
+    const auto next = earlier->entries_.upper_bound(shared);
+    const bool is_known = earlier->floor_.position() <= shared && next != earlier->entries_.end();
+    count = is_known ? next->second.stored.header().series_before : 0;
+  }
+  if (id >= count) return std::nullopt;
+  const std::optional<SeriesId> own = earlier->ids_.to_store(id);
+  return own ? own : earlier->inherited_id(id);
+}
+
+void Era::name_by_forerunner(std::vector<SeriesId>& unnamed) {
+  std::erase_if(unnamed, [&](SeriesId id) {
+    if (sure_ids_.to_store(id)) return true;
+    const std::optional<SeriesId> store_id = inherited_id(id);
+    if (store_id && !ids_.to_store(id) && !ids_.to_lineage(*store_id)) {
+      ids_.add(id, *store_id);
+      shared_ids_.reset();
+    }
+    if (!store_id || ids_.to_store(id) != store_id) return false;
+    make_sure_of(id);
+    return true;
+  });
+}
+
+// After a skipped gap a name may only have been presumed, and readers do not rely on the count.
+bool Era::repeats_a_name(const std::vector<NamedSeries>& names) const {
+  return origin_.value == 0 && std::ranges::any_of(names, [&](const NamedSeries& named) {
+           const SeriesView view = SeriesView::of(named.name);
+           const std::optional<SeriesId> store_id =
+               catalog_->has_name(named.id, view) ? named.id : catalog_->find(view);
+           return store_id && ids_.to_lineage(*store_id).value_or(named.id) != named.id;
+         });
+}
+
+void Era::learn_names(const std::vector<NamedSeries>& names) {
+  for (const auto& [id, name] : names) {
+    if (origin_.value == 0 && ids_.to_store(id)) continue;
+    // A plant's catalog has the name already, and comparing is far cheaper than finding.
+    const SeriesView view = SeriesView::of(name);
+    const SeriesId store_id = catalog_->has_name(id, view) ? id : catalog_->add(view);
+    if (ids_.to_store(id) != store_id || ids_.to_lineage(store_id) != id) {
+      if (ids_.to_store(id)) ++rewrites_;
+      ids_.add(id, store_id);
+      shared_ids_.reset();
+    }
+    make_sure_of(id);
+  }
+}
+
+}  // namespace weir::storage
