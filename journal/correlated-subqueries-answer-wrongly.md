@@ -11,7 +11,7 @@ Found by comparing 47,000 random statements of nested subqueries, joins and grou
 
 Another 44,000 statements then had no wrong answer.
 
-**Open.** About one in 30,000 of them, with correlated subqueries three deep, ends its worker inside DuckDB, as in 0.2.0. The client gets an error, and no other statement is touched. The cause was not traced. `test_deeply_correlated_subqueries_are_answered_or_refused` is expected to fail.
+**Open.** About one in 30,000 of them, with correlated subqueries three deep, ends its worker inside DuckDB, as in 0.2.0. The client gets an error, and no other statement is touched. A plain DuckDB crashes on it too, in `RewriteCorrelatedExpressions`, while it binds and so before Weir sees a plan. Refusing all subqueries of that depth would refuse thousands that it answers rightly. `test_deeply_correlated_subqueries_are_answered_or_refused` is expected to fail.
 
 **Cost.** A correlated subquery beside `IS DISTINCT FROM` keeps the outer rows in memory. A column that is grouped by twice is hashed twice.
 

@@ -21,7 +21,7 @@ A later independent test found three more:
 |---|---|---|
 | The quoted value still made text through `VALUES`, a CTE or `LIMIT` | the check looked only at a branch's own select list | it follows the column to where it is made |
 | A row with a NULL was `IN` a subquery in a select list, and not in `WHERE` | only the first let NULLs be equal | such a match is NULL, as in SQL |
-| A recursive sum that started at `0.0` was rounded at each step | the steps are cast to the first rows' types | a value that the cast changes is refused. Refusing by type, as PostgreSQL does, would also refuse a date plus a day |
+| A recursive sum that started at `0.0` was rounded at each step | the steps are cast to the first rows' types | a value that the cast changes is refused, also in a list. A double or ten decimals take any value: a test of the first fix had compound interest refused. Refusing by type, as PostgreSQL does, would also refuse a date plus a day |
 
 **Fix.** `comparisons.cc`, `row_tests.cc` and `set_operations.cc` in `sql/engine`. **Cost.** Planning binds each cast again. A group by a date part always uses a hash table.
 

@@ -394,6 +394,14 @@ def test_other_forms(compare):
             ("WITH g AS (SELECT generate_series(1, 3) * 2 AS n) SELECT sum(n) FROM g",),
             ("SELECT t FROM generate_series(1, 3) t",),
             (
+                "WITH RECURSIVE r(n, s) AS (SELECT 1, 100::numeric UNION ALL "
+                "SELECT n + 1, s * 1.05 FROM r WHERE n < 20) SELECT round(max(s), 6) FROM r",
+            ),
+            (
+                "SELECT (SELECT count(*) FROM generate_series(1, 40) n WHERE n * interval '1d' < w)"
+                " FROM (VALUES (interval '1 month'), ('1 mon'), ('2d'), (NULL)) v(w) ORDER BY w",
+            ),
+            (
                 "WITH RECURSIVE r(d) AS (SELECT timestamp '2024-01-01' UNION ALL "
                 "SELECT (d::date + 1)::timestamp FROM r WHERE d < '2024-01-04') "
                 "SELECT max(d) FROM r",

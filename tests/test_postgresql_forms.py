@@ -120,6 +120,16 @@ def test_asyncpg_gives_any_number_for_integer_arithmetic(shared_cluster):
             "SELECT (SELECT count(*) FROM c WHERE a.x IN (SELECT x FROM c)) FROM c a",
             "use EXISTS",
         ),
+        (
+            "WITH RECURSIVE r(l) AS (SELECT [0] UNION ALL SELECT l || [0.4] FROM r) FROM r LIMIT 3",
+            "would be rounded",
+        ),
+        (
+            "SELECT (SELECT count(*) FROM range(40) r(n) WHERE date '2024-01-01' + w > "
+            "date '2024-01-01' + n::int) FROM (VALUES (interval '30 days'), ('1 month')) v(w)",
+            "in other units",
+        ),
+        (r"SELECT regexp_replace('a(b', '(?:a)\(b', '\1')", "a backslash must come before"),
         ("SELECT (1, 2) <> ANY (SELECT 1, 3)", "use EXISTS"),
     ],
 )
@@ -184,6 +194,7 @@ HOURS = "FROM (VALUES (1), (2), (NULL), (4), (8)) v(n)"
         (f"count(struct_pack(*COLUMNS('m'))) {JOIN}", "2"),
         (f"* FROM query('SELECT count(b.*) {JOIN}')", "1"),
         (r"regexp_replace('a b', '(a) ', '\0\1\\')", r"a a\b"),
+        (r"regexp_replace('a(b', '(?P<n>a)\((b)', '\2\1')", "ba"),
         ("x.unnest FROM unnest([7]) x", "7"),
     ],
 )

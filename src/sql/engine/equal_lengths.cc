@@ -6,6 +6,8 @@
 #include <duckdb/optimizer/optimizer_extension.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
+#include <duckdb/planner/operator/list.hpp>
+#include <mutex>
 
 #include "sql/engine/overloads.h"
 #include "sql/tables/conversion.h"
@@ -28,6 +30,35 @@ class Spellings {
   std::map<std::string, value_map_t<std::string>> first_;  // by type
 };
 
+// A correlated subquery runs once for each distinct value that it refers to. The rows decide
+// whether that merges two spellings, so they pass a filter that refuses the second.
+void watch_outer_rows(LogicalComparisonJoin& join) {
+  struct Seen {
+    std::mutex mutex;
+    Spellings spellings;
+  };
+  for (const ExpressionPtr& column : join.duplicate_eliminated_columns) {
+    if (!TypeVisitor::Contains(column->return_type, LogicalTypeId::INTERVAL)) continue;
+    const auto watch = [seen = std::make_shared<Seen>()](DataChunk& given, ExpressionState&,
+                                                         Vector& result) {
+      const std::scoped_lock lock(seen->mutex);
+      for (idx_t row = 0; row < given.size(); ++row) {
+        const Value length = given.GetValue(0, row);
+        if (length.IsNull() || !seen->spellings.is_further(length)) continue;
+        throw BinderException(
+            "a subquery would take '%s' for another row's length in other units: use a join",
+            length.ToString());
+      }
+      result.Reference(Value::BOOLEAN(true));
+    };
+    ScalarFunction function("one_spelling", {column->return_type}, LogicalType::BOOLEAN, watch);
+    function.stability = FunctionStability::VOLATILE;
+    auto filter = make_uniq<LogicalFilter>(call_unlisted(std::move(function), column->Copy()));
+    filter->AddChild(std::move(join.children[0]));
+    join.children[0] = std::move(filter);
+  }
+}
+
 // The first spelling of each length stays a constant. Any other becomes a call that is named for
 // it, and that the optimizer may not fold.
 class Separator {
@@ -36,6 +67,8 @@ class Separator {
 
   void separate(LogicalOperator& plan) {
     for (const auto& child : plan.children) separate(*child);
+    if (plan.type == LogicalOperatorType::LOGICAL_DELIM_JOIN)
+      watch_outer_rows(plan.Cast<LogicalComparisonJoin>());
     LogicalOperatorVisitor::EnumerateExpressions(plan,
                                                  [&](ExpressionPtr* each) { separate(*each); });
   }

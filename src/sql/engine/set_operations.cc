@@ -1,5 +1,6 @@
 #include "sql/engine/set_operations.h"
 
+#include <duckdb/common/type_visitor.hpp>
 #include <duckdb/planner/column_binding_map.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/operator/list.hpp>
@@ -108,10 +109,24 @@ void cast_exactly(DataChunk& arguments, ExpressionState& state, Vector& result) 
       0) {
     throw BinderException(
         "%s would be rounded to fit %s, which is its type in the recursive query's first rows: "
-        "cast it there to %s",
-        given.GetValue(changed.get_index(0)).ToString(), result.GetType().ToString(),
-        given.GetType().ToString());
+        "cast it there to DOUBLE or another type that holds it",
+        given.GetValue(changed.get_index(0)).ToString(), result.GetType().ToString());
   }
+}
+
+// A double and a bare `numeric` are as fine as any type is, and all arithmetic rounds to them.
+bool is_fine(const LogicalType& type) {
+  constexpr uint8_t kFineScale = 10;
+  return type == LogicalType::DOUBLE ||
+         (type.id() == LogicalTypeId::DECIMAL && DecimalType::GetScale(type) >= kFineScale);
+}
+
+bool may_round(const LogicalType& from, const LogicalType& to) {
+  if (TypeVisitor::Contains(to, is_fine)) return false;
+  if (!from.IsNested()) return suffers_as_text(from) && suffers_as_text(to);
+  return to.IsNested() && TypeVisitor::Contains(from, [](const LogicalType& part) {
+           return part.IsNumeric() && !part.IsIntegral();
+         });
 }
 
 void check_steps(LogicalOperator& steps) {
@@ -119,7 +134,7 @@ void check_steps(LogicalOperator& steps) {
   for (ExpressionPtr& column : steps.expressions) {
     if (!is_implicit_cast(*column)) continue;
     ExpressionPtr& given = column->Cast<BoundCastExpression>().child;
-    if (!suffers_as_text(given->return_type) || !suffers_as_text(column->return_type)) continue;
+    if (!may_round(given->return_type, column->return_type)) continue;
     ScalarFunction exact("cast_exactly", {given->return_type}, column->return_type, cast_exactly);
     BaseScalarFunction::SetReturnsError(exact);
     column = call_unlisted(std::move(exact), std::move(given));
