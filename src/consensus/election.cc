@@ -19,6 +19,8 @@ void Core::tick_election() {
   leader_silent_ticks_ = std::min(leader_silent_ticks_ + 1, kLoyaltyTicks);
   const bool storing_term = stored_.term != term_ && disk_well();
   if (storing_term || --election_ticks_left_ > 0) return;
+  // A candidate votes for itself. Just after a restart, a lease may still rest on this node.
+  if (leader_silent_ticks_ < kLoyaltyTicks) return;
   if (campaign_ && !campaign_->trial) ++failed_elections_;
   forget_leader();
   election_ticks_left_ = kTrialTicksMin + static_cast<int>(random_() % kTrialTicksSpread);

@@ -240,6 +240,26 @@ TEST_F(Loyalty, ARestartDoesNotEndIt) {
   EXPECT_EQ(votes_of_second(), std::vector({false, false}));
 }
 
+TEST(Lease, ANodeThatHasJustRestartedDoesNotElectItselfWithinIt) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Cluster cluster(seed);
+    cluster.start();
+    Member& leader = *cluster.await_leader();
+    const size_t place = leader.machine.self().front() - 'a';
+    Member& second = cluster.members[(place + 1) % 3];
+    const NodeName third = cluster.members[(place + 2) % 3].machine.self();
+    cluster.scheduler.run_for(1s);
+    cluster.network.faults.cut = {{leader.machine.self(), third}};
+    cluster.scheduler.run_for(1s);
+    second.kill();
+    second.start();
+    cluster.scheduler.run_for(5ms);  // for the answers to its probes
+    cluster.network.isolate(leader.machine.self());
+    const auto both_lead = [&] { return leader.log->holds_lease() && second.is(LogRole::leader); };
+    EXPECT_FALSE(cluster.scheduler.run_until(both_lead, 1s)) << seed;
+  }
+}
+
 TEST_F(Group, HandsOverWithoutFailingAWrite) {
   wait(200ms);
   ASSERT_TRUE(leader->log->hand_over(third->machine.self()).ok());
