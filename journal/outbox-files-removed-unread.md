@@ -18,17 +18,17 @@ unless most files are truly read: a scan also opens files. Each file has a watch
 A stalled outbox got one further file, to see whether the diode had passed over the others. A diode that starts later and takes only new files missed that too, so now there is one every 30 s, and ever more seldom.
 
 A later independent test had a diode whose scan opens each new file. With its line down and the node restarted, 443 files were removed unread, since the count of true reads began anew.
-A mapped file gets an access time, so an open now counts only where a probe shows that the volume keeps none. And once true reads have lasted, the node notes that in its staging folder.
-After a restart it then counts no open there either, and on a share it waits for reads from the first moment.
+Once true reads have lasted, the node now notes that in its staging folder. After a restart it then counts no open, and on a share it waits for reads from the first moment.
+Counting no open on any volume that keeps access times was tried too, and undone. A diode that maps its files through a read-only mount leaves none, and its chain stopped for good.
 
-**Cost.** A diode that maps its files with `O_NOATIME` needs a volume with `noatime`. A diode that reads a snapshot of such a volume is never seen to read. The plant then stops, with `outbox_stalled`, and loses nothing.
+**Cost.** A diode that reads a snapshot of such a volume is never seen to read. The plant then stops, with `outbox_stalled`, and loses nothing.
 
 **Beyond a fix.** FTP, and a share without access times, show no read at all. Take a diode that reads every file and one that is stopped. The plant's uploads and listings get the same answers from both. The first needs
 its files removed, or the outbox fills and the chain stops for good. The second needs them kept. So a file can only go by age, and the stop is a blind outage, which heals within the budget.
-The same holds for a share with access times until the first read. So it does under `noatime`, between a diode that maps its files and a stopped one that has only ever scanned. SFTP can state an access time, but libcurl has no way to ask for it.
+The same holds for a share with access times until the first read. So it does between a diode that maps its files and a stopped one that has only ever scanned. SFTP can state an access time, but libcurl has no way to ask for it.
 
 The only rule that never counts an unread file as carried therefore counts no file there, and repeats all history for ever. Nor would it keep more: the plant's spans stay for their retention whether or not their files were read,
 and a stop beyond the budget halts the chain with a resend code, exactly as a cut behind the diode does.
 
 **Tests.** `OutboxGauge.ADiodeThatPollsLessOftenThanFilesAreRemovedReadsThemAllOnceItsReadsShow`, `BadDiode.AFormerLeaderRemovesWhatItLeftForOneThatNeverDeletes`,
-`BadDiode.FilesDoNotAgeWhileItsServerIsDown`, `MirroredFolder.*`, `WithoutAccessTimes.*`, `test_no_file_is_removed_before_a_diode_that_never_deletes_has_begun`. `test_no_file_is_removed_unread_from_a_server` is expected to fail.
+`BadDiode.FilesDoNotAgeWhileItsServerIsDown`, `MirroredFolder.*`, `test_no_file_is_removed_before_a_diode_that_never_deletes_has_begun`. `test_no_file_is_removed_unread_from_a_server` is expected to fail.

@@ -30,7 +30,7 @@ class FolderOutbox : public Outbox {
       if (!fs_.list(folder).ok()) WEIR_TRY(fs_.make_folder(folder));
     }
     Status written = stage({share("probe")});
-    if (written.ok()) try_out(staged_);
+    if (written.ok()) mark_unread(staged_);
     WEIR_TRY(fs_.remove(staged_));
     return written;
   }
@@ -57,7 +57,6 @@ class FolderOutbox : public Outbox {
 
  private:
   virtual void mark_unread(const std::string& /*path*/) {}
-  virtual void try_out(const std::string& /*probe*/) {}
 
   Status stage(const std::vector<SharedBytes>& pieces) {
     WEIR_ASSIGN(const auto file, fs_.open(staged_, OpenMode::replace));
@@ -121,8 +120,8 @@ class MirroredFolderOutbox final : public FolderOutbox {
     return names;
   }
 
-  // On a volume without access times, a reader that maps its files is seen only to open and close
-  // them. So is a scan for new files, and that counts only until the diode is known to truly read.
+  // A reader that maps its files may be seen only to open and close them, as under `noatime` or
+  // through a read-only mount. So is a scan, and that counts only until the diode has truly read.
   bool has_been_read(const std::string& name) override {
     const auto touched = touched_.find(name);
     if (touched != touched_.end() && (touched->second & IN_ACCESS) != 0) return true;
@@ -142,15 +141,7 @@ class MirroredFolderOutbox final : public FolderOutbox {
   // It stays with the volume that it speaks of. A folder is nothing that a diode would send.
   std::string reminder() const { return staging() + "/reads-show"; }
 
-  bool opening_counts() const {
-    return !keeps_access_times_ && !reads_have_shown_ && 2 * files_read_ < files_touched_;
-  }
-
-  void try_out(const std::string& probe) override {
-    mark_unread(probe);
-    keeps_access_times_ = marks_ && !has_access_time(probe) &&
-                          read_file(posix_file_system(), probe).ok() && has_access_time(probe);
-  }
+  bool opening_counts() const { return !reads_have_shown_ && 2 * files_read_ < files_touched_; }
 
   void mark_unread(const std::string& path) override {
     const std::array<timespec, 2> times{{{}, {.tv_nsec = UTIME_OMIT}}};
@@ -188,8 +179,7 @@ class MirroredFolderOutbox final : public FolderOutbox {
   uint64_t files_read_ = 0;
   bool shows_every_read_ = false;
   bool reads_have_shown_ = false;
-  bool keeps_access_times_ = true;  // until a probe shows otherwise
-  bool marks_ = false;              // whether the volume lets the time be set
+  bool marks_ = false;  // whether the volume lets the time be set
 };
 
 }  // namespace

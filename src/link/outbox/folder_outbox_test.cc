@@ -1,7 +1,5 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
-#include <linux/fs.h>
-#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -27,10 +25,9 @@ class MirroredFolder : public testing::Test {
     EXPECT_EQ(outbox_->waiting().status(), ok());
   }
 
-  // By default, leaves no access time.
-  void open_and(const std::string& name, const std::function<void(int file)>& use,
-                int flags = O_NOATIME) const {
-    const int file = ::open((folder_ + "/" + name).c_str(), O_RDONLY | flags);
+  // Leaves no access time.
+  void open_and(const std::string& name, const std::function<void(int file)>& use) const {
+    const int file = ::open((folder_ + "/" + name).c_str(), O_RDONLY | O_NOATIME);
     use(file);
     ::close(file);
   }
@@ -54,37 +51,13 @@ class MirroredFolder : public testing::Test {
   std::unique_ptr<Outbox> outbox_;
 };
 
-// As on a volume that is mounted with `noatime`.
-class WithoutAccessTimes : public MirroredFolder {
- protected:
-  void SetUp() override {
-    std::filesystem::create_directory(folder_);
-    const int folder = ::open(folder_.c_str(), O_RDONLY);
-    const int flags = FS_NOATIME_FL;
-    const int outcome = ::ioctl(folder, FS_IOC_SETFLAGS, &flags);
-    ::close(folder);
-    if (outcome != 0) GTEST_SKIP() << "tmpfs has this flag from Linux 6.0";
-    MirroredFolder::SetUp();
-  }
-};
-
 TEST_F(MirroredFolder, SeesAReadThatLeavesNoAccessTime) {
   EXPECT_TRUE(outbox_->shows_every_read());
   open_and("a.weir", read_it);
   EXPECT_THAT(read_files(), testing::ElementsAre("a.weir"));
 }
 
-TEST_F(MirroredFolder, SeesAReaderThatMapsItsFiles) {
-  open_and("a.weir", map_it, 0);
-  EXPECT_THAT(read_files(), testing::ElementsAre("a.weir"));
-}
-
-TEST_F(MirroredFolder, AScanThatOnlyOpensIsNoReadThoughNothingHasBeenReadYet) {
-  for (const char* name : {"a.weir", "b.weir"}) open_and(name, [](int) {}, 0);
-  EXPECT_THAT(read_files(), testing::IsEmpty());
-}
-
-TEST_F(WithoutAccessTimes, SeesAReaderThatMapsItsFilesAlsoAfterARestart) {
+TEST_F(MirroredFolder, SeesAReaderThatMapsItsFilesAlsoAfterARestart) {
   open_and("a.weir", map_it);
   EXPECT_THAT(read_files(), testing::ElementsAre("a.weir"));
   outbox_->remember_that_reads_show();
@@ -93,7 +66,7 @@ TEST_F(WithoutAccessTimes, SeesAReaderThatMapsItsFilesAlsoAfterARestart) {
   EXPECT_THAT(read_files(), testing::ElementsAre("b.weir"));
 }
 
-TEST_F(WithoutAccessTimes, AScanIsNoReadAfterARestartIfTheDiodeTrulyReadBefore) {
+TEST_F(MirroredFolder, AScanIsNoReadAfterARestartIfTheDiodeTrulyReadBefore) {
   open_and("a.weir", read_it);
   EXPECT_THAT(read_files(), testing::ElementsAre("a.weir"));
   outbox_->remember_that_reads_show();
@@ -102,7 +75,7 @@ TEST_F(WithoutAccessTimes, AScanIsNoReadAfterARestartIfTheDiodeTrulyReadBefore) 
   EXPECT_THAT(read_files(), testing::IsEmpty());
 }
 
-TEST_F(WithoutAccessTimes, OneReadByAPersonDoesNotHideAReaderThatMaps) {
+TEST_F(MirroredFolder, OneReadByAPersonDoesNotHideAReaderThatMaps) {
   ASSERT_EQ(outbox_->put("c.weir", {share("x")}), ok());
   open_and("a.weir", read_it);
   for (const char* name : {"b.weir", "c.weir"}) open_and(name, [](int) {});
@@ -115,7 +88,7 @@ TEST_F(MirroredFolder, SeesAReadThroughAHardLink) {
   EXPECT_THAT(read_files(), testing::ElementsAre("a.weir"));
 }
 
-TEST_F(WithoutAccessTimes, AScanThatOnlyOpensIsNoReadOfADiodeThatReads) {
+TEST_F(MirroredFolder, AScanThatOnlyOpensIsNoReadOfADiodeThatReads) {
   open_and("a.weir", read_it);
   open_and("b.weir", [](int) {});
   EXPECT_THAT(read_files(), testing::ElementsAre("a.weir"));
