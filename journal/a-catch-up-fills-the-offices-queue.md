@@ -9,10 +9,11 @@ and a living peer seemed down. With ports of 2 MB/s and a queue of 8 s, some que
 A replica that copied from a peer got 13 MB at once, which queued for 7 s.
 
 **Fix.** The pacing is now below both, in the connections that carry bulk messages (`net/paced_stream.h`). A message goes in pieces, and the reader answers each. A connection keeps in flight what it has written and had answered
-in the last 300 ms, and 16 kB more. If it has the rate r and a round trip takes d, then r d is in flight and r (300 ms - d) has been answered. So d settles at 150 ms, whatever the rate and however many connections share the queue.
+in the last 300 ms, and 64 kB more. If it has the rate r and a round trip takes d, then r d is in flight and r (300 ms - d) has been answered. So d settles at 150 ms, whatever the rate and however many connections share the queue.
 A plant's nodes copy their files over the same connections.
 
-**Cost.** A bulk message after a pause takes about eight more round trips. Peers that are over 150 ms apart get only a few hundred kB a second for each connection; the office's own timeouts already assume much less.
+**Cost.** A bulk message after a pause takes about eight more round trips. Where a round trip takes 300 ms for other reasons, a peer gets 1.3 MB/s, and less if it takes longer.
+The least was at first 16 kB. An independent test showed that one other TCP copy into a shaped port then made a catch-up take 110 s. It now takes 32 s, and took 20 s with no pacing.
 The catch-up through ports of 2 MB/s took 100 s, and 107 s before.
 
 **A busy processor** was suspected of the same (baseline.md), and does not do it. Six office nodes shared one core with 2, 12 and 60 busy loops during a catch-up, and every query was answered.
