@@ -270,7 +270,8 @@ LOADED = {
             ("Report 2023", "Report 2024"),
             ("Period:2024-07-01..2024-07-31", "Period:2024-08-01..2024-08-31"),
             ("From 1 July to 31 July", "From 2 August to 30 August"),
-            ("Month: 7 Data points 744", "Month: 8 Data points 720"),
+            ("Month: 7 Samples 744", "Month: 8 Samples 720"),
+            ("Printed 3 August 2024", "Printed 2 September 2024"),
         ]
     },
     "influx 1: numbers as it spells them": (
@@ -654,6 +655,9 @@ REFUSED = {
             ("Energy A+", "Energy A-"),
             ("Pump 1 readings", "Pump 2 readings"),
             ("Tank 1 March 2024", "Tank 2 March 2024"),
+            ("Pump #1 July 2024", "Pump #2 July 2024"),
+            ("Pump - 1 samples", "Pump - 2 samples"),
+            ("Meter readings 4711", "Meter readings 4712"),
             ("FT_2023", "FT_2024"),
             ("OBIS 1.8.10", "OBIS 2.8.10"),
             ("S/N 21030511", "S/N 21030512"),

@@ -11,19 +11,19 @@
 namespace weir::load {
 namespace {
 
-// A number after one of these counts something.
-constexpr auto kCountWords = std::to_array<std::string_view>(
-    {"rows", "records", "lines", "samples", "values", "readings", "points", "entries", "count",
-     "total", "page", "day", "days", "week", "month"});
+// A number beside one of these counts something. Not so in `Meter readings 4711`.
+constexpr auto kCountWords =
+    std::to_array<std::string_view>({"rows", "records", "lines", "samples", "entries", "count",
+                                     "total", "page", "day", "days", "week", "month"});
 // A number after one of these is not part of a name.
-constexpr auto kLeadWords =
-    std::to_array<std::string_view>({"from", "to", "until", "on", "at", "of", "for", "date",
-                                     "period", "made", "created", "exported", "generated"});
+constexpr auto kLeadWords = std::to_array<std::string_view>(
+    {"from", "to", "until", "on", "at", "of", "for", "date", "period", "made", "created",
+     "exported", "generated", "printed", "contains"});
 
 struct Word {
   std::string text;
   std::string plain;
-  bool follows_a_stop = false;  // such as a colon, or the start of a cell
+  bool follows_a_stop = false;  // such as a comma, or the start of a cell
 };
 
 std::vector<Word> words_of(const SampleRow& title) {
@@ -41,7 +41,7 @@ std::vector<Word> words_of(const SampleRow& title) {
       if (word.text.ends_with('.')) word.text.pop_back();
       word.plain = plain_name(word.text);
       if (!word.text.empty()) words.push_back(std::exchange(word, {}));
-      word.follows_a_stop |= is_stop;
+      word.follows_a_stop |= absl::StrContains(",;", letter);
     }
   }
   return words;
@@ -102,8 +102,8 @@ void add_lasting_words(const SampleRow& title, const TitleDates& dates,
     return is_of_dates(at) || std::ranges::count(kCountWords, plain(at)) > 0;
   };
   for (size_t at = 0; at < words.size(); ++at) {
-    const bool stands_free = words[at].follows_a_stop || plain(at - 1).empty() ||
-                             std::ranges::count(kLeadWords, plain(at - 1)) > 0;
+    const bool stands_free =
+        words[at].follows_a_stop || std::ranges::count(kLeadWords, plain(at - 1)) > 0;
     const bool is_count = std::ranges::all_of(plain(at), absl::ascii_isdigit) &&
                           (counts(at - 1) || (stands_free && counts(at + 1)));
     const bool passes = is_of_dates(at) || dates.is_time(words[at].text) || is_count;
