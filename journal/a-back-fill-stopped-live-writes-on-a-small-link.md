@@ -7,8 +7,10 @@
 **Fix:** All files count that the link still needs. A back-fill is also held if the live data that will come before the oldest may go would not fit (`plant/held_files.h`). The live rate is taken from
 the files that have no old sample, and the window from the same forecast as `weir plan` prints.
 
+An independent test of the fix wrote a trial of 20 s into a new plant, and back-fills were then held for hours on an empty disk. The rate now follows the newest such file down, and is nil once none comes.
+
 Taking the longest window always was rejected: on a wide link and the smallest disk that the manual allows, it would have held every back-fill for good.
 
 **Cost:** A plant whose disk is too small for one window of live data takes no back-fill.
 
-**Test:** `Links/BackFill.HoldsUpNoLiveWrite`.
+**Test:** `Links/BackFill.HoldsUpNoLiveWrite`, `Links/BackFillAfterATrial.*`.

@@ -47,6 +47,24 @@ TEST_P(BackFill, HoldsUpNoLiveWrite) {
   EXPECT_EQ(refused_live, 0);
 }
 
+class BackFillAfterATrial : public BackFill {
+ protected:
+  BackFillAfterATrial() { budget = {}; }
+};
+
+TEST_P(BackFillAfterATrial, IsNotHeldForLiveDataThatHasStopped) {
+  for (Node& node : nodes) node.machine.disk.faults.capacity_bytes = 50'000'000;
+  run(20s, 0);
+  scheduler.run_for(2min + 1s);  // its last seal closes, and no other begins
+  for (int minutes = 0; minutes < 3; ++minutes) {
+    const SharedBytes old = noise(10, minutes);
+    ASSERT_EQ(leader().plant->admit_back_fill(old->size()), ok());
+    leader().plant->write(old, [](const Status&) {});
+    scheduler.run_for(1min);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, BackFillAfterATrial, testing::Values(1000));
 INSTANTIATE_TEST_SUITE_P(Links, BackFill, testing::Values(2.5, 5, 100));
 
 }  // namespace

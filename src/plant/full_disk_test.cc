@@ -174,6 +174,19 @@ TEST_F(FullDisk, ADeadNodeStopsNoReadUntilTheOthersDropWhatItHas) {
   EXPECT_TRUE(absl::IsUnavailable(read_guarded(leader()))) << read_guarded(leader());
 }
 
+TEST_F(FullDisk, ANodeThatIsCopyingTheHistoryStopsNoRead) {
+  write_for(20s);
+  for (Node& node : nodes) store_of(node).evict_oldest(2);
+  Node& heir = follower();
+  stop(heir);
+  heir.machine.disk.restore({});
+  heir.machine.disk.faults.full_under = "/store/";
+  start(heir);
+  scheduler.run_for(5s);
+  ASSERT_LT(store_of(heir).sealed().position, floor_of(leader()));
+  EXPECT_EQ(read_guarded(leader()), ok());
+}
+
 // It keeps the only copies, and one of them is unreadable as it starts.
 class KeeperWithABadSector : public FullDisk {
  protected:

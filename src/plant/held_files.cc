@@ -19,7 +19,9 @@ void HeldFiles::update(const Store& store, Duration log_time, Position carried) 
                                  {span->size_bytes(), header.last.log_time - header.after.log_time},
                                  header.min_time_ns >= live_from_ns});
     all_ += file.size;
-    if (file.is_live) live_ += file.size;
+    if (!file.is_live) continue;
+    live_ += file.size;
+    live_bytes_per_s_ = std::min(live_.bytes_per_s(), file.size.bytes_per_s());
   }
   counted_through_ = sealed;
 
@@ -32,13 +34,14 @@ void HeldFiles::update(const Store& store, Duration log_time, Position carried) 
     if (file.is_live) live_ -= file.size;
   }
   if (has_new) foresee();
+  if (log_time - store.applied().log_time > plan_.budget.seal_interval()) {
+    live_bytes_per_s_ = 0;
+    coming_bytes_ = 0;
+  }
 }
 
 // A back-fill counts toward the link's load too, and so may lengthen its window.
 void HeldFiles::foresee() {
-  if (live_.length > 0s) {
-    live_bytes_per_s_ = static_cast<double>(live_.bytes) / to_seconds(live_.length);
-  }
   const auto live_until = [&](Duration window) {
     return live_bytes_per_s_ * to_seconds(std::max<Duration>(window - all_.length, 0s));
   };

@@ -29,6 +29,9 @@ class HeldFiles {
     uint64_t bytes = 0;
     Duration length{};
 
+    double bytes_per_s() const {
+      return static_cast<double>(bytes) / to_seconds(std::max<Duration>(length, 1ms));
+    }
     void operator+=(const Sum& other) { *this = {bytes + other.bytes, length + other.length}; }
     void operator-=(const Sum& other) { *this = {bytes - other.bytes, length - other.length}; }
   };

@@ -188,6 +188,12 @@ Result<SnapshotPtr> Plant::guard_dropped(SnapshotPtr snapshot) const {
   for (const NodeName& peer : reports.peers()) {
     if (const NodeReport* last = reports.last(peer); last && last->floor.position >= floor)
       continue;
+    // One that is copying the history has nothing that joins on, unless a file of its own is
+    // unread.
+    const NodeReport* now = reports.fresh(peer);
+    if (now && now->sealed < floor &&
+        std::ranges::count(now->alarms, "span_damaged", &Alarm::code) == 0)
+      continue;
     return snapshot->guarded(
         unavailable("a full disk has dropped rows here that {} may still have", peer),
         fmt::format("bring {} back", peer));
