@@ -6,12 +6,13 @@
 - **Fix:** `meter_hitches.h` sees every reading as it is read, and judges each standstill of up to five minutes by the eight changes on each side. It runs on across weeks, since one ends at a midnight of UTC.
 - **Not chosen:** Keeping every standstill's ends through thinning would keep nearly all readings of a coarse register. Doubting every hitch would withhold a fifth of the bills of a register
   that is refreshed about as often as it is polled, for a value that is one poll old. So a habit passes while it is no older than the default tolerance.
+- **On the way:** A hitch of over a minute that was made up for exactly had no excuse at first. An independent test then had 5% of a lift's quarter hours withheld, so that now needs even work around it.
 - **Measured:** On a model of ten kinds of meter, polled every 2 to 45 s, with 20 freezes of up to six minutes at edges for each:
 
   | Meters | Wrong before | Wrong now |
   |---|---|---|
   | that never rest (700 freezes) | 201, up to 117 s old | 14, up to 46 s old |
-  | that rest for seconds to minutes (300) | 84 | 44 |
+  | that rest for seconds to minutes (300) | 84 | 46 |
 
   Of 28,300 quarter hours of sound meters, 8 were withheld and 22 are now.
 - **Left:** A freeze that repeats no reading by the edge leaves no trace there, and one that is as short as a habit of the meter passes with it. Others begin or end in a rest, and [give the same readings](freeze-billed-as-a-rest.md#what-is-left) as a sound meter.

@@ -86,6 +86,22 @@ TEST(EnergyFast, SoundOnesThatRepeatValuesAreBilled) {
   }
 }
 
+TEST(EnergyFast, ALiftWhoseTripsAreShorterThanAPollIsBilled) {
+  std::mt19937_64 random(1);
+  test_store::Tick tick;
+  int64_t count = 5'000'000;
+  for (int64_t second = 0, until = 0, load = 0; second < 14 * kDayS; ++second) {
+    if (second > until) {
+      load = load == 0 ? 1 + random() % 8 : 0;
+      until = second + (load != 0 ? 5 + random() % 25 : random() % (10 << random() % 7));
+    }
+    count += load;
+    if (second % 30 == 0) tick.writes.push_back(whole("m", second * kSecondNs, count));
+  }
+  const std::vector<Interval> all = Meter(tick).intervals(kDay, 13 * kDay);
+  EXPECT_GE(std::ranges::count(all, true, &Interval::exact), 12 * kDay * 0.98);
+}
+
 // The zero itself is taken for stray, and the poll before it was missed.
 TEST(EnergyFast, TheReadingsAfterARollOverToZeroAreGood) {
   constexpr int kModulus = 1'000'000;

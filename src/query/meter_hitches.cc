@@ -18,6 +18,7 @@ constexpr double kFreshNs = Duration(1min).count();
 // for by this share of the load meanwhile.
 constexpr double kShareMin = 0.4;
 constexpr double kExactRatio = 1.3;
+constexpr double kEvenRatio = 1.8;
 // Hitches of about one length are a habit if they fill this share of the week. So one that is no
 // habit withholds at most about one bill in a hundred for nothing.
 constexpr double kHabitShare = 0.005;
@@ -109,7 +110,10 @@ void HitchFinder::judge_next() {
   }
   if (change.rise < high * own_ns + kShareMin * low * hidden_ns) return;
   const double load = change.rise / change.gap_ns();
-  const bool is_exact = load * kExactRatio >= low && load <= kExactRatio * high;
+  // Among uneven rests, some rise fits its rest by chance.
+  const bool works_evenly =
+      quantile(gaps_ns, 0.8) <= kEvenRatio * quantile(gaps_ns, 0.2) && high <= kEvenRatio * low;
+  const bool is_exact = works_evenly && load * kExactRatio >= low && load <= kExactRatio * high;
   suspects_.push_back({change.still, length_ns <= kFreshNs || !is_exact});
 }
 

@@ -6,7 +6,8 @@
 //
 // It is judged by the eight changes on each side. A poll that often comes just before the register
 // is refreshed looks the same, and so may a machine that starts with a burst. So a hitch that the
-// meter has all week is let pass, unless it lasts for over a minute and is made up for exactly.
+// meter has all week is let pass, unless it breaks even work for over a minute and is made up for
+// exactly.
 #pragma once
 
 #include <deque>
