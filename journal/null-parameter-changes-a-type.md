@@ -11,5 +11,5 @@ The same test found two more faults of descriptions. `test_a_parameters_first_us
 
 | Showed as | Cause | Fix |
 |---|---|---|
-| In `time >= $1 AND time < $1::date + 1`, asyncpg dropped the clock of its instant | Any cast gave the parameter its type | Its first use does, as in PostgreSQL |
+| In `time >= $1 AND time < $1::date + 1`, asyncpg dropped the clock of its instant | Any cast gave the parameter its type | Its first use does, as in PostgreSQL. A later cast only widens an integer. As a last resort, it still cut the clock off `$1 - interval '1 hour'`, which now needs its own cast |
 | JDBC failed to read `int_value * ?` with 1.25 | The column was described with the scale of the example, 0 | A second example shows whether the scale varies, and then none is given |

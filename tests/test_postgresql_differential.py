@@ -199,6 +199,7 @@ def test_the_whole_row_of_an_outer_join(compare, kind):
         f"(n, m) IS NULL, (n, m) IS NOT NULL, (k, m) IS NULL {join} ORDER BY n",
         f'count(ALL b.*), count((b.*)), "count"(b.*) {join}',
         f"(n, (k, m)) IS NOT NULL {join} ORDER BY n",
+        "count(b) FROM (VALUES (1), (2)) a(n) LEFT JOIN LATERAL (SELECT 7 WHERE n > 1) b ON true",
         "count(g.*) FROM generate_series(1, 5) g WHERE left('ab', 1) = 'a'",
     ]
     forms += [

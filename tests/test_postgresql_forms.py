@@ -240,6 +240,9 @@ def test_a_parameters_first_use_gives_its_type(session):
     assert type_in("time >= $1 AND time < $1::date + 1") == "timestamptz"
     assert type_in("time < $1::date + 1 AND time >= $1") == "date"
     assert type_in("$1 IS NULL OR time < $1::date") == "date"
+    assert type_in("$1 = 0 OR value > $1::float8") == "float8"
+    unclear = "FROM samples WHERE time >= $1 - interval '1 hour' AND time < $1::date + 1"
+    assert b"add explicit type casts" in described(unclear).error_message
     # JDBC fails on a value with more decimals than were described.
     columns = described("SELECT 3 * $1, round(1.2345, $2), 1.5", [1700, 23])
     assert [columns.fmod(index) for index in range(3)] == [-1, -1, (38 << 16 | 1) + 4]

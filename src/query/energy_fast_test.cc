@@ -47,6 +47,18 @@ TEST(EnergyFast, AFreezeThatHasNotEndedIsSeen) {
   EXPECT_EQ(bill_with_freeze(-22, 7200, 0, 60).flags, "stuck");
 }
 
+TEST(EnergyFast, AFreezeThatEndsInASilenceIsSeen) {
+  std::mt19937_64 random(1);
+  test_store::Tick tick;
+  for (int64_t second = 3, count = 5'000'000, shown = 0; second < 3 * kDayS; second += kPollS) {
+    const int64_t past_s = second - 2 * kDayS;
+    count += 500 + random() % 1000;
+    if (past_s < -30 || past_s > 1800) shown = count;
+    if (past_s < 20 || past_s > 1800) tick.writes.push_back(whole("m", second * kSecondNs, shown));
+  }
+  EXPECT_EQ(Meter(tick).total(kDay, 2 * kDay).flags, "stuck");
+}
+
 TEST(EnergyFast, AFreezeBesideAnEdgeChangesNoBill) {
   EXPECT_EQ(bill_with_freeze(-62, -3).flags, "ok");
   EXPECT_EQ(bill_with_freeze(-2, 60).flags, "ok");

@@ -89,11 +89,10 @@ void HitchFinder::judge_next() {
   const double own_ns = std::max(change.step_ns, spacing_ns);
   const double hidden_ns = change.gap_ns() - own_ns;
   if (hidden_ns < kShareMin * spacing_ns) return;
-  // Nothing tells how it ends.
-  if (change.rise < 0) {
-    if (!is_usual) suspects_.push_back({change.still});
-    return;
-  }
+  // A fall, a silence or the end of the readings hides any catch-up.
+  const bool hides_end = change.rise < 0 || change.step_ns > kSilenceSpacings * spacing_ns;
+  if (hides_end && !is_usual) suspects_.push_back({change.still});
+  if (change.rise < 0 || (hides_end && !is_usual)) return;
   std::array<std::vector<double>, 2> loads;  // before it, and after it
   for (size_t index = 0; const Change& other : changes_) {
     if (index != at && other.rise >= 0) {

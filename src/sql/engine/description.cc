@@ -2,6 +2,7 @@
 
 #include <duckdb/parser/expression/cast_expression.hpp>
 #include <duckdb/parser/expression/constant_expression.hpp>
+#include <duckdb/parser/expression/operator_expression.hpp>
 #include <duckdb/parser/expression/parameter_expression.hpp>
 #include <duckdb/planner/planner.hpp>
 
@@ -30,15 +31,20 @@ const ParameterExpression* parameter_in_cast(const ParsedExpression& expression)
   return dynamic_cast<const ParameterExpression*>(cast->child.get());
 }
 
-// DuckDB forgets the type of `$1::INT` if a function then wants a wider one. As in PostgreSQL, a
-// parameter's first use decides, so a later cast counts only as a last resort.
-void take_types_from_casts(SQLStatement& statement, std::vector<SqlType>& types,
-                           bool as_last_resort) {
+// DuckDB forgets the type of `$1::INT` if a function then wants a wider one. As in PostgreSQL, only
+// a parameter's first use decides: a later cast may be meant to cut it short. A test for NULL is no
+// use.
+void take_types_from_casts(SQLStatement& statement, std::vector<SqlType>& types) {
   std::map<size_t, std::map<idx_t, SqlType>> uses;  // by the parameter, and its place in the text
+  std::set<const ParsedExpression*> tested;
   visit_parsed_expressions(query_of(statement), [&](unique_ptr<ParsedExpression>& expression) {
+    if (expression->GetExpressionType() == ExpressionType::OPERATOR_IS_NULL ||
+        expression->GetExpressionType() == ExpressionType::OPERATOR_IS_NOT_NULL) {
+      tested.insert(expression->Cast<OperatorExpression>().children[0].get());
+    }
     const ParameterExpression* cast = parameter_in_cast(*expression);
     const auto* use = cast != nullptr ? cast : dynamic_cast<ParameterExpression*>(expression.get());
-    if (use == nullptr || (cast == nullptr && as_last_resort)) return;
+    if (use == nullptr || tested.contains(use)) return;
     const optional_idx place = use->GetQueryLocation();
     uses[std::stoul(use->identifier) - 1].emplace(
         place.IsValid() ? place.GetIndex() : 0,
@@ -48,6 +54,22 @@ void take_types_from_casts(SQLStatement& statement, std::vector<SqlType>& types,
   for (const auto& [index, all] : uses) {
     if (types[index] == SqlType::unknown) types[index] = all.begin()->second;
   }
+}
+
+// As in `$1 = 0 OR value > $1::float`. A driver would drop the fraction to send an integer.
+void widen_for_later_casts(SQLStatement& statement, const std::vector<SqlType>& open,
+                           std::vector<SqlType>& types) {
+  visit_parsed_expressions(query_of(statement), [&](unique_ptr<ParsedExpression>& expression) {
+    const ParameterExpression* use = parameter_in_cast(*expression);
+    if (use == nullptr) return;
+    const size_t index = std::stoul(use->identifier) - 1;
+    const LogicalType& cast = expression->Cast<CastExpression>().cast_type;
+    if (open[index] == SqlType::unknown && types[index] != SqlType::unknown &&
+        native_type({.type = types[index]}).IsIntegral() && cast.IsNumeric() &&
+        !cast.IsIntegral()) {
+      types[index] = type_of_parameter(cast);
+    }
+  });
 }
 
 // A copy in which the casts of parameters that are still open give them no type.
@@ -158,14 +180,15 @@ Description describe_statement(ClientContext& context, const WorkerRequest& requ
   std::vector<SqlType>& types = description.parameters;
   for (const Parameter& parameter : request.parameters) types.push_back(parameter.type);
   types.resize(std::max(types.size(), parameter_count(*statement)));
-  take_types_from_casts(*statement, types, false);
+  take_types_from_casts(*statement, types);
   if (std::ranges::count(types, SqlType::unknown) > 0) {
+    const std::vector<SqlType> open = types;
     const unique_ptr<SQLStatement> bare = without_later_casts(*statement, types);
     const Trial trial(context, *bare, types, false);
     for (const auto& [name, found] : trial.planner().value_map) {
       types[std::stoul(name) - 1] = type_of_parameter(found->return_type);
     }
-    take_types_from_casts(*statement, types, true);
+    widen_for_later_casts(*statement, open, types);
     take_types_from_operators(context, request, description);
   }
   const Trial trial(context, *statement, types, true);
