@@ -59,6 +59,16 @@ TEST(EnergyFast, AFreezeThatEndsInASilenceIsSeen) {
   EXPECT_EQ(Meter(tick).total(kDay, 2 * kDay).flags, "stuck");
 }
 
+TEST(EnergyFast, EarlierFreezesDoNotExcuseOneThatHasNotEnded) {
+  test_store::Tick tick;
+  for (int second = 3; second < 2 * kDayS + 30; second += kPollS) {
+    const int frozen_s = (second + 52) % (kDayS / 4);
+    const int shown_s = frozen_s < 90 ? second - frozen_s : second;
+    tick.writes.push_back(whole("m", second * kSecondNs, 5'000'000 + 2 * shown_s));
+  }
+  EXPECT_EQ(Meter(tick).total(kDay + 1, 2 * kDay).flags, "stuck");
+}
+
 TEST(EnergyFast, AFreezeBesideAnEdgeChangesNoBill) {
   EXPECT_EQ(bill_with_freeze(-62, -3).flags, "ok");
   EXPECT_EQ(bill_with_freeze(-2, 60).flags, "ok");

@@ -77,6 +77,7 @@ void HitchFinder::judge_next() {
   const double length_ns = length_of(change.still);
   seen_ns_ += length_ns + std::min(change.step_ns, kPollMaxNs);
   if (change.repeats == 0 || length_ns > kPollMaxNs * static_cast<double>(change.repeats)) return;
+  const std::vector<Hitch> rests = longest_;
   const bool is_usual = is_used_to(change.still);
   if (length_ns > kHitchMaxNs || at < kChangesEachSide) return;
 
@@ -108,6 +109,7 @@ void HitchFinder::judge_next() {
     high = std::max(high, quantile(side, 0.75));
   }
   if (change.rise < high * own_ns + kShareMin * low * hidden_ns) return;
+  longest_ = rests;  // one that was made up for does not show that the meter rests
   const double load = change.rise / change.gap_ns();
   // Among uneven rests, some rise fits its rest by chance.
   const bool works_evenly =
