@@ -18,7 +18,7 @@ The same rule, and one more, end these:
 | A replica showed expired rows for a tick after it opened, and after a peer's confirmation | it answers, and confirms reads, only while every replica that it hears reports the same rules and notes |
 | A note of another history, such as a returning replica's of a plant that was since rebuilt, would have erased young rows | a note names its lineage and epoch, and erases only what the two histories share |
 | After a shortening, a replica that had missed a compaction hid single seals while its peers kept the whole file | each reports its edge and its next file, and an edge inside a peer's file is noted |
-| A replica that lagged had copied a thinned file from one that was ahead, and lacked rows that the third showed | noted likewise |
+| A replica that lagged had copied a thinned file from one that was ahead, and lacked rows that the third showed | noted likewise, and it answers nothing for five ticks after such a copy, which may overtake the report |
 | An upgrade from 0.2.0 brought a longer setting, and one replica had erased more than another (found by an independent test) | the first start notes what its files show to be erased. If that is all that was due, it also notes what 0.2.0 hid in the open seal |
 | A replica on a new disk forgot the reads that it had confirmed | it also notes the edges that it last heard |
 
@@ -29,4 +29,4 @@ Making the gate wait would have covered only the start.
 replica restarts or the retention changes. They wait up to 3 s if that replica dies again just then. Each start and each loss of the majority costs a synced write or two.
 
 **Tests.** `RetentionModel.NothingGoesEarlyOrComesBack` (set `WEIR_MODEL_SEEDS` for more than 40 seeds), `RetentionControlTest.ThatIsKeptAlso*`, `AReplicaThatIsCutOffErasesNothing`, `WhatHasExpiredOfAnotherHistory*`,
-`ExpiredRows.AreTheSameOnAReplicaThatHasMissedACompaction`, `Retention.AReplicaShowsNoExpiredRowAsItOpens`.
+`ExpiredRows.AreTheSameOnAReplicaThatHasMissedACompaction`, `Retention.NoReplicaShowsRowsThatAnotherHasJustLeftOut`, `Substation.ANodeThatHasJustStartedShowsNoExpiredRow`.

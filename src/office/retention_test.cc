@@ -89,30 +89,26 @@ TEST(Retention, AShorterOneIsConfirmedWhileTwoVotersAreFull) {
   }
 }
 
-TEST(Retention, AReplicaShowsNoExpiredRowAsItOpens) {
-  std::set<NodeName> mistyped;
-  World world({.nodes = 3, .adjust = [&](const NodeName& node, OfficeOptions& options) {
-                 options.chain.store.retention_rules = {{"*", mistyped.contains(node) ? 1h : 10s}};
-                 options.chain.store.retention = 2h;
+TEST(Retention, NoReplicaShowsRowsThatAnotherHasJustLeftOut) {
+  Duration keep{};
+  World world({.nodes = 3, .adjust = [&](const NodeName&, OfficeOptions& options) {
+                 options.chain.store.retention = keep;
                }});
-  world.run_for(5s);
-  world.crash("o1");
-  world.run_for(20s);
+  world.run_for(15s);
   world.plant().idle = true;
-  world.run_for(3s);
-  const test_store::Table table = test_store::table_of(world.read().value().snapshot);
-  mistyped = {"o1"};
-  world.start("o1");
-  int answers = 0;
-  for (int step = 0; step < 1000; ++step) {
-    world.begin_read("o1", "s01", [&](const Result<PinnedSource>& pinned) {
-      if (pinned.ok() && ++answers < 50)
-        EXPECT_TRUE(test_store::table_of(pinned->snapshot) == table);
-    });
-    world.run_for(10ms);
-  }
-  world.run_for(4s);
-  EXPECT_GT(answers, 0);
+  keep = 5s;
+  for (const NodeName& node : world.up()) world.restart(node);
+  world.run_for(5s);
+  const auto rows_on = [&](const NodeName& node) {
+    return test_store::table_of(world.read_on(node).value().snapshot).size();
+  };
+  const size_t all = rows_on("o2");
+  ASSERT_EQ(world.office("o1").replica("s01")->store().retention_control().confirm({keep}), ok());
+  world.run_for(20ms);
+  const size_t left = rows_on("o1");
+  EXPECT_LT(left, all);
+  EXPECT_EQ(rows_on("o2"), left);
+  EXPECT_EQ(rows_on("o3"), left);
 }
 
 TEST(Retention, TwoReplicasThatAreStuckBehindItDoNotOutvoteTheThird) {

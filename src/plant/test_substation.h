@@ -54,6 +54,7 @@ class Substation : public testing::Test {
                          .sender = {.budget = budget,
                                     .keys = {test_key("s01")},
                                     .outbox = std::make_shared<CountingOutbox>(node)}};
+    options.replica.retention = retention;
     options.series_max = series_max;
     options.name_bytes_max = name_bytes_max;
     options.headroom_bytes_max = headroom_bytes_max;
@@ -140,6 +141,7 @@ class Substation : public testing::Test {
   }
 
   Budget budget{.outage = 10s, .catch_up = 4s};
+  Duration retention = ReplicaOptions{}.retention;
   uint64_t series_max = kSeriesMax;
   uint64_t name_bytes_max = PlantOptions{}.name_bytes_max;
   const std::vector<NodeName> names = {"a", "b", "c"};

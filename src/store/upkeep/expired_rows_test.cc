@@ -133,11 +133,14 @@ TEST_P(ExpiredRows, DoNotComeBackWhenACompactionIsLate) {
   slow.start();
   slow.store->retention_control().heed({slow.store->retention_control().report()}, 1);
   world.scheduler.run_for(5s);
+  prompt.options = slow.options;
+  prompt.start();
+  follow(prompt);
+  prompt.offer(chain.sealed);
+  const Table table = prompt.table();
   // It hears no peer, and so erases nothing.
   slow.start();
   slow.offer(chain.sealed);
-  follow(slow);
-  const Table table = slow.table();
   ASSERT_LT(table.size(), 800);
   slow.options.compact = true;
   slow.start();

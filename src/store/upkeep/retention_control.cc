@@ -10,6 +10,9 @@ using namespace storage;
 namespace {
 
 constexpr Duration kSaveAgainAfter = 5s;
+// A peer's thinned file may overtake the report of its edge. An office counts every tick, and
+// partners report at least every fourth.
+constexpr int kCountsPerReport = 5;
 
 RetentionSetting setting_of(const StoreOptions& options) {
   return {options.retention, options.retention_rules};
@@ -120,6 +123,8 @@ std::vector<HiddenRows> RetentionControl::expired_unevenly() const {
 
 void RetentionControl::heed(const std::vector<RetentionReport>& heard, size_t replica_count) {
   vote_.count(heard, replica_count);
+  const bool has_copied = std::exchange(history_.context().has_copied_thinned, false);
+  counts_to_wait_ = has_copied ? kCountsPerReport : std::max(counts_to_wait_ - 1, 0);
   // On a new disk, it may have yet to come as far as the reads in which it took part.
   for (const ExpiryEdges& edges : heard_edges_) {
     for (const HiddenRows& rows : edges.expired) {
@@ -143,7 +148,7 @@ void RetentionControl::heed(const std::vector<RetentionReport>& heard, size_t re
 }
 
 bool RetentionControl::may_answer() const {
-  if (!heard_hiding_) return false;
+  if (!heard_hiding_ || history_.context().has_copied_thinned || counts_to_wait_ > 0) return false;
   storage::RetentionVote noted = vote_;
   for (const HiddenRows& rows : expired_unevenly()) noted.note_expired(rows);
   const std::optional<uint64_t> own = noted.hiding();

@@ -64,6 +64,7 @@ class RetentionControl {
   std::optional<RetentionRecord> told_;                // to the snapshots
   std::optional<std::vector<uint64_t>> heard_hiding_;  // empty until it has been in touch
   std::vector<ExpiryEdges> heard_edges_;
+  int counts_to_wait_ = 0;  // for the edges of a peer whose thinned file has come
   std::vector<HiddenRows> hidden_if_followed_;  // by release 0.2.0, as it stopped
   bool had_erased_all_ = false;  // that was due then, so it was following until a seal ago or less
   retention_file::Contents saved_;

@@ -113,10 +113,7 @@ class Model {
 
   void catch_up(Replica& replica) {
     const Replica& peer = pick(replicas_);
-    // A replica asks a peer for what that has reported.
-    const bool has_reported = is_heard(peer) && peer.report &&
-                              peer.report->edges.expired == peer.control().report().edges.expired;
-    if (chance(2) || &peer == &replica || !has_reported || !is_heard(replica)) {
+    if (chance(2) || &peer == &replica || !is_heard(peer) || !is_heard(replica)) {
       return replica.node.offer(chain_.sealed);
     }
     replica.node.pull(peer.node.machine.self()).IgnoreError();  // the plant has all of it
@@ -236,7 +233,7 @@ class Model {
   }
 
   void expect_all_alike() {
-    for (int round = 0; round < 4; ++round) gossip();
+    for (int round = 0; round < 8; ++round) gossip();
     for (Replica& replica : replicas_) {
       ASSERT_TRUE(read_on(replica));
       EXPECT_EQ(replica.node.table(), replicas_[0].node.table());
@@ -284,15 +281,22 @@ class Model {
   Position last_read_;
 };
 
+void run_model(uint64_t seed) {
+  SCOPED_TRACE(seed);
+  Model model(seed);
+  for (int step = 0; step < 120 && !testing::Test::HasFailure(); ++step) model.step();
+  if (!testing::Test::HasFailure()) model.heal();
+}
+
 TEST(RetentionModel, NothingGoesEarlyOrComesBack) {
   const char* more = std::getenv("WEIR_MODEL_SEEDS");
-  for (uint64_t seed = 1; seed <= (more != nullptr ? std::stoull(more) : 40); ++seed) {
-    SCOPED_TRACE(seed);
-    Model model(seed);
-    for (int step = 0; step < 120 && !HasFailure(); ++step) model.step();
-    if (!HasFailure()) model.heal();
-    if (HasFailure()) return;
-  }
+  const uint64_t count = more != nullptr ? std::stoull(more) : 40;
+  for (uint64_t seed = 1; seed <= count && !HasFailure(); ++seed) run_model(seed);
+}
+
+// Two replicas lag, and one of them copies a thinned file from the third before it hears why.
+TEST(RetentionModel, AThinnedFileThatOvertakesItsReportChangesNoAnswer) {
+  for (const uint64_t seed : {1511, 2611}) run_model(seed);
 }
 
 }  // namespace

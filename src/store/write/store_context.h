@@ -47,6 +47,7 @@ struct StoreContext {
   // How long that, or copying, may hold compaction back on end.
   Duration compaction_delay_max = 30min;
   Duration copied_at = Duration::min();  // when a file last went to or came from a peer
+  bool has_copied_thinned = false;       // a peer's file, since RetentionControl last looked
   uint64_t evicted_held_spans = 0;
   bool disk_is_low = false;  // as of a moment ago
   Status disk_failure;       // of the latest write

@@ -1,0 +1,43 @@
+// Retention across a plant's nodes.
+#include "plant/test_substation.h"
+#include "store/upkeep/retention_control.h"
+
+namespace weir::test_substation {
+namespace {
+
+TEST_F(Substation, ANodeThatHasJustStartedShowsNoExpiredRow) {
+  retention = 15s;
+  for (Node& node : nodes) stop(node);
+  for (Node& node : nodes) start(node);
+  scheduler.run_for(5s);
+  ASSERT_EQ(store_of(leader()).retention().keep, retention);
+  ASSERT_EQ(write(leader(), "first", 1, 1), ok());
+  write_for(3s);
+  Node& late = follower();
+  stop(late);
+  write_for(14s);
+  ASSERT_FALSE(read(leader()).contains("first 1"));
+  start(late);
+  for (int step = 0; step < 100; ++step) {
+    if (can_read(late)) ASSERT_FALSE(read(late).contains("first 1")) << step;
+    scheduler.run_for(10ms);
+  }
+  EXPECT_TRUE(can_read(late));
+}
+
+TEST_F(Substation, NoNodeShowsRowsThatAnotherHasJustLeftOut) {
+  write_for(20s);
+  retention = 15s;
+  for (Node& node : nodes) stop(node);
+  for (Node& node : nodes) start(node);
+  scheduler.run_for(5s);
+  const size_t all = read(leader()).size();
+  ASSERT_EQ(store_of(leader()).retention_control().confirm({retention}), ok());
+  scheduler.run_for(20ms);
+  const size_t left = read(leader()).size();
+  EXPECT_LT(left, all);
+  for (Node& node : nodes) EXPECT_LE(read(node).size(), left);
+}
+
+}  // namespace
+}  // namespace weir::test_substation
