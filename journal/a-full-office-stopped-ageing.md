@@ -8,6 +8,8 @@
 
 **Fix.** It also counts while the disk is as low as `disk_filling` says: under 1 GiB and under 5% free.
 
+A test of the fix then found that `weir retention` left that time out, and said that it would erase nothing. Replicas now report that they are full, and the preview counts the plant's time if any is.
+
 **Cost.** A halted chain on such a disk goes on expiring whole files.
 
-**Test.** `Retention.TheRowsOfAFullOfficeAgeAlsoIfSomethingElseTakesTheRoomThatIsFreed`.
+**Test.** `Retention.TheRowsOfAFullOfficeAgeAlsoIfSomethingElseTakesTheRoomThatIsFreed`, `RetentionControlTest.ThePreviewCountsThePlantsTimeIfAnyReplicaIsFull`.

@@ -22,11 +22,15 @@ The same rule, and one more, end these:
 | An upgrade from 0.2.0 brought a longer setting, and one replica had erased more than another (found by an independent test) | the first start notes what its files show to be erased. If that is all that was due, it also notes what 0.2.0 hid in the open seal |
 | A replica on a new disk forgot the reads that it had confirmed | it also notes the edges that it last heard |
 
+**What failed.** An independent test of the fix froze a node while its peers were lengthened. On waking it took the reports that had waited in its sockets for fresh, caught up, and then noted all that the old length
+reached, so every node erased it. A replica that finds over 2 s between two counts, by either clock, now follows nothing for 3.5 s, by when those reports are stale. Its reads wait as long, once rows have expired.
+A machine on which both clocks stood still cannot tell. It follows the old setting until its peers' next reports come, so what it catches up on in that moment can expire by it.
+
 **Rejected.** Hiding only what the record notes would be simpler still, but every expiry would then hold up reads, and a catch-up would hold them up throughout.
 Making the gate wait would have covered only the start.
 
 **Cost.** Nothing expires on a replica that hears no peer, or while the only two that run have different settings. Once rows have expired, reads wait for up to 0.4 s at the office, and 1.5 s at a plant, when a
 replica restarts or the retention changes. They wait up to 3 s if that replica dies again just then. Each start and each loss of the majority costs a synced write or two.
 
-**Tests.** `RetentionModel.NothingGoesEarlyOrComesBack` (set `WEIR_MODEL_SEEDS` for more than 40 seeds), `RetentionControlTest.ThatIsKeptAlso*`, `AReplicaThatIsCutOffErasesNothing`, `WhatHasExpiredOfAnotherHistory*`,
+**Tests.** `RetentionModel.NothingGoesEarlyOrComesBack` (set `WEIR_MODEL_SEEDS` for more than 40 seeds), `RetentionControlTest.ThatIsKeptAlso*`, `AReplicaThatIsCutOffErasesNothing`, `ANodeThatWasFrozen*`, `WhatHasExpiredOfAnotherHistory*`,
 `ExpiredRows.AreTheSameOnAReplicaThatHasMissedACompaction`, `Retention.NoReplicaShowsRowsThatAnotherHasJustLeftOut`, `Substation.ANodeThatHasJustStartedShowsNoExpiredRow`.

@@ -293,7 +293,7 @@ void Replica::heed_retention() {
   for (const NodeName& peer : reports_.peers()) {
     if (const NodeReport* report = reports_.fresh(peer)) heard.push_back(report->retention);
   }
-  control.heed(heard, options_.log.voters.size());
+  control.tick(heard, options_.log.voters.size());
 }
 
 void Replica::regulate() {

@@ -29,7 +29,10 @@ Result<Standing> standing_of(Store& store) {
     return unavailable("the nodes of {} have not agreed on a retention yet", store.source());
   }
   Standing standing{store.source(), *in_force};
-  if (pending) standing.pending.emplace(store.history(), in_force->setting, *pending);
+  if (pending) {
+    standing.pending.emplace(store.history(), in_force->setting, *pending,
+                             store.retention_control().extra_age());
+  }
   return standing;
 }
 

@@ -317,7 +317,7 @@ void Replica::heed_retention() {
     if (report != nullptr && report->state != ReplicaState::failed)
       heard.push_back(report->retention);
   }
-  control.heed(heard, record_.placement.replicas.size());
+  control.tick(heard, record_.placement.replicas.size());
   const std::optional<Manifest>& manifest = manifests_.newest();
   if (manifest && !forked_ && !is_between_lineages() && manifest->lineage == store_->lineage()) {
     control.hear_plant_at(manifest->log_time);

@@ -79,6 +79,7 @@ struct RetentionReport {
   bool has_rows = false;
   std::optional<uint64_t> hiding;  // as RetentionVote::hiding
   ExpiryEdges edges;
+  bool is_full = false;  // and so counts the plant's time toward its rows' age
 };
 
 // Says, at any later time, whether the merged seal that ends at `last` may become a file.

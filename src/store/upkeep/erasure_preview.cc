@@ -26,13 +26,16 @@ Result<uint64_t> count_rows(const SpanPtr& span, absl::FunctionRef<bool(SeriesId
 }  // namespace
 
 ErasurePreview::ErasurePreview(const History& history, RetentionSetting before,
-                               RetentionSetting after)
+                               RetentionSetting after, Duration extra_age)
     : before_(std::move(before)), after_(std::move(after)), catalog_(history.context().catalog) {
+  const std::optional<Duration> longest = Retention(after_).longest();
   for (size_t index = 0; index <= history.working_era(); ++index) {
     const Era& era = history.ingesters()[index]->era();
     for (const auto& [last, entry] : era.entries()) {
       if (last > era.applied().position()) break;
-      spans_.push_back({entry.stored, history.age_of(index, entry.stored.header()), era.ids()});
+      Duration age = history.age_of(index, entry.stored.header());
+      if (longest && age + extra_age >= *longest) age += extra_age;
+      spans_.push_back({entry.stored, age, era.ids()});
     }
   }
 }

@@ -15,8 +15,9 @@ struct Erasure {
 
 class ErasurePreview {
  public:
-  // On the loop.
-  ErasurePreview(const History& history, RetentionSetting before, RetentionSetting after);
+  // On the loop. `extra_age` is as in RetentionControl, and counts only toward whole files.
+  ErasurePreview(const History& history, RetentionSetting before, RetentionSetting after,
+                 Duration extra_age = {});
 
   const RetentionSetting& setting() const { return after_; }
   // Blocks, on any thread. Reads the files that would lose only some of their series.

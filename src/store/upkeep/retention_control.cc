@@ -10,6 +10,9 @@ using namespace storage;
 namespace {
 
 constexpr Duration kSaveAgainAfter = 5s;
+constexpr Duration kFrozenAfter = 2s;
+// A report counts as fresh for 3 s from its arrival.
+constexpr Duration kDeafFor = 3500ms;
 // A peer's thinned file may overtake the report of its edge. An office counts every tick, and
 // partners report at least every fourth.
 constexpr int kCountsPerReport = 5;
@@ -92,7 +95,13 @@ RetentionControl::RetentionControl(History& history, const retention_file::Loade
 }
 
 RetentionReport RetentionControl::report() const {
-  return {vote_.own(), vote_.in_force(), has_rows(history_), vote_.hiding(), edges()};
+  return {vote_.own(), vote_.in_force(), has_rows(history_), vote_.hiding(), edges(), is_full()};
+}
+
+// Whatever expiry frees may go to the spool, and then none of the store's own writes fails.
+bool RetentionControl::is_full() const {
+  const StoreContext& context = history_.context();
+  return context.disk_is_low || absl::IsResourceExhausted(context.disk_failure);
 }
 
 ExpiryEdges RetentionControl::edges() const {
@@ -121,8 +130,21 @@ std::vector<HiddenRows> RetentionControl::expired_unevenly() const {
   return found;
 }
 
+void RetentionControl::tick(const std::vector<RetentionReport>& heard, size_t replica_count) {
+  Runtime& runtime = history_.context().runtime;
+  const std::pair now(runtime.now(), runtime.wall_ns());
+  const auto [then, then_wall_ns] = std::exchange(ticked_at_, now).value_or(now);
+  // The monotonic clock of a suspended machine stands still.
+  if (now.first - then > kFrozenAfter || Duration(now.second - then_wall_ns) > kFrozenAfter) {
+    deaf_until_ = now.first + kDeafFor;
+  }
+  if (now.first < deaf_until_ && replica_count > 1) return heed({}, replica_count);
+  heed(heard, replica_count);
+}
+
 void RetentionControl::heed(const std::vector<RetentionReport>& heard, size_t replica_count) {
   vote_.count(heard, replica_count);
+  some_are_full_ = std::ranges::any_of(heard, &RetentionReport::is_full);
   const bool has_copied = std::exchange(history_.context().has_copied_thinned, false);
   counts_to_wait_ = has_copied ? kCountsPerReport : std::max(counts_to_wait_ - 1, 0);
   // On a new disk, it may have yet to come as far as the reads in which it took part.
@@ -167,20 +189,16 @@ void RetentionControl::note(const std::vector<HiddenRows>& expired) {
 }
 
 void RetentionControl::hear_plant_at(Duration log_time) {
-  // Whatever expiry frees may go to the spool, and then none of the store's own writes fails.
-  const StoreContext& context = history_.context();
-  const bool is_full = context.disk_is_low || absl::IsResourceExhausted(context.disk_failure);
-  if (!is_full || !following_) return;
-  const std::optional<Duration> keep = Retention(*following_).longest();
   const size_t era = history_.working_era();
   // After a fork, age may stand still for a while.
   SpanHeader just_before{.last = history_.newest().era().applied().boundary};
   const Duration ahead = log_time - just_before.last.log_time;
   just_before.last.log_time -= 1ns;
-  if (!keep || ahead <= 0ns || era != history_.breaks().size() ||
-      history_.age_of(era, just_before) == 0ns) {
-    return;
-  }
+  const bool is_ageing = era == history_.breaks().size() && history_.age_of(era, just_before) > 0ns;
+  plant_ahead_ = is_ageing ? std::max(ahead, 0ns) : 0ns;
+  if (!is_full() || !following_ || plant_ahead_ == 0ns) return;
+  const std::optional<Duration> keep = Retention(*following_).longest();
+  if (!keep) return;
   // Only whole files free room without taking any.
   const RetentionSetting sooner{std::max(*keep - ahead, 1ns)};
   for (HiddenRows rows : history_.snapshots().expired_by(sooner)) {

@@ -34,11 +34,16 @@ class RetentionControl {
   RetentionReport report() const;
   // Those that are or were in force.
   std::vector<RetentionSetting> settings_so_far() const;
-  // As RetentionVote::count. Call it regularly.
+  // As RetentionVote::count.
   void heed(const std::vector<RetentionReport>& heard, size_t replica_count);
+  // The same, for a replica that calls it at least once a second. After a longer gap the node has
+  // been frozen, and what it hears at first may have waited in its sockets since before a change.
+  void tick(const std::vector<RetentionReport>& heard, size_t replica_count);
   // The plant of the newest lineage has come to this log time. A store that has no room to follow
   // it counts that time toward its rows' age, or it would never free any.
   void hear_plant_at(Duration log_time);
+  // How much older than they are here some replica takes the rows to be, for that reason.
+  Duration extra_age() const { return some_are_full_ ? plant_ahead_ : Duration(); }
   // `refused` unless the replicas agree on `setting`. The caller has audited it.
   Status confirm(const RetentionSetting& setting);
 
@@ -50,6 +55,7 @@ class RetentionControl {
 
  private:
   void note(const std::vector<HiddenRows>& expired);
+  bool is_full() const;
   ExpiryEdges edges() const;
   std::vector<HiddenRows> expired_unevenly() const;
   void follow();
@@ -67,6 +73,10 @@ class RetentionControl {
   int counts_to_wait_ = 0;  // for the edges of a peer whose thinned file has come
   std::vector<HiddenRows> hidden_if_followed_;  // by release 0.2.0, as it stopped
   bool had_erased_all_ = false;  // that was due then, so it was following until a seal ago or less
+  std::optional<std::pair<Duration, int64_t>> ticked_at_;  // by the monotonic and the wall clock
+  Duration deaf_until_ = Duration::min();
+  bool some_are_full_ = false;
+  Duration plant_ahead_{};
   retention_file::Contents saved_;
   std::optional<retention_file::Contents> tried_;  // by the last save; empty while it is under way
   Duration try_again_at_ = Duration::min();

@@ -1,5 +1,7 @@
 #include "store/upkeep/retention_control.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "base/framing.h"
 #include "base/test_golden.h"
 #include "base/wire.h"
@@ -275,6 +277,54 @@ TEST_F(RetentionControlTest, ThePreviewCountsWhatIsThenErased) {
   world.scheduler.run_for(5s);
   EXPECT_EQ(erasure.row_count, 80 + 38);
   EXPECT_EQ(node.table().size(), 200 - erasure.row_count);
+}
+
+TEST_F(RetentionControlTest, ThePreviewCountsThePlantsTimeIfAnyReplicaIsFull) {
+  node.options.compact = false;
+  fill_under({});
+  restart_with({});
+  const RetentionSetting shorter{200s};
+  restart_with(shorter);
+  const auto erased = [&](bool peer_is_full) {
+    RetentionReport peer = control().report();
+    peer.is_full = peer_is_full;
+    control().heed({control().report(), peer}, 3);
+    control().hear_plant_at(chain.last().log_time + 150s);
+    const storage::ErasurePreview preview(node.store->history(), {}, shorter,
+                                          control().extra_age());
+    return must(preview.count()).row_count;
+  };
+  EXPECT_EQ(erased(false), 0);
+  EXPECT_EQ(erased(true), 100);
+}
+
+// Its peers were lengthened meanwhile, and their earlier reports had waited in its sockets.
+TEST_F(RetentionControlTest, ANodeThatWasFrozenErasesNothingOfWhatItCatchesUpOn) {
+  restart_with({10s});
+  const RetentionReport stale = control().report();
+  control().tick({stale, stale}, 3);
+  world.scheduler.run_for(100s);
+  control().tick({stale, stale}, 3);
+  node.offer(chain.sealed);
+  RetentionReport longer{{1000s}, RetentionRecord{.version = 9, .setting = {1000s}}, true};
+  for (int second = 0; second < 6; ++second) {
+    world.scheduler.run_for(1s);
+    control().tick({control().report(), longer, longer}, 3);
+  }
+  EXPECT_EQ(node.store->retention(), longer.setting);
+  EXPECT_EQ(node.table().size(), 200);
+}
+
+// To this node it looks as if its peers had been lengthened only after it had caught up.
+TEST_F(RetentionControlTest, KnownBugANodeWhoseClocksBothStoodStillErasesWhatItCatchesUpOnAtOnce) {
+  restart_with({10s});
+  const RetentionReport stale = control().report();
+  control().tick({stale, stale}, 3);
+  node.offer(chain.sealed);
+  const RetentionReport longer{{1000s}, RetentionRecord{.version = 9, .setting = {1000s}}, true};
+  control().tick({control().report(), longer, longer}, 3);
+  const size_t rows = node.table().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rows, 200), "rows");
 }
 
 TEST_F(RetentionControlTest, ReadsTheFirstVersionOfItsFile) {

@@ -233,7 +233,10 @@ class Model {
   }
 
   void expect_all_alike() {
-    for (int round = 0; round < 8; ++round) gossip();
+    const auto may_answer = [](const Replica& one) { return one.control().may_answer(); };
+    for (int round = 0; round < 4; ++round) gossip();
+    for (int round = 0; round < 30 && !std::ranges::all_of(replicas_, may_answer); ++round)
+      gossip();
     for (Replica& replica : replicas_) {
       ASSERT_TRUE(read_on(replica));
       EXPECT_EQ(replica.node.table(), replicas_[0].node.table());
