@@ -8,9 +8,10 @@
 the files that have no old sample, and the window from the same forecast as `weir plan` prints.
 
 An independent test of the fix wrote a trial of 20 s into a new plant, and back-fills were then held for hours on an empty disk. The rate now follows the newest such file down, and is nil once none comes.
+That test also put one sample of 1970 in every file, which left no rate at all. It is then that of the lightest file with current samples.
 
 Taking the longest window always was rejected: on a wide link and the smallest disk that the manual allows, it would have held every back-fill for good.
 
 **Cost:** A plant whose disk is too small for one window of live data takes no back-fill.
 
-**Test:** `Links/BackFill.HoldsUpNoLiveWrite`, `Links/BackFillAfterATrial.*`.
+**Test:** `Links/BackFill.*`, `Links/BackFillAfterATrial.*`.

@@ -25,6 +25,7 @@ class BackFill : public Substation, public testing::WithParamInterface<double> {
       Plant& plant = *leader().plant;
       plant.write(noise(kLiveRowsPerStep, plant.wall_ns()),
                   [this](const Status& outcome) { refused_live += outcome.ok() ? 0 : 1; });
+      if (has_unset_clock) plant.write(noise(1, 0), [](const Status&) {});
       const SharedBytes old = noise(old_rows + 1, back_filled);
       if (old_rows > 0 && plant.admit_back_fill(old->size()).ok()) {
         plant.write(old, [](const Status&) {});
@@ -34,17 +35,25 @@ class BackFill : public Substation, public testing::WithParamInterface<double> {
     }
   }
 
+  void expect_no_live_write_refused() {
+    for (Node& node : nodes) node.machine.disk.faults.capacity_bytes = 8'000'000;
+    run(20s, 0);
+    run(15s, 8 * kLiveRowsPerStep);
+    EXPECT_GT(back_filled, 100'000);
+    run(100s, 0);
+    EXPECT_EQ(refused_live, 0);
+  }
+
+  bool has_unset_clock = false;  // one meter
   int refused_live = 0;
   int64_t back_filled = 0;
 };
 
-TEST_P(BackFill, HoldsUpNoLiveWrite) {
-  for (Node& node : nodes) node.machine.disk.faults.capacity_bytes = 8'000'000;
-  run(20s, 0);
-  run(15s, 8 * kLiveRowsPerStep);
-  EXPECT_GT(back_filled, 100'000);
-  run(100s, 0);
-  EXPECT_EQ(refused_live, 0);
+TEST_P(BackFill, HoldsUpNoLiveWrite) { expect_no_live_write_refused(); }
+
+TEST_P(BackFill, NorIfEachFileHasAnOldSample) {
+  has_unset_clock = true;
+  expect_no_live_write_refused();
 }
 
 class BackFillAfterATrial : public BackFill {

@@ -1,5 +1,7 @@
 #include "plant/held_files.h"
 
+#include <cmath>
+
 #include "base/wall.h"
 #include "link/plan/forecast.h"
 #include "plant/write_request.h"
@@ -17,7 +19,8 @@ void HeldFiles::update(const Store& store, Duration log_time, Position carried) 
     const File& file =
         files_.emplace_back(File{header.last,
                                  {span->size_bytes(), header.last.log_time - header.after.log_time},
-                                 header.min_time_ns >= live_from_ns});
+                                 header.min_time_ns >= live_from_ns,
+                                 header.max_time_ns >= live_from_ns});
     all_ += file.size;
     if (!file.is_live) continue;
     live_ += file.size;
@@ -42,6 +45,14 @@ void HeldFiles::update(const Store& store, Duration log_time, Position carried) 
 
 // A back-fill counts toward the link's load too, and so may lengthen its window.
 void HeldFiles::foresee() {
+  // A meter whose clock is unset puts an old sample in every file. The lightest then tells most.
+  if (live_.length == 0s) {
+    double least = std::numeric_limits<double>::infinity();
+    for (const File& file : files_) {
+      if (file.has_live) least = std::min(least, file.size.bytes_per_s());
+    }
+    live_bytes_per_s_ = std::isfinite(least) ? least : 0;
+  }
   const auto live_until = [&](Duration window) {
     return live_bytes_per_s_ * to_seconds(std::max<Duration>(window - all_.length, 0s));
   };

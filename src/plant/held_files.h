@@ -39,6 +39,7 @@ class HeldFiles {
     Boundary last;
     Sum size;
     bool is_live = false;  // no sample in it is of a back-fill's age
+    bool has_live = false;
   };
 
   void foresee();
@@ -49,7 +50,7 @@ class HeldFiles {
   std::deque<File> files_;
   Sum all_;
   Sum live_;
-  double live_bytes_per_s_ = 0;  // as last seen: every file may have some back-fill
+  double live_bytes_per_s_ = 0;
   uint64_t coming_bytes_ = 0;
 };
 
