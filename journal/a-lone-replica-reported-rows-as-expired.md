@@ -26,6 +26,9 @@ The same rule, and one more, end these:
 reached, so every node erased it. A replica that finds over 2 s between two counts, by either clock, now follows nothing for 3.5 s, by when those reports are stale. Its reads wait as long, once rows have expired.
 A machine on which both clocks stood still cannot tell. It follows the old setting until its peers' next reports come, so what it catches up on in that moment can expire by it.
 
+**Left.** Each replica reports only its next file. Two that have compacted differently, and leap past those files together, can differ until their next reports. The model shows that about once in a thousand seeds.
+Expiring by the seal within a file would end it.
+
 **Rejected.** Hiding only what the record notes would be simpler still, but every expiry would then hold up reads, and a catch-up would hold them up throughout.
 Making the gate wait would have covered only the start.
 
