@@ -2,10 +2,9 @@
 
 import contextlib
 import subprocess
+import unittest
 from collections.abc import Iterator
 from pathlib import Path
-
-import pytest
 
 
 @contextlib.contextmanager
@@ -15,7 +14,7 @@ def small_volume(folder: Path, size_bytes: int) -> Iterator[Path]:
     command = ["mount", "-t", "tmpfs", "-o", f"size={size_bytes}", "tmpfs", str(folder)]
     mounted = subprocess.run(command, capture_output=True, text=True)
     if mounted.returncode != 0:
-        pytest.skip(f"no volume to fill: {mounted.stderr}")
+        raise unittest.SkipTest(f"no volume to fill: {mounted.stderr}")
     try:
         yield folder
     finally:
