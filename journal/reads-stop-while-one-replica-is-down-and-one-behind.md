@@ -10,4 +10,8 @@
 recorded it as a floor, which needs no room on its disk. Every later read has one of the two. That changes the rules of every read, and each
 answer would need the status of an earlier position. It has not been built, since the stall ends by itself once the third replica has caught up or has room.
 
+**A second look.** The rows need no floor: a position on which the leading replica and the dead one agreed is on both their disks, and every later read has one of the two. The answer would be as of that position or the third's,
+whichever is later. The obstacle is `complete_through`. The leading replica cannot know whether its last confirmation arrived, and so which of two times the dead one gave. The earlier may go back behind that read, and the later
+may be unknown to the other two, so that their next read goes back. The third would have to record the later one before each answer. That was not built either.
+
 **Test.** `Gate.KnownBugADeathWhileTheThirdCopyIsBehindStopsReads`.

@@ -55,11 +55,16 @@ const NodeReport* Roster::report_of(const NodeName& node) const {
   return &entry->second.report;
 }
 
+const ReplicaReport* Roster::last_replica_on(const NodeName& node,
+                                             const std::string& source) const {
+  const auto entry = entries_.find(node);
+  if (entry == entries_.end()) return nullptr;
+  const auto replica = entry->second.report.replicas.find(source);
+  return replica == entry->second.report.replicas.end() ? nullptr : &replica->second;
+}
+
 const ReplicaReport* Roster::replica_on(const NodeName& node, const std::string& source) const {
-  const NodeReport* report = report_of(node);
-  if (report == nullptr) return nullptr;
-  const auto replica = report->replicas.find(source);
-  return replica == report->replicas.end() ? nullptr : &replica->second;
+  return is_up(node) ? last_replica_on(node, source) : nullptr;
 }
 
 bool Roster::is_open(const NodeName& node, const std::string& source) const {

@@ -36,6 +36,8 @@ class Roster {
   // The last report, unless the node is down.
   const NodeReport* report_of(const NodeName& node) const;
   const ReplicaReport* replica_on(const NodeName& node, const std::string& source) const;
+  // The same, however long ago that report came.
+  const ReplicaReport* last_replica_on(const NodeName& node, const std::string& source) const;
   bool is_up(const NodeName& node) const { return report_of(node) != nullptr; }
   // Whether the node is up, and has on its disk the directory that it reports.
   bool keeps_directory(const NodeName& node) const {

@@ -136,7 +136,8 @@ TEST(Dismissal, ASpanThatItLeavesBehindIsCalledAForkAndNotAGap) {
   clone.stop();
   world.run_for(1s);
   for (const NodeName& node : world.up())
-    world.office(node).replica("s01")->store().offer(*clone.history().back()->bytes(), [](auto) {});
+    world.office(node).replica("s01")->store().offer(*clone.history().back()->bytes(),
+                                                     [](const auto&) {});
   ASSERT_EQ(world.run("dismiss-fork", kRuling).status(), ok());
   world.run_for(15s);
   ASSERT_EQ(world.chain().report.state, ChainState::forked);

@@ -16,6 +16,8 @@ constexpr Duration kAlarmAfter = 5s;
 constexpr Duration kLastingGap = 5s;
 // Their lags differ by less than this while all take the same files.
 constexpr Duration kLastingLag = 2s;
+// A node reports at least every 0.8 s.
+constexpr Duration kReportLate = 1200ms;
 
 // Open replicas first, then the one that knows most.
 auto standing_of(const ReplicaReport* report) {
@@ -119,6 +121,21 @@ bool lacks_majority(const Placement& placement, const Roster& roster) {
          placement.majority();
 }
 
+// The replicas that this node still hears may be the ones that are cut off.
+// A query then gets no more than the last of a majority was known to have.
+void allow_for_silence(const Placement& placement, const Roster& roster, ChainView& chain) {
+  std::vector<NodeName> nodes = placement.replicas;
+  if (nodes.empty()) return;
+  std::ranges::sort(nodes, {}, [&](const NodeName& node) { return roster.silent_for(node); });
+  const NodeName& last = nodes[placement.majority() - 1];
+  const Duration silence = roster.silent_for(last);
+  const ReplicaReport* report = roster.last_replica_on(last, chain.source);
+  if (silence < kReportLate || report == nullptr) return;
+  chain.applied = std::min(chain.applied, report->position);
+  if (chain.report.lag)
+    chain.report.lag = std::max(*chain.report.lag, report->chain.lag.value_or(0s) + silence);
+}
+
 // A real diode delivers to one host, and is as silent as that host is.
 void suspect_down_nodes(const std::vector<NodeName>& down, ChainReport& report) {
   for (ChainAlarm& alarm : report.alarms) {
@@ -185,6 +202,7 @@ ChainView chain_view(const std::string& source, const SourceRecord& record,
     chain.lineage = best.lineage;
     chain.stored_bytes = best.stored_bytes;
     chain.report = merge(reports, best);
+    allow_for_silence(record.placement, roster, chain);
   }
   // One replica cannot vouch for a chain: it may be the one that is cut off.
   if (lacks_majority(record.placement, roster)) {

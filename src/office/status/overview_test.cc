@@ -30,5 +30,19 @@ TEST(Overview, ShowsWhatQueriesGetWhileFilesReachOnlyOneReplica) {
   expect_status_like_a_query(world);
 }
 
+TEST(Overview, ANodeThatHasJustBeenCutOffShowsNoMoreThanQueriesGet) {
+  World world({.nodes = 3});
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o1"); };
+  world.run_for(4s);
+  world.network.isolate("o1");
+  world.run_for(1s);
+  for (Duration cut_for = 1500ms; cut_for < 8s; cut_for += 500ms) {
+    world.run_for(500ms);
+    const ChainView chain = world.office("o1").overview().chains.at(0);
+    EXPECT_LE(chain.applied, world.read_on("o2").value().snapshot->position());
+    EXPECT_GE(chain.report.lag.value_or(1h), cut_for - 200ms);
+  }
+}
+
 }  // namespace
 }  // namespace weir::office
