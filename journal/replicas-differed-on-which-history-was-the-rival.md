@@ -17,6 +17,8 @@ A file is known for the dismissed plant's if it goes on in an epoch that the kep
 A span of the dismissed history can still be held, as when a peer fetched it before the fork was found. If it lies beyond the plant's head although the plant's log time has passed it, it cannot be the plant's.
 The chain is then forked, and `dismiss-fork --accept held-data` ends that. Deleting the span unasked was not chosen: it may be the only copy of a history that a resumed plant has replaced.
 
+A node that was joining the chain could have applied the other history. No read compares it with its peers, so it forked the chain again after each dismissal. It now empties itself at the dismissal, and copies the chain again.
+
 Letting the replicas agree before the ruling was considered. With one of them down, two that differ have no majority, and a ruling would wait for ever.
 
 **Cost.** A source's record in the directory gains a field, within the third format. The reports of a forked chain are up to 9 kB larger.

@@ -124,6 +124,31 @@ TEST_F(PartedInAGap, LateFilesOfADismissedPlantAreIgnoredThoughItsEpochIsShared)
   expect_goes_on_with(clone);
 }
 
+TEST(Dismissal, ANodeThatIsJoiningWithTheOtherHistoryBeginsAgain) {
+  World world({.nodes = 4});
+  world.run_for(3s);
+  TestPlant& original = world.plant();
+  const std::vector<SpanPtr> image = original.history();
+  world.run_for(1s);
+  TestPlant& clone = world.start_plant("s01", image);
+  world.run_for(5s);
+  clone.stop();
+  original.stop();
+  world.run_for(1s);
+  ASSERT_EQ(world.run("drain-node", {{"node", "o1"}}).status(), ok());
+  const auto joining = [&] { return world.office("o4").replica("s01"); };
+  ASSERT_TRUE(world.scheduler.run_until([&] { return joining() != nullptr; }, 10s));
+  world.network.isolate("o4");
+  world.give_history_to("o4");
+  ASSERT_EQ(joining()->store().applied(), clone.store().applied());
+  world.network.faults.cut.clear();
+  world.run_for(1s);
+  ASSERT_FALSE(world.any().directory().sources.at("s01").placement.is_replica("o4"));
+
+  ASSERT_EQ(world.run("dismiss-fork", kRuling).status(), ok());
+  EXPECT_TRUE(world.eventually([&] { return world.read_on("o4").ok(); }));
+}
+
 TEST(Dismissal, ASpanThatItLeavesBehindIsCalledAForkAndNotAGap) {
   World world({.nodes = 3});
   world.run_for(3s);

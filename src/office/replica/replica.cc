@@ -123,6 +123,9 @@ void Replica::adopt(SourceRecord record) {
   if (record.rulings != record_.rulings && !record_.placement.replicas.empty()) {
     manifests_.start_over(false);
     ruled_at_ = now();
+    const std::optional<Descent>& kept = record.kept;
+    has_dismissed_history_ = kept && record.breaks.size() == store_->breaks().size() &&
+                             store_->contradicts(kept->lineage, kept->epochs, kept->head);
     if (record.held_dropped_by > record_.rulings) store_->drop_held();
   }
   if (record.breaks.size() != record_.breaks.size()) unapplied_.clear();

@@ -103,6 +103,8 @@ bool Replica::old_ends_are_disputed() const {
 }
 
 std::vector<std::string> Replica::wrong_folders() const {
+  // One that is only joining has shown nothing, and no read would ever find it out.
+  if (has_dismissed_history_ && !record_.placement.is_replica(self())) return {folder_};
   if (const std::optional<size_t> era = wrong_era()) {
     return has_peer_with(*era) ? store_->folders_made_from(*era) : std::vector<std::string>();
   }
