@@ -146,18 +146,35 @@ TEST(CompleteThrough, KnownBugGoesBackIfThatHistoryDoesNotCome) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(through_ns(world.read()), before_ns), "before_ns");
 }
 
-TEST(CompleteThrough, ARestoredPlantsSlowClockTakesItNoFurtherBackThanTheParting) {
+struct AroundARuling {
+  int64_t parting_ns = 0;
+  int64_t before_ns = 0;
+  int64_t after_ns = 0;
+};
+
+AroundARuling restore_with_a_slow_clock() {
   World world({.nodes = 3});
   world.run_for(5s);
   const std::vector<SpanPtr> backup = world.plant().history();
   world.run_for(5s);
+  const int64_t before_ns = through_ns(world.read());
   world.plant().stop();
   world.start_plant("s01", backup).machine().wall_origin_ns -= Duration(1h).count();
   world.run_for(4s);
   world.link().loss = 1;
-  ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  EXPECT_EQ(world.run("new-lineage", kRuling).status(), ok());
   world.run_for(1min);
-  EXPECT_GE(through_ns(world.read()), backup.back()->header().last.wall_ns);
+  return {backup.back()->header().last.wall_ns, before_ns, through_ns(world.read())};
+}
+
+TEST(CompleteThrough, ARestoredPlantsSlowClockTakesItNoFurtherBackThanTheParting) {
+  const AroundARuling through = restore_with_a_slow_clock();
+  EXPECT_GE(through.after_ns, through.parting_ns);
+}
+
+TEST(CompleteThrough, KnownBugARestoredPlantsSlowClockTakesItBack) {
+  const AroundARuling through = restore_with_a_slow_clock();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(through.after_ns, through.before_ns), "before_ns");
 }
 
 TEST(CompleteThrough, DoesNotGoBackIfAllReplicasDieWithTheirLink) {
