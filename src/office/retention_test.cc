@@ -1,4 +1,6 @@
 // Retention across the replicas of a chain.
+#include <gtest/gtest-spi.h>
+
 #include "office/test_world.h"
 #include "store/test_chain.h"
 #include "store/upkeep/retention_control.h"
@@ -109,6 +111,22 @@ TEST(Retention, NoReplicaShowsRowsThatAnotherHasJustLeftOut) {
   EXPECT_LT(left, all);
   EXPECT_EQ(rows_on("o2"), left);
   EXPECT_EQ(rows_on("o3"), left);
+}
+
+TEST(Retention, KnownBugAnOddSettingAndOneCutLinkStopAllReads) {
+  bool has_typo = false;
+  World world({.nodes = 3, .adjust = [&](const NodeName& name, OfficeOptions& options) {
+                 options.chain.store.retention = has_typo && name == "o1" ? 720h : Duration(6s);
+               }});
+  world.run_for(15s);
+  has_typo = true;
+  world.restart("o1");
+  world.run_for(5s);
+  ASSERT_EQ(world.read_on("o3").status(), ok());
+  world.network.faults.cut = {{"o1", "o2"}, {"o2", "o1"}};
+  world.run_for(10s);
+  const Status read = world.read_on("o3").status();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read, ok()), "read");
 }
 
 TEST(Retention, TwoReplicasThatAreStuckBehindItDoNotOutvoteTheThird) {

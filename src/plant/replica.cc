@@ -21,6 +21,7 @@ constexpr uint64_t kIdleEntriesMax = 4096;
 // Rows age by the log time of the newest span, so it also closes an empty seal now and then.
 constexpr int kIdleSealIntervals = 10;
 constexpr Duration kIdleMin = 1min;
+constexpr Duration kSuspendedAfter = 2s;
 
 std::vector<NodeName> others(std::vector<NodeName> names, const NodeName& self) {
   std::erase(names, self);
@@ -198,6 +199,7 @@ void Replica::when_stored(Task task) {
 
 void Replica::apply(const CommittedEntry& entry) {
   if (!failure().ok()) return;
+  notice_suspension();
   if (holds_samples(*entry.payload)) listener_.write_saved(entry.payload->size());
   Status outcome;
   if (entry.payload->empty()) {
@@ -287,7 +289,18 @@ void Replica::merge_registers(const Registers& theirs) {
   }
 }
 
+// What has expired goes by the position, so the node must stop following before it catches up.
+void Replica::notice_suspension() {
+  if (!options_.machine_wall_ns) return;
+  const int64_t lead_ns = options_.machine_wall_ns() - environment_.runtime.now().count();
+  const int64_t before_ns = std::exchange(wall_lead_ns_, lead_ns).value_or(lead_ns);
+  if (Duration(lead_ns - before_ns) > kSuspendedAfter) {
+    store_->retention_control().wake(options_.log.voters.size());
+  }
+}
+
 void Replica::heed_retention() {
+  notice_suspension();
   RetentionControl& control = store_->retention_control();
   std::vector<RetentionReport> heard{control.report()};
   for (const NodeName& peer : reports_.peers()) {

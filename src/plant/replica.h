@@ -33,6 +33,8 @@ struct ReplicaOptions {
   uint64_t seal_bytes_max = uint64_t{96} << 20;  // of encoded live spans
   size_t encode_lanes = 2;
   size_t seal_lanes = 2;
+  // The machine's own, where the runtime has the site's. Only it shows a suspension.
+  std::function<int64_t()> machine_wall_ns;
 
   std::string checkpoint_path() const { return folder + "/checkpoint"; }
 };
@@ -121,6 +123,7 @@ class Replica final : private ReplicatedLog::Application {
   bool seal_is_due() const;
   int64_t seal_period_at(Duration log_time) const;
   void regulate();
+  void notice_suspension();
   LogMark sealed_mark() const;
   static Result<Checkpoint> load_checkpoint(FileSystem& fs, const std::string& path);
   void read_checkpoint_again();
@@ -156,6 +159,7 @@ class Replica final : private ReplicatedLog::Application {
   bool catch_up_held_ = false;
   bool found_later_files_ = false;  // behind a gap or unreadable, at the start
   uint64_t pulls_ = 0;
+  std::optional<int64_t> wall_lead_ns_;  // of the machine's wall clock over its monotonic one
   std::optional<Duration>
       costly_since_;  // when a catch-up first passed over a peer that keeps less
   Lifetime lifetime_;

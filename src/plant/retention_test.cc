@@ -25,6 +25,34 @@ TEST_F(Substation, ANodeThatHasJustStartedShowsNoExpiredRow) {
   EXPECT_TRUE(can_read(late));
 }
 
+TEST_F(Substation, AMachineThatWasSuspendedErasesNothingByTheOldRetention) {
+  retention = 10s;
+  for (Node& node : nodes) stop(node);
+  for (Node& node : nodes) start(node);
+  write_for(15s);
+  Node& sleeper = follower();
+  network.isolate(sleeper.machine.self());
+  const Duration wakes_at = scheduler.now() + 40s;
+  sleeper.machine.suspend_for(40s);
+  retention = 720h;
+  for (Node& node : nodes) {
+    if (&node != &sleeper) stop(node);
+    if (&node != &sleeper) start(node);
+  }
+  scheduler.run_for(4s);
+  for (Node& node : nodes) {
+    if (&node != &sleeper) node.plant->override_gate("ann").IgnoreError();
+  }
+  ASSERT_EQ(write(leader(), "kept", 1, 1), ok());
+  write_for(20s);
+  const Values before = read(leader());
+  ASSERT_TRUE(before.contains("kept 1"));
+  scheduler.run_for(wakes_at - scheduler.now());
+  network.faults.cut.clear();
+  scheduler.run_for(20s);
+  for (Node& node : nodes) EXPECT_EQ(read(node), before);
+}
+
 TEST_F(Substation, NoNodeShowsRowsThatAnotherHasJustLeftOut) {
   write_for(20s);
   retention = 15s;

@@ -142,6 +142,12 @@ void RetentionControl::tick(const std::vector<RetentionReport>& heard, size_t re
   heed(heard, replica_count);
 }
 
+void RetentionControl::wake(size_t replica_count) {
+  if (replica_count == 1) return;
+  deaf_until_ = history_.context().runtime.now() + kDeafFor;
+  heed({}, replica_count);
+}
+
 void RetentionControl::heed(const std::vector<RetentionReport>& heard, size_t replica_count) {
   vote_.count(heard, replica_count);
   some_are_full_ = std::ranges::any_of(heard, &RetentionReport::is_full);

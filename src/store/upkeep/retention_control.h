@@ -39,6 +39,8 @@ class RetentionControl {
   // The same, for a replica that calls it at least once a second. After a longer gap the node has
   // been frozen, and what it hears at first may have waited in its sockets since before a change.
   void tick(const std::vector<RetentionReport>& heard, size_t replica_count);
+  // Follows nothing for as long as a report from before now can count as fresh.
+  void wake(size_t replica_count);
   // The plant of the newest lineage has come to this log time. A store that has no room to follow
   // it counts that time toward its rows' age, or it would never free any.
   void hear_plant_at(Duration log_time);
