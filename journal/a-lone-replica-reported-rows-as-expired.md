@@ -25,7 +25,7 @@ The same rule, and one more, end these:
 **What failed.** An independent test of the fix froze a node while its peers were lengthened. On waking it took the reports that had waited in its sockets for fresh, caught up, and then noted all that the old length
 reached, so every node erased it. A replica that finds over 2 s between two counts, by either clock, now follows nothing for 3.5 s, by when those reports are stale. Its reads wait as long, once rows have expired.
 A further test suspended a plant's machine, and 456 rows became 193: a plant's wall clock is the median of its nodes', which is carried on by the monotonic clock and so showed no gap.
-A plant node now looks at its machine's own clock before it applies an entry or catches up (`Substation.AMachineThatWasSuspendedErasesNothingByTheOldRetention`). An office replica looks only at each count.
+A plant node now looks at its machine's own clock before it applies an entry or catches up (`Moments/Suspended.*`). An office replica looks only at each count.
 A machine on which both clocks stood still cannot tell. It follows the old setting until its peers' next reports come, so what it catches up on in that moment can expire by it.
 
 **Left.** Each replica reports only its next file. Two that have compacted differently, and leap past those files together, can differ until their next reports. The model shows that about once in a thousand seeds.

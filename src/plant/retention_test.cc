@@ -25,11 +25,15 @@ TEST_F(Substation, ANodeThatHasJustStartedShowsNoExpiredRow) {
   EXPECT_TRUE(can_read(late));
 }
 
-TEST_F(Substation, AMachineThatWasSuspendedErasesNothingByTheOldRetention) {
+// The parameter moves the suspension between two of the node's counts, in ms.
+class Suspended : public Substation, public testing::WithParamInterface<int> {};
+
+TEST_P(Suspended, AMachineErasesNothingByTheOldRetention) {
   retention = 10s;
   for (Node& node : nodes) stop(node);
   for (Node& node : nodes) start(node);
   write_for(15s);
+  scheduler.run_for(GetParam() * 1ms);
   Node& sleeper = follower();
   network.isolate(sleeper.machine.self());
   const Duration wakes_at = scheduler.now() + 40s;
@@ -52,6 +56,8 @@ TEST_F(Substation, AMachineThatWasSuspendedErasesNothingByTheOldRetention) {
   scheduler.run_for(20s);
   for (Node& node : nodes) EXPECT_EQ(read(node), before);
 }
+
+INSTANTIATE_TEST_SUITE_P(Moments, Suspended, testing::Range(0, 500, 50));
 
 TEST_F(Substation, NoNodeShowsRowsThatAnotherHasJustLeftOut) {
   write_for(20s);
