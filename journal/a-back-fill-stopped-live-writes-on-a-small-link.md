@@ -12,6 +12,9 @@ That test also put one sample of 1970 in every file, which left no rate at all. 
 
 Taking the longest window always was rejected: on a wide link and the smallest disk that the manual allows, it would have held every back-fill for good.
 
+**Left:** The live rate is only inferred from files. A back-fill that begins just after a pause finds it nil, and gets the room that it had before this fix (`Links/BackFillAfterAPause.*`).
+A later independent test also stopped live writes with no pause, for a cause not yet found. Counting live bytes as they are let in has not been tried.
+
 **Cost:** A plant whose disk is too small for one window of live data takes no back-fill.
 
 **Test:** `Links/BackFill.*`, `Links/BackFillAfterATrial.*`.

@@ -1,4 +1,6 @@
 // A back-fill takes only the room that live data will not need.
+#include <gtest/gtest-spi.h>
+
 #include "plant/test_substation.h"
 
 namespace weir::test_substation {
@@ -55,6 +57,19 @@ TEST_P(BackFill, NorIfEachFileHasAnOldSample) {
   has_unset_clock = true;
   expect_no_live_write_refused();
 }
+
+class BackFillAfterAPause : public BackFill {};
+
+TEST_P(BackFillAfterAPause, KnownBugHoldsUpLiveWrites) {
+  for (Node& node : nodes) node.machine.disk.faults.capacity_bytes = 8'000'000;
+  run(20s, 0);
+  scheduler.run_for(12s);
+  run(15s, 8 * kLiveRowsPerStep);
+  run(100s, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_live, 0), "refused_live");
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, BackFillAfterAPause, testing::Values(2.5));
 
 class BackFillAfterATrial : public BackFill {
  protected:
