@@ -69,6 +69,45 @@ TEST(EnergyFast, EarlierFreezesDoNotExcuseOneThatHasNotEnded) {
   EXPECT_EQ(Meter(tick).total(kDay + 1, 2 * kDay).flags, "stuck");
 }
 
+TEST(EnergyFast, NeitherLongFreezesNorThoseThatEndInASilenceExcuseAnother) {
+  for (const auto& [frozen_s, down_s] : {std::pair(600, 0), {120, 1800}}) {
+    test_store::Tick tick;
+    for (int second = 3; second < 2 * kDayS + 10; second += kPollS) {
+      const bool is_last = second > kDayS;
+      const int past_s = is_last ? second - (2 * kDayS - 92) : (second + 10'002) % 25'000;
+      if (!is_last && past_s > frozen_s && past_s < frozen_s + down_s) continue;
+      const int shown_s = past_s > 0 && past_s <= frozen_s ? second - past_s : second;
+      tick.writes.push_back(whole("m", second * kSecondNs, 5'000'000 + 2 * shown_s));
+    }
+    EXPECT_EQ(Meter(tick).total(kDay + 1, 2 * kDay).flags, "stuck") << frozen_s;
+  }
+}
+
+TEST(EnergyFast, AFewFreezesEarlyInAWeekAreNoHabit) {
+  constexpr int kEdgeS = 7 * kDayS + 5 * 3600;
+  test_store::Tick tick;
+  for (int second = 5 * kDayS; second < kEdgeS + 70; second += kPollS) {
+    const int frozen_s = (second + 45) % 3600;
+    const int shown_s = second > 7 * kDayS + 3700 && frozen_s <= 50 ? second - frozen_s : second;
+    tick.writes.push_back(whole("m", second * kSecondNs, 5'000'000 + 2 * shown_s));
+  }
+  EXPECT_EQ(Meter(tick).total(6 * kDay, kEdgeS / 900).flags, "stuck");
+}
+
+TEST(EnergyFast, ACatchUpThatIsSpreadOverSeveralPollsIsSeen) {
+  for (const int spread_s : {10, 20, 30}) {
+    for (const int ends_s : {7, -8}) {  // from the edge
+      const auto shown = [&](int second) {
+        const int past_s = second - 2 * kDayS - ends_s - 1;
+        const int lag_s = past_s <= 0 ? past_s + 25 : 25 - 25 * past_s / spread_s;
+        return 5'000'000 + 20 * (second - std::max(lag_s, 0));
+      };
+      const int edge = 2 * kDay;
+      EXPECT_EQ(fast_meter(3, shown).total(kDay, edge).flags, "stuck") << spread_s << " " << ends_s;
+    }
+  }
+}
+
 TEST(EnergyFast, AFreezeBesideAnEdgeChangesNoBill) {
   EXPECT_EQ(bill_with_freeze(-62, -3).flags, "ok");
   EXPECT_EQ(bill_with_freeze(-2, 60).flags, "ok");

@@ -45,6 +45,26 @@ TEST(EnergySites, ARegisterThatIsSentOnChangeAndEachHourIsBilled) {
   }
 }
 
+TEST(EnergySites, APumpThatIsReadEachHourIsBilled) {
+  int withheld = 0;
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    std::mt19937_64 random(seed);
+    test_store::Tick tick;
+    for (int64_t at = 0, count = 5'000'000, starts = 0, stops = 0; at < 60 * 96; ++at) {
+      if (at > stops) {
+        starts = at + 3 + random() % 12;
+        stops = starts + random() % 4;
+      }
+      if (at >= starts) count += at == starts || at == stops ? random() % 2700 : 2700;
+      if (at % 4 == 0) tick.writes.push_back(whole("m", at * kQuarterNs, count));
+    }
+    const std::vector<Interval> all = Meter(tick).intervals(28 * 96, 35 * 96);
+    withheld += std::ranges::count_if(
+        all, [](const Interval& one) { return one.flags.ends_with("stuck"); });
+  }
+  EXPECT_LE(withheld, 20 * 7 * 24 * 0.04);
+}
+
 // A freeze that repeats no reading by the edge leaves no trace there.
 TEST(EnergySites, AFreezeAtASiteThatNeverRestsIsNotBilled) {
   for (const Event event :

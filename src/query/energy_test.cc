@@ -4,6 +4,7 @@
 #include <set>
 
 #include "query/energy_limit.h"
+#include "query/meter_catch_up.h"
 #include "query/test_meter.h"
 
 namespace weir::test_query {
@@ -397,13 +398,16 @@ void expect_periods_to_add_up(uint64_t rise_min) {
     Chain chain(seed);
     test_store::Tick tick{.writes = {whole("m", 0, 100000)}};
     int64_t value = 100000;
-    std::set<int64_t> repeated;
+    std::set<int64_t> repeated;  // and those with which it may still be catching up
+    size_t since_repeat = kCatchUpSteps;
     for (int64_t time_ns = 0; time_ns < 2700 * kMinuteNs;) {
       time_ns += 1 + chain.random() % (chain.random() % 9 == 0 ? 200 * kMinuteNs : 8 * kMinuteNs);
       const uint64_t rise = std::max(chain.random() % 50, rise_min);
-      if (rise == 0) repeated.insert(value);
       value += rise;
-      tick.writes.push_back(whole("m", time_ns, chain.random() % 10 == 0 ? 0 : value));
+      const bool is_stray = chain.random() % 10 == 0;
+      since_repeat = rise == 0 ? 0 : since_repeat + (is_stray ? 0 : 1);
+      if (since_repeat < kCatchUpSteps) repeated.insert(value);
+      tick.writes.push_back(whole("m", time_ns, is_stray ? 0 : value));
     }
     if (rise_min == 0) repeated.insert(value);
     value += rise_min;

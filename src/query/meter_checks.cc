@@ -17,6 +17,8 @@ constexpr size_t kGlitchRisesMax = 3;
 constexpr double kTurnShareMin = 0.01;
 // A step that has this share of the load before it was not cut short.
 constexpr double kWholeStepShare = 0.8;
+// A step that is this many times as long as the one before lacks a reading.
+constexpr double kLongStepRatio = 1.5;
 
 // Readings `first` to `last`, without a break between them.
 struct Stretch {
@@ -37,12 +39,14 @@ class Checker {
  public:
   Checker(std::span<Reading> all, std::span<const Exchange> exchanges, const Metering& metering,
           const EnergyLimit& limit, uint64_t fraction)
-      : limit_(limit), exchanges_(exchanges), modulus_(Amount{metering.modulus} * fraction) {
-    const Amount unit = Amount{metering.scale} * fraction;
+      : limit_(limit),
+        exchanges_(exchanges),
+        modulus_(Amount{metering.modulus} * fraction),
+        unit_(Amount{metering.scale} * fraction) {
     const bool whole = std::ranges::all_of(
-        all, [&](const Reading& reading) { return unit == 1 || reading.value % unit == 0; });
-    creep_ = kCreep * (whole ? unit : std::max<Amount>(unit / 1000, 1));
-    load_ = learn_load(all, exchanges, unit, modulus_);
+        all, [&](const Reading& reading) { return unit_ == 1 || reading.value % unit_ == 0; });
+    creep_ = kCreep * (whole ? unit_ : std::max<Amount>(unit_ / 1000, 1));
+    load_ = learn_load(all, exchanges, unit_, modulus_);
     for (Reading& reading : all) readings_.push_back(&reading);
   }
 
@@ -261,8 +265,8 @@ class Checker {
     doubt(frozen + 1, after.first, kStuck);
   }
 
-  // A value may have frozen before its first reading: among those that were thinned out, or early
-  // in a step that then falls short of the one before.
+  // A value may have frozen before its first reading: among those that were thinned out, lost or
+  // ignored, or early in a step that then falls short of the one before.
   void doubt_start(size_t first) {
     const auto load_to = [&](size_t at) {
       const Reading& from = *readings_[at - 1];
@@ -270,7 +274,10 @@ class Checker {
              elapsed_ns(from, *readings_[at]);
     };
     const bool falls_short = first > 1 && load_to(first) < kWholeStepShare * load_to(first - 1);
-    if (falls_short || (first > 0 && readings_[first]->count > 1)) readings_[first]->may_lag = true;
+    const auto step_ns = [&](size_t at) { return elapsed_ns(*readings_[at - 1], *readings_[at]); };
+    const bool lacks_one = first > 1 && step_ns(first) > kLongStepRatio * step_ns(first - 1);
+    if (falls_short || lacks_one || (first > 0 && readings_[first]->count > 1))
+      readings_[first]->may_lag = true;
   }
 
   // A few readings after the last break are a glitch if the meter comes back, which it still may.
@@ -291,6 +298,14 @@ class Checker {
            load_.rise_max(*readings_[still.last], to, kPeakRatio) >= kTurnShareMin * modulus;
   }
 
+  // Whether its value may be what a collector writes while no meter answers. A meter that counts on
+  // from there does not show when it began to.
+  bool stands_at_filler(const Pause& pause) const {
+    const Reading& first = *readings_[pause.first];
+    return pause.first > 0 &&
+           (first.value == 0 ? first.flags == kReset : is_full(first.value / unit_));
+  }
+
   // Until a meter has been seen at work, nothing tells that it should have moved.
   void doubt_pauses(const std::vector<Stretch>& stretches) {
     size_t rises = 0;
@@ -300,15 +315,19 @@ class Checker {
     for (const Pause& pause : judge_pauses(readings_, load_, modulus_, may_turn)) {
       const Stretch& stretch =
           std::ranges::upper_bound(stretches, pause.first, {}, &Stretch::first)[-1];
-      if (pause.is_rest || stretch.rises == 0) continue;
+      const bool is_filler = stands_at_filler(pause);
+      if ((pause.is_rest && !is_filler) || stretch.rises == 0) continue;
       doubt_start(pause.first);
-      for (size_t at = pause.first + 1; at <= pause.last; ++at) readings_[at]->may_lag = true;
+      readings_[pause.first]->may_lag |= is_filler;
+      for (size_t at = pause.first + 1; at <= pause.last + pause.lagging; ++at)
+        readings_[at]->may_lag = true;
     }
   }
 
   const EnergyLimit& limit_;
   const std::span<const Exchange> exchanges_;
   const Amount modulus_;
+  const Amount unit_;  // the amount of a 1 in the register as it was written
   Amount creep_ = 0;
   MeterLoad load_;
   Readings readings_;  // those not yet found to be stray

@@ -64,6 +64,7 @@ inline Amount rise_between(const Reading& from, const Reading& to, Amount modulu
 struct Hitch {
   int64_t since_ns = 0;
   int64_t last_ns = 0;
+  int64_t lags_until_ns = INT64_MIN;  // if it caught up over several steps
 };
 
 // A fast meter is thinned to about two readings a minute, and an idle one to the ends of its

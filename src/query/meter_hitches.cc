@@ -3,6 +3,7 @@
 #include <array>
 #include <cmath>
 
+#include "query/meter_catch_up.h"
 #include "query/meter_load.h"
 
 namespace weir {
@@ -17,7 +18,6 @@ constexpr double kFreshNs = Duration(1min).count();
 // A hitch lasts for this share of the usual time between changes more than they do, and is made up
 // for by this share of the load meanwhile.
 constexpr double kShareMin = 0.4;
-constexpr double kExactRatio = 1.3;
 constexpr double kEvenRatio = 1.8;
 // Hitches of about one length are a habit if they fill this share of the week. So one that is no
 // habit withholds at most about one bill in a hundred for nothing.
@@ -32,6 +32,18 @@ double quantile(std::vector<double> all, double share) {
   const auto at = all.begin() + static_cast<ptrdiff_t>(share * static_cast<double>(all.size() - 1));
   std::ranges::nth_element(all, at);
   return *at;
+}
+
+// The longest hitches that together make a habit; so is any that is at most half as long again.
+double longest_habit_ns(std::vector<double> lengths_ns, double seen_ns) {
+  std::ranges::sort(lengths_ns, std::greater());
+  double sum_ns = 0;
+  for (size_t count = 1; count <= lengths_ns.size(); ++count) {
+    sum_ns += lengths_ns[count - 1];
+    if (count >= kHabitCountMin && sum_ns >= kHabitShare * seen_ns)
+      return 1.5 * lengths_ns[count - 1];
+  }
+  return 0;
 }
 
 }  // namespace
@@ -72,14 +84,14 @@ void HitchFinder::judge_next() {
   const Change& change = changes_[at];
   if (const int64_t week = week_of(change.still.since_ns); week != week_) {
     end_week();
-    week_ = week;
+    // The week before had no readings.
+    if (std::exchange(week_, week) != week - 1) end_week();
   }
   const double length_ns = length_of(change.still);
   seen_ns_ += length_ns + std::min(change.step_ns, kPollMaxNs);
   if (change.repeats == 0 || length_ns > kPollMaxNs * static_cast<double>(change.repeats)) return;
-  const std::vector<Hitch> rests = longest_;
-  const bool is_usual = is_used_to(change.still);
-  if (length_ns > kHitchMaxNs || at < kChangesEachSide) return;
+  std::erase_if(rests_, [&](const Hitch& rest) { return week_of(rest.since_ns) + 1 < week_; });
+  const bool is_hitch = length_ns <= kHitchMaxNs && at >= kChangesEachSide;
 
   std::vector<double> gaps_ns;
   for (const Change& other : changes_) {
@@ -92,8 +104,11 @@ void HitchFinder::judge_next() {
   if (hidden_ns < kShareMin * spacing_ns) return;
   // A fall, a silence or the end of the readings hides any catch-up.
   const bool hides_end = change.rise < 0 || change.step_ns > kSilenceSpacings * spacing_ns;
-  if (hides_end && !is_usual) suspects_.push_back({change.still});
-  if (change.rise < 0 || (hides_end && !is_usual)) return;
+  if (hides_end && !is_used_to(change.still)) {
+    if (is_hitch) suspects_.push_back({change.still});
+    return;
+  }
+  if (change.rise < 0) return;
   std::array<std::vector<double>, 2> loads;  // before it, and after it
   for (size_t index = 0; const Change& other : changes_) {
     if (index != at && other.rise >= 0) {
@@ -108,46 +123,63 @@ void HitchFinder::judge_next() {
     low = std::min(low, quantile(side, 0.5));
     high = std::max(high, quantile(side, 0.75));
   }
-  if (change.rise < high * own_ns + kShareMin * low * hidden_ns) return;
-  longest_ = rests;  // one that was made up for does not show that the meter rests
+  const CatchUp catch_up = catch_up_after(at, hidden_ns);
+  const bool is_spread = catch_up.steps > 1;
+  if (change.rise < high * own_ns + kShareMin * low * hidden_ns && !is_spread) {
+    if (!hides_end) note_rest(change.still);
+    return;
+  }
+  if (!is_hitch) return;
   const double load = change.rise / change.gap_ns();
   // Among uneven rests, some rise fits its rest by chance.
   const bool works_evenly =
       quantile(gaps_ns, 0.8) <= kEvenRatio * quantile(gaps_ns, 0.2) && high <= kEvenRatio * low;
-  const bool is_exact = works_evenly && load * kExactRatio >= low && load <= kExactRatio * high;
+  const bool is_exact =
+      works_evenly && (is_exactly(load, std::clamp(load, low, high)) || catch_up.is_exact);
   suspects_.push_back({change.still, length_ns <= kFreshNs || !is_exact});
+  if (is_spread)
+    suspects_.back().hitch.lags_until_ns = changes_[at + catch_up.steps - 1].still.last_ns;
 }
 
-// Whether the meter has stood still for as long a few times within a week. It notes this one too.
-bool HitchFinder::is_used_to(const Hitch& still) {
-  std::erase_if(longest_, [&](const Hitch& other) {
-    return week_of(other.since_ns) + 1 < week_of(still.since_ns);
-  });
-  const auto shortest = std::ranges::min_element(longest_, {}, length_of);
-  if (longest_.size() < kHabitCountMin) {
-    longest_.push_back(still);
-    return false;
-  }
-  const bool is_usual = 2 * length_of(*shortest) >= length_of(still);
-  if (length_of(*shortest) <= length_of(still)) *shortest = still;
-  return is_usual;
+CatchUp HitchFinder::catch_up_after(size_t at, double hidden_ns) const {
+  const auto runs = [&](size_t index) {
+    return index < changes_.size() && changes_[index].repeats == 0 && changes_[index].rise > 0;
+  };
+  const auto step = [&](size_t index) {
+    return Step{changes_[index].rise, changes_[index].step_ns};
+  };
+  std::vector<Step> before;
+  std::vector<Step> after{step(at)};
+  for (size_t index = at; index > 0 && runs(index - 1); --index) before.push_back(step(index - 1));
+  for (size_t index = at + 1; runs(index); ++index) after.push_back(step(index));
+  return find_catch_up(before, after, hidden_ns);
 }
 
+// Only a standstill that was seen to end without a catch-up shows that the meter rests.
+void HitchFinder::note_rest(const Hitch& still) {
+  if (rests_.size() < kHabitCountMin) return rests_.push_back(still);
+  Hitch& shortest = *std::ranges::min_element(rests_, {}, length_of);
+  if (length_of(shortest) <= length_of(still)) shortest = still;
+}
+
+// Whether the meter has rested for about as long a few times within a week.
+bool HitchFinder::is_used_to(const Hitch& still) const {
+  return rests_.size() == kHabitCountMin && std::ranges::all_of(rests_, [&](const Hitch& rest) {
+           return 2 * length_of(rest) >= length_of(still);
+         });
+}
+
+// A week that has only begun shows no habit alone: three freezes may fill its share of that.
 void HitchFinder::end_week() {
   std::vector<double> lengths_ns;
   for (const Suspect& suspect : suspects_) {
     if (suspect.may_be_habit) lengths_ns.push_back(length_of(suspect.hitch));
   }
-  std::ranges::sort(lengths_ns, std::greater());
-  // The longest hitches that together make a habit; so is any that is at most half as long again.
-  double habit_ns = 0;
-  double sum_ns = 0;
-  for (size_t count = 1; count <= lengths_ns.size() && habit_ns == 0; ++count) {
-    sum_ns += lengths_ns[count - 1];
-    if (count >= kHabitCountMin && sum_ns >= kHabitShare * seen_ns_) {
-      habit_ns = 1.5 * lengths_ns[count - 1];
-    }
-  }
+  std::vector<double> both_ns = std::exchange(lengths_before_ns_, lengths_ns);
+  both_ns.insert(both_ns.end(), lengths_ns.begin(), lengths_ns.end());
+  const double habit_ns =
+      std::min(longest_habit_ns(lengths_ns, seen_ns_),
+               longest_habit_ns(both_ns, seen_ns_ + std::exchange(seen_before_ns_, seen_ns_)));
   for (const Suspect& suspect : suspects_) {
     if (!suspect.may_be_habit || length_of(suspect.hitch) > habit_ns)
       hitches_.push_back(suspect.hitch);

@@ -6,13 +6,14 @@
 //
 // It is judged by the eight changes on each side. A poll that often comes just before the register
 // is refreshed looks the same, and so may a machine that starts with a burst. So a hitch that the
-// meter has all week is let pass, unless it breaks even work for over a minute and is made up for
-// exactly.
+// meter has had all this week and the last is let pass, unless it breaks even work for over a
+// minute and is made up for exactly.
 #pragma once
 
 #include <deque>
 #include <vector>
 
+#include "query/meter_catch_up.h"
 #include "query/meter_history.h"
 
 namespace weir {
@@ -42,7 +43,9 @@ class HitchFinder {
   };
 
   void judge_next();
-  bool is_used_to(const Hitch& still);
+  CatchUp catch_up_after(size_t at, double hidden_ns) const;
+  void note_rest(const Hitch& still);
+  bool is_used_to(const Hitch& still) const;
   void end_week();
 
   const Amount modulus_;
@@ -54,7 +57,9 @@ class HitchFinder {
   int64_t week_ = INT64_MIN;
   double seen_ns_ = 0;  // in that week
   std::vector<Suspect> suspects_;
-  std::vector<Hitch> longest_;  // standstills of that week and the one before
+  double seen_before_ns_ = 0;              // in the week before
+  std::vector<double> lengths_before_ns_;  // of its suspects that may be a habit
+  std::vector<Hitch> rests_;               // the longest of that week and the one before
   std::vector<Hitch> hitches_;
 };
 

@@ -34,12 +34,6 @@ Readings orderly(std::span<Reading> all, Amount modulus) {
   return kept;
 }
 
-// As a register reads when its bus gives no answer: 65535, 4294967295 and so on.
-bool is_all_ones(Amount count) {
-  const auto bits = static_cast<uint64_t>(count);
-  return bits >= UINT16_MAX && (bits & (bits + 1)) == 0;
-}
-
 struct Rise {
   double amount = 0;
   double time_ns = 0;  // since the register last changed
@@ -79,6 +73,13 @@ void sort_out_pauses(const Readings& readings, std::span<Rise> rises, size_t ran
 
 }  // namespace
 
+bool is_full(Amount count) {
+  const auto bits = static_cast<uint64_t>(count);
+  uint64_t nines = 99'999;
+  while (nines < bits && nines < UINT64_MAX / 10) nines = nines * 10 + 9;
+  return bits == nines || (bits >= UINT16_MAX && (bits & (bits + 1)) == 0);
+}
+
 // A rise is spread over the time since the register last changed. The tick of a coarse digit, and
 // the leap with which a frozen value catches up, took all that time to build up.
 MeterLoad learn_load(std::span<Reading> all, std::span<const Exchange> exchanges, Amount unit,
@@ -97,7 +98,7 @@ MeterLoad learn_load(std::span<Reading> all, std::span<const Exchange> exchanges
     if (at <= ends || is_exchange(exchanges, *readings[at - 1], to)) continue;
     falls += to.value < from.value ? 1 : 0;
     steps += to.value < from.value ? 0 : to.count;
-    if (to.value > from.value && !is_all_ones(to.value / unit)) {
+    if (to.value > from.value && !is_full(to.value / unit)) {
       rises.push_back({static_cast<double>(to.value - from.value), elapsed_ns(from, to), at});
     }
   }

@@ -50,6 +50,9 @@ void explain_fall(const Readings& readings, size_t fall, Fits fits, Visit visit)
   }
 }
 
+// As a register reads that has overflowed, or whose bus gives no answer: 65535, 999999 and so on.
+bool is_full(Amount count);
+
 // What a meter has shown that it can take.
 struct MeterLoad {
   double peak_per_ns = 0;   // that it can keep up

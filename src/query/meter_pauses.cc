@@ -3,6 +3,7 @@
 #include <cmath>
 #include <utility>
 
+#include "query/meter_catch_up.h"
 #include "query/meter_timetable.h"
 
 namespace weir {
@@ -50,6 +51,7 @@ struct Facts : Pause {
   bool is_tick = false;       // it is no more than the last digit may have held back
   bool is_small = false;      // it cannot make up for the pause
   bool may_catch_up = false;  // it is too much for one step, and not for the whole pause
+  bool is_made_up = false;    // exactly, by it and the next few
   bool interrupts = false;    // it makes up for a short pause in the middle of work
 };
 
@@ -127,6 +129,17 @@ class PauseJudge {
     return load_of(amount, length_ns);
   }
 
+  // The nearest steps from one reading towards another, while the register rises.
+  std::vector<Step> steps_between(size_t from, size_t until) const {
+    std::vector<Step> steps;
+    while (from != until && steps.size() < 2 * kCatchUpSteps) {
+      const size_t to = from < until ? ++from : from--;
+      if (rise(to) == 0) break;
+      steps.push_back({rise(to), step_ns(to)});
+    }
+    return steps;
+  }
+
   // A silence that is short beside the pause cannot hide its catch-up. A register that is sent on
   // change, and seldom otherwise, is not silent until it misses one of those `repeats`.
   End end_after(size_t last, double pause_ns, double repeats) const {
@@ -159,11 +172,14 @@ class PauseJudge {
       rises.push_back(rise(last + 1));
       // Every other step of a fast meter is too short to show its load.
       const double since_ns = elapsed_ns(at(first), at(last + 1));
-      if (!pauses && since_ns > load_.spacing_ns / 2)
+      if (!pauses && since_ns > load_.spacing_ns / 2) {
         loads.push_back(load_of(rise(last + 1), since_ns));
+        mean_ += load_of(rise(last + 1), step_ns(last + 1));
+      }
     }
     tick_ = tick_of(rises);
     if (loads.empty()) return;
+    mean_ /= static_cast<double>(loads.size());
     const auto of_rank = [&](size_t rank) {
       std::ranges::nth_element(loads, loads.begin() + rank);
       return loads[rank];
@@ -195,8 +211,12 @@ class PauseJudge {
     const double hidden_ns = pause.length_ns + step_ns(next) - own_ns;
     const bool makes_up =
         amount >= low * ((pause.end == End::seen ? own_ns : 0) + kCatchUpShareMin * hidden_ns);
-    pause.is_tick = amount < (makes_up ? kOneTick : kTwoTicks) * tick_;
-    pause.is_small = pause.is_tick || !makes_up;
+    const CatchUp catch_up = find_catch_up(
+        steps_between(pause.first, 0), steps_between(pause.last, readings_.size() - 1), hidden_ns);
+    pause.lagging = std::max<size_t>(catch_up.steps, 1) - 1;
+    pause.is_made_up = catch_up.steps > 1 && catch_up.is_exact;
+    pause.is_tick = amount < (makes_up ? kOneTick : kTwoTicks) * tick_ && !pause.is_made_up;
+    pause.is_small = pause.is_tick || (!makes_up && catch_up.steps == 0);
     pause.may_catch_up =
         pause.load > kAlikeRatio * high_ && amount <= kAlikeRatio * high_ * (own_ns + hidden_ns);
 
@@ -209,6 +229,7 @@ class PauseJudge {
 
   // A collector may freeze by the clock too, as during a nightly backup.
   void find_witnesses() {
+    const bool is_restless = rests_at_random();
     std::vector<Facts*> freezes;
     for (Facts& pause : pauses_) {
       const auto compares = [&](const Facts& other) {
@@ -222,10 +243,23 @@ class PauseJudge {
     }
     for (Facts* pause : freezes) pause->is_on_time = false;
     for (Facts& pause : pauses_) {
-      pause.is_witness =
-          pause.end == End::seen &&
-          (pause.is_small || (pause.is_on_time && (!pause.may_catch_up || ends_daily(pause))));
+      pause.is_witness = pause.end == End::seen &&
+                         (pause.is_small || (is_restless && pause.load <= kAlikeRatio * high_) ||
+                          (pause.is_on_time && (!pause.may_catch_up || ends_daily(pause))));
     }
+  }
+
+  // One rise of a pump may be a catch-up. But if many pauses at any time of day end with rises that
+  // are on average hardly larger than its others, they held nothing back.
+  bool rests_at_random() const {
+    size_t count = 0;
+    double sum = 0;
+    for (const Facts& pause : pauses_) {
+      if (pause.end != End::seen || pause.is_on_time || pause.is_tick) continue;
+      ++count;
+      sum += pause.load;
+    }
+    return count >= kWorkingChanges && sum <= kPauseSpacings * mean_ * static_cast<double>(count);
   }
 
   // Whether a pause like it ends at that time on a third of the days within a week.
@@ -275,6 +309,7 @@ class PauseJudge {
   }
 
   bool ends_as_rests_do(const Facts& pause) const {
+    if (pause.is_made_up && (pause.length_ns < kNightNs || !pause.is_on_time)) return false;
     if (pause.load <= kAlikeRatio * high_ && (pause.is_on_time || is_habit(pause, 1)) &&
         (!pause.is_lone || is_common(pause, is_witness, &Facts::is_lone, 0))) {
       return true;
@@ -342,6 +377,7 @@ class PauseJudge {
   Timetable timetable_;
   double tick_ = 0;
   double low_ = 0;  // loads while it runs
+  double mean_ = 0;
   double high_ = 0;
 };
 

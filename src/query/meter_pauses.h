@@ -22,6 +22,7 @@ namespace weir {
 struct Pause {
   size_t first = 0;
   size_t last = 0;
+  size_t lagging = 0;  // readings after it with which a catch-up would not yet be over
   bool is_rest = false;
 };
 

@@ -279,7 +279,8 @@ class Judge {
   void doubt_hitches() {
     for (const Hitch& hitch : history_.hitches) {
       auto reading = std::ranges::upper_bound(readings_, hitch.since_ns, {}, &Reading::time_ns);
-      for (; reading != readings_.end() && reading->time_ns <= hitch.last_ns; ++reading) {
+      const int64_t until_ns = std::max(hitch.last_ns, hitch.lags_until_ns);
+      for (; reading != readings_.end() && reading->time_ns <= until_ns; ++reading) {
         reading->may_lag = true;
       }
     }
