@@ -15,11 +15,7 @@ Any change gives a seed another course, so each cause has a directed test instea
 Of the next 20,000 seeds, four failed on rulings, for causes that have since been mended. Of the 20,000 after those, one [lost packets in a restart](packets-were-withheld-on-several-nodes.md).
 In a further run, one seed had [two leaders within a lease](a-restarted-node-elected-itself-within-a-lease.md). Both are mended.
 
-At 26e80e1, two of 8,000 seeds failed. In seed 14000449 a replica that was joining held the dismissed history, which is mended.
-
-**Still open,** with no cause found. `CatchUps.KnownBugOneWholeTurnCanLeaveAGap` replays it.
-
-- Seed 14005949: after one whole turn that lost less than the budget, a chain still has a gap. The office has every span that a receiver which loses nothing could solve, so the turn itself carried too little of that one.
+At 26e80e1, two of 8,000 seeds failed. In seed 14000449 a replica that was joining held the dismissed history, which is mended. In seed 14005949 [one whole turn left a gap](one-turn-left-a-gap.md), which is mended too.
 
 `CatchUps.EachRarePathIsTaken` once went from 11 s to 57 s, which was chance. It runs seeds until it has seen each path, and the rarest come in a few worlds of a hundred. In each 100 worlds, before and after,
 a parcel was set aside 5.2 and 4.9 times, and the office restarted within a turn 4.9 and 4.1 times. A later change took the test back to 14 s.

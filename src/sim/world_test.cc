@@ -1,6 +1,5 @@
 #include "sim/world.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -63,13 +62,6 @@ TEST(CatchUps, EachRarePathIsTaken) {
     for (const auto& [name, count] : outcome.marks) unseen.erase(name);
   }
   EXPECT_EQ(unseen, std::set<std::string>{});
-}
-
-// The cause is unknown, so only the seed shows it. If another change gives the seed another course,
-// find a new one that fails so.
-TEST(CatchUps, KnownBugOneWholeTurnCanLeaveAGap) {
-  const Outcome outcome = simulate(14005949);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.violation, ""), "heard a whole turn");
 }
 
 TEST(Replay, ASeedTakesTheSameCourseEveryTime) {

@@ -45,7 +45,7 @@ std::optional<Duration> KeptBudget::pass_after(Duration outage_length) const {
 
 bool KeptBudget::foresees(Duration outage_length) const {
   if (passes.empty()) return false;
-  const double share = passes.size() > 1 ? 0.45 : 0.85;
+  const double share = passes.size() > 1 ? 0.55 : 0.85;
   return to_seconds(outage_length) >= share * to_seconds(passes.back().outage);
 }
 

@@ -8,6 +8,11 @@ namespace {
 // The passes inside a pass grow too. This much was the best of those tried (journal/overlay.md).
 constexpr double kGrowthAllowance = 1.5;
 
+// A round has this many older shards for each shard that its inner pass begins with.
+double room_to_grow(const Nest::Shape& shape, size_t level) {
+  return level == 0 ? 1 + kGrowthAllowance * shape.growth : 1;
+}
+
 }  // namespace
 
 Nest::Nest(const Cursor& cursor) : stripes_(cursor.first_place), rounds_(cursor.rounds) {
@@ -40,7 +45,11 @@ void Nest::begin_pass(const Shape& shape, uint64_t from) {
   const size_t level = passes_.size();
   const uint32_t rounds = level == 0 ? kOuterRounds : 2;
   const uint64_t shards = stripes_.shards_from(from);
-  const uint64_t young = stripes_.youngest(level < shape.depth ? shards / rounds : 0);
+  // The last round gets only what the others have room to carry. Any more would go just once in a
+  // turn, and there within a sixth of it, which one run of lost files can cover.
+  const double parts = 1 + (rounds - 1) * room_to_grow(shape, level);
+  const uint64_t young =
+      stripes_.youngest(level < shape.depth ? static_cast<uint64_t>(shards / parts) : 0);
   const bool carries = young < stripes_.end();
   passes_.push_back({Sweep({from, young, shape.rows, shape.reach}),
                      {.rounds_left = level == 0 || carries ? rounds : 1,
@@ -60,8 +69,7 @@ void Nest::begin_round(const Shape& shape, size_t level) {
   // An inner pass that outlasts the outermost one's older shards would lengthen the turn.
   const uint64_t share = pass.older_shards_left / std::max(pass.rounds_left, 1U);
   pass.quota = pass.rounds_left > 1 ? share : UINT64_MAX;
-  const auto inner =
-      static_cast<uint64_t>(share / (level == 0 ? 1 + kGrowthAllowance * shape.growth : 1));
+  const auto inner = static_cast<uint64_t>(share / room_to_grow(shape, level));
   if (pass.carries) begin_pass(shape, std::max(stripes_.youngest(inner), young));
 }
 

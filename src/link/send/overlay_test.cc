@@ -37,6 +37,34 @@ TEST(Sweep, SendsEachShardOnceWhereverItIsInterrupted) {
   }
 }
 
+// That is a tenth of the catch-up time. The last round is so short that it can lose nearly all of a
+// stripe in that.
+TEST(Nest, OneTurnGivesEverythingThoughAnEighthOfItIsLostInOneRun) {
+  const Nest::Shape shape{.depth = 2, .rows = 12, .reach = 100, .growth = 0.1};
+  for (uint64_t spans = 9; spans <= 18; ++spans) {
+    Nest nest({});
+    NameSolver knows_nothing;
+    for (uint64_t span = 1; span <= spans; ++span) {
+      nest.stripes().add(Position{span}, 1, 4, 8);
+      knows_nothing.add_span(1, 4, 8, false);
+    }
+    std::vector<std::vector<ShardName>> turn;
+    for (uint32_t round = 0; round < kOuterRounds; ++round) {
+      nest.begin_round(shape);
+      for (auto terms = nest.next(shape); !terms.empty(); terms = nest.next(shape)) {
+        turn.push_back(terms);
+      }
+    }
+    for (size_t lost_from = 0; lost_from < turn.size(); ++lost_from) {
+      NameSolver solver = knows_nothing;
+      for (size_t later = turn.size() / 8; later < turn.size(); ++later) {
+        solver.take(turn[(lost_from + later) % turn.size()]);
+      }
+      ASSERT_EQ(solver.whole_spans(), spans) << "lost from packet " << lost_from;
+    }
+  }
+}
+
 TEST(Overlay, EachOutageHealsInProportionToItsLength) {
   for (const auto& [length, target] : std::map<Duration, Duration>{
            {7min, 30s}, {15min, 45s}, {25min, 70s}, {1h, 125s}, {100min, 200s}, {8h, 500s}}) {
