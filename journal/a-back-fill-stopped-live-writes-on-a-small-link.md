@@ -4,16 +4,15 @@
 
 **Cause:** A back-fill was held when the files of the last outage budget took two thirds of the disk. But a small link holds each file for three times as long, and the last third did not last.
 
-**Fix:** All files count that the link still needs. A back-fill is also held if the live data that will come before the oldest may go would not fit (`plant/held_files.h`). The live rate is taken from
-the files that have no old sample, and the window from the same forecast as `weir plan` prints.
+**Fix:** All files count that the link still needs. A back-fill is also held if the live data that will come before it may go would not fit (`plant/held_files.h`).
+Each node counts the live samples of every tick. The live rate is that of the last seal interval, or the mean over all the time that files are held if that is more. The window comes from the same forecast as `weir plan` prints.
 
-An independent test of the fix wrote a trial of 20 s into a new plant, and back-fills were then held for hours on an empty disk. The rate now follows the newest such file down, and is nil once none comes.
-That test also put one sample of 1970 in every file, which left no rate at all. It is then that of the lightest file with current samples.
+The rate was at first inferred from the files that had no old sample. Independent tests broke that four times: with a short trial that held back-fills for hours, with one sample of 1970 in every file,
+with a pause in live data, and with a back-fill that began just after live data had. A back-fill puts old samples in every file, so the rate stayed at that of the last file before it, however little that held.
 
 Taking the longest window always was rejected: on a wide link and the smallest disk that the manual allows, it would have held every back-fill for good.
 
-**Left:** The live rate is only inferred from files. A back-fill that begins just after a pause finds it nil, and gets the room that it had before this fix (`Links/BackFillAfterAPause.*`).
-A later independent test also stopped live writes with no pause, for a cause not yet found. Counting live bytes as they are let in has not been tried.
+Live data that has not begun cannot be foreseen. It gets the third of the disk that a back-fill never takes.
 
 **Cost:** A plant whose disk is too small for one window of live data takes no back-fill.
 

@@ -1,6 +1,4 @@
 // A back-fill takes only the room that live data will not need.
-#include <gtest/gtest-spi.h>
-
 #include "plant/test_substation.h"
 
 namespace weir::test_substation {
@@ -58,18 +56,24 @@ TEST_P(BackFill, NorIfEachFileHasAnOldSample) {
   expect_no_live_write_refused();
 }
 
-class BackFillAfterAPause : public BackFill {};
-
-TEST_P(BackFillAfterAPause, KnownBugHoldsUpLiveWrites) {
+TEST_P(BackFill, NorAfterAPauseInLiveData) {
   for (Node& node : nodes) node.machine.disk.faults.capacity_bytes = 8'000'000;
   run(20s, 0);
   scheduler.run_for(12s);
   run(15s, 8 * kLiveRowsPerStep);
   run(100s, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_live, 0), "refused_live");
+  EXPECT_GT(back_filled, 50'000);
+  EXPECT_EQ(refused_live, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Links, BackFillAfterAPause, testing::Values(2.5));
+TEST_P(BackFill, NorIfBothBeginTogether) {
+  for (Node& node : nodes) node.machine.disk.faults.capacity_bytes = 8'000'000;
+  ASSERT_EQ(write(leader(), "heartbeat", leader().plant->wall_ns(), 1), ok());
+  scheduler.run_for(3s);
+  run(120s, 8 * kLiveRowsPerStep);
+  EXPECT_GT(back_filled, 50'000);
+  EXPECT_EQ(refused_live, 0);
+}
 
 class BackFillAfterATrial : public BackFill {
  protected:

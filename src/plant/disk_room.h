@@ -27,7 +27,8 @@ class DiskRoom {
   DiskRoom(Environment environment, const Store& store, const Budget& budget,
            const std::string& folder, uint64_t headroom_bytes_max);
 
-  // As HeldFiles::update.
+  // As HeldFiles::note and HeldFiles::update.
+  void note_tick(const ClosedTick& tick) { held_.note(tick); }
   void measure(Duration log_time, Position carried);
   bool is_young(Duration made, Duration now) const { return held_.is_young(made, now); }
   // How much of the oldest history should go.

@@ -45,6 +45,7 @@ void Plant::start(RegisterListener listener) {
   replica_->start({.role_changed = [this](LogRole role) { role_changed(role); },
                    .write_came = [this] { write_came(); },
                    .write_saved = [this](uint64_t bytes) { disk_room_.note_saved(bytes); },
+                   .tick_closed = [this](const ClosedTick& tick) { disk_room_.note_tick(tick); },
                    .register_changed = std::bind_front(&Plant::register_changed, this)});
   sender_.start();
   keep_house();

@@ -229,6 +229,7 @@ Status Replica::apply_to_history(const CommittedEntry& entry, const PlantEntry* 
   applied_ = entry.position;
   WEIR_ASSIGN(std::optional<ClosedTick> closed, machine_->apply(entry, decoded));
   if (closed) {
+    listener_.tick_closed(*closed);
     spans_.add(*std::move(closed));
     regulate();
   }

@@ -47,6 +47,7 @@ class Replica final : private ReplicatedLog::Application {
     std::function<void()> write_came = [] {};
     // On every node: an entry of samples, of this size, has been applied.
     std::function<void(uint64_t bytes)> write_saved = [](uint64_t) {};
+    std::function<void(const ClosedTick&)> tick_closed = [](const ClosedTick&) {};
     // Also for each register that a restart finds.
     std::function<void(const std::string& name, const std::string& value)> register_changed =
         [](const std::string&, const std::string&) {};

@@ -142,10 +142,7 @@ class RequestParser {
 
   void add_rows() {
     if (options_.names_only) return;
-    const int64_t age_ns = kBackFillAge.count();
-    if (line_.time_ns < options_.now_ns - age_ns || line_.time_ns > options_.now_ns + age_ns) {
-      parsed_.old_rows += refs_.size();
-    }
+    if (!is_live(line_.time_ns, options_.now_ns)) parsed_.old_rows += refs_.size();
     for (size_t i = 0; i < refs_.size(); ++i) {
       const Line::Field& field = line_.fields[i];
       if (field.type != ValueType::string) {

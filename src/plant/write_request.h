@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/time.h"
+#include "base/wall.h"
 #include "plant/batch.h"
 #include "plant/name_census.h"
 #include "plant/series_finder.h"
@@ -41,11 +42,17 @@ inline constexpr uint64_t kBatchBytesMax =
 
 inline constexpr Duration kBackFillAge = 1h;
 
+// Whether a sample that is written at `now_ns` is not of a back-fill's age.
+inline bool is_live(int64_t time_ns, int64_t now_ns) {
+  return time_ns >= add_saturating(now_ns, -kBackFillAge.count()) &&
+         time_ns <= add_saturating(now_ns, kBackFillAge.count());
+}
+
 struct ParsedWrite {
   BatchWriter batch;  // the good lines
   uint64_t refused_lines = 0;
   std::string refusals;   // line and cause of the first few, as valid UTF-8
-  uint64_t old_rows = 0;  // of the batch: those over kBackFillAge before `now_ns`, or as far after
+  uint64_t old_rows = 0;  // of the batch: those that are not live
 
   bool is_back_fill() const { return old_rows > batch.row_count() / 2; }
 };
