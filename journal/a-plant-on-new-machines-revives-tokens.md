@@ -1,15 +1,20 @@
-# A plant that is restored on new machines revives revoked tokens
+# A plant that was restored on new machines revived revoked tokens
 
-The manual listed it. It is still open.
+**Found by:** A reading of the manual, which listed it.
 
-**How it shows.** A token is revoked after the plant's data folders were copied. The copies are put on machines that lack the file
-`revoked`. The token works again.
+**Symptom:** A token is revoked after the plant's data folders were copied. The copies are put on machines that lack the file `revoked`, and the token works again.
+Even with the files, it worked again on any machine that joined the restored plant later.
 
-**Cause.** Nothing on those machines is younger than the copies, and nothing can come back from the office. The same holds when every
-machine of a site is reverted to a snapshot. That case is beyond any fix: the site is then bit for bit what it was before the revocation,
-when the token had to work.
+**Cause:** The node took a missing file for one with no revocations. And what only a node's file knew went to no peer.
 
-New machines could be told apart, by a mark in the data folder that says that a `revoked` file should exist. But the node could then only
-refuse every token, the collectors' too, until an operator names those that are to work. A plant has no restore command to take that list.
+**Fix:** The data folder notes that the file exists, and a node whose file is missing refuses to start. `weir token keep` makes the file anew from a list of the tokens that are to work, as `--keep` does at the office.
+Each node puts the revocations of its file into the log.
 
-**Test.** `test_a_plant_that_is_restored_on_new_machines_revives_no_token`, which is expected to fail.
+Starting, and then refusing every token until a peer had vouched for them, was rejected. The person who restores a node sees a refusal at the start, but may not see collectors being turned away.
+
+**Cost:** One more step in a restore on new machines.
+
+**Beyond any fix:** A site whose machines are all reverted is bit for bit what it was before the revocation, when the token had to work. Nothing can come back from the office.
+A data folder that an earlier release wrote, with no file beside it, is the same as that of a plant which never revoked a token and is being upgraded.
+
+**Test:** `test_plant_restore.py`. Its last test is expected to fail.

@@ -5,7 +5,6 @@ import shutil
 from test_store import span_files
 
 from harness import free_hosts, site_nodes, small_volume, wait_until, weir
-from harness.known import expect, known_bug
 
 SMALL_BUDGET = {"budget.outage": "5s", "budget.catch_up": "2s"}
 
@@ -112,33 +111,6 @@ def test_a_running_copy_makes_no_node_that_is_down_seem_up(tmp_path):
     finally:
         for node in (first, second, copy):
             node.kill()
-
-
-@known_bug("a plant that is restored without its `revoked` files takes a revoked token again")
-def test_a_plant_that_is_restored_on_new_machines_revives_no_token(cluster, tmp_path):
-    plant = cluster.substations[0]
-    target = plant.nodes[0].target
-    secret = weir("token", "add", "eve", "--role", "write", *target).stdout.strip()
-    for node in plant.nodes:
-        wait_until(lambda: node.post("/write", "a b=1 1", token=secret).status == 204, "the token")
-    for node in plant.nodes:
-        node.back_up(tmp_path / node.name)
-    for node in plant.nodes:
-        node.start()
-    wait_until(lambda: weir("token", "revoke", "eve", *target), "the revocation")
-
-    for node in plant.nodes:
-        node.restore(tmp_path / node.name)
-        (node.folder / "revoked").unlink(missing_ok=True)
-    for node in plant.nodes:
-        node.start()
-    plant.write("a b=2 2")
-
-    def verdict():
-        status = plant.leader().post("/write", "a b=3 3", token=secret).status
-        return status < 500 and status
-
-    expect(wait_until(verdict, "a verdict") == 401, "the revoked token writes")
 
 
 def test_a_backup_that_runs_out_of_room_says_what_it_has_set_aside(start_cluster, tmp_path):

@@ -1,7 +1,7 @@
 #include "cli/command.h"
 #include "node/process.h"
-#include "node/revoked_tokens.h"
 #include "pg/server.h"
+#include "plant/revoked_file.h"
 #include "plant/service.h"
 #include "sql/server/service.h"
 
@@ -15,7 +15,7 @@ Status run_plant(const Result<Settings>& settings) {
   WEIR_TRY(settings.status());
   bound_free_memory();
   WEIR_ASSIGN(const auto host, Host::create(*settings, kHeldBytesMax));
-  WEIR_TRY(remember_revoked_tokens(host->tokens(), host->config().revoked_file));
+  WEIR_TRY(remember_revoked_tokens(host->tokens(), host->config()));
   WEIR_ASSIGN(const auto plant, PlantService::mount(*host));
   WEIR_ASSIGN(const auto sql, mount_sql(*host, *plant));
   mount_postgresql(*host, *sql);

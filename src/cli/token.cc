@@ -1,5 +1,8 @@
+#include <absl/strings/str_split.h>
+
 #include "cli/command.h"
 #include "cli/revocation.h"
+#include "plant/revoked_file.h"
 
 namespace weir {
 namespace {
@@ -35,6 +38,26 @@ const Command kRevoke("token revoke", "Revoke a token on every node", [](Argumen
         *target, [&] { return target->fetch({"DELETE", kPath, {{"name", *name}}}).status(); });
   };
 });
+
+Status keep(const Result<Settings>& settings, const std::string& names) {
+  WEIR_TRY(settings.status());
+  WEIR_ASSIGN(const NodeConfig node, read_node_config(*settings));
+  WEIR_ASSIGN(
+      const std::vector<std::string> revoked,
+      revoke_all_but(absl::StrSplit(names, absl::ByAnyChar(", "), absl::SkipEmpty()), node));
+  for (const std::string& name : revoked) fmt::print("revoked {}\n", name);
+  fmt::print("This node can now start.\n");
+  return ok();
+}
+
+const Command kKeep("token keep",
+                    "On a plant node that was restored to a new machine, revoke all other tokens",
+                    [](Arguments& arguments) {
+                      auto names = arguments.required<std::string>(
+                          "names", "The tokens that are to work, with commas between");
+                      auto settings = arguments.node_settings();
+                      return [=] { return keep(settings(), *names); };
+                    });
 
 const Command kList("token list", "List the tokens' names and roles", [](Arguments& arguments) {
   auto target = arguments.target();

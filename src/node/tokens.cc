@@ -42,6 +42,8 @@ Result<TokenRecord> parse_token_line(const std::string& line) {
 
 }  // namespace
 
+std::string hash_of(const TokenRecord& record) { return to_hex(view_of(record.secret_hash)); }
+
 Result<NewToken> make_token(const std::string& name, Role role) {
   const auto allowed = [](char c) {
     return absl::ascii_isalnum(c) || c == '-' || c == '_' || c == '.' || c == '@';
@@ -104,17 +106,24 @@ void TokenTable::set_changes(TokenChanges changes) {
 }
 
 void TokenTable::bar_revoked(std::set<std::string> hashes,
-                             std::function<void(const std::set<std::string>&)> grown) {
+                             std::function<Status(const std::set<std::string>&)> save) {
   const std::lock_guard lock(mutex_);
   barred_ = std::move(hashes);
-  barred_grown_ = std::move(grown);
+  save_barred_ = std::move(save);
+  barred_saved_ = save_barred_(barred_);
   combine();
+}
+
+Status TokenTable::keep_saved() {
+  const std::lock_guard lock(mutex_);
+  if (!barred_saved_.ok()) barred_saved_ = save_barred_(barred_);
+  return barred_saved_;
 }
 
 void TokenTable::bar(const std::string& item) {
   const std::lock_guard lock(mutex_);
   if (!barred_.insert(item).second) return;
-  if (barred_grown_) barred_grown_(barred_);
+  if (save_barred_) barred_saved_ = save_barred_(barred_);
   combine();
 }
 
@@ -124,14 +133,14 @@ std::set<std::string> TokenTable::barred() const {
 }
 
 void TokenTable::bar_replaced(const TokenChanges& earlier) {
-  if (!barred_grown_) return;
+  if (!save_barred_) return;
   const size_t before = barred_.size();
   for (const auto& [name, record] : earlier) {
     const auto change = changes_.find(name);
     if (!record || change == changes_.end() || change->second == record) continue;
-    barred_.insert(to_hex(view_of(record->secret_hash)));
+    barred_.insert(hash_of(*record));
   }
-  if (barred_.size() > before) barred_grown_(barred_);
+  if (barred_.size() > before) barred_saved_ = save_barred_(barred_);
 }
 
 void TokenTable::combine() {
@@ -141,7 +150,7 @@ void TokenTable::combine() {
   by_name_.clear();
   by_hash_.clear();
   for (const auto& [name, record] : all) {
-    if (!record || barred_.contains(to_hex(view_of(record->secret_hash)))) continue;
+    if (!record || barred_.contains(hash_of(*record))) continue;
     by_name_[name] = *record;
     by_hash_[record->secret_hash] = {name, record->role};
   }

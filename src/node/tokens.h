@@ -33,6 +33,9 @@ struct TokenRecord {
   bool operator==(const TokenRecord&) const = default;
 };
 
+// Of its secret, in hex.
+std::string hash_of(const TokenRecord& record);
+
 struct NewToken {
   std::string secret;  // safe in a URL and a shell
   TokenRecord record;
@@ -58,9 +61,11 @@ class TokenTable {
   Status set_file(std::string_view text);
   void set_changes(TokenChanges changes);
   // From now on a secret that a change has revoked never works again, nor one of `hashes` (in hex).
-  // `grown` gets all such hashes whenever there is a new one.
+  // `save` gets all such hashes at once, and whenever there is a new one.
   void bar_revoked(std::set<std::string> hashes,
-                   std::function<void(const std::set<std::string>&)> grown);
+                   std::function<Status(const std::set<std::string>&)> save);
+  // Tries again if the last `save` failed, and says whether it still does.
+  Status keep_saved();
   // Adds to those. An item that is no hash is merely kept with them.
   void bar(const std::string& item);
   std::set<std::string> barred() const;
@@ -77,7 +82,8 @@ class TokenTable {
   TokenChanges from_file_;
   TokenChanges changes_;
   std::set<std::string> barred_;
-  std::function<void(const std::set<std::string>&)> barred_grown_;
+  std::function<Status(const std::set<std::string>&)> save_barred_;
+  Status barred_saved_;
   std::map<std::string, TokenRecord> by_name_;
   std::map<Digest, Principal> by_hash_;
 };

@@ -108,6 +108,8 @@ class Plant final : private SenderHost {
   void refresh_registers(Callback<Status> done) { write(encode_entry(Tick{}), std::move(done)); }
   // Of the whole plant, as far as this node has heard. This is what the office sees.
   PlantHealth health() const override;
+  // A failure raises an alarm.
+  void note_revocations_saved(Status saved) { revocations_saved_ = std::move(saved); }
   // Of this node.
   std::vector<Alarm> alarms() const;
   // The end of a damaged last copy that the office has asked for, if there is one.
@@ -169,6 +171,7 @@ class Plant final : private SenderHost {
   HeldUpClock held_up_;
   WriteRhythm rhythm_;
   std::optional<Duration> back_fill_held_at_;
+  Status revocations_saved_;
   Spellings spellings_;
   WriteCounters counters_;
   RegisterListener register_listener_;

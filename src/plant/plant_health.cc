@@ -69,6 +69,11 @@ std::vector<Alarm> Plant::own_alarms() const {
         {"back_fill_held", "writes of old samples get 503, to keep room on the disks for live data",
          "Add disk space, or go on with the back-fill once the outage budget has passed."});
   }
+  if (!revocations_saved_.ok()) {
+    alarms.push_back({"access_unsaved", message_of(revocations_saved_),
+                      "A restore could bring back a revoked token. Let this node write that "
+                      "file, or set auth.revoked_file to a place outside node.data."});
+  }
   return alarms;
 }
 

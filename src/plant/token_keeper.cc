@@ -18,9 +18,11 @@ constexpr std::string_view kRevokedPrefix = "revoked/";
 // Followed by a token's name. It holds the hash of a secret whose revocation would be noted so.
 constexpr std::string_view kTracedPrefix = "traced/";
 
-std::string hash_of(const TokenRecord& record) { return to_hex(view_of(record.secret_hash)); }
-
 }  // namespace
+
+std::optional<TokenRecord> token_in_register(const std::string& value) {
+  return wire::decode<std::optional<TokenRecord>>(value).value_or(std::nullopt);
+}
 
 TokenKeeper::TokenKeeper(Host& host, Plant& plant)
     : host_(host), runtime_(host.environment().runtime), plant_(plant) {
@@ -36,14 +38,31 @@ TokenKeeper::TokenKeeper(Host& host, Plant& plant)
     const Status done = change.ok() ? commit_as_leader(*change) : change.status();
     return done.ok() ? HttpResponse{.status = 204} : error_response(done);
   });
+  runtime_.post(lifetime_.guard([this] { keep_revocations(); }));
+}
+
+void TokenKeeper::keep_revocations() {
+  plant_.note_revocations_saved(host_.tokens().keep_saved());
+  const bool can_tell = plant_.knows_registers();
+  if (can_tell) spread_revocations();
+  runtime_.after(can_tell ? 1s : 100ms, lifetime_.guard([this] { keep_revocations(); }));
+}
+
+// After a restore only the node's own file has the later ones, and a new machine has no file.
+void TokenKeeper::spread_revocations() {
+  for (const std::string& item : host_.tokens().barred()) {
+    const std::string name = std::string(kRevokedPrefix) + item;
+    const bool is_hash = item.find(':') == std::string::npos;
+    if (!is_hash || plant_.replica().registers().values.contains(name)) continue;
+    plant_.write(encode_entry(Note{name}), [](const Status&) {});
+  }
 }
 
 void TokenKeeper::register_changed(const std::string& name, const std::string& value) {
   if (name.starts_with(kRevokedPrefix)) host_.tokens().bar(name.substr(kRevokedPrefix.size()));
   if (!name.starts_with(kTokenPrefix)) return;
   const std::string token = name.substr(kTokenPrefix.size());
-  // A record that cannot be read grants nothing.
-  changes_[token] = wire::decode<std::optional<TokenRecord>>(value).value_or(std::nullopt);
+  changes_[token] = token_in_register(value);
   bar_by_name(token, changes_[token]);
   host_.tokens().set_changes(changes_);
 }

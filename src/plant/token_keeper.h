@@ -10,6 +10,9 @@
 
 namespace weir {
 
+// What a register with kTokenPrefix grants. One that cannot be read grants nothing.
+std::optional<TokenRecord> token_in_register(const std::string& value);
+
 class TokenKeeper {
  public:
   // Mounts the routes behind `weir token`.
@@ -27,6 +30,8 @@ class TokenKeeper {
   };
 
   void bar_by_name(const std::string& name, const std::optional<TokenRecord>& record);
+  void keep_revocations();
+  void spread_revocations();
 
   // Each of these blocks.
   Status commit(const Change& change);
@@ -39,6 +44,7 @@ class TokenKeeper {
   Plant& plant_;
   TokenChanges changes_;
   std::timed_mutex turn_;  // one change at a time, from its check to its commit
+  Lifetime lifetime_;
 };
 
 }  // namespace weir

@@ -1,0 +1,19 @@
+// Keeps the hashes of revoked tokens in a file outside a plant node's data folder, so that
+// restoring that folder does not bring them back. The office has office/cluster/access.h.
+#pragma once
+
+#include "node/node_config.h"
+#include "node/tokens.h"
+
+namespace weir {
+
+// Bars the tokens that the node's file lists, and from now on adds each revoked one to it. Refuses
+// if the data folder has been used with such a file, and there is none.
+Status remember_revoked_tokens(TokenTable& tokens, const NodeConfig& node);
+
+// Makes a lost file anew, with every token of the stopped node but those in `kept`. Returns the
+// names of those that it has revoked.
+Result<std::vector<std::string>> revoke_all_but(const std::set<std::string>& kept,
+                                                const NodeConfig& node);
+
+}  // namespace weir
