@@ -364,6 +364,7 @@ EVENTFUL = {
     "a token refused oddly": ("refused", "use", {"status": 500}),
     "a token that never worked": ("unfinished", "use", {"status": 401}),
     "bytes dropped for a plant's full disk": ("dropped", "fill", {"where": "s01"}),
+    "bytes dropped for another node's bad disk": ("dropped", "fill", {"what": ["bad_disk o2 x"]}),
     "no roster": ("unfinished", "roster", {"kind": "other"}),
     "an enrolled chain left out": ("invisible", "unenrolled", {"start": 50, "end": 51}),
     "an enrolled chain read as empty": ("backward", "late", read("office", 60, 0, [])),
@@ -398,6 +399,15 @@ def test_a_doctored_eventful_history_fails(name):
     history = eventful_history()
     history[event] = {k: v for k, v in (history[event] | changes).items() if v is not None}
     assert rule in broken_rules(history.values())
+
+
+@pytest.mark.parametrize("later_count, broken", [(1, False), (2, True)])
+def test_a_bad_disk_excuses_drops_only_while_it_lasts(later_count, broken):
+    history = eventful_history()
+    history["fill"]["what"] = ["bad_disk office writes"]
+    for start, count in ((25, 1), (26, later_count)):
+        history[start] = history["drops"] | {"start": start, "end": start} | drops(dropped=count)
+    assert ("dropped" in broken_rules(history.values())) == broken
 
 
 @pytest.mark.parametrize("seed", range(20))

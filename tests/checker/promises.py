@@ -270,19 +270,26 @@ def check_status(record: Record) -> Iterator[Violation]:
 
 def check_drops(record: Record) -> Iterator[Violation]:
     """However busy the office is, only a full or bad disk may make it drop what it still needs."""
-    squeezes = [
-        fault["start"]
-        for fault in record.of["fault"]
-        if fault["where"] == "office"
-        and any(what.startswith(("fill", "cramp", "bad_disk")) for what in fault["what"])
-    ]
-    signs = [(s, "packets") for s in record.of["status"] if "packets_dropped" in s["alarms"]]
-    for poll in record.of["intake"]:
-        if dropped := poll["figures"]["overflow"] + poll["figures"]["dropped"]:
-            signs.append((poll, f"{dropped:.0f} bytes"))
-    for sign, what in signs:
-        if sign["end"] < min(squeezes, default=math.inf):
-            yield "dropped", f"{sign['node']} tells of dropped {what} at {sign['start']:.3f}"
+    faults = [fault for fault in record.of["fault"] if fault["where"] == "office"]
+
+    def begun(kinds: tuple[str, ...], by: float) -> list[Event]:
+        named = [f for f in faults if any(what.startswith(kinds) for what in f["what"])]
+        return [fault for fault in named if fault["start"] <= by]
+
+    for status in record.of["status"]:
+        if "packets_dropped" in status["alarms"]:
+            if not begun(("fill", "cramp", "bad_disk"), status["end"]):
+                yield "dropped", f"{status['node']} tells of drops at {status['start']:.3f}"
+    before: dict[str, tuple[float, float]] = {}  # by node: its last poll's start and count
+    for poll in sorted(record.of["intake"], key=lambda poll: poll["start"]):
+        node, count = poll["node"], poll["figures"]["overflow"] + poll["figures"]["dropped"]
+        since, counted = before.get(node, (-math.inf, 0))
+        before[node] = poll["start"], count
+        if count in (0, counted) or begun(("fill", "cramp"), poll["end"]):
+            continue
+        own = begun((f"bad_disk {node} ",), poll["end"])
+        if all(fault["end"] + NEWS_SPREADS_S < since for fault in own):
+            yield "dropped", f"{node} has dropped {count:.0f} bytes by {poll['start']:.3f}"
 
 
 def check_loads(record: Record) -> Iterator[Violation]:
