@@ -62,6 +62,20 @@ TEST_F(FullDisk, ADeadNodeStopsNoReadUntilTheOthersDropWhatItHas) {
   EXPECT_TRUE(absl::IsUnavailable(read_guarded(leader()))) << read_guarded(leader());
 }
 
+TEST_F(FullDisk, ADeadNodeStopsNoReadOfTimesAfterTheDroppedSamples) {
+  const int64_t dropped_ns = leader().plant->wall_ns();
+  ASSERT_EQ(write(leader(), "early", dropped_ns, 1), ok());
+  write_for(40s);
+  stop(follower());
+  scheduler.run_for(10s);
+  Node& node = leader();
+  const Position floor = floor_of(node);
+  cramp(node);
+  ASSERT_TRUE(scheduler.run_until([&] { return floor_of(node) > floor; }, 10s));
+  EXPECT_TRUE(absl::IsUnavailable(read_guarded(node, dropped_ns)));
+  EXPECT_EQ(read_guarded(node, dropped_ns + 1), ok());
+}
+
 TEST_F(FullDisk, ANodeThatIsCopyingTheHistoryStopsNoRead) {
   write_for(20s);
   for (Node& node : nodes) store_of(node).evict_oldest(2);

@@ -56,6 +56,9 @@ void Plant::evict(std::span<const SpanPtr> files, std::string_view why) {
   for (const SpanPtr& file : files) {
     const Range range = range_of(file->header());
     disk_room_.note_dropped(file);
+    if (range.after > dropped_.last) dropped_.after = range.after;
+    dropped_.last = std::max(dropped_.last, range.last);
+    dropped_through_ns_ = std::max(dropped_through_ns_, file->header().max_time_ns);
     if (range.last > sending_after) evicting_needed_.push_back(range);
   }
   log::warning("{}; dropping positions up to {}", why, files.back()->header().last.position);
@@ -186,17 +189,21 @@ Result<SnapshotPtr> Plant::guard_dropped(SnapshotPtr snapshot) const {
   const Position floor = replica_->store().floor().position;
   const PeerReports& reports = replica_->reports();
   for (const NodeName& peer : reports.peers()) {
-    if (const NodeReport* last = reports.last(peer); last && last->floor.position >= floor)
-      continue;
+    const NodeReport* last = reports.last(peer);
+    if (last && last->floor.position >= floor) continue;
     // One that is copying the history has nothing that joins on, unless a file of its own is
     // unread.
     const NodeReport* now = reports.fresh(peer);
     if (now && now->sealed < floor &&
         std::ranges::count(now->alarms, "span_damaged", &Alarm::code) == 0)
       continue;
-    return snapshot->guarded(
-        unavailable("a full disk has dropped rows here that {} may still have", peer),
-        fmt::format("bring {} back", peer));
+    const bool knows_times =
+        last && last->floor.position >= dropped_.after && floor <= dropped_.last;
+    WEIR_ASSIGN(snapshot,
+                snapshot->guarded(
+                    unavailable("a full disk has dropped rows here that {} may still have", peer),
+                    fmt::format("bring {} back", peer),
+                    knows_times ? dropped_through_ns_ : std::numeric_limits<int64_t>::max()));
   }
   return snapshot;
 }

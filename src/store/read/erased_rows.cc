@@ -66,10 +66,11 @@ ErasedRows::ErasedRows(const SnapshotParts& parts, Status lack, std::string reme
       source_(parts.source),
       catalog_(parts.catalog) {}
 
-Result<ErasedRows::Ptr> ErasedRows::of(const SnapshotParts& parts, Status lack,
-                                       std::string remedy) {
+Result<ErasedRows::Ptr> ErasedRows::of(const SnapshotParts& parts, Status lack, std::string remedy,
+                                       int64_t through_ns) {
   auto rows = std::make_shared<ErasedRows>(parts, std::move(lack), std::move(remedy));
   WEIR_TRY(rows->add_erased(parts, false));
+  for (Erased& erased : rows->erased_) erased.through_ns = std::min(erased.through_ns, through_ns);
   return rows;
 }
 

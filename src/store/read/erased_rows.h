@@ -19,7 +19,8 @@ class ErasedRows {
 
   // Both read the disk if rules have erased rows, and keep any guard that `parts` has already.
   // As Snapshot::guarded.
-  static Result<Ptr> of(const SnapshotParts& parts, Status lack, std::string remedy);
+  static Result<Ptr> of(const SnapshotParts& parts, Status lack, std::string remedy,
+                        int64_t through_ns);
   // As Snapshot::for_query. Null if nothing more is to be refused.
   static Result<Ptr> for_query(const SnapshotParts& parts,
                                const std::optional<MarkedErasure>& marked);

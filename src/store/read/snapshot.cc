@@ -99,8 +99,9 @@ Result<SnapshotPtr> Snapshot::for_query(const std::optional<MarkedErasure>& mark
   return guard ? with_guard(*parts_, std::move(guard)) : std::make_shared<const Snapshot>(parts_);
 }
 
-Result<SnapshotPtr> Snapshot::guarded(Status lack, std::string remedy) const {
-  WEIR_ASSIGN(ErasedRows::Ptr guard, ErasedRows::of(*parts_, std::move(lack), std::move(remedy)));
+Result<SnapshotPtr> Snapshot::guarded(Status lack, std::string remedy, int64_t through_ns) const {
+  WEIR_ASSIGN(ErasedRows::Ptr guard,
+              ErasedRows::of(*parts_, std::move(lack), std::move(remedy), through_ns));
   return with_guard(*parts_, std::move(guard));
 }
 

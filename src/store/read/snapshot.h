@@ -127,7 +127,8 @@ class Snapshot {
   // missing then, or has ever been erased, since such rows cannot say when they went.
   Result<SnapshotPtr> for_query(const std::optional<MarkedErasure>& marked) const;
   // Each read of the result that may reach an erased row fails as `lack` does, and names `remedy`.
-  Result<SnapshotPtr> guarded(Status lack, std::string remedy) const;
+  // The caller may know that none of the rows that matter is later than `through_ns`.
+  Result<SnapshotPtr> guarded(Status lack, std::string remedy, int64_t through_ns) const;
 
   // What a reader saw at the last boundary at or before `position`. `refused` if `position` is
   // beyond this snapshot, or has expired.
