@@ -4,15 +4,28 @@ Found by comparing 47,000 random statements of nested subqueries, joins and grou
 
 | Showed as | Cause | Fix |
 |---|---|---|
-| `EXISTS (... WHERE k IS DISTINCT FROM n)` was false for an n that is NULL | The pass that makes a plain join of the subquery takes the test for `<>` | That pass is off for a statement that has the test |
+| `EXISTS (... WHERE k IS DISTINCT FROM n)` was false for an n that is NULL | The pass that makes a plain join of the subquery takes the test for `<>` | See below |
 | The subtotal of a `LATERAL` subquery's `ROLLUP(k)` had a value of k | That pass puts k for the outer column, and another then merges the two, though they are in different grouping sets | The second pass is off |
 | `grouping(k)` was NULL in such a subquery's row of nothing | An outer join makes that row | It has its bits |
 | `n IN (SELECT ...)` inside a subquery, for an n of the query around it and beside a CTE, got "try again" | An internal error | It is refused, with the advice to use `EXISTS` |
 
 Another 44,000 statements then had no wrong answer.
 
-**Open.** About one in 30,000 of them, with correlated subqueries three deep, ends its worker inside DuckDB, as in 0.2.0. The client gets an error, and no other statement is touched. A plain DuckDB crashes on it too, in `RewriteCorrelatedExpressions`, while it binds and so before Weir sees a plan. Refusing all subqueries of that depth would refuse thousands that it answers rightly. `test_deeply_correlated_subqueries_are_answered_or_refused` is expected to fail.
+## Found later
 
-**Cost.** A correlated subquery beside `IS DISTINCT FROM` keeps the outer rows in memory. A column that is grouped by twice is hashed twice.
+Two independent tests of SQL found that the first fix above was too narrow. 0.2.0 has all of these.
 
-**Tests.** `test_correlated_subqueries`, `test_what_duckdb_would_get_wrong_is_refused_with_the_cause`.
+| Showed as | Cause | Fix |
+|---|---|---|
+| `EXISTS (... WHERE t.key <> o.key AND t.value > o.value)` found no row, with no NULL anywhere | The same pass changes the conditions one by one, and keeps them changed if it then gives up | It now only takes equalities |
+| `t.x = o.x AND t.y = o.x` beside `o.y` got an internal error | It counts the conditions, and not the columns that they cover | It checks that each is covered once |
+| `NOT (a = b OR (a IS NULL AND b IS NULL))` passed rows with one NULL | A rule makes `IS NOT DISTINCT FROM` of it | The rule is taken out |
+| About one statement in 30,000, with subqueries three deep, ended its worker | DuckDB loses count of a reference's depth as it binds, looks the column up in vain, and reads through a null pointer | The lookup is checked, and the statement is refused with the cause |
+
+No hook reaches the crash, which comes before Weir sees a plan, and refusing all subqueries of that depth would refuse thousands that are answered rightly. Turning the pass off would keep all outer rows of a plain
+`EXISTS` in memory. But the library calls its own functions through the dynamic linker, so `engine/library_mends.cc` takes the place of the two at fault.
+Another 22,000 random statements, 8,500 of them up to four deep, then had no wrong answer and no crash.
+
+**Cost.** A subquery that refers to its query by anything but equality keeps the outer rows in memory. A column that is grouped by twice is hashed twice. The replaced functions must be compared with each new release of DuckDB.
+
+**Tests.** `test_correlated_subqueries`, `test_a_subquery_with_several_conditions_on_its_query`, `test_equal_or_both_null`, `test_a_reference_that_duckdb_loses_is_refused_and_ends_no_worker`, `test_what_duckdb_would_get_wrong_is_refused_with_the_cause`.

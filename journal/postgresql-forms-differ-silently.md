@@ -21,7 +21,7 @@ Found by three independent tests of clients, and listed in [spec-check.md](spec-
 | `int_value % 1000::numeric`, `floor(int_value)` | they went through a double | exact, on every port |
 | `extract(epoch ...)` times two `numeric` factors overflowed | 26 of 38 digits were decimals | a float, as in 0.2.0 |
 | asyncpg refused an integer for `n % $1` | the parameter was announced as text | announced as `numeric`, and still bound as what it meets. As an integer, the driver would cut a fraction |
-| a JVM zone of `GMT+05:30` | DuckDB's ICU has no fixed zones but whole hours | the named zone that has kept that offset since before 1970. There are five. Other offsets are refused with the cause |
+| a JVM zone of `GMT+05:30` | DuckDB's ICU has no fixed zones but whole hours | [any offset is taken](offsets-were-no-session-zones.md) |
 
 **What stays.** `7 / 2`, `1 / 0`, the order of NULLs, `round` of a float, `varchar(n)`, negative indexes, NULLs in rows, regular expressions, `format`, and the ten decimals of a bare `numeric` answer as in 0.2.0.
 Its manual gives each of these answers in so many words, and 0.1.0's gives division, NULL order and `numeric`. So two programs send the same bytes and need different answers: one that follows that manual,

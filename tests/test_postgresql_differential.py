@@ -318,6 +318,33 @@ def test_correlated_subqueries(compare):
     compare([(f"WITH c(k) AS (VALUES (1), (2)) SELECT {case} ORDER BY 1, 2",) for case in cases])
 
 
+def test_a_subquery_with_several_conditions_on_its_query(compare):
+    dice = random.Random(SEED)
+    rows = [[dice.choice(["NULL::int", 0, 1, 1, 2, 3]) for _ in "xy"] for _ in range(16)]
+    values = ", ".join(f"({x}, {y})" for x, y in rows)
+    tests = ["=", "<>", "<", ">=", "IS NOT DISTINCT FROM", "IS DISTINCT FROM"]
+    shapes = [
+        "* FROM a o WHERE EXISTS ({})",
+        "* FROM a o WHERE NOT EXISTS ({})",
+        "*, EXISTS ({}) FROM a o",
+        "* FROM a o LEFT JOIN LATERAL ({}) s ON true",
+    ]
+    inner = [
+        f"SELECT DISTINCT o.y FROM a t WHERE t.x {first} o.x AND t.y {second} o.{column}"
+        for first in tests
+        for second in tests
+        for column in "xy"
+    ]
+    queries = [shape.format(each) for shape in shapes for each in inner]
+    compare([(f"WITH a(x, y) AS (VALUES {values}) SELECT {q} ORDER BY 1, 2",) for q in queries])
+
+
+def test_equal_or_both_null(compare):
+    same = "(a = b OR (a IS NULL AND b IS NULL))"
+    pairs = "FROM (VALUES (1, 1), (1, 2), (1, NULL), (NULL, NULL)) v(a, b)"
+    compare([(f"SELECT {same} {pairs}",), (f"SELECT * {pairs} WHERE NOT {same}",)])
+
+
 def test_statistics(compare):
     rows = "FROM (VALUES (1::float, 5::float), (2, 5), (4, 5)) v(x, flat)"
     forms = ["corr(x, flat)", "regr_slope(x, flat)", "regr_intercept(x, flat)", "regr_r2(x, flat)"]
@@ -344,7 +371,9 @@ def test_a_series_of_dates_has_every_hour_of_a_long_day(compare):
     compare(cases, "Europe/Oslo")
 
 
-@pytest.mark.parametrize("zone", ["GMT-04:30", "GMT-05:30", "GMT-06:30", "GMT-09:30", "GMT+09:30"])
+@pytest.mark.parametrize(
+    "zone", ["GMT-05:30", "GMT-05:45", "GMT+03:30", "GMT-00:20", "GMT+13:00", "GMT+00:00"]
+)
 def test_a_zone_that_is_an_offset_counts_westward(compare, zone):
     forms = [
         "'2024-05-01 12:00'::timestamptz",

@@ -138,6 +138,28 @@ def test_what_duckdb_would_get_wrong_is_refused_with_the_cause(session, statemen
         session.execute(statement)
 
 
+def test_a_reference_that_duckdb_loses_is_refused_and_ends_no_worker(session):
+    statement = """
+        WITH a(x, y) AS (VALUES (1, 1), (1, 2), (2, NULL), (NULL, 0)),
+          b(x, y) AS (VALUES (1, 2), (1, 2), (0, 1), (3, 3)),
+          c(x, y) AS (VALUES (NULL::int, NULL::int), (2, 2))
+        SELECT t1.x, count(t1.x) FROM a t1 WHERE EXISTS (
+          SELECT t5.x, count(t5.x)
+          FROM (SELECT if(t1.x < t4.x, 1, 0) x, t1.y y FROM b t4 WHERE t4.x > t1.x) t3
+          LEFT JOIN LATERAL (
+            SELECT 1 x, coalesce(t3.y, 2) y FROM c t6
+            WHERE coalesce((t3.y, t6.y) IN (SELECT DISTINCT t8.x, t8.y FROM c t8), false)
+          ) t5 ON true
+          WHERE EXISTS (
+            SELECT t3.x, t10.x FROM a t10 WHERE t3.x >= ANY (
+              SELECT t11.x FROM (
+                SELECT DISTINCT t10.x x, NULL::int y FROM c t12 WHERE t12.x = t10.y) t11))
+          GROUP BY t5.x)
+        GROUP BY t1.x"""
+    with pytest.raises(psycopg.Error, match="through too many others"):
+        session.execute(statement)
+
+
 def test_a_label_may_stand_among_numbers_in_a_union(session):
     statement = "SELECT 1 UNION ALL SELECT 'total' UNION ALL SELECT NULL"
     assert session.execute(statement).fetchall() == [("1",), ("total",), (None,)]
@@ -240,12 +262,38 @@ def test_a_parameters_first_use_gives_its_type(session):
     assert type_in("time >= $1 AND time < $1::date + 1") == "timestamptz"
     assert type_in("time < $1::date + 1 AND time >= $1") == "date"
     assert type_in("$1 IS NULL OR time < $1::date") == "date"
-    assert type_in("$1 = 0 OR value > $1::float8") == "float8"
+    assert type_in("$1 = 0 OR value > $1::float8") == "numeric"
     unclear = "FROM samples WHERE time >= $1 - interval '1 hour' AND time < $1::date + 1"
     assert b"add explicit type casts" in described(unclear).error_message
     # JDBC fails on a value with more decimals than were described.
     columns = described("SELECT 3 * $1, round(1.2345, $2), 1.5", [1700, 23])
     assert [columns.fmod(index) for index in range(3)] == [-1, -1, (38 << 16 | 1) + 4]
+
+
+@pytest.mark.parametrize(
+    "condition, parameter, count",
+    [
+        ("ns > $1 AND ns < $1::float8 + 1e9", 1729900800123456789, 2),
+        ("$1 = 0 OR value > $1::float8", 1.6, 1),
+        ("$1 = 0 OR value > $1", 1.6, 1),
+        ("value * $1 > 3 AND n < $1::int + 9", 1.6, 1),
+        ("n % $1 = 0 AND value < $1::float8", 2, 1),
+    ],
+)
+def test_a_parameter_that_meets_two_types_of_number_keeps_its_digits(
+    shared_cluster, condition, parameter, count
+):
+    rows = "SELECT n, n + 0.5::float8 AS value, 1729900800123456789 + n AS ns FROM range(3) r(n)"
+
+    async def ask():
+        connection = await asyncpg.connect(shared_cluster.office[0].pg)
+        try:
+            statement = f"SELECT count(*) FROM ({rows}) WHERE {condition}"
+            return await connection.fetchval(statement, parameter)
+        finally:
+            await connection.close()
+
+    assert asyncio.run(ask()) == count
 
 
 def test_parameters_that_are_equal_lengths_are_not_merged(session):

@@ -9,6 +9,8 @@
 #include <regex>
 #include <vector>
 
+#include "sql/protocol/fixed_zone.h"
+
 namespace weir::pg {
 namespace {
 
@@ -33,22 +35,17 @@ Result<std::string> check_date_style(const std::string& value) {
   return refused("only ISO is spoken");
 }
 
-// JDBC names a fixed zone as GMT-02:00. In both spellings, that lies east of Greenwich. DuckDB
-// takes only named zones, so another offset needs a place that has kept it since before 1970.
-std::string iana_name(const std::string& zone) {
-  static const std::regex kFixed(R"(GMT([+-])0?(\d\d?):00)");
-  static const std::map<std::string, std::string> kPlaces{{"GMT-04:30", "Asia/Kabul"},
-                                                          {"GMT-05:30", "Asia/Kolkata"},
-                                                          {"GMT-06:30", "Asia/Yangon"},
-                                                          {"GMT-09:30", "Australia/Darwin"},
-                                                          {"GMT+09:30", "Pacific/Marquesas"}};
-  if (absl::EqualsIgnoreCase(zone, "utc")) return "UTC";
-  if (const auto place = kPlaces.find(zone); place != kPlaces.end()) return place->second;
-  return std::regex_match(zone, kFixed) ? std::regex_replace(zone, kFixed, "Etc/GMT$1$2") : zone;
+// JDBC names a fixed zone as GMT-05:45. As in POSIX, that lies east of Greenwich.
+std::optional<int> minutes_east_of_offset(const std::string& zone) {
+  static const std::regex kOffset(R"(GMT([+-])([01]?\d|2[0-3]):([0-5]\d))");
+  std::smatch parts;
+  if (!std::regex_match(zone, parts, kOffset)) return {};
+  return (parts[1] == '+' ? -1 : 1) * (std::stoi(parts[2]) * 60 + std::stoi(parts[3]));
 }
 
 Result<std::string> check_time_zone(const std::string& value) {
-  std::string name = iana_name(value);
+  if (minutes_east_of_offset(value)) return value;
+  std::string name = absl::EqualsIgnoreCase(value, "utc") ? "UTC" : value;
   // The library would also take a path, and read that file. It also remembers each name for good,
   // so it is asked only about those that it has.
   const bool plain = !name.empty() && absl::ascii_isupper(name[0]) &&
@@ -207,9 +204,15 @@ Variables::Values Variables::take_reports() {
   return changed;
 }
 
+std::string Variables::zone_name() const {
+  const std::string& given = current_.at("timezone");
+  const std::optional<int> minutes_east = minutes_east_of_offset(given);
+  return minutes_east ? fixed_zone_name(*minutes_east) : given;
+}
+
 absl::TimeZone Variables::time_zone() const {
   absl::TimeZone zone;
-  absl::LoadTimeZone(current_.at("timezone"), &zone);
+  absl::LoadTimeZone(zone_name(), &zone);
   return zone;
 }
 

@@ -16,6 +16,7 @@
 #include "sql/engine/fractions.h"
 #include "sql/engine/instant_series.h"
 #include "sql/engine/intervals.h"
+#include "sql/engine/library_mends.h"
 #include "sql/engine/null_lists.h"
 #include "sql/engine/postgresql.h"
 #include "sql/engine/replacements.h"
@@ -207,6 +208,7 @@ Database::~Database() = default;
 Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
   auto state = std::make_unique<State>(setup);
   try {
+    link_library_mends();
     DBConfig config;
     configure(config, setup);
     state->database = make_uniq<DuckDB>(nullptr, &config);

@@ -187,6 +187,8 @@ TEST_F(DatabaseTest, AZoneThatChangedItsClocksAtAnOddMinuteIsGroupedByIt) {
   addresses = {other.address()};
   time_zone = "Antarctica/Casey";
   EXPECT_EQ(run("SELECT hour(time), count(*) FROM samples GROUP BY 1 ORDER BY 1"), "[0,2],[3,2]");
+  time_zone = "Fixed/UTC+00:59:00";
+  EXPECT_EQ(run("SELECT hour(time), count(*) FROM samples GROUP BY 1 ORDER BY 1"), "[16,2],[17,2]");
 }
 
 TEST_F(DatabaseTest, AnEpochTooLargeForItsMicrosecondsIsGroupedAsDuckDbRoundsIt) {

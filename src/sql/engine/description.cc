@@ -56,18 +56,22 @@ void take_types_from_casts(SQLStatement& statement, std::vector<SqlType>& types)
   }
 }
 
-// As in `$1 = 0 OR value > $1::float`. A driver would drop the fraction to send an integer.
-void widen_for_later_casts(SQLStatement& statement, const std::vector<SqlType>& open,
-                           std::vector<SqlType>& types) {
+// As in `$1 = 0 OR value > $1::float`. A driver would drop the fraction to send an integer, and the
+// last digits of a `time_ns` to send a float. So it is asked for a number, which each use then
+// takes as it needs.
+void open_for_later_casts(SQLStatement& statement, const std::vector<SqlType>& open,
+                          Description& description) {
   visit_parsed_expressions(query_of(statement), [&](unique_ptr<ParsedExpression>& expression) {
     const ParameterExpression* use = parameter_in_cast(*expression);
     if (use == nullptr) return;
     const size_t index = std::stoul(use->identifier) - 1;
     const LogicalType& cast = expression->Cast<CastExpression>().cast_type;
-    if (open[index] == SqlType::unknown && types[index] != SqlType::unknown &&
-        native_type({.type = types[index]}).IsIntegral() && cast.IsNumeric() &&
-        !cast.IsIntegral()) {
-      types[index] = type_of_parameter(cast);
+    SqlType& type = description.parameters[index];
+    if (open[index] != SqlType::unknown || !cast.IsNumeric()) return;
+    if (type == SqlType::unknown ||
+        (native_type({.type = type}).IsIntegral() && !cast.IsIntegral())) {
+      type = SqlType::unknown;
+      description.numbers.push_back(index);
     }
   });
 }
@@ -188,8 +192,8 @@ Description describe_statement(ClientContext& context, const WorkerRequest& requ
     for (const auto& [name, found] : trial.planner().value_map) {
       types[std::stoul(name) - 1] = type_of_parameter(found->return_type);
     }
-    widen_for_later_casts(*statement, open, types);
     take_types_from_operators(context, request, description);
+    open_for_later_casts(*statement, open, description);
   }
   const Trial trial(context, *statement, types, true);
   description.columns = describe_columns(trial.planner().names, trial.planner().types);

@@ -76,7 +76,9 @@ std::map<size_t, LogicalType> types_met(ClientContext& context, const WorkerRequ
       context, request, [](const Parameter& each) { return each.type == SqlType::unknown; },
       [&](size_t index, const Expression& cast) {
         LogicalType& type = types.emplace(index, cast.return_type).first->second;
-        if (type != cast.return_type) type = LogicalType::INVALID;
+        if (type == cast.return_type) return;
+        const bool are_numbers = type.IsNumeric() && cast.return_type.IsNumeric();
+        type = are_numbers ? LogicalType::HUGEINT : LogicalType::INVALID;
       });
   std::erase_if(types, [](const auto& each) { return each.second == LogicalType::INVALID; });
   return types;

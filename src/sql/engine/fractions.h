@@ -17,7 +17,7 @@ namespace weir {
 WorkerRequest with_exact_parameters(duckdb::ClientContext& context, WorkerRequest request);
 
 // The type that each of these parameters meets, if it has none of its own. Leaves out those that
-// meet none, or more than one.
+// meet none, or more than one. Several types of number count as an integer.
 std::map<size_t, duckdb::LogicalType> types_met(duckdb::ClientContext& context,
                                                 const WorkerRequest& request);
 

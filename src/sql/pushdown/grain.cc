@@ -9,6 +9,8 @@
 #include <duckdb/planner/expression_iterator.hpp>
 #include <numeric>
 
+#include "sql/protocol/fixed_zone.h"
+
 namespace weir {
 namespace {
 
@@ -120,7 +122,9 @@ class Refiner {
 
   bool cut_calendar(Duration unit, const std::string& zone) {
     if (zone == "UTC") return cut(unit);
-    const Duration grain = absl::EqualsIgnoreCase(zone, kZoneOfMinutes) ? 1min : kZoneGrain;
+    const bool has_minutes =
+        absl::EqualsIgnoreCase(zone, kZoneOfMinutes) || minutes_east_of(zone).value_or(0) % 15 != 0;
+    const Duration grain = has_minutes ? 1min : kZoneGrain;
     return cut(Duration(std::gcd(unit.count(), grain.count())), kZonesRegularSince);
   }
 

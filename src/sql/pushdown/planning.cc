@@ -4,9 +4,9 @@
 #include <duckdb/optimizer/optimizer.hpp>
 #include <duckdb/optimizer/optimizer_extension.hpp>
 #include <duckdb/optimizer/rule/date_trunc_simplification.hpp>
+#include <duckdb/optimizer/rule/equal_or_null_simplification.hpp>
 #include <duckdb/optimizer/rule/regex_optimizations.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
-#include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 #include <duckdb/planner/operator/logical_order.hpp>
@@ -75,11 +75,13 @@ void carry_sorted_columns(LogicalOperator& plan) {
 }
 
 // The first turns `date_trunc('day', t) <= d` into `t <= d + 1 day`, which takes in the next
-// midnight. The second turns a regular expression into a LIKE, wherever its anchors stand.
+// midnight. The second turns a regular expression into a LIKE, wherever its anchors stand. The
+// third makes false of `a = b OR (a IS NULL AND b IS NULL)` where that is NULL.
 void drop_faulty_rules(Optimizer& optimizer) {
   std::erase_if(optimizer.rewriter.rules, [](const unique_ptr<Rule>& rule) {
     return dynamic_cast<const DateTruncSimplificationRule*>(rule.get()) != nullptr ||
-           dynamic_cast<const RegexOptimizationRule*>(rule.get()) != nullptr;
+           dynamic_cast<const RegexOptimizationRule*>(rule.get()) != nullptr ||
+           dynamic_cast<const EqualOrNullSimplification*>(rule.get()) != nullptr;
   });
 }
 
@@ -89,27 +91,6 @@ void push_down_work(ClientContext& context, LogicalOperator& plan) {
     push_down_aggregate(context, plan);
   }
   push_down_sieve(plan);
-}
-
-bool tests_distinctness(LogicalOperator& plan) {
-  constexpr ExpressionType kTest = ExpressionType::COMPARE_DISTINCT_FROM;
-  const auto* join = dynamic_cast<const LogicalComparisonJoin*>(&plan);
-  bool found = join != nullptr &&
-               std::ranges::count(join->conditions, kTest, &JoinCondition::comparison) > 0;
-  LogicalOperatorVisitor::EnumerateExpressions(plan, [&](ExpressionPtr* each) {
-    ExpressionIterator::EnumerateExpression(
-        *each, [&](Expression& part) { found = found || part.GetExpressionType() == kTest; });
-  });
-  return found || std::ranges::any_of(plan.children,
-                                      [](const auto& child) { return tests_distinctness(*child); });
-}
-
-// The pass that turns a correlated subquery into a plain join takes IS DISTINCT FROM for <>. A
-// worker plans one statement at a time, so the setting is that statement's.
-void spare_distinctness(ClientContext& context, LogicalOperator& plan) {
-  auto& disabled = DBConfig::GetConfig(context).options.disabled_optimizers;
-  disabled.erase(OptimizerType::DELIMINATOR);
-  if (tests_distinctness(plan)) disabled.insert(OptimizerType::DELIMINATOR);
 }
 
 }  // namespace
@@ -127,7 +108,6 @@ void add_planning(DBConfig& config) {
   extension.pre_optimize_function = [](OptimizerExtensionInput& input,
                                        unique_ptr<LogicalOperator>& plan) {
     drop_faulty_rules(input.optimizer);
-    spare_distinctness(input.context, *plan);
     fold_views_into_scans(*plan);
     static_cast<Notes&>(*input.info).promises = order_promises_of(*plan);
   };

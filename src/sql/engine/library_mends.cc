@@ -1,0 +1,109 @@
+#include "sql/engine/library_mends.h"
+
+#include <array>
+#include <duckdb/optimizer/deliminator.hpp>
+#include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/operator/list.hpp>
+#include <duckdb/planner/subquery/rewrite_correlated_expressions.hpp>
+
+#include "sql/protocol/fixed_zone.h"
+
+void weir::link_library_mends() {}
+
+namespace duckdb {
+namespace {
+
+// The list of outer values that this step reads, as it is or through a filter.
+const LogicalDelimGet* list_in(const LogicalOperator& step) {
+  const bool filters = step.type == LogicalOperatorType::LOGICAL_FILTER;
+  return dynamic_cast<const LogicalDelimGet*>(filters ? step.children[0].get() : &step);
+}
+
+}  // namespace
+
+// A correlated subquery is first joined with the list of the outer values that it refers to. That
+// join can go if it only sets each of those equal to one of the subquery's own columns.
+//
+// The library's version also tries `<>`, keeps the conditions half changed if it then gives up, and
+// takes two conditions on one outer column for one on each of two.
+bool Deliminator::RemoveJoinWithDelimGet(LogicalComparisonJoin&, const idx_t,
+                                         unique_ptr<LogicalOperator>& join, bool&) {
+  auto& both = join->Cast<LogicalComparisonJoin>();
+  const size_t side = list_in(*both.children[0]) != nullptr ? 0 : 1;
+  if (both.join_type != JoinType::INNER && (both.join_type != JoinType::SEMI || side == 0)) {
+    return false;
+  }
+  auto rest = make_uniq<LogicalFilter>();
+  ColumnBindingReplacer replacer;
+  column_binding_set_t replaced;
+  for (const JoinCondition& condition : both.conditions) {
+    const auto* outer = dynamic_cast<BoundColumnRefExpression*>(
+        (side == 0 ? condition.left : condition.right).get());
+    const auto* own = dynamic_cast<BoundColumnRefExpression*>(
+        (side == 0 ? condition.right : condition.left).get());
+    if (outer == nullptr || own == nullptr || !replaced.insert(outer->binding).second) return false;
+    replacer.replacement_bindings.emplace_back(outer->binding, own->binding);
+    if (condition.comparison == ExpressionType::COMPARE_NOT_DISTINCT_FROM) continue;
+    if (condition.comparison != ExpressionType::COMPARE_EQUAL) return false;
+    auto is_known = make_uniq<BoundOperatorExpression>(ExpressionType::OPERATOR_IS_NOT_NULL,
+                                                       LogicalType::BOOLEAN);
+    is_known->children.push_back(own->Copy());
+    rest->expressions.push_back(std::move(is_known));
+  }
+  if (replaced.size() != list_in(*both.children[side])->chunk_types.size()) return false;
+  for (const auto& test : both.children[side]->expressions)
+    rest->expressions.push_back(test->Copy());
+  rest->children.push_back(std::move(both.children[1 - side]));
+  join = rest->expressions.empty() ? std::move(rest->children[0]) : std::move(rest);
+  replacer.VisitOperator(*root);
+  return true;
+}
+
+// Points a subquery's reference to an outer column at the list of that column's values. The library
+// loses count of some deep references, and its own version then reads through a null pointer.
+unique_ptr<Expression> RewriteCorrelatedExpressions::VisitReplace(BoundColumnRefExpression& expr,
+                                                                  unique_ptr<Expression>*) {
+  if (expr.depth <= lateral_depth) return nullptr;
+  const auto listed = correlated_map.find(expr.binding);
+  if (listed == correlated_map.end()) {
+    throw BinderException(
+        "a subquery refers to \"%s\" through too many others: move one of them into a join",
+        expr.GetName());
+  }
+  expr.binding = {base_binding.table_index, base_binding.column_index + listed->second};
+  expr.depth = recursive_rewrite ? expr.depth - 1 : 0;
+  return nullptr;
+}
+
+}  // namespace duckdb
+
+// The library has ICU inside it, but comes without its headers.
+namespace icu_66 {
+
+class UnicodeString {
+ public:
+  int32_t toUTF8(int32_t start, int32_t length, char* target, int32_t capacity) const;
+};
+
+class TimeZone {
+ public:
+  static int8_t parseCustomID(const UnicodeString& id, int32_t& sign, int32_t& hour,
+                              int32_t& minute, int32_t& second);
+};
+
+// ICU asks this about a name that is no place's. Its own version needs number formats, which the
+// library has left out, and so takes none.
+int8_t TimeZone::parseCustomID(const UnicodeString& id, int32_t& sign, int32_t& hour,
+                               int32_t& minute, int32_t& second) {
+  std::array<char, 32> name{};
+  id.toUTF8(0, name.size() - 1, name.data(), name.size() - 1);
+  const std::optional<int> east = weir::minutes_east_of(name.data());
+  if (!east) return 0;
+  sign = *east < 0 ? -1 : 1;
+  hour = std::abs(*east) / 60;
+  minute = std::abs(*east) % 60;
+  second = 0;
+  return 1;
+}
+
+}  // namespace icu_66

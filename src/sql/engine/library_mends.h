@@ -1,0 +1,12 @@
+// Takes the place of three functions inside DuckDB's library, for faults that no hook reaches.
+//
+// The library calls its own functions through the dynamic linker, which prefers a definition in the
+// program. Each has a test that fails if a new release of DuckDB no longer calls it that way.
+#pragma once
+
+namespace weir {
+
+// Does nothing. A call makes the linker take the definitions into the program.
+void link_library_mends();
+
+}  // namespace weir
