@@ -4,8 +4,9 @@ import shutil
 
 import pytest
 
-from harness import wait_until, weir
+from harness import BINARY, wait_until, weir
 from harness.known import expect, known_bug
+from harness.releases import RELEASES
 
 
 @pytest.fixture
@@ -96,6 +97,40 @@ def test_a_revocation_is_noted_as_soon_as_its_file_can_be_written(cluster):
     shutil.rmtree(file)
     wait_until(lambda: "access_unsaved" not in str(node.status()["alarms"]), "its end")
     assert file.read_text() == (plant.nodes[1].folder / "revoked").read_text()
+
+
+@pytest.mark.parametrize("released", RELEASES, ids=repr)
+def test_a_token_made_again_after_a_rollback_outlasts_the_next_upgrade(
+    released, start_cluster, tmp_path
+):
+    plant = start_cluster(binary=released.program).substations[0]
+    first = plant.nodes[0]
+
+    def run(program):
+        for node in plant.nodes:
+            node.kill()
+        for node in plant.nodes:
+            node.command[0] = str(program)
+            node.start()
+        plant.write("a b=1 1")
+
+    def renew():
+        wait_until(lambda: first.request("DELETE", "/admin/tokens?name=rtu").status in (204, 404))
+        return first.post("/admin/tokens?name=rtu&role=write").ok().json()["token"]
+
+    renew()
+    for node in plant.nodes:
+        node.back_up(tmp_path / node.name)
+    run(BINARY)
+    for _ in range(500):
+        plant.write("a b=1 1")
+    renew()
+    for node in plant.nodes:
+        node.restore(tmp_path / node.name)
+    run(released.program)
+    secret = renew()
+    run(BINARY)
+    assert [verdict(node, secret) for node in plant.nodes] == [204] * 3
 
 
 @known_bug("a plant whose machines are all reverted takes a revoked token again")

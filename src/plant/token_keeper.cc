@@ -17,6 +17,8 @@ constexpr const char* kChangePath = "/plant/token";
 constexpr std::string_view kRevokedPrefix = "revoked/";
 // Followed by a token's name. It holds the hash of a secret whose revocation would be noted so.
 constexpr std::string_view kTracedPrefix = "traced/";
+// Followed by the name of a token whose revocations are noted by hash, and need no note by name.
+constexpr std::string_view kRevokingPrefix = "revoking/";
 
 }  // namespace
 
@@ -68,12 +70,17 @@ void TokenKeeper::register_changed(const std::string& name, const std::string& v
 }
 
 // Earlier releases kept no hash of a revoked secret. So the node also notes "NAME:POSITION" of each
-// revocation, and bars a secret of theirs that a restore brings back from before that position.
+// of their revocations, and bars a secret of theirs that a restore brings back from before that
+// position.
 void TokenKeeper::bar_by_name(const std::string& name, const std::optional<TokenRecord>& record) {
   const Registers& registers = plant_.replica().registers();
   const Position set_at = registers.set_at(std::string(kTokenPrefix) + name);
   const std::string prefix = name + ":";
-  if (!record) return host_.tokens().bar(fmt::format("{}{}", prefix, set_at));
+  if (!record) {
+    // A rollback would forget this position, and could give an earlier one to a new secret.
+    if (registers.values.contains(std::string(kRevokingPrefix) + name)) return;
+    return host_.tokens().bar(fmt::format("{}{}", prefix, set_at));
+  }
   const auto traced = registers.values.find(std::string(kTracedPrefix) + name);
   if (traced != registers.values.end() && traced->second.bytes == hash_of(*record)) return;
   for (const std::string& barred : host_.tokens().barred()) {
@@ -110,8 +117,8 @@ Status TokenKeeper::commit_as_leader(const Change& change) {
   if (!host_.tokens().find(actor)) return forbidden("the token '{}' has been revoked", actor);
   WEIR_TRY(check_token_change(host_.tokens(), name, record));
   const std::optional<TokenRecord> revoked = host_.tokens().find(name);
-  if (record)
-    WEIR_TRY(save(encode_entry(Note{std::string(kTracedPrefix) + name, hash_of(*record)})));
+  WEIR_TRY(save(encode_entry(record ? Note{std::string(kTracedPrefix) + name, hash_of(*record)}
+                                    : Note{std::string(kRevokingPrefix) + name})));
   WEIR_TRY(save(encode_entry(
       Act{.actor = actor,
           .action = record ? "token add" : "token revoke",

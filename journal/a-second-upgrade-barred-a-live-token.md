@@ -1,0 +1,13 @@
+# A second upgrade barred a token that nobody had revoked
+
+**Found by:** An independent test of rolling back.
+
+**Symptom:** A plant is upgraded, a collector's token is changed, and the plant is rolled back. The token is made again under the old release. At the next upgrade it gets 401 on every node, with no audit row.
+
+**Cause:** Each revocation was also noted by name and position, to bar secrets whose hash an earlier release had not kept. The rollback forgot that position, and the new secret got a lower one.
+
+**Fix:** Only an earlier release's revocations are noted so. Their positions are in the copy that a rollback goes back to.
+
+**Cost:** One more entry for each revocation.
+
+**Test:** `test_a_token_made_again_after_a_rollback_outlasts_the_next_upgrade`.
