@@ -40,6 +40,16 @@ def that_night(*clocks):
 
 # A name, then the text of m.csv or files by name, the options, and the rows to be stored.
 LOADED = {
+    "zone: a column that names its offset from UTC": (
+        "Time (UTC+1),v\n2024-01-01 01:00,1.5\n",
+        ["--zone", "Europe/Stockholm"],
+        series("v", 1.5, times=["2024-01-01T00:00Z"]),
+    ),
+    "strays: a word among booleans is left out": (
+        table("Time,closed", "true", "false", "Bad Input", "true"),
+        ["--stray-text", "skip"],
+        series("closed", True, False, None, True),
+    ),
     "decimals: a version does not change the readings": (
         table("Time;kWh;Firmware", "1,234;2.1", "2,5;2.1", delimiter=";"),
         [],
@@ -355,6 +365,16 @@ LOADED = {
 
 # A name, then the text of m.csv or files by name, the options, and words of the refusal.
 REFUSED = {
+    "zone: a column of UTC under another zone": (
+        "Time (UTC),v\n2024-01-01 00:00,1.5\n",
+        ["--zone", "Europe/Stockholm"],
+        ["says UTC", "--zone UTC"],
+    ),
+    "strays: a word among booleans": (
+        table("Time,closed", "true", "false", "Bad Input", "true"),
+        [],
+        ["'Bad Input'", "--stray-text"],
+    ),
     "decimals: one slip does not outweigh the file": (
         "Time,x,V\n"
         + "".join(f'{t},"1,{23 if i == 3 else 100 + i}",230.{i}\n' for i, t in enumerate(MINUTES)),

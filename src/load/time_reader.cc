@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "load/cell.h"
+#include "load/table_head.h"
 
 namespace weir::load {
 namespace {
@@ -165,6 +166,13 @@ std::optional<int64_t> TimeReader::read_count(const Place& place, Doubts& doubts
                      static_cast<int>(ms % 1000) * 1'000'000, place, doubts);
 }
 
+// Not so `Time (UTC+1)`.
+void TimeReader::note_heading(std::string_view name) {
+  const std::string plain = plain_name(name);
+  heading_says_utc_ = (plain.starts_with("utc") || plain.ends_with("utc")) &&
+                      std::ranges::none_of(plain, absl::ascii_isdigit);
+}
+
 // No zone has changed its clocks and changed them back within one day.
 std::optional<int64_t> TimeReader::steady_offset_s(int64_t local_s) {
   constexpr int64_t kDayS = kDayNs / kSecondNs;
@@ -191,6 +199,12 @@ std::optional<int64_t> TimeReader::local_to_ns(int64_t local_s, int nanosecond, 
                    place.line, shown(place.text));
     }
     return to_ns(local_s, nanosecond);
+  }
+  if (heading_says_utc_ && steady_offset_s(local_s) != 0) {
+    doubts.raise(Doubt::zone,
+                 "line {}: its column's name says UTC, but --zone says {}. Load this file with "
+                 "--zone UTC, or correct the name.",
+                 place.line, options_->zone);
   }
   if (const std::optional<int64_t> offset_s = steady_offset_s(local_s))
     return to_ns(local_s - *offset_s, nanosecond);

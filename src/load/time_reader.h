@@ -38,6 +38,8 @@ class TimeReader {
   // assumed unless the options give one.
   static Result<TimeReader> make(const Options& options, int64_t unit_ns, DateOrder order);
 
+  // Of the time column. If it says UTC, no other zone is taken without a doubt.
+  void note_heading(std::string_view name);
   // Nothing if the text is no time. After raising a doubt, it still gives its best guess.
   std::optional<int64_t> read(std::string_view text, uint64_t line, Doubts& doubts);
   // Under `--repeated-hour in-order`, the hour of the last time read, if it is one. The time given
@@ -81,6 +83,7 @@ class TimeReader {
   bool needs_month_first_ = false;
   bool used_order_ = false;
   bool used_zone_ = false;
+  bool heading_says_utc_ = false;
   std::array<absl::TimeZone, 2> winter_zones_;  // CET and EET, with their summer time
   bool has_winter_zone_in_summer_ = false;
   std::optional<RepeatedHour> open_hour_;

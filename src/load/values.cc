@@ -136,6 +136,7 @@ void ValueRules::observe_cell(const Field& field, std::string_view cell, uint64_
                               Tally& tally, Doubts& doubts) {
   CellReading reading = field.role == ColumnRole::text_field ? CellReading{} : read_cell(cell);
   if (layout_.is_influx_export && field.role == ColumnRole::field) {
+    tally.has_one_type = true;
     // There, only an empty cell holds nothing.
     if (reading.kind == CellKind::missing) reading = {};
     if (reading.kind == CellKind::number && !is_spelled_as_by_influx(cell)) {
@@ -172,13 +173,15 @@ void ValueRules::observe_cell(const Field& field, std::string_view cell, uint64_
 void ValueRules::doubt_stray_text(const Tally& tally, std::string_view column,
                                   Doubts& doubts) const {
   if (tally.texts == 0 || !options_.stray_text.empty()) return;
-  if (tally.numbers > 0) {
+  if (tally.readings() > 0) {
     doubts.raise(
         Doubt::stray_text,
-        "line {}: '{}' in column {} is not a plain number, in a series that has numbers. "
+        "line {}: '{}' in column {} is not {}. "
         "Use --stray-text skip to leave such cells out, --stray-text keep to store them as "
         "text, or --text-column if the whole column is text.",
-        tally.text_line, tally.text, shown(column));
+        tally.text_line, tally.text, shown(column),
+        tally.numbers > 0 ? "a plain number, in a series that has numbers"
+                          : "true or false, as most of its series is");
   } else if (tally.quantities * 2 > tally.texts) {
     doubts.raise(Doubt::stray_text,
                  "line {}: '{}' in column {} begins a series of numbers with units. Remove the "
@@ -189,7 +192,7 @@ void ValueRules::doubt_stray_text(const Tally& tally, std::string_view column,
 
 // Texts that differ and outnumber the numbers are a series of messages, and no strays.
 bool ValueRules::keeps_texts(const Tally& tally) const {
-  return options_.stray_text == "keep" || (tally.has_other_text && tally.texts > tally.numbers);
+  return options_.stray_text == "keep" || (tally.has_other_text && tally.texts > tally.readings());
 }
 
 void ValueRules::observe_number(const Field& field, std::string_view cell, CellReading reading,

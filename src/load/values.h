@@ -43,13 +43,18 @@ class ValueRules {
     uint64_t quantities = 0;      // among the texts
     bool has_other_text = false;  // than the first
     bool has_huge = false;        // a whole number that a double would round
+    bool has_one_type = false;    // as a field of InfluxDB has
     uint64_t text_line = 0;       // of the first text
     std::string text;             // its beginning
     DecimalMarks::Series marks;
 
+    // What a text may be a stray among. A `true` or two among messages is none of it.
+    uint64_t readings() const {
+      return numbers + (has_one_type || booleans <= texts ? 0 : booleans);
+    }
     // The series' cells are all taken as they stand: `None` or `true` is then a word like any
     // other.
-    bool is_text() const { return texts > 0 && numbers == 0; }
+    bool is_text() const { return texts > 0 && readings() == 0; }
   };
   struct Field {
     size_t column = 0;

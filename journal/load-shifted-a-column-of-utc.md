@@ -1,0 +1,12 @@
+# The loader shifted a column that said UTC
+
+**Found by:** An independent test of the clients, as a lead.
+
+**Symptom:** Two exports were loaded with one `--zone Europe/Stockholm`. One had the column `Time (UTC)`, and all its rows were stored an hour or two early, with exit 0.
+
+**Cause:** Only the cells were searched for a zone.
+
+**Fix:** The load stops if the time column's name begins or ends with UTC and the zone has another offset. A name such as `UTC+1` stops nothing, since people also write it for a clock that follows summer time.
+Titles above the table are free text, and are not searched.
+
+**Test:** "zone: a column of UTC under another zone" in `test_load_cases.py`.
