@@ -63,8 +63,13 @@ def sends_nothing(plant):
     assert all(node.metrics()["weir_sender_files_total"] == 0 for node in plant.nodes)
 
 
-def ssh_key(path):
-    subprocess.run(["ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", path], check=True)
+def leave_uploads_that_cannot_be_overwritten(plant):
+    for node in plant.nodes:
+        (plant.nodes[0].folder / f"outbox/.{node.name}.part").symlink_to("nowhere/part")
+
+
+def ssh_key(path, kind="ed25519"):
+    subprocess.run(["ssh-keygen", "-q", "-t", kind, "-N", "", "-f", path], check=True)
     return path.with_suffix(".pub").read_text()
 
 
@@ -86,6 +91,7 @@ def test_sftp_carries_files_only_to_the_known_host(start_cluster, start_load, tm
     cluster = start_cluster(settings=SMALL)
     plant, port = cluster.substations[0], free_port()
     host_key, _, other_key = (ssh_key(tmp_path / name) for name in ("host", "user", "other"))
+    rsa_key = ssh_key(tmp_path / "rsa", "rsa")  # `ssh-keyscan` lists such a one first
     known_hosts = tmp_path / "known_hosts"
     known_hosts.write_text(f"[127.0.0.1]:{port} {other_key}")
     url = f"sftp://{getpass.getuser()}@127.0.0.1:{port}{plant.nodes[0].folder}/outbox"
@@ -94,7 +100,8 @@ def test_sftp_carries_files_only_to_the_known_host(start_cluster, start_load, tm
         point_at(plant, outbox=url, known_hosts=known_hosts, ssh_key_file=tmp_path / "user")
         sends_nothing(plant)
 
-        known_hosts.write_text(f"[127.0.0.1]:{port} {host_key}")
+        leave_uploads_that_cannot_be_overwritten(plant)
+        known_hosts.write_text(f"[127.0.0.1]:{port} {rsa_key}[127.0.0.1]:{port} {host_key}")
         carries_load_through_a_stall(cluster, start_load)
 
 
@@ -153,6 +160,29 @@ def test_ftp_carries_files(start_cluster, start_load, tmp_path):
     with ftp_server(plant, tmp_path, port):
         point_at(plant, outbox=f"ftp://127.0.0.1:{port}/outbox")
         carries_load_through_a_stall(cluster, start_load)
+
+
+@pytest.mark.skipif(not VSFTPD.exists(), reason="needs vsftpd")
+def test_ftp_follows_a_folder_that_is_replaced(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SMALL)
+    plant, port = cluster.substations[0], free_port()
+    outbox = plant.nodes[0].folder / "outbox"
+    with ftp_server(plant, tmp_path, port):
+        point_at(plant, outbox=f"ftp://127.0.0.1:{port}/outbox")
+        cluster.wait_current(plant)
+        outbox.rename(outbox.with_name("hidden"))
+        outbox.mkdir(exist_ok=True)
+        cluster.wait_current(plant, 90)
+
+
+@pytest.mark.skipif(not VSFTPD.exists(), reason="needs vsftpd")
+def test_ftp_removes_a_broken_upload_that_it_cannot_overwrite(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SMALL)
+    plant, port = cluster.substations[0], free_port()
+    leave_uploads_that_cannot_be_overwritten(plant)
+    with ftp_server(plant, tmp_path, port):
+        point_at(plant, outbox=f"ftp://127.0.0.1:{port}/outbox")
+        cluster.wait_current(plant)
 
 
 @pytest.mark.skipif(not VSFTPD.exists(), reason="needs vsftpd")

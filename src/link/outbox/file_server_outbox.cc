@@ -1,7 +1,12 @@
+#include <absl/strings/match.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <curl/curl.h>
 #include <poll.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/time.h"
@@ -16,6 +21,9 @@ constexpr Duration kStillMax = 10s;
 // Some servers send no tickets, and are then no longer waited for.
 constexpr int kTicketWaitMs = 1000;
 constexpr int kTicketsMissedMax = 2;
+// An FTP session stays in the folder that it entered, though that has since been replaced or
+// mounted over, and nothing need show that. An SFTP session holds on only to its root.
+constexpr long kSessionLifeS = 30;
 
 Result<std::string> url_part(const std::string& url, CURLUPart part) {
   const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parsed(curl_url(), curl_url_cleanup);
@@ -50,7 +58,42 @@ int give_up_if_still(Motion* motion, curl_off_t /*to_get*/, curl_off_t got, curl
   return std::chrono::steady_clock::now() - motion->at > kStillMax ? 1 : 0;
 }
 
-// One connection, kept open. The two protocols differ only in how they rename and remove.
+// libcurl asks the server for the kind of key that comes first in known_hosts, and libssh2 1.10
+// checks an RSA key only by SHA-1, which servers no longer offer. So it gets a copy with those
+// last.
+class KnownHosts {
+ public:
+  explicit KnownHosts(std::string path) : path_(std::move(path)) {}
+  KnownHosts(const KnownHosts&) = delete;
+  ~KnownHosts() { ::close(copy_); }
+
+  // Of the copy, made anew, or of the original if that fails.
+  std::string path() const {
+    const Result<std::string> text = read_file(posix_file_system(), path_);
+    if (!text.ok()) return path_;
+    std::vector<std::string> lines = absl::StrSplit(*text, '\n');
+    std::ranges::stable_partition(
+        lines, [](const std::string& line) { return !absl::StrContains(line, "ssh-rsa "); });
+    const std::string sorted = absl::StrJoin(lines, "\n") + '\n';
+    const bool copied = ::ftruncate(copy_, 0) == 0 &&
+                        ::pwrite(copy_, sorted.data(), sorted.size(), 0) == std::ssize(sorted);
+    return copied ? fmt::format("/proc/self/fd/{}", copy_) : path_;
+  }
+
+ private:
+  std::string path_;
+  int copy_ = ::memfd_create("known_hosts", MFD_CLOEXEC);
+};
+
+using Commands = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
+
+Commands commands_of(const std::vector<std::string>& commands) {
+  curl_slist* list = nullptr;
+  for (const std::string& command : commands) list = curl_slist_append(list, command.c_str());
+  return {list, curl_slist_free_all};
+}
+
+// One connection at a time. The two protocols differ only in how they rename and remove.
 class FileServerOutbox final : public Outbox {
  public:
   FileServerOutbox(UrlOutboxOptions options, std::string folder)
@@ -59,7 +102,14 @@ class FileServerOutbox final : public Outbox {
         folder_(std::move(folder)),
         staged_(fmt::format(".{}.part", options_.node)) {}
 
-  Status prepare() override { return upload({}, {removal(staged_)}); }
+  Status prepare() override {
+    // Some servers let no file be overwritten. The star lets the command fail.
+    const Commands clear = commands_of({"*" + removal(staged_)});
+    if (in_doubt_) {
+      curl_easy_setopt(curl_.get(), sftp_ ? CURLOPT_QUOTE : CURLOPT_PREQUOTE, clear.get());
+    }
+    return upload({}, {removal(staged_)});
+  }
 
   Status put(const std::string& name, const std::vector<SharedBytes>& pieces) override {
     if (!sftp_) return upload(pieces, {"RNFR " + staged_, "RNTO " + name});
@@ -105,7 +155,9 @@ class FileServerOutbox final : public Outbox {
     curl_easy_setopt(curl_.get(), CURLOPT_SOCKOPTFUNCTION, note_socket);
     curl_easy_setopt(curl_.get(), CURLOPT_SOCKOPTDATA, &data_socket);
     curl_easy_setopt(curl_.get(), CURLOPT_UPLOAD_BUFFERSIZE, 2L << 20);
-    return perform(staged_, then);
+    Status outcome = perform(staged_, then);
+    in_doubt_ = !outcome.ok();
+    return outcome;
   }
 
   // Under TLS 1.3 the server sends a session ticket after the handshake, and libcurl 7.88 reads it
@@ -126,7 +178,7 @@ class FileServerOutbox final : public Outbox {
     set(CURLOPT_CAINFO, options_.authority);
     // Or libcurl would go on trusting the system's authorities too.
     if (!options_.authority.empty()) curl_easy_setopt(curl_.get(), CURLOPT_CAPATH, nullptr);
-    set(CURLOPT_SSH_KNOWNHOSTS, options_.known_hosts);
+    if (sftp_) set(CURLOPT_SSH_KNOWNHOSTS, known_hosts_.path());
     set(CURLOPT_SSH_PRIVATE_KEYFILE, options_.ssh_key);
     curl_easy_setopt(
         curl_.get(), CURLOPT_SSH_AUTH_TYPES,
@@ -165,8 +217,7 @@ class FileServerOutbox final : public Outbox {
 
   // Transfers `name`, or lists the folder if that is empty, and then runs the commands.
   Status perform(const std::string& name, const std::vector<std::string>& commands) {
-    curl_slist* list = nullptr;
-    for (const std::string& command : commands) list = curl_slist_append(list, command.c_str());
+    const Commands list = commands_of(commands);
     std::array<char, CURL_ERROR_SIZE> reason{};
     CURL* curl = curl_.get();
     set_identity();
@@ -187,11 +238,11 @@ class FileServerOutbox final : public Outbox {
     curl_easy_setopt(curl, CURLOPT_XFERINFOFUNCTION, give_up_if_still);
     curl_easy_setopt(curl, CURLOPT_XFERINFODATA, &motion);
     curl_easy_setopt(curl, CURLOPT_SERVER_RESPONSE_TIMEOUT, 10L);
-    curl_easy_setopt(curl, CURLOPT_POSTQUOTE, list);
+    curl_easy_setopt(curl, CURLOPT_POSTQUOTE, list.get());
+    curl_easy_setopt(curl, CURLOPT_MAXLIFETIME_CONN, sftp_ && !in_doubt_ ? 0L : kSessionLifeS);
     curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, reason.data());
     const CURLcode outcome = transfer_preferring_tls_1_2();
     curl_easy_reset(curl);  // forgets this call's pointers, and keeps the connection
-    curl_slist_free_all(list);
 
     if (outcome == CURLE_OK) return ok();
     if (outcome == CURLE_ABORTED_BY_CALLBACK) {
@@ -204,13 +255,18 @@ class FileServerOutbox final : public Outbox {
     }
     needs_tls_1_3_ = false;
     tickets_missed_ = 0;
-    return unavailable("{}: {}", options_.url, why);
+    const bool may_be_rsa = sftp_ && (absl::StrContains(why, "exchange encryption keys") ||
+                                      (outcome == CURLE_LOGIN_DENIED && !options_.ssh_key.empty()));
+    return unavailable("{}: {}{}", options_.url, why,
+                       may_be_rsa ? ". Most servers need an Ed25519 or ECDSA key, not RSA" : "");
   }
 
   UrlOutboxOptions options_;
+  KnownHosts known_hosts_{options_.known_hosts};
   bool sftp_;
   std::string folder_;
   std::string staged_;
+  bool in_doubt_ = true;        // until an upload succeeds, and after one that fails
   bool needs_tls_1_3_ = false;  // until the next failure
   int tickets_missed_ = 0;      // in a row
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_{curl_easy_init(), curl_easy_cleanup};
