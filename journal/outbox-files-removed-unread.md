@@ -21,6 +21,9 @@ A later independent test had a diode whose scan opens each new file. With its li
 Once true reads have lasted, the node now notes that in its staging folder. After a restart it then counts no open, and on a share it waits for reads from the first moment.
 Counting no open on any volume that keeps access times was tried too, and undone. A diode that maps its files through a read-only mount leaves none, and its chain stopped for good.
 
+A further test found two diodes with such a scan that were never known to truly read. One mapped its files, which moved their access times, and that was not counted. The other read under half of the files, since it was slow.
+An access time now counts as a true read. And a diode is also known by reads that keep coming: on over eight occasions, and one more for each fifty files. A person who copies many files does so on one occasion.
+
 **Cost.** A diode that reads a snapshot of such a volume is never seen to read. The plant then stops, with `outbox_stalled`, and loses nothing.
 
 **Beyond a fix.** FTP, and a share without access times, show no read at all. Take a diode that reads every file and one that is stopped. The plant's uploads and listings get the same answers from both. The first needs

@@ -110,6 +110,7 @@ class MirroredFolderOutbox final : public FolderOutbox {
     shows_every_read_ = is_watched && (reads_have_shown_ || is_on_own_volume(folder()));
     WEIR_ASSIGN(std::vector<std::string> names, FolderOutbox::waiting());
     take_reports();
+    listings_after_reads_ += std::exchange(read_since_listing_, false) ? 1 : 0;
     const std::set<std::string_view> listed(names.begin(), names.end());
     std::erase_if(touched_, [&](const auto& file) { return !listed.contains(file.first); });
     std::erase_if(watched_, [&](const auto& watch) {
@@ -125,7 +126,10 @@ class MirroredFolderOutbox final : public FolderOutbox {
   bool has_been_read(const std::string& name) override {
     const auto touched = touched_.find(name);
     if (touched != touched_.end() && (touched->second & IN_ACCESS) != 0) return true;
-    if (marks_ && has_access_time(folder() + "/" + name)) return true;
+    if (marks_ && has_access_time(folder() + "/" + name)) {
+      note(name, IN_ACCESS);
+      return true;
+    }
     return touched != touched_.end() && opening_counts();
   }
 
@@ -137,11 +141,29 @@ class MirroredFolderOutbox final : public FolderOutbox {
 
  private:
   static constexpr uint32_t kReads = IN_ACCESS | IN_CLOSE_NOWRITE;
+  static constexpr uint64_t kReadsByHand = 8;
+  static constexpr uint64_t kSlowestDiode = 50;  // reads one of this many files
 
   // It stays with the volume that it speaks of. A folder is nothing that a diode would send.
   std::string reminder() const { return staging() + "/reads-show"; }
 
-  bool opening_counts() const { return !reads_have_shown_ && 2 * files_read_ < files_touched_; }
+  // A person may read some files too. But a diode reads most of them, or, if it is too slow for
+  // that, keeps on reading.
+  bool opening_counts() const {
+    const bool keeps_reading =
+        listings_after_reads_ > kReadsByHand + files_touched_ / kSlowestDiode;
+    return !reads_have_shown_ && 2 * files_read_ < files_touched_ && !keeps_reading;
+  }
+
+  void note(const std::string& name, uint32_t events) {
+    uint32_t& reported = touched_[name];
+    files_touched_ += reported == 0 ? 1 : 0;
+    if ((events & ~reported & IN_ACCESS) != 0) {
+      ++files_read_;
+      read_since_listing_ = true;
+    }
+    reported |= events;
+  }
 
   void mark_unread(const std::string& path) override {
     const std::array<timespec, 2> times{{{}, {.tv_nsec = UTIME_OMIT}}};
@@ -163,10 +185,7 @@ class MirroredFolderOutbox final : public FolderOutbox {
                                  : report->len > 0       ? report->name
                                                          : "";
         if ((report->mask & kReads) == 0 || !name.ends_with(kDiodeFileSuffix)) continue;
-        uint32_t& reported = touched_[name];
-        files_touched_ += reported == 0 ? 1 : 0;
-        files_read_ += (report->mask & ~reported & IN_ACCESS) != 0 ? 1 : 0;
-        reported |= report->mask;
+        note(name, report->mask);
       }
     }
   }
@@ -177,6 +196,8 @@ class MirroredFolderOutbox final : public FolderOutbox {
   std::map<std::string, uint32_t> touched_;  // what has been reported of each
   uint64_t files_touched_ = 0;
   uint64_t files_read_ = 0;
+  uint64_t listings_after_reads_ = 0;
+  bool read_since_listing_ = false;
   bool shows_every_read_ = false;
   bool reads_have_shown_ = false;
   bool marks_ = false;  // whether the volume lets the time be set

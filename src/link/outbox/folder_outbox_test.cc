@@ -31,6 +31,10 @@ class MirroredFolder : public testing::Test {
     use(file);
     ::close(file);
   }
+  void put_and_scan(const std::string& name) {
+    EXPECT_EQ(outbox_->put(name, {share("x")}), ok());
+    open_and(name, [](int) {});
+  }
   static void read_it(int file) {
     char byte = 0;
     EXPECT_EQ(::read(file, &byte, 1), 1);
@@ -80,6 +84,30 @@ TEST_F(MirroredFolder, OneReadByAPersonDoesNotHideAReaderThatMaps) {
   open_and("a.weir", read_it);
   for (const char* name : {"b.weir", "c.weir"}) open_and(name, [](int) {});
   EXPECT_EQ(read_files().size(), 3);
+}
+
+TEST_F(MirroredFolder, AScanIsNoReadOfADiodeWhoseMappingLeavesAnAccessTime) {
+  const int file = ::open((folder_ + "/a.weir").c_str(), O_RDONLY);
+  map_it(file);
+  ::close(file);
+  EXPECT_THAT(read_files(), testing::ElementsAre("a.weir"));
+  open_and("b.weir", [](int) {});
+  EXPECT_THAT(read_files(), testing::ElementsAre("a.weir"));
+}
+
+TEST_F(MirroredFolder, AScanIsNoReadOfADiodeThatReadsOneFileInFive) {
+  for (int file = 0; file < 100; ++file) {
+    put_and_scan(fmt::format("{}.weir", file));
+    if (file % 5 == 0) open_and(fmt::format("{}.weir", file / 5), read_it);
+    ASSERT_EQ(outbox_->waiting().status(), ok());
+  }
+  EXPECT_EQ(read_files().size(), 20);
+}
+
+TEST_F(MirroredFolder, APersonWhoCopiesManyFilesDoesNotHideAReaderThatMaps) {
+  for (int file = 0; file < 100; ++file) put_and_scan(fmt::format("{}.weir", file));
+  for (int file = 0; file < 40; ++file) open_and(fmt::format("{}.weir", file), read_it);
+  EXPECT_EQ(read_files().size(), 100);
 }
 
 TEST_F(MirroredFolder, SeesAReadThroughAHardLink) {
