@@ -35,6 +35,8 @@ constexpr Duration kMeanMemory = 20s;
 constexpr int kIntervalFiles = 32;
 // A diode may be short of files a second rather than bytes; the carousels must not stop for that.
 constexpr double kAllowanceShareMin = 1.0 / 64;
+// Of the outbox, what files may fill that wait for link.remove_after.
+constexpr double kHeldShare = 0.9;
 
 double smooth(double mean, double sample, Duration elapsed, Duration memory) {
   return sample + (mean - sample) * std::exp(-to_seconds(elapsed) / to_seconds(memory));
@@ -49,7 +51,7 @@ OutboxGauge::OutboxGauge(const Plan& plan, uint64_t bytes_max, std::optional<Dur
       pick_ups_(plan.tick),
       mean_interval_(plan.tick),
       mean_granted_(plan.tick),
-      allowance_(plan.budget.link_bytes_per_s()),
+      allowance_(rate_max_bytes_per_s()),
       mean_allowance_(allowance_) {}
 
 void OutboxGauge::begin_file(Duration now) {
@@ -266,11 +268,23 @@ void OutboxGauge::grant(Credit& credit, Duration elapsed, double share) const {
 double OutboxGauge::rate_max_bytes_per_s() const {
   const double link = plan_.budget.link_bytes_per_s();
   const double files = static_cast<double>(file_bytes_max()) / to_seconds(plan_.tick);
-  return std::min({link, limit_.value_or(link), refused_bytes_ ? files : link});
+  return std::min({link, limit_.value_or(link), refused_bytes_ ? files : link,
+                   remove_after_ ? held_bytes_per_s_max() : link});
+}
+
+// Any more would fill the outbox with files that wait to be removed, and stop live data too.
+double OutboxGauge::held_bytes_per_s_max() const {
+  const Duration held_for = remove_after_.value_or(0s) + pick_up() + 2 * plan_.tick + 1s;
+  return kHeldShare * static_cast<double>(bytes_max_ - next_file_bytes()) / to_seconds(held_for);
+}
+
+// At that rate, no file is as large as half the outbox.
+uint64_t OutboxGauge::next_file_bytes() const {
+  return remove_after_ ? std::min(plan_.file_bytes_max, bytes_max_ / 2) : plan_.file_bytes_max;
 }
 
 bool OutboxGauge::full() const {
-  uint64_t bytes = plan_.file_bytes_max;
+  uint64_t bytes = next_file_bytes();
   for (const Entry& entry : entries_) bytes += entry.bytes;
   for (const Entry& entry : read_) bytes += entry.bytes;
   return overdue_ > patience() || (bytes > bytes_max_ && entries_.size() + read_.size() > 0);

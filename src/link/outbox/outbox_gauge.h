@@ -98,6 +98,8 @@ class OutboxGauge {
   void forget_rate();
   double top_bytes_per_s() const;
   double least_bytes_per_s() const;
+  double held_bytes_per_s_max() const;
+  uint64_t next_file_bytes() const;
   Duration granted_time(Duration elapsed) const;
 
   const Plan& plan_;

@@ -94,6 +94,20 @@ TEST(BadDiode, AFormerLeaderRemovesWhatItLeftForOneThatNeverDeletes) {
   EXPECT_EQ(link.plant.outbox->files.size(), 0);
 }
 
+TEST(BadDiode, FilesThatWaitToBeRemovedLeaveRoomForLiveData) {
+  for (const uint64_t outbox_bytes_max : {8'000'000, 40'000'000}) {
+    Link link(6, Budget{.outage = 10min, .catch_up = 20s}, 50'000);
+    link.share_history(10min);
+    link.faults.drop = 0;
+    link.faults.never_delete = true;
+    link.plant.options.remove_after = 30s;
+    link.plant.options.outbox_bytes_max = outbox_bytes_max;
+    link.plant.start_sender();
+    EXPECT_LT(link.sample_lag(70s).back(), 1s) << outbox_bytes_max;
+    EXPECT_EQ(link.office.newest.health.alarms.size(), 1) << outbox_bytes_max;
+  }
+}
+
 TEST(BadDiode, OneThatStartsLateAndTakesOnlyNewFilesIsNoticed) {
   Link link(6, kBudget, kLiveBytesPerS);
   link.faults.mode = DiodeMode::stall;
