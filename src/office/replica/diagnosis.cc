@@ -30,6 +30,17 @@ bool is_being_resent(const Gap& gap, const Manifest& manifest) {
   return gap.after.position < manifest.sending_after && !manifest.resending.empty();
 }
 
+// Repeats that have failed on one gap may well fail on the later ones, and each would then need a
+// telephone call of its own. One that is young is left out, since it may only be a lost file.
+Gap with_lasting_gaps(Gap asked, const std::vector<Gap>& gaps, const Manifest& manifest) {
+  for (const Gap& gap : gaps) {
+    const bool has_lasted =
+        manifest.log_time - gap.after.log_time > 2 * manifest.budget.catch_up_wanted;
+    if (has_lasted && gap.last.position > asked.last.position) asked.last = gap.last;
+  }
+  return asked;
+}
+
 std::string to_the_second(int64_t wall_ns) {
   return format_wall(wall_ns - wall_ns % 1'000'000'000);
 }
@@ -197,11 +208,11 @@ std::optional<ChainAlarm> Diagnosis::halt_alarm(const std::vector<Gap>& gaps,
   }
   if (unsent) {
     return resend_alarm("gap_unsent", "which the plant no longer sends unasked", facts.store,
-                        facts.hearing, *unsent);
+                        facts.hearing, with_lasting_gaps(*unsent, gaps, *manifest));
   }
   if (overdue) {
     return resend_alarm("gap_overdue", "which should have arrived by now", facts.store,
-                        facts.hearing, gaps.front());
+                        facts.hearing, with_lasting_gaps(gaps.front(), gaps, *manifest));
   }
   return std::nullopt;
 }

@@ -1,4 +1,5 @@
 // What the office says of a link that flaps, is dead or is too small.
+#include "link/format/cut_span.h"
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -79,6 +80,41 @@ TEST(LinkAlarms, AGapOnALinkThatIsTooSmallHaltsWithACodeThatWorks) {
   ASSERT_TRUE(world.reaches(ChainState::halted));
   const std::string code = world.chain().report.alarms.at(0).resend_code;
   EXPECT_EQ(world.plant().sender().resend(code).status(), ok());
+}
+
+// The plant still repeats the later gaps, but a ladder that has failed on one fails on many.
+TEST(LinkAlarms, OneCodeCoversAllGapsThatHaveLasted) {
+  for (const bool first_is_sent : {false, true}) {
+    World world({});
+    world.run_for(5s);
+    Position sending_after;
+    world.link().divert = [&](const SharedBytes& file) {
+      FileHead head = read_head_unverified(*file);
+      Manifest manifest = head.manifest;
+      const auto is_new = [&](const PacketLabel& label) {
+        return label.is_whole_span() && label.kind() == SpanKind::live &&
+               label.terms[0].span.range.last == manifest.head.position;
+      };
+      const std::vector<Packet> packets = unpack(head, *file, is_new).packets;
+      manifest.sending_after = sending_after;
+      const std::array keys{TestPlant::key_of("s01")};
+      std::string bytes;
+      for (const SharedBytes& piece : pack("s01", manifest, packets, keys)) bytes += *piece;
+      world.deliver(share(std::move(bytes)));
+    };
+    for (int outage = 0; outage < 3; ++outage) {
+      lose_all_for(world, 1s);
+      world.run_for(1s);
+    }
+    const std::vector<GapReport> gaps = world.chain().report.gaps;
+    ASSERT_GE(gaps.size(), 3);
+    world.run_for(2 * kSmallBudget.catch_up - 1s);
+    if (!first_is_sent) sending_after = gaps.front().last;
+    world.run_for(2s);
+    ASSERT_TRUE(world.reaches(ChainState::halted));
+    const std::string code = world.chain().report.alarms.at(0).resend_code;
+    EXPECT_GE(world.plant().sender().resend(code).value().last, gaps.back().last);
+  }
 }
 
 // A new leader has yet to find that the diode is slower than link.mbit.
