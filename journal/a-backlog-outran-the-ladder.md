@@ -18,7 +18,19 @@ A new leader keeps the ladder for a minute. Beside the ladder, first flights may
 
 **Cost.** After a long stall on such a link, plant and office keep their files for longer. The backlog leaves up to a tenth more slowly.
 
-**What stays.** A failover makes each rung begin its span anew. On the smallest links, leaders that last less than about four seal intervals each therefore get too little out, for as long as that goes on.
-The chain then halts with a code.
+**Leaders that do not last.** At first a failover still made each rung begin its span anew, and the first flight too. Such a span takes one or two seal intervals, so leaders that lasted less never finished one.
+The sender's note now has the count of shards that have left. In virtual time, with seals of 20 s and an outage of 5 minutes, it took this long to heal:
 
-**Tests.** `LadderTest.HealsAnOutageThatTakesABacklogAlsoUnderNewLeaders`, `LadderTest.InHalvesHealsThoughLeadersKeepChanging`, `LadderTest.FirstFlightsMakeUpForAStorm`.
+| A failover every | 13 s | 27 s | 47 s | never |
+|---|---|---|---|---|
+| 4 times the live data, before | over 50m | over 50m | 16m55s | 14m12s |
+| now | 15m54s | 14m54s | 14m34s | 14m12s |
+| 4.6 times, before | over 50m | over 50m | 6m7s | 5m20s |
+| now | 7m22s | 5m37s | 5m26s | 5m20s |
+
+One test then failed, and it failed without that change too at other periods. A new leader judged by the window's length whether there had been a ladder, and the window grows slowly. Until it had, the backlog after
+a failover left out a first flight that was under way. The note now shows whether there was a ladder. With that, all of 54 periods from 8 to 30 s healed on half a ladder.
+
+The note is up to 2 s old, so each failover still sends about a second twice. That is a smaller link: at 3.7 times, a failover every 13 s for the whole of the catch-up left too little, and one every 27 s did not.
+
+**Tests.** `LadderTest.HealsAnOutageThatTakesABacklogAlsoUnderNewLeaders`, `LadderTest.InHalvesHealsThoughLeadersKeepChanging`, `LadderTest.FirstFlightsMakeUpForAStorm`, `Ladder.HealsThoughNoLeaderLastsForTheFlightOfOneSpan`.

@@ -65,6 +65,21 @@ Position Carousel::resume_after() const {
   return after;
 }
 
+std::vector<PartlySent> Carousel::partly_sent() const {
+  std::vector<PartlySent> spans;
+  for (const Flying& flying : flying_) {
+    uint32_t left = 0;
+    for (const Flight& flight : flights_) {
+      if (flight.span.get() == flying.span) left = std::max(left, flight.shards_left);
+    }
+    const SpanLabel& shape = flying.span->shape();
+    spans.push_back({shape.range.last, shape.shard_bytes, flying.span->shards_per_stripe() - left});
+  }
+  std::ranges::copy_if(inherited_, std::back_inserter(spans),
+                       [&](const PartlySent& part) { return part.span > cursor_; });
+  return spans;
+}
+
 SpanPtr Carousel::span_after(Position position) const {
   const std::vector<SpanPtr> spans = store_.spans_after(std::max(position, window_.after), 1);
   if (spans.empty()) return nullptr;
@@ -79,11 +94,16 @@ void Carousel::admit(SpanPtr span, bool in_turn) {
   const SpanLabel shape = cut_of(SpanKind::sealed, span->size_bytes(), shard_bytes_max);
   const auto cut_span = std::make_shared<CutSpan>(std::move(span), shard_bytes_max,
                                                   plan_.one_pass_parity_shards[shape.data_shards]);
-  const uint32_t shards = cut_span->shards_per_stripe();
+  const auto part = std::ranges::find(inherited_, range.last, &PartlySent::span);
+  const bool goes_on = part != inherited_.end() && part->shard_bytes == shape.shard_bytes &&
+                       part->rounds < cut_span->shards_per_stripe();
+  const uint32_t sent = goes_on ? part->rounds : 0;
+  const uint32_t shards = cut_span->shards_per_stripe() - sent;
   for (uint32_t stripe = 0; stripe < shape.stripes(); ++stripe) {
     // Stripes begin at different shards, so that few at a time have their parity in memory.
     const uint32_t first = checksum(wire::encode(range), seed_ + stripe) % shape.data_shards;
-    flights_.push_back({cut_span, stripe, first, shards, in_turn});
+    const uint32_t next = (first + sent) % cut_span->shards_per_stripe();
+    flights_.push_back({cut_span, stripe, next, shards, in_turn});
     if (in_turn) bytes_to_go_ += shards * ShardOrder{cut_span}.cost_bytes();
   }
   flying_.push_back({cut_span.get(), shape.stripes()});

@@ -13,6 +13,7 @@
 #include "link/format/cut_span.h"
 #include "link/plan/credit.h"
 #include "link/plan/plan.h"
+#include "link/send/sweep.h"
 #include "store/store.h"
 
 namespace weir {
@@ -43,6 +44,9 @@ class Carousel {
 
   // All up to here has left.
   Position resume_after() const;
+  // What has left beyond that. Only a carousel with the same seed can go on from it.
+  std::vector<PartlySent> partly_sent() const;
+  void go_on_from(std::vector<PartlySent> spans) { inherited_ = std::move(spans); }
   // Whether all has left.
   bool finished() const { return flights_.empty() && !span_after(cursor_); }
 
@@ -70,6 +74,7 @@ class Carousel {
   Range window_;
   double bytes_per_s_ = 0;
   Credit credit_;
+  std::vector<PartlySent> inherited_;
   std::deque<Flight> flights_;
   std::deque<Flying> flying_;  // in order of admission
   uint64_t bytes_to_go_ = 0;   // of the spans that began in their turn

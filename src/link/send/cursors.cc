@@ -38,7 +38,8 @@ Result<Cursors> decode_v1(std::string_view bytes) {
 // Version 2 ended before `resend_limit`.
 Result<Cursors> decode_v2(std::string_view bytes) {
   return wire::decode<Cursors>(std::string(bytes) + wire::encode(ResendLimit{}) +
-                               wire::encode(std::vector<Position>{}));
+                               wire::encode(std::vector<Position>{}) +
+                               wire::encode(Cursors::Unfinished{}));
 }
 
 bool can_be_reached(const Nest::Cursor& lane) {

@@ -38,6 +38,12 @@ struct Cursors {
   std::vector<Range> resends;  // passes still to be made, in order
   ResendLimit resend_limit;
   std::vector<Position> rungs;  // see Ladder::cursors
+  // Beside a ladder each span takes a minute or more, so leaders that begin it anew may never end
+  // it.
+  struct Unfinished {
+    Overlay::FirstFlights first_flights;
+    std::vector<std::vector<PartlySent>> rungs;
+  } unfinished;
 
   std::string encode() const;
   // Also takes versions 1 and 2. After version 1, or a place that no sender can have reached, the

@@ -2,11 +2,13 @@
 
 namespace weir {
 
-Ladder::Ladder(const Store& store, const Plan& plan, const std::vector<Position>& cursors)
+Ladder::Ladder(const Store& store, const Plan& plan, const std::vector<Position>& cursors,
+               const std::vector<std::vector<PartlySent>>& partly_sent)
     : plan_(plan), has_begun_(cursors.size() == plan.rungs.size()) {
   for (size_t rung = 0; rung < plan.rungs.size(); ++rung) {
     const Position after = has_begun_ ? cursors[rung] : Position{};
     rungs_.emplace_back(store, plan, Range{after, after}, rung);
+    if (has_begun_ && rung < partly_sent.size()) rungs_.back().go_on_from(partly_sent[rung]);
   }
 }
 
@@ -87,6 +89,13 @@ std::vector<Position> Ladder::cursors() const {
   if (!has_begun_) return cursors;
   for (const Carousel& carousel : rungs_) cursors.push_back(carousel.resume_after());
   return cursors;
+}
+
+std::vector<std::vector<PartlySent>> Ladder::partly_sent() const {
+  std::vector<std::vector<PartlySent>> rungs;
+  rungs.reserve(rungs_.size());
+  for (const Carousel& carousel : rungs_) rungs.push_back(carousel.partly_sent());
+  return rungs;
 }
 
 }  // namespace weir

@@ -21,7 +21,8 @@ class Ladder {
   using AgeOf = std::function<Duration(const Span&)>;
 
   // Goes on from an earlier sender's `cursors`, if it has any.
-  Ladder(const Store& store, const Plan& plan, const std::vector<Position>& cursors);
+  Ladder(const Store& store, const Plan& plan, const std::vector<Position>& cursors,
+         const std::vector<std::vector<PartlySent>>& partly_sent);
 
   // Takes the sealed spans of the window, oldest first, and how long each has been in it. While the
   // ladder is not `needed`, it passes over the spans that have been due for long.
@@ -44,6 +45,7 @@ class Ladder {
 
   // For each rung, the position up to which all has left.
   std::vector<Position> cursors() const;
+  std::vector<std::vector<PartlySent>> partly_sent() const;
 
  private:
   bool carries(size_t rung, const Span& span) const;

@@ -134,9 +134,13 @@ std::vector<ShardName> Overlay::next_of_first_flight() {
   for (auto entry = first_after(flown_); entry != spans_.end(); ++entry) {
     const uint32_t stripes = entry->cut.stripes();
     if (!first_flight_) {
-      const Sweep row_by_row(
-          {.to = stripes, .rows = plan_.stripe_shards_max, .reach = 2 * stripes});
-      first_flight_.emplace(entry->span.last, StripeList(), row_by_row);
+      const bool goes_on =
+          inherited_.span == entry->span.last && inherited_.shard_bytes == entry->cut.shard_bytes;
+      const Sweep row_by_row({.to = stripes,
+                              .rows = plan_.stripe_shards_max,
+                              .reach = 2 * stripes,
+                              .cells_read = goes_on ? uint64_t{inherited_.rounds} * stripes : 0});
+      first_flight_.emplace(entry->span.last, entry->cut.shard_bytes, StripeList(), row_by_row);
       first_flight_->stripes.add(entry->span.last, stripes, entry->cut.data_shards,
                                  entry->parity_shards);
     }
@@ -191,6 +195,18 @@ Overlay::Cursor Overlay::cursor() const {
   Cursor cursor{.joined = joined_};
   for (const Nest& lane : lanes_) cursor.lanes.push_back(lane.cursor());
   return cursor;
+}
+
+Overlay::FirstFlights Overlay::first_flights() const {
+  if (!first_flight_) return {flown_, inherited_};
+  const Sweep::Cursor& sweep = first_flight_->sweep.cursor();
+  const auto rounds = static_cast<uint32_t>(sweep.cells_read / sweep.to);
+  return {flown_, {first_flight_->last, first_flight_->shard_bytes, rounds}};
+}
+
+void Overlay::go_on_from(const FirstFlights& earlier) {
+  count_as_flown(earlier.flown);
+  inherited_ = earlier.next;
 }
 
 }  // namespace weir

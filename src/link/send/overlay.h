@@ -21,6 +21,10 @@ class Overlay {
     Position joined;                  // the spans up to here are in the lanes
     std::vector<Nest::Cursor> lanes;  // none, to begin a new turn
   };
+  struct FirstFlights {
+    Position flown;
+    PartlySent next;
+  };
   struct Sealed {
     Position last;
     uint64_t seal = 0;  // its number, which picks its lane
@@ -57,6 +61,9 @@ class Overlay {
   // The spans up to here have had their first flight.
   Position flown() const { return flown_; }
   Cursor cursor() const;
+  // Without this, a new sender makes the first flights after Cursor::joined anew.
+  FirstFlights first_flights() const;
+  void go_on_from(const FirstFlights& earlier);
 
  private:
   struct Entry {
@@ -84,10 +91,12 @@ class Overlay {
 
   struct Flight {
     Position last;
+    uint32_t shard_bytes = 0;
     StripeList stripes;
     Sweep sweep;
   };
   std::optional<Flight> first_flight_;
+  PartlySent inherited_;
   double first_flights_due_ = 0.5;  // packets
 
   LastChance last_chance_;

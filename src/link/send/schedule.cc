@@ -64,8 +64,9 @@ Schedule::Schedule(const Store& store, const Plan& plan, Cursors cursors, Durati
       plan_(plan),
       live_(plan),
       overlay_(plan, cursors.overlay),
-      ladder_(store, plan, cursors.rungs),
-      needs_ladder_(cursors.slowest_turn >= plan.useful_turn_max),
+      ladder_(store, plan, cursors.rungs, cursors.unfinished.rungs),
+      needs_ladder_(!cursors.unfinished.rungs.empty() ||
+                    cursors.slowest_turn >= plan.useful_turn_max),
       ladder_kept_until_(needs_ladder_ ? log_time + kLadderInheritedFor : Duration{}),
       resends_(std::move(cursors.resends)),
       taken_(std::min(cursors.sent, store.applied().position)),
@@ -81,6 +82,7 @@ Schedule::Schedule(const Store& store, const Plan& plan, Cursors cursors, Durati
       turn_alone_(kept_turn_),
       slowest_turn_(kept_turn_) {
   clock_.pause(cursors.noted_at, log_time);
+  overlay_.logic().go_on_from(cursors.unfinished.first_flights);
   for (SpanPtr& span : store.spans_after(store.sealed().position)) {
     if (span->header().last.position <= taken_) live_.add(std::move(span), true);
   }
@@ -392,6 +394,7 @@ Cursors Schedule::cursors() const {
                   .clock = clock_,
                   .resends = resends_,
                   .rungs = ladder_.cursors()};
+  if (needs_ladder_) cursors.unfinished = {overlay_.logic().first_flights(), ladder_.partly_sent()};
   if (resend_) cursors.resends.front().after = resend_->resume_after();
   return cursors;
 }

@@ -174,6 +174,29 @@ TEST_F(LadderTest, InHalvesHealsThoughLeadersKeepChanging) {
   EXPECT_GE(link.office.store->applied().position, written);
 }
 
+TEST(Ladder, HealsThoughNoLeaderLastsForTheFlightOfOneSpan) {
+  constexpr double kBytesPerS = 30'000;
+  for (const double multiple : {4.0, 4.6}) {
+    const Budget budget{.burst = 1,
+                        .outage = 3min,
+                        .catch_up = 80s,
+                        .link_mbit = multiple * kBytesPerS * 8e-6,
+                        .files_per_hour = 7200};
+    Link link(4, budget, kBytesPerS);
+    link.share_history(15min);
+    link.plant.start_sender();
+    link.scheduler.run_for(2min);
+    const Duration stated = link.office.newest.budget.catch_up;
+    link.suffer(DiodeMode::blackhole, budget.outage);
+    const Position written = link.plant.store->applied().position;
+    for (Duration passed{}; passed < stated; passed += 17s) {
+      link.scheduler.run_for(17s);
+      link.plant.start_sender();
+    }
+    EXPECT_GE(link.office.store->applied().position, written) << multiple;
+  }
+}
+
 TEST_F(LadderTest, FirstFlightsMakeUpForAStorm) {
   Link& link = start(3.7);
   link.faults.drop = 0;

@@ -18,6 +18,13 @@ struct ShardName {
   auto operator<=>(const ShardName&) const = default;
 };
 
+// A span that a sender was in the middle of. The next one goes on there, if it cuts the span alike.
+struct PartlySent {
+  Position span;
+  uint32_t shard_bytes = 0;
+  uint32_t rounds = 0;  // in which each stripe has had its turn to send a shard
+};
+
 // Stripes in the order of sealing. Each has a place, a number that stays its own when older
 // stripes leave. A place that has left, or is still to come, has no shards.
 class StripeList {
