@@ -39,13 +39,20 @@ The first form of this took the unchecked time when a read ended, and the simula
 - A restored plant that held two elections unheard sends the same manifests as a clone that ran for as long last week, and was then off. One needs the old time and the other the parting's.
   The new history's first own boundary tells them apart. So after a ruling that lowers the time, reads wait for that boundary.
 
-**Beyond any fix.** If the restored plant's clock is slow, the time goes back to the parting until that clock is set, or has passed the old time. Its files look just like those of a plant that ran beside the old one, and
-whose diode holds them for as long. Only waiting for the clock would serve both, and it may be years slow.
+**Fourth fix.** Two cases were left. A restored plant with a slow clock sends the same files as one that ran beside the old plant, and whose diode holds them for as long. And the wait for the first own boundary had to end
+if the chain halted or fell silent, or a dead plant would have left all its history unreadable. In both, no figure keeps both promises. So none is shown.
 
-**Left.** That wait ends if the chain halts or falls silent, and the time then goes back until the boundary arrives. Waiting on would keep both promises, but a plant that died just after the ruling would leave all its chain's
-history unreadable for good, and with it every query over all sources. `CompleteThrough.KnownBugGoesBackIfThatHistoryDoesNotCome` is expected to fail. A backup of 0.2.0 has no checked time.
+- A break records the latest time that the replicas had given. They are frozen then, and a majority knows whatever a read gave. While a read's time is below that one, `complete_through` is NULL.
+- NULL alone would have turned a value of `values_at` into NULL, and emptied a trend. So a scan that depends on the stretch between the two times is refused with the cause. A mark carries both times.
+- This replaces the wait, which stopped every read of the chain.
+- An independent test saw the time go back by 24 s in an office that was restored from a backup without the first file of a lineage. With no saved time, a replica went by the last boundary that it showed, and a new lineage
+  begins by repeating older ones. The recorded time is now also a floor, as far as the new history cannot have begun before it.
 
-**Cost.** One small synced file a second for each replica. The directory's third format gains a field. An idle chain's time is up to a second older. After a ruling that lowers the time, queries can get 503 for as long as a catch-up takes.
+Keeping the earlier time in each replica was considered. It would have had to be saved, exchanged and taken at the gate, as the time itself is. The directory gives all that for nothing.
 
-**Tests.** `clocks_test.cc`, `test_complete_through_does_not_go_back_at_a_ruling_for_a_restored_plant` and `test_a_restored_office_vouches_for_no_instant_of_an_outage`.
+**Left.** A backup of 0.2.0 has no checked time, and a break of 0.2.0 no recorded one.
+
+**Cost.** One small synced file a second for each replica. The directory's third format gains two fields. An idle chain's time is up to a second older. After a ruling that lowers the time, it is NULL and the stretch in doubt gets 503, until the new history has come or its clock is set.
+
+**Tests.** `clocks_test.cc`, `ruling_time_test.cc`, `test_a_restored_plants_slow_clock_withholds_complete_through`, `test_complete_through_does_not_go_back_at_a_ruling_for_a_restored_plant` and `test_a_restored_office_vouches_for_no_instant_of_an_outage`.
 `FollowsAClockThatStepsBack` asserted the bug, and is now `StandsStillWhileThePlantsClockIsBehindIt`.

@@ -6,6 +6,7 @@ import time
 from test_store import span_files
 
 from harness import BINARY, ROOT, wait_until, weir
+from harness.clocks import Clocks
 
 RELEASED = ROOT / "build/released/0.2.0/weir"
 VALUES = "SELECT value FROM samples WHERE key = 'm' ORDER BY time"
@@ -113,6 +114,56 @@ def test_complete_through_does_not_go_back_at_a_ruling_for_a_restored_plant(clus
     rule(cluster)
     wait_until(lambda: cluster.chain()["breaks"], "the break")
     assert min(cluster.rows(through)[0][0] or 0 for _ in range(20)) >= before_ns
+
+
+def test_a_restored_plants_slow_clock_withholds_complete_through(cluster, tmp_path):
+    plant, office = cluster.substations[0], cluster.office[0]
+    clocks = Clocks(plant.nodes, tmp_path)
+
+    def write_now(value):
+        time_ns = time.time_ns()
+        plant.write(f"m value={value} {time_ns}")
+        time.sleep(2)
+        cluster.wait_current(plant)
+        return time_ns
+
+    def value_at(time_ns, mark=None):
+        as_of = f", as_of := '{mark}'" if mark else ""
+        return f"SELECT value FROM values_at({time_ns}{as_of}) WHERE key = 'm'"
+
+    shared_ns = write_now(1)
+    with_all_stopped(plant.nodes, lambda node: node.back_up(tmp_path / node.name))
+    later_ns = write_now(2)
+    through = "SELECT complete_through_ns FROM chains"
+    [[before_ns]] = cluster.rows(through)
+    [[earlier_mark]] = cluster.rows("SELECT mark()")
+    assert cluster.rows(value_at(later_ns)) == [[2]]
+
+    clocks.set(plant.nodes, -3600)
+    for node in plant.nodes:
+        node.kill()
+    for node in plant.nodes:
+        node.restore(tmp_path / node.name)
+        node.start(env=clocks.environment(node))
+    rule(cluster)
+    wait_until(lambda: cluster.chain()["breaks"], "the break")
+    cluster.wait_current(plant)
+
+    assert cluster.rows(through) == [[None]]
+    assert cluster.chain()["complete_through"] is None
+    [[mark]] = cluster.rows("SELECT mark()")
+    trend = f"FROM trend({shared_ns}, {later_ns}, INTERVAL 1 SECOND)"
+    for statement in (value_at(later_ns), value_at(later_ns, mark), trend):
+        reply = office.post("/sql", statement)
+        assert reply.status >= 400 and "its new lineage" in reply.text, reply.text
+    assert cluster.rows(value_at(shared_ns)) == cluster.rows(value_at(shared_ns, mark)) == [[1]]
+    assert cluster.rows(value_at(later_ns, earlier_mark)) == [[2]]
+    for table in ("latest", f"read_latest(as_of := '{mark}')"):
+        assert cluster.rows(f"SELECT value FROM {table} WHERE key = 'm'") == [[2]]
+
+    clocks.set(plant.nodes, 0)
+    assert int(wait_until(lambda: cluster.rows(through)[0][0])) >= int(before_ns)
+    assert cluster.rows(value_at(later_ns)) == [[2]]
 
 
 def test_a_restored_office_gives_up_nothing_from_before_a_parting(start_cluster, tmp_path):

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -106,75 +104,6 @@ TEST(CompleteThrough, OfAnIdlePlantOutlastsARestartOfEveryReplica) {
   for (const NodeName& name : world.replicas()) world.restart(name);
   world.run_for(5s);
   EXPECT_EQ(through_ns(world.read()), before_ns);
-}
-
-// Stops the plant, and restores it with two elections that the office does not hear. A clone that
-// ran for those 2 s long ago, and was then off, would send the same manifests. Gives the time
-// before.
-int64_t restore_with_two_elections(World& world) {
-  world.run_for(5s);
-  const std::vector<SpanPtr> backup = world.plant().history();
-  world.run_for(20s);
-  world.plant().stop();
-  world.link().loss = 1;
-  world.start_plant("s01", backup);
-  world.run_for(2s);
-  world.plant().stop();
-  const int64_t before_ns = through_ns(world.read());
-  world.link().loss = 0;
-  world.start_plant("s01", std::vector(world.plant().history()));
-  world.run_for(3s);
-  world.link().loss = 1;
-  EXPECT_EQ(world.run("new-lineage", kRuling).status(), ok());
-  return before_ns;
-}
-
-TEST(CompleteThrough, ReadsWaitUntilTheNewHistoryShowsThatItNeedNotGoBack) {
-  World world({.nodes = 3});
-  const int64_t before_ns = restore_with_two_elections(world);
-  world.run_for(1s);
-  world.link().loss = 0;
-  Result<PinnedSource> pinned = unavailable("no read yet");
-  ASSERT_TRUE(world.eventually([&] { return (pinned = world.read()).ok(); }));
-  EXPECT_GE(through_ns(pinned), before_ns);
-}
-
-TEST(CompleteThrough, KnownBugGoesBackIfThatHistoryDoesNotCome) {
-  World world({.nodes = 3});
-  const int64_t before_ns = restore_with_two_elections(world);
-  world.run_for(1min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(through_ns(world.read()), before_ns), "before_ns");
-}
-
-struct AroundARuling {
-  int64_t parting_ns = 0;
-  int64_t before_ns = 0;
-  int64_t after_ns = 0;
-};
-
-AroundARuling restore_with_a_slow_clock() {
-  World world({.nodes = 3});
-  world.run_for(5s);
-  const std::vector<SpanPtr> backup = world.plant().history();
-  world.run_for(5s);
-  const int64_t before_ns = through_ns(world.read());
-  world.plant().stop();
-  world.start_plant("s01", backup).machine().wall_origin_ns -= Duration(1h).count();
-  world.run_for(4s);
-  world.link().loss = 1;
-  EXPECT_EQ(world.run("new-lineage", kRuling).status(), ok());
-  world.run_for(1min);
-  return {backup.back()->header().last.wall_ns, before_ns, through_ns(world.read())};
-}
-
-TEST(CompleteThrough, ARestoredPlantsSlowClockTakesItNoFurtherBackThanTheParting) {
-  const AroundARuling through = restore_with_a_slow_clock();
-  EXPECT_GE(through.after_ns, through.parting_ns);
-}
-
-TEST(CompleteThrough, KnownBugARestoredPlantsSlowClockTakesItBack) {
-  const AroundARuling through = restore_with_a_slow_clock();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(through.after_ns, through.before_ns), "before_ns");
 }
 
 TEST(CompleteThrough, DoesNotGoBackIfAllReplicasDieWithTheirLink) {

@@ -10,12 +10,26 @@ namespace {
 // A sample stamped further ahead of the present than this is not the newest yet.
 constexpr Duration kClockLead = 5min;
 
+// An earlier answer may have called these times delivered, and this one cannot.
+Status check_undoubted(const Delivered& delivered, int64_t from_ns, int64_t to_ns) {
+  if (delivered.complete_through_ns >= to_ns || delivered.taken_back_ns < from_ns) return ok();
+  const std::string doubt =
+      describe_delivery(delivered.complete_through_ns, delivered.taken_back_ns);
+  if (delivered.as_of) return refused("at this mark, the source had delivered {}", doubt);
+  return unavailable(
+      "the source has delivered {}. Ask again once its new history has arrived, or its plant's "
+      "clock has been set right",
+      doubt);
+}
+
 Status fit(const Delivered& delivered, NewestScan& scan, Selection& selection) {
   if (scan.present) {
-    scan.instant_ns = delivered.now_ns.value_or(delivered.complete_through_ns.value_or(0));
+    scan.instant_ns = delivered.now_ns.value_or(
+        std::max(delivered.complete_through_ns, delivered.taken_back_ns).value_or(0));
     selection.to_ns =
         add_saturating(delivered.present_ns.value_or(scan.instant_ns), kClockLead.count());
   } else {
+    WEIR_TRY(check_undoubted(delivered, scan.instant_ns, scan.instant_ns));
     scan.delivered = delivered.complete_through_ns >= scan.instant_ns;
     selection.to_ns = scan.instant_ns;
   }
@@ -24,7 +38,8 @@ Status fit(const Delivered& delivered, NewestScan& scan, Selection& selection) {
 
 Status fit(const Delivered& delivered, TrendScan& scan, Selection& /*selection*/) {
   scan.horizon_ns = delivered.complete_through_ns.value_or(INT64_MIN);
-  return ok();
+  if (scan.edges_ns.empty()) return ok();
+  return check_undoubted(delivered, scan.edges_ns.front(), scan.edges_ns.back());
 }
 
 template <class Scan>
@@ -35,8 +50,10 @@ Status fit(const Delivered& delivered, Scan& scan, Selection& /*selection*/) {
   metering.horizon_ns = delivered.complete_through_ns.value_or(INT64_MIN);
   const int64_t needed_ns = add_saturating(metering.edges_ns.back(), metering.tolerance_ns);
   if (delivered.complete_through_ns >= needed_ns) return ok();
+  WEIR_TRY(check_undoubted(delivered, needed_ns, needed_ns));
   return refused("this period needs readings through {}, and the source has delivered {}",
-                 format_wall(needed_ns), describe_delivery(delivered.complete_through_ns));
+                 format_wall(needed_ns),
+                 describe_delivery(delivered.complete_through_ns, delivered.taken_back_ns));
 }
 
 template <class Scan>
@@ -53,6 +70,7 @@ Delivered delivered_now(const SourceStatus& status, int64_t here_ns) {
       add_saturating(std::max(status.complete_through_ns, status.plant_wall_ns).value_or(0),
                      std::llround(status.lag_s.value_or(0) * 1e9));
   return {.complete_through_ns = status.complete_through_ns,
+          .taken_back_ns = status.withholds_time() ? status.taken_back_ns : std::nullopt,
           .now_ns = std::max(here_ns, there_ns),
           .present_ns = std::max(status.office_wall_ns.value_or(there_ns), there_ns)};
 }
@@ -69,8 +87,15 @@ Status fit_to_delivery(const Delivered& delivered, ScanKind& kind, Selection& se
   return std::visit(fit_any, kind);
 }
 
-std::string describe_delivery(std::optional<int64_t> complete_through_ns) {
-  return complete_through_ns ? "through " + format_wall(*complete_through_ns) : "nothing";
+std::string describe_delivery(std::optional<int64_t> complete_through_ns,
+                              std::optional<int64_t> taken_back_ns) {
+  if (complete_through_ns >= taken_back_ns) {
+    return complete_through_ns ? "through " + format_wall(*complete_through_ns) : "nothing";
+  }
+  return fmt::format(
+      "its old history through {}, but may lack what its new lineage saved {}",
+      format_wall(*taken_back_ns),
+      complete_through_ns ? "after " + format_wall(*complete_through_ns) : "before that");
 }
 
 }  // namespace weir

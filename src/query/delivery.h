@@ -12,6 +12,9 @@ struct Delivered {
   std::optional<Position> as_of;
   std::optional<SeriesId> registered;  // with `as_of`
   std::optional<int64_t> complete_through_ns;
+  // If set, the source was called complete through this later time before a ruling. Whatever
+  // depends on the time between the two is refused.
+  std::optional<int64_t> taken_back_ns;
   std::optional<int64_t> now_ns;      // unless there is a mark
   std::optional<int64_t> present_ns;  // the same, but by clocks that no one node can put forward
   std::optional<uint64_t> erasure;    // with `as_of`
@@ -23,10 +26,11 @@ Delivered delivered_now(const SourceStatus& status, int64_t here_ns);
 
 // Whether `fit_to_delivery` does anything to this kind.
 bool depends_on_delivery(const ScanKind& kind);
-// Refuses a billing period that has not arrived.
+// Refuses a billing period that has not arrived, and what a ruling has put in doubt.
 Status fit_to_delivery(const Delivered& delivered, ScanKind& kind, Selection& selection);
 
-// "through TIME", or that nothing has arrived.
-std::string describe_delivery(std::optional<int64_t> complete_through_ns);
+// "through TIME", that nothing has arrived, or that a ruling has put it in doubt.
+std::string describe_delivery(std::optional<int64_t> complete_through_ns,
+                              std::optional<int64_t> taken_back_ns);
 
 }  // namespace weir

@@ -46,6 +46,14 @@ struct SourceStatus {
   std::optional<int64_t> plant_wall_ns;
   // The median of the replicas' clocks. Absent at a plant.
   std::optional<int64_t> office_wall_ns;
+  // A `complete_through_ns` that was given before a ruling lowered it.
+  std::optional<int64_t> taken_back_ns;
+
+  // Whether the one time would go back, and the other would overstate.
+  bool withholds_time() const { return complete_through_ns < taken_back_ns; }
+  std::optional<int64_t> shown_through_ns() const {
+    return withholds_time() ? std::nullopt : complete_through_ns;
+  }
 };
 
 // What an office node said of its copy of the directory (office/cluster/roll_call.h).

@@ -64,6 +64,8 @@ struct BreakRecord {
   std::optional<uint64_t> splits_era;
   // The history that is followed saved nothing of its own before this wall time, if one is known.
   std::optional<int64_t> began_ns;
+  // No read before the break gave a later `complete_through`.
+  std::optional<int64_t> given_ns;
 };
 
 struct SourceRecord {

@@ -137,6 +137,7 @@ struct ReplicaReport {
   std::vector<Landmark> foreign_landmarks;  // as ForkWatch::foreign_landmarks
   Position fills_through;                   // as ForkWatch::shared_gap_end
   std::vector<Alarm> alarms;                // about this copy, not the chain
+  std::optional<int64_t> given_ns;          // no read here has given a later `complete_through`
   ChainReport chain;
 };
 

@@ -47,6 +47,7 @@ TEST(StateFile, ADirectoryOfVersion3Opens) {
   EXPECT_EQ(source.breaks.at(0).facts.old_hash, 6);
   EXPECT_EQ(source.breaks.at(0).splits_era, 0);
   EXPECT_EQ(source.breaks.at(0).began_ns, 4);
+  EXPECT_EQ(source.breaks.at(0).given_ns, 5);
   EXPECT_EQ(source.held_dropped_by, 1);
   EXPECT_EQ(source.kept.value().lineage, 8);
   EXPECT_EQ(source.placement.move.value().next_joining, "o3");

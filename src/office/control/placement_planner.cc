@@ -182,6 +182,9 @@ class PlacementPlanner {
     record.facts.old_last = holdings.applied;
     record.facts.old_hash = open.front()->hash;
     record.ended_at = open.front()->position;
+    for (const ReplicaReport* replica : open) {
+      record.given_ns = std::max(record.given_ns, replica->given_ns);
+    }
     add_break(next, std::move(record));
     return change(name, std::move(next));
   }

@@ -15,6 +15,11 @@ int64_t allowed_by(const Instant& file, const Instant& moment) {
   return add_saturating(file.wall_ns, (moment.monotonic - file.monotonic).count());
 }
 
+// If both sides now say so of a time, both were fast when it was reached.
+bool is_yet_to_come(std::optional<int64_t> ns, int64_t now_ns) {
+  return ns > add_saturating(now_ns, kDisorderMax.count());
+}
+
 }  // namespace
 
 CompleteThrough::CompleteThrough(const std::optional<Anchor>& anchor, Saved saved)
@@ -40,7 +45,6 @@ void CompleteThrough::follow(std::vector<Ruling> rulings) {
   if (rulings_heeded_ > rulings_.size()) ahead_.reset();
   for (; rulings_heeded_ < rulings_.size(); ++rulings_heeded_) {
     const Ruling& ruling = rulings_[rulings_heeded_];
-    lowered_from_ns_ = through_ns_;
     lower_to(position_ > ruling.ended_at ? std::nullopt : ruling.began_ns);
     if (ahead_ && (ahead_->first > ruling.ended_at || !ruling.began_ns)) ahead_.reset();
     if (ahead_ && ruling.began_ns) ahead_->second = std::min(ahead_->second, *ruling.began_ns);
@@ -59,9 +63,7 @@ void CompleteThrough::stand_at(Position position) {
 
 void CompleteThrough::heard(Instant sent, int64_t arrived_wall_ns, Duration on_its_way) {
   last_file_ = {sent.monotonic, add_saturating(arrived_wall_ns, -on_its_way.count())};
-  // If both sides now say that the time is yet to come, both were fast when it was reached.
-  const int64_t now_ns = std::max(sent.wall_ns, arrived_wall_ns);
-  if (std::max(through_ns_, unsaved_ns_) > add_saturating(now_ns, kDisorderMax.count()))
+  if (is_yet_to_come(std::max(through_ns_, unsaved_ns_), std::max(sent.wall_ns, arrived_wall_ns)))
     lower_to(std::nullopt);
 }
 
@@ -89,6 +91,28 @@ std::optional<int64_t> CompleteThrough::unchecked_ns(uint64_t era, int64_t bound
     if (ruling.era >= era) through_ns = std::min(through_ns, ruling.began_ns);
   }
   return through_ns;
+}
+
+std::optional<int64_t> CompleteThrough::inherited_ns(uint64_t era, int64_t now_ns) const {
+  std::optional<int64_t> through_ns;
+  for (const Ruling& ruling : rulings_) {
+    if (ruling.era < era && !is_yet_to_come(ruling.given_ns, now_ns)) {
+      through_ns = std::max(through_ns, ruling.given_ns);
+    }
+    through_ns = std::min(through_ns, ruling.began_ns);
+  }
+  return through_ns;
+}
+
+std::optional<int64_t> CompleteThrough::taken_back_ns(int64_t now_ns) const {
+  std::optional<int64_t> latest;
+  for (const Ruling& ruling : rulings_) {
+    if (position_ >= ruling.ended_at && ruling.began_ns < ruling.given_ns &&
+        !is_yet_to_come(ruling.given_ns, now_ns)) {
+      latest = std::max(latest, ruling.given_ns);
+    }
+  }
+  return latest;
 }
 
 CompleteThrough::Saved CompleteThrough::saved() const {

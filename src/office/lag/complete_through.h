@@ -6,6 +6,8 @@
 //
 // It is a maximum, so a plant whose clocks step back takes nothing away. Only a ruling lowers it,
 // to the time at which the history that is now followed may have begun to save writes of its own.
+// The time that was given before would then overstate, and the lower one would go back. So neither
+// is shown until the new history has made up the difference.
 //
 // No restart lowers it either, so it is only ever a time that the disk can give again: one that was
 // saved, or one that follows from the store's last boundary and a saved file.
@@ -26,6 +28,7 @@ class CompleteThrough {
     uint64_t era = 0;                 // that it ended
     Position ended_at;                // shown
     std::optional<int64_t> began_ns;  // as in BreakRecord
+    std::optional<int64_t> given_ns;  // the same
     Instant heard;                    // the chosen plant's log time, by the office's wall time
   };
 
@@ -63,9 +66,12 @@ class CompleteThrough {
   // last boundary that is shown, which lies in `era`.
   std::optional<int64_t> unchecked_ns(uint64_t era, int64_t boundary_wall_ns,
                                       int64_t wall_now_ns) const;
-  // Whether the last ruling has taken back a time that may have been given.
-  bool is_lowered() const { return through_ns_ < lowered_from_ns_; }
-  void accept_lowering() { lowered_from_ns_.reset(); }
+  // What the eras before `era` vouch for. A new era begins by repeating older boundaries, and a
+  // restored replica may have nothing else to go by.
+  std::optional<int64_t> inherited_ns(uint64_t era, int64_t now_ns) const;
+  // The latest time that a ruling has taken back, as SourceStatus::taken_back_ns. For both,
+  // `now_ns` is by the later of the two sides' clocks.
+  std::optional<int64_t> taken_back_ns(int64_t now_ns) const;
 
   Saved saved() const;
   // One save at a time.
@@ -83,7 +89,6 @@ class CompleteThrough {
   std::optional<int64_t> through_ns_;
   std::optional<int64_t> unsaved_ns_;
   std::optional<int64_t> saving_ns_;
-  std::optional<int64_t> lowered_from_ns_;
   // A time that holds only once the store has come as far again, and that bounds any other so long.
   std::optional<std::pair<Position, int64_t>> ahead_;
 };

@@ -88,8 +88,7 @@ ReplicaState Replica::state() const {
 }
 
 bool Replica::is_frozen() const {
-  return is_between_lineages() || !old_ends_.are_right() || old_ends_are_disputed() ||
-         manifests_.through().is_lowered();
+  return is_between_lineages() || !old_ends_.are_right() || old_ends_are_disputed();
 }
 
 // The replicas that it is to join, or has.
@@ -122,7 +121,6 @@ void Replica::adopt(SourceRecord record) {
   // What was heard before a ruling may be of the history that it set aside.
   if (record.rulings != record_.rulings && !record_.placement.replicas.empty()) {
     manifests_.start_over(false);
-    ruled_at_ = now();
     const std::optional<Descent>& kept = record.kept;
     has_dismissed_history_ = kept && record.breaks.size() == store_->breaks().size() &&
                              store_->contradicts(kept->lineage, kept->epochs, kept->head);
@@ -197,7 +195,7 @@ void Replica::tick(bool may_open, bool node_is_busy) {
   chain_report_.successor = successor();
   earlier_gap_.examine(*store_, manifests_.newest(), facts.peer_is_ahead || !is_open(), now(),
                        chain_report_);
-  await_the_beginning();
+  chain_report_.complete_through_ns = status().shown_through_ns();
   if (now() - remembered_at_ >= kRememberEvery) remember();
   if (now() - through_remembered_at_ >= kRememberThroughEvery) remember_through();
 }

@@ -111,7 +111,7 @@ class Replica final : QuorumRead::Reader {
   ChainRef chain() const override { return {store_->source(), record_.placement.version}; }
   std::vector<NodeName> peers() const override { return peers_.replicas(); }
   Position position() const override { return store_->position(); }
-  PinnedSource pin_own() const override;
+  PinnedSource pin_own() const override { return {status(), store_->snapshot()}; }
   void vouch(std::optional<int64_t> through_ns) override { manifests_.through().vouch(through_ns); }
   std::optional<int64_t> unchecked_through_ns() const override;
   bool is_open() const override { return state() == ReplicaState::open; }
@@ -150,7 +150,10 @@ class Replica final : QuorumRead::Reader {
   void heed_retention();
   std::optional<Successor> successor() const;
   void follow_rulings();
-  void await_the_beginning();
+  int64_t later_wall_ns() const;
+  std::optional<int64_t> with_inherited(std::optional<int64_t> through_ns) const;
+  SourceStatus status() const;
+  std::optional<int64_t> given_ns() const;
   void remember();
   void remember_through();
   template <class State>
@@ -183,7 +186,6 @@ class Replica final : QuorumRead::Reader {
   Origin last_origin_;
   Position position_;
   Duration gated_since_;
-  Duration ruled_at_{};  // when it learned of the last ruling
   bool starting_lineage_ = false;
   bool forked_ = false;
   bool has_dismissed_history_ = false;  // as found at the last ruling

@@ -106,6 +106,7 @@ ReplicaReport Replica::report() const {
           .foreign_landmarks = forks_.foreign_landmarks(),
           .fills_through = fills_through_.value_or(Position{}),
           .alarms = alarms(),
+          .given_ns = given_ns(),
           .chain = chain_report_};
 }
 

@@ -17,47 +17,49 @@ void Replica::follow_rulings() {
         {era,
          record.ended_at,
          record.began_ns,
+         record.given_ns,
          {std::max(record.facts.log_time, record.followed->head.log_time), record.facts.wall_ns}});
   }
   manifests_.through().follow(std::move(rulings));
 }
 
-// A ruling lowers the time to when the new history may have begun. Its first own boundary tells
-// when it did, which is mostly after the old one's end. Reads wait for that while it is on its way.
-void Replica::await_the_beginning() {
-  CompleteThrough& through = manifests_.through();
-  if (!through.is_lowered() || is_between_lineages()) return;
-  const BreakRecord& last = record_.breaks.back();
-  const Position own_after =
-      last.followed ? std::min(last.facts.doubted_through, last.followed->head.position - 1) + 1
-                    : Position{};
-  const bool has_come = newest_shown().position >= std::max(last.facts.new_after + 1, own_after);
-  const bool is_silent =
-      now() - ruled_at_ >= options_.silence && diagnosis_.is_long_silent(manifests_, now());
-  if (has_come || is_silent || chain_report_.state == ChainState::halted || forked_)
-    through.accept_lowering();
+int64_t Replica::later_wall_ns() const {
+  return std::max(wall_ns(), manifests_.plant_wall_ns().value_or(INT64_MIN));
+}
+
+std::optional<int64_t> Replica::with_inherited(std::optional<int64_t> through_ns) const {
+  if (!through_ns) return std::nullopt;
+  const uint64_t era = store_->complete_through().era;
+  return std::max(through_ns, manifests_.through().inherited_ns(era, later_wall_ns()));
 }
 
 std::optional<int64_t> Replica::unchecked_through_ns() const {
   const auto last = store_->last_shown();
   if (!last) return std::nullopt;
-  return manifests_.through().unchecked_ns(last->first, last->second.wall_ns, wall_ns());
+  return with_inherited(
+      manifests_.through().unchecked_ns(last->first, last->second.wall_ns, wall_ns()));
 }
 
-PinnedSource Replica::pin_own() const {
+std::optional<int64_t> Replica::given_ns() const {
+  const std::optional<int64_t> saved_ns = with_inherited(manifests_.through().saved().through_ns);
+  return manifests_.complete_through_ns() ? saved_ns : std::max(saved_ns, unchecked_through_ns());
+}
+
+SourceStatus Replica::status() const {
   ChainState state = forked_ ? ChainState::forked : chain_report_.state;
   // Not left to the next tick: reads turn to whichever replica still says "live".
   if (diagnosis_.is_long_silent(manifests_, now())) state = std::max(state, ChainState::silent);
   SourceStatus status{.state = std::string(name_of(state)),
                       .newest = std::max(chain_report_.newest, store_->position()),
-                      .complete_through_ns = manifests_.complete_through_ns(),
+                      .complete_through_ns = with_inherited(manifests_.complete_through_ns()),
                       .plant_wall_ns = manifests_.plant_wall_ns(),
-                      .office_wall_ns = wall_ns()};
+                      .office_wall_ns = wall_ns(),
+                      .taken_back_ns = manifests_.through().taken_back_ns(later_wall_ns())};
   if (const Result<Duration> lag = manifests_.lag(now()); lag.ok()) {
     status.lag_s = to_seconds(*lag);
     status.lag_basis = name_of(manifests_.lag_basis());
   }
-  return {std::move(status), store_->snapshot()};
+  return status;
 }
 
 // `saved` is what the file holds, or empty if that is not known.

@@ -1,4 +1,4 @@
-// The small tables about whole sources: chains, lineage_breaks and audit.
+// The small tables about whole sources: chains, lineage_breaks, audit and the entries of a mark.
 #include <duckdb/main/extension/extension_loader.hpp>
 
 #include "sql/tables/query.h"
@@ -39,7 +39,7 @@ Value number(uint64_t value) { return Value::BIGINT(static_cast<int64_t>(value))
 void add_chain(Query&, RemoteSnapshot& snapshot, std::vector<Row>& rows) {
   const PinReply& facts = snapshot.facts();
   const SourceStatus& status = facts.status;
-  const std::optional<int64_t> through_ns = status.complete_through_ns;
+  const std::optional<int64_t> through_ns = status.shown_through_ns();
   rows.push_back({snapshot.source(), status.state, number(facts.position.value),
                   number(std::max(status.newest, facts.position).value), timestamp(through_ns),
                   through_ns ? Value::BIGINT(*through_ns) : Value(),
@@ -47,6 +47,21 @@ void add_chain(Query&, RemoteSnapshot& snapshot, std::vector<Row>& rows) {
                   status.lag_basis.empty() ? Value() : Value(status.lag_basis),
                   number(facts.series_count), number(facts.registered), number(facts.breaks.size()),
                   number(facts.erasure), number(facts.history)});
+}
+
+// As `parse_mark` reads it.
+void add_mark_entry(Query&, RemoteSnapshot& snapshot, std::vector<Row>& rows) {
+  const PinReply& facts = snapshot.facts();
+  const SourceStatus& status = facts.status;
+  std::string entry =
+      fmt::format("{}:{}:{}", snapshot.source(), facts.position.value, facts.registered);
+  if (status.withholds_time()) {
+    entry += fmt::format(":{}:{}", status.complete_through_ns.value_or(0), *status.taken_back_ns);
+  } else if (status.complete_through_ns) {
+    entry += fmt::format(":{}", *status.complete_through_ns);
+  }
+  if (facts.erasure != 0) entry += "~" + number(facts.erasure).ToString();
+  rows.push_back({snapshot.source(), entry + "@" + number(facts.history).ToString()});
 }
 
 void add_breaks(Query&, RemoteSnapshot& snapshot, std::vector<Row>& rows) {
@@ -134,6 +149,7 @@ void register_info_tables(ExtensionLoader& loader) {
        {"breaks", whole},
        {"erasure", whole},
        {"history", whole}});
+  add("weir_mark_entries", add_mark_entry, {{"entry", text}});
   add("read_lineage_breaks", add_breaks,
       {{"position", whole}, {"time", time}, {"actor", text}, {"reason", text}});
   add("read_audit", add_audit,

@@ -15,9 +15,11 @@ constexpr Duration kAuditPatience = 5s;
 
 void add_notices(const std::string& source, const PinReply& facts,
                  std::vector<std::string>& notices) {
-  if (facts.status.state != "live") {
-    notices.push_back(fmt::format("{} is {}: it has delivered {}", source, facts.status.state,
-                                  describe_delivery(facts.status.complete_through_ns)));
+  const SourceStatus& status = facts.status;
+  if (status.state != "live" || status.withholds_time()) {
+    notices.push_back(
+        fmt::format("{} is {}: it has delivered {}", source, status.state,
+                    describe_delivery(status.complete_through_ns, status.taken_back_ns)));
   }
   if (!facts.breaks.empty()) {
     notices.push_back(fmt::format(
@@ -191,7 +193,7 @@ QueryOutcome Query::outcome() {
     outcome.sources[source] = {.position = facts.position,
                                .lineage = static_cast<uint32_t>(facts.breaks.size() + 1),
                                .state = facts.status.state,
-                               .complete_through_ns = facts.status.complete_through_ns};
+                               .complete_through_ns = facts.status.shown_through_ns()};
     add_notices(source, facts, outcome.notices);
   }
   return outcome;

@@ -19,9 +19,10 @@ constexpr Duration kDefaultTolerance = 1min;
 constexpr Duration kToleranceMax = 1h;
 constexpr Duration kMeteringStep = 15min;
 
-// What mark() gives: SOURCE:POSITION:REGISTERED:COMPLETE_THROUGH_NS[~ERASURE]@HISTORY for each
-// source, with commas between, then a slash and check digits. Without those, a mark that was cut at
-// a comma would silently leave sources out.
+// What mark() gives:
+// SOURCE:POSITION:REGISTERED:COMPLETE_THROUGH_NS[:TAKEN_BACK_NS][~ERASURE]@HISTORY for each source,
+// with commas between, then a slash and check digits. Without those, a mark that was cut at a comma
+// would silently leave sources out.
 Result<std::map<std::string, Delivered>> parse_mark(const std::string& text) {
   const std::string entries = text.substr(0, text.rfind('/'));
   MD5Context digest;
@@ -36,13 +37,14 @@ Result<std::map<std::string, Delivered>> parse_mark(const std::string& text) {
     const std::vector<std::string> parts = absl::StrSplit(halves.first, ':');
     Delivered& delivered = mark[parts[0]];
     delivered.erasure = 0;
-    if (parts.size() < 3 || parts.size() > 4 ||
+    if (parts.size() < 3 || parts.size() > 5 ||
         (!named.second.empty() && !absl::SimpleAtoi(named.second, &delivered.history.emplace())) ||
         (!halves.second.empty() && !absl::SimpleAtoi(halves.second, &*delivered.erasure)) ||
         !absl::SimpleAtoi(parts[2], &delivered.registered.emplace()) ||
         !absl::SimpleAtoi(parts[1], &delivered.as_of.emplace().value) ||
-        (parts.size() == 4 &&
-         !absl::SimpleAtoi(parts[3], &delivered.complete_through_ns.emplace()))) {
+        (parts.size() > 3 &&
+         !absl::SimpleAtoi(parts[3], &delivered.complete_through_ns.emplace())) ||
+        (parts.size() > 4 && !absl::SimpleAtoi(parts[4], &delivered.taken_back_ns.emplace()))) {
       return invalid("as_of takes a text that mark() gave");
     }
   }

@@ -29,10 +29,7 @@ CREATE VIEW audit AS FROM read_audit();
 
 CREATE MACRO mark() AS (
   SELECT entries || '/' || left(md5(entries), 8) FROM (
-    SELECT string_agg(concat_ws(':', source, position, registered, complete_through_ns)
-                      || if(erasure = 0, '', '~' || erasure) || '@' || history,
-                      ',' ORDER BY source)
-    FROM chains) AS listed(entries));
+    SELECT string_agg(entry, ',' ORDER BY source) FROM weir_mark_entries()) AS listed(entries));
 )sql";
 
 void adopt(TableFunction& function) {

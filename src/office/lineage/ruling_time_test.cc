@@ -1,0 +1,169 @@
+// After a ruling, `complete_through` may be withheld. It neither goes back nor overstates.
+#include "office/test_world.h"
+#include "query/delivery.h"
+
+namespace weir::office {
+namespace {
+
+using testing::HasSubstr;
+
+std::optional<int64_t> shown_ns(World& world) {
+  return world.read().value().status.shown_through_ns();
+}
+
+// How `values_at` fares. It fails unless the instant counts as delivered.
+Status ask_value_at(World& world, int64_t instant_ns) {
+  ScanKind kind = NewestScan{.instant_ns = instant_ns};
+  Selection selection;
+  WEIR_TRY(fit_to_delivery(delivered_now(world.read().value().status, 0), kind, selection));
+  return std::get<NewestScan>(kind).delivered ? ok() : not_found("no value");
+}
+
+void expect_withheld(World& world, int64_t before_ns) {
+  EXPECT_EQ(shown_ns(world), std::nullopt);
+  EXPECT_EQ(world.chain().report.complete_through_ns, std::nullopt);
+  EXPECT_THAT(message_of(ask_value_at(world, before_ns)), HasSubstr("its new lineage"));
+}
+
+// No read on the way gives an earlier time.
+void expect_comes_back(World& world, int64_t before_ns) {
+  std::optional<int64_t> through_ns;
+  ASSERT_TRUE(world.eventually([&] { return (through_ns = shown_ns(world)).has_value(); }));
+  EXPECT_GE(through_ns, before_ns);
+  EXPECT_EQ(ask_value_at(world, before_ns), ok());
+}
+
+// Stops the plant, and restores it with two elections that the office does not hear. A clone that
+// ran for those 2 s long ago, and was then off, would send the same manifests. Gives the time
+// before.
+int64_t restore_with_two_elections(World& world) {
+  world.run_for(5s);
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(20s);
+  world.plant().stop();
+  world.link().loss = 1;
+  world.start_plant("s01", backup);
+  world.run_for(2s);
+  world.plant().stop();
+  const int64_t before_ns = shown_ns(world).value();
+  world.link().loss = 0;
+  world.start_plant("s01", std::vector(world.plant().history()));
+  world.run_for(3s);
+  world.link().loss = 1;
+  EXPECT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  return before_ns;
+}
+
+TEST(CompleteThrough, IsWithheldUntilTheNewHistoryShowsThatItNeedNotGoBack) {
+  World world({.nodes = 3});
+  const int64_t before_ns = restore_with_two_elections(world);
+  world.run_for(1s);
+  world.link().loss = 0;
+  expect_comes_back(world, before_ns);
+}
+
+TEST(CompleteThrough, StaysWithheldIfThatHistoryDoesNotCome) {
+  World world({.nodes = 3});
+  const int64_t before_ns = restore_with_two_elections(world);
+  world.run_for(1min);
+  expect_withheld(world, before_ns);
+  for (const NodeName& name : world.replicas()) world.restart(name);
+  world.run_for(5s);
+  expect_withheld(world, before_ns);
+  world.restart_from("o1", {});
+  world.run_for(10s);
+  expect_withheld(world, before_ns);
+}
+
+TEST(CompleteThrough, StaysWithheldThroughAFurtherRuling) {
+  World world({.nodes = 3});
+  const int64_t before_ns = restore_with_two_elections(world);
+  world.plant().stop();
+  world.run_for(5s);
+  world.link().loss = 0;
+  world.start_plant("s01");
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  world.run_for(3s);
+  world.link().loss = 1;
+  auto ruling = kRuling;
+  ruling["accept"] = "held-data";
+  ASSERT_EQ(world.run("new-lineage", ruling).status(), ok());
+  world.run_for(3s);
+  expect_withheld(world, before_ns);
+  world.link().loss = 0;
+  expect_comes_back(world, before_ns);
+}
+
+TEST(CompleteThrough, IsWithheldUntilARestoredPlantsSlowClockIsSet) {
+  World world({.nodes = 3});
+  world.run_for(5s);
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(5s);
+  const int64_t before_ns = shown_ns(world).value();
+  world.plant().stop();
+  world.start_plant("s01", backup).machine().wall_origin_ns -= Duration(1h).count();
+  world.run_for(4s);
+  ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  world.run_for(20s);
+  expect_withheld(world, before_ns);
+  EXPECT_EQ(ask_value_at(world, backup.back()->header().last.wall_ns), ok());
+  world.plant().machine().wall_origin_ns += Duration(1h).count();
+  expect_comes_back(world, before_ns);
+}
+
+TEST(CompleteThrough, IsNotWithheldForATimeThatOnlyWrongClocksHadReached) {
+  World world({.nodes = 3});
+  const auto step_office = [&](Duration step) {
+    for (const NodeName& name : world.up()) world.machine(name).wall_origin_ns += step.count();
+  };
+  step_office(1h);
+  world.plant().machine().wall_origin_ns += Duration(1h).count();
+  world.run_for(5s);
+  world.plant().stop();
+  world.start_plant("s01");
+  world.run_for(4s);
+  ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  world.run_for(3s);
+  step_office(-1h);
+  world.run_for(10s);
+  const int64_t true_ns = fake::kWallOriginNs + world.scheduler.now().count();
+  EXPECT_GT(shown_ns(world), true_ns - Duration(3s).count());
+  EXPECT_LE(shown_ns(world), true_ns);
+}
+
+// The replicas have lost the time, as in a restore from a backup that lacks a file.
+TEST(CompleteThrough, DoesNotGoBackWhileANewLineageRepeatsOlderBoundaries) {
+  World world({.nodes = 3});
+  world.run_for(13s);
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(20s);
+  world.plant().stop();
+  world.run_for(2s);
+  const int64_t before_ns = shown_ns(world).value();
+  world.start_plant("s01", backup);
+  world.run_for(3s);
+  world.link().loss = 1;
+  ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  world.run_for(3s);
+  for (const NodeName& name : world.replicas()) {
+    fake::Disk::Image image = world.machine(name).disk.image();
+    std::erase_if(image, [](const auto& file) {
+      return file.first.ends_with(CompleteThrough::Saved::kFileName);
+    });
+    world.restart_from(name, image);
+  }
+  world.run_for(5s);
+  EXPECT_GE(shown_ns(world), before_ns);
+  const Position at_the_break = world.read().value().snapshot->position();
+  for (const SpanPtr& span : backup) {
+    for (const NodeName& name : world.up()) {
+      world.office(name).replica("s01")->store().offer(*span->bytes(), [](const auto&) {});
+    }
+    world.run_for(10ms);
+  }
+  ASSERT_GT(world.read().value().snapshot->position(), at_the_break);
+  EXPECT_GE(shown_ns(world), before_ns);
+}
+
+}  // namespace
+}  // namespace weir::office
