@@ -17,7 +17,7 @@ A file is known for the dismissed plant's if it goes on in an epoch that the kep
 A span of the dismissed history can still be held, as when a peer fetched it before the fork was found. If it lies beyond the plant's head although the plant's log time has passed it, it cannot be the plant's.
 The chain is then forked, and `dismiss-fork --accept held-data` ends that. Deleting the span unasked was not chosen: it may be the only copy of a history that a resumed plant has replaced.
 
-A node that was joining the chain could have applied the other history. No read compares it with its peers, so it forked the chain again after each dismissal. It now empties itself at the dismissal, and copies the chain again.
+A node that was joining the chain could have applied the other history. No read compares it with its peers, so it forked the chain again after each dismissal. It now empties itself at the dismissal, and copies the chain again. The first form of this missed a node that was down at the dismissal, as an independent test showed. So it also checks on opening its copy.
 
 Letting the replicas agree before the ruling was considered. With one of them down, two that differ have no majority, and a ruling would wait for ever.
 

@@ -124,8 +124,7 @@ TEST_F(PartedInAGap, LateFilesOfADismissedPlantAreIgnoredThoughItsEpochIsShared)
   expect_goes_on_with(clone);
 }
 
-TEST(Dismissal, ANodeThatIsJoiningWithTheOtherHistoryBeginsAgain) {
-  World world({.nodes = 4});
+void let_o4_join_with_a_clones_history(World& world) {
   world.run_for(3s);
   TestPlant& original = world.plant();
   const std::vector<SpanPtr> image = original.history();
@@ -144,9 +143,30 @@ TEST(Dismissal, ANodeThatIsJoiningWithTheOtherHistoryBeginsAgain) {
   world.network.faults.cut.clear();
   world.run_for(1s);
   ASSERT_FALSE(world.any().directory().sources.at("s01").placement.is_replica("o4"));
+}
 
+TEST(Dismissal, ANodeThatIsJoiningWithTheOtherHistoryBeginsAgain) {
+  World world({.nodes = 4});
+  ASSERT_NO_FATAL_FAILURE(let_o4_join_with_a_clones_history(world));
   ASSERT_EQ(world.run("dismiss-fork", kRuling).status(), ok());
   EXPECT_TRUE(world.eventually([&] { return world.read_on("o4").ok(); }));
+}
+
+TEST(Dismissal, ItDoesSoTooIfItWasDownAtTheRuling) {
+  World world({.nodes = 4});
+  const TestPlant& original = world.plant();
+  ASSERT_NO_FATAL_FAILURE(let_o4_join_with_a_clones_history(world));
+  world.crash("o4");
+  world.run_for(4s);
+  ASSERT_EQ(world.run("dismiss-fork", kRuling).status(), ok());
+  world.start_plant("s01", original.history());
+  world.run_for(1s);
+  // As if it had heard of the ruling before it opened its copy.
+  fake::Disk::Image image = world.machine("o4").disk.image();
+  image.at("/data/directory") = world.machine("o2").disk.image().at("/data/directory");
+  world.restart_from("o4", image);
+  EXPECT_TRUE(world.eventually([&] { return world.read_on("o4").ok(); }));
+  EXPECT_NE(world.chain().report.state, ChainState::forked);
 }
 
 TEST(Dismissal, ASpanThatItLeavesBehindIsCalledAForkAndNotAGap) {

@@ -118,12 +118,14 @@ void Replica::adopt(SourceRecord record) {
     gate_.close();
     gated_since_ = now();
   }
-  // What was heard before a ruling may be of the history that it set aside.
-  if (record.rulings != record_.rulings && !record_.placement.replicas.empty()) {
-    manifests_.start_over(false);
+  if (record.rulings != record_.rulings) {
     const std::optional<Descent>& kept = record.kept;
     has_dismissed_history_ = kept && record.breaks.size() == store_->breaks().size() &&
                              store_->contradicts(kept->lineage, kept->epochs, kept->head);
+  }
+  // What was heard before a ruling may be of the history that it set aside.
+  if (record.rulings != record_.rulings && !record_.placement.replicas.empty()) {
+    manifests_.start_over(false);
     if (record.held_dropped_by > record_.rulings) store_->drop_held();
   }
   if (record.breaks.size() != record_.breaks.size()) unapplied_.clear();

@@ -188,7 +188,7 @@ class Replica final : QuorumRead::Reader {
   Duration gated_since_;
   bool starting_lineage_ = false;
   bool forked_ = false;
-  bool has_dismissed_history_ = false;  // as found at the last ruling
+  bool has_dismissed_history_ = false;  // as found at the last ruling, or on opening
   std::optional<Position> fills_through_;
   std::map<uint64_t, Duration> unheard_epochs_;  // since when their packets have been coming
   // Of its own history, from nodes that had yet to learn of the fork, and so kept no copy.
