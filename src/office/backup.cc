@@ -1,5 +1,6 @@
 #include "office/backup.h"
 
+#include "base/damage.h"
 #include "office/cluster/kinship.h"
 #include "office/cluster/state_file.h"
 
@@ -9,18 +10,21 @@ namespace {
 // A node that was frozen in mid-backup may wake after another has taken over, and one
 // whose connection broke goes on. So each change to the
 // folder first looks whether this run is still the newest.
+//
+// Nor does any change follow a failed read. A store does without such a file, since its peers have
+// it. A backup's may be the only copy, and may read again later.
 class FencedFileSystem final : public FileSystem {
  public:
   FencedFileSystem(FileSystem& fs, const std::string& folder, std::string word)
       : fs_(fs), folder_(fs, folder), word_(std::move(word)) {}
 
-  Status check() const { return folder_.check_mark(word_); }
+  Status check() const { return unread_.ok() ? folder_.check_mark(word_) : unread_; }
 
   Result<std::shared_ptr<File>> open(const std::string& path, OpenMode mode) override {
-    if (mode == OpenMode::read) return fs_.open(path, mode);
-    WEIR_TRY(check());
-    WEIR_ASSIGN(std::shared_ptr<File> file, fs_.open(path, mode));
-    return std::make_shared<FencedFile>(std::move(file), *this);
+    if (mode != OpenMode::read) WEIR_TRY(check());
+    Result<std::shared_ptr<File>> file = fs_.open(path, mode);
+    WEIR_TRY(is_bad_sector(file.status()) ? note_read(file.status()) : file.status());
+    return std::make_shared<FencedFile>(*std::move(file), *this);
   }
   Result<std::vector<std::string>> list(const std::string& folder) override {
     return fs_.list(folder);
@@ -47,11 +51,11 @@ class FencedFileSystem final : public FileSystem {
  private:
   class FencedFile final : public File {
    public:
-    FencedFile(std::shared_ptr<File> file, const FencedFileSystem& fence)
+    FencedFile(std::shared_ptr<File> file, FencedFileSystem& fence)
         : file_(std::move(file)), fence_(fence) {}
 
     Status read_into(uint64_t offset, char* out, size_t size) const override {
-      return file_->read_into(offset, out, size);
+      return fence_.note_read(file_->read_into(offset, out, size));
     }
     Status write(uint64_t offset, std::string_view bytes) override {
       WEIR_TRY(fence_.check());
@@ -66,12 +70,21 @@ class FencedFileSystem final : public FileSystem {
 
    private:
     std::shared_ptr<File> file_;
-    const FencedFileSystem& fence_;
+    FencedFileSystem& fence_;
   };
+
+  Status note_read(const Status& read) {
+    if (read.ok() || absl::IsDataLoss(read)) return read;
+    unread_.Update(
+        io_error("{}. If it stays so, move that file out of the folder, and back up again",
+                 message_of(read)));
+    return unread_;
+  }
 
   FileSystem& fs_;
   BackupFolder folder_;
   std::string word_;
+  Status unread_;
 };
 
 }  // namespace

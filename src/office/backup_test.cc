@@ -136,6 +136,28 @@ TEST_F(OfficeBackupTest, ABadSectorInAnyFileThatARestoreCopiesIsAFault) {
   EXPECT_THAT(faults(), testing::ElementsAre(HasSubstr(CompleteThrough::Saved::kFileName)));
 }
 
+// It may be the only copy of rows that the office has erased, and may read again tomorrow.
+TEST_F(OfficeBackupTest, ARunThatCannotReadAFileFailsAndLeavesItThere) {
+  world.run_for(20s);
+  ASSERT_EQ(back_up(world), ok());
+  const fake::Disk::Image before = volume.image();
+  world.run_for(20s);
+  volume.faults.reads_fail_as_bad_sectors = true;
+  int files = 0;
+  for (const auto& [bad, bytes] : before) {
+    if (!bad.ends_with(".span") && !bad.ends_with("/extent")) continue;
+    SCOPED_TRACE(bad);
+    ++files;
+    volume.restore(before);
+    volume.faults.read_fails = [&](const std::string& path, auto) { return path == bad; };
+    EXPECT_THAT(message_of(back_up(world)), HasSubstr(bad));
+    volume.faults.read_fails = nullptr;
+    EXPECT_EQ(read_file(volume, bad).value_or(""), bytes);
+  }
+  EXPECT_GT(files, 2);
+  EXPECT_EQ(back_up(world), ok());
+}
+
 TEST_F(OfficeBackupTest, AnOfficeThatWasRestoredFromAnOlderBackupSavesItsDirectory) {
   ASSERT_EQ(back_up(world, "s01", "/weekly"), ok());
   add_tokens(world, 12);

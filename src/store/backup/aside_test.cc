@@ -98,6 +98,26 @@ TEST_F(AsideTest, HeldFilesThatARulingOnAForkDropsAreKept) {
   EXPECT_EQ(node.table().size(), rows_of_seals(3, 5));
 }
 
+TEST_F(AsideTest, AFolderThatBeginsAtABreakKnowsTheSeriesFromBeforeIt) {
+  chain.add_seals(3);
+  Chain old = chain;
+  old.add_seals(2);
+  node.offer(old.sealed);
+  ASSERT_EQ(node.start_lineage({old.last().position, chain.lineage(), chain.last().position}),
+            ok());
+  chain.add({.writes = {{"a", 1}}, .opens_epoch = true});
+  chain.add_seals(3);
+  node.offer(part(chain.sealed, 3, 6));
+  must(back_up());
+  chain.add_seals(20);
+  node.offer(part(chain.sealed, 6, 26));
+  keep_only({.rules = {{"a *", 5s}}});
+  const std::vector<std::string> aside = must(back_up()).set_aside;
+  ASSERT_EQ(aside.size(), 2);
+  restore(aside.back());
+  EXPECT_EQ(node.table().size(), rows_of_seals(3, 5));
+}
+
 TEST_F(AsideTest, AnEmptiedStoreThatHasGivenUpItsGapHidesNoRowOfTheBackup) {
   chain.add_seals(3);
   chain.add({.writes = {{"c", 1}}});

@@ -241,6 +241,8 @@ Ledger Era::ledger_at(const Mark& floor) const {
 
 void Era::raise_floor(const Ledger& ledger) {
   const Position position = ledger.floor.position();
+  // A folder that a backup has set aside may begin at the origin. Its files rely on these names.
+  if (position == origin_ && position == applied_.position()) learn_names(ledger.names);
   if (position <= floor_.position()) return;
   lineage_ = ledger.lineage;
   floor_ = ledger.floor;
