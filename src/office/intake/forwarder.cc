@@ -198,12 +198,15 @@ bool Forwarder::send_next(const std::string& source, Chain& chain, const NodeNam
   if (feed.in_flight_bytes >= (feed.stalled ? 1 : kChainWindowBytes)) return false;
   if (now < feed.retry_at) return false;
   // A majority cannot count on a replica that takes nothing, however sound its reports say it is.
-  const auto is_stalled = [&](const Destination& other) {
-    return other.node != to && chain.feeds[other.node].stalled;
+  // Nor on one that takes far less than this one, since their queues then still look level.
+  const auto is_slow = [&](const Destination& other) {
+    const Feed& theirs = chain.feeds[other.node];
+    return other.node != to && (theirs.stalled || (theirs.queued_bytes > 0 &&
+                                                   2 * theirs.taken_bytes < feed.taken_bytes));
   };
   // This node's own replica needs no network, and the others may be waiting for what it solves.
   if (to != environment_.transport.self() && backlogs_ && backlogs_->gives_way(source, to) &&
-      std::ranges::none_of(chain.destinations.up, is_stalled)) {
+      std::ranges::none_of(chain.destinations.up, is_slow)) {
     return false;
   }
   for (auto next = chain.parcels.lower_bound(feed.next); next != chain.parcels.end(); ++next) {
@@ -278,6 +281,7 @@ void Forwarder::note_taken(const Delivery& delivery) {
   Duration& patience = peers_[delivery.to].patience;
   patience = std::max(4 * (environment_.runtime.now() - delivery.sent_at), patience * 99 / 100);
   Chain& chain = chains_.at(delivery.source);
+  chain.feeds[delivery.to].taken_bytes += delivery.bytes;
   Parcels& parcels = chain.parcels;
   const auto parcel = parcels.find(delivery.number);
   if (parcel == parcels.end()) return;
@@ -367,7 +371,10 @@ void Forwarder::tick() {
   for (auto& [source, chain] : chains_) {
     bring_back(chain);
     queue_solved(source, chain);
-    if (chain.parcels.empty() && !chain.forked_at) continue;
+    if (chain.parcels.empty()) {
+      for (auto& [node, feed] : chain.feeds) feed.taken_bytes = 0;
+      if (!chain.forked_at) continue;
+    }
     locate(source, chain);
     for (const Destination& destination : chain.destinations.up) fed.insert(destination.node);
   }

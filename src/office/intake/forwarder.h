@@ -80,7 +80,8 @@ class Forwarder {
     uint64_t next = 0;  // all earlier parcels are settled or in flight
     uint64_t in_flight_bytes = 0;
     Duration retry_at{};
-    bool stalled = false;  // its last delivery to end was refused, or got no answer
+    bool stalled = false;      // its last delivery to end was refused, or got no answer
+    uint64_t taken_bytes = 0;  // since the chain last had no parcel here
     // What has yet to leave, and since when. Measured at each tick.
     uint64_t queued_bytes = 0;
     Duration queued_since{};

@@ -166,27 +166,49 @@ TEST_F(ForwarderTest, ReceiptsThatComeLateDoNotFillTheNetworkWithRepeats) {
   EXPECT_LE(b_.order.size(), 30 + 3);
 }
 
-TEST_F(ForwarderTest, TheThirdCopyDoesNotGiveWayToAReplicaThatHangs) {
-  directory_.nodes["from"];
-  directory_.sources["greedy"].placement.replicas = {"from", "a", "b"};
+// The files land on "from", whose replica has them all. So "b" is the third copy.
+class ThirdCopyTest : public ForwarderTest {
+ protected:
+  void catch_up(int packets, uint64_t reports) {
+    directory_.nodes["from"];
+    directory_.sources["greedy"].placement.replicas = {"from", "a", "b"};
+    const ReplicaReport open{.state = ReplicaState::open};
+    ReplicaReport current = open;
+    current.wants.stored.append({{}, {UINT64_MAX}});
+    for (uint64_t sequence = 1; sequence <= reports; ++sequence) {
+      roster_.tick(scheduler_.now());
+      for (const char* node : {"a", "b"}) {
+        roster_.record(node, {.sequence = sequence, .replicas = {{"greedy", open}}});
+      }
+      roster_.record("from", {.sequence = sequence,
+                              .queued_bytes = forwarder_->queued_bytes(),
+                              .replicas = {{"greedy", current}}});
+      if (sequence == 1) send("greedy", packets);
+      forwarder_->tick();
+      scheduler_.run_for(Roster::kReportEvery);
+    }
+  }
+};
+
+TEST_F(ThirdCopyTest, DoesNotGiveWayToAReplicaThatHangs) {
   a_.each = 1h;
   b_.each = 100ms;
-  send("greedy", 60);
-  const ReplicaReport open{.state = ReplicaState::open};
-  ReplicaReport current = open;
-  current.wants.stored.append({{}, {sent_}});
-  for (uint64_t sequence = 1; sequence <= 200; ++sequence) {
-    roster_.tick(scheduler_.now());
-    for (const char* node : {"a", "b"}) {
-      roster_.record(node, {.sequence = sequence, .replicas = {{"greedy", open}}});
-    }
-    roster_.record("from", {.sequence = sequence,
-                            .queued_bytes = forwarder_->queued_bytes(),
-                            .replicas = {{"greedy", current}}});
-    forwarder_->tick();
-    scheduler_.run_for(Roster::kReportEvery);
-  }
+  catch_up(60, 200);
   EXPECT_EQ(b_.packets.size(), 60);
+}
+
+TEST_F(ThirdCopyTest, DoesNotGiveWayToAReplicaThatIsFarSlower) {
+  a_.each = 150ms;
+  b_.each = 30ms;
+  catch_up(300, 110);
+  EXPECT_EQ(b_.packets.size(), 300);
+}
+
+TEST_F(ThirdCopyTest, GivesWayToAReplicaThatIsAboutAsQuick) {
+  a_.each = 40ms;
+  b_.each = 30ms;
+  catch_up(300, 110);
+  EXPECT_LT(b_.packets.size(), 150);
 }
 
 // The diode has gone silent or elsewhere, and a peer waits for what the own replica is to solve.
