@@ -48,8 +48,10 @@ void print_forecast(const Plan& plan, const Workload& workload, const Forecast& 
     fmt::print("  {:>24}{:>10}\n", rounded_down(step.outage),
                rounded(longest ? made.catch_up_p95 : step.catch_up));
   }
-  fmt::print("Permanent gaps  {:.1g} a year, with {} outages of {} on each link\n",
-             made.gaps_per_year, workload.outages_per_year, rounded(budget.outage));
+  fmt::print(
+      "Permanent gaps  {:.1g} a year, with {} outages of {} on each link, each after the last has "
+      "healed\n",
+      made.gaps_per_year, workload.outages_per_year, rounded(budget.outage));
 }
 
 // To three digits.

@@ -56,6 +56,9 @@ struct Sender::State {
   void note();
   void list_new_seals();
   void new_session();
+  bool has_lasted(std::optional<Duration> since) const {
+    return since && runtime.now() - *since > kStretchAlarmAfter;
+  }
   Cursors cursors() const;
   KeptBudget kept_budget() const;
   PlantHealth health() const;
@@ -209,6 +212,7 @@ void Sender::State::new_session() {
 
 KeptBudget Sender::State::kept_budget() const {
   const OutboxGauge& gauge = dispatcher.gauge();
+  const bool heals = loader && !has_lasted(too_small_since);
   return {.loss = plan.budget.loss,
           .burst = plan.budget.burst,
           .outage = plan.budget.outage,
@@ -218,7 +222,7 @@ KeptBudget Sender::State::kept_budget() const {
           .pick_up = gauge.pick_up(),
           .link_bytes_per_s = static_cast<uint64_t>(gauge.mean_allowance_bytes_per_s()),
           .used_bytes_per_s = static_cast<uint64_t>(gauge.taken_bytes_per_s()),
-          .steps = loader ? loader->schedule().steps() : std::vector<CatchUpStep>{},
+          .steps = heals ? loader->schedule().steps() : std::vector<CatchUpStep>{},
           .passes = loader ? loader->schedule().passes() : std::vector<CatchUpStep>{}};
 }
 
@@ -242,9 +246,6 @@ PlantHealth Sender::State::health() const {
 std::vector<Alarm> Sender::State::alarms() const {
   std::vector<Alarm> alarms;
   if (std::optional<Alarm> alarm = dispatcher.alarm()) alarms.push_back(*std::move(alarm));
-  const auto has_lasted = [&](std::optional<Duration> since) {
-    return since && runtime.now() - *since > kStretchAlarmAfter;
-  };
   if (has_lasted(too_small_since)) {
     alarms.push_back(
         {std::string(kLinkTooSmall),

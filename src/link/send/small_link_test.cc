@@ -57,6 +57,7 @@ TEST_P(SmallLink, TheLongestOutageHealsAsStatedOrThePlantSaysSoAndTheCodeWorks) 
   EXPECT_LE(planned.shares.total, 1.02 * budget_.link_bytes_per_s());
   EXPECT_EQ(planned.keeps_up, GetParam() >= 3.7);
   EXPECT_EQ(has_alarm(link_, kLinkTooSmall), !planned.keeps_up);
+  EXPECT_EQ(link_.office.newest.budget.steps.empty(), !planned.keeps_up);
   EXPECT_LT(link_.sample_lag(10s).back(), 1s);
 
   link_.suffer(DiodeMode::blackhole, budget_.outage);
