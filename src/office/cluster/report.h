@@ -91,6 +91,8 @@ struct Successor {
   std::optional<LineageBreak> past_gap;
   std::optional<int64_t> began_ns;  // as in BreakRecord
   Position old_head;  // the furthest plant position that has been heard of the chain's own history
+  // `past_gap` would go on beyond `old_head`, so with spans that are likely the rival's own.
+  bool held_is_unheard_of = false;
 };
 
 // A chain as one replica sees it.

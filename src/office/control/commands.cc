@@ -258,7 +258,8 @@ class Planner {
         held && !piled_on && successor->past_gap && is_named(kOldGap, argument("accept"));
     if (gap_first) {
       successor = Successor{.facts = *successor->past_gap,
-                            .plant_has_gap = !successor->resend_code.empty()};
+                            .plant_has_gap = !successor->resend_code.empty(),
+                            .held_is_unheard_of = successor->held_is_unheard_of};
     }
     std::vector<Risk> risks = risks_of(*successor, name);
     if (gap_first) {

@@ -100,18 +100,19 @@ ForkWatch::Claim ForkWatch::judge(const Manifest& manifest, bool is_set_aside) {
 
 // Across a gap, or to an empty store, a rival passes for the chain's own, and the chain's own for a
 // rival. The two change places once the store has come far enough to tell.
-void ForkWatch::follow_store() {
-  if (!store_.contradicts(furthest_.lineage, furthest_.epochs, furthest_.head)) return;
+bool ForkWatch::follow_store() {
+  if (!store_.contradicts(furthest_.lineage, furthest_.epochs, furthest_.head)) return false;
   furthest_ = {};
   if (!rival_ || record_.retired_epochs.contains(newest_epoch(*rival_)) ||
       evidence_against(*rival_))
-    return;
+    return true;
   furthest_ = descent_of(*rival_);
   own_ = std::exchange(rival_, std::nullopt);
   rival_search_.forget();
   own_since_fork_.clear();
   beginning_.reset();
   if (fork_) std::erase_if(fork_->rival_epochs, [this](uint64_t epoch) { return is_own(epoch); });
+  return true;
 }
 
 // The plant would have saved that position by now. It can never fill the gap before such a span.
@@ -126,10 +127,16 @@ void ForkWatch::look_for_stray_spans() {
   }
 }
 
-void ForkWatch::tick() {
-  follow_store();
-  if (store_.complete_through().era != store_.breaks().size()) return;
-  look_for_stray_spans();
+bool ForkWatch::tick() {
+  const bool strayed = follow_store();
+  if (!strayed && store_.complete_through().era == store_.breaks().size()) {
+    look_for_stray_spans();
+    look_for_partings();
+  }
+  return strayed;
+}
+
+void ForkWatch::look_for_partings() {
   if (rival_) rival_search_.look(*rival_, [this] { note_parting(*rival_search_.finding()); });
   if (!own_) return;
   own_search_.look(*own_, [this] {
@@ -262,7 +269,8 @@ std::vector<Landmark> ForkWatch::foreign_landmarks() const {
 std::optional<Position> ForkWatch::shared_gap_end() const {
   const std::optional<PartingSearch::Finding>& found = rival_search_.finding();
   const Position applied = store_.applied().position;
-  if (!fork_ || !rival_ || !found || found->held_seal <= applied || found->parting.apart) {
+  if (!fork_ || !rival_ || !found || found->held_seal <= applied || found->parting.apart ||
+      store_.contradicts(rival_->lineage, rival_->epochs, rival_->head)) {
     return std::nullopt;
   }
   // Then the held span is the rival's own.

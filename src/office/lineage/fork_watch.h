@@ -40,8 +40,9 @@ class ForkWatch {
 
   // Declares a fork for a rival. `is_set_aside` may be known though the file's epoch goes on.
   Claim judge(const Manifest& manifest, bool is_set_aside = false);
-  // Not while the store is between two lineages.
-  void tick();
+  // Not while the store is between two lineages. Says whether the store has shown that this
+  // replica had taken a rival for the chain's own.
+  bool tick();
   void declare(std::string evidence);
   void adopt(const std::optional<Fork>& peers_fork);
   // Call it when the record has changed. Says whether a dismissal has set aside the history that
@@ -85,7 +86,8 @@ class ForkWatch {
   bool is_retired(uint64_t epoch, Position head) const;
   bool adopt_kept();
   void note_other(Descent other);
-  void follow_store();
+  bool follow_store();
+  void look_for_partings();
   void look_for_stray_spans();
   void note_parting(const PartingSearch::Finding& found);
   void note_rival(const Manifest& manifest);

@@ -248,5 +248,60 @@ TEST_F(HeldData, AReplicaThatStrayedOntoAClonesHistoryCostsItsPeersNothing) {
   EXPECT_EQ(first_held_on("o2"), held);
 }
 
+class RivalsSpans : public HeldData {
+ protected:
+  // The chain follows a copy of the plant that writes little. The plant itself goes on unheard.
+  void follow_a_clone() {
+    const TestPlant& original = world.plant();
+    world.run_for(1s);
+    replace_plant(world.plant().history());
+    const std::vector<SpanPtr> shared = original.history();
+    world.run_for(2s);
+    ASSERT_NE(world.chain().report.state, ChainState::forked);
+    world.plant().stop();
+    world.run_for(1s);
+    world.link() = {.loss = 1};
+    world.start_plant("s01", shared);
+    world.run_for(60s);
+  }
+};
+
+TEST_F(RivalsSpans, AReplicaThatTookThemForItsOwnDropsThemOnceItsStoreCanTell) {
+  world.network.isolate("o1");
+  world.link().divert = [this](const SharedBytes& file) { world.deliver(file, "o2"); };
+  follow_a_clone();
+  // o1 hears the plant before it has fetched what would show it for a rival.
+  world.network.tap = [](std::string_view channel, std::string& message) {
+    if (channel == "spans") message.clear();
+  };
+  world.network.faults.cut.clear();
+  world.run_for(2s);
+  world.link() = {};
+  world.run_for(1s);
+  ASSERT_TRUE(world.office("o1").replica("s01")->store().first_held_span());
+  world.network.tap = {};
+  world.run_for(5s);
+  EXPECT_EQ(refusal(), "");
+}
+
+TEST_F(RivalsSpans, NoRefusalAdvisesToShowThemOnTopOfTheOldHistory) {
+  follow_a_clone();
+  std::vector<SpanPtr> strays = world.plant().history();
+  strays.erase(strays.begin(), strays.begin() + std::ssize(strays) / 2);
+  world.link().loss = 0;
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  for (const NodeName& node : world.up()) {
+    for (const SpanPtr& span : strays) {
+      world.office(node).replica("s01")->store().offer(*span->bytes(), [](const auto&) {});
+    }
+  }
+  const std::string said = refusal();
+  EXPECT_THAT(said, HasSubstr("the new plant's own"));
+  EXPECT_THAT(said, testing::Not(testing::ContainsRegex("old-gap|resend")));
+  EXPECT_THAT(message_of(rule("new-lineage", "old-gap")), HasSubstr("mixed-histories"));
+  ASSERT_EQ(rule("new-lineage", "held-data"), ok());
+  catch_up_by_the_runbook();
+}
+
 }  // namespace
 }  // namespace weir::office

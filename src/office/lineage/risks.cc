@@ -38,6 +38,13 @@ std::vector<Risk> risks_of(const Successor& successor, const std::string& source
                      "while this gives the range up for good",
                      source)});
   }
+  if (successor.held_is_unheard_of && !successor.rival) {
+    risks.push_back(
+        {"mixed-histories",
+         fmt::format("the old history of {} was never heard to go as far as what waits behind the "
+                     "gap. If that is the new plant's, this mixes the two, and values go back",
+                     source)});
+  }
   return risks;
 }
 
@@ -50,6 +57,10 @@ Risk held_data_risk(const Successor& successor, const std::string& source, Range
     warning += fmt::format(
         ". To keep it, run `weir resend {}` at the plant, and rule again once that has arrived",
         successor.resend_code);
+  } else if (successor.held_is_unheard_of) {
+    warning +=
+        ". But the old history was never heard to go so far, so it is most likely the new plant's "
+        "own, which that sends again";
   } else if (successor.past_gap) {
     warning += fmt::format(
         ". To keep it, first give up the gap with --accept {}, and then rule again", kOldGap);

@@ -71,6 +71,7 @@ Replica::Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord
       gated_since_(now()) {
   store_->on_change([this] { store_changed(); });
   store_->start();
+  for (const Range& run : store_->holdings().held) held_at_opening_ = run.last;
   adopt(std::move(record));
   store_changed();
 }
@@ -133,7 +134,7 @@ void Replica::adopt(SourceRecord record) {
   installer_.receiver().set_generation(record_.rulings);
   follow_rulings();
   clocks_.forget_all_but(peers());
-  if (forks_.heed_rulings()) give_up_strayed_spans();
+  if (forks_.heed_rulings()) give_up_strayed_spans({});
   // Detaching ends a pull, which a stopped replica must not go on with.
   if (state() == ReplicaState::leaving) node_.exchange.detach(store_->source());
   node_.exchange.attach(*store_, peers_.holders());
@@ -181,7 +182,7 @@ void Replica::tick(bool may_open, bool node_is_busy) {
   dissent_.tick(now());
   lone_damage_.tick(now(), forked_);
   heed_retention();
-  if (!is_between_lineages()) forks_.tick();
+  if (!is_between_lineages() && forks_.tick()) give_up_strayed_spans(held_at_opening_);
   heed_peers();
   start_next_lineage();
   if (node_.roster.queued_bytes(store_->source(), self()) > 0) {

@@ -134,7 +134,7 @@ class Replica final : QuorumRead::Reader {
   void update_pause();
   bool is_between_lineages() const;
   void start_next_lineage();
-  void give_up_strayed_spans();
+  void give_up_strayed_spans(Position from);
   Boundary newest_shown() const;
   std::optional<size_t> wrong_era() const;
   std::vector<const ReplicaReport*> peers_with_these_breaks() const;
@@ -185,6 +185,8 @@ class Replica final : QuorumRead::Reader {
 
   Origin last_origin_;
   Position position_;
+  // The end of what it then held behind gaps. That may be from a backup, and the only copy.
+  Position held_at_opening_;
   Duration gated_since_;
   bool starting_lineage_ = false;
   bool forked_ = false;

@@ -46,8 +46,8 @@ void Replica::take(OldExport file, OldImport::Done done) {
 }
 
 // They would be applied once the gap is filled, here and on the peers that fetch them.
-void Replica::give_up_strayed_spans() {
-  store_->drop_held();
+void Replica::give_up_strayed_spans(Position from) {
+  store_->drop_held(from);
   unapplied_.clear();
 }
 
