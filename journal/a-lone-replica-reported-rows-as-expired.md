@@ -6,39 +6,35 @@
 
 **Cause.** How far a replica had hidden was inferred afterwards, from its position, its settings, the record's version and a flag that the replicas shared. Each earlier fix had added a case to that guess.
 
-**Fix.** One rule replaces them. A replica follows a setting only while it hears a majority that agrees, and whenever it stops it notes how far it had come. An empty file, `following`, says that it was following when it was killed.
-The next start then makes the note, and removes the file, before it takes a span. A full disk can still remove a file, which is why that is no field of the record.
+**First fix.** A replica followed a setting only while it heard a majority that agreed, and noted how far it had come whenever it stopped. An empty file said that it was following when it was killed, and the next
+start then made the note. It answered only while all that it heard hid the same rows. That still inferred what had expired from a position, and independent tests broke it in five ways:
 
-The same rule, and one more, end these:
-
-| Case | Now |
+| Case | Why |
 |---|---|
-| A replica that was cut off went on erasing while its peers were lengthened | it erases nothing |
-| With one node down and two settings, the node that had not restarted went on expiring alone | both stop |
-| A replica showed expired rows for a tick after it opened, and after a peer's confirmation | it answers, and confirms reads, only while every replica that it hears reports the same rules and notes |
-| A note of another history, such as a returning replica's of a plant that was since rebuilt, would have erased young rows | a note names its lineage and epoch, and erases only what the two histories share |
-| After a shortening, a replica that had missed a compaction hid single seals while its peers kept the whole file | each reports its edge and its next file, and an edge inside a peer's file is noted |
-| A replica that lagged had copied a thinned file from one that was ahead, and lacked rows that the third showed | noted likewise, and it answers nothing for five ticks after such a copy, which may overtake the report |
-| An upgrade from 0.2.0 brought a longer setting, and one replica had erased more than another (found by an independent test) | the first start notes what its files show to be erased. If that is all that was due, it also notes what 0.2.0 hid in the open seal |
-| A replica on a new disk forgot the reads that it had confirmed | it also notes the edges that it last heard |
+| A node was frozen or suspended while its peers were lengthened, and 456 rows became 193 on all three | Their old reports seemed fresh, so it followed the old length over all that it caught up on. Two checks of its clocks missed an office node between two counts, and any machine whose clocks both stood still |
+| One node was restored from a file backup, over its folder | The old record and the empty file lay beside new spans |
+| A plant was stopped and lengthened, and hidden rows came back | Its live spans are only in the log, so at the start it stood further back than it had hidden |
+| Two replicas that had compacted differently leapt ahead together, and differed until their next reports | A file expires with its newest write |
+| One odd setting and one cut link stopped all reads | The odd replica followed nothing, and the third waited for it |
 
-**What failed.** An independent test of the fix froze a node while its peers were lengthened. On waking it took the reports that had waited in its sockets for fresh, caught up, and then noted all that the old length
-reached, so every node erased it. A replica that finds over 2 s between two counts, by either clock, now follows nothing for 3.5 s, by when those reports are stale. Its reads wait as long, once rows have expired.
-A further test suspended a plant's machine, and 456 rows became 193: a plant's wall clock is the median of its nodes', which is carried on by the monotonic clock and so showed no gap.
-A plant node now looks at its machine's own clock before it applies an entry or catches up (`Moments/Suspended.*`). An office replica looks only at each count.
-A machine on which both clocks stood still cannot tell. It follows the old setting until its peers' next reports come, so what it catches up on in that moment can expire by it.
+**Fix.** What has expired is no longer inferred. It is a note in the record, made before any row is hidden or erased:
 
-**Left.** Each replica reports only its next file. Two that have compacted differently, and leap past those files together, can differ until their next reports. The model shows that about once in a thousand seeds.
-Expiring by the seal within a file would end it.
+1. Each report gives the log time that its sender has reached. Rows age only up to the time that a majority had reached while it had the setting. An old report then does no harm, and both checks of the clocks are gone.
+2. What the setting reaches by then is proposed, and becomes a note once a majority has the proposal on disk. The majority that ends a setting notes all of theirs.
+3. A read takes over the notes of a majority, and answers once a majority has its own. At the office they travel with the read's confirmation, and at a plant with the reports.
 
-A replica answers only while all that it hears hide the same rows. So if one has an odd setting, and its link to a second is cut, it follows nothing, and the third waits for it. No node then answers, where the
-two that agree used to. `Retention.KnownBugAnOddSettingAndOneCutLinkStopAllReads` shows it. No fix has been tried.
+Notes only grow, and any replica hides them, whatever its setting and its files. A note names its lineage and epoch, and erases only what two histories share.
+After an upgrade from 0.2.0, the first start notes what its files show to be erased. If that is all that was due, it also notes what 0.2.0 hid in the open seal.
+A replica answers nothing for five ticks after it has copied a thinned file, which may overtake the note.
 
-**Rejected.** Hiding only what the record notes would be simpler still, but every expiry would then hold up reads, and a catch-up would hold them up throughout.
-Making the gate wait would have covered only the start.
+`weir retention --confirm` had answered before any disk had the change. It now waits until a majority reports it.
 
-**Cost.** Nothing expires on a replica that hears no peer, or while the only two that run have different settings. Once rows have expired, reads wait for up to 0.4 s at the office, and 1.5 s at a plant, when a
-replica restarts or the retention changes. They wait up to 3 s if that replica dies again just then. Each start and each loss of the majority costs a synced write or two.
+**What failed.** Without step 2, a sleeper noted up to a second more than its peers had when they stopped. Those rows were due, but queries had shown them under the longer setting. `Moments/Suspended.*` caught it.
 
-**Tests.** `RetentionModel.NothingGoesEarlyOrComesBack` (set `WEIR_MODEL_SEEDS` for more than 40 seeds), `RetentionControlTest.ThatIsKeptAlso*`, `AReplicaThatIsCutOffErasesNothing`, `ANodeThatWasFrozen*`, `WhatHasExpiredOfAnotherHistory*`,
-`ExpiredRows.AreTheSameOnAReplicaThatHasMissedACompaction`, `Retention.NoReplicaShowsRowsThatAnotherHasJustLeftOut`, `Substation.ANodeThatHasJustStartedShowsNoExpiredRow`.
+**Rejected.** Letting rows age a few seconds past the majority's time would have spared the wait, with the same fault. Expiring by the seal within a file would have changed which marks are refused.
+
+**Cost.** A row is left out up to two seconds later. Each replica writes its record twice for each file that expires, and a plant's read that comes just then waits up to a second. Nothing expires on a replica that hears
+no peer, or while the only two that run have different settings, or further than the second replica has come. A full disk takes no note, so if two are full and are lengthened in one restart, rows come back that neither had erased.
+
+**Tests.** `RetentionModel.*` (set `WEIR_MODEL_SEEDS` for more than 40 seeds), `RetentionControlTest.ThatIsKeptAlso*`, `AReplicaThatIsCutOffErasesNothing`, `ANodeThatWasSuspended*`, `WhatHasExpiredOfAnotherHistory*`,
+`ExpiredRows.AreTheSameOnAReplicaThatHasMissedACompaction`, and `retention_test.cc` of the office and of the plant.

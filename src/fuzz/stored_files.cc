@@ -60,7 +60,7 @@ constexpr size_t kMagicBytes = 8;
 void load_retention(FileSystem& fs) {
   const Result<retention_file::Loaded> saved = retention_file::load(fs, "/data");
   if (!saved.ok()) return;
-  storage::RetentionVote vote({.keep = 1h}, saved->contents.record);
+  storage::RetentionVote vote({.keep = 1h}, saved->record);
   vote.count({{vote.own(), RetentionRecord{.version = 1}, true}}, 1);
   static_cast<void>(vote.alarms("s", "a", 2h));
 }

@@ -1,6 +1,4 @@
 // Retention across the replicas of a chain.
-#include <gtest/gtest-spi.h>
-
 #include "office/test_world.h"
 #include "store/test_chain.h"
 #include "store/upkeep/retention_control.h"
@@ -113,7 +111,33 @@ TEST(Retention, NoReplicaShowsRowsThatAnotherHasJustLeftOut) {
   EXPECT_EQ(rows_on("o3"), left);
 }
 
-TEST(Retention, KnownBugAnOddSettingAndOneCutLinkStopAllReads) {
+// Reports take a tick or more, and only o1 hides single seals.
+TEST(Retention, NoReadShowsARowThatAnEarlierOneLeftOutThoughReplicasCompactedDifferently) {
+  Duration keep{};
+  World world({.nodes = 3, .adjust = [&](const NodeName& node, OfficeOptions& options) {
+                 options.chain.store.retention = keep;
+                 options.chain.store.compact = node != "o1";
+                 options.chain.store.share_compaction = false;
+               }});
+  world.run_for(60s);
+  keep = 50s;
+  for (const NodeName& node : world.up()) world.restart(node);
+  world.run_for(5s);
+  ASSERT_EQ(world.office("o1").replica("s01")->store().retention_control().confirm({keep}), ok());
+  Position first;
+  for (int step = 0; step < 600; ++step) {
+    const NodeName node = fmt::format("o{}", 1 + step % 3);
+    Position lowest{UINT64_MAX};
+    for (const auto& [key, row] : test_store::table_of(world.read_on(node).value().snapshot)) {
+      lowest = std::min(lowest, row.position);
+    }
+    ASSERT_GE(lowest, std::exchange(first, lowest)) << step;
+    world.run_for(20ms);
+  }
+  EXPECT_GT(floor_on(world, "o1"), Position{});
+}
+
+TEST(Retention, AnOddSettingAndOneCutLinkStopNoRead) {
   bool has_typo = false;
   World world({.nodes = 3, .adjust = [&](const NodeName& name, OfficeOptions& options) {
                  options.chain.store.retention = has_typo && name == "o1" ? 720h : Duration(6s);
@@ -125,8 +149,13 @@ TEST(Retention, KnownBugAnOddSettingAndOneCutLinkStopAllReads) {
   ASSERT_EQ(world.read_on("o3").status(), ok());
   world.network.faults.cut = {{"o1", "o2"}, {"o2", "o1"}};
   world.run_for(10s);
-  const Status read = world.read_on("o3").status();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read, ok()), "read");
+  Position floor;
+  for (int round = 0; round < 3; ++round) {
+    for (const NodeName& node : world.up()) ASSERT_EQ(world.read_on(node).status(), ok()) << node;
+    const Position before = std::exchange(floor, floor_on(world, "o3"));
+    EXPECT_GT(floor, before);
+    world.run_for(10s);
+  }
 }
 
 TEST(Retention, TwoReplicasThatAreStuckBehindItDoNotOutvoteTheThird) {

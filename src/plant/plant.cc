@@ -14,7 +14,6 @@ Result<std::unique_ptr<Plant>> Plant::open(Environment environment, PlantOptions
   // A seal can close only on a tick, and must not close late.
   options.replica.seal_interval = budget.seal_interval() - budget.tick();
   options.replica.seal_bytes_max = Budget::seal_bytes_max;
-  options.replica.machine_wall_ns = [&own = environment.runtime] { return own.wall_ns(); };
   auto clock = std::make_unique<SiteClock>(environment, options.replica.log.voters);
   const Environment timed{*clock, environment.fs, environment.transport};
   WEIR_ASSIGN(auto replica, Replica::open(timed, options.replica));

@@ -21,7 +21,6 @@ constexpr uint64_t kIdleEntriesMax = 4096;
 // Rows age by the log time of the newest span, so it also closes an empty seal now and then.
 constexpr int kIdleSealIntervals = 10;
 constexpr Duration kIdleMin = 1min;
-constexpr Duration kSuspendedAfter = 2s;
 
 std::vector<NodeName> others(std::vector<NodeName> names, const NodeName& self) {
   std::erase(names, self);
@@ -173,22 +172,26 @@ void Replica::read(Callback<Result<SnapshotPtr>> done) {
   submit(encode_entry(Tick{}), [this, done = std::move(done)](const Status& saved) mutable {
     if (!saved.ok()) return done(saved);
     when_stored([this, done = std::move(done)]() mutable {
-      give_snapshot(environment_.runtime.now() + kRetentionPatience, std::move(done));
+      const Duration now = environment_.runtime.now();
+      give_snapshot({now, log_.log_time()}, now + kRetentionPatience, std::move(done));
     });
   });
 }
 
-void Replica::give_snapshot(Duration deadline, Callback<Result<SnapshotPtr>> done) {
-  const RetentionControl& control = store_->retention_control();
-  if (!control.may_answer()) heed_retention();
-  if (control.may_answer()) return done(store_->snapshot());
+void Replica::give_snapshot(RetentionRead read, Duration deadline,
+                            Callback<Result<SnapshotPtr>> done) {
+  heed_retention();
+  if (SnapshotPtr snapshot = read.advance(*store_, reports_, environment_.transport.self())) {
+    return done(std::move(snapshot));
+  }
   if (environment_.runtime.now() >= deadline) {
     return done(unavailable("the nodes have yet to agree on what has expired"));
   }
-  environment_.runtime.after(PeerReports::kInterval / 20,
-                             lifetime_.guard([this, deadline, done = std::move(done)]() mutable {
-                               give_snapshot(deadline, std::move(done));
-                             }));
+  environment_.runtime.after(
+      PeerReports::kInterval / 20,
+      lifetime_.guard([this, read = std::move(read), deadline, done = std::move(done)]() mutable {
+        give_snapshot(std::move(read), deadline, std::move(done));
+      }));
 }
 
 void Replica::when_stored(Task task) {
@@ -199,7 +202,6 @@ void Replica::when_stored(Task task) {
 
 void Replica::apply(const CommittedEntry& entry) {
   if (!failure().ok()) return;
-  notice_suspension();
   if (holds_samples(*entry.payload)) listener_.write_saved(entry.payload->size());
   Status outcome;
   if (entry.payload->empty()) {
@@ -290,24 +292,13 @@ void Replica::merge_registers(const Registers& theirs) {
   }
 }
 
-// What has expired goes by the position, so the node must stop following before it catches up.
-void Replica::notice_suspension() {
-  if (!options_.machine_wall_ns) return;
-  const int64_t lead_ns = options_.machine_wall_ns() - environment_.runtime.now().count();
-  const int64_t before_ns = std::exchange(wall_lead_ns_, lead_ns).value_or(lead_ns);
-  if (Duration(lead_ns - before_ns) > kSuspendedAfter) {
-    store_->retention_control().wake(options_.log.voters.size());
-  }
-}
-
 void Replica::heed_retention() {
-  notice_suspension();
   RetentionControl& control = store_->retention_control();
   std::vector<RetentionReport> heard{control.report()};
   for (const NodeName& peer : reports_.peers()) {
     if (const NodeReport* report = reports_.fresh(peer)) heard.push_back(report->retention);
   }
-  control.tick(heard, options_.log.voters.size());
+  control.heed(heard, options_.log.voters.size());
 }
 
 void Replica::regulate() {

@@ -15,6 +15,7 @@
 #include "consensus/replicated_log.h"
 #include "plant/offer_channel.h"
 #include "plant/peer_reports.h"
+#include "plant/retention_read.h"
 #include "plant/seal_agreement.h"
 #include "plant/seal_copier.h"
 #include "plant/span_maker.h"
@@ -33,8 +34,6 @@ struct ReplicaOptions {
   uint64_t seal_bytes_max = uint64_t{96} << 20;  // of encoded live spans
   size_t encode_lanes = 2;
   size_t seal_lanes = 2;
-  // The machine's own, where the runtime has the site's. Only it shows a suspension.
-  std::function<int64_t()> machine_wall_ns;
 
   std::string checkpoint_path() const { return folder + "/checkpoint"; }
 };
@@ -118,13 +117,12 @@ class Replica final : private ReplicatedLog::Application {
   bool hear(const NodeName& peer, const NodeReport& report);
   bool ask_around_for_registers(Position target);
   void merge_registers(const Registers& theirs);
-  void give_snapshot(Duration deadline, Callback<Result<SnapshotPtr>> done);
+  void give_snapshot(RetentionRead read, Duration deadline, Callback<Result<SnapshotPtr>> done);
   void restart_machine();
   void finish_catch_up(LogMark target, Callback<Result<LogMark>> done);
   bool seal_is_due() const;
   int64_t seal_period_at(Duration log_time) const;
   void regulate();
-  void notice_suspension();
   LogMark sealed_mark() const;
   static Result<Checkpoint> load_checkpoint(FileSystem& fs, const std::string& path);
   void read_checkpoint_again();
@@ -160,7 +158,6 @@ class Replica final : private ReplicatedLog::Application {
   bool catch_up_held_ = false;
   bool found_later_files_ = false;  // behind a gap or unreadable, at the start
   uint64_t pulls_ = 0;
-  std::optional<int64_t> wall_lead_ns_;  // of the machine's wall clock over its monotonic one
   std::optional<Duration>
       costly_since_;  // when a catch-up first passed over a peer that keeps less
   Lifetime lifetime_;

@@ -76,7 +76,6 @@ void Replica::hold_catch_up(bool held) {
 
 void Replica::catch_up(LogMark target, const std::vector<NodeName>& peers,
                        Callback<Result<LogMark>> done) {
-  notice_suspension();
   spans_.abandon();
   catching_up_ = true;
   // The machine restarts only at a seal, so any live spans here must be covered by a file too.

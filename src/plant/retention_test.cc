@@ -25,7 +25,8 @@ TEST_F(Substation, ANodeThatHasJustStartedShowsNoExpiredRow) {
   EXPECT_TRUE(can_read(late));
 }
 
-// The parameter moves the suspension between two of the node's counts, in ms.
+// The parameter moves the suspension between two of the node's counts, in ms. Every other time,
+// its wall clock stands still too.
 class Suspended : public Substation, public testing::WithParamInterface<int> {};
 
 TEST_P(Suspended, AMachineErasesNothingByTheOldRetention) {
@@ -38,6 +39,7 @@ TEST_P(Suspended, AMachineErasesNothingByTheOldRetention) {
   network.isolate(sleeper.machine.self());
   const Duration wakes_at = scheduler.now() + 40s;
   sleeper.machine.suspend_for(40s);
+  if (GetParam() % 100 == 0) sleeper.machine.wall_origin_ns -= Duration(40s).count();
   retention = 720h;
   for (Node& node : nodes) {
     if (&node != &sleeper) stop(node);
@@ -58,6 +60,44 @@ TEST_P(Suspended, AMachineErasesNothingByTheOldRetention) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Moments, Suspended, testing::Range(0, 500, 50));
+
+// The newest rows, by which the others had aged, are only in the log at the start.
+TEST_F(Substation, ARestartWithALongerRetentionBringsBackNoRow) {
+  budget = {.outage = 10min, .catch_up = 5min};
+  retention = 90s;
+  for (Node& node : nodes) stop(node);
+  for (Node& node : nodes) start(node);
+  ASSERT_EQ(write(leader(), "first", 1, 1), ok());
+  while (read(leader()).contains("first 1")) write_for(500ms);
+  const Values before = read(leader());
+  retention = 720h;
+  for (Node& node : nodes) stop(node);
+  for (Node& node : nodes) start(node);
+  scheduler.run_for(5s);
+  for (Node& node : nodes) EXPECT_EQ(read(node), before);
+}
+
+TEST_F(Substation, AnOddRetentionAndOneCutLinkStopNoRead) {
+  retention = 10s;
+  for (Node& node : nodes) stop(node);
+  for (Node& node : nodes) start(node);
+  write_for(15s);
+  Node& odd = follower();
+  stop(odd);
+  retention = 720h;
+  start(odd);
+  scheduler.run_for(5s);
+  for (const Node& other : nodes) {
+    if (&other == &odd || &other == &leader()) continue;
+    network.faults.cut = {{odd.machine.self(), other.machine.self()},
+                          {other.machine.self(), odd.machine.self()}};
+  }
+  for (int round = 0; round < 5; ++round) {
+    write_for(3s);
+    const Values values = read(leader());
+    for (Node& node : nodes) EXPECT_LE(read(node).size(), values.size());
+  }
+}
 
 TEST_F(Substation, NoNodeShowsRowsThatAnotherHasJustLeftOut) {
   write_for(20s);

@@ -13,6 +13,7 @@ using storage::Erasure;
 using storage::ErasurePreview;
 
 constexpr Duration kLoopTimeout = 10s;
+constexpr Duration kSettlesWithin = 5s;
 constexpr size_t kAuditBytesMax = 1000;
 
 struct Standing {
@@ -40,6 +41,20 @@ std::string describe(const Erasure& erasure) {
   if (erasure.row_count == 0) return fmt::format("none of {} rows", erasure.stored_row_count);
   return fmt::format("{} of {} rows, written up to {}", erasure.row_count, erasure.stored_row_count,
                      format_wall(erasure.written_through_ns));
+}
+
+// Or the confirmation would be lost with this node's disk.
+void when_settled(Runtime& runtime, const std::function<Result<Store*>()>& find, Duration deadline,
+                  Callback<Status> done) {
+  const Result<Store*> store = find();
+  if (store.ok() && (*store)->retention_control().is_settled()) return done(ok());
+  if (runtime.now() >= deadline) {
+    return done(
+        unavailable("no second node has taken the confirmation, so it may not hold; look again"));
+  }
+  runtime.after(50ms, [&runtime, find, deadline, done = std::move(done)]() mutable {
+    when_settled(runtime, find, deadline, std::move(done));
+  });
 }
 
 }  // namespace
@@ -76,6 +91,9 @@ Result<std::string> review_retention(Runtime& runtime, const std::function<Resul
   WEIR_TRY(await<Status>(runtime, kLoopTimeout, [find, setting](auto reply) {
     const Result<Store*> store = find();
     reply(store.ok() ? (*store)->retention_control().confirm(setting) : store.status());
+  }));
+  WEIR_TRY(await<Status>(runtime, kLoopTimeout, [&runtime, find](auto reply) {
+    when_settled(runtime, find, runtime.now() + kSettlesWithin, std::move(reply));
   }));
   return fmt::format("{}: the retention has gone {}.\nThat erases {}.\nIt keeps {}",
                      standing.source, change, describe(erasure), series);

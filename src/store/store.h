@@ -88,7 +88,7 @@ class Store {
   RetentionControl& retention_control() const;
   // The setting that the store follows: for ever, while none is agreed.
   RetentionSetting retention() const;
-  // The shown position up to which all rows had expired when it last stopped following one.
+  // The shown position up to which all rows are on record as expired, by this or a former one.
   Position formerly_expired_through() const;
 
   // ---- Health ----

@@ -6,6 +6,7 @@
 #include "store/office_store.h"
 #include "store/plant_store.h"
 #include "store/test_chain.h"
+#include "store/upkeep/retention_control.h"
 
 namespace weir::test_store {
 
@@ -89,6 +90,13 @@ class Node {
   OfficeStore& office() const { return dynamic_cast<OfficeStore&>(*store); }
 
   Table table() const { return table_of(store->snapshot()); }
+  // As a query gives it, which first waits for what has expired to be hidden.
+  Table answer() {
+    RetentionControl& control = store->retention_control();
+    world_.scheduler.run_for(0s);
+    EXPECT_TRUE(world_.scheduler.run_until([&] { return control.hide(control.noted()); }, 1s));
+    return table();
+  }
 
   // In order of position.
   std::vector<std::string> span_files() const {

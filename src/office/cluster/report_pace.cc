@@ -35,7 +35,8 @@ std::string gist_of(const NodeReport& report, const Directory& directory, const 
        report.room);
   for (const Alarm& alarm : report.alarms) note(alarm.code);
   for (const auto& [source, replica] : report.replicas) {
-    note(source, replica.placement_version, replica.retention, replica.holdings.breaks,
+    note(source, replica.placement_version, replica.retention.setting, replica.retention.in_force,
+         replica.retention.has_rows, replica.retention.is_full, replica.holdings.breaks,
          replica.holdings.damaged, replica.chain.state, replica.chain.lag.has_value(),
          replica.chain.lag_basis);
     for (const Alarm& alarm : replica.alarms) note(alarm.code);

@@ -44,12 +44,14 @@ struct Confirm {
     DirectoryState directory;                    // spares the statement's roll call a question
     std::optional<int64_t> complete_through_ns;  // at `open_at`
     uint64_t open_hash = 0;                      // the same
+    std::vector<HiddenRows> expired;             // as RetentionControl::noted
   };
 
   ChainRef chain;
   Position position;
   uint64_t hash = 0;
   std::optional<int64_t> complete_through_ns;  // at `position`
+  std::vector<HiddenRows> expired;             // what the read leaves out
 };
 
 struct OpenGate {

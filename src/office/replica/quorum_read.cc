@@ -39,7 +39,8 @@ QuorumRead::~QuorumRead() {
 
 void QuorumRead::read(Callback<Result<PinnedSource>> done) {
   const uint64_t id = ++reads_begun_;
-  reads_[id] = {.done = std::move(done), .began = runtime_.now()};
+  reads_[id] = {
+      .done = std::move(done), .began = runtime_.now(), .expired = reader_.retention().noted()};
   advance_read(id);
 }
 
@@ -52,7 +53,10 @@ void QuorumRead::finish(uint64_t id, Result<PinnedSource> outcome) {
 
 std::string QuorumRead::why_unfinished(const Read& read) const {
   if (reader_.is_frozen()) return "a new lineage is being started";
-  if (!reader_.knows_what_has_expired()) return "they have yet to agree on what has expired";
+  if (!reader_.retention().may_answer() ||
+      !storage::covers(reader_.retention().hidden(), read.expired)) {
+    return "they have yet to agree on what has expired";
+  }
   std::vector<std::string> parts;
   for (const NodeName& peer : reader_.peers()) {
     const auto obstacle = read.obstacles.find(peer);
@@ -72,7 +76,9 @@ void QuorumRead::advance_read(uint64_t id) {
     return finish(id, unavailable("no second replica of {} confirms this one, since {}", source,
                                   why_unfinished(read)));
   }
-  if (reader_.is_frozen() || !reader_.knows_what_has_expired()) return;
+  if (reader_.is_frozen() || !reader_.retention().may_answer() ||
+      !reader_.retention().hide(read.expired))
+    return;
 
   // A ruling may have lowered the time that went with the floor.
   const uint64_t version = reader_.chain().placement_version;
@@ -130,7 +136,9 @@ void QuorumRead::ask(uint64_t id, const NodeName& peer, const Pin& pinned, bool 
     // A floor is only a position, and a gated peer may have passed it on a rival's history.
     if (!reply->open_at || start != starts_[peer]) return;
     agreed_ = std::max(agreed_, last.landmark());
+    const bool hides_enough = take_expired(read, pinned, *reply);
     if (!above_floor && *reply->open_at > last.position) return lower_floor(id, peer, *reply);
+    if (!hides_enough) return advance_read(id);
     quickest_ = peer;
     PinnedSource confirmed = pinned.source;
     if (*reply->open_at <= last.position) {
@@ -141,10 +149,17 @@ void QuorumRead::ask(uint64_t id, const NodeName& peer, const Pin& pinned, bool 
     confirmed.directories = {{reader_.self(), reader_.directory_state()}, {peer, reply->directory}};
     finish(id, with_a_time(std::move(confirmed), pinned.unchecked_through_ns));
   };
-  calls_.call(
-      peer,
-      Confirm{reader_.chain(), last.position, last.hash, pinned.source.status.complete_through_ns},
-      kConfirmTimeout, lifetime_.guard(std::move(answered)));
+  calls_.call(peer,
+              Confirm{reader_.chain(), last.position, last.hash,
+                      pinned.source.status.complete_through_ns, pinned.expired},
+              kConfirmTimeout, lifetime_.guard(std::move(answered)));
+}
+
+// Returns whether `pinned` leaves out enough. Only the first peer's notes count, or a read might
+// never catch up with them.
+bool QuorumRead::take_expired(Read& read, const Pin& pinned, const Confirm::Reply& open) {
+  if (!std::exchange(read.has_peers_expired, true)) storage::merge(read.expired, open.expired);
+  return storage::covers(pinned.expired, read.expired);
 }
 
 // A peer on another history gives no floor, however short that history is: it may be the only one
@@ -214,7 +229,7 @@ void QuorumRead::witness(const NodeName& from, const Confirm& request,
                     .open_hash = snapshot->last().hash,
                     .deadline = runtime_.now() + kWitnessPatience};
   if (reader_.is_open()) question.open_at = snapshot->position();
-  if (snapshot->position() >= request.position) {
+  if (reader_.retention().hide(request.expired) && snapshot->position() >= request.position) {
     return compare(std::move(question), std::move(snapshot));
   }
   questions_.push_back(std::move(question));
@@ -239,7 +254,8 @@ void QuorumRead::compare(Question question, SnapshotPtr snapshot) {
                                     .open_at = question.open_at,
                                     .directory = reader_.directory_state(),
                                     .complete_through_ns = question.through_ns,
-                                    .open_hash = question.open_hash});
+                                    .open_hash = question.open_hash,
+                                    .expired = reader_.retention().noted()});
   };
   if (position == snapshot->position()) return answer(snapshot->last());
   if (position == Position{}) return answer(Boundary{});
@@ -276,13 +292,16 @@ void QuorumRead::advance() {
   }
   for (auto question = questions_.begin(); question != questions_.end();) {
     SnapshotPtr snapshot = reader_.pin_own().snapshot;
+    const bool has_position = snapshot->position() >= question->request.position;
     if (question->request.chain.placement_version != reader_.chain().placement_version) {
       question->respond(unavailable("the placement has changed"));
-    } else if (snapshot->position() >= question->request.position) {
+    } else if (has_position && reader_.retention().hide(question->request.expired)) {
       compare(std::move(*question), std::move(snapshot));
     } else if (runtime_.now() < question->deadline) {
       ++question;
       continue;
+    } else if (has_position) {
+      question->respond(unavailable("it has yet to note what has expired"));
     } else {
       question->respond(Confirm::Reply{.open_at = question->open_at,
                                        .stuck_at = {{snapshot->position(), snapshot->last().hash}},

@@ -9,6 +9,7 @@
 //
 // Each side also takes over the other's `complete_through` once it has the position that goes with
 // it. So a majority knows the time that a read gave, and no later read gives an earlier one.
+// Notes of expired rows pass in the same way, so no read shows a row that an earlier one left out.
 //
 // One answer is nearly always enough, so the question to the second peer is held back until
 // `hurry` or the next tick, and mostly never sent. To the rules above, that is only a slow message.
@@ -20,6 +21,7 @@
 #include "office/cluster/requests.h"
 #include "query/sources.h"
 #include "store/read/snapshot.h"
+#include "store/upkeep/retention_control.h"
 
 namespace weir::office {
 
@@ -43,8 +45,7 @@ class QuorumRead {
     virtual bool is_open() const = 0;
     // Whether it must hold still for a moment, while a lineage break is agreed.
     virtual bool is_frozen() const = 0;
-    // As RetentionControl::may_answer.
-    virtual bool knows_what_has_expired() const = 0;
+    virtual RetentionControl& retention() const = 0;
   };
 
   static constexpr Duration kReadTimeout = 3s;
@@ -78,14 +79,17 @@ class QuorumRead {
   void forget_questions_to(const NodeName& peer) { ++starts_[peer]; }
 
  private:
-  // Both are of one moment, since the store may move on before a peer answers.
+  // All are of one moment, since the store may move on before a peer answers.
   struct Pin {
     PinnedSource source;
     std::optional<int64_t> unchecked_through_ns;
+    std::vector<HiddenRows> expired;
   };
   struct Read {
     Callback<Result<PinnedSource>> done;  // empty for a trial
     Duration began{};
+    std::vector<HiddenRows> expired;  // that it must leave out
+    bool has_peers_expired = false;   // among them
     // The higher answer of two open replicas, once there is one.
     std::optional<Position> floor;
     uint64_t floor_hash = 0;
@@ -107,10 +111,13 @@ class QuorumRead {
     Duration deadline{};
   };
 
-  Pin pin() const { return {reader_.pin_own(), reader_.unchecked_through_ns()}; }
+  Pin pin() const {
+    return {reader_.pin_own(), reader_.unchecked_through_ns(), reader_.retention().hidden()};
+  }
   void advance_read(uint64_t id);
   std::string why_unfinished(const Read& read) const;
   void ask(uint64_t id, const NodeName& peer, const Pin& pinned, bool above_floor);
+  bool take_expired(Read& read, const Pin& pinned, const Confirm::Reply& open);
   bool expects_quick_answer(const std::vector<NodeName>& peers, Position position) const;
   void take_floor(uint64_t id, const NodeName& peer, const Confirm::Reply& stuck,
                   SnapshotPtr snapshot);

@@ -321,7 +321,7 @@ void Replica::heed_retention() {
     if (report != nullptr && report->state != ReplicaState::failed)
       heard.push_back(report->retention);
   }
-  control.tick(heard, record_.placement.replicas.size());
+  control.heed(heard, record_.placement.replicas.size());
   const std::optional<Manifest>& manifest = manifests_.newest();
   if (manifest && !forked_ && !is_between_lineages() && manifest->lineage == store_->lineage()) {
     control.hear_plant_at(manifest->log_time);
@@ -361,7 +361,7 @@ void Replica::answer(const NodeName& from, const Confirm& confirm,
                      Calls::Respond<Confirm> respond) {
   if (const Status checked = check(from, confirm.chain); !checked.ok()) return respond(checked);
   if (is_frozen()) return respond(unavailable("{} is starting a new lineage", store_->source()));
-  if (!knows_what_has_expired()) return respond(unavailable("its retention is not settled"));
+  if (!retention().may_answer()) return respond(unavailable("its retention is not settled"));
   quorum_read_.witness(from, confirm, std::move(respond));
 }
 

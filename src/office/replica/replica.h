@@ -116,7 +116,7 @@ class Replica final : QuorumRead::Reader {
   std::optional<int64_t> unchecked_through_ns() const override;
   bool is_open() const override { return state() == ReplicaState::open; }
   bool is_frozen() const override;
-  bool knows_what_has_expired() const override { return store_->retention_control().may_answer(); }
+  RetentionControl& retention() const override { return store_->retention_control(); }
   DirectoryState directory_state() const override { return node_.roll_call.state(); }
   const NodeName& self() const override { return node_.environment.transport.self(); }
 

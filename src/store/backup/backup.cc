@@ -38,7 +38,8 @@ std::optional<EraPosition> first_to_thin(const Store& store) {
   for (size_t era = 0; era <= history.working_era(); ++era) {
     for (const auto& [last, entry] : history.ingesters()[era]->era().entries()) {
       const Stored& stored = entry.stored;
-      if (retention.stage(history.age_of(era, stored.header())) == 0) return std::nullopt;
+      if (retention.stage(history.age_of(era, stored.header(), EraTime::max())) == 0)
+        return std::nullopt;
       const bool thinned = stored.file && stored.file->name().thinned != 0;
       if (!thinned && stored.header().expired_checksum == 0) return EraPosition{era, last};
     }

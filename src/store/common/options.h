@@ -52,24 +52,22 @@ struct RetentionRecord {
   std::optional<RetentionSetting> unproven;
   // With `unproven`: the files are from a backup, which keeps the rows that have expired.
   bool restored = false;
-  // What had expired whenever a replica stopped following a setting. It stays hidden, since some
-  // replicas may have erased it and others not. With `unproven`, it is only assumed.
+  // How far each setting has come on any replica. That stays hidden, since some replicas may have
+  // erased it and others not. With `unproven`, it is only assumed.
   std::vector<HiddenRows> hidden;
+  // How much further `setting` has come, until a majority has that on disk.
+  std::vector<HiddenRows> proposed;
 
   bool operator==(const RetentionRecord&) const = default;
 };
 
-// How far the setting that a replica follows has come, for each of its lengths.
-struct ExpiryEdges {
-  // If a peer's edge for that length lies inside `range`, the two may differ at one position.
-  struct Uneven {
-    Duration age{};
-    uint64_t era = 0;
-    Range range;
-  };
+// A moment in a chain's history, by its log time. The default is the very beginning.
+struct EraTime {
+  uint64_t era = 0;
+  Duration log_time{};
 
-  std::vector<HiddenRows> expired;
-  std::vector<Uneven> uneven;
+  static constexpr EraTime max() { return {UINT64_MAX, Duration::max()}; }
+  auto operator<=>(const EraTime&) const = default;
 };
 
 // What a replica tells its peers.
@@ -77,8 +75,7 @@ struct RetentionReport {
   RetentionSetting setting;  // by its own settings
   std::optional<RetentionRecord> in_force;
   bool has_rows = false;
-  std::optional<uint64_t> hiding;  // as RetentionVote::hiding
-  ExpiryEdges edges;
+  EraTime reached;       // it still had `setting` when it had come so far
   bool is_full = false;  // and so counts the plant's time toward its rows' age
 };
 

@@ -4,28 +4,44 @@
 
 #include <algorithm>
 
-#include "base/hash.h"
-#include "base/wire.h"
 #include "store/common/retention_setting.h"
 
 namespace weir::storage {
 namespace {
 
-void merge(std::vector<HiddenRows>& list, const std::vector<HiddenRows>& more) {
-  for (const HiddenRows& rows : more) {
-    const auto known = std::ranges::find_if(list, [&](const HiddenRows& one) {
-      return one.setting == rows.setting && one.age == rows.age && one.lineage == rows.lineage;
-    });
-    if (known == list.end()) {
-      list.push_back(rows);
-    } else if (std::tie(known->through.era, known->through.position, known->epoch) <
-               std::tie(rows.through.era, rows.through.position, rows.epoch)) {
-      *known = rows;
+auto find_alike(auto& list, const HiddenRows& rows) {
+  return std::ranges::find_if(list, [&](const HiddenRows& one) {
+    return one.setting == rows.setting && one.age == rows.age && one.lineage == rows.lineage;
+  });
+}
+
+auto end_of(const HiddenRows& rows) {
+  return std::tuple(rows.through.era, rows.through.position, rows.epoch);
+}
+
+}  // namespace
+
+bool covers(const std::vector<HiddenRows>& list, const std::vector<HiddenRows>& rows) {
+  return std::ranges::all_of(rows, [&](const HiddenRows& one) {
+    const auto known = find_alike(list, one);
+    return known != list.end() && end_of(*known) >= end_of(one);
+  });
+}
+
+void merge(std::vector<HiddenRows>& list, const std::vector<HiddenRows>& rows) {
+  for (const HiddenRows& one : rows) {
+    if (const auto known = find_alike(list, one); known == list.end()) {
+      list.push_back(one);
+    } else if (end_of(*known) < end_of(one)) {
+      *known = one;
     }
   }
 }
 
-}  // namespace
+const std::vector<HiddenRows>& proven_notes(const std::optional<RetentionRecord>& record) {
+  static const std::vector<HiddenRows> kNone;
+  return record && !record->unproven ? record->hidden : kNone;
+}
 
 std::optional<RetentionSetting> RetentionVote::pending() const {
   if (!agreed_ || !in_force_ || !shortens(in_force_->setting, *agreed_)) return std::nullopt;
@@ -38,20 +54,13 @@ std::optional<RetentionSetting> RetentionVote::followed() const {
   return in_force_->setting;
 }
 
-std::optional<uint64_t> RetentionVote::hiding() const {
-  if (!in_touch_) return std::nullopt;
-  uint64_t sum = checksum(wire::encode(followed().value_or(RetentionSetting{})));
-  if (!in_force_) return sum;
-  // Each replica has these in the order in which it heard of them.
-  for (const HiddenRows& rows : in_force_->hidden) sum += checksum(wire::encode(rows));
-  return sum;
-}
-
 void RetentionVote::count(const std::vector<RetentionReport>& heard, size_t replica_count) {
+  is_alone_ = replica_count == 1;
   in_touch_ = 2 * heard.size() > replica_count;
   for (const RetentionReport& report : heard) {
     if (report.in_force) adopt(*report.in_force);
   }
+  accept_proposals(heard, replica_count);
   const auto votes_for = [&](const RetentionSetting& setting) {
     return static_cast<size_t>(std::ranges::count(heard, setting, &RetentionReport::setting));
   };
@@ -60,6 +69,12 @@ void RetentionVote::count(const std::vector<RetentionReport>& heard, size_t repl
   });
   if (winner != heard.end()) {
     agreed_ = winner->setting;
+    std::vector<EraTime> times;
+    for (const RetentionReport& report : heard) {
+      if (report.setting == agreed_) times.push_back(report.reached);
+    }
+    std::ranges::sort(times, std::greater());
+    agreed_through_ = replica_count == 1 ? EraTime::max() : times[replica_count / 2];
     // A replica that was not heard may be the only one that has rows, or a record.
     const bool is_new = heard.size() >= replica_count &&
                         (!in_force_ || std::ranges::none_of(heard, &RetentionReport::has_rows));
@@ -70,8 +85,35 @@ void RetentionVote::count(const std::vector<RetentionReport>& heard, size_t repl
   differs_ = agreed_ ? agreed_ != own_ : votes_for(own_) < heard.size();
 }
 
-void RetentionVote::note_expired(const HiddenRows& rows) {
-  if (in_force_) merge(in_force_->hidden, {rows});
+void RetentionVote::propose(const std::vector<HiddenRows>& rows) {
+  for (const HiddenRows& one : rows) {
+    if (!covers(in_force_->hidden, {one}))
+      merge(is_alone_ ? in_force_->hidden : in_force_->proposed, {one});
+  }
+}
+
+void RetentionVote::accept_proposals(const std::vector<RetentionReport>& heard,
+                                     size_t replica_count) {
+  if (!in_force_) return;
+  std::vector<const std::vector<HiddenRows>*> lists;
+  for (const RetentionReport& report : heard) {
+    if (report.in_force && report.in_force->version == in_force_->version) {
+      lists.push_back(&report.in_force->proposed);
+    }
+  }
+  for (const std::vector<HiddenRows>* list : lists) {
+    for (const HiddenRows& rows : *list) {
+      const size_t count =
+          std::ranges::count_if(lists, [&](auto other) { return covers(*other, {rows}); });
+      if (2 * count > replica_count) note_expired({rows});
+    }
+  }
+  std::erase_if(in_force_->proposed,
+                [&](const HiddenRows& rows) { return covers(in_force_->hidden, {rows}); });
+}
+
+void RetentionVote::note_expired(const std::vector<HiddenRows>& rows) {
+  if (in_force_ && !in_force_->unproven) merge(in_force_->hidden, rows);
 }
 
 bool RetentionVote::confirm(const RetentionSetting& setting) {
@@ -95,8 +137,10 @@ void RetentionVote::adopt(const RetentionRecord& theirs) {
   }
   if (rank(theirs) > rank(*in_force_)) in_force_ = theirs;
   in_force_->hidden = std::move(hidden);
-  if (rank(theirs) == rank(*in_force_)) in_force_->restored |= theirs.restored;
-  if (rank(theirs) == rank(*in_force_) && shortens(theirs.setting, in_force_->setting)) {
+  if (rank(theirs) != rank(*in_force_)) return;
+  in_force_->restored |= theirs.restored;
+  merge(in_force_->proposed, theirs.proposed);
+  if (shortens(theirs.setting, in_force_->setting)) {
     put_in_force(shortens(in_force_->setting, theirs.setting) ? RetentionSetting{}
                                                               : theirs.setting);
   }
@@ -112,6 +156,7 @@ void RetentionVote::put_in_force(const RetentionSetting& setting) {
   in_force_->restored = false;
   if (in_force_->setting == setting) return;
   ++in_force_->version;
+  note_expired(std::exchange(in_force_->proposed, {}));
   RetentionSetting before = std::exchange(in_force_->setting, setting);
   if (!before.rules.empty() && std::ranges::count(in_force_->earlier, before) == 0) {
     in_force_->earlier.push_back(std::move(before));

@@ -10,7 +10,12 @@
 //
 // A replica *follows* the setting in force, and so hides and erases by it, only while it hears a
 // majority that agrees on a setting which keeps nothing longer. A replica that hears none may have
-// an outdated record.
+// an outdated record. What it hears may be old, too, as after a pause that no clock shows. So a
+// report counts only up to the log time that its sender had reached, and rows age no further.
+//
+// What a setting reaches is first *proposed*, and is noted as expired once a majority has the
+// proposal. The majority that ends a setting notes all of theirs. So a replica that was away then
+// has nothing to add, and takes away no row that a query has shown under the new setting.
 #pragma once
 
 #include <optional>
@@ -19,6 +24,13 @@
 #include "store/common/options.h"
 
 namespace weir::storage {
+
+// Whether each of `rows` is in `list`, up to the same position or a later one.
+bool covers(const std::vector<HiddenRows>& list, const std::vector<HiddenRows>& rows);
+// Makes it so.
+void merge(std::vector<HiddenRows>& list, const std::vector<HiddenRows>& rows);
+// Those of the record, unless they are only assumed.
+const std::vector<HiddenRows>& proven_notes(const std::optional<RetentionRecord>& record);
 
 class RetentionVote {
  public:
@@ -34,15 +46,16 @@ class RetentionVote {
   // What to expire by. Empty unless a setting is agreed, while the one in force is only assumed,
   // and while it would erase something that the agreed one keeps.
   std::optional<RetentionSetting> followed() const;
-  // Equal on two replicas if they leave out the same rows at any one position. Empty while this one
-  // is out of touch.
-  std::optional<uint64_t> hiding() const;
+  // Up to here, a majority is known to have had the agreed setting.
+  EraTime agreed_through() const { return agreed_through_; }
 
   // `heard` has the reports of those of the chain's `replica_count` replicas that are up, this
   // one's included.
   void count(const std::vector<RetentionReport>& heard, size_t replica_count);
+  // `rows` are what the setting that it follows reaches by `agreed_through`.
+  void propose(const std::vector<HiddenRows>& rows);
   // Adds to what stays hidden.
-  void note_expired(const HiddenRows& rows);
+  void note_expired(const std::vector<HiddenRows>& rows);
   // Puts `setting` in force, and returns true, if it is the pending one or is in force already.
   bool confirm(const RetentionSetting& setting);
 
@@ -54,11 +67,14 @@ class RetentionVote {
  private:
   bool is_due(Duration oldest_age) const;
   void adopt(const RetentionRecord& theirs);
+  void accept_proposals(const std::vector<RetentionReport>& heard, size_t replica_count);
   void put_in_force(const RetentionSetting& setting);
 
   RetentionSetting own_;
   std::optional<RetentionRecord> in_force_;
   std::optional<RetentionSetting> agreed_;  // at the last count
+  EraTime agreed_through_;
+  bool is_alone_ = false;
   bool in_touch_ = false;
   bool differs_ = false;  // from the agreed setting, or without one from any other
 };

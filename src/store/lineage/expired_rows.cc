@@ -36,10 +36,6 @@ void ExpiredRows::note_files(const std::vector<Piece>& files) {
     return piece.stored.header().expired_checksum != 0;
   });
   files_ = {.thinned_count = static_cast<size_t>(files.rend() - last_thinned)};
-  for (size_t index = 0; index < files.size(); ++index) {
-    const Stored& stored = files[index].stored;
-    if (stored.file) files_.stage_ends[stored.file->name().thinned] = index + 1;
-  }
 }
 
 void ExpiredRows::add_to(SnapshotParts& parts) {
@@ -74,18 +70,20 @@ const Stored& ExpiredRows::whole_of(const Piece& piece) const {
   return whole != entries.end() ? whole->second.stored : piece.stored;
 }
 
-Duration ExpiredRows::age_of(const Piece& piece) const {
-  return history_.age_of(piece.era, whole_of(piece).header());
+Duration ExpiredRows::age_of(const Piece& piece, std::optional<EraTime> as_of) const {
+  return history_.age_of(piece.era, whole_of(piece).header(), as_of);
 }
 
-size_t ExpiredRows::count_as_old_as(const PieceList& pieces, Duration age) const {
-  const auto is_as_old = [&](const Piece& piece) { return age_of(piece) >= age; };
+size_t ExpiredRows::count_as_old_as(const PieceList& pieces, Duration age,
+                                    std::optional<EraTime> as_of) const {
+  const auto is_as_old = [&](const Piece& piece) { return age_of(piece, as_of) >= age; };
   return std::ranges::partition_point(pieces, is_as_old) - pieces.begin();
 }
 
 // Whole seals only, or rows would come back when their live spans became one younger file.
-size_t ExpiredRows::count_expired(const PieceList& pieces, Duration age) const {
-  size_t count = count_as_old_as(pieces, age);
+size_t ExpiredRows::count_expired(const PieceList& pieces, Duration age,
+                                  std::optional<EraTime> as_of) const {
+  size_t count = count_as_old_as(pieces, age, as_of);
   while (count > 0 && !pieces[count - 1].stored.file &&
          !pieces[count - 1].stored.header().closes_seal() &&
          (count == pieces.size() || pieces[count].era == pieces[count - 1].era)) {
@@ -122,8 +120,8 @@ void ExpiredRows::add_lapses(SnapshotParts& parts) {
 }
 
 std::vector<HiddenRows> ExpiredRows::expired_by(const PieceList& pieces,
-                                                const RetentionSetting& setting,
-                                                Reach reach) const {
+                                                const RetentionSetting& setting, Reach reach,
+                                                std::optional<EraTime> as_of) const {
   std::vector<HiddenRows> hidden;
   const size_t era = history_.first_kept_era();
   const Era& oldest = history_.ingesters()[era]->era();
@@ -132,41 +130,21 @@ std::vector<HiddenRows> ExpiredRows::expired_by(const PieceList& pieces,
   std::set<uint64_t> stages;  // at this length and the longer ones
   for (const Duration age : retention.lengths()) {
     stages.insert(retention.stage(age));
-    size_t count =
-        reach == Reach::open_seal_too ? count_as_old_as(pieces, age) : count_expired(pieces, age);
+    size_t count = reach == Reach::open_seal_too ? count_as_old_as(pieces, age, as_of)
+                                                 : count_expired(pieces, age, as_of);
     while (reach == Reach::erased && count > 0 && !is_thinned(pieces[count - 1].stored, stages)) {
       --count;
     }
     if (count > 0) {
       const Piece& last = pieces[count - 1];
       hidden.push_back(hidden_rows(history_, setting, age, last.era, last.stored.header().last));
-    } else if (erased.last.position > oldest.origin() && history_.age_of(era, erased) >= age) {
+    } else if (erased.last.position > oldest.origin() &&
+               history_.age_of(era, erased, as_of) >= age) {
       // A plant's node may also have dropped younger files, for lack of room.
       hidden.push_back(hidden_rows(history_, setting, age, era, erased.last));
     }
   }
   return hidden;
-}
-
-// A file expires with its newest write, so a peer that has missed a compaction hides that run of
-// seals sooner. And a file that came thinned from a peer lacks rows that have yet to expire here.
-ExpiryEdges ExpiredRows::edges_of(const PieceList& pieces, const RetentionSetting& setting) const {
-  ExpiryEdges edges{expired_by(pieces, setting, Reach::whole_seals)};
-  const Retention retention(setting);
-  size_t thinned_count = 0;  // at this length or a longer one
-  for (const Duration age : retention.lengths()) {
-    if (const auto end = files_.stage_ends.find(retention.stage(age));
-        end != files_.stage_ends.end()) {
-      thinned_count = std::max(thinned_count, end->second);
-    }
-    const size_t count = count_expired(pieces, age);
-    if (count == pieces.size() || !whole_of(pieces[count]).file) continue;
-    const Stored& next = whole_of(pieces[count]);
-    Range range = next.range();
-    if (thinned_count > count) range.last = Position{UINT64_MAX};
-    edges.uneven.push_back({age, pieces[count].era, range});
-  }
-  return edges;
 }
 
 Position ExpiredRows::all_expired_through() const {
@@ -219,7 +197,7 @@ void ExpiredRows::add_formerly_hidden(SnapshotParts& parts) const {
 void ExpiredRows::add_unconfirmed(SnapshotParts& parts) const {
   const RetentionSetting& setting = *facts_.unconfirmed;
   const std::vector<HiddenRows> hidden =
-      facts_.restored ? expired_by(parts.pieces, setting, Reach::whole_seals) : facts_.hidden;
+      facts_.restored ? expired_by(parts.pieces, setting, Reach::whole_seals, {}) : facts_.hidden;
   const Retention retention(setting);
   for (const Duration age : retention.lengths()) {
     for (const HiddenRows& rows : hidden) {
@@ -288,7 +266,7 @@ void ExpiredRows::add_lifted(const RetentionSetting& setting, SnapshotParts& par
   const Retention retention(setting);
   for (const Duration age : retention.lengths()) {
     // A mark may also be from an earlier release, which hid the spans of an open seal.
-    const size_t count = count_as_old_as(parts.pieces, age);
+    const size_t count = count_as_old_as(parts.pieces, age, EraTime::max());
     if (count == 0) continue;
     parts.lifted.push_back({shown_end(parts.pieces[count - 1]), expired_at(retention, age)});
     if (files_.thinned_count == 0) continue;

@@ -1,7 +1,7 @@
 // Tells each snapshot of a history what retention has taken out of it. On the loop.
 //
 // Each replica erases in its own time, and a peer may supply a file that is thinned already. So
-// readers hide whatever has expired by the snapshot's position, and all replicas answer alike.
+// readers hide whatever has expired, here or on a peer, and all replicas answer alike.
 #pragma once
 
 #include "store/common/options.h"
@@ -39,20 +39,18 @@ class ExpiredRows {
   // `parts` has its eras and pieces.
   void add_to(SnapshotParts& parts);
 
-  // How far each length of `setting` reaches into `pieces`.
+  // How far each length of `setting` reaches into `pieces`. `as_of` is as in History::age_of.
   std::vector<HiddenRows> expired_by(const PieceList& pieces, const RetentionSetting& setting,
-                                     Reach reach) const;
-  ExpiryEdges edges_of(const PieceList& pieces, const RetentionSetting& setting) const;
-  // The shown position up to which a former retention has expired every series.
+                                     Reach reach, std::optional<EraTime> as_of) const;
+  // The shown position up to which every series is on record as expired.
   Position all_expired_through() const;
   // Each with the age that it had found the piece to have.
   std::vector<std::pair<Retention, Duration>> former_rules_that_reached(const Piece& piece) const;
-  Duration age_of(const Piece& piece) const;
+  Duration age_of(const Piece& piece, std::optional<EraTime> as_of = {}) const;
 
  private:
   struct Files {
-    size_t thinned_count = 0;               // up to the last that lacks rows
-    std::map<uint64_t, size_t> stage_ends;  // how many there are up to the last with that stage
+    size_t thinned_count = 0;  // up to the last that lacks rows
     // How many pieces each lapse covered when last asked, and whether any was still to be thinned.
     std::vector<std::pair<size_t, uint64_t>> lapse_ends;
     bool overdue = false;
@@ -63,8 +61,10 @@ class ExpiredRows {
   RetentionSetting own_setting() const;
   Position shown_end(const Piece& piece) const;
   const Stored& whole_of(const Piece& piece) const;
-  size_t count_as_old_as(const PieceList& pieces, Duration age) const;
-  size_t count_expired(const PieceList& pieces, Duration age) const;
+  size_t count_as_old_as(const PieceList& pieces, Duration age,
+                         std::optional<EraTime> as_of = {}) const;
+  size_t count_expired(const PieceList& pieces, Duration age,
+                       std::optional<EraTime> as_of = {}) const;
   void add_lapses(SnapshotParts& parts);
   void add_formerly_hidden(SnapshotParts& parts) const;
   void add_unconfirmed(SnapshotParts& parts) const;

@@ -40,7 +40,8 @@ class History {
   // their files are still here: reading them would bring back values that were since replaced.
   size_t first_kept_era() const;
   // How long ago, in log time, the span's last write was, or the break that it counts from.
-  Duration age_of(size_t era, const SpanHeader& header) const;
+  // Only the time up to `as_of` counts, by default StoreContext::aged_through.
+  Duration age_of(size_t era, const SpanHeader& header, std::optional<EraTime> as_of = {}) const;
 
   Position shown(size_t era, Position plant_position) const;
   Position position() const;

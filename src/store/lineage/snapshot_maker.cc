@@ -46,14 +46,10 @@ SnapshotPtr SnapshotMaker::snapshot() {
 }
 
 std::vector<HiddenRows> SnapshotMaker::expired_by(const RetentionSetting& setting,
-                                                  ExpiredRows::Reach reach) {
+                                                  ExpiredRows::Reach reach,
+                                                  std::optional<EraTime> as_of) {
   if (setting == RetentionSetting{}) return {};
-  return expired_.expired_by(snapshot()->parts().pieces, setting, reach);
-}
-
-ExpiryEdges SnapshotMaker::edges_of(const RetentionSetting& setting) {
-  if (setting == RetentionSetting{}) return {};
-  return expired_.edges_of(snapshot()->parts().pieces, setting);
+  return expired_.expired_by(snapshot()->parts().pieces, setting, reach, as_of);
 }
 
 void SnapshotMaker::forget() {

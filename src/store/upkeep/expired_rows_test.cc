@@ -1,4 +1,4 @@
-// Which rows have expired follows from a store's position alone, however far its erasing has come.
+// Which rows have expired does not depend on how far a store's erasing has come.
 #include "store/test_node.h"
 #include "store/upkeep/retention_control.h"
 
@@ -137,7 +137,7 @@ TEST_P(ExpiredRows, DoNotComeBackWhenACompactionIsLate) {
   prompt.start();
   follow(prompt);
   prompt.offer(chain.sealed);
-  const Table table = prompt.table();
+  const Table table = prompt.answer();
   // It hears no peer, and so erases nothing.
   slow.start();
   slow.offer(chain.sealed);
@@ -147,7 +147,7 @@ TEST_P(ExpiredRows, DoNotComeBackWhenACompactionIsLate) {
   world.scheduler.run_for(60s);
   ASSERT_LT(slow.span_files().size(), 50);
   follow(slow);
-  EXPECT_EQ(slow.table(), table);
+  EXPECT_EQ(slow.answer(), table);
 }
 
 TEST_P(ExpiredRows, AreTheSameOnAReplicaThatHasMissedACompaction) {
@@ -181,7 +181,7 @@ TEST_P(ExpiredRows, AreTheSameOnAReplicaThatHasMissedACompaction) {
     EXPECT_EQ(slow.table(), prompt.table());
     chain.add_seals(1);
     for (Node* node : {&prompt, &slow}) node->offer(chain.sealed);
-    if (control.may_answer()) EXPECT_EQ(slow.table(), prompt.table());
+    EXPECT_EQ(slow.answer(), prompt.answer());
   }
 }
 

@@ -2,14 +2,24 @@
 
 #include <ranges>
 
+#include "store/lineage/hidden_rows.h"
 #include "store/write/merge_plan.h"
 
 namespace weir::storage {
 
+// How far all rows have expired by a former retention or on a peer, if `keep` does not reach so
+// far.
+Position Expiry::noted_beyond(std::optional<Duration> keep) const {
+  const Position noted = history_.snapshots().all_expired_through();
+  if (!keep || noted == Position{}) return noted;
+  const std::vector<HiddenRows> own = history_.snapshots().expired_by({*keep});
+  return !own.empty() && proved_end(history_, own.front()) >= noted ? Position{} : noted;
+}
+
 void Expiry::expire() {
   const std::optional<Duration> keep = Retention(context_.options).longest();
   if (context_.options.retention_awaited) return;
-  const Position expired = history_.snapshots().all_expired_through();
+  const Position expired = noted_beyond(keep);
   if ((!keep && expired == Position{}) || busy_ || (!context_.options.journal && !pinned_after_))
     return;
   for (size_t era = 0; era <= history_.working_era(); ++era) {

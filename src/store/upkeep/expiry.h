@@ -21,6 +21,7 @@ class Expiry {
   bool is_busy() const { return busy_; }
 
  private:
+  Position noted_beyond(std::optional<Duration> keep) const;
   void raise_floor(SpanIngester& ingester, const Mark& floor);
 
   History& history_;

@@ -177,6 +177,7 @@ void Merger::thin() {
     return;
   const Retention rules(context_.options);
   const std::optional<Duration> longest = rules.longest();
+  const auto lengths = rules.lengths();
   for (size_t era = 0; era <= history_.working_era(); ++era) {
     SpanIngester& ingester = *history_.ingesters()[era];
     for (const auto& [last, entry] : ingester.era().entries()) {
@@ -184,7 +185,12 @@ void Merger::thin() {
       const Duration age = history_.age_of(era, entry.stored.header());
       const uint64_t stage = rules.stage(age);
       if (stage == 0 || (longest && age >= *longest && expiry_.is_busy())) return;
-      if (stage == entry.stored.file->name().thinned) continue;
+      // A peer that is ahead, or this store before a restart, may have thinned it further.
+      const auto has_it = [&](Duration length) {
+        return rules.stage(std::max(age, length)) == entry.stored.file->name().thinned;
+      };
+      if (stage == entry.stored.file->name().thinned || std::ranges::any_of(lengths, has_it))
+        continue;
       const auto expired = [rules, age](const SeriesView& name) {
         return rules.expired(name, age);
       };

@@ -1,13 +1,14 @@
 // Makes a store follow the retention that its replicas' vote gives (retention_vote.h), and keeps
 // the one in force in the store's folder, so that no restart can shorten it. On the loop.
 //
-// While a store follows a setting, what has expired depends on its position alone. Whenever it
-// stops, it notes in the record how far it had come, and those rows stay hidden on every replica.
-// It stops when the setting changes, when it no longer hears a majority, and when it is killed: the
-// disk says that it was following, and the next start makes the note before it takes any span.
+// A row expires in three steps. A majority reports that it still has the setting at a log time by
+// which the row is that old. A majority writes down that the setting has come so far, which makes
+// that a note. A replica that has the note on disk hides the row, and may erase it. Notes pass from
+// replica to replica and only grow, so neither a restart nor a longer setting brings a row back,
+// and no clock plays a part.
 //
-// Say 10 days are followed, and all nodes stop on day 30. One starts with 10 years, and notes day
-// 20. It then catches up alone to day 50, but follows nothing, so no restart makes that day 40.
+// Say 10 days are followed, and this node is suspended on day 30. Its peers are given 10 years. It
+// wakes on day 50 and catches up. Their last reports are of day 30, so its note stays at day 20.
 #pragma once
 
 #include "base/runtime.h"
@@ -36,11 +37,6 @@ class RetentionControl {
   std::vector<RetentionSetting> settings_so_far() const;
   // As RetentionVote::count.
   void heed(const std::vector<RetentionReport>& heard, size_t replica_count);
-  // The same, for a replica that calls it at least once a second. After a longer gap the node has
-  // been frozen, and what it hears at first may have waited in its sockets since before a change.
-  void tick(const std::vector<RetentionReport>& heard, size_t replica_count);
-  // Follows nothing for as long as a report from before now can count as fresh.
-  void wake(size_t replica_count);
   // The plant of the newest lineage has come to this log time. A store that has no room to follow
   // it counts that time toward its rows' age, or it would never free any.
   void hear_plant_at(Duration log_time);
@@ -48,40 +44,58 @@ class RetentionControl {
   Duration extra_age() const { return some_are_full_ ? plant_ahead_ : Duration(); }
   // `refused` unless the replicas agree on `setting`. The caller has audited it.
   Status confirm(const RetentionSetting& setting);
+  // Whether the setting in force has been written here, and a majority reports it.
+  bool is_settled() const;
 
-  // Whether a query may read a snapshot taken now. After a start or a change, that waits until the
-  // replicas that are heard hide the same rows, or one could show what another has left out.
+  // Whether a query may read a snapshot taken now. After a start, that waits for a majority.
   bool may_answer() const;
+
+  // A read must leave out all that an earlier one did, on whichever replica. So it first hides what
+  // a majority has noted, and answers once a majority has noted what it hides.
+  const std::vector<HiddenRows>& noted() const;
+  // The part of that which a snapshot taken now leaves out.
+  const std::vector<HiddenRows>& hidden() const;
+  // Notes `rows`. Returns whether they are hidden yet; the store announces a change when they are.
+  bool hide(const std::vector<HiddenRows>& rows);
 
   std::vector<Alarm> alarms() const;
 
  private:
-  void note(const std::vector<HiddenRows>& expired);
+  // How far the setting that is followed has come at some time.
+  struct Reach {
+    EraTime time = EraTime::max();
+    std::vector<HiddenRows> expired;
+  };
+  // What the store goes by. It changes all at once, after its record has been written.
+  struct Rule {
+    std::optional<RetentionRecord> record;
+    std::optional<RetentionSetting> followed;
+    Reach noted;
+    std::optional<Reach> proposed;  // the oldest that has yet to be noted
+    bool was_in_touch = false;      // at some time since the start
+  };
+
   bool is_full() const;
-  ExpiryEdges edges() const;
-  std::vector<HiddenRows> expired_unevenly() const;
+  EraTime applied_time() const;
+  Reach due_under(const RetentionSetting& setting, EraTime so_far) const;
+  Rule next_rule();
   void follow();
+  void put_to_use(Rule rule);
   void tell_snapshots();
-  retention_file::Contents to_save() const;
-  void save();
 
   storage::History& history_;
   std::string node_;
   storage::RetentionVote vote_;
-  std::optional<RetentionSetting> following_;          // the vote's, once the disk has been told
-  std::optional<RetentionRecord> told_;                // to the snapshots
-  std::optional<std::vector<uint64_t>> heard_hiding_;  // empty until it has been in touch
-  std::vector<ExpiryEdges> heard_edges_;
-  int counts_to_wait_ = 0;  // for the edges of a peer whose thinned file has come
+  Rule rule_;
+  int counts_to_wait_ = 0;  // for the notes of a peer whose thinned file has come
   std::vector<HiddenRows> hidden_if_followed_;  // by release 0.2.0, as it stopped
   bool had_erased_all_ = false;  // that was due then, so it was following until a seal ago or less
-  std::optional<std::pair<Duration, int64_t>> ticked_at_;  // by the monotonic and the wall clock
-  Duration deaf_until_ = Duration::min();
+  bool is_shared_ = false;
   bool some_are_full_ = false;
+  EraTime plant_at_;
   Duration plant_ahead_{};
-  retention_file::Contents saved_;
-  std::optional<retention_file::Contents> tried_;  // by the last save; empty while it is under way
-  Duration try_again_at_ = Duration::min();
+  bool is_saving_ = false;
+  Duration save_again_at_ = Duration::max();  // after a failure
   Lifetime lifetime_;
 };
 

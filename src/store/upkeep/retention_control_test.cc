@@ -1,7 +1,5 @@
 #include "store/upkeep/retention_control.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "base/framing.h"
 #include "base/test_golden.h"
 #include "base/wire.h"
@@ -88,7 +86,7 @@ TEST_F(RetentionControlTest, ARuleThatWasConfirmedWhilePatternsMatchedBytesWaits
   const RetentionSetting setting{60s, {{"? *", 20s}}};
   fill_under({});
   std::string record = wire::encode(RetentionRecord{.setting = setting});
-  record.resize(record.size() - 2);  // version 1 lacks the last two fields
+  record.resize(record.size() - 3);  // version 1 lacks the last three fields
   ASSERT_EQ(publish_file(node.machine.disk, "data/retention",
                          Framing<uint16_t>{"WEIRKEEP", 1}.wrap(record)),
             ok());
@@ -107,7 +105,7 @@ TEST_F(RetentionControlTest, AnUpgradeErasesNothingThatAWaitingChangeHadKept) {
   for (const RetentionSetting& old : {RetentionSetting{10s}, {.rules = {{"a *", 10s}}}}) {
     node.stop();
     std::string record = wire::encode(RetentionRecord{.setting = old});
-    record.resize(record.size() - 2);
+    record.resize(record.size() - 3);
     ASSERT_EQ(publish_file(node.machine.disk, "data/retention",
                            Framing<uint16_t>{"WEIRKEEP", 1}.wrap(record)),
               ok());
@@ -127,7 +125,7 @@ TEST_F(RetentionControlTest, WhatOneReplicaHadErasedBeforeAnUpgradeIsGoneFromAll
     const Table table = node.table();
     node.stop();
     std::string record = wire::encode(RetentionRecord{.setting = old});
-    record.resize(record.size() - 2);
+    record.resize(record.size() - 3);
     ASSERT_EQ(publish_file(node.machine.disk, "data/retention",
                            Framing<uint16_t>{"WEIRKEEP", 1}.wrap(record)),
               ok());
@@ -136,7 +134,7 @@ TEST_F(RetentionControlTest, WhatOneReplicaHadErasedBeforeAnUpgradeIsGoneFromAll
     peer.offer(chain.sealed);
     RetentionControl& theirs = peer.store->retention_control();
     theirs.heed({theirs.report(), control().report()}, 3);
-    EXPECT_EQ(peer.table(), table);
+    EXPECT_EQ(peer.answer(), table);
   }
 }
 
@@ -298,33 +296,24 @@ TEST_F(RetentionControlTest, ThePreviewCountsThePlantsTimeIfAnyReplicaIsFull) {
   EXPECT_EQ(erased(true), 100);
 }
 
-// Its peers were lengthened meanwhile, and their earlier reports had waited in its sockets.
-TEST_F(RetentionControlTest, ANodeThatWasFrozenErasesNothingOfWhatItCatchesUpOn) {
-  restart_with({10s});
-  const RetentionReport stale = control().report();
-  control().tick({stale, stale}, 3);
-  world.scheduler.run_for(100s);
-  control().tick({stale, stale}, 3);
-  node.offer(chain.sealed);
-  RetentionReport longer{{1000s}, RetentionRecord{.version = 9, .setting = {1000s}}, true};
-  for (int second = 0; second < 6; ++second) {
-    world.scheduler.run_for(1s);
-    control().tick({control().report(), longer, longer}, 3);
+// Its peers were lengthened meanwhile. No clock shows the pause, and their old reports seem fresh.
+TEST_F(RetentionControlTest, ANodeThatWasSuspendedErasesNothingOfWhatItCatchesUpOn) {
+  for (const bool is_then_killed : {false, true}) {
+    node.stop();
+    node.machine.disk.restore({});
+    restart_with({10s});
+    const RetentionReport stale = control().report();
+    control().heed({stale, stale, stale}, 3);
+    node.offer(chain.sealed);
+    control().heed({control().report(), stale, stale}, 3);
+    world.scheduler.run_for(5s);
+    if (is_then_killed) node.power_cycle();
+    const RetentionReport longer{{1000s}, RetentionRecord{.version = 9, .setting = {1000s}}, true};
+    control().heed({control().report(), longer, longer}, 3);
+    world.scheduler.run_for(5s);
+    EXPECT_EQ(node.store->retention(), longer.setting);
+    EXPECT_EQ(node.table().size(), 200);
   }
-  EXPECT_EQ(node.store->retention(), longer.setting);
-  EXPECT_EQ(node.table().size(), 200);
-}
-
-// To this node it looks as if its peers had been lengthened only after it had caught up.
-TEST_F(RetentionControlTest, KnownBugANodeWhoseClocksBothStoodStillErasesWhatItCatchesUpOnAtOnce) {
-  restart_with({10s});
-  const RetentionReport stale = control().report();
-  control().tick({stale, stale}, 3);
-  node.offer(chain.sealed);
-  const RetentionReport longer{{1000s}, RetentionRecord{.version = 9, .setting = {1000s}}, true};
-  control().tick({control().report(), longer, longer}, 3);
-  const size_t rows = node.table().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rows, 200), "rows");
 }
 
 TEST_F(RetentionControlTest, ReadsTheFirstVersionOfItsFile) {
@@ -332,7 +321,7 @@ TEST_F(RetentionControlTest, ReadsTheFirstVersionOfItsFile) {
             ok());
   const RetentionRecord record{
       1, {3ns, {{"a *", 2ns}}}, {{0ns, {{"b *", 1ns}}}}, RetentionSetting{1ns}};
-  EXPECT_EQ(must(retention_file::load(node.machine.disk, "data")).contents.record, record);
+  EXPECT_EQ(must(retention_file::load(node.machine.disk, "data")).record, record);
 }
 
 TEST_F(RetentionControlTest, ReadsAndWritesTheSecondVersionOfItsFile) {
@@ -341,12 +330,13 @@ TEST_F(RetentionControlTest, ReadsAndWritesTheSecondVersionOfItsFile) {
                                .earlier = {{0ns, {{"b *", 1ns}}}},
                                .unproven = RetentionSetting{1ns},
                                .restored = true,
-                               .hidden = {{{1ns}, 1ns, {0, Position{9}}, 7, 8, 5}}};
+                               .hidden = {{{1ns}, 1ns, {0, Position{9}}, 7, 8, 5}},
+                               .proposed = {{{3ns}, 3ns, {0, Position{12}}, 7, 8, 6}}};
   control().heed({{.in_force = record}}, 3);
   world.scheduler.run_for(1s);
   EXPECT_EQ(to_hex(must(read_file(node.machine.disk, "data/retention"))),
             to_hex(golden("store-retention-2.bin")));
-  EXPECT_EQ(must(retention_file::load(node.machine.disk, "data")).contents.record, record);
+  EXPECT_EQ(must(retention_file::load(node.machine.disk, "data")).record, record);
 }
 
 }  // namespace

@@ -11,27 +11,15 @@ namespace {
 
 constexpr Framing<uint16_t> kFirstFraming{"WEIRKEEP", 1};
 constexpr Framing<uint16_t> kFraming{"WEIRKEEP", 2};
-// A file of its own, since a full disk can still remove one.
-constexpr const char* kFollowingName = "following";
 
 // Those of a RetentionRecord that version 1 lacks.
 struct LaterFields {
   bool restored = false;
   std::vector<HiddenRows> hidden;
+  std::vector<HiddenRows> proposed;
 };
 
 std::string path_in(const std::string& folder) { return folder + "/" + kName; }
-
-Status write_record(FileSystem& fs, const std::string& folder, const RetentionRecord& record) {
-  return publish_file(fs, path_in(folder), kFraming.wrap(wire::encode(record)));
-}
-
-Status write_following(FileSystem& fs, const std::string& folder, bool following) {
-  const std::string path = folder + "/" + kFollowingName;
-  if (following) return publish_file(fs, path, "");
-  WEIR_TRY(fs.remove(path));
-  return fs.sync_folder(folder);
-}
 
 RetentionRecord record_of_backup() { return {.unproven = RetentionSetting{}, .restored = true}; }
 
@@ -46,7 +34,9 @@ RetentionRecord from_first_version(RetentionRecord record) {
   return record;
 }
 
-Result<Loaded> load_record(FileSystem& fs, const std::string& folder) {
+}  // namespace
+
+Result<Loaded> load(FileSystem& fs, const std::string& folder) {
   const Result<std::string> bytes = read_replicated_file(fs, path_in(folder));
   if (absl::IsNotFound(bytes.status())) return Loaded{};
   WEIR_TRY(bytes.status());
@@ -54,63 +44,41 @@ Result<Loaded> load_record(FileSystem& fs, const std::string& folder) {
     const std::string later_fields = wire::encode(LaterFields{});
     WEIR_ASSIGN(RetentionRecord record,
                 wire::decode<RetentionRecord>(std::string(*first) + later_fields));
-    return Loaded{.contents = {from_first_version(std::move(record))}, .is_first_version = true};
+    return Loaded{.record = from_first_version(std::move(record)), .is_first_version = true};
   }
   const Result<std::string_view> body = kFraming.unwrap(*bytes, path_in(folder));
   if (body.ok()) {
     WEIR_ASSIGN(RetentionRecord record, wire::decode<RetentionRecord>(*body));
-    return Loaded{.contents = {std::move(record)}};
+    return Loaded{.record = std::move(record)};
   }
   if (!absl::IsDataLoss(body.status())) return body.status();
   log::warning("{}, and must come from a peer", message_of(body.status()));
   return Loaded{.is_damaged = true};
 }
 
-}  // namespace
-
-Result<Loaded> load(FileSystem& fs, const std::string& folder) {
-  WEIR_ASSIGN(Loaded loaded, load_record(fs, folder));
-  const Status found = fs.open(folder + "/" + kFollowingName, OpenMode::read).status();
-  if (!absl::IsNotFound(found)) {
-    loaded.contents.following = found.ok() ? std::optional(true) : std::nullopt;
-  }
-  return loaded;
-}
-
 Status check(FileSystem& fs, const std::string& folder) {
-  WEIR_ASSIGN(const Loaded loaded, load_record(fs, folder));
+  WEIR_ASSIGN(const Loaded loaded, load(fs, folder));
   return loaded.is_damaged ? corrupt("{} is damaged", path_in(folder)) : ok();
 }
 
-Contents save(FileSystem& fs, const std::string& folder, Contents found, const Contents& wanted) {
-  if (wanted.record && found.record != wanted.record &&
-      write_record(fs, folder, *wanted.record).ok()) {
-    found.record = wanted.record;
-  }
-  const bool following = wanted.following == true && found.record && wanted.record &&
-                         found.record->setting == wanted.record->setting;
-  if (found.following != following) {
-    const bool written = write_following(fs, folder, following).ok();
-    found.following = written ? std::optional(following) : std::nullopt;
-  }
-  return found;
+Status save(FileSystem& fs, const std::string& folder, const RetentionRecord& record) {
+  return publish_file(fs, path_in(folder), kFraming.wrap(wire::encode(record)));
 }
 
 Status remember_in_backup(FileSystem& fs, const std::string& folder,
                           const std::vector<RetentionSetting>& settings) {
-  WEIR_ASSIGN(const Loaded loaded, load_record(fs, folder));
-  RetentionRecord record = loaded.contents.record.value_or(record_of_backup());
+  WEIR_ASSIGN(const Loaded loaded, load(fs, folder));
+  RetentionRecord record = loaded.record.value_or(record_of_backup());
   const size_t known = record.earlier.size();
   for (const RetentionSetting& setting : settings) {
     if (setting.rules.empty() || std::ranges::count(record.earlier, setting) > 0) continue;
     record.earlier.push_back(setting);
   }
-  return record.earlier.size() == known && !loaded.is_damaged ? ok()
-                                                              : write_record(fs, folder, record);
+  return record.earlier.size() == known && !loaded.is_damaged ? ok() : save(fs, folder, record);
 }
 
 Status note_restored(FileSystem& fs, const std::string& folder) {
-  return write_record(fs, folder, record_of_backup());
+  return save(fs, folder, record_of_backup());
 }
 
 }  // namespace weir::retention_file

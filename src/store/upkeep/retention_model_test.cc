@@ -1,11 +1,9 @@
-// Three replicas under random changes of their settings, restarts, lost disks and resends:
+// Three replicas under random changes of their settings, restarts, pauses, lost disks and resends:
 //
 // 1. No row is left out unless, at some time, it was older than most running nodes' settings kept
 //    it, and than a confirmed setting did.
 // 2. A row that one read has left out is in no later read, nor is a value that it had corrected.
 // 3. So all replicas answer alike, and once a setting counts, they leave out all that it expires.
-#include <gtest/gtest-spi.h>
-
 #include "store/test_node.h"
 #include "store/upkeep/retention_control.h"
 #include "store/write/merge_plan.h"
@@ -46,6 +44,10 @@ class Model {
     if (chance(4)) wanted_ = pick(kSettings);
     if (chance(3)) write(1 + below(8));
     if (chance(2) && replica.node.store) catch_up(replica);
+    if (chance(3) && replica.node.store) {
+      heed(replica, replica.old_reports);
+      replica.has_just_woken = true;
+    }
     if (chance(3)) upset(replica);
     if (chance(25)) {
       for (Replica& one : replicas_) stop(one);
@@ -86,11 +88,13 @@ class Model {
 
     Node node;
     RetentionSetting setting;
-    std::optional<RetentionReport> report;  // as the others last heard it
+    std::optional<RetentionReport> report;     // as the others last heard it
+    std::vector<RetentionReport> old_reports;  // of its peers, from any earlier time in this run
     fake::Disk::Image copy;
     bool is_cut_off = false;
-    bool has_new_disk = false;  // and has answered no read from it
-    bool is_gated = false;      // since it started on such a disk, it has yet to hear both peers
+    bool has_just_woken = false;  // too lately to have audited a confirmation
+    bool has_new_disk = false;    // and has answered no read from it
+    bool is_gated = false;        // since it started on such a disk, it has yet to hear both peers
   };
 
   size_t below(size_t count) { return world_.scheduler.below(count); }
@@ -159,6 +163,7 @@ class Model {
     replica.node.options.retention_rules = replica.setting.rules;
     replica.node.options.retention_awaited = true;
     replica.is_gated = replica.has_new_disk;
+    replica.old_reports.clear();
     replica.node.start();
     replica.node.exchange->attach(*replica.node.store, {"a", "b", "c"});
   }
@@ -177,12 +182,17 @@ class Model {
   }
 
   void confirm_on(Replica& replica) {
-    if (!replica.node.store) return;
+    if (!replica.node.store || replica.has_just_woken) return;
     const std::optional<RetentionSetting> pending = replica.control().vote().pending();
     if (!pending) return;
     ASSERT_EQ(replica.control().confirm(*pending), ok());
     confirmed_.push_back(*pending);
     allow_expiry();
+  }
+
+  static void heed(Replica& replica, std::vector<RetentionReport> heard) {
+    heard.push_back(replica.control().report());
+    replica.control().heed(heard, 3);
   }
 
   // Each replica heeds what the others said a moment ago, and then speaks itself.
@@ -195,11 +205,13 @@ class Model {
         replicas_, [](const Replica& one) { return is_heard(one) && one.report; });
     for (Replica& replica : replicas_) {
       if (!replica.node.store) continue;
-      std::vector<RetentionReport> heard{replica.control().report()};
+      std::vector<RetentionReport> heard;
       for (const Replica& peer : replicas_) {
         if (&peer != &replica && peer.report && !replica.is_cut_off) heard.push_back(*peer.report);
       }
-      replica.control().heed(heard, 3);
+      heed(replica, heard);
+      replica.has_just_woken = false;
+      if (heard.size() == 2 && chance(10)) replica.old_reports = heard;
       if (all_are_heard) replica.is_gated = false;
     }
     settings_heard_ = std::move(settings_said_);
@@ -245,6 +257,10 @@ class Model {
     }
   }
 
+  bool hides(Replica& replica, std::vector<HiddenRows> rows) {
+    return world_.scheduler.run_until([&] { return replica.control().hide(rows); }, 1s);
+  }
+
   // If it could be the reader of a quorum read.
   bool read_on(Replica& reader) {
     const auto has = [](const Replica& one, Position position) {
@@ -255,9 +271,15 @@ class Model {
       return &one != &reader && has(one, reader.node.store->position());
     };
     if (!has(reader, last_read_) || std::ranges::none_of(replicas_, witnesses)) return false;
+    Replica* witness = &pick(replicas_);
+    while (!witnesses(*witness)) witness = &pick(replicas_);
+    std::vector<HiddenRows> noted = reader.control().noted();
+    storage::merge(noted, witness->control().noted());
+    if (!hides(reader, noted)) return false;
+    const Table table = reader.node.table();
+    if (!hides(*witness, reader.control().hidden())) return false;
     reader.has_new_disk = false;
     last_read_ = reader.node.store->position();
-    const Table table = reader.node.table();
     Table expected = chain_.table_at(last_read_);
     for (const std::string& key : kKeys) {
       Position through = last_read_;
@@ -304,9 +326,9 @@ TEST(RetentionModel, AThinnedFileThatOvertakesItsReportChangesNoAnswer) {
   for (const uint64_t seed : {1511, 2611}) run_model(seed);
 }
 
-// Two replicas with different files leap ahead together, past the files that they have reported.
-TEST(RetentionModel, KnownBugReplicasThatCompactedDifferentlyCanDifferUntilTheirNextReports) {
-  EXPECT_NONFATAL_FAILURE(run_model(2226), "has come back");
+// Two replicas with different files leap ahead together.
+TEST(RetentionModel, ReplicasThatCompactedDifferentlyAnswerAlikeBetweenTheirReports) {
+  run_model(2226);
 }
 
 }  // namespace

@@ -43,6 +43,7 @@ struct StoreContext {
   // the files there. `not_found` if the peer has yet to make it.
   std::function<void(size_t era, Range, Callback<Status>)> copy_compacted;
   std::vector<RetentionSetting> retention_so_far;  // the settings that are or were in force
+  EraTime aged_through = EraTime::max();           // later time adds nothing to a row's age
   bool compaction_held = false;
   // How long that, or copying, may hold compaction back on end.
   Duration compaction_delay_max = 30min;
