@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from harness import Cluster, Load
+from harness.postgresql import compare, postgresql  # noqa: F401
 
 
 @contextlib.contextmanager

@@ -1,82 +1,16 @@
 """Where the manual says that the port follows PostgreSQL, a real server gives the same answers."""
 
-import contextlib
 import datetime
 import decimal
-import glob
-import os
 import random
-import shutil
-import subprocess
-import tempfile
 
-import psycopg
 import pytest
 
-from harness import wait_until
+from harness.postgresql import SEED
 
-SEED = int(os.environ.get("WEIR_SEED", "1"))
 ZONES = ["UTC", "Europe/Stockholm", "America/St_Johns", "Asia/Kathmandu", "Australia/Lord_Howe"]
 # Instants at which some of those zones changed their clocks.
 CHANGES = ["2024-03-31 01:00", "2024-10-27 01:00", "2024-11-03 04:30", "2024-04-06 15:00"]
-
-
-@pytest.fixture(scope="module")
-def postgresql():
-    """Debian's server, on a socket in a folder of its own. It refuses to run as root."""
-    programs = sorted(glob.glob("/usr/lib/postgresql/*/bin/initdb"))[-1].removesuffix("initdb")
-    options = {"user": "postgres"} if os.geteuid() == 0 else {}
-    with contextlib.ExitStack() as stack:
-        folder = stack.enter_context(tempfile.TemporaryDirectory(dir="/tmp"))
-        if options:
-            shutil.chown(folder, "postgres")
-        options |= {"cwd": folder, "stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
-        settings = ["-U", "tester", "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync"]
-        subprocess.run([programs + "initdb", "-D", "data", *settings], check=True, **options)
-        command = [programs + "postgres", "-D", "data", "-k", folder, "-h", "", "-F"]
-        server = stack.enter_context(subprocess.Popen(command, **options))
-        stack.callback(server.terminate)
-
-        def connect():
-            with contextlib.suppress(psycopg.OperationalError):
-                return psycopg.connect(host=folder, user="tester", dbname="postgres")
-
-        connection = stack.enter_context(contextlib.closing(wait_until(connect, "PostgreSQL")))
-        connection.autocommit = True
-        yield connection
-
-
-@pytest.fixture
-def compare(postgresql, shared_cluster):
-    """Checks statements on both servers, and that PostgreSQL answered most of them."""
-
-    def rows(connection, statement, parameters):
-        return [
-            [float(v) if isinstance(v, decimal.Decimal) else v for v in row]
-            for row in connection.execute(statement, parameters, prepare=False)
-        ]
-
-    def check(cases, zone="UTC"):
-        answered, wrong = 0, []
-        for connection in (postgresql, weir):
-            connection.execute(f"SET TIME ZONE '{zone}'")
-        for statement, *parameters in cases:
-            try:
-                expected = rows(postgresql, statement, parameters or None)
-            except psycopg.DataError:
-                continue
-            answered += 1
-            try:
-                got = rows(weir, statement, parameters or None)
-            except psycopg.Error as error:
-                got = str(error)
-            if got != expected:
-                wrong.append(f"{zone}: {statement} {parameters}: {got}, not {expected}")
-        assert not wrong, "\n".join(wrong[:20])
-        assert answered > len(cases) / 2
-
-    with psycopg.connect(shared_cluster.office[0].pg, autocommit=True) as weir:
-        yield check
 
 
 def test_patterns(compare):

@@ -6,6 +6,7 @@
 
 #include "sql/engine/aggregates.h"
 #include "sql/engine/arithmetic.h"
+#include "sql/engine/asof_conditions.h"
 #include "sql/engine/calendar.h"
 #include "sql/engine/casts.h"
 #include "sql/engine/comparisons.h"
@@ -241,6 +242,7 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
     register_scan_tables(loader);
     register_info_tables(loader);
     register_postgresql_functions(loader);
+    add_asof_conditions(state->database->instance->config);
     add_planning(state->database->instance->config);
     for (const char* script :
          {kTableViewsSql, kPostgresqlMacrosSql, kRoundingMacrosSql, kLockDownSql}) {

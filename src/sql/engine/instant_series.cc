@@ -20,13 +20,17 @@ class Series {
     if (std::ranges::any_of(given, &Value::IsNull)) return {};
     return Series(timestamp_t(given[0].GetValueUnsafe<int64_t>()),
                   timestamp_t(given[1].GetValueUnsafe<int64_t>()), IntervalValue::Get(given[2]),
-                  includes_stop);
+                  includes_stop, given[0].type() == LogicalType::TIMESTAMP_TZ);
   }
 
   std::optional<timestamp_t> next(ClientContext& context) {
     if (is_still_ || (next_ == stop_ ? !includes_stop_ : (next_ < stop_) != rises_)) return {};
     const timestamp_t instant = next_;
-    add_lengths(context, {&next_, 1}, {&step_, 1});
+    if (has_zone_) {
+      add_lengths(context, {&next_, 1}, {&step_, 1});
+    } else {
+      next_ = Interval::Add(next_, step_);
+    }
     // A day back from the one after a day that the calendar skipped, as in Samoa in 2011.
     if (next_ == instant)
       throw InvalidInputException("a series' step falls on a day that was skipped");
@@ -36,8 +40,8 @@ class Series {
   bool is_still() const { return is_still_; }
 
  private:
-  Series(timestamp_t start, timestamp_t stop, interval_t step, bool includes_stop)
-      : next_(start), stop_(stop), step_(step), includes_stop_(includes_stop) {
+  Series(timestamp_t start, timestamp_t stop, interval_t step, bool includes_stop, bool has_zone)
+      : next_(start), stop_(stop), step_(step), includes_stop_(includes_stop), has_zone_(has_zone) {
     const auto [least, most] = std::minmax<int64_t>({step.months, step.days, step.micros});
     if (!Timestamp::IsFinite(start) || !Timestamp::IsFinite(stop) || (least < 0 && most > 0)) {
       throw BinderException("a series needs finite ends, and a step whose parts have one sign");
@@ -50,6 +54,7 @@ class Series {
   timestamp_t stop_;
   interval_t step_;
   bool includes_stop_;
+  bool has_zone_;
   bool rises_ = false;
   bool is_still_ = false;
 };
@@ -110,7 +115,7 @@ void replace(ExtensionLoader& loader, const char* name) {
                                   LogicalType::INTERVAL};
   overload_of(loader, name, types).function = make_lists<kIncludesStop>;
   for (TableFunction& table : loader.GetTableFunction(name).functions.functions) {
-    if (table.arguments != types) continue;
+    if (table.arguments.back() != LogicalType::INTERVAL) continue;
     table.in_out_function = make_rows<kIncludesStop>;
     table.init_local = [](ExecutionContext&, TableFunctionInitInput&,
                           GlobalTableFunctionState*) -> unique_ptr<LocalTableFunctionState> {

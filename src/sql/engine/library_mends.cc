@@ -1,6 +1,9 @@
 #include "sql/engine/library_mends.h"
 
 #include <array>
+#include <duckdb/common/sort/sorted_block.hpp>
+#include <duckdb/execution/operator/join/physical_asof_join.hpp>
+#include <duckdb/execution/physical_plan_generator.hpp>
 #include <duckdb/optimizer/deliminator.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/operator/list.hpp>
@@ -8,7 +11,7 @@
 
 #include "sql/protocol/fixed_zone.h"
 
-void weir::link_library_mends() {}
+void weir::link_library_mends() { link_window_mends(); }
 
 namespace duckdb {
 namespace {
@@ -73,6 +76,35 @@ unique_ptr<Expression> RewriteCorrelatedExpressions::VisitReplace(BoundColumnRef
   expr.binding = {base_binding.table_index, base_binding.column_index + listed->second};
   expr.depth = recursive_rewrite ? expr.depth - 1 : 0;
   return nullptr;
+}
+
+// An ASOF join sets aside the rows that have a NULL where none can match. The library's version has
+// it look in the wrong conditions, so that a NULL time matches the newest row.
+PhysicalOperator& PhysicalPlanGenerator::PlanAsOfJoin(LogicalComparisonJoin& op) {
+  constexpr idx_t kFewRows = 64;  // which are compared with the other side's as those pass
+  const bool has_few = op.children[0]->EstimateCardinality(context) < kFewRows;
+  op.children[1]->EstimateCardinality(context);  // which it keeps
+  PhysicalOperator& left = CreatePlan(*op.children[0]);
+  PhysicalOperator& right = CreatePlan(*op.children[1]);
+  // The loop asks for the estimate again, which a scan that has been planned can give only if kept.
+  if (has_few && op.children[0]->has_estimated_cardinality) {
+    if (auto loop = PlanAsOfLoopJoin(op, left, right)) return *loop;
+  }
+  auto& join = Make<PhysicalAsOfJoin>(op, left, right).Cast<PhysicalAsOfJoin>();
+  join.null_sensitive.clear();
+  for (size_t index = 0; index < join.conditions.size(); ++index) {
+    if (join.conditions[index].comparison != ExpressionType::COMPARE_NOT_DISTINCT_FROM) {
+      join.null_sensitive.push_back(index);
+    }
+  }
+  return join;
+}
+
+// A scan marks values as NULL, and never as anything else. Outer joins on an inequality use one
+// chunk again for their unmatched rows, and the library's version leaves the earlier NULLs in it.
+void PayloadScanner::Scan(DataChunk& chunk) {
+  chunk.Reset();
+  scanner->Scan(chunk);
 }
 
 }  // namespace duckdb

@@ -1,4 +1,4 @@
-// Takes the place of three functions inside DuckDB's library, for faults that no hook reaches.
+// Takes the place of a few functions inside DuckDB's library, for faults that no hook reaches.
 //
 // The library calls its own functions through the dynamic linker, which prefers a definition in the
 // program. Each has a test that fails if a new release of DuckDB no longer calls it that way.
@@ -6,7 +6,8 @@
 
 namespace weir {
 
-// Does nothing. A call makes the linker take the definitions into the program.
+// These do nothing. A call makes the linker take their files' definitions into the program.
 void link_library_mends();
+void link_window_mends();  // which the first calls
 
 }  // namespace weir

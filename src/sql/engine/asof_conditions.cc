@@ -1,0 +1,79 @@
+#include "sql/engine/asof_conditions.h"
+
+#include <duckdb/optimizer/column_binding_replacer.hpp>
+#include <duckdb/optimizer/optimizer.hpp>
+#include <duckdb/optimizer/optimizer_extension.hpp>
+#include <duckdb/planner/binder.hpp>
+#include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/operator/list.hpp>
+
+#include "sql/tables/expressions.h"
+
+namespace weir {
+namespace {
+
+using namespace duckdb;
+using Plan = unique_ptr<LogicalOperator>;
+
+// Keeps each row of a left join, and makes its right half NULL unless the condition holds.
+void blank_unless(const Expression& condition, Plan& join, Binder& binder, Plan& root) {
+  join->ResolveOperatorTypes();
+  const vector<ColumnBinding> columns = join->GetColumnBindings();
+  auto projection =
+      make_uniq<LogicalProjection>(binder.GenerateTableIndex(), vector<ExpressionPtr>());
+  ColumnBindingReplacer replacer;
+  for (size_t index = 0; index < columns.size(); ++index) {
+    const LogicalType& type = join->types[index];
+    ExpressionPtr column = make_uniq<BoundColumnRefExpression>(type, columns[index]);
+    if (index >= join->children[0]->types.size()) {
+      column = make_uniq<BoundCaseExpression>(condition.Copy(), std::move(column),
+                                              make_uniq<BoundConstantExpression>(Value(type)));
+    }
+    projection->expressions.push_back(std::move(column));
+    replacer.replacement_bindings.emplace_back(columns[index],
+                                               ColumnBinding(projection->table_index, index));
+  }
+  projection->AddChild(std::move(join));
+  join = std::move(projection);
+  replacer.stop_operator = join.get();
+  replacer.VisitOperator(*root);
+}
+
+void move_conditions(Plan& step, Binder& binder, Plan& root) {
+  for (Plan& child : step->children) move_conditions(child, binder, root);
+  auto* join = dynamic_cast<LogicalComparisonJoin*>(step.get());
+  if (step->type != LogicalOperatorType::LOGICAL_ASOF_JOIN) return;
+  if (!join->predicate) {
+    // It would drop the rows with a NULL. Whether a row has any match needs no ASOF join.
+    if (join->join_type == JoinType::ANTI)
+      step->type = LogicalOperatorType::LOGICAL_COMPARISON_JOIN;
+    return;
+  }
+  ExpressionPtr condition = std::move(join->predicate);
+  if (condition->HasSubquery()) {
+    throw BinderException("the condition of an ASOF join cannot have a subquery: join it first");
+  }
+  if (join->join_type == JoinType::INNER) {
+    auto filter = make_uniq<LogicalFilter>(std::move(condition));
+    filter->AddChild(std::move(step));
+    step = std::move(filter);
+  } else if (join->join_type == JoinType::LEFT && !condition->IsVolatile()) {
+    blank_unless(*condition, step, binder, root);
+  } else {
+    throw BinderException(
+        "this ASOF join takes only equalities and one inequality: test %s after the join",
+        condition->GetName());
+  }
+}
+
+}  // namespace
+
+void add_asof_conditions(DBConfig& config) {
+  OptimizerExtension extension;
+  extension.pre_optimize_function = [](OptimizerExtensionInput& input, Plan& plan) {
+    move_conditions(plan, input.optimizer.binder, plan);
+  };
+  config.optimizer_extensions.push_back(extension);
+}
+
+}  // namespace weir
