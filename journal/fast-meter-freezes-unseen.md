@@ -8,6 +8,7 @@
   that is refreshed about as often as it is polled, for a value that is one poll old. So a habit passes while it is no older than the default tolerance.
 - **On the way:** A hitch of over a minute that was made up for exactly had no excuse at first. An independent test then had 5% of a lift's quarter hours withheld, so that now needs even work around it.
   The same test found that a silence after the freeze hid its catch-up in the noise. Such an end now counts as not seen, and freezes that caught up do not excuse it.
+  A later test found that missed polls or a coarse digit made even work look uneven. A hitch that is three times as long as the gaps beside it, and fits the mean load on both sides, now has no excuse either.
 - **Measured:** On a model of ten kinds of meter, polled every 2 to 45 s, with 20 freezes of up to six minutes at edges for each:
 
   | Meters | Wrong before | Wrong now |

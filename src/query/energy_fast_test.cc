@@ -121,6 +121,23 @@ TEST(EnergyFast, ACollectorThatOftenFreezesForOverAMinuteHasNoExcuse) {
   EXPECT_EQ(fast_meter(3, shown).total(kDay, 2 * kDay).flags, "stuck");
 }
 
+TEST(EnergyFast, NorHasItIfPollsAreMissedOrTheRegisterIsCoarse) {
+  for (const bool is_coarse : {false, true}) {
+    std::mt19937_64 random(1);
+    test_store::Tick tick;
+    for (int second = 0; second < 3 * kDayS; second += 10) {
+      const int frozen_s = (second + 100) % 7200;
+      if (!is_coarse && frozen_s > 120 && second % 900 != 0 && random() % 4 == 0) continue;
+      const int shown_s = frozen_s <= 100 ? second - frozen_s : second;
+      tick.writes.push_back(
+          whole("m", second * kSecondNs, 5'000'000 + (is_coarse ? shown_s / 14 : shown_s)));
+    }
+    const std::vector<Interval> all = Meter(tick).intervals(kDay, 2 * kDay);
+    for (int at = 0; at < kDay; at += 8)
+      EXPECT_EQ(all[at].flags, "stuck") << is_coarse << " " << at;
+  }
+}
+
 TEST(EnergyFast, SoundOnesThatRepeatValuesAreBilled) {
   std::mt19937_64 random(1);
   int64_t count = 5'000'000;

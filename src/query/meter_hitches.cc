@@ -19,6 +19,7 @@ constexpr double kFreshNs = Duration(1min).count();
 // for by this share of the load meanwhile.
 constexpr double kShareMin = 0.4;
 constexpr double kEvenRatio = 1.8;
+constexpr double kStandOutGaps = 3;
 // Hitches of about one length are a habit if they fill this share of the week. So one that is no
 // habit withholds at most about one bill in a hundred for nothing.
 constexpr double kHabitShare = 0.005;
@@ -110,8 +111,11 @@ void HitchFinder::judge_next() {
   }
   if (change.rise < 0) return;
   std::array<std::vector<double>, 2> loads;  // before it, and after it
+  std::array<Step, 2> sums;
   for (size_t index = 0; const Change& other : changes_) {
     if (index != at && other.rise >= 0) {
+      sums[index < at ? 0 : 1].rise += other.rise;
+      sums[index < at ? 0 : 1].length_ns += other.gap_ns();
       loads[index < at ? 0 : 1].push_back(other.rise / std::max(other.step_ns, spacing_ns));
     }
     ++index;
@@ -134,8 +138,14 @@ void HitchFinder::judge_next() {
   // Among uneven rests, some rise fits its rest by chance.
   const bool works_evenly =
       quantile(gaps_ns, 0.8) <= kEvenRatio * quantile(gaps_ns, 0.2) && high <= kEvenRatio * low;
+  // Missed polls and a coarse digit make gaps uneven too, but not nearly as long as the hitch.
+  const bool stands_out = change.gap_ns() >= kStandOutGaps * quantile(gaps_ns, 0.8) &&
+                          std::ranges::all_of(sums, [&](const Step& side) {
+                            return is_exactly(side.rise, load * side.length_ns);
+                          });
   const bool is_exact =
-      works_evenly && (is_exactly(load, std::clamp(load, low, high)) || catch_up.is_exact);
+      stands_out ||
+      (works_evenly && (is_exactly(load, std::clamp(load, low, high)) || catch_up.is_exact));
   suspects_.push_back({change.still, length_ns <= kFreshNs || !is_exact});
   if (is_spread)
     suspects_.back().hitch.lags_until_ns = changes_[at + catch_up.steps - 1].still.last_ns;
