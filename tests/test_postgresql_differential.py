@@ -65,6 +65,18 @@ def test_numbers(compare):
     compare(cases)
 
 
+def test_two_wide_decimals_keep_the_decimals_of_both(compare):
+    forms = ["coalesce({}, {})", "CASE WHEN n > 0 THEN {} ELSE {} END", "greatest({}, {})"]
+    forms += ["unnest(ARRAY[{}, {}])", "nullif({}, {})", "{} IN ({}, 0)"]
+    forms += [f"{{}} FROM one {joined} SELECT {{}}" for joined in ("UNION ALL", "EXCEPT")]
+    forms += ["(SELECT sum(x) FROM (VALUES ({}), ({})) v(x))"]
+    fine, coarse = "n * 204.4::numeric(38, 6)", "n * 204::numeric(38, 0)"
+    filled = [form.format(*both) for form in forms for both in ((fine, coarse), (coarse, fine))]
+    compare(
+        [(f"WITH one(n) AS (VALUES (1)) SELECT {form} FROM one ORDER BY 1",) for form in filled]
+    )
+
+
 def test_quotients_are_rounded_by_their_digits(compare):
     dice = random.Random(SEED)
     forms = [

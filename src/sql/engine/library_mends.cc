@@ -11,7 +11,10 @@
 
 #include "sql/protocol/fixed_zone.h"
 
-void weir::link_library_mends() { link_window_mends(); }
+void weir::link_library_mends() {
+  link_type_mends();
+  link_window_mends();
+}
 
 namespace duckdb {
 namespace {

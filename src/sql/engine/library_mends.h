@@ -8,6 +8,7 @@ namespace weir {
 
 // These do nothing. A call makes the linker take their files' definitions into the program.
 void link_library_mends();
-void link_window_mends();  // which the first calls
+void link_type_mends();  // the first calls this and the next
+void link_window_mends();
 
 }  // namespace weir
