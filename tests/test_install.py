@@ -170,6 +170,9 @@ def test_the_deb_has_the_program_its_services_and_its_licences(packages):
     assert run(tree / "bin/weir", "--version") == weir("--version").stdout
     unit = (packages / "root/lib/systemd/system/weir-plant.service").read_text()
     assert "User=weir" in unit
+    # Its umask lets the group write, and the diode's account may be in that group.
+    assert "StateDirectoryMode=0700" in unit
+    assert "-m 0700 /etc/weir /var/lib/weir" in run("dpkg-deb", "--info", deb, "postinst")
     # These would hide an outbox in /home, and erase a data folder in /tmp at each restart.
     assert "ProtectHome" not in unit and "PrivateTmp" not in unit
     listed = [line.split("\t")[0] for line in (tree / "DEPENDENCIES").read_text().splitlines()]
@@ -275,6 +278,7 @@ def test_a_mistake_in_init_writes_nothing(tmp_path, hosts, options, cause):
         ("[plant]", "[office]\nlanding = 'in'\n[plant]", "office.landing", "also sets up a plant"),
         ("[auth]", "[auth]\nrevoked_file = ''", "auth.revoked_file", "must name a file"),
         ("[auth]", "[auth]\nrevoked_file = '../../data/plant1/r'", "auth.revoked_file", "outside"),
+        ("[auth]", "[auth]\nrevoked_file = 'tokens/r'", "auth.revoked_file", "cannot read"),
         ("[link]", "[link]\nknown_hosts = 'absent'", "link.known_hosts", "cannot be read"),
         ("[plant]", "[plant]\nretention = '18m'", "plant.retention", "not months"),
         ('"link.key"', '"gone.key"', "link.key_file", "gone.key"),

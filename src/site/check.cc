@@ -87,6 +87,9 @@ class Checker {
     if (!place_of(key).lexically_relative(place_of("node.data")).string().starts_with("..")) {
       return note(key, invalid("must lie outside node.data, or a restore would undo it"));
     }
+    if (::access(place_of(key).c_str(), R_OK) != 0 && errno != ENOENT) {
+      return note(key, invalid("the node's user cannot read {}", place_of(key).string()));
+    }
     check_writable(key, place_of(key).parent_path());
   }
 
