@@ -66,6 +66,28 @@ void Access::merge(const Access& other) {
   revoke_unlisted(*this);
 }
 
+Access Access::revocations_since_list(const Access& earlier) const {
+  Access changes;
+  for (const auto& [name, token] : tokens) {
+    if (token.changes < list_count()) continue;
+    const auto own = earlier.tokens.find(name);
+    if (own != earlier.tokens.end() && (!own->second.value || own->second.value == token.value))
+      continue;
+    changes.tokens[name] = next_entry(earlier.tokens, name, std::optional<TokenRecord>());
+  }
+  for (auto [source, own] : earlier.keys) {
+    const auto later = keys.find(source);
+    if (source == kListName || later == keys.end() || later->second.changes < list_count())
+      continue;
+    const auto is_gone = [&](const std::string& key) {
+      return std::ranges::count(later->second.value, key) == 0;
+    };
+    if (std::erase_if(own.value, is_gone) > 0)
+      changes.keys[source] = next_entry(earlier.keys, source, own.value);
+  }
+  return changes;
+}
+
 uint64_t Access::digest() const { return checksum(wire::encode(*this)); }
 
 }  // namespace weir::office

@@ -235,6 +235,33 @@ TEST(Access, TheMachinesOfADrillDoNotPassForTheOfficesOwn) {
   EXPECT_TRUE(remembers_revocations(disk, "/access", world.any().directory(), false).value());
 }
 
+TEST(Access, DataFromBeforeAListRevivesNothingThatWasRevokedAfterIt) {
+  World world({.nodes = 1});
+  world.run_for(3s);
+  for (const char* name : {"ada", "eve", "unlisted"}) ASSERT_EQ(add_token(world, name), ok());
+  const Directory before = world.any().directory();
+  Directory reduced = before;
+  const KeptAccess kept =
+      keep_only(reduced, list_access(before, {}, {}), {"ada", "eve", "s01"}).value();
+  restore(world, "o1", reduced, true, kept);
+  world.start("o1");
+  world.run_for(3s);
+  ASSERT_EQ(world.run("token", {{"name", "eve"}}).status(), ok());
+  ASSERT_EQ(add_token(world, "trainee"), ok());
+  ASSERT_EQ(world.run("revoke-key", {{"source", "s01"}, {"key", World::key_of("s01")}}).status(),
+            ok());
+
+  restore(world, "o1", before, true);
+  world.start("o1");
+  world.run_for(3s);
+  std::vector<std::string> working;
+  for (const auto& [name, record] : world.any().directory().tokens) {
+    if (record) working.push_back(name);
+  }
+  EXPECT_THAT(working, ElementsAre("ada", "unlisted"));
+  EXPECT_THAT(world.any().directory().sources.at("s01").keys, IsEmpty());
+}
+
 TEST(Access, AWordThatNamesATokenAndASourceMustSayWhich) {
   Directory backup{.sources = {{"s01", {.keys = {World::key_of("s01")}}}}};
   const Access listed = list_access(backup, {{"ada", Role::admin}, {"s01", Role::read}}, {});

@@ -62,6 +62,9 @@ Result<DirectoryCopy::Opened> DirectoryCopy::open(FileSystem& fs, const OfficeOp
       unless_unread(load_state<KeptAccess>(fs, kept_path_in(options.data_folder)), KeptAccess{}));
   if (kept.names.empty() ? !is_of_another_office(note, directory.access) : kept.has_own_note) {
     directory.merge_access(note);
+  } else if (kept.names.empty() && note.origin == directory.access.origin) {
+    // Or the office's own machines have had that list, and now have their data from before it.
+    directory.merge_access(note.revocations_since_list(list_access(directory, {}, {})));
   }
   if (kept.names.empty()) return opened;
   // A lone node needs nobody's word to take a file.
