@@ -6,7 +6,7 @@
 
 **Cause:** Only the cells were searched for a zone.
 
-**Fix:** The load stops if the time column's name begins or ends with UTC and the zone has another offset. A name such as `UTC+1` stops nothing, since people also write it for a clock that follows summer time.
+**Fix:** The load stops if a heading of the date or the time says UTC or GMT, and the zone has another offset. At first only the two ends of one name were searched, and an independent test found six other forms. A name such as `UTC+1` stops nothing, since people also write it for a clock that follows summer time.
 Titles above the table are free text, and are not searched.
 
-**Test:** "zone: a column of UTC under another zone" in `test_load_cases.py`.
+**Test:** The cases "zone:" in `test_load_cases.py`.

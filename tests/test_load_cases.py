@@ -365,11 +365,22 @@ LOADED = {
 
 # A name, then the text of m.csv or files by name, the options, and words of the refusal.
 REFUSED = {
-    "zone: a column of UTC under another zone": (
-        "Time (UTC),v\n2024-01-01 00:00,1.5\n",
-        ["--zone", "Europe/Stockholm"],
-        ["says UTC", "--zone UTC"],
-    ),
+    **{
+        f"zone: {head!r} under another zone": (
+            f"{head}\n2024-01-01{',' if 'Date' in head else ' '}00:00,1.5\n",
+            ["--zone", "Europe/Stockholm"],
+            ["says UTC", "--zone UTC"],
+        )
+        for head in (
+            "Time (UTC),v",
+            "Date (UTC),Time,v",
+            "Time (UTC+00:00),v",
+            "Time UTC (ISO 8601),v",
+            "start_utc_time,v",
+            "Time (GMT),v",
+            "Time,v\n[UTC],[kW]",
+        )
+    },
     "strays: a word among booleans": (
         table("Time,closed", "true", "false", "Bad Input", "true"),
         [],

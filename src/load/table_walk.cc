@@ -29,7 +29,11 @@ TableWalk::TableWalk(const TableLayout& layout, const Options& options, TimeRead
       times_(std::move(times)),
       hours_(hours),
       namings_(layout.columns.size()) {
-  times_.note_heading(layout.columns[layout.clock_column.value_or(layout.time_column)].name);
+  for (const size_t column :
+       {layout.time_column, layout.clock_column.value_or(layout.time_column)}) {
+    times_.note_heading(layout.columns[column].name);
+    for (const SampleRow& row : layout.units) times_.note_heading(row.cell(column));
+  }
   for (size_t i = 0; i < layout.columns.size(); ++i) {
     if (layout.columns[i].names_series()) tag_columns_.push_back(i);
   }

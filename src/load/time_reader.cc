@@ -3,10 +3,10 @@
 #include <absl/strings/ascii.h>
 
 #include <charconv>
+#include <regex>
 #include <utility>
 
 #include "load/cell.h"
-#include "load/table_head.h"
 
 namespace weir::load {
 namespace {
@@ -166,11 +166,12 @@ std::optional<int64_t> TimeReader::read_count(const Place& place, Doubts& doubts
                      static_cast<int>(ms % 1000) * 1'000'000, place, doubts);
 }
 
-// Not so `Time (UTC+1)`.
+// Not so `Time (UTC+1)`, which people also write for a clock that follows summer time.
 void TimeReader::note_heading(std::string_view name) {
-  const std::string plain = plain_name(name);
-  heading_says_utc_ = (plain.starts_with("utc") || plain.ends_with("utc")) &&
-                      std::ranges::none_of(plain, absl::ascii_isdigit);
+  static const std::regex kSaysUtc(
+      R"((utc|(^|[^a-z])gmt)(time|date|(?![a-z]))(?! ?(\+|-|−) ?0{0,2}:?0?[1-9]))",
+      std::regex::icase);
+  heading_says_utc_ |= std::regex_search(name.begin(), name.end(), kSaysUtc);
 }
 
 // No zone has changed its clocks and changed them back within one day.
@@ -202,8 +203,8 @@ std::optional<int64_t> TimeReader::local_to_ns(int64_t local_s, int nanosecond, 
   }
   if (heading_says_utc_ && steady_offset_s(local_s) != 0) {
     doubts.raise(Doubt::zone,
-                 "line {}: its column's name says UTC, but --zone says {}. Load this file with "
-                 "--zone UTC, or correct the name.",
+                 "line {}: its column's heading says UTC, but --zone says {}. Load this file with "
+                 "--zone UTC, or correct the heading.",
                  place.line, options_->zone);
   }
   if (const std::optional<int64_t> offset_s = steady_offset_s(local_s))

@@ -38,7 +38,7 @@ class TimeReader {
   // assumed unless the options give one.
   static Result<TimeReader> make(const Options& options, int64_t unit_ns, DateOrder order);
 
-  // Of the time column. If it says UTC, no other zone is taken without a doubt.
+  // Each cell that heads a time column. If one says UTC, no other zone is taken without a doubt.
   void note_heading(std::string_view name);
   // Nothing if the text is no time. After raising a doubt, it still gives its best guess.
   std::optional<int64_t> read(std::string_view text, uint64_t line, Doubts& doubts);
