@@ -7,8 +7,10 @@ Even with the files, it worked again on any machine that joined the restored pla
 
 **Cause:** The node took a missing file for one with no revocations. And what only a node's file knew went to no peer.
 
-**Fix:** The data folder notes that the file exists, and a node whose file is missing refuses to start. `weir token keep` makes the file anew from a list of the tokens that are to work, as `--keep` does at the office.
+**Fix:** The data folder names its file by a random id, and a node that lacks that file refuses to start. `weir token keep` makes the file anew from a list of the tokens that are to work, as `--keep` does at the office.
 Each node puts the revocations of its file into the log.
+
+At first any file would do. An independent test revived a token with the empty file of a machine that had been started once, and with that of a peer which had been down at the revocation.
 
 Starting, and then refusing every token until a peer had vouched for them, was rejected. The person who restores a node sees a refusal at the start, but may not see collectors being turned away.
 

@@ -6,7 +6,8 @@
 
 **Cause:** Each revocation was also noted by name and position, to bar secrets whose hash an earlier release had not kept. The rollback forgot that position, and the new secret got a lower one.
 
-**Fix:** Only an earlier release's revocations are noted so. Their positions are in the copy that a rollback goes back to.
+**Fix:** Only an earlier release's changes are noted so. Their positions are in the copy that a rollback goes back to.
+Noting only its revocations was not enough: an independent test revived the first secret of a token that had been changed under 0.1.0.
 
 **Cost:** One more entry for each revocation.
 

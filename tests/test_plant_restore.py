@@ -6,7 +6,7 @@ import pytest
 
 from harness import BINARY, wait_until, weir
 from harness.known import expect, known_bug
-from harness.releases import RELEASES
+from harness.releases import FIRST, RELEASES
 
 
 @pytest.fixture
@@ -51,8 +51,10 @@ def expect_only_eve_revoked(plant, secrets):
 
 def test_new_machines_start_only_with_a_list_of_tokens(restored):
     plant, secrets = restored
+    first, second, third = (node.folder / "revoked" for node in plant.nodes)
+    shutil.move(first, second)  # a peer's may lack a revocation
+    third.write_text("#file:0123456789abcdef\n")  # of a machine that has run empty
     for node in plant.nodes:
-        (node.folder / "revoked").unlink()
         refusal = weir("plant", "--config", node.folder / "weir.toml", check=False, timeout=10)
         assert refusal.returncode != 0 and "weir token keep" in refusal.stderr
         for mistake in ("demo,metre", "meter"):
@@ -64,10 +66,10 @@ def test_new_machines_start_only_with_a_list_of_tokens(restored):
     expect_only_eve_revoked(plant, secrets)
 
 
-def test_new_machines_may_take_the_file_of_one_that_survived(restored):
+def test_a_damaged_mark_stops_no_node(restored):
     plant, secrets = restored
-    for node in plant.nodes[1:]:
-        shutil.copy(plant.nodes[0].folder / "revoked", node.folder)
+    mark = plant.nodes[0].data / "revoked-file-id"
+    mark.write_text(mark.read_text()[:-1] + "x")
     for node in plant.nodes:
         node.start()
     expect_only_eve_revoked(plant, secrets)
@@ -96,7 +98,26 @@ def test_a_revocation_is_noted_as_soon_as_its_file_can_be_written(cluster):
     wait_until(lambda: "access_unsaved" in str(node.status()["alarms"]), "the alarm")
     shutil.rmtree(file)
     wait_until(lambda: "access_unsaved" not in str(node.status()["alarms"]), "its end")
-    assert file.read_text() == (plant.nodes[1].folder / "revoked").read_text()
+    assert [len(item) for item in file.read_text().split() if ":" not in item] == [64]
+
+
+def switch(plant, program):
+    for node in plant.nodes:
+        node.kill()
+    for node in plant.nodes:
+        node.command[0] = str(program)
+        node.start()
+    plant.write("a b=1 1")
+
+
+def revoke(plant):
+    node = plant.nodes[0]
+    wait_until(lambda: node.request("DELETE", "/admin/tokens?name=rtu").status in (204, 404))
+
+
+def renew(plant):
+    revoke(plant)
+    return plant.nodes[0].post("/admin/tokens?name=rtu&role=write").ok().json()["token"]
 
 
 @pytest.mark.parametrize("released", RELEASES, ids=repr)
@@ -104,40 +125,51 @@ def test_a_token_made_again_after_a_rollback_outlasts_the_next_upgrade(
     released, start_cluster, tmp_path
 ):
     plant = start_cluster(binary=released.program).substations[0]
-    first = plant.nodes[0]
-
-    def run(program):
-        for node in plant.nodes:
-            node.kill()
-        for node in plant.nodes:
-            node.command[0] = str(program)
-            node.start()
-        plant.write("a b=1 1")
-
-    def renew():
-        wait_until(lambda: first.request("DELETE", "/admin/tokens?name=rtu").status in (204, 404))
-        return first.post("/admin/tokens?name=rtu&role=write").ok().json()["token"]
-
-    renew()
+    renew(plant)
     for node in plant.nodes:
         node.back_up(tmp_path / node.name)
-    run(BINARY)
+    switch(plant, BINARY)
     for _ in range(500):
         plant.write("a b=1 1")
-    renew()
+    renew(plant)
     for node in plant.nodes:
         node.restore(tmp_path / node.name)
-    run(released.program)
-    secret = renew()
-    run(BINARY)
+    switch(plant, released.program)
+    secret = renew(plant)
+    switch(plant, BINARY)
     assert [verdict(node, secret) for node in plant.nodes] == [204] * 3
+
+
+def test_a_secret_that_the_first_release_replaced_stays_dead(start_cluster, tmp_path):
+    settings = {"budget.catch_up": "4s"}
+    plant = start_cluster(binary=FIRST.program, settings=settings).substations[0]
+    secret = renew(plant)
+    for node in plant.nodes:
+        node.back_up(tmp_path / node.name)
+    switch(plant, FIRST.program)
+    renew(plant)
+    replaced_at = plant.nodes[0].status()["committed"]
+
+    def is_trimmed():
+        plant.write("a b=1 1")
+        return all(node.status()["log_first"] > replaced_at for node in plant.nodes)
+
+    wait_until(is_trimmed, "a checkpoint")
+    switch(plant, BINARY)
+    for node in plant.nodes:
+        node.restore(tmp_path / node.name)
+    switch(plant, BINARY)
+    for node in plant.nodes:
+        wait_until(lambda: node.sql("SELECT 1"), "the node")
+        assert verdict(node, secret) == 401
 
 
 @known_bug("a plant whose machines are all reverted takes a revoked token again")
 def test_reverting_every_machine_revives_no_token(restored):
     plant, secrets = restored
     for node in plant.nodes:
-        (node.folder / "revoked").write_text("\n")
+        file = node.folder / "revoked"
+        file.write_text(file.read_text().split()[0])  # its id, as before the revocation
     for node in plant.nodes:
         node.start()
     plant.write("a b=2 2")

@@ -12,7 +12,35 @@
 namespace weir {
 namespace {
 
-std::string mark_path(const NodeConfig& node) { return node.data_folder + "/has-revoked-file"; }
+// Begins the item that tells one file from another. No token's name has that first character.
+constexpr std::string_view kIdPrefix = "#file:";
+
+std::string mark_path(const NodeConfig& node) { return node.data_folder + "/revoked-file-id"; }
+
+struct RevokedFile {
+  std::set<std::string> items;
+  std::string wanted_id;  // by the data folder; empty if it names none
+
+  bool is_the_wrong_one() const { return !wanted_id.empty() && !items.contains(wanted_id); }
+};
+
+Result<std::string> read_if_there(const std::string& path) {
+  Result<std::string> text = read_file(posix_file_system(), path);
+  return absl::IsNotFound(text.status()) ? std::string() : std::move(text);
+}
+
+// The mark has the id twice, so that a damaged one names no file, and not another.
+std::string id_in(const std::string& mark) {
+  std::string id = mark.substr(0, mark.size() / 2);
+  return id + id == mark ? id : "";
+}
+
+Result<RevokedFile> load(const NodeConfig& node) {
+  WEIR_ASSIGN(const std::string text, read_if_there(node.revoked_file));
+  // A bad sector must not stop the node, whose peers mend all else in that folder.
+  return RevokedFile{absl::StrSplit(text, absl::ByAnyChar(" \r\n"), absl::SkipEmpty()),
+                     id_in(read_if_there(mark_path(node)).value_or(""))};
+}
 
 Status save(const std::string& path, const std::set<std::string>& items) {
   return publish_file(posix_file_system(), path, fmt::format("{}\n", fmt::join(items, "\n")));
@@ -45,36 +73,33 @@ Result<std::map<std::string, TokenRecord>> stored_tokens(const NodeConfig& node)
 }  // namespace
 
 Status remember_revoked_tokens(TokenTable& tokens, const NodeConfig& node) {
-  FileSystem& fs = posix_file_system();
-  const Result<std::string> text = read_file(fs, node.revoked_file);
-  if (!absl::IsNotFound(text.status())) WEIR_TRY(text.status());
-  if (!text.ok() && read_file(fs, mark_path(node)).ok()) {
+  WEIR_ASSIGN(RevokedFile file, load(node));
+  if (file.is_the_wrong_one()) {
     return refused(
-        "{} is missing, so this node cannot tell which tokens were revoked after its data was "
-        "copied. Copy that file from the old machine, or from another node of this plant. If all "
-        "are lost, name the tokens that are still to work, with `weir token keep`",
+        "{} is missing, or is not the one that this data was used with. So this node cannot tell "
+        "which tokens were revoked after the data was copied. Copy that file from the old machine. "
+        "If it is lost and both peers have their data, start this node with an empty folder. "
+        "Otherwise name the tokens that are still to work, with `weir token keep`",
         node.revoked_file);
   }
-  const std::string listed = text.value_or("");
-  tokens.bar_revoked(absl::StrSplit(listed, absl::ByAnyChar(" \r\n"), absl::SkipEmpty()),
-                     [&fs, node](const std::set<std::string>& items) -> Status {
-                       WEIR_TRY(save(node.revoked_file, items));
-                       if (read_file(fs, mark_path(node)).ok()) return ok();
-                       return publish_file(fs, mark_path(node), "");
-                     });
+  auto id = file.items.lower_bound(std::string(kIdPrefix));
+  if (id == file.items.end() || !id->starts_with(kIdPrefix)) {
+    id = file.items.insert(std::string(kIdPrefix) + to_hex(secure_random(8))).first;
+  }
+  const auto save_and_mark = [node, mark = *id + *id, is_marked = !file.wanted_id.empty()](
+                                 const std::set<std::string>& items) -> Status {
+    WEIR_TRY(save(node.revoked_file, items));
+    return is_marked ? ok() : publish_file(posix_file_system(), mark_path(node), mark);
+  };
+  tokens.bar_revoked(std::move(file.items), save_and_mark);
   return ok();
 }
 
 Result<std::vector<std::string>> revoke_all_but(const std::set<std::string>& kept,
                                                 const NodeConfig& node) {
-  FileSystem& fs = posix_file_system();
-  if (!absl::IsNotFound(read_file(fs, node.revoked_file).status())) {
-    return refused("{} is there, so this node needs no list. Use `weir token revoke`",
-                   node.revoked_file);
-  }
-  if (!read_file(fs, mark_path(node)).ok()) {
-    return refused("{} holds no data of this release. Restore it first, or just start the node",
-                   node.data_folder);
+  WEIR_ASSIGN(RevokedFile file, load(node));
+  if (!file.is_the_wrong_one()) {
+    return refused("this node starts without a list. Start it, and use `weir token revoke`");
   }
   WEIR_ASSIGN(const auto tokens, stored_tokens(node));
   const auto is_admin = [&](const std::string& name) {
@@ -90,14 +115,14 @@ Result<std::vector<std::string>> revoke_all_but(const std::set<std::string>& kep
     return invalid("name one admin token or more, and only tokens that this node has: {}",
                    fmt::join(known, ", "));
   }
-  std::set<std::string> hashes;
+  file.items.insert(file.wanted_id);
   std::vector<std::string> names;
   for (const auto& [name, token] : tokens) {
     if (kept.contains(name)) continue;
-    hashes.insert(hash_of(token));
+    file.items.insert(hash_of(token));
     names.push_back(name);
   }
-  WEIR_TRY(save(node.revoked_file, hashes));
+  WEIR_TRY(save(node.revoked_file, file.items));
   return names;
 }
 

@@ -8,7 +8,7 @@
 namespace weir {
 
 // Bars the tokens that the node's file lists, and from now on adds each revoked one to it. Refuses
-// if the data folder has been used with such a file, and there is none.
+// if the data folder has been used with another such file.
 Status remember_revoked_tokens(TokenTable& tokens, const NodeConfig& node);
 
 // Makes a lost file anew, with every token of the stopped node but those in `kept`. Returns the

@@ -70,23 +70,24 @@ void TokenKeeper::register_changed(const std::string& name, const std::string& v
 }
 
 // Earlier releases kept no hash of a revoked secret. So the node also notes "NAME:POSITION" of each
-// of their revocations, and bars a secret of theirs that a restore brings back from before that
-// position.
+// change of theirs, and bars a secret of theirs that a restore brings back from before that
+// position. A rollback would forget the position of a later change, and could give a new secret an
+// earlier one.
 void TokenKeeper::bar_by_name(const std::string& name, const std::optional<TokenRecord>& record) {
   const Registers& registers = plant_.replica().registers();
+  const auto traced = registers.values.find(std::string(kTracedPrefix) + name);
+  if (record ? traced != registers.values.end() && traced->second.bytes == hash_of(*record)
+             : registers.values.contains(std::string(kRevokingPrefix) + name)) {
+    return;
+  }
   const Position set_at = registers.set_at(std::string(kTokenPrefix) + name);
   const std::string prefix = name + ":";
-  if (!record) {
-    // A rollback would forget this position, and could give an earlier one to a new secret.
-    if (registers.values.contains(std::string(kRevokingPrefix) + name)) return;
-    return host_.tokens().bar(fmt::format("{}{}", prefix, set_at));
-  }
-  const auto traced = registers.values.find(std::string(kTracedPrefix) + name);
-  if (traced != registers.values.end() && traced->second.bytes == hash_of(*record)) return;
+  host_.tokens().bar(fmt::format("{}{}", prefix, set_at));
+  if (!record) return;
   for (const std::string& barred : host_.tokens().barred()) {
-    Position revoked_at;
+    Position changed_at;
     if (barred.starts_with(prefix) &&
-        absl::SimpleAtoi(barred.substr(prefix.size()), &revoked_at.value) && revoked_at > set_at) {
+        absl::SimpleAtoi(barred.substr(prefix.size()), &changed_at.value) && changed_at > set_at) {
       return host_.tokens().bar(hash_of(*record));
     }
   }
