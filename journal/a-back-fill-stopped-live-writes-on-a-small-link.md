@@ -9,6 +9,7 @@ Each node counts the live samples of every tick. The live rate is that of the la
 
 The rate was at first inferred from the files that had no old sample. Independent tests broke that four times: with a short trial that held back-fills for hours, with one sample of 1970 in every file,
 with a pause in live data, and with a back-fill that began just after live data had. A back-fill puts old samples in every file, so the rate stayed at that of the last file before it, however little that held.
+A further test found a back-fill that packed eight times better than live data. So a live sample is priced by the files that are nearly all live, and without any by all of the newest file.
 
 Taking the longest window always was rejected: on a wide link and the smallest disk that the manual allows, it would have held every back-fill for good.
 

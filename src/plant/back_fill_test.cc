@@ -11,10 +11,10 @@ class BackFill : public Substation, public testing::WithParamInterface<double> {
  protected:
   BackFill() { budget = {.outage = 30s, .catch_up = 4s, .link_mbit = GetParam()}; }
 
-  SharedBytes noise(int rows, int64_t from_ns) {
+  SharedBytes noise(int rows, int64_t from_ns, int bits = 63) {
     std::string lines;
     for (int row = 0; row < rows; ++row) {
-      lines += fmt::format("m v={}i {}\n", scheduler.random() >> 1, from_ns + row);
+      lines += fmt::format("m v={}i {}\n", scheduler.random() >> (64 - bits), from_ns + row);
     }
     return encode_entry(leader().plant->parse(lines, {})->batch);
   }
@@ -26,7 +26,7 @@ class BackFill : public Substation, public testing::WithParamInterface<double> {
       plant.write(noise(kLiveRowsPerStep, plant.wall_ns()),
                   [this](const Status& outcome) { refused_live += outcome.ok() ? 0 : 1; });
       if (has_unset_clock) plant.write(noise(1, 0), [](const Status&) {});
-      const SharedBytes old = noise(old_rows + 1, back_filled);
+      const SharedBytes old = noise(old_rows + 1, back_filled, old_bits);
       if (old_rows > 0 && plant.admit_back_fill(old->size()).ok()) {
         plant.write(old, [](const Status&) {});
         back_filled += old_rows;
@@ -45,6 +45,7 @@ class BackFill : public Substation, public testing::WithParamInterface<double> {
   }
 
   bool has_unset_clock = false;  // one meter
+  int old_bits = 63;
   int refused_live = 0;
   int64_t back_filled = 0;
 };
@@ -71,6 +72,15 @@ TEST_P(BackFill, NorIfBothBeginTogether) {
   ASSERT_EQ(write(leader(), "heartbeat", leader().plant->wall_ns(), 1), ok());
   scheduler.run_for(3s);
   run(120s, 8 * kLiveRowsPerStep);
+  EXPECT_GT(back_filled, 50'000);
+  EXPECT_EQ(refused_live, 0);
+}
+
+TEST_P(BackFill, NorIfItPacksFarBetterThanLiveData) {
+  for (Node& node : nodes) node.machine.disk.faults.capacity_bytes = 8'000'000;
+  old_bits = 8;
+  run(30s, 30 * kLiveRowsPerStep);
+  run(100s, 0);
   EXPECT_GT(back_filled, 50'000);
   EXPECT_EQ(refused_live, 0);
 }

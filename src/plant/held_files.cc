@@ -17,11 +17,13 @@ void HeldFiles::update(const Store& store, Duration log_time, Position carried) 
   const bool has_new = counted_through_ < sealed;
   for (const SpanPtr& span :
        has_new ? store.spans_after(counted_through_) : std::vector<SpanPtr>()) {
-    if (span->header().last.position > sealed) break;
-    const File& file =
-        files_.emplace_back(File{span->header().last, span->size_bytes(), live_part(*span)});
-    bytes_ += file.bytes;
-    live_ = {live_.rows + file.live.rows, live_.bytes + file.live.bytes};
+    const SpanHeader& header = span->header();
+    if (header.last.position > sealed) break;
+    const Sum size{span->size_bytes(), live_rows_in(header)};
+    const bool is_live = size.live_rows > header.row_count / 10 * 9;
+    files_.push_back({header.last, size, is_live});
+    all_ += size;
+    if (is_live) live_files_ += size;
   }
   counted_through_ = sealed;
   while (!ticks_.empty() && ticks_.front().last.position <= sealed &&
@@ -34,56 +36,54 @@ void HeldFiles::update(const Store& store, Duration log_time, Position carried) 
     const File& file = files_.front();
     const bool is_held = is_young(file.last.log_time, log_time) || file.last.position > carried;
     if (is_held && file.last.position > floor) break;
-    bytes_ -= file.bytes;
-    live_ = {live_.rows - file.live.rows, live_.bytes - file.live.bytes};
+    all_ -= file.size;
+    if (file.is_live) live_files_ -= file.size;
   }
 
-  const double rate = live_bytes_per_s(log_time);
-  if (has_new) window_ = window(rate);
-  const auto of_a_window = static_cast<uint64_t>(rate * to_seconds(window_));
-  coming_bytes_ = of_a_window - std::min(of_a_window, live_.bytes);
+  const double price = bytes_per_live_row();
+  const auto held = static_cast<double>(all_.bytes);
+  const double live = std::min(held, price * static_cast<double>(all_.live_rows));
+  const double live_per_s = price * live_rows_per_s(log_time);
+  // A back-fill counts toward the link's load too, and so may lengthen its window.
+  if (has_new) window_ = window(live_per_s + (held - live) / to_seconds(kept_for_));
+  coming_bytes_ = static_cast<uint64_t>(std::max(0.0, live_per_s * to_seconds(window_) - live));
 }
 
-// A back-fill often packs better than live data, so a live row in a mixed file is taken to cost no
-// less than those before it. If that is too much, it holds the back-fill, and the next files tell.
-HeldFiles::Live HeldFiles::live_part(const Span& file) const {
-  const SpanHeader& header = file.header();
-  if (header.row_count == 0) return {};
-  if (is_live(header.min_time_ns, header.last.wall_ns) &&
-      is_live(header.max_time_ns, header.last.wall_ns)) {
-    return {header.row_count, file.size_bytes()};
-  }
+// A file from before a restart has no ticks here.
+uint64_t HeldFiles::live_rows_in(const SpanHeader& file) const {
+  if (is_live(file.min_time_ns, file.last.wall_ns) && is_live(file.max_time_ns, file.last.wall_ns))
+    return file.row_count;
   uint64_t rows = 0;
   for (const CountedTick& tick : ticks_) {
     const Position position = tick.last.position;
-    if (header.after.position < position && position <= header.last.position)
-      rows += tick.live_rows;
+    if (file.after.position < position && position <= file.last.position) rows += tick.live_rows;
   }
-  const auto size = static_cast<double>(file.size_bytes());
-  const double each = std::max(size / static_cast<double>(header.row_count), bytes_per_live_row());
-  return {rows, static_cast<uint64_t>(std::min(size, static_cast<double>(rows) * each))};
+  return rows;
 }
 
+// A back-fill may pack far better than live data, so a mixed file gives only an upper bound. If
+// that holds the back-fill, the next file gives the price.
 double HeldFiles::bytes_per_live_row() const {
-  return static_cast<double>(live_.bytes) / static_cast<double>(std::max<uint64_t>(live_.rows, 1));
+  const auto has_live = [](const File& file) { return file.size.live_rows > 0; };
+  const auto newest = std::find_if(files_.rbegin(), files_.rend(), has_live);
+  if (newest == files_.rend()) return 0;
+  const Sum& sum = live_files_.live_rows > 0 ? live_files_ : newest->size;
+  return static_cast<double>(sum.bytes) / static_cast<double>(sum.live_rows);
 }
 
 // That of the last seal interval, or of all the time that files are held, which outlasts a pause.
-double HeldFiles::live_bytes_per_s(Duration log_time) const {
+double HeldFiles::live_rows_per_s(Duration log_time) const {
   const Duration interval = plan_.budget.seal_interval();
   uint64_t rows = 0;
   for (const CountedTick& tick : ticks_) {
     if (log_time - tick.last.log_time < interval) rows += tick.live_rows;
   }
   const Duration held = files_.empty() ? 0s : log_time - files_.front().last.log_time + interval;
-  return std::max(static_cast<double>(rows) * bytes_per_live_row() / to_seconds(interval),
-                  static_cast<double>(live_.bytes) / to_seconds(std::max(kept_for_, held)));
+  return std::max(static_cast<double>(rows) / to_seconds(interval),
+                  static_cast<double>(all_.live_rows) / to_seconds(std::max(kept_for_, held)));
 }
 
-// A back-fill counts toward the link's load too, and so may lengthen its window.
-Duration HeldFiles::window(double live_bytes_per_s) const {
-  const double bytes_per_s =
-      live_bytes_per_s + static_cast<double>(bytes_ - live_.bytes) / to_seconds(kept_for_);
+Duration HeldFiles::window(double bytes_per_s) const {
   const Workload load{.samples_per_s = std::max(bytes_per_s, 1.0), .bytes_per_sample = 1};
   return std::max(kept_for_, forecast(plan_, load).window);
 }

@@ -22,38 +22,45 @@ class HeldFiles {
 
   // Whether a file that ended at log time `made` stays in any case, so that it can be resent.
   bool is_young(Duration made, Duration now) const { return now - made < kept_for_; }
-  uint64_t bytes() const { return bytes_; }
+  uint64_t bytes() const { return all_.bytes; }
   // The live data that will have come, less what will have gone, by the time that the newest of
   // them may go. That is later on a link that is small for the data.
   uint64_t coming_bytes() const { return coming_bytes_; }
 
  private:
-  struct Live {
-    uint64_t rows = 0;
+  struct Sum {
     uint64_t bytes = 0;
+    uint64_t live_rows = 0;
+
+    void operator+=(const Sum& other) {
+      *this = {bytes + other.bytes, live_rows + other.live_rows};
+    }
+    void operator-=(const Sum& other) {
+      *this = {bytes - other.bytes, live_rows - other.live_rows};
+    }
   };
   struct File {
     Boundary last;
-    uint64_t bytes = 0;
-    Live live;
+    Sum size;
+    bool is_live = false;  // but for a tenth of its rows
   };
   struct CountedTick {
     Boundary last;
     uint64_t live_rows = 0;
   };
 
-  Live live_part(const Span& file) const;
+  uint64_t live_rows_in(const SpanHeader& file) const;
   double bytes_per_live_row() const;
-  double live_bytes_per_s(Duration log_time) const;
-  Duration window(double live_bytes_per_s) const;
+  double live_rows_per_s(Duration log_time) const;
+  Duration window(double bytes_per_s) const;
 
   Plan plan_;
   Duration kept_for_;
   Position counted_through_;
   std::deque<CountedTick> ticks_;  // of the last seal interval, and all that are in no file yet
   std::deque<File> files_;
-  uint64_t bytes_ = 0;
-  Live live_;
+  Sum all_;
+  Sum live_files_;
   Duration window_ = kept_for_;
   uint64_t coming_bytes_ = 0;
 };

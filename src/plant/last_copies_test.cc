@@ -76,6 +76,26 @@ TEST_F(FullDisk, ADeadNodeStopsNoReadOfTimesAfterTheDroppedSamples) {
   EXPECT_EQ(read_guarded(node, dropped_ns + 1), ok());
 }
 
+TEST_F(FullDisk, NorForASampleFromTheFutureThatAllHaveDropped) {
+  const int64_t now_ns = leader().plant->wall_ns();
+  ASSERT_EQ(write(leader(), "ahead", now_ns + Duration(1h).count(), 1), ok());
+  write_for(40s);
+  const auto drop_some = [&](Node& node) {
+    const Position floor = floor_of(node);
+    cramp(node);
+    ASSERT_TRUE(scheduler.run_until([&] { return floor_of(node) > floor; }, 10s));
+    node.machine.disk.faults = {};
+  };
+  for (Node& node : nodes) drop_some(node);
+  write_for(10s);
+  stop(follower());
+  write_for(30s);
+  Node& node = leader();
+  drop_some(node);
+  EXPECT_TRUE(absl::IsUnavailable(read_guarded(node)));
+  EXPECT_EQ(read_guarded(node, now_ns), ok());
+}
+
 TEST_F(FullDisk, ANodeThatIsCopyingTheHistoryStopsNoRead) {
   write_for(20s);
   for (Node& node : nodes) store_of(node).evict_oldest(2);

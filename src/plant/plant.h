@@ -183,9 +183,10 @@ class Plant final : private SenderHost {
   std::optional<Range> evicted_needed_;  // what the link still needed, of all evicted so far
   uint64_t evicted_spans_ = 0;
   Range dropped_;  // the last unbroken run of files that this process has evicted
-  int64_t dropped_through_ns_ = std::numeric_limits<int64_t>::min();  // their latest sample
-  std::optional<Position> office_waits_after_;                        // by the last resend code
-  std::set<std::string> overriders_;  // whose overrides await a peer's word
+  // The latest sample of each of those files, by its end, unless a later file has one as late.
+  std::map<Position, int64_t> dropped_through_ns_;
+  std::optional<Position> office_waits_after_;  // by the last resend code
+  std::set<std::string> overriders_;            // whose overrides await a peer's word
   bool sending_ = false;
   std::optional<Metronome> ticks_;  // while it leads
   Lifetime leadership_;

@@ -58,7 +58,11 @@ void Plant::evict(std::span<const SpanPtr> files, std::string_view why) {
     disk_room_.note_dropped(file);
     if (range.after > dropped_.last) dropped_.after = range.after;
     dropped_.last = std::max(dropped_.last, range.last);
-    dropped_through_ns_ = std::max(dropped_through_ns_, file->header().max_time_ns);
+    const int64_t through_ns = file->header().max_time_ns;
+    std::erase_if(dropped_through_ns_, [&](const auto& earlier) {
+      return earlier.first < range.last && earlier.second <= through_ns;
+    });
+    dropped_through_ns_[range.last] = through_ns;
     if (range.last > sending_after) evicting_needed_.push_back(range);
   }
   log::warning("{}; dropping positions up to {}", why, files.back()->header().last.position);
@@ -197,13 +201,14 @@ Result<SnapshotPtr> Plant::guard_dropped(SnapshotPtr snapshot) const {
     if (now && now->sealed < floor &&
         std::ranges::count(now->alarms, "span_damaged", &Alarm::code) == 0)
       continue;
-    const bool knows_times =
-        last && last->floor.position >= dropped_.after && floor <= dropped_.last;
+    int64_t through_ns = std::numeric_limits<int64_t>::max();
+    if (last && last->floor.position >= dropped_.after && floor <= dropped_.last) {
+      through_ns = dropped_through_ns_.upper_bound(last->floor.position)->second;
+    }
     WEIR_ASSIGN(snapshot,
                 snapshot->guarded(
                     unavailable("a full disk has dropped rows here that {} may still have", peer),
-                    fmt::format("bring {} back", peer),
-                    knows_times ? dropped_through_ns_ : std::numeric_limits<int64_t>::max()));
+                    fmt::format("bring {} back", peer), through_ns));
   }
   return snapshot;
 }
