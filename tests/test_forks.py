@@ -1,6 +1,7 @@
 """What a restored or rebuilt plant leaves behind: marks, and replicas of release 0.2.0."""
 
 import shutil
+import threading
 import time
 
 from test_store import span_files
@@ -80,7 +81,7 @@ def test_a_mark_of_release_0_2_0_is_refused_by_a_restored_plant(start_cluster, t
     with_all_stopped(plant.nodes, lambda node: node.back_up(tmp_path / node.name))
     plant.write("m value=2 1")
     [[mark]] = wait_until(lambda: node.sql("SELECT mark()"))["rows"]
-    time.sleep(1)  # no restore is quicker
+    time.sleep(3)  # no restore is quicker
 
     def restore_and_upgrade(node):
         node.restore(tmp_path / node.name)
@@ -93,6 +94,27 @@ def test_a_mark_of_release_0_2_0_is_refused_by_a_restored_plant(start_cluster, t
     answer = wait_until(lambda: (a := node.post("/sql", query)).status != 503 and a)
     assert answer.status != 200 or answer.json()["rows"] == [[2]], answer.text
     assert wait_until(lambda: node.sql(query.replace(mark, sound)))["rows"] == [[1]]
+
+
+def test_a_mark_that_release_0_2_0_gave_during_an_election_holds(start_cluster):
+    plant = start_cluster(binary=RELEASED).substations[0]
+    plant.write("m value=1 1")
+    leader = plant.leader()
+    asked, other = (node for node in plant.nodes if node is not leader)
+    leader.pause()
+    other.pause()
+    time.sleep(0.3)
+    threading.Timer(1.5, other.resume).start()
+    [[mark]] = wait_until(lambda: asked.sql("SELECT mark()"))["rows"]
+    leader.resume()
+
+    def upgrade(node):
+        node.command[0] = str(BINARY)
+
+    with_all_stopped(plant.nodes, upgrade)
+    query = f"SELECT value FROM read_samples(as_of := '{mark}') WHERE key = 'm'"
+    answer = wait_until(lambda: (a := asked.post("/sql", query)).status != 503 and a)
+    assert answer.status == 200 and answer.json()["rows"] == [[1]], answer.text
 
 
 def test_complete_through_does_not_go_back_at_a_ruling_for_a_restored_plant(cluster, tmp_path):
