@@ -9,5 +9,7 @@
 - **Not chosen:** Keeping 1,024 samples of every series before the period would take a gigabyte for 40,000 sensors, and read three years of a daily one.
 - **Cost:** A sensor that is made over 100 times as fast and fails within 15 minutes is held for three of its old periods. After a slower burst, the time until the next poll has no value.
   The samples up to a burst's last are the same whether a poll follows or none, so one of the two must be wrong. Each dead sensor takes a few more reads.
-- **Left:** A longer burst gives the same samples as a sensor that was made faster, failed and answered twice more. So does, as far as Weir looks back, one that follows another by under three polls.
-- **Test:** `Trend.PollsAreHeldThroughALongBurst`, `Trend.ABurstGivesTheSameCoverageInEveryPeriod`, `Trend.KnownBugTheSecondPollAfterABurstOfHoursIsNotHeld`.
+- **Later:** The two polls after a burst of hours were still not held. Once a series has slowed down again, its period is now looked for a day back. That read is made once in a query, and only for a series
+  with two silences in a row. A sensor that is made faster, fails within a day and answers once more is held for three of its old periods. A pace that has lasted over a day is the period.
+- **Left:** The time from a slow or long burst's last sample to the next poll. Until that poll comes, the samples are those of a sensor that was made faster and failed. When it comes, they are those of one that had an outage.
+- **Test:** `Trend.PollsAreHeldThroughALongBurst`, `Trend.ABurstGivesTheSameCoverageInEveryPeriod`, `Trend.ThePollsAfterABurstOfHoursAreHeld`, `Trend.KnownBugTheLastSampleOfASlowBurst*`.

@@ -20,6 +20,8 @@ constexpr size_t kGapsToGuess = 2;
 // A faster pace is a burst until it has lasted this long, if its gaps are under a minute.
 constexpr int64_t kBurstMaxNs = Duration(15min).count();
 constexpr int64_t kBurstGapMaxNs = Duration(1min).count();
+// One that slows down again after this long is taken to be back at its old pace.
+constexpr int64_t kEndedBurstMaxNs = Duration(24h).count();
 // A recording of a disturbance is at least this many times as fast as the polls.
 constexpr int kDisturbanceRatio = 100;
 // A tap changer has no position further from zero, and a status word takes few values.
@@ -79,8 +81,10 @@ int64_t Rhythm::pace_ns(size_t steps_back) const {
   return pace_ns;
 }
 
+bool Rhythm::has_slowed() const { return gap_back(0) > times(period_ns(), kPeriodsHeld); }
+
 int64_t Rhythm::bursts_count_from_ns() const {
-  return add_saturating(back(gap_count()).time_ns, -kBurstMaxNs);
+  return add_saturating(back(gap_count()).time_ns, has_slowed() ? -kEndedBurstMaxNs : -kBurstMaxNs);
 }
 
 // The series or its last three gaps were regular, and the one to this time is much shorter.
@@ -88,7 +92,7 @@ void Rhythm::note_burst(int64_t time_ns) {
   const Burst burst{time_ns, is_periodic() ? period_ns() : pace_ns(0)};
   std::erase_if(bursts_, [&](const Burst& earlier) {
     return earlier.period_before_ns <= burst.period_before_ns ||
-           earlier.start_ns < bursts_count_from_ns();
+           earlier.start_ns < add_saturating(back(gap_count()).time_ns, -kEndedBurstMaxNs);
   });
   bursts_.push_back(burst);
 }
@@ -96,8 +100,7 @@ void Rhythm::note_burst(int64_t time_ns) {
 bool Rhythm::may_be_burst() const { return gap_of_rank(gap_count() / 2) < kBurstGapMaxNs; }
 
 bool Rhythm::may_miss_burst() const {
-  return !is_recalled_ && sees_bursts_after_ns_ >= bursts_count_from_ns() && is_periodic() &&
-         may_be_burst();
+  return is_periodic() && may_be_burst() && sees_bursts_after_ns_ >= bursts_count_from_ns();
 }
 
 Status Rhythm::recall(const Snapshot& snapshot, SeriesId series, PageBuilder& out) {
@@ -111,7 +114,7 @@ Status Rhythm::recall(const Snapshot& snapshot, SeriesId series, PageBuilder& ou
     WEIR_TRY(out.pulse());
     WEIR_ASSIGN(more, samples->next(rows));
   }
-  is_recalled_ = true;
+  sees_bursts_after_ns_ = add_saturating(range.from_ns, -1);
   return ok();
 }
 
@@ -176,9 +179,9 @@ int64_t Rhythm::hold_ns(ValueType type) const {
     const auto burst =
         std::ranges::lower_bound(bursts_, bursts_count_from_ns(), {}, &Burst::start_ns);
     // One that falls silent at a pace nearer to its old one may have been made faster, and failed.
-    const bool is_burst = burst != bursts_.end() && may_be_burst() &&
-                          (burst->period_before_ns >= times(period, kDisturbanceRatio) ||
-                           gap_back(0) > times(period, kPeriodsHeld));
+    const bool is_burst =
+        burst != bursts_.end() && may_be_burst() &&
+        (burst->period_before_ns >= times(period, kDisturbanceRatio) || has_slowed());
     return times(std::max(period, is_burst ? burst->period_before_ns : 0), kPeriodsHeld);
   }
   if (!shows_measuring(type) && !shows_polling()) return kForever;

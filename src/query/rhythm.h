@@ -95,6 +95,7 @@ class Rhythm {
   }
   void note_burst(int64_t time_ns);
   int64_t pace_ns(size_t steps_back) const;
+  bool has_slowed() const;
   int64_t bursts_count_from_ns() const;
   bool may_be_burst() const;
   bool is_periodic() const;
@@ -114,7 +115,6 @@ class Rhythm {
   uint32_t reach_floor_ = 0;   // a bit for each gap
   std::vector<Burst> bursts_;  // each is later than the one before, and had a shorter period
   int64_t sees_bursts_after_ns_ = 0;
-  bool is_recalled_ = false;
 };
 
 // `last` has each series' last row before some time. This gives its last Rhythm::kSamples rows

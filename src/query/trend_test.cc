@@ -273,9 +273,15 @@ TEST(Trend, ABurstGivesTheSameCoverageInEveryPeriod) {
   }
 }
 
-// Its samples are just those of a sensor that was made faster, failed, and answered twice more.
-TEST(Trend, KnownBugTheSecondPollAfterABurstOfHoursIsNotHeld) {
-  const double held_s = held_after({{40, 900}, {7200, 1}, {2, 900}}, amps);
+TEST(Trend, ThePollsAfterABurstOfHoursAreHeld) {
+  EXPECT_EQ(held_after({{40, 900}, {7200, 1}, {1, 300}}, amps), 2700);
+  EXPECT_EQ(held_after({{40, 900}, {7200, 1}, {2, 900}}, amps), 2700);
+  EXPECT_EQ(held_after({{40, 900}, {20'000, 5}, {2, 900}}, amps), 15);
+}
+
+// Its samples are just those of a sensor that was made faster and failed.
+TEST(Trend, KnownBugTheLastSampleOfASlowBurstIsNotHeldUntilTheNextPoll) {
+  const double held_s = held_after({{40, 900}, {7200, 1}}, amps);
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(held_s, 900), "held_s");
 }
 
