@@ -110,7 +110,7 @@ class MirroredFolderOutbox final : public FolderOutbox {
     shows_every_read_ = is_watched && (reads_have_shown_ || is_on_own_volume(folder()));
     WEIR_ASSIGN(std::vector<std::string> names, FolderOutbox::waiting());
     take_reports();
-    listings_after_reads_ += std::exchange(read_since_listing_, false) ? 1 : 0;
+    listings_after_reads_ += listings_since_read_++ == 0 ? 1 : 0;
     const std::set<std::string_view> listed(names.begin(), names.end());
     std::erase_if(touched_, [&](const auto& file) { return !listed.contains(file.first); });
     std::erase_if(watched_, [&](const auto& watch) {
@@ -134,7 +134,7 @@ class MirroredFolderOutbox final : public FolderOutbox {
   }
 
   void remember_that_reads_show() override {
-    if (!reads_have_shown_ && !opening_counts()) ::mkdir(reminder().c_str(), 0777);
+    if (!reads_have_shown_ && reads_most_files()) ::mkdir(reminder().c_str(), 0777);
   }
 
   bool shows_every_read() const override { return shows_every_read_; }
@@ -147,12 +147,15 @@ class MirroredFolderOutbox final : public FolderOutbox {
   // It stays with the volume that it speaks of. A folder is nothing that a diode would send.
   std::string reminder() const { return staging() + "/reads-show"; }
 
+  bool reads_most_files() const { return 2 * files_read_ >= files_touched_; }
+
   // A person may read some files too. But a diode reads most of them, or, if it is too slow for
-  // that, keeps on reading.
+  // that, keeps on reading. So does a person for a while, so that holds only while it goes on.
   bool opening_counts() const {
     const bool keeps_reading =
+        listings_since_read_ <= kSlowestDiode &&
         listings_after_reads_ > kReadsByHand + files_touched_ / kSlowestDiode;
-    return !reads_have_shown_ && 2 * files_read_ < files_touched_ && !keeps_reading;
+    return !reads_have_shown_ && !reads_most_files() && !keeps_reading;
   }
 
   void note(const std::string& name, uint32_t events) {
@@ -160,7 +163,7 @@ class MirroredFolderOutbox final : public FolderOutbox {
     files_touched_ += reported == 0 ? 1 : 0;
     if ((events & ~reported & IN_ACCESS) != 0) {
       ++files_read_;
-      read_since_listing_ = true;
+      listings_since_read_ = 0;
     }
     reported |= events;
   }
@@ -197,7 +200,7 @@ class MirroredFolderOutbox final : public FolderOutbox {
   uint64_t files_touched_ = 0;
   uint64_t files_read_ = 0;
   uint64_t listings_after_reads_ = 0;
-  bool read_since_listing_ = false;
+  uint64_t listings_since_read_ = kSlowestDiode;
   bool shows_every_read_ = false;
   bool reads_have_shown_ = false;
   bool marks_ = false;  // whether the volume lets the time be set

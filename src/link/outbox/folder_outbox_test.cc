@@ -110,6 +110,16 @@ TEST_F(MirroredFolder, APersonWhoCopiesManyFilesDoesNotHideAReaderThatMaps) {
   EXPECT_EQ(read_files().size(), 100);
 }
 
+TEST_F(MirroredFolder, APersonWhoCopiesSlowlyHidesAReaderThatMapsOnlyMeanwhile) {
+  for (int file = 0; file < 100; ++file) put_and_scan(fmt::format("{}.weir", file));
+  for (int listing = 0; listing < 120; ++listing) {
+    if (listing < 40) open_and(fmt::format("{}.weir", listing), read_it);
+    ASSERT_EQ(outbox_->waiting().status(), ok());
+    outbox_->remember_that_reads_show();
+  }
+  EXPECT_EQ(read_files().size(), 100);
+}
+
 TEST_F(MirroredFolder, SeesAReadThroughAHardLink) {
   std::filesystem::create_hard_link(folder_ + "/a.weir", folder_ + "/.staging/link");
   open_and(".staging/link", read_it);

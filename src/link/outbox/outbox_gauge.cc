@@ -131,7 +131,11 @@ TakenFiles OutboxGauge::forget_taken(const std::vector<OutboxFile>& listing, Dur
   }
   std::map<std::string_view, bool> strangers;  // whether each has been read
   for (const OutboxFile& file : listing) strangers.emplace(file.name, file.read);
-  std::erase_if(read_, [&](const Entry& entry) { return strangers.erase(entry.name) == 0; });
+  std::erase_if(read_, [&](const Entry& entry) {
+    const bool is_gone = strangers.erase(entry.name) == 0;
+    if (is_gone) note_gone(entry, now);
+    return is_gone;
+  });
   std::deque<Entry> left;
   TakenFiles taken;
   for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
@@ -142,7 +146,10 @@ TakenFiles OutboxGauge::forget_taken(const std::vector<OutboxFile>& listing, Dur
       continue;
     }
     taken.add({1, entry->bytes, entry->bytes});
-    if (!listed) continue;
+    if (!listed) {
+      note_gone(*entry, now);
+      continue;
+    }
     read_.push_back({std::move(entry->name), entry->bytes, now});
     note_read(now);
   }
@@ -167,7 +174,16 @@ std::vector<std::string> OutboxGauge::forget_stale(Duration now) {
     if (!sees_takes(now)) return expires(entry, read_life);
     return entry.passed_over && expires(entry, kPassedOverLife);
   });
+  if (!stale.empty()) diode_deletes_ = false;
   return stale;
+}
+
+// An older file may have been removed by another node of the plant.
+void OutboxGauge::note_gone(const Entry& entry, Duration now) {
+  if (!remove_after_ || entry.bytes == 0 || now - entry.since > *remove_after_ / 2) return;
+  if (std::exchange(diode_deletes_, true)) return;
+  forget_rate();
+  mean_allowance_ = allowance_;
 }
 
 void OutboxGauge::note_read(Duration now) {
@@ -269,7 +285,7 @@ double OutboxGauge::rate_max_bytes_per_s() const {
   const double link = plan_.budget.link_bytes_per_s();
   const double files = static_cast<double>(file_bytes_max()) / to_seconds(plan_.tick);
   return std::min({link, limit_.value_or(link), refused_bytes_ ? files : link,
-                   remove_after_ ? held_bytes_per_s_max() : link});
+                   remove_after_ && !diode_deletes_ ? held_bytes_per_s_max() : link});
 }
 
 // Any more would fill the outbox with files that wait to be removed, and stop live data too.

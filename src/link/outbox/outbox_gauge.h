@@ -92,6 +92,7 @@ class OutboxGauge {
   Duration longest_wait(Duration now) const;
   void learn_pick_up(const TakenFiles& taken, Duration wait, Duration now);
   void measure(const TakenFiles& taken, Duration now);
+  void note_gone(const Entry& entry, Duration now);
   void learn_ceiling(Duration now);
   bool is_starved() const { return mean_allowance_ < ample_bytes_per_s_; }
   void adapt(bool queueing);
@@ -110,6 +111,7 @@ class OutboxGauge {
   std::deque<Entry> read_;     // taken but not deleted, since they were seen to be
   bool reads_are_trusted_ = false;
   bool lost_sight_ = false;
+  bool diode_deletes_ = false;  // in spite of `remove_after_`, going by the last file to go
   Duration listed_at_{};
   std::optional<Duration> read_at_;
   Duration reading_since_{};  // with no pause that is too long for a diode that polls

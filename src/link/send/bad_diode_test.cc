@@ -108,6 +108,14 @@ TEST(BadDiode, FilesThatWaitToBeRemovedLeaveRoomForLiveData) {
   }
 }
 
+TEST(BadDiode, OneThatDeletesIsNotSlowedByALongWaitForRemoval) {
+  Link link(6, Budget{.outage = 10min, .catch_up = 20s}, 1'000'000);
+  link.faults.drop = 0;
+  link.plant.options.remove_after = 1h;
+  link.plant.start_sender();
+  EXPECT_LT(link.sample_lag(10s).back(), 1s);
+}
+
 TEST(BadDiode, OneThatStartsLateAndTakesOnlyNewFilesIsNoticed) {
   Link link(6, kBudget, kLiveBytesPerS);
   link.faults.mode = DiodeMode::stall;
