@@ -15,3 +15,4 @@ An RSA login key cannot work with that library and such a server. The alarm now 
 **Cost.** Each node logs in to an FTP server twice a minute.
 
 **Tests.** `test_ftp_follows_a_folder_that_is_replaced`, `test_ftp_removes_a_broken_upload_that_it_cannot_overwrite`, `test_sftp_carries_files_only_to_the_known_host`.
+`test_sftp_logs_in_with_an_rsa_key` is expected to fail until libssh2 1.11.

@@ -105,6 +105,27 @@ def test_sftp_carries_files_only_to_the_known_host(start_cluster, start_load, tm
         carries_load_through_a_stall(cluster, start_load)
 
 
+@pytest.mark.skipif(not SSHD.exists(), reason="needs openssh-server")
+@known_bug("libssh2 1.10 signs with an RSA key only by SHA-1, which OpenSSH refuses")
+def test_sftp_logs_in_with_an_rsa_key(start_cluster, tmp_path):
+    plant, port = start_cluster(settings=SMALL).substations[0], free_port()
+    host_key, _ = ssh_key(tmp_path / "host"), ssh_key(tmp_path / "user", "rsa")
+    known_hosts = tmp_path / "known_hosts"
+    known_hosts.write_text(f"[127.0.0.1]:{port} {host_key}")
+    url = f"sftp://{getpass.getuser()}@127.0.0.1:{port}{plant.nodes[0].folder}/outbox"
+
+    def is_refused():
+        return "not RSA" in str(plant.leader().status()["alarms"])
+
+    def has_sent():
+        return any(node.metrics()["weir_sender_files_total"] for node in plant.nodes)
+
+    with sftp_server(tmp_path, port):
+        point_at(plant, outbox=url, known_hosts=known_hosts, ssh_key_file=tmp_path / "user")
+        wait_until(lambda: is_refused() or has_sent(), "an outcome")
+        expect(has_sent(), "the server refused the key")
+
+
 def descendants(pid):
     return [one for child in children_of(pid) for one in (child, *descendants(child))]
 
