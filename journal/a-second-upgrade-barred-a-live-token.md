@@ -9,6 +9,8 @@
 **Fix:** Only an earlier release's changes are noted so. Their positions are in the copy that a rollback goes back to.
 Noting only its revocations was not enough: an independent test revived the first secret of a token that had been changed under 0.1.0.
 
+**Beyond any fix:** The old release may itself have changed the token between the copy and the upgrade. A secret that it makes after the rollback then looks like one from before that change, which must be barred. The node logs the token's name.
+
 **Cost:** One more entry for each revocation.
 
 **Test:** `test_a_token_made_again_after_a_rollback_outlasts_the_next_upgrade`.

@@ -20,10 +20,10 @@ class BackFill : public Substation, public testing::WithParamInterface<double> {
   }
 
   // Live data, and a back-fill of `old_rows` each step if it is let in.
-  void run(Duration length, int old_rows) {
+  void run(Duration length, int old_rows, bool is_paused = false) {
     for (const Duration end = scheduler.now() + length; scheduler.now() < end;) {
       Plant& plant = *leader().plant;
-      plant.write(noise(kLiveRowsPerStep, plant.wall_ns()),
+      plant.write(noise(is_paused ? 1 : kLiveRowsPerStep, plant.wall_ns()),
                   [this](const Status& outcome) { refused_live += outcome.ok() ? 0 : 1; });
       if (has_unset_clock) plant.write(noise(1, 0), [](const Status&) {});
       const SharedBytes old = noise(old_rows + 1, back_filled, old_bits);
@@ -63,6 +63,15 @@ TEST_P(BackFill, NorAfterAPauseInLiveData) {
   scheduler.run_for(12s);
   run(15s, 8 * kLiveRowsPerStep);
   run(100s, 0);
+  EXPECT_GT(back_filled, 50'000);
+  EXPECT_EQ(refused_live, 0);
+}
+
+TEST_P(BackFill, NorIfItRunsDuringThePause) {
+  for (Node& node : nodes) node.machine.disk.faults.capacity_bytes = 8'000'000;
+  run(40s, 0);
+  run(15s, 8 * kLiveRowsPerStep, true);
+  run(130s, 0);
   EXPECT_GT(back_filled, 50'000);
   EXPECT_EQ(refused_live, 0);
 }

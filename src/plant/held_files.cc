@@ -71,16 +71,26 @@ double HeldFiles::bytes_per_live_row() const {
   return static_cast<double>(sum.bytes) / static_cast<double>(sum.live_rows);
 }
 
-// That of the last seal interval, or of all the time that files are held, which outlasts a pause.
+// That of the last seal interval, or the most that the held files kept up for a quarter of their
+// time. So a pause changes nothing, and a short trial little.
 double HeldFiles::live_rows_per_s(Duration log_time) const {
   const Duration interval = plan_.budget.seal_interval();
   uint64_t rows = 0;
   for (const CountedTick& tick : ticks_) {
     if (log_time - tick.last.log_time < interval) rows += tick.live_rows;
   }
-  const Duration held = files_.empty() ? 0s : log_time - files_.front().last.log_time + interval;
+  const Duration quarter = kept_for_ / 4;
+  uint64_t most = 0;
+  uint64_t sum = 0;
+  for (auto oldest = files_.begin(); const File& file : files_) {
+    sum += file.size.live_rows;
+    for (; file.last.log_time - oldest->last.log_time >= quarter; ++oldest) {
+      sum -= oldest->size.live_rows;
+    }
+    most = std::max(most, sum);
+  }
   return std::max(static_cast<double>(rows) / to_seconds(interval),
-                  static_cast<double>(all_.live_rows) / to_seconds(std::max(kept_for_, held)));
+                  static_cast<double>(most) / to_seconds(quarter));
 }
 
 Duration HeldFiles::window(double bytes_per_s) const {

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/await.h"
+#include "base/log.h"
 #include "base/wire.h"
 #include "node/token_routes.h"
 #include "plant/routes.h"
@@ -88,6 +89,9 @@ void TokenKeeper::bar_by_name(const std::string& name, const std::optional<Token
     Position changed_at;
     if (barred.starts_with(prefix) &&
         absl::SimpleAtoi(barred.substr(prefix.size()), &changed_at.value) && changed_at > set_at) {
+      log::warning(
+          "the token '{}' is from before a change that a restore has undone, and does not work",
+          name);
       return host_.tokens().bar(hash_of(*record));
     }
   }
