@@ -12,6 +12,7 @@ An independent test of clients found the first of each group. Reading DuckDB's s
 | `first_value(x) OVER (ROWS 6 PRECEDING)` gave the very first | It ignores the frame there | Likewise only for a frame that has the first row |
 | An ordered `sum` over whole partitions took other partitions' rows, from about a million of them | It numbers them in 16 bits | They are finished 2,048 at a time |
 | `count(*)` of a frame that ends before it starts was -1, and `median` a stray number from memory | Only some aggregates check for that | Such a frame ends where it starts |
+| A `RANGE` frame that ends at `0 PRECEDING`, or starts at `0 FOLLOWING`, lacked some of the row's peers | It searches only up to the row itself | A frame that has one of them has all |
 | `PARTITION BY a, b` took the partitions of `PARTITION BY a, a` | It checks only that the one has the other's columns | The two lists must be the same but for their order |
 | After one row's empty series of dates or timestamps, all later rows' were empty | It never clears a flag | Weir's own series of instants makes those too |
 

@@ -80,6 +80,10 @@ def test_rare_windows(compare):
         for unit in ("ROWS", "RANGE", "GROUPS")
         for frame in ("1 PRECEDING AND 3 PRECEDING", "3 FOLLOWING AND 1 FOLLOWING")
     ]
+    cases += [
+        f"SELECT count(*) OVER (ORDER BY a RANGE BETWEEN {frame}) {rows}"
+        for frame in ("1 PRECEDING AND 0 PRECEDING", "0 FOLLOWING AND 1 FOLLOWING")
+    ]
     compare([(case,) for case in cases])
 
 
@@ -93,3 +97,21 @@ def test_an_empty_series_of_timestamps_empties_no_later_one(compare):
     days = "(SELECT timestamp '2024-05-01' AS t, n FROM generate_series(-5, 5) v(n)) d"
     series = "generate_series(t, t + n * interval '1 day', interval '1 day') g(one)"
     compare([(f"SELECT n, one FROM {days}, {series} ORDER BY 1, 2",)])
+
+
+def test_a_recursive_query_waits_for_the_cte_that_its_subquery_reads(compare):
+    slow = "SELECT n % 3 AS x, max(n) AS y FROM generate_series(1, 300000) g(n) GROUP BY 1"
+    limit = "SELECT count(*) FROM b WHERE b.x >= m.x"
+    steps = f"SELECT 1, 0 UNION ALL SELECT x, n + 1 FROM m WHERE n < ({limit})"
+    both = f"WITH RECURSIVE b AS MATERIALIZED ({slow}), m(x, n) AS ({steps})"
+    compare([(f"{both} SELECT count(*) FROM m",)] * 5)
+
+
+def test_a_correlated_cte_is_refused_in_a_further_correlated_subquery(shared_cluster):
+    own = "WITH own AS (SELECT m FROM range(9) b(m) WHERE m < n)"
+    further = "SELECT (SELECT count(*) FROM own WHERE m < k) FROM range(2, 3) c(k)"
+    with psycopg.connect(shared_cluster.office[0].pg, autocommit=True) as session:
+        plain = f"SELECT ({own} SELECT count(*) FROM own) FROM range(3) a(n) ORDER BY n"
+        assert session.execute(plain).fetchall() == [(0,), (1,), (2,)]
+        with pytest.raises(psycopg.Error, match="write it out in that subquery"):
+            session.execute(f"SELECT ({own} {further}) FROM range(3) a(n)")

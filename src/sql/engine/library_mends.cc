@@ -1,15 +1,26 @@
 #include "sql/engine/library_mends.h"
 
+#include <dlfcn.h>
+
 #include <array>
 #include <duckdb/common/sort/sorted_block.hpp>
 #include <duckdb/execution/operator/join/physical_asof_join.hpp>
+#include <duckdb/execution/operator/set/physical_recursive_cte.hpp>
 #include <duckdb/execution/physical_plan_generator.hpp>
 #include <duckdb/optimizer/deliminator.hpp>
+#include <duckdb/parallel/meta_pipeline.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/operator/list.hpp>
 #include <duckdb/planner/subquery/rewrite_correlated_expressions.hpp>
+#include <duckdb/planner/subquery/rewrite_cte_scan.hpp>
 
 #include "sql/protocol/fixed_zone.h"
+
+void* weir::library_symbol(const char* symbol) {
+  void* found = dlsym(RTLD_NEXT, symbol);
+  if (found == nullptr) throw duckdb::InternalException("DuckDB's library has no %s", symbol);
+  return found;
+}
 
 void weir::link_library_mends() {
   link_type_mends();
@@ -23,6 +34,21 @@ namespace {
 const LogicalDelimGet* list_in(const LogicalOperator& step) {
   const bool filters = step.type == LogicalOperatorType::LOGICAL_FILTER;
   return dynamic_cast<const LogicalDelimGet*>(filters ? step.children[0].get() : &step);
+}
+
+bool reads_cte(const LogicalOperator& step, idx_t cte) {
+  const auto* use = dynamic_cast<const LogicalCTERef*>(&step);
+  return (use != nullptr && use->cte_index == cte) ||
+         std::ranges::any_of(step.children,
+                             [&](const auto& child) { return reads_cte(*child, cte); });
+}
+
+void wait_for_ctes(const PhysicalOperator& step, Pipeline& reader, PipelineBuildState& state) {
+  if (const auto maker = state.cte_dependencies.find(step); maker != state.cte_dependencies.end()) {
+    shared_ptr<Pipeline> pipeline = maker->second.get().shared_from_this();
+    reader.AddDependency(pipeline);
+  }
+  for (const PhysicalOperator& child : step.GetChildren()) wait_for_ctes(child, reader, state);
 }
 
 }  // namespace
@@ -81,19 +107,42 @@ unique_ptr<Expression> RewriteCorrelatedExpressions::VisitReplace(BoundColumnRef
   return nullptr;
 }
 
+// A CTE that refers to an outer query has rows for each of that query's, which each use of it must
+// tell apart. The library cannot do that within a further subquery of that kind, and mixes them.
+void RewriteCTEScan::VisitOperator(LogicalOperator& op) {
+  static const auto kVisit = weir::library_version<void(RewriteCTEScan*, LogicalOperator&)>(
+      "_ZN6duckdb14RewriteCTEScan13VisitOperatorERNS_15LogicalOperatorE");
+  if (op.type == LogicalOperatorType::LOGICAL_DEPENDENT_JOIN && !rewrite_dependent_joins &&
+      reads_cte(*op.children[1], table_index)) {
+    throw BinderException(
+        "a WITH query that refers to an outer query cannot be read by a subquery that refers to "
+        "one "
+        "too: write it out in that subquery, or join it");
+  }
+  kVisit(this, op);
+}
+
+// A recursive query must wait for the CTEs that its steps read. The library's version overlooks
+// those in a correlated subquery, which the steps then find empty or half made.
+void PhysicalRecursiveCTE::BuildPipelines(Pipeline& current, MetaPipeline& meta_pipeline) {
+  static const auto kBuild =
+      weir::library_version<void(PhysicalRecursiveCTE*, Pipeline&, MetaPipeline&)>(
+          "_ZN6duckdb20PhysicalRecursiveCTE14BuildPipelinesERNS_8PipelineERNS_12MetaPipelineE");
+  PipelineBuildState& state = meta_pipeline.GetState();
+  // Until the steps are built, only CTEs from outside them are listed. The steps make their own.
+  wait_for_ctes(children[1], current, state);
+  kBuild(this, current, meta_pipeline);
+}
+
 // An ASOF join sets aside the rows that have a NULL where none can match. The library's version has
 // it look in the wrong conditions, so that a NULL time matches the newest row.
 PhysicalOperator& PhysicalPlanGenerator::PlanAsOfJoin(LogicalComparisonJoin& op) {
-  constexpr idx_t kFewRows = 64;  // which are compared with the other side's as those pass
-  const bool has_few = op.children[0]->EstimateCardinality(context) < kFewRows;
-  op.children[1]->EstimateCardinality(context);  // which it keeps
-  PhysicalOperator& left = CreatePlan(*op.children[0]);
-  PhysicalOperator& right = CreatePlan(*op.children[1]);
-  // The loop asks for the estimate again, which a scan that has been planned can give only if kept.
-  if (has_few && op.children[0]->has_estimated_cardinality) {
-    if (auto loop = PlanAsOfLoopJoin(op, left, right)) return *loop;
-  }
-  auto& join = Make<PhysicalAsOfJoin>(op, left, right).Cast<PhysicalAsOfJoin>();
+  static const auto kPlan =
+      weir::library_version<PhysicalOperator&(PhysicalPlanGenerator*, LogicalComparisonJoin&)>(
+          "_ZN6duckdb21PhysicalPlanGenerator12PlanAsOfJoinERNS_21LogicalComparisonJoinE");
+  PhysicalOperator& planned = kPlan(this, op);
+  if (planned.type != PhysicalOperatorType::ASOF_JOIN) return planned;
+  auto& join = planned.Cast<PhysicalAsOfJoin>();
   join.null_sensitive.clear();
   for (size_t index = 0; index < join.conditions.size(); ++index) {
     if (join.conditions[index].comparison != ExpressionType::COMPARE_NOT_DISTINCT_FROM) {

@@ -6,6 +6,13 @@
 
 namespace weir {
 
+// The library's own version of a function, by its symbol. A member takes its object first.
+void* library_symbol(const char* symbol);
+template <class Function>
+Function* library_version(const char* symbol) {
+  return reinterpret_cast<Function*>(library_symbol(symbol));
+}
+
 // These do nothing. A call makes the linker take their files' definitions into the program.
 void link_library_mends();
 void link_type_mends();  // the first calls this and the next

@@ -3,8 +3,6 @@
 // Where two decimals together need over 38 digits, the library drops decimals to keep room for
 // whole digits. So `coalesce(total, round(total))` would round the total. These drop that room
 // instead, and a number that then does not fit is an error.
-#include <dlfcn.h>
-
 #include <duckdb.hpp>
 #include <duckdb/common/type_visitor.hpp>
 #include <duckdb/common/types/decimal.hpp>
@@ -15,13 +13,6 @@ void weir::link_type_mends() {}
 
 namespace duckdb {
 namespace {
-
-template <class Function>
-Function* library_version(const char* symbol) {
-  void* found = dlsym(RTLD_NEXT, symbol);
-  if (found == nullptr) throw InternalException("DuckDB's library has no %s", symbol);
-  return reinterpret_cast<Function*>(found);
-}
 
 // `type`, with room for the decimals that `other` has.
 LogicalType with_room_for(const LogicalType& other, const LogicalType& type) {
@@ -45,13 +36,13 @@ LogicalType with_room_for(const LogicalType& other, const LogicalType& type) {
 
 bool LogicalType::TryGetMaxLogicalType(ClientContext& context, const LogicalType& left,
                                        const LogicalType& right, LogicalType& result) {
-  static const auto kCombine = library_version<decltype(TryGetMaxLogicalType)>(
+  static const auto kCombine = weir::library_version<decltype(TryGetMaxLogicalType)>(
       "_ZN6duckdb11LogicalType20TryGetMaxLogicalTypeERNS_13ClientContextERKS0_S4_RS0_");
   return kCombine(context, with_room_for(right, left), with_room_for(left, right), result);
 }
 
 LogicalType LogicalType::ForceMaxLogicalType(const LogicalType& left, const LogicalType& right) {
-  static const auto kCombine = library_version<decltype(ForceMaxLogicalType)>(
+  static const auto kCombine = weir::library_version<decltype(ForceMaxLogicalType)>(
       "_ZN6duckdb11LogicalType19ForceMaxLogicalTypeERKS0_S2_");
   return kCombine(with_room_for(right, left), with_room_for(left, right));
 }

@@ -16,29 +16,15 @@ namespace duckdb {
 // rows, which it confuses if fewer come at a time.
 bool PhysicalStreamingWindow::IsStreamingFunction(ClientContext& context,
                                                   unique_ptr<Expression>& expr) {
+  static const auto kStreams = weir::library_version<decltype(IsStreamingFunction)>(
+      "_ZN6duckdb23PhysicalStreamingWindow19IsStreamingFunctionERNS_13ClientContextERNS_10unique_"
+      "ptrINS_10ExpressionESt14default_deleteIS4_ELb1EEE");
   const auto& call = expr->Cast<BoundWindowExpression>();
-  if (!call.partitions.empty() || !call.orders.empty() || !call.arg_orders.empty() ||
-      call.ignore_nulls || call.exclude_clause != WindowExcludeMode::NO_OTHER) {
+  const bool moves = call.start != WindowBoundary::UNBOUNDED_PRECEDING || call.end_expr != nullptr;
+  if (call.GetExpressionType() == ExpressionType::WINDOW_FIRST_VALUE && moves) return false;
+  if (call.offset_expr && weir::value_of(context, *call.offset_expr) != Value::BIGINT(1))
     return false;
-  }
-  const bool starts_at_first = call.start == WindowBoundary::UNBOUNDED_PRECEDING;
-  switch (call.GetExpressionType()) {
-    case ExpressionType::WINDOW_ROW_NUMBER:
-      return true;
-    case ExpressionType::WINDOW_AGGREGATE:
-      return starts_at_first && call.end == WindowBoundary::CURRENT_ROW_ROWS &&
-             call.aggregate->destructor == nullptr;
-    case ExpressionType::WINDOW_FIRST_VALUE:
-      return starts_at_first && call.end_expr == nullptr;
-    case ExpressionType::WINDOW_LAG:
-    case ExpressionType::WINDOW_LEAD:
-      return (!call.offset_expr ||
-              weir::value_of(context, *call.offset_expr) == Value::BIGINT(1)) &&
-             (!call.default_expr || (weir::constant_of(*call.default_expr) != nullptr &&
-                                     call.default_expr->return_type == call.return_type));
-    default:
-      return false;
-  }
+  return kStreams(context, expr);
 }
 
 // Whether two windows may share their partitions. The library's version looks only one way, and so
@@ -59,34 +45,36 @@ void WindowAggregateStates::Finalize(Vector& result) {
   }
 }
 
-// Works out the bounds that a window function needs for each row. The library's version lets a
-// frame end before it starts, of which `count` is then negative and `median` reads stray memory.
+// Works out each row's frame. The library's version lets one end before it starts, of which `count`
+// is then negative and `median` reads stray memory. And it cuts the row's peers in two at
+// `0 PRECEDING` and `0 FOLLOWING`.
 void WindowBoundariesState::Bounds(DataChunk& bounds, idx_t row_idx,
                                    optional_ptr<WindowCursor> range, const idx_t count,
                                    WindowInputExpression& boundary_start,
                                    WindowInputExpression& boundary_end,
                                    const ValidityMask& partition_mask,
                                    const ValidityMask& order_mask) {
-  const bool jumps = next_pos != row_idx;
-  const auto needs = [&](WindowBounds bound) { return required.contains(bound); };
-  next_pos = row_idx;
-  bounds.Reset();
-  if (needs(PARTITION_BEGIN)) PartitionBegin(bounds, row_idx, count, jumps, partition_mask);
-  if (needs(PARTITION_END)) PartitionEnd(bounds, row_idx, count, jumps, partition_mask);
-  if (needs(PEER_BEGIN)) PeerBegin(bounds, row_idx, count, jumps, partition_mask, order_mask);
-  if (needs(PEER_END)) PeerEnd(bounds, row_idx, count, partition_mask, order_mask);
-  if (needs(VALID_BEGIN))
-    ValidBegin(bounds, row_idx, count, jumps, partition_mask, order_mask, range);
-  if (needs(VALID_END)) ValidEnd(bounds, row_idx, count, jumps, partition_mask, order_mask, range);
-  if (needs(FRAME_BEGIN)) FrameBegin(bounds, row_idx, count, boundary_start, order_mask, range);
-  if (needs(FRAME_END)) FrameEnd(bounds, row_idx, count, boundary_end, order_mask, range);
-  if (needs(FRAME_BEGIN) && needs(FRAME_END)) {
-    const auto* starts = FlatVector::GetData<idx_t>(bounds.data[FRAME_BEGIN]);
-    auto* ends = FlatVector::GetData<idx_t>(bounds.data[FRAME_END]);
-    for (idx_t row = 0; row < count; ++row) ends[row] = std::max(ends[row], starts[row]);
+  static const auto kBounds = weir::library_version<void(
+      WindowBoundariesState*, DataChunk&, idx_t, optional_ptr<WindowCursor>, idx_t,
+      WindowInputExpression&, WindowInputExpression&, const ValidityMask&, const ValidityMask&)>(
+      "_ZN6duckdb21WindowBoundariesState6BoundsERNS_9DataChunkEmNS_12optional_ptrINS_"
+      "12WindowCursorELb1EEEmRNS_21WindowInputExpressionES7_RKNS_12ValidityMaskESA_");
+  const bool has_frame = required.contains(FRAME_BEGIN) && required.contains(FRAME_END);
+  const bool starts_after = start_boundary == WindowBoundary::EXPR_FOLLOWING_RANGE;
+  const bool ends_before = end_boundary == WindowBoundary::EXPR_PRECEDING_RANGE;
+  if (has_frame && (starts_after || ends_before)) {
+    required.insert({PARTITION_BEGIN, PARTITION_END, PEER_BEGIN, PEER_END});
   }
-  next_pos += count;
-  bounds.SetCardinality(count);
+  kBounds(this, bounds, row_idx, range, count, boundary_start, boundary_end, partition_mask,
+          order_mask);
+  for (idx_t row = 0; row < count && has_frame; ++row) {
+    const auto at = [&](WindowBounds bound) -> idx_t& {
+      return FlatVector::GetData<idx_t>(bounds.data[bound])[row];
+    };
+    if (starts_after && at(FRAME_BEGIN) < at(PEER_END)) at(FRAME_BEGIN) = at(PEER_BEGIN);
+    if (ends_before && at(FRAME_END) > at(PEER_BEGIN)) at(FRAME_END) = at(PEER_END);
+    at(FRAME_END) = std::max(at(FRAME_END), at(FRAME_BEGIN));
+  }
 }
 
 }  // namespace duckdb
