@@ -140,9 +140,37 @@ TEST_F(KeeperWithABadSector, KeepsThemIfTheFileCanSoonBeRead) {
   EXPECT_EQ(floor_of(keeper), Position{});
 }
 
-TEST_F(KeeperWithABadSector, KnownBugGivesUpTheSoundOnesTooIfItNeverCan) {
+TEST_F(KeeperWithABadSector, KeepsThemUntilAPersonRemovesTheFile) {
   Node& keeper = restart_keeper();
-  ASSERT_TRUE(scheduler.run_until([&] { return keeper.plant->knows_registers(); }, 11min));
+  EXPECT_FALSE(scheduler.run_until([&] { return keeper.plant->knows_registers(); }, 11min));
+  EXPECT_EQ(floor_of(keeper), Position{});
+  EXPECT_THAT(keeper.plant->alarms(),
+              testing::Contains(testing::Field(&Alarm::code, "last_copy_damaged")));
+  write_for(5s);
+
+  stop(keeper);
+  fake::Disk& disk = keeper.machine.disk;
+  for (const auto& [path, bytes] : disk.image()) {
+    if (disk.faults.read_fails(path, 0)) {
+      ASSERT_EQ(disk.remove(path), ok());
+    }
+  }
+  start(keeper);
+  EXPECT_TRUE(scheduler.run_until([&] { return keeper.plant->knows_registers(); }, 1min));
+  EXPECT_EQ(read_guarded(leader()), ok());
+}
+
+// With that file or without, they join on to nothing, and a store has no holes.
+TEST_F(KeeperWithABadSector, KnownBugGivesThemUpOnceItsPeersHaveDroppedMoreThanItEverHad) {
+  Node& keeper = restart_keeper();
+  stop(keeper);
+  write_for(20s);
+  for (Node& node : nodes) {
+    if (&node != &keeper) store_of(node).evict_oldest(store_of(node).stats().file_count - 1);
+  }
+  scheduler.run_for(5s);
+  start(keeper);
+  EXPECT_TRUE(scheduler.run_until([&] { return keeper.plant->knows_registers(); }, 1min));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(floor_of(keeper), Position{}), "floor_of");
 }
 

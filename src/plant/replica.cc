@@ -372,6 +372,13 @@ std::vector<Alarm> Replica::alarms() const {
                       "a span did not match this node's log: " + message_of(disagreement_),
                       "Test the memory of this node, or of the leader if both followers say so."});
   }
+  if (holds_last_copies_ && catching_up_) {
+    alarms.push_back({"last_copy_damaged",
+                      "this node takes no part: it cannot open a file that its peers have dropped, "
+                      "and would lose its other copies of what they dropped",
+                      "Put a sound copy of that file in its place. Or remove it, to give those "
+                      "rows up at this plant. Then restart the node, whose log names the file."});
+  }
   if (!checkpoint_failure_.ok()) {
     alarms.push_back({"checkpoint_failed",
                       "the log cannot be trimmed: " + message_of(checkpoint_failure_),

@@ -119,6 +119,7 @@ class Replica final : private ReplicatedLog::Application {
   void merge_registers(const Registers& theirs);
   void give_snapshot(RetentionRead read, Duration deadline, Callback<Result<SnapshotPtr>> done);
   void restart_machine();
+  bool damage_parts_last_copies(const NodeReport& peer) const;
   void finish_catch_up(LogMark target, Callback<Result<LogMark>> done);
   bool seal_is_due() const;
   int64_t seal_period_at(Duration log_time) const;
@@ -156,6 +157,7 @@ class Replica final : private ReplicatedLog::Application {
   bool paused_ = false;
   bool catching_up_ = false;  // from its first try until the state machine restarts
   bool catch_up_held_ = false;
+  bool holds_last_copies_ = false;  // the last try was given up for their sake
   bool found_later_files_ = false;  // behind a gap or unreadable, at the start
   uint64_t pulls_ = 0;
   std::optional<Duration>

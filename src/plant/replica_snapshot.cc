@@ -6,9 +6,6 @@ namespace weir {
 namespace {
 
 constexpr Duration kCostlyPullPatience = 30s;
-// For a file of this node's own to become readable. After that, a third copy of what is new matters
-// more.
-constexpr Duration kUnreadFilePatience = 10min;
 
 }  // namespace
 
@@ -74,10 +71,28 @@ void Replica::hold_catch_up(bool held) {
   if (held && catching_up_) exchange_.abandon(options_.source);
 }
 
+// Whether this node would have all that `peer` has dropped, but for files that it cannot open.
+// Catching up would cost it the sound ones too, and only a person can say that none is wanted.
+bool Replica::damage_parts_last_copies(const NodeReport& peer) const {
+  const Duration keep = store_->retention().keep;
+  if (keep > 0s && peer.log_time - peer.floor.log_time >= keep) return false;
+  const auto dropped_of = [floor = peer.floor.position](Position after, Position last) {
+    return std::min(last, floor).value - std::min(after, floor).value;
+  };
+  uint64_t missing = 0;
+  for (const Gap& gap : store_->gaps(peer.floor)) {
+    missing += dropped_of(gap.after.position, gap.last.position);
+  }
+  uint64_t damaged = 0;
+  for (const Range& file : store_->stats().unopened) damaged += dropped_of(file.after, file.last);
+  return damaged > 0 && missing <= damaged;
+}
+
 void Replica::catch_up(LogMark target, const std::vector<NodeName>& peers,
                        Callback<Result<LogMark>> done) {
   spans_.abandon();
   catching_up_ = true;
+  holds_last_copies_ = false;
   // The machine restarts only at a seal, so any live spans here must be covered by a file too.
   const Position needed = std::max(target.position, store_->applied().position);
   if (store_->sealed().position >= needed) return finish_catch_up(target, std::move(done));
@@ -104,8 +119,10 @@ void Replica::catch_up(LogMark target, const std::vector<NodeName>& peers,
     if (others_may_keep_more && now - *costly_since_ < kCostlyPullPatience) {
       return done(unavailable("another peer may keep more than {}", able[turn]));
     }
-    if (store_->stats().has_unread_file && now - *costly_since_ < kUnreadFilePatience) {
-      return done(unavailable("{} has dropped a file that cannot be read here yet", able[turn]));
+    if (damage_parts_last_copies(*reports_.fresh(able.front())) ||
+        damage_parts_last_copies(*reports_.fresh(able[turn]))) {
+      holds_last_copies_ = true;
+      return done(unavailable("{} has dropped a file that is damaged here", able[turn]));
     }
   }
   const NodeName& peer = able[turn];

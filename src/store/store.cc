@@ -112,8 +112,7 @@ StoreStats Store::stats() const {
   for (const auto& ingester : state_->history->ingesters()) {
     const Era& era = ingester->era();
     stats.damaged_spans += ingester->lost().size() + era.damaged_count();
-    stats.has_unread_file |=
-        std::ranges::any_of(ingester->lost(), &storage::LostFile::may_be_sound);
+    for (const storage::LostFile& lost : ingester->lost()) stats.unopened.push_back(lost.range);
     stats.held_bytes += era.held().file_bytes + era.held().memory_bytes;
     stats.file_bytes += era.readable().file_bytes;
     stats.live_bytes += era.readable().memory_bytes;

@@ -27,7 +27,7 @@ struct StoreStats {
   uint64_t row_count = 0;  // applied and not expired, counting rewrites
   uint64_t evicted_held_spans = 0;
   uint64_t damaged_spans = 0;            // that wait for repair
-  bool has_unread_file = false;          // one of those, which the disk failed to read at the start
+  std::vector<Range> unopened;           // those of them that could not be opened at the start
   std::optional<double> disk_days_left;  // if the disk has been filling for an hour or more
   DiskSpace disk;                        // as of a moment ago
 };
