@@ -66,18 +66,17 @@ void Access::merge(const Access& other) {
   revoke_unlisted(*this);
 }
 
-Access Access::revocations_since_list(const Access& earlier) const {
+Access Access::revocations_since(const Access& earlier) const {
   Access changes;
   for (const auto& [name, token] : tokens) {
-    if (token.changes < list_count()) continue;
+    auto revoked = next_entry(earlier.tokens, name, std::optional<TokenRecord>());
     const auto own = earlier.tokens.find(name);
-    if (own != earlier.tokens.end() && (!own->second.value || own->second.value == token.value))
-      continue;
-    changes.tokens[name] = next_entry(earlier.tokens, name, std::optional<TokenRecord>());
+    const bool is_alike = own != earlier.tokens.end() && own->second.value == token.value;
+    if (token.changes >= revoked.changes && !is_alike) changes.tokens[name] = std::move(revoked);
   }
   for (auto [source, own] : earlier.keys) {
     const auto later = keys.find(source);
-    if (source == kListName || later == keys.end() || later->second.changes < list_count())
+    if (source == kListName || later == keys.end() || later->second.changes <= own.changes)
       continue;
     const auto is_gone = [&](const std::string& key) {
       return std::ranges::count(later->second.value, key) == 0;

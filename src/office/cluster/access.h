@@ -48,9 +48,8 @@ struct Access {
   void raise_counts_to(uint64_t count);
   // Takes each entry that has more changes. Copies that have merged each other are equal.
   void merge(const Access& other);
-  // What was revoked or replaced here since the list, as changes to `earlier`, which lacks that
-  // list. They grant nothing.
-  Access revocations_since_list(const Access& earlier) const;
+  // What has been revoked or replaced here since `earlier`, as changes to that. They grant nothing.
+  Access revocations_since(const Access& earlier) const;
   uint64_t digest() const;
 };
 

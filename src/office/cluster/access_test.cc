@@ -235,14 +235,16 @@ TEST(Access, TheMachinesOfADrillDoNotPassForTheOfficesOwn) {
   EXPECT_TRUE(remembers_revocations(disk, "/access", world.any().directory(), false).value());
 }
 
-TEST(Access, DataFromBeforeAListRevivesNothingThatWasRevokedAfterIt) {
+TEST(Access, DataFromBeforeAListRevivesNothing) {
   World world({.nodes = 1});
   world.run_for(3s);
-  for (const char* name : {"ada", "eve", "unlisted"}) ASSERT_EQ(add_token(world, name), ok());
+  for (const char* name : {"ada", "bob", "eve", "unlisted"})
+    ASSERT_EQ(add_token(world, name), ok());
   const Directory before = world.any().directory();
-  Directory reduced = before;
+  ASSERT_EQ(world.run("token", {{"name", "bob"}}).status(), ok());
+  Directory reduced = world.any().directory();
   const KeptAccess kept =
-      keep_only(reduced, list_access(before, {}, {}), {"ada", "eve", "s01"}).value();
+      keep_only(reduced, list_access(reduced, {}, {}), {"ada", "eve", "s01"}).value();
   restore(world, "o1", reduced, true, kept);
   world.start("o1");
   world.run_for(3s);
@@ -258,7 +260,7 @@ TEST(Access, DataFromBeforeAListRevivesNothingThatWasRevokedAfterIt) {
   for (const auto& [name, record] : world.any().directory().tokens) {
     if (record) working.push_back(name);
   }
-  EXPECT_THAT(working, ElementsAre("ada", "unlisted"));
+  EXPECT_THAT(working, ElementsAre("ada"));
   EXPECT_THAT(world.any().directory().sources.at("s01").keys, IsEmpty());
 }
 

@@ -64,7 +64,7 @@ Result<DirectoryCopy::Opened> DirectoryCopy::open(FileSystem& fs, const OfficeOp
     directory.merge_access(note);
   } else if (kept.names.empty() && note.origin == directory.access.origin) {
     // Or the office's own machines have had that list, and now have their data from before it.
-    directory.merge_access(note.revocations_since_list(list_access(directory, {}, {})));
+    directory.merge_access(note.revocations_since(list_access(directory, {}, {})));
   }
   if (kept.names.empty()) return opened;
   // A lone node needs nobody's word to take a file.
