@@ -55,8 +55,9 @@ def test_new_machines_start_only_with_a_list_of_tokens(restored):
     shutil.move(first, second)  # a peer's may lack a revocation
     third.write_text("#file:0123456789abcdef\n")  # of a machine that has run empty
     for node in plant.nodes:
-        refusal = weir("plant", "--config", node.folder / "weir.toml", check=False, timeout=10)
-        assert refusal.returncode != 0 and "weir token keep" in refusal.stderr
+        for command in ("check", "plant"):
+            refusal = weir(command, "--config", node.folder / "weir.toml", check=False, timeout=10)
+            assert refusal.returncode != 0 and "weir token keep" in refusal.stderr
         for mistake in ("demo,metre", "meter"):
             assert "meter (write)" in keep(node, mistake).stderr
         assert "revoked eve" in keep(node, "demo,meter").stdout

@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "office/cluster/options.h"
 #include "plant/config.h"
+#include "plant/revoked_file.h"
 #include "relay/service.h"
 
 namespace weir {
@@ -11,8 +12,9 @@ namespace {
 std::vector<NodeKind> node_kinds() {
   return {{"plant",
            {"plant"},
-           [](const Settings& settings, const NodeConfig& node) {
-             return read_plant_options(settings, node).status();
+           [](const Settings& settings, const NodeConfig& node) -> Status {
+             WEIR_TRY(read_plant_options(settings, node).status());
+             return check_revoked_file(node);
            }},
           {"office",
            {"office", "sources"},

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <ranges>
 
 #include "base/await.h"
 #include "base/wall.h"
@@ -68,11 +69,29 @@ std::string db_meant(const std::string& name, const Snapshot& snapshot) {
   return db;
 }
 
-// As `Plant::read_whole` if `whole`.
-Result<SnapshotPtr> read_history(Runtime& runtime, Plant& plant, bool whole) {
-  return await<Result<SnapshotPtr>>(runtime, kOutcomeTimeout, [&plant, whole](auto reply) {
-    whole ? plant.read_whole(std::move(reply)) : plant.read(std::move(reply));
-  });
+struct Planned {
+  DeleteRequest request;
+  SeriesId series_count = 0;
+  DeletePlan plan;
+  json::array examples;
+};
+
+// On this node's own rows. It is as `Plant::read_whole` if `whole`.
+Result<Planned> plan_here(Runtime& runtime, Plant& plant, const HttpRequest& http, bool whole) {
+  WEIR_ASSIGN(DeleteRequest request, read_request(http));
+  WEIR_ASSIGN(const SnapshotPtr snapshot,
+              await<Result<SnapshotPtr>>(runtime, kOutcomeTimeout, [&plant, whole](auto reply) {
+                whole ? plant.read_whole(std::move(reply)) : plant.read(std::move(reply));
+              }));
+  request.pattern.db = db_meant(request.pattern.db, *snapshot);
+  WEIR_ASSIGN(DeletePlan plan, plan_deletion(*snapshot, request));
+  json::array examples;
+  for (const SeriesId id : plan.deletion.series | std::views::take(kExamplesMax)) {
+    const SeriesView name = snapshot->catalog().name(id);
+    examples.emplace_back(fmt::format("{} {}", name.key, name.field));
+  }
+  return Planned{std::move(request), snapshot->series_count(), std::move(plan),
+                 std::move(examples)};
 }
 
 struct Keeper {
@@ -112,22 +131,12 @@ Result<uint64_t> count_at(Host& host, Plant& plant, const Keeper& keeper, const 
                      message_of(text.status()));
 }
 
-Result<uint64_t> count_for_peer(Runtime& runtime, Plant& plant, const HttpRequest& http) {
-  WEIR_ASSIGN(DeleteRequest request, read_request(http));
-  WEIR_ASSIGN(const SnapshotPtr snapshot, read_history(runtime, plant, true));
-  request.pattern.db = db_meant(request.pattern.db, *snapshot);
-  WEIR_ASSIGN(const DeletePlan plan, plan_deletion(*snapshot, request));
-  return plan.sample_count;
-}
-
 // The delete hides rows on every node, so they are counted where a query would find them.
 Result<json::object> delete_range(Host& host, Plant& plant, const HttpRequest& http) {
   Runtime& runtime = host.environment().runtime;
-  WEIR_ASSIGN(DeleteRequest request, read_request(http));
   WEIR_ASSIGN(const std::optional<Keeper> keeper, keeper_of(runtime, plant));
-  WEIR_ASSIGN(const SnapshotPtr snapshot, read_history(runtime, plant, !keeper));
-  request.pattern.db = db_meant(request.pattern.db, *snapshot);
-  WEIR_ASSIGN(DeletePlan plan, plan_deletion(*snapshot, request));
+  WEIR_ASSIGN(Planned planned, plan_here(runtime, plant, http, !keeper));
+  auto& [request, series_count, plan, examples] = planned;
   if (keeper) {
     WEIR_ASSIGN(plan.sample_count, count_at(host, plant, *keeper, http));
   }
@@ -140,14 +149,8 @@ Result<json::object> delete_range(Host& host, Plant& plant, const HttpRequest& h
                        .action = "delete",
                        .detail = describe(request, plan),
                        .deletion = plan.deletion,
-                       .later_series = LaterSeries{request.pattern, snapshot->series_count()}},
+                       .later_series = LaterSeries{request.pattern, series_count}},
                       client.asker(runtime.now())));
-  }
-  json::array examples;
-  for (const SeriesId id : plan.deletion.series) {
-    if (examples.size() == kExamplesMax) break;
-    const SeriesView name = snapshot->catalog().name(id);
-    examples.emplace_back(fmt::format("{} {}", name.key, name.field));
   }
   return json::object{{"deleted", deletes},
                       {"samples", plan.sample_count},
@@ -164,9 +167,9 @@ void mount_delete_route(Host& host, Plant& plant) {
   });
   host.peer_http().route(
       "POST", kCountPath, Role::admin, [&host, &plant](const HttpRequest& request) {
-        const Result<uint64_t> count = count_for_peer(host.environment().runtime, plant, request);
-        return count.ok() ? HttpResponse{.body = std::to_string(*count)}
-                          : error_response(count.status());
+        const Result<Planned> planned = plan_here(host.environment().runtime, plant, request, true);
+        return planned.ok() ? HttpResponse{.body = std::to_string(planned->plan.sample_count)}
+                            : error_response(planned.status());
       });
 }
 

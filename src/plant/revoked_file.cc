@@ -72,8 +72,8 @@ Result<std::map<std::string, TokenRecord>> stored_tokens(const NodeConfig& node)
 
 }  // namespace
 
-Status remember_revoked_tokens(TokenTable& tokens, const NodeConfig& node) {
-  WEIR_ASSIGN(RevokedFile file, load(node));
+Status check_revoked_file(const NodeConfig& node) {
+  WEIR_ASSIGN(const RevokedFile file, load(node));
   if (file.is_the_wrong_one()) {
     return refused(
         "{} is missing, or is not the one that this data was used with. So this node cannot tell "
@@ -82,6 +82,12 @@ Status remember_revoked_tokens(TokenTable& tokens, const NodeConfig& node) {
         "Otherwise name the tokens that are still to work, with `weir token keep`",
         node.revoked_file);
   }
+  return ok();
+}
+
+Status remember_revoked_tokens(TokenTable& tokens, const NodeConfig& node) {
+  WEIR_TRY(check_revoked_file(node));
+  WEIR_ASSIGN(RevokedFile file, load(node));
   auto id = file.items.lower_bound(std::string(kIdPrefix));
   if (id == file.items.end() || !id->starts_with(kIdPrefix)) {
     id = file.items.insert(std::string(kIdPrefix) + to_hex(secure_random(8))).first;

@@ -7,8 +7,10 @@
 
 namespace weir {
 
-// Bars the tokens that the node's file lists, and from now on adds each revoked one to it. Refuses
-// if the data folder has been used with another such file.
+// Refuses if the data folder has been used with another such file than the node has.
+Status check_revoked_file(const NodeConfig& node);
+
+// After that check, bars the tokens that the file lists, and from now on adds each revoked one.
 Status remember_revoked_tokens(TokenTable& tokens, const NodeConfig& node);
 
 // Makes a lost file anew, with every token of the stopped node but those in `kept`. Returns the
