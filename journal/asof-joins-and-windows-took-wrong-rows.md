@@ -4,7 +4,7 @@ An independent test of clients found the first of each group. Reading DuckDB's s
 
 | Showed as | Cause in DuckDB | Fix |
 |---|---|---|
-| `ASOF LEFT JOIN` with a tolerance dropped some left rows and repeated others, or got an internal error | It marks matches by their place among the rows that matched | `engine/asof_conditions.cc` tests the condition after the join. Joins other than inner and left ones are refused with one, and so is a subquery in it |
+| `ASOF LEFT JOIN` with a tolerance dropped some left rows and repeated others, or got an internal error | It marks matches by their place among the rows that matched | `engine/asof_conditions.cc` tests the tolerance after the join. Joins other than inner and left ones are refused with one, and so is any other condition on both sides |
 | A NULL time matched the newest row, and a NULL in a second key matched a NULL | It looks for NULLs in the wrong conditions | It is told the right ones |
 | `ASOF ANTI JOIN` lost the rows with a NULL | It drops them as it does for an inner join | It runs as a plain anti join, which has the same rows |
 | An unmatched row of a right or full one had another row's NULL | It scans into a chunk without clearing that | Each such scan clears it |

@@ -26,6 +26,7 @@ Found by three independent tests of clients, and listed in [spec-check.md](spec-
 **What stays.** `7 / 2`, `1 / 0`, the order of NULLs, `round` of a float, `varchar(n)`, negative indexes, NULLs in rows, regular expressions, `format`, and the ten decimals of a bare `numeric` answer as in 0.2.0.
 Its manual gives each of these answers in so many words, and 0.1.0's gives division, NULL order and `numeric`. So two programs send the same bytes and need different answers: one that follows that manual,
 and one that was written for PostgreSQL. PostgreSQL's answer would silently change the first one's results, and a refusal would stop it. The promise that was made decides, so these are no bugs.
+The same holds for the rows that the manual has gained since, such as `date AT TIME ZONE` and the operators of lists: 0.2.0 promises DuckDB's dialect for all that its own table does not name, and gave those answers.
 `test_a_form_keeps_the_answer_that_earlier_releases_promised` holds Weir to it.
 
 **Test.** `tests/test_postgresql_differential.py` sends seeded statements to Debian's PostgreSQL and to Weir. `tests/test_postgresql_forms.py` has asyncpg's case.

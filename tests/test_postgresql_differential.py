@@ -85,6 +85,7 @@ def test_quotients_are_rounded_by_their_digits(compare):
         for _ in range(600)
     ]
     compare([("SELECT round(145 / 1000.0, 2), trunc(29 / 100.0, 2)",)])
+    compare([("SELECT round(567.5, -3), round(-99.9, -2), round(499.9, -3), round(567.5, -1)",)])
     compare([(f"SELECT {form}",) for form in forms])
 
 

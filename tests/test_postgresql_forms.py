@@ -131,6 +131,13 @@ def test_asyncpg_gives_any_number_for_integer_arithmetic(shared_cluster):
         ),
         (r"SELECT regexp_replace('a(b', '(?:a)\(b', '\1')", "a backslash must come before"),
         ("SELECT (1, 2) <> ANY (SELECT 1, 3)", "use EXISTS"),
+        (
+            "WITH RECURSIVE u(n) AS (SELECT 1 UNION SELECT m + 0.5 FROM range(2) r(m)) FROM u",
+            "would be rounded",
+        ),
+        ("SELECT nth_value(n, 1 ORDER BY -n) OVER () FROM range(3) r(n)", "window's ORDER BY"),
+        ("SELECT printf('%d: %,.0f', 1, -5)", "takes a float"),
+        ("SELECT histogram(n, [1, 1]) FROM range(3) r(n)", "1 twice"),
     ],
 )
 def test_what_duckdb_would_get_wrong_is_refused_with_the_cause(session, statement, cause):
@@ -218,6 +225,9 @@ HOURS = "FROM (VALUES (1), (2), (NULL), (4), (8)) v(n)"
         (r"regexp_replace('a b', '(a) ', '\0\1\\')", r"a a\b"),
         (r"regexp_replace('a(b', '(?P<n>a)\((b)', '\2\1')", "ba"),
         ("x.unnest FROM unnest([7]) x", "7"),
+        ("printf('%d%% %,.1f', -5, 1000.5)", "-5% 1,000.5"),
+        ("first_value(n ORDER BY -n) OVER () FROM range(3) r(n) LIMIT 1", "2"),
+        ("count(*) FROM (SELECT skewness(1) AS s FROM range(5)) WHERE s > 1", "0"),
     ],
 )
 def test_a_form_that_postgresql_lacks(session, form, answer):

@@ -27,7 +27,9 @@ def test_an_asof_join_takes_the_nearest_row(compare, kind):
         later = dice.choice([">=", ">", "<=", "<"])
         equal = dice.choice(["a.k = b.k", "a.k = b.k AND a.v IS NOT DISTINCT FROM b.v"])
         on = " AND ".join(dice.sample([equal, f"a.t {later} b.t"], 2))
-        further = dice.choice(["abs(a.t - b.t) < 3", "a.v <> b.v", "a.v > 1", None])
+        further = dice.choice(
+            ["abs(a.t - b.t) < 3", "2 >= abs(b.t - a.t) AND a.v <> 0", "a.v > 1", None]
+        )
         further = further if kind in ("", "LEFT") else None
         order = "DESC" if ">" in later else "ASC"
         nearest = f"SELECT * FROM b WHERE {on} ORDER BY b.t {order} LIMIT 1"
@@ -48,6 +50,8 @@ def test_an_asof_join_takes_the_nearest_row(compare, kind):
     "join, cause",
     [
         ("FULL JOIN range(9) b(t) ON a.t >= b.t AND a.t - b.t < 2", "after the join"),
+        ("JOIN range(9) b(t) ON a.t >= b.t AND a.t - b.t > 2", "after the join"),
+        ("JOIN (VALUES (1, 2)) b(t, v) ON a.t >= b.t AND a.t - v < 2", "after the join"),
         ("JOIN range(9) b(t) ON a.t >= b.t AND a.t - b.t IN (SELECT 1)", "cannot have a subquery"),
     ],
 )
@@ -115,3 +119,8 @@ def test_a_correlated_cte_is_refused_in_a_further_correlated_subquery(shared_clu
         assert session.execute(plain).fetchall() == [(0,), (1,), (2,)]
         with pytest.raises(psycopg.Error, match="write it out in that subquery"):
             session.execute(f"SELECT ({own} {further}) FROM range(3) a(n)")
+
+
+def test_a_union_that_does_not_read_itself_is_a_plain_one(compare):
+    union = "SELECT * FROM (VALUES (1), (1), (2)) v(n) UNION {} SELECT 2"
+    compare([(f"WITH RECURSIVE u AS ({union.format(x)}) TABLE u ORDER BY 1",) for x in ("", "ALL")])

@@ -101,6 +101,7 @@ void mend_aggregates(DatabaseInstance& database) {
   give_null_for_nan<1>(overloads_of(database, "regr_slope").front());
   give_null_for_nan<2>(overloads_of(database, "regr_intercept").front());
   give_null_for_nan<3>(overloads_of(database, "regr_r2").front());
+  give_null_for_nan<4>(overloads_of(database, "skewness").front());
   ScalarFunction nonzero(kNonzero, {LogicalType::ANY}, LogicalType::DOUBLE, nullptr);
   nonzero.bind_expression = bind_nonzero;
   ExtensionLoader(database, "weir").RegisterFunction(std::move(nonzero));

@@ -4,7 +4,9 @@
 #include <duckdb/optimizer/optimizer.hpp>
 #include <duckdb/optimizer/optimizer_extension.hpp>
 #include <duckdb/planner/binder.hpp>
+#include <duckdb/planner/column_binding_map.hpp>
 #include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/list.hpp>
 
 #include "sql/tables/expressions.h"
@@ -14,6 +16,13 @@ namespace {
 
 using namespace duckdb;
 using Plan = unique_ptr<LogicalOperator>;
+
+column_binding_set_t columns_of(const Expression& expression) {
+  column_binding_set_t columns;
+  ExpressionIterator::VisitExpression<BoundColumnRefExpression>(
+      expression, [&](const BoundColumnRefExpression& column) { columns.insert(column.binding); });
+  return columns;
+}
 
 // Keeps each row of a left join, and makes its right half NULL unless the condition holds.
 void blank_unless(const Expression& condition, Plan& join, Binder& binder, Plan& root) {
@@ -39,6 +48,30 @@ void blank_unless(const Expression& condition, Plan& join, Binder& binder, Plan&
   replacer.VisitOperator(*root);
 }
 
+// Whether no farther row can pass this condition if the nearest fails it. That is so if it does not
+// depend on that row, or is a tolerance: an upper limit on something of the row's time alone.
+bool suits_nearest(const Expression& condition, LogicalComparisonJoin& join) {
+  if (condition.GetExpressionType() == ExpressionType::CONJUNCTION_AND) {
+    return std::ranges::all_of(condition.Cast<BoundConjunctionExpression>().children,
+                               [&](const auto& each) { return suits_nearest(*each, join); });
+  }
+  column_binding_set_t used = columns_of(condition);
+  const vector<ColumnBinding> left = join.children[0]->GetColumnBindings();
+  for (const ColumnBinding& column : left) used.erase(column);
+  if (used.empty()) return true;
+  const auto* limit = dynamic_cast<const BoundComparisonExpression*>(&condition);
+  if (limit == nullptr) return false;
+  const ExpressionType test =
+      limit->left->IsFoldable() ? FlipComparisonExpression(limit->type) : limit->type;
+  return (test == ExpressionType::COMPARE_LESSTHAN ||
+          test == ExpressionType::COMPARE_LESSTHANOREQUALTO) &&
+         std::ranges::any_of(join.conditions, [&](const JoinCondition& each) {
+           return each.comparison != ExpressionType::COMPARE_EQUAL &&
+                  each.comparison != ExpressionType::COMPARE_NOT_DISTINCT_FROM &&
+                  columns_of(*each.right) == used;
+         });
+}
+
 void move_conditions(Plan& step, Binder& binder, Plan& root) {
   for (Plan& child : step->children) move_conditions(child, binder, root);
   auto* join = dynamic_cast<LogicalComparisonJoin*>(step.get());
@@ -53,15 +86,18 @@ void move_conditions(Plan& step, Binder& binder, Plan& root) {
   if (condition->HasSubquery()) {
     throw BinderException("the condition of an ASOF join cannot have a subquery: join it first");
   }
-  if (join->join_type == JoinType::INNER) {
+  const bool can_wait = !condition->IsVolatile() && suits_nearest(*condition, *join);
+  if (join->join_type == JoinType::INNER && can_wait) {
     auto filter = make_uniq<LogicalFilter>(std::move(condition));
     filter->AddChild(std::move(step));
     step = std::move(filter);
-  } else if (join->join_type == JoinType::LEFT && !condition->IsVolatile()) {
+  } else if (join->join_type == JoinType::LEFT && can_wait) {
     blank_unless(*condition, step, binder, root);
   } else {
     throw BinderException(
-        "this ASOF join takes only equalities and one inequality: test %s after the join",
+        "an ASOF join takes equalities, one inequality and, if it is an inner or left one, a "
+        "tolerance "
+        "on that: test %s after the join, or use LATERAL with ORDER BY and LIMIT 1",
         condition->GetName());
   }
 }

@@ -11,9 +11,11 @@
 #include <duckdb/parallel/meta_pipeline.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/operator/list.hpp>
+#include <duckdb/planner/query_node/bound_recursive_cte_node.hpp>
 #include <duckdb/planner/subquery/rewrite_correlated_expressions.hpp>
 #include <duckdb/planner/subquery/rewrite_cte_scan.hpp>
 
+#include "sql/engine/set_operations.h"
 #include "sql/protocol/fixed_zone.h"
 
 void* weir::library_symbol(const char* symbol) {
@@ -120,6 +122,19 @@ void RewriteCTEScan::VisitOperator(LogicalOperator& op) {
         "too: write it out in that subquery, or join it");
   }
   kVisit(this, op);
+}
+
+// Under WITH RECURSIVE, a union that does not read itself is a plain one. The library's version
+// keeps its repeated rows even without ALL, and rounds its second branch to the types of its first.
+unique_ptr<LogicalOperator> Binder::CreatePlan(BoundRecursiveCTENode& node) {
+  static const auto kPlan =
+      weir::library_version<unique_ptr<LogicalOperator>(Binder*, BoundRecursiveCTENode&)>(
+          "_ZN6duckdb6Binder10CreatePlanERNS_21BoundRecursiveCTENodeE");
+  unique_ptr<LogicalOperator> plan = kPlan(this, node);
+  if (plan->type != LogicalOperatorType::LOGICAL_UNION) return plan;
+  plan->Cast<LogicalSetOperation>().setop_all = node.union_all;
+  weir::refuse_rounding_in(*plan->children[1]);
+  return plan;
 }
 
 // A recursive query must wait for the CTEs that its steps read. The library's version overlooks

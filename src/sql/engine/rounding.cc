@@ -6,8 +6,10 @@
 #include <charconv>
 #include <cmath>
 #include <duckdb/common/types/decimal.hpp>
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
 
 #include "sql/engine/overloads.h"
+#include "sql/tables/expressions.h"
 
 namespace weir {
 namespace {
@@ -55,6 +57,22 @@ void replace(ExtensionLoader& loader, const char* name, const LogicalType& type)
       };
 }
 
+// DuckDB gives 0 for `round(567.5, -3)`, since its type has no digit for thousands.
+void make_room_for_carry(ScalarFunction& overload) {
+  static const bind_scalar_function_t kBind = overload.bind;
+  overload.bind = [](ClientContext& context, ScalarFunction& function,
+                     vector<ExpressionPtr>& operands) {
+    const LogicalType type = operands[0]->return_type;
+    const std::optional<Value> decimals = value_of(context, *operands[1]);
+    if (type.id() == LogicalTypeId::DECIMAL && decimals && decimals->GetValue<int64_t>() < 0) {
+      operands[0] = BoundCastExpression::AddCastToType(
+          context, std::move(operands[0]),
+          LogicalType::DECIMAL(Decimal::MAX_WIDTH_DECIMAL, DecimalType::GetScale(type)));
+    }
+    return kBind(context, function, operands);
+  };
+}
+
 }  // namespace
 
 template <class Float>
@@ -83,6 +101,7 @@ template std::optional<hugeint_t> units_of(float, int, int, Rounding);
 template std::optional<hugeint_t> units_of(double, int, int, Rounding);
 
 void mend_rounding(ExtensionLoader& loader) {
+  make_room_for_carry(overload_of(loader, "round", {LogicalTypeId::DECIMAL, LogicalType::INTEGER}));
   replace<float, Rounding::nearest>(loader, "round", LogicalType::FLOAT);
   replace<double, Rounding::nearest>(loader, "round", LogicalType::DOUBLE);
   replace<float, Rounding::toward_zero>(loader, "trunc", LogicalType::FLOAT);

@@ -129,7 +129,14 @@ bool may_round(const LogicalType& from, const LogicalType& to) {
          });
 }
 
-void check_steps(LogicalOperator& steps) {
+bool has_branches(const LogicalOperator& plan) {
+  return joins_branches(plan) ||
+         std::ranges::any_of(plan.children, [](const auto& child) { return has_branches(*child); });
+}
+
+}  // namespace
+
+void refuse_rounding_in(LogicalOperator& steps) {
   if (steps.type != Type::LOGICAL_PROJECTION) return;
   for (ExpressionPtr& column : steps.expressions) {
     if (!is_implicit_cast(*column)) continue;
@@ -141,13 +148,6 @@ void check_steps(LogicalOperator& steps) {
   }
 }
 
-bool has_branches(const LogicalOperator& plan) {
-  return joins_branches(plan) ||
-         std::ranges::any_of(plan.children, [](const auto& child) { return has_branches(*child); });
-}
-
-}  // namespace
-
 void check_branches(ClientContext& context, LogicalOperator& plan) {
   if (!has_branches(plan)) return;
   Origins origins(plan);
@@ -155,7 +155,7 @@ void check_branches(ClientContext& context, LogicalOperator& plan) {
     for (const ColumnBinding& column : operation->GetColumnBindings()) {
       check_column(context, origins.of(column));
     }
-    if (operation->type == Type::LOGICAL_RECURSIVE_CTE) check_steps(*operation->children[1]);
+    if (operation->type == Type::LOGICAL_RECURSIVE_CTE) refuse_rounding_in(*operation->children[1]);
   }
 }
 

@@ -13,4 +13,7 @@ namespace weir {
 
 void check_branches(duckdb::ClientContext& context, duckdb::LogicalOperator& plan);
 
+// Has the later branch of a recursive query fail on a value that the first one's type would round.
+void refuse_rounding_in(duckdb::LogicalOperator& steps);
+
 }  // namespace weir
