@@ -8,7 +8,8 @@ In a folder of `earlier/`, the same fault parted the rows after that file from t
 **Cause:** A backup is opened as a store is, and a store does without a file that it cannot read, since a peer has it. So the run took the range for missing, copied the office's thinned file, and removed the other.
 
 **Fix:** The run changes nothing after a failed read, and fails with the file's name. That is done where every read and change of the folder passes, so it holds for the small files too.
+An independent test of that fix lost the file to a read that gave wrong bytes, and no error. So a file that fails its checksums is replaced only if the office has every row of its range.
 
 **Cost:** A lasting bad sector fails each run until a person moves the file out, also where the office could supply it.
 
-**Test:** `OfficeBackupTest.ARunThatCannotReadAFileFailsAndLeavesItThere`.
+**Test:** `OfficeBackupTest.ARunThatCannotReadAFileFailsAndLeavesItThere`, `AsideTest.AFileThatSeemsDamagedIsReplacedOnlyIfTheStoreHasAllItsRows`.

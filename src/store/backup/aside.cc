@@ -127,6 +127,7 @@ Result<Split> split_at_holes(FileSystem& fs, const std::string& backup,
   for (size_t era = 0; era <= breaks.size(); ++era) {
     Present present(fs, era_folder_in(backup, breaks, era));
     WEIR_ASSIGN(present.recovered, present.folder.recover(&present.journal, false));
+    if (!present.recovered.lost.empty()) return refuse_to_replace(present.recovered.lost.front());
     present.sort_spans();
     const Position origin = era == 0 ? Position{} : breaks[era - 1].new_after;
     Position shown = end ? Position{} : present.reach_with_journal(origin);

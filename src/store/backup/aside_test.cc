@@ -1,4 +1,6 @@
 // What a backup does with rows that only it has.
+#include <gmock/gmock.h>
+
 #include "base/test_golden.h"
 #include "store/backup/files.h"
 #include "store/backup/test_backup.h"
@@ -185,6 +187,31 @@ TEST_F(AsideTest, AFileThatIsMovedOutAfterTheStoreErasedItCostsOnlyItsOwnRows) {
   EXPECT_EQ(node.table(), chain.table_at(end_of(chain.sealed[0])));
   restore(report.set_aside[1]);
   EXPECT_EQ(node.table().size(), rows_of_seals(2, 11));
+}
+
+TEST_F(AsideTest, AFileThatSeemsDamagedIsReplacedOnlyIfTheStoreHasAllItsRows) {
+  chain.add_seals(12);
+  node.offer(chain.sealed);
+  must(back_up());
+  fake::Disk& disk = node.machine.disk;
+  const auto flip = [&](const std::string& path) {
+    disk.flip_bit(path, 8 * disk.image().at(path).size() - 1);
+  };
+  flip(span_files_in("backup").at(1));
+  must(back_up());
+  EXPECT_THAT(check().faults, testing::IsEmpty());
+
+  keep_only({.rules = {{"a *", 5s}}});
+  const std::string path = span_files_in("backup").at(1);
+  flip(path);
+  EXPECT_THAT(message_of(back_up().status()), testing::HasSubstr(path));
+  const auto no_folder = []() -> Result<std::string> { return "aside"; };
+  EXPECT_THAT(message_of(split_at_holes(disk, "backup", {}, no_folder).status()),
+              testing::HasSubstr(path));
+  flip(path);
+  must(back_up());
+  restore();
+  EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
 }
 
 TEST_F(AsideTest, ABackupThatIsCutShortAsItBeginsAgainIsTheOldOneOrTheNew) {

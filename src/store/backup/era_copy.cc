@@ -52,17 +52,25 @@ Ledger EraCopy::ledger_at(const Mark& mark) {
   return cut;
 }
 
-Result<bool> EraCopy::has_every_row_of(const SpanHeader& span) const {
-  const Range range = range_of(span);
+bool EraCopy::has_every_row_in(Range range) const {
   const auto is_thinned = [&](const Stored& stored) {
     return stored.range().overlaps(range) && stored.header().expired_checksum != 0;
   };
-  Boundaries own(spans);
-  if (span.lineage != lineage || !Range{floor.position(), read.last}.covers(range) ||
-      !own.reach(range.last) || std::ranges::any_of(spans, is_thinned)) {
-    return false;
-  }
-  WEIR_ASSIGN(const std::optional<uint64_t> hash, own.hash_at(range.last));
+  return Range{floor.position(), read.last}.covers(range) && Boundaries(spans).reach(range.last) &&
+         std::ranges::none_of(spans, is_thinned);
+}
+
+Status refuse_to_replace(const LostFile& file) {
+  return refused(
+      "{} is damaged, and may be the only copy of its rows. Put a sound copy in its place, or move "
+      "it out of the folder, and back up again",
+      file.path);
+}
+
+Result<bool> EraCopy::has_every_row_of(const SpanHeader& span) const {
+  const Range range = range_of(span);
+  if (span.lineage != lineage || !has_every_row_in(range)) return false;
+  WEIR_ASSIGN(const std::optional<uint64_t> hash, Boundaries(spans).hash_at(range.last));
   return hash == span.last.hash;
 }
 
@@ -73,6 +81,9 @@ Result<std::vector<std::string>> compare(const EraCopy& era, const Recovered& re
     return era.lineage != 0 && lineage != era.lineage;
   };
   if (recovered.ledger && is_foreign(recovered.ledger->lineage)) return another;
+  for (const LostFile& lost : recovered.lost) {
+    if (!era.has_every_row_in(lost.range)) return refuse_to_replace(lost);
+  }
   std::vector<Stored> present;
   present.reserve(recovered.spans.size());
   for (const Arrival& arrival : recovered.spans) present.push_back(arrival.stored);

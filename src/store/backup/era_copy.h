@@ -10,7 +10,9 @@ namespace weir::storage {
 struct EraCopy {
   // What a store must remember if it has nothing up to `mark`, which the era has applied.
   Ledger ledger_at(const Mark& mark);
-  // Whether the era reads that span, and has erased none of its rows.
+  // Whether the era reads that range, and has erased none of its rows.
+  bool has_every_row_in(Range range) const;
+  // The same, and that span is of its history.
   Result<bool> has_every_row_of(const SpanHeader& span) const;
 
   std::string folder_name;
@@ -25,8 +27,12 @@ struct EraCopy {
   std::optional<Ledger> ledger;
 };
 
-// Refuses a backup that has applied another history. Of the files that it merely holds beyond a
-// gap, returns those that the store has come to without them: a ruling may have set them aside.
+// One wrong read makes a sound file look damaged, so only a person gives one up.
+Status refuse_to_replace(const LostFile& file);
+
+// Refuses a backup that has applied another history, or has a damaged file that the era cannot
+// supply. Of the files that it merely holds beyond a gap, returns those that the store has come to
+// without them: a ruling may have set them aside.
 Result<std::vector<std::string>> compare(const EraCopy& era, const Recovered& recovered,
                                          const std::string& folder);
 
