@@ -303,7 +303,12 @@ bool OutboxGauge::full() const {
   uint64_t bytes = next_file_bytes();
   for (const Entry& entry : entries_) bytes += entry.bytes;
   for (const Entry& entry : read_) bytes += entry.bytes;
-  return overdue_ > patience() || (bytes > bytes_max_ && entries_.size() + read_.size() > 0);
+  // A sender that stops in each pause then writes one large file, which seems to explain the next
+  // pause. So a diode that polls would never be known, and get nothing but live data.
+  const bool may_poll =
+      4 * allowance_ < ample_bytes_per_s_ && pick_ups_.repeats_a_pause(listed_at_);
+  return (overdue_ > patience() && !may_poll) ||
+         (bytes > bytes_max_ && entries_.size() + read_.size() > 0);
 }
 
 }  // namespace weir

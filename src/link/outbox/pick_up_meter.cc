@@ -44,6 +44,7 @@ void PickUpMeter::observe(const TakenFiles& taken, Duration wait, bool emptied, 
     run.ended = now;
   };
   if (candidate_) extend(*candidate_);
+  if (candidate_ && taken.files > 1) last_run_ = *candidate_;
   const bool visited = candidate_ && is_visit(*candidate_);
   if (visited) {
     note_visit(*std::exchange(candidate_, std::nullopt));
@@ -56,6 +57,11 @@ void PickUpMeter::observe(const TakenFiles& taken, Duration wait, bool emptied, 
   visit_goes_on_ &= !emptied;
   const bool after_pause = candidate_ && candidate_->pause >= kLongPause / 2;
   if (on_trial_ && !visited && !after_pause && now - wait >= visit_->began) on_trial_ = false;
+}
+
+bool PickUpMeter::repeats_a_pause(Duration now) const {
+  return quiet_since_ && last_run_.pause <= kPickUpMax + tick_ &&
+         now - last_run_.began < 3 * last_run_.pause;
 }
 
 // One file crossed before the run began, or after it ended.

@@ -116,6 +116,31 @@ TEST(BadDiode, OneThatDeletesIsNotSlowedByALongWaitForRemoval) {
   EXPECT_LT(link.sample_lag(10s).back(), 1s);
 }
 
+TEST(BadDiode, OneThatPollsEveryFewSecondsOnASmallLinkCarriesRepeatsToo) {
+  for (const double scan_s : {2.3, 3.3}) {
+    const Budget budget{
+        .burst = 1, .outage = 2min, .catch_up = 16s, .link_mbit = 2.9, .files_per_hour = 18'000};
+    Link link(1, budget, 60'000);
+    link.faults.scan_s = scan_s;
+    link.share_history(200s);
+    link.plant.start_sender();
+    link.scheduler.run_for(1min);
+    EXPECT_GT(link.office.newest.budget.link_bytes_per_s, 4 * 60'000) << scan_s;
+    link.suffer(DiodeMode::blackhole, 15s);
+    EXPECT_LT(link.time_to_current(2min, 5s), 2min) << scan_s;
+  }
+}
+
+TEST(BadDiode, OneThatTakesAFileASecondOnASmallLinkGetsLargerOnes) {
+  const Budget budget{
+      .burst = 1, .outage = 2min, .catch_up = 16s, .link_mbit = 2.9, .files_per_hour = 18'000};
+  Link link(1, budget, 60'000);
+  link.faults.drop = 0;
+  link.faults.files_per_s = 1;
+  link.plant.start_sender();
+  EXPECT_LT(link.sample_lag(1min).back(), 10s);
+}
+
 TEST(BadDiode, OneThatStartsLateAndTakesOnlyNewFilesIsNoticed) {
   Link link(6, kBudget, kLiveBytesPerS);
   link.faults.mode = DiodeMode::stall;
