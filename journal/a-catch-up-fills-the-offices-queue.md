@@ -14,6 +14,8 @@ A plant's nodes copy their files over the same connections.
 
 **Cost.** A bulk message after a pause takes about eight more round trips. Where a round trip takes 300 ms for other reasons, a peer gets 1.3 MB/s, and less if it takes longer.
 The least was at first 16 kB. An independent test showed that one other TCP copy into a shaped port then made a catch-up take 110 s. It now takes 32 s, and took 20 s with no pacing.
+Catching up still beats live ingest there. Beside live data of 375 kB/s, which is a substation's, a backlog of 53 s of it was in after 27 s, or after 47 s where the other copy kept a queue of 400 ms.
+With live data of 1.3 MB/s those ports of 40 Mbit/s kept up neither with pacing nor without.
 The catch-up through ports of 2 MB/s took 100 s, and 107 s before.
 
 **A busy processor** was suspected of the same (baseline.md), and does not do it. Six office nodes shared one core with 2, 12 and 60 busy loops during a catch-up, and every query was answered.

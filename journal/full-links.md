@@ -94,6 +94,23 @@ They do show at the default's ratio, where a slow machine used to decide the out
 
 So the median is 1.3 times the link's time, and the slowest still misses. We did not trace the slowest of the first two runs.
 
+## On one machine, with shaped ports
+
+Four chains fill 95% of their links in a catch-up into four office nodes, each of which has one diode. Each is one run, on a busy machine.
+
+| Links | Each office port | The plants state | Chains were current after | Most memory of a node |
+|---|---|---|---|---|
+| 160 Mbit/s | 340 Mbit/s | 30 s | 23 to 44 s | 460 MB |
+| 40 | 85, in two runs | 40 s | 50 to 285 s | 294 MB |
+| 40 | 50 | 40 s | Each backlog was in within 150 s. But the diodes went on losing half of their files, and no chain's lag came under 5 s in 300 s | 302 MB |
+| 300 | unshaped, but the whole office has one core | 10 s | 21 to 22 s | 667 MB |
+
+No chain halted, and the office raised `diode_held_up` and `loss_over_budget` wherever its network was short. On the small links the diodes cannot go first, since peers keep a floor of 4 MB/s, which there is nearly a whole link.
+Every row was the same on both sides in the first and last runs, and in one of the second. In the others, the shaped ports were too slow for some of the queries that compare them.
+
+In the last run the plants had three nodes and the other cores. They held no election, no query was refused, and the slowest took 3.6 s. So an overloaded office does not cost a plant its quorum. The [run that lost it](time-left.md) had both on one machine, with a load of over 140.
+A backlog of 40 GB has still not run on real processes.
+
 ## Left open
 
 - **The 126 s.** One path gave a second replica 21 MB/s, while two other peers kept up with the same sender. The third copy gave way all the same, since the rule blames the sender whenever the
