@@ -14,7 +14,11 @@ rows that were hidden for over 26 hours. An independent test of the operator's t
 **Rejected.** A hash of the mark's setting would name the series exactly, but not at a site that never had that setting.
 
 **Left.** A mark of 0.2.0 has only a hash. If a single length was at work, trying the end of each file finds how far it had come. With several, the hash runs over all their ends, and the former lengths are not known, so there are too many to try.
-Such a mark is checked against all former rules if this copy has no thinned file, and otherwise only against what is erased.
+Such a mark used to be checked only against what is erased, so it gained rows after a restore with a longer retention. It is now also checked against all former rules, and against the rows
+that a restore may have brought back: a backup notes how far all rows had expired. A backup of 0.2.0 does not, so after its restore such a mark is refused for all times up to its own.
+
+At the other site that cannot work. To a site that has erased files, the hash of the other's ends looks just like that of its own earlier floor, whose mark it must answer.
+`MarksTest.KnownBugOneOfTheLastReleaseCanGainRowsAtTheOtherSite` shows it.
 
 **Cost.** An office's mark is refused at a plant for the times that the office's rules had reached, whatever the series.
 

@@ -1,4 +1,6 @@
 // A scan as of a mark repeats its answer, or is refused if it reaches into what has been erased.
+#include <gtest/gtest-spi.h>
+
 #include "query/meter_history.h"
 #include "query/scans.h"
 #include "query/test_pages.h"
@@ -40,7 +42,8 @@ class MarksTest : public testing::Test {
     control.heed({control.report()}, 1);
     ASSERT_EQ(control.confirm(setting), ok());
     control.heed({control.report()}, 1);
-    ASSERT_TRUE(world.scheduler.run_until([&] { return control.may_answer(); }, 1s));
+    ASSERT_TRUE(world.scheduler.run_until(
+        [&] { return control.may_answer() && control.hide(control.noted()); }, 1s));
     if (wait > 0s) world.scheduler.run_for(wait);
   }
 
@@ -153,6 +156,50 @@ TEST_F(MarksTest, OneOfTheLastReleaseTellsHowFarItsOnlyLengthHadErased) {
   ASSERT_TRUE(node.table().contains({"a", late.from_ns}));
   EXPECT_FALSE(passes(late));
   EXPECT_TRUE(passes({{0, 1}, kLaterNs + 1}));
+}
+
+// The mark's hash is of two ends, which cannot be found again. The backup is of either release.
+TEST_F(MarksTest, OneOfTheLastReleaseGainsNoRowFromARestoreWhateverItsLengthsWere) {
+  chain.clock_error_ns = 5 * kDayNs;
+  const Selection late{{0}, chain.now_ns() + 5 * kDayNs, chain.now_ns() + 5 * kDayNs};
+  chain.add({.writes = {{"a", late.from_ns}}, .closes_seal = true});
+  const Position floor = chain.last().position;
+  chain.clock_error_ns = 0;
+  chain.add_seals(2);
+  marked =
+      storage::hash_erased_end(0, chain.last().position, storage::hash_erased_end(0, floor, 0));
+  of_earlier_release = true;
+  keep({});
+  node.offer(chain.live);
+  for (const std::optional<Position> expired : {std::optional(floor), {Position{}}, {}}) {
+    node.stop();
+    ASSERT_EQ(node.machine.disk.remove("data/retention"), ok());
+    ASSERT_EQ(expired ? retention_file::remember_in_backup(node.machine.disk, "data", {}, *expired)
+                      : retention_file::note_restored(node.machine.disk, "data"),
+              ok());
+    keep({.rules = {{"breaker *", 10s}}});
+    ASSERT_TRUE(node.table().contains({"a", late.from_ns}));
+    EXPECT_EQ(passes(late), expired == Position{});
+    EXPECT_TRUE(passes({{0, 1}, kLaterNs + 1}));
+  }
+}
+
+// A rule at the office had erased the row. To a plant, the hash looks like that of its own floor.
+TEST_F(MarksTest, KnownBugOneOfTheLastReleaseCanGainRowsAtTheOtherSite) {
+  chain.clock_error_ns = 5 * kDayNs;
+  const Selection late{{0}, chain.now_ns() + 5 * kDayNs, chain.now_ns() + 5 * kDayNs};
+  chain.add({.writes = {{"a", late.from_ns}}, .closes_seal = true});
+  marked = storage::hash_erased_end(0, chain.last().position,
+                                    storage::hash_erased_end(0, Position{3}, 0));
+  of_earlier_release = true;
+  chain.clock_error_ns = 0;
+  chain.add_seals(2);
+  keep({});
+  node.offer(chain.live);
+  keep({20s});
+  ASSERT_TRUE(node.table().contains({"a", late.from_ns}));
+  const bool gains_it = passes(late);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(gains_it), "gains_it");
 }
 
 TEST_F(MarksTest, ARuleThatIsPutBackIsNoticed) {

@@ -336,7 +336,7 @@ struct Backup::State {
   // the rest of that era.
   Status write_all() {
     WEIR_TRY(choose_what_to_forget());
-    WEIR_TRY(retention_file::remember_in_backup(*fs, folder, thinned_by));
+    WEIR_TRY(retention_file::remember_in_backup(*fs, folder, thinned_by, expired_through));
     for (size_t index = 0; index < eras.size(); ++index) {
       WEIR_TRY(write_era(index));
       if (index < breaks.size() && index >= known_breaks.size()) {
@@ -357,6 +357,7 @@ struct Backup::State {
   std::vector<EraCopy> eras;
   std::optional<EraPosition> unthinned;
   std::vector<RetentionSetting> thinned_by;
+  Position expired_through;
 
   // Of the write in progress.
   FileSystem* fs = nullptr;
@@ -395,6 +396,7 @@ Backup::Backup(OfficeStore& store)
   }
   const size_t working = store.history().working_era();
   state_->thinned_by = store.retention_control().settings_so_far();
+  state_->expired_through = store.retention_control().expired_through();
   state_->unthinned = first_to_thin(store);
   state_->extent = {working, state_->eras[working].applied.position()};
 }
@@ -433,7 +435,7 @@ Result<BackupReport> Backup::write(FileSystem& fs, const std::string& folder,
       state.has_other_eras() || state.has_rows_past_a_break() || (aside && state.is_cut_off());
   WEIR_TRY(begins_again ? state.begin_again() : state.write_all());
   for (const std::string& path : state.report.set_aside) {
-    WEIR_TRY(retention_file::remember_in_backup(fs, path, state.thinned_by));
+    WEIR_TRY(retention_file::remember_in_backup(fs, path, state.thinned_by, state.expired_through));
   }
   return state.report;
 }

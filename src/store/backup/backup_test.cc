@@ -258,7 +258,9 @@ TEST_F(BackupTest, VerifyingFindsAnyFileThatIsMissingOrDamagedAndChangesNothing)
     EXPECT_TRUE(disk.image() == changed) << path;
     changed.erase(path);
     disk.restore(changed);
-    EXPECT_EQ(check().faults.empty(), path == "backup/extent") << path;
+    // A backup of an earlier release may lack these two.
+    const bool is_optional = path == "backup/extent" || path == "backup/retention";
+    EXPECT_EQ(check().faults.empty(), is_optional) << path;
   }
 }
 

@@ -57,6 +57,9 @@ struct RetentionRecord {
   std::vector<HiddenRows> hidden;
   // How much further `setting` has come, until a majority has that on disk.
   std::vector<HiddenRows> proposed;
+  // A backup, and so what is restored from it, may have rows up to this shown position though all
+  // had expired. The greatest if the backup did not say.
+  Position revived_through;
 
   bool operator==(const RetentionRecord&) const = default;
 };

@@ -139,6 +139,7 @@ void RetentionVote::adopt(const RetentionRecord& theirs) {
   in_force_->hidden = std::move(hidden);
   if (rank(theirs) != rank(*in_force_)) return;
   in_force_->restored |= theirs.restored;
+  in_force_->revived_through = std::max(in_force_->revived_through, theirs.revived_through);
   merge(in_force_->proposed, theirs.proposed);
   if (shortens(theirs.setting, in_force_->setting)) {
     put_in_force(shortens(in_force_->setting, theirs.setting) ? RetentionSetting{}

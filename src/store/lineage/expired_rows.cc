@@ -47,6 +47,7 @@ void ExpiredRows::add_to(SnapshotParts& parts) {
     parts.thinned_through = shown_end(parts.pieces[files_.thinned_count - 1]);
     raise(parts.stamp.by_rules, parts.thinned_through);
   }
+  parts.revived_through = facts_.revived_through;
   // Two settings may have reached the same positions.
   parts.known_stages = known_stages_;
   parts.stamp.hash = checksum(wire::encode(own_setting().rules), parts.erasure);

@@ -21,6 +21,7 @@ class ExpiredRows {
     std::optional<RetentionSetting> unconfirmed;
     bool restored = false;
     std::vector<HiddenRows> hidden;
+    Position revived_through;
   };
 
   enum class Reach : uint8_t {

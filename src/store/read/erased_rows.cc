@@ -35,19 +35,21 @@ Range shown_range(const SnapshotParts& parts, const Piece& piece) {
   return {era.shown(piece.stored.range().after), era.shown(piece.stored.range().last)};
 }
 
-// A mark of 0.2.0 has only a hash of what was missing. That of a single length is found again by
-// trying each file. Otherwise, if this copy has erased by the same means, the guard of what it has
-// erased reaches far past what was only hidden.
+// A mark of 0.2.0 has only a hash of what was missing. The end of a single length is found again by
+// trying each file. Otherwise anything may have been missing that a rule on record reaches, or that
+// a restore has brought back.
 ErasureStamp stamp_of_earlier_release(const SnapshotParts& parts, uint64_t marked) {
   if (marked == 0) return {};
-  for (const Piece& piece : parts.pieces) {
-    if (hash_erased_end(piece.era, piece.stored.range().last, 0) != marked) continue;
-    const Position end = shown_range(parts, piece).last;
-    return parts.has_had_rules ? ErasureStamp{.by_rules = end} : ErasureStamp{.of_all = end};
-  }
-  if (parts.thinned_through > Position{}) return {};
-  if (parts.has_had_rules) return {.by_rules = parts.last.position};
-  return {.of_all = parts.erased.empty() ? parts.last.position : Position{}};
+  const auto found = std::ranges::find_if(parts.pieces, [&](const Piece& piece) {
+    return hash_erased_end(piece.era, piece.stored.range().last, 0) == marked;
+  });
+  const bool is_found = found != parts.pieces.end();
+  const Position end = is_found ? shown_range(parts, *found).last : parts.last.position;
+  const Position revived = std::min(end, parts.revived_through);
+  if (parts.has_had_rules) return {.of_all = revived, .by_rules = end};
+  // Otherwise it is taken to be of this copy, which has since erased more.
+  const bool is_foreign = is_found || (parts.erased.empty() && parts.thinned_through == Position{});
+  return {.of_all = is_foreign ? end : revived};
 }
 
 // The hash of 0.2.0 does not tell two settings apart, and has nothing of a rule that is unknown.

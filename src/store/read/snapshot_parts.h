@@ -98,6 +98,7 @@ struct SnapshotParts {
   uint64_t erasure = 0;  // a hash of where `erased` ends, which is all that a mark of 0.2.0 has
   ErasureStamp stamp;
   Position thinned_through;  // shown: the end of the last file that lacks rows
+  Position revived_through;  // as in RetentionRecord
   bool has_had_rules = false;
   std::vector<Lapse> lifted;  // what settings with rules would hide that are not in force
   // These two have each lapse with the stage that is in the name of a file that it has thinned.

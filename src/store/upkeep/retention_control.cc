@@ -271,6 +271,11 @@ std::vector<RetentionSetting> RetentionControl::settings_so_far() const {
   return settings;
 }
 
+Position RetentionControl::expired_through() const {
+  return std::max(history_.snapshot()->parts().stamp.of_all,
+                  rule_.record.value_or(RetentionRecord{}).revived_through);
+}
+
 // Before the first record, files may have been thinned by this node's own settings.
 void RetentionControl::tell_snapshots() {
   std::vector<RetentionSetting> settings = history_.context().retention_so_far = settings_so_far();
@@ -280,7 +285,8 @@ void RetentionControl::tell_snapshots() {
       {.so_far = std::move(settings),
        .unconfirmed = record.unproven ? std::optional(vote_.own()) : std::nullopt,
        .restored = record.restored,
-       .hidden = record.hidden});
+       .hidden = record.hidden,
+       .revived_through = record.revived_through});
 }
 
 }  // namespace weir

@@ -35,6 +35,8 @@ class RetentionControl {
   RetentionReport report() const;
   // Those that are or were in force.
   std::vector<RetentionSetting> settings_so_far() const;
+  // The shown position up to which all rows are or were gone, also before a restore.
+  Position expired_through() const;
   // As RetentionVote::count.
   void heed(const std::vector<RetentionReport>& heard, size_t replica_count);
   // The plant of the newest lineage has come to this log time. A store that has no room to follow

@@ -86,7 +86,7 @@ TEST_F(RetentionControlTest, ARuleThatWasConfirmedWhilePatternsMatchedBytesWaits
   const RetentionSetting setting{60s, {{"? *", 20s}}};
   fill_under({});
   std::string record = wire::encode(RetentionRecord{.setting = setting});
-  record.resize(record.size() - 3);  // version 1 lacks the last three fields
+  record.resize(record.size() - 4);  // version 1 lacks the last four fields
   ASSERT_EQ(publish_file(node.machine.disk, "data/retention",
                          Framing<uint16_t>{"WEIRKEEP", 1}.wrap(record)),
             ok());
@@ -105,7 +105,7 @@ TEST_F(RetentionControlTest, AnUpgradeErasesNothingThatAWaitingChangeHadKept) {
   for (const RetentionSetting& old : {RetentionSetting{10s}, {.rules = {{"a *", 10s}}}}) {
     node.stop();
     std::string record = wire::encode(RetentionRecord{.setting = old});
-    record.resize(record.size() - 3);
+    record.resize(record.size() - 4);
     ASSERT_EQ(publish_file(node.machine.disk, "data/retention",
                            Framing<uint16_t>{"WEIRKEEP", 1}.wrap(record)),
               ok());
@@ -125,7 +125,7 @@ TEST_F(RetentionControlTest, WhatOneReplicaHadErasedBeforeAnUpgradeIsGoneFromAll
     const Table table = node.table();
     node.stop();
     std::string record = wire::encode(RetentionRecord{.setting = old});
-    record.resize(record.size() - 3);
+    record.resize(record.size() - 4);
     ASSERT_EQ(publish_file(node.machine.disk, "data/retention",
                            Framing<uint16_t>{"WEIRKEEP", 1}.wrap(record)),
               ok());
@@ -331,7 +331,8 @@ TEST_F(RetentionControlTest, ReadsAndWritesTheSecondVersionOfItsFile) {
                                .unproven = RetentionSetting{1ns},
                                .restored = true,
                                .hidden = {{{1ns}, 1ns, {0, Position{9}}, 7, 8, 5}},
-                               .proposed = {{{3ns}, 3ns, {0, Position{12}}, 7, 8, 6}}};
+                               .proposed = {{{3ns}, 3ns, {0, Position{12}}, 7, 8, 6}},
+                               .revived_through = Position{4}};
   control().heed({{.in_force = record}}, 3);
   world.scheduler.run_for(1s);
   EXPECT_EQ(to_hex(must(read_file(node.machine.disk, "data/retention"))),

@@ -17,6 +17,7 @@ struct LaterFields {
   bool restored = false;
   std::vector<HiddenRows> hidden;
   std::vector<HiddenRows> proposed;
+  Position revived_through;
 };
 
 std::string path_in(const std::string& folder) { return folder + "/" + kName; }
@@ -66,19 +67,23 @@ Status save(FileSystem& fs, const std::string& folder, const RetentionRecord& re
 }
 
 Status remember_in_backup(FileSystem& fs, const std::string& folder,
-                          const std::vector<RetentionSetting>& settings) {
+                          const std::vector<RetentionSetting>& settings, Position expired_through) {
   WEIR_ASSIGN(const Loaded loaded, load(fs, folder));
   RetentionRecord record = loaded.record.value_or(record_of_backup());
-  const size_t known = record.earlier.size();
+  record.revived_through = std::max(record.revived_through, expired_through);
   for (const RetentionSetting& setting : settings) {
     if (setting.rules.empty() || std::ranges::count(record.earlier, setting) > 0) continue;
     record.earlier.push_back(setting);
   }
-  return record.earlier.size() == known && !loaded.is_damaged ? ok() : save(fs, folder, record);
+  return record == loaded.record.value_or(record_of_backup()) && !loaded.is_damaged
+             ? ok()
+             : save(fs, folder, record);
 }
 
 Status note_restored(FileSystem& fs, const std::string& folder) {
-  return save(fs, folder, record_of_backup());
+  RetentionRecord record = record_of_backup();
+  record.revived_through = Position{UINT64_MAX};
+  return save(fs, folder, record);
 }
 
 }  // namespace weir::retention_file

@@ -24,9 +24,10 @@ Status check(FileSystem& fs, const std::string& folder);
 Status save(FileSystem& fs, const std::string& folder, const RetentionRecord& record);
 
 // Adds `settings` to those that a backup remembers as having thinned files. They come back with a
-// restore, but none comes into force.
+// restore, but none comes into force. `expired_through` is as RetentionControl gives it.
 Status remember_in_backup(FileSystem& fs, const std::string& folder,
-                          const std::vector<RetentionSetting>& settings);
+                          const std::vector<RetentionSetting>& settings,
+                          Position expired_through = {});
 // For a folder into which a backup is about to be copied, which may lack the file.
 Status note_restored(FileSystem& fs, const std::string& folder);
 
