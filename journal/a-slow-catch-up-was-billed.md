@@ -21,6 +21,14 @@ left to chance. But if 16 or more pauses at any time of day end with rises that 
 | No habit excuses a standstill that the next rises make up for | Uneven loads do so by chance: 1,245 sound days were withheld, and 181 of 1,000 of a wind turbine. Only an exact catch-up amid even work has no excuse |
 | Each step of a catch-up must be above the load | One ordinary step then hid it: 1,054 totals were wrong, not 741 |
 
+An independent test of this fix then found three faults in it. The figures below moved by under 2% with their fixes.
+
+| Showed as | Fix |
+|---|---|
+| A catch-up over nine polls or more passed for a higher load | An exact one whose steps stand out is looked for in 64 |
+| A heater that is off for two hours each night and then reheats was never billed | A daily pause that is made up for over several steps is a rest. A collector that freezes and catches up like that each night gives the same readings, and is far rarer |
+| The rule for pumps let a machine's real rests excuse its collector's nightly freeze: 104 of 176 days were wrong, not 8 | It excuses no pause by the clock, and no habit excuses an exact catch-up in one step |
+
 ## Cost
 
 A model drew 13 loads, read every 15 minutes to 2 hours, with 20 seeds each. Another drew seven loads that are read every 2 to 30 s.

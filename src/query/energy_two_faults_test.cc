@@ -1,4 +1,6 @@
 // Standstills whose start or end something else hides.
+#include <random>
+
 #include "query/test_meter.h"
 
 namespace weir::test_query {
@@ -27,6 +29,46 @@ TEST(EnergyTwoFaults, ACatchUpThatIsSpreadOverSeveralPollsIsSeen) {
     EXPECT_EQ(meter.total(kDay, kEdge + steps - 1).flags, "stuck") << steps;
     EXPECT_EQ(meter.total(kDay, kEdge + 8).amount, count(kEdge + 8) - count(kDay)) << steps;
   }
+}
+
+TEST(EnergyTwoFaults, SoIsAnExactOneOverManyPolls) {
+  for (const int steps : {9, 12, 20}) {
+    const Meter meter = meter_of([&](int at) {
+      if (at <= kEdge) return count(std::min(at, kEdge - 8));
+      return count(at) - 4000 * std::max(kEdge + steps - at, 0) / steps;
+    });
+    EXPECT_EQ(meter.total(kDay, kEdge).flags, "stuck") << steps;
+  }
+}
+
+TEST(EnergyTwoFaults, AHeaterThatIsHeldBackEachNightAndThenReheatsIsBilled) {
+  const auto shown = [](int at) {
+    const int past = (at + 6) % kDay;
+    return int64_t{5'000'000} + 500 * (past <= 8 ? at - past : at - std::max(16 - past, 0));
+  };
+  EXPECT_EQ(meter_of(shown).total(kDay, kEdge).amount, shown(kEdge) - shown(kDay));
+}
+
+TEST(EnergyTwoFaults, RandomRestsDoNotExcuseANightlyFreeze) {
+  int wrong = 0;
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    std::mt19937_64 random(seed);
+    std::vector<int64_t> counts{5'000'000};
+    for (bool runs = true; counts.size() <= 2 * kEdge; runs = !runs) {
+      const int64_t load = runs ? 180 + random() % 820 : 0;
+      for (uint64_t left = runs ? 13 + random() % 47 : 4 + random() % 23; left > 0; --left) {
+        counts.push_back(counts.back() + load * (97 + random() % 7) / 100);
+      }
+    }
+    const Meter meter =
+        meter_of([&](int at) { return counts[at > 0 && at % kDay == 0 ? at - 1 : at]; });
+    for (int edge = 4 * kDay; edge < 24 * kDay; edge += kDay) {
+      const double taken = static_cast<double>(counts[edge] - counts[edge - 40]);
+      wrong += meter.total(edge - 40, edge).amount.value_or(taken) != taken ? 1 : 0;
+    }
+  }
+  // Those of a freeze in a run's first or last steps, which reads like a later start.
+  EXPECT_LE(wrong, 8 * 20 / 8);
 }
 
 TEST(EnergyTwoFaults, APowerCutWithASmallReboundIsBilled) {

@@ -38,14 +38,21 @@ bool works_at(Steps side, double load) {
 CatchUp find_catch_up(Steps before, Steps after, double hidden_ns) {
   CatchUp found;
   double best = kShareMin;
-  for (size_t count = 1; count <= nearest(after).size() && best < kShareWhole; ++count) {
+  Step all;
+  for (size_t count = 1; count <= std::min(after.size(), kExactStepsMax) && best < kShareWhole;
+       ++count) {
+    all.rise += after[count - 1].rise;
+    all.length_ns += after[count - 1].length_ns;
     const Steps later = after.subspan(count);
     const double load = std::max(load_of(before), load_of(later));
-    double excess = 0;
-    for (const Step& step : after.first(count)) excess += step.rise - load * step.length_ns;
+    const double excess = all.rise - load * all.length_ns;
     if (load == 0 || excess < best * load * hidden_ns) continue;
-    best = excess / (load * hidden_ns);
-    found = {count, is_exactly(best, 1) && works_at(before, load) && works_at(later, load)};
+    const double share = excess / (load * hidden_ns);
+    const bool is_exact = is_exactly(share, 1) && works_at(before, load) && works_at(later, load);
+    if (count > kCatchUpSteps && (!is_exact || is_exactly(all.rise, load * all.length_ns)))
+      continue;
+    best = share;
+    found = {count, is_exact};
   }
   return found;
 }

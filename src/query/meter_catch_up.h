@@ -13,6 +13,8 @@ namespace weir {
 
 // A catch-up is looked for in this many steps, and so is the load on each side of it.
 inline constexpr size_t kCatchUpSteps = 8;
+// One that is exact, and whose steps stand out from the load, is looked for in this many.
+inline constexpr size_t kExactStepsMax = 64;
 
 // As nearly as a meter's load allows to tell.
 inline bool is_exactly(double amount, double expected) {

@@ -73,6 +73,15 @@ void sort_out_pauses(const Readings& readings, std::span<Rise> rises, size_t ran
 
 }  // namespace
 
+double tick_of(std::span<const double> rises) {
+  if (rises.empty()) return 0;
+  const double least = std::ranges::min(rises);
+  const auto count_below = [&](double ticks) {
+    return std::ranges::count_if(rises, [&](double rise) { return rise < ticks * least; });
+  };
+  return count_below(1.25) > 2 && count_below(1.25) == count_below(1.75) ? least : 0;
+}
+
 bool is_full(Amount count) {
   const auto bits = static_cast<uint64_t>(count);
   uint64_t nines = 99'999;

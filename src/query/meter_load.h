@@ -53,6 +53,10 @@ void explain_fall(const Readings& readings, size_t fall, Fits fits, Visit visit)
 // As a register reads that has overflowed, or whose bus gives no answer: 65535, 999999 and so on.
 bool is_full(Amount count);
 
+// The last digit of a coarse register, or 0. It is the least rise, comes often, and the next larger
+// one is twice as much.
+double tick_of(std::span<const double> rises);
+
 // What a meter has shown that it can take.
 struct MeterLoad {
   double peak_per_ns = 0;   // that it can keep up

@@ -51,23 +51,12 @@ struct Facts : Pause {
   bool is_tick = false;       // it is no more than the last digit may have held back
   bool is_small = false;      // it cannot make up for the pause
   bool may_catch_up = false;  // it is too much for one step, and not for the whole pause
-  bool is_made_up = false;    // exactly, by it and the next few
+  bool is_exact = false;      // it and any next few make up for all of the pause, amid even work
   bool interrupts = false;    // it makes up for a short pause in the middle of work
 };
 
 bool is_witness(const Facts& pause) { return pause.is_witness; }
 bool is_idle(const Facts& pause) { return pause.length_ns >= static_cast<double>(kIdleReachNs); }
-
-// The last digit of a coarse register, or 0. It is the least rise, comes often, and the next larger
-// one is twice as much.
-double tick_of(std::span<const double> rises) {
-  if (rises.empty()) return 0;
-  const double least = std::ranges::min(rises);
-  const auto count_below = [&](double ticks) {
-    return std::ranges::count_if(rises, [&](double rise) { return rise < ticks * least; });
-  };
-  return count_below(1.25) > 2 && count_below(1.25) == count_below(1.75) ? least : 0;
-}
 
 class PauseJudge {
  public:
@@ -82,6 +71,7 @@ class PauseJudge {
     if (std::cmp_greater_equal(std::ranges::count_if(pauses_, is_proven), kRandomRestsMin)) {
       for (size_t index = 0; index < pauses_.size(); ++index) measure(index, true);
     }
+    for (Facts& pause : pauses_) follow_catch_up(pause);
     find_witnesses();
   }
 
@@ -132,7 +122,7 @@ class PauseJudge {
   // The nearest steps from one reading towards another, while the register rises.
   std::vector<Step> steps_between(size_t from, size_t until) const {
     std::vector<Step> steps;
-    while (from != until && steps.size() < 2 * kCatchUpSteps) {
+    while (from != until && steps.size() < kExactStepsMax + kCatchUpSteps) {
       const size_t to = from < until ? ++from : from--;
       if (rise(to) == 0) break;
       steps.push_back({rise(to), step_ns(to)});
@@ -211,12 +201,8 @@ class PauseJudge {
     const double hidden_ns = pause.length_ns + step_ns(next) - own_ns;
     const bool makes_up =
         amount >= low * ((pause.end == End::seen ? own_ns : 0) + kCatchUpShareMin * hidden_ns);
-    const CatchUp catch_up = find_catch_up(
-        steps_between(pause.first, 0), steps_between(pause.last, readings_.size() - 1), hidden_ns);
-    pause.lagging = std::max<size_t>(catch_up.steps, 1) - 1;
-    pause.is_made_up = catch_up.steps > 1 && catch_up.is_exact;
-    pause.is_tick = amount < (makes_up ? kOneTick : kTwoTicks) * tick_ && !pause.is_made_up;
-    pause.is_small = pause.is_tick || (!makes_up && catch_up.steps == 0);
+    pause.is_tick = amount < (makes_up ? kOneTick : kTwoTicks) * tick_;
+    pause.is_small = pause.is_tick || !makes_up;
     pause.may_catch_up =
         pause.load > kAlikeRatio * high_ && amount <= kAlikeRatio * high_ * (own_ns + hidden_ns);
 
@@ -225,6 +211,21 @@ class PauseJudge {
     pause.interrupts =
         !pause.is_small && pause.length_ns < kNightNs && pause.load > kAlikeRatio * beside &&
         (elapsed_ns(at(since), at(until)) > 3 * pause.length_ns || timetable_.mostly_works());
+  }
+
+  // A heater that a time switch holds back each day makes up for it over several steps too.
+  void follow_catch_up(Facts& pause) const {
+    if (pause.end == End::open || pause.end == End::broken) return;
+    const double step = step_ns(pause.last + 1);
+    const CatchUp catch_up = find_catch_up(
+        steps_between(pause.first, 0), steps_between(pause.last, readings_.size() - 1),
+        pause.length_ns + std::min(step - load_.spacing_ns, 0.0));
+    if (catch_up.steps > 1 && pause.is_on_time && ends_daily(pause)) return;
+    pause.is_exact = catch_up.is_exact;
+    if (catch_up.steps <= 1) return;
+    pause.lagging = catch_up.steps - 1;
+    pause.is_tick &= !pause.is_exact;
+    pause.is_small = pause.is_tick;
   }
 
   // A collector may freeze by the clock too, as during a nightly backup.
@@ -241,11 +242,15 @@ class PauseJudge {
         freezes.push_back(&pause);
       }
     }
+    for (Facts& pause : pauses_) {
+      const bool is_random = is_restless && !pause.is_on_time && !pause.is_exact;
+      pause.is_witness = pause.end == End::seen &&
+                         (pause.is_small || (is_random && pause.load <= kAlikeRatio * high_));
+    }
     for (Facts* pause : freezes) pause->is_on_time = false;
     for (Facts& pause : pauses_) {
-      pause.is_witness = pause.end == End::seen &&
-                         (pause.is_small || (is_restless && pause.load <= kAlikeRatio * high_) ||
-                          (pause.is_on_time && (!pause.may_catch_up || ends_daily(pause))));
+      pause.is_witness |=
+          pause.end == End::seen && pause.is_on_time && (!pause.may_catch_up || ends_daily(pause));
     }
   }
 
@@ -309,7 +314,7 @@ class PauseJudge {
   }
 
   bool ends_as_rests_do(const Facts& pause) const {
-    if (pause.is_made_up && (pause.length_ns < kNightNs || !pause.is_on_time)) return false;
+    if (pause.is_exact && (pause.length_ns < kNightNs || !pause.is_on_time)) return false;
     if (pause.load <= kAlikeRatio * high_ && (pause.is_on_time || is_habit(pause, 1)) &&
         (!pause.is_lone || is_common(pause, is_witness, &Facts::is_lone, 0))) {
       return true;
