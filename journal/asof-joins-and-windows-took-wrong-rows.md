@@ -6,7 +6,7 @@ An independent test of clients found the first of each group. Reading DuckDB's s
 |---|---|---|
 | `ASOF LEFT JOIN` with a tolerance dropped some left rows and repeated others, or got an internal error | It marks matches by their place among the rows that matched | `engine/asof_conditions.cc` tests the tolerance after the join. Joins other than inner and left ones are refused with one, and so is any other condition on both sides |
 | A NULL time matched the newest row, and a NULL in a second key matched a NULL | It looks for NULLs in the wrong conditions | It is told the right ones |
-| `ASOF ANTI JOIN` lost the rows with a NULL | It drops them as it does for an inner join | It runs as a plain anti join, which has the same rows |
+| `ASOF ANTI JOIN` lost the rows with a NULL | It drops them as it does for an inner join | It runs as a left join, of which the unmatched rows are kept |
 | An unmatched row of a right or full one had another row's NULL | It scans into a chunk without clearing that | Each such scan clears it |
 | `lag(x, 6) OVER ()` after a filter took wrong rows | It shifts its buffer wrongly if fewer than six rows come at a time | Only a `lag` or `lead` of one row is worked out as rows pass |
 | `first_value(x) OVER (ROWS 6 PRECEDING)` gave the very first | It ignores the frame there | Likewise only for a frame that has the first row |
@@ -18,6 +18,8 @@ An independent test of clients found the first of each group. Reading DuckDB's s
 
 No hook reaches most of these, so `engine/library_mends.cc` and `library_window_mends.cc` [take the place of the functions](correlated-subqueries-answer-wrongly.md#found-later) at fault.
 
-**Cost.** A `lag` or `lead` of several rows keeps all its rows in memory, as one with `ORDER BY` does. `ASOF ANTI JOIN` compares a row with all that have its key.
+A `lag` that kept its rows at first ran after any other window's sort, and so in its order, as an independent test found. `engine/unordered_windows.cc` runs it before.
+
+**Cost.** A `lag` or `lead` of several rows keeps all its rows in memory, as one with `ORDER BY` does. `ASOF ANTI JOIN` on a computed time compares a row with all that have its key.
 
 **Tests.** `tests/test_postgresql_joins.py`.

@@ -10,3 +10,5 @@ It also forgets a parameter's type if the cast is followed by another.
 **Cost.** Such a statement is bound once more for each of its first 32 parameters, when it is first described.
 
 **Test.** `test_a_cast_parameter_is_described_as_it_runs` in `tests/test_postgresql_forms.py`.
+
+A percentile's fraction as a parameter was still refused if any column was a decimal, as an independent test found. The second stand-in for it was 2, which is no fraction. It is now one.

@@ -327,6 +327,7 @@ def test_a_zone_that_is_an_offset_counts_westward(compare, zone):
         "extract(hour FROM '2024-05-01 0:0:0Z'::timestamptz)",
     ]
     forms += ["date_trunc('day', '2024-05-01 00:00:00Z'::timestamptz)", "to_timestamp(0)::text"]
+    forms += ["to_timestamp(0) AT TIME ZONE current_setting('TimeZone')"]
     compare([(f"SELECT {form}",) for form in forms], zone)
 
 

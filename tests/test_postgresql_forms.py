@@ -180,6 +180,8 @@ def test_a_label_may_stand_among_numbers_in_a_union(session):
         ("extract(epoch FROM $1::timestamptz)", [datetime.fromtimestamp(5, timezone.utc)], 5),
         ("round(1.25::numeric, $1::int)", [1], Decimal("1.3")),
         ("split_part('a,b', ',', $1::int)", [2], "b"),
+        ("quantile_cont(n, $1::float8), 1.5 FROM range(3) r(n)", [0.5], 1),
+        ("quantile_cont(n, $1::numeric), 1.5 FROM range(3) r(n)", [Decimal("0.5")], 1),
         ("year(date_trunc($1::text, now())) * 0 + $2::int", ["year", 7], 7),
         ("3::hugeint * $1::numeric", [None], None),
         ('coalesce(3::hugeint * $1::numeric, 4) AS "a""b"; -- end', [None], 4),

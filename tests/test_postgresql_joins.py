@@ -124,3 +124,26 @@ def test_a_correlated_cte_is_refused_in_a_further_correlated_subquery(shared_clu
 def test_a_union_that_does_not_read_itself_is_a_plain_one(compare):
     union = "SELECT * FROM (VALUES (1), (1), (2)) v(n) UNION {} SELECT 2"
     compare([(f"WITH RECURSIVE u AS ({union.format(x)}) TABLE u ORDER BY 1",) for x in ("", "ALL")])
+
+
+def test_a_window_without_an_order_does_not_follow_anothers(shared_cluster):
+    calls = "n, rank() OVER (ORDER BY -n) AS r, lag(n, 2) OVER () AS before"
+    wrong = "r <> 100 - n OR before IS DISTINCT FROM nullif(greatest(n - 2, -1), -1)"
+    statement = f"SELECT count(*) FROM (SELECT {calls} FROM range(100) t(n)) WHERE {wrong}"
+    assert shared_cluster.rows(statement) == [[0]]
+
+
+@pytest.mark.parametrize(
+    "rows, count",
+    [
+        ("t a ASOF ANTI JOIN t b ON a.k = b.k AND a.n > b.n", 2),
+        ("t a JOIN t b ON a.k = b.k AND (a.n = b.n OR (a.n IS NULL AND b.n IS NULL))", 1_500_000),
+        ("t a JOIN t b ON a.n = b.n OR (a.n IS NULL AND b.n IS NULL)", 1_500_000),
+        ("t a WHERE EXISTS (SELECT 1 FROM t b WHERE b.n <> a.n)", 1_500_000),
+    ],
+)
+def test_a_join_does_not_pair_all_rows(shared_cluster, rows, count):
+    with psycopg.connect(shared_cluster.office[0].pg) as session:
+        session.execute("SET statement_timeout = '60s'")
+        table = "t AS (SELECT n, n % 2 AS k FROM range(1500000) r(n))"
+        assert session.execute(f"WITH {table} SELECT count(*) FROM {rows}").fetchone() == (count,)

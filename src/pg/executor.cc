@@ -202,7 +202,7 @@ void Executor::drop_failed_results() {
   }
 }
 
-Status Executor::apply_time_zone() { return session_.set_time_zone(variables_.zone_name()); }
+Status Executor::apply_time_zone() { return session_.set_time_zone(*variables_.get("timezone")); }
 
 Status Executor::start(Portal& portal, const std::string& sql) {
   WEIR_TRY(still_allowed_());

@@ -35,17 +35,21 @@ Result<std::string> check_date_style(const std::string& value) {
   return refused("only ISO is spoken");
 }
 
-// JDBC names a fixed zone as GMT-05:45. As in POSIX, that lies east of Greenwich.
-std::optional<int> minutes_east_of_offset(const std::string& zone) {
+// JDBC names a fixed zone as GMT-05:45. As in POSIX and IANA's Etc/GMT-5, that lies east of
+// Greenwich. Drivers know IANA's names, which only most whole hours have.
+std::string name_of_zone(const std::string& zone) {
   static const std::regex kOffset(R"(GMT([+-])([01]?\d|2[0-3]):([0-5]\d))");
   std::smatch parts;
-  if (!std::regex_match(zone, parts, kOffset)) return {};
-  return (parts[1] == '+' ? -1 : 1) * (std::stoi(parts[2]) * 60 + std::stoi(parts[3]));
+  if (absl::EqualsIgnoreCase(zone, "utc")) return "UTC";
+  if (!std::regex_match(zone, parts, kOffset)) return zone;
+  const int hours = std::stoi(parts[2]);
+  if (parts[3] == "00" && hours <= 12) return fmt::format("Etc/GMT{}{}", parts.str(1), hours);
+  return fixed_zone_name((parts[1] == '+' ? -1 : 1) * (hours * 60 + std::stoi(parts[3])));
 }
 
 Result<std::string> check_time_zone(const std::string& value) {
-  if (minutes_east_of_offset(value)) return value;
-  std::string name = absl::EqualsIgnoreCase(value, "utc") ? "UTC" : value;
+  std::string name = name_of_zone(value);
+  if (minutes_east_of(name)) return name;
   // The library would also take a path, and read that file. It also remembers each name for good,
   // so it is asked only about those that it has.
   const bool plain = !name.empty() && absl::ascii_isupper(name[0]) &&
@@ -204,15 +208,9 @@ Variables::Values Variables::take_reports() {
   return changed;
 }
 
-std::string Variables::zone_name() const {
-  const std::string& given = current_.at("timezone");
-  const std::optional<int> minutes_east = minutes_east_of_offset(given);
-  return minutes_east ? fixed_zone_name(*minutes_east) : given;
-}
-
 absl::TimeZone Variables::time_zone() const {
   absl::TimeZone zone;
-  absl::LoadTimeZone(zone_name(), &zone);
+  absl::LoadTimeZone(current_.at("timezone"), &zone);
   return zone;
 }
 

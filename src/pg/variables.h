@@ -39,7 +39,6 @@ class Variables {
   // Those that clients are told of unasked and that changed since the last call, as spelled there.
   Values take_reports();
 
-  std::string zone_name() const;  // as the SQL engine knows it
   absl::TimeZone time_zone() const;
   // Zero for none.
   Duration statement_timeout() const;

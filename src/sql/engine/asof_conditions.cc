@@ -24,6 +24,14 @@ column_binding_set_t columns_of(const Expression& expression) {
   return columns;
 }
 
+// The binder has made sure of one.
+const JoinCondition& inequality_of(const LogicalComparisonJoin& join) {
+  return *std::ranges::find_if(join.conditions, [](const JoinCondition& each) {
+    return each.comparison != ExpressionType::COMPARE_EQUAL &&
+           each.comparison != ExpressionType::COMPARE_NOT_DISTINCT_FROM;
+  });
+}
+
 // Keeps each row of a left join, and makes its right half NULL unless the condition holds.
 void blank_unless(const Expression& condition, Plan& join, Binder& binder, Plan& root) {
   join->ResolveOperatorTypes();
@@ -65,11 +73,26 @@ bool suits_nearest(const Expression& condition, LogicalComparisonJoin& join) {
       limit->left->IsFoldable() ? FlipComparisonExpression(limit->type) : limit->type;
   return (test == ExpressionType::COMPARE_LESSTHAN ||
           test == ExpressionType::COMPARE_LESSTHANOREQUALTO) &&
-         std::ranges::any_of(join.conditions, [&](const JoinCondition& each) {
-           return each.comparison != ExpressionType::COMPARE_EQUAL &&
-                  each.comparison != ExpressionType::COMPARE_NOT_DISTINCT_FROM &&
-                  columns_of(*each.right) == used;
-         });
+         columns_of(*inequality_of(join).right) == used;
+}
+
+// An anti join would drop the rows with a NULL. A left join keeps them, and has a NULL for the time
+// of any row without a match. For a time that is computed, a plain anti join has the same rows.
+void keep_unmatched(Plan& step) {
+  auto& join = step->Cast<LogicalComparisonJoin>();
+  const Expression* time = inequality_of(join).right.get();
+  while (operand_of_cast(*time) != nullptr) time = operand_of_cast(*time);
+  if (time->GetExpressionType() != ExpressionType::BOUND_COLUMN_REF) {
+    join.type = LogicalOperatorType::LOGICAL_COMPARISON_JOIN;
+    return;
+  }
+  join.join_type = JoinType::LEFT;
+  auto is_unmatched =
+      make_uniq<BoundOperatorExpression>(ExpressionType::OPERATOR_IS_NULL, LogicalType::BOOLEAN);
+  is_unmatched->children.push_back(time->Copy());
+  auto filter = make_uniq<LogicalFilter>(std::move(is_unmatched));
+  filter->AddChild(std::move(step));
+  step = std::move(filter);
 }
 
 void move_conditions(Plan& step, Binder& binder, Plan& root) {
@@ -77,9 +100,7 @@ void move_conditions(Plan& step, Binder& binder, Plan& root) {
   auto* join = dynamic_cast<LogicalComparisonJoin*>(step.get());
   if (step->type != LogicalOperatorType::LOGICAL_ASOF_JOIN) return;
   if (!join->predicate) {
-    // It would drop the rows with a NULL. Whether a row has any match needs no ASOF join.
-    if (join->join_type == JoinType::ANTI)
-      step->type = LogicalOperatorType::LOGICAL_COMPARISON_JOIN;
+    if (join->join_type == JoinType::ANTI) keep_unmatched(step);
     return;
   }
   ExpressionPtr condition = std::move(join->predicate);

@@ -23,6 +23,7 @@
 #include "sql/engine/replacements.h"
 #include "sql/engine/rounding.h"
 #include "sql/engine/runner.h"
+#include "sql/engine/unordered_windows.h"
 #include "sql/engine/unsound_forms.h"
 #include "sql/engine/whole_rows.h"
 #include "sql/pushdown/planning.h"
@@ -244,6 +245,7 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
     register_info_tables(loader);
     register_postgresql_functions(loader);
     refuse_unsound_forms(state->database->instance->config);
+    run_unordered_windows_first(state->database->instance->config);
     add_asof_conditions(state->database->instance->config);
     add_planning(state->database->instance->config);
     for (const char* script :

@@ -110,7 +110,10 @@ void take_types_from_operators(ClientContext& context, WorkerRequest request,
 std::string example_of(SqlType type, bool second) {
   switch (type) {
     case SqlType::numeric:
-      return second ? "1.25" : "1";
+      return second ? "0.25" : "1";
+    case SqlType::float32:
+    case SqlType::float64:
+      return "1";
     case SqlType::date:
     case SqlType::timestamp:
     case SqlType::timestamptz:

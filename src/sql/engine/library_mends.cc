@@ -58,9 +58,11 @@ void wait_for_ctes(const PhysicalOperator& step, Pipeline& reader, PipelineBuild
 // A correlated subquery is first joined with the list of the outer values that it refers to. That
 // join can go if it only sets each of those equal to one of the subquery's own columns.
 //
-// The library's version also tries `<>`, keeps the conditions half changed if it then gives up, and
-// takes two conditions on one outer column for one on each of two.
-bool Deliminator::RemoveJoinWithDelimGet(LogicalComparisonJoin&, const idx_t,
+// The library's version takes two conditions on one outer column for one on each of two. It also
+// tries inequalities, and keeps the conditions half changed if it then gives up. It is right only
+// where a plain EXISTS has nothing but `=` and `<>`, which would otherwise pair all rows.
+bool Deliminator::RemoveJoinWithDelimGet(LogicalComparisonJoin& delim_join,
+                                         const idx_t delim_get_count,
                                          unique_ptr<LogicalOperator>& join, bool&) {
   auto& both = join->Cast<LogicalComparisonJoin>();
   const size_t side = list_in(*both.children[0]) != nullptr ? 0 : 1;
@@ -70,6 +72,7 @@ bool Deliminator::RemoveJoinWithDelimGet(LogicalComparisonJoin&, const idx_t,
   auto rest = make_uniq<LogicalFilter>();
   ColumnBindingReplacer replacer;
   column_binding_set_t replaced;
+  std::set<ExpressionType> tests;
   for (const JoinCondition& condition : both.conditions) {
     const auto* outer = dynamic_cast<BoundColumnRefExpression*>(
         (side == 0 ? condition.left : condition.right).get());
@@ -77,14 +80,26 @@ bool Deliminator::RemoveJoinWithDelimGet(LogicalComparisonJoin&, const idx_t,
         (side == 0 ? condition.right : condition.left).get());
     if (outer == nullptr || own == nullptr || !replaced.insert(outer->binding).second) return false;
     replacer.replacement_bindings.emplace_back(outer->binding, own->binding);
+    tests.insert(condition.comparison);
     if (condition.comparison == ExpressionType::COMPARE_NOT_DISTINCT_FROM) continue;
-    if (condition.comparison != ExpressionType::COMPARE_EQUAL) return false;
     auto is_known = make_uniq<BoundOperatorExpression>(ExpressionType::OPERATOR_IS_NOT_NULL,
                                                        LogicalType::BOOLEAN);
     is_known->children.push_back(own->Copy());
     rest->expressions.push_back(std::move(is_known));
   }
   if (replaced.size() != list_in(*both.children[side])->chunk_types.size()) return false;
+  tests.erase(ExpressionType::COMPARE_EQUAL);
+  if (tests == std::set{ExpressionType::COMPARE_NOTEQUAL} && both.join_type == JoinType::INNER &&
+      (delim_join.join_type == JoinType::SEMI || delim_join.join_type == JoinType::ANTI)) {
+    static const auto kRemove = weir::library_version<bool(
+        Deliminator*, LogicalComparisonJoin&, idx_t, unique_ptr<LogicalOperator>&, bool&)>(
+        "_ZN6duckdb11Deliminator22RemoveJoinWithDelimGetERNS_21LogicalComparisonJoinEmRNS_10unique_"
+        "ptrINS_15LogicalOperatorESt14default_deleteIS4_ELb1EEERb");
+    bool all_equal = true;
+    return kRemove(this, delim_join, delim_get_count, join, all_equal);
+  }
+  tests.erase(ExpressionType::COMPARE_NOT_DISTINCT_FROM);
+  if (!tests.empty()) return false;
   for (const auto& test : both.children[side]->expressions)
     rest->expressions.push_back(test->Copy());
   rest->children.push_back(std::move(both.children[1 - side]));

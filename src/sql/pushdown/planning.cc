@@ -7,6 +7,7 @@
 #include <duckdb/optimizer/rule/equal_or_null_simplification.hpp>
 #include <duckdb/optimizer/rule/regex_optimizations.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/operator/logical_any_join.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 #include <duckdb/planner/operator/logical_order.hpp>
@@ -74,15 +75,30 @@ void carry_sorted_columns(LogicalOperator& plan) {
   }
 }
 
+// DuckDB's rule lets `a = b OR (a IS NULL AND b IS NULL)` be joined by hash, but makes false of it
+// where it is NULL. Those come to the same only in a condition that rows must pass.
+class EqualOrNullInConditions final : public EqualOrNullSimplification {
+ public:
+  using EqualOrNullSimplification::EqualOrNullSimplification;
+
+  ExpressionPtr Apply(LogicalOperator& step, vector<reference<Expression>>& found, bool& changed,
+                      bool is_root) override {
+    const auto* join = dynamic_cast<const LogicalAnyJoin*>(&step);
+    const bool must_pass = is_root && (step.type == LogicalOperatorType::LOGICAL_FILTER ||
+                                       (join != nullptr && join->join_type != JoinType::MARK));
+    return must_pass ? EqualOrNullSimplification::Apply(step, found, changed, is_root) : nullptr;
+  }
+};
+
 // The first turns `date_trunc('day', t) <= d` into `t <= d + 1 day`, which takes in the next
-// midnight. The second turns a regular expression into a LIKE, wherever its anchors stand. The
-// third makes false of `a = b OR (a IS NULL AND b IS NULL)` where that is NULL.
+// midnight. The second turns a regular expression into a LIKE, wherever its anchors stand.
 void drop_faulty_rules(Optimizer& optimizer) {
   std::erase_if(optimizer.rewriter.rules, [](const unique_ptr<Rule>& rule) {
     return dynamic_cast<const DateTruncSimplificationRule*>(rule.get()) != nullptr ||
            dynamic_cast<const RegexOptimizationRule*>(rule.get()) != nullptr ||
            dynamic_cast<const EqualOrNullSimplification*>(rule.get()) != nullptr;
   });
+  optimizer.rewriter.rules.push_back(make_uniq<EqualOrNullInConditions>(optimizer.rewriter));
 }
 
 void push_down_work(ClientContext& context, LogicalOperator& plan) {
