@@ -30,11 +30,21 @@ A replica answers nothing for five ticks after it has copied a thinned file, whi
 `weir retention --confirm` had answered before any disk had the change. It now waits until a majority reports it.
 
 **What failed.** Without step 2, a sleeper noted up to a second more than its peers had when they stopped. Those rows were due, but queries had shown them under the longer setting. `Moments/Suspended.*` caught it.
+An independent test of this fix found three more faults:
+
+| Case | Now |
+|---|---|
+| A plant node that reported but heard nothing never took a note, and the other two waited for it in every read | they wait only for a node that hears them, and for 1.5 s at most |
+| A confirmation on full disks was in no file, so it was undone by a restart | it is written in the ledger's reserve, and the command fails if even that does not work |
+| A note moved on inside a compacted file, and a mark lost rows since its hash had only the file's end | the hash has the note's position too |
+
+**Left.** A full disk takes no further note. The setting gives those again after a restart, but not if that restart lengthens it: rows then come back that no replica had noted on disk or erased.
+Waiting for the note would stop expiry just when it is needed, and using the reserve for each would soon lose it to other writers. `KnownBugAFullDiskForgets*` shows it.
 
 **Rejected.** Letting rows age a few seconds past the majority's time would have spared the wait, with the same fault. Expiring by the seal within a file would have changed which marks are refused.
 
 **Cost.** A row is left out up to two seconds later. Each replica writes its record twice for each file that expires, and a plant's read that comes just then waits up to a second. Nothing expires on a replica that hears
-no peer, or while the only two that run have different settings, or further than the second replica has come. A full disk takes no note, so if two are full and are lengthened in one restart, rows come back that neither had erased.
+no peer, or while the only two that run have different settings, or further than the second replica has come.
 
 **Tests.** `RetentionModel.*` (set `WEIR_MODEL_SEEDS` for more than 40 seeds), `RetentionControlTest.ThatIsKeptAlso*`, `AReplicaThatIsCutOffErasesNothing`, `ANodeThatWasSuspended*`, `WhatHasExpiredOfAnotherHistory*`,
 `ExpiredRows.AreTheSameOnAReplicaThatHasMissedACompaction`, and `retention_test.cc` of the office and of the plant.

@@ -181,7 +181,8 @@ void Replica::read(Callback<Result<SnapshotPtr>> done) {
 void Replica::give_snapshot(RetentionRead read, Duration deadline,
                             Callback<Result<SnapshotPtr>> done) {
   heed_retention();
-  if (SnapshotPtr snapshot = read.advance(*store_, reports_, environment_.transport.self())) {
+  if (SnapshotPtr snapshot = read.advance(*store_, reports_, environment_.transport.self(),
+                                          environment_.runtime.now())) {
     return done(std::move(snapshot));
   }
   if (environment_.runtime.now() >= deadline) {

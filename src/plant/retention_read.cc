@@ -18,7 +18,7 @@ bool RetentionRead::is_recent(const NodeReport* report, const NodeName& self) co
 }
 
 SnapshotPtr RetentionRead::advance(const Store& store, const PeerReports& reports,
-                                   const NodeName& self) {
+                                   const NodeName& self, Duration now) {
   RetentionControl& control = store.retention_control();
   const auto majority_with = [&](const auto& has_it) {
     const size_t count = 1 + std::ranges::count_if(reports.peers(), has_it);
@@ -34,6 +34,7 @@ SnapshotPtr RetentionRead::advance(const Store& store, const PeerReports& report
   if (!snapshot_) {
     if (!control.may_answer() || !control.hide(*to_hide_)) return nullptr;
     snapshot_ = store.snapshot();
+    taken_at_ = now;
     hidden_ = control.hidden();
   }
   const auto has_noted = [&](const NodeName& peer) {
@@ -42,7 +43,8 @@ SnapshotPtr RetentionRead::advance(const Store& store, const PeerReports& report
            storage::covers(storage::proven_notes(report->retention.in_force), hidden_);
   };
   const auto is_awaited = [&](const NodeName& peer) {
-    return reports.last(peer) != nullptr && reports.silence(peer) < kRecent && !has_noted(peer);
+    return now - taken_at_ < kRecent && reports.current(peer) != nullptr &&
+           reports.silence(peer) < kRecent && !has_noted(peer);
   };
   if (!majority_with(has_noted) || std::ranges::any_of(reports.peers(), is_awaited)) return nullptr;
   return snapshot_;

@@ -2,7 +2,7 @@
 //
 // The node first hides all that its peers have noted as expired. It then takes its snapshot, and
 // holds that back until their reports have the same notes. Only a read that comes just as a file
-// expires has to wait.
+// expires has to wait. A third node that lags, or hears nothing, is waited for only briefly.
 #pragma once
 
 #include "plant/peer_reports.h"
@@ -16,7 +16,8 @@ class RetentionRead {
   RetentionRead(Duration now, Duration log_time) : began_(now), log_time_(log_time) {}
 
   // Null until it may answer. The store must have heeded `reports`.
-  SnapshotPtr advance(const Store& store, const PeerReports& reports, const NodeName& self);
+  SnapshotPtr advance(const Store& store, const PeerReports& reports, const NodeName& self,
+                      Duration now);
 
  private:
   bool is_recent(const NodeReport* report, const NodeName& self) const;
@@ -25,6 +26,7 @@ class RetentionRead {
   Duration log_time_;
   std::optional<std::vector<HiddenRows>> to_hide_;
   SnapshotPtr snapshot_;
+  Duration taken_at_{};
   std::vector<HiddenRows> hidden_;  // by the snapshot
 };
 

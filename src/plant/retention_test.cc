@@ -99,6 +99,19 @@ TEST_F(Substation, AnOddRetentionAndOneCutLinkStopNoRead) {
   }
 }
 
+TEST_F(Substation, ANodeThatReportsButHearsNothingStopsNoRead) {
+  retention = 10s;
+  for (Node& node : nodes) stop(node);
+  for (Node& node : nodes) start(node);
+  write_for(15s);
+  const NodeName deaf = follower().machine.self();
+  for (const NodeName& name : names) network.faults.cut.insert({name, deaf});
+  for (int round = 0; round < 8; ++round) {
+    write_for(1s);
+    ASSERT_TRUE(can_read(leader())) << round;
+  }
+}
+
 TEST_F(Substation, NoNodeShowsRowsThatAnotherHasJustLeftOut) {
   write_for(20s);
   retention = 15s;

@@ -4,6 +4,7 @@
 #include "query/meter_history.h"
 #include "query/scans.h"
 #include "query/test_pages.h"
+#include "store/lineage/hidden_rows.h"
 #include "store/read/erasure_stamp.h"
 #include "store/test_node.h"
 #include "store/upkeep/retention_control.h"
@@ -200,6 +201,24 @@ TEST_F(MarksTest, KnownBugOneOfTheLastReleaseCanGainRowsAtTheOtherSite) {
   ASSERT_TRUE(node.table().contains({"a", late.from_ns}));
   const bool gains_it = passes(late);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(gains_it), "gains_it");
+}
+
+// The peer has missed a compaction. Another rule is further on, so the mark's positions stay.
+TEST_F(MarksTest, RowsThatAPeerHasExpiredInsideAFileAreMissed) {
+  const RetentionSetting setting{.rules = {{"a *", 400s}, {"breaker *", 1s}}};
+  world.scheduler.run_for(10s);
+  keep(setting);
+  ASSERT_GT(range_of(node.store->spans_after({}).front()).last, end_of(chain.sealed[2]));
+  const auto hide_through = [&](const SpanPtr& seal) {
+    node.store->retention_control().hide(
+        {storage::hidden_rows(node.store->history(), setting, 400s, 0, seal->header().last)});
+    return node.answer().size();
+  };
+  const size_t rows = hide_through(chain.sealed[0]);
+  marked = node.store->snapshot()->erasure();
+  EXPECT_TRUE(passes({{0}}));
+  ASSERT_LT(hide_through(chain.sealed[2]), rows);
+  EXPECT_FALSE(passes({{0}}));
 }
 
 TEST_F(MarksTest, ARuleThatIsPutBackIsNoticed) {

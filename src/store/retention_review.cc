@@ -13,7 +13,7 @@ using storage::Erasure;
 using storage::ErasurePreview;
 
 constexpr Duration kLoopTimeout = 10s;
-constexpr Duration kSettlesWithin = 5s;
+constexpr Duration kSettlesWithin = 8s;
 constexpr size_t kAuditBytesMax = 1000;
 
 struct Standing {
@@ -50,7 +50,8 @@ void when_settled(Runtime& runtime, const std::function<Result<Store*>()>& find,
   if (store.ok() && (*store)->retention_control().is_settled()) return done(ok());
   if (runtime.now() >= deadline) {
     return done(
-        unavailable("no second node has taken the confirmation, so it may not hold; look again"));
+        unavailable("the confirmation has yet to reach this node's disk and a second node, so it "
+                    "may not outlast a restart; look again"));
   }
   runtime.after(50ms, [&runtime, find, deadline, done = std::move(done)]() mutable {
     when_settled(runtime, find, deadline, std::move(done));

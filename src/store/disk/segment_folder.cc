@@ -182,14 +182,25 @@ Status SegmentFolder::remove(const std::vector<std::string>& paths) {
 }
 
 Status SegmentFolder::write_ledger(std::string_view bytes) {
+  return write_even_if_full([&] { return publish_file(fs_, folder_ + kLedgerName, bytes); },
+                            bytes.size() + bytes.size() / 8 + 4096);
+}
+
+Status SegmentFolder::write_even_if_full(absl::FunctionRef<Status()> write,
+                                         std::optional<uint64_t> reserve_bytes) {
   if (abandoned) return unavailable("the store is closed");
-  Status status = publish_file(fs_, folder_ + kLedgerName, bytes);
+  Status status = write();
   if (!absl::IsResourceExhausted(status)) return status;
-  WEIR_TRY(fs_.remove(folder_of(folder_) + kReserveName));
-  status = publish_file(fs_, folder_ + kLedgerName, bytes);
-  // The old ledger's room is free now. It is taken back at once, or writers would have it, and no
+  const std::string path = folder_of(folder_) + kReserveName;
+  if (!reserve_bytes) {
+    const Result<std::shared_ptr<File>> file = fs_.open(path, OpenMode::read);
+    reserve_bytes = file.ok() ? (*file)->size().value_or(0) : 0;
+  }
+  WEIR_TRY(fs_.remove(path));
+  status = write();
+  // The old file's room is free now. It is taken back at once, or writers would have it, and no
   // further ledger could be written.
-  reserve(bytes.size() + bytes.size() / 8 + 4096).IgnoreError();
+  reserve(*reserve_bytes).IgnoreError();
   return status;
 }
 

@@ -56,6 +56,9 @@ class SegmentFolder {
   Status write_ledger(std::string_view bytes);
   // Keeps this much of the disk free for the ledger, since on a full disk expiry must write first.
   Status reserve(uint64_t bytes);
+  // Replaces a small file, if need be in that room. The reserve then gets this size, or its own.
+  Status write_even_if_full(absl::FunctionRef<Status()> write,
+                            std::optional<uint64_t> reserve_bytes = {});
 
   std::string journal_folder() const { return folder_ + "/journal"; }
 

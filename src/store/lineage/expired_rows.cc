@@ -187,6 +187,8 @@ void ExpiredRows::add_formerly_hidden(SnapshotParts& parts) const {
     const Retention retention(rows.setting);
     const auto expired = expired_at(retention, rows.age);
     add_erased(parts, last->era, end_of(last->stored.header()), expired);
+    // A peer with smaller files moves the note on inside this one.
+    if (through < shown_end(*last)) parts.erasure = hash_erased_end(0, through, parts.erasure);
     raise(rows.age == retention.longest() ? parts.stamp.of_all : parts.stamp.by_rules, through);
     parts.lapses.push_back({through, expired});
     parts.formerly_hidden.push_back({{through, expired}, retention.stage(rows.age)});

@@ -82,6 +82,7 @@ RetentionControl::RetentionControl(History& history, const retention_file::Loade
     }
   }
   rule_.record = vote_.in_force();
+  if (loaded.record) saved_version_ = loaded.record->version;
   if (rule_.record && (loaded.is_first_version || rule_.record != loaded.record) &&
       !retention_file::save(context.fs, context.options.folder, *rule_.record).ok()) {
     save_again_at_ = Duration::min();
@@ -135,7 +136,7 @@ void RetentionControl::heed(const std::vector<RetentionReport>& heard, size_t re
 }
 
 bool RetentionControl::is_settled() const {
-  return is_shared_ && rule_.record && rule_.record->version == vote_.in_force()->version &&
+  return is_shared_ && saved_version_ == vote_.in_force()->version && rule_.record &&
          !rule_.record->unproven;
 }
 
@@ -233,11 +234,15 @@ void RetentionControl::follow() {
   is_saving_ = true;
   context.runtime.offload(
       context.lanes.files,
-      [&fs = context.fs, folder = context.options.folder, record = *next.record] {
-        return retention_file::save(fs, folder, record);
+      [&fs = context.fs, folder = context.options.folder, record = *next.record,
+       spans = history_.newest().folder(), is_change = next.record->version != saved_version_] {
+        const auto save = [&] { return retention_file::save(fs, folder, record); };
+        // Notes come too often to risk the reserve on, and the setting gives them again.
+        return is_change ? spans->write_even_if_full(save) : save();
       },
       lifetime_.guard([this, &context, next](const Status& saved) {
         is_saving_ = false;
+        if (saved.ok()) saved_version_ = next.record->version;
         save_again_at_ = saved.ok() ? Duration::max() : context.runtime.now() + kSaveAgainAfter;
         put_to_use(next);
         follow();

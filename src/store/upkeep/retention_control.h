@@ -96,6 +96,7 @@ class RetentionControl {
   bool some_are_full_ = false;
   EraTime plant_at_;
   Duration plant_ahead_{};
+  std::optional<uint64_t> saved_version_;
   bool is_saving_ = false;
   Duration save_again_at_ = Duration::max();  // after a failure
   Lifetime lifetime_;

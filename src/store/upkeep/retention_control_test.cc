@@ -1,5 +1,7 @@
 #include "store/upkeep/retention_control.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "base/framing.h"
 #include "base/test_golden.h"
 #include "base/wire.h"
@@ -181,6 +183,35 @@ TEST_F(RetentionControlTest, ThatIsKeptAlsoIfItsDiskWasFullAtTheFirstStart) {
   node.offer(chain.sealed);
   restart_with({1000s});
   EXPECT_GE(node.table().size(), rows + 160);
+}
+
+TEST_F(RetentionControlTest, AConfirmationOnAFullDiskOutlastsARestart) {
+  restart_with({1000s});
+  node.offer(chain.sealed);
+  const RetentionSetting shorter{1000s, {{"a *", 10s}}};
+  restart_with(shorter);
+  node.machine.disk.faults.capacity_bytes = node.machine.disk.used_bytes();
+  ASSERT_EQ(control().confirm(shorter), ok());
+  const Table table = node.answer();
+  ASSERT_LT(table.size(), 200);
+  restart_with(shorter);
+  EXPECT_EQ(node.answer(), table);
+  EXPECT_FALSE(node.alarmed("retention_unconfirmed"));
+}
+
+TEST_F(RetentionControlTest, KnownBugAFullDiskForgetsWhatARuleHidIfItIsThenLengthened) {
+  restart_with({1000s, {{"a *", 10s}}});
+  node.offer(part(chain.sealed, 0, 1));
+  control().heed({control().report()}, 3);
+  node.offer(chain.sealed);
+  world.scheduler.run_for(5s);
+  node.machine.disk.faults.capacity_bytes = 1;
+  control().heed({control().report()}, 1);
+  const size_t rows = node.answer().size();
+  ASSERT_LT(rows, 200);
+  restart_with({1000s});
+  const size_t later = node.answer().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(later, rows), "later");
 }
 
 // Its peers may have lengthened the retention meanwhile.
