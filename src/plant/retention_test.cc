@@ -18,6 +18,8 @@ TEST_F(Substation, ANodeThatHasJustStartedShowsNoExpiredRow) {
   write_for(14s);
   ASSERT_FALSE(read(leader()).contains("first 1"));
   start(late);
+  // It is then in step before it has written down its peers' notes.
+  late.machine.block(Lane("store-files"), 2s);
   for (int step = 0; step < 100; ++step) {
     if (can_read(late)) ASSERT_FALSE(read(late).contains("first 1")) << step;
     scheduler.run_for(10ms);
