@@ -72,7 +72,9 @@ Access Access::revocations_since(const Access& earlier) const {
     auto revoked = next_entry(earlier.tokens, name, std::optional<TokenRecord>());
     const auto own = earlier.tokens.find(name);
     const bool is_alike = own != earlier.tokens.end() && own->second.value == token.value;
-    if (token.changes >= revoked.changes && !is_alike) changes.tokens[name] = std::move(revoked);
+    if (token.changes < revoked.changes || is_alike) continue;
+    // With its own count it also outranks the later data, should that come back.
+    changes.tokens[name] = token.value ? revoked : token;
   }
   for (auto [source, own] : earlier.keys) {
     const auto later = keys.find(source);

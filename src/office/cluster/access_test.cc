@@ -248,6 +248,9 @@ TEST(Access, DataFromBeforeAListRevivesNothing) {
   restore(world, "o1", reduced, true, kept);
   world.start("o1");
   world.run_for(3s);
+  ASSERT_EQ(add_token(world, "guest"), ok());
+  const Directory after = world.any().directory();
+  ASSERT_EQ(world.run("token", {{"name", "guest"}}).status(), ok());
   ASSERT_EQ(world.run("token", {{"name", "eve"}}).status(), ok());
   ASSERT_EQ(add_token(world, "trainee"), ok());
   ASSERT_EQ(world.run("revoke-key", {{"source", "s01"}, {"key", World::key_of("s01")}}).status(),
@@ -262,6 +265,11 @@ TEST(Access, DataFromBeforeAListRevivesNothing) {
   }
   EXPECT_THAT(working, ElementsAre("ada"));
   EXPECT_THAT(world.any().directory().sources.at("s01").keys, IsEmpty());
+
+  restore(world, "o1", after, true);
+  world.start("o1");
+  world.run_for(3s);
+  EXPECT_FALSE(world.any().directory().tokens.at("guest"));
 }
 
 TEST(Access, AWordThatNamesATokenAndASourceMustSayWhich) {
