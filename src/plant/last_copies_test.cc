@@ -96,6 +96,27 @@ TEST_F(FullDisk, NorForASampleFromTheFutureThatAllHaveDropped) {
   EXPECT_EQ(read_guarded(node, now_ns), ok());
 }
 
+TEST_F(FullDisk, AReadIsRefusedWhileANodeThatIsFarBehindStillHasItsRows) {
+  write_for(10s);
+  Node& keeper = follower();
+  stop(keeper);
+  write_for(20s);
+  Node& node = leader();
+  store_of(node).evict_oldest(store_of(node).stats().file_count - 1);
+  scheduler.run_for(5s);
+  keeper.machine.disk.faults.full_under = "/store/";
+  start(keeper);
+  scheduler.run_for(1s);
+  for (Node& other : nodes) {
+    if (&other != &keeper && &other != &node)
+      store_of(other).evict_oldest(store_of(other).stats().file_count - 1);
+  }
+  scheduler.run_for(2s);
+  ASSERT_EQ(floor_of(keeper), Position{});
+  ASSERT_LT(store_of(keeper).sealed().position, floor_of(node));
+  EXPECT_TRUE(absl::IsUnavailable(read_guarded(node))) << read_guarded(node);
+}
+
 TEST_F(FullDisk, ANodeThatIsCopyingTheHistoryStopsNoRead) {
   write_for(20s);
   for (Node& node : nodes) store_of(node).evict_oldest(2);
@@ -157,6 +178,7 @@ TEST_F(KeeperWithABadSector, KeepsThemUntilAPersonRemovesTheFile) {
   }
   start(keeper);
   EXPECT_TRUE(scheduler.run_until([&] { return keeper.plant->knows_registers(); }, 1min));
+  scheduler.run_for(PeerReports::kInterval * 2);
   EXPECT_EQ(read_guarded(leader()), ok());
 }
 

@@ -195,10 +195,9 @@ Result<SnapshotPtr> Plant::guard_dropped(SnapshotPtr snapshot) const {
   for (const NodeName& peer : reports.peers()) {
     const NodeReport* last = reports.last(peer);
     if (last && last->floor.position >= floor) continue;
-    // One that is copying the history has nothing that joins on, unless a file of its own is
-    // unread.
+    // An empty one has nothing, unless its first file is unread.
     const NodeReport* now = reports.fresh(peer);
-    if (now && now->sealed < floor &&
+    if (now && now->sealed <= now->floor.position &&
         std::ranges::count(now->alarms, "span_damaged", &Alarm::code) == 0)
       continue;
     int64_t through_ns = std::numeric_limits<int64_t>::max();
