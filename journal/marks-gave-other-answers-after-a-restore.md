@@ -11,8 +11,9 @@ checked too, since the mark's history may have had some.
 **Cost.** Marks are 20 characters longer for each source. 
 
 Marks of earlier releases have no hash, but they have a time by the plant's clock. A restored plant holds an election before it uses a position again. So such a mark is refused if the leader that wrote its position was elected
-more than three seconds after its time. The time is that of the query's start, and those releases waited that long for a leader: with one second, an independent test had a mark refused that was
-taken during an election (`test_a_mark_that_release_0_2_0_gave_during_an_election_holds`). A plant that is stopped, restored and has a leader again within three seconds of a mark is not told from that. Comparing with the write's own time would refuse many sound marks of plants whose clocks differ. This refuses only one that was taken within that difference of an election.
+more than a second after its time. That time is of the query's start, and those releases waited up to three seconds for a leader. So an independent test had a sound mark refused that was
+taken during an election (`test_a_mark_that_release_0_2_0_gave_during_an_election_holds`, which is expected to fail). Three seconds were tried, and undone: such a mark is the same as one whose plant was restored
+that soon, which then got a wrong answer. Comparing with the write's own time would refuse many sound marks of plants whose clocks differ. This refuses only one that was taken within that difference of an election.
 
 **Beyond a fix.** A plant that is resumed with its memory holds no election, and its clock may resume too. A mark that was taken at one site and is used at the other, after a break, names a position that both have.
 In each case the mark's text is the same as that of a sound mark of the history that is there now, so refusing it would refuse every old mark.

@@ -55,8 +55,7 @@ uint64_t history_of(const Snapshot& snapshot) {
 // Marks of release 0.2.0 or earlier do not name their history. But a plant that is restored holds
 // an election before it uses a position again, and no mark covers a leader of later than its time.
 Status check_age_of_mark(const Snapshot& snapshot, int64_t marked_ns) {
-  // That time is of the query's start, after which it waited this long for a leader.
-  constexpr Duration kSlack = 3s;
+  constexpr Duration kSlack = 1s;  // the office took up to a file interval off that time
   const std::optional<int64_t> elected_ns = snapshot.elected_ns();
   if (!elected_ns || *elected_ns <= add_saturating(marked_ns, kSlack.count())) return ok();
   return refused(
