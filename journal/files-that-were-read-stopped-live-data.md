@@ -7,7 +7,8 @@ With the default budget, any setting over about a minute did so.
 
 **Fix.** The rate that the outbox can hold is one more limit of the link. The plant shares it out as it does any other, with live data first, and raises `catch_up_stretched` or `link_too_small` if it is short.
 
-The limit at first also held for a diode that does delete, with the setting left at an hour as a safety net. It is now lifted while files are seen to go by themselves.
+The limit at first also held for a diode that does delete, with the setting left at an hour as a safety net. It is now lifted while files are seen to go by themselves,
+and for only a second longer, since a person may have emptied the outbox.
 
 Removing read files early was not built. The setting is there because a diode may need a file for some time after it has first read it.
 

@@ -174,13 +174,15 @@ std::vector<std::string> OutboxGauge::forget_stale(Duration now) {
     if (!sees_takes(now)) return expires(entry, read_life);
     return entry.passed_over && expires(entry, kPassedOverLife);
   });
-  if (!stale.empty()) diode_deletes_ = false;
+  // A person may have emptied the outbox.
+  if (now - deleted_at_ > 2 * pick_up() + 2 * plan_.tick + 1s) diode_deletes_ = false;
   return stale;
 }
 
 // An older file may have been removed by another node of the plant.
 void OutboxGauge::note_gone(const Entry& entry, Duration now) {
   if (!remove_after_ || entry.bytes == 0 || now - entry.since > *remove_after_ / 2) return;
+  deleted_at_ = now;
   if (std::exchange(diode_deletes_, true)) return;
   forget_rate();
   mean_allowance_ = allowance_;

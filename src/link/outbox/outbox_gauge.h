@@ -111,7 +111,8 @@ class OutboxGauge {
   std::deque<Entry> read_;     // taken but not deleted, since they were seen to be
   bool reads_are_trusted_ = false;
   bool lost_sight_ = false;
-  bool diode_deletes_ = false;  // in spite of `remove_after_`, going by the last file to go
+  bool diode_deletes_ = false;  // in spite of `remove_after_`, for as long as it goes on
+  Duration deleted_at_{};
   Duration listed_at_{};
   std::optional<Duration> read_at_;
   Duration reading_since_{};  // with no pause that is too long for a diode that polls

@@ -141,6 +141,19 @@ TEST(BadDiode, OneThatTakesAFileASecondOnASmallLinkGetsLargerOnes) {
   EXPECT_LT(link.sample_lag(1min).back(), 10s);
 }
 
+TEST(BadDiode, AnOutboxThatIsEmptiedByHandIsNoSignOfADiodeThatDeletes) {
+  Link link(6, Budget{.outage = 10min, .catch_up = 20s}, 50'000);
+  link.share_history(10min);
+  link.faults.drop = 0;
+  link.faults.never_delete = true;
+  link.plant.options.remove_after = 60s;
+  link.plant.options.outbox_bytes_max = 80'000'000;
+  link.plant.start_sender();
+  link.scheduler.run_for(10s);
+  link.plant.outbox->files.clear();
+  EXPECT_LT(link.sample_lag(70s).back(), 1s);
+}
+
 TEST(BadDiode, OneThatStartsLateAndTakesOnlyNewFilesIsNoticed) {
   Link link(6, kBudget, kLiveBytesPerS);
   link.faults.mode = DiodeMode::stall;
