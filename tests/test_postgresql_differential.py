@@ -319,7 +319,9 @@ def test_a_series_of_dates_has_every_hour_of_a_long_day(compare):
 
 
 @pytest.mark.parametrize(
-    "zone", ["GMT-05:30", "GMT-05:45", "GMT+03:30", "GMT-00:20", "GMT+13:00", "GMT+00:00"]
+    "zone",
+    ["GMT-04:30", "GMT-05:30", "GMT-06:30", "GMT-09:30", "GMT+09:30"]
+    + ["GMT-05:45", "GMT+03:30", "GMT-00:20", "GMT+13:00", "GMT+00:00"],
 )
 def test_a_zone_that_is_an_offset_counts_westward(compare, zone):
     forms = [

@@ -64,6 +64,9 @@ TEST(CatchUps, EachRarePathIsTaken) {
   EXPECT_EQ(unseen, std::set<std::string>{});
 }
 
+// The seed once showed a run of lost files that took nearly all of one span's shards.
+TEST(CatchUps, OneWholeTurnLeavesNoGap) { EXPECT_EQ(simulate(14005949).violation, ""); }
+
 TEST(Replay, ASeedTakesTheSameCourseEveryTime) {
   for (uint64_t seed = 1000; seed < 1010; ++seed) {
     EXPECT_EQ(simulate(seed).digest, simulate(seed).digest) << "seed " << seed;

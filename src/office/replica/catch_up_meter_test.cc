@@ -100,12 +100,16 @@ TEST(CatchUpMeter, AShorterOutageTakesThePassOfItsOwnCarousel) {
 }
 
 TEST(CatchUpMeter, AnOutageIsForeseenOnlyIfItTakesItsPassWithinATenth) {
-  for (const Duration outage : {7min, 25min, 100min, 170min, 230min, 280min, 300min, 480min}) {
+  for (const Duration outage :
+       {7min, 25min, 100min, 170min, 200min, 230min, 280min, 300min, 480min}) {
     for (uint64_t seed = 1; seed <= 3; ++seed) {
       const test_link::Healing healing = test_link::OutageRun({outage}, seed).heal();
       ASSERT_EQ(healing.is_foreseen, outage >= 280min) << format_duration(outage);
-      if (!healing.is_foreseen) break;
+      if (outage < 230min) break;
       const double took_s = to_seconds(healing.catch_up.value());
+      // One that is just too short to be foreseen may heal early, but not late.
+      EXPECT_LE(took_s - to_seconds(healing.expected), took_s / 10) << format_duration(outage);
+      if (!healing.is_foreseen) continue;
       EXPECT_NEAR(to_seconds(healing.expected), took_s, took_s / 10) << format_duration(outage);
     }
   }

@@ -187,5 +187,38 @@ TEST_P(ExpiredRows, AreTheSameOnAReplicaThatHasMissedACompaction) {
 
 INSTANTIATE_TEST_SUITE_P(ByARule, ExpiredRows, testing::Bool());
 
+// An answer before the peer's next report would lack rows that no note covers, and that the third
+// replica may still show. Partners report at least every fourth count.
+TEST(ThinnedFile, ThatOvertakesItsReportHoldsUpAnswersUntilThatIsDue) {
+  World world;
+  Chain chain(1);
+  chain.add_seals(50);
+  StoreOptions options = office_options();
+  options.retention_rules = {{"a *", 20s}};
+  options.retention_awaited = true;
+  Node ahead(world, "a", options);
+  Node lagging(world, "b", options);
+  RetentionControl& theirs = ahead.store->retention_control();
+  RetentionControl& control = lagging.store->retention_control();
+  for (RetentionControl* one : {&theirs, &control}) one->heed({one->report()}, 1);
+  world.scheduler.run_for(5s);
+  const RetentionReport old_report = theirs.report();
+  control.heed({control.report(), old_report}, 3);
+  ahead.offer(chain.sealed);
+  world.scheduler.run_for(10s);
+  ASSERT_TRUE(control.may_answer());
+
+  ASSERT_EQ(lagging.pull("a"), ok());
+  ASSERT_LT(lagging.table().size(), 200);
+  for (int count = 0; count <= 4; ++count) {
+    EXPECT_FALSE(control.may_answer()) << count;
+    control.heed({control.report(), old_report}, 3);
+  }
+  ASSERT_TRUE(control.noted().empty());
+  control.heed({control.report(), theirs.report()}, 3);
+  EXPECT_TRUE(control.may_answer());
+  EXPECT_EQ(lagging.answer(), ahead.answer());
+}
+
 }  // namespace
 }  // namespace weir::test_store

@@ -90,9 +90,10 @@ class Model {
     RetentionSetting setting;
     std::optional<RetentionReport> report;     // as the others last heard it
     std::vector<RetentionReport> old_reports;  // of its peers, from any earlier time in this run
+    Position old_reports_at;
     fake::Disk::Image copy;
     bool is_cut_off = false;
-    bool has_just_woken = false;  // too lately to have audited a confirmation
+    bool has_just_woken = false;  // and has heeded only its old reports
     bool has_new_disk = false;    // and has answered no read from it
     bool is_gated = false;        // since it started on such a disk, it has yet to hear both peers
   };
@@ -182,12 +183,17 @@ class Model {
   }
 
   void confirm_on(Replica& replica) {
-    if (!replica.node.store || replica.has_just_woken) return;
+    if (!replica.node.store) return;
     const std::optional<RetentionSetting> pending = replica.control().vote().pending();
     if (!pending) return;
     ASSERT_EQ(replica.control().confirm(*pending), ok());
     confirmed_.push_back(*pending);
     allow_expiry();
+    if (!replica.has_just_woken) return;
+    // Most nodes had that setting when the reports were made, so it may reach as far as it did
+    // then.
+    for (const std::string& key : kKeys)
+      allow_expiry(key, keep_of(*pending, key), replica.old_reports_at);
   }
 
   static void heed(Replica& replica, std::vector<RetentionReport> heard) {
@@ -211,11 +217,15 @@ class Model {
       }
       heed(replica, heard);
       replica.has_just_woken = false;
-      if (heard.size() == 2 && chance(10)) replica.old_reports = heard;
+      if (heard.size() == 2 && chance(10)) {
+        replica.old_reports = heard;
+        replica.old_reports_at = reported_at_;
+      }
       if (all_are_heard) replica.is_gated = false;
     }
     settings_heard_ = std::move(settings_said_);
     settings_said_.clear();
+    if (!chain_.live.empty()) reported_at_ = chain_.last().position;
     for (Replica& replica : replicas_) {
       replica.report = is_heard(replica) ? std::optional(replica.control().report()) : std::nullopt;
       if (replica.report) settings_said_[&replica] = replica.setting;
@@ -240,10 +250,13 @@ class Model {
       Duration confirmed = Duration::max();
       for (const RetentionSetting& one : confirmed_)
         confirmed = std::min(confirmed, keep_of(one, key));
-      const Duration keep = std::max(keeps[1], confirmed);
-      if (keep == Duration::max()) continue;
-      may_expire_[key] = std::max(may_expire_[key], earlier_by(chain_.last().position, keep));
+      allow_expiry(key, std::max(keeps[1], confirmed), chain_.last().position);
     }
+  }
+
+  void allow_expiry(const std::string& key, Duration keep, Position at) {
+    if (keep != Duration::max())
+      may_expire_[key] = std::max(may_expire_[key], earlier_by(at, keep));
   }
 
   void expect_all_alike() {
@@ -305,6 +318,7 @@ class Model {
   std::map<const Replica*, RetentionSetting> settings_heard_;
   std::map<std::string, Position> may_expire_;
   std::map<std::string, Position> left_out_;
+  Position reported_at_;
   Position last_read_;
 };
 
@@ -321,14 +335,12 @@ TEST(RetentionModel, NothingGoesEarlyOrComesBack) {
   for (uint64_t seed = 1; seed <= count && !HasFailure(); ++seed) run_model(seed);
 }
 
-// Two replicas lag, and one of them copies a thinned file from the third before it hears why.
-TEST(RetentionModel, AThinnedFileThatOvertakesItsReportChangesNoAnswer) {
-  for (const uint64_t seed : {1511, 2611}) run_model(seed);
-}
+// Since those reports were made, a peer has been given another setting.
+TEST(RetentionModel, AConfirmationOnOldReportsErasesNoMoreThanTheyAllowed) { run_model(156); }
 
-// Two replicas with different files leap ahead together.
-TEST(RetentionModel, ReplicasThatCompactedDifferentlyAnswerAlikeBetweenTheirReports) {
-  run_model(2226);
+// Each has shown a fault. A seed takes another course whenever the model or the store changes.
+TEST(RetentionModel, SeedsThatOnceFailedHold) {
+  for (const uint64_t seed : {1511, 2226, 2611}) run_model(seed);
 }
 
 }  // namespace
