@@ -62,6 +62,7 @@ TEST_F(ThreeClocks, OnePeerAloneDoesNotStampAnothersLines) {
 
 TEST_F(ThreeClocks, OfOnlyTwoNeitherVouchesForTheFutureNorTurnsTheTimeBack) {
   for (const auto& machine : machines) machine->kill();
+  scheduler.run_for(1s);  // or what is on its way would tell them of the third clock
   for (const size_t node : {0, 1}) {
     clocks[node] = std::make_unique<SiteClock>(machines[node]->environment(),
                                                std::vector<NodeName>{"a", "b", "c"});
