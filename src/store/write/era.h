@@ -114,6 +114,8 @@ class Era {
   // presumed: no live span may use one before a span that is known to be of this history bears it
   // out. Leaves in `arrival` those that must be learned when it is applied.
   void presume_names(Arrival& arrival);
+  // Takes out the ids whose names are sure, or follow from the history that was shared.
+  void name_by_forerunner(std::vector<SeriesId>& unnamed);
   // Whether a span that registers these would give one name two ids. It is then never applied.
   bool repeats_a_name(const std::vector<NamedSeries>& names) const;
   // Puts a merger of applied spans in their place.
@@ -159,7 +161,6 @@ class Era {
   void retire(const Stored& stored);
   void advance();
   std::optional<SeriesId> inherited_id(SeriesId id) const;
-  void name_by_forerunner(std::vector<SeriesId>& unnamed);
   void make_sure_of(SeriesId id);
   void bear_out(Entry& entry);
   void bear_out_by_the_run_from(Entries::iterator next);

@@ -170,7 +170,7 @@ void SpanIngester::admit(Candidate candidate, Done done) {
   const Position last = header.last.position;
   const bool sealed = header.kind == SpanKind::sealed;
   Verdict verdict = era_.judge(header, candidate.inner);
-  if (verdict == Verdict::apply && !sealed) era_.presume_names(candidate.arrival);
+  if (verdict == Verdict::apply && !sealed) era_.name_by_forerunner(candidate.arrival.unnamed);
   if (verdict == Verdict::apply && !candidate.arrival.unnamed.empty()) verdict = Verdict::hold;
   if (verdict == Verdict::apply && era_.repeats_a_name(candidate.arrival.names)) {
     discard_draft(candidate);
