@@ -1,17 +1,26 @@
-# Reads stop while one replica is down and one is behind
+# Reads stopped while one replica was down and one was behind
 
-**Found by** a run of 140 chains, which lost a node during a catch-up, and by a test of full disks. Not fixed.
+**Found by** a run of 140 chains, which lost a node during a catch-up, and by a test of full disks.
 
-**Cause.** The dead replica may have confirmed the leading one's position. So the one that is behind must reach that before it can confirm a read.
+**Symptom.** The chain got 503 until the replica that was behind had caught up, though any one node may die.
 
-**What cannot work.** Answering from the lower position would go back behind reads that have ended.
+**Cause.** The dead replica may have confirmed the leading one's position. So the one that was behind had to reach that before it could confirm a read.
 
-**What could.** The leading replica knows the last position that a peer agreed to. It could answer as of that position, after the third has
-recorded it as a floor, which needs no room on its disk. Every later read has one of the two. That changes the rules of every read, and each
-answer would need the status of an earlier position. It has not been built, since the stall ends by itself once the third replica has caught up or has room.
+**Fix.** Each replica keeps the furthest point on which it has agreed with a peer, with its hash, its count of series and its `complete_through`. After a second without a confirmation, the reader takes
+the later of that point and the stuck peer's. Every read that has ended had one of the two replicas, so none showed more. The stuck peer pledges the point, and the reader answers from its own snapshot, rewound to there.
 
-**A second look.** The rows need no floor: a position on which the leading replica and the dead one agreed is on both their disks, and every later read has one of the two. The answer would be as of that position or the third's,
-whichever is later. The obstacle is `complete_through`. The leading replica cannot know whether its last confirmation arrived, and so which of two times the dead one gave. The earlier may go back behind that read, and the later
-may be unknown to the other two, so that their next read goes back. The third would have to record the later one before each answer. That was not built either.
+**What cannot work.**
 
-**Test.** `Gate.KnownBugADeathWhileTheThirdCopyIsBehindStopsReads`.
+- Answering from the lower position would go back behind reads that have ended.
+- Answering without a pledge. A witness cannot know whether its answer arrived, so it must count the point as shown. The reader that got no answer does not count it. If each of them in turn
+  reads with the stuck replica, the second read goes back, in its rows or in its time. The pledge is how the second learns of the first.
+- Answering from the leading replica's own position, with a pledge of that. The rows would be fresh, but on one disk. The gate, moves, rulings and the check of forks all rest on two,
+  and a full disk cannot save a pledge. A point that is on two disks needs no saving: a replica that restarts catches up with both peers.
+
+**Left.** The gate does not tell a restarted replica how much it had shown, only that it has no less. It knows after its first read with an open peer, within a second. If the other good replica is gone by then,
+the chain is unreadable as before, and raises `chain_unreadable`. So it is if the point has expired, or if neither replica has a checked time. Each takes a further fault, as does any restart while a peer is down.
+
+**Cost.** Such a read takes a second, and its rows are as old as the point. Its lag says so. A read whose peers both stay behind for a second now answers in this way, where it waited for up to three.
+The questions between replicas gain two fields.
+
+**Tests.** `earlier_read_test.cc` and `test_a_death_beside_a_full_disk_stops_no_query`. Two tests of `chain_unreadable` asserted the stall, and now restart the third replica to cause it.

@@ -18,7 +18,7 @@ struct ChainRef {
 struct Probe {
   static constexpr uint8_t kId = 1;
   struct Reply {
-    Position position;
+    Position position;  // or what it has pledged
     // Which history that is, as OfficeStore::contradicts takes it.
     uint64_t era = 0;
     uint64_t lineage = 0;
@@ -32,26 +32,32 @@ struct Probe {
   ChainRef chain;
 };
 
-// From a replica that has pinned `position`: answer once your disk has it too.
+// A position that a read may show, and what the read says of it.
+struct ReadPoint {
+  Position position;
+  uint64_t hash = 0;
+  SeriesId registered = 0;  // as Snapshot::registered
+  std::optional<int64_t> complete_through_ns;
+};
+
+// From a replica that has pinned `point`: answer once your disk has it too.
 struct Confirm {
   static constexpr uint8_t kId = 2;
   struct Reply {
     bool agrees = false;  // on the hash
-    // Where the answering replica stood when it was asked, if it was open.
-    std::optional<Position> open_at;
+    // If the answering replica was open when it was asked: where it stood, or had pledged to.
+    std::optional<ReadPoint> open_at;
     // Its own position and hash, if it has waited in vain. Then only the reader can compare.
     std::optional<std::pair<Position, uint64_t>> stuck_at;
-    DirectoryState directory;                    // spares the statement's roll call a question
-    std::optional<int64_t> complete_through_ns;  // at `open_at`
-    uint64_t open_hash = 0;                      // the same
-    std::vector<HiddenRows> expired;             // as RetentionControl::noted
+    DirectoryState directory;         // spares the statement's roll call a question
+    std::vector<HiddenRows> expired;  // as RetentionControl::noted
   };
 
   ChainRef chain;
-  Position position;
-  uint64_t hash = 0;
-  std::optional<int64_t> complete_through_ns;  // at `position`
-  std::vector<HiddenRows> expired;             // what the read leaves out
+  ReadPoint point;
+  std::vector<HiddenRows> expired;  // what the read leaves out
+  // Two disks have the point already. Answer at once, and take part in no read that shows less.
+  bool is_pledge = false;
 };
 
 struct OpenGate {

@@ -146,7 +146,11 @@ Result<Duration> ManifestTracker::lag(Duration now) const {
                                      : "nothing has been heard from the plant");
   }
   if (complete_->office_time) return std::max<Duration>(now - *complete_->office_time, 0s);
-  WEIR_ASSIGN(const Duration office_time, estimator_.office_time_of(complete_->plant));
+  return lag_of({.log_time = complete_->plant.monotonic, .wall_ns = complete_->plant.wall_ns}, now);
+}
+
+Result<Duration> ManifestTracker::lag_of(const Boundary& last, Duration now) const {
+  WEIR_ASSIGN(const Duration office_time, estimator_.office_time_of({last.log_time, last.wall_ns}));
   return std::max<Duration>(now - office_time, 0s);
 }
 

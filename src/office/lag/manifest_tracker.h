@@ -57,6 +57,8 @@ class ManifestTracker {
   std::optional<Duration> behind_since() const;
 
   Result<Duration> lag(Duration now) const;
+  // What it would be if the store ended there.
+  Result<Duration> lag_of(const Boundary& last, Duration now) const;
   // Of a lag that is known.
   LagBasis lag_basis() const;
   std::optional<int64_t> complete_through_ns() const { return through_.ns(); }

@@ -153,16 +153,5 @@ TEST(Gate, KnownBugTwoRestartsDuringAForkWaitForAnOperator) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answers), "");
 }
 
-TEST(Gate, KnownBugADeathWhileTheThirdCopyIsBehindStopsReads) {
-  World world({});
-  world.run_for(2s);
-  world.machine("o2").disk.faults.capacity_bytes = 1;
-  world.run_for(2s);
-  ASSERT_TRUE(world.read().ok());
-  world.crash("o1");
-  const bool answers = comes_to_answer(world);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answers), "");
-}
-
 }  // namespace
 }  // namespace weir::office

@@ -5,9 +5,6 @@
 namespace weir::office {
 namespace {
 
-// Short enough to ask again within a read, in case a message was lost.
-constexpr Duration kConfirmTimeout = 1s;
-constexpr Duration kWitnessPatience = kConfirmTimeout / 2;
 // For this long after the reader has synced a span, either peer may still be syncing it.
 constexpr Duration kPeersMayTrailFor = 15ms;
 constexpr uint64_t kNoRead = 0;
@@ -27,6 +24,12 @@ PinnedSource with_a_time(PinnedSource source, std::optional<int64_t> unchecked_t
 }
 
 }  // namespace
+
+ReadPoint QuorumRead::point_of(const PinnedSource& pinned) {
+  const Snapshot& snapshot = *pinned.snapshot;
+  return {snapshot.position(), snapshot.last().hash, snapshot.registered(),
+          pinned.status.complete_through_ns};
+}
 
 QuorumRead::~QuorumRead() {
   for (auto& [id, read] : reads_) {
@@ -84,11 +87,13 @@ void QuorumRead::advance_read(uint64_t id) {
   const uint64_t version = reader_.chain().placement_version;
   if (std::exchange(read.placement_version, version) != version) {
     read.floor.reset();
-    read.floor_through_ns.reset();
+    read.stuck.reset();
   }
-  if (read.checking_floor || reader_.position() < read.floor.value_or(Position{})) return;
+  if (read.checking_floor || (read.floor && reader_.position() < read.floor->point.position))
+    return;
   const Pin pinned = pin();
-  if (read.floor_through_ns > pinned.source.status.complete_through_ns) {
+  if (read.floor &&
+      read.floor->point.complete_through_ns > pinned.source.status.complete_through_ns) {
     return check_floor(id, pinned.source.snapshot);
   }
   const std::vector<NodeName> peers = reader_.peers();
@@ -101,9 +106,10 @@ void QuorumRead::advance_read(uint64_t id) {
     if (one_will_do && peer != quickest_ && !read.held_back) {
       read.held_back = {peer, pinned};
     } else {
-      ask(id, peer, pinned, read.floor.has_value());
+      ask(id, peer, pinned, read.floor ? Asking::above_floor : Asking::first);
     }
   }
+  go_back_if_stuck(id);
 }
 
 bool QuorumRead::expects_quick_answer(const std::vector<NodeName>& peers, Position position) const {
@@ -114,45 +120,87 @@ bool QuorumRead::expects_quick_answer(const std::vector<NodeName>& peers, Positi
 void QuorumRead::hurry() {
   for (auto& [id, read] : reads_) {
     if (!read.held_back || runtime_.now() - read.began < Sources::kHurryEvery) continue;
-    ask(id, read.held_back->first, read.held_back->second, false);
+    ask(id, read.held_back->first, read.held_back->second, Asking::first);
     read.held_back.reset();
   }
 }
 
-void QuorumRead::ask(uint64_t id, const NodeName& peer, const Pin& pinned, bool above_floor) {
-  const Boundary last = pinned.source.snapshot->last();
-  auto answered = [this, id, peer, pinned, last, above_floor,
+void QuorumRead::ask(uint64_t id, const NodeName& peer, const Pin& pinned, Asking asking) {
+  const bool is_pledge = asking == Asking::pledge;
+  auto answered = [this, id, peer, pinned, asking, is_pledge,
                    version = reader_.chain().placement_version,
                    start = starts_[peer]](const Result<Confirm::Reply>& reply) {
-    if (reply.ok() && !reply->stuck_at) note_opinion(peer, reply->agrees, last.position);
+    if (reply.ok() && !reply->stuck_at && !is_pledge) {
+      note_opinion(peer, reply->agrees, pinned.source.snapshot->position());
+    }
     const auto found = reads_.find(id);
     if (found == reads_.end()) return;
     Read& read = found->second;
-    read.asking.erase(peer);
-    read.obstacles[peer] = obstacle_in(reply);
-    if (version != reader_.chain().placement_version) return;  // asked again at the next tick
-    if (reply.ok() && reply->stuck_at) return take_floor(id, peer, *reply, pinned.source.snapshot);
-    if (!reply.ok() || !reply->agrees) return;  // asked again at the next tick
-    // A floor is only a position, and a gated peer may have passed it on a rival's history.
-    if (!reply->open_at || start != starts_[peer]) return;
-    agreed_ = std::max(agreed_, last.landmark());
-    const bool hides_enough = take_expired(read, pinned, *reply);
-    if (!above_floor && *reply->open_at > last.position) return lower_floor(id, peer, *reply);
-    if (!hides_enough) return advance_read(id);
-    quickest_ = peer;
-    PinnedSource confirmed = pinned.source;
-    if (*reply->open_at <= last.position) {
-      std::optional<int64_t>& through_ns = confirmed.status.complete_through_ns;
-      through_ns = std::max(through_ns, reply->complete_through_ns);
-      vouch(version, last.position, through_ns);
+    if (is_pledge) {
+      read.asking_for_pledge = false;
+    } else {
+      read.asking.erase(peer);
+      read.obstacles[peer] = obstacle_in(reply);
     }
-    confirmed.directories = {{reader_.self(), reader_.directory_state()}, {peer, reply->directory}};
-    finish(id, with_a_time(std::move(confirmed), pinned.unchecked_through_ns));
+    // A read that does not go on from here asks again at the next tick.
+    if (version != reader_.chain().placement_version || !reply.ok()) return;
+    if (reply->stuck_at) return take_floor(id, peer, *reply, pinned.source.snapshot);
+    // A floor is only a position, and a gated peer may have passed it on a rival's history.
+    if (!reply->agrees || !reply->open_at || start != starts_[peer]) return;
+    take_agreement(id, peer, pinned, asking, *reply);
   };
-  calls_.call(peer,
-              Confirm{reader_.chain(), last.position, last.hash,
-                      pinned.source.status.complete_through_ns, pinned.expired},
+  calls_.call(peer, Confirm{reader_.chain(), point_of(pinned.source), pinned.expired, is_pledge},
               kConfirmTimeout, lifetime_.guard(std::move(answered)));
+}
+
+void QuorumRead::take_agreement(uint64_t id, const NodeName& peer, const Pin& pinned, Asking asking,
+                                const Confirm::Reply& reply) {
+  ReadPoint point = point_of(pinned.source);
+  const ReadPoint& theirs = *reply.open_at;
+  const bool is_ahead = theirs.position > point.position;
+  // A pledge compares no hashes, so it says nothing for the peer's time.
+  if (!is_ahead && asking != Asking::pledge) point = later_of(theirs, point);
+  reader_.vouch(point.complete_through_ns);
+  shown_.agree(point, true);
+  const bool hides_enough = take_expired(reads_.at(id), pinned, reply);
+  if (is_ahead && asking == Asking::first) return lower_floor(id, {peer, theirs});
+  if (!hides_enough) return advance_read(id);
+  if (pinned.is_short_of_pledge) return;
+  quickest_ = peer;
+  PinnedSource confirmed = pinned.source;
+  confirmed.status.complete_through_ns = point.complete_through_ns;
+  confirmed.directories = {{reader_.self(), reader_.directory_state()}, {peer, reply.directory}};
+  finish(id, with_a_time(std::move(confirmed), pinned.unchecked_through_ns));
+}
+
+// By now a peer that could confirm the present would have done so.
+void QuorumRead::go_back_if_stuck(uint64_t id) {
+  Read& read = reads_.at(id);
+  if (!read.stuck || read.asking_for_pledge || runtime_.now() - read.began < kConfirmTimeout)
+    return;
+  const ReadPoint point = later_of(shown_.furthest(), read.stuck->point);
+  if (!shown_.is_complete() || !point.complete_through_ns) return;
+  read.asking_for_pledge = true;
+  const Pin present = pin();
+  auto rewound = [this, id, peer = read.stuck->peer, point, expired = present.expired,
+                  version = read.placement_version](const Result<SnapshotPtr>& snapshot) {
+    const auto found = reads_.find(id);
+    if (found == reads_.end()) return;
+    if (!snapshot.ok() || version != reader_.chain().placement_version ||
+        (*snapshot)->last().landmark() != Landmark{point.position, point.hash}) {
+      found->second.asking_for_pledge = false;
+      return found->second.stuck.reset();
+    }
+    Pin earlier{.source = {reader_.status_at((*snapshot)->last()), *snapshot}, .expired = expired};
+    earlier.source.status.complete_through_ns = point.complete_through_ns;
+    ask(id, peer, earlier, Asking::pledge);
+  };
+  runtime_.offload(
+      "office-witness",
+      [snapshot = present.source.snapshot, point] {
+        return snapshot->rewound(point.position, point.registered);
+      },
+      lifetime_.guard(std::move(rewound)));
 }
 
 // Returns whether `pinned` leaves out enough. Only the first peer's notes count, or a read might
@@ -169,21 +217,21 @@ void QuorumRead::take_floor(uint64_t id, const NodeName& peer, const Confirm::Re
   if (!stuck.open_at || !stuck.stuck_at) return;
   const auto [position, hash] = *stuck.stuck_at;
   if (position > snapshot->position()) return;
-  auto compared = [this, id, peer, stuck](const Result<Confirm::Reply>& own) {
-    if (own.ok() && own->agrees) lower_floor(id, peer, stuck);
+  auto compared = [this, id, open = PeersPoint{peer, *stuck.open_at},
+                   version = reader_.chain().placement_version](const Result<Confirm::Reply>& own) {
+    const auto read = reads_.find(id);
+    if (read == reads_.end() || version != reader_.chain().placement_version) return;
+    if (!own.ok() || !own->agrees) return;
+    std::optional<PeersPoint>& furthest = read->second.stuck;
+    if (!furthest || open.point.position > furthest->point.position) furthest = open;
+    lower_floor(id, open);
   };
-  compare({peer, {reader_.chain(), position, hash}, std::move(compared)}, std::move(snapshot));
+  compare({peer, {reader_.chain(), {position, hash}}, std::move(compared)}, std::move(snapshot));
 }
 
-void QuorumRead::lower_floor(uint64_t id, const NodeName& peer, const Confirm::Reply& open) {
-  const auto read = reads_.find(id);
-  if (read == reads_.end()) return;
-  if (!read->second.floor || open.open_at < read->second.floor) {
-    read->second.floor = open.open_at;
-    read->second.floor_hash = open.open_hash;
-    read->second.floor_through_ns = open.complete_through_ns;
-    read->second.floor_from = peer;
-  }
+void QuorumRead::lower_floor(uint64_t id, const PeersPoint& open) {
+  std::optional<PeersPoint>& floor = reads_.at(id).floor;
+  if (!floor || open.point.position < floor->point.position) floor = open;
   advance_read(id);
 }
 
@@ -192,17 +240,16 @@ void QuorumRead::lower_floor(uint64_t id, const NodeName& peer, const Confirm::R
 void QuorumRead::check_floor(uint64_t id, SnapshotPtr snapshot) {
   Read& read = reads_.at(id);
   read.checking_floor = true;
-  const Confirm floor{reader_.chain(), *read.floor, read.floor_hash,
-                      std::exchange(read.floor_through_ns, std::nullopt)};
+  const PeersPoint floor = *read.floor;
+  read.floor->point.complete_through_ns.reset();
   auto compared = [this, id](const Result<Confirm::Reply>& own) {
     const auto found = reads_.find(id);
     if (found == reads_.end()) return;
     found->second.checking_floor = false;
     if (own.ok() && own->agrees) return advance_read(id);
     found->second.floor.reset();  // asked again at the next tick
-    found->second.floor_through_ns.reset();
   };
-  compare({read.floor_from, floor, std::move(compared)}, std::move(snapshot));
+  compare({floor.peer, {reader_.chain(), floor.point}, std::move(compared)}, std::move(snapshot));
 }
 
 bool QuorumRead::is_awaited() const {
@@ -215,74 +262,7 @@ void QuorumRead::try_a_read() {
   read({});
   if (reader_.is_open() || reader_.is_frozen()) return;
   const Pin pinned = pin();
-  for (const NodeName& peer : reader_.peers()) ask(kNoRead, peer, pinned, false);
-}
-
-void QuorumRead::witness(const NodeName& from, const Confirm& request,
-                         Calls::Respond<Confirm> respond) {
-  PinnedSource own = reader_.pin_own();
-  SnapshotPtr snapshot = std::move(own.snapshot);
-  Question question{.from = from,
-                    .request = request,
-                    .respond = std::move(respond),
-                    .through_ns = own.status.complete_through_ns,
-                    .open_hash = snapshot->last().hash,
-                    .deadline = runtime_.now() + kWitnessPatience};
-  if (reader_.is_open()) question.open_at = snapshot->position();
-  if (reader_.retention().hide(request.expired) && snapshot->position() >= request.position) {
-    return compare(std::move(question), std::move(snapshot));
-  }
-  questions_.push_back(std::move(question));
-}
-
-void QuorumRead::compare(Question question, SnapshotPtr snapshot) {
-  const Position position = question.request.position;
-  auto answer = [this, question = std::move(question)](const Result<Boundary>& own) mutable {
-    if (!own.ok()) return question.respond(own.status());
-    // Retention has left no hash there. A replica that is merely far behind is no dissenter.
-    if (own->hash == 0 && question.request.hash != 0) {
-      return question.respond(refused("position {} has expired", question.request.position));
-    }
-    const bool agrees =
-        own->position == question.request.position && own->hash == question.request.hash;
-    note_opinion(question.from, agrees, question.request.position);
-    if (agrees && question.open_at) agreed_ = std::max(agreed_, own->landmark());
-    if (agrees)
-      vouch(question.request.chain.placement_version, own->position,
-            question.request.complete_through_ns);
-    question.respond(Confirm::Reply{.agrees = agrees,
-                                    .open_at = question.open_at,
-                                    .directory = reader_.directory_state(),
-                                    .complete_through_ns = question.through_ns,
-                                    .open_hash = question.open_hash,
-                                    .expired = reader_.retention().noted()});
-  };
-  if (position == snapshot->position()) return answer(snapshot->last());
-  if (position == Position{}) return answer(Boundary{});
-  runtime_.offload(
-      "office-witness",
-      [snapshot = std::move(snapshot), position]() -> Result<Boundary> {
-        WEIR_ASSIGN(const std::vector<Boundary> boundaries, snapshot->boundaries_at({position}));
-        return boundaries.front();
-      },
-      lifetime_.guard(std::move(answer)));
-}
-
-// A ruling changes the placement's version, and may have lowered a time from before it.
-void QuorumRead::vouch(uint64_t placement_version, Position position,
-                       std::optional<int64_t> through_ns) {
-  if (placement_version == reader_.chain().placement_version && reader_.position() >= position)
-    reader_.vouch(through_ns);
-}
-
-// Histories that have parted never meet again, so agreement on an earlier position proves nothing.
-void QuorumRead::note_opinion(const NodeName& peer, bool agrees, Position position) {
-  if (!agrees) {
-    dissenters_.insert(peer);
-    differed_at_[peer] = position;
-  } else if (position >= differed_at_[peer]) {
-    dissenters_.erase(peer);
-  }
+  for (const NodeName& peer : reader_.peers()) ask(kNoRead, peer, pinned, Asking::first);
 }
 
 void QuorumRead::advance() {
@@ -290,26 +270,9 @@ void QuorumRead::advance() {
       std::exchange(position_, position) != position) {
     advanced_at_ = runtime_.now();
   }
-  for (auto question = questions_.begin(); question != questions_.end();) {
-    SnapshotPtr snapshot = reader_.pin_own().snapshot;
-    const bool has_position = snapshot->position() >= question->request.position;
-    if (question->request.chain.placement_version != reader_.chain().placement_version) {
-      question->respond(unavailable("the placement has changed"));
-    } else if (has_position && reader_.retention().hide(question->request.expired)) {
-      compare(std::move(*question), std::move(snapshot));
-    } else if (runtime_.now() < question->deadline) {
-      ++question;
-      continue;
-    } else if (has_position) {
-      question->respond(unavailable("it has yet to note what has expired"));
-    } else {
-      question->respond(Confirm::Reply{.open_at = question->open_at,
-                                       .stuck_at = {{snapshot->position(), snapshot->last().hash}},
-                                       .complete_through_ns = question->through_ns,
-                                       .open_hash = question->open_hash});
-    }
-    question = questions_.erase(question);
-  }
+  shown_.heed_time(reader_.complete_through_ns());
+  redeem_pledge();
+  answer_questions();
   std::vector<uint64_t> ids;
   ids.reserve(reads_.size());
   for (const auto& [id, read] : reads_) ids.push_back(id);

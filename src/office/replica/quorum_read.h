@@ -7,6 +7,13 @@
 // confirmation will do. So three replicas that are stuck at three positions, as on full disks,
 // answer from the middle one.
 //
+// If one peer is stuck behind and the other does not answer, the reader goes back to an earlier
+// point: the furthest that a read with it may have shown, or the stuck peer's if that is later.
+// Every read that has ended had one of the two. The stuck peer pledges to count that point as its
+// own position from then on, so every later read knows of it too. Say that A and C agreed on 90
+// before C died, A has gone on to 100, and B's disk is full at 40. A then answers as of 90, and B
+// tells every later reader 90.
+//
 // Each side also takes over the other's `complete_through` once it has the position that goes with
 // it. So a majority knows the time that a read gave, and no later read gives an earlier one.
 // Notes of expired rows pass in the same way, so no read shows a row that an earlier one left out.
@@ -19,6 +26,7 @@
 #include <set>
 
 #include "office/cluster/requests.h"
+#include "office/replica/shown_points.h"
 #include "query/sources.h"
 #include "store/read/snapshot.h"
 #include "store/upkeep/retention_control.h"
@@ -35,7 +43,10 @@ class QuorumRead {
     // What `pin_own` would pin. That makes a snapshot, which takes time for each live span.
     virtual Position position() const = 0;
     virtual PinnedSource pin_own() const = 0;
-    // Raises what `pin_own` gives.
+    // Its status, but for a snapshot that ends earlier.
+    virtual SourceStatus status_at(const Boundary& last) const = 0;
+    // That of `pin_own`, which `vouch` raises.
+    virtual std::optional<int64_t> complete_through_ns() const = 0;
     virtual void vouch(std::optional<int64_t> complete_through_ns) = 0;
     // As CompleteThrough::unchecked_ns.
     virtual std::optional<int64_t> unchecked_through_ns() const = 0;
@@ -72,30 +83,41 @@ class QuorumRead {
   // Those whose hash differed from this replica's at the last comparison.
   const std::set<NodeName>& dissenters() const { return dissenters_; }
 
-  // The furthest point on which it has agreed with an open peer while open itself.
-  const Landmark& agreed() const { return agreed_; }
-  // The peer has started again. An agreement of its earlier run, still on its way, no longer
+  // No read that it took part in since it started has shown more.
+  Landmark agreed() const;
+  // What a peer has shown with its help, if it has yet to come so far.
+  const std::optional<ReadPoint>& pledged() const { return shown_.pledged(); }
+  // The peer has started again. An agreement with its earlier run, still on its way, no longer
   // counts.
-  void forget_questions_to(const NodeName& peer) { ++starts_[peer]; }
+  void forget_run_of(const NodeName& peer);
+  // As ShownPoints::start_over.
+  void start_over() { shown_.start_over(); }
 
  private:
+  // Short enough to ask again within a read, in case a message was lost.
+  static constexpr Duration kConfirmTimeout = 1s;
+
+  enum class Asking : uint8_t { first, above_floor, pledge };
+  struct PeersPoint {
+    NodeName peer;
+    ReadPoint point;
+  };
   // All are of one moment, since the store may move on before a peer answers.
   struct Pin {
     PinnedSource source;
     std::optional<int64_t> unchecked_through_ns;
     std::vector<HiddenRows> expired;
+    bool is_short_of_pledge = false;
   };
   struct Read {
     Callback<Result<PinnedSource>> done;  // empty for a trial
     Duration began{};
     std::vector<HiddenRows> expired;  // that it must leave out
     bool has_peers_expired = false;   // among them
-    // The higher answer of two open replicas, once there is one.
-    std::optional<Position> floor;
-    uint64_t floor_hash = 0;
-    std::optional<int64_t> floor_through_ns;
-    NodeName floor_from;
+    std::optional<PeersPoint> floor;  // the lower answer of the open peers, once there is one
     bool checking_floor = false;
+    std::optional<PeersPoint> stuck;  // the furthest open peer that is stuck on this history
+    bool asking_for_pledge = false;
     uint64_t placement_version = 0;  // under which those were given
     std::set<NodeName> asking;
     std::optional<std::pair<NodeName, Pin>> held_back;  // one of `asking`
@@ -105,33 +127,40 @@ class QuorumRead {
     NodeName from;
     Confirm request;
     Calls::Respond<Confirm> respond;
-    std::optional<Position> open_at;
-    std::optional<int64_t> through_ns;  // at `open_at`
-    uint64_t open_hash = 0;
+    std::optional<ReadPoint> open_at;
     Duration deadline{};
   };
 
+  static ReadPoint point_of(const PinnedSource& pinned);
+
   Pin pin() const {
-    return {reader_.pin_own(), reader_.unchecked_through_ns(), reader_.retention().hidden()};
+    return {reader_.pin_own(), reader_.unchecked_through_ns(), reader_.retention().hidden(),
+            shown_.pledged().has_value()};
   }
   void advance_read(uint64_t id);
   std::string why_unfinished(const Read& read) const;
-  void ask(uint64_t id, const NodeName& peer, const Pin& pinned, bool above_floor);
+  void ask(uint64_t id, const NodeName& peer, const Pin& pinned, Asking asking);
+  void take_agreement(uint64_t id, const NodeName& peer, const Pin& pinned, Asking asking,
+                      const Confirm::Reply& reply);
+  void go_back_if_stuck(uint64_t id);
   bool take_expired(Read& read, const Pin& pinned, const Confirm::Reply& open);
   bool expects_quick_answer(const std::vector<NodeName>& peers, Position position) const;
   void take_floor(uint64_t id, const NodeName& peer, const Confirm::Reply& stuck,
                   SnapshotPtr snapshot);
-  void lower_floor(uint64_t id, const NodeName& peer, const Confirm::Reply& open);
+  void lower_floor(uint64_t id, const PeersPoint& open);
   void check_floor(uint64_t id, SnapshotPtr snapshot);
   void finish(uint64_t id, Result<PinnedSource> outcome);
+  void redeem_pledge();
+  void answer_questions();
+  bool try_to_answer(Question& question);
   void compare(Question question, SnapshotPtr snapshot);
-  void vouch(uint64_t placement_version, Position position, std::optional<int64_t> through_ns);
+  Confirm::Reply reply_to(const Question& question, bool agrees) const;
   void note_opinion(const NodeName& peer, bool agrees, Position position);
 
   Runtime& runtime_;
   Calls& calls_;
   Reader& reader_;
-  Landmark agreed_;
+  ShownPoints shown_;
   std::map<NodeName, uint64_t> starts_;
   uint64_t reads_begun_ = 0;
   std::map<uint64_t, Read> reads_;

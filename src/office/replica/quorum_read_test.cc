@@ -61,12 +61,23 @@ TEST(QuorumRead, ReplicasWhoseDisksFillOneAfterAnotherStillAnswer) {
   EXPECT_EQ(world.read_on("o2").value().snapshot->position(), applied("o2"));
 }
 
-TEST(QuorumRead, OneReplicaDownAndOneFullRaiseAnAlarmThoughNobodyReads) {
+// Until its first read, it cannot know how much it showed before.
+void restart_until_open(World& world, const NodeName& node) {
+  world.restart(node);
+  const auto is_open = [&] {
+    const Replica* replica = world.office(node).replica("s01");
+    return replica != nullptr && replica->report().state == ReplicaState::open;
+  };
+  ASSERT_TRUE(world.scheduler.run_until(is_open, 10s));
+}
+
+TEST(QuorumRead, OneReplicaDownOneFullAndOneRestartedRaiseAnAlarmThoughNobodyReads) {
   World world({});
   world.run_for(2s);
   const auto room = std::exchange(world.machine("o2").disk.faults.capacity_bytes, 1);
   EXPECT_EQ(why_unreadable(world), "");
 
+  restart_until_open(world, "o3");
   world.crash("o1");
   EXPECT_EQ(why_unreadable(world),
             "s01 cannot be read: o1 is down; "
@@ -82,7 +93,7 @@ TEST(QuorumRead, OneReplicaDownAndOneFullRaiseAnAlarmThoughNobodyReads) {
   EXPECT_EQ(why_unreadable(world), "");
 }
 
-TEST(QuorumRead, OneReplicaGatedAndOneFullRaiseAnAlarm) {
+TEST(QuorumRead, OneReplicaGatedOneFullAndOneRestartedRaiseAnAlarm) {
   World world({});
   world.run_for(2s);
   for (const char* name : {"o1", "o2"}) {
@@ -90,6 +101,7 @@ TEST(QuorumRead, OneReplicaGatedAndOneFullRaiseAnAlarm) {
     world.run_for(1s);
   }
   world.restart("o1");
+  restart_until_open(world, "o3");
   EXPECT_THAT(why_unreadable(world), HasSubstr("o2 is stuck behind it"));
   EXPECT_FALSE(world.read().ok());
 }

@@ -116,7 +116,7 @@ void Replica::adopt(SourceRecord record) {
   // A replica that was alone has made every change itself, unless its disk is old.
   const bool outgrown = peers().empty() && record.placement.version > record_.placement.version + 1;
   if ((!record_.placement.is_replica(self()) && !keeps_gate_under(record.placement)) || outgrown) {
-    gate_.close();
+    close_gate();
     gated_since_ = now();
   }
   if (record.rulings != record_.rulings) {
@@ -129,7 +129,10 @@ void Replica::adopt(SourceRecord record) {
     manifests_.start_over(false);
     if (record.held_dropped_by > record_.rulings) store_->drop_held();
   }
-  if (record.breaks.size() != record_.breaks.size()) unapplied_.clear();
+  if (record.breaks.size() != record_.breaks.size()) {
+    unapplied_.clear();
+    quorum_read_.start_over();
+  }
   record_ = std::move(record);
   installer_.receiver().set_generation(record_.rulings);
   follow_rulings();
@@ -145,6 +148,11 @@ void Replica::adopt(SourceRecord record) {
   for (LiveDelivery& delivery : std::exchange(unapplied_, {})) take(std::move(delivery));
 }
 
+void Replica::close_gate() {
+  gate_.close();
+  quorum_read_.start_over();
+}
+
 void Replica::update_pause() {
   fills_through_ = is_between_lineages() ? std::nullopt : forks_.shared_gap_end();
   store_->set_ceiling(fills_through_);
@@ -155,7 +163,7 @@ void Replica::update_pause() {
 
 void Replica::store_changed() {
   if (store_->position() < position_) {
-    gate_.close();
+    close_gate();
     manifests_.retract();
   }
   position_ = store_->position();
@@ -349,9 +357,13 @@ Result<Probe::Reply> Replica::answer(const NodeName& from, const Probe& probe) {
   const Placement& placement = record_.placement;
   const bool joins = placement.joins_by_the_gate() && placement.move->joining == from;
   WEIR_TRY(check(joins ? self() : from, probe.chain));
-  quorum_read_.forget_questions_to(from);
+  quorum_read_.forget_run_of(from);
   Probe::Reply reply = Gate::answer_for(*store_);
   reply.complete_through_ns = manifests_.complete_through_ns();
+  if (const std::optional<ReadPoint>& pledged = quorum_read_.pledged()) {
+    reply.position = pledged->position;
+    reply.complete_through_ns = std::max(reply.complete_through_ns, pledged->complete_through_ns);
+  }
   if (is_open() && gate_.opened_at())
     reply.shown = std::max(*gate_.opened_at(), quorum_read_.agreed());
   return reply;

@@ -112,6 +112,10 @@ class Replica final : QuorumRead::Reader {
   std::vector<NodeName> peers() const override { return peers_.replicas(); }
   Position position() const override { return store_->position(); }
   PinnedSource pin_own() const override { return {status(), store_->snapshot()}; }
+  SourceStatus status_at(const Boundary& last) const override;
+  std::optional<int64_t> complete_through_ns() const override {
+    return with_inherited(manifests_.complete_through_ns());
+  }
   void vouch(std::optional<int64_t> through_ns) override { manifests_.through().vouch(through_ns); }
   std::optional<int64_t> unchecked_through_ns() const override;
   bool is_open() const override { return state() == ReplicaState::open; }
@@ -130,6 +134,7 @@ class Replica final : QuorumRead::Reader {
   bool is_joining_by_the_gate() const;
   bool keeps_gate_under(const Placement& next) const;
 
+  void close_gate();
   void store_changed();
   void update_pause();
   bool is_between_lineages() const;

@@ -51,7 +51,7 @@ SourceStatus Replica::status() const {
   if (diagnosis_.is_long_silent(manifests_, now())) state = std::max(state, ChainState::silent);
   SourceStatus status{.state = std::string(name_of(state)),
                       .newest = std::max(chain_report_.newest, store_->position()),
-                      .complete_through_ns = with_inherited(manifests_.complete_through_ns()),
+                      .complete_through_ns = complete_through_ns(),
                       .plant_wall_ns = manifests_.plant_wall_ns(),
                       .office_wall_ns = wall_ns(),
                       .taken_back_ns = manifests_.through().taken_back_ns(later_wall_ns())};
@@ -60,6 +60,20 @@ SourceStatus Replica::status() const {
     status.lag_basis = name_of(manifests_.lag_basis());
   }
   return status;
+}
+
+SourceStatus Replica::status_at(const Boundary& last) const {
+  SourceStatus earlier = status();
+  if (earlier.state == name_of(ChainState::live)) earlier.state = name_of(ChainState::repairing);
+  earlier.plant_wall_ns = last.wall_ns;
+  const Result<Duration> lag = manifests_.lag_of(last, now());
+  if (lag.ok() && earlier.lag_s) {
+    earlier.lag_s = std::max(*earlier.lag_s, to_seconds(*lag));
+  } else {
+    earlier.lag_s.reset();
+    earlier.lag_basis.clear();
+  }
+  return earlier;
 }
 
 // `saved` is what the file holds, or empty if that is not known.

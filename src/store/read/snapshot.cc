@@ -131,6 +131,16 @@ Result<SnapshotPtr> Snapshot::as_of(Position position) const {
   return std::make_shared<const Snapshot>(std::move(parts));
 }
 
+Result<SnapshotPtr> Snapshot::rewound(Position position, SeriesId registered) const {
+  WEIR_ASSIGN(const SnapshotPtr earlier, as_of(position));
+  auto parts = std::make_shared<SnapshotParts>(earlier->parts());
+  parts->registered = registered;
+  while (parts->series_count > 0 && !earlier->had_series(parts->series_count - 1, registered)) {
+    --parts->series_count;
+  }
+  return std::make_shared<const Snapshot>(std::move(parts));
+}
+
 std::vector<AuditEvent> Snapshot::audit() const {
   std::vector<AuditEvent> events;
   for (const EraView& era : parts_->eras) {

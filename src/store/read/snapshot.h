@@ -133,6 +133,8 @@ class Snapshot {
   // What a reader saw at the last boundary at or before `position`. `refused` if `position` is
   // beyond this snapshot, or has expired.
   Result<SnapshotPtr> as_of(Position position) const;
+  // The same, and without the series that came later, given what `registered` was there.
+  Result<SnapshotPtr> rewound(Position position, SeriesId registered) const;
 
   std::unique_ptr<Scan> scan(const Selection& selection, ScanOptions options = {}) const;
   std::unique_ptr<CorrectionScan> corrections(const Selection& selection) const;

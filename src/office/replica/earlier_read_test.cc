@@ -1,0 +1,177 @@
+// With one replica down and one behind, reads answer as of an earlier point, and never go back.
+#include "office/test_world.h"
+#include "store/test_node.h"
+
+namespace weir::office {
+namespace {
+
+const uint64_t kRoom = fake::Disk::Faults{}.capacity_bytes;
+
+int64_t through_ns(const PinnedSource& pinned) { return pinned.status.complete_through_ns.value(); }
+
+// The chain is on o1, o2 and o3. World checks each read's position against all that ended before.
+class EarlierRead : public testing::Test {
+ protected:
+  EarlierRead() {
+    world.run_for(2s);
+    world.machine("o2").disk.faults.capacity_bytes = 1;
+    world.run_for(2s);
+  }
+
+  Position position_on(const NodeName& node) {
+    return world.office(node).replica("s01")->store().position();
+  }
+  void hear_only(const NodeName& one, const NodeName& other) {
+    world.network.faults.cut.clear();
+    for (const char* node : {"o1", "o2", "o3"}) {
+      if (node != one && node != other) world.network.isolate(node);
+    }
+  }
+
+  World world{{}};
+};
+
+TEST_F(EarlierRead, ADeathWhileTheThirdCopyIsBehindStopsNoRead) {
+  const PinnedSource before = world.read().value();
+  world.crash("o1");
+  world.run_for(20s);
+  const PinnedSource after = world.read().value();
+  EXPECT_LT(after.snapshot->position(), position_on("o3"));
+  EXPECT_GE(through_ns(after), through_ns(before));
+  EXPECT_LE(through_ns(after), after.snapshot->last().wall_ns);
+  EXPECT_GE(after.status.lag_s, 20);
+  EXPECT_EQ(after.status.state, "repairing");
+  EXPECT_EQ(test_store::table_of(after.snapshot),
+            test_store::table_of(
+                world.plant().store().snapshot()->as_of(after.snapshot->position()).value()));
+  EXPECT_THAT(world.alarm_codes(), testing::Not(testing::Contains("chain_unreadable")));
+
+  world.machine("o2").disk.faults.capacity_bytes = kRoom;
+  EXPECT_TRUE(world.catches_up());
+}
+
+TEST_F(EarlierRead, SoDoesAPeerThatWaitsAtItsGate) {
+  world.machine("o1").disk.faults.capacity_bytes = 1;
+  world.run_for(1s);
+  world.restart("o1");
+  world.run_for(5s);
+  ASSERT_EQ(world.open_replicas(), 2);
+  EXPECT_TRUE(world.read().ok());
+}
+
+// o3 cannot know whether o1 got its answer, and o1 not whether o3 got its question.
+TEST_F(EarlierRead, ThePledgeCoversAConfirmationThatWasLost) {
+  world.plant().idle = true;
+  world.run_for(3s);
+  ASSERT_TRUE(world.read_on("o3").ok());
+  hear_only("o2", "o3");
+  world.plant().idle = false;
+  world.run_for(1s);
+  world.plant().stop();
+  world.give_history_to("o1");
+  world.network.faults.cut = {{"o3", "o1"}};
+  world.begin_read("o1", "s01", [](const auto&) {});
+  world.run_for(50ms);
+
+  hear_only("o2", "o3");
+  const PinnedSource shown = world.read_on("o3").value();
+  ASSERT_EQ(shown.snapshot->position(), position_on("o1"));
+  hear_only("o1", "o2");
+  EXPECT_GE(through_ns(world.read_on("o1").value()), through_ns(shown));
+}
+
+TEST_F(EarlierRead, ATimeThatWrongClocksGaveIsNotKept) {
+  const auto step_all = [&](Duration step) {
+    for (const NodeName& name : world.up()) world.machine(name).wall_origin_ns += step.count();
+    world.plant().machine().wall_origin_ns += step.count();
+    world.run_for(8s);
+  };
+  step_all(1h);
+  step_all(-1h);
+  world.crash("o1");
+  world.run_for(2s);
+  EXPECT_LE(through_ns(world.read().value()), world.machine("o3").wall_ns());
+}
+
+class StormOfStuckReplicas : public testing::TestWithParam<uint64_t> {
+ protected:
+  NodeName any() { return fmt::format("o{}", 1 + world.scheduler.below(3)); }
+
+  void begin_read(const NodeName& node) {
+    world.begin_read(node, "s01", [this, node, floor_ns = latest_ns](const auto& pinned) {
+      if (!pinned.ok()) return;
+      const Position position = pinned->snapshot->position();
+      earlier_reads += position < world.office(node).replica("s01")->store().position() ? 1 : 0;
+      const int64_t ns = pinned->status.complete_through_ns.value_or(0);
+      EXPECT_GE(ns, floor_ns);
+      latest_ns = std::max(latest_ns, ns);
+      const std::vector<SpanPtr>& spans = world.plant().history();
+      const auto lacked = std::ranges::upper_bound(
+          spans, position, {}, [](const SpanPtr& span) { return span->header().last.position; });
+      if (lacked != spans.end()) EXPECT_LE(ns, (*lacked)->header().last.wall_ns);
+    });
+  }
+
+  void strike() {
+    fake::Scheduler& dice = world.scheduler;
+    const NodeName victim = any();
+    switch (dice.below(12)) {
+      case 0:
+        return world.restart(victim);
+      case 1:
+        if (!are_all_open()) return;
+        return world.restart_from(victim, backups[victim]);
+      case 2:
+        backups[victim] = world.machine(victim).disk.image();
+        return;
+      case 3:
+        return world.machine(victim).pause_for(dice.between(0s, 3s));
+      case 4:
+        world.plant().idle = !world.plant().idle;
+        return;
+      case 5:
+      case 6:
+        world.network.faults.cut.emplace(victim, any());
+        return;
+      default:
+        world.network.faults.cut.clear();
+        if (dice.below(4) > 0) world.network.isolate(victim);
+    }
+  }
+
+  bool are_all_open() {
+    return std::ranges::all_of(world.replicas(), [&](const NodeName& node) {
+      const Replica* replica = world.office(node).replica("s01");
+      return replica != nullptr && replica->report().state == ReplicaState::open;
+    });
+  }
+
+  World world{{.seed = GetParam()}};
+  std::map<NodeName, fake::Disk::Image> backups;
+  int64_t latest_ns = 0;
+  size_t earlier_reads = 0;
+};
+
+TEST_P(StormOfStuckReplicas, NeitherRowsNorTheirTimeGoBack) {
+  world.run_for(2s);
+  for (int round = 0; round < 6; ++round) {
+    ASSERT_TRUE(world.eventually([&] { return are_all_open(); }, 60s));
+    world.network.faults.loss = 0.03;
+    const NodeName full = any();
+    world.machine(full).disk.faults.capacity_bytes = 1;
+    for (int step = 0; step < 120; ++step) {
+      if (world.scheduler.below(10) == 0) strike();
+      if (world.scheduler.below(2) == 0) begin_read(any());
+      world.run_for(100ms);
+    }
+    world.network.faults = {};
+    world.machine(full).disk.faults.capacity_bytes = kRoom;
+  }
+  world.run_for(QuorumRead::kReadTimeout);
+  EXPECT_GT(earlier_reads, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StormOfStuckReplicas, testing::Range<uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace weir::office

@@ -1,0 +1,56 @@
+"""One replica dies while another has a full disk."""
+
+import contextlib
+import time
+
+from harness import small_volume, wait_until
+
+SEEN = """SELECT (SELECT list(value ORDER BY time) FROM samples WHERE key = 'm'),
+(SELECT list(key ORDER BY key) FROM series WHERE key IN ('m', 'm2')),
+(SELECT value FROM latest WHERE key = 'm'), complete_through_ns, lag_s FROM chains"""
+
+
+def test_a_death_beside_a_full_disk_stops_no_query(cluster, tmp_path):
+    plant, (dying, full, _) = cluster.substations[0], cluster.replicas()
+    with small_volume(tmp_path / "volume", 96 << 20) as volume, contextlib.ExitStack() as stack:
+        stack.callback(full.kill)
+        full.kill()
+        full.command += ["--set", f"node.data={volume}/data"]
+        full.start()
+        wait_until(lambda: dying.replica_states() == ["open"] * 3, "three replicas")
+        plant.write("m value=1 1")
+        cluster.wait_current(plant)
+
+        def applied():
+            return [replica["applied"] for replica in cluster.chain()["replica_details"]]
+
+        def falls_behind():
+            with open(volume / "ballast", "ab", buffering=0) as file, contextlib.suppress(OSError):
+                while True:
+                    file.write(bytes(1 << 20))
+            plant.write("\n".join(f"filler value={n * n % 9973} {n}" for n in range(50_000)))
+            time.sleep(1)
+            return max(applied()) - min(applied()) > 20
+
+        wait_until(falls_behind, "a stuck replica")
+        plant.write("m value=2 2")
+        cluster.wait_current(plant)
+        [[*_, before_ns, _]] = cluster.rows(SEEN)
+        [[mark]] = cluster.rows("SELECT mark()")
+
+        dying.kill()
+        died_at = time.monotonic()
+        plant.write("m value=3 3\nm2 value=1 1")
+        time.sleep(5)
+        marked = f"SELECT value FROM read_samples(as_of := '{mark}') WHERE key = 'm' ORDER BY time"
+        for node in (node for node in cluster.office if node is not dying):
+            waited_s = time.monotonic() - died_at
+            [[values, keys, latest, through_ns, lag_s]] = (
+                node.post("/sql", SEEN).ok().json()["rows"]
+            )
+            assert (values, keys, latest) == ([1, 2], ["m"], 2)
+            assert int(through_ns) >= int(before_ns) and lag_s > waited_s - 1
+            assert node.sql(marked)["rows"] == [[1], [2]]
+
+        (volume / "ballast").unlink()
+        cluster.wait_for_rows("SELECT value FROM latest WHERE key = 'm'", [[3]])
