@@ -48,6 +48,9 @@ if the chain halted or fell silent, or a dead plant would have left all its hist
 - An independent test saw the time go back by 24 s in an office that was restored from a backup without the first file of a lineage. With no saved time, a replica went by the last boundary that it showed, and a new lineage
   begins by repeating older ones. The recorded time is now also a floor, as far as the new history cannot have begun before it.
 
+The simulator, with a check of this added for the purpose, showed one more case in 1,500 seeds. Replicas that had restarted before their first save gave their last boundary's time. The next heartbeat
+then gave a second less, by its margin. The first file now vouches for the boundary that is already applied.
+
 Keeping the earlier time in each replica was considered. It would have had to be saved, exchanged and taken at the gate, as the time itself is. The directory gives all that for nothing.
 
 **Left.** A backup of 0.2.0 has no checked time, and a break of 0.2.0 no recorded one.

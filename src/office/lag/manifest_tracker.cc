@@ -84,6 +84,10 @@ void ManifestTracker::heard(const Manifest& manifest, uint64_t file_bytes, Insta
   if (awaited_.size() >= kAwaitedMax) awaited_.pop_back();
   awaited_.push_back(moment_at(manifest.head.position, sent, now));
   through_.heard(sent, arrived.wall_ns, transit_ + std::max(delay(), 0ns));
+  // It may have been applied with no file to check it by, and reads have then given its time.
+  if (!through_.ns() && applied.position > Position{}) {
+    through_.reach({applied.log_time, applied.wall_ns}, arrived.wall_ns);
+  }
   this->applied(applied, arrived.wall_ns);
   if (complete_) estimator_.still_held_at(complete_->plant);
 }

@@ -46,6 +46,17 @@ TEST_F(Completeness, NeverPassesTheArrivalOfTheLastFile) {
   EXPECT_EQ(after_file(100'072ms, 100'072ms), 100'074ms);
 }
 
+// Until then reads give the boundary's own time, which a heartbeat's margin must not undercut.
+TEST(FirstFile, VouchesForABoundaryThatWasAppliedBeforeIt) {
+  ManifestTracker manifests(0s, {});
+  const Boundary applied{.position = {6}, .log_time = 1s, .wall_ns = Duration(101s).count()};
+  manifests.applied(applied, applied.wall_ns);
+  const Manifest heartbeat{
+      .counter = 1, .log_time = 1100ms, .wall_ns = Duration(101'100ms).count(), .head = applied};
+  manifests.heard(heartbeat, 1000, {0s, heartbeat.wall_ns}, applied);
+  EXPECT_EQ(manifests.complete_through_ns(), applied.wall_ns);
+}
+
 // The plant's clocks agree until it stands still, which log time omits.
 struct Outages : testing::Test {
   void hear(Duration clock_behind = 0s) {
