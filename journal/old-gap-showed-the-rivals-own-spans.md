@@ -13,6 +13,9 @@ It changed its mind once it had fetched the clone's history, but kept the spans,
 Every span arrives with a manifest whose head is at least as far. So data that begins beyond the furthest head of the old history is not that history's, as far as any replica remembers.
 The refusal says so and no longer advises `old-gap`, which now needs `mixed-histories` too. It is not deleted unasked, since a restored office has forgotten the heads.
 
+The first form took a forgotten head of 0 for a remembered one. So it called a restored office's whole history the new plant's, if the backup lacked its first file. It now needs
+the chain to end exactly at the remembered head, and the rival to be of the same lineage.
+
 A resend was also advised for a rival that had parted before the gap, if none of its landmarks fell between the parting and the gap. Its epochs now count as well.
 
 Matching the rival's landmarks against the held spans was considered. They thin out as it moves on, and miss most short runs.

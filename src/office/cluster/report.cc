@@ -50,10 +50,12 @@ std::optional<Successor> successor_among(const std::vector<const ReplicaReport*>
     if (best && best->rival && best->rival->contradicts(report->own))
       best->old_head = std::max(best->old_head, report->own.head.position);
   }
-  // An `old_head` before what is applied shows only that the replicas have forgotten it.
-  if (best && best->past_gap && best->past_gap->new_after >= best->old_head) {
-    best->held_is_unheard_of = std::ranges::all_of(reports, [&](const ReplicaReport* report) {
-      return report->state != ReplicaState::open || report->holdings.applied <= best->old_head;
+  // Any other `old_head` may show only that the replicas have forgotten it, as after a restore.
+  if (best && best->past_gap && best->past_gap->lineage == best->facts.lineage &&
+      best->old_head > Position{}) {
+    best->held_is_unheard_of = std::ranges::any_of(reports, [&](const ReplicaReport* report) {
+      return report->state == ReplicaState::open && report->holdings.applied == best->old_head &&
+             best->past_gap->new_after >= best->old_head;
     });
   }
   // One that has heard the rival for longer may know better when it began.

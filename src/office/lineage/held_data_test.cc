@@ -248,6 +248,14 @@ TEST_F(HeldData, AReplicaThatStrayedOntoAClonesHistoryCostsItsPeersNothing) {
   EXPECT_EQ(first_held_on("o2"), held);
 }
 
+TEST(HeldFromTheStart, IsNotTakenForARebuiltPlants) {
+  const Successor successor{.facts = {.lineage = 2},
+                            .rival = Descent{.lineage = 2},
+                            .past_gap = LineageBreak{.lineage = 1, .new_after = {20}}};
+  const ReplicaReport restored{.state = ReplicaState::open, .chain = {.successor = successor}};
+  EXPECT_FALSE(successor_among({&restored}).value().held_is_unheard_of);
+}
+
 class RivalsSpans : public HeldData {
  protected:
   // The chain follows a copy of the plant that writes little. The plant itself goes on unheard.
