@@ -44,9 +44,11 @@ if the chain halted or fell silent, or a dead plant would have left all its hist
 
 - A break records the latest time that the replicas had given. They are frozen then, and a majority knows whatever a read gave. While a read's time is below that one, `complete_through` is NULL.
 - NULL alone would have turned a value of `values_at` into NULL, and emptied a trend. So a scan that depends on the stretch between the two times is refused with the cause. A mark carries both times.
+  An earlier period is still judged by the readings up to the later time. With the lower one as its horizon, a total that had been withheld was billed.
 - This replaces the wait, which stopped every read of the chain.
 - An independent test saw the time go back by 24 s in an office that was restored from a backup without the first file of a lineage. With no saved time, a replica went by the last boundary that it showed, and a new lineage
   begins by repeating older ones. The recorded time is now also a floor, as far as the new history cannot have begun before it.
+  If all clocks were fast at the ruling, that floor came back once the right ones reached it. So it counts only if later files put the ruling after it.
 
 The simulator, with a check of this added for the purpose, showed one more case in 1,500 seeds. Replicas that had restarted before their first save gave their last boundary's time. The next heartbeat
 then gave a second less, by its margin. The first file now vouches for the boundary that is already applied.

@@ -17,7 +17,11 @@ the later of that point and the stuck peer's. Every read that has ended had one 
 - Answering from the leading replica's own position, with a pledge of that. The rows would be fresh, but on one disk. The gate, moves, rulings and the check of forks all rest on two,
   and a full disk cannot save a pledge. A point that is on two disks needs no saving: a replica that restarts catches up with both peers.
 
-**Left.** The gate does not tell a restarted replica how much it had shown, only that it has no less. It knows after its first read with an open peer, within a second. If the other good replica is gone by then,
+**What the first form broke.** An independent test found four faults. The lag counted a quiet spell before the point, which made `age` too high. The status showed two current replicas that were cut off from each other as live,
+while reads stood still. A pledge kept a time from clocks that had all been fast. And `weir override` did not lift a pledge.
+
+**Left.** If the stuck replica's position has expired on the reader, their hashes cannot be compared, and reads stop as before. While reads are held, the status has their lag, but `applied` is that of the two furthest replicas.
+ The gate does not tell a restarted replica how much it had shown, only that it has no less. It knows after its first read with an open peer, within a second. If the other good replica is gone by then,
 the chain is unreadable as before, and raises `chain_unreadable`. So it is if the point has expired, or if neither replica has a checked time. Each takes a further fault, as does any restart while a peer is down.
 
 **Cost.** Such a read takes a second, and its rows are as old as the point. Its lag says so. A read whose peers both stay behind for a second now answers in this way, where it waited for up to three.

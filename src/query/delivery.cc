@@ -22,6 +22,11 @@ Status check_undoubted(const Delivered& delivered, int64_t from_ns, int64_t to_n
       doubt);
 }
 
+// A period that is not in doubt is judged by the same later readings as before the ruling.
+int64_t horizon_of(const Delivered& delivered) {
+  return std::max(delivered.complete_through_ns, delivered.taken_back_ns).value_or(INT64_MIN);
+}
+
 Status fit(const Delivered& delivered, NewestScan& scan, Selection& selection) {
   if (scan.present) {
     scan.instant_ns = delivered.now_ns.value_or(
@@ -37,7 +42,7 @@ Status fit(const Delivered& delivered, NewestScan& scan, Selection& selection) {
 }
 
 Status fit(const Delivered& delivered, TrendScan& scan, Selection& /*selection*/) {
-  scan.horizon_ns = delivered.complete_through_ns.value_or(INT64_MIN);
+  scan.horizon_ns = horizon_of(delivered);
   if (scan.edges_ns.empty()) return ok();
   return check_undoubted(delivered, scan.edges_ns.front(), scan.edges_ns.back());
 }
@@ -47,7 +52,7 @@ template <class Scan>
 Status fit(const Delivered& delivered, Scan& scan, Selection& /*selection*/) {
   Metering& metering = scan.metering;
   if (metering.edges_ns.empty()) return invalid("a period needs edges");
-  metering.horizon_ns = delivered.complete_through_ns.value_or(INT64_MIN);
+  metering.horizon_ns = horizon_of(delivered);
   const int64_t needed_ns = add_saturating(metering.edges_ns.back(), metering.tolerance_ns);
   if (delivered.complete_through_ns >= needed_ns) return ok();
   WEIR_TRY(check_undoubted(delivered, needed_ns, needed_ns));

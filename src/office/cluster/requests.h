@@ -30,6 +30,7 @@ struct Probe {
   };
 
   ChainRef chain;
+  bool is_overridden = false;  // an operator has accepted that reads may go back
 };
 
 // A position that a read may show, and what the read says of it.

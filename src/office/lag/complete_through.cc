@@ -7,9 +7,6 @@
 namespace weir::office {
 namespace {
 
-// Files overtake each other on their way to the replicas by less than this.
-constexpr Duration kDisorderMax = 10s;
-
 // The latest wall time that this file allows for a moment of the plant's.
 int64_t allowed_by(const Instant& file, const Instant& moment) {
   return add_saturating(file.wall_ns, (moment.monotonic - file.monotonic).count());
@@ -17,7 +14,7 @@ int64_t allowed_by(const Instant& file, const Instant& moment) {
 
 // If both sides now say so of a time, both were fast when it was reached.
 bool is_yet_to_come(std::optional<int64_t> ns, int64_t now_ns) {
-  return ns > add_saturating(now_ns, kDisorderMax.count());
+  return ns > add_saturating(now_ns, CompleteThrough::kDisorderMax.count());
 }
 
 }  // namespace
@@ -94,9 +91,15 @@ std::optional<int64_t> CompleteThrough::unchecked_ns(uint64_t era, int64_t bound
 }
 
 std::optional<int64_t> CompleteThrough::inherited_ns(uint64_t era, int64_t now_ns) const {
+  // Later files say when the last ruling really was, should all clocks have been fast then.
+  int64_t ruled_ns = INT64_MAX;
+  if (!rulings_.empty() && last_file_ && last_file_->monotonic > rulings_.back().heard.monotonic) {
+    ruled_ns = allowed_by(*last_file_, rulings_.back().heard);
+  }
   std::optional<int64_t> through_ns;
   for (const Ruling& ruling : rulings_) {
-    if (ruling.era < era && !is_yet_to_come(ruling.given_ns, now_ns)) {
+    if (ruling.era < era && ruling.given_ns <= ruled_ns &&
+        !is_yet_to_come(ruling.given_ns, now_ns)) {
       through_ns = std::max(through_ns, ruling.given_ns);
     }
     through_ns = std::min(through_ns, ruling.began_ns);

@@ -23,6 +23,9 @@ namespace weir::office {
 
 class CompleteThrough {
  public:
+  // Files overtake each other on their way to the replicas by less than this.
+  static constexpr Duration kDisorderMax = 10s;
+
   // An operator's choice of another history.
   struct Ruling {
     uint64_t era = 0;                 // that it ended

@@ -107,6 +107,10 @@ TEST(CompleteThrough, IsWithheldUntilARestoredPlantsSlowClockIsSet) {
   world.run_for(20s);
   expect_withheld(world, before_ns);
   EXPECT_EQ(ask_value_at(world, backup.back()->header().last.wall_ns), ok());
+  ScanKind earlier = TrendScan{.edges_ns = {0, backup.back()->header().last.wall_ns}};
+  Selection all;
+  ASSERT_EQ(fit_to_delivery(delivered_now(world.read().value().status, 0), earlier, all), ok());
+  EXPECT_GE(std::get<TrendScan>(earlier).horizon_ns, before_ns);
   world.plant().machine().wall_origin_ns += Duration(1h).count();
   expect_comes_back(world, before_ns);
 }
@@ -128,6 +132,12 @@ TEST(CompleteThrough, IsNotWithheldForATimeThatOnlyWrongClocksHadReached) {
   world.run_for(10s);
   const int64_t true_ns = fake::kWallOriginNs + world.scheduler.now().count();
   EXPECT_GT(shown_ns(world), true_ns - Duration(3s).count());
+  EXPECT_LE(shown_ns(world), true_ns);
+
+  // Nor does that time come back once the clocks reach it.
+  world.link().loss = 1;
+  step_office(1h);
+  world.run_for(5s);
   EXPECT_LE(shown_ns(world), true_ns);
 }
 

@@ -93,6 +93,51 @@ TEST_F(EarlierRead, ATimeThatWrongClocksGaveIsNotKept) {
   EXPECT_LE(through_ns(world.read().value()), world.machine("o3").wall_ns());
 }
 
+TEST_F(EarlierRead, NorIsItKeptInAPledge) {
+  const auto step_all = [&](Duration step) {
+    for (const NodeName& name : world.up()) world.machine(name).wall_origin_ns += step.count();
+    world.plant().machine().wall_origin_ns += step.count();
+    world.run_for(8s);
+  };
+  step_all(1h);
+  hear_only("o2", "o3");
+  ASSERT_TRUE(world.read_on("o3").ok());
+  world.network.faults.cut.clear();
+  step_all(-1h);
+  world.crash("o1");
+  world.run_for(2s);
+  EXPECT_LE(through_ns(world.read().value()), world.machine("o3").wall_ns());
+}
+
+TEST_F(EarlierRead, AQuietSpellBeforeThePointIsNoLag) {
+  world.plant().idle = true;
+  world.run_for(60s);
+  world.crash("o1");
+  world.plant().idle = false;
+  world.run_for(5s);
+  EXPECT_LT(world.read_on("o3").value().status.lag_s.value(), 15);
+}
+
+TEST_F(EarlierRead, TheStatusShowsItsLagThoughTwoReplicasAreCurrent) {
+  world.network.faults.cut = {{"o1", "o3"}, {"o3", "o1"}};
+  world.run_for(20s);
+  EXPECT_EQ(world.chain().report.state, ChainState::repairing);
+  EXPECT_GE(world.chain().report.lag, 19s);
+}
+
+TEST_F(EarlierRead, AnOverrideLiftsThePledge) {
+  world.crash("o1");
+  ASSERT_TRUE(world.read_on("o3").ok());
+  world.link().loss = 1;
+  world.restart_from("o3", {});
+  world.machine("o2").disk.faults.capacity_bytes = kRoom;
+  world.run_for(8s);
+  ASSERT_FALSE(world.read().ok());
+  world.forget_reads();
+  ASSERT_EQ(world.office("o3").replica("s01")->force_gate(), ok());
+  EXPECT_TRUE(world.eventually([&] { return world.read().ok(); }));
+}
+
 class StormOfStuckReplicas : public testing::TestWithParam<uint64_t> {
  protected:
   NodeName any() { return fmt::format("o{}", 1 + world.scheduler.below(3)); }

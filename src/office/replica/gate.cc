@@ -41,7 +41,7 @@ void Gate::probe(const ChainRef& chain, const std::vector<NodeName>& peers) {
         if (dissents(state) && state.answer->shown != state.shared) look_up_shown(state);
       }
     };
-    calls_.call(peer, Probe{chain}, kProbeTimeout, lifetime_.guard(std::move(answered)));
+    calls_.call(peer, Probe{chain, forced_}, kProbeTimeout, lifetime_.guard(std::move(answered)));
   }
 }
 

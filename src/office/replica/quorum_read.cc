@@ -167,6 +167,10 @@ void QuorumRead::take_agreement(uint64_t id, const NodeName& peer, const Pin& pi
   if (!hides_enough) return advance_read(id);
   if (pinned.is_short_of_pledge) return;
   quickest_ = peer;
+  held_at_.reset();
+  if (asking == Asking::pledge) {
+    held_at_ = {pinned.source.snapshot->last(), point.complete_through_ns.value_or(0)};
+  }
   PinnedSource confirmed = pinned.source;
   confirmed.status.complete_through_ns = point.complete_through_ns;
   confirmed.directories = {{reader_.self(), reader_.directory_state()}, {peer, reply.directory}};
@@ -191,8 +195,8 @@ void QuorumRead::go_back_if_stuck(uint64_t id) {
       found->second.asking_for_pledge = false;
       return found->second.stuck.reset();
     }
-    Pin earlier{.source = {reader_.status_at((*snapshot)->last()), *snapshot}, .expired = expired};
-    earlier.source.status.complete_through_ns = point.complete_through_ns;
+    const SourceStatus status = reader_.status_at((*snapshot)->last(), *point.complete_through_ns);
+    const Pin earlier{.source = {status, *snapshot}, .expired = expired};
     ask(id, peer, earlier, Asking::pledge);
   };
   runtime_.offload(
@@ -270,7 +274,7 @@ void QuorumRead::advance() {
       std::exchange(position_, position) != position) {
     advanced_at_ = runtime_.now();
   }
-  shown_.heed_time(reader_.complete_through_ns());
+  shown_.heed_time(reader_.complete_through_ns(), reader_.credible_until_ns());
   redeem_pledge();
   answer_questions();
   std::vector<uint64_t> ids;

@@ -44,7 +44,9 @@ class QuorumRead {
     virtual Position position() const = 0;
     virtual PinnedSource pin_own() const = 0;
     // Its status, but for a snapshot that ends earlier.
-    virtual SourceStatus status_at(const Boundary& last) const = 0;
+    virtual SourceStatus status_at(const Boundary& last, int64_t complete_through_ns) const = 0;
+    // A later time can only have come from clocks that were all fast.
+    virtual int64_t credible_until_ns() const = 0;
     // That of `pin_own`, which `vouch` raises.
     virtual std::optional<int64_t> complete_through_ns() const = 0;
     virtual void vouch(std::optional<int64_t> complete_through_ns) = 0;
@@ -80,6 +82,8 @@ class QuorumRead {
   void try_a_read();
   // Why the last read failed. Empty if it did not.
   const std::string& failure() const { return failure_; }
+  // Where the last read ended, and its time, if that was at an earlier point.
+  const std::optional<std::pair<Boundary, int64_t>>& held_at() const { return held_at_; }
   // Those whose hash differed from this replica's at the last comparison.
   const std::set<NodeName>& dissenters() const { return dissenters_; }
 
@@ -171,6 +175,7 @@ class QuorumRead {
   Position position_;  // the reader's, at the last `advance`
   Duration advanced_at_{};
   std::string failure_;
+  std::optional<std::pair<Boundary, int64_t>> held_at_;
   Lifetime lifetime_;
 };
 

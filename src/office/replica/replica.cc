@@ -358,6 +358,7 @@ Result<Probe::Reply> Replica::answer(const NodeName& from, const Probe& probe) {
   const bool joins = placement.joins_by_the_gate() && placement.move->joining == from;
   WEIR_TRY(check(joins ? self() : from, probe.chain));
   quorum_read_.forget_run_of(from);
+  if (probe.is_overridden) quorum_read_.start_over();
   Probe::Reply reply = Gate::answer_for(*store_);
   reply.complete_through_ns = manifests_.complete_through_ns();
   if (const std::optional<ReadPoint>& pledged = quorum_read_.pledged()) {

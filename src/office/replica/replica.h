@@ -112,7 +112,8 @@ class Replica final : QuorumRead::Reader {
   std::vector<NodeName> peers() const override { return peers_.replicas(); }
   Position position() const override { return store_->position(); }
   PinnedSource pin_own() const override { return {status(), store_->snapshot()}; }
-  SourceStatus status_at(const Boundary& last) const override;
+  SourceStatus status_at(const Boundary& last, int64_t through_ns) const override;
+  int64_t credible_until_ns() const override;
   std::optional<int64_t> complete_through_ns() const override {
     return with_inherited(manifests_.complete_through_ns());
   }
@@ -164,6 +165,7 @@ class Replica final : QuorumRead::Reader {
   template <class State>
   void save(std::string path, State state, std::string& saved);
   std::vector<Alarm> alarms() const;
+  ChainReport chain_as_read() const;
 
   Node node_;
   std::string folder_;

@@ -82,6 +82,19 @@ void Replica::check_invariants() const {
   WEIR_CHECK(!forked_ || fills_through_ || installer_.receiver().paused());
 }
 
+// Two replicas can be current, and yet cut off from each other.
+ChainReport Replica::chain_as_read() const {
+  ChainReport chain = chain_report_;
+  if (!quorum_read_.held_at()) return chain;
+  const SourceStatus read =
+      status_at(quorum_read_.held_at()->first, quorum_read_.held_at()->second);
+  chain.state = std::max(chain.state, ChainState::repairing);
+  chain.complete_through_ns = read.shown_through_ns();
+  chain.lag = read.lag_s ? std::optional(from_seconds(*read.lag_s)) : std::nullopt;
+  if (!chain.lag) chain.lag_unknown = "reads are held at an earlier point";
+  return chain;
+}
+
 ReplicaReport Replica::report() const {
   const StoreStats stats = store_->stats();
   return {.state = state(),
@@ -107,7 +120,7 @@ ReplicaReport Replica::report() const {
           .fills_through = fills_through_.value_or(Position{}),
           .alarms = alarms(),
           .given_ns = given_ns(),
-          .chain = chain_report_};
+          .chain = chain_as_read()};
 }
 
 void Replica::report(Metrics& metrics) const {

@@ -1,4 +1,5 @@
 // How a replica tells the time that it is complete through, and what it keeps through a restart.
+#include "base/wall.h"
 #include "office/cluster/state_file.h"
 #include "office/replica/replica.h"
 
@@ -62,13 +63,22 @@ SourceStatus Replica::status() const {
   return status;
 }
 
-SourceStatus Replica::status_at(const Boundary& last) const {
+int64_t Replica::credible_until_ns() const {
+  const std::optional<Manifest>& newest = manifests_.newest();
+  return add_saturating(std::max(wall_ns(), newest ? newest->wall_ns : INT64_MIN),
+                        CompleteThrough::kDisorderMax.count());
+}
+
+SourceStatus Replica::status_at(const Boundary& last, int64_t through_ns) const {
   SourceStatus earlier = status();
+  earlier.complete_through_ns = through_ns;
   if (earlier.state == name_of(ChainState::live)) earlier.state = name_of(ChainState::repairing);
   earlier.plant_wall_ns = last.wall_ns;
   const Result<Duration> lag = manifests_.lag_of(last, now());
   if (lag.ok() && earlier.lag_s) {
-    earlier.lag_s = std::max(*earlier.lag_s, to_seconds(*lag));
+    // The plant may have been quiet for long after that boundary.
+    const Duration quiet(std::max<int64_t>(add_saturating(through_ns, -last.wall_ns), 0));
+    earlier.lag_s = std::max(*earlier.lag_s, to_seconds(*lag - quiet));
   } else {
     earlier.lag_s.reset();
     earlier.lag_basis.clear();
