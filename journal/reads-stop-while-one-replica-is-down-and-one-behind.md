@@ -28,3 +28,4 @@ the chain is unreadable as before, and raises `chain_unreadable`. So it is if th
 The questions between replicas gain two fields.
 
 **Tests.** `earlier_read_test.cc` and `test_a_death_beside_a_full_disk_stops_no_query`. Two tests of `chain_unreadable` asserted the stall, and now restart the third replica to cause it.
+`KnownBug.ADeathBesideAReplicaThatIsStuckForLongerThanTheRetentionStopsReads` is expected to fail.

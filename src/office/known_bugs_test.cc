@@ -60,5 +60,19 @@ TEST(KnownBug, NoAlarmNamesARetentionForASourceThatDoesNotExist) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_named), "is_named");
 }
 
+TEST(KnownBug, ADeathBesideAReplicaThatIsStuckForLongerThanTheRetentionStopsReads) {
+  World world({.adjust = [](const NodeName&, OfficeOptions& options) {
+    options.chain.store.retention = 5s;
+  }});
+  world.run_for(3s);
+  world.machine("o2").disk.faults.capacity_bytes = 1;
+  world.run_for(40s);
+  ASSERT_TRUE(world.read().ok());
+  world.crash("o1");
+  world.run_for(5s);
+  const bool answers = world.read().ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answers), "");
+}
+
 }  // namespace
 }  // namespace weir::office
