@@ -19,8 +19,9 @@ the later of that point and the stuck peer's. Every read that has ended had one 
 
 **What the first form broke.** An independent test found four faults. The lag counted a quiet spell before the point, which made `age` too high. The status showed two current replicas that were cut off from each other as live,
 while reads stood still. A pledge kept a time from clocks that had all been fast. And `weir override` did not lift a pledge.
+Taking the quiet spell off the lag by the wall clock understated it in one simulated run of 1,500, so the lag is then unknown instead.
 
-**Left.** If the stuck replica's position has expired on the reader, their hashes cannot be compared, and reads stop as before. While reads are held, the status has their lag, but `applied` is that of the two furthest replicas.
+**Left.** If the stuck replica's position has expired on the reader, their hashes cannot be compared, and reads stop as before.
  The gate does not tell a restarted replica how much it had shown, only that it has no less. It knows after its first read with an open peer, within a second. If the other good replica is gone by then,
 the chain is unreadable as before, and raises `chain_unreadable`. So it is if the point has expired, or if neither replica has a checked time. Each takes a further fault, as does any restart while a peer is down.
 

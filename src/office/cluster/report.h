@@ -140,6 +140,7 @@ struct ReplicaReport {
   Position fills_through;                   // as ForkWatch::shared_gap_end
   std::vector<Alarm> alarms;                // about this copy, not the chain
   std::optional<int64_t> given_ns;          // no read here has given a later `complete_through`
+  std::optional<Position> held_at;  // where its last read ended, if that was at an earlier point
   ChainReport chain;
 };
 

@@ -124,11 +124,12 @@ TEST(CompleteThrough, IsNotWithheldForATimeThatOnlyWrongClocksHadReached) {
   world.plant().machine().wall_origin_ns += Duration(1h).count();
   world.run_for(5s);
   world.plant().stop();
-  world.start_plant("s01");
+  world.start_plant("s01").machine().wall_origin_ns += Duration(1h).count();
   world.run_for(4s);
   ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
   world.run_for(3s);
   step_office(-1h);
+  world.plant().machine().wall_origin_ns -= Duration(1h).count();
   world.run_for(10s);
   const int64_t true_ns = fake::kWallOriginNs + world.scheduler.now().count();
   EXPECT_GT(shown_ns(world), true_ns - Duration(3s).count());

@@ -97,6 +97,7 @@ ChainReport Replica::chain_as_read() const {
 
 ReplicaReport Replica::report() const {
   const StoreStats stats = store_->stats();
+  const auto& held = quorum_read_.held_at();
   return {.state = state(),
           .placement_version = record_.placement.version,
           .position = store_->position(),
@@ -120,6 +121,7 @@ ReplicaReport Replica::report() const {
           .fills_through = fills_through_.value_or(Position{}),
           .alarms = alarms(),
           .given_ns = given_ns(),
+          .held_at = held ? std::optional(held->first.position) : std::nullopt,
           .chain = chain_as_read()};
 }
 

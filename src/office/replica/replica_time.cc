@@ -4,6 +4,12 @@
 #include "office/replica/replica.h"
 
 namespace weir::office {
+namespace {
+
+// What a quiet spell may add to the lag of an earlier read.
+constexpr Duration kQuietMax = 1s;
+
+}  // namespace
 
 int64_t Replica::wall_ns() const {
   return clocks_.median_ns(node_.environment.runtime.wall_ns(), now(), PeerClocks::OfTwo::earlier);
@@ -75,10 +81,10 @@ SourceStatus Replica::status_at(const Boundary& last, int64_t through_ns) const 
   if (earlier.state == name_of(ChainState::live)) earlier.state = name_of(ChainState::repairing);
   earlier.plant_wall_ns = last.wall_ns;
   const Result<Duration> lag = manifests_.lag_of(last, now());
-  if (lag.ok() && earlier.lag_s) {
-    // The plant may have been quiet for long after that boundary.
-    const Duration quiet(std::max<int64_t>(add_saturating(through_ns, -last.wall_ns), 0));
-    earlier.lag_s = std::max(*earlier.lag_s, to_seconds(*lag - quiet));
+  // The plant was then quiet after that boundary, or its clock stepped. The lag would differ.
+  const bool is_unsure = through_ns > add_saturating(last.wall_ns, kQuietMax.count());
+  if (lag.ok() && earlier.lag_s && !is_unsure) {
+    earlier.lag_s = std::max(*earlier.lag_s, to_seconds(*lag));
   } else {
     earlier.lag_s.reset();
     earlier.lag_basis.clear();

@@ -198,7 +198,7 @@ ChainView chain_view(const std::string& source, const SourceRecord& record,
     const ReplicaReport& deciding = deciding_of(reports, majority);
     const ReplicaReport* behind = left_behind(reports, majority, deciding);
     const ReplicaReport& best = behind != nullptr ? *behind : deciding;
-    chain.applied = best.position;
+    chain.applied = best.held_at.value_or(best.position);
     chain.lineage = best.lineage;
     chain.stored_bytes = best.stored_bytes;
     chain.report = merge(reports, best);
