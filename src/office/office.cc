@@ -351,6 +351,7 @@ void Office::open_gate(const std::string& source, const std::string& actor,
 
 Result<std::string> Office::open_directory_gate(const std::string& actor) {
   DirectoryLog* log = seat_.log();
+  WEIR_TRY(directory_.check_may_found());
   WEIR_ASSIGN(const bool excused, directory_.excuse_silent_nodes());
   if (!excused) {
     const Status opened = log != nullptr ? log->override_gate()

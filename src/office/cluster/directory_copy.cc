@@ -218,7 +218,8 @@ CopyReport DirectoryCopy::report(bool vouched_for) const {
           .access_digest = access_digest_,
           .rivals = peers_.rivals(),
           .remembers_access = !stands_aside() && (remembers_access_ || vouched_for),
-          .stands_aside = stands_aside()};
+          .stands_aside = stands_aside(),
+          .has_unread_file = !unread_.ok()};
 }
 
 bool DirectoryCopy::hear(const NodeName& node, CopyReport copy) {
@@ -236,6 +237,16 @@ Status DirectoryCopy::check_takes_part() const {
       "{} was restored with --keep, and has heard too few nodes to tell whether the office "
       "remembers what was revoked",
       environment_.transport.self());
+}
+
+Status DirectoryCopy::check_may_found() const {
+  const std::optional<NodeName> unread = peers_.one_with_unread_file();
+  if (directory_.version > 0 || !unread) return ok();
+  return refused(
+      "{} cannot read its directory, which may be the only copy, and an override would begin a new "
+      "office in its place. Mend that disk, or restore a backup. To give up the office's tokens, "
+      "sources and rulings, empty that node first",
+      *unread);
 }
 
 void DirectoryCopy::settle_keep_list() {

@@ -51,6 +51,8 @@ class DirectoryCopy {
   // `unavailable` until it is settled whether the list of a restore counts (kept_access.h), and
   // while a file is unread.
   Status check_takes_part() const;
+  // Refuses if this node has no directory yet, and a peer may have one that it cannot read.
+  Status check_may_found() const;
 
   // Whether this node has, since it started, heard enough of the office to open its replicas.
   bool is_current() const { return current_; }

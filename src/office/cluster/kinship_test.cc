@@ -242,5 +242,38 @@ TEST(Kinship, InASplitWithTwoQuorumsNoCommandSucceedsThatTheOtherSideDenies) {
   EXPECT_TRUE(absl::IsUnavailable(audit_on("o5").status()));
 }
 
+TEST(Kinship, NoOverrideFoundsAnOfficeInPlaceOfAnUnreadOne) {
+  World world({.nodes = 1, .office = {.access_file = "/access"}});
+  world.run_for(10s);
+  world.plant().stop();
+  world.start_plant("s01");
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  world.run_for(15s);
+  ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  ASSERT_EQ(world.run("enrol", {{"source", "s02"}, {"key", World::key_of("s02")}}).status(), ok());
+  ASSERT_TRUE(world.catches_up());
+
+  world.crash("o1");
+  fake::Disk& disk = world.machine("o1").disk;
+  const std::string before = disk.image().at("/data/directory");
+  disk.faults.reads_fail_as_bad_sectors = true;
+  disk.faults.read_fails = [](const std::string& path, auto) { return path == "/data/directory"; };
+  for (const char* node : {"o2", "o3"}) world.list_in_settings(node);
+  for (const char* node : {"o1", "o2", "o3"}) world.start(node);
+  world.run_for(10s);
+  ASSERT_EQ(disk.image().at("/data/directory"), before);
+
+  for (const char* node : {"o2", "o3"}) {
+    EXPECT_THAT(message_of(world.office(node).open_directory_gate("ada").status()),
+                testing::HasSubstr("o1 cannot read"));
+  }
+  world.run_for(10s);
+  disk.faults = {};
+  world.restart("o1");
+  EXPECT_TRUE(world.catches_up());
+  const Directory saved = DirectoryCopy::load(disk, "/data", {}).value();
+  EXPECT_TRUE(saved.sources.contains("s02"));
+}
+
 }  // namespace
 }  // namespace weir::office

@@ -35,6 +35,13 @@ std::set<NodeName> PeerCopies::rivals() const {
   return rivals;
 }
 
+std::optional<NodeName> PeerCopies::one_with_unread_file() const {
+  for (const auto& [node, entry] : entries_) {
+    if (of(node) != nullptr && entry.copy.has_unread_file) return node;
+  }
+  return std::nullopt;
+}
+
 bool PeerCopies::hears_of_later_copy() const {
   return std::ranges::any_of(entries_, [&](const auto& entry) {
     return entry.second.copy.pedigree.version > own().version && of(entry.first) != nullptr &&

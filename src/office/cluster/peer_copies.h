@@ -16,6 +16,7 @@ struct CopyReport {
   // See kept_access.h.
   bool remembers_access = false;
   bool stands_aside = false;  // it has a keep list, or a file that it cannot read
+  bool has_unread_file = false;
 };
 
 // A report as it is sent. A rival reads only what follows `report`.
@@ -45,6 +46,8 @@ class PeerCopies {
   std::set<NodeName> rivals() const;
   // Whether any node but a rival has one, be it a node that this one has never known.
   bool hears_of_later_copy() const;
+  // One that is not silent, and cannot read its own copy.
+  std::optional<NodeName> one_with_unread_file() const;
 
  private:
   struct Entry {
