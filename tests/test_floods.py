@@ -5,6 +5,8 @@ import datetime
 import shutil
 import time
 
+import pytest
+
 from harness import Probe, small_volume, wait_until
 
 # The link has room for the usual load's repeats, but not for those of ten times as much.
@@ -106,9 +108,7 @@ def test_an_office_whose_disks_are_full_alarms_and_loses_nothing(cluster, start_
         load.check(cluster)
 
 
-def test_replicas_stuck_apart_answer_only_as_three_and_resume_with_room(
-    cluster, start_load, tmp_path
-):
+def test_replicas_stuck_apart_never_show_less_and_resume_with_room(cluster, start_load, tmp_path):
     plant = cluster.substations[0]
     load = start_load(plant, rate=20_000)
     cluster.wait_current(plant)
@@ -130,15 +130,27 @@ def test_replicas_stuck_apart_answer_only_as_three_and_resume_with_room(
         fill[highest.name]()
         [[count]] = cluster.rows(query)
 
-        # The restarted one might have confirmed the highest position, and lost it.
+        # The restarted one might have confirmed more than the middle one has, and lost it.
         lowest.restart()
         states = ["gated", "open", "open"]
         wait_until(lambda: sorted(middle.replica_states()) == states, "one gated replica")
-        assert middle.post("/sql", query).status == 503
+        seen = count
+
+        def count_on(node):
+            nonlocal seen
+            [[now]] = wait_until(lambda: node.sql(query), "an answer")["rows"]
+            if now < seen:
+                pytest.fail(f"{node} shows {now} rows after {seen}")
+            seen = now
+            return now
+
+        for node in (middle, highest, middle):
+            count_on(node)
+        stuck_at = seen
         # Room on one is not enough: it would pass the other, and they would be apart again.
         free[middle.name]()
         free[highest.name]()
-        assert cluster.rows(query)[0][0] > count
+        wait_until(lambda: count_on(middle) > stuck_at, "newer rows")
 
         free[lowest.name]()
         load.stop()
