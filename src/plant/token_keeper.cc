@@ -53,13 +53,11 @@ void TokenKeeper::keep_revocations() {
 
 // After a restore only the node's own file has the later ones, and a new machine has no file.
 void TokenKeeper::spread_revocations() {
-  // Each costs every node a checkpoint.
-  for (int left = 10; const std::string& item : host_.tokens().barred()) {
+  for (const std::string& item : host_.tokens().barred()) {
     const std::string name = std::string(kRevokedPrefix) + item;
     const bool is_hash = item.find(':') == std::string::npos;
     if (!is_hash || plant_.replica().registers().values.contains(name)) continue;
     plant_.write(encode_entry(Note{name}), [](const Status&) {});
-    if (--left == 0) return;
   }
 }
 
