@@ -138,19 +138,21 @@ def test_replicas_stuck_apart_never_show_less_and_resume_with_room(cluster, star
 
         def count_on(node):
             nonlocal seen
-            [[now]] = wait_until(lambda: node.sql(query), "an answer")["rows"]
+            [[now]] = node.sql(query)["rows"]
             if now < seen:
                 pytest.fail(f"{node} shows {now} rows after {seen}")
             seen = now
             return now
 
-        for node in (middle, highest, middle):
+        wait_until(lambda: count_on(middle), "an answer")
+        for node in (highest, middle):
             count_on(node)
         stuck_at = seen
         # Room on one is not enough: it would pass the other, and they would be apart again.
         free[middle.name]()
         free[highest.name]()
         wait_until(lambda: count_on(middle) > stuck_at, "newer rows")
+        cluster.wait_current(plant)
 
         free[lowest.name]()
         load.stop()
