@@ -19,6 +19,7 @@ from harness import free_hosts, wait_until, weir
 from harness.hanging_diode import HangingDiode
 from harness.known import expect, known_bug
 from harness.process import children_of
+from harness.program import preloadable
 
 SSHD = Path("/usr/sbin/sshd")
 VSFTPD = Path("/usr/sbin/vsftpd")
@@ -30,8 +31,8 @@ def free_port():
 
 
 @contextlib.contextmanager
-def serving(command, port):
-    with subprocess.Popen(command) as server:
+def serving(command, port, env=None):
+    with subprocess.Popen(command, env=env) as server:
         try:
             wait_until(lambda: not socket.create_connection(("127.0.0.1", port)).close(), "server")
             yield server
@@ -73,17 +74,17 @@ def ssh_key(path, kind="ed25519"):
     return path.with_suffix(".pub").read_text()
 
 
-def sftp_server(folder, port):
-    """It takes the key `user`, and has the key `host`."""
+def sftp_server(folder, port, first="", env=None):
+    """It takes the key `user`, and has the key `host`. The settings in `first` win."""
     (folder / "sshd_config").write_text(
-        f"ListenAddress 127.0.0.1:{port}\nHostKey {folder}/host\nPidFile none\n"
+        f"{first}ListenAddress 127.0.0.1:{port}\nHostKey {folder}/host\nPidFile none\n"
         f"AuthorizedKeysFile {folder}/user.pub\nStrictModes no\nPasswordAuthentication no\n"
         "KbdInteractiveAuthentication no\nUsePAM no\nSubsystem sftp internal-sftp\n"
         "ForceCommand internal-sftp\nDisableForwarding yes\n"
     )
     with contextlib.suppress(PermissionError):
         Path("/run/sshd").mkdir(exist_ok=True)  # only a server that runs as root needs it
-    return serving([SSHD, "-D", "-f", folder / "sshd_config"], port)
+    return serving([SSHD, "-D", "-f", folder / "sshd_config"], port, env)
 
 
 @pytest.mark.skipif(not SSHD.exists(), reason="needs openssh-server")
@@ -124,6 +125,45 @@ def test_sftp_logs_in_with_an_rsa_key(start_cluster, tmp_path):
         point_at(plant, outbox=url, known_hosts=known_hosts, ssh_key_file=tmp_path / "user")
         wait_until(lambda: is_refused() or has_sent(), "an outcome")
         expect(has_sent(), "the server refused the key")
+
+
+@pytest.mark.skipif(not SSHD.exists(), reason="needs openssh-server")
+def test_sftp_takes_files_that_windows_has_saved(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SMALL)
+    plant, port = cluster.substations[0], free_port()
+    keys = ssh_key(tmp_path / "rsa", "rsa"), ssh_key(tmp_path / "host")
+    known_hosts, user = tmp_path / "known_hosts", tmp_path / "user"
+    lines = ("\t".join([f"[127.0.0.1]:{port}", *key.split()[:2]]) + "\n" for key in keys)
+    known_hosts.write_text("".join(lines), newline="\r\n")
+    ssh_key(user)
+    user.write_text(user.read_text(), newline="\r\n")
+    url = f"sftp://{getpass.getuser()}@127.0.0.1:{port}{plant.nodes[0].folder}/outbox"
+
+    with sftp_server(tmp_path, port):
+        point_at(plant, outbox=url, known_hosts=known_hosts, ssh_key_file=user)
+        cluster.wait_current(plant)
+
+
+@pytest.mark.skipif(not SSHD.exists(), reason="needs openssh-server")
+def test_sftp_gives_its_password_to_a_server_that_prompts_for_it(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SMALL)
+    plant, port = cluster.substations[0], free_port()
+    known_hosts, password = tmp_path / "known_hosts", tmp_path / "password"
+    known_hosts.write_text(f"[127.0.0.1]:{port} {ssh_key(tmp_path / 'host')}")
+    password.write_text("open-sesame\n")
+    (tmp_path / "pam").mkdir()
+    (tmp_path / "pam/other").write_text(
+        f"auth requisite pam_exec.so expose_authtok /bin/grep -qzxFf {password}\n"
+        + "".join(f"{step} required pam_permit.so\n" for step in ("auth", "account", "session"))
+    )
+    library = preloadable(Path(__file__).parent / "harness/own_pam_rules.c", tmp_path)
+    env = {"LD_PRELOAD": str(library), "PAM_RULES": str(tmp_path / "pam")}
+    prompts = "UsePAM yes\nKbdInteractiveAuthentication yes\nPermitRootLogin yes\n"
+    url = f"sftp://{getpass.getuser()}@127.0.0.1:{port}{plant.nodes[0].folder}/outbox"
+
+    with sftp_server(tmp_path, port, prompts, env):
+        point_at(plant, outbox=url, known_hosts=known_hosts, outbox_token_file=password)
+        cluster.wait_current(plant)
 
 
 def descendants(pid):
@@ -181,6 +221,25 @@ def test_ftp_carries_files(start_cluster, start_load, tmp_path):
     with ftp_server(plant, tmp_path, port):
         point_at(plant, outbox=f"ftp://127.0.0.1:{port}/outbox")
         carries_load_through_a_stall(cluster, start_load)
+
+
+@pytest.mark.skipif(not VSFTPD.exists(), reason="needs vsftpd")
+def test_ftp_sees_a_stall_though_its_listings_are_refused(start_cluster, start_load, tmp_path):
+    cluster = start_cluster(settings=SMALL)
+    plant, port = cluster.substations[0], free_port()
+    with ftp_server(plant, tmp_path, port, "dirlist_enable=NO\n"):
+        point_at(plant, outbox=f"ftp://127.0.0.1:{port}/outbox")
+        carries_load_through_a_stall(cluster, start_load)
+
+
+@pytest.mark.skipif(not VSFTPD.exists(), reason="needs vsftpd")
+def test_ftp_names_a_server_that_tells_nothing_of_its_files(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SMALL)
+    plant, port = cluster.substations[0], free_port()
+    with ftp_server(plant, tmp_path, port, "cmds_denied=NLST,MDTM\n"):
+        point_at(plant, outbox=f"ftp://127.0.0.1:{port}/outbox")
+        wait_until(lambda: "550 Permission denied" in str(plant.leader().status()["alarms"]))
+        cluster.wait_current(plant)
 
 
 @pytest.mark.skipif(not VSFTPD.exists(), reason="needs vsftpd")

@@ -1,15 +1,14 @@
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
-#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <curl/curl.h>
 #include <poll.h>
-#include <sys/mman.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 
 #include "base/time.h"
+#include "link/outbox/known_hosts.h"
 #include "link/outbox/url_outbox.h"
 #include "net/curl_upload.h"
 
@@ -41,6 +40,21 @@ size_t collect(char* bytes, size_t /*one*/, size_t size, std::string* listing) {
   return listing->size() <= kListingBytesMax ? size : CURL_WRITEFUNC_ERROR;
 }
 
+size_t note_reply(char* bytes, size_t /*one*/, size_t size, std::string* last_line) {
+  *last_line = std::string(absl::StripAsciiWhitespace({bytes, size}));
+  return size;
+}
+
+// Of an FTP reply. The codes 450 and 550 stand for "no such file" as well, so there the words tell.
+bool is_refusal(const std::string& reply) {
+  if (!reply.starts_with("450") && !reply.starts_with("550")) return reply >= "400";
+  const auto says = [text = absl::AsciiStrToLower(reply)](const char* word) {
+    return absl::StrContains(text, word);
+  };
+  return std::ranges::any_of(std::array{"denied", "permitted", "privilege"}, says) &&
+         std::ranges::none_of(std::array{"found", "exist", "no such"}, says);
+}
+
 int note_socket(curl_socket_t* newest, curl_socket_t socket, curlsocktype /*purpose*/) {
   *newest = socket;
   return CURL_SOCKOPT_OK;
@@ -58,32 +72,11 @@ int give_up_if_still(Motion* motion, curl_off_t /*to_get*/, curl_off_t got, curl
   return std::chrono::steady_clock::now() - motion->at > kStillMax ? 1 : 0;
 }
 
-// libcurl asks the server for the kind of key that comes first in known_hosts, and libssh2 1.10
-// checks an RSA key only by SHA-1, which servers no longer offer. So it gets a copy with those
-// last.
-class KnownHosts {
- public:
-  explicit KnownHosts(std::string path) : path_(std::move(path)) {}
-  KnownHosts(const KnownHosts&) = delete;
-  ~KnownHosts() { ::close(copy_); }
-
-  // Of the copy, made anew, or of the original if that fails.
-  std::string path() const {
-    const Result<std::string> text = read_file(posix_file_system(), path_);
-    if (!text.ok()) return path_;
-    std::vector<std::string> lines = absl::StrSplit(*text, '\n');
-    std::ranges::stable_partition(
-        lines, [](const std::string& line) { return !absl::StrContains(line, "ssh-rsa "); });
-    const std::string sorted = absl::StrJoin(lines, "\n") + '\n';
-    const bool copied = ::ftruncate(copy_, 0) == 0 &&
-                        ::pwrite(copy_, sorted.data(), sorted.size(), 0) == std::ssize(sorted);
-    return copied ? fmt::format("/proc/self/fd/{}", copy_) : path_;
-  }
-
- private:
-  std::string path_;
-  int copy_ = ::memfd_create("known_hosts", MFD_CLOEXEC);
-};
+// As known_hosts has it: an IPv6 address has no brackets.
+std::string host_of(const std::string& url) {
+  const std::string host = url_part(url, CURLUPART_HOST).value_or("");
+  return host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
+}
 
 using Commands = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
 
@@ -93,7 +86,7 @@ Commands commands_of(const std::vector<std::string>& commands) {
   return {list, curl_slist_free_all};
 }
 
-// One connection at a time. The two protocols differ only in how they rename and remove.
+// One connection at a time. The two protocols differ in how they list, rename and remove.
 class FileServerOutbox final : public Outbox {
  public:
   FileServerOutbox(UrlOutboxOptions options, std::string folder)
@@ -112,8 +105,10 @@ class FileServerOutbox final : public Outbox {
   }
 
   Status put(const std::string& name, const std::vector<SharedBytes>& pieces) override {
-    if (!sftp_) return upload(pieces, {"RNFR " + staged_, "RNTO " + name});
-    return upload(pieces, {fmt::format("rename {} {}", quoted(staged_), quoted(name))});
+    if (sftp_) return upload(pieces, {fmt::format("rename {} {}", quoted(staged_), quoted(name))});
+    WEIR_TRY(upload(pieces, {"RNFR " + staged_, "RNTO " + name}));
+    may_wait_.push_back(name);
+    return ok();
   }
 
   Result<std::vector<std::string>> waiting() override {
@@ -121,19 +116,52 @@ class FileServerOutbox final : public Outbox {
     curl_easy_setopt(curl_.get(), CURLOPT_DIRLISTONLY, 1L);
     curl_easy_setopt(curl_.get(), CURLOPT_WRITEFUNCTION, collect);
     curl_easy_setopt(curl_.get(), CURLOPT_WRITEDATA, &listing);
-    // Some FTP servers call an empty folder an error.
-    if (const Status listed = perform("", {}); !absl::IsNotFound(listed)) WEIR_TRY(listed);
+    const Status listed = perform("", {});
+    if (sftp_ || !absl::IsNotFound(listed)) WEIR_TRY(listed);
     std::vector<std::string> names = absl::StrSplit(listing, absl::ByAnyChar("\r\n"));
     std::erase_if(names, [](const std::string& name) { return !name.ends_with(kDiodeFileSuffix); });
+    if (sftp_) return names;
+    if (names.empty()) return waiting_unlisted(reply_);
+    may_wait_ = names;
+    std::ranges::sort(may_wait_);
     return names;
   }
 
   Status remove(const std::string& name) override {
-    curl_easy_setopt(curl_.get(), CURLOPT_NOBODY, 1L);
-    return perform("", {removal(name)});
+    WEIR_TRY(run(removal(name)));
+    std::erase(may_wait_, name);
+    return ok();
   }
 
  private:
+  Status run(const std::string& command) {
+    curl_easy_setopt(curl_.get(), CURLOPT_NOBODY, 1L);
+    return perform("", {command});
+  }
+
+  // Some FTP servers call an empty folder an error, and some show a folder that may not be listed
+  // as empty. So this asks for files by name. A diode takes the oldest first: none is left if the
+  // newest is gone, and else all from the oldest that is there.
+  Result<std::vector<std::string>> waiting_unlisted(std::string listing_reply) {
+    if (may_wait_.empty()) return may_wait_;
+    WEIR_ASSIGN(bool is_there, has_file(may_wait_.back()));
+    if (is_refusal(reply_) && is_refusal(listing_reply)) {
+      return unavailable("{}: {}", options_.url, listing_reply);
+    }
+    if (!is_there) may_wait_.clear();
+    while (may_wait_.size() > 1) {
+      WEIR_ASSIGN(is_there, has_file(may_wait_.front()));
+      if (is_there) break;
+      may_wait_.erase(may_wait_.begin());
+    }
+    return may_wait_;
+  }
+
+  Result<bool> has_file(const std::string& name) {
+    WEIR_TRY(run("*MDTM " + name));
+    return reply_.starts_with("213");
+  }
+
   // In the syntax of libcurl's SFTP commands.
   std::string quoted(const std::string& name) const {
     std::string path = "\"";
@@ -180,9 +208,10 @@ class FileServerOutbox final : public Outbox {
     if (!options_.authority.empty()) curl_easy_setopt(curl_.get(), CURLOPT_CAPATH, nullptr);
     if (sftp_) set(CURLOPT_SSH_KNOWNHOSTS, known_hosts_.path());
     set(CURLOPT_SSH_PRIVATE_KEYFILE, options_.ssh_key);
-    curl_easy_setopt(
-        curl_.get(), CURLOPT_SSH_AUTH_TYPES,
-        long{options_.ssh_key.empty() ? CURLSSH_AUTH_PASSWORD : CURLSSH_AUTH_PUBLICKEY});
+    // Some servers take a password only as the answer to a prompt.
+    constexpr long kByPassword = CURLSSH_AUTH_PASSWORD | CURLSSH_AUTH_KEYBOARD;
+    curl_easy_setopt(curl_.get(), CURLOPT_SSH_AUTH_TYPES,
+                     options_.ssh_key.empty() ? kByPassword : long{CURLSSH_AUTH_PUBLICKEY});
   }
 
   // While it opens an FTP data connection, libcurl 7.88 may miss the server's reply until its next
@@ -238,6 +267,8 @@ class FileServerOutbox final : public Outbox {
     curl_easy_setopt(curl, CURLOPT_XFERINFOFUNCTION, give_up_if_still);
     curl_easy_setopt(curl, CURLOPT_XFERINFODATA, &motion);
     curl_easy_setopt(curl, CURLOPT_SERVER_RESPONSE_TIMEOUT, 10L);
+    curl_easy_setopt(curl, CURLOPT_HEADERFUNCTION, note_reply);
+    curl_easy_setopt(curl, CURLOPT_HEADERDATA, &reply_);
     curl_easy_setopt(curl, CURLOPT_POSTQUOTE, list.get());
     curl_easy_setopt(curl, CURLOPT_MAXLIFETIME_CONN, sftp_ && !in_doubt_ ? 0L : kSessionLifeS);
     curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, reason.data());
@@ -262,13 +293,16 @@ class FileServerOutbox final : public Outbox {
   }
 
   UrlOutboxOptions options_;
-  KnownHosts known_hosts_{options_.known_hosts};
+  KnownHosts known_hosts_{options_.known_hosts, host_of(options_.url),
+                          url_part(options_.url, CURLUPART_PORT).value_or("22")};
   bool sftp_;
   std::string folder_;
   std::string staged_;
-  bool in_doubt_ = true;        // until an upload succeeds, and after one that fails
-  bool needs_tls_1_3_ = false;  // until the next failure
-  int tickets_missed_ = 0;      // in a row
+  std::string reply_;                  // an FTP server's latest
+  std::vector<std::string> may_wait_;  // on an FTP server, oldest first
+  bool in_doubt_ = true;               // until an upload succeeds, and after one that fails
+  bool needs_tls_1_3_ = false;         // until the next failure
+  int tickets_missed_ = 0;             // in a row
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_{curl_easy_init(), curl_easy_cleanup};
   // Holds the connection.
   std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_{curl_multi_init(),

@@ -185,6 +185,26 @@ TEST(BadDiode, FilesDoNotAgeWhileItsServerIsDown) {
   EXPECT_NE(outbox.files.front().first, first);
 }
 
+TEST(BadDiode, AnOutboxThatCannotBeListedIsNamedAndNotOverfilled) {
+  Link link(6, kBudget, kLiveBytesPerS);
+  link.plant.options.outbox_bytes_max = 1'000'000;
+  link.plant.start_sender();
+  link.scheduler.run_for(5s);
+  MemoryOutbox& outbox = *link.plant.outbox;
+  outbox.listing_error = unavailable("permission denied");
+  link.suffer(DiodeMode::stall, 5s);
+  ASSERT_EQ(link.plant.sender->alarms().size(), 1);
+  EXPECT_EQ(link.plant.sender->alarms()[0].message, "cannot list the outbox: permission denied");
+  link.suffer(DiodeMode::stall, 2min);
+  uint64_t bytes = 0;
+  for (const auto& [name, file] : outbox.files) bytes += file.size();
+  EXPECT_LE(bytes, link.plant.options.outbox_bytes_max);
+
+  outbox.listing_error = ok();
+  EXPECT_LT(link.time_to_current(20s), 20s);
+  EXPECT_TRUE(link.plant.sender->alarms().empty());
+}
+
 // The slowest of these looks like a diode that polls.
 TEST(BadDiode, SoonAfterASlowSpellLostFilesAreMendedAtOnceAgain) {
   for (const double slow_mbit : {0.55, 1.0, 1.5}) {

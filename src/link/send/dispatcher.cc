@@ -89,8 +89,12 @@ void Dispatcher::list() {
         surveying_ = false;
         if (!waiting.ok()) {
           gauge_.lose_sight();
+          unlisted_ = {unlisted_ ? unlisted_->since : runtime_.now(), waiting.status()};
+          // For all that is known, the files that have been written since are still there.
+          if (!resting_ && !full_since_ && gauge_.full()) full_since_ = runtime_.now();
           return failed(waiting.status());
         }
+        unlisted_.reset();
         gauge_.trust_reads(waiting->shows_every_read);
         const Duration now = runtime_.now();
         for (std::string& name :
@@ -113,6 +117,7 @@ void Dispatcher::rest() {
   resting_ = true;
   full_since_.reset();
   returned_.clear();
+  unlisted_.reset();
   if (!broken_at_) failing_since_.reset();
   if (remove_after_ == Duration{} || runtime_.now() < tidy_at_) return;
   tidy_at_ = runtime_.now() + kCheckInterval;
@@ -273,6 +278,11 @@ std::optional<Alarm> Dispatcher::alarm() const {
                  "Check the folder or server that link.outbox names."};
   }
   if (resting_) return std::nullopt;
+  if (unlisted_ && runtime_.now() - unlisted_->since >= kReliefAfter) {
+    return Alarm{"outbox_unwritable",
+                 fmt::format("cannot list the outbox: {}", message_of(unlisted_->error)),
+                 "Let the plant list the folder that link.outbox names."};
+  }
   if (stalled_for() < kStallAlarmAfter) {
     const std::optional<uint64_t> refused_bytes = gauge_.refused_bytes();
     if (!refused_bytes) return std::nullopt;

@@ -70,6 +70,10 @@ class Dispatcher {
     uint64_t bytes = 0;
     Status outcome;
   };
+  struct Unlisted {
+    Duration since{};
+    Status error;
+  };
   struct Connection {
     std::shared_ptr<Outbox> outbox;
     Lane lane;
@@ -104,6 +108,7 @@ class Dispatcher {
   std::optional<Duration> failing_since_;  // until a file is written
   std::optional<Duration> broken_at_;      // the latest failure that is this node's own
   std::optional<Duration> doubted_until_;  // after such a failure that was no test write's
+  std::optional<Unlisted> unlisted_;       // until a listing succeeds, though files may be written
   Duration retry_at_{};
   Duration check_at_{};
   Status error_;

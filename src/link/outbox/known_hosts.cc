@@ -1,0 +1,75 @@
+#include "link/outbox/known_hosts.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <openssl/hmac.h>
+#include <openssl/sha.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <array>
+#include <set>
+
+#include "base/file_system.h"
+
+namespace weir {
+namespace {
+
+// `hashed` is |1|SALT|HASH.
+bool is_hash_of(const std::string& hashed, const std::string& name) {
+  const std::vector<std::string> parts = absl::StrSplit(hashed, '|');
+  std::string salt;
+  if (parts.size() != 4 || !absl::Base64Unescape(parts[2], &salt)) return false;
+  std::array<unsigned char, SHA_DIGEST_LENGTH> hash{};
+  HMAC(EVP_sha1(), salt.data(), static_cast<int>(salt.size()),
+       reinterpret_cast<const unsigned char*>(name.data()), name.size(), hash.data(), nullptr);
+  return absl::Base64Escape(std::string(hash.begin(), hash.end())) == parts[3];
+}
+
+}  // namespace
+
+std::string plain_known_hosts(std::string_view text, std::string_view host, std::string_view port) {
+  // All that counts is ASCII. So this undoes a byte order mark, and the UTF-16 of PowerShell's `>`.
+  std::string ascii(text);
+  std::erase_if(ascii, [](unsigned char c) { return c == 0 || !absl::ascii_isascii(c); });
+  std::vector<std::vector<std::string>> entries;  // the names, the kind and the key
+  std::set<std::string> revoked;
+  for (const absl::string_view line : absl::StrSplit(ascii, absl::ByAnyChar("\r\n"))) {
+    std::vector<std::string> words =
+        absl::StrSplit(line, absl::ByAnyChar(" \t"), absl::SkipEmpty());
+    if (words.size() >= 4 && words[0] == "@revoked") revoked.insert(words[3]);
+    // A key begins with a small length.
+    if (words.size() < 3 || words[0].starts_with('#') || !words[2].starts_with("AAAA")) continue;
+    const bool is_other_host = words[0].starts_with('|') &&
+                               !is_hash_of(words[0], std::string(host)) &&
+                               !is_hash_of(words[0], fmt::format("[{}]:{}", host, port));
+    if (!is_other_host) entries.push_back(std::move(words));
+  }
+  std::ranges::stable_partition(entries, [](const auto& words) { return words[1] != "ssh-rsa"; });
+  std::string plain;
+  for (const std::vector<std::string>& words : entries) {
+    if (!revoked.contains(words[2]))
+      plain += fmt::format("{} {} {}\n", words[0], words[1], words[2]);
+  }
+  return plain;
+}
+
+KnownHosts::KnownHosts(std::string path, std::string host, std::string port)
+    : path_(std::move(path)),
+      host_(std::move(host)),
+      port_(std::move(port)),
+      copy_(::memfd_create("known_hosts", MFD_CLOEXEC)) {}
+
+KnownHosts::~KnownHosts() { ::close(copy_); }
+
+std::string KnownHosts::path() const {
+  const Result<std::string> text = read_file(posix_file_system(), path_);
+  if (!text.ok()) return path_;
+  const std::string plain = plain_known_hosts(*text, host_, port_);
+  const bool copied = ::ftruncate(copy_, 0) == 0 &&
+                      ::pwrite(copy_, plain.data(), plain.size(), 0) == std::ssize(plain);
+  return copied ? fmt::format("/proc/self/fd/{}", copy_) : path_;
+}
+
+}  // namespace weir

@@ -1,0 +1,41 @@
+#include "link/outbox/known_hosts.h"
+
+#include <absl/strings/str_replace.h>
+#include <gtest/gtest.h>
+
+namespace weir {
+namespace {
+
+const std::string kRsa = "diode ssh-rsa AAAAB3NzaC1yc2EAAAADAQAB\n";
+const std::string kEd25519 = "diode ssh-ed25519 AAAAC3NzaC1lZDI1NTE5AAAAIA\n";
+
+std::string plain(const std::string& text) { return plain_known_hosts(text, "diode", "2222"); }
+
+TEST(KnownHosts, EachWayOfSavingAFileGivesTheSameKeys) {
+  const std::string scanned = "# diode:22 SSH-2.0-OpenSSH_9.2\n" + kRsa + "\n" + kEd25519;
+  const std::string windows = absl::StrReplaceAll(scanned, {{"\n", "\r\n"}});
+  std::string utf_16 = "\xff\xfe";
+  for (const char c : windows) utf_16 += {c, '\0'};
+  for (const std::string& text :
+       {scanned, windows, utf_16, "\xef\xbb\xbf" + windows, scanned.substr(0, scanned.size() - 1),
+        absl::StrReplaceAll(scanned, {{" ", "\t"}}), "The diode's keys\nnew:\n" + scanned,
+        absl::StrReplaceAll(scanned, {{" ", "  "}, {"\n", " was ssh-rsa \n "}})}) {
+    EXPECT_EQ(plain(text), kEd25519 + kRsa) << text;
+  }
+}
+
+TEST(KnownHosts, OfHashedNamesOnlyTheServersAreKept) {
+  const std::string key = " ssh-ed25519 AAAAC3NzaC1lZDI1NTE5AAAAIA\n";
+  const std::string other = "|1|YPWJYlSMFDGagi0yRvdsac3LrUs=|+Ieg6n/2iJIMy2PTyegjMZ+nQNc=" + key;
+  const std::string alone = "|1|vc24KalhJc1wuMsfLLaWzszjQNA=|jWh3Ax1kT139nSUt8D5RKISsYXg=" + key;
+  const std::string with_port =
+      "|1|DmUKWkVVdEw2xlPMVL/R844c9zg=|opulQMcRoUM/IEy0u7Ok7cCgPkM=" + key;
+  EXPECT_EQ(plain(other + alone + with_port), alone + with_port);
+}
+
+TEST(KnownHosts, AKeyThatIsMarkedAsRevokedIsLeftOut) {
+  EXPECT_EQ(plain(kRsa + kEd25519 + "@revoked " + kEd25519), kRsa);
+}
+
+}  // namespace
+}  // namespace weir
