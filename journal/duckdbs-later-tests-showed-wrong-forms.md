@@ -14,8 +14,7 @@ An independent test of clients ran on Weir the 2,100 queries that DuckDB has add
 
 `time_bucket` of six hours in a zone cuts at 01:00 in summer. That is DuckDB's documented grid of equal buckets, which 0.2.0's manual promises, so it stays. The manual says how to cut by the clock.
 
-**Open.** The same run showed forms that are wrong only at the limits of their types: a `LIKE` or `ILIKE` pattern with a NUL in it, `mode` and `entropy` of NaNs, weeks between dates that are millions of years apart,
-`fill` across a type's whole range, and comparisons of `VARIANT`. Each could be refused by a check of its own; none has been tried. `test_a_form_at_the_limits_of_its_types_is_right_or_refused` is expected to fail.
+The same run showed forms that were [wrong at the limits of their types](forms-were-wrong-at-the-limits-of-their-types.md).
 Three more differ from later releases in what they mean, and stay too: names before a window function's arguments are ignored, two equal windows over `uuid()` are worked out once, and `COLUMNS(* REPLACE ...)` repeats a column of `USING`.
 
 A newer DuckDB mends some of these, but not all, and Weir uses its planner's own classes, which 1.5 has changed.

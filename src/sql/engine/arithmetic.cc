@@ -4,6 +4,8 @@
 #include <duckdb/common/types/decimal.hpp>
 #include <duckdb/function/function_binder.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <numeric>
+#include <span>
 
 #include "sql/engine/overloads.h"
 #include "sql/tables/expressions.h"
@@ -15,10 +17,6 @@ namespace {
 using namespace duckdb;
 
 constexpr const char* kName = "exact_quotient";
-
-long double widened(hugeint_t units) {
-  return static_cast<long double>(__int128{units.upper} << 64 | units.lower);
-}
 
 void divide(DataChunk& arguments, ExpressionState&, Vector& result) {
   const int shift = DecimalType::GetScale(arguments.data[1].GetType()) -
@@ -95,9 +93,48 @@ ExpressionPtr bind_rounding(FunctionBindExpressionInput& input) {
   return given->return_type == LogicalType::HUGEINT ? std::move(given) : nullptr;
 }
 
+// NaN if either list has a NaN, or only zeros. A long double holds the square of any double.
+long double cosine_of(std::span<const double> left, std::span<const double> right) {
+  const auto product = [](std::span<const double> one, std::span<const double> other) {
+    return std::inner_product(one.begin(), one.end(), other.begin(), 0.0L, std::plus(),
+                              std::multiplies<long double>());
+  };
+  return product(left, right) / std::sqrt(product(left, left) * product(right, right));
+}
+
+// DuckDB gives -1, as of opposites, wherever its quotient is NaN. It still checks the arguments.
+void mend_cosines(ScalarFunction& overload, bool is_distance) {
+  overload.function = [is_distance, original = overload.function](
+                          DataChunk& arguments, ExpressionState& state, Vector& result) {
+    original(arguments, state, result);
+    const auto numbers = [&](idx_t column, idx_t row) {
+      const Value list = arguments.GetValue(column, row);
+      std::vector<double> all;
+      for (const Value& each : list.type().id() == LogicalTypeId::LIST
+                                   ? ListValue::GetChildren(list)
+                                   : ArrayValue::GetChildren(list)) {
+        all.push_back(each.GetValue<double>());
+      }
+      return all;
+    };
+    const bool is_constant = result.GetVectorType() == VectorType::CONSTANT_VECTOR;
+    for (idx_t row = 0; row < (is_constant ? 1 : arguments.size()); ++row) {
+      if (result.GetValue(row).IsNull()) continue;
+      const auto cosine = static_cast<double>(cosine_of(numbers(0, row), numbers(1, row)));
+      result.SetValue(row, Value::DOUBLE(is_distance ? 1 - cosine : cosine));
+    }
+  };
+}
+
 }  // namespace
 
 void mend_arithmetic(ExtensionLoader& loader) {
+  for (const std::string name : {"list_cosine_similarity", "array_cosine_similarity",
+                                 "list_cosine_distance", "array_cosine_distance", "<=>"}) {
+    for (ScalarFunction& overload : loader.GetFunction(name).functions.functions) {
+      mend_cosines(overload, !name.ends_with("similarity"));
+    }
+  }
   for (const char* name : {"%", "mod"}) {
     keep_remainders_exact(
         overload_of(loader, name, {LogicalTypeId::DECIMAL, LogicalTypeId::DECIMAL}));

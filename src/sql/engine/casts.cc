@@ -164,8 +164,16 @@ bool cast_decimals(Vector& decimals, Vector& result, idx_t count, CastParameters
   return all;
 }
 
+// DuckDB's own cast keeps the low bits of a number that does not fit.
+bool cast_bignums(Vector& bignums, Vector& result, idx_t count, CastParameters& parameters) {
+  Vector texts(LogicalType::VARCHAR, count);
+  VectorOperations::DefaultCast(bignums, texts, count);
+  return VectorOperations::DefaultTryCast(texts, result, count, parameters.error_message);
+}
+
 cast_function_t mended_cast(const LogicalType& source, const LogicalType& target) {
   if (source.HasAlias()) return nullptr;
+  if (source.id() == Id::BIGNUM && target.IsIntegral()) return cast_bignums;
   if (source.id() == Id::VARCHAR && target.id() == Id::INTERVAL) return flattened<cast_lengths>;
   if (source.id() == Id::VARCHAR && target.IsTemporal()) return flattened<cast_texts>;
   if (source.id() == Id::DECIMAL && target.id() == Id::DOUBLE) return flattened<cast_decimals>;

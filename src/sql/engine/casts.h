@@ -5,6 +5,7 @@
 //   length_text.h says.
 // - Between floats and decimals, the digits that one would write are kept. DuckDB multiplies or
 //   divides by a power of ten, and so turns 1234567.89 into 1234567.8899999998.
+// - A BIGNUM that does not fit an integer type is refused.
 #pragma once
 
 #include <duckdb.hpp>

@@ -14,11 +14,13 @@
 #include "sql/engine/correlated_totals.h"
 #include "sql/engine/description.h"
 #include "sql/engine/equal_lengths.h"
+#include "sql/engine/far_dates.h"
 #include "sql/engine/fractions.h"
 #include "sql/engine/instant_series.h"
 #include "sql/engine/intervals.h"
 #include "sql/engine/library_mends.h"
 #include "sql/engine/null_lists.h"
+#include "sql/engine/patterns.h"
 #include "sql/engine/postgresql.h"
 #include "sql/engine/replacements.h"
 #include "sql/engine/rounding.h"
@@ -232,6 +234,7 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
     count_utc_clocks(loader);
     mend_arithmetic(loader);
     check_replacements(loader);
+    mend_patterns(loader);
     mend_rounding(loader);
     register_null_lists(loader);
     mend_whole_rows(loader);
@@ -244,6 +247,7 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
     register_scan_tables(loader);
     register_info_tables(loader);
     register_postgresql_functions(loader);
+    refuse_far_dates(loader);
     refuse_unsound_forms(state->database->instance->config);
     run_unordered_windows_first(state->database->instance->config);
     add_asof_conditions(state->database->instance->config);

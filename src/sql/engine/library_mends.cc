@@ -25,6 +25,8 @@ void* weir::library_symbol(const char* symbol) {
 }
 
 void weir::link_library_mends() {
+  link_fill_mends();
+  link_overflow_mends();
   link_type_mends();
   link_window_mends();
 }

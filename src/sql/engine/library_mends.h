@@ -15,7 +15,9 @@ Function* library_version(const char* symbol) {
 
 // These do nothing. A call makes the linker take their files' definitions into the program.
 void link_library_mends();
-void link_type_mends();  // the first calls this and the next
+void link_fill_mends();  // the first calls this and those below
+void link_overflow_mends();
+void link_type_mends();
 void link_window_mends();
 
 }  // namespace weir

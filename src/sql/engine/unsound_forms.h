@@ -1,4 +1,4 @@
-// Refuses a few rare forms that DuckDB answers wrongly, and that have a plain wording.
+// A few rare forms that DuckDB answers wrongly are reworded, or refused if the user must do that.
 #pragma once
 
 #include <duckdb.hpp>
