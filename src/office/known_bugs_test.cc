@@ -18,21 +18,6 @@ TEST(KnownBug, AFastPlantClockHidesASteadyDelayFromTheLag) {
       EXPECT_TRUE(report.lag >= 29s || report.lag_basis == LagBasis::least_delay), "lag_basis");
 }
 
-TEST(KnownBug, AGrowingOfficeWithADamagedDirectoryIsFoundedAnew) {
-  World world({.nodes = 1, .office = {.access_file = "/access"}});
-  world.run_for(10s);
-  ASSERT_EQ(world.run("enrol", {{"source", "s02"}, {"key", World::key_of("s02")}}).status(), ok());
-  world.run_for(1s);
-  world.crash("o1");
-  world.machine("o1").disk.flip_bit("/data/directory", 400);
-  for (const char* node : {"o2", "o3"}) world.list_in_settings(node);
-  for (const char* node : {"o1", "o2", "o3"}) world.start(node);
-  world.run_for(20s);
-  const Directory& directory = world.office("o1").directory();
-  const bool is_lost = directory.version > 0 && !directory.sources.contains("s02");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost), "is_lost");
-}
-
 // The settings cannot be refused, since a command may yet enrol a source of that name.
 TEST(KnownBug, NoAlarmNamesARetentionForASourceThatDoesNotExist) {
   World world({.nodes = 1, .office = {.chains = {{"typo", {.store = {.retention = 24h}}}}}});

@@ -39,7 +39,7 @@ Alarm deaf_alarm(const NodeName& node, const std::string& url, bool is_up) {
 
 Result<std::unique_ptr<Office>> Office::open(Environment environment, OfficeOptions options) {
   WEIR_TRY(environment.fs.make_folder(options.data_folder));
-  WEIR_ASSIGN(DirectoryCopy::Opened opened, DirectoryCopy::open(environment.fs, options));
+  WEIR_ASSIGN(DirectoryCopy::Opened opened, DirectoryCopy::open(environment, options));
   std::unique_ptr<Office> office(new Office(environment, std::move(options), std::move(opened)));
   office->directory_changed();
   environment.runtime.post([node = office.get()] { node->start(); });

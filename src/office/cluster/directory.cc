@@ -93,6 +93,14 @@ bool apply(const Patch& patch, Directory& directory) {
   return true;
 }
 
+bool apply_entry(const DirectoryEntry& entry, Directory& directory) {
+  const auto* whole = std::get_if<Directory>(&entry);
+  if (whole == nullptr) return apply(std::get<Patch>(entry), directory);
+  if (whole->version <= directory.version) return false;
+  directory = *whole;
+  return true;
+}
+
 Placement after_move(Placement placement, const Move& move) {
   std::ranges::replace(placement.replicas, move.leaving, move.joining);
   if (!placement.is_replica(move.joining)) placement.replicas.push_back(move.joining);

@@ -144,6 +144,8 @@ using DirectoryEntry = std::variant<Patch, Directory>;
 
 // Does nothing, and says so, if the patch is for another version.
 bool apply(const Patch& patch, Directory& directory);
+// The same for an entry of the log. A whole directory takes effect if it is newer.
+bool apply_entry(const DirectoryEntry& entry, Directory& directory);
 
 // The placement with `move` complete. The joining node takes the other's place in the order.
 Placement after_move(Placement placement, const Move& move);

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "office/cluster/directory_file.h"
 #include "office/cluster/growth.h"
+#include "office/cluster/log_folders.h"
 #include "office/cluster/quorum.h"
 #include "office/cluster/state_file.h"
 
@@ -26,6 +27,31 @@ bool is_of_another_office(const Access& note, const Access& own) {
          (note.origin != own.origin || note.list_count() > own.list_count());
 }
 
+// The settings stand in for a lost copy only where they cannot found an office in its place.
+Result<Directory> load_or_rebuild(Environment environment, const OfficeOptions& options) {
+  const std::string path = path_in(options.data_folder);
+  WEIR_ASSIGN(Directory directory, load_directory(environment.fs, path, {}));
+  if (!directory.nodes.empty()) return directory;
+
+  WEIR_ASSIGN(const std::vector<std::string> names, environment.fs.list(options.data_folder));
+  const auto has = [&](std::string_view name) { return std::ranges::count(names, name) > 0; };
+  const auto is_seat_log = [](const std::string& name) { return name.starts_with(kSeatLogPrefix); };
+  // The log that the node is about to open gives the directory back.
+  if (options.seed.nodes.size() == 1 ? has(kLoneLogName)
+                                     : std::ranges::any_of(names, is_seat_log)) {
+    return options.seed;
+  }
+  if (has(kLoneLogName)) {
+    WEIR_ASSIGN(directory, replay_lone_log(environment, options.data_folder));
+    if (directory.version > 0) return directory;
+  }
+  if (!has("directory") || !options.seed.seat_of(environment.transport.self())) return options.seed;
+  return corrupt(
+      "{} is damaged, and this node has no log to rebuild it from. If no other node has a copy, "
+      "restore a backup",
+      path);
+}
+
 }  // namespace
 
 Result<Directory> DirectoryCopy::load(FileSystem& fs, const std::string& folder,
@@ -44,15 +70,16 @@ Status DirectoryCopy::save(FileSystem& fs, const std::string& folder,
   return fs.sync_folder(folder);
 }
 
-Result<DirectoryCopy::Opened> DirectoryCopy::open(FileSystem& fs, const OfficeOptions& options) {
+Result<DirectoryCopy::Opened> DirectoryCopy::open(Environment environment,
+                                                  const OfficeOptions& options) {
+  FileSystem& fs = environment.fs;
   Opened opened;
   const auto unless_unread = [&]<class T>(Result<T> loaded, const T& fallback) -> Result<T> {
-    if (!is_bad_sector(loaded.status()) || options.seed.nodes.size() == 1) return loaded;
+    if (!is_damage(loaded.status()) || options.seed.nodes.size() == 1) return loaded;
     opened.unread = loaded.status();
     return fallback;
   };
-  WEIR_ASSIGN(opened.directory,
-              unless_unread(load(fs, options.data_folder, options.seed), options.seed));
+  WEIR_ASSIGN(opened.directory, unless_unread(load_or_rebuild(environment, options), options.seed));
   Directory& directory = opened.directory;
   WEIR_ASSIGN(const std::optional<Directory> growth, grown(directory, options.seed));
   WEIR_ASSIGN(const Access note,
@@ -120,7 +147,7 @@ void DirectoryCopy::mend_unread() {
   if (environment_.runtime.now() < retry_at_) return;
   saving_ = true;
   environment_.runtime.offload(
-      "office-directory", [this] { return open(environment_.fs, options_); },
+      "office-directory", [this] { return open(environment_, options_); },
       [this](Result<Opened> opened) {
         saving_ = false;
         retry_at_ = environment_.runtime.now() + kSaveAgainAfter;

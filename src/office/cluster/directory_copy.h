@@ -4,7 +4,8 @@
 //
 // A file with a bad sector may be readable later, and may hold the last word of a revocation. So
 // the node then counts as down and writes nothing, until it can read the file after all, or a
-// quorum of nodes with readable copies has told it what they know.
+// quorum of nodes with readable copies has told it what they know. So does a founder whose copy
+// has wrong bytes, if it has no log that gives the directory back.
 #pragma once
 
 #include "base/environment.h"
@@ -20,7 +21,7 @@ class DirectoryCopy {
   struct Opened {
     Directory directory;
     std::optional<KeptAccess> kept;
-    Status unread;  // a file had a bad sector, and was taken for missing
+    Status unread;  // a file could not be read, and was taken for missing
   };
 
   // These block on the disk. `load` gives `seed` if the folder has no copy yet.
@@ -30,7 +31,7 @@ class DirectoryCopy {
   static Status save(FileSystem& fs, const std::string& folder,
                      const std::optional<KeptAccess>& kept);
   // What a node starts with: its copy, with each change of access that its machine remembers.
-  static Result<Opened> open(FileSystem& fs, const OfficeOptions& options);
+  static Result<Opened> open(Environment environment, const OfficeOptions& options);
 
   // `options` must outlive this. `changed` runs after each adoption.
   DirectoryCopy(Environment environment, const OfficeOptions& options, Opened opened,

@@ -17,7 +17,7 @@ Result<std::optional<std::string>> read_state(FileSystem& fs, const std::string&
 
   const Result<std::string_view> body = Framing<uint32_t>{magic, version}.unwrap(*bytes, path);
   if (absl::IsDataLoss(body.status())) {
-    log::warning("{} is damaged; its contents will come from the other nodes", path);
+    log::warning("{} is damaged; its contents will come from the log or the other nodes", path);
     return std::nullopt;
   }
   WEIR_TRY(body.status());

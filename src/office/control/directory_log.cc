@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "office/cluster/directory_file.h"
 #include "office/cluster/key_witnesses.h"
+#include "office/cluster/log_folders.h"
 #include "office/cluster/quorum.h"
 #include "office/control/placement_planner.h"
 
@@ -16,13 +17,13 @@ constexpr Duration kSettleWaitMax = 4s;
 
 ReplicatedLog::Options log_options(const OfficeOptions& office, const Directory& directory,
                                    const NodeName& seat) {
-  // A lone node's log ends when the office grows, and three voters start a new one.
-  const std::string name = directory.seats.size() == 1 ? "/lone-log" : "/seat-" + seat;
-  ReplicatedLog::Options options{.folder = office.data_folder + name,
+  const std::string name =
+      directory.seats.size() == 1 ? std::string(kLoneLogName) : std::string(kSeatLogPrefix) + seat;
+  ReplicatedLog::Options options{.folder = office.data_folder + "/" + name,
                                  .channel = "office-log",
                                  .tick = 100ms,
                                  .idle_heartbeat_ticks = 3,
-                                 .segment_bytes = 1 << 20};
+                                 .segment_bytes = kLogSegmentBytes};
   for (const auto& [name, holder] : directory.seats) options.voters.push_back(name);
   return options;
 }
@@ -66,14 +67,9 @@ DirectoryLog::DirectoryLog(Environment environment, const OfficeOptions& options
 
 void DirectoryLog::apply(const CommittedEntry& entry) {
   if (entry.payload->empty()) return;
-  Result<Entry> change = decode_entry(*entry.payload);
+  const Result<Entry> change = decode_entry(*entry.payload);
   if (!change.ok()) return log::error("directory entry {} is unreadable", entry.position);
-  if (auto* whole = std::get_if<Directory>(&*change)) {
-    if (whole->version <= agreed_.version) return;
-    agreed_ = std::move(*whole);
-  } else if (!office::apply(std::get<Patch>(*change), agreed_)) {
-    return;
-  }
+  if (!apply_entry(*change, agreed_)) return;
   last_change_ = entry.position;
   if (agreed_.version >= adopted_.version) committed_(agreed_);
 }
