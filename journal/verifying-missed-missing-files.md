@@ -13,6 +13,9 @@ of this release adds both to an older backup.
 A test of that fix found that a folder which had been archived on purpose stayed a fault for ever, and that a copy of one was taken to lack the
 other chains. The next run now reports such a folder once and strikes it out, and each folder says what it is.
 
+A review of the tests found that a missing `retention` file had been excused, since many backups have none. Without it, a restored office no longer knows which rules have
+erased rows. `extent` now says whether the folder had one.
+
 **Cost.** Two formats.
 
 **Tests.** `AsideTest.Verifying*`, `OfficeBackupTest.TheLossOfAChainsExtentIsAFault`, and

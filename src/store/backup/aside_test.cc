@@ -253,7 +253,7 @@ TEST_F(AsideTest, ADamagedFileOfTheStoreKeepsNoLaterFileFromTheBackup) {
 TEST_F(AsideTest, ReadsTheSecondVersionOfAnExtent) {
   ASSERT_EQ(publish_file(node.machine.disk, "data/extent", golden("backup-extent-2.bin")), ok());
   EXPECT_EQ(must(storage::read_extent(node.machine.disk, "data")),
-            (storage::Extent{{1, Position{9}}, {{1, {Position{12}, Position{20}}}}}));
+            (storage::Extent{{1, Position{9}}, {{1, {Position{12}, Position{20}}}}, true}));
 }
 
 }  // namespace

@@ -436,6 +436,8 @@ Result<BackupReport> Backup::write(FileSystem& fs, const std::string& folder,
   WEIR_TRY(begins_again ? state.begin_again() : state.write_all());
   for (const std::string& path : state.report.set_aside) {
     WEIR_TRY(retention_file::remember_in_backup(fs, path, state.thinned_by, state.expired_through));
+    WEIR_ASSIGN(const std::optional<Extent> extent, read_extent(fs, path));
+    if (extent) WEIR_TRY(write_extent(fs, path, *extent));
   }
   return state.report;
 }

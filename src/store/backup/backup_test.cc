@@ -258,9 +258,8 @@ TEST_F(BackupTest, VerifyingFindsAnyFileThatIsMissingOrDamagedAndChangesNothing)
     EXPECT_TRUE(disk.image() == changed) << path;
     changed.erase(path);
     disk.restore(changed);
-    // A backup of an earlier release may lack these two.
-    const bool is_optional = path == "backup/extent" || path == "backup/retention";
-    EXPECT_EQ(check().faults.empty(), is_optional) << path;
+    // The office's `contents` says whether there should be an extent.
+    EXPECT_EQ(check().faults.empty(), path == "backup/extent") << path;
   }
 }
 

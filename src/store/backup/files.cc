@@ -1,8 +1,11 @@
 #include "store/backup/files.h"
 
+#include <algorithm>
+
 #include "base/framing.h"
 #include "base/wire.h"
 #include "store/lineage/history.h"
+#include "store/upkeep/retention_file.h"
 
 namespace weir::storage {
 namespace {
@@ -71,7 +74,9 @@ Result<std::optional<Extent>> read_extent(FileSystem& fs, const std::string& fol
   return wire::decode<Extent>(body);
 }
 
-Status write_extent(FileSystem& fs, const std::string& folder, const Extent& extent) {
+Status write_extent(FileSystem& fs, const std::string& folder, Extent extent) {
+  WEIR_ASSIGN(const std::vector<std::string> names, fs.list(folder));
+  extent.has_retention_file = std::ranges::count(names, retention_file::kName) > 0;
   return publish_file(fs, folder + "/" + kExtentFileName,
                       kExtentFraming.wrap(wire::encode(extent)));
 }

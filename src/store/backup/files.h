@@ -37,6 +37,7 @@ struct Extent {
 
   EraPosition whole;      // nothing is missing up to here
   std::vector<Run> held;  // the files beyond a gap
+  bool has_retention_file = false;
 
   bool operator==(const Extent&) const = default;
 };
@@ -44,6 +45,7 @@ struct Extent {
 inline constexpr const char* kExtentFileName = "extent";
 // Empty if the file is missing, as it is until a backup is first complete.
 Result<std::optional<Extent>> read_extent(FileSystem& fs, const std::string& folder);
-Status write_extent(FileSystem& fs, const std::string& folder, const Extent& extent);
+// Sets `has_retention_file` by what is in the folder.
+Status write_extent(FileSystem& fs, const std::string& folder, Extent extent);
 
 }  // namespace weir::storage

@@ -26,13 +26,16 @@ class Verifier {
       const std::string path = fmt::format("{}/{}", backup_, name);
       sound(read_file(fs_, path), path);
     }
-    const auto [extent, held] =
+    const auto [extent, held, has_retention_file] =
         sound(read_extent(fs_, backup_)).value_or(std::nullopt).value_or(Extent{});
     const std::vector<LineageBreak> breaks =
         read_small(backup_ + "/" + kBreaksFileName, decode_breaks)
             .value_or(std::vector<LineageBreak>());
     if (const Status read = retention_file::check(fs_, backup_); !read.ok()) {
       fault("{}", message_of(read));
+    }
+    if (has_retention_file && std::ranges::count(names, retention_file::kName) == 0) {
+      fault("{}/{} is missing", backup_, retention_file::kName);
     }
     if (breaks.size() < extent.era) fault("{}/{} is missing", backup_, kBreaksFileName);
     for (size_t era = 0; era <= breaks.size(); ++era) {
