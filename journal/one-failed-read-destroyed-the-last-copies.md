@@ -9,9 +9,12 @@ Meanwhile its peers took it for a node that is copying, and answered without its
 **Fix:** It waits for its own file, which is tried every 5 s, and raises `last_copy_damaged`. A person can put a sound copy there, or remove the file. A first fix gave up after ten minutes, and at once if the file's bytes were wrong. Its peers refuse the queries that may need its rows, for as long as it reports a damaged file.
 Refusing them for any node that is copying was tried first. An independent test then had half its queries refused while a full plant got a new node (`FullDisk.ANodeThatIsCopyingTheHistoryStopsNoRead`).
 
-**Left:** A node that stays away, for that reason or any other, until its peers have dropped more than it ever had, still gives up its files. What lay between is then on no node, and a store is one unbroken run,
-whose later files need the names and positions of the earlier ones. The node can hold either its old rows or a third copy of the new ones. The link has finished with the old, and on equal disks the node would have dropped them too had it been up.
+**A second way:** A node that stayed away, for that reason or any other, until its peers had dropped more than it ever had, still deleted its files, though it had room for them.
+It now links them into `store/stranded/` before it takes a peer's ledger. `weir export` includes them, so an office that lacks them goes on to their end. They go by the retention, and before any other file when room is needed.
 
-**Cost:** The plant runs on two nodes until a person acts.
+**Rejected:** A store with holes, so that queries could read them. What lay between is on no node, and may have corrected any of their rows, so such an answer could show a value that had been replaced.
+Refusing every query that reaches their times would last until they are dropped, and then give the answer that it gives now.
 
-**Test:** `KeeperWithABadSector.*`.
+**Cost:** With a damaged file, the plant runs on two nodes until a person acts. Stranded files take room that nothing else needs, and are not scrubbed.
+
+**Test:** `KeeperWithABadSector.*`, `StrandedKeeper.*` and `test_a_node_that_its_peers_have_outrun_still_exports_its_last_copies`.

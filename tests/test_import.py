@@ -1,9 +1,12 @@
 """`weir export` and `weir import`, when something goes wrong on the way."""
 
 import base64
+import contextlib
 import random
+import shutil
 
 from test_link_repair import TINY, resend_code
+from test_plant_faults import fill, give_volume
 
 from harness import wait_until, weir
 
@@ -68,3 +71,45 @@ def test_an_export_that_meets_a_damaged_file_has_it_repaired(start_cluster, tmp_
 
     assert "span_damaged" in export().stderr
     wait_until(lambda: export().returncode == 0, "an export from the repaired file")
+
+
+def test_a_node_that_its_peers_have_outrun_still_exports_its_last_copies(start_cluster, tmp_path):
+    cluster = start_cluster(settings=TINY)
+    plant, office = cluster.substations[0], cluster.office[0]
+    *cramped, keeper = plant.nodes
+    values = "SELECT value FROM samples WHERE key = 'm' ORDER BY time"
+
+    def write(line):
+        plant.write(line)
+        return wait_until(lambda: cramped[0].sql(values))["sources"]["s01"]["position"]
+
+    with contextlib.ExitStack() as stack:
+        for node in plant.nodes:
+            node.kill()
+        for node in cramped:
+            former = node.data
+            give_volume(stack, node, tmp_path)
+            shutil.copytree(former, node.data, ignore=shutil.ignore_patterns("headroom"))
+        for node in plant.nodes:
+            node.start()
+        cluster.wait_current(plant)
+        plant.faults(mode="blackhole")
+        kept = write("m value=1 1")
+        wait_until(lambda: keeper.status()["sealed"] >= kept, "a file")
+        keeper.kill()
+        lost = write("m value=2 2")
+        ballasts = [fill(node, 4 << 20) for node in cramped]
+        for node in cramped:
+            wait_until(lambda: node.status()["kept_after"] >= lost, "an eviction", 120)
+        for ballast in ballasts:
+            ballast.unlink()
+        keeper.start()
+        wait_until(lambda: keeper.status()["kept_after"] >= lost, "the catch-up")
+        plant.write("m value=3 3")
+        plant.faults(mode="pass")
+
+        export = ("export", resend_code(cluster), tmp_path / "disk", *keeper.target)
+        wait_until(lambda: weir(*export, check=False).returncode == 0, "an export")
+        weir("import", tmp_path / "disk", *office.target)
+        cluster.wait_for_rows(values, [[1]])
+        assert wait_until(lambda: keeper.sql(values))["rows"] == [[3]]

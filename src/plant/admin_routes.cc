@@ -125,7 +125,9 @@ class Admin {
     const std::string code = request.parameter("code");
     const auto prepared =
         await<Result<Export>>(runtime_, kOutcomeTimeout, [&plant = plant_, code](auto reply) {
-          reply(Export::prepare(plant.replica().store(), plant.options().sender.keys, code));
+          const PlantStore& store = plant.replica().store();
+          reply(
+              Export::prepare(store, plant.options().sender.keys, code, store.stranded().spans()));
         });
     if (!prepared.ok()) return error_response(prepared.status());
     const Status audited =
@@ -134,7 +136,10 @@ class Admin {
     return {.content_type = "application/octet-stream",
             .stream = [this, files = *prepared](const BodySink& sink) {
               return files.write(sink, [this](Range range) {
-                runtime_.post([&plant = plant_, range] { plant.replica().store().suspect(range); });
+                runtime_.post([&plant = plant_, range] {
+                  plant.replica().store().suspect(range);
+                  plant.replica().store().stranded().pass_over(range);
+                });
               });
             }};
   }

@@ -23,7 +23,7 @@ void DiskRoom::Window::drop_before(Duration time) {
     bytes -= items.front().second;
 }
 
-DiskRoom::DiskRoom(Environment environment, const Store& store, const Budget& budget,
+DiskRoom::DiskRoom(Environment environment, const PlantStore& store, const Budget& budget,
                    const std::string& folder, uint64_t headroom_bytes_max)
     : runtime_(environment.runtime),
       store_(store),
@@ -87,7 +87,7 @@ bool DiskRoom::fits_back_fill(uint64_t entry_bytes) const {
   const uint64_t owed = owed_bytes(stats) - saved_.bytes + 2 * (recent + entry_bytes);
   // Old files go only now and then, and a back-fill must not outrun that.
   if (stats.disk.free_bytes < owed + reserve_of(stats.disk) / 2) return false;
-  const uint64_t room = stats.disk.free_bytes + stats.file_bytes;
+  const uint64_t room = stats.disk.free_bytes + stats.file_bytes + store_.stranded().bytes();
   return held_.bytes() + owed <= room / 3 * 2 &&
          held_.bytes() + owed + held_.coming_bytes() + reserve_of(stats.disk) <= room;
 }

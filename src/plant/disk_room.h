@@ -17,14 +17,14 @@
 
 #include "plant/headroom.h"
 #include "plant/held_files.h"
-#include "store/store.h"
+#include "store/plant_store.h"
 
 namespace weir {
 
 class DiskRoom {
  public:
   // Blocks on the disk. `folder` is the node's data folder.
-  DiskRoom(Environment environment, const Store& store, const Budget& budget,
+  DiskRoom(Environment environment, const PlantStore& store, const Budget& budget,
            const std::string& folder, uint64_t headroom_bytes_max);
 
   // As HeldFiles::note and HeldFiles::update.
@@ -66,7 +66,7 @@ class DiskRoom {
   uint64_t owed_bytes(const StoreStats& stats) const;
 
   Runtime& runtime_;
-  const Store& store_;
+  const PlantStore& store_;
   Headroom headroom_;
   HeldFiles held_;
   Window back_fills_;                    // by this node's clock

@@ -1,6 +1,4 @@
 // What a plant answers when some of its nodes have dropped files that another keeps.
-#include <gtest/gtest-spi.h>
-
 #include "plant/test_full_disk.h"
 
 namespace weir::test_substation {
@@ -130,8 +128,44 @@ TEST_F(FullDisk, ANodeThatIsCopyingTheHistoryStopsNoRead) {
   EXPECT_EQ(read_guarded(leader()), ok());
 }
 
+class Keeper : public FullDisk {
+ protected:
+  // The peers of the stopped `keeper` drop more than it ever had, and it then rejoins them.
+  void outrun(Node& keeper) {
+    write_for(20s);
+    scheduler.run_for(5s);
+    for (Node& node : nodes) {
+      if (&node != &keeper) store_of(node).evict_oldest(store_of(node).stats().file_count - 1);
+    }
+    scheduler.run_for(5s);
+    start(keeper);
+    ASSERT_TRUE(scheduler.run_until([&] { return keeper.plant->knows_registers(); }, 1min));
+    scheduler.run_for(5s);
+  }
+
+  // The contents of each.
+  static std::multiset<std::string> span_files(const Node& node, std::string_view folder = "/") {
+    std::multiset<std::string> files;
+    for (const auto& [path, bytes] : node.machine.disk.image()) {
+      if (path.ends_with(".span") && path.find(folder) != path.npos) files.insert(bytes);
+    }
+    return files;
+  }
+
+  static size_t stranded_file_count(const Node& node) {
+    return span_files(node, "/stranded/").size();
+  }
+
+  // The contents of each that an export could use.
+  static std::multiset<std::string> stranded(const Node& node) {
+    std::multiset<std::string> files;
+    for (const SpanPtr& span : store_of(node).stranded().spans()) files.insert(**span->bytes());
+    return files;
+  }
+};
+
 // It keeps the only copies, and one of them is unreadable as it starts.
-class KeeperWithABadSector : public FullDisk {
+class KeeperWithABadSector : public Keeper {
  protected:
   Node& restart_keeper() {
     write_for(20s);
@@ -182,18 +216,89 @@ TEST_F(KeeperWithABadSector, KeepsThemUntilAPersonRemovesTheFile) {
   EXPECT_EQ(read_guarded(leader()), ok());
 }
 
-// With that file or without, they join on to nothing, and a store has no holes.
-TEST_F(KeeperWithABadSector, KnownBugGivesThemUpOnceItsPeersHaveDroppedMoreThanItEverHad) {
+TEST_F(KeeperWithABadSector, KeepsThemOnceItsPeersHaveDroppedMoreThanItEverHad) {
   Node& keeper = restart_keeper();
   stop(keeper);
-  write_for(20s);
-  for (Node& node : nodes) {
-    if (&node != &keeper) store_of(node).evict_oldest(store_of(node).stats().file_count - 1);
-  }
-  scheduler.run_for(5s);
+  const std::multiset<std::string> had = span_files(keeper);
+  outrun(keeper);
+  keeper.machine.disk.faults = {};
+  stop(keeper);
   start(keeper);
-  EXPECT_TRUE(scheduler.run_until([&] { return keeper.plant->knows_registers(); }, 1min));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(floor_of(keeper), Position{}), "floor_of");
+  EXPECT_EQ(stranded(keeper), had);
+}
+
+// It is away while its peers drop more than it ever had.
+class StrandedKeeper : public Keeper {
+ protected:
+  Node& strand_keeper() {
+    write_for(20s);
+    Node& keeper = follower();
+    scheduler.run_for(5s);
+    stop(keeper);
+    had = span_files(keeper);
+    outrun(keeper);
+    return keeper;
+  }
+
+  std::multiset<std::string> had;
+};
+
+// A row in them may have been corrected in the stretch that no node has.
+TEST_F(StrandedKeeper, KeepsItsFilesAndAnswersAsItsPeersDo) {
+  Node& keeper = strand_keeper();
+  ASSERT_GT(had.size(), 5);
+  EXPECT_EQ(stranded(keeper), had);
+  EXPECT_EQ(read(keeper), read(leader()));
+  EXPECT_EQ(read_guarded(leader()), ok());
+}
+
+TEST_F(StrandedKeeper, KeepsThemThroughAPowerCutAtAnyMoment) {
+  Node& keeper = strand_keeper();
+  stop(keeper);
+  write_for(10s);
+  had = span_files(keeper);
+  const fake::Disk::Image before = keeper.machine.disk.image();
+  outrun(keeper);
+  for (uint64_t changes = 0, is_cut = true; is_cut; ++changes) {
+    stop(keeper);
+    keeper.machine.disk.restore(before);
+    start(keeper);
+    is_cut = false;
+    keeper.machine.disk.faults.changes_until_frozen = changes;
+    keeper.machine.disk.faults.on_frozen = [&] { is_cut = true; };
+    ASSERT_TRUE(
+        scheduler.run_until([&] { return is_cut || keeper.plant->knows_registers(); }, 1min));
+    keeper.machine.disk.faults = {};
+    stop(keeper);
+    start(keeper);
+    ASSERT_TRUE(scheduler.run_until([&] { return keeper.plant->knows_registers(); }, 1min));
+    ASSERT_EQ(stranded(keeper), had) << changes;
+  }
+}
+
+TEST_F(StrandedKeeper, DropsThemFirstWhenItNeedsRoom) {
+  Node& keeper = strand_keeper();
+  write_for(40s);
+  const Position floor = floor_of(keeper);
+  cramp(keeper);
+  ASSERT_TRUE(scheduler.run_until([&] { return stranded(keeper) != had; }, 10s));
+  EXPECT_EQ(floor_of(keeper), floor);
+  EXPECT_FALSE(stranded(keeper).empty());
+  write_for(1min);
+  EXPECT_GT(floor_of(keeper), floor);
+  EXPECT_EQ(stranded_file_count(keeper), 0);
+}
+
+TEST_F(StrandedKeeper, DropsThemAsTheyExpire) {
+  retention = 2min;
+  for (Node& node : nodes) stop(node);
+  for (Node& node : nodes) start(node);
+  const Duration began = scheduler.now();
+  Node& keeper = strand_keeper();
+  write_for(began + retention - 5s - scheduler.now());
+  EXPECT_EQ(stranded(keeper), had);
+  write_for(40s);
+  EXPECT_EQ(stranded_file_count(keeper), 0);
 }
 
 // Its rows are nowhere else, so no answer that would have them can be right.

@@ -143,6 +143,7 @@ class Plant final : private SenderHost {
 
   // plant_eviction.cc
   void time_hold_ups();
+  bool may_be_evicting() const;
   std::vector<SpanPtr> oldest_files(size_t count_max) const;
   void evict(std::span<const SpanPtr> files, std::string_view why);
   void count_evicted();

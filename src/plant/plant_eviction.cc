@@ -39,9 +39,11 @@ void Plant::time_hold_ups() {
   }
 }
 
-// None while the last eviction may still be under way.
+bool Plant::may_be_evicting() const {
+  return evicted_at_ && environment_.runtime.now() - *evicted_at_ < kEvictionInterval;
+}
+
 std::vector<SpanPtr> Plant::oldest_files(size_t count_max) const {
-  if (evicted_at_ && environment_.runtime.now() - *evicted_at_ < kEvictionInterval) return {};
   const Store& store = replica_->store();
   std::vector<SpanPtr> files = store.spans_after(store.floor().position, count_max);
   std::erase_if(files, [&](const SpanPtr& span) {
@@ -85,7 +87,13 @@ void Plant::count_evicted() {
 // instead. A resend is a second chance, and holds its files only while there is room for writes.
 void Plant::evict_if_full() {
   const uint64_t wanted_bytes = disk_room_.bytes_to_free();
-  if (wanted_bytes == 0) return;
+  if (wanted_bytes == 0 || may_be_evicting()) return;
+  // They are the oldest of all, and a peer has already dropped later ones.
+  if (StrandedFiles& stranded = replica_->store().stranded(); stranded.bytes() > 0) {
+    log::warning("the disk is nearly full; dropping stranded files");
+    evicted_at_ = environment_.runtime.now();
+    return stranded.drop_oldest(wanted_bytes);
+  }
   const SenderStats link = sender_.stats();
   Position carried = std::min(link.sent, link.sending_after);
   if (disk_room_.fits_write(0)) {
@@ -124,7 +132,7 @@ std::vector<Range> Plant::damage_beyond_repair() const {
 // A sound file before it may be the last copy, so only the oldest goes.
 void Plant::evict_if_beyond_repair() {
   const std::vector<Range> damaged = damage_beyond_repair();
-  if (damaged.empty()) return;
+  if (damaged.empty() || may_be_evicting()) return;
   const std::vector<SpanPtr> oldest = oldest_files(1);
   if (!oldest.empty() && damaged.front() == range_of(oldest.front()->header())) {
     evict(oldest, "the only copy of the oldest file is damaged");

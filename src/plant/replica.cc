@@ -376,9 +376,9 @@ std::vector<Alarm> Replica::alarms() const {
   if (holds_last_copies_ && catching_up_) {
     alarms.push_back({"last_copy_damaged",
                       "this node takes no part: it cannot open a file that its peers have dropped, "
-                      "and would lose its other copies of what they dropped",
-                      "Put a sound copy of that file in its place. Or remove it, to give those "
-                      "rows up at this plant. Then restart the node, whose log names the file."});
+                      "and without which no query could read what they dropped",
+                      "Put a sound copy of that file in its place. Or remove it, to keep the rest "
+                      "only for an export. Then restart the node, whose log names the file."});
   }
   if (!checkpoint_failure_.ok()) {
     alarms.push_back({"checkpoint_failed",

@@ -72,7 +72,7 @@ void Replica::hold_catch_up(bool held) {
 }
 
 // Whether this node would have all that `peer` has dropped, but for files that it cannot open.
-// Catching up would cost it the sound ones too, and only a person can say that none is wanted.
+// Catching up would strand the sound ones too, and only a person can say that none is wanted.
 bool Replica::damage_parts_last_copies(const NodeReport& peer) const {
   const Duration keep = store_->retention().keep;
   if (keep > 0s && peer.log_time - peer.floor.log_time >= keep) return false;
@@ -109,7 +109,7 @@ void Replica::catch_up(LogMark target, const std::vector<NodeName>& peers,
   std::ranges::stable_sort(
       able, {}, [this](const NodeName& peer) { return reports_.fresh(peer)->floor.position; });
   const size_t turn = pulls_++ % able.size();
-  // Catching up from a peer whose files begin beyond ours costs us all of ours, so others get time.
+  // Catching up from a peer whose files begin beyond ours strands all of ours, so others get time.
   const Duration now = environment_.runtime.now();
   const Position floor = reports_.fresh(able[turn])->floor.position;
   const bool others_may_keep_more =

@@ -10,6 +10,8 @@ Result<std::unique_ptr<PlantStore>> PlantStore::open(Environment environment,
                                                      const StoreOptions& options) {
   std::unique_ptr<PlantStore> store(new PlantStore);
   WEIR_TRY(store->recover(environment, options));
+  store->stranded_ = std::make_unique<StrandedFiles>(store->history());
+  WEIR_TRY(store->stranded_->recover());
   return store;
 }
 

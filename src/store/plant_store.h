@@ -2,6 +2,7 @@
 #pragma once
 
 #include "store/store.h"
+#include "store/upkeep/stranded_files.h"
 
 namespace weir {
 
@@ -30,8 +31,12 @@ class PlantStore final : public Store {
   // The last resort on a full disk: expires the oldest files, pinned or not.
   void evict_oldest(size_t count = 1);
 
+  StrandedFiles& stranded() const { return *stranded_; }
+
  private:
   PlantStore() = default;
+
+  std::unique_ptr<StrandedFiles> stranded_;
 };
 
 }  // namespace weir

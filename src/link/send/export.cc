@@ -2,6 +2,7 @@
 
 #include "base/wire.h"
 #include "link/format/cut_span.h"
+#include "link/format/resend_code.h"
 #include "link/send/describe.h"
 #include "link/send/live_feed.h"
 
@@ -13,8 +14,13 @@ constexpr uint64_t kExportFileBytes = 16 << 20;
 }  // namespace
 
 Result<Export> Export::prepare(const Store& store, std::vector<SigningKey> keys,
-                               std::string_view code) {
-  WEIR_ASSIGN(const Range range, range_asked(store, code));
+                               std::string_view code, std::vector<SpanPtr> stranded) {
+  WEIR_ASSIGN(const Range asked, parse_resend_code(store.source(), store.lineage(), code));
+  std::erase_if(stranded,
+                [&](const SpanPtr& span) { return !range_of(span->header()).overlaps(asked); });
+  const Result<Range> kept = range_asked(store, code);
+  if (stranded.empty()) WEIR_TRY(kept.status());
+  const Range range = kept.value_or(Range{});
   Export made;
   made.keys_ = std::move(keys);
   made.source_ = store.source();
@@ -24,6 +30,12 @@ Result<Export> Export::prepare(const Store& store, std::vector<SigningKey> keys,
   made.spans_ = store.spans_after(range.after);
   std::erase_if(made.spans_,
                 [&](const SpanPtr& span) { return span->header().after.position >= range.last; });
+  // The session names the files, and another node's export may go into the same folder.
+  for (const SpanPtr& span : stranded) {
+    made.manifest_.session =
+        checksum(wire::encode(range_of(span->header())), made.manifest_.session);
+  }
+  made.spans_.insert(made.spans_.begin(), stranded.begin(), stranded.end());
   return made;
 }
 

@@ -13,8 +13,9 @@ namespace weir {
 class Export {
  public:
   // On the loop, on any plant node. Errors are those of Sender::resend, but for `refused`.
+  // `stranded` are the node's files from before the store's floor, oldest first.
   static Result<Export> prepare(const Store& store, std::vector<SigningKey> keys,
-                                std::string_view code);
+                                std::string_view code, std::vector<SpanPtr> stranded = {});
 
   // On a thread that may block: passes diode files to `sink`, back to back.
   // `unreadable` hears of a span that stops it.

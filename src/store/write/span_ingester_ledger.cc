@@ -60,13 +60,15 @@ void SpanIngester::adopt_ledger(std::string bytes, Callback<Status> done) {
         if (rival && era_.reach() > era_.origin()) {
           return done(refused("the peer holds another history of {}", context_.options.source));
         }
+        const Range passed{era_.floor().position(), ledger->floor.position()};
         auto write = [this, ledger = std::move(ledger),
                       done = std::move(done)](const Status& status) mutable {
           if (!status.ok()) return done(status);
           write_ledger([ledger = std::move(ledger)]() mutable { return std::move(ledger); },
                        std::move(done));
         };
-        rival ? drop_held(std::move(write)) : write(ok());
+        if (rival) return drop_held(std::move(write));
+        context_.keep_stranded ? context_.keep_stranded(passed, std::move(write)) : write(ok());
       }));
 }
 

@@ -42,6 +42,8 @@ struct StoreContext {
   // Set while a peer compacts for this store: fetches its file of a range of an era, in place of
   // the files there. `not_found` if the peer has yet to make it.
   std::function<void(size_t era, Range, Callback<Status>)> copy_compacted;
+  // At a plant: durably keeps the files in a range that a peer's ledger is about to pass.
+  std::function<void(Range, Callback<Status>)> keep_stranded;
   std::vector<RetentionSetting> retention_so_far;  // the settings that are or were in force
   EraTime aged_through = EraTime::max();           // later time adds nothing to a row's age
   bool compaction_held = false;
