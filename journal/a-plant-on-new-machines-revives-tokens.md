@@ -14,7 +14,7 @@ At first any file would do. An independent test revived a token with the empty f
 
 Starting, and then refusing every token until a peer had vouched for them, was rejected. The person who restores a node sees a refusal at the start, but may not see collectors being turned away.
 
-**Cost:** One more step in a restore on new machines. Spreading 3,000 revocations at once stalled writes for 14 s. Ten a second was tried, and undone: an empty node then answered revoked tokens for seconds.
+**Cost:** One more step in a restore on new machines.
 
 **Beyond any fix:** A site whose machines are all reverted is bit for bit what it was before the revocation, when the token had to work. Nothing can come back from the office.
 A data folder that an earlier release wrote, with no file beside it, is the same as that of a plant which never revoked a token and is being upgraded.

@@ -88,6 +88,20 @@ def test_a_machine_that_joins_later_learns_what_only_the_files_knew(restored):
     expect_only_eve_revoked(plant, secrets)
 
 
+def test_a_machine_that_joins_at_once_learns_thousands_of_revocations(restored):
+    plant, secrets = restored
+    for node in plant.nodes:
+        with open(node.folder / "revoked", "a") as file:
+            file.writelines(f"{number:064x}\n" for number in range(3000))  # sort before eve's
+        node.start()
+    expect_only_eve_revoked(plant, secrets)
+    heir = plant.nodes[2]
+    heir.wipe()
+    (heir.folder / "revoked").unlink()
+    heir.start()
+    expect_only_eve_revoked(plant, secrets)
+
+
 def test_a_revocation_is_noted_as_soon_as_its_file_can_be_written(cluster):
     plant = cluster.substations[0]
     node = plant.nodes[0]

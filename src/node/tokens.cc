@@ -123,7 +123,7 @@ Status TokenTable::keep_saved() {
 void TokenTable::bar(const std::string& item) {
   const std::lock_guard lock(mutex_);
   if (!barred_.insert(item).second) return;
-  if (save_barred_) barred_saved_ = save_barred_(barred_);
+  if (save_barred_) barred_saved_ = unavailable("a revocation is yet to be saved");
   combine();
 }
 

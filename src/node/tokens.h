@@ -61,12 +61,13 @@ class TokenTable {
   Status set_file(std::string_view text);
   void set_changes(TokenChanges changes);
   // From now on a secret that a change has revoked never works again, nor one of `hashes` (in hex).
-  // `save` gets all such hashes at once, and whenever there is a new one.
+  // `save` gets all such hashes at once, and whenever a change adds one.
   void bar_revoked(std::set<std::string> hashes,
                    std::function<Status(const std::set<std::string>&)> save);
-  // Tries again if the last `save` failed, and says whether it still does.
+  // Calls `save` if it has yet to succeed with the present items.
   Status keep_saved();
-  // Adds to those. An item that is no hash is merely kept with them.
+  // Adds to those. An item that is no hash is merely kept with them. Thousands may come at once,
+  // so they are saved only by `keep_saved`.
   void bar(const std::string& item);
   std::set<std::string> barred() const;
 

@@ -244,8 +244,18 @@ void Plant::follow_witnesses() {
 // A starting node applies nothing until it has heard its peers, so neither their addresses nor a
 // token's revocation can wait in the log.
 void Plant::keep_registers() {
+  registers_are_unsaved_ = true;
+  if (!std::exchange(is_saving_registers_, true)) save_registers();
+}
+
+// One at a time, since each checkpoint has all the registers.
+void Plant::save_registers() {
+  is_saving_registers_ = std::exchange(registers_are_unsaved_, false);
+  if (!is_saving_registers_) return;
   replica_->save_registers([this](const Status& saved) {
-    if (!saved.ok()) environment_.runtime.after(1s, lifetime_.guard([this] { keep_registers(); }));
+    if (saved.ok()) return save_registers();
+    registers_are_unsaved_ = true;
+    environment_.runtime.after(1s, lifetime_.guard([this] { save_registers(); }));
   });
 }
 

@@ -137,6 +137,7 @@ class Plant final : private SenderHost {
   void audit_late();
   void follow_witnesses();
   void keep_registers();
+  void save_registers();
   void keep_house();
   bool is_in_step() const;
   bool has_room_for(uint64_t entry_bytes) const;
@@ -165,6 +166,8 @@ class Plant final : private SenderHost {
   PeerAddresses addresses_;
   Unaudited unaudited_;
   bool is_auditing_ = false;
+  bool registers_are_unsaved_ = false;
+  bool is_saving_registers_ = false;
   Sender sender_;
   const Catalog& catalog_;
   mutable NameCensus names_;  // an alarm may finish its count

@@ -70,24 +70,23 @@ Result<std::map<std::string, TokenRecord>> stored_tokens(const NodeConfig& node)
   return tokens;
 }
 
-}  // namespace
-
-Status check_revoked_file(const NodeConfig& node) {
-  WEIR_ASSIGN(const RevokedFile file, load(node));
-  if (file.is_the_wrong_one()) {
-    return refused(
-        "{} is missing, or is not the one that this data was used with. So this node cannot tell "
-        "which tokens were revoked after the data was copied. Copy that file from the old machine. "
-        "If it is lost and both peers have their data, start this node with an empty folder. "
-        "Otherwise name the tokens that are still to work, with `weir token keep`",
-        node.revoked_file);
-  }
-  return ok();
+Result<RevokedFile> load_the_right_one(const NodeConfig& node) {
+  WEIR_ASSIGN(RevokedFile file, load(node));
+  if (!file.is_the_wrong_one()) return file;
+  return refused(
+      "{} is missing, or is not the one that this data was used with. So this node cannot tell "
+      "which tokens were revoked after the data was copied. Copy that file from the old machine. "
+      "If it is lost and both peers have their data, start this node with an empty folder. "
+      "Otherwise name the tokens that are still to work, with `weir token keep`",
+      node.revoked_file);
 }
 
+}  // namespace
+
+Status check_revoked_file(const NodeConfig& node) { return load_the_right_one(node).status(); }
+
 Status remember_revoked_tokens(TokenTable& tokens, const NodeConfig& node) {
-  WEIR_TRY(check_revoked_file(node));
-  WEIR_ASSIGN(RevokedFile file, load(node));
+  WEIR_ASSIGN(RevokedFile file, load_the_right_one(node));
   auto id = file.items.lower_bound(std::string(kIdPrefix));
   if (id == file.items.end() || !id->starts_with(kIdPrefix)) {
     id = file.items.insert(std::string(kIdPrefix) + to_hex(secure_random(8))).first;

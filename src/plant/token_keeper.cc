@@ -62,6 +62,8 @@ void TokenKeeper::spread_revocations() {
 }
 
 void TokenKeeper::register_changed(const std::string& name, const std::string& value) {
+  // The next check of the file reports a failure.
+  runtime_.post(lifetime_.guard([this] { host_.tokens().keep_saved().IgnoreError(); }));
   if (name.starts_with(kRevokedPrefix)) host_.tokens().bar(name.substr(kRevokedPrefix.size()));
   if (!name.starts_with(kTokenPrefix)) return;
   const std::string token = name.substr(kTokenPrefix.size());
