@@ -24,7 +24,7 @@ Counting no open on any volume that keeps access times was tried too, and undone
 A further test found two diodes with such a scan that were never known to truly read. One mapped its files, which moved their access times, and that was not counted. The other read under half of the files, since it was slow.
 An access time now counts as a true read. And a diode is also known by reads that keep coming: on over eight occasions, and one more for each fifty files.
 That was at first remembered for good. A second test showed that a person who copied the outbox once, over five seconds, then stopped a diode that maps its files. It now holds only while the reads go on.
-A slow diode is remembered once the plant has slowed down for it, and it reads most files. That counts from the node's start. So a diode that only scanned at first must read for as long again before a stop is safe.
+A slow diode is remembered once the plant has slowed down for it, and it reads most files. That counted from the node's start, which [lost files too](a-scan-passed-for-a-slow-diodes-reads.md).
 
 **Cost.** A diode that reads a snapshot of such a volume is never seen to read. The plant then stops, with `outbox_stalled`, and loses nothing.
 

@@ -110,9 +110,15 @@ class MirroredFolderOutbox final : public FolderOutbox {
     shows_every_read_ = is_watched && (reads_have_shown_ || is_on_own_volume(folder()));
     WEIR_ASSIGN(std::vector<std::string> names, FolderOutbox::waiting());
     take_reports();
+    if (listings_since_read_ > kSlowestDiode) listings_after_reads_ = 0;
     listings_after_reads_ += listings_since_read_++ == 0 ? 1 : 0;
     const std::set<std::string_view> listed(names.begin(), names.end());
-    std::erase_if(touched_, [&](const auto& file) { return !listed.contains(file.first); });
+    listed_max_ = std::max(listed_max_, listed.size());
+    std::erase_if(touched_, [&](const auto& file) {
+      if (listed.contains(file.first)) return false;
+      note_gone((file.second & IN_ACCESS) != 0);
+      return true;
+    });
     std::erase_if(watched_, [&](const auto& watch) {
       if (listed.contains(watch.second)) return false;
       ::inotify_rm_watch(watcher_, watch.first);
@@ -142,6 +148,7 @@ class MirroredFolderOutbox final : public FolderOutbox {
  private:
   static constexpr uint32_t kReads = IN_ACCESS | IN_CLOSE_NOWRITE;
   static constexpr uint64_t kReadsByHand = 8;
+  static constexpr uint64_t kFilesByHand = 100;
   static constexpr uint64_t kSlowestDiode = 50;  // reads one of this many files
 
   // It stays with the volume that it speaks of. A folder is nothing that a diode would send.
@@ -149,12 +156,19 @@ class MirroredFolderOutbox final : public FolderOutbox {
 
   bool reads_most_files() const { return 2 * files_read_ >= files_touched_; }
 
+  // A person who copies the outbox reads what it holds. Far more than that in a row, and it is the
+  // diode: the files that it only opened before, as while its line was down, no longer count.
+  void note_gone(bool was_read) {
+    gone_read_in_a_row_ = was_read ? gone_read_in_a_row_ + 1 : 0;
+    if (gone_read_in_a_row_ <= 2 * listed_max_ + kFilesByHand) return;
+    files_read_ = files_touched_;
+  }
+
   // A person may read some files too. But a diode reads most of them, or, if it is too slow for
   // that, keeps on reading. So does a person for a while, so that holds only while it goes on.
   bool opening_counts() const {
     const bool keeps_reading =
-        listings_since_read_ <= kSlowestDiode &&
-        listings_after_reads_ > kReadsByHand + files_touched_ / kSlowestDiode;
+        listings_since_read_ <= kSlowestDiode && listings_after_reads_ > kReadsByHand;
     return !reads_have_shown_ && !reads_most_files() && !keeps_reading;
   }
 
@@ -199,7 +213,9 @@ class MirroredFolderOutbox final : public FolderOutbox {
   std::map<std::string, uint32_t> touched_;  // what has been reported of each
   uint64_t files_touched_ = 0;
   uint64_t files_read_ = 0;
-  uint64_t listings_after_reads_ = 0;
+  uint64_t gone_read_in_a_row_ = 0;
+  size_t listed_max_ = 0;
+  uint64_t listings_after_reads_ = 0;  // since the last pause in them
   uint64_t listings_since_read_ = kSlowestDiode;
   bool shows_every_read_ = false;
   bool reads_have_shown_ = false;

@@ -4,8 +4,9 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <set>
 
-#include "link/outbox/outbox.h"
+#include "link/outbox/outbox_gauge.h"
 
 namespace weir {
 namespace {
@@ -130,6 +131,81 @@ TEST_F(MirroredFolder, AScanThatOnlyOpensIsNoReadOfADiodeThatReads) {
   open_and("a.weir", read_it);
   open_and("b.weir", [](int) {});
   EXPECT_THAT(read_files(), testing::ElementsAre("a.weir"));
+}
+
+// The scan opens each new file. The plant is the real gauge, with a file each tick.
+class ScanningDiode : public MirroredFolder {
+ protected:
+  void SetUp() override { restart(); }
+
+  // The diode reads its oldest file in one of each `ticks_a_file`, or none if that is zero.
+  void run_for(Duration length, int ticks_a_file) {
+    for (const Duration end = now_ + length; now_ < end; now_ += plan_.tick) {
+      if (ticks_a_file > 0 && now_ / plan_.tick % ticks_a_file == 0 && !unread_.empty()) {
+        open_and(unread_.extract(unread_.begin()).value(), read_it);
+      }
+      if (gauge_.reads_have_lasted()) outbox_->remember_that_reads_show();
+      std::vector<OutboxFile> listing;
+      const std::vector<std::string> names = outbox_->waiting().value();
+      listing.reserve(names.size());
+      for (const std::string& name : names) listing.push_back({name, outbox_->has_been_read(name)});
+      gauge_.trust_reads(outbox_->shows_every_read());
+      for (const std::string& name : gauge_.observe(listing, now_)) {
+        removed_unread_ += unread_.erase(name);
+        EXPECT_EQ(outbox_->remove(name), ok());
+      }
+      if (gauge_.full()) continue;
+      const std::string name = fmt::format("{:09}.weir", ++written_);
+      put_and_scan(name);
+      unread_.insert(name);
+      gauge_.begin_file(now_);
+      gauge_.wrote(name, 1000, false, now_, now_);
+    }
+  }
+
+  const Plan plan_{Budget{}};
+  OutboxGauge gauge_{plan_, uint64_t{1} << 30, 5s};
+  Duration now_{};
+  std::set<std::string> unread_;
+  size_t removed_unread_ = 0;
+  size_t written_ = 0;
+};
+
+TEST_F(ScanningDiode, ASlowOneLosesNoFileAtItsStart) {
+  run_for(2min, 6);
+  EXPECT_EQ(removed_unread_, 0);
+  EXPECT_GT(written_, 250);
+}
+
+TEST_F(ScanningDiode, ASlowOneThatStartsWithItsLineDownIsWaitedForSoonAfterItBeginsToRead) {
+  run_for(5min, 0);
+  run_for(3s, 4);
+  removed_unread_ = 0;
+  run_for(1min, 4);
+  EXPECT_EQ(removed_unread_, 0);
+}
+
+TEST_F(ScanningDiode, OneThatStartsWithItsLineDownLosesNothingInALaterStop) {
+  run_for(5min, 0);
+  run_for(30s, 1);
+  removed_unread_ = 0;
+  run_for(1min, 0);
+  EXPECT_EQ(removed_unread_, 0);
+}
+
+TEST_F(ScanningDiode, OneThatMapsItsFilesGoesOnAfterAPersonHasCopiedThemAll) {
+  run_for(1min, 0);
+  for (int copy = 0; copy < 3; ++copy) {
+    const std::set<std::string> listed = std::exchange(unread_, {});
+    for (const std::string& name : listed) {
+      if (std::filesystem::exists(folder_ + "/" + name)) open_and(name, read_it);
+      run_for(plan_.tick, 0);
+    }
+    run_for(15s, 0);
+    const size_t before = written_;
+    run_for(30s, 0);
+    EXPECT_NEAR(written_ - before, 30s / plan_.tick, 1);
+  }
 }
 
 }  // namespace

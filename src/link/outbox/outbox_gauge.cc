@@ -2,13 +2,13 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
 
 namespace weir {
 namespace {
 
 constexpr Duration kStallAfter = 30s;
 constexpr Duration kPassedOverLife = 5min;
+constexpr Duration kHeldAgainMax = 30s;
 constexpr Duration kReadPauseMax = 150s;  // two of the slowest pick-ups
 // A server may turn files down for a moment only, and smaller files may not carry the live data.
 constexpr Duration kRefusalLifeMin = 3s;
@@ -21,6 +21,7 @@ constexpr double kClimb = 1.02;  // with each file, while none queue
 // Each climb past a slow link's rate delays live spans for a second, so climbs must be rare.
 constexpr double kCeilingShare = 0.95;
 constexpr Duration kCeilingLife = 2min;
+constexpr Duration kSlowSpellGap = 30s;  // without a ceiling, which ends a spell
 // But without ample room for echoes, a lost file delays far more than a climb does. The sender then
 // also plans sooner with a rate that has risen.
 constexpr Duration kStarvedCeilingLife = 2s;
@@ -75,8 +76,10 @@ void OutboxGauge::wrote(std::string name, uint64_t bytes, bool in_backlog, Durat
       in_backlog ? patience() * 3 / 4 : std::max<Duration>(plan_.tick * 3 / 2, 100ms);
   // An upload that is slow to finish is a queue too.
   const Duration delay = std::max(overdue_, now - began);
-  const Duration ceiling_life = is_starved() ? kStarvedCeilingLife : kCeilingLife;
-  if (in_backlog || (ceiling_ && now >= ceiling_->found_at + ceiling_life)) ceiling_.reset();
+  if (ceiling_) {
+    capped_at_ = now;
+    if (in_backlog || now >= ceiling_->found_at + ceiling_life(*ceiling_)) ceiling_.reset();
+  }
   // A slow link's queue grows file by file. A stalled upload comes out of nothing.
   if (delay > tolerated && nearly_late_ >= kGrowingFiles && !in_backlog) learn_ceiling(now);
   nearly_late_ = delay > tolerated / 2 && delay <= tolerated ? nearly_late_ + 1 : 0;
@@ -124,18 +127,41 @@ void OutboxGauge::limit(std::optional<double> bytes_per_s) {
   mean_allowance_ = std::min(mean_allowance_, allowance_);
 }
 
+// Takes the files that are still read out of `listed`. One that turns out to have been only opened
+// by a scan waits again.
+void OutboxGauge::review_read(Listed& listed, Duration now) {
+  std::vector<Entry> unread;
+  std::erase_if(read_, [&](const Entry& entry) {
+    const auto file = listed.find(entry.name);
+    if (file == listed.end()) {
+      note_gone(entry, now);
+    } else if (file->second) {
+      listed.erase(file);
+      return false;
+    } else {
+      unread.push_back({entry.name, entry.bytes, now, false, entry.since});
+    }
+    return true;
+  });
+  std::ranges::sort(unread, {}, &Entry::name);
+  entries_.insert(entries_.begin(), unread.begin(), unread.end());
+}
+
+// Of a file that has just been read. If it was opened before, that may have been the diode's read
+// after all, and this a person's. To hold all such files anew would fill the outbox for as long.
+Duration OutboxGauge::held_since(const Entry& entry, Duration now) const {
+  const Duration spared = std::max(remove_after_.value_or(0s) - kHeldAgainMax, Duration{});
+  return std::max(entry.opened_at.value_or(now), now - spared);
+}
+
 TakenFiles OutboxGauge::forget_taken(const std::vector<OutboxFile>& listing, Duration now) {
   const Duration unseen = now - std::exchange(listed_at_, now);
   if (std::exchange(lost_sight_, false) && !sees_takes(now)) {
     for (Entry& entry : entries_) entry.since = std::min(entry.since + unseen, now);
   }
-  std::map<std::string_view, bool> strangers;  // whether each has been read
+  Listed strangers;
   for (const OutboxFile& file : listing) strangers.emplace(file.name, file.read);
-  std::erase_if(read_, [&](const Entry& entry) {
-    const bool is_gone = strangers.erase(entry.name) == 0;
-    if (is_gone) note_gone(entry, now);
-    return is_gone;
-  });
+  review_read(strangers, now);
   std::deque<Entry> left;
   TakenFiles taken;
   for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
@@ -150,7 +176,7 @@ TakenFiles OutboxGauge::forget_taken(const std::vector<OutboxFile>& listing, Dur
       note_gone(*entry, now);
       continue;
     }
-    read_.push_back({std::move(entry->name), entry->bytes, now});
+    read_.push_back({std::move(entry->name), entry->bytes, held_since(*entry, now)});
     note_read(now);
   }
   // An earlier sender's files are ahead in the queue just the same.
@@ -172,6 +198,7 @@ std::vector<std::string> OutboxGauge::forget_stale(Duration now) {
   std::erase_if(read_, [&](const Entry& entry) { return expires(entry, read_life); });
   std::erase_if(entries_, [&](const Entry& entry) {
     if (!sees_takes(now)) return expires(entry, read_life);
+    if (entry.opened_at && now - *entry.opened_at < read_life) return false;
     return entry.passed_over && expires(entry, kPassedOverLife);
   });
   // A person may have emptied the outbox.
@@ -207,6 +234,7 @@ void OutboxGauge::measure(const TakenFiles& taken, Duration now) {
   observed_at_ = now;
   taken_bytes_per_s_ = smooth(taken_bytes_per_s_, taken.bytes / to_seconds(elapsed), elapsed,
                               std::max<Duration>(12 * plan_.tick, pick_up()));
+  taken_bytes_per_s_max_ = std::max(taken_bytes_per_s_max_, taken_bytes_per_s_);
 }
 
 Duration OutboxGauge::longest_wait(Duration now) const {
@@ -234,11 +262,20 @@ void OutboxGauge::learn_ceiling(Duration now) {
   const double planned = std::min(allowance_, mean_allowance_);
   const bool climbing = !ceiling_ && planned < kFall * plan_.budget.link_bytes_per_s();
   if (climbing && taken_bytes_per_s_ > planned / 2) {
+    if (!capped_at_ || now - *capped_at_ > kSlowSpellGap) slow_since_ = now;
     ceiling_ = {kCeilingShare * taken_bytes_per_s_, now};
     allowance_ = std::min(allowance_, ceiling_->bytes_per_s);
     // The catch-up that the plant states must not rest on a rate that it will not try.
     mean_allowance_ = std::min(mean_allowance_, ceiling_->bytes_per_s);
   }
+}
+
+// A link that has carried more may soon do so again. So a slow spell is outlasted by at most half
+// of its length.
+Duration OutboxGauge::ceiling_life(const Ceiling& ceiling) const {
+  if (is_starved()) return kStarvedCeilingLife;
+  if (ceiling.bytes_per_s >= kFall * taken_bytes_per_s_max_) return kCeilingLife;
+  return std::clamp((ceiling.found_at - slow_since_) / 2, kStarvedCeilingLife, kCeilingLife);
 }
 
 void OutboxGauge::forget_rate() {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -75,7 +76,8 @@ class OutboxGauge {
     std::string name;
     uint64_t bytes = 0;
     Duration since{};
-    bool passed_over = false;  // a later file was taken
+    bool passed_over = false;           // a later file was taken
+    std::optional<Duration> opened_at;  // if that passed for a read, and no longer does
   };
 
   // A rate that a slow link was found to carry without a queue.
@@ -84,6 +86,11 @@ class OutboxGauge {
     Duration found_at{};
   };
 
+  // Whether each file has been read, by its name.
+  using Listed = std::map<std::string_view, bool>;
+
+  void review_read(Listed& listed, Duration now);
+  Duration held_since(const Entry& entry, Duration now) const;
   TakenFiles forget_taken(const std::vector<OutboxFile>& listing, Duration now);
   std::vector<std::string> forget_stale(Duration now);
   bool polls_seldom() const;
@@ -94,6 +101,7 @@ class OutboxGauge {
   void measure(const TakenFiles& taken, Duration now);
   void note_gone(const Entry& entry, Duration now);
   void learn_ceiling(Duration now);
+  Duration ceiling_life(const Ceiling& ceiling) const;
   bool is_starved() const { return mean_allowance_ < ample_bytes_per_s_; }
   void adapt(bool queueing);
   void forget_rate();
@@ -126,9 +134,12 @@ class OutboxGauge {
   Duration mean_granted_;   // the part of that which a file had the allowance of
   Duration overdue_{};      // the wait of the next file in line, beyond the usual pick-up
   double taken_bytes_per_s_ = 0;
+  double taken_bytes_per_s_max_ = 0;
   double ample_bytes_per_s_ = 0;
   int nearly_late_ = 0;  // files in a row, up to the last
   std::optional<Ceiling> ceiling_;
+  std::optional<Duration> capped_at_;  // when there last was one
+  Duration slow_since_{};              // the first of those that have followed each other
   double allowance_;
   double mean_allowance_;
 };

@@ -221,13 +221,14 @@ TEST(BadDiode, SoonAfterASlowSpellLostFilesAreMendedAtOnceAgain) {
   }
 }
 
-TEST(BadDiode, ABurstJustAfterASlowSpellHoldsNoRepeatsBack) {
-  Link link(1, Budget{.catch_up = 20s, .link_mbit = 1.3, .files_per_hour = 18'000}, 300);
+// How long the last file of the burst takes to be mended.
+Duration mend_a_burst_after_a_slow_spell(uint64_t seed, Duration spell) {
+  Link link(seed, Budget{.catch_up = 20s, .link_mbit = 1.3, .files_per_hour = 18'000}, 300);
   link.faults.drop = 0;
   link.share_history(1h);
   link.plant.start_sender();
   link.faults.files_per_s = 3;
-  link.scheduler.run_for(15s);
+  link.scheduler.run_for(spell);
   link.faults.files_per_s = 0;
   link.scheduler.run_for(1s);
   link.plant.bytes_per_s = 150'000;
@@ -235,7 +236,30 @@ TEST(BadDiode, ABurstJustAfterASlowSpellHoldsNoRepeatsBack) {
   link.suffer(DiodeMode::blackhole, 200ms);
   link.plant.bytes_per_s = 300;
   link.scheduler.run_for(1s);
-  EXPECT_LT(link.time_to_current(1min), 7s);
+  return link.time_to_current(1min);
+}
+
+TEST(BadDiode, ABurstJustAfterASlowSpellHoldsNoRepeatsBack) {
+  for (const uint64_t seed : {1, 3}) {
+    for (Duration spell = 15s; spell < 28s; spell += 1300ms) {
+      EXPECT_LT(mend_a_burst_after_a_slow_spell(seed, spell), 7s) << seed << " " << spell;
+    }
+  }
+}
+
+TEST(BadDiode, ACatchUpGoesOnSoonAfterASlowSpell) {
+  for (const double slow_mbit : {5, 7}) {
+    Link link(1, Budget{.outage = 10min, .catch_up = 30s, .link_mbit = 100}, 60'000);
+    link.share_history(12min);
+    link.plant.start_sender();
+    link.scheduler.run_for(20s);
+    link.suffer(DiodeMode::blackhole, 9min);
+    link.scheduler.run_for(5s);
+    link.faults.mbit = slow_mbit;
+    link.scheduler.run_for(15s);
+    link.faults.mbit = 100;
+    EXPECT_LT(link.time_to_current(40s), 40s) << slow_mbit;
+  }
 }
 
 TEST(BadDiode, OneThatTurnsDownLargeFilesGetsSmallerOnesAndTheSettingIsNamed) {

@@ -68,9 +68,18 @@ class LiveFeed {
   uint64_t carousel_bytes() const { return carousel_bytes_; }
 
  private:
+  struct Echoed {
+    ShardOrder order;
+    bool is_due = false;  // its first echo, though the plan may since have given up the early ones
+    bool has_echo = false;
+  };
+
+  // `send` says whether there was room.
+  void echo(const std::function<bool(const ShardOrder&)>& send);
+
   const Plan& plan_;
   std::deque<ShardOrder> unsent_;
-  std::deque<std::vector<ShardOrder>> earlier_files_;  // their first sendings, newest first
+  std::deque<std::vector<Echoed>> earlier_files_;  // their first sendings, newest first
   std::deque<ShardOrder> carousel_;
   size_t cursor_ = 0;
   size_t echoes_ = plan_.echoes;

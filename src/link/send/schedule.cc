@@ -145,7 +145,10 @@ void Schedule::earn_next_file(Duration since_last) {
   const Duration earned = std::min(unearned_, plan_.tick + (unearned_ - plan_.tick) / kInstalments);
   unearned_ -= earned;
   if (resend_) resend_->earn(earned);
-  if (backlog_) return live_.earn({.echoes = kEchoesInBacklog, .echo = shares_.echo}, earned);
+  if (backlog_) {
+    const size_t echoes = std::min(shares_.echoes, kEchoesInBacklog);
+    return live_.earn({.echoes = echoes, .echo = shares_.echo}, earned);
+  }
   live_.earn(shares_, earned);
   overlay_.logic().earn(earned);
   ladder_.earn(earned);
