@@ -173,10 +173,9 @@ void Replica::store_changed() {
       heard && store_->contradicts(heard->lineage, heard->epochs, heard->head)) {
     manifests_.start_over(true);
   }
-  if (!is_between_lineages()) {
-    manifests_.applied(newest_shown(), wall_ns());
-    old_ends_.look();
-  }
+  if (!is_between_lineages()) manifests_.applied(newest_shown(), wall_ns());
+  // Also while a further break is pending, since that one waits for open gates.
+  if (has_ruled_breaks()) old_ends_.look();
   if (old_ends_.are_right()) gate_.advance();
   vouch(gate_.take_through_ns(record_.placement.version));
   quorum_read_.advance();

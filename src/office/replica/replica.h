@@ -138,6 +138,7 @@ class Replica final : QuorumRead::Reader {
   void close_gate();
   void store_changed();
   void update_pause();
+  bool has_ruled_breaks() const;
   bool is_between_lineages() const;
   void start_next_lineage();
   void give_up_strayed_spans(Position from);

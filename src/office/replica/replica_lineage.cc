@@ -18,10 +18,11 @@ bool begins_with(const std::vector<BreakRecord>& ruled, const std::vector<Lineag
 
 }  // namespace
 
-bool Replica::is_between_lineages() const {
-  return record_.pending_break ||
-         !std::ranges::equal(record_.breaks, store_->breaks(), {}, &BreakRecord::facts);
+bool Replica::has_ruled_breaks() const {
+  return std::ranges::equal(record_.breaks, store_->breaks(), {}, &BreakRecord::facts);
 }
+
+bool Replica::is_between_lineages() const { return record_.pending_break || !has_ruled_breaks(); }
 
 void Replica::start_next_lineage() {
   const size_t made = store_->breaks().size();
