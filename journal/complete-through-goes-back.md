@@ -55,6 +55,10 @@ then gave a second less, by its margin. The first file now vouches for the bound
 
 Keeping the earlier time in each replica was considered. It would have had to be saved, exchanged and taken at the gate, as the time itself is. The directory gives all that for nothing.
 
+**Fifth fix.** A review found that a recorded time from clocks that had all been fast was ignored only while it lay ahead. When the right clocks came to it, `complete_through` was NULL for 10 s,
+or for as long as the link was down. Each replica now saves the least time that the later of the two sides' clocks has shown since the ruling. The recorded time is void if it was ahead of that, and if later files
+also put the ruling before it. Either sign alone would let the time go back: the first after clocks that were slow for a while, the second if the ruling went by a file that was long on its way.
+
 **Left.** A backup of 0.2.0 has no checked time, and a break of 0.2.0 no recorded one.
 
 **Cost.** One small synced file a second for each replica. The directory's third format gains two fields. An idle chain's time is up to a second older. After a ruling that lowers the time, it is NULL and the stretch in doubt gets 503, until the new history has come or its clock is set.

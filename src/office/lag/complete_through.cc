@@ -20,7 +20,9 @@ bool is_yet_to_come(std::optional<int64_t> ns, int64_t now_ns) {
 }  // namespace
 
 CompleteThrough::CompleteThrough(const std::optional<Anchor>& anchor, Saved saved)
-    : rulings_heeded_(saved.rulings), last_file_(saved.last_file) {
+    : rulings_heeded_(saved.rulings),
+      last_file_(saved.last_file),
+      least_heard_ns_(saved.least_heard_ns) {
   if (anchor && !last_file_) {
     const Duration on_its_way = anchor->transit + anchor->delay;
     last_file_ = {anchor->sent.monotonic,
@@ -45,6 +47,7 @@ void CompleteThrough::follow(std::vector<Ruling> rulings) {
     lower_to(position_ > ruling.ended_at ? std::nullopt : ruling.began_ns);
     if (ahead_ && (ahead_->first > ruling.ended_at || !ruling.began_ns)) ahead_.reset();
     if (ahead_ && ruling.began_ns) ahead_->second = std::min(ahead_->second, *ruling.began_ns);
+    least_heard_ns_.reset();
     last_file_ = ruling.heard;
     saved_files_.fill(last_file_);
   }
@@ -60,8 +63,9 @@ void CompleteThrough::stand_at(Position position) {
 
 void CompleteThrough::heard(Instant sent, int64_t arrived_wall_ns, Duration on_its_way) {
   last_file_ = {sent.monotonic, add_saturating(arrived_wall_ns, -on_its_way.count())};
-  if (is_yet_to_come(std::max(through_ns_, unsaved_ns_), std::max(sent.wall_ns, arrived_wall_ns)))
-    lower_to(std::nullopt);
+  const int64_t now_ns = std::max(sent.wall_ns, arrived_wall_ns);
+  if (!rulings_.empty()) least_heard_ns_ = std::min(least_heard_ns_.value_or(now_ns), now_ns);
+  if (is_yet_to_come(std::max(through_ns_, unsaved_ns_), now_ns)) lower_to(std::nullopt);
 }
 
 void CompleteThrough::reach(Instant boundary, int64_t wall_now_ns) {
@@ -90,15 +94,24 @@ std::optional<int64_t> CompleteThrough::unchecked_ns(uint64_t era, int64_t bound
   return through_ns;
 }
 
+// Later files say when the last ruling really was, should all clocks have been fast then.
+int64_t CompleteThrough::last_ruled_ns() const {
+  if (rulings_.empty() || !last_file_ || last_file_->monotonic <= rulings_.back().heard.monotonic)
+    return INT64_MAX;
+  return allowed_by(*last_file_, rulings_.back().heard);
+}
+
+// Right clocks come to such a time in the end, and it then takes two signs. The first also follows
+// from clocks that were slow for a while, and the second from a file that was long on its way.
+bool CompleteThrough::came_from_fast_clocks(std::optional<int64_t> given_ns, int64_t now_ns) const {
+  return is_yet_to_come(given_ns, now_ns) ||
+         (is_yet_to_come(given_ns, least_heard_ns_.value_or(now_ns)) && given_ns > last_ruled_ns());
+}
+
 std::optional<int64_t> CompleteThrough::inherited_ns(uint64_t era, int64_t now_ns) const {
-  // Later files say when the last ruling really was, should all clocks have been fast then.
-  int64_t ruled_ns = INT64_MAX;
-  if (!rulings_.empty() && last_file_ && last_file_->monotonic > rulings_.back().heard.monotonic) {
-    ruled_ns = allowed_by(*last_file_, rulings_.back().heard);
-  }
   std::optional<int64_t> through_ns;
   for (const Ruling& ruling : rulings_) {
-    if (ruling.era < era && ruling.given_ns <= ruled_ns &&
+    if (ruling.era < era && ruling.given_ns <= last_ruled_ns() &&
         !is_yet_to_come(ruling.given_ns, now_ns)) {
       through_ns = std::max(through_ns, ruling.given_ns);
     }
@@ -111,7 +124,7 @@ std::optional<int64_t> CompleteThrough::taken_back_ns(int64_t now_ns) const {
   std::optional<int64_t> latest;
   for (const Ruling& ruling : rulings_) {
     if (position_ >= ruling.ended_at && ruling.began_ns < ruling.given_ns &&
-        !is_yet_to_come(ruling.given_ns, now_ns)) {
+        !came_from_fast_clocks(ruling.given_ns, now_ns)) {
       latest = std::max(latest, ruling.given_ns);
     }
   }
@@ -119,8 +132,11 @@ std::optional<int64_t> CompleteThrough::taken_back_ns(int64_t now_ns) const {
 }
 
 CompleteThrough::Saved CompleteThrough::saved() const {
-  if (ahead_ && !through_ns_) return {rulings_heeded_, ahead_->first, ahead_->second, last_file_};
-  return {rulings_heeded_, position_, std::max(through_ns_, unsaved_ns_), last_file_};
+  if (ahead_ && !through_ns_) {
+    return {rulings_heeded_, ahead_->first, ahead_->second, last_file_, least_heard_ns_};
+  }
+  return {rulings_heeded_, position_, std::max(through_ns_, unsaved_ns_), last_file_,
+          least_heard_ns_};
 }
 
 CompleteThrough::Saved CompleteThrough::begin_saving() {

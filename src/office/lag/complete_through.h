@@ -44,6 +44,7 @@ class CompleteThrough {
     Position position;  // shown
     std::optional<int64_t> through_ns;
     std::optional<Instant> last_file;
+    std::optional<int64_t> least_heard_ns;
   };
 
   // `anchor` is a file that was heard before a restart.
@@ -83,12 +84,16 @@ class CompleteThrough {
 
  private:
   void lower_to(std::optional<int64_t> ns);
+  int64_t last_ruled_ns() const;
+  bool came_from_fast_clocks(std::optional<int64_t> given_ns, int64_t now_ns) const;
 
   std::vector<Ruling> rulings_;
   uint64_t rulings_heeded_;
   Position position_;
   std::optional<Instant> last_file_;  // its log time, and when it left by the office's clock
   std::array<std::optional<Instant>, 2> saved_files_;  // the disk has one of these
+  // The least that the later of the two sides' clocks has said at a file since the last ruling.
+  std::optional<int64_t> least_heard_ns_;
   std::optional<int64_t> through_ns_;
   std::optional<int64_t> unsaved_ns_;
   std::optional<int64_t> saving_ns_;

@@ -142,6 +142,65 @@ TEST(CompleteThrough, IsNotWithheldForATimeThatOnlyWrongClocksHadReached) {
   EXPECT_LE(shown_ns(world), true_ns);
 }
 
+// All clocks are a minute fast at a ruling for a rebuilt plant, and are then set right.
+void rule_under_fast_clocks(World& world) {
+  const auto step_office = [&](Duration step) {
+    for (const NodeName& name : world.up()) world.machine(name).wall_origin_ns += step.count();
+  };
+  step_office(1min);
+  world.plant().machine().wall_origin_ns += Duration(1min).count();
+  world.run_for(5s);
+  world.plant().stop();
+  world.start_plant("s01");
+  world.run_for(4s);
+  ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  world.run_for(3s);
+  step_office(-1min);
+  world.run_for(10s);
+}
+
+TEST(CompleteThrough, NorIsItWithheldWhenTheRightClocksComeToThatTime) {
+  World world({.nodes = 3});
+  rule_under_fast_clocks(world);
+  for (int second = 0; second < 60; ++second, world.run_for(1s)) {
+    const int64_t recent_ns = world.machine("o1").wall_ns() - Duration(3s).count();
+    ASSERT_GT(shown_ns(world), recent_ns) << second;
+    ASSERT_EQ(ask_value_at(world, recent_ns), ok());
+  }
+}
+
+TEST(CompleteThrough, NorIfTheLinkIsDownByThenAndTheReplicasRestart) {
+  World world({.nodes = 3});
+  rule_under_fast_clocks(world);
+  const int64_t before_ns = shown_ns(world).value();
+  world.link().loss = 1;
+  world.run_for(1min);
+  EXPECT_GE(shown_ns(world), before_ns);
+  for (const NodeName& name : world.replicas()) world.restart(name);
+  world.run_for(5s);
+  EXPECT_GE(shown_ns(world), before_ns);
+}
+
+TEST(CompleteThrough, StaysWithheldAfterAllClocksWereSlowForAWhile) {
+  World world({.nodes = 3});
+  const auto step_office = [&](Duration step) {
+    for (const NodeName& name : world.up()) world.machine(name).wall_origin_ns += step.count();
+    world.run_for(5s);
+  };
+  world.run_for(5s);
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(5s);
+  const int64_t before_ns = shown_ns(world).value();
+  world.plant().stop();
+  world.start_plant("s01", backup).machine().wall_origin_ns -= Duration(1h).count();
+  world.run_for(4s);
+  ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  world.run_for(3s);
+  step_office(-1h);
+  step_office(1h);
+  expect_withheld(world, before_ns);
+}
+
 // The replicas have lost the time, as in a restore from a backup that lacks a file.
 TEST(CompleteThrough, DoesNotGoBackWhileANewLineageRepeatsOlderBoundaries) {
   World world({.nodes = 3});
