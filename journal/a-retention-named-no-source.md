@@ -1,12 +1,17 @@
 # A retention named no source
 
-**Found by** an independent test of the operator's tools. It is open.
+**Found by** an independent test of the operator's tools.
 
-**Symptom.** `weir init` and `weir check` accept `sources.NAME.retention` with a mistyped name, and the office raises no alarm. The source that was meant follows `office.retention`, which may be shorter.
+**Symptom.** `weir init` and `weir check` accept `sources.NAME.retention` with a mistyped name, and the office raised no alarm. The source that was meant followed `office.retention`, and so could lose its rows early.
 
-**Cause, by reading.** A section without keys tunes a source that a command enrols, so `OfficeOptions::from` accepts any name. The office looks those options up by each enrolled source, and never looks at the rest.
+**Cause.** A section without keys tunes a source that a command enrols, so any name is accepted. The office looked those options up by each enrolled source, and never looked at the rest.
 
-**A fix would** compare the names in the settings with the directory once the office runs, raise an alarm for each that no source has, and hold back a shorter retention meanwhile.
-The settings cannot be refused by themselves, since the source may be enrolled later.
+**Fix.** The settings cannot be refused, since the source may be enrolled later. So each node compares them with its directory, and raises `retention_without_source` for each such name. An alarm alone would
+not save the rows. Any chain may be the one that was meant, so the node also lets nothing expire in a chain that the stray retention might keep for longer, and confirms no change to it. Expiry takes two replicas,
+so a typo on one node of three holds nothing back, just as its setting would have been outvoted.
 
-**Test.** `KnownBug.NoAlarmNamesARetentionForASourceThatDoesNotExist` is expected to fail.
+Giving those chains the stray retention instead would have put it in force, and each would have needed a confirmation after an ordinary enrolment.
+
+**Cost.** A longer retention that is set before its source is enrolled stops the expiry of the other chains until then.
+
+**Tests.** `Retention.OneForANameThatNoSourceHasErasesNothingUntilThatIsEnrolled`, and `test_a_retention_for_a_mistyped_source_erases_nothing`.

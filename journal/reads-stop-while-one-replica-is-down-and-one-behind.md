@@ -30,4 +30,4 @@ The questions between replicas gain two fields.
 
 **Tests.** `earlier_read_test.cc` and `test_a_death_beside_a_full_disk_stops_no_query`. Two tests of `chain_unreadable` asserted the stall, and now restart the third replica to cause it.
 `test_replicas_stuck_apart_never_show_less_and_resume_with_room` asserted a 503 there, and now asserts an answer that never has fewer rows.
-`KnownBug.ADeathBesideAReplicaThatIsStuckForLongerThanTheRetentionStopsReads` is expected to fail.
+`KnownBug.ADeathBesideAReplicaThatIsStuckForLongerThanTheRetentionStopsReads` and `KnownBug.ADeathBesideAStuckReplicaStopsReadsIfTheThirdHasJustRestarted` are expected to fail.

@@ -127,6 +127,26 @@ def test_a_shorter_retention_erases_nothing_until_it_is_confirmed(start_cluster,
     assert "going from 5y to" in wait_until(lambda: cluster.rows(audit), "an audit row")[0][0]
 
 
+def test_a_retention_for_a_mistyped_source_erases_nothing(start_cluster):
+    cluster = start_cluster(settings=SMALL_BUDGET | {"office.retention": "1h"})
+    plant, nodes = cluster.substations[0], cluster.replicas()
+    plant.write("old v=1 1")
+    cluster.wait_current(plant)
+    for node in nodes:
+        node.restart("--set", "office.retention=2s", "--set", "sources.s1.retention=5y")
+    wait_for_alarm(nodes[0], "retention_without_source")
+    wait_for_alarm(nodes[0], "retention_unconfirmed")
+    assert "sources.s1.retention" in admin(nodes[0], "retention", "s01")
+    refusal = weir("retention", "s01", "--confirm", *nodes[0].target, check=False)
+    assert refusal.returncode != 0 and "sources.s1.retention" in refusal.stderr
+    assert cluster.rows("SELECT detail FROM audit WHERE action = 'retention'") == []
+
+    for node in nodes:
+        node.restart("--set", "office.retention=2s", "--set", "sources.s01.retention=5y")
+    wait_until(lambda: "5y. No change is waiting" in admin(nodes[0], "retention", "s01"))
+    assert wait_until(lambda: count_on(nodes[0])) == 1
+
+
 def test_a_mark_is_refused_only_where_its_rows_are_gone(start_cluster):
     cluster = start_cluster(settings=SMALL_BUDGET | {"office.retention": "old *=3s"})
     plant = cluster.substations[0]

@@ -1,5 +1,4 @@
 // Known issues of the office. In each test, the check that the bug fails is expected to fail.
-#include <absl/strings/match.h>
 #include <gtest/gtest-spi.h>
 
 #include "office/test_world.h"
@@ -18,15 +17,22 @@ TEST(KnownBug, AFastPlantClockHidesASteadyDelayFromTheLag) {
       EXPECT_TRUE(report.lag >= 29s || report.lag_basis == LagBasis::least_delay), "lag_basis");
 }
 
-// The settings cannot be refused, since a command may yet enrol a source of that name.
-TEST(KnownBug, NoAlarmNamesARetentionForASourceThatDoesNotExist) {
-  World world({.nodes = 1, .office = {.chains = {{"typo", {.store = {.retention = 24h}}}}}});
-  world.run_for(60s);
-  ASSERT_TRUE(world.catches_up());
-  const bool is_named = std::ranges::any_of(world.any().own_alarms(), [](const auto& raised) {
-    return absl::StrContains(raised.second.message, "typo");
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_named), "is_named");
+TEST(KnownBug, ADeathBesideAStuckReplicaStopsReadsIfTheThirdHasJustRestarted) {
+  World world({});
+  world.run_for(2s);
+  world.machine("o2").disk.faults.capacity_bytes = 1;
+  world.run_for(2s);
+  world.restart("o3");
+  const auto is_open = [&] {
+    const Replica* replica = world.office("o3").replica("s01");
+    return replica != nullptr && replica->report().state == ReplicaState::open;
+  };
+  world.scheduler.run_until(is_open, 10s);
+  ASSERT_TRUE(is_open());
+  world.crash("o1");
+  world.run_for(5s);
+  const bool answers = world.read().ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answers), "");
 }
 
 TEST(KnownBug, ADeathBesideAReplicaThatIsStuckForLongerThanTheRetentionStopsReads) {

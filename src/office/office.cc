@@ -176,7 +176,7 @@ void Office::send_report() {
                     .piled_heads = intake_.piled_heads()};
   for (const std::vector<Alarm>& alarms :
        {environment_.transport.alarms(), intake_.alarms(), too_new_.alarms(), landing_.alarms(),
-        directory_.alarms(), roll_call_.alarms(),
+        directory_.alarms(), roll_call_.alarms(), replicas_.alarms(),
         log != nullptr ? log->alarms() : std::vector<Alarm>{}}) {
     std::ranges::copy(alarms, std::back_inserter(report.alarms));
   }

@@ -1,4 +1,6 @@
 // Retention across the replicas of a chain.
+#include <absl/strings/match.h>
+
 #include "office/test_world.h"
 #include "store/test_chain.h"
 #include "store/upkeep/retention_control.h"
@@ -38,6 +40,57 @@ TEST(Retention, AMistypedSettingErasesNothingUntilMostNodesHaveItAndItIsConfirme
   world.run_for(10s);
   for (const NodeName& node : world.replicas()) EXPECT_GT(floor_on(world, node), Position{});
   EXPECT_THAT(world.alarm_codes(), testing::IsEmpty());
+}
+
+// The office keeps rows for 5 s, and the settings of `nodes` give s02, which is not enrolled,
+// `keep`.
+World::Options with_a_stray_retention(std::set<NodeName> nodes, Duration keep, size_t count = 3) {
+  return {.nodes = count,
+          .adjust = [nodes = std::move(nodes), keep](const NodeName& node, OfficeOptions& options) {
+            options.chain.store.retention = 5s;
+            if (nodes.contains(node)) options.chains["s02"].store.retention = keep;
+          }};
+}
+
+bool names_the_stray_retention(World& world) {
+  return std::ranges::any_of(world.any().own_alarms(), [](const auto& raised) {
+    return absl::StrContains(raised.second.message, "sources.s02.retention");
+  });
+}
+
+size_t rows_on(World& world, const NodeName& node) {
+  return test_store::table_of(world.read_on(node).value().snapshot).size();
+}
+
+TEST(Retention, OneForANameThatNoSourceHasErasesNothingUntilThatIsEnrolled) {
+  for (const size_t nodes : {1, 3}) {
+    World world(with_a_stray_retention({"o1", "o2", "o3"}, 24h, nodes));
+    world.run_for(30s);
+    const size_t saved = test_store::table_of(world.plant().store().snapshot()).size();
+    world.run_for(1s);
+    for (const NodeName& node : world.up()) {
+      EXPECT_EQ(floor_on(world, node), Position{});
+      EXPECT_GE(rows_on(world, node), saved);
+    }
+    EXPECT_TRUE(names_the_stray_retention(world));
+
+    ASSERT_EQ(world.run("enrol", {{"source", "s02"}, {"key", World::key_of("s02")}}).status(),
+              ok());
+    world.run_for(10s);
+    for (const NodeName& node : world.up()) EXPECT_GT(floor_on(world, node), Position{});
+    EXPECT_FALSE(names_the_stray_retention(world));
+  }
+}
+
+TEST(Retention, SuchAOneHoldsNothingBackIfItIsShorterOrOnOneNodeOfThree) {
+  for (const World::Options& options :
+       {with_a_stray_retention({"o1", "o2", "o3"}, 2s), with_a_stray_retention({"o1"}, 24h)}) {
+    World world(options);
+    world.run_for(30s);
+    const size_t saved = test_store::table_of(world.plant().store().snapshot()).size();
+    for (const NodeName& node : world.up()) EXPECT_LT(rows_on(world, node), saved / 2);
+    EXPECT_TRUE(names_the_stray_retention(world));
+  }
 }
 
 void fill_disk(World& world, const NodeName& name) {
@@ -99,16 +152,13 @@ TEST(Retention, NoReplicaShowsRowsThatAnotherHasJustLeftOut) {
   keep = 5s;
   for (const NodeName& node : world.up()) world.restart(node);
   world.run_for(5s);
-  const auto rows_on = [&](const NodeName& node) {
-    return test_store::table_of(world.read_on(node).value().snapshot).size();
-  };
-  const size_t all = rows_on("o2");
+  const size_t all = rows_on(world, "o2");
   ASSERT_EQ(world.office("o1").replica("s01")->store().retention_control().confirm({keep}), ok());
   world.run_for(20ms);
-  const size_t left = rows_on("o1");
+  const size_t left = rows_on(world, "o1");
   EXPECT_LT(left, all);
-  EXPECT_EQ(rows_on("o2"), left);
-  EXPECT_EQ(rows_on("o3"), left);
+  EXPECT_EQ(rows_on(world, "o2"), left);
+  EXPECT_EQ(rows_on(world, "o3"), left);
 }
 
 // Reports take a tick or more, and only o1 hides single seals.

@@ -19,6 +19,7 @@ constexpr size_t kAuditBytesMax = 1000;
 struct Standing {
   std::string source;
   RetentionRecord in_force;
+  std::string held_for;
   std::optional<ErasurePreview> pending;
 };
 
@@ -29,7 +30,7 @@ Result<Standing> standing_of(Store& store) {
   if (!in_force || (!pending && !vote.followed())) {
     return unavailable("the nodes of {} have not agreed on a retention yet", store.source());
   }
-  Standing standing{store.source(), *in_force};
+  Standing standing{store.source(), *in_force, store.retention_control().held_for()};
   if (pending) {
     standing.pending.emplace(store.history(), in_force->setting, *pending,
                              store.retention_control().extra_age());
@@ -68,6 +69,12 @@ Result<std::string> review_retention(Runtime& runtime, const std::function<Resul
                 const Result<Store*> store = find();
                 reply(store.ok() ? standing_of(**store) : store.status());
               }));
+  if (!standing.held_for.empty()) {
+    const std::string held =
+        fmt::format("{}: the retention is {}, but nothing expires or can be confirmed while {}.",
+                    standing.source, describe(standing.in_force), standing.held_for);
+    return confirm && standing.pending ? Result<std::string>(refused("{}", held)) : held;
+  }
   if (!standing.pending) {
     return fmt::format("{}: the retention is {}. No change is waiting.", standing.source,
                        describe(standing.in_force));

@@ -126,6 +126,7 @@ const ChainOptions& ReplicaSet::options_for(const std::string& source) const {
 }
 
 void ReplicaSet::adopt() {
+  if (directory_.version > 0) strays_ = {options_, directory_};
   for (auto& [source, slot] : slots_) {
     if (!slot.replica) continue;
     const auto record = directory_.sources.find(source);
@@ -158,6 +159,8 @@ void ReplicaSet::tick(bool directory_is_current) {
     } else if (slot.replica && slot.replica->must_reopen()) {
       slot = {.closed_at = now};
     } else if (slot.replica) {
+      slot.replica->store().retention_control().hold_for(
+          strays_.reason_to_hold(options_for(source)));
       slot.replica->tick(directory_is_current,
                          catch_ups > (slot.replica->is_catching_up() ? 1 : 0));
     } else if (slot.busy) {

@@ -3,6 +3,7 @@
 
 #include "office/intake/own_replicas.h"
 #include "office/replica/replica.h"
+#include "office/replica/stray_retentions.h"
 
 namespace weir::office {
 
@@ -29,6 +30,7 @@ class ReplicaSet final : public OwnReplicas {
   std::map<std::string, ReplicaReport> reports() const;
   std::map<std::string, std::string> failing_reads() const;
   std::optional<double> disk_days_left() const;
+  std::vector<Alarm> alarms() const { return strays_.alarms(); }
   void report(Metrics& metrics) const;
 
  private:
@@ -55,6 +57,7 @@ class ReplicaSet final : public OwnReplicas {
   Replica::Node node_;
   const OfficeOptions& options_;
   const Directory& directory_;
+  StrayRetentions strays_;
   Calls imports_;  // on a channel of their own, since no read may wait behind a file
   std::map<std::string, Slot> slots_;
   std::map<std::string, Duration> failing_since_;  // of reads, by source

@@ -110,6 +110,10 @@ EraTime RetentionControl::applied_time() const {
   return {era, history_.ingesters()[era]->era().applied().boundary.log_time};
 }
 
+std::optional<RetentionSetting> RetentionControl::followed_unless_held() const {
+  return held_for_.empty() ? vote_.followed() : std::nullopt;
+}
+
 // Whatever expiry frees may go to the spool, and then none of the store's own writes fails.
 bool RetentionControl::is_full() const {
   const StoreContext& context = history_.context();
@@ -168,7 +172,7 @@ void RetentionControl::hear_plant_at(Duration log_time) {
   const bool is_ageing = era == history_.breaks().size() && history_.age_of(era, just_before) > 0ns;
   plant_ahead_ = is_ageing ? std::max(ahead, 0ns) : 0ns;
   plant_at_ = {history_.breaks().size(), log_time};
-  const std::optional<RetentionSetting> followed = vote_.followed();
+  const std::optional<RetentionSetting> followed = followed_unless_held();
   const EraTime agreed = std::min(plant_at_, vote_.agreed_through());
   if (!is_full() || !followed || plant_ahead_ == 0ns || agreed <= applied_time()) return;
   const std::optional<Duration> keep = Retention(*followed).longest();
@@ -204,7 +208,7 @@ RetentionControl::Reach RetentionControl::due_under(const RetentionSetting& sett
 }
 
 RetentionControl::Rule RetentionControl::next_rule() {
-  Rule next{.followed = vote_.followed(),
+  Rule next{.followed = followed_unless_held(),
             .was_in_touch = rule_.was_in_touch || vote_.is_in_touch()};
   if (next.followed) {
     const bool goes_on = next.followed == rule_.followed;

@@ -39,6 +39,9 @@ class RetentionControl {
   Position expired_through() const;
   // As RetentionVote::count.
   void heed(const std::vector<RetentionReport>& heard, size_t replica_count);
+  // Unless it is empty, this replica lets nothing more expire from the next `heed` on.
+  void hold_for(std::string reason) { held_for_ = std::move(reason); }
+  const std::string& held_for() const { return held_for_; }
   // The plant of the newest lineage has come to this log time. A store that has no room to follow
   // it counts that time toward its rows' age, or it would never free any.
   void hear_plant_at(Duration log_time);
@@ -77,6 +80,7 @@ class RetentionControl {
     bool was_in_touch = false;      // at some time since the start
   };
 
+  std::optional<RetentionSetting> followed_unless_held() const;
   bool is_full() const;
   EraTime applied_time() const;
   Reach due_under(const RetentionSetting& setting, EraTime so_far) const;
@@ -89,6 +93,7 @@ class RetentionControl {
   std::string node_;
   storage::RetentionVote vote_;
   Rule rule_;
+  std::string held_for_;
   int counts_to_wait_ = 0;  // for the notes of a peer whose thinned file has come
   std::vector<HiddenRows> hidden_if_followed_;  // by release 0.2.0, as it stopped
   bool had_erased_all_ = false;  // that was due then, so it was following until a seal ago or less
