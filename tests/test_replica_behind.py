@@ -1,6 +1,7 @@
 """One replica dies while another has a full disk."""
 
 import contextlib
+import itertools
 import time
 
 from harness import small_volume, wait_until
@@ -41,9 +42,17 @@ def test_a_death_beside_a_full_disk_stops_no_query(cluster, tmp_path):
         dying.kill()
         died_at = time.monotonic()
         plant.write("m value=3 3\nm2 value=1 1")
-        time.sleep(5)
+        survivors = [node for node in cluster.office if node is not dying]
+        turns = itertools.cycle(survivors)
+        while time.monotonic() < died_at + 5:
+            answer = next(turns).post("/sql", SEEN)
+            if answer.status != 503:
+                [[values, keys, latest, through_ns, _]] = answer.ok().json()["rows"]
+                assert (values, keys, latest) == ([1, 2], ["m"], 2)
+                assert int(through_ns) >= int(before_ns)
+                before_ns = through_ns
         marked = f"SELECT value FROM read_samples(as_of := '{mark}') WHERE key = 'm' ORDER BY time"
-        for node in (node for node in cluster.office if node is not dying):
+        for node in survivors:
             waited_s = time.monotonic() - died_at
             [[values, keys, latest, through_ns, lag_s]] = (
                 node.post("/sql", SEEN).ok().json()["rows"]
@@ -51,6 +60,9 @@ def test_a_death_beside_a_full_disk_stops_no_query(cluster, tmp_path):
             assert (values, keys, latest) == ([1, 2], ["m"], 2)
             assert int(through_ns) >= int(before_ns) and lag_s > waited_s - 1
             assert node.sql(marked)["rows"] == [[1], [2]]
+            [chain] = node.status()["chains"]
+            assert [[chain["applied"]]] == node.sql("SELECT position FROM chains")["rows"]
+            assert (chain["state"], chain["gaps"][0][0]) == ("repairing", chain["applied"] + 1)
 
         (volume / "ballast").unlink()
         cluster.wait_for_rows("SELECT value FROM latest WHERE key = 'm'", [[3]])

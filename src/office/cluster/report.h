@@ -116,6 +116,12 @@ struct ChainReport {
   std::optional<Successor> successor;  // only while halted or forked
 };
 
+// What a read shows that ends at an earlier point (replica/quorum_read.h).
+struct EarlierFigures {
+  std::optional<Duration> lag;
+  std::optional<int64_t> complete_through_ns;
+};
+
 struct ReplicaReport {
   ReplicaState state = ReplicaState::gated;
   uint64_t placement_version = 0;
@@ -140,7 +146,8 @@ struct ReplicaReport {
   Position fills_through;                   // as ForkWatch::shared_gap_end
   std::vector<Alarm> alarms;                // about this copy, not the chain
   std::optional<int64_t> given_ns;          // no read here has given a later `complete_through`
-  std::optional<Position> held_at;  // where its last read ended, if that was at an earlier point
+  Position agreed;                          // the furthest of its own that a read with it has shown
+  std::optional<EarlierFigures> earlier_read;  // if its last read ended at an earlier point
   ChainReport chain;
 };
 

@@ -100,8 +100,11 @@ bool ReportPace::has_news(const NodeReport& report, const Directory& directory,
 std::vector<NodeName> ReportPace::due_for(const NodeReport& report, const NodeName& self,
                                           const Directory& directory, const Roster& roster) {
   serving_ticks_ = report.has_clients ? serving_ticks_ + 1 : 0;
-  const bool news = has_news(report, directory, roster);
   const std::map<NodeName, uint64_t> partners = partners_of(report, directory, roster);
+  // Beside a replica that is behind, a chain's status goes by the other two's last read.
+  const auto is_at_work = [](const auto& partner) { return partner.second == 1; };
+  const bool news =
+      has_news(report, directory, roster) || std::ranges::any_of(partners, is_at_work);
   const auto ticks_for = [&](const NodeName& node) {
     const NodeReport* theirs = roster.report_of(node);
     const bool serves = theirs != nullptr && theirs->has_clients;

@@ -67,7 +67,9 @@ TEST(ReportPace, ALargeOfficeHurriesOnlyTheReportsThatSteerWork) {
   NodeReport behind = node.report;
   behind.replicas.at("s01").chain.gaps.emplace_back();
   node.hear("o05", behind);
-  EXPECT_THAT(node.reports_in_eight_ticks(), ElementsAre(1, 1, 8, 8));
+  EXPECT_THAT(node.reports_in_eight_ticks(), ElementsAre(2, 2, 8, 8));
+  node.hear("o05", node.report);
+  EXPECT_THAT(node.reports_in_eight_ticks(), ElementsAre(1, 1, 2, 2));
   node.report.replicas.at("s01").leans_on_peers = true;
   EXPECT_THAT(node.reports_in_eight_ticks(), ElementsAre(2, 2, 8, 8));
 }

@@ -6,6 +6,8 @@ namespace weir::office {
 namespace {
 
 constexpr Duration kCompareEvery = 1s;
+// The status then goes by what reads have shown (status/as_read.h).
+constexpr Duration kCompareBesideALaggardEvery = 500ms;
 constexpr Duration kCompareWhileCalmEvery = 3s;
 constexpr Duration kForGoodAfter = 3 * kCompareEvery;
 
@@ -20,9 +22,18 @@ bool Dissent::is_calm() const {
   return reads_.failure().empty() && std::ranges::all_of(peers_.placement.replicas, is_sound);
 }
 
+bool Dissent::leads_a_laggard() const {
+  const auto lacks_some = [&](const NodeName& node) {
+    return peers_.roster.is_open(node, peers_.source) &&
+           !peers_.report_of(node)->chain.gaps.empty();
+  };
+  return !lacks_some(peers_.self) && std::ranges::any_of(peers_.replicas(), lacks_some);
+}
+
 void Dissent::tick(Duration now) {
   const Duration waited = now - compared_at_;
-  const bool due = waited >= kCompareWhileCalmEvery || (waited >= kCompareEvery && !is_calm());
+  const bool due = waited >= kCompareWhileCalmEvery || (waited >= kCompareEvery && !is_calm()) ||
+                   (waited >= kCompareBesideALaggardEvery && leads_a_laggard());
   if (due && peers_.placement.is_replica(peers_.self)) {
     compared_at_ = now;
     reads_.try_a_read();

@@ -12,8 +12,9 @@ class Dissent {
   Dissent(const ChainPeers& peers, QuorumRead& reads, const PeerRepair& repair)
       : peers_(peers), reads_(reads), repair_(repair) {}
 
-  // Tries a read every three seconds, even when nobody else does, and each second while anything is
-  // amiss. So a replica that went astray finds out, and reads that would fail raise their alarm.
+  // Tries a read every three seconds, even when nobody else does, and each second or sooner while
+  // anything is amiss. So a replica that went astray finds out, and reads that would fail raise
+  // their alarm.
   void tick(Duration now);
 
   std::set<NodeName> dissenters() const;
@@ -24,6 +25,7 @@ class Dissent {
 
  private:
   bool is_calm() const;
+  bool leads_a_laggard() const;
 
   const ChainPeers& peers_;
   QuorumRead& reads_;

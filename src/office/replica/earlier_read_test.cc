@@ -68,7 +68,7 @@ TEST_F(EarlierRead, ThePledgeCoversAConfirmationThatWasLost) {
   world.plant().idle = false;
   world.run_for(1s);
   world.plant().stop();
-  world.give_history_to("o1");
+  for (const char* node : {"o1", "o3"}) world.give_history_to(node);
   world.network.faults.cut = {{"o3", "o1"}};
   world.begin_read("o1", "s01", [](const auto&) {});
   world.run_for(50ms);

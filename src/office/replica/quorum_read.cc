@@ -51,6 +51,7 @@ void QuorumRead::finish(uint64_t id, Result<PinnedSource> outcome) {
   auto read = reads_.extract(id);
   if (!read) return;
   failure_ = message_of(outcome.status());
+  if (!outcome.ok()) held_at_.reset();
   if (read.mapped().done) read.mapped().done(std::move(outcome));
 }
 

@@ -166,7 +166,7 @@ class Replica final : QuorumRead::Reader {
   template <class State>
   void save(std::string path, State state, std::string& saved);
   std::vector<Alarm> alarms() const;
-  ChainReport chain_as_read() const;
+  std::optional<EarlierFigures> earlier_read() const;
 
   Node node_;
   std::string folder_;

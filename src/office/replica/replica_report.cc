@@ -82,22 +82,16 @@ void Replica::check_invariants() const {
   WEIR_CHECK(!forked_ || fills_through_ || installer_.receiver().paused());
 }
 
-// Two replicas can be current, and yet cut off from each other.
-ChainReport Replica::chain_as_read() const {
-  ChainReport chain = chain_report_;
-  if (!quorum_read_.held_at()) return chain;
-  const SourceStatus read =
-      status_at(quorum_read_.held_at()->first, quorum_read_.held_at()->second);
-  chain.state = std::max(chain.state, ChainState::repairing);
-  chain.complete_through_ns = read.shown_through_ns();
-  chain.lag = read.lag_s ? std::optional(from_seconds(*read.lag_s)) : std::nullopt;
-  if (!chain.lag) chain.lag_unknown = "reads are held at an earlier point";
-  return chain;
+std::optional<EarlierFigures> Replica::earlier_read() const {
+  const auto& held = quorum_read_.held_at();
+  if (!held) return std::nullopt;
+  const SourceStatus read = status_at(held->first, held->second);
+  return EarlierFigures{read.lag_s ? std::optional(from_seconds(*read.lag_s)) : std::nullopt,
+                        read.shown_through_ns()};
 }
 
 ReplicaReport Replica::report() const {
   const StoreStats stats = store_->stats();
-  const auto& held = quorum_read_.held_at();
   return {.state = state(),
           .placement_version = record_.placement.version,
           .position = store_->position(),
@@ -121,8 +115,9 @@ ReplicaReport Replica::report() const {
           .fills_through = fills_through_.value_or(Position{}),
           .alarms = alarms(),
           .given_ns = given_ns(),
-          .held_at = held ? std::optional(held->first.position) : std::nullopt,
-          .chain = chain_as_read()};
+          .agreed = std::min(quorum_read_.agreed().position, store_->position()),
+          .earlier_read = earlier_read(),
+          .chain = chain_report_};
 }
 
 void Replica::report(Metrics& metrics) const {

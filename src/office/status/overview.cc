@@ -5,6 +5,7 @@
 
 #include "office/cluster/disk_room.h"
 #include "office/cluster/quorum.h"
+#include "office/status/as_read.h"
 #include "office/status/damage_alarm.h"
 
 namespace weir::office {
@@ -16,8 +17,6 @@ constexpr Duration kAlarmAfter = 5s;
 constexpr Duration kLastingGap = 5s;
 // Their lags differ by less than this while all take the same files.
 constexpr Duration kLastingLag = 2s;
-// A node reports at least every 0.8 s.
-constexpr Duration kReportLate = 1200ms;
 
 // Open replicas first, then the one that knows most.
 auto standing_of(const ReplicaReport* report) {
@@ -196,12 +195,14 @@ ChainView chain_view(const std::string& source, const SourceRecord& record,
   } else {
     const size_t majority = record.placement.majority();
     const ReplicaReport& deciding = deciding_of(reports, majority);
-    const ReplicaReport* behind = left_behind(reports, majority, deciding);
+    const std::optional<HeldReads> held = held_reads(reports);
+    const ReplicaReport* behind = held ? nullptr : left_behind(reports, majority, deciding);
     const ReplicaReport& best = behind != nullptr ? *behind : deciding;
-    chain.applied = best.held_at.value_or(best.position);
+    chain.applied = position_as_read(source, record.placement, roster).value_or(best.position);
     chain.lineage = best.lineage;
     chain.stored_bytes = best.stored_bytes;
     chain.report = merge(reports, best);
+    if (held) show_as_read(*held, chain.applied, chain.report);
     allow_for_silence(record.placement, roster, chain);
   }
   // One replica cannot vouch for a chain: it may be the one that is cut off.

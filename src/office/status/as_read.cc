@@ -1,0 +1,61 @@
+#include "office/status/as_read.h"
+
+#include <algorithm>
+
+namespace weir::office {
+
+std::optional<Position> position_as_read(const std::string& source, const Placement& placement,
+                                         const Roster& roster) {
+  std::vector<Position> open;
+  std::vector<Position> lately_heard;
+  Position agreed;
+  for (const NodeName& node : placement.replicas) {
+    if (!roster.is_open(node, source)) continue;
+    const ReplicaReport& report = *roster.replica_on(node, source);
+    agreed = std::max(agreed, report.agreed);
+    open.push_back(report.position);
+    if (roster.silent_for(node) < kReportLate) lately_heard.push_back(report.position);
+  }
+  // The last report of one that has died must not hold the figure back.
+  if (lately_heard.size() >= placement.majority()) open = lately_heard;
+  if (open.size() < placement.majority()) return std::nullopt;
+  return std::max(agreed, std::ranges::min(open));
+}
+
+std::optional<HeldReads> held_reads(const std::vector<const ReplicaReport*>& reports) {
+  HeldReads held;
+  for (const ReplicaReport* report : reports) {
+    if (report->state != ReplicaState::open) continue;
+    if (report->earlier_read) held.reader = report;
+    if (held.stuck == nullptr || report->position < held.stuck->position) held.stuck = report;
+  }
+  // The last read may be from before the stuck one caught up.
+  if (held.reader == nullptr || held.stuck->position >= held.reader->position ||
+      held.stuck->chain.state == ChainState::live) {
+    return std::nullopt;
+  }
+  return held;
+}
+
+void show_as_read(const HeldReads& held, Position applied, ChainReport& chain) {
+  const EarlierFigures& read = *held.reader->earlier_read;
+  chain.complete_through_ns = read.complete_through_ns;
+  chain.lag = read.lag;
+  chain.lag_basis = held.reader->chain.lag_basis;
+  chain.lag_unknown = read.lag ? "" : "reads are held at an earlier point";
+
+  const ChainReport& own = held.reader->chain;
+  chain.gaps = own.gaps;
+  if (applied < held.reader->position) {
+    const int64_t from_ns = read.complete_through_ns.value_or(0);
+    chain.gaps.insert(chain.gaps.begin(), {applied + 1, held.reader->position, from_ns,
+                                           own.complete_through_ns.value_or(from_ns), true});
+  }
+  // Queries then lack no rows, but their time stands still.
+  if (chain.gaps.empty()) chain.gaps = held.stuck->chain.gaps;
+  if (chain.gaps.empty()) return;
+  chain.state = std::max(chain.state, ChainState::repairing);
+  chain.catch_up = held.stuck->chain.catch_up.value_or(own.catch_up.value_or(CatchUp{}));
+}
+
+}  // namespace weir::office
