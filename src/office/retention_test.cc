@@ -161,6 +161,14 @@ TEST(Retention, NoReplicaShowsRowsThatAnotherHasJustLeftOut) {
   EXPECT_EQ(rows_on(world, "o3"), left);
 }
 
+Position lowest_shown_on(World& world, const NodeName& node) {
+  Position lowest{UINT64_MAX};
+  for (const auto& [key, row] : test_store::table_of(world.read_on(node).value().snapshot)) {
+    lowest = std::min(lowest, row.position);
+  }
+  return lowest;
+}
+
 // Reports take a tick or more, and only o1 hides single seals.
 TEST(Retention, NoReadShowsARowThatAnEarlierOneLeftOutThoughReplicasCompactedDifferently) {
   Duration keep{};
@@ -177,14 +185,31 @@ TEST(Retention, NoReadShowsARowThatAnEarlierOneLeftOutThoughReplicasCompactedDif
   Position first;
   for (int step = 0; step < 600; ++step) {
     const NodeName node = fmt::format("o{}", 1 + step % 3);
-    Position lowest{UINT64_MAX};
-    for (const auto& [key, row] : test_store::table_of(world.read_on(node).value().snapshot)) {
-      lowest = std::min(lowest, row.position);
-    }
+    const Position lowest = lowest_shown_on(world, node);
     ASSERT_GE(lowest, std::exchange(first, lowest)) << step;
     world.run_for(20ms);
   }
   EXPECT_GT(floor_on(world, "o1"), Position{});
+}
+
+// o1 and o3 never speak, and no report is due. So o2 must note it in one read and tell in the next.
+TEST(Retention, WhatAReadLeftOutReachesTheThirdReplicaThroughItsWitness) {
+  Duration keep{};
+  World world({.nodes = 3, .adjust = [&](const NodeName&, OfficeOptions& options) {
+                 options.chain.store.retention = keep;
+               }});
+  world.run_for(30s);
+  keep = 10s;
+  for (const NodeName& node : world.up()) world.restart(node);
+  world.run_for(5s);
+  const Position before = lowest_shown_on(world, "o3");
+  world.network.isolate("o3");
+  ASSERT_EQ(world.office("o1").replica("s01")->store().retention_control().confirm({keep}), ok());
+  const Position first = lowest_shown_on(world, "o1");
+  ASSERT_GT(first, before);
+  world.network.faults.cut.clear();
+  world.network.isolate("o1");
+  EXPECT_GE(lowest_shown_on(world, "o3"), first);
 }
 
 TEST(Retention, AnOddSettingAndOneCutLinkStopNoRead) {

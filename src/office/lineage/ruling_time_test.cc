@@ -115,6 +115,22 @@ TEST(CompleteThrough, IsWithheldUntilARestoredPlantsSlowClockIsSet) {
   expect_comes_back(world, before_ns);
 }
 
+TEST(CompleteThrough, StillCoversWhatCameBeforeThePartingIfThatPlantFallsSilent) {
+  World world({.nodes = 3});
+  world.run_for(5s);
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(5s);
+  const int64_t before_ns = shown_ns(world).value();
+  world.plant().stop();
+  world.start_plant("s01", backup).machine().wall_origin_ns -= Duration(1h).count();
+  world.run_for(4s);
+  world.link().loss = 1;
+  ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  world.run_for(1min);
+  expect_withheld(world, before_ns);
+  EXPECT_EQ(ask_value_at(world, backup.back()->header().last.wall_ns), ok());
+}
+
 TEST(CompleteThrough, IsNotWithheldForATimeThatOnlyWrongClocksHadReached) {
   World world({.nodes = 3});
   const auto step_office = [&](Duration step) {

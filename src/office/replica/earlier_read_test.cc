@@ -34,7 +34,9 @@ class EarlierRead : public testing::Test {
 TEST_F(EarlierRead, ADeathWhileTheThirdCopyIsBehindStopsNoRead) {
   const PinnedSource before = world.read().value();
   world.crash("o1");
-  world.run_for(20s);
+  for (int second = 0; second < 20; ++second, world.run_for(1s)) {
+    ASSERT_EQ(world.read_on("o3").status(), ok()) << second;
+  }
   const PinnedSource after = world.read().value();
   EXPECT_LT(after.snapshot->position(), position_on("o3"));
   EXPECT_GE(through_ns(after), through_ns(before));
@@ -57,6 +59,8 @@ TEST_F(EarlierRead, SoDoesAPeerThatWaitsAtItsGate) {
   world.run_for(5s);
   ASSERT_EQ(world.open_replicas(), 2);
   EXPECT_TRUE(world.read().ok());
+  world.run_for(20s);
+  EXPECT_THAT(world.alarm_codes(), testing::Not(testing::Contains("chain_unreadable")));
 }
 
 // o3 cannot know whether o1 got its answer, and o1 not whether o3 got its question.
@@ -143,10 +147,13 @@ class StormOfStuckReplicas : public testing::TestWithParam<uint64_t> {
   NodeName any() { return fmt::format("o{}", 1 + world.scheduler.below(3)); }
 
   void begin_read(const NodeName& node) {
-    world.begin_read(node, "s01", [this, node, floor_ns = latest_ns](const auto& pinned) {
+    // The replica moves on during any read, so only this tells an earlier one.
+    const Replica* replica = world.office(node).replica("s01");
+    const Position own = replica == nullptr ? Position{} : replica->report().position;
+    world.begin_read(node, "s01", [this, own, floor_ns = latest_ns](const auto& pinned) {
       if (!pinned.ok()) return;
       const Position position = pinned->snapshot->position();
-      earlier_reads += position < world.office(node).replica("s01")->store().position() ? 1 : 0;
+      earlier_reads += position < own ? 1 : 0;
       const int64_t ns = pinned->status.complete_through_ns.value_or(0);
       EXPECT_GE(ns, floor_ns);
       latest_ns = std::max(latest_ns, ns);
@@ -199,7 +206,8 @@ class StormOfStuckReplicas : public testing::TestWithParam<uint64_t> {
 
 TEST_P(StormOfStuckReplicas, NeitherRowsNorTheirTimeGoBack) {
   world.run_for(2s);
-  for (int round = 0; round < 6; ++round) {
+  // A storm may pass without an earlier read, and then it goes on.
+  for (int round = 0; round < (earlier_reads > 0 ? 6 : 30); ++round) {
     ASSERT_TRUE(world.eventually([&] { return are_all_open(); }, 60s));
     world.network.faults.loss = 0.03;
     const NodeName full = any();
