@@ -44,4 +44,4 @@ chose a form that its link had no room for. The ladder also slowed the overlay e
 
 **Still open.** Under 3.3 times the live data an outage needs a resend, and under 4.3 times so may a second one. Under 14 times so may a third, if each comes before the stated catch-up of the one before is over.
 
-**Tests.** `LadderTest.*`, of which three are expected to fail, and `SmallLink.*`.
+**Tests.** `LadderTest.*`, of which four are expected to fail, and `SmallLink.*`.

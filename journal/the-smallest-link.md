@@ -42,6 +42,31 @@ None of these simple changes closes the distance:
 
 What would close it is a code over the live spans themselves. That is a new format of diode file, and each replica would have to keep and solve days of live packets. It was not built.
 
+## Further rungs, tried
+
+Three changes for the second and third outage were built and swept in virtual time, with a budget of 2 minutes and 16 s, 0.2% loss and one phase. W is the usual window.
+Each cell is seconds until current after one outage of 15 s, one of 120 s, two, and three. "Two" is 100 s down, 70 up and 80 down. "Three" is 100, 110 and 110 s down, 30 s apart. A dash is over 720 s.
+
+| Times the live data | As it is | A rung at 2.85 W, where the ladder is whole | Rungs at 2.85 and 4.3 W | One last chance before the overlay's turns |
+|---|---|---|---|---|
+| 3.5 | 67, 324, -, - | 67, 324, -, - | 328, 324, 675, - | no room |
+| 4 | 58, 264, -, - | 58, 264, -, - | 160, 323, 633, 629 | no room |
+| 4.5 | 17, 124, 262, - | 17, 123, 238, - | 25, 124, 239, 332 | no room |
+| 7 | 17, 115, 261, - | 17, 115, 235, 274 | 17, 115, 233, 316 | 17, 115, 261, - |
+| 9 | 17, 90, 141, - | 17, 104, 151, 189 | 16, 108, 226, 220 | 17, 122, 239, 236 |
+| 10 | 17, 53, 44, - | 17, 61, 49, 151 | 16, 61, 51, 171 | 17, 122, 99, 222 |
+| 12 | 16, 60, 87, - | 19, 61, 66, 91 | 17, 41, 46, 151 | 23, 70, 56, - |
+
+Each heals more series of outages, and each makes a single outage worse. So none was kept.
+
+- **One more rung** fits in the files that are kept anyway, and comes closest. It is not a whole window from the next, so that two lost stretches peel apart from their ends. But a replica that lacks the plant's older files, as a new
+  or upgraded one does, can solve only the oldest rung. At 4.5 times, its first outage took 461 s in place of 324, however short it was. With the default budget that is 24 hours for 17. Any older rung has this cost.
+- **Two more rungs** also heal a second outage from 3.5 times. The window grew from 484 to 710 s, and both ends' disks with it. Their labels crowd out the youngest rungs, so a short outage took up to five times as long.
+- **A last chance** is plain, and needs no older file. But it takes the overlay's room, and the longest outage took up to twice as long.
+
+The sweep also showed the same limit above the ladder's range, where the manual had not stated it. At 14, 20 and 50 times, two outages of 120 s could halt the chain if the second began within the stated catch-up of the first.
+The overlay's window holds one such outage. To hold two, every link would need twice the repeats or a ladder, and twice the kept files.
+
 ## That the chain halts, and the code works
 
 On real processes, with 20,000 samples a second, a budget of 40 s and 8 s, and a diode of that rate that lost 0.2% of its files. Each is one run.
@@ -61,4 +86,4 @@ In the last four, every row was then the same on both sides. No run showed a row
 Earlier such runs showed that [one halt could need many codes](one-halt-needed-many-codes.md), and that [failovers](a-backlog-outran-the-ladder.md) kept an outage from healing. A plant with `link_too_small` also still stated how soon outages of each length would heal.
 And `weir plan` gave its count of permanent gaps without saying that it takes each outage to heal before the next. All four are mended.
 
-**Tests.** `SmallLink.*`. The three `LadderTest.KnownBug*` are expected to fail.
+**Tests.** `SmallLink.*`. The four `LadderTest.KnownBug*` are expected to fail.

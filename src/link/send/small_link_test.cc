@@ -228,6 +228,19 @@ TEST_F(LadderTest, KnownBugOutagesThatCoverEveryRungNeedAResend) {
   EXPECT_LT(link.time_to_current(5min), 5min);
 }
 
+// The second comes before the first has healed, and the overlay's window holds only one.
+TEST_F(LadderTest, KnownBugWithoutItTwoCloseOutagesNeedAResend) {
+  Link& link = start(20);
+  for (int outage = 0; outage < 2; ++outage) {
+    link.suffer(DiodeMode::blackhole, 2min);
+    link.scheduler.run_for(5s);
+  }
+  const bool heals_unhelped = link.time_to_current(2min) < 2min;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals_unhelped), "heals_unhelped");
+  ASSERT_TRUE(link.plant.sender->resend(code_of_all_gaps(link)).ok());
+  EXPECT_LT(link.time_to_current(2min), 2min);
+}
+
 TEST_F(LadderTest, KnownBugALinkOfTwiceTheLiveDataHasNoRoomForIt) {
   Link& link = start(2);
   link.suffer(DiodeMode::blackhole, 30s);
