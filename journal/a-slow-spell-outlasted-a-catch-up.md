@@ -16,6 +16,6 @@ Seconds from the slowdown until the office is current, in virtual time, before a
 
 A link that stays slow takes as long as its rate needs, and the plant states that time. A leader that has only ever seen it slow still tries a higher rate every two minutes, as the manual says.
 
-**Cost.** A link that slows for good is tried about ten more times in its first four minutes. Each try delays live data by under a second.
+**Cost.** A link that slows for good is tried about ten more times in its first four minutes. Each try delays live data: over five minutes, the 99th percentile of lag rose from 0.13 to 0.22 s, and the most stayed at 0.32 s.
 
 **Test.** `BadDiode.ACatchUpGoesOnSoonAfterASlowSpell`.
