@@ -1,5 +1,6 @@
 // Retention across the replicas of a chain.
 #include <absl/strings/match.h>
+#include <gtest/gtest-spi.h>
 
 #include "office/test_world.h"
 #include "store/test_chain.h"
@@ -130,6 +131,45 @@ TEST(Retention, TheRowsOfAFullOfficeAgeAlsoIfSomethingElseTakesTheRoomThatIsFree
   world.link().loss = 0;
   world.run_for(10s);
   for (const NodeName& name : world.up()) EXPECT_GE(floor_on(world, name), sealed);
+}
+
+TEST(Retention, WhatExpiresWhileAllDisksAreFullStaysGoneUnderALongerOne) {
+  Duration keep = 20s;
+  World world({.nodes = 3, .adjust = [&](const NodeName&, OfficeOptions& options) {
+                 options.chain.store.retention = keep;
+               }});
+  const auto rows = [&] { return test_store::table_of(world.read().value().snapshot).size(); };
+  world.run_for(15s);
+  // So not even the ledger can be written, and the rows stay in their files.
+  for (const NodeName& name : world.up()) world.machine(name).disk.faults.capacity_bytes = 1;
+  world.run_for(2s);
+  const size_t all = rows();
+  world.run_for(10s);
+  const size_t left = rows();
+  ASSERT_LT(left, all);
+  keep = 720h;
+  for (const NodeName& node : world.up()) world.restart(node);
+  ASSERT_TRUE(world.eventually([&] { return world.read().ok(); }));
+  EXPECT_LE(rows(), left);
+}
+
+// The third replica hides rows, and neither of the others can promise to do so after a restart.
+TEST(Retention, KnownBugTwoDisksThatHangJustAsAFileExpiresStopReads) {
+  World world({.nodes = 3, .adjust = [](const NodeName&, OfficeOptions& options) {
+                 options.chain.store.retention = 10s;
+               }});
+  world.run_for(15s);
+  const RetentionControl& control = world.office("o2").replica("s01")->store().retention_control();
+  ASSERT_TRUE(
+      world.scheduler.run_until([&] { return control.report().in_force->proposed.empty(); }, 5s));
+  ASSERT_TRUE(
+      world.scheduler.run_until([&] { return !control.report().in_force->proposed.empty(); }, 5s));
+  for (const char* name : {"o2", "o3"}) world.machine(name).block(Lane("store-files"), 20s);
+  world.run_for(5s);
+  const bool answers = world.read_on("o1").ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answers), "answers");
+  world.run_for(15s);
+  EXPECT_EQ(world.read_on("o1").status(), ok());
 }
 
 TEST(Retention, AShorterOneIsConfirmedWhileTwoVotersAreFull) {

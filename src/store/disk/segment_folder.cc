@@ -4,6 +4,7 @@
 
 #include "base/damage.h"
 #include "base/log.h"
+#include "store/disk/spare_files.h"
 
 namespace weir::storage {
 namespace {
@@ -205,9 +206,7 @@ Status SegmentFolder::write_even_if_full(absl::FunctionRef<Status()> write,
 }
 
 Status SegmentFolder::reserve(uint64_t bytes) {
-  WEIR_ASSIGN(const auto file, fs_.open(folder_of(folder_) + kReserveName, OpenMode::update));
-  WEIR_ASSIGN(const uint64_t size, file->size());
-  return size >= bytes ? ok() : file->write(size, std::string(bytes - size, '\0'));
+  return hold_room(fs_, folder_of(folder_) + kReserveName, bytes);
 }
 
 }  // namespace weir::storage

@@ -9,9 +9,9 @@ using namespace storage;
 
 namespace {
 
-constexpr Duration kSaveAgainAfter = 5s;
+constexpr Duration kSaveAgainAfter = 500ms;
 // A peer's thinned file may overtake the report of its note. An office counts every tick, and
-// partners report at least every fourth.
+// partners report at least every fourth. A plant counts more often, but has no rules to thin by.
 constexpr int kCountsPerReport = 5;
 
 RetentionSetting setting_of(const StoreOptions& options) {
@@ -69,8 +69,8 @@ RetentionControl::RetentionControl(History& history, const retention_file::Loade
       node_(std::move(node)),
       vote_(setting_of(history.context().options), first_record(history, loaded)) {
   StoreContext& context = history.context();
-  // Release 0.2.0 made no notes, and a full disk takes none. What was erased is certain, unless a
-  // plant's node has dropped it for room.
+  // Release 0.2.0 made no notes. What was erased is certain, unless a plant's node has dropped it
+  // for room.
   if (const std::optional<RetentionRecord>& record = loaded.record;
       record && !record->unproven && (loaded.is_first_version || context.options.journal)) {
     const std::vector<HiddenRows> erased =
@@ -84,7 +84,7 @@ RetentionControl::RetentionControl(History& history, const retention_file::Loade
   rule_.record = vote_.in_force();
   if (loaded.record) saved_version_ = loaded.record->version;
   if (rule_.record && (loaded.is_first_version || rule_.record != loaded.record) &&
-      !retention_file::save(context.fs, context.options.folder, *rule_.record).ok()) {
+      !retention_file::save_with_spares(context.fs, context.options.folder, *rule_.record).ok()) {
     save_again_at_ = Duration::min();
   }
   tell_snapshots();
@@ -227,28 +227,38 @@ RetentionControl::Rule RetentionControl::next_rule() {
   return next;
 }
 
-// An attempt to write the record is enough, since on a full disk expiry must come first.
+// While `next` is not on disk, the store hides and erases no more than it did.
+RetentionControl::Rule RetentionControl::short_of(Rule next) const {
+  if (next.record == rule_.record) return next;
+  Rule rule = next.followed == rule_.followed ? rule_ : Rule{.record = rule_.record};
+  rule.was_in_touch = next.was_in_touch;
+  return rule;
+}
+
 void RetentionControl::follow() {
   if (is_saving_) return;
   StoreContext& context = history_.context();
   Rule next = next_rule();
-  if (next.record == rule_.record && context.runtime.now() < save_again_at_) {
-    return put_to_use(std::move(next));
+  if (save_again_at_ ? context.runtime.now() < *save_again_at_ : next.record == rule_.record) {
+    return put_to_use(short_of(std::move(next)));
   }
   is_saving_ = true;
   context.runtime.offload(
       context.lanes.files,
       [&fs = context.fs, folder = context.options.folder, record = *next.record,
-       spans = history_.newest().folder(), is_change = next.record->version != saved_version_] {
-        const auto save = [&] { return retention_file::save(fs, folder, record); };
-        // Notes come too often to risk the reserve on, and the setting gives them again.
-        return is_change ? spans->write_even_if_full(save) : save();
+       spans = history_.newest().folder()] {
+        return spans->write_even_if_full(
+            [&] { return retention_file::save_with_spares(fs, folder, record); });
       },
       lifetime_.guard([this, &context, next](const Status& saved) {
         is_saving_ = false;
-        if (saved.ok()) saved_version_ = next.record->version;
-        save_again_at_ = saved.ok() ? Duration::max() : context.runtime.now() + kSaveAgainAfter;
-        put_to_use(next);
+        if (saved.ok()) {
+          saved_version_ = next.record->version;
+          save_again_at_.reset();
+          put_to_use(next);
+        } else {
+          save_again_at_ = context.runtime.now() + kSaveAgainAfter;
+        }
         follow();
       }));
 }

@@ -85,6 +85,7 @@ class RetentionControl {
   EraTime applied_time() const;
   Reach due_under(const RetentionSetting& setting, EraTime so_far) const;
   Rule next_rule();
+  Rule short_of(Rule next) const;
   void follow();
   void put_to_use(Rule rule);
   void tell_snapshots();
@@ -103,7 +104,7 @@ class RetentionControl {
   Duration plant_ahead_{};
   std::optional<uint64_t> saved_version_;
   bool is_saving_ = false;
-  Duration save_again_at_ = Duration::max();  // after a failure
+  std::optional<Duration> save_again_at_;  // after a failure
   Lifetime lifetime_;
 };
 

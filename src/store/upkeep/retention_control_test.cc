@@ -1,7 +1,5 @@
 #include "store/upkeep/retention_control.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "base/framing.h"
 #include "base/test_golden.h"
 #include "base/wire.h"
@@ -199,19 +197,40 @@ TEST_F(RetentionControlTest, AConfirmationOnAFullDiskOutlastsARestart) {
   EXPECT_FALSE(node.alarmed("retention_unconfirmed"));
 }
 
-TEST_F(RetentionControlTest, KnownBugAFullDiskForgetsWhatARuleHidIfItIsThenLengthened) {
-  restart_with({1000s, {{"a *", 10s}}});
-  node.offer(part(chain.sealed, 0, 1));
-  control().heed({control().report()}, 3);
-  node.offer(chain.sealed);
-  world.scheduler.run_for(5s);
+class RowsThatAreDue : public RetentionControlTest {
+ protected:
+  // They expire at the next count.
+  RowsThatAreDue() {
+    restart_with({1000s, {{"a *", 10s}}});
+    node.offer(part(chain.sealed, 0, 1));
+    control().heed({control().report()}, 3);
+    node.offer(chain.sealed);
+    world.scheduler.run_for(5s);
+  }
+};
+
+TEST_F(RowsThatAreDue, ExpireOnAFullDiskAndStayGoneIfItIsThenLengthened) {
   node.machine.disk.faults.capacity_bytes = 1;
   control().heed({control().report()}, 1);
   const size_t rows = node.answer().size();
   ASSERT_LT(rows, 200);
   restart_with({1000s});
-  const size_t later = node.answer().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(later, rows), "later");
+  EXPECT_EQ(node.answer().size(), rows);
+}
+
+TEST_F(RowsThatAreDue, AreNotHiddenUntilTheDiskTakesTheNote) {
+  node.machine.disk.freeze();
+  control().heed({control().report()}, 1);
+  world.scheduler.run_for(5s);
+  EXPECT_FALSE(control().hide(control().noted()));
+  EXPECT_EQ(node.table().size(), 200);
+
+  node.machine.disk.thaw();
+  world.scheduler.run_for(1s);
+  const size_t rows = node.answer().size();
+  ASSERT_LT(rows, 200);
+  restart_with({1000s});
+  EXPECT_EQ(node.answer().size(), rows);
 }
 
 // Its peers may have lengthened the retention meanwhile.

@@ -1,10 +1,11 @@
 #include "store/upkeep/retention_file.h"
 
-#include "base/damage.h"
 #include "base/framing.h"
 #include "base/log.h"
 #include "base/wire.h"
 #include "store/common/retention_pattern.h"
+#include "store/disk/spare_files.h"
+#include "store/write/merge_plan.h"
 
 namespace weir::retention_file {
 namespace {
@@ -24,6 +25,14 @@ std::string path_in(const std::string& folder) { return folder + "/" + kName; }
 
 RetentionRecord record_of_backup() { return {.unproven = RetentionSetting{}, .restored = true}; }
 
+// Each of its lengths may yet get a note and a proposal.
+uint64_t bytes_to_come(const RetentionRecord& record) {
+  constexpr uint64_t kNumbersBytesMax = 6 * 10;
+  const RetentionSetting setting = record.unproven.value_or(record.setting);
+  return 2 * storage::Retention(setting).lengths().size() *
+         (wire::encode(setting).size() + kNumbersBytesMax);
+}
+
 // A rule that may now pick other series than when it was put in force must be confirmed again.
 RetentionRecord from_first_version(RetentionRecord record) {
   if (std::ranges::none_of(record.setting.rules, differs_by_bytes, &RetentionRule::pattern)) {
@@ -38,7 +47,7 @@ RetentionRecord from_first_version(RetentionRecord record) {
 }  // namespace
 
 Result<Loaded> load(FileSystem& fs, const std::string& folder) {
-  const Result<std::string> bytes = read_replicated_file(fs, path_in(folder));
+  const Result<std::string> bytes = storage::read_with_spares(fs, path_in(folder));
   if (absl::IsNotFound(bytes.status())) return Loaded{};
   WEIR_TRY(bytes.status());
   if (const auto first = kFirstFraming.unwrap(*bytes, path_in(folder)); first.ok()) {
@@ -64,6 +73,17 @@ Status check(FileSystem& fs, const std::string& folder) {
 
 Status save(FileSystem& fs, const std::string& folder, const RetentionRecord& record) {
   return publish_file(fs, path_in(folder), kFraming.wrap(wire::encode(record)));
+}
+
+Status save_with_spares(FileSystem& fs, const std::string& folder, const RetentionRecord& record) {
+  const std::string path = path_in(folder);
+  const std::string bytes = kFraming.wrap(wire::encode(record));
+  Status saved = publish_file(fs, path, bytes);
+  if (absl::IsResourceExhausted(saved)) return storage::write_to_spare(fs, path, bytes);
+  // Without them, the store's reserve is left.
+  if (saved.ok())
+    storage::make_spares(fs, path, bytes.size() + bytes_to_come(record)).IgnoreError();
+  return saved;
 }
 
 Status remember_in_backup(FileSystem& fs, const std::string& folder,

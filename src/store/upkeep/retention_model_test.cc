@@ -58,7 +58,19 @@ class Model {
     }
   }
 
+  // Fills a disk, has its syncs fail, or mends it.
+  void upset_a_disk() {
+    fake::Disk::Faults& faults = pick(replicas_).node.machine.disk.faults;
+    faults = {};
+    if (chance(2)) {
+      faults.capacity_bytes = 1;
+    } else if (chance(3)) {
+      faults.sync_failure = 1;
+    }
+  }
+
   void heal() {
+    for (Replica& replica : replicas_) replica.node.machine.disk.faults = {};
     for (Replica& replica : replicas_) {
       replica.setting = wanted_;
       replica.is_cut_off = false;
@@ -101,6 +113,10 @@ class Model {
   size_t below(size_t count) { return world_.scheduler.below(count); }
   bool chance(size_t one_in) { return below(one_in) == 0; }
   auto pick(auto& list) -> decltype(list[0]) { return list[below(list.size())]; }
+  static bool is_faulty(const Replica& one) {
+    const fake::Disk::Faults& faults = one.node.machine.disk.faults;
+    return faults.capacity_bytes == 1 || faults.sync_failure > 0;
+  }
   static bool is_heard(const Replica& one) { return one.node.store && !one.is_cut_off; }
 
   // Each tick has a sample that stays as it is, one that is corrected later, and a correction.
@@ -121,7 +137,11 @@ class Model {
   void catch_up(Replica& replica) {
     const Replica& peer = pick(replicas_);
     if (chance(2) || &peer == &replica || !is_heard(peer) || !is_heard(replica)) {
-      return replica.node.offer(chain_.sealed);
+      for (const SpanPtr& span : chain_.sealed) {
+        const Status taken = replica.node.try_offer(span).status();
+        ASSERT_TRUE(taken.ok() || is_faulty(replica)) << taken;
+      }
+      return;
     }
     replica.node.pull(peer.node.machine.self()).IgnoreError();  // the plant has all of it
   }
@@ -165,6 +185,7 @@ class Model {
     replica.node.options.retention_awaited = true;
     replica.is_gated = replica.has_new_disk;
     replica.old_reports.clear();
+    replica.node.machine.disk.faults.sync_failure = 0;
     replica.node.start();
     replica.node.exchange->attach(*replica.node.store, {"a", "b", "c"});
   }
@@ -173,6 +194,7 @@ class Model {
   void lose_disk(Replica& replica) {
     stop(replica);
     fake::Disk& disk = replica.node.machine.disk;
+    disk.faults = {};
     disk.restore(chance(3) ? fake::Disk::Image() : replica.copy);
     if (chance(2) && disk.list("data").ok()) {
       ASSERT_EQ(disk.remove("data/following"), ok());
@@ -322,17 +344,27 @@ class Model {
   Position last_read_;
 };
 
-void run_model(uint64_t seed) {
+void run_model(uint64_t seed, bool upsets_disks = false) {
   SCOPED_TRACE(seed);
   Model model(seed);
-  for (int step = 0; step < 120 && !testing::Test::HasFailure(); ++step) model.step();
+  for (int step = 0; step < 120 && !testing::Test::HasFailure(); ++step) {
+    if (upsets_disks) model.upset_a_disk();
+    model.step();
+  }
   if (!testing::Test::HasFailure()) model.heal();
 }
 
-TEST(RetentionModel, NothingGoesEarlyOrComesBack) {
+uint64_t seed_count() {
   const char* more = std::getenv("WEIR_MODEL_SEEDS");
-  const uint64_t count = more != nullptr ? std::stoull(more) : 40;
-  for (uint64_t seed = 1; seed <= count && !HasFailure(); ++seed) run_model(seed);
+  return more != nullptr ? std::stoull(more) : 40;
+}
+
+TEST(RetentionModel, NothingGoesEarlyOrComesBack) {
+  for (uint64_t seed = 1; seed <= seed_count() && !HasFailure(); ++seed) run_model(seed);
+}
+
+TEST(RetentionModel, NorWhileDisksAreFullOrFail) {
+  for (uint64_t seed = 1; seed <= seed_count() && !HasFailure(); ++seed) run_model(seed, true);
 }
 
 // Since those reports were made, a peer has been given another setting.
