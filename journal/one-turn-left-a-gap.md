@@ -21,3 +21,5 @@ Sizing the parity for a sixth of a turn was not built. It would multiply the par
 So the office shows a time left from 55% of the window, and not from 45%.
 
 **Test.** `Nest.OneTurnGivesEverythingThoughAnEighthOfItIsLostInOneRun`.
+
+Going back to 45% was measured, with eight phases of each outage. From 45 to 51% of the window, three or four of them heal 10 to 20% before the time shown. From 54% on, none is off by more than 4%.
