@@ -1,15 +1,20 @@
 # Two office nodes changed their addresses together
 
-**Found by** an independent test of the operator's tools. It is open.
+**Found by** an independent test of the operator's tools.
 
-**Symptom.** Two of three office nodes restart at new addresses. No query works, and `weir node replace` is refused, though `office_node_unreachable` advises it.
+**Symptom.** Two of three office nodes restarted at new addresses. No query worked, whatever the settings said, and `weir node replace` was refused.
+A single move stalled in a like way if all three nodes restarted before it was recorded.
 
-**Cause, by reading.** The address of a node that was added or replaced comes from the directory, whatever the settings say (`src/office/office.cc`). Only a majority can change the directory, and
-its members send to each other's old addresses. Nodes that were never added or replaced follow the settings, and can move together if all nodes restart with the new ones.
+**Cause.** The address of a node that was added or replaced came from the directory alone. Only a majority can change the directory, and its members sent to each other's old addresses.
 
-A single move stalls in a like way if all three nodes restart before it is recorded. The directory then has no leader, and the command is refused.
+**Fix.** Each node notes what its settings say of such nodes. An address that has changed there since counts over the directory's, until the directory has another. So they move as founders do:
+all nodes restart with the new settings. Settings that have merely stayed old still count for nothing.
 
-**A fix would** let the operator give a node its peers' addresses without a majority, as by letting changed settings win over the directory. Trusting the address in a peer's report is
-not enough, since the report may come from a drill's copy of the office.
+**What cannot work.**
 
-**Test.** `test_two_of_three_nodes_change_their_addresses_together` in `tests/test_known_bugs_of_office.py` is expected to fail. It passes if only one node moves. It needs real processes, since the simulated network has no addresses.
+- Trusting the address in a peer's report, which may come from a drill's copy of the office. So a node that is not restarted still does not find the two that have moved.
+- Letting `weir node replace` try the new address without a leader. This was built. But a node with no quorum cannot tell that the command's token has not been revoked, and must refuse it.
+
+**Cost.** One small file, `addresses`, in an office that has such nodes. A node that lacks it, as on an empty disk or at its first start after an upgrade, goes by the directory.
+
+**Tests.** `addresses_test.cc`, and `test_nodes_that_were_replaced_move_together_by_their_settings`.

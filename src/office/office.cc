@@ -32,7 +32,9 @@ Alarm deaf_alarm(const NodeName& node, const std::string& url, bool is_up) {
   }
   return {"office_node_unreachable",
           fmt::format("reports come in the name of {}, but nothing answers at {}", node, url),
-          action + " If that node is down, a copy of it is running elsewhere."};
+          action +
+              " If that node has moved, put its new address in this node's settings, and restart "
+              "this one. If it is down, a copy of it is running elsewhere."};
 }
 
 }  // namespace
@@ -55,6 +57,7 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
       partners_(environment.transport, directory_.peers()),
       calls_(among_partners(), "office"),
       exchange_(environment),
+      addresses_(environment, options_),
       boot_(environment.runtime.random()),
       room_(environment.fs, options_.data_folder + "/reserve"),
       seat_(self(), boot_, calls_, directory_.get(), std::bind_front(&Office::make_log, this)),
@@ -107,16 +110,11 @@ void Office::watch_directory(std::function<void(const Directory&)> listener) {
 }
 
 void Office::directory_changed() {
-  for (auto [name, record] : directory().nodes) {
-    if (const auto seeded = options_.seed.nodes.find(name);
-        record.founder && seeded != options_.seed.nodes.end()) {
-      record = seeded->second;
-    }
+  for (const auto& [name, record] : addresses_.nodes_of(directory())) {
     if (guides_.erase(name) > 0 || nodes_[name].url != record.url) {
       environment_.transport.locate(name, record.url);
     }
     nodes_[name] = record;
-    nodes_[name].draining = directory().nodes.at(name).draining;
   }
   std::erase_if(nodes_, [&](const auto& node) { return !directory().nodes.contains(node.first); });
   // None from the settings alone: a statement takes a list of the same length for the same list.

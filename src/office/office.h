@@ -10,6 +10,7 @@
 
 #include <atomic>
 
+#include "office/cluster/addresses.h"
 #include "office/cluster/directory_copy.h"
 #include "office/cluster/disk_watch.h"
 #include "office/cluster/readers.h"
@@ -104,6 +105,7 @@ class Office final : public Sources {
   PartnersTransport partners_;
   Calls calls_;
   SpanExchange exchange_;
+  Addresses addresses_;
   std::map<NodeName, NodeRecord> nodes_;  // the directory's, at the addresses that this node uses
   // The nodes that have a later directory, and are reached where they themselves said.
   std::set<NodeName> guides_;

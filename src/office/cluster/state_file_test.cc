@@ -5,6 +5,7 @@
 
 #include "base/test_golden.h"
 #include "fake/disk.h"
+#include "office/cluster/addresses.h"
 #include "office/cluster/directory_file.h"
 #include "office/replica/replica.h"
 
@@ -76,6 +77,13 @@ TEST(StateFile, ACompleteThroughOfVersion1Opens) {
   EXPECT_EQ(saved.through_ns, 4);
   EXPECT_EQ(saved.last_file.value().wall_ns, 5);
   EXPECT_EQ(saved.least_heard_ns, 6);
+}
+
+TEST(StateFile, AddressesOfVersion1Open) {
+  const auto saved =
+      load_state<Addresses::Saved>(posix_file_system(), golden_path("office-addresses-1.bin"))
+          .value();
+  EXPECT_EQ(saved.entries.at("o2"), (Addresses::Entry{"b", "a"}));
 }
 
 TEST(StateFile, AReplicasMemoryOfVersion1Opens) {
