@@ -47,10 +47,29 @@ A model drew 13 loads, read every 15 minutes to 2 hours, with 20 seeds each. Ano
 
 The 15 further wrong totals are nearly all of pumps, whose freezes were withheld only because their rests were too. A power cut with a rebound that makes up for half of it is now withheld.
 
+**Those totals, looked at again.** The model above was not kept, so it was drawn anew from `test_sites.h`: its 13 loads, read every 15, 30, 60 and 120 minutes, with daily totals.
+
+| | Before this fix | After it | After it, without the rule for pumps |
+|---|---|---|---|
+| A freeze at the edge, and wrong: of 3,120, seeds 0 to 19 | 202 | 205 | 202 |
+| of 31,200, seeds 0 to 199 | 1,877 | 1,889 | 1,867 |
+| Sound, and withheld: of 45,760 | 832 | 632 | 854 |
+
+All 22 totals that became wrong in the larger run come from that rule. They are of pumps, sheds and a heater that are read every hour or two, and the rise after each freeze is like those after that meter's real rests, or has not come yet.
+So the readings cannot prove them wrong, and withholding them means withholding 222 sound days again. The rule stays.
+
+Many other wrong totals are of a value that froze late in the step before the edge, whose reading there is trusted. Three ways to doubt that reading were tried. Each withheld more sound days, and bills that tests require, so none was kept.
+
+| A standstill's first reading is in doubt | Wrong, of 205 | Sound and withheld, from 632 |
+|---|---|---|
+| always | 183 | 696 |
+| if it is made up for, and the meter has no rests | 183 | 657 |
+| if it is made up for exactly | 199 | 636 |
+
 ## What is left
 
 The wrong totals that remain are of meters that [also rest in that way](freeze-billed-as-a-rest.md#what-is-left), or whose load varies by more than the catch-up adds. A house that takes 20 to 900 Wh in a quarter hour
 and catches up by 30 Wh in each gives readings that it also gives after a power cut.
 
 - **Test:** `EnergyTwoFaults.*`, `EnergySites.APumpThatIsReadEachHourIsBilled`, and in `EnergyFast`: `ACatchUpThatIsSpread*`, `AFewFreezesEarly*` and `NeitherLongFreezes*`.
-  `Energy.AnIntervalThatIsStuckStillCountsOnce` now also takes `stuck` for the seven readings after a repeated one, which may lie in a catch-up.
+  `Energy.AnIntervalThatIsStuckStillCountsOnce` now also takes `stuck` for the seven readings after a repeated one, which may lie in a catch-up, but in no more than the ten intervals of its 6,000 where they make up for it by chance.

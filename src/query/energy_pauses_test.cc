@@ -268,5 +268,39 @@ TEST(EnergyPauses, KnownBugAFreezeThatEndsLikeTheMetersOwnRestsIsBilled) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(billed, taken), "billed");
 }
 
+// Its readings are just those of a site whose load came a few minutes late.
+TEST(EnergyPauses, KnownBugAWrongReadingThatIsPlausibleIsBilled) {
+  const Site site([](int at) { return at == kStop ? 200 : at == kStop + 1 ? 800 : 500; });
+  const double taken = Site([](int) { return 500; }).taken(kDay, kStop);
+  const double billed = site.meter().total(kDay, kStop).amount.value_or(taken);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(billed, taken), "billed");
+}
+
+// Its readings are just those of the same house after a power cut.
+TEST(EnergyPauses, KnownBugAFreezeWithAGentleCatchUpIsBilled) {
+  const auto house = [](int at) { return 300 + at * 37 % 11 * 60; };
+  const int held_back = house(kStop - 1) + house(kStop) + house(kStop + 1);
+  const Site shown([&](int at) {
+    if (std::abs(at - kStop) <= 1) return 0;
+    return house(at) + (at > kStop && at <= kStop + 61 ? held_back / 60 : 0);
+  });
+  const double taken = Site(house).taken(kDay, kStop);
+  const double billed = shown.meter().total(kDay, kStop).amount.value_or(taken);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(billed, taken), "billed");
+}
+
+// Its readings are just those of the same pump without its one long run.
+TEST(EnergyPauses, KnownBugAFreezeOfAWholeTurnThatEndsLikeARestIsBilled) {
+  constexpr int kFrom = 7 * kDay;
+  const Site site([](int at) {
+    const bool runs = at % 30 < 2 || (at > kFrom + 22 && at <= kFrom + 42);
+    return runs ? 500 : 0;
+  });
+  const double taken = site.taken(kDay, kStop);
+  const Meter meter = site.meter({{kFrom + 22, kFrom + 42}}, 10'000);
+  const double billed = meter.total(kDay, kStop, {.modulus = 10'000}).amount.value_or(taken);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(billed, taken), "billed");
+}
+
 }  // namespace
 }  // namespace weir::test_query

@@ -392,13 +392,16 @@ TEST(Energy, AnIntervalIsTheSameInEveryPeriodThatHoldsIt) {
 }
 
 // With silences and stray zeros. A value that repeats may have been frozen, so only if none does
-// must every rise be given.
-void expect_periods_to_add_up(uint64_t rise_min) {
+// must every rise be given. Only `after_repeats_max` intervals may be stuck but touch no such
+// value.
+void expect_periods_to_add_up(uint64_t rise_min, size_t after_repeats_max) {
+  std::set<std::pair<uint64_t, int64_t>> after_repeats;
   for (uint64_t seed = 0; seed < 30; ++seed) {
     Chain chain(seed);
     test_store::Tick tick{.writes = {whole("m", 0, 100000)}};
     int64_t value = 100000;
-    std::set<int64_t> repeated;  // and those with which it may still be catching up
+    std::set<int64_t> repeated;
+    std::set<int64_t> lagging;  // those, and the values with which it may still be catching up
     size_t since_repeat = kCatchUpSteps;
     for (int64_t time_ns = 0; time_ns < 2700 * kMinuteNs;) {
       time_ns += 1 + chain.random() % (chain.random() % 9 == 0 ? 200 * kMinuteNs : 8 * kMinuteNs);
@@ -406,7 +409,8 @@ void expect_periods_to_add_up(uint64_t rise_min) {
       value += rise;
       const bool is_stray = chain.random() % 10 == 0;
       since_repeat = rise == 0 ? 0 : since_repeat + (is_stray ? 0 : 1);
-      if (since_repeat < kCatchUpSteps) repeated.insert(value);
+      if (rise == 0) repeated.insert(value);
+      if (since_repeat < kCatchUpSteps) lagging.insert(value);
       tick.writes.push_back(whole("m", time_ns, is_stray ? 0 : value));
     }
     if (rise_min == 0) repeated.insert(value);
@@ -417,7 +421,10 @@ void expect_periods_to_add_up(uint64_t rise_min) {
       int64_t energy = 0;
       for (const Interval& one : meter.intervals(first, last)) {
         const bool is_stuck = one.flags.ends_with("stuck");
-        EXPECT_TRUE(!is_stuck || repeated.contains(one.start) || repeated.contains(one.end));
+        if (is_stuck && !repeated.contains(one.start) && !repeated.contains(one.end)) {
+          EXPECT_TRUE(lagging.contains(one.start) || lagging.contains(one.end));
+          after_repeats.emplace(seed, one.start);
+        }
         energy += is_stuck ? one.end - one.start : one.energy.value_or(0);
       }
       return energy;
@@ -427,10 +434,12 @@ void expect_periods_to_add_up(uint64_t rise_min) {
       ASSERT_EQ(sum(0, cut) + sum(cut, 200), value - 100000) << seed << " " << cut;
     }
   }
+  EXPECT_LE(after_repeats.size(), after_repeats_max);
 }
 
-TEST(Energy, PeriodsAddUpWhereverTheyAreCut) { expect_periods_to_add_up(1); }
-TEST(Energy, AnIntervalThatIsStuckStillCountsOnce) { expect_periods_to_add_up(0); }
+TEST(Energy, PeriodsAddUpWhereverTheyAreCut) { expect_periods_to_add_up(1, 0); }
+// In ten intervals of its 6,000, the uneven rises after a repeat make up for it by chance.
+TEST(Energy, AnIntervalThatIsStuckStillCountsOnce) { expect_periods_to_add_up(0, 10); }
 
 }  // namespace
 }  // namespace weir::test_query

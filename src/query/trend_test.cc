@@ -285,6 +285,12 @@ TEST(Trend, KnownBugTheLastSampleOfASlowBurstIsNotHeldUntilTheNextPoll) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(held_s, 900), "held_s");
 }
 
+// Its samples are just those of a sensor that was made faster for half an hour and failed.
+TEST(Trend, KnownBugTheLastSampleOfALongBurstIsNotHeldUntilTheNextPoll) {
+  const double held_s = held_after({{40, 900}, {18'000, 0.1}}, amps);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(held_s, 900), "held_s");
+}
+
 // Its samples are just those of a setting that was changed once.
 TEST(Trend, KnownBugASensorThatDiesAfterTwoSamplesIsHeldForEver) {
   const double held_s = held_after({{1, 10}}, amps);
