@@ -49,6 +49,18 @@ TEST(EnergyTwoFaults, AHeaterThatIsHeldBackEachNightAndThenReheatsIsBilled) {
   EXPECT_EQ(meter_of(shown).total(kDay, kEdge).amount, shown(kEdge) - shown(kDay));
 }
 
+TEST(EnergyTwoFaults, ANightlyCatchUpThatNoHeaterCouldMakeIsAFreeze) {
+  for (const int polls : {2, 3}) {
+    test_store::Tick tick;
+    for (int minute = 0; minute < 14 * 1440; ++minute) {
+      const int past = (minute + 60) % 1440;
+      const int behind = past <= 120 ? past : 120 * std::max(120 + polls - past, 0) / polls;
+      tick.writes.push_back(whole("m", minute * kMinuteNs, 5'000'000 + 33 * (minute - behind)));
+    }
+    EXPECT_EQ(Meter(tick).total(7 * kDay - 48, 7 * kDay).flags, "stuck") << polls;
+  }
+}
+
 TEST(EnergyTwoFaults, RandomRestsDoNotExcuseANightlyFreeze) {
   int wrong = 0;
   for (uint64_t seed = 0; seed < 8; ++seed) {
@@ -69,6 +81,43 @@ TEST(EnergyTwoFaults, RandomRestsDoNotExcuseANightlyFreeze) {
   }
   // Those of a freeze in a run's first or last steps, which reads like a later start.
   EXPECT_LE(wrong, 8 * 20 / 8);
+}
+
+// A house takes little, but now and then far more than a freeze holds back.
+std::vector<int64_t> house(uint64_t seed, const std::function<bool(int at)>& rests) {
+  std::mt19937_64 random(seed);
+  std::vector<int64_t> counts{5'000'000};
+  for (int at = 1; at <= 2 * kEdge; ++at) {
+    const bool bursts = at % kDay > 24 && at % kDay < 80 && random() % 4 == 0;
+    const int64_t load = 28 + random() % 25 + (bursts ? 100 + random() % 500 : 0);
+    counts.push_back(counts.back() + (rests(at) ? 0 : load));
+  }
+  return counts;
+}
+
+TEST(EnergyTwoFaults, ADailyRestDoesNotExcuseANightlyFreeze) {
+  const auto counts = house(1, [](int at) { return at % kDay / 4 == 6 || at % kDay / 4 == 14; });
+  const Meter meter = meter_of([&](int at) {
+    return counts[at > 0 && (at + 3) % kDay < 4 ? at - (at + 3) % kDay - 1 : at];
+  });
+  int billed_in_rests = 0;
+  for (int edge = 4 * kDay; edge < 24 * kDay; edge += kDay) {
+    EXPECT_EQ(meter.total(edge - 48, edge).flags, "stuck") << edge;
+    const auto taken = static_cast<double>(counts[edge + 25] - counts[edge - 48]);
+    billed_in_rests += meter.total(edge - 48, edge + 25).amount == taken ? 1 : 0;
+  }
+  // The other five rests end with a burst, as the freezes do.
+  EXPECT_GE(billed_in_rests, 15);
+}
+
+TEST(EnergyTwoFaults, AFewPowerCutsDoNotExcuseAFreeze) {
+  for (const int cuts : {1, 3}) {
+    const auto counts = house(cuts, [&](int at) { return at < cuts * 200 && at % 200 / 8 == 12; });
+    const Meter meter =
+        meter_of([&](int at) { return counts[at > kEdge - 8 && at <= kEdge ? kEdge - 8 : at]; });
+    EXPECT_EQ(meter.total(kEdge - kDay, kEdge).flags, "stuck") << cuts;
+    EXPECT_EQ(meter.total(100, 3 * kDay + 8).amount, counts[3 * kDay + 8] - counts[100]) << cuts;
+  }
 }
 
 TEST(EnergyTwoFaults, APowerCutWithASmallReboundIsBilled) {

@@ -24,6 +24,8 @@ constexpr double kClockSlackNs = Duration(90min).count();
 constexpr double kDayNs = Duration(24h).count();
 // A standstill by the clock that lasts this long is a night, however it ends.
 constexpr double kNightNs = Duration(5h).count();
+// A heater makes up for a shorter pause at no more than this many times its mean load.
+constexpr double kReheatRatio = 8;
 // The rests of a night say nothing on a pause of an hour in the middle of work, and a poll that
 // came before the register was refreshed says nothing on a night.
 constexpr double kLongerPeerMax = 4;
@@ -35,6 +37,10 @@ constexpr double kCommonShare = 0.25;
 constexpr double kCommonShareOnTime = 0.05;
 // One earlier power cut does not excuse a standstill that has no end to judge it by.
 constexpr size_t kRandomRestsMin = 3;
+// Nor one that is made up for. If its catch-up also stands out, it takes this many.
+constexpr size_t kHabitRestsMin = 8;
+// A pause that is made up for on this share of the days is no chance burst after a rest.
+constexpr double kBackupDaysShare = 0.6;
 
 enum class End : uint8_t { seen, open, silence, broken };
 
@@ -42,6 +48,7 @@ struct Facts : Pause {
   End end = End::seen;
   double length_ns = 0;
   bool is_on_time = false;  // by the meter's timetable
+  bool is_backup = false;   // it interrupts work at this time on most days, and is made up for
   bool is_witness = false;  // it shows how the meter's rests end
 
   // Of the rise after it, if there is one:
@@ -220,7 +227,10 @@ class PauseJudge {
     const CatchUp catch_up = find_catch_up(
         steps_between(pause.first, 0), steps_between(pause.last, readings_.size() - 1),
         pause.length_ns + std::min(step - load_.spacing_ns, 0.0));
-    if (catch_up.steps > 1 && pause.is_on_time && ends_daily(pause)) return;
+    const double catch_up_ns = elapsed_ns(at(pause.last), at(pause.last + catch_up.steps));
+    const bool may_reheat = catch_up.steps > 1 && (pause.length_ns >= kNightNs ||
+                                                   kReheatRatio * catch_up_ns >= pause.length_ns);
+    if (may_reheat && pause.is_on_time && ends_daily(pause)) return;
     pause.is_exact = catch_up.is_exact;
     if (catch_up.steps <= 1) return;
     pause.lagging = catch_up.steps - 1;
@@ -237,8 +247,12 @@ class PauseJudge {
         return other.is_on_time && other.length_ns <= 2 * pause.length_ns &&
                pause.length_ns <= 2 * other.length_ns;
       };
-      if (pause.is_on_time && !pause.is_tick && pause.length_ns < kNightNs &&
-          is_common(pause, compares, &Facts::interrupts, 0.5)) {
+      const auto interrupts_alike = [&](const Facts& other) {
+        return compares(other) && other.interrupts;
+      };
+      if (!pause.is_on_time || pause.is_tick || pause.length_ns >= kNightNs) continue;
+      pause.is_backup = is_daily(pause, interrupts_alike, kBackupDaysShare, load_.spacing_ns / 2);
+      if (pause.is_backup || is_common(pause, compares, &Facts::interrupts, 0.5)) {
         freezes.push_back(&pause);
       }
     }
@@ -269,10 +283,14 @@ class PauseJudge {
 
   // Whether a pause like it ends at that time on a third of the days within a week.
   bool ends_daily(const Facts& pause) const {
-    const auto end_ns = [&](const Facts& one) { return elapsed_ns(at(0), at(one.last)); };
-    const double slack_ns =
-        std::max(std::min(pause.length_ns / 8, kClockSlackNs), load_.spacing_ns);
     const auto is_alike = [&](const Facts& other) { return 2 * other.load >= pause.load; };
+    return is_daily(pause, is_alike, 1.0 / 3, load_.spacing_ns);
+  }
+
+  template <class Alike>
+  bool is_daily(const Facts& pause, Alike is_alike, double share, double slack_min_ns) const {
+    const auto end_ns = [&](const Facts& one) { return elapsed_ns(at(0), at(one.last)); };
+    const double slack_ns = std::max(std::min(pause.length_ns / 8, kClockSlackNs), slack_min_ns);
     size_t days = 0;
     size_t alike = 0;
     for (int day = -7; day <= 7; ++day) {
@@ -283,7 +301,7 @@ class PauseJudge {
       const auto end = std::ranges::upper_bound(pauses_, then_ns + slack_ns, {}, end_ns);
       alike += std::any_of(first, end, is_alike) ? 1 : 0;
     }
-    return 3 * alike >= days;
+    return is_share(alike, days, share);
   }
 
   static bool is_share(size_t part, size_t all, double share) {
@@ -315,7 +333,10 @@ class PauseJudge {
 
   bool ends_as_rests_do(const Facts& pause) const {
     if (pause.is_exact && (pause.length_ns < kNightNs || !pause.is_on_time)) return false;
-    if (pause.load <= kAlikeRatio * high_ && (pause.is_on_time || is_habit(pause, 1)) &&
+    if (pause.is_backup) return false;
+    size_t rests_min = pause.is_small ? 1 : kRandomRestsMin;
+    if (pause.interrupts || pause.lagging > 0) rests_min = kHabitRestsMin;
+    if (pause.load <= kAlikeRatio * high_ && (pause.is_on_time || is_habit(pause, rests_min)) &&
         (!pause.is_lone || is_common(pause, is_witness, &Facts::is_lone, 0))) {
       return true;
     }
