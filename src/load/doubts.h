@@ -13,6 +13,7 @@ enum class Doubt : uint8_t {
   date_order,
   time_unit,
   period,
+  stray_day,
   zone,
   skipped_hour,
   repeated_hour,

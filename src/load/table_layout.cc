@@ -6,6 +6,7 @@
 
 #include "load/cell.h"
 #include "load/time_columns.h"
+#include "load/zone_columns.h"
 #include "plant/line_protocol.h"
 
 namespace weir::load {
@@ -215,6 +216,7 @@ Result<TableLayout> find_table_layout(const TextFile& file, const Options& optio
                      .first_line = head.data[0].line,
                      .time_column = head.time_column,
                      .clock_column = clock_column,
+                     .zone_columns = find_zone_columns(head, options),
                      .unit_ns = head.unit_ns,
                      .key = common_key(file.path(), options)};
   for (const std::string& name : head.header.cells) layout.columns.push_back({on_one_line(name)});

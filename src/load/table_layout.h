@@ -39,6 +39,7 @@ struct TableLayout {
   uint64_t first_line = 0;  // of the data
   size_t time_column = 0;
   std::optional<size_t> clock_column;  // if the time column has only the date
+  std::vector<size_t> zone_columns;
   int64_t unit_ns = 0;
   std::vector<Column> columns;
   KeyParts key;                   // what every row's key has

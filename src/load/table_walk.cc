@@ -1,6 +1,7 @@
 #include "load/table_walk.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -34,6 +35,10 @@ TableWalk::TableWalk(const TableLayout& layout, const Options& options, TimeRead
     times_.note_heading(layout.columns[column].name);
     for (const SampleRow& row : layout.units) times_.note_heading(row.cell(column));
   }
+  for (const SampleRow& row : layout.titles) {
+    const std::string title = absl::StrJoin(row.cells, " ");
+    if (plain_name(title).starts_with("timezone")) times_.note_heading(title);
+  }
   for (size_t i = 0; i < layout.columns.size(); ++i) {
     if (layout.columns[i].names_series()) tag_columns_.push_back(i);
   }
@@ -47,6 +52,7 @@ Status TableWalk::run(const TextFile& file, const std::function<Status(const Dat
   };
   WEIR_TRY(read_rows(file, layout_.delimiter, take_row, layout_.padding));
   times_.finish(doubts_);
+  stray_days_.finish(doubts_);
   doubt_blank_names();
   return ok();
 }
@@ -88,6 +94,10 @@ Status TableWalk::take(const Row& row, const std::function<Status(const DataRow&
   if (const std::optional<TimeReader::RepeatedHour>& hour = times_.open_hour()) {
     data.repeated_hour = hour->turn_s;
     if (hours_.is_in_second_run(data)) data.time_ns += hour->length_ns;
+  }
+  if (layout_.unit_ns == 0) stray_days_.observe(key_index, data.time_ns, row.line, doubts_);
+  if (const absl::TimeZone* zone = times_.assumed_zone()) {
+    zone_columns_.check(row, data.time_ns, *zone, doubts_);
   }
   return visit(data);
 }

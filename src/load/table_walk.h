@@ -8,8 +8,10 @@
 #include "load/last_cells.h"
 #include "load/repeated_hours.h"
 #include "load/second_tables.h"
+#include "load/stray_days.h"
 #include "load/table_layout.h"
 #include "load/time_reader.h"
+#include "load/zone_columns.h"
 
 namespace weir::load {
 
@@ -75,6 +77,8 @@ class TableWalk {
   uint64_t skipped_rows_ = 0;
   std::string first_skipped_;
   SecondTableFinder second_tables_{layout_};
+  StrayDayFinder stray_days_;
+  ZoneColumns zone_columns_{layout_, options_};
   std::vector<Naming> namings_;  // by column
   const TextFile* file_ = nullptr;
   // These are of the data rows so far.

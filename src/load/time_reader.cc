@@ -89,6 +89,7 @@ Result<TimeReader> TimeReader::make(const Options& options, int64_t unit_ns, Dat
 std::optional<int64_t> TimeReader::read(std::string_view text, uint64_t line, Doubts& doubts) {
   const Place place{text, line};
   open_hour_.reset();
+  assumed_zone_ = false;
   if (unit_ns_ != 0) return read_count(place, doubts);
   if (text != last_text_) last_parsed_ = parse_date_text(last_text_.assign(text));
   const std::optional<DateText>& date = last_parsed_;
@@ -191,7 +192,7 @@ std::optional<int64_t> TimeReader::steady_offset_s(int64_t local_s) {
 
 std::optional<int64_t> TimeReader::local_to_ns(int64_t local_s, int nanosecond, const Place& place,
                                                Doubts& doubts) {
-  used_zone_ = true;
+  used_zone_ = assumed_zone_ = true;
   if (!zone_) {
     if (!doubts.has(Doubt::zone)) {
       doubts.raise(Doubt::zone,

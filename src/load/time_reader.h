@@ -46,6 +46,11 @@ class TimeReader {
   // was then in its first run, and the caller must choose.
   const std::optional<RepeatedHour>& open_hour() const { return open_hour_; }
 
+  // The zone that the last time read was placed in, unless it or its heading named its own.
+  const absl::TimeZone* assumed_zone() const {
+    return assumed_zone_ && zone_ && !heading_says_utc_ ? &*zone_ : nullptr;
+  }
+
   // Whether a date has shown that the month comes first, and none that the day does.
   bool needs_month_first() const { return needs_month_first_; }
   // After the last row.
@@ -83,6 +88,7 @@ class TimeReader {
   bool needs_month_first_ = false;
   bool used_order_ = false;
   bool used_zone_ = false;
+  bool assumed_zone_ = false;
   bool heading_says_utc_ = false;
   std::array<absl::TimeZone, 2> winter_zones_;  // CET and EET, with their summer time
   bool has_winter_zone_in_summer_ = false;

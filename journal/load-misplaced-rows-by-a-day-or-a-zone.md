@@ -1,0 +1,15 @@
+# The load put rows a day or a zone off
+
+- **Found by:** An independent test of clients.
+
+| Showed as | Cause | Fix |
+|---|---|---|
+| In an export with `Date;From;To`, loaded by `To`, each day's last reading was stored 24 hours early. So was a day that ends with `00:00` under its own date, or runs from 06:00 to 06:00 | Each row's time was read by itself | `stray_days.h` stops the load if, amid even steps, rows lie between a step that is a day short and one that is a day long, or the last row falls back by a day |
+| Rows whose own column said `UTC` were placed by `--zone`, two hours early | Only the time column's heading was looked at | `zone_columns.h` holds each row's zone against `--zone`, and a title such as `Time zone: UTC` counts as a heading |
+
+Both stop the load rather than mend the time: a column may give the site's zone beside times in UTC, and a wrong date has no sure right one.
+A step that is a day short was not enough alone, since exports that overlap by a day have one too.
+
+**Limits.** A stray day is not seen among uneven steps, nor in a file of one day that has its newest row first.
+
+- **Test:** `tests/test_load_times.py`.

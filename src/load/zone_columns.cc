@@ -1,0 +1,90 @@
+#include "load/zone_columns.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "load/cell.h"
+#include "load/date_text.h"
+
+namespace weir::load {
+namespace {
+
+bool has_any(const std::string& name, std::initializer_list<std::string_view> words) {
+  return std::ranges::any_of(words, [&](auto word) { return name.find(word) != name.npos; });
+}
+
+// Such as Europe/Stockholm.
+std::optional<absl::TimeZone> zone_of_place(std::string_view cell) {
+  constexpr auto kAreas = std::to_array<std::string_view>(
+      {"Africa/", "America/", "Asia/", "Atlantic/", "Australia/", "Etc/", "Europe/", "Pacific/"});
+  absl::TimeZone zone;
+  if (std::ranges::none_of(kAreas, [&](auto area) { return cell.starts_with(area); }) ||
+      cell.find('.') != cell.npos || !absl::LoadTimeZone(std::string(cell), &zone)) {
+    return std::nullopt;
+  }
+  return zone;
+}
+
+// `UTC` is a zone under any name. `Z` and `-00:15` need one that hints at that, and `2` a clear
+// one.
+bool is_zone(const std::string& name, std::string_view cell) {
+  if (zone_of_place(cell)) return true;
+  if (read_cell(cell).kind == CellKind::number) {
+    return name == "tz" ||
+           has_any(name, {"timezone", "tidszon", "zeitzone", "utcoffset", "gmtoffset", "tzoffset"});
+  }
+  return parse_offset(cell) && ((cell.size() > 2 && absl::ascii_isalpha(cell[0])) ||
+                                has_any(name, {"zon", "offset", "tz", "utc", "gmt"}));
+}
+
+// A cell that names no known zone says nothing.
+bool allows(std::string_view cell, absl::Time time, int offset_s) {
+  if (const std::optional<int> named_s = parse_offset(cell)) {
+    if (*named_s == offset_s) return true;
+    if (read_cell(cell).kind != CellKind::number) {
+      return is_winter_zone(cell) && *named_s + 3600 == offset_s;
+    }
+  }
+  // Hours, minutes or seconds, which some programs count westwards.
+  if (double number = 0; absl::SimpleAtod(std::string(cell), &number) && std::isfinite(number)) {
+    return std::ranges::any_of(std::array{3600, 60, 1}, [&](int unit_s) {
+      return std::abs(number) * unit_s == std::abs(offset_s);
+    });
+  }
+  const std::optional<absl::TimeZone> zone = zone_of_place(cell);
+  return !zone || zone->At(time).offset == offset_s;
+}
+
+}  // namespace
+
+std::vector<size_t> find_zone_columns(const TableHead& head, const Options& options) {
+  std::vector<size_t> columns;
+  for (size_t column = 0; column < head.header.cells.size(); ++column) {
+    const std::string name = plain_name(head.header.cell(column));
+    const size_t zones = std::ranges::count_if(
+        head.data, [&](const SampleRow& row) { return is_zone(name, row.cell(column)); });
+    if (2 * zones > head.data.size() && column != head.time_column &&
+        !has_given_role(options, head.header, column)) {
+      columns.push_back(column);
+    }
+  }
+  return columns;
+}
+
+void ZoneColumns::check(const Row& row, int64_t time_ns, const absl::TimeZone& zone,
+                        Doubts& doubts) const {
+  for (const size_t column : layout_.zone_columns) {
+    const absl::Time time = absl::FromUnixNanos(time_ns);
+    if (allows(row.cell(column), time, zone.At(time).offset)) continue;
+    doubts.raise(Doubt::zone,
+                 "line {}: column {} says {}, but --zone says {}. Load this file with the zone of "
+                 "its times, or use --text-column or --ignore-column if that column is not it.",
+                 row.line, shown(layout_.columns[column].name), shown(row.cell(column)),
+                 options_.zone);
+  }
+}
+
+}  // namespace weir::load

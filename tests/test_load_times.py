@@ -1,0 +1,96 @@
+"""Files in which a row's time cell alone would give a wrong time."""
+
+from datetime import datetime, timedelta
+
+import pytest
+
+from harness.loading import UTC, load, ns
+
+STOCKHOLM = ["--zone", "Europe/Stockholm"]
+
+
+@pytest.fixture
+def run(shared_cluster, tmp_path):
+    return lambda text, options: load(shared_cluster.substations[0], tmp_path, text, options)
+
+
+def zoned(name, cell):
+    return f"Time,{name},kW\n" + "".join(f"2024-07-13 0{h}:00,{cell},{h}.5\n" for h in range(3))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        zoned("Timezone", "UTC"),
+        zoned("Base", "GMT"),
+        zoned("UTC Offset", "+01:00"),
+        zoned("UTC offset (min)", "0"),
+        zoned("Site", "Europe/Helsinki"),
+        "Time zone: UTC\n" + zoned("kV", "1.5"),
+    ],
+)
+def test_a_file_that_names_another_zone_stops_the_load(run, text):
+    done, rows = run(text, STOCKHOLM)
+    assert (done.returncode, rows) == (1, []) and "but --zone says" in done.stderr, done.stderr
+
+
+@pytest.mark.parametrize(
+    "text, options",
+    [
+        (zoned("Timezone", "CEST"), []),
+        (zoned("Timezone", "CET"), []),
+        (zoned("Timezone", "Europe/Oslo"), []),
+        (zoned("UTC Offset", "+02:00"), []),
+        (zoned("tz", "-120"), []),
+        (zoned("Delay", "-00:15"), []),
+        (zoned("Axis", "Z"), []),
+        (zoned("Timezone", "UTC"), ["--text-column", "Timezone"]),
+    ],
+)
+def test_one_that_agrees_or_names_no_zone_is_loaded(run, text, options):
+    done, rows = run(text, STOCKHOLM + options)
+    assert done.returncode == 0, done.stderr
+    assert min(time_ns for _, _, time_ns, _ in rows) == ns("2024-07-12T22:00Z")
+
+
+def hours(*numbers):
+    return [datetime(2024, 7, 13) + timedelta(hours=number) for number in numbers]
+
+
+def dated(times, day_starts=None):
+    """With `day_starts`, the hours up to that one have the date of the day before."""
+    back = timedelta(hours=0 if day_starts is None else day_starts + 1)
+    return "Date;Time;Wh\n" + "".join(
+        f"{time - back:%d.%m.%Y};{time:%H:%M};{time:%d%H}.5\n" for time in times
+    )
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        dated(hours(*range(1, 25)), 0),
+        dated(hours(*range(1, 60)), 0),
+        dated(hours(*range(60, 0, -1)), 0),
+        dated(hours(*range(7, 60)), 6),
+        dated(hours(*range(14, 100, 8)), 6),
+    ],
+    ids=["one day", "days", "newest first", "gas days", "shifts"],
+)
+def test_a_day_that_ends_under_its_own_date_stops_the_load(run, text):
+    done, rows = run(text, UTC)
+    assert (done.returncode, rows) == (1, []) and "a whole day off" in done.stderr, done.stderr
+
+
+@pytest.mark.parametrize(
+    "numbers",
+    [
+        [*range(24), *range(48, 72), 96],
+        [*range(48), *range(24, 72)],
+        [*range(24, 48), *range(24), *range(48, 72)],
+        [*range(48, 72), *range(24, 48), *range(24)],
+    ],
+    ids=["days missing", "a day twice", "days out of order", "days backwards"],
+)
+def test_whole_days_in_any_order_are_loaded(run, numbers):
+    done, rows = run(dated(hours(*numbers)), UTC)
+    assert done.returncode == 0 and len(rows) == len(set(numbers)), done.stderr
