@@ -8,4 +8,6 @@
 
 **Fix.** The 16 samples before the period count too.
 
-**Test.** `test_a_polled_breaker_that_died_before_the_period_is_not_held`.
+**Again.** A later test found a current of whole amperes that read 0 and died drawn as a level line, since its last value alone made it a state. Those 16 samples must now be states too.
+
+**Tests.** `test_a_polled_breaker_that_died_before_the_period_is_not_held` and the one after it.

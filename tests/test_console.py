@@ -216,6 +216,14 @@ def test_a_polled_breaker_that_died_before_the_period_is_not_held(show, page):
     page.wait_for("#trend-chart", "No numbers")
 
 
+def test_a_current_that_read_zero_and_died_before_the_period_is_not_held(show, page):
+    amps = [f"{400 + at}i" for at in range(49)] + ["0i"]
+    show(each_second("feeder amps", amps) + [f"feeder amps=400i {MAY_1_NS + 10**12}"])
+    page.point_at(PLOT, 0.4).click_and_hold().move_by_offset(50, 0).release().perform()
+    wait_until(lambda: "samples from 2024-05-01 00:00" not in page.text("#trend-note"), "the zoom")
+    page.wait_for("#trend-chart", "No numbers")
+
+
 @pytest.mark.parametrize("spike", [3.4028235e38, 1.7976931348623157e308])
 def test_a_huge_value_hides_neither_the_axis_nor_itself(show, page, spike):
     show(each_second("bus volts", [230.5] * 50 + [spike] + [230.5] * 49))

@@ -86,7 +86,7 @@ async function fetchEdges(sensor, period, signal) {
 }
 
 /**
- * The last samples before the period, newest first, which show whether the sensor is polled.
+ * The last samples before the period, newest first, which show what kind of sensor it is.
  * @param {string[]} sensor
  * @param {Period} period
  * @param {AbortSignal} signal
@@ -187,7 +187,9 @@ export async function fetchTrace(sensor, period, signal) {
     ({ text }) => Number.isInteger(Number(text)) && Math.abs(Number(text)) <= HEIGHT_MAX,
   );
   const mayBeState = points.every(({ text }) => STATE_TEXT.test(text ?? ""));
-  if (mayBeState && !isPolled(buckets, samples, await fetchEarlier(sensor, period, signal))) {
+  const earlier = mayBeState ? await fetchEarlier(sensor, period, signal) : [];
+  const wasState = earlier.every((text) => text === null || STATE_TEXT.test(String(text)));
+  if (mayBeState && wasState && !isPolled(buckets, samples, earlier)) {
     // A state holds until the next sample, however long that takes.
     const [text, through_s] = await fetchEdges(sensor, period, signal);
     // With no samples to go by, a float such as 0.0 may as well be a dead sensor's last reading.
