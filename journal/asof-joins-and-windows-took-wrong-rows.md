@@ -19,6 +19,7 @@ An independent test of clients found the first of each group. Reading DuckDB's s
 No hook reaches most of these, so `engine/library_mends.cc` and `library_window_mends.cc` [take the place of the functions](correlated-subqueries-answer-wrongly.md#found-later) at fault.
 
 A `lag` that kept its rows at first ran after any other window's sort, and so in its order, as an independent test found. `engine/unordered_windows.cc` runs it before.
+A later test found the same of a moving mean, `last_value`, `ntile` and their kin, so now every window without an order runs first (`test_nor_does_any_other_kind_of_window`).
 
 **Cost.** A `lag` or `lead` of several rows keeps all its rows in memory, as one with `ORDER BY` does. `ASOF ANTI JOIN` on a computed time compares a row with all that have its key.
 

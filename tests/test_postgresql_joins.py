@@ -134,6 +134,22 @@ def test_a_window_without_an_order_does_not_follow_anothers(shared_cluster):
 
 
 @pytest.mark.parametrize(
+    "call, answer",
+    [
+        ("avg(n) OVER (ROWS 2 PRECEDING)", "greatest(n - 1, n / 2)"),
+        ("last_value(n) OVER ()", "299999"),
+        ("ntile(3) OVER ()", "n // 100000 + 1"),
+        ("lag(n IGNORE NULLS) OVER ()", "nullif(n - 1, -1)"),
+        ("row_number() OVER ()", "n + 1"),
+    ],
+)
+def test_nor_does_any_other_kind_of_window(shared_cluster, call, answer):
+    rows = f"SELECT n, rank() OVER (ORDER BY -n) AS r, {call} AS got FROM range(300000) t(n)"
+    wrong = f"r <> 300000 - n OR got IS DISTINCT FROM {answer}"
+    assert shared_cluster.rows(f"SELECT count(*) FROM ({rows}) WHERE {wrong}") == [[0]]
+
+
+@pytest.mark.parametrize(
     "rows, count",
     [
         ("t a ASOF ANTI JOIN t b ON a.k = b.k AND a.n > b.n", 2),

@@ -19,17 +19,11 @@ bool sorts(const ExpressionPtr& expression) {
   return !call.partitions.empty() || !call.orders.empty();
 }
 
-bool may_keep_rows_in_order(const ExpressionPtr& expression) {
-  return !sorts(expression) &&
-         (expression->Cast<BoundWindowExpression>().offset_expr != nullptr ||
-          expression->GetExpressionType() == ExpressionType::WINDOW_FIRST_VALUE);
-}
-
 void split(LogicalOperator& step, Binder& binder, LogicalOperator& root) {
   for (const auto& child : step.children) split(*child, binder, root);
   if (step.type != LogicalOperatorType::LOGICAL_WINDOW ||
       std::ranges::none_of(step.expressions, sorts) ||
-      std::ranges::none_of(step.expressions, may_keep_rows_in_order)) {
+      std::ranges::all_of(step.expressions, sorts)) {
     return;
   }
   auto& later = step.Cast<LogicalWindow>();

@@ -6,7 +6,7 @@
 
 namespace weir {
 
-// Has such a `lag`, `lead` or `first_value` run before the windows that sort.
+// Has the windows without an order run before those that sort.
 void run_unordered_windows_first(duckdb::DBConfig& config);
 
 }  // namespace weir
