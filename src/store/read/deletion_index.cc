@@ -48,8 +48,10 @@ std::span<const DeletedRange> overlapping(std::span<const DeletedRange> timeline
           std::ranges::upper_bound(first, timeline.end(), to_ns, {}, &DeletedRange::from_ns)};
 }
 
-DeletionIndex::DeletionIndex(const SnapshotParts& parts, const Selection& selection) {
-  for (const EraView& era : parts.eras) add_era(era, selection);
+DeletionIndex::DeletionIndex(const SnapshotParts& parts, const Selection& selection, Hides hides) {
+  if (hides == Hides::deleted) {
+    for (const EraView& era : parts.eras) add_era(era, selection);
+  }
   for (const Lapse& lapse : parts.lapses) {
     std::vector<SeriesId> lapsed = selection.series;
     std::erase_if(lapsed, [&](SeriesId id) {

@@ -30,9 +30,12 @@ std::span<const DeletedRange> overlapping(std::span<const DeletedRange> timeline
 
 class DeletionIndex {
  public:
+  // Rows that retention has expired count as deleted, and are all that `expired` hides.
+  enum class Hides : uint8_t { deleted, expired };
+
   DeletionIndex() = default;
-  // Series that retention has expired count as deleted.
-  DeletionIndex(const SnapshotParts& parts, const Selection& selection);
+  DeletionIndex(const SnapshotParts& parts, const Selection& selection,
+                Hides hides = Hides::deleted);
   DeletionIndex(DeletionIndex&&) noexcept = default;
 
   // All timelines in one, to rule a block out without looking at its series.

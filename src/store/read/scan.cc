@@ -171,7 +171,8 @@ class ChangeScan final : public CorrectionScan {
   // Summaries skip the blocks that nothing rewrites. A deletion does not erase a correction.
   void begin(const Selection& selection, bool positions) {
     const ScanOptions options{positions, [](const RunSummary&) { return true; }};
-    batches_.emplace(parts_, selection, options, DeletionIndex(), progress_);
+    batches_.emplace(parts_, selection, options,
+                     DeletionIndex(*parts_, selection, DeletionIndex::Hides::expired), progress_);
   }
 
   // The rows of the next batch that a different value replaces.

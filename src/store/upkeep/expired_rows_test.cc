@@ -54,6 +54,39 @@ TEST_P(ExpiredRows, AreGoneFromAReplicaThatHasYetToEraseThemAlsoJustAfterItsStar
   EXPECT_NE(slow.store->snapshot()->erasure(), 0);
 }
 
+TEST_P(ExpiredRows, AreInNoCorrectionOnAReplicaThatHasYetToEraseThem) {
+  chain = Chain(1);
+  const auto write = [&](int64_t time_ns, uint64_t value) {
+    chain.add({.writes = {{"a", time_ns, ValueType::integer, value}}, .closes_seal = true});
+  };
+  write(1, 10);
+  write(1, 11);
+  write(2, 20);
+  chain.add_seals(50);
+  write(2, 21);
+  write(3, 30);
+  write(3, 31);
+  chain.add({.erasure = Erasure{{"a"}, 3, 3}, .closes_seal = true});
+  const auto replaced_values = [](const Node& node) {
+    std::vector<uint64_t> values;
+    const auto scan = node.store->snapshot()->corrections({{0}});
+    for (Corrections found; must(scan->next(found));) {
+      values.insert(values.end(), found.before.bits.begin(), found.before.bits.end());
+    }
+    return values;
+  };
+  start(prompt);
+  start(slow);
+  prompt.offer(chain.sealed);
+  world.scheduler.run_for(10s);
+  slow.power_cycle();
+  slow.offer(chain.sealed);
+  follow(slow);
+  ASSERT_EQ(slow.span_files().size(), chain.sealed.size());
+  EXPECT_EQ(replaced_values(prompt), std::vector<uint64_t>{30});
+  EXPECT_EQ(replaced_values(slow), std::vector<uint64_t>{30});
+}
+
 TEST_P(ExpiredRows, StayGoneFromAReplicaThatWasOffWhileTheRetentionWasLengthened) {
   start(prompt);
   start(slow);
