@@ -112,6 +112,7 @@ StoreStats Store::stats() const {
   for (const auto& ingester : state_->history->ingesters()) {
     const Era& era = ingester->era();
     stats.damaged_spans += ingester->lost().size() + era.damaged_count();
+    stats.outdated_spans += era.outdated_count();
     for (const storage::LostFile& lost : ingester->lost()) stats.unopened.push_back(lost.range);
     stats.held_bytes += era.held().file_bytes + era.held().memory_bytes;
     stats.file_bytes += era.readable().file_bytes;
@@ -130,10 +131,9 @@ std::vector<Alarm> Store::alarms() const {
                       fmt::format("{} cannot be stored: {}", source(), message_of(failure)),
                       "Free space on the data disk, or replace it. The node retries by itself."});
   }
-  if (now.damaged_spans > 0) {
+  if (const uint64_t damaged = now.damaged_spans - now.outdated_spans; damaged > 0) {
     alarms.push_back(
-        {"span_damaged",
-         fmt::format("{} files of {} are damaged or unreadable", now.damaged_spans, source()),
+        {"span_damaged", fmt::format("{} files of {} are damaged or unreadable", damaged, source()),
          "The node fetches them from a peer. Check that one is up, and check the disk."});
   }
   if (auto alarm = state_->upkeep.merger().alarm()) alarms.push_back(*std::move(alarm));
@@ -154,7 +154,7 @@ void Store::report(Metrics& metrics) const {
   gauge("held_bytes", "Size of the spans that wait behind a gap.", now.held_bytes);
   gauge("rows", "Applied rows, counting rewrites.", now.row_count);
   gauge("series", "Series in the catalog.", state_->history->context().catalog->size());
-  gauge("damaged_spans", "Files that wait for repair.", now.damaged_spans);
+  gauge("damaged_spans", "Files that wait for repair.", now.damaged_spans - now.outdated_spans);
   gauge("disk_free_bytes", "Free space on the data disk.", now.disk.free_bytes);
   if (now.disk_days_left) gauge("disk_days_left", "Until the disk is full.", *now.disk_days_left);
   metrics.counter("weir_store_evicted_held_spans_total", "Held spans dropped to make room.",

@@ -26,8 +26,9 @@ struct StoreStats {
   uint64_t held_bytes = 0;
   uint64_t row_count = 0;  // applied and not expired, counting rewrites
   uint64_t evicted_held_spans = 0;
-  uint64_t damaged_spans = 0;            // that wait for repair
-  std::vector<Range> unopened;           // those of them that could not be opened at the start
+  uint64_t damaged_spans = 0;   // that wait for repair
+  std::vector<Range> unopened;  // those of them that could not be opened at the start
+  uint64_t outdated_spans = 0;  // those of them that are sound, but less thinned than a peer's
   std::optional<double> disk_days_left;  // if the disk has been filling for an hour or more
   DiskSpace disk;                        // as of a moment ago
 };

@@ -205,7 +205,7 @@ void Pull::fetch_again(const RowsLeft& stale) {
     return finish(unavailable("{} has thinned rows that cannot be replaced here yet", goal_.peer));
   }
   owner.change([&](Era& era) {
-    for (const Stored& file : files) era.mark_damaged(file);
+    for (const Stored& file : files) era.mark_outdated(file);
   });
   if (files.size() == 1) outdated_ = files.front();
   era_ = stale.era;

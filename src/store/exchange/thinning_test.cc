@@ -26,6 +26,7 @@ void expect_no_replaced_value_comes_back(size_t seals_between) {
   b.exchange->pull("s01", "a", std::nullopt, [&](const Status& status) { pulled = status; });
   const auto is_done = [&] {
     EXPECT_TRUE(b.store->position() == before || !b.table().contains({"brief", 1}));
+    EXPECT_FALSE(b.alarmed("span_damaged"));
     return pulled.has_value();
   };
   ASSERT_TRUE(world.scheduler.run_until(is_done, 1min));

@@ -185,8 +185,21 @@ void Era::mark_damaged(const Stored& stored) {
   Entry* entry = entry_of(stored);
   if (!entry) return;
   entry->proved = true;
+  entry->outdated = false;
   mark_unreadable(stored);
   drop_held(stored.range().last);
+}
+
+void Era::mark_outdated(const Stored& stored) {
+  const Entry* before = entry_of(stored);
+  const bool is_sound = before && (!before->damaged || before->outdated);
+  mark_damaged(stored);
+  if (Entry* entry = entry_of(stored)) entry->outdated = is_sound;
+}
+
+size_t Era::outdated_count() const {
+  return std::ranges::count_if(damaged_,
+                               [this](Position last) { return entries_.at(last).outdated; });
 }
 
 void Era::mark_unreadable(const Stored& stored) {

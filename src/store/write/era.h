@@ -39,9 +39,10 @@ struct Forerunner {
 class Era {
  public:
   struct Entry : Arrival {
-    bool durable = false;  // or else waiting for the journal
-    bool damaged = false;  // a sound copy is wanted
-    bool proved = false;   // its bytes are wrong; otherwise they only could not be read
+    bool durable = false;   // or else waiting for the journal
+    bool damaged = false;   // a sound copy is wanted
+    bool proved = false;    // its bytes are wrong; otherwise they only could not be read
+    bool outdated = false;  // they are wrong only in having rows that a peer has erased
   };
   using Entries = std::map<Position, Entry>;  // by last position
 
@@ -64,6 +65,7 @@ class Era {
   const Tally& held() const { return held_; }
   const Tally& readable() const { return readable_; }
   size_t damaged_count() const { return damaged_.size(); }
+  size_t outdated_count() const;  // of those
   // The applied spans that end after `position`, with bundles in place of their parts.
   std::vector<Readable> readable_after(Position position) const;
   // Of everything applied, expired or not.
@@ -125,6 +127,8 @@ class Era {
   void mark_durable(std::span<const SpanPtr> spans);
   // For good. A held file is dropped.
   void mark_damaged(const Stored& stored);
+  // The same for a sound file that a peer's thinned one must replace.
+  void mark_outdated(const Stored& stored);
   // An applied file then counts as damaged, until `mark_readable`. Neither undoes `mark_damaged`.
   void mark_unreadable(const Stored& stored);
   void mark_readable(const Stored& stored);
