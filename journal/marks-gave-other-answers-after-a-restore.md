@@ -18,4 +18,4 @@ that soon, which then got a wrong answer. Comparing with the write's own time wo
 **Beyond a fix.** A plant that is resumed with its memory holds no election, and its clock may resume too. A mark that was taken at one site and is used at the other, after a break, names a position that both have.
 In each case the mark's text is the same as that of a sound mark of the history that is there now, so refusing it would refuse every old mark.
 
-**Test.** `test_a_mark_of_another_history_is_refused` and `test_a_mark_of_release_0_2_0_is_refused_by_a_restored_plant` in `tests/test_forks.py`.
+**Test.** `test_a_mark_of_another_history_is_refused` and `test_a_mark_of_release_0_2_0_is_refused_by_a_restored_plant` in `tests/test_forks.py`. `OldMarks.KnownBug*` and `tests/test_old_marks.py` show what stays open.

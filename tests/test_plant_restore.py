@@ -189,3 +189,39 @@ def test_reverting_every_machine_revives_no_token(restored):
         node.start()
     plant.write("a b=2 2")
     expect(verdict(plant.leader(), secrets["eve"]) == 401, "the revoked token writes")
+
+
+@known_bug("new machines take a revoked token again from a copy that an earlier release made")
+def test_an_earlier_releases_copy_revives_no_token_on_new_machines(start_cluster, tmp_path):
+    plant = start_cluster(binary=FIRST.program).substations[0]
+    secret = renew(plant)
+    for node in plant.nodes:
+        node.back_up(tmp_path / node.name)
+    switch(plant, BINARY)
+    revoke(plant)
+    for node in plant.nodes:
+        node.restore(tmp_path / node.name)
+        (node.folder / "revoked").unlink()
+    switch(plant, BINARY)
+    expect(verdict(plant.leader(), secret) == 401, "the revoked token writes")
+
+
+@known_bug("a plant that is restored while it raises access_unsaved takes a revoked token again")
+def test_a_restore_revives_no_token_whose_revocation_was_unsaved(cluster, tmp_path):
+    plant = cluster.substations[0]
+    secret = renew(plant)
+    for node in plant.nodes:
+        node.back_up(tmp_path / node.name)
+    switch(plant, BINARY)
+    for node in plant.nodes:
+        (node.folder / "revoked").rename(node.folder / "unwritten")
+        (node.folder / "revoked" / "in the way").mkdir(parents=True)
+    revoke(plant)
+    for node in plant.nodes:
+        wait_until(lambda: "access_unsaved" in str(node.status()["alarms"]), "the alarm")
+    for node in plant.nodes:
+        node.restore(tmp_path / node.name)
+        shutil.rmtree(node.folder / "revoked")
+        (node.folder / "unwritten").rename(node.folder / "revoked")
+    switch(plant, BINARY)
+    expect(verdict(plant.leader(), secret) == 401, "the revoked token writes")
