@@ -250,6 +250,33 @@ TEST_F(AsideTest, ADamagedFileOfTheStoreKeepsNoLaterFileFromTheBackup) {
   EXPECT_EQ(span_files_in("backup").size(), 3);
 }
 
+// The store has erased the journal's rows. Every run reads each backup that was set aside.
+TEST_F(AsideTest, ADamagedJournalIsLeftAsItIsUntilAPersonMovesIt) {
+  for (int64_t time_ns = 1; time_ns <= 5; ++time_ns) chain.add({.writes = {{"a", time_ns}}});
+  node.offer(chain.live);
+  must(back_up());
+  chain.add_seals(20);
+  node.offer(chain.sealed);
+  keep_only({10s});
+  fake::Disk& disk = node.machine.disk;
+  const std::string journal = "backup/era-0/journal";
+  const std::string path = journal + "/" + must(disk.list(journal)).front();
+  disk.flip_bit(path, 800);
+  const std::string damaged_bytes = disk.image().at(path);
+
+  const auto aside = []() -> Result<std::string> { return "aside"; };
+  for (const Status& run :
+       {back_up().status(), split_at_holes(disk, "backup", {}, aside).status()}) {
+    EXPECT_THAT(message_of(run), testing::HasSubstr(journal + " is damaged"));
+  }
+  ASSERT_TRUE(disk.image()[path] == damaged_bytes);
+  ASSERT_EQ(disk.remove(journal), ok());
+  must(back_up());
+  const Table table = node.table();
+  restore();
+  EXPECT_EQ(node.table(), table);
+}
+
 TEST_F(AsideTest, ReadsTheSecondVersionOfAnExtent) {
   ASSERT_EQ(publish_file(node.machine.disk, "data/extent", golden("backup-extent-2.bin")), ok());
   EXPECT_EQ(must(storage::read_extent(node.machine.disk, "data")),

@@ -10,7 +10,9 @@ namespace weir::storage {
 
 struct Present {
   Present(FileSystem& fs, const std::string& path)
-      : folder(fs, path), journal(fs, folder.journal_folder()) {}
+      : folder(fs, path), journal(fs, folder.journal_folder()) {
+    journal.never_cut();
+  }
 
   // Fills `files` and `live` from `recovered`, less the files that are `stray_paths`.
   void sort_spans(const std::vector<std::string>& stray_paths = {});

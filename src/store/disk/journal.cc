@@ -15,9 +15,16 @@ Result<std::vector<SpanPtr>> Journal::recover(Position position) {
   };
   const RecordLog::Options options{.folder = folder_,
                                    .segment_bytes = uint64_t{4} << 20,
-                                   .cut_at_damage = true,
+                                   .cut_at_damage = cuts_,
                                    .cut_at_bad_sector = std::exchange(cut_at_bad_sector_, false)};
-  WEIR_ASSIGN(log_, RecordLog::open(fs_, options, visit));
+  Result<std::unique_ptr<RecordLog>> opened = RecordLog::open(fs_, options, visit);
+  if (!cuts_ && absl::IsDataLoss(opened.status())) {
+    return refused(
+        "{} is damaged, and may be the only copy of its rows ({}). Put a sound copy in its place, "
+        "or move it out of the backup, and back up again",
+        folder_, message_of(opened.status()));
+  }
+  WEIR_ASSIGN(log_, std::move(opened));
   if (!log_->damage().ok()) log::warning("journal cut short: {}", message_of(log_->damage()));
   return spans;
 }

@@ -16,6 +16,9 @@ class Journal {
   Journal(FileSystem& fs, std::string folder, bool cut_at_bad_sector = false)
       : fs_(fs), folder_(std::move(folder)), cut_at_bad_sector_(cut_at_bad_sector) {}
 
+  // For one that may be the only copy: damage is then `refused`, and changes nothing.
+  void never_cut() { cuts_ = false; }
+
   // The spans that end after `position`, in the order written, up to any damage.
   Result<std::vector<SpanPtr>> recover(Position position);
   // Durable on success.
@@ -29,6 +32,7 @@ class Journal {
   FileSystem& fs_;
   std::string folder_;
   bool cut_at_bad_sector_;
+  bool cuts_ = true;
   std::unique_ptr<RecordLog> log_;
   std::deque<Position> lasts_;  // of the log's newest records
 };
