@@ -31,6 +31,10 @@ Log time omits a suspend, so the two plants store the same bytes and show the sa
 
 **Fix.** They go by the earlier of two, and stand still if that steps back. `latest` still cuts by the later. Test: `ThreeClocks.OfOnlyTwoNeitherVouchesForTheFutureNorTurnsTheTimeBack`.
 
+**Left.** An independent check of a record restarted a node with a slow clock while it could hear only one peer. Its `complete_through` was then earlier than that peer's, so `values_at` gave NULL where the peer had given a value.
+Of two clocks, neither shows which is wrong. Taking the later vouches for the future, and refusing would stop all queries of a plant with one node down and one wrong clock. Passing the time from node to node with each read has not been tried.
+`ThreeClocks.KnownBug*` shows it.
+
 **Cost.** Eight small messages a second from each node.
 
 **Tests.** `site_clock_test.cc`, and `tests/test_wrong_clocks.py`.

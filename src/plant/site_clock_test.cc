@@ -1,5 +1,6 @@
 #include "plant/site_clock.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "fake/machine.h"
@@ -80,6 +81,22 @@ TEST_F(ThreeClocks, OfOnlyTwoNeitherVouchesForTheFutureNorTurnsTheTimeBack) {
     }
   }
   EXPECT_EQ(before_ns[0], machines[1]->wall_ns());
+}
+
+// That time is a plant's `complete_through`, beyond which `values_at` gives NULL.
+TEST_F(ThreeClocks, KnownBugASlowOneThatHearsOnePeerTellsAnEarlierTimeThanThatPeerHas) {
+  network.faults.cut = {{"c", "a"}};
+  machines[0]->kill();
+  scheduler.run_for(1s);
+  step_clock(0, -10min);
+  clocks[0] =
+      std::make_unique<SiteClock>(machines[0]->environment(), std::vector<NodeName>{"a", "b", "c"});
+  clocks[0]->start();
+  scheduler.run_for(5s);
+  const int64_t first_ns = clocks[1]->passed_ns();
+  scheduler.run_for(5s);
+  const int64_t then_ns = clocks[0]->passed_ns();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(then_ns, first_ns), "then_ns");
 }
 
 TEST_F(ThreeClocks, AllThatAreSetTogetherAreFollowed) {
