@@ -38,9 +38,17 @@ void Era::bear_out_by_the_run_from(Entries::iterator next) {
 
 void Era::presume_names(Arrival& arrival) {
   if (origin_.value == 0) return;
+  // Readers list the whole catalog. So a series that is registered after `applied` enters it only
+  // with the span that does so, which is applied before any that uses it.
+  const auto is_to_come = [this](SeriesId id) {
+    return applied_.position() > origin_ && id >= applied_.series;
+  };
+  std::erase_if(arrival.names, [&](const NamedSeries& named) {
+    return is_to_come(named.id) && named.id < arrival.stored.header().series_before;
+  });
   const KnownNames known{*catalog_, ids_};
   for (const auto& [id, name] : arrival.names) {
-    if (ids_.to_store(id)) continue;
+    if (ids_.to_store(id) || is_to_come(id)) continue;
     const SeriesId store_id = catalog_->add(SeriesView::of(name));
     if (!ids_.to_lineage(store_id)) ids_.add(id, store_id);
     shared_ids_.reset();

@@ -1,4 +1,6 @@
 // A store takes no series' name from another history, and none twice.
+#include <gtest/gtest-spi.h>
+
 #include "store/test_node.h"
 
 namespace weir::test_store {
@@ -39,6 +41,47 @@ TEST_P(NamesTest, AHeldSpanOfACloneNamesNoSeriesOfThePlant) {
   EXPECT_EQ(node.table(), expected);
   node.power_cycle();
   EXPECT_EQ(node.table(), expected);
+}
+
+TEST_P(NamesTest, AfterABreakASeriesFromBeyondAGapIsListedOnceTheGapCloses) {
+  real.add_seals(2);
+  node.offer(real.live);
+  const Position origin = real.last().position;
+  ASSERT_EQ(node.start_lineage({origin, real.lineage(), origin}), ok());
+  real.add_seals(1);
+  ASSERT_EQ(node.offer(real.sealed.back()), Verdict::apply);
+  const SeriesId before = node.store->snapshot()->series_count();
+  real.add({.writes = {{"inside", 1}}, .closes_seal = true});
+  const SpanPtr missing = real.sealed.back();
+  for (const int64_t time_ns : {2, 3}) {
+    real.add({.writes = {{"inside", time_ns}, {"beyond", time_ns}}, .closes_seal = true});
+    ASSERT_EQ(node.offer(real.sealed.back()), Verdict::hold);
+  }
+  if (GetParam()) node.power_cycle();
+  ASSERT_EQ(node.offer(real.add({.writes = {{"inside", 4}, {"beyond", 4}}})), Verdict::hold);
+  EXPECT_EQ(node.store->snapshot()->series_count(), before);
+
+  ASSERT_EQ(node.offer(missing), Verdict::apply);
+  world.scheduler.run_for(1s);
+  EXPECT_EQ(node.store->snapshot()->series_count(), before + 2);
+  Table expected = real.table_at(origin);
+  real.play({origin, real.last().position}, expected,
+            node.store->position().value - real.last().position.value);
+  EXPECT_EQ(node.table(), expected);
+}
+
+TEST_P(NamesTest, KnownBugASeriesFromBeyondAGapThatBeginsAtABreakIsListed) {
+  real.add_seals(2);
+  node.offer(real.live);
+  const Position origin = real.last().position;
+  ASSERT_EQ(node.start_lineage({origin, real.lineage(), origin}), ok());
+  const SeriesId before = node.store->snapshot()->series_count();
+  real.add_seals(1);
+  real.add({.writes = {{"beyond", 1}}, .closes_seal = true});
+  ASSERT_EQ(node.offer(real.sealed.back()), Verdict::hold);
+  if (GetParam()) node.power_cycle();
+  const SeriesId listed = node.store->snapshot()->series_count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed, before), "listed");
 }
 
 TEST_P(NamesTest, ASpanThatGivesANewSeriesAnOldNameIsNeverApplied) {
