@@ -178,6 +178,13 @@ class World {
     for (const ChainAlarm& alarm : chain(source).report.alarms) codes.push_back(alarm.alarm.code);
     return codes;
   }
+  void resend_what_alarms_ask_for() {
+    run_for(5s);
+    for (const ChainAlarm& alarm : chain().report.alarms) {
+      if (alarm.resend_code.empty()) continue;
+      EXPECT_TRUE(plant().sender().resend(alarm.resend_code).ok());
+    }
+  }
   size_t open_replicas(const std::string& source = "s01") {
     return std::ranges::count(chain(source).replicas, ReplicaState::open, &ReplicaView::state);
   }

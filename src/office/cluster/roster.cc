@@ -16,6 +16,12 @@ void Roster::record(const NodeName& node, NodeReport report, uint64_t echo) {
   if (report.boot == entry.report.boot && report.sequence <= entry.report.sequence) return;
   for (const std::string& source : report.landing) intakes_[source].insert(node);
   for (const auto& [source, takers] : report.queued_bytes) intakes_[source].insert(node);
+  for (const auto& [source, replica] : report.replicas) {
+    const ReplicaReport* last = replica_on(node, source);
+    const bool is_still =
+        last != nullptr && last->position == replica.position && last->state == replica.state;
+    if (!is_still) moved_at_[{node, source}] = now_;
+  }
   entry = {std::move(report), now_, echo};
 }
 
@@ -114,6 +120,16 @@ Duration Roster::stuck_for(const NodeName& node) const {
   const auto lagging = lagging_since_.find(node);
   return std::max(report->disk_stalled_for,
                   lagging != lagging_since_.end() ? now_ - lagging->second : Duration{});
+}
+
+bool Roster::is_stuck_in_fork(const NodeName& node, const std::string& source,
+                              uint64_t rulings) const {
+  const ReplicaReport* replica = replica_on(node, source);
+  return replica != nullptr && replica->fork && replica->fork->rulings < rulings && is_stuck(node);
+}
+
+Duration Roster::still_for(const NodeName& node, const std::string& source) const {
+  return replica_on(node, source) != nullptr ? now_ - moved_at_.at({node, source}) : 0s;
 }
 
 Duration Roster::silent_for(const NodeName& node) const {

@@ -57,6 +57,10 @@ class Roster {
   // How long a node that is up has had a write hanging, or an older directory than this node.
   Duration stuck_for(const NodeName& node) const;
   bool is_stuck(const NodeName& node) const { return stuck_for(node) >= kStuckAfter; }
+  // Whether a stuck node goes on telling of a fork that one of `rulings` has ended.
+  bool is_stuck_in_fork(const NodeName& node, const std::string& source, uint64_t rulings) const;
+  // How long a replica that is up has reported one position.
+  Duration still_for(const NodeName& node, const std::string& source) const;
 
  private:
   struct Entry {
@@ -75,6 +79,7 @@ class Roster {
   std::map<uint64_t, Duration> sent_at_;  // this node's last reports, by number
   uint64_t woke_before_ = 0;  // the number of this node's first report since it stood still
   std::map<NodeName, Entry> entries_;
+  std::map<std::pair<NodeName, std::string>, Duration> moved_at_;  // by node and source
   std::map<NodeName, Duration> lagging_since_;
   // By source, the few nodes that have ever had its files. A large office is not searched for them.
   std::map<std::string, std::set<NodeName>> intakes_;

@@ -11,6 +11,7 @@
 #include "office/cluster/quorum.h"
 #include "office/cluster/requests.h"
 #include "office/control/placement_planner.h"
+#include "office/control/ruling_replicas.h"
 #include "office/lineage/dismissal.h"
 #include "office/lineage/risks.h"
 
@@ -178,12 +179,11 @@ class Planner {
   // The open replicas' reports, if they are a majority and have seen every ruling.
   Result<std::vector<const ReplicaReport*>> witnesses(const SourceRecord& source) const {
     if (argument("reason").empty()) return invalid("give a reason, for the audit trail");
-    std::vector<const ReplicaReport*> open;
-    for (const NodeName& node : source.placement.replicas) {
-      if (!roster_.is_open(node, argument("source"))) continue;
-      const ReplicaReport* report = roster_.replica_on(node, argument("source"));
-      if (report->placement_version == source.placement.version) open.push_back(report);
-    }
+    std::vector<const ReplicaReport*> open =
+        ruling_replicas(argument("source"), source.placement, roster_);
+    std::erase_if(open, [&](const ReplicaReport* report) {
+      return report->placement_version != source.placement.version;
+    });
     if (source.pending_break || open.size() < source.placement.majority()) {
       return unavailable("too few replicas of {} are open and up to date", argument("source"));
     }
@@ -199,14 +199,17 @@ class Planner {
     return open;
   }
 
-  // From the first to the last shown position that any replica holds behind a gap.
-  std::optional<Range> held_in(const SourceRecord& source, const Successor& successor) const {
+  // From the first to the last shown position that any replica holds behind a gap, but for what a
+  // majority has `applied`.
+  std::optional<Range> held_in(const SourceRecord& source, const Successor& successor,
+                               Position applied) const {
     std::optional<Range> held;
     for (const NodeName& node : source.placement.replicas) {
       const ReplicaReport* report = roster_.replica_on(node, argument("source"));
       if (report == nullptr || report->holdings.era != source.breaks.size()) continue;
       const uint64_t offset = report->position - report->holdings.applied;
       for (const Range& run : report->holdings.held) {
+        if (run.last <= applied) continue;
         // It only waits for the disk, or for names that nothing will bring.
         if (run.after <= report->holdings.applied && !successor.past_gap) continue;
         const Range shown{run.after + offset, run.last + offset};
@@ -249,9 +252,9 @@ class Planner {
           "again if the fork comes back",
           name);
     }
-    const std::optional<Range> held =
-        successor->rival ? held_in(*source, *successor) : std::nullopt;
     const Position applied = open.front()->holdings.applied;
+    const std::optional<Range> held =
+        successor->rival ? held_in(*source, *successor, applied) : std::nullopt;
     const std::optional<NodeName> piled_on =
         successor->rival ? node_with_old_files(applied) : std::nullopt;
     const bool gap_first =

@@ -5,6 +5,7 @@
 #include "office/cluster/balance.h"
 #include "office/cluster/disk_room.h"
 #include "office/cluster/quorum.h"
+#include "office/control/ruling_replicas.h"
 #include "office/lineage/earlier_gap.h"
 
 namespace weir::office {
@@ -158,10 +159,7 @@ class PlacementPlanner {
   // A majority at rest at one position covers every read that was ever served.
   std::optional<Patch> finish_break(const std::string& name, const SourceRecord& source) const {
     if (!source.pending_break) return std::nullopt;
-    std::vector<const ReplicaReport*> open;
-    for (const NodeName& node : source.placement.replicas) {
-      if (roster_.is_open(node, name)) open.push_back(roster_.replica_on(node, name));
-    }
+    const std::vector<const ReplicaReport*> open = ruling_replicas(name, source.placement, roster_);
     const bool agreed = std::ranges::all_of(open, [&](const ReplicaReport* replica) {
       return replica->placement_version == source.placement.version && replica->at_rest &&
              replica->position == open.front()->position && replica->hash == open.front()->hash;

@@ -19,6 +19,7 @@ Destinations Destinations::of(const std::string& source, const SourceRecord& rec
   Destinations found{.majority = record.placement.majority()};
   for (const NodeName& node : record.placement.holders()) {
     if (roster.silent_for(node) >= Roster::kDownAfter) continue;
+    if (roster.is_stuck_in_fork(node, source, record.rulings)) continue;
     Destination& destination = found.up.emplace_back(Destination{node});
     const ReplicaReport* report = roster.replica_on(node, source);
     if (report == nullptr || report->holdings.breaks != record.breaks.size()) continue;

@@ -50,11 +50,7 @@ class HeldData : public testing::Test {
   }
 
   void catch_up_by_the_runbook() {
-    world.run_for(5s);
-    for (const ChainAlarm& alarm : world.chain().report.alarms) {
-      if (!alarm.resend_code.empty())
-        EXPECT_TRUE(world.plant().sender().resend(alarm.resend_code).ok());
-    }
+    world.resend_what_alarms_ask_for();
     ASSERT_TRUE(world.catches_up());
   }
 

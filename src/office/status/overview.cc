@@ -187,7 +187,7 @@ ChainView chain_view(const std::string& source, const SourceRecord& record,
       replica.state = report->state;
       replica.position = report->position;
       replica.copies_later = report->copies_later;
-      reports.push_back(report);
+      if (!roster.is_stuck_in_fork(node, source, record.rulings)) reports.push_back(report);
     }
   }
   if (reports.empty()) {
