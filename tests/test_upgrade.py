@@ -212,14 +212,18 @@ def test_mixed_nodes_refuse_each_other_and_say_why(released, start_cluster):
     for upgraded, *older in (cluster.office, plant.nodes):
         upgrade([upgraded])
         wait_until(lambda: "mixed_releases" in upgraded.get("/status").text, "the alarm")
+        assert upgraded.post("/sql", f"SELECT value {BY_HAND}").status == 503
+    plant.write("m value=2 2")
+    words = "Mixed releases" if released is FIRST else "alarm mixed_releases"
+    for _, *older in (cluster.office, plant.nodes):
+        # 0.1.0 logs only a link's first failure, which may have been the upgraded node's stop.
+        if released is FIRST:
+            older[0].restart()
         # A node learns of it by calling the upgraded one, and a follower may never do that.
-        words = "Mixed releases" if released is FIRST else "alarm mixed_releases"
         wait_until(
             lambda: any(words in node.log.read_text() for node in older),
             "an older node's log line",
         )
-        assert upgraded.post("/sql", f"SELECT value {BY_HAND}").status == 503
-    plant.write("m value=2 2")
     upgrade(cluster.office)
     upgrade(plant.nodes)
     cluster.wait_for_rows(f"SELECT value {BY_HAND}", [[1], [2]])
