@@ -94,3 +94,41 @@ def test_a_day_that_ends_under_its_own_date_stops_the_load(run, text):
 def test_whole_days_in_any_order_are_loaded(run, numbers):
     done, rows = run(dated(hours(*numbers)), UTC)
     assert done.returncode == 0 and len(rows) == len(set(numbers)), done.stderr
+
+
+DAILY = "Date,Hour,kWh\n2024-07-13,6,1.5\n2024-07-14,06,2.5\n"
+LOGGED = "Date,Time,Millitm,kW\n2024-07-13,10:00:00,120,1.5\n2024-07-13,10:00:01,0,2.5\n"
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        DAILY,
+        "Date,Hour Ending,kWh\n2024-07-13 00:00:00,24,1.5\n2024-07-14 00:00:00,24,2.5\n",
+        LOGGED,
+        "Time,msec,kW\n1720864800,120,1.5\n1720864801,340,2.5\n",
+    ],
+)
+def test_a_column_with_a_part_that_the_times_lack_stops_the_load(run, text):
+    done, rows = run(text, UTC)
+    assert (done.returncode, rows) == (1, []) and "a part of the samples' times" in done.stderr
+
+
+@pytest.mark.parametrize(
+    "text, options, first, extra_ms",
+    [
+        (DAILY, ["--integer-column", "Hour"], "00:00", 0),
+        (DAILY.replace("Hour", "Hours"), [], "00:00", 0),
+        (LOGGED, ["--ignore-column", "Millitm"], "10:00", 0),
+        ("Time,Hour,kWh\n2024-07-13 00:00,1,1.5\n2024-07-13 01:00,2,2.5\n", [], "00:00", 0),
+        ("Date,Time,Hour,kWh\n2024-07-13,00:00,1,1.5\n", [], "00:00", 0),
+        ("Date,Time,Millitm,kW\n2024-07-13,10:00:00.120,120,1.5\n", [], "10:00", 120),
+        ("Time,millis,kW\n2024-07-13 10:00,86000,1.5\n", [], "10:00", 0),
+    ],
+)
+def test_one_that_adds_nothing_to_them_is_loaded(run, text, options, first, extra_ms):
+    done, rows = run(text, [*UTC, *options])
+    assert done.returncode == 0, done.stderr
+    assert (
+        min(time_ns for _, _, time_ns, _ in rows) == ns(f"2024-07-13T{first}Z") + extra_ms * 10**6
+    )

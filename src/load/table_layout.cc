@@ -225,8 +225,10 @@ Result<TableLayout> find_table_layout(const TextFile& file, const Options& optio
   const bool is_influx = find_influx_columns(head, options, layout.columns);
   layout.is_influx_export = is_influx && head.delimiter == ',';
   if (is_influx) layout.padding = padding_at(file, head.delimiter, head.header.line);
-  if (!is_influx || head.header.cell(head.time_column) != "time")
+  if (!is_influx || head.header.cell(head.time_column) != "time") {
     WEIR_TRY(check_rival_times(head, clock_column, options));
+    WEIR_TRY(check_time_parts(head, clock_column, options));
+  }
   // Without a list of them, an export has a column for each tag.
   const bool lists_tags =
       is_influx && std::ranges::count(layout.columns, ColumnRole::tag_list, &Column::role) > 0;

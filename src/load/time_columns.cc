@@ -1,6 +1,8 @@
 #include "load/time_columns.h"
 
 #include <algorithm>
+#include <charconv>
+#include <span>
 
 #include "load/cell.h"
 #include "load/time_reader.h"
@@ -80,6 +82,56 @@ Status check_half_days(const TableHead& head, const Options& options) {
         head.data[0].line, shown(head.header.cell(column)));
   }
   return ok();
+}
+
+// A column with one of these names, and whole numbers up to `count_max`, may hold the part of each
+// time that lies within `whole_ns`.
+struct TimePart {
+  std::span<const std::string_view> names;
+  int count_max;
+  int64_t whole_ns;
+  std::string_view example;
+};
+constexpr auto kHourNames = std::to_array<std::string_view>(
+    {"hour", "hourending", "hourbeginning", "hourofday", "timme", "stunde", "tunti", "uur"});
+constexpr auto kMillisecondNames = std::to_array<std::string_view>(
+    {"millitm", "millis", "millisec", "millisecond", "milliseconds", "msec"});
+constexpr std::array kTimeParts = {TimePart{kHourNames, 25, kDayNs, "2024-03-14 06:00"},
+                                   TimePart{kMillisecondNames, 999, 1'000'000'000, "10:15:30.120"}};
+
+bool holds_part(const TableHead& head, size_t column, const TimePart& part) {
+  if (std::ranges::count(part.names, plain_name(head.header.cell(column))) == 0) return false;
+  const auto count_in = [](std::string_view cell) {
+    if (cell.ends_with(".0")) cell.remove_suffix(2);
+    int count = 0;
+    const auto [end, error] = std::from_chars(cell.begin(), cell.end(), count);
+    return error == std::errc() && end == cell.end() ? count : -1;
+  };
+  const auto fits = [&](std::string_view cell) {
+    return count_in(cell) >= 0 && count_in(cell) <= part.count_max;
+  };
+  return mostly(head, column, fits) && std::ranges::any_of(head.data, [&](const SampleRow& row) {
+           return count_in(row.cell(column)) > 0;
+         });
+}
+
+// Whether the time cell says anything finer than `whole_ns`. A midnight with an offset does.
+bool is_finer(const TableHead& head, std::string_view cell, int64_t whole_ns) {
+  if (head.unit_ns != 0)
+    return head.unit_ns < whole_ns || cell.find_first_of(".,") != std::string_view::npos;
+  const std::optional<DateText> date = parse_date_text(cell);
+  return date && (date->nanosecond != 0 ||
+                  (whole_ns == kDayNs && (date->second_of_day != 0 || date->offset_s)));
+}
+
+// With each clock in the cell of its date.
+TableHead with_clocks(TableHead head, size_t clock_column) {
+  for (SampleRow& row : head.data) {
+    if (head.time_column >= row.cells.size()) continue;
+    std::string& day = row.cells[head.time_column];
+    day = fmt::format("{} {}", without_midnight(day), row.cell(clock_column));
+  }
+  return head;
 }
 
 // How far apart the two columns' times are, at most. Nothing if no row has both.
@@ -187,18 +239,30 @@ Result<std::optional<size_t>> find_clock_column(const TableHead& head, const Opt
       first_cell(clocks[0]));
 }
 
+Status check_time_parts(const TableHead& head, std::optional<size_t> clock_column,
+                        const Options& options) {
+  const TableHead joined = clock_column ? with_clocks(head, *clock_column) : head;
+  for (const TimePart& part : kTimeParts) {
+    const bool has_part = std::ranges::any_of(joined.data, [&](const SampleRow& row) {
+      return is_finer(head, row.cell(head.time_column), part.whole_ns);
+    });
+    if (has_part || (clock_column && part.whole_ns == kDayNs)) continue;
+    for (size_t column = 0; column < head.header.cells.size(); ++column) {
+      if (!is_open(head, options, column) || !holds_part(head, column, part)) continue;
+      return invalid(
+          "line {}: column {} may hold a part of the samples' times. Join it to them, as in {}; or "
+          "use --float-column, --integer-column or --ignore-column if it is no part of the time",
+          head.header.line, shown(head.header.cell(column)), part.example);
+    }
+  }
+  return ok();
+}
+
 Status check_rival_times(const TableHead& head, std::optional<size_t> clock_column,
                          const Options& options) {
   if (!options.time_column.empty()) return ok();
-  if (clock_column) {
-    TableHead joined = head;
-    for (SampleRow& row : joined.data) {
-      if (head.time_column >= row.cells.size()) continue;
-      std::string& day = row.cells[head.time_column];
-      day = fmt::format("{} {}", without_midnight(day), row.cell(*clock_column));
-    }
-    return check_rival_times(joined, std::nullopt, options);
-  }
+  if (clock_column)
+    return check_rival_times(with_clocks(head, *clock_column), std::nullopt, options);
   for (size_t column = 0; column < head.header.cells.size(); ++column) {
     if (is_open(head, options, column) && is_rival(head, options, column))
       return two_time_columns(head.header, head.time_column, column);

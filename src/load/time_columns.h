@@ -9,6 +9,10 @@ namespace weir::load {
 // The column that holds the clock, if the time column has only the day. Refuses if that is unclear.
 Result<std::optional<size_t>> find_clock_column(const TableHead& head, const Options& options);
 
+// Refuses a table whose times lack their hour or their milliseconds, if a column may hold those.
+Status check_time_parts(const TableHead& head, std::optional<size_t> clock_column,
+                        const Options& options);
+
 // Refuses a table in which another column could as well hold the samples' times.
 Status check_rival_times(const TableHead& head, std::optional<size_t> clock_column,
                          const Options& options);
