@@ -71,17 +71,45 @@ void mend_percentile(unique_ptr<ParsedExpression>& expression) {
   }
 }
 
+// A constant fraction, or each of a list, as doubles. One NULL if the argument is neither.
+vector<Value> fractions_in(ClientContext& context, const Expression& argument) {
+  Value given = value_of(context, argument).value_or(Value());
+  if (!given.type().IsNested()) given = Value::LIST(given.type(), {given});
+  if (given.IsNull() || !given.DefaultTryCastAs(LogicalType::LIST(LogicalType::DOUBLE))) {
+    return {Value()};
+  }
+  return ListValue::GetChildren(given);
+}
+
 // Gives its argument as it is. A list that has other fractions too takes its order from those.
 ExpressionPtr bind_nonzero(FunctionBindExpressionInput& input) {
-  Value fractions = value_of(input.context, *input.children[0]).value_or(Value());
-  if (!fractions.type().IsNested()) fractions = Value::LIST(fractions.type(), {fractions});
-  if (fractions.DefaultTryCastAs(LogicalType::LIST(LogicalType::DOUBLE)) &&
-      std::ranges::all_of(ListValue::GetChildren(fractions), [](const Value& each) {
+  if (std::ranges::all_of(fractions_in(input.context, *input.children[0]), [](const Value& each) {
         return !each.IsNull() && DoubleValue::Get(each) == 0;
       })) {
     throw BinderException("for percentile 0 in descending order, write a plain 0, or use max");
   }
   return std::move(input.children[0]);
+}
+
+struct OwnBind final : AggregateFunctionInfo {
+  explicit OwnBind(bind_aggregate_function_t own) : bind(own) {}
+  bind_aggregate_function_t bind;
+};
+
+// The library checks that a fraction is neither under 0 nor over 1, which NaN passes.
+void refuse_nan_fractions(AggregateFunction& overload) {
+  overload.function_info = make_shared_ptr<OwnBind>(overload.bind);
+  overload.bind = [](ClientContext& context, AggregateFunction& function,
+                     vector<ExpressionPtr>& arguments) {
+    const auto is_nan = [](const Value& each) {
+      return !each.IsNull() && std::isnan(DoubleValue::Get(each));
+    };
+    if (std::ranges::any_of(fractions_in(context, *arguments[1]), is_nan)) {
+      throw BinderException("the fraction of %s cannot be NaN", function.name);
+    }
+    function.bind = static_cast<OwnBind&>(*function.function_info).bind;
+    return function.bind(context, function, arguments);
+  };
 }
 
 }  // namespace
@@ -102,6 +130,13 @@ void mend_aggregates(DatabaseInstance& database) {
   give_null_for_nan<2>(overloads_of(database, "regr_intercept").front());
   give_null_for_nan<3>(overloads_of(database, "regr_r2").front());
   give_null_for_nan<4>(overloads_of(database, "skewness").front());
+  for (const char* name : {"approx_quantile", "reservoir_quantile"}) {
+    // Those for decimals round them to whole numbers. Without them, decimals are taken as doubles.
+    std::erase_if(overloads_of(database, name), [](const AggregateFunction& overload) {
+      return overload.arguments[0].id() == LogicalTypeId::DECIMAL;
+    });
+    std::ranges::for_each(overloads_of(database, name), refuse_nan_fractions);
+  }
   ScalarFunction nonzero(kNonzero, {LogicalType::ANY}, LogicalType::DOUBLE, nullptr);
   nonzero.bind_expression = bind_nonzero;
   ExtensionLoader(database, "weir").RegisterFunction(std::move(nonzero));
