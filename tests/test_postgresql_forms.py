@@ -8,6 +8,8 @@ import asyncpg
 import psycopg
 import pytest
 
+from harness.known import expect, known_bug
+
 
 @pytest.fixture(scope="module")
 def session(shared_cluster):
@@ -312,3 +314,48 @@ def test_parameters_that_are_equal_lengths_are_not_merged(session):
     statement = b"SELECT max(date '2024-01-01' + $1)::text, max(date '2024-01-01' + $2)::text"
     result = session.pgconn.exec_params(statement, [b"1 month", b"30 days"], [1186, 1186])
     assert b"as long as another" in result.error_message
+
+
+def test_a_series_takes_a_quoted_step(session):
+    statement = "SELECT count(*) FROM generate_series(now() - INTERVAL '2h', now(), '15 minutes')"
+    assert session.execute(statement).fetchall() == [(9,)]
+
+
+@pytest.mark.parametrize(
+    "form, parameter, answer",
+    [
+        ("extract(epoch FROM now() - (now() - $1 * INTERVAL '1 hour'))", 1.5, 5400),
+        ("extract(epoch FROM INTERVAL '1 hour' * $1)", 2, 7200),
+        ("percentile_cont($1) WITHIN GROUP (ORDER BY n) FROM range(11) r(n)", 0.95, 9.5),
+        ("percentile_disc($1) WITHIN GROUP (ORDER BY n DESC) FROM range(11) r(n)", 0.25, 8),
+    ],
+)
+def test_a_factor_or_a_fraction_needs_no_type(shared_cluster, session, form, parameter, answer):
+    async def ask():
+        connection = await asyncpg.connect(shared_cluster.office[0].pg)
+        try:
+            return await connection.fetchval(f"SELECT {form}", parameter)
+        finally:
+            await connection.close()
+
+    # psycopg sends a text without a type, as node-postgres sends all.
+    untyped = session.execute(f"SELECT {form}".replace("$1", "%s"), [str(parameter)])
+    assert (untyped.fetchone()[0], asyncio.run(ask())) == (answer, answer)
+
+
+@known_bug("DuckDB lacks the cast")
+@pytest.mark.parametrize(
+    "form", ["TIMESTAMPTZ '2024-05-01 06:00Z'::time = '06:00'", "'a' = ANY('{a,b}')"]
+)
+def test_a_plain_cast_of_postgresql_is_taken(session, form):
+    result = session.pgconn.exec_(f"SELECT {form}".encode())
+    expect(not result.error_message, result.error_message)
+    assert result.get_value(0, 0) == b"t"
+
+
+@known_bug("SQLAlchemy 2 counts on `/` to drop the fraction")
+def test_the_floor_division_of_sqlalchemy_gives_a_whole_number(session):
+    # As it writes `n // 2 == 1` for a column of integers.
+    statement = "SELECT count(*) FROM range(9) r(n) WHERE n / %s::INTEGER = %s::INTEGER"
+    (count,) = session.execute(statement, [2, 1]).fetchone()
+    expect(count == 2, f"{count} of the rows 2 and 3 were counted")

@@ -323,6 +323,33 @@ std::string cast_arrays(const std::string& query, std::span<const Parameter> par
   });
 }
 
+// A parameter without a type is a float as the factor of a length of time, and as a percentile's
+// fraction. DuckDB has several overloads for each, and would choose none.
+std::string cast_fractions(const std::string& query, std::span<const Parameter> parameters) {
+  return rewrite(query, [&](Words rest) -> Replacement {
+    const auto is = [&](size_t at, std::string_view text) {
+      return at < rest.size() && rest[at].is(text);
+    };
+    const auto is_length = [&](size_t at) {
+      return is(at, "interval") && at + 1 < rest.size() && rest[at + 1].text.starts_with('\'');
+    };
+    size_t at = 0;
+    if ((is(0, "percentile_cont") || is(0, "percentile_disc")) && is(1, "(") && is(3, ")")) {
+      at = 2;
+    } else if ((is(0, "+") || is(0, "-") || is(0, "(")) && is(2, "*") && is_length(3)) {
+      at = 1;  // after `//`, for one, it would be the divisor
+    } else if (is_length(0) && is(2, "*") && rest.size() > 3 && !is(4, "::") && !is(4, "[")) {
+      at = 3;
+    } else {
+      return {};
+    }
+    const size_t number = parameter_number(rest[at]);
+    if (number == 0) return {};
+    if (number <= parameters.size() && parameters[number - 1].type != SqlType::unknown) return {};
+    return {at + 1, fmt::format("{}::DOUBLE", text_of(rest.first(at + 1)))};
+  });
+}
+
 }  // namespace
 
 std::set<size_t> find_arrays(std::string_view query, std::vector<int32_t>& parameter_oids) {
@@ -351,6 +378,7 @@ Translation translate(const std::string& query, std::span<const Parameter> param
   if (auto shown = translate_show(words_of(query), settings)) return {*shown};
   const bool asks_for_types = query.starts_with("WITH RECURSIVE typeinfo_tree(");
   std::string plain = cast_arrays(asks_for_types ? kTypesForAsyncpg : query, parameters);
+  plain = cast_fractions(plain, parameters);
   plain = apply_rules(general_rules(), apply_rules(general_rules(), keep_tables_from_ctes(plain)));
   plain = translate_operators(fill_in_settings(drop_schema(plain), settings));
   const std::optional<std::string> on_catalog = with_catalog(plain);

@@ -157,6 +157,15 @@ void wrap_start_of(ParsedExpression& series) {
   arguments[0] = make_uniq<FunctionExpression>(kSeriesStart, std::move(all));
 }
 
+// In FROM, DuckDB takes a quoted step for a text, and has no series with one.
+void cast_quoted_step_of(ParsedExpression& series) {
+  auto& arguments = series.Cast<FunctionExpression>().children;
+  if (arguments.size() != 3) return;
+  const auto* step = dynamic_cast<const ConstantExpression*>(arguments[2].get());
+  if (step == nullptr || step->value.type() != LogicalType::VARCHAR) return;
+  arguments[2] = make_uniq<CastExpression>(LogicalType::INTERVAL, std::move(arguments[2]));
+}
+
 // Not in the argument of a function, which may want DuckDB's list.
 void unnest_series(unique_ptr<ParsedExpression>& item) {
   if (is_series(*item)) {
@@ -196,6 +205,7 @@ void expand_series(QueryNode& query) {
   });
   visit_parse_tree(query, unnest_series_in, [&](TableFunctionRef& table) {
     if (is_series(*table.function)) {
+      cast_quoted_step_of(*table.function);
       wrap_start_of(*table.function);
     } else if (names_unnest || !is_call_of(*table.function, "unnest")) {
       return;
