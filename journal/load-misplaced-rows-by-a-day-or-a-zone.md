@@ -10,6 +10,14 @@
 Both stop the load rather than mend the time: a column may give the site's zone beside times in UTC, and a wrong date has no sure right one.
 A step that is a day short was not enough alone, since exports that overlap by a day have one too.
 
+A test of this fix found that it stopped three kinds of sound file:
+
+| Stopped | Now |
+|---|---|
+| A title with `GMT Standard Time` or `(UTC+00:00) London`, which follow summer time. Its advice put summer rows an hour late | A title counts only if it says nothing but UTC or GMT |
+| Readings under `Runtime Zone 1` or `Tz` | A number is a zone only under a whole name such as `UTC offset`, and if some zone has that offset |
+| A day's total after its hours, dated 00:00, and a late correction | A row that goes back to a time among the even steps is a repeat, which has its own check |
+
 **Limits.** A stray day is not seen among uneven steps, nor in a file of one day that has its newest row first.
 
 - **Test:** `tests/test_load_times.py`.

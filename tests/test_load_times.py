@@ -44,6 +44,11 @@ def test_a_file_that_names_another_zone_stops_the_load(run, text):
         (zoned("tz", "-120"), []),
         (zoned("Delay", "-00:15"), []),
         (zoned("Axis", "Z"), []),
+        (zoned("Runtime Zone 1", "12.5"), []),
+        (zoned("T_z", "12.5"), []),
+        (zoned("TimeZone", "110"), []),
+        (zoned("utc_offset_ms", "7200000"), []),
+        ("Time zone: CET (UTC offset +1)\n" + zoned("kV", "1.5"), []),
         (zoned("Timezone", "UTC"), ["--text-column", "Timezone"]),
     ],
 )
@@ -51,6 +56,13 @@ def test_one_that_agrees_or_names_no_zone_is_loaded(run, text, options):
     done, rows = run(text, STOCKHOLM + options)
     assert done.returncode == 0, done.stderr
     assert min(time_ns for _, _, time_ns, _ in rows) == ns("2024-07-12T22:00Z")
+
+
+@pytest.mark.parametrize("name", ["(UTC+00:00) Dublin London", "GMT Standard Time", "GMT/BST"])
+def test_a_title_may_name_british_local_time(run, name):
+    done, rows = run(f"Time zone: {name}\n" + zoned("kV", "1.5"), ["--zone", "Europe/London"])
+    assert done.returncode == 0, done.stderr
+    assert min(time_ns for _, _, time_ns, _ in rows) == ns("2024-07-12T23:00Z")
 
 
 def hours(*numbers):
@@ -70,11 +82,12 @@ def dated(times, day_starts=None):
     [
         dated(hours(*range(1, 25)), 0),
         dated(hours(*range(1, 60)), 0),
+        dated(hours(0)) + dated(hours(*range(1, 60)), 0).partition("\n")[2],
         dated(hours(*range(60, 0, -1)), 0),
         dated(hours(*range(7, 60)), 6),
         dated(hours(*range(14, 100, 8)), 6),
     ],
-    ids=["one day", "days", "newest first", "gas days", "shifts"],
+    ids=["one day", "days", "from midnight", "newest first", "gas days", "shifts"],
 )
 def test_a_day_that_ends_under_its_own_date_stops_the_load(run, text):
     done, rows = run(text, UTC)
@@ -94,6 +107,20 @@ def test_a_day_that_ends_under_its_own_date_stops_the_load(run, text):
 def test_whole_days_in_any_order_are_loaded(run, numbers):
     done, rows = run(dated(hours(*numbers)), UTC)
     assert done.returncode == 0 and len(rows) == len(set(numbers)), done.stderr
+
+
+def test_a_total_may_follow_each_day_under_its_first_time(run):
+    text = "Time,kW,kWh\n"
+    for day in (13, 14, 15):
+        text += "".join(f"2024-07-{day} {hour:02}:00,1.5,\n" for hour in range(24))
+        text += f"2024-07-{day} 00:00,,36.5\n"
+    done, rows = run(text, UTC)
+    assert done.returncode == 0 and len(rows) == 75, done.stderr
+
+
+def test_a_last_row_may_correct_one_that_is_a_day_back(run):
+    done, rows = run(dated(hours(*range(1, 25), 1)), [*UTC, "--keep-last"])
+    assert done.returncode == 0 and len(rows) == 24, done.stderr
 
 
 DAILY = "Date,Hour,kWh\n2024-07-13,6,1.5\n2024-07-14,06,2.5\n"

@@ -4,6 +4,7 @@
 //     13.07.2024 23:30    13.07.2024 23:45    13.07.2024 00:00    14.07.2024 00:15
 //
 // Amid even steps, such rows lie between one step that is a day short and one that is a day long.
+// A row that goes back to a time among those steps is none: it is a day's total, or a correction.
 #pragma once
 
 #include <vector>
@@ -23,8 +24,8 @@ class StrayDayFinder {
   struct Rhythm {
     int64_t last_ns = 0;
     int64_t step_ns = 0;
-    uint64_t jump_line = 0;  // of a row that is a day off, while the rows after it keep the step
-    int64_t jump_ns = 0;     // its time
+    int64_t run_start_ns = 0;  // of the rows that have kept the step
+    uint64_t jump_line = 0;    // of a row that is a day off, while the rows after it keep the step
     int8_t jump_days = 0;
     bool is_even = false;  // the step has come twice
   };

@@ -36,8 +36,7 @@ TableWalk::TableWalk(const TableLayout& layout, const Options& options, TimeRead
     for (const SampleRow& row : layout.units) times_.note_heading(row.cell(column));
   }
   for (const SampleRow& row : layout.titles) {
-    const std::string title = absl::StrJoin(row.cells, " ");
-    if (plain_name(title).starts_with("timezone")) times_.note_heading(title);
+    if (title_says_utc(absl::StrJoin(row.cells, " "))) times_.note_heading("UTC");
   }
   for (size_t i = 0; i < layout.columns.size(); ++i) {
     if (layout.columns[i].names_series()) tag_columns_.push_back(i);

@@ -5,12 +5,15 @@
 
 #include <algorithm>
 #include <cmath>
+#include <regex>
 
 #include "load/cell.h"
 #include "load/date_text.h"
 
 namespace weir::load {
 namespace {
+
+constexpr size_t kTextBytesMax = 200;  // of a title or a name, since matching recurses
 
 bool has_any(const std::string& name, std::initializer_list<std::string_view> words) {
   return std::ranges::any_of(words, [&](auto word) { return name.find(word) != name.npos; });
@@ -28,14 +31,30 @@ std::optional<absl::TimeZone> zone_of_place(std::string_view cell) {
   return zone;
 }
 
+// The offsets that a number could give: in hours, minutes or seconds, and without its sign, since
+// some programs count westwards.
+std::array<double, 3> offsets_s_of(std::string_view cell) {
+  double number = 0;
+  if (!absl::SimpleAtod(std::string(cell), &number)) number = NAN;
+  return {std::abs(number) * 3600, std::abs(number) * 60, std::abs(number)};
+}
+
+// Not so a reading, such as 21.5 under `Runtime Zone 1`, nor a zone's number in some list.
+bool is_offset_number(const std::string& name, std::string_view cell) {
+  static const std::regex kName(
+      "(timezone|tidszon|zeitzone|(utc|gmt|tz|timezone)offset)(h|hours|min|minutes|s|seconds)?");
+  const auto is_offset = [](double offset_s) {
+    return offset_s <= 14 * 3600 && std::fmod(offset_s, 15 * 60) == 0;
+  };
+  return name.size() <= kTextBytesMax && std::regex_match(name, kName) &&
+         (parse_offset(cell) || std::ranges::any_of(offsets_s_of(cell), is_offset));
+}
+
 // `UTC` is a zone under any name. `Z` and `-00:15` need one that hints at that, and `2` a clear
 // one.
 bool is_zone(const std::string& name, std::string_view cell) {
   if (zone_of_place(cell)) return true;
-  if (read_cell(cell).kind == CellKind::number) {
-    return name == "tz" ||
-           has_any(name, {"timezone", "tidszon", "zeitzone", "utcoffset", "gmtoffset", "tzoffset"});
-  }
+  if (read_cell(cell).kind == CellKind::number) return is_offset_number(name, cell);
   return parse_offset(cell) && ((cell.size() > 2 && absl::ascii_isalpha(cell[0])) ||
                                 has_any(name, {"zon", "offset", "tz", "utc", "gmt"}));
 }
@@ -48,11 +67,8 @@ bool allows(std::string_view cell, absl::Time time, int offset_s) {
       return is_winter_zone(cell) && *named_s + 3600 == offset_s;
     }
   }
-  // Hours, minutes or seconds, which some programs count westwards.
-  if (double number = 0; absl::SimpleAtod(std::string(cell), &number) && std::isfinite(number)) {
-    return std::ranges::any_of(std::array{3600, 60, 1}, [&](int unit_s) {
-      return std::abs(number) * unit_s == std::abs(offset_s);
-    });
+  if (const std::array offsets_s = offsets_s_of(cell); std::isfinite(offsets_s[0])) {
+    return std::ranges::count(offsets_s, std::abs(offset_s)) > 0;
   }
   const std::optional<absl::TimeZone> zone = zone_of_place(cell);
   return !zone || zone->At(time).offset == offset_s;
@@ -74,6 +90,12 @@ std::vector<size_t> find_zone_columns(const TableHead& head, const Options& opti
   return columns;
 }
 
+bool title_says_utc(const std::string& title) {
+  static const std::regex kSaysUtc(R"(\W*time[ _]?zone\W*(etc/)?(utc|gmt)( ?\+0{1,2}(:?00)?)?\W*)",
+                                   std::regex::icase);
+  return title.size() <= kTextBytesMax && std::regex_match(title, kSaysUtc);
+}
+
 void ZoneColumns::check(const Row& row, int64_t time_ns, const absl::TimeZone& zone,
                         Doubts& doubts) const {
   for (const size_t column : layout_.zone_columns) {
@@ -81,7 +103,8 @@ void ZoneColumns::check(const Row& row, int64_t time_ns, const absl::TimeZone& z
     if (allows(row.cell(column), time, zone.At(time).offset)) continue;
     doubts.raise(Doubt::zone,
                  "line {}: column {} says {}, but --zone says {}. Load this file with the zone of "
-                 "its times, or use --text-column or --ignore-column if that column is not it.",
+                 "its times, or use --text-column, --float-column or --ignore-column if that "
+                 "column is not it.",
                  row.line, shown(layout_.columns[column].name), shown(row.cell(column)),
                  options_.zone);
   }

@@ -11,6 +11,9 @@ namespace weir::load {
 // Leaves out any that an option gives another role.
 std::vector<size_t> find_zone_columns(const TableHead& head, const Options& options);
 
+// `Time zone: UTC` does. `Time zone: GMT Standard Time` is Windows' name for British local time.
+bool title_says_utc(const std::string& title);
+
 class ZoneColumns {
  public:
   ZoneColumns(const TableLayout& layout, const Options& options)
