@@ -17,6 +17,9 @@ An independent test of clients [found five](duckdbs-later-tests-showed-wrong-for
 **What was not taken.** DuckDB's `mode` for other types would count NaNs rightly, but has no code for a moving frame, so every moving `mode` of floats would have paid for it.
 A check of dates in the plan would have hidden `time_bucket` from the code that runs it at the replicas, so it is inside the functions.
 
-**Cost.** A `mode` with a few NaNs among its values, which was right, is refused too. `fill` of floats may differ in its last digit.
+A test of this fix found `fill` of integers one too low over an order of doubles: 0.3 is a little under 3/10, and the rise was cut. A rise that is whole but for
+such last digits is now rounded. Cosines had become 40 times slower, since each number was fetched as a `Value`; they are now read in place.
+
+**Cost.** A `mode` with a few NaNs among its values, which was right, is refused too, as are `list_intersect` with a NaN and `count` of a `VARIANT`. `fill` of floats may differ in its last digit.
 
 **Tests.** `tests/test_sql_limits.py`.

@@ -83,6 +83,11 @@ def test_a_form_that_would_be_wrong_is_refused_with_the_cause(ask, form, cause):
         ("(-42)::BIGNUM::HUGEINT::INT + coalesce(TRY_CAST(256::BIGNUM AS UTINYINT), 0)", -42),
         ("variant_extract({a: 1}::VARIANT, 'a')::INT = 1", True),
         ("list_cosine_similarity([0, 0], [1, 1])", "NaN"),
+        (
+            "list(list_cosine_similarity([a, b]::FLOAT[], if(a = 9, NULL, [1, 0]::FLOAT[]))) "
+            "FROM (VALUES (3, 4), (9, 9), (-4, 3), (0, 2)) v(a, b)",
+            pytest.approx([0.6, None, -0.8, 0]),
+        ),
         ("[1e308, 0] <=> [1e308, 0]", 0),
         ("array_cosine_similarity([3, 4]::FLOAT[2], [-3, -4]::FLOAT[2])", -1),
         (
@@ -94,6 +99,9 @@ def test_a_form_that_would_be_wrong_is_refused_with_the_cause(ask, form, cause):
         (filled("DOUBLE", f"({2**60}, 0), ({2**60 + 100}, NULL), ({2**60 + 400}, 4)"), "1.0"),
         (filled("BIGINT", f"(0, {2**63 - 1}), (1, NULL), (2, {1 - 2**63})"), "0"),
         (filled("HUGEINT", f"(0, {2**70 + 1}), (1, NULL), (2, {2**70 + 3})"), str(2**70 + 2)),
+        (filled("INT", "(0::DOUBLE, 0), (0.3, NULL), (1, 10)"), "3"),
+        (filled("DECIMAL(3, 1)", "(100::DOUBLE, 1), (100.6, NULL), (101, 0)"), "0.4"),
+        (filled("INT", "(0::DOUBLE, 0), (0.39, NULL), (1, 10)"), "3"),
         (filled("UINTEGER", "(1, 10), (2, NULL), (3, 4)"), "7"),
         (filled("INT", "(1, 19), (2, 5), (3, NULL)"), "-9"),
         (filled("DECIMAL(3, 1)", "(1, NULL), (2, 19.5), (3, 5)"), "34.0"),

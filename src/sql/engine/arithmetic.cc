@@ -102,25 +102,31 @@ long double cosine_of(std::span<const double> left, std::span<const double> righ
   return product(left, right) / std::sqrt(product(left, left) * product(right, right));
 }
 
+// Flat, and so are its elements.
+Vector as_lists_of_doubles(Vector& given, idx_t count) {
+  Vector cast(LogicalType::LIST(LogicalType::DOUBLE), count);
+  VectorOperations::DefaultCast(given, cast, count);
+  Vector flat(cast.GetType(), count);
+  VectorOperations::Copy(cast, flat, count, 0, 0);
+  return flat;
+}
+
+std::span<const double> list_at(Vector& lists, idx_t row) {
+  const list_entry_t list = FlatVector::GetData<list_entry_t>(lists)[row];
+  return {FlatVector::GetData<double>(ListVector::GetEntry(lists)) + list.offset, list.length};
+}
+
 // DuckDB gives -1, as of opposites, wherever its quotient is NaN. It still checks the arguments.
 void mend_cosines(ScalarFunction& overload, bool is_distance) {
   overload.function = [is_distance, original = overload.function](
                           DataChunk& arguments, ExpressionState& state, Vector& result) {
     original(arguments, state, result);
-    const auto numbers = [&](idx_t column, idx_t row) {
-      const Value list = arguments.GetValue(column, row);
-      std::vector<double> all;
-      for (const Value& each : list.type().id() == LogicalTypeId::LIST
-                                   ? ListValue::GetChildren(list)
-                                   : ArrayValue::GetChildren(list)) {
-        all.push_back(each.GetValue<double>());
-      }
-      return all;
-    };
+    Vector left = as_lists_of_doubles(arguments.data[0], arguments.size());
+    Vector right = as_lists_of_doubles(arguments.data[1], arguments.size());
     const bool is_constant = result.GetVectorType() == VectorType::CONSTANT_VECTOR;
     for (idx_t row = 0; row < (is_constant ? 1 : arguments.size()); ++row) {
       if (result.GetValue(row).IsNull()) continue;
-      const auto cosine = static_cast<double>(cosine_of(numbers(0, row), numbers(1, row)));
+      const auto cosine = static_cast<double>(cosine_of(list_at(left, row), list_at(right, row)));
       result.SetValue(row, Value::DOUBLE(is_distance ? 1 - cosine : cosine));
     }
   };

@@ -4,6 +4,7 @@
 // The library's version goes the wrong way beyond the ends of falling integers and decimals, and
 // wraps between falling unsigned ones. It also takes its
 // differences after rounding to doubles, which cannot tell times 100 ns apart.
+#include <cfloat>
 #include <cmath>
 #include <duckdb.hpp>
 #include <duckdb/common/operator/cast_operators.hpp>
@@ -139,12 +140,20 @@ class Filler final : public WindowExecutorBoundsLocalState {
     const long double rise =
         run == 0 ? 0 : distance(first_->y, second_->y) * distance(first_->x, *x) / run;
     // As in the library, an integer is cut between two rows, and rounded beyond them.
-    const bool rounds =
-        !result.GetType().IsFloating() && run != 0 && (row < first_->row || row > second_->row);
+    const bool rounds = !result.GetType().IsFloating() && run != 0 &&
+                        (row < first_->row || row > second_->row || is_nearly_whole(rise, *x));
     put(result, place, first_->y, rounds ? std::nearbyint(rise) : rise);
   }
 
  private:
+  // Within what the last digits of float places can make of it: 0.3 is a little under 3/10.
+  bool is_nearly_whole(long double rise, const Number& x) const {
+    const long double slope = distance(first_->y, second_->y) / distance(first_->x, second_->x);
+    const long double places =
+        std::abs(first_->x.real) + std::abs(second_->x.real) + std::abs(x.real);
+    return std::abs(rise - std::nearbyint(rise)) <= std::abs(slope) * places * DBL_EPSILON;
+  }
+
   std::optional<Point> point_at(idx_t row) {
     const std::optional<Number> y = number_at(*values_, row);
     const std::optional<Number> x = y ? number_at(*range_cursor, row) : std::nullopt;
