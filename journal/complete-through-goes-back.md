@@ -59,6 +59,9 @@ Keeping the earlier time in each replica was considered. It would have had to be
 or for as long as the link was down. Each replica now saves the least time that the later of the two sides' clocks has shown since the ruling. The recorded time is void if it was ahead of that, and if later files
 also put the ruling before it. Either sign alone would let the time go back: the first after clocks that were slow for a while, the second if the ruling went by a file that was long on its way.
 
+**Sixth fix.** An independent test of the fifth set all clocks right while the new history was still missing. The checked time was rightly dropped, but the last boundary's took its place, cut off at the present.
+So it followed the clock while nothing arrived, and went back once something did. A boundary's time that came from fast clocks now gives NULL.
+
 **Left.** A backup of 0.2.0 has no checked time, and a break of 0.2.0 no recorded one.
 
 **Cost.** One small synced file a second for each replica. The directory's third format gains two fields. An idle chain's time is up to a second older. After a ruling that lowers the time, it is NULL and the stretch in doubt gets 503, until the new history has come or its clock is set.

@@ -85,13 +85,15 @@ void CompleteThrough::reach_heartbeat(Instant moment, Duration margin, int64_t w
 }
 
 std::optional<int64_t> CompleteThrough::unchecked_ns(uint64_t era, int64_t boundary_wall_ns,
-                                                     int64_t wall_now_ns) const {
+                                                     int64_t wall_now_ns, int64_t now_ns) const {
   std::optional<int64_t> through_ns =
-      std::min({boundary_wall_ns, wall_now_ns, ahead_ ? ahead_->second : INT64_MAX});
+      std::min(boundary_wall_ns, ahead_ ? ahead_->second : INT64_MAX);
   for (const Ruling& ruling : rulings_) {
     if (ruling.era >= era) through_ns = std::min(through_ns, ruling.began_ns);
   }
-  return through_ns;
+  // Cut off at the present, it would follow the clock though nothing arrives.
+  if (came_from_fast_clocks(through_ns, now_ns)) return std::nullopt;
+  return std::min(through_ns, std::optional(wall_now_ns));
 }
 
 // Later files say when the last ruling really was, should all clocks have been fast then.

@@ -68,12 +68,12 @@ class CompleteThrough {
   // For a read whose replicas both lack a time: one that stops at a gap before a break, or of an
   // office that was filled from exports or from an earlier release's backup. It then goes by the
   // last boundary that is shown, which lies in `era`.
-  std::optional<int64_t> unchecked_ns(uint64_t era, int64_t boundary_wall_ns,
-                                      int64_t wall_now_ns) const;
+  std::optional<int64_t> unchecked_ns(uint64_t era, int64_t boundary_wall_ns, int64_t wall_now_ns,
+                                      int64_t now_ns) const;
   // What the eras before `era` vouch for. A new era begins by repeating older boundaries, and a
   // restored replica may have nothing else to go by.
   std::optional<int64_t> inherited_ns(uint64_t era, int64_t now_ns) const;
-  // The latest time that a ruling has taken back, as SourceStatus::taken_back_ns. For both,
+  // The latest time that a ruling has taken back, as SourceStatus::taken_back_ns. For all three,
   // `now_ns` is by the later of the two sides' clocks.
   std::optional<int64_t> taken_back_ns(int64_t now_ns) const;
 

@@ -197,6 +197,35 @@ TEST(CompleteThrough, NorIfTheLinkIsDownByThenAndTheReplicasRestart) {
   EXPECT_GE(shown_ns(world), before_ns);
 }
 
+TEST(CompleteThrough, DoesNotFollowTheClockWhileTheNewHistoryIsMissingAfterFastClocks) {
+  World world({.nodes = 3});
+  const auto step_office = [&](Duration step) {
+    for (const NodeName& name : world.up()) world.machine(name).wall_origin_ns += step.count();
+  };
+  step_office(2min);
+  world.plant().machine().wall_origin_ns += Duration(2min).count();
+  world.run_for(5s);
+  world.plant().stop();
+  world.link().loss = 1;
+  const int64_t rebuilt_ns = fake::kWallOriginNs + world.scheduler.now().count();
+  world.start_plant("s01").machine().wall_origin_ns += Duration(2min).count();
+  world.run_for(60s);
+  world.link().loss = 0;
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  world.run_for(4s);
+  ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  world.run_for(3s);
+  step_office(-2min);
+  world.plant().machine().wall_origin_ns -= Duration(2min).count();
+  world.run_for(3s);
+  for (int second = 0; second < 150; second += 5, world.run_for(5s)) {
+    ASSERT_LE(shown_ns(world), rebuilt_ns + Duration(1s).count()) << second;
+  }
+  ASSERT_EQ(world.chain().report.state, ChainState::halted);
+  ASSERT_TRUE(world.plant().sender().resend(world.chain().report.alarms.at(0).resend_code).ok());
+  expect_comes_back(world, rebuilt_ns);
+}
+
 TEST(CompleteThrough, StaysWithheldAfterAllClocksWereSlowForAWhile) {
   World world({.nodes = 3});
   const auto step_office = [&](Duration step) {

@@ -43,8 +43,8 @@ std::optional<int64_t> Replica::with_inherited(std::optional<int64_t> through_ns
 std::optional<int64_t> Replica::unchecked_through_ns() const {
   const auto last = store_->last_shown();
   if (!last) return std::nullopt;
-  return with_inherited(
-      manifests_.through().unchecked_ns(last->first, last->second.wall_ns, wall_ns()));
+  return with_inherited(manifests_.through().unchecked_ns(last->first, last->second.wall_ns,
+                                                          wall_ns(), later_wall_ns()));
 }
 
 std::optional<int64_t> Replica::given_ns() const {
