@@ -12,6 +12,9 @@ Refusing them for any node that is copying was tried first. An independent test 
 **A second way:** A node that stayed away, for that reason or any other, until its peers had dropped more than it ever had, still deleted its files, though it had room for them.
 It now links them into `store/stranded/` before it takes a peer's ledger. `weir export` includes them, so an office that lacks them goes on to their end. They go by the retention, and before any other file when room is needed.
 
+**Left:** An independent test of that fix gave the nodes equal disks, with the link down beyond its budget. The returning node needed the room for its peers' files, and dropped the oldest stranded ones within seconds, before any export.
+It cannot hold both, and the plant cannot know whether the office lacks them. Waiting for a person would leave the plant on two nodes after every such absence, and has not been tried. `StrandedKeeper.KnownBug*` shows it.
+
 **Rejected:** A store with holes, so that queries could read them. What lay between is on no node, and may have corrected any of their rows, so such an answer could show a value that had been replaced.
 Refusing every query that reaches their times would last until they are dropped, and then give the answer that it gives now.
 

@@ -172,6 +172,20 @@ TEST(Retention, KnownBugTwoDisksThatHangJustAsAFileExpiresStopReads) {
   EXPECT_EQ(world.read_on("o1").status(), ok());
 }
 
+TEST(Retention, KnownBugADeathBesideADiskThatTakesNoNoteStopsReads) {
+  World world({.nodes = 3, .adjust = [](const NodeName&, OfficeOptions& options) {
+                 options.chain.store.retention = 20s;
+               }});
+  world.run_for(25s);
+  world.machine("o3").block(Lane("store-files"), 20s);
+  world.run_for(5s);
+  ASSERT_EQ(world.read_on("o1").status(), ok());
+  world.crash("o2");
+  world.run_for(5s);
+  const bool answers = world.read_on("o1").ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answers), "answers");
+}
+
 TEST(Retention, AShorterOneIsConfirmedWhileTwoVotersAreFull) {
   World world({.nodes = 3});
   world.run_for(5s);

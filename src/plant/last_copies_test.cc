@@ -1,4 +1,6 @@
 // What a plant answers when some of its nodes have dropped files that another keeps.
+#include <gtest/gtest-spi.h>
+
 #include "plant/test_full_disk.h"
 
 namespace weir::test_substation {
@@ -287,6 +289,18 @@ TEST_F(StrandedKeeper, DropsThemFirstWhenItNeedsRoom) {
   write_for(1min);
   EXPECT_GT(floor_of(keeper), floor);
   EXPECT_EQ(stranded_file_count(keeper), 0);
+}
+
+TEST_F(StrandedKeeper, KnownBugWithNoRoomForBothItDropsThemBeforeAnyExport) {
+  write_for(20s);
+  Node& keeper = follower();
+  scheduler.run_for(5s);
+  stop(keeper);
+  had = span_files(keeper);
+  cramp(keeper);
+  outrun(keeper);
+  const bool keeps_all = stranded(keeper) == had;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_all), "keeps_all");
 }
 
 TEST_F(StrandedKeeper, DropsThemAsTheyExpire) {

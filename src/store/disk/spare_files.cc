@@ -53,8 +53,6 @@ Status hold_room(FileSystem& fs, const std::string& path, uint64_t bytes) {
 
 Status make_spares(FileSystem& fs, const std::string& path, uint64_t bytes) {
   const uint64_t size = std::max(kBlockBytes, std::bit_ceil(bytes + kOverheadBytes));
-  WEIR_ASSIGN(const DiskSpace disk, fs.space(folder_of(path)));
-  if (disk.free_bytes < 8 * size) return no_space("the disk is nearly full");
   for (const uint64_t serial : {0, 1}) WEIR_TRY(hold_room(fs, path_of_spare(path, serial), size));
   return ok();
 }

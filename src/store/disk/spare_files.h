@@ -14,7 +14,7 @@ namespace weir::storage {
 // Lengthens the file with zeros, if it is shorter. Not durably.
 Status hold_room(FileSystem& fs, const std::string& path, uint64_t bytes);
 
-// Each then has room for contents of this size. Takes none of a disk's last room.
+// Each then has room for contents of this size.
 Status make_spares(FileSystem& fs, const std::string& path, uint64_t bytes);
 // Durably and atomically. `no_space` if there is no spare, or no file to stand in for.
 Status write_to_spare(FileSystem& fs, const std::string& path, std::string_view contents);

@@ -87,10 +87,14 @@ RetentionControl::RetentionControl(History& history, const retention_file::Loade
       !retention_file::save_with_spares(context.fs, context.options.folder, *rule_.record).ok()) {
     save_again_at_ = Duration::min();
   }
+  wants_spares_ =
+      rule_.record &&
+      !retention_file::make_spares(context.fs, context.options.folder, *rule_.record).ok();
   tell_snapshots();
   history.snapshots().forget();
   history.on_change(lifetime_.guard([this] {
     if (rule_.noted.time < std::min(vote_.agreed_through(), applied_time())) follow();
+    keep_spares();
   }));
 }
 
@@ -137,6 +141,7 @@ void RetentionControl::heed(const std::vector<RetentionReport>& heard, size_t re
     }
   }
   follow();
+  keep_spares();
 }
 
 bool RetentionControl::is_settled() const {
@@ -247,11 +252,14 @@ void RetentionControl::follow() {
       context.lanes.files,
       [&fs = context.fs, folder = context.options.folder, record = *next.record,
        spans = history_.newest().folder()] {
-        return spans->write_even_if_full(
+        const Status saved = spans->write_even_if_full(
             [&] { return retention_file::save_with_spares(fs, folder, record); });
+        return std::pair(saved, saved.ok() && retention_file::make_spares(fs, folder, record).ok());
       },
-      lifetime_.guard([this, &context, next](const Status& saved) {
+      lifetime_.guard([this, &context, next](const std::pair<Status, bool>& outcome) {
+        const auto& [saved, has_spares] = outcome;
         is_saving_ = false;
+        wants_spares_ = !has_spares;
         if (saved.ok()) {
           saved_version_ = next.record->version;
           save_again_at_.reset();
@@ -261,6 +269,20 @@ void RetentionControl::follow() {
         }
         follow();
       }));
+}
+
+// A disk that was full at the first start has room only for moments, as when a file has expired.
+void RetentionControl::keep_spares() {
+  if (!rule_.record || !std::exchange(wants_spares_, false)) return;
+  StoreContext& context = history_.context();
+  context.runtime.offload(
+      context.lanes.files,
+      [&fs = context.fs, folder = context.options.folder, record = *rule_.record,
+       spans = history_.newest().folder()] {
+        return spans->abandoned ? unavailable("the store is closed")
+                                : retention_file::make_spares(fs, folder, record);
+      },
+      lifetime_.guard([this](const Status& made) { wants_spares_ |= !made.ok(); }));
 }
 
 void RetentionControl::put_to_use(Rule rule) {

@@ -87,6 +87,7 @@ class RetentionControl {
   Rule next_rule();
   Rule short_of(Rule next) const;
   void follow();
+  void keep_spares();
   void put_to_use(Rule rule);
   void tell_snapshots();
 
@@ -104,6 +105,7 @@ class RetentionControl {
   Duration plant_ahead_{};
   std::optional<uint64_t> saved_version_;
   bool is_saving_ = false;
+  bool wants_spares_ = false;
   std::optional<Duration> save_again_at_;  // after a failure
   Lifetime lifetime_;
 };

@@ -218,6 +218,26 @@ TEST_F(RowsThatAreDue, ExpireOnAFullDiskAndStayGoneIfItIsThenLengthened) {
   EXPECT_EQ(node.answer().size(), rows);
 }
 
+// As after an upgrade. The room is there for a moment, and other writers then take the rest.
+TEST_F(RowsThatAreDue, ExpireOnADiskThatWasFullAtTheStartOnceItHasHadALittleRoom) {
+  fake::Disk& disk = node.machine.disk;
+  node.stop();
+  for (const char* name : {"data/retention.spare0", "data/retention.spare1", "data/reserve"}) {
+    ASSERT_EQ(disk.remove(name), ok());
+  }
+  disk.faults.capacity_bytes = 1;
+  node.start();
+  for (const uint64_t capacity : {uint64_t{1}, disk.used_bytes() + 8192}) {
+    disk.faults.capacity_bytes = capacity;
+    control().heed({control().report()}, 3);
+    world.scheduler.run_for(100ms);
+  }
+  disk.faults.capacity_bytes = 1;
+  ASSERT_EQ(disk.remove("data/reserve"), ok());
+  control().heed({control().report()}, 1);
+  EXPECT_LT(node.answer().size(), 200);
+}
+
 TEST_F(RowsThatAreDue, AreNotHiddenUntilTheDiskTakesTheNote) {
   node.machine.disk.freeze();
   control().heed({control().report()}, 1);

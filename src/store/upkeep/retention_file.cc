@@ -78,12 +78,13 @@ Status save(FileSystem& fs, const std::string& folder, const RetentionRecord& re
 Status save_with_spares(FileSystem& fs, const std::string& folder, const RetentionRecord& record) {
   const std::string path = path_in(folder);
   const std::string bytes = kFraming.wrap(wire::encode(record));
-  Status saved = publish_file(fs, path, bytes);
-  if (absl::IsResourceExhausted(saved)) return storage::write_to_spare(fs, path, bytes);
-  // Without them, the store's reserve is left.
-  if (saved.ok())
-    storage::make_spares(fs, path, bytes.size() + bytes_to_come(record)).IgnoreError();
-  return saved;
+  const Status saved = publish_file(fs, path, bytes);
+  return absl::IsResourceExhausted(saved) ? storage::write_to_spare(fs, path, bytes) : saved;
+}
+
+Status make_spares(FileSystem& fs, const std::string& folder, const RetentionRecord& record) {
+  return storage::make_spares(fs, path_in(folder),
+                              kFraming.wrap(wire::encode(record)).size() + bytes_to_come(record));
 }
 
 Status remember_in_backup(FileSystem& fs, const std::string& folder,
