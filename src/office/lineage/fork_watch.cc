@@ -269,10 +269,12 @@ std::vector<Landmark> ForkWatch::foreign_landmarks() const {
 std::optional<Position> ForkWatch::shared_gap_end() const {
   const std::optional<PartingSearch::Finding>& found = rival_search_.finding();
   const Position applied = store_.applied().position;
-  if (!fork_ || !rival_ || !found || found->held_seal <= applied || found->parting.apart ||
-      store_.contradicts(rival_->lineage, rival_->epochs, rival_->head)) {
+  if (!fork_ || !rival_ || !found || found->held_seal <= applied || found->parting.apart) {
     return std::nullopt;
   }
+  // Past that seal it is expected to differ from what is held.
+  const Boundary& head = rival_->head.position > found->held_seal ? store_.applied() : rival_->head;
+  if (store_.contradicts(rival_->lineage, rival_->epochs, head)) return std::nullopt;
   // Then the held span is the rival's own.
   const auto parts_earlier = [&](const Epoch& epoch) {
     return epoch.first > applied && epoch.first <= found->held_seal && !is_own(epoch.id);

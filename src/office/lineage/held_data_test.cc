@@ -54,6 +54,24 @@ class HeldData : public testing::Test {
     ASSERT_TRUE(world.catches_up());
   }
 
+  // Until the plant's repeats no longer reach the gap.
+  void outlast_the_repeats() {
+    world.link().loss = 1;
+    world.run_for(60s);
+    world.link().loss = 0;
+  }
+
+  void resend_and_rule() {
+    const std::string said = refusal();
+    ASSERT_THAT(said, HasSubstr("--accept held-data"));
+    const std::vector<std::string> quoted = absl::StrSplit(said, '`');
+    ASSERT_EQ(quoted.size(), 3) << said;
+    ASSERT_TRUE(world.plant().sender().resend(quoted[1].substr(strlen("weir resend "))).ok());
+
+    ASSERT_TRUE(world.eventually([&] { return rule("new-lineage").ok(); }));
+    catch_up_by_the_runbook();
+  }
+
   void expect_shows(const test_store::Table& saved, Position after) {
     const test_store::Table shown = test_store::table_of(world.read().value().snapshot);
     ASSERT_GT(saved.rbegin()->second.position, after);
@@ -76,18 +94,27 @@ TEST_F(HeldData, ARestoredPlantFillsTheGapBeforeTheRulingAndNothingIsLost) {
   const std::vector<SpanPtr> backup = world.plant().history();
   world.run_for(5s);
   const test_store::Table saved = replace_plant(backup);
-  // Until its repeats no longer reach the gap.
-  world.link().loss = 1;
-  world.run_for(60s);
-  world.link().loss = 0;
-  const std::string said = refusal();
-  ASSERT_THAT(said, HasSubstr("--accept held-data"));
-  const std::vector<std::string> quoted = absl::StrSplit(said, '`');
-  ASSERT_EQ(quoted.size(), 3) << said;
-  ASSERT_TRUE(world.plant().sender().resend(quoted[1].substr(strlen("weir resend "))).ok());
+  outlast_the_repeats();
+  resend_and_rule();
+  expect_shows(saved, {});
+}
 
-  ASSERT_TRUE(world.eventually([&] { return rule("new-lineage").ok(); }));
-  catch_up_by_the_runbook();
+TEST_F(HeldData, SoDoesOneThatStandsWhereAHeldSpanEnds) {
+  halt_at_a_gap();
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(5s);
+  const TestPlant& old = world.plant();
+  const test_store::Table saved = replace_plant(backup);
+  const Position old_end = old.store().applied().position;
+  world.link().loss = 1;
+  // Once it is idle, it takes one more tick to close its seal.
+  while (world.plant().store().applied().position + 2 < old_end) world.run_for(1ms);
+  world.plant().idle = true;
+  outlast_the_repeats();
+  ASSERT_EQ(world.plant().store().applied().position, old_end);
+  refusal();
+  ASSERT_THAT(message_of(rule("new-lineage", "old-gap")), HasSubstr("needless-loss"));
+  resend_and_rule();
   expect_shows(saved, {});
 }
 
