@@ -283,6 +283,16 @@ std::optional<Position> ForkWatch::shared_gap_end() const {
   return found->held_seal;
 }
 
+// Whoever sends in an epoch has the same history up to where that began.
+bool ForkWatch::shares_gap(uint64_t epoch, Position end) const {
+  if (shared_gap_end() != end) return false;
+  const std::vector<Epoch>& epochs = rival_search_.finding()->manifest.epochs;
+  const auto found = std::ranges::find(epochs, epoch, &Epoch::id);
+  // If it missed an election of the chain's own history, the held span is the rival's own.
+  return found != epochs.end() && found->first > end &&
+         !lacks_an_epoch(epochs, furthest_.epochs, epochs.front().first, end);
+}
+
 std::optional<Successor> ForkWatch::successor() const {
   // A rival that parted just before a gap passes for the chain's own, until a span shows it.
   const std::optional<PartingSearch::Finding>& found =

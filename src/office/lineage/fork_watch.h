@@ -65,6 +65,8 @@ class ForkWatch {
   // If the rival parted only in what is held behind a gap: how far it has the chain's own history.
   // The gap may be filled up to there, whichever history is chosen.
   std::optional<Position> shared_gap_end() const;
+  // Whether every sender in this epoch, dismissed or not, is known to share the gap up to `end`.
+  bool shares_gap(uint64_t epoch, Position end) const;
   // Empty without a fork, or until a plant has been heard and its landmarks checked.
   std::optional<Successor> successor() const;
 

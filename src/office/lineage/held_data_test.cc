@@ -1,5 +1,6 @@
 // What waits behind a gap may be the only copy, so no ruling deletes it unasked.
 #include <absl/strings/str_split.h>
+#include <gtest/gtest-spi.h>
 
 #include "office/test_world.h"
 #include "store/test_node.h"
@@ -116,6 +117,72 @@ TEST_F(HeldData, SoDoesOneThatStandsWhereAHeldSpanEnds) {
   ASSERT_THAT(message_of(rule("new-lineage", "old-gap")), HasSubstr("needless-loss"));
   resend_and_rule();
   expect_shows(saved, {});
+}
+
+TEST_F(HeldData, SoDoesOneThatWasDismissedByMistake) {
+  halt_at_a_gap();
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(5s);
+  const test_store::Table saved = replace_plant(backup);
+  outlast_the_repeats();
+  refusal();
+  ASSERT_EQ(rule("dismiss-fork"), ok());
+  world.run_for(15s);
+  resend_and_rule();
+  expect_shows(saved, {});
+}
+
+TEST_F(HeldData, KnownBugADismissedPlantThatKeptItsMemoryCannotFillTheGap) {
+  halt_at_a_gap();
+  const std::string code = world.chain().report.alarms.at(0).resend_code;
+  const Position shown = world.read().value().snapshot->position();
+  world.run_for(60s);
+  const std::vector<SpanPtr> snapshot = world.plant().history();
+  world.run_for(5s);
+  replace_plant(world.plant().history());
+  outlast_the_repeats();
+  world.run_for(2s);
+  world.plant().stop();
+  world.start_plant("s01", snapshot, TestPlant::Start::with_memory);
+  outlast_the_repeats();
+  ASSERT_THAT(refusal(), HasSubstr("weir resend"));
+  ASSERT_EQ(rule("dismiss-fork"), ok());
+  world.run_for(15s);
+  ASSERT_THAT(refusal(), HasSubstr("weir resend"));
+  ASSERT_TRUE(world.plant().sender().resend(code).ok());
+  world.run_for(30s);
+  const Position reached = world.office("o1").replica("s01")->store().position();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(reached, shown), "reached");
+}
+
+TEST_F(HeldData, ADismissedCloneDoesNotFillAGapThatAnotherRivalShares) {
+  halt_at_a_gap();
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(5s);
+  const std::string code = world.chain().report.alarms.at(0).resend_code;
+  const Position shown = world.read().value().snapshot->position();
+  std::vector<SpanPtr> copy = backup;
+  std::erase_if(copy, [&](const SpanPtr& span) { return span->header().last.position > shown; });
+  replace_plant(copy);
+  outlast_the_repeats();
+  refusal();
+  std::vector<SharedBytes> late;
+  world.link().divert = [&](const SharedBytes& file) { late.push_back(file); };
+  ASSERT_TRUE(world.plant().sender().resend(code).ok());
+  world.run_for(30s);
+  world.plant().stop();
+  world.link().divert = {};
+  ASSERT_EQ(rule("dismiss-fork"), ok());
+
+  world.start_plant("s01", backup);
+  outlast_the_repeats();
+  ASSERT_THAT(refusal(), HasSubstr("weir resend"));
+  for (const SharedBytes& file : late) {
+    world.deliver(file, "o1");
+    world.run_for(10ms);
+  }
+  world.run_for(5s);
+  EXPECT_EQ(world.read().value().snapshot->position(), shown);
 }
 
 TEST_F(HeldData, ItOutlastsARebuiltPlantIfTheGapIsGivenUpFirst) {

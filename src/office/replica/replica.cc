@@ -281,23 +281,23 @@ void Replica::take_live(LiveDelivery delivery) {
 }
 
 void Replica::take(const Origin& origin, PacketRun packets, Callback<Status> done) {
-  replays_.check(
-      origin.epoch, origin.head, std::nullopt,
-      [this, origin, packets = std::move(packets),
-       done = std::move(done)](const Result<ReplaySieve::Kind>& kind) mutable {
-        if (!kind.ok()) return done(kind.status());
-        if (*kind != ReplaySieve::Kind::other || forks_.is_foreign(origin.epoch, origin.head)) {
-          return done(ok());
-        }
-        if (installer_.receiver().paused()) {
-          return done(refused("{} is stopped, and takes no spans", store_->source()));
-        }
-        if (!forked_ && awaits_manifest_of(origin.epoch)) {
-          return done(unavailable("the sender of these spans has not been heard yet"));
-        }
-        last_origin_ = origin;
-        installer_.receiver().take(std::move(packets), std::move(done));
-      });
+  replays_.check(origin.epoch, origin.head, std::nullopt,
+                 [this, origin, packets = std::move(packets),
+                  done = std::move(done)](const Result<ReplaySieve::Kind>& kind) mutable {
+                   if (!kind.ok()) return done(kind.status());
+                   if (*kind != ReplaySieve::Kind::other) return done(ok());
+                   const bool fills =
+                       fills_through_ && forks_.shares_gap(origin.epoch, *fills_through_);
+                   if (!fills && forks_.is_foreign(origin.epoch, origin.head)) return done(ok());
+                   if (installer_.receiver().paused()) {
+                     return done(refused("{} is stopped, and takes no spans", store_->source()));
+                   }
+                   if (!forked_ && awaits_manifest_of(origin.epoch)) {
+                     return done(unavailable("the sender of these spans has not been heard yet"));
+                   }
+                   last_origin_ = origin;
+                   installer_.receiver().take(std::move(packets), std::move(done));
+                 });
 }
 
 // And acts on a fork, whoever found it.
