@@ -8,6 +8,15 @@
 | One power cut excused a freeze twelve days later, in 7 of 24 houses | One rest made a habit, and a habit excuses any rise within the meter's peak | A standstill that is made up for needs rests that end as it does, or else three of any kind, and eight if its catch-up stands out |
 | A nightly freeze of two hours that caught up in two minutes was billed | It passed for a heater on a time switch, whatever load that would take | The catch-up must last an eighth of the pause, unless that is a night |
 
+A test of those fixes found two cases left, both with a load that is uneven by 30%:
+
+| Showed as | Cause | Fix |
+|---|---|---|
+| A freeze on every other night, beside a daily rest, gave up to 16 wrong daily totals of 27 | Half of the days is under 60% | A third will do if no pause at that time ends plainly, as a real rest mostly does |
+| A nightly catch-up of two or three polls gave up to 19 | It was not exact, and its first rise did not stand out from its second | A catch-up that is too quick for a heater interrupts work, as one of a single poll does |
+
+These two withhold no more sound totals. Of 2,484 that end in the rest of a house that rests each day, or every second or third, 85 are withheld with them and without.
+
 ## Cost
 
 A model drew 14 loads, read every 15 and every 60 minutes, with six seeds each: 282,240 steps for each row.
@@ -35,4 +44,4 @@ Of the 45,760 daily totals of the sound sites of `test_sites.h`, 637 are withhel
 
 The totals that stay wrong are of meters whose [rests end as the freeze does](freeze-billed-as-a-rest.md#what-is-left), or whose load hides the catch-up.
 
-- **Test:** In `EnergyTwoFaults`: `ADailyRestDoesNot*`, `AFewPowerCutsDoNot*` and `ANightlyCatchUpThat*`.
+- **Test:** In `EnergyTwoFaults`: `ADailyRestDoesNot*`, `AFewPowerCutsDoNot*`, `AnUnevenLoadDoesNot*` and `ANightlyCatchUpThat*`.

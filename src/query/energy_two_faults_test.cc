@@ -110,6 +110,47 @@ TEST(EnergyTwoFaults, ADailyRestDoesNotExcuseANightlyFreeze) {
   EXPECT_GE(billed_in_rests, 15);
 }
 
+// The load is uneven by 30%. It freezes for two hours around midnight, once in so many `days`.
+int wrong_days(uint64_t seed, int poll_minutes, int days, int catch_up_polls, bool rests_at_noon) {
+  std::mt19937_64 random(seed);
+  const int hour = 60 / poll_minutes;
+  const int day = 24 * hour;
+  std::vector<int64_t> counts{5'000'000};
+  for (int at = 0; at < 28 * day; ++at) {
+    const bool rests = rests_at_noon && at % day / hour == 12;
+    counts.push_back(counts.back() + (rests ? 0 : poll_minutes * (70 + random() % 61)));
+  }
+  std::vector<int64_t> shown = counts;
+  for (int edge = day; edge < 28 * day; edge += days * day) {
+    const int64_t held_back = counts[edge + hour] - counts[edge - hour];
+    std::fill_n(shown.begin() + edge - hour, 2 * hour, counts[edge - hour]);
+    for (int poll = 0; poll < catch_up_polls; ++poll) {
+      shown[edge + hour + poll] -= held_back * (catch_up_polls - poll) / catch_up_polls;
+    }
+  }
+  test_store::Tick tick;
+  for (int at = 0; at < std::ssize(shown); ++at) {
+    tick.writes.push_back(whole("m", kMinuteNs * at * poll_minutes, shown[at]));
+  }
+  const Meter meter(tick);
+  int wrong = 0;
+  for (int date = 0; date < 27; ++date) {
+    const auto taken = static_cast<double>(counts[(date + 1) * day] - counts[date * day]);
+    wrong += meter.total(date * kDay, (date + 1) * kDay).amount.value_or(taken) != taken ? 1 : 0;
+  }
+  return wrong;
+}
+
+TEST(EnergyTwoFaults, ADailyRestDoesNotExcuseAFreezeOnEveryOtherNight) {
+  for (const int poll : {1, 5, 15}) EXPECT_EQ(wrong_days(1, poll, 2, 1, true), 0) << poll;
+}
+
+TEST(EnergyTwoFaults, AnUnevenLoadDoesNotHideANightlyCatchUpOfAFewPolls) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    EXPECT_EQ(wrong_days(seed, 1, 1, 2 + seed % 3, false), 0) << seed;
+  }
+}
+
 TEST(EnergyTwoFaults, AFewPowerCutsDoNotExcuseAFreeze) {
   for (const int cuts : {1, 3}) {
     const auto counts = house(cuts, [&](int at) { return at < cuts * 200 && at % 200 / 8 == 12; });

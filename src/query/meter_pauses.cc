@@ -41,6 +41,11 @@ constexpr size_t kRandomRestsMin = 3;
 constexpr size_t kHabitRestsMin = 8;
 // A pause that is made up for on this share of the days is no chance burst after a rest.
 constexpr double kBackupDaysShare = 0.6;
+// This share makes a timetable. It is also enough for a backup, if no pause at that time ends
+// plainly.
+constexpr double kDailyShare = 1.0 / 3;
+// Less than one of the 14 days that a pause is compared with.
+constexpr double kOneDayShare = 0.05;
 
 enum class End : uint8_t { seen, open, silence, broken };
 
@@ -48,7 +53,7 @@ struct Facts : Pause {
   End end = End::seen;
   double length_ns = 0;
   bool is_on_time = false;  // by the meter's timetable
-  bool is_backup = false;   // it interrupts work at this time on most days, and is made up for
+  bool is_backup = false;   // it interrupts work at this time on many days, and is made up for
   bool is_witness = false;  // it shows how the meter's rests end
 
   // Of the rise after it, if there is one:
@@ -59,6 +64,7 @@ struct Facts : Pause {
   bool is_small = false;      // it cannot make up for the pause
   bool may_catch_up = false;  // it is too much for one step, and not for the whole pause
   bool is_exact = false;      // it and any next few make up for all of the pause, amid even work
+  bool is_amid_work = false;  // it is short, and the meter works for longer around it
   bool interrupts = false;    // it makes up for a short pause in the middle of work
 };
 
@@ -215,9 +221,10 @@ class PauseJudge {
 
     const size_t since = index > 0 ? pauses_[index - 1].last : 0;
     const size_t until = later != nullptr ? later->first : readings_.size() - 1;
-    pause.interrupts =
-        !pause.is_small && pause.length_ns < kNightNs && pause.load > kAlikeRatio * beside &&
+    pause.is_amid_work =
+        pause.length_ns < kNightNs &&
         (elapsed_ns(at(since), at(until)) > 3 * pause.length_ns || timetable_.mostly_works());
+    pause.interrupts = pause.is_amid_work && !pause.is_small && pause.load > kAlikeRatio * beside;
   }
 
   // A heater that a time switch holds back each day makes up for it over several steps too.
@@ -236,6 +243,8 @@ class PauseJudge {
     pause.lagging = catch_up.steps - 1;
     pause.is_tick &= !pause.is_exact;
     pause.is_small = pause.is_tick;
+    // Its first rise need not stand out from the second, which catches up too.
+    pause.interrupts |= pause.is_amid_work && !pause.is_small && !may_reheat;
   }
 
   // A collector may freeze by the clock too, as during a nightly backup.
@@ -250,8 +259,16 @@ class PauseJudge {
       const auto interrupts_alike = [&](const Facts& other) {
         return compares(other) && other.interrupts;
       };
+      const auto rests_alike = [&](const Facts& other) {
+        return compares(other) && !other.interrupts;
+      };
+      const auto comes = [&](const auto& is_alike, double share) {
+        return is_daily(pause, is_alike, share, load_.spacing_ns / 2);
+      };
       if (!pause.is_on_time || pause.is_tick || pause.length_ns >= kNightNs) continue;
-      pause.is_backup = is_daily(pause, interrupts_alike, kBackupDaysShare, load_.spacing_ns / 2);
+      pause.is_backup = comes(interrupts_alike, kBackupDaysShare) ||
+                        (pause.interrupts && comes(interrupts_alike, kDailyShare) &&
+                         !comes(rests_alike, kOneDayShare));
       if (pause.is_backup || is_common(pause, compares, &Facts::interrupts, 0.5)) {
         freezes.push_back(&pause);
       }
@@ -284,7 +301,7 @@ class PauseJudge {
   // Whether a pause like it ends at that time on a third of the days within a week.
   bool ends_daily(const Facts& pause) const {
     const auto is_alike = [&](const Facts& other) { return 2 * other.load >= pause.load; };
-    return is_daily(pause, is_alike, 1.0 / 3, load_.spacing_ns);
+    return is_daily(pause, is_alike, kDailyShare, load_.spacing_ns);
   }
 
   template <class Alike>
