@@ -102,6 +102,11 @@ def test_a_form_that_would_be_wrong_is_refused_with_the_cause(ask, form, cause):
         (filled("INT", "(0::DOUBLE, 0), (0.3, NULL), (1, 10)"), "3"),
         (filled("DECIMAL(3, 1)", "(100::DOUBLE, 1), (100.6, NULL), (101, 0)"), "0.4"),
         (filled("INT", "(0::DOUBLE, 0), (0.39, NULL), (1, 10)"), "3"),
+        (
+            "f FROM (SELECT y, fill(y ORDER BY x) OVER () f "
+            "FROM (VALUES (-1e308, 1::DOUBLE), (0, NULL), (1e308, 3)) v(x, y)) WHERE y IS NULL",
+            2,
+        ),
         (filled("UINTEGER", "(1, 10), (2, NULL), (3, 4)"), "7"),
         (filled("INT", "(1, 19), (2, 5), (3, NULL)"), "-9"),
         (filled("DECIMAL(3, 1)", "(1, NULL), (2, 19.5), (3, 5)"), "34.0"),
