@@ -10,4 +10,6 @@
 
 **Again.** A later test found a current of whole amperes that read 0 and died drawn as a level line, since its last value alone made it a state. Those 16 samples must now be states too.
 
-**Tests.** `test_a_polled_breaker_that_died_before_the_period_is_not_held` and the one after it.
+A test of that fix found that one fault code among them, such as 255, made a live breaker show "No numbers". They may now hold one other code, no more often than the state changes.
+
+**Tests.** `test_a_polled_breaker_that_died_before_the_period_is_not_held` and the two after it.

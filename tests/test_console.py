@@ -216,12 +216,22 @@ def test_a_polled_breaker_that_died_before_the_period_is_not_held(show, page):
     page.wait_for("#trend-chart", "No numbers")
 
 
-def test_a_current_that_read_zero_and_died_before_the_period_is_not_held(show, page):
-    amps = [f"{400 + at}i" for at in range(49)] + ["0i"]
+@pytest.mark.parametrize("read", [[*range(400, 449), 0], [400, 400, 0], [5, 4, 3, 2, 1, 0]])
+def test_a_current_that_read_zero_and_died_before_the_period_is_not_held(show, page, read):
+    amps = [f"{value}i" for value in read]
     show(each_second("feeder amps", amps) + [f"feeder amps=400i {MAY_1_NS + 10**12}"])
     page.point_at(PLOT, 0.4).click_and_hold().move_by_offset(50, 0).release().perform()
     wait_until(lambda: "samples from 2024-05-01 00:00" not in page.text("#trend-note"), "the zoom")
     page.wait_for("#trend-chart", "No numbers")
+
+
+@pytest.mark.parametrize("codes", [[1, 2, 255, 1, 2], [-1, 2, -1, 2]])
+def test_a_breaker_that_once_gave_a_fault_code_keeps_its_state(show, page, codes):
+    changes = each_second("breaker position", [f"{code}i" for code in codes])
+    show(changes + [f"breaker position=1i {MAY_1_NS + 10**12}"])
+    page.point_at(PLOT, 0.4).click_and_hold().move_by_offset(50, 0).release().perform()
+    page.wait_for("#trend-note", "0 samples from 2024-05-01 00:0")
+    wait_until(lambda: page.driver.execute_script(INKED_TENTHS) == [True] * 10, "the held state")
 
 
 @pytest.mark.parametrize("spike", [3.4028235e38, 1.7976931348623157e308])

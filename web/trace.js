@@ -150,6 +150,18 @@ function isPolled(buckets, samples, earlier) {
 }
 
 /**
+ * A breaker may have one more code, such as 255 for a fault. A measurement has several other
+ * values, or stays at one.
+ * @param {unknown[]} earlier the values before the period
+ */
+function areStates(earlier) {
+  const texts = earlier.filter((text) => text !== null).map(String);
+  const others = texts.filter((text) => !STATE_TEXT.test(text));
+  const changes = texts.filter((text, index) => STATE_TEXT.test(text) && text !== texts[index - 1]);
+  return new Set(others).size <= 1 && others.length <= changes.length;
+}
+
+/**
  * Integers that a double would round are drawn as their distance from the first, and huge floats
  * in a larger unit.
  * @param {Point[]} points
@@ -188,8 +200,7 @@ export async function fetchTrace(sensor, period, signal) {
   );
   const mayBeState = points.every(({ text }) => STATE_TEXT.test(text ?? ""));
   const earlier = mayBeState ? await fetchEarlier(sensor, period, signal) : [];
-  const wasState = earlier.every((text) => text === null || STATE_TEXT.test(String(text)));
-  if (mayBeState && wasState && !isPolled(buckets, samples, earlier)) {
+  if (mayBeState && areStates(earlier) && !isPolled(buckets, samples, earlier)) {
     // A state holds until the next sample, however long that takes.
     const [text, through_s] = await fetchEdges(sensor, period, signal);
     // With no samples to go by, a float such as 0.0 may as well be a dead sensor's last reading.
