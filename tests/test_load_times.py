@@ -27,6 +27,7 @@ def zoned(name, cell):
         zoned("UTC offset (min)", "0"),
         zoned("Site", "Europe/Helsinki"),
         "Time zone: UTC\n" + zoned("kV", "1.5"),
+        "Time zone: UTC" + "," * 300 + "\n" + zoned("kV", "1.5"),
     ],
 )
 def test_a_file_that_names_another_zone_stops_the_load(run, text):
@@ -63,6 +64,38 @@ def test_a_title_may_name_british_local_time(run, name):
     done, rows = run(f"Time zone: {name}\n" + zoned("kV", "1.5"), ["--zone", "Europe/London"])
     assert done.returncode == 0, done.stderr
     assert min(time_ns for _, _, time_ns, _ in rows) == ns("2024-07-12T23:00Z")
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Time zone: Europe/Helsinki",
+        "Meter 7\nTimezone,Europe/Helsinki,",
+        "# tz=US/Eastern",
+        "Meter 7; time zone: Europe/Helsinki (UTC+02:00)",
+        "Tidszon: Europe/Helsinki.",
+    ],
+)
+def test_a_title_that_names_another_place_stops_the_load(run, title):
+    done, rows = run(f"{title}\n" + zoned("kV", "1.5"), STOCKHOLM)
+    assert (done.returncode, rows) == (1, []) and "a title says" in done.stderr, done.stderr
+
+
+@pytest.mark.parametrize(
+    "title, heading, zone, first",
+    [
+        ("Time zone: Europe/Oslo", "Time", "Europe/Stockholm", "2024-07-12T22:00Z"),
+        ("Time zone: Europe/Helsinki", "Time", "+03:00", "2024-07-12T21:00Z"),
+        ("Time zone: Europe/Helsinki", "Time (UTC)", "UTC", "2024-07-13T00:00Z"),
+        ("Time zone: Europe/Helsinki\nAll times are in UTC.", "Time", "UTC", "2024-07-13T00:00Z"),
+        ("Site time zone: Europe/Helsinki", "Time", "UTC", "2024-07-13T00:00Z"),
+        ("Time zone: Europe/Nowhere", "Time", "UTC", "2024-07-13T00:00Z"),
+    ],
+)
+def test_a_title_that_agrees_or_may_mean_the_site_is_no_obstacle(run, title, heading, zone, first):
+    done, rows = run(f"{title}\n" + zoned("kV", "1.5").replace("Time", heading), ["--zone", zone])
+    assert done.returncode == 0, done.stderr
+    assert min(time_ns for _, _, time_ns, _ in rows) == ns(first)
 
 
 def hours(*numbers):

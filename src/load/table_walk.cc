@@ -1,7 +1,6 @@
 #include "load/table_walk.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -36,7 +35,7 @@ TableWalk::TableWalk(const TableLayout& layout, const Options& options, TimeRead
     for (const SampleRow& row : layout.units) times_.note_heading(row.cell(column));
   }
   for (const SampleRow& row : layout.titles) {
-    if (title_says_utc(absl::StrJoin(row.cells, " "))) times_.note_heading("UTC");
+    if (title_says_utc(row)) times_.note_heading("UTC");
   }
   for (size_t i = 0; i < layout.columns.size(); ++i) {
     if (layout.columns[i].names_series()) tag_columns_.push_back(i);
