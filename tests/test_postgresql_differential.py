@@ -11,6 +11,7 @@ from harness.postgresql import SEED
 ZONES = ["UTC", "Europe/Stockholm", "America/St_Johns", "Asia/Kathmandu", "Australia/Lord_Howe"]
 # Instants at which some of those zones changed their clocks.
 CHANGES = ["2024-03-31 01:00", "2024-10-27 01:00", "2024-11-03 04:30", "2024-04-06 15:00"]
+HOUR = datetime.timedelta(hours=1)
 
 
 def test_patterns(compare):
@@ -132,6 +133,52 @@ def test_a_list_that_is_null(compare):
     cases = [(f"SELECT {test} FROM {rows} ORDER BY n",) for test in tests]
     cases += [(f"SELECT n FROM {rows} WHERE {test} ORDER BY n",) for test in tests]
     compare([*cases, (f"SELECT n FROM {rows} WHERE n <> ALL(%s::int[])", None)])
+
+
+def test_an_array_as_a_text(compare):
+    texts = ["a", "b c", "it''s", "", "NULL", "x,y", 'q"', "[1]", "\\", " a"]
+    arrays = ["{a,b c}", '{ a , "" }', "{it''s,[1]}", "{NULL,a}", '{"NULL"}', "{null}", "{ }"]
+    arrays += [r'{"x,y","q\"",\\}', r'{" a",x\,y}']
+    kinds = {
+        "text": (texts, arrays),
+        "int": (["1", "10", "-2"], ["{01,-2}", "{10,NULL}", '{"1"}', "{}"]),
+        "bigint": ([2**53, 2**53 + 1], [f"{{{2**53 + 1},1}}"]),
+        "double precision": ([0.1, 1e-7, 2], ["{0.1,2}", "{1e-7}"]),
+        "numeric(5, 1)": ([1.5, 2], ["{1.50,3}", "{2}"]),
+        "boolean": (["t", "f"], ["{t}", "{false,NULL}"]),
+        "date": (["2024-05-01", "2024-05-02"], ["{2024-05-01}"]),
+        "timestamp with time zone": (["2024-05-01 08:00"], ['{"2024-05-01 08:00",2024-05-01}']),
+    }
+    forms = ["x = ANY('{0}')", "x<>ALL('{0}')", "NOT x = SOME ('{0}')", "x != ALL('{0}') IS NULL"]
+    forms += ["x = ANY('{0}'::{1}[])", "x > ALL(CAST('{0}' AS {1}[]))", "('{0}'::{1}[])[1]"]
+    cases = [("SELECT '{a}'::text, '{a}' AS b, '{a}' = ANY(ARRAY['{a}']), 'a' = ANY('{a,b}')",)]
+    for kind, (values, given) in kinds.items():
+        rows = ", ".join(f"({n}, '{value}'::{kind})" for n, value in enumerate(values))
+        source = f"FROM (VALUES {rows}, (99, NULL)) v(n, x) ORDER BY n"
+        cases += [(f"SELECT {f.format(one, kind)} {source}",) for f in forms for one in given]
+    compare(cases, "Europe/Stockholm")
+
+
+@pytest.mark.parametrize("zone", ZONES)
+def test_the_time_of_day_of_an_instant(compare, zone):
+    forms = [
+        "t::time FROM v ORDER BY v.t",
+        "CAST(t + interval '0.5 s' AS time), t::time::time FROM v ORDER BY v.t",
+        "t FROM v WHERE t::time >= '02:30' AND t::time < time '12:00' ORDER BY v.t",
+        "t::time, count(*) FROM v GROUP BY t::time HAVING t::time > '01:00' ORDER BY t::time",
+        "DISTINCT t::time FROM v ORDER BY t::time",
+        "max(t)::time, min(t::time), (SELECT min(t) FROM v)::time FROM v",
+        "(SELECT count(*) FROM v w WHERE w.t::time < v.t::time) FROM v ORDER BY v.t",
+        "(lag(t) OVER (ORDER BY t))::time, ('06:' || '30')::time FROM v ORDER BY v.t",
+        "generate_series(min(t), min(t) + interval '1h', interval '30 min')::time FROM v",
+    ]
+    cases = []
+    for change in [*CHANGES, "1969-12-31 23:00"]:
+        start = f"timestamptz '{change}:00Z'"
+        series = f"generate_series({start} - interval '2h', {start} + interval '2h', '30 min') t"
+        cases += [(f"WITH v AS (SELECT t FROM {series}) SELECT {form}",) for form in forms]
+        cases.append((f"SELECT {start}::time, %s::time, (%s + {start})::time", "06:00", HOUR))
+    compare(cases, zone)
 
 
 @pytest.mark.parametrize("kind", ["LEFT", "RIGHT", "FULL", "INNER"])

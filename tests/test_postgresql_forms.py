@@ -343,14 +343,26 @@ def test_a_factor_or_a_fraction_needs_no_type(shared_cluster, session, form, par
     assert (untyped.fetchone()[0], asyncio.run(ask())) == (answer, answer)
 
 
-@known_bug("DuckDB lacks the cast")
 @pytest.mark.parametrize(
-    "form", ["TIMESTAMPTZ '2024-05-01 06:00Z'::time = '06:00'", "'a' = ANY('{a,b}')"]
+    "test, hours",
+    [
+        ("time::time = '06:00'", [4, 28]),
+        ("time::time BETWEEN '23:00' AND '23:30'", [21, 45]),
+        ("TRY_CAST(time AS time) < '01:00'", [22, 46]),
+        ("field = ANY('{hour,b}') AND value = ANY('{3,4.5,7}')", [3, 7]),
+        ("time = ANY('{2024-05-01 06:00,2024-05-02}')", [4, 22]),
+        ("source = ANY('{s01}') AND field <> ALL('{b}') AND int_value = ANY('{5}')", [5]),
+    ],
 )
-def test_a_plain_cast_of_postgresql_is_taken(session, form):
-    result = session.pgconn.exec_(f"SELECT {form}".encode())
-    expect(not result.error_message, result.error_message)
-    assert result.get_value(0, 0) == b"t"
+def test_a_clock_or_an_array_s_text_selects_samples(shared_cluster, test, hours):
+    plant = shared_cluster.substations[0]
+    lines = [f"day hour={hour}i {(1714521600 + 3600 * hour) * 10**9}" for hour in range(48)]
+    plant.write("\n".join(lines), db="clocks")
+    shared_cluster.wait_current(plant)
+    with psycopg.connect(shared_cluster.office[0].pg, autocommit=True) as connection:
+        connection.execute("SET TIME ZONE 'Europe/Stockholm'")
+        query = f"SELECT value FROM samples WHERE db = 'clocks' AND {test} ORDER BY time"
+        assert [hour for (hour,) in connection.execute(query)] == hours
 
 
 @known_bug("SQLAlchemy 2 counts on `/` to drop the fraction")

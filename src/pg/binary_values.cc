@@ -1,12 +1,11 @@
 #include "pg/binary_values.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
-#include <absl/strings/str_replace.h>
 
 #include <limits>
 
 #include "base/hash.h"
+#include "pg/array_text.h"
 #include "pg/channel.h"
 #include "pg/text_values.h"
 #include "pg/types.h"
@@ -107,11 +106,6 @@ std::string take_as_text(SqlType type, ByteReader& in) {
   }
 }
 
-// An apostrophe or a bracket means something to a list, so every element is quoted.
-std::string list_element(const std::string& text) {
-  return '"' + absl::StrReplaceAll(text, {{"\\", "\\\\"}, {"\"", "\\\""}}) + '"';
-}
-
 std::string take_list(SqlType element_type, ByteReader& in) {
   const auto dimensions = take<uint32_t>(in);
   in.raw(2 * sizeof(int32_t));  // whether it has nulls, and the elements' type
@@ -131,53 +125,6 @@ std::string take_list(SqlType element_type, ByteReader& in) {
     if (!element.finished() || list.size() > kListBytesMax) in.fail();
   }
   return list + ']';
-}
-
-void skip_spaces(std::string_view& rest) {
-  while (!rest.empty() && absl::ascii_isspace(rest.front())) rest.remove_prefix(1);
-}
-
-bool take_mark(std::string_view& rest, char mark) {
-  skip_spaces(rest);
-  if (!rest.starts_with(mark)) return false;
-  rest.remove_prefix(1);
-  return true;
-}
-
-// One element of an array's text, as one of a list's. Spaces around it count only if escaped.
-std::optional<std::string> take_element(std::string_view& rest) {
-  const bool quoted = take_mark(rest, '"');
-  const std::string_view ends = quoted ? "\"" : "\",{}";
-  std::string text;
-  size_t size = 0;
-  bool literal = quoted;
-  for (; !rest.empty() && ends.find(rest.front()) == std::string_view::npos;
-       rest.remove_prefix(1)) {
-    const bool escaped = rest.front() == '\\' && rest.size() > 1;
-    if (escaped) rest.remove_prefix(1);
-    literal |= escaped;
-    text += rest.front();
-    if (quoted || escaped || !absl::ascii_isspace(text.back())) size = text.size();
-  }
-  text.resize(size);
-  if (quoted ? !take_mark(rest, '"') : text.empty()) return {};
-  return !literal && absl::EqualsIgnoreCase(text, "null") ? "NULL" : list_element(text);
-}
-
-// {a,"b c"} as ["a","b c"].
-Result<std::string> list_from_array_text(std::string_view rest) {
-  Status malformed = refused("an array has one dimension, and is written {{a,\"b c\"}}");
-  if (!take_mark(rest, '{')) return malformed;
-  std::string list;
-  while (!take_mark(rest, '}')) {
-    if (!list.empty() && !take_mark(rest, ',')) return malformed;
-    std::optional<std::string> element = take_element(rest);
-    if (!element) return malformed;
-    (list += list.empty() ? "" : ",") += *element;
-  }
-  skip_spaces(rest);
-  if (!rest.empty()) return malformed;
-  return '[' + list + ']';
 }
 
 }  // namespace
@@ -232,7 +179,8 @@ Result<Parameter> read_parameter(int32_t oid, bool binary, std::optional<std::st
       return refused("a binary parameter is too large or does not fit its type, oid {}", oid);
     text = std::move(read);
   } else if (element != nullptr) {
-    WEIR_ASSIGN(text, list_from_array_text(text));
+    WEIR_ASSIGN(const ArrayElements elements, read_array_text(text));
+    text = list_text(elements);
   } else if (parameter.type == SqlType::blob && text.starts_with("\\x")) {
     WEIR_ASSIGN(text, from_hex(text.substr(2)));
   } else if (parameter.type == SqlType::blob && absl::StrContains(text, "\\")) {

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/version.h"
+#include "pg/array_text.h"
 #include "pg/catalog.h"
 #include "pg/operators.h"
 #include "pg/types.h"
@@ -380,6 +381,7 @@ Translation translate(const std::string& query, std::span<const Parameter> param
   std::string plain = cast_arrays(asks_for_types ? kTypesForAsyncpg : query, parameters);
   plain = cast_fractions(plain, parameters);
   plain = apply_rules(general_rules(), apply_rules(general_rules(), keep_tables_from_ctes(plain)));
+  plain = translate_array_texts(plain);
   plain = translate_operators(fill_in_settings(drop_schema(plain), settings));
   const std::optional<std::string> on_catalog = with_catalog(plain);
   Translation translation{on_catalog ? fill_in_settings(*on_catalog, settings) : plain};

@@ -12,7 +12,8 @@ namespace weir::pg {
 
 // Queries are in DuckDB's dialect, but tools ask about the server in PostgreSQL's. This rewrites
 // those questions: SHOW, current_setting and its kin, and queries on the system catalogs. It
-// also translates operators (operators.h), and casts the parameters that are arrays.
+// also translates operators (operators.h) and arrays (array_text.h), and casts the parameters that
+// are arrays.
 //
 // Its time and its result can be far larger than the query, so only a worker may call it.
 Translation translate(const std::string& query, std::span<const Parameter> parameters,

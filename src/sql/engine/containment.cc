@@ -13,6 +13,7 @@
 
 #include "sql/engine/aggregates.h"
 #include "sql/engine/arrows.h"
+#include "sql/engine/clock_casts.h"
 #include "sql/engine/null_lists.h"
 #include "sql/engine/postgresql.h"
 #include "sql/engine/whole_rows.h"
@@ -70,6 +71,7 @@ void mend_parsed(QueryNode& query) {
   mend_percentiles(query);
   mend_null_lists(query);
   mend_parsed_rows(query);
+  mend_clock_casts(query);
 }
 
 absl::StatusCode code_of(ExceptionType type) {

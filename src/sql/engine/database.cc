@@ -9,6 +9,7 @@
 #include "sql/engine/asof_conditions.h"
 #include "sql/engine/calendar.h"
 #include "sql/engine/casts.h"
+#include "sql/engine/clock_casts.h"
 #include "sql/engine/comparisons.h"
 #include "sql/engine/containment.h"
 #include "sql/engine/correlated_totals.h"
@@ -237,6 +238,7 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
     mend_patterns(loader);
     mend_rounding(loader);
     register_null_lists(loader);
+    register_clock_casts(loader);
     mend_whole_rows(loader);
     mend_intervals(loader);
     keep_equal_lengths_apart(state->database->instance->config);
