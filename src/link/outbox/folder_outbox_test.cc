@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -7,6 +8,7 @@
 #include <set>
 
 #include "link/outbox/outbox_gauge.h"
+#include "link/outbox/page_cache.h"
 
 namespace weir {
 namespace {
@@ -52,7 +54,7 @@ class MirroredFolder : public testing::Test {
     return names;
   }
 
-  const std::string folder_ = fmt::format("/dev/shm/weir-outbox-{}", ::getpid());
+  std::string folder_ = fmt::format("/dev/shm/weir-outbox-{}", ::getpid());
   std::unique_ptr<Outbox> outbox_;
 };
 
@@ -136,7 +138,12 @@ TEST_F(MirroredFolder, AScanThatOnlyOpensIsNoReadOfADiodeThatReads) {
 // The scan opens each new file. The plant is the real gauge, with a file each tick.
 class ScanningDiode : public MirroredFolder {
  protected:
-  void SetUp() override { restart(); }
+  void SetUp() override { start_node(); }
+
+  void start_node() {
+    restart();
+    gauge_.emplace(plan_, uint64_t{1} << 30, 5s);
+  }
 
   // The diode reads its oldest file in one of each `ticks_a_file`, or none if that is zero.
   void run_for(Duration length, int ticks_a_file) {
@@ -144,28 +151,46 @@ class ScanningDiode : public MirroredFolder {
       if (ticks_a_file > 0 && now_ / plan_.tick % ticks_a_file == 0 && !unread_.empty()) {
         open_and(unread_.extract(unread_.begin()).value(), read_it);
       }
-      if (gauge_.reads_have_lasted()) outbox_->remember_that_reads_show();
+      if (gauge_->reads_have_lasted()) outbox_->remember_that_reads_show();
       std::vector<OutboxFile> listing;
       const std::vector<std::string> names = outbox_->waiting().value();
       listing.reserve(names.size());
       for (const std::string& name : names) listing.push_back({name, outbox_->has_been_read(name)});
-      gauge_.trust_reads(outbox_->shows_every_read());
-      for (const std::string& name : gauge_.observe(listing, now_)) {
+      gauge_->trust_reads(outbox_->shows_every_read());
+      for (const std::string& name : gauge_->observe(listing, now_)) {
         removed_unread_ += unread_.erase(name);
         EXPECT_EQ(outbox_->remove(name), ok());
       }
-      if (gauge_.full()) continue;
+      // As the dispatcher does, it tries a stalled diode with a file now and then.
+      if (gauge_->full() && now_ < written_at_ + 30s) continue;
+      written_at_ = now_;
       const std::string name = fmt::format("{:09}.weir", ++written_);
       put_and_scan(name);
+      if (maps_) open_and(name, map_it);
       unread_.insert(name);
-      gauge_.begin_file(now_);
-      gauge_.wrote(name, 1000, false, now_, now_);
+      gauge_->begin_file(now_);
+      gauge_->wrote(name, 1000, false, now_, now_);
     }
   }
 
+  // Returns how many files a diode that maps them gets in half a minute, two minutes later.
+  size_t files_after_a_tool_has_mirrored_the_outbox(bool with_restart) {
+    maps_ = true;
+    run_for(1min, 0);
+    unread_.clear();
+    run_for(1min, 1);
+    if (with_restart) start_node();
+    run_for(2min, 0);
+    const size_t before = written_;
+    run_for(30s, 0);
+    return written_ - before;
+  }
+
   const Plan plan_{Budget{}};
-  OutboxGauge gauge_{plan_, uint64_t{1} << 30, 5s};
+  std::optional<OutboxGauge> gauge_;
   Duration now_{};
+  Duration written_at_{};
+  bool maps_ = false;  // each file, just after the scan
   std::set<std::string> unread_;
   size_t removed_unread_ = 0;
   size_t written_ = 0;
@@ -206,6 +231,46 @@ TEST_F(ScanningDiode, OneThatMapsItsFilesGoesOnAfterAPersonHasCopiedThemAll) {
     run_for(30s, 0);
     EXPECT_NEAR(written_ - before, 30s / plan_.tick, 1);
   }
+}
+
+TEST_F(ScanningDiode, KnownBugOnTmpfsOneThatMapsItsFilesGoesOnAfterAToolHasMirroredThem) {
+  const size_t files = files_after_a_tool_has_mirrored_the_outbox(false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(files, 30s / plan_.tick, 1), "files");
+
+  // What the runbook says.
+  std::filesystem::remove(folder_ + "/.staging/reads-show");
+  start_node();
+  run_for(1min, 0);
+  EXPECT_FALSE(gauge_->full());
+}
+
+class ScanningDiodeOnADisk : public ScanningDiode {
+ protected:
+  void SetUp() override {
+    folder_ = fmt::format("{}weir-outbox-{}", testing::TempDir(), ::getpid());
+    start_node();
+    const std::string path = folder_ + "/trial";
+    ASSERT_EQ(publish_file(posix_file_system(), path, "x"), ok());
+    if (!drop_from_memory(path)) GTEST_SKIP() << folder_ << " is on no disk";
+  }
+};
+
+TEST_F(ScanningDiodeOnADisk, OneThatMapsItsFilesGoesOnAfterEachTimeThatAToolHasMirroredThem) {
+  for (const bool with_restart : {false, true}) {
+    EXPECT_NEAR(files_after_a_tool_has_mirrored_the_outbox(with_restart), 30s / plan_.tick, 1);
+  }
+}
+
+TEST_F(ScanningDiodeOnADisk, OneThatStopsLosesNothingThoughAPersonMapsTheFilesNowAndThen) {
+  run_for(1min, 0);
+  run_for(30s, 1);
+  removed_unread_ = 0;
+  for (int look = 0; look < 3; ++look) {
+    run_for(5min, 0);
+    for (const std::string& name : unread_) open_and(name, map_it);
+  }
+  run_for(1min, 0);
+  EXPECT_EQ(removed_unread_, 0);
 }
 
 }  // namespace
