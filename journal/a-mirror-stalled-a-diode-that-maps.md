@@ -13,6 +13,6 @@ Once two such files in a row have come back with no true read, the node forgets 
 
 **Beyond this fix.** A file on tmpfs never leaves memory. There the runbook's steps end the stall.
 
-**Cost.** The stall lasts about a minute, since a stalled outbox gets a file every 30 s. While a scanning diode reads nothing, one file in fifty at most is synced. A person who maps the newest file of a stopped diode twice in a row makes its scan count again.
+**Cost.** The stall lasts about a minute, since a stalled outbox gets a file every 30 s. Each node learns it for itself, so the next leader may stall as long. While a scanning diode reads nothing, one file in fifty at most is synced. A person who maps the newest file of a stopped diode twice in a row makes its scan count again.
 
 **Tests.** `ScanningDiodeOnADisk.*`. `ScanningDiode.KnownBugOnTmpfs*` is expected to fail, and then follows the runbook.

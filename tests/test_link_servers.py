@@ -145,6 +145,20 @@ def test_sftp_takes_files_that_windows_has_saved(start_cluster, tmp_path):
 
 
 @pytest.mark.skipif(not SSHD.exists(), reason="needs openssh-server")
+def test_sftp_takes_a_wildcard_for_a_host_in_upper_case(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SMALL)
+    plant, port = cluster.substations[0], free_port()
+    host_key, _ = (ssh_key(tmp_path / name) for name in ("host", "user"))
+    known_hosts = tmp_path / "known_hosts"
+    known_hosts.write_text(f"[local*]:{port} {host_key}")
+    url = f"sftp://{getpass.getuser()}@LOCALHOST:{port}{plant.nodes[0].folder}/outbox"
+
+    with sftp_server(tmp_path, port):
+        point_at(plant, outbox=url, known_hosts=known_hosts, ssh_key_file=tmp_path / "user")
+        cluster.wait_current(plant)
+
+
+@pytest.mark.skipif(not SSHD.exists(), reason="needs openssh-server")
 def test_sftp_gives_its_password_to_a_server_that_prompts_for_it(start_cluster, tmp_path):
     cluster = start_cluster(settings=SMALL)
     plant, port = cluster.substations[0], free_port()

@@ -155,6 +155,24 @@ def test_a_token_made_again_after_a_rollback_outlasts_the_next_upgrade(
     assert [verdict(node, secret) for node in plant.nodes] == [204] * 3
 
 
+@known_bug("an earlier release's tokens do not say which history their positions are of")
+def test_a_token_made_in_a_plant_that_was_rebuilt_between_two_upgrades_works(start_cluster):
+    plant = start_cluster(binary=FIRST.program).substations[0]
+    for _ in range(2000):
+        plant.write("a b=1 1")
+    first = renew(plant)
+    switch(plant, BINARY)
+    assert [verdict(node, first) for node in plant.nodes] == [204] * 3
+    for node in plant.nodes:
+        node.wipe()
+    switch(plant, FIRST.program)
+    secret = renew(plant)
+    switch(plant, BINARY)
+    verdicts = [verdict(node, secret) for node in plant.nodes]
+    assert verdict(plant.leader(), renew(plant)) == 204
+    expect(verdicts == [204] * 3, verdicts)
+
+
 def test_a_secret_that_the_first_release_replaced_stays_dead(start_cluster, tmp_path):
     settings = {"budget.catch_up": "4s"}
     plant = start_cluster(binary=FIRST.program, settings=settings).substations[0]

@@ -2,7 +2,9 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <fnmatch.h>
 #include <openssl/hmac.h>
 #include <openssl/sha.h>
 #include <sys/mman.h>
@@ -27,6 +29,30 @@ bool is_hash_of(const std::string& hashed, const std::string& name) {
   return absl::Base64Escape(std::string(hash.begin(), hash.end())) == parts[3];
 }
 
+// `names` is a hash, or patterns with commas between them. As in OpenSSH, those have the wildcards
+// * and ?, and one that begins with ! excludes.
+bool covers(const std::string& names, const std::string& name) {
+  if (names.starts_with('|')) {
+    return is_hash_of(names, name) || is_hash_of(names, absl::AsciiStrToLower(name));
+  }
+  bool is_named = false;
+  for (const absl::string_view part : absl::StrSplit(names, ',')) {
+    const std::string pattern = absl::StrReplaceAll(part, {{"[", "\\["}, {"\\", "\\\\"}});
+    const bool excludes = pattern.starts_with('!');
+    if (::fnmatch(pattern.c_str() + (excludes ? 1 : 0), name.c_str(), FNM_CASEFOLD) != 0) continue;
+    if (excludes) return false;
+    is_named = true;
+  }
+  return is_named;
+}
+
+// OpenSSH asks for the name with the port unless that is the usual one, and then for the name
+// alone.
+bool is_for(const std::string& names, std::string_view host, std::string_view port) {
+  return covers(names, std::string(host)) ||
+         (port != "22" && covers(names, fmt::format("[{}]:{}", host, port)));
+}
+
 }  // namespace
 
 std::string plain_known_hosts(std::string_view text, std::string_view host, std::string_view port) {
@@ -41,16 +67,12 @@ std::string plain_known_hosts(std::string_view text, std::string_view host, std:
     if (words.size() >= 4 && words[0] == "@revoked") revoked.insert(words[3]);
     // A key begins with a small length.
     if (words.size() < 3 || words[0].starts_with('#') || !words[2].starts_with("AAAA")) continue;
-    const bool is_other_host = words[0].starts_with('|') &&
-                               !is_hash_of(words[0], std::string(host)) &&
-                               !is_hash_of(words[0], fmt::format("[{}]:{}", host, port));
-    if (!is_other_host) entries.push_back(std::move(words));
+    if (is_for(words[0], host, port)) entries.push_back(std::move(words));
   }
   std::ranges::stable_partition(entries, [](const auto& words) { return words[1] != "ssh-rsa"; });
   std::string plain;
   for (const std::vector<std::string>& words : entries) {
-    if (!revoked.contains(words[2]))
-      plain += fmt::format("{} {} {}\n", words[0], words[1], words[2]);
+    if (!revoked.contains(words[2])) plain += fmt::format("{} {} {}\n", host, words[1], words[2]);
   }
   return plain;
 }

@@ -5,12 +5,13 @@
 
 namespace weir {
 
-// The keys in `text`, one a line, for a client of `host` and `port`.
+// The keys that `text` has for `host` and `port`, one a line, each under the name `host` alone.
 //
 // libssh2 gives up at the first line that it cannot parse, and takes a carriage return for part of
-// a key. libcurl asks the server for the kind of key that comes first, and takes any hashed name
-// for the server's. And libssh2 1.10 checks an RSA key only by SHA-1, which servers no longer
-// offer. So this leaves out the hashed names of other hosts, and puts RSA keys last.
+// a key. It knows no wildcards, and minds a name's case. libcurl asks the server for the kind of
+// key that comes first, and takes any hashed name for the server's. And libssh2 1.10 checks an RSA
+// key only by SHA-1, which servers no longer offer. So this picks the host's keys itself, and puts
+// RSA keys last.
 std::string plain_known_hosts(std::string_view text, std::string_view host, std::string_view port);
 
 // A file with the result of that, which lasts as long as this object.

@@ -30,7 +30,22 @@ TEST(KnownHosts, OfHashedNamesOnlyTheServersAreKept) {
   const std::string alone = "|1|vc24KalhJc1wuMsfLLaWzszjQNA=|jWh3Ax1kT139nSUt8D5RKISsYXg=" + key;
   const std::string with_port =
       "|1|DmUKWkVVdEw2xlPMVL/R844c9zg=|opulQMcRoUM/IEy0u7Ok7cCgPkM=" + key;
-  EXPECT_EQ(plain(other + alone + with_port), alone + with_port);
+  EXPECT_EQ(plain(other), "");
+  for (const std::string& line : {alone, with_port}) {
+    EXPECT_EQ(plain(other + line), "diode" + key);
+    EXPECT_EQ(plain_known_hosts(line, "DIODE", "2222"), "DIODE" + key);
+  }
+}
+
+TEST(KnownHosts, NamesAreMatchedAsOpenSshDoes) {
+  const std::string key = kEd25519.substr(kEd25519.find(' '));
+  for (const char* names : {"*", "d?ode", "[di*]:2222", "[diode]:*", "x,DIODE", "!x,*"}) {
+    EXPECT_EQ(plain(names + key), kEd25519) << names;
+  }
+  for (const char* names : {"diode2", "[diode]:22", "[d]iode", "*,!*diode*", "!x", "d?de"}) {
+    EXPECT_EQ(plain(names + key), "") << names;
+  }
+  EXPECT_EQ(plain_known_hosts("[diode]:*" + key, "diode", "22"), "");
 }
 
 TEST(KnownHosts, AKeyThatIsMarkedAsRevokedIsLeftOut) {

@@ -90,6 +90,7 @@ void Dispatcher::list() {
         if (!waiting.ok()) {
           gauge_.lose_sight();
           unlisted_ = {unlisted_ ? unlisted_->since : runtime_.now(), waiting.status()};
+          if (resting_ && remove_after_ == Duration{}) return;
           // For all that is known, the files that have been written since are still there.
           if (!resting_ && !full_since_ && gauge_.full()) full_since_ = runtime_.now();
           return failed(waiting.status());
@@ -117,9 +118,9 @@ void Dispatcher::rest() {
   resting_ = true;
   full_since_.reset();
   returned_.clear();
-  unlisted_.reset();
+  if (!gauge_.full()) unlisted_.reset();
   if (!broken_at_) failing_since_.reset();
-  if (remove_after_ == Duration{} || runtime_.now() < tidy_at_) return;
+  if ((remove_after_ == Duration{} && !unlisted_) || runtime_.now() < tidy_at_) return;
   tidy_at_ = runtime_.now() + kCheckInterval;
   list();
 }

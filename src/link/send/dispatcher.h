@@ -45,7 +45,8 @@ class Dispatcher {
   std::optional<Cargo> take_returned();
   void send(Cargo cargo, Task done);
 
-  bool writable() const { return !broken_at_; }
+  // Not if only a listing could make room, and none succeeds.
+  bool writable() const { return !broken_at_ && !(unlisted_ && gauge_.full()); }
   // Whether writing has failed for a while, for a reason that another node may not have.
   bool wants_relief() const;
 

@@ -404,6 +404,22 @@ TEST(Sender, AFormerLeadersOutboxCountsAsWritableAsSoonAsALongFaultEnds) {
   EXPECT_TRUE(link.plant.sender->outbox_writable());
 }
 
+TEST(Sender, AFormerLeaderThatHasFilledAnUnlistedOutboxIsNoReliefUntilItCanList) {
+  Link link(18, kTiny, 20'000);
+  link.plant.options.outbox_bytes_max = 1'000'000;
+  link.plant.start_sender();
+  link.scheduler.run_for(2s);
+  link.plant.outbox->listing_error = unavailable("permission denied");
+  link.scheduler.run_for(2min);
+  EXPECT_GT(link.plant.hand_overs, 0);
+  link.plant.sender->follow();
+  link.scheduler.run_for(2min);
+  EXPECT_FALSE(link.plant.sender->outbox_writable());
+  link.plant.outbox->listing_error = ok();
+  link.scheduler.run_for(3s);
+  EXPECT_TRUE(link.plant.sender->outbox_writable());
+}
+
 TEST(Sender, LeaderThatCannotCommitVouchesForNoLaterMoment) {
   Link link(20, kTiny, 20'000);
   link.plant.start_sender();
