@@ -234,6 +234,21 @@ def test_a_breaker_that_once_gave_a_fault_code_keeps_its_state(show, page, codes
     wait_until(lambda: page.driver.execute_script(INKED_TENTHS) == [True] * 10, "the held state")
 
 
+@pytest.mark.parametrize("apart_s", [1, 2 * 86400])
+def test_a_breaker_of_floats_keeps_its_state(show, page, apart_s):
+    show([f"breaker shut={at % 2} {MAY_1_NS + at * apart_s * 10**9}" for at in (0, 1, 2, 1001)])
+    page.point_at(PLOT, 0.4).click_and_hold().move_by_offset(50, 0).release().perform()
+    page.wait_for("#trend-note", "0 samples from")
+    wait_until(lambda: page.driver.execute_script(INKED_TENTHS) == [True] * 10, "the held state")
+
+
+@pytest.mark.parametrize("polls, inked", [(5, False), (1, True)])
+def test_a_busy_relay_has_holes_only_if_it_is_polled(show, page, polls, inked):
+    lines = each_second("fan running", [at // polls % 2 == 0 for at in range(12_000)])
+    show(lines[:4800] + lines[8400:])
+    assert page.driver.execute_script(INKED_TENTHS) == [True] * 4 + [inked] * 3 + [True] * 3
+
+
 @pytest.mark.parametrize("spike", [3.4028235e38, 1.7976931348623157e308])
 def test_a_huge_value_hides_neither_the_axis_nor_itself(show, page, spike):
     show(each_second("bus volts", [230.5] * 50 + [spike] + [230.5] * 49))

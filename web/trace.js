@@ -9,6 +9,7 @@ const BUCKETS = 600;
 const HOLE_RATIO = 4;
 const NEIGHBOURS = 5;
 const EARLIER_SAMPLES = 16;
+const NEWEST_SAMPLES = 256;
 const EARLIER_US = 86400e6;
 /** The chart library finds no ticks for an axis that reaches beyond this. */
 const HEIGHT_MAX = 1e30;
@@ -86,25 +87,44 @@ async function fetchEdges(sensor, period, signal) {
 }
 
 /**
- * The last samples before the period, newest first, which show what kind of sensor it is.
+ * The last values of the period, newest first.
  * @param {string[]} sensor
  * @param {Period} period
+ * @param {number} count
  * @param {AbortSignal} signal
  */
-async function fetchEarlier(sensor, period, signal) {
-  const { rows: inForce } = await sql(
-    `SELECT epoch_us(time) FROM values_at(${instant(period.from_us - 1)}) ${whereClause(sensor)}`,
-    signal,
-  );
-  const to_us = /** @type {number|null|undefined} */ (inForce[0]?.[0]);
-  if (typeof to_us !== "number") return [];
+async function fetchLast(sensor, period, count, signal) {
   const { rows } = await sql(
     `SELECT coalesce(int_value::VARCHAR, value::VARCHAR)
-     FROM samples ${whereClause(sensor, { from_us: to_us - EARLIER_US, to_us })}
-     ORDER BY time_ns DESC LIMIT ${EARLIER_SAMPLES}`,
+     FROM samples ${whereClause(sensor, period)} ORDER BY time_ns DESC LIMIT ${count}`,
     signal,
   );
   return rows.map(([text]) => text);
+}
+
+/**
+ * The last values before an instant, newest first, which show what kind of sensor it is. They are
+ * of one day, and of the last day before that if it has only one.
+ * @param {string[]} sensor
+ * @param {number} before_us
+ * @param {AbortSignal} signal
+ */
+async function fetchEarlier(sensor, before_us, signal) {
+  const earlier = [];
+  let from_us = before_us;
+  while (earlier.length < 2) {
+    const { rows: inForce } = await sql(
+      `SELECT epoch_us(time) FROM values_at(${instant(from_us - 1)}) ${whereClause(sensor)}`,
+      signal,
+    );
+    const to_us = inForce[0]?.[0];
+    if (typeof to_us !== "number") break;
+    from_us = to_us - EARLIER_US;
+    const values = await fetchLast(sensor, { from_us, to_us }, EARLIER_SAMPLES, signal);
+    if (values.length === 0) break;
+    earlier.push(...values);
+  }
+  return earlier;
 }
 
 /**
@@ -134,17 +154,30 @@ function withHoles(buckets) {
   });
 }
 
+/** @param {unknown[]} values */
+function repeatsIn(values) {
+  return values.filter((text, index) => text === values[index - 1]).length;
+}
+
+/** @param {Bucket} bucket */
+function isLevel({ points }) {
+  return points.every(({ text }) => text === points[0].text);
+}
+
 /**
  * Whether most samples repeat the one before. Such a sensor is polled, so its silence is a hole.
  * @param {Bucket[]} buckets
  * @param {number} samples
  * @param {unknown[]} earlier the values before the period
+ * @param {unknown[]} newest its last values, which stand in for those of buckets with a change
  */
-function isPolled(buckets, samples, earlier) {
-  let repeats = earlier.filter((text, index) => text === earlier[index - 1]).length;
-  buckets.forEach(({ count, points }, index) => {
-    if (points.every(({ text }) => text === points[0].text)) repeats += count - 1;
-    if (points[0].text === buckets[index - 1]?.points[3].text) repeats += 1;
+function isPolled(buckets, samples, earlier, newest) {
+  const hidesRepeats = repeatsIn(newest) > newest.length / 2;
+  let repeats = repeatsIn(earlier);
+  buckets.forEach((bucket, index) => {
+    if (isLevel(bucket)) repeats += bucket.count - 1;
+    else if (hidesRepeats) repeats += bucket.count - 2;
+    if (bucket.points[0].text === buckets[index - 1]?.points[3].text) repeats += 1;
   });
   return repeats > Math.max(2, (samples + earlier.length) / 2);
 }
@@ -199,12 +232,16 @@ export async function fetchTrace(sensor, period, signal) {
     ({ text }) => Number.isInteger(Number(text)) && Math.abs(Number(text)) <= HEIGHT_MAX,
   );
   const mayBeState = points.every(({ text }) => STATE_TEXT.test(text ?? ""));
-  const earlier = mayBeState ? await fetchEarlier(sensor, period, signal) : [];
-  if (mayBeState && areStates(earlier) && !isPolled(buckets, samples, earlier)) {
+  const earlier = mayBeState ? await fetchEarlier(sensor, period.from_us, signal) : [];
+  const needsNewest = mayBeState && !buckets.every(isLevel);
+  const newest = needsNewest ? await fetchLast(sensor, period, NEWEST_SAMPLES, signal) : [];
+  if (mayBeState && areStates(earlier) && !isPolled(buckets, samples, earlier, newest)) {
     // A state holds until the next sample, however long that takes.
     const [text, through_s] = await fetchEdges(sensor, period, signal);
-    // With no samples to go by, a float such as 0.0 may as well be a dead sensor's last reading.
-    const isState = STATE_TEXT.test(text ?? "") && (samples > 0 || !text?.includes("."));
+    // With no change to go by, a float such as 0.0 may as well be a dead sensor's last reading.
+    const hasChanged = new Set(earlier.filter((value) => STATE_TEXT.test(String(value)))).size > 1;
+    const isState =
+      STATE_TEXT.test(text ?? "") && (samples > 0 || hasChanged || !text?.includes("."));
     if (isState) points.unshift({ seconds: period.from_us / 1e6, text });
     const last = points.at(-1);
     const seconds = Math.min(period.to_us / 1e6, through_s ?? Number.NEGATIVE_INFINITY);
