@@ -21,7 +21,7 @@ A test of this fix found that it stopped three kinds of sound file:
 **Limits.** A stray day is not seen among uneven steps, nor in a file of one day that has its newest row first.
 
 **Titles that name a place.** `--zone Europe/Stockholm` still overruled `Time zone: Europe/Helsinki`, and the rows were stored an hour late. Such a title now stops the load at
-a row for which the two differ, unless the titles also name a zone that agrees, as in `All times are in UTC`. `Site time zone` may mean the site alone, and `UTC+01:00` often
-stands for a clock that follows summer time, so neither counts. The cost: a logger that ignores daylight saving under such a title needs the title removed.
+a row for which the two differ, unless the titles also name a zone that agrees, as in `All times are in UTC`. `Site time zone` may mean the site alone, so it does not count.
+An offset is read [as in a heading](load-shifted-a-column-of-utc.md). The cost: a logger that ignores daylight saving under such a title needs the title removed.
 
 - **Test:** `tests/test_load_times.py`.

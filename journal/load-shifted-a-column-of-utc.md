@@ -6,7 +6,9 @@
 
 **Cause:** Only the cells were searched for a zone.
 
-**Fix:** The load stops if a heading of the date or the time says UTC or GMT, and the zone has another offset. At first only the two ends of one name were searched, and an independent test found six other forms. A name such as `UTC+1` stops nothing, since people also write it for a clock that follows summer time.
-Titles above the table are free text, and are not searched.
+**Fix:** The load stops if a heading of the date or the time says UTC or GMT, and the zone has another offset. At first only the two ends of one name were searched, and an independent test found six other forms.
 
-**Test:** The cases "zone:" in `test_load_cases.py`.
+**Again.** A later test of clients found that `Time (Europe/Stockholm)`, `Time (CET)` and `Time (UTC+1)` still gave way to `--zone UTC`. `stated_zone.h` now holds each against `--zone`.
+People write `UTC+1` for a clock that follows summer time too, so an offset fits a zone that has it in any season, or a fixed one an hour east. `UTC+2` with `--zone Europe/Stockholm` therefore loads in January.
+
+**Test:** The cases "zone:" in `test_load_cases.py`, and `test_a_heading_that_*` in `test_load_times.py`.

@@ -74,6 +74,7 @@ def test_a_title_may_name_british_local_time(run, name):
         "# tz=US/Eastern",
         "Meter 7; time zone: Europe/Helsinki (UTC+02:00)",
         "Tidszon: Europe/Helsinki.",
+        "Time zone: (UTC-05:00) Eastern Time",
     ],
 )
 def test_a_title_that_names_another_place_stops_the_load(run, title):
@@ -96,6 +97,49 @@ def test_a_title_that_agrees_or_may_mean_the_site_is_no_obstacle(run, title, hea
     done, rows = run(f"{title}\n" + zoned("kV", "1.5").replace("Time", heading), ["--zone", zone])
     assert done.returncode == 0, done.stderr
     assert min(time_ns for _, _, time_ns, _ in rows) == ns(first)
+
+
+def headed(heading, month):
+    return f'"{heading}",kW\n2024-{month:02}-15 00:00,1.5\n2024-{month:02}-15 01:00,2.5\n'
+
+
+@pytest.mark.parametrize(
+    "heading, month, zone",
+    [
+        ("Time (Europe/Stockholm)", 1, "UTC"),
+        ("Time (Europe/Stockholm, UTC+1)", 7, "Europe/London"),
+        ("Time (CET)", 1, "UTC"),
+        ("time_cet", 1, "Europe/Helsinki"),
+        ("Time (CET/CEST)", 7, "Europe/Helsinki"),
+        ("Time (UTC+1)", 1, "UTC"),
+        ("Time (UTC +1)", 1, "EET"),
+        ("Date Time, GMT+01:00", 1, "Europe/Helsinki"),
+    ],
+)
+def test_a_heading_that_names_another_zone_stops_the_load(run, heading, month, zone):
+    done, rows = run(headed(heading, month), ["--zone", zone])
+    assert (done.returncode, rows) == (1, []) and "heading says" in done.stderr, done.stderr
+
+
+@pytest.mark.parametrize(
+    "heading, month, zone",
+    [
+        ("Time (Europe/Stockholm)", 7, "CET"),
+        ("Time (CET)", 7, "Europe/Stockholm"),
+        ("Time (CET)", 7, "+01:00"),
+        ("Time (CEST)", 1, "Europe/Stockholm"),
+        ("Time (UTC+1)", 7, "Europe/Stockholm"),
+        ("Time (UTC+1)", 7, "+02:00"),
+        ("Time (UTC+2)", 1, "Europe/Stockholm"),
+        ("Time (UTC+5.5)", 1, "Asia/Kolkata"),
+        ("Time (GMT+0530)", 1, "Asia/Kolkata"),
+        ("Time (Etc/GMT-1)", 1, "+01:00"),
+        ("Date/Time of sheet", 1, "UTC"),
+    ],
+)
+def test_a_heading_that_can_mean_the_given_zone_is_no_obstacle(run, heading, month, zone):
+    done, rows = run(headed(heading, month), ["--zone", zone])
+    assert (done.returncode, len(rows)) == (0, 2), done.stderr
 
 
 def hours(*numbers):

@@ -29,11 +29,7 @@ TableWalk::TableWalk(const TableLayout& layout, const Options& options, TimeRead
       times_(std::move(times)),
       hours_(hours),
       namings_(layout.columns.size()) {
-  for (const size_t column :
-       {layout.time_column, layout.clock_column.value_or(layout.time_column)}) {
-    times_.note_heading(layout.columns[column].name);
-    for (const SampleRow& row : layout.units) times_.note_heading(row.cell(column));
-  }
+  for (const std::string_view heading : time_headings(layout)) times_.note_heading(heading);
   for (const SampleRow& row : layout.titles) {
     if (title_says_utc(row)) times_.note_heading("UTC");
   }
@@ -95,6 +91,7 @@ Status TableWalk::take(const Row& row, const std::function<Status(const DataRow&
   }
   if (layout_.unit_ns == 0) stray_days_.observe(key_index, data.time_ns, row.line, doubts_);
   if (const absl::TimeZone* zone = times_.assumed_zone()) {
+    stated_zone_.check(row.line, data.time_ns, *zone, doubts_);
     zone_columns_.check(row, data.time_ns, *zone, doubts_);
   }
   return visit(data);

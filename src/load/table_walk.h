@@ -8,6 +8,7 @@
 #include "load/last_cells.h"
 #include "load/repeated_hours.h"
 #include "load/second_tables.h"
+#include "load/stated_zone.h"
 #include "load/stray_days.h"
 #include "load/table_layout.h"
 #include "load/time_reader.h"
@@ -78,6 +79,7 @@ class TableWalk {
   std::string first_skipped_;
   SecondTableFinder second_tables_{layout_};
   StrayDayFinder stray_days_;
+  StatedZone stated_zone_{layout_, options_};
   ZoneColumns zone_columns_{layout_, options_};
   std::vector<Naming> namings_;  // by column
   const TextFile* file_ = nullptr;

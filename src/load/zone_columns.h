@@ -1,5 +1,4 @@
-// Holds --zone against a column that gives each row's zone, such as `UTC`, `+02:00` or `CEST`, and
-// against a title that gives the file's.
+// Holds --zone against a column that gives each row's zone, such as `UTC`, `+02:00` or `CEST`.
 #pragma once
 
 #include <absl/time/time.h>
@@ -12,12 +11,10 @@ namespace weir::load {
 // Leaves out any that an option gives another role.
 std::vector<size_t> find_zone_columns(const TableHead& head, const Options& options);
 
-// `Time zone: UTC` does. `Time zone: GMT Standard Time` is Windows' name for British local time.
-bool title_says_utc(const SampleRow& title);
-
 class ZoneColumns {
  public:
-  ZoneColumns(const TableLayout& layout, const Options& options);
+  ZoneColumns(const TableLayout& layout, const Options& options)
+      : layout_(layout), options_(options) {}
 
   // The row's time was placed at `time_ns` by `zone`.
   void check(const Row& row, int64_t time_ns, const absl::TimeZone& zone, Doubts& doubts) const;
@@ -25,9 +22,6 @@ class ZoneColumns {
  private:
   const TableLayout& layout_;
   const Options& options_;
-  // Empty unless a title is like `Time zone: Europe/Helsinki`. That zone is then first, and any
-  // other that the titles name follows, since the times may be in that one.
-  std::vector<absl::TimeZone> title_zones_;
 };
 
 }  // namespace weir::load

@@ -1,0 +1,135 @@
+#include "load/stated_zone.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+#include <regex>
+
+#include "load/date_text.h"
+
+namespace weir::load {
+namespace {
+
+constexpr size_t kTextBytesMax = 200;  // since matching recurses
+constexpr int kHourS = 3600;
+
+// Without the empty cells that a spreadsheet adds.
+std::string text_of(const SampleRow& title) {
+  std::string text;
+  for (const std::string& cell : title.cells) {
+    if (!cell.empty()) text.append(text.empty() ? "" : ",").append(cell);
+  }
+  return text;
+}
+
+// What follows `Time zone:`. Not so `Site time zone:`, which may stand above times in UTC.
+std::string zone_given_by(const std::string& title) {
+  static const std::regex kGivesZone(
+      R"((^|[,;|(])\W*(time[ _]?zone|tz|tidszon|zeitzone)\W+([^,;|]+))", std::regex::icase);
+  std::smatch found;
+  return title.size() <= kTextBytesMax && std::regex_search(title, found, kGivesZone) ? found.str(3)
+                                                                                      : "";
+}
+
+bool mentions_utc(const std::string& title) {
+  static const std::regex kUtc(R"(\b(UTC|GMT)\b(?! ?[+-]))");
+  return title.size() <= kTextBytesMax && std::regex_search(title, kUtc);
+}
+
+}  // namespace
+
+std::optional<absl::TimeZone> zone_of_place(std::string_view text) {
+  constexpr auto kAreas =
+      std::to_array<std::string_view>({"Africa/", "America/", "Asia/", "Atlantic/", "Australia/",
+                                       "Etc/", "Europe/", "Indian/", "Pacific/", "US/"});
+  absl::TimeZone zone;
+  if (std::ranges::none_of(kAreas, [&](auto area) { return text.starts_with(area); }) ||
+      text.find('.') != text.npos || !absl::LoadTimeZone(std::string(text), &zone)) {
+    return std::nullopt;
+  }
+  return zone;
+}
+
+std::vector<std::string_view> time_headings(const TableLayout& layout) {
+  std::vector<std::string_view> headings;
+  for (const size_t column :
+       {layout.time_column, layout.clock_column.value_or(layout.time_column)}) {
+    headings.emplace_back(layout.columns[column].name);
+    for (const SampleRow& row : layout.units) headings.push_back(row.cell(column));
+  }
+  return headings;
+}
+
+bool title_says_utc(const SampleRow& title) {
+  static const std::regex kSaysUtc(
+      R"(\W*time[ _]?zone\W*(etc/)?(utc|gmt)([ ,]?\+0{1,2}(:?00)?)?\W*)", std::regex::icase);
+  const std::string text = text_of(title);
+  return text.size() <= kTextBytesMax && std::regex_match(text, kSaysUtc);
+}
+
+// A place is exact, so in `Europe/Helsinki (UTC+02:00)` only that counts.
+std::vector<StatedZone::Name> StatedZone::names_in(const std::string& text) {
+  static const std::regex kName(
+      R"((?:^|[^a-z])(?:([ce]es?t)(?![a-z])|((?:utc|gmt) ?[+-] ?\d\d?(?::?\d\d)?)(?![.,:h]?\d)|)"
+      R"(([a-z]+/[\w/+-]+)))",
+      std::regex::icase);
+  std::vector<Name> places;
+  std::vector<Name> offsets;
+  if (text.size() > kTextBytesMax) return {};
+  for (std::sregex_iterator at(text.begin(), text.end(), kName), end; at != end; ++at) {
+    if (const auto place = zone_of_place(at->str(3))) places.push_back({at->str(3), place, {}});
+    const std::string name = absl::StrReplaceAll(at->str(1) + at->str(2), {{" ", ""}});
+    const std::optional<int> offset_s = parse_offset(name);
+    if (!offset_s) continue;
+    const char* place = absl::ascii_tolower(name[0]) == 'c' ? "Europe/Brussels" : "Europe/Athens";
+    offsets.push_back({name, zone_of_place((*at)[1].matched ? place : ""), offset_s});
+  }
+  return places.empty() ? offsets : places;
+}
+
+StatedZone::StatedZone(const TableLayout& layout, const Options& options) : options_(options) {
+  for (const std::string_view heading : time_headings(layout)) {
+    std::ranges::move(names_in(std::string(heading)), std::back_inserter(names_));
+  }
+  if (names_.empty()) read_titles(layout.titles);
+}
+
+// A further zone may be that of the times, as in `All times are in UTC`.
+void StatedZone::read_titles(const std::vector<SampleRow>& titles) {
+  is_title_ = true;
+  std::vector<Name> further;
+  for (const SampleRow& title : titles) {
+    const std::string text = text_of(title);
+    std::ranges::move(names_in(zone_given_by(text)), std::back_inserter(names_));
+    std::ranges::move(names_in(text), std::back_inserter(further));
+    if (mentions_utc(text)) further.push_back({"UTC", absl::UTCTimeZone(), {}});
+  }
+  if (!names_.empty()) std::ranges::move(further, std::back_inserter(names_));
+}
+
+bool StatedZone::fits(const Name& name, absl::Time time, const absl::TimeZone& zone) const {
+  const int offset_s = zone.At(time).offset;
+  if (name.place) return offset_s == name.place->At(time).offset || offset_s == name.offset_s;
+  // People also write `UTC+1` for a clock that follows summer time.
+  const auto has_it_after = [&](int days) {
+    return zone.At(time + absl::Hours(24 * days)).offset == name.offset_s;
+  };
+  const bool is_fixed = !is_winter_zone(options_.zone) && parse_offset(options_.zone);
+  return std::ranges::any_of(std::array{0, 91, 182, 273}, has_it_after) ||
+         (is_fixed && offset_s - kHourS == name.offset_s);
+}
+
+void StatedZone::check(uint64_t line, int64_t time_ns, const absl::TimeZone& zone,
+                       Doubts& doubts) const {
+  const absl::Time time = absl::FromUnixNanos(time_ns);
+  const auto is_fit = [&](const Name& name) { return fits(name, time, zone); };
+  if (names_.empty() || std::ranges::any_of(names_, is_fit)) return;
+  doubts.raise(Doubt::zone,
+               "line {0}: {1} says {2}, but --zone says {3}. Load this file with that zone, or "
+               "take it out of {1} if the clock is another or ignores daylight saving.",
+               line, is_title_ ? "a title" : "the time's heading", names_.front().text,
+               options_.zone);
+}
+
+}  // namespace weir::load
