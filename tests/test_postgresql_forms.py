@@ -365,6 +365,32 @@ def test_a_clock_or_an_array_s_text_selects_samples(shared_cluster, test, hours)
         assert [hour for (hour,) in connection.execute(query)] == hours
 
 
+@pytest.mark.parametrize("binary", [False, True])
+@pytest.mark.parametrize(
+    "form, answer",
+    [
+        ("tags -> 'site'", "North"),
+        ("tags -> %s", "North"),
+        ("tags -> 'bay'", None),
+        ("tags ->> 'site'", "North"),
+        ("(tags -> 'site')::text", '"North"'),
+        ("tags::text", '{"site":"North"}'),
+        ("json_object('tags', tags)", {"tags": {"site": "North"}}),
+        ("to_json('nan'::float)", "NaN"),
+    ],
+)
+def test_a_json_value_is_sent_as_json(shared_cluster, session, form, answer, binary):
+    shared_cluster.substations[0].write("feeder,site=North amps=1 1", db="json")
+    shared_cluster.wait_current(shared_cluster.substations[0])
+    query = f"SELECT {form} FROM series WHERE db = 'json'"
+    parameters = ["site"] * form.count("%s")
+    assert session.execute(query, parameters, binary=binary).fetchall() == [(answer,)]
+
+
+def test_a_json_value_stays_a_text_over_http(shared_cluster):
+    assert shared_cluster.rows("SELECT to_json('a')") == [['"a"']]
+
+
 @known_bug("SQLAlchemy 2 counts on `/` to drop the fraction")
 def test_the_floor_division_of_sqlalchemy_gives_a_whole_number(session):
     # As it writes `n // 2 == 1` for a column of integers.

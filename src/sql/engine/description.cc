@@ -199,7 +199,7 @@ Description describe_statement(ClientContext& context, const WorkerRequest& requ
     open_for_later_casts(*statement, open, description);
   }
   const Trial trial(context, *statement, types, true);
-  description.columns = describe_columns(trial.planner().names, trial.planner().types);
+  description.columns = describe_columns(context, trial.planner().names, trial.planner().types);
   if (!types.empty() &&
       std::ranges::count(description.columns, SqlType::numeric, &ColumnInfo::type) > 0) {
     const Trial other(context, *statement, types, true, true);

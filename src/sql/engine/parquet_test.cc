@@ -19,7 +19,8 @@ TEST(Parquet, EveryValueReadsBackExactly) {
              make_timestamptz(range * 1001), nullif(repeat('é', range % 30), ''),
              if(range % 2 = 0, -(0::DOUBLE), 0), to_microseconds((range - 9) * 9999999999)
       FROM range(5000))");
-  const std::vector<ColumnInfo> columns = describe_columns(written->names, written->types);
+  const std::vector<ColumnInfo> columns =
+      describe_columns(*connection.context, written->names, written->types);
 
   ParquetWriter writer(path);
   ASSERT_EQ(writer.begin(columns), ok());
@@ -47,7 +48,8 @@ TEST(Parquet, EveryValueReadsBackExactly) {
 // Gives `writer` the numbers below a million, in two columns of one name.
 Status add_many(ParquetWriter& writer, duckdb::Connection& connection) {
   const auto written = connection.Query("SELECT range AS n, range AS n FROM range(1000000)");
-  const std::vector<ColumnInfo> columns = describe_columns(written->names, written->types);
+  const std::vector<ColumnInfo> columns =
+      describe_columns(*connection.context, written->names, written->types);
   WEIR_TRY(writer.begin(columns));
   ChunkEncoder encoder(*connection.context);
   for (duckdb::DataChunk& chunk : written->Collection().Chunks()) {

@@ -108,7 +108,8 @@ std::vector<ColumnInfo> Runner::start(const WorkerRequest& request) {
   use_threads(threads_may_help);
   if (!threads_may_help) serial_run_ = plans_.front().start_serially(context());
   if (serial_run_ != nullptr) {
-    return describe_columns(plans_.front().prepared().names, plans_.front().prepared().types);
+    return describe_columns(context(), plans_.front().prepared().names,
+                            plans_.front().prepared().types);
   }
   unique_ptr<PendingQueryResult> pending;
   if (planned) {
@@ -124,7 +125,7 @@ std::vector<ColumnInfo> Runner::start(const WorkerRequest& request) {
   }
   if (pending->HasError()) pending->ThrowError();
   result_ = pending->Execute();
-  return describe_columns(result_->names, result_->types);
+  return describe_columns(context(), result_->names, result_->types);
 }
 
 DataChunk* Runner::fetch_result() {

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "sql/output/spelling.h"
+#include "sql/tables/filters.h"
 #include "sql/tables/literals.h"
 #include "sql/tables/name_table.h"
 
@@ -63,7 +64,7 @@ void append_strict_json(std::string_view json, TextOut& out) {
   for (size_t at = 0; at < json.size(); ++at) {
     const std::string_view rest = json.substr(at);
     if (!in_string && (rest[0] == 'N' || rest[0] == 'I' || rest.starts_with("-I"))) {
-      const std::string_view word = rest.substr(0, rest.find_first_of(",]}"));
+      const std::string_view word = rest.substr(0, rest.find_first_of(",]} \t\r\n"));
       append_json_string(word, out);
       at += word.size() - 1;
       continue;
@@ -74,6 +75,13 @@ void append_strict_json(std::string_view json, TextOut& out) {
   }
 }
 
+ColumnInfo describe_result(const ClientContext& context, std::string name,
+                           const LogicalType& type) {
+  ColumnInfo column = describe_column(std::move(name), type);
+  if (type.IsJSONType() && speaks_postgresql(context)) column.type = SqlType::json;
+  return column;
+}
+
 }  // namespace
 
 ColumnInfo describe_column(std::string name, const LogicalType& type) {
@@ -81,12 +89,13 @@ ColumnInfo describe_column(std::string name, const LogicalType& type) {
   return {std::move(name), sql_type(type), scale};
 }
 
-std::vector<ColumnInfo> describe_columns(const std::vector<std::string>& names,
+std::vector<ColumnInfo> describe_columns(const ClientContext& context,
+                                         const std::vector<std::string>& names,
                                          const std::vector<LogicalType>& types) {
   std::vector<ColumnInfo> columns;
   columns.reserve(names.size());
   for (size_t index = 0; index < names.size(); ++index) {
-    columns.push_back(describe_column(names[index], types[index]));
+    columns.push_back(describe_result(context, names[index], types[index]));
   }
   return columns;
 }
@@ -133,7 +142,7 @@ std::string_view ChunkEncoder::encode(DataChunk& chunk) {
 
 void ChunkEncoder::add_column(Vector& vector, size_t rows) {
   vector.Flatten(rows);
-  const ColumnInfo info = describe_column("", vector.GetType());
+  const ColumnInfo info = describe_result(context_, "", vector.GetType());
   const ValidityMask& validity = FlatVector::Validity(vector);
   nulls_.resize(validity.CheckAllValid(rows) ? 0 : rows);
   for (size_t row = 0; row < nulls_.size(); ++row) nulls_[row] = validity.RowIsValid(row) ? 0 : 1;

@@ -8,7 +8,9 @@
 namespace weir {
 
 ColumnInfo describe_column(std::string name, const duckdb::LogicalType& type);
-std::vector<ColumnInfo> describe_columns(const std::vector<std::string>& names,
+// Of an answer. A value of the type JSON is JSON to PostgreSQL's clients, and a text to others.
+std::vector<ColumnInfo> describe_columns(const duckdb::ClientContext& context,
+                                         const std::vector<std::string>& names,
                                          const std::vector<duckdb::LogicalType>& types);
 // A type whose values lie in memory as the column's do, unless they are textual.
 duckdb::LogicalType native_type(const ColumnInfo& column);
