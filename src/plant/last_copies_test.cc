@@ -1,6 +1,4 @@
 // What a plant answers when some of its nodes have dropped files that another keeps.
-#include <gtest/gtest-spi.h>
-
 #include "plant/test_full_disk.h"
 
 namespace weir::test_substation {
@@ -278,9 +276,13 @@ TEST_F(StrandedKeeper, KeepsThemThroughAPowerCutAtAnyMoment) {
   }
 }
 
-TEST_F(StrandedKeeper, DropsThemFirstWhenItNeedsRoom) {
+TEST_F(StrandedKeeper, DropsThemFirstIfItsOtherFilesAreLastCopiesToo) {
   Node& keeper = strand_keeper();
-  write_for(40s);
+  write_for(1min);
+  for (Node& node : nodes) {
+    if (&node != &keeper) store_of(node).evict_oldest(store_of(node).stats().file_count - 1);
+  }
+  scheduler.run_for(2s);
   const Position floor = floor_of(keeper);
   cramp(keeper);
   ASSERT_TRUE(scheduler.run_until([&] { return stranded(keeper) != had; }, 10s));
@@ -291,16 +293,75 @@ TEST_F(StrandedKeeper, DropsThemFirstWhenItNeedsRoom) {
   EXPECT_EQ(stranded_file_count(keeper), 0);
 }
 
-TEST_F(StrandedKeeper, KnownBugWithNoRoomForBothItDropsThemBeforeAnyExport) {
-  write_for(20s);
-  Node& keeper = follower();
-  scheduler.run_for(5s);
-  stop(keeper);
-  had = span_files(keeper);
-  cramp(keeper);
-  outrun(keeper);
-  const bool keeps_all = stranded(keeper) == had;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_all), "keeps_all");
+// All three disks are of one size, and the peers' are full when the node returns.
+class StrandedOnEqualDisks : public StrandedKeeper {
+ protected:
+  // Enough for the files to outweigh all else on a disk.
+  void pour_for(Duration length, Duration pause = 100ms) {
+    for (const Duration end = scheduler.now() + length; scheduler.now() < end;) {
+      std::string lines;
+      for (int line = 0; line < 100; ++line) {
+        lines += fmt::format("m v={}i {}\n", scheduler.below(1 << 30), ++writes);
+      }
+      Plant& plant = *leader().plant;
+      const SharedBytes entry = encode_entry(plant.parse(lines, {})->batch);
+      ASSERT_EQ(outcome_of<Status>([&](auto done) { plant.write(entry, std::move(done)); }), ok());
+      scheduler.run_for(pause);
+    }
+  }
+
+  // The node's disk is `percent` full when it goes.
+  Node& strand_keeper_at(uint64_t percent) {
+    pour_for(3min);
+    Node& keeper = follower();
+    scheduler.run_for(5s);
+    stop(keeper);
+    had = span_files(keeper);
+    const Position sealed = store_of(leader()).sealed().position;
+    const uint64_t capacity = keeper.machine.disk.used_bytes() * 100 / percent;
+    for (Node& node : nodes) node.machine.disk.faults.capacity_bytes = capacity;
+    const auto is_past = [&](const Node& node) { return !node.plant || floor_of(node) > sealed; };
+    while (!std::ranges::all_of(nodes, is_past) && !HasFailure()) pour_for(10s);
+    start(keeper);
+    pour_for(1min);
+    return keeper;
+  }
+
+  // It votes, and has all that the link needs.
+  void expect_takes_full_part(Node& keeper) {
+    EXPECT_EQ(keeper.plant->takes_writes(), ok());
+    EXPECT_LE(floor_of(keeper), leader().plant->sender().stats().sending_after);
+    stop(*std::ranges::find_if(nodes, [&](const Node& node) { return &node != &keeper; }));
+    scheduler.run_for(10s);
+    EXPECT_EQ(write(keeper, "later", 1, 1), ok());
+  }
+};
+
+TEST_F(StrandedOnEqualDisks, ItKeepsThemRatherThanCopiesOfItsPeersOldFiles) {
+  Node& keeper = strand_keeper_at(60);
+  EXPECT_EQ(stranded(keeper).size(), had.size());
+  pour_for(5min);
+  expect_takes_full_part(keeper);
+  EXPECT_TRUE(stranded(keeper) == had);
+}
+
+TEST_F(StrandedOnEqualDisks, ItDropsNoMoreOfThemThanTheFilesThatTheLinkNeedsTake) {
+  Node& keeper = strand_keeper_at(85);
+  pour_for(2min);
+  expect_takes_full_part(keeper);
+  EXPECT_LT(stranded(keeper).size(), had.size());
+  EXPECT_GT(stranded(keeper).size(), had.size() * 2 / 3);
+}
+
+TEST_F(StrandedOnEqualDisks, TheyMakeWayForWritesThatComeFaster) {
+  Node& keeper = strand_keeper_at(75);
+  for (const Duration pause : {80ms, 65ms, 50ms, 40ms}) {
+    for (int second = 0; second < 20; ++second) {
+      pour_for(1s, pause);
+      ASSERT_EQ(keeper.plant->takes_writes(), ok());
+    }
+  }
+  EXPECT_LT(stranded(keeper).size(), had.size());
 }
 
 TEST_F(StrandedKeeper, DropsThemAsTheyExpire) {

@@ -148,6 +148,8 @@ class Plant final : private SenderHost {
   std::vector<SpanPtr> oldest_files(size_t count_max) const;
   void evict(std::span<const SpanPtr> files, std::string_view why);
   void count_evicted();
+  std::vector<SpanPtr> files_that_may_go(uint64_t wanted_bytes, Position carried) const;
+  uint64_t stranded_bytes_to_drop(uint64_t wanted_bytes, Position carried) const;
   void evict_if_full();
   std::vector<Range> damage_beyond_repair() const;
   void evict_if_beyond_repair();

@@ -83,29 +83,16 @@ void Plant::count_evicted() {
   }
 }
 
-// A file that the link has not had its full chance to carry is never given up: writes get 503
-// instead. A resend is a second chance, and holds its files only while there is room for writes.
-void Plant::evict_if_full() {
-  const uint64_t wanted_bytes = disk_room_.bytes_to_free();
-  if (wanted_bytes == 0 || may_be_evicting()) return;
-  // They are the oldest of all, and a peer has already dropped later ones.
-  if (StrandedFiles& stranded = replica_->store().stranded(); stranded.bytes() > 0) {
-    log::warning("the disk is nearly full; dropping stranded files");
-    evicted_at_ = environment_.runtime.now();
-    return stranded.drop_oldest(wanted_bytes);
-  }
-  const SenderStats link = sender_.stats();
-  Position carried = std::min(link.sent, link.sending_after);
-  if (disk_room_.fits_write(0)) {
-    for (const Range& range : link.resending) carried = std::min(carried, range.after);
-  }
+// The oldest files, up to about `wanted_bytes`. A file that the link has not had its full chance to
+// carry is never given up: writes get 503 instead.
+std::vector<SpanPtr> Plant::files_that_may_go(uint64_t wanted_bytes, Position carried) const {
   // A node that is still copying the history has no log time of its own.
   Duration now = log_time();
   for (const NodeName& peer : replica_->reports().peers()) {
     if (const NodeReport* report = replica_->reports().fresh(peer))
       now = std::max(now, report->log_time);
   }
-  const std::vector<SpanPtr> files = oldest_files(kEvictedAtOnceMax);
+  std::vector<SpanPtr> files = oldest_files(kEvictedAtOnceMax);
   size_t count = 0;
   for (uint64_t bytes = 0; count < files.size() && bytes < wanted_bytes; ++count) {
     const Boundary& last = files[count]->header().last;
@@ -113,7 +100,44 @@ void Plant::evict_if_full() {
     if (last.position > carried && !held_up_.has_given_up(last.log_time)) break;
     bytes += files[count]->size_bytes();
   }
-  if (count > 0) evict(std::span(files).first(count), "the disk is nearly full");
+  files.resize(count);
+  return files;
+}
+
+// Stranded files are on no other node, so they go only for what the store's copies of the peers'
+// files cannot free. But the store drops only its oldest, and the peers may have dropped those
+// meanwhile. If they outweigh the stranded ones, those go first, as the older.
+uint64_t Plant::stranded_bytes_to_drop(uint64_t wanted_bytes, Position carried) const {
+  const uint64_t stranded_bytes = replica_->store().stranded().bytes();
+  if (stranded_bytes == 0) return 0;
+  uint64_t lone_bytes = 0;
+  for (const SpanPtr& file : oldest_files(SIZE_MAX)) {
+    if (!replica_->reports().has_dropped_seal(file->header().last.position)) break;
+    lone_bytes += file->size_bytes();
+  }
+  if (lone_bytes >= stranded_bytes) return wanted_bytes;
+  const std::vector<SpanPtr> files = files_that_may_go(wanted_bytes, carried);
+  for (const SpanPtr& file : files) wanted_bytes -= std::min(wanted_bytes, file->size_bytes());
+  return files.size() < kEvictedAtOnceMax ? wanted_bytes : 0;
+}
+
+void Plant::evict_if_full() {
+  const uint64_t wanted_bytes = disk_room_.bytes_to_free();
+  if (wanted_bytes == 0 || may_be_evicting()) return;
+  const SenderStats link = sender_.stats();
+  Position carried = std::min(link.sent, link.sending_after);
+  const uint64_t stranded_bytes = stranded_bytes_to_drop(wanted_bytes, carried);
+  if (stranded_bytes > 0) {
+    log::warning("the disk is nearly full; dropping stranded files");
+    evicted_at_ = environment_.runtime.now();
+    replica_->store().stranded().drop_oldest(stranded_bytes);
+  }
+  // A resend is a second chance, and holds its files only while there is room for writes.
+  if (disk_room_.fits_write(0)) {
+    for (const Range& range : link.resending) carried = std::min(carried, range.after);
+  }
+  const std::vector<SpanPtr> files = files_that_may_go(wanted_bytes - stranded_bytes, carried);
+  if (!files.empty()) evict(files, "the disk is nearly full");
 }
 
 std::vector<Range> Plant::damage_beyond_repair() const {

@@ -4,7 +4,8 @@
 // Say it was away with positions up to 100, and its peers now begin after 150. Its history then
 // goes on from 150, and no query may read the older files: any of their rows may have been
 // corrected between 100 and 150. But they may be the plant's last copies, and an office that lacks
-// them can use them. So they stay in a folder of their own until they expire, or room is needed.
+// them can use them. So they stay in a folder of their own until they expire, or nothing else
+// can make room.
 #pragma once
 
 #include <map>
