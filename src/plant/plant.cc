@@ -316,6 +316,8 @@ void Plant::register_changed(const std::string& name, const std::string& value) 
     sender_.restore(value);
   } else if (name == kHeldUpRegister) {
     held_up_.restore(value);
+  } else if (name == kPassedRegister) {
+    hear_passed(value);
   } else if (name.starts_with(kPeerPrefix)) {
     addresses_.replaced(name.substr(kPeerPrefix.size()), replica_->registers().set_at(name), value);
     keep_registers();

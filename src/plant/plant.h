@@ -25,6 +25,8 @@ namespace weir {
 
 // The register in which the sender keeps its cursors.
 inline constexpr const char* kCursorsRegister = "link";
+// The register with the time through which a recent query was complete.
+inline constexpr const char* kPassedRegister = "passed";
 
 struct PlantOptions {
   ReplicaOptions replica;  // when it seals is taken from the sender's budget
@@ -48,6 +50,11 @@ class Plant final : private SenderHost {
  public:
   using RegisterListener = std::function<void(const std::string& name, const std::string& value)>;
 
+  struct Present {
+    SnapshotPtr snapshot;
+    int64_t complete_through_ns = 0;
+  };
+
   // Blocks on the disk, so call it before the loop starts.
   static Result<std::unique_ptr<Plant>> open(Environment environment, PlantOptions options);
   // `listener` hears of the registers that the plant itself has no use for.
@@ -56,7 +63,6 @@ class Plant final : private SenderHost {
   // From any thread. Fills in the limits of `options`.
   Result<ParsedWrite> parse(std::string_view body, WriteOptions options);
   int64_t wall_ns() const { return clock_->wall_ns(); }
-  int64_t passed_ns() const { return clock_->passed_ns(); }
   int64_t stamp_ns() const { return clock_->stamp_ns(); }
   WriteCounters& counters() { return counters_; }
   const PlantOptions& options() const { return options_; }
@@ -71,6 +77,8 @@ class Plant final : private SenderHost {
   // The same for a user, who must get all that any node keeps: it is checked by `check_keeps_most`,
   // and guarded by `guard_dropped`.
   void read_whole(Callback<Result<SnapshotPtr>> done);
+  // The same for a query, with a time by which all that had been saved is in it.
+  void read_present(Callback<Result<Present>> done);
 
   // Each of these is audited. As Sender::resend, so `refused` unless this node leads.
   void resend(const std::string& actor, const std::string& code, std::optional<double> mbit,
@@ -142,6 +150,11 @@ class Plant final : private SenderHost {
   bool is_in_step() const;
   bool has_room_for(uint64_t entry_bytes) const;
 
+  // plant_reads.cc
+  void read_present(Callback<Result<Present>> done, bool is_first_try);
+  void note_passed(Callback<Status> done);
+  void hear_passed(std::string_view note);
+
   // plant_eviction.cc
   void time_hold_ups();
   bool may_be_evicting() const;
@@ -176,6 +189,7 @@ class Plant final : private SenderHost {
   DiskRoom disk_room_;
   HeldUpClock held_up_;
   WriteRhythm rhythm_;
+  std::optional<int64_t> noted_passed_ns_;
   std::optional<Duration> back_fill_held_at_;
   Status revocations_saved_;
   Spellings spellings_;

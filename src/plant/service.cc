@@ -49,16 +49,14 @@ uint64_t PlantService::confirm_sources(Callback<Status> done) {
 
 void PlantService::pin(const std::string& source, Callback<Result<PinnedSource>> done) {
   if (source != plant_->options().replica.source) return done(not_found("no such source here"));
-  // The read returns all that was saved before it began, however old its last boundary is.
-  const int64_t began_ns = plant_->passed_ns();
-  plant_->read_whole([began_ns, wall_ns = plant_->wall_ns(),
-                      done = std::move(done)](const Result<SnapshotPtr>& snapshot) mutable {
-    if (!snapshot.ok()) return done(snapshot.status());
+  plant_->read_present([wall_ns = plant_->wall_ns(),
+                        done = std::move(done)](const Result<Plant::Present>& present) mutable {
+    if (!present.ok()) return done(present.status());
     done(PinnedSource{{.lag_s = 0,
-                       .newest = (*snapshot)->position(),
-                       .complete_through_ns = began_ns,
+                       .newest = present->snapshot->position(),
+                       .complete_through_ns = present->complete_through_ns,
                        .plant_wall_ns = wall_ns},
-                      *snapshot});
+                      present->snapshot});
   });
 }
 

@@ -38,13 +38,24 @@ int64_t SiteClock::stamp_ns() const {
   return has_median ? wall_ns() : own_.wall_ns();
 }
 
-int64_t SiteClock::passed_ns() {
+std::optional<int64_t> SiteClock::passed_ns() {
   const std::lock_guard lock(mutex_);
-  const auto median_ns = [this, own_ns = own_.wall_ns()](PeerClocks::OfTwo of_two) {
-    return clocks_.median_ns(own_ns, own_.now(), of_two);
-  };
-  passed_ns_ = std::max(passed_ns_, median_ns(PeerClocks::OfTwo::earlier));
-  return passed_ns_ = std::min(passed_ns_, median_ns(PeerClocks::OfTwo::later));
+  if (clocks_.size() == 0 && !peers_.empty()) return std::nullopt;
+  const Duration now = own_.now();
+  const int64_t own_ns = own_.wall_ns();
+  const int64_t later_ns = clocks_.median_ns(own_ns, now, PeerClocks::OfTwo::later);
+  passed_ns_ = std::max(passed_ns_, clocks_.median_ns(own_ns, now, PeerClocks::OfTwo::earlier));
+  if (passed_lead_ns_) {
+    passed_lead_ns_ = std::min(*passed_lead_ns_, add_saturating(later_ns, -now.count()));
+    passed_ns_ = std::max(passed_ns_, add_saturating(*passed_lead_ns_, now.count()));
+  }
+  return passed_ns_ = std::min(passed_ns_, later_ns);
+}
+
+void SiteClock::hear_passed(int64_t wall_ns) {
+  const std::lock_guard lock(mutex_);
+  passed_lead_ns_ = std::max<std::optional<int64_t>>(passed_lead_ns_,
+                                                     add_saturating(wall_ns, -own_.now().count()));
 }
 
 void SiteClock::tell_peers() {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <mutex>
+#include <optional>
 
 #include "base/environment.h"
 #include "node/peer_clocks.h"
@@ -23,8 +24,11 @@ class SiteClock final : public Runtime {
   // node.
   int64_t stamp_ns() const;
   // For the plant's own queries, which no office checks: a time that has surely passed. Of two
-  // clocks the earlier counts, and it stands still if that one steps back.
-  int64_t passed_ns();
+  // clocks the earlier counts, and it stands still if that one steps back. It is no earlier than
+  // `hear_passed` shows, unless both clocks are. Empty until a peer's clock has been heard.
+  std::optional<int64_t> passed_ns();
+  // Some node has found that this time has passed, though perhaps long ago.
+  void hear_passed(int64_t wall_ns);
 
   Duration now() const override { return own_.now(); }
   uint64_t random() override { return own_.random(); }
@@ -45,6 +49,8 @@ class SiteClock final : public Runtime {
   mutable std::mutex mutex_;
   PeerClocks clocks_;
   int64_t passed_ns_ = INT64_MIN;
+  // The latest that has been heard of, less `now`. So it runs on.
+  std::optional<int64_t> passed_lead_ns_;
   bool is_outvoted_ = false;
   Lifetime lifetime_;
 };

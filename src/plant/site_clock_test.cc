@@ -1,6 +1,5 @@
 #include "plant/site_clock.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "fake/machine.h"
@@ -75,28 +74,12 @@ TEST_F(ThreeClocks, OfOnlyTwoNeitherVouchesForTheFutureNorTurnsTheTimeBack) {
     step_clock(0, step);
     scheduler.run_for(5s);
     for (const size_t node : {0, 1}) {
-      const int64_t passed_ns = clocks[node]->passed_ns();
+      const int64_t passed_ns = clocks[node]->passed_ns().value();
       EXPECT_LE(passed_ns, machines[1]->wall_ns());
       EXPECT_GE(passed_ns, std::exchange(before_ns[node], passed_ns));
     }
   }
   EXPECT_EQ(before_ns[0], machines[1]->wall_ns());
-}
-
-// That time is a plant's `complete_through`, beyond which `values_at` gives NULL.
-TEST_F(ThreeClocks, KnownBugASlowOneThatHearsOnePeerTellsAnEarlierTimeThanThatPeerHas) {
-  network.faults.cut = {{"c", "a"}};
-  machines[0]->kill();
-  scheduler.run_for(1s);
-  step_clock(0, -10min);
-  clocks[0] =
-      std::make_unique<SiteClock>(machines[0]->environment(), std::vector<NodeName>{"a", "b", "c"});
-  clocks[0]->start();
-  scheduler.run_for(5s);
-  const int64_t first_ns = clocks[1]->passed_ns();
-  scheduler.run_for(5s);
-  const int64_t then_ns = clocks[0]->passed_ns();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(then_ns, first_ns), "then_ns");
 }
 
 TEST_F(ThreeClocks, AllThatAreSetTogetherAreFollowed) {
