@@ -40,14 +40,19 @@ An independent test of this fix found three more faults:
 
 **On a full disk.** At first an attempt to write a note was enough, since waiting for it would have stopped expiry just when it is needed. Rows then came back if the nodes restarted with a longer setting before any had room.
 Now nothing is hidden or erased until its note is on disk, and a full disk can take one: the record has two spares, whose room is taken beforehand and which are written over in turn.
-The ledger's reserve is only the last resort, as on a file system that copies on write, since each use may lose it to other writers. A replica that can write none of these takes no part in a read that needs the note.
-At first the spares were made only on a disk with some room. An independent test upgraded a full replica, which so used the reserve for each note, lost it, and stopped reads once a peer died. They are now tried at each change, such as an expiry, until they are there.
+The ledger's reserve is only the last resort, as on a file system that copies on write, since each use may lose it to other writers.
+
+**On a disk that takes nothing.** A read's second replica always had to note all that the read hid. An independent test had one disk fail every write, let a file expire, and killed a peer, which stopped all reads.
+But the dead peer had that note on its disk too, so every later majority has it. Each report now says whether its notes are saved, and the second replica is asked only for those that no majority has reported so.
+`Retention.ADeathBesideADiskThatTakesNoNote*` shows it. A query that tries the failing replica first takes 3 s longer.
+
+**After an upgrade.** At first the spares were made only on a disk with some room. An independent test upgraded a full replica, which so used the reserve for each note, lost it, and stopped reads once a peer died. They are now tried at each change, such as an expiry, until they are there.
 `RowsThatAreDue.*`, `SpareFiles.*`, `RetentionModel.NorWhileDisksAreFullOrFail` and `Retention.WhatExpiresWhileAllDisksAreFull*` show it.
 
 **Left.** If two office disks hang or fail after a proposal is on a majority and before the note is, the third replica hides rows that neither can promise to hide, and reads wait until one disk works.
 That moment lasts about 0.2 s for each file that expires. At any other, or while nothing is due, reads go on. Letting a saved proposal stand for the note would end the wait, but is not safe: after a restart, a replica cannot tell a proposal
 that a read has relied on from one that no majority ever had. If it then hears of a longer setting, dropping the first brings rows back, and noting the second takes away rows that queries have shown.
-For the same reason, reads wait while one replica is down and another's disk has taken none of the latest notes. `Retention.KnownBug*` show both.
+For the same reason, reads wait if one disk takes nothing and another replica dies in that moment, or before its next report. `Retention.KnownBug*` show both.
 
 **No fault.** After it has copied a thinned file, a replica waits for five counts, and a plant's waiting read counts every 25 ms. But only rules thin a file, and a plant has none, so that wait never begins there.
 

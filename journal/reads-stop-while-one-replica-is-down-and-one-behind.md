@@ -25,9 +25,12 @@ Taking the quiet spell off the lag by the wall clock understated it in one simul
  The gate does not tell a restarted replica how much it had shown, only that it has no less. It knows after its first read with an open peer, within a second. If the other good replica is gone by then,
 the chain is unreadable as before, and raises `chain_unreadable`. So it is if the point has expired, or if neither replica has a checked time. Each takes a further fault, as does any restart while a peer is down.
 
+An independent test filled all three disks and restarted all three replicas. The two that were behind stayed gated until they had room. Say they stand at 42, 62 and 95. The middle one may as well have confirmed 95 and come back on an old disk,
+and no full disk can have recorded what was shown. So opening it could take back rows. If the furthest has kept running it does know, but the gate does not ask it that.
+
 **Cost.** Such a read takes a second, and its rows are as old as the point. Its lag says so. A read whose peers both stay behind for a second now answers in this way, where it waited for up to three.
 The questions between replicas gain two fields.
 
 **Tests.** `earlier_read_test.cc` and `test_a_death_beside_a_full_disk_stops_no_query`. Two tests of `chain_unreadable` asserted the stall, and now restart the third replica to cause it.
 `test_replicas_stuck_apart_never_show_less_and_resume_with_room` asserted a 503 there, and now asserts an answer that never has fewer rows.
-`KnownBug.ADeathBesideAReplicaThatIsStuckForLongerThanTheRetentionStopsReads` and `KnownBug.ADeathBesideAStuckReplicaStopsReadsIfTheThirdHasJustRestarted` are expected to fail.
+`KnownBug.ADeathBesideAReplicaThatIsStuckForLongerThanTheRetentionStopsReads`, `KnownBug.ARestartOnThreeFullDisksStopsReads` and `KnownBug.ADeathBesideAStuckReplicaStopsReadsIfTheThirdHasJustRestarted` are expected to fail.

@@ -49,5 +49,22 @@ TEST(KnownBug, ADeathBesideAReplicaThatIsStuckForLongerThanTheRetentionStopsRead
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answers), "");
 }
 
+// The middle one cannot tell that it has not once confirmed all that the furthest has.
+TEST(KnownBug, ARestartOnThreeFullDisksStopsReads) {
+  World world({});
+  for (const char* node : {"o1", "o2", "o3"}) {
+    world.run_for(2s);
+    world.machine(node).disk.faults.capacity_bytes = 1;
+  }
+  world.run_for(2s);
+  ASSERT_TRUE(world.read().ok());
+  for (const char* node : {"o1", "o2", "o3"}) world.restart(node);
+  world.run_for(10s);
+  const bool answers = world.read().ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answers), "");
+  for (const char* node : {"o2", "o3"}) world.machine(node).disk.faults = {};
+  EXPECT_TRUE(world.eventually([&] { return world.read().ok(); }));
+}
+
 }  // namespace
 }  // namespace weir::office

@@ -172,14 +172,44 @@ TEST(Retention, KnownBugTwoDisksThatHangJustAsAFileExpiresStopReads) {
   EXPECT_EQ(world.read_on("o1").status(), ok());
 }
 
-TEST(Retention, KnownBugADeathBesideADiskThatTakesNoNoteStopsReads) {
+// The other two have the notes on their disks, and one of them is in every read.
+TEST(Retention, ADeathBesideADiskThatTakesNoNoteStopsNoReadAndBringsNoRowBack) {
+  Duration keep = 20s;
+  World world({.nodes = 3, .adjust = [&](const NodeName&, OfficeOptions& options) {
+                 options.chain.store.retention = keep;
+               }});
+  world.run_for(25s);
+  world.machine("o3").block(Lane("store-files"), 1min);
+  world.run_for(5s);
+  world.plant().stop();
+  world.run_for(3s);
+  const auto hidden_on = [&](const NodeName& node) {
+    return world.office(node).replica("s01")->store().retention_control().hidden();
+  };
+  ASSERT_FALSE(storage::covers(hidden_on("o3"), hidden_on("o1")));
+  const size_t left = rows_on(world, "o2");
+  world.crash("o2");
+  world.run_for(5s);
+  ASSERT_EQ(world.read_on("o1").status(), ok());
+  EXPECT_EQ(rows_on(world, "o1"), left);
+
+  keep = 720h;
+  for (const char* node : {"o1", "o2", "o3"}) world.restart(node);
+  ASSERT_TRUE(world.eventually([&] { return world.open_replicas() == 3; }));
+  world.crash("o1");
+  world.run_for(5s);
+  EXPECT_EQ(rows_on(world, "o3"), left);
+}
+
+TEST(Retention, KnownBugADeathJustAsAFileExpiresBesideADiskThatHangsStopsReads) {
   World world({.nodes = 3, .adjust = [](const NodeName&, OfficeOptions& options) {
                  options.chain.store.retention = 20s;
                }});
   world.run_for(25s);
   world.machine("o3").block(Lane("store-files"), 20s);
   world.run_for(5s);
-  ASSERT_EQ(world.read_on("o1").status(), ok());
+  const RetentionControl& control = world.office("o1").replica("s01")->store().retention_control();
+  ASSERT_TRUE(world.scheduler.run_until([&] { return !control.report().has_saved_notes; }, 5s));
   world.crash("o2");
   world.run_for(5s);
   const bool answers = world.read_on("o1").ok();

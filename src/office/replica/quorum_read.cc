@@ -150,7 +150,9 @@ void QuorumRead::ask(uint64_t id, const NodeName& peer, const Pin& pinned, Askin
     if (!reply->agrees || !reply->open_at || start != starts_[peer]) return;
     take_agreement(id, peer, pinned, asking, *reply);
   };
-  calls_.call(peer, Confirm{reader_.chain(), point_of(pinned.source), pinned.expired, is_pledge},
+  calls_.call(peer,
+              Confirm{reader_.chain(), point_of(pinned.source),
+                      reader_.retention().for_witness(pinned.expired), is_pledge},
               kConfirmTimeout, lifetime_.guard(std::move(answered)));
 }
 

@@ -78,8 +78,9 @@ struct RetentionReport {
   RetentionSetting setting;  // by its own settings
   std::optional<RetentionRecord> in_force;
   bool has_rows = false;
-  EraTime reached;       // it still had `setting` when it had come so far
-  bool is_full = false;  // and so counts the plant's time toward its rows' age
+  EraTime reached;               // it still had `setting` when it had come so far
+  bool is_full = false;          // and so counts the plant's time toward its rows' age
+  bool has_saved_notes = false;  // those of `in_force` are all on its disk
 };
 
 // Says, at any later time, whether the merged seal that ends at `last` may become a file.

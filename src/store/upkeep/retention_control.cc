@@ -106,7 +106,8 @@ RetentionReport RetentionControl::report() const {
     record->proposed = is_saved ? rule_.record->proposed : std::vector<HiddenRows>();
   }
   const EraTime reached = std::max(applied_time(), some_are_full_ ? plant_at_ : EraTime{});
-  return {vote_.own(), std::move(record), has_rows(history_), reached, is_full()};
+  return {vote_.own(), std::move(record), has_rows(history_),
+          reached,     is_full(),         covers(hidden(), noted())};
 }
 
 EraTime RetentionControl::applied_time() const {
@@ -131,6 +132,15 @@ void RetentionControl::heed(const std::vector<RetentionReport>& heard, size_t re
            report.in_force->version >= vote_.in_force()->version;
   };
   is_shared_ = 2 * static_cast<size_t>(std::ranges::count_if(heard, has_version)) > replica_count;
+  for (const RetentionReport& report : heard) {
+    for (const HiddenRows& rows : proven_notes(report.in_force)) {
+      const auto has_saved = [&](const RetentionReport& one) {
+        return one.has_saved_notes && covers(proven_notes(one.in_force), {rows});
+      };
+      if (2 * static_cast<size_t>(std::ranges::count_if(heard, has_saved)) > replica_count)
+        merge(saved_by_majority_, {rows});
+    }
+  }
   some_are_full_ = std::ranges::any_of(heard, &RetentionReport::is_full);
   const bool has_copied = std::exchange(history_.context().has_copied_thinned, false);
   counts_to_wait_ = has_copied ? kCountsPerReport : std::max(counts_to_wait_ - 1, 0);
@@ -166,6 +176,11 @@ bool RetentionControl::hide(const std::vector<HiddenRows>& rows) {
   vote_.note_expired(rows);
   follow();
   return false;
+}
+
+std::vector<HiddenRows> RetentionControl::for_witness(std::vector<HiddenRows> rows) const {
+  std::erase_if(rows, [this](const HiddenRows& one) { return covers(saved_by_majority_, {one}); });
+  return rows;
 }
 
 void RetentionControl::hear_plant_at(Duration log_time) {

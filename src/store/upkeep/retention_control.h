@@ -62,6 +62,9 @@ class RetentionControl {
   const std::vector<HiddenRows>& hidden() const;
   // Notes `rows`. Returns whether they are hidden yet; the store announces a change when they are.
   bool hide(const std::vector<HiddenRows>& rows);
+  // Those of `rows` that a read's second replica must note: a majority has reported the others as
+  // on its disks. So a replica whose disk takes nothing can still be the second.
+  std::vector<HiddenRows> for_witness(std::vector<HiddenRows> rows) const;
 
   std::vector<Alarm> alarms() const;
 
@@ -99,6 +102,7 @@ class RetentionControl {
   int counts_to_wait_ = 0;  // for the notes of a peer whose thinned file has come
   std::vector<HiddenRows> hidden_if_followed_;  // by release 0.2.0, as it stopped
   bool had_erased_all_ = false;  // that was due then, so it was following until a seal ago or less
+  std::vector<HiddenRows> saved_by_majority_;
   bool is_shared_ = false;
   bool some_are_full_ = false;
   EraTime plant_at_;

@@ -312,7 +312,7 @@ class Model {
     storage::merge(noted, witness->control().noted());
     if (!hides(reader, noted)) return false;
     const Table table = reader.node.table();
-    if (!hides(*witness, reader.control().hidden())) return false;
+    if (!hides(*witness, reader.control().for_witness(reader.control().hidden()))) return false;
     reader.has_new_disk = false;
     last_read_ = reader.node.store->position();
     Table expected = chain_.table_at(last_read_);
