@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import small_volume, wait_until
 
@@ -43,26 +44,34 @@ def test_a_death_beside_a_full_disk_stops_no_query(cluster, tmp_path):
         died_at = time.monotonic()
         plant.write("m value=3 3\nm2 value=1 1")
         survivors = [node for node in cluster.office if node is not dying]
-        turns = itertools.cycle(survivors)
-        while time.monotonic() < died_at + 5:
-            answer = next(turns).post("/sql", SEEN)
-            if answer.status != 503:
-                [[values, keys, latest, through_ns, _]] = answer.ok().json()["rows"]
-                assert (values, keys, latest) == ([1, 2], ["m"], 2)
-                assert int(through_ns) >= int(before_ns)
-                before_ns = through_ns
+
+        def read_meanwhile():
+            nonlocal before_ns
+            turns = itertools.cycle(survivors)
+            while time.monotonic() < died_at + 5:
+                answer = next(turns).post("/sql", SEEN)
+                if answer.status != 503:
+                    [[values, keys, latest, through_ns, _]] = answer.ok().json()["rows"]
+                    assert (values, keys, latest) == ([1, 2], ["m"], 2)
+                    assert int(through_ns) >= int(before_ns)
+                    before_ns = through_ns
+
+        # Apart, or one of those that waits in vain would give the ones below more time.
+        early = stack.enter_context(ThreadPoolExecutor(1)).submit(read_meanwhile)
+        time.sleep(5)
         marked = f"SELECT value FROM read_samples(as_of := '{mark}') WHERE key = 'm' ORDER BY time"
         for node in survivors:
-            waited_s = time.monotonic() - died_at
+            waited_s, earlier_ns = time.monotonic() - died_at, before_ns
             [[values, keys, latest, through_ns, lag_s]] = (
                 node.post("/sql", SEEN).ok().json()["rows"]
             )
             assert (values, keys, latest) == ([1, 2], ["m"], 2)
-            assert int(through_ns) >= int(before_ns) and lag_s > waited_s - 1
+            assert int(through_ns) >= int(earlier_ns) and lag_s > waited_s - 1
             assert node.sql(marked)["rows"] == [[1], [2]]
             [chain] = node.status()["chains"]
             assert [[chain["applied"]]] == node.sql("SELECT position FROM chains")["rows"]
             assert (chain["state"], chain["gaps"][0][0]) == ("repairing", chain["applied"] + 1)
+        early.result()
 
         (volume / "ballast").unlink()
         cluster.wait_for_rows("SELECT value FROM latest WHERE key = 'm'", [[3]])
