@@ -197,5 +197,25 @@ TEST(EnergyTwoFaults, ARegisterThatStaysFullBeforeItRollsOverIsNotAtRest) {
   EXPECT_EQ(meter.total(kEdge, kEdge + kDay, {.modulus = kModulus}).amount, std::nullopt);
 }
 
+TEST(EnergyTwoFaults, ARegisterThatStaysFullIsNeverBilledAsIdle) {
+  for (const int64_t filler : {4'294'967'295L, 9'999'999L, -1L, -9999L, 0L}) {
+    for (const int64_t offset : {0L, filler - count(kEdge)}) {  // the second runs up to it
+      if (offset != 0 && filler <= 0) continue;
+      test_store::Tick tick;
+      for (int at = 0; at <= 500 * kDay; at += 4) {
+        tick.writes.push_back(
+            whole("m", at * kQuarterNs, at < kEdge ? count(at) + offset : filler));
+      }
+      const Meter meter(tick);
+      EXPECT_EQ(meter.total(kDay, 10 * kDay).amount, count(10 * kDay) - count(kDay)) << filler;
+      EXPECT_EQ(meter.total(kDay, 60 * kDay).amount, std::nullopt) << filler << " " << offset;
+      for (const int day : {16, 30, 60, 120, 460}) {
+        EXPECT_EQ(meter.total(day * kDay, (day + 30) * kDay).amount, std::nullopt)
+            << filler << " " << offset << " " << day;
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace weir::test_query

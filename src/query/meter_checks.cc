@@ -239,7 +239,7 @@ class Checker {
     const Reading& to = *readings_[after.first];
     if (to.flags == kExchange) return;
     // A value that came with a great change and never moved may be a stuck glitch.
-    if (to.value < from.value || to.value > 2 * from.value) {
+    if (to.value < from.value || to.value > 2 * from.value || is_full(to.value / unit_)) {
       if (after.rises == 0) doubt(after.first, after.last + 1, kStuck);
       if (before.rises == 0 && before.weight <= after.weight) {
         doubt(before.first, before.last + 1, kStuck);

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "query/meter_checks.h"
+#include "query/meter_load.h"
 
 namespace weir {
 namespace {
@@ -215,12 +216,19 @@ class Judge {
     return judge_with(week, kRareLoadWeeks);
   }
 
+  // A register that has not moved since is idle, whatever came over three weeks before. But one
+  // that is full or negative may show what a collector writes while no meter answers.
+  int64_t weeks_back_max(Amount first, Amount last) const {
+    const Amount unit = Amount{inquiry_.metering.scale} * inquiry_.fraction;
+    if (first < 0 || is_full(first / unit)) return INT64_MAX;
+    return first == last ? kSideWeeks : kSideWeeksMax;
+  }
+
   Result<std::span<const Reading>> judge_with(int64_t week, int64_t side_weeks) {
     WEIR_ASSIGN(const size_t after, side_after(week, side_weeks));
-    // A register that has not moved since is idle, whatever came over three weeks before.
-    const bool is_idle = of_week(week)[0].value == readings_[index_of(week + 1) + after - 1].value;
+    const Amount last = readings_[index_of(week + 1) + after - 1].value;
     WEIR_ASSIGN(const size_t before,
-                side_before(week, side_weeks, is_idle ? kSideWeeks : kSideWeeksMax));
+                side_before(week, side_weeks, weeks_back_max(of_week(week)[0].value, last)));
     const std::span<Reading> own = of_week(week);
     std::vector<Reading> view;
     for (const Reading& reading : std::span(own.data() - before, before + own.size() + after)) {
