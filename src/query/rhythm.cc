@@ -24,6 +24,10 @@ constexpr int64_t kBurstGapMaxNs = Duration(1min).count();
 constexpr int64_t kEndedBurstMaxNs = Duration(24h).count();
 // A recording of a disturbance is at least this many times as fast as the polls.
 constexpr int kDisturbanceRatio = 100;
+// A ramp or a chatter is at least this many times as fast as the changes before it.
+constexpr int kRampRatio = 10;
+// A switch may send its state again, as at a restart, in one of this many samples.
+constexpr size_t kSamplesPerResend = 10;
 // A tap changer has no position further from zero, and a status word takes few values.
 constexpr double kPositionMax = 40;
 constexpr size_t kStatusValuesMax = 8;
@@ -97,6 +101,14 @@ void Rhythm::note_burst(int64_t time_ns) {
   bursts_.push_back(burst);
 }
 
+// The last three gaps are the first that are alike.
+void Rhythm::note_new_pace() {
+  if (last_gap_ns_ >= kBurstGapMaxNs || gap_count() < kGapsOfPace + kGapsToGuess || is_periodic())
+    return;
+  const int64_t median_before_ns = gap_of_rank((gap_count() + kGapsOfPace - 1) / 2);
+  if (median_before_ns >= times(last_gap_ns_, kRampRatio)) uneven_until_ns_ = back(0).time_ns;
+}
+
 bool Rhythm::may_be_burst() const { return gap_of_rank(gap_count() / 2) < kBurstGapMaxNs; }
 
 bool Rhythm::may_miss_burst() const {
@@ -126,14 +138,18 @@ void Rhythm::set_floor() {
   }
 }
 
-// Each sample is a switch's position, and another than the one before.
+// Each sample is a switch's position, and another than the one before. A few may repeat if there
+// are just two positions, since a polled value would then repeat far more often.
 bool Rhythm::shows_switching() const {
+  size_t repeats = 0;
+  unsigned positions = 0;  // a bit for each
   for (size_t steps = 0; steps < gap_count(); ++steps) {
     const double value = back(steps).value;
-    const bool is_position = value == 0 || value == 1 || value == 2 || value == 3;
-    if (!is_position || value == back(steps + 1).value) return false;
+    if (value != 0 && value != 1 && value != 2 && value != 3) return false;
+    positions |= 1U << static_cast<int>(value);
+    if (value == back(steps + 1).value) ++repeats;
   }
-  return true;
+  return repeats <= (std::popcount(positions) == 2 ? gap_count() / kSamplesPerResend : 0);
 }
 
 // Most samples only say again what the one before did, so something asks for them.
@@ -169,23 +185,28 @@ int64_t Rhythm::gap_of_rank(size_t rank) const {
   return gaps_ns[rank];
 }
 
-int64_t Rhythm::hold_ns(ValueType type) const {
-  if (gap_count() < kGapsToGuess) return kForever;
-  if (is_periodic()) {
-    const int64_t period = period_ns();
-    // A contact that chatters is regular too, however fast.
-    const bool may_switch = type == ValueType::boolean || period >= kSwitchingPeriodMinNs;
-    if (may_switch && shows_switching()) return kForever;
-    const auto burst =
-        std::ranges::lower_bound(bursts_, bursts_count_from_ns(), {}, &Burst::start_ns);
-    // One that falls silent at a pace nearer to its old one may have been made faster, and failed.
-    const bool is_burst =
-        burst != bursts_.end() && may_be_burst() &&
-        (burst->period_before_ns >= times(period, kDisturbanceRatio) || has_slowed());
-    return times(std::max(period, is_burst ? burst->period_before_ns : 0), kPeriodsHeld);
-  }
+int64_t Rhythm::uneven_hold_ns(ValueType type) const {
   if (!shows_measuring(type) && !shows_polling()) return kForever;
   return std::max(times(gap_of_rank(gap_count() - 1), kLongestGapsHeld), kIrregularHoldMinNs);
+}
+
+int64_t Rhythm::hold_ns(ValueType type) const {
+  if (gap_count() < kGapsToGuess) return kForever;
+  if (!is_periodic()) return uneven_hold_ns(type);
+  const int64_t period = period_ns();
+  // A contact that chatters is regular too, however fast.
+  const bool may_switch = type == ValueType::boolean || period >= kSwitchingPeriodMinNs;
+  if (may_switch && shows_switching()) return kForever;
+  const int64_t from_ns =
+      std::max(bursts_count_from_ns(), add_saturating(sees_bursts_after_ns_, 1));
+  const auto burst = std::ranges::lower_bound(bursts_, from_ns, {}, &Burst::start_ns);
+  // One that falls silent at a pace nearer to its old one may have been made faster, and failed.
+  const bool is_burst =
+      burst != bursts_.end() && may_be_burst() &&
+      (burst->period_before_ns >= times(period, kDisturbanceRatio) || has_slowed());
+  const bool is_ramp = uneven_until_ns_ >= from_ns && may_be_burst() && !shows_polling();
+  return std::max(times(std::max(period, is_burst ? burst->period_before_ns : 0), kPeriodsHeld),
+                  is_ramp ? uneven_hold_ns(type) : 0);
 }
 
 // A scan has one time range, so series share one with those whose last rows lie near their own.

@@ -5,12 +5,14 @@
 // samples up to and including the one in question tell which it is, and later ones change nothing.
 //
 // A disturbance may add thousands of quick samples between two polls. So the period from before
-// such a burst is remembered after its samples have left those that are kept.
+// such a burst is remembered after its samples have left those that are kept. So is that a
+// series was uneven: a deadband sensor reports every scan during a ramp, and a contact chatters.
 #pragma once
 
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <optional>
 #include <vector>
 
 #include "query/page.h"
@@ -34,6 +36,7 @@ class Rhythm {
     if (count_ > 0) note_gap(gap_between(back(0).time_ns, time_ns), time_ns);
     if (count_ < kSamples) sees_bursts_after_ns_ = time_ns;
     samples_[count_++ % kSamples] = {time_ns, value};
+    if ((alike_ & 7) == 3) note_new_pace();
   }
 
   // For the last sample that was noted, which is of this type.
@@ -94,12 +97,14 @@ class Rhythm {
     return gap_between(back(steps + 1).time_ns, back(steps).time_ns);
   }
   void note_burst(int64_t time_ns);
+  void note_new_pace();
   int64_t pace_ns(size_t steps_back) const;
   bool has_slowed() const;
   int64_t bursts_count_from_ns() const;
   bool may_be_burst() const;
   bool is_periodic() const;
   int64_t period_ns() const;
+  int64_t uneven_hold_ns(ValueType type) const;
   void set_floor();
   bool shows_switching() const;
   bool shows_polling() const;
@@ -114,6 +119,8 @@ class Rhythm {
   int64_t floor_ns_ = 0;
   uint32_t reach_floor_ = 0;   // a bit for each gap
   std::vector<Burst> bursts_;  // each is later than the one before, and had a shorter period
+  std::optional<int64_t> uneven_until_ns_;  // when a quick, even pace last followed uneven gaps
+  // Up to here too few samples had been noted, so a burst may have been missed or imagined.
   int64_t sees_bursts_after_ns_ = 0;
 };
 

@@ -279,6 +279,76 @@ TEST(Trend, ThePollsAfterABurstOfHoursAreHeld) {
   EXPECT_EQ(held_after({{40, 900}, {20'000, 5}, {2, 900}}, amps), 15);
 }
 
+TEST(Trend, AnUnevenSensorIsStillUnevenAfterARampOrAChatter) {
+  const auto after = [](std::initializer_list<std::pair<int, double>> burst, const auto& sample) {
+    std::vector<std::pair<int, double>> gaps(40);
+    for (int at = 0; at < 40; ++at) gaps[at] = {1, at % 2 == 0 ? 4000 : 120 + 20 * at};
+    gaps.insert(gaps.end(), burst);
+    return held_after(gaps, sample);
+  };
+  EXPECT_EQ(after({{30, 1}}, amps), 86400);
+  EXPECT_EQ(after({{600, 1}}, amps), 86400);
+  EXPECT_EQ(after({{7200, 1}, {1, 2000}}, amps), 86400);
+  const auto breaker = [](int64_t at, int n) { return whole("m", at, n % 2); };
+  EXPECT_EQ(after({{30, 0.1}}, breaker), 1'000'000);
+  EXPECT_EQ(held_after({{1, 900}, {1, 90'000}, {1, 4000}, {30, 0.1}}, breaker), 1'000'000);
+  const auto tap = [](int64_t at, int n) { return whole("m", at, n % 33); };
+  EXPECT_EQ(after({{33, 6}}, tap), 1'000'000);
+
+  // These have come to be polled.
+  EXPECT_EQ(after({{7200, 1}}, amps), 3);
+  EXPECT_EQ(after({{60, 1}}, [](int64_t at, int) { return whole("m", at, 1); }), 3);
+  EXPECT_EQ(held_after({{1, 1}, {1, 3600}, {60, 1}}, amps), 3);
+}
+
+TEST(Trend, ATimeSwitchThatSendsItsStateOnceMoreKeepsIt) {
+  const auto state = [](int64_t at, int n) { return whole("m", at, std::max(n, 1) % 2); };
+  EXPECT_EQ(held_after({{40, 43'200}, {1, 9000}}, state), 1'000'000);
+}
+
+TEST(Trend, TheFirstSamplesThatAQueryReadsShowNoFalseBurst) {
+  std::vector<int64_t> seconds{-156600, -156540, -156480, -156420, -156360, -155700,
+                               -154800, -153900, -153569, -153000, -152433, -152373,
+                               -152313, -152253, -152193, -152100, -151200, -150300,
+                               -149400, -148500, -147600, -146700, -146132};
+  for (int64_t at = -145'800; at <= -132'300; at += 900) seconds.push_back(at);
+  seconds.insert(seconds.end(), {-127175, -52523, -41400, -40500, -39689, -39600, -39428, -39368,
+                                 -39308, -39248, -39188, -38700, -38632, -37800, -25200, -21600});
+  for (int64_t at = -11'700; at < -11'660; ++at) seconds.push_back(at);
+  seconds.push_back(0);
+  test_store::Tick tick;
+  for (const int64_t at : seconds) tick.writes.push_back(real("m", at * kSecondNs, 0.5));
+  Chain chain(1);
+  chain.add(tick);
+  const Holding holding(chain);
+  const double alone = covered(holding, 0, 900, 1).at(0);
+  for (int before = 1; before < 200; ++before) {
+    ASSERT_EQ(covered(holding, -900 * before, 900, before + 1).back(), alone) << before;
+  }
+}
+
+TEST(Trend, UnevenSamplesAndRampsGiveTheSameCoverageInEveryPeriod) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    Chain chain(seed);
+    test_store::Tick tick;
+    for (int64_t second = 0; second < 100'000;) {
+      const uint64_t kind = chain.random() % 3;
+      for (uint64_t left = chain.random() % (kind == 0 ? 1200 : 40); left > 0; --left) {
+        second += kind == 0 ? 1 : kind == 1 ? 60 : 1 + chain.random() % 900;
+        tick.writes.push_back(real("m", second * kSecondNs, 0.5 + static_cast<double>(left)));
+      }
+    }
+    chain.add(tick);
+    const Holding holding(chain);
+    const std::vector<double> all = covered(holding, 0, 500, 200);
+    for (int bucket = 0; bucket < 198; ++bucket) {
+      ASSERT_EQ(covered(holding, bucket * 500, 500, 3),
+                std::vector(all.begin() + bucket, all.begin() + bucket + 3))
+          << seed << " " << bucket;
+    }
+  }
+}
+
 // Its samples are just those of a sensor that was made faster and failed.
 TEST(Trend, KnownBugTheLastSampleOfASlowBurstIsNotHeldUntilTheNextPoll) {
   const double held_s = held_after({{40, 900}, {7200, 1}}, amps);

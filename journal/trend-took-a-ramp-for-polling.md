@@ -1,0 +1,12 @@
+# `trend` took a ramp or a chatter for polling
+
+- **Found by:** An independent test of clients.
+
+| Showed as | Cause | Fix |
+|---|---|---|
+| A deadband current that reported each second through a ramp of 30 s had no value after it. Nor had a breaker of integers after a chatter, or a tap changer that was run through its positions | Some 24 even gaps made the series periodic. Only a regular pace before a burst was remembered | An uneven one is remembered too, if it was ten times as slow |
+| A time switch that sent its state once more was given up after three periods | Every sample had to differ from the one before | One in ten may repeat, if there are just two positions |
+| One bucket had coverage 0.49 or 0.05, by where the period began | A query saw a burst among its first 32 samples that the whole history does not have | Those count only once the earlier samples have been read |
+
+- **Cost:** An uneven sensor that comes to be polled and fails within 15 minutes is held as an uneven one, unless its values mostly repeat. Its samples are those of a ramp. So is one that answers once more, after a silence, within a day.
+- **Test:** In `Trend`: `AnUnevenSensorIsStill*`, `ATimeSwitchThat*`, `TheFirstSamplesThat*` and `UnevenSamplesAndRamps*`.
