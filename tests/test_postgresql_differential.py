@@ -90,6 +90,20 @@ def test_quotients_are_rounded_by_their_digits(compare):
     compare([(f"SELECT {form}",) for form in forms])
 
 
+def test_a_formula_that_goes_on_from_a_quotient_loses_no_cent(compare):
+    forms = ["n / 1000 * 1.15", "1.15 * (n / 1000)", "n / 10 / 100 * 1.15", "n / -1000.0 * 1.15"]
+    forms += ["(n / 1000 * 1.15 + 24.9) * 1.25", "n / 1000 * 1.15 - n / 2000"]
+    forms += [
+        "n / 1000 * (SELECT 1.15)",
+        "sum(n) / 1000 * 1.15::numeric",
+        "n / 1000 * nullif(n, n)",
+    ]
+    totals = "FROM (SELECT g::numeric(20, 0) FROM generate_series(1000000, 1050000, 100) g) v(n)"
+    cases = [(f"SELECT round({form}, 2) {totals} GROUP BY n ORDER BY n",) for form in forms]
+    price = decimal.Decimal("1.15")
+    compare([*cases, (f"SELECT round(n / 1000 * %s, 2) {totals} ORDER BY n", price)])
+
+
 @pytest.mark.parametrize("zone", ZONES)
 def test_adding_a_length_across_a_change_of_the_clocks(compare, zone):
     dice = random.Random(SEED)

@@ -391,6 +391,25 @@ def test_a_json_value_stays_a_text_over_http(shared_cluster):
     assert shared_cluster.rows("SELECT to_json('a')") == [['"a"']]
 
 
+def test_a_formula_of_exact_numbers_is_the_nearest_float(session):
+    forms = ["n / 10 * m", "n / m + m / n", "0.1 - n / m", "n / m / 0.3 * -2", "1 / (n / m)"]
+    numbers = "(SELECT unnest([-7, 0, 3, 1058300, NULL]))"
+    for form in forms:
+        floats = form.replace("n", "n::float").replace("m", "m::float")
+        query = f"SELECT {form}, {floats} FROM {numbers} a(n), {numbers} b(m)"
+        for got, roughly in session.execute(query):
+            assert got == pytest.approx(roughly, rel=1e-14, nan_ok=True), form
+    exact = session.execute("SELECT 1058300 / 1000 * 1.15, 1 / 10 + 2 / 10, 1 / 49 * 49")
+    assert exact.fetchone() == (1217.045, 0.3, 1)
+
+
+@known_bug("a column that holds a quotient is a float")
+def test_a_quotient_from_a_subquery_loses_no_cent(session):
+    query = "SELECT round(kwh * 1.15, 2) FROM (SELECT 1058300 / 1000.0 AS kwh)"
+    (amount,) = session.execute(query).fetchone()
+    expect(amount == 1217.05, f"1217.045 was rounded to {amount}")
+
+
 @known_bug("SQLAlchemy 2 counts on `/` to drop the fraction")
 def test_the_floor_division_of_sqlalchemy_gives_a_whole_number(session):
     # As it writes `n // 2 == 1` for a column of integers.

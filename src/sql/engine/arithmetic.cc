@@ -16,8 +16,6 @@ namespace {
 
 using namespace duckdb;
 
-constexpr const char* kName = "exact_quotient";
-
 void divide(DataChunk& arguments, ExpressionState&, Vector& result) {
   const int shift = DecimalType::GetScale(arguments.data[1].GetType()) -
                     DecimalType::GetScale(arguments.data[0].GetType());
@@ -62,7 +60,7 @@ ExpressionPtr bind_division(FunctionBindExpressionInput& input) {
   ErrorData error;
   ExpressionPtr quotient =
       FunctionBinder(input.context)
-          .BindScalarFunction(DEFAULT_SCHEMA, kName, std::move(operands), error);
+          .BindScalarFunction(DEFAULT_SCHEMA, kExactQuotient, std::move(operands), error);
   if (!quotient) error.Throw();
   return quotient;
 }
@@ -148,7 +146,7 @@ void mend_arithmetic(ExtensionLoader& loader) {
   for (const char* name : {"floor", "ceil", "ceiling"}) {
     overload_of(loader, name, {LogicalType::DOUBLE}).bind_expression = bind_rounding;
   }
-  loader.RegisterFunction(ScalarFunction(kName, {LogicalType::ANY, LogicalType::ANY},
+  loader.RegisterFunction(ScalarFunction(kExactQuotient, {LogicalType::ANY, LogicalType::ANY},
                                          LogicalType::DOUBLE, divide, bind));
   overload_of(loader, "/", {LogicalType::DOUBLE, LogicalType::DOUBLE}).bind_expression =
       bind_division;

@@ -12,6 +12,8 @@
 
 namespace weir {
 
+inline constexpr const char* kExactQuotient = "exact_quotient";
+
 inline long double widened(duckdb::hugeint_t units) {
   return static_cast<long double>(__int128{units.upper} << 64 | units.lower);
 }

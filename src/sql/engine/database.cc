@@ -15,6 +15,7 @@
 #include "sql/engine/correlated_totals.h"
 #include "sql/engine/description.h"
 #include "sql/engine/equal_lengths.h"
+#include "sql/engine/exact_formulas.h"
 #include "sql/engine/far_dates.h"
 #include "sql/engine/fractions.h"
 #include "sql/engine/instant_series.h"
@@ -234,6 +235,7 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
     mend_instant_series(loader);
     count_utc_clocks(loader);
     mend_arithmetic(loader);
+    keep_formulas_exact(loader);
     check_replacements(loader);
     mend_patterns(loader);
     mend_rounding(loader);
