@@ -40,6 +40,19 @@ def that_night(*clocks):
 
 # A name, then the text of m.csv or files by name, the options, and the rows to be stored.
 LOADED = {
+    "sensors: a name that describes the given tag stays a field": (
+        f"Tag,Name,Time,kW\nT1,Pump,{T0},1\n",
+        ["--tag-column", "Tag"],
+        [("m,Tag=T1", "Name", ns(T0), "Pump"), ("m,Tag=T1", "kW", ns(T0), 1.0)],
+    ),
+    "titles: those above --header-line differ only in their dates": (
+        {
+            f"{day}.csv": f"Exported 2024-03-{day}\nTIMESTAMP,kWh\nTS,Tot\n{time},1\n"
+            for day, time in ((15, T0), (16, T1))
+        },
+        ["--header-line", "2", "--measurement", "m"],
+        series("kWh", 1.0, 1.0),
+    ),
     "zone: a column that names its offset from UTC": (
         "Time (UTC+1),v\n2024-01-01 01:00,1.5\n",
         ["--zone", "Europe/Stockholm"],
@@ -365,6 +378,29 @@ LOADED = {
 
 # A name, then the text of m.csv or files by name, the options, and words of the refusal.
 REFUSED = {
+    "sensors: a column of meters is left out of --tag-column": (
+        f"Meter,Direction,Time,kWh\nM1,Import,{T0},1\nM1,Export,{T0},2\n",
+        ["--tag-column", "Direction"],
+        ["Meter", "--tag-column for each"],
+    ),
+    "sensors: so is one of meters beside their channels": (
+        f"Meter,Channel,Time,kWh\nM1,A,{T0},1\nM2,A,{T1},2\n",
+        ["--tag-column", "Channel"],
+        ["Meter", "--tag-column for each"],
+    ),
+    "titles: those above --header-line differ": (
+        {
+            f"{name}.csv": f"Meter: {name}\nTIMESTAMP,kWh\nTS,Tot\n{time},1\n"
+            for name, time in (("A", T0), ("B", T1))
+        },
+        ["--header-line", "2", "--measurement", "m"],
+        ["the title"],
+    ),
+    "titles: one above --header-line gives another zone": (
+        "Time zone: UTC\nTime,v\n2024-01-01 00:00,1.5\n",
+        ["--header-line", "2", "--zone", "Europe/Stockholm"],
+        ["says UTC"],
+    ),
     **{
         f"zone: {head!r} under another zone": (
             f"{head}\n2024-01-01{',' if 'Date' in head else ' '}00:00,1.5\n",

@@ -44,11 +44,14 @@ bool could_be_bad_time(std::string_view cell) {
 
 using CellTest = bool (*)(std::string_view);
 
-Result<Sample> read_sample(const TextFile& file, char delimiter, uint64_t header_line) {
+// The first rows from `from_line` on, and above `end_line`.
+Result<Sample> read_sample(const TextFile& file, char delimiter, uint64_t from_line,
+                           uint64_t end_line = UINT64_MAX) {
   Sample sample;
   size_t bytes = 0;
   WEIR_TRY(read_rows(file, delimiter, [&](const Row& row) {
-    if (row.line < header_line) return true;
+    if (row.line < from_line) return true;
+    if (row.line >= end_line) return false;
     sample.push_back({row.line, {row.cells.begin(), row.cells.end()}, row.width});
     for (const std::string_view cell : row.cells) bytes += cell.size() + sizeof(std::string);
     return sample.size() < kSampleRowsMax && (bytes < kSampleBytesMax || sample.size() < 4);
@@ -370,6 +373,9 @@ Result<TableHead> find_table_head(const TextFile& file, const Options& options) 
     if (cells.size() == 1) head.captions.push_back(row);
   }
   head.titles.assign(sample.begin(), sample.begin() + header);
+  if (options.header_line > 0) {
+    WEIR_ASSIGN(head.titles, read_sample(file, head.delimiter, 0, options.header_line));
+  }
   head.data.assign(sample.begin() + first_data, sample.end());
   if (head.data.empty()) return invalid("it has no rows below its header");
   WEIR_ASSIGN(head.unit_ns, find_unit_ns(head, options));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <map>
 #include <set>
 
 #include "load/cell.h"
@@ -46,21 +47,25 @@ bool is_row_number(const TableHead& head, size_t column) {
          });
 }
 
-void guess_roles(const TableHead& head, bool guess_tags, std::vector<Column>& columns) {
+bool seems_tag(const TableHead& head, const std::vector<Column>& columns, size_t index) {
   const bool has_value = std::ranges::any_of(
       columns, [](const Column& column) { return is_one_of(column, kValueNames); });
   const auto is_text = [](std::string_view cell) {
     return read_cell(cell).kind >= CellKind::quantity;
   };
+  const std::string name = plain_name(columns[index].name);
+  return names_sensors(name) &&
+         (has_value || name.ends_with("id") || most_cells(head, index, is_text));
+}
+
+void guess_roles(const TableHead& head, bool guess_tags, std::vector<Column>& columns) {
   for (size_t i = 0; i < columns.size(); ++i) {
     Column& column = columns[i];
     if (column.name.empty()) {
       if (is_row_number(head, i)) column.role = ColumnRole::ignored;
       column.name = fmt::format("column {}", i + 1);
     } else if (guess_tags && column.role != ColumnRole::measurement &&
-               names_sensors(plain_name(column.name)) &&
-               (has_value || plain_name(column.name).ends_with("id") ||
-                most_cells(head, i, is_text))) {
+               seems_tag(head, columns, i)) {
       column.role = ColumnRole::tag;
     }
   }
@@ -126,6 +131,36 @@ Status check_numbered_sensors(const TableHead& head, const TableLayout& layout) 
           "line {}: column {} could number the sensors or hold readings. Say which with "
           "--tag-column or --integer-column",
           layout.header.line, shown(column.name));
+    }
+  }
+  return ok();
+}
+
+// As a sensor's Name does, beside its Tag or ID.
+bool describes_a_tag(const TableHead& head, const std::vector<Column>& columns, size_t index) {
+  for (size_t tag = 0; tag < columns.size(); ++tag) {
+    const std::string name = plain_name(columns[tag].name);
+    std::map<std::string_view, std::string_view> descriptions;
+    const auto is_as_before = [&](const SampleRow& row) {
+      return descriptions.emplace(row.cell(tag), row.cell(index)).first->second == row.cell(index);
+    };
+    if (columns[tag].role == ColumnRole::tag && (names_sensors(name) || name.ends_with("id")) &&
+        std::ranges::all_of(head.data, is_as_before)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// --tag-column replaces the guess. Who gives it for Direction need not mean that Meter is no tag.
+Status check_unnamed_tags(const TableHead& head, const TableLayout& layout) {
+  for (size_t i = 0; i < layout.columns.size(); ++i) {
+    if (layout.columns[i].role == ColumnRole::field && seems_tag(head, layout.columns, i) &&
+        !describes_a_tag(head, layout.columns, i)) {
+      return invalid(
+          "line {}: column {} seems to name sensors too. Give --tag-column for each such column, "
+          "or --text-column, --float-column or --ignore-column if it does not",
+          layout.header.line, shown(layout.columns[i].name));
     }
   }
   return ok();
@@ -244,6 +279,7 @@ Result<TableLayout> find_table_layout(const TextFile& file, const Options& optio
   layout.columns[layout.time_column].role = ColumnRole::time;
   if (layout.clock_column) layout.columns[*layout.clock_column].role = ColumnRole::time;
   if (guesses_tags) WEIR_TRY(check_numbered_sensors(head, layout));
+  if (!guesses_tags && !lists_tags) WEIR_TRY(check_unnamed_tags(head, layout));
   WEIR_TRY(check_names(layout));
   return layout;
 }

@@ -1,0 +1,13 @@
+# Options that the load asked for merged meters
+
+- **Found by:** An independent test of clients.
+
+| Showed as | Cause | Fix |
+|---|---|---|
+| The load asked for `--tag-column Direction`. With it, one meter's file overwrote another's | Any `--tag-column` replaces the guess, so Meter became a text field | It stops at a column that would have been a tag, unless that only describes a given one, as Name does beside Tag |
+| With `--header-line`, files under `Meter: A` and `Meter: B` became one series, and a title's zone was ignored | The rows above that line were dropped, so there were no titles | They are read as titles |
+
+- **Not chosen:** Making Meter a tag unasked. A script that ran with 0.2.0 would then write its rows to other series.
+- **Cost:** Such a script now stops until it gives that column a role.
+- **Left:** `--tag-column Channel` in a file of one meter still makes Meter a field, as the manual says, since the file is like one of Tag and Name.
+- **Test:** The cases "sensors:" and "titles:" in `tests/test_load_cases.py` that give these options.
