@@ -1,6 +1,7 @@
 #include <absl/strings/str_replace.h>
 
 #include <mutex>
+#include <thread>
 
 #include "base/await.h"
 #include "base/version.h"
@@ -19,6 +20,8 @@ constexpr size_t kBodyBytesMax = size_t{32} << 20;
 constexpr size_t kLargeBodyBytes = size_t{4} << 20;
 // Two MiB are left for the names' lengths.
 static_assert(kBatchBytesMax + (2 << 20) <= ReplicatedLog::kPayloadBytesMax);
+constexpr Duration kStampWaitMax = 2s;
+constexpr Duration kStampPoll = 20ms;
 // The last release of InfluxDB 1 that also takes version 2's writes. Clients compare with this.
 constexpr const char* kInfluxVersion = "1.8.10";
 
@@ -110,6 +113,14 @@ class WriteHandler {
     });
   }
 
+  Result<int64_t> await_stamp_ns() {
+    for (Duration waited{}; waited < kStampWaitMax; waited += kStampPoll) {
+      if (const std::optional<int64_t> now_ns = plant_.stamp_ns()) return *now_ns;
+      std::this_thread::sleep_for(kStampPoll);
+    }
+    return unavailable("this node's clock has leapt, and it has yet to hear a peer's");
+  }
+
   Result<Prepared> prepare(HttpRequest& request) {
     // Such a request has no body by HTTP's rules, but its sender thinks that it has.
     if (!request.headers.contains("content-length") &&
@@ -119,9 +130,10 @@ class WriteHandler {
     const std::string body = std::move(request.body);
     WEIR_ASSIGN(const int64_t unit_ns, parse_precision(request.parameter("precision")));
     const std::string db = database_of(request);
+    WEIR_ASSIGN(const int64_t now_ns, await_stamp_ns());
     const WriteOptions options{.db = db,
                                .unit_ns = unit_ns,
-                               .now_ns = plant_.stamp_ns(),
+                               .now_ns = now_ns,
                                .cannot_split = drops_large_batches(request)};
     Result<ParsedWrite> parsed = plant_.parse(body, options);
     while (options.cannot_split && absl::IsOutOfRange(parsed.status())) {

@@ -63,7 +63,7 @@ class Plant final : private SenderHost {
   // From any thread. Fills in the limits of `options`.
   Result<ParsedWrite> parse(std::string_view body, WriteOptions options);
   int64_t wall_ns() const { return clock_->wall_ns(); }
-  int64_t stamp_ns() const { return clock_->stamp_ns(); }
+  std::optional<int64_t> stamp_ns() const { return clock_->stamp_ns(); }
   WriteCounters& counters() { return counters_; }
   const PlantOptions& options() const { return options_; }
 

@@ -11,6 +11,8 @@ namespace {
 
 constexpr std::string_view kChannel = "clock";
 constexpr Duration kTellEvery = 250ms;
+// Less than it takes to be outvoted.
+constexpr Duration kLeapMin = 500ms;
 
 }  // namespace
 
@@ -21,9 +23,27 @@ SiteClock::SiteClock(Environment environment, std::vector<NodeName> nodes)
                     lifetime_.guard([this](const NodeName& from, const std::string& text) {
                       const Result<int64_t> wall_ns = wire::decode<int64_t>(text);
                       if (!wall_ns.ok() || std::ranges::count(peers_, from) == 0) return;
-                      const std::lock_guard lock(mutex_);
-                      clocks_.hear(from, *wall_ns, own_.now());
+                      hear(from, *wall_ns);
                     }));
+}
+
+void SiteClock::hear(const NodeName& peer, int64_t wall_ns) {
+  const std::lock_guard lock(mutex_);
+  const Duration now = own_.now();
+  notice_leap();
+  clocks_.hear(peer, wall_ns, now);
+  // Its first messages may have waited out the suspend.
+  if (heard_since_leap_ &&
+      now - heard_since_leap_->try_emplace(peer, now).first->second >= kTellEvery) {
+    heard_since_leap_.reset();
+  }
+}
+
+void SiteClock::notice_leap() {
+  const int64_t lead_ns = add_saturating(own_.wall_ns(), -own_.now().count());
+  if (lead_ns > add_saturating(std::exchange(own_lead_ns_, lead_ns), kLeapMin.count())) {
+    heard_since_leap_.emplace();
+  }
 }
 
 int64_t SiteClock::wall_ns() const {
@@ -31,11 +51,14 @@ int64_t SiteClock::wall_ns() const {
   return clocks_.median_ns(own_.wall_ns(), own_.now(), PeerClocks::OfTwo::later);
 }
 
-int64_t SiteClock::stamp_ns() const {
-  std::unique_lock lock(mutex_);
-  const bool has_median = clocks_.size() == peers_.size();
-  lock.unlock();
-  return has_median ? wall_ns() : own_.wall_ns();
+std::optional<int64_t> SiteClock::stamp_ns() {
+  const std::lock_guard lock(mutex_);
+  const int64_t own_ns = own_.wall_ns();
+  if (clocks_.size() != peers_.size()) return own_ns;
+  const int64_t median_ns = clocks_.median_ns(own_ns, own_.now(), PeerClocks::OfTwo::later);
+  notice_leap();
+  if (heard_since_leap_ && median_ns < own_ns) return std::nullopt;
+  return median_ns;
 }
 
 std::optional<int64_t> SiteClock::passed_ns() {

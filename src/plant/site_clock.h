@@ -5,6 +5,7 @@
 // the office can tell a plant that is fast, but not one that is slow from a slow diode.
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <optional>
 
@@ -21,8 +22,9 @@ class SiteClock final : public Runtime {
 
   int64_t wall_ns() const override;
   // For lines without a time, which nothing corrects later. It takes both peers to outvote this
-  // node.
-  int64_t stamp_ns() const;
+  // node. Empty if its own clock has just leapt past theirs, since it may have been suspended: its
+  // readings of them would then be as much behind.
+  std::optional<int64_t> stamp_ns();
   // For the plant's own queries, which no office checks: a time that has surely passed. Of two
   // clocks the earlier counts, and it stands still if that one steps back. It is no earlier than
   // `hear_passed` shows, unless both clocks are. Empty until a peer's clock has been heard.
@@ -42,12 +44,17 @@ class SiteClock final : public Runtime {
 
  private:
   void tell_peers();
+  void hear(const NodeName& peer, int64_t wall_ns);
+  void notice_leap();
 
   Runtime& own_;
   Transport& transport_;
   std::vector<NodeName> peers_;
   mutable std::mutex mutex_;
   PeerClocks clocks_;
+  int64_t own_lead_ns_ = INT64_MAX;  // of the machine's wall clock over its monotonic one
+  // Set from a leap until a peer has surely been heard anew: when each was first heard since.
+  std::optional<std::map<NodeName, Duration>> heard_since_leap_;
   int64_t passed_ns_ = INT64_MIN;
   // The latest that has been heard of, less `now`. So it runs on.
   std::optional<int64_t> passed_lead_ns_;

@@ -60,6 +60,40 @@ TEST_F(ThreeClocks, OnePeerAloneDoesNotStampAnothersLines) {
   EXPECT_EQ(clocks[0]->stamp_ns(), machines[0]->wall_ns());
 }
 
+TEST_F(ThreeClocks, ANodeThatWakesFromASuspendStampsNoLineWithTheTimeAtWhichItStopped) {
+  network.isolate("a");
+  scheduler.run_for(10ms);
+  machines[0]->suspend_for(20s);
+  scheduler.run_for(20s);
+  const auto expect_right_or_none = [&] {
+    for (int moment = 0; moment < 200; ++moment, scheduler.run_for(10ms)) {
+      const int64_t true_ns = machines[1]->wall_ns();
+      ASSERT_EQ(clocks[0]->stamp_ns().value_or(true_ns), true_ns) << moment;
+    }
+  };
+  expect_right_or_none();
+  network.faults.cut.clear();
+  expect_right_or_none();
+  EXPECT_NE(clocks[0]->stamp_ns(), std::nullopt);
+}
+
+TEST_F(ThreeClocks, NorWithThatOfMessagesThatWaitedForIt) {
+  machines[0]->suspend_for(20s);
+  scheduler.run_for(20s - 1ms);
+  const auto is_wrong = [&] {
+    const int64_t true_ns = machines[1]->wall_ns();
+    return clocks[0]->stamp_ns().value_or(true_ns) != true_ns;
+  };
+  EXPECT_FALSE(scheduler.run_until(is_wrong, 1s));
+}
+
+TEST_F(ThreeClocks, OneWhoseClockLeapsSoonStampsByItsPeersEvenIfOneIsDead) {
+  machines[2]->kill();
+  step_clock(0, 1h);
+  scheduler.run_for(800ms);
+  EXPECT_NEAR(to_seconds(Duration(clocks[0]->stamp_ns().value() - machines[1]->wall_ns())), 0, 0.1);
+}
+
 TEST_F(ThreeClocks, OfOnlyTwoNeitherVouchesForTheFutureNorTurnsTheTimeBack) {
   for (const auto& machine : machines) machine->kill();
   scheduler.run_for(1s);  // or what is on its way would tell them of the third clock
