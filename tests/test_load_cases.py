@@ -40,6 +40,11 @@ def that_night(*clocks):
 
 # A name, then the text of m.csv or files by name, the options, and the rows to be stored.
 LOADED = {
+    "encoding: a byte order mark of UTF-8 goes before --encoding": (
+        f"\ufeffMeter,Time,kW\nÅs,{T0},1\n",
+        ["--encoding", "windows-1252"],
+        [("m,Meter=Ås", "kW", ns(T0), 1.0)],
+    ),
     "sensors: a name that describes the given tag stays a field": (
         f"Tag,Name,Time,kW\nT1,Pump,{T0},1\n",
         ["--tag-column", "Tag"],

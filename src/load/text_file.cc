@@ -31,7 +31,10 @@ Result<TextFile> TextFile::open(FileSystem& fs, const std::string& path, std::st
   if (text.size_bytes_ == 0) return invalid("it is empty, or a pipe, which cannot be read twice");
   text.fs_ = &fs;
   text.path_ = path;
-  text.encoding_ = std::move(encoding);
+  // One --encoding is for all files of a load, and this one may say that it is UTF-8.
+  std::string start(std::min<uint64_t>(kByteOrderMark.size(), text.size_bytes_), '\0');
+  WEIR_TRY(file->read_into(0, start.data(), start.size()));
+  text.encoding_ = start == kByteOrderMark ? "UTF-8" : std::move(encoding);
   return text;
 }
 
