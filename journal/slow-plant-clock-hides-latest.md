@@ -39,7 +39,7 @@ Log time omits a suspend, so the two plants store the same bytes and show the sa
 
 **Fix.** Before a query is answered, its time is in the log, in the register `passed`, unless that is within a second of it. Each node lets the latest such time run on by its monotonic clock, and gives no earlier one, unless both clocks
 are earlier. If it learns of a later time during a read, it reads again. A node that has heard no clock but its own vouches for nothing, or a fast one would put the future in the log.
-So the time goes back by no more than the second by which clocks may differ and still count as the same, even if both nodes restart.
+So the time goes back by no more than clocks may differ and still count as the same, even if both nodes restart.
 
 **Rejected.** The later of two clocks vouches for the future, and so do the log's own stamps, which go by it. Refusing would stop all queries of a plant with one node down and one wrong clock. Passing the time between nodes outside the log fails when both restart.
 

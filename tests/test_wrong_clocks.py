@@ -55,6 +55,40 @@ def test_a_whole_plant_that_was_days_slow_hides_nothing_from_latest(tmp_path):
         assert plant.leader().sql("SELECT value FROM latest")["rows"] == [[0]]
 
 
+def step_back_after_a_query(plant, folder, ahead_s):
+    """The breaker opened half a minute ago. Returns a time since then."""
+    plant.start()
+    clocks, now_ns = Clocks(plant.nodes, folder), time.time_ns()
+    plant.write(f"breaker closed=1 {now_ns - HOUR_NS}\nbreaker closed=0 {now_ns - 30 * 10**9}")
+    assert wait_until(lambda: plant.nodes[0].sql(LATEST))["rows"] == [[0]]
+    clocks.set(plant.nodes, ahead_s)
+    is_current = f"SELECT complete_through_ns >= {now_ns} FROM chains"
+    for node in plant.nodes:
+        wait_until(lambda: not node.sql(is_current)["rows"][0][0], "the step")
+    return now_ns - 10 * 10**9
+
+
+def test_a_whole_plant_that_steps_back_refuses_what_it_has_taken_back(tmp_path):
+    with LonePlant(tmp_path / "plant") as plant:
+        since_ns = step_back_after_a_query(plant, tmp_path, -600)
+        for node in plant.nodes:
+            assert node.sql("SELECT complete_through FROM chains")["rows"] == [[None]]
+            answer = node.post("/sql", f"SELECT value FROM values_at({since_ns})")
+            assert answer.status == 503 and "clock" in answer.text, answer.text
+            before = f"SELECT value FROM values_at({since_ns - HOUR_NS // 2})"
+            assert node.sql(before)["rows"] == [[1]]
+
+
+@known_bug("a plant cannot tell clocks that step back from fast ones that are set right")
+@pytest.mark.parametrize("ahead_s", [-600, -2 * 86400])
+def test_a_whole_plant_that_steps_back_gives_no_other_answer(tmp_path, ahead_s):
+    with LonePlant(tmp_path / "plant") as plant:
+        since_ns = step_back_after_a_query(plant, tmp_path, ahead_s)
+        query = LATEST if ahead_s == -600 else f"SELECT value FROM values_at({since_ns})"
+        answer = plant.nodes[0].post("/sql", query)
+        expect(answer.status == 503 or answer.json()["rows"] == [[0]], answer.text)
+
+
 @known_bug("nothing earlier shows that a plant's clocks were slow from its first write")
 def test_a_plant_that_began_days_slow_hides_nothing_from_latest(tmp_path):
     with LonePlant(tmp_path / "plant") as plant:

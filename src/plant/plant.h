@@ -53,6 +53,8 @@ class Plant final : private SenderHost {
   struct Present {
     SnapshotPtr snapshot;
     int64_t complete_through_ns = 0;
+    std::optional<int64_t>
+        taken_back_ns;  // a later time that was given before a step of the clocks
   };
 
   // Blocks on the disk, so call it before the loop starts.
@@ -152,7 +154,6 @@ class Plant final : private SenderHost {
 
   // plant_reads.cc
   void read_present(Callback<Result<Present>> done, bool is_first_try);
-  void note_passed(Callback<Status> done);
   void hear_passed(std::string_view note);
 
   // plant_eviction.cc

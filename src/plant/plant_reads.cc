@@ -2,6 +2,8 @@
 //
 // A node that hears one peer has two clocks, and cannot see which is wrong. So each time that a
 // query is given is in the log first, to within a second, and no later query gets an earlier one.
+// If most clocks then step back, either they are wrong or that time was. So it is neither repeated
+// nor lowered, but withheld until they reach it again.
 #include "base/wall.h"
 #include "base/wire.h"
 #include "plant/plant.h"
@@ -9,10 +11,14 @@
 namespace weir {
 namespace {
 
-// Clocks that count as the same differ by as much.
-bool are_close(int64_t one_ns, int64_t other_ns) {
-  return add_saturating(std::min(one_ns, other_ns), Duration(1s).count()) >
-         std::max(one_ns, other_ns);
+constexpr Duration kNoteEvery = 1s;
+// Each of two nodes may be a second from the median.
+constexpr Duration kClocksApartMax = 2s;
+// Or one leap of the clocks would withhold the time for years.
+constexpr Duration kWithheldForMax = Snapshot::kClockLeadMax;
+
+bool leads(int64_t one_ns, int64_t other_ns, Duration by) {
+  return one_ns > add_saturating(other_ns, by.count());
 }
 
 }  // namespace
@@ -29,20 +35,21 @@ void Plant::read_present(Callback<Result<Present>> done, bool is_first_try) {
     const bool is_outdated = noted_passed_ns_ != known_ns && noted_passed_ns_ > began_ns;
     if (is_first_try && (is_outdated || !began_ns)) return read_present(std::move(done), false);
     if (!began_ns) return done(unavailable("this node has yet to hear a peer's clock"));
-    note_passed([present = Present{*snapshot, *began_ns},
-                 done = std::move(done)](const Status& noted) mutable {
-      noted.ok() ? done(std::move(present)) : done(noted);
-    });
+    const int64_t now_ns = clock_->passed_ns().value_or(*began_ns);
+    const int64_t latest_ns = std::max(*began_ns, now_ns);
+    Present present{*snapshot, *began_ns};
+    if (noted_passed_ns_ && !leads(latest_ns, *noted_passed_ns_, kNoteEvery) &&
+        !leads(*noted_passed_ns_, latest_ns, kWithheldForMax)) {
+      if (leads(*noted_passed_ns_, now_ns, kClocksApartMax))
+        present.taken_back_ns = noted_passed_ns_;
+      return done(std::move(present));
+    }
+    replica_->submit(
+        encode_entry(Note{kPassedRegister, wire::encode(latest_ns)}),
+        [present = std::move(present), done = std::move(done)](const Status& noted) mutable {
+          noted.ok() ? done(std::move(present)) : done(noted);
+        });
   });
-}
-
-// An earlier time is noted too, since all clocks may have been fast.
-void Plant::note_passed(Callback<Status> done) {
-  const std::optional<int64_t> passed_ns = clock_->passed_ns();
-  if (!passed_ns || replica_->reports().peers().empty() ||
-      (noted_passed_ns_ && are_close(*noted_passed_ns_, *passed_ns)))
-    return done(ok());
-  replica_->submit(encode_entry(Note{kPassedRegister, wire::encode(*passed_ns)}), std::move(done));
 }
 
 void Plant::hear_passed(std::string_view note) {

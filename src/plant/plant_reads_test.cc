@@ -8,14 +8,23 @@ class CompleteThrough : public Substation {
  protected:
   int64_t true_ns() const { return fake::kWallOriginNs + scheduler.now().count(); }
 
-  int64_t through_ns(Node& node) {
+  Plant::Present present(Node& node) {
     WEIR_CHECK(scheduler.run_until([&] { return node.plant->knows_registers(); }, 30s));
-    const int64_t ns = outcome_of<Result<Plant::Present>>(
-                           [&](auto done) { node.plant->read_present(std::move(done)); })
-                           .value()
-                           .complete_through_ns;
-    EXPECT_LE(ns, true_ns());
-    return ns;
+    const auto read = [&](auto done) { node.plant->read_present(std::move(done)); };
+    return outcome_of<Result<Plant::Present>>(read).value();
+  }
+
+  // It must be neither withheld nor of the future.
+  int64_t through_ns(Node& node) {
+    const Plant::Present given = present(node);
+    EXPECT_LE(given.complete_through_ns, true_ns());
+    EXPECT_EQ(given.taken_back_ns, std::nullopt);
+    return given.complete_through_ns;
+  }
+
+  void step_all(Duration step) {
+    for (Node& node : nodes) node.machine.wall_origin_ns += step.count();
+    scheduler.run_for(5s);
   }
 
   // The third node has been down for so long that the others may restart without it.
@@ -76,16 +85,29 @@ TEST_F(CompleteThrough, AFastOneOfTwoVouchesForNoFutureThroughAnyRestarts) {
   }
 }
 
-TEST_F(CompleteThrough, ATimeFromClocksThatWereAllFastIsNotKept) {
-  const auto step_all = [&](Duration step) {
-    for (Node& node : nodes) node.machine.wall_origin_ns += step.count();
-    scheduler.run_for(5s);
-  };
-  step_all(1h);
-  ASSERT_TRUE(outcome_of<Result<Plant::Present>>([&](auto done) {
-                right().plant->read_present(std::move(done));
-              }).ok());
-  step_all(-1h);
+TEST_F(CompleteThrough, IsWithheldWhileAllClocksAreBehindWhatWasGiven) {
+  const int64_t first_ns = through_ns(right());
+  step_all(-1min);
+  for (int round = 0; round < 2; ++round) {
+    for (Node& node : nodes) EXPECT_GE(present(node).taken_back_ns, first_ns);
+    restart({&nodes[0], &nodes[1], &nodes[2]}, 0s);
+  }
+  scheduler.run_for(1min);
+  for (Node& node : nodes) EXPECT_GE(through_ns(node), first_ns);
+}
+
+TEST_F(CompleteThrough, IsNotWithheldForClocksThatDifferALittle) {
+  nodes[0].machine.wall_origin_ns -= Duration(900ms).count();
+  nodes[1].machine.wall_origin_ns += Duration(900ms).count();
+  for (int round = 0; round < 50; ++round, scheduler.run_for(110ms)) {
+    for (Node& node : nodes) EXPECT_EQ(present(node).taken_back_ns, std::nullopt);
+  }
+}
+
+TEST_F(CompleteThrough, ATimeFromClocksThatWereAllDaysFastIsNotKept) {
+  step_all(48h);
+  present(right());
+  step_all(-48h);
   through_ns(right());
   lose_third();
   restart({&wrong(), &right()}, 10min);

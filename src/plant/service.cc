@@ -55,7 +55,8 @@ void PlantService::pin(const std::string& source, Callback<Result<PinnedSource>>
     done(PinnedSource{{.lag_s = 0,
                        .newest = present->snapshot->position(),
                        .complete_through_ns = present->complete_through_ns,
-                       .plant_wall_ns = wall_ns},
+                       .plant_wall_ns = wall_ns,
+                       .taken_back_ns = present->taken_back_ns},
                       present->snapshot});
   });
 }

@@ -98,7 +98,8 @@ std::string describe_delivery(std::optional<int64_t> complete_through_ns,
     return complete_through_ns ? "through " + format_wall(*complete_through_ns) : "nothing";
   }
   return fmt::format(
-      "its old history through {}, but may lack what its new lineage saved {}",
+      "its old history through {}, but may lack what its new lineage, or its plant after a step "
+      "back of its clocks, saved {}",
       format_wall(*taken_back_ns),
       complete_through_ns ? "after " + format_wall(*complete_through_ns) : "before that");
 }

@@ -46,7 +46,7 @@ struct SourceStatus {
   std::optional<int64_t> plant_wall_ns;
   // The median of the replicas' clocks. Absent at a plant.
   std::optional<int64_t> office_wall_ns;
-  // A `complete_through_ns` that was given before a ruling lowered it.
+  // A `complete_through_ns` that was given before a ruling, or a plant's clocks, lowered it.
   std::optional<int64_t> taken_back_ns;
 
   // Whether the one time would go back, and the other would overstate.
