@@ -42,6 +42,13 @@ def test_a_delete_refuses_a_start_that_was_meant_as_a_later_one(node, may):
     assert kept(node) == 2
 
 
+def test_a_delete_does_not_take_an_empty_field_for_all(node):
+    period = ("--from", "0", "--until", "2024-06-01T00:00:00Z")
+    done = weir("delete", "kept", "--field", "", *period, "--confirm", *node.target, check=False)
+    assert done.returncode != 0 and "--field: it is empty" in done.stderr
+    assert kept(node) == 2
+
+
 def test_a_delete_does_not_overlook_a_parameter_in_its_body(node):
     path = f"/delete?key=kept&from=0&until={APRIL_NS + 1}&confirm=true"
     assert node.post(path, "field=v").status == 400

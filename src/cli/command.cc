@@ -63,6 +63,14 @@ WEIR_ARGUMENT_TYPE(uint64_t);
 WEIR_ARGUMENT_TYPE(int64_t);
 WEIR_ARGUMENT_TYPE(double);
 
+std::shared_ptr<std::string> Arguments::filter(const std::string& name, const std::string& help) {
+  auto value = option<std::string>(name, help);
+  app_.get_option(name)->check([](const std::string& given) -> std::string {
+    return given.empty() ? "it is empty. To pick all, leave it out" : "";
+  });
+  return value;
+}
+
 std::shared_ptr<bool> Arguments::flag(const std::string& name, const std::string& help) {
   auto value = std::make_shared<bool>();
   app_.add_flag(name, *value, help);

@@ -35,6 +35,8 @@ class Arguments {
   std::shared_ptr<T> option(const std::string& name, const std::string& help, T fallback = {});
   template <class T>
   std::shared_ptr<T> required(const std::string& name, const std::string& help);
+  // For one that picks all if it is left out. It cannot be empty, as from a variable that is unset.
+  std::shared_ptr<std::string> filter(const std::string& name, const std::string& help);
   std::shared_ptr<bool> flag(const std::string& name, const std::string& help);
 
   // --config FILE and --set KEY=VALUE.

@@ -18,7 +18,7 @@ void print_outcome(const boost::json::object& answer) {
 Action declare(Arguments& arguments) {
   auto key = arguments.required<std::string>(
       "key", "A measurement and any of its tags, as in line protocol: meter,bay=7");
-  auto field = arguments.option<std::string>("--field", "Only this field");
+  auto field = arguments.filter("--field", "Only this field");
   auto db = arguments.option<std::string>("--db", "The database, if the writer named one");
   auto from = arguments.required<std::string>("--from", "RFC 3339 or nanoseconds, included");
   auto until = arguments.required<std::string>("--until", "RFC 3339 or nanoseconds, not included");
