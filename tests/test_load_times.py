@@ -27,6 +27,7 @@ def zoned(name, cell):
         zoned("UTC offset (min)", "0"),
         zoned("Site", "Europe/Helsinki"),
         "Time zone: UTC\n" + zoned("kV", "1.5"),
+        "Tidszon,UTC\n" + zoned("kV", "1.5"),
         "Time zone: UTC" + "," * 300 + "\n" + zoned("kV", "1.5"),
     ],
 )
@@ -140,6 +141,39 @@ def test_a_heading_that_names_another_zone_stops_the_load(run, heading, month, z
 def test_a_heading_that_can_mean_the_given_zone_is_no_obstacle(run, heading, month, zone):
     done, rows = run(headed(heading, month), ["--zone", zone])
     assert (done.returncode, len(rows)) == (0, 2), done.stderr
+
+
+def clocked(clocks):
+    return "Time,kW\n" + "".join(f"2024-03-14 {clock},1.5\n" for clock in clocks.split(","))
+
+
+@pytest.mark.parametrize(
+    "clocks, words",
+    [
+        ("11:00,12:00,01:00,02:00", "AM and PM"),
+        ("12:46:10,12:53:10,1:00:10", "AM and PM"),
+        ("10:00:00.3,10:00:00.45,10:00:00.66,10:00:00.87,10:00:00.108", "leading zeros"),
+    ],
+)
+def test_a_clock_that_has_lost_a_part_stops_the_load(run, clocks, words):
+    done, rows = run(clocked(clocks), UTC)
+    assert (done.returncode, rows) == (1, []) and words in done.stderr, done.stderr
+
+
+@pytest.mark.parametrize(
+    "clocks",
+    [
+        "01:00,02:00,12:00",
+        "12:00,01:00,13:00",
+        "12:00 AM,01:00 AM,02:00 AM",
+        "10:00:00.1,10:00:00.12,10:00:00.125,10:00:00.2",
+        "10:00:00.9,10:00:00.87,10:00:00.108",
+        "10:00:00.05,10:00:00.66,10:00:00.87,10:00:00.108",
+    ],
+)
+def test_rows_that_are_only_out_of_order_are_loaded(run, clocks):
+    done, rows = run(clocked(clocks), UTC)
+    assert (done.returncode, len(rows)) == (0, clocks.count(",") + 1), done.stderr
 
 
 def hours(*numbers):

@@ -150,6 +150,7 @@ bool scan_clock(Scanner& in, DateText& date) {
   }
   if (second.digits > 0 && in.take(".,")) {
     Number fraction = in.number(9);
+    date.fraction_digits = fraction.digits;
     for (; fraction.digits < 9; ++fraction.digits) fraction.value *= 10;
     date.nanosecond = fraction.value;
     in.skip("0");

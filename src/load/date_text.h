@@ -31,6 +31,7 @@ struct DateText {
   bool has_clock = false;
   int second_of_day = 0;
   int nanosecond = 0;
+  int fraction_digits = 0;
   std::optional<int> offset_s;     // east of UTC
   bool could_be_period = false;    // 08:00-09:00, with neither seconds nor a T
   bool names_winter_zone = false;  // CET or EET, which some programs write all year

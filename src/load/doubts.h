@@ -14,6 +14,7 @@ enum class Doubt : uint8_t {
   time_unit,
   period,
   stray_day,
+  unclear_clock,
   zone,
   skipped_hour,
   repeated_hour,

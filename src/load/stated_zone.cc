@@ -63,7 +63,8 @@ std::vector<std::string_view> time_headings(const TableLayout& layout) {
 
 bool title_says_utc(const SampleRow& title) {
   static const std::regex kSaysUtc(
-      R"(\W*time[ _]?zone\W*(etc/)?(utc|gmt)([ ,]?\+0{1,2}(:?00)?)?\W*)", std::regex::icase);
+      R"(\W*(time[ _]?zone|tidszon|zeitzone)\W*(etc/)?(utc|gmt)([ ,]?\+0{1,2}(:?00)?)?\W*)",
+      std::regex::icase);
   const std::string text = text_of(title);
   return text.size() <= kTextBytesMax && std::regex_match(text, kSaysUtc);
 }

@@ -12,6 +12,7 @@
 #include "load/stray_days.h"
 #include "load/table_layout.h"
 #include "load/time_reader.h"
+#include "load/unclear_clocks.h"
 #include "load/zone_columns.h"
 
 namespace weir::load {
@@ -79,6 +80,7 @@ class TableWalk {
   std::string first_skipped_;
   SecondTableFinder second_tables_{layout_};
   StrayDayFinder stray_days_;
+  UnclearClockFinder unclear_clocks_;
   StatedZone stated_zone_{layout_, options_};
   ZoneColumns zone_columns_{layout_, options_};
   std::vector<Naming> namings_;  // by column

@@ -46,6 +46,8 @@ class TimeReader {
   // was then in its first run, and the caller must choose.
   const std::optional<RepeatedHour>& open_hour() const { return open_hour_; }
 
+  // Of the last time read, unless times are plain numbers.
+  const std::optional<DateText>& date() const { return last_parsed_; }
   // The zone that the last time read was placed in, unless it or its heading named its own.
   const absl::TimeZone* assumed_zone() const {
     return assumed_zone_ && zone_ && !heading_says_utc_ ? &*zone_ : nullptr;
