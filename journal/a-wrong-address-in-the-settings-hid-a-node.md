@@ -4,12 +4,10 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| After a slip in its settings, a node lost a peer that ran where `weir node replace` had put it. Giving the command again did not help | Any changed address outranked the directory's | The directory's is tried first. While the peer is silent, the two take turns |
+| After a slip in its settings, a node lost a peer. `weir node replace` with the right address did not help | A changed address counted until the directory had another, and this one was the same | Any later command for that node counts |
 | Added nodes that moved together were not found by the older nodes | The older nodes' settings had never named them, so their first mention was no change | Until the settings name a node, its first address in the directory stands for theirs |
 
-**What was not done.** Trying every address that the settings have would need no file. But the machine that a node has left may come back under the same name, and would then be taken for it whenever the node is down.
+**What failed on the way.** Trying both addresses in turn while the peer is silent needed no command. But a second test started the machine that a moved node had left. After a pause it was taken for that node, and in a split both sides had a quorum:
+reads went back, and a revoked token worked. That was undone. A node cannot tell a slip from a move whose old machine still runs, so until the command a slip costs it that peer, as it does with a founder. `office_node_unreachable` names the address.
 
-**Cost.** Nodes that have moved together meet after 4 s, and at worst after about 24 s. While its settings have a wrong address, a node can take 8 s longer to see that a peer is back.
-A node still takes its own changed settings' word for where it is itself.
-
-**Tests.** `AddressesTest.*`, `test_a_wrong_address_in_the_settings_does_not_hide_a_node`, `test_added_nodes_move_though_the_settings_of_the_others_never_named_them`.
+**Tests.** `AddressesTest.*`, and in `tests/test_office_addresses.py` those of a wrong address, of added nodes, and of the machine that a node has left.

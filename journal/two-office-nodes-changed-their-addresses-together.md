@@ -7,7 +7,7 @@ A single move stalled in a like way if all three nodes restarted before it was r
 
 **Cause.** The address of a node that was added or replaced came from the directory alone. Only a majority can change the directory, and its members sent to each other's old addresses.
 
-**Fix.** Each node notes what its settings say of such nodes. An address that has changed there since is [tried beside the directory's](a-wrong-address-in-the-settings-hid-a-node.md), until the directory has another. So they move as founders do:
+**Fix.** Each node notes what its settings say of such nodes. An address that has changed there since counts over the directory's, until [the next command](a-wrong-address-in-the-settings-hid-a-node.md) for that node. So they move as founders do:
 all nodes restart with the new settings. Settings that have merely stayed old still count for nothing.
 
 **What cannot work.**

@@ -1,6 +1,7 @@
 """Office nodes that change their addresses, which the simulated network does not have."""
 
 import contextlib
+import shutil
 import tomllib
 
 import pytest
@@ -34,11 +35,14 @@ class Office:
             self.stack.callback(node.kill)
             node.start()
 
-    def tell(self, *verb, number):
-        node, target = self.running[number], self.running[1]
+    def command(self, *verb, number):
+        node = self.running[number]
         peer = tomllib.loads((node.folder / "weir.toml").read_text())["peers"][node.name]
         command = ("node", *verb, node.name, "--peer-url", peer["url"], "--http", peer["http"])
-        command += (*target.target, "--ca", target.authority)
+        return (*command, *target_of(self.running[2 if 2 in self.running else 1]))
+
+    def tell(self, *verb, number):
+        command = self.command(*verb, number=number)
         wait_until(lambda: weir(*command, check=False).returncode == 0, "a command")
 
     def record_addresses(self, *numbers):
@@ -55,6 +59,10 @@ class Office:
     def wait_for_notes_of(self, name):
         notes = [node.data / "addresses" for node in self.running.values()]
         wait_until(lambda: all(name.encode() in path.read_bytes() for path in notes), "the notes")
+
+
+def target_of(node):
+    return (*node.target, "--ca", node.authority)
 
 
 def answers(node):
@@ -106,11 +114,55 @@ def test_added_nodes_move_though_the_settings_of_the_others_never_named_them(off
     office.wait_until_whole()
 
 
-def test_a_wrong_address_in_the_settings_does_not_hide_a_node(replaced):
-    replaced.stop(1, 2)
+def test_a_command_outranks_a_wrong_address_in_the_settings(replaced):
+    command = replaced.command("replace", "office3", number=3)
+    replaced.stop(1)
     replaced.configure(0, 1, 9)
-    replaced.start(1, 2)
+    replaced.start(1)
+    wait_until(lambda: "in the name of office3" in str(replaced.running[1].status()), "an alarm")
+    wait_until(lambda: weir(*command), "a command")
     replaced.wait_until_whole()
+
+
+def test_the_machine_that_a_node_has_left_is_not_taken_for_it(replaced, tmp_path):
+    replaced.stop(1, 2, 3)
+    shutil.copytree(replaced.site / "office3", replaced.site / "office3-left")
+    shutil.copytree(tmp_path / "data/office3", tmp_path / "data/left")
+    config = replaced.site / "office3-left/weir.toml"
+    config.write_text(config.read_text().replace("data/office3", "data/left"))
+    replaced.configure(0, 1, 5)
+    replaced.start(1, 2, 4)
+
+    def is_noticed():
+        status = replaced.running[1].status()
+        return "in the name of office3" in str(status) and not status["nodes"][2]["up"]
+
+    wait_until(is_noticed, "an alarm")
+
+
+def test_a_backup_from_before_a_replacement_is_restored(office, tmp_path):
+    first, backup = office.running[1], tmp_path / "backup"
+    wait_until(lambda: weir("backup", backup, *target_of(first)), "a backup")
+    office.stop(2)
+    office.configure(0, 1, 2, 3)
+    office.start(4)
+    office.tell("replace", "office2", number=4)
+    office.stop(1, 3, 4)
+    shutil.rmtree(tmp_path / "data")
+
+    def restore(number):
+        config = office.site / f"office{number}/weir.toml"
+        return weir("restore", backup, "--confirm", "--config", config, check=False)
+
+    assert "start it empty" in restore(4).stderr
+    assert [restore(number).returncode for number in (1, 3)] == [0, 0]
+    office.start(1, 3, 4)
+    for number in (1, 3):
+        wait_until(lambda: weir("override", "--confirm", *target_of(office.running[number])))
+    wait_until(lambda: weir("override", "s01", "--confirm", *target_of(first)))
+    office.tell("replace", "office2", number=4)
+    for node in office.running.values():
+        wait_until(lambda: node.sql("SELECT count(*) FROM samples"), "an answer")
 
 
 @known_bug("a node cannot tell peers at unknown addresses from a copy of the office")

@@ -92,7 +92,6 @@ void Office::tick() {
   const Duration now = environment_.runtime.now();
   roster_.tick(now);
   roster_.note_laggards(directory().version);
-  if (addresses_.try_others(roster_)) locate_nodes();
   // Settings know of no ruling, so what a replica stored under them might be of the wrong history.
   if (directory().version > 0) replicas_.tick(directory_.is_current());
   intake_.tick();
@@ -110,7 +109,7 @@ void Office::watch_directory(std::function<void(const Directory&)> listener) {
   directory_listener_(directory());
 }
 
-void Office::locate_nodes() {
+void Office::directory_changed() {
   for (const auto& [name, record] : addresses_.nodes_of(directory())) {
     if (guides_.erase(name) > 0 || nodes_[name].url != record.url) {
       environment_.transport.locate(name, record.url);
@@ -121,10 +120,6 @@ void Office::locate_nodes() {
   // None from the settings alone: a statement takes a list of the same length for the same list.
   if (directory().version > 0) readers_.adopt(directory(), nodes_);
   publish_readers(true);
-}
-
-void Office::directory_changed() {
-  locate_nodes();
   intake_.adopt(directory());
   replicas_.adopt();
   if (directory_listener_) directory_listener_(directory());

@@ -86,7 +86,6 @@ class Office final : public Sources {
   Environment among_partners() { return {environment_.runtime, environment_.fs, partners_}; }
   void start();
   void tick();
-  void locate_nodes();
   void directory_changed();
   void publish_readers(bool directory_is_new);
   void take(Intake::Offer offer);

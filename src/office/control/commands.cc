@@ -6,6 +6,7 @@
 
 #include "base/name.h"
 #include "link/format/keys.h"
+#include "office/cluster/addresses.h"
 #include "office/cluster/balance.h"
 #include "office/cluster/options.h"
 #include "office/cluster/quorum.h"
@@ -90,7 +91,7 @@ class Planner {
     for (const auto& [source, known] : directory_.sources) {
       if (known.pinned) (patch_.sources[source] = known).pinned = false;
     }
-    return fmt::format("{} joins the office at {}", name, record.http);
+    return joining_words(name) + record.http;
   }
 
   Result<std::string> drain(const NodeName& name) {
