@@ -21,6 +21,11 @@ def test_a_backup_goes_round_a_frozen_replica(start_cluster, tmp_path):
     weir("verify-backup", tmp_path / "backup")
 
 
+def test_a_backup_to_an_empty_name_is_refused(cluster):
+    refused = weir("backup", "", *cluster.office[0].target, check=False)
+    assert refused.returncode == 1 and "name the backup's folder" in refused.stderr
+
+
 def test_verifying_finds_that_a_folder_of_earlier_is_missing(start_cluster, tmp_path):
     cluster = start_cluster(settings={**SMALL_BUDGET, "office.retention": "3s"})
     plant, backup = cluster.substations[0], tmp_path / "backup"

@@ -279,6 +279,8 @@ def test_a_mistake_in_init_writes_nothing(tmp_path, hosts, options, cause):
         ("[auth]", "[auth]\nrevoked_file = ''", "auth.revoked_file", "must name a file"),
         ("[auth]", "[auth]\nrevoked_file = '../../data/plant1/r'", "auth.revoked_file", "outside"),
         ("[auth]", "[auth]\nrevoked_file = 'tokens/r'", "auth.revoked_file", "cannot read"),
+        ("[auth]", "[auth]\nrevoked_file = '../plant2'", "auth.revoked_file", "is a folder"),
+        ("\ndata = ", "\ndata = '' # ", "node.data", ""),
         ("[link]", "[link]\nknown_hosts = 'absent'", "link.known_hosts", "cannot be read"),
         ("[plant]", "[plant]\nretention = '18m'", "plant.retention", "not months"),
         ('"link.key"', '"gone.key"', "link.key_file", "gone.key"),

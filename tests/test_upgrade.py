@@ -55,6 +55,16 @@ def wait_until_sound(cluster):
 
 
 @each_release
+def test_the_status_of_a_released_site_can_be_shown(released, start_cluster):
+    cluster = start_cluster(settings=BUDGET, binary=released.program)
+    plant = cluster.substations[0]
+    cluster.wait_current(plant)
+    for node in (cluster.office[0], plant.nodes[0]):
+        shown = weir("status", *node.target, check=False)
+        assert shown.returncode in (0, 1, 2) and "s01" in shown.stdout, shown.stderr
+
+
+@each_release
 def test_the_released_folders_open_whole_with_outages_in_them(
     released, start_cluster, start_load, tmp_path
 ):

@@ -17,6 +17,7 @@ namespace {
 namespace json = boost::json;
 
 Status back_up(const Target& target, const std::string& relative_folder, bool prune) {
+  if (relative_folder.empty()) return invalid("name the backup's folder");
   WEIR_ASSIGN(json::object status, target.fetch_json({.path = "/status"}));
   if (!status["chains"].is_array()) return invalid("{} is no office node", target.url);
   WEIR_ASSIGN(status, target.fetch_json({.path = "/admin/backup"}));
@@ -144,6 +145,8 @@ Status restore(const Result<Settings>& settings, const std::string& folder, cons
   for (const auto& [source, report] : reports) {
     fmt::print("{}: {} files, {} bytes\n", source, report.files_copied, report.bytes_copied);
     for (const std::string& path : report.damaged) fmt::print("  left out as damaged: {}\n", path);
+    for (const std::string& fault : report.faults)
+      fmt::print("  the backup is damaged: {}\n", fault);
   }
   fmt::print(
       "Start {}. It takes what is newer from the other nodes and the plants' carousels.\n"

@@ -16,6 +16,12 @@ std::string text(const json::value& value) {
   return value.is_string() ? printable(value.get_string()) : json::serialize(value);
 }
 
+// Null if the node's release does not have that member.
+json::value newer(const json::value& object, const char* key) {
+  const json::value* member = object.as_object().if_contains(key);
+  return member != nullptr ? *member : json::value();
+}
+
 std::string length(const json::value& seconds) {
   return seconds.is_null() ? "unknown" : format_duration(from_seconds(seconds.to_number<double>()));
 }
@@ -60,10 +66,10 @@ void print_chains(const json::array& chains) {
         chain.at("state") == "repairing" && !up.is_null()) {
       gaps += fmt::format("; {} done, time left {}", percent(up.at("progress")),
                           length(up.at("left_s")));
-      if (up.at("limited_by") == "office") gaps += " (the office is slower than the link)";
+      if (newer(up, "limited_by") == "office") gaps += " (the office is slower than the link)";
     }
     for (const json::value& replica : chain.at("replica_details").as_array()) {
-      if (replica.at("copies_later") == true)
+      if (newer(replica, "copies_later") == true)
         gaps += "; third copy follows on " + text(replica.at("node"));
     }
     const json::value& budget = chain.at("budget");

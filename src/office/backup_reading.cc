@@ -6,10 +6,29 @@
 
 #include "office/cluster/directory_copy.h"
 #include "office/cluster/kinship.h"
+#include "office/cluster/state_file.h"
 #include "office/replica/replica_set.h"
 
 namespace weir::office {
 namespace {
+
+// A replica would take a damaged one for none, and give an earlier `complete_through`. Each chain
+// that is in the backup's contents has had one.
+void check_complete_through(FileSystem& fs, const BackupFolder& folder, const std::string& source,
+                            std::vector<std::string>& faults) {
+  using Saved = CompleteThrough::Saved;
+  const std::string path = folder.chain(source) + "/" + Saved::kFileName;
+  if (absl::IsNotFound(fs.open(path, OpenMode::read).status())) {
+    const auto is_this = [&](const std::string& within) {
+      return folder.path() + "/" + within == folder.chain(source);
+    };
+    if (std::ranges::any_of(folder.contents().value_or(BackupContents{}).chains, is_this)) {
+      faults.push_back(path + " is missing");
+    }
+  } else if (const auto body = read_state(fs, path, Saved::kMagic); body.ok() && !*body) {
+    faults.push_back(path + " is damaged");
+  }
+}
 
 // Each chain folder that should be there or is, with the faults that show without reading it.
 Result<std::map<std::string, BackupCheck>> survey(FileSystem& fs, const BackupFolder& folder) {
@@ -30,12 +49,14 @@ Result<std::map<std::string, BackupCheck>> survey(FileSystem& fs, const BackupFo
   WEIR_ASSIGN(const std::set<std::string> sources, folder.sources());
   for (const std::string& source : sources) {
     BackupCheck& check = checks[folder.chain(source)];
+    check_complete_through(fs, folder, source, check.faults);
     if (directory.sources.contains(source)) continue;
     check.faults.push_back(fmt::format("the backup's directory does not know {}", source));
   }
   for (const std::string& source : folder.sources_with_asides()) {
     for (const BackupFolder& aside : folder.asides(source)) {
       BackupCheck& check = checks[aside.chain(source)];
+      check_complete_through(fs, aside, source, check.faults);
       const Status readable = aside.directory().status();
       if (!readable.ok()) check.faults.push_back(message_of(readable));
     }
@@ -95,8 +116,13 @@ Result<Directory> directory_in_backup(FileSystem& fs, const std::string& path,
   const BackupFolder folder(fs, path);
   WEIR_ASSIGN(Directory directory, folder.directory());
   if (!directory.nodes.contains(node)) {
-    return invalid("the backup is of an office with the nodes {}, and node.name is {}",
-                   fmt::join(directory.members(), ", "), node);
+    return invalid(
+        "the backup is of an office with the nodes {}, and node.name is {}. If this node has "
+        "joined since, restore the others, start it empty, and repeat the command that brought it "
+        "in. If it replaced one that is gone for good, first run `weir override --confirm` at each "
+        "node that waits for that one, and `weir override SOURCE --confirm` for each chain that "
+        "does",
+        fmt::join(directory.members(), ", "), node);
   }
   bool changed = false;
   WEIR_ASSIGN(const std::set<std::string> sources, folder.sources());
@@ -144,6 +170,7 @@ Result<std::map<std::string, BackupReport>> restore_node(FileSystem& fs, const s
     WEIR_ASSIGN(const BackupOutline chain, outline_backup(fs, folder.chain(source)));
     const std::string to = ReplicaSet::chains_folder(data_folder) + "/" + source;
     WEIR_ASSIGN(reports[source], restore_backup(fs, chain.folder, Replica::store_folder(to)));
+    check_complete_through(fs, folder, source, reports[source].faults);
   }
   WEIR_TRY(DirectoryCopy::save(fs, data_folder, restored.kept));
   if (!has_later_copy) WEIR_TRY(DirectoryCopy::save(fs, data_folder, directory));

@@ -220,6 +220,21 @@ TEST_F(OfficeBackupTest, ARunThatFailsAfterARulingLeavesAChainThatGoesOn) {
   EXPECT_TRUE(world.eventually(has_head));
 }
 
+TEST_F(OfficeBackupTest, ADamagedOrMissingCompleteThroughIsAFaultThatTheNextRunMends) {
+  const std::string path = "/backup/chains/s01/complete-through";
+  ASSERT_EQ(back_up(world), ok());
+  volume.flip_bit(path, 8 * 22);
+  EXPECT_THAT(faults(), testing::ElementsAre(path + " is damaged"));
+  const Directory directory = directory_in_backup(volume, "/backup", world.up().front()).value();
+  ASSERT_EQ(volume.make_folder("/data"), ok());
+  const auto reports = restore_node(volume, "/backup", {directory}, world.up().front(), "/data");
+  EXPECT_EQ(reports.value().at("s01").faults, faults());
+  ASSERT_EQ(volume.remove(path), ok());
+  EXPECT_THAT(faults(), testing::ElementsAre(path + " is missing"));
+  ASSERT_EQ(back_up(world), ok());
+  EXPECT_THAT(faults(), testing::IsEmpty());
+}
+
 TEST_F(OfficeBackupTest, TheLossOfAChainsExtentIsAFault) {
   ASSERT_EQ(back_up(world), ok());
   ASSERT_EQ(volume.remove("/backup/chains/s01/extent"), ok());

@@ -81,11 +81,15 @@ class Checker {
     if (kind.name == "relay") return;
     const std::string key = kind.name == "office" ? "office.access_file" : "auth.revoked_file";
     if (settings_.text_of(key).empty()) return note(key, invalid("must name a file"));
+    if (settings_.text_of("node.data").empty()) return;  // which has been noted
     const auto place_of = [&](const std::string& setting) {
       return stdfs::absolute(settings_.resolve(settings_.text_of(setting))).lexically_normal();
     };
     if (!place_of(key).lexically_relative(place_of("node.data")).string().starts_with("..")) {
       return note(key, invalid("must lie outside node.data, or a restore would undo it"));
+    }
+    if (std::error_code missing; stdfs::is_directory(place_of(key), missing)) {
+      return note(key, invalid("must name a file, and {} is a folder", place_of(key).string()));
     }
     if (::access(place_of(key).c_str(), R_OK) != 0 && errno != ENOENT) {
       return note(key, invalid("the node's user cannot read {}", place_of(key).string()));

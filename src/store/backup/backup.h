@@ -19,6 +19,7 @@ struct BackupReport {
   std::vector<std::string> set_aside;  // the folders that were made for that
   bool had_lost_spans = false;         // as in Split, of the first of those
   std::vector<std::string> damaged;    // files that a restore left out; each becomes a gap
+  std::vector<std::string> faults;     // of a restored backup, such as the positions that it lacks
 };
 
 // Everything that a store has applied or holds in files at one moment. Keeps those files from
@@ -89,9 +90,11 @@ struct BackupCheck {
   std::vector<std::string> faults;  // each names a file or a range
 };
 
-// Decodes every row of a backup, and checks that none is missing. Writes only in `scratch`, and is
-// `refused` if it cannot.
+enum class CheckDepth { headers, rows };
+
+// Checks that no span of a backup is missing, and by default decodes every row. Writes only in
+// `scratch`, and is `refused` if it cannot.
 Result<BackupCheck> verify_backup(FileSystem& fs, const std::string& backup,
-                                  const std::string& scratch);
+                                  const std::string& scratch, CheckDepth depth = CheckDepth::rows);
 
 }  // namespace weir

@@ -1,5 +1,7 @@
 #include "store/backup/backup.h"
 
+#include <gmock/gmock.h>
+
 #include <ranges>
 
 #include "base/test_golden.h"
@@ -281,6 +283,35 @@ TEST_F(BackupTest, ARestoreNamesADamagedLedgerOrListOfRules) {
   damaged = true;
   EXPECT_EQ(restore().damaged, paths);
   EXPECT_TRUE(node.store->retention_control().vote().in_force().value().restored);
+}
+
+TEST_F(BackupTest, ARestoreNamesWhatADamagedJournalOrAMissingFileTakesAway) {
+  chain.add_seals(3);
+  for (const char* series : {"a", "b", "c"}) chain.add({.writes = {{series, 1}}});
+  node.offer(chain.live);
+  must(back_up());
+  node.stop();
+  fake::Disk& disk = node.machine.disk;
+  const fake::Disk::Image image = disk.image();
+  const auto expect_a_lack = [&](const fake::Disk::Image& changed, const std::string& path) {
+    disk.restore(changed);
+    const BackupReport report = must(restore_backup(disk, "backup", "restored"));
+    EXPECT_THAT(report.faults, testing::Contains(testing::HasSubstr("lacks positions"))) << path;
+  };
+  size_t journals = 0;
+  for (const auto& [path, bytes] : image) {
+    if (!path.starts_with("backup/era-0/") || path.ends_with("ledger")) continue;
+    fake::Disk::Image changed = image;
+    if (path.ends_with(".log")) {
+      ++journals;
+      changed[path][bytes.size() / 2] ^= 1;
+      expect_a_lack(changed, path);
+      EXPECT_THAT(check().faults, testing::Contains("backup/era-0/journal is damaged"));
+    }
+    changed.erase(path);
+    expect_a_lack(changed, path);
+  }
+  EXPECT_EQ(journals, 1);
 }
 
 TEST_F(BackupTest, ADamagedFileInTheBackupBecomesAGap) {

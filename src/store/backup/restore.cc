@@ -89,7 +89,10 @@ Result<BackupReport> restore_backup(FileSystem& fs, const std::string& backup,
     }
   }
   WEIR_TRY(retention_file::note_restored(fs, folder));
-  BackupReport report;
+  // No copy shows that a file is missing, or that a journal will be cut short.
+  const std::string scratch = fmt::format("{}/check{}", folder, kTemporarySuffix);
+  WEIR_ASSIGN(BackupCheck check, verify_backup(fs, backup, scratch, CheckDepth::headers));
+  BackupReport report{.faults = std::move(check.faults)};
   for (const std::string& path : paths) {
     if (path == retention_file::kName && absl::IsDataLoss(retention_file::check(fs, backup))) {
       report.damaged.push_back(fmt::format("{}/{}", backup, path));

@@ -36,6 +36,9 @@ class BackupTest : public testing::Test {
     EXPECT_EQ(node.machine.disk.remove("data"), ok());
     node.machine.disk.restore(node.machine.disk.image());  // so that no power cut undoes that
     BackupReport report = must(restore_backup(node.machine.disk, backup, "data"));
+    if (!damaged) {
+      EXPECT_EQ(report.faults, std::vector<std::string>());
+    }
     node.power_cycle();
     return report;
   }

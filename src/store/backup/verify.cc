@@ -13,8 +13,8 @@ namespace {
 
 class Verifier {
  public:
-  Verifier(FileSystem& fs, std::string backup, std::string scratch)
-      : fs_(fs), backup_(std::move(backup)), scratch_(std::move(scratch)) {}
+  Verifier(FileSystem& fs, std::string backup, std::string scratch, CheckDepth depth)
+      : fs_(fs), backup_(std::move(backup)), scratch_(std::move(scratch)), depth_(depth) {}
 
   Result<BackupCheck> run() {
     WEIR_ASSIGN(const std::vector<std::string> names, fs_.list(backup_));
@@ -79,7 +79,7 @@ class Verifier {
     WEIR_ASSIGN(const std::shared_ptr<const File> file, fs_.open(path, OpenMode::read));
     WEIR_ASSIGN(const SpanPtr span, Span::open(file));
     if (range_of(span->header()) != range) return corrupt("its name gives another range");
-    WEIR_TRY(verify(*span));
+    if (depth_ == CheckDepth::rows) WEIR_TRY(verify(*span));
     ++check_.file_count;
     return span->header();
   }
@@ -105,6 +105,10 @@ class Verifier {
       WEIR_ASSIGN(const std::string bytes, read_file(fs_, fmt::format("{}/{}", folder, name)));
       WEIR_TRY(in_scratch(publish_file(fs_, fmt::format("{}/{}", scratch_, name), bytes)));
     }
+    Journal uncut(fs_, scratch_);
+    uncut.never_cut();
+    if (absl::IsFailedPrecondition(uncut.recover(Position{}).status()))
+      fault("{} is damaged", folder);
     const Result<std::vector<SpanPtr>> spans = Journal(fs_, scratch_).recover(Position{});
     if (absl::IsResourceExhausted(spans.status())) return in_scratch(spans.status());
     WEIR_TRY(spans.status());
@@ -164,6 +168,7 @@ class Verifier {
   FileSystem& fs_;
   std::string backup_;
   std::string scratch_;
+  CheckDepth depth_;
   Status scratch_failure_;
   BackupCheck check_;
 };
@@ -171,8 +176,8 @@ class Verifier {
 }  // namespace
 
 Result<BackupCheck> verify_backup(FileSystem& fs, const std::string& backup,
-                                  const std::string& scratch) {
-  Result<BackupCheck> check = Verifier(fs, backup, scratch).run();
+                                  const std::string& scratch, CheckDepth depth) {
+  Result<BackupCheck> check = Verifier(fs, backup, scratch, depth).run();
   fs.remove(scratch).IgnoreError();
   return check;
 }
