@@ -3,6 +3,6 @@
 - **Found by:** An independent test of clients.
 - **Showed as:** A meter stopped answering, and the collector wrote 4294967295, 99999999 or -1. The first month was withheld, and every later one was 0 and `ok`. A register that saturated at 2147483647 was billed too low even in the first.
 - **Cause:** An idle week is judged with only three weeks before it, so the leap and the meter's work were out of view. Only zeros made the search go on.
-- **Fix:** From a full or negative register it goes back until it sees the meter at work. A leap to a full register also counts as a great one: the first fix missed 9999999 after 5.7 million.
+- **Fix:** From a full or negative register it goes back until it sees the meter at work. A leap to a full register also counts as a great one: the first fix missed 9999999 after 5.7 million. Months at a full register before the meter first answered are `stuck` too, once it has.
 - **Cost:** A bill for such a meter reads back to where it stopped.
-- **Test:** `EnergyTwoFaults.ARegisterThatStaysFullIsNeverBilledAsIdle`.
+- **Test:** `EnergyTwoFaults.ARegisterThatStaysFullIsNeverBilledAsIdle` and the one after it.

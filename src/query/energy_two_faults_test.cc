@@ -217,5 +217,15 @@ TEST(EnergyTwoFaults, ARegisterThatStaysFullIsNeverBilledAsIdle) {
   }
 }
 
+TEST(EnergyTwoFaults, NorIsOneThatWasFullUntilItsMeterFirstAnswered) {
+  test_store::Tick tick;
+  for (int at = 0; at <= 130 * kDay; at += 4) {
+    tick.writes.push_back(whole("m", at * kQuarterNs, at < 100 * kDay ? UINT32_MAX : count(at)));
+  }
+  const Meter meter(tick);
+  EXPECT_EQ(meter.total(kDay, 30 * kDay).flags, "stuck");
+  EXPECT_EQ(meter.total(101 * kDay, 129 * kDay).amount, count(129 * kDay) - count(101 * kDay));
+}
+
 }  // namespace
 }  // namespace weir::test_query

@@ -241,7 +241,7 @@ class Checker {
     // A value that came with a great change and never moved may be a stuck glitch.
     if (to.value < from.value || to.value > 2 * from.value || is_full(to.value / unit_)) {
       if (after.rises == 0) doubt(after.first, after.last + 1, kStuck);
-      if (before.rises == 0 && before.weight <= after.weight) {
+      if (before.rises == 0 && (before.weight <= after.weight || is_full(from.value / unit_))) {
         doubt(before.first, before.last + 1, kStuck);
       }
     }
