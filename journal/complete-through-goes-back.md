@@ -60,7 +60,12 @@ or for as long as the link was down. Each replica now saves the least time that 
 also put the ruling before it. Either sign alone would let the time go back: the first after clocks that were slow for a while, the second if the ruling went by a file that was long on its way.
 
 **Sixth fix.** An independent test of the fifth set all clocks right while the new history was still missing. The checked time was rightly dropped, but the last boundary's took its place, cut off at the present.
-So it followed the clock while nothing arrived, and went back once something did. A boundary's time that came from fast clocks now gives NULL.
+So it followed the clock while nothing arrived, and went back once something did. A plain NULL was tried first, and a further test showed that it emptied `values_at` and `trend` for all earlier times.
+The time is now withheld as after any ruling. Files since the ruling show by how much its clocks were fast, so only the last 10 s of the old history are refused.
+That test also saw the time follow the clock in an office that was filled from exports, or from a backup of 0.2.0, of a plant with fast clocks. There the lead is unknown, so all that depends on the time is refused until the plant is heard.
+
+**Beyond any fix.** Once such an office's own clock has passed the plant's last time, it overstates until the plant is heard. An export has only the plant's clocks, and is the same as one that a plant with right clocks made later.
+Likewise 0.1.0 and 0.2.0 kept a heartbeat's time only in memory. After an upgrade, an idle chain goes by its last write until its plant is heard.
 
 **Left.** A backup of 0.2.0 has no checked time, and a break of 0.2.0 no recorded one.
 

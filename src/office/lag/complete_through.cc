@@ -84,16 +84,31 @@ void CompleteThrough::reach_heartbeat(Instant moment, Duration margin, int64_t w
   unsaved_ns_ = std::max(unsaved_ns_, std::optional(add_saturating(ns, -margin.count())));
 }
 
-std::optional<int64_t> CompleteThrough::unchecked_ns(uint64_t era, int64_t boundary_wall_ns,
-                                                     int64_t wall_now_ns, int64_t now_ns) const {
+CompleteThrough::Unchecked CompleteThrough::unchecked(uint64_t era, int64_t boundary_wall_ns,
+                                                      int64_t wall_now_ns, int64_t now_ns) const {
   std::optional<int64_t> through_ns =
       std::min(boundary_wall_ns, ahead_ ? ahead_->second : INT64_MAX);
   for (const Ruling& ruling : rulings_) {
     if (ruling.era >= era) through_ns = std::min(through_ns, ruling.began_ns);
   }
-  // Cut off at the present, it would follow the clock though nothing arrives.
-  if (came_from_fast_clocks(through_ns, now_ns)) return std::nullopt;
-  return std::min(through_ns, std::optional(wall_now_ns));
+  if (!through_ns) return {};
+  // Cut off at the present, such a time would follow the clock though nothing arrives.
+  if (is_yet_to_come(through_ns, wall_now_ns) || came_from_fast_clocks(through_ns, now_ns)) {
+    return {set_right_ns(*through_ns), through_ns};
+  }
+  return {std::min(*through_ns, wall_now_ns)};
+}
+
+// A little before it really was, if later files show by how much the last ruling's clocks were
+// fast.
+std::optional<int64_t> CompleteThrough::set_right_ns(int64_t fast_ns) const {
+  const int64_t ruled_ns = last_ruled_ns();
+  if (rulings_.empty() || !is_yet_to_come(rulings_.back().heard.wall_ns, ruled_ns) ||
+      fast_ns > rulings_.back().heard.wall_ns) {
+    return std::nullopt;
+  }
+  const int64_t before_ruling_ns = rulings_.back().heard.wall_ns - fast_ns;
+  return add_saturating(ruled_ns, -add_saturating(before_ruling_ns, kDisorderMax.count()));
 }
 
 // Later files say when the last ruling really was, should all clocks have been fast then.

@@ -47,6 +47,11 @@ class CompleteThrough {
     std::optional<int64_t> least_heard_ns;
   };
 
+  struct Unchecked {
+    std::optional<int64_t> through_ns;
+    std::optional<int64_t> taken_back_ns;  // the boundary's own time, if its clock was fast
+  };
+
   // `anchor` is a file that was heard before a restart.
   CompleteThrough(const std::optional<Anchor>& anchor, Saved saved);
 
@@ -68,8 +73,8 @@ class CompleteThrough {
   // For a read whose replicas both lack a time: one that stops at a gap before a break, or of an
   // office that was filled from exports or from an earlier release's backup. It then goes by the
   // last boundary that is shown, which lies in `era`.
-  std::optional<int64_t> unchecked_ns(uint64_t era, int64_t boundary_wall_ns, int64_t wall_now_ns,
-                                      int64_t now_ns) const;
+  Unchecked unchecked(uint64_t era, int64_t boundary_wall_ns, int64_t wall_now_ns,
+                      int64_t now_ns) const;
   // What the eras before `era` vouch for. A new era begins by repeating older boundaries, and a
   // restored replica may have nothing else to go by.
   std::optional<int64_t> inherited_ns(uint64_t era, int64_t now_ns) const;
@@ -85,6 +90,7 @@ class CompleteThrough {
  private:
   void lower_to(std::optional<int64_t> ns);
   int64_t last_ruled_ns() const;
+  std::optional<int64_t> set_right_ns(int64_t fast_ns) const;
   bool came_from_fast_clocks(std::optional<int64_t> given_ns, int64_t now_ns) const;
 
   std::vector<Ruling> rulings_;

@@ -1,4 +1,6 @@
 // After a ruling, `complete_through` may be withheld. It neither goes back nor overstates.
+#include <gtest/gtest-spi.h>
+
 #include "office/test_world.h"
 #include "query/delivery.h"
 
@@ -220,6 +222,9 @@ TEST(CompleteThrough, DoesNotFollowTheClockWhileTheNewHistoryIsMissingAfterFastC
   world.run_for(3s);
   for (int second = 0; second < 150; second += 5, world.run_for(5s)) {
     ASSERT_LE(shown_ns(world), rebuilt_ns + Duration(1s).count()) << second;
+    ASSERT_EQ(ask_value_at(world, rebuilt_ns - Duration(1min).count()), ok()) << second;
+    ASSERT_TRUE(absl::IsUnavailable(ask_value_at(world, rebuilt_ns - 1))) << second;
+    ASSERT_NE(ask_value_at(world, rebuilt_ns + Duration(5s).count()), ok()) << second;
   }
   ASSERT_EQ(world.chain().report.state, ChainState::halted);
   ASSERT_TRUE(world.plant().sender().resend(world.chain().report.alarms.at(0).resend_code).ok());
@@ -244,6 +249,44 @@ TEST(CompleteThrough, StaysWithheldAfterAllClocksWereSlowForAWhile) {
   step_office(-1h);
   step_office(1h);
   expect_withheld(world, before_ns);
+}
+
+// As in an office that was filled from exports. The plant is `lead` fast, and is not heard again.
+int64_t lose_the_time(World& world, Duration lead) {
+  world.plant().machine().wall_origin_ns += lead.count();
+  world.run_for(15s);
+  world.link().loss = 1;
+  const int64_t cut_ns = world.machine("o1").wall_ns();
+  world.run_for(2s);
+  for (const NodeName& name : world.replicas()) world.crash(name);
+  for (const NodeName name : {"o1", "o2", "o3"}) {
+    fake::Disk::Image image = world.machine(name).disk.image();
+    EXPECT_EQ(image.erase("/data/chains/s01/replica"), 1);
+    std::erase_if(image, [](const auto& file) {
+      return file.first.ends_with(CompleteThrough::Saved::kFileName);
+    });
+    world.restart_from(name, image);
+  }
+  world.run_for(10s);
+  return cut_ns;
+}
+
+TEST(CompleteThrough, IsWithheldIfOnlyAPlantsFastClockTellsIt) {
+  World world({.nodes = 3});
+  const int64_t cut_ns = lose_the_time(world, 1h);
+  EXPECT_EQ(shown_ns(world), std::nullopt);
+  EXPECT_TRUE(absl::IsUnavailable(ask_value_at(world, cut_ns - Duration(5s).count())));
+  world.link().loss = 0;
+  expect_comes_back(world, cut_ns - Duration(5s).count());
+}
+
+// The office then has just what a plant with a right clock would have given it a little later.
+TEST(CompleteThrough, KnownBugOnceTheOfficesClockHasReachedThatTimeItOverstates) {
+  World world({.nodes = 3});
+  const int64_t cut_ns = lose_the_time(world, 1min);
+  world.run_for(1min);
+  const std::optional<int64_t> through_ns = shown_ns(world);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(through_ns, cut_ns), "through_ns");
 }
 
 // The replicas have lost the time, as in a restore from a backup that lacks a file.

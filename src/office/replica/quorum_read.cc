@@ -18,8 +18,11 @@ std::string_view obstacle_in(const Result<Confirm::Reply>& reply) {
   return reply->agrees ? "is ahead of it" : "holds another history";
 }
 
-PinnedSource with_a_time(PinnedSource source, std::optional<int64_t> unchecked_through_ns) {
-  if (!source.status.complete_through_ns) source.status.complete_through_ns = unchecked_through_ns;
+PinnedSource with_a_time(PinnedSource source, const CompleteThrough::Unchecked& unchecked) {
+  SourceStatus& status = source.status;
+  if (status.complete_through_ns) return source;
+  status.complete_through_ns = unchecked.through_ns;
+  status.taken_back_ns = std::max(status.taken_back_ns, unchecked.taken_back_ns);
   return source;
 }
 
@@ -98,7 +101,7 @@ void QuorumRead::advance_read(uint64_t id) {
     return check_floor(id, pinned.source.snapshot);
   }
   const std::vector<NodeName> peers = reader_.peers();
-  if (peers.empty()) return finish(id, with_a_time(pinned.source, pinned.unchecked_through_ns));
+  if (peers.empty()) return finish(id, with_a_time(pinned.source, pinned.unchecked_through));
   const bool is_first_try = read.done && read.asking.empty() && read.obstacles.empty();
   const bool one_will_do =
       is_first_try && expects_quick_answer(peers, pinned.source.snapshot->position());
@@ -177,7 +180,7 @@ void QuorumRead::take_agreement(uint64_t id, const NodeName& peer, const Pin& pi
   PinnedSource confirmed = pinned.source;
   confirmed.status.complete_through_ns = point.complete_through_ns;
   confirmed.directories = {{reader_.self(), reader_.directory_state()}, {peer, reply.directory}};
-  finish(id, with_a_time(std::move(confirmed), pinned.unchecked_through_ns));
+  finish(id, with_a_time(std::move(confirmed), pinned.unchecked_through));
 }
 
 // By now a peer that could confirm the present would have done so.

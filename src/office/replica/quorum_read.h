@@ -26,6 +26,7 @@
 #include <set>
 
 #include "office/cluster/requests.h"
+#include "office/lag/complete_through.h"
 #include "office/replica/shown_points.h"
 #include "query/sources.h"
 #include "store/read/snapshot.h"
@@ -50,8 +51,7 @@ class QuorumRead {
     // That of `pin_own`, which `vouch` raises.
     virtual std::optional<int64_t> complete_through_ns() const = 0;
     virtual void vouch(std::optional<int64_t> complete_through_ns) = 0;
-    // As CompleteThrough::unchecked_ns.
-    virtual std::optional<int64_t> unchecked_through_ns() const = 0;
+    virtual CompleteThrough::Unchecked unchecked_through() const = 0;
     virtual DirectoryState directory_state() const = 0;
     virtual const NodeName& self() const = 0;
     // Whether it is through its gate, and may answer.
@@ -109,7 +109,7 @@ class QuorumRead {
   // All are of one moment, since the store may move on before a peer answers.
   struct Pin {
     PinnedSource source;
-    std::optional<int64_t> unchecked_through_ns;
+    CompleteThrough::Unchecked unchecked_through;
     std::vector<HiddenRows> expired;
     bool is_short_of_pledge = false;
   };
@@ -138,7 +138,7 @@ class QuorumRead {
   static ReadPoint point_of(const PinnedSource& pinned);
 
   Pin pin() const {
-    return {reader_.pin_own(), reader_.unchecked_through_ns(), reader_.retention().hidden(),
+    return {reader_.pin_own(), reader_.unchecked_through(), reader_.retention().hidden(),
             shown_.pledged().has_value()};
   }
   void advance_read(uint64_t id);

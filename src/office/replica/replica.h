@@ -118,7 +118,7 @@ class Replica final : QuorumRead::Reader {
     return with_inherited(manifests_.complete_through_ns());
   }
   void vouch(std::optional<int64_t> through_ns) override { manifests_.through().vouch(through_ns); }
-  std::optional<int64_t> unchecked_through_ns() const override;
+  CompleteThrough::Unchecked unchecked_through() const override;
   bool is_open() const override { return state() == ReplicaState::open; }
   bool is_frozen() const override;
   RetentionControl& retention() const override { return store_->retention_control(); }

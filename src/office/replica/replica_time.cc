@@ -40,16 +40,19 @@ std::optional<int64_t> Replica::with_inherited(std::optional<int64_t> through_ns
   return std::max(through_ns, manifests_.through().inherited_ns(era, later_wall_ns()));
 }
 
-std::optional<int64_t> Replica::unchecked_through_ns() const {
+CompleteThrough::Unchecked Replica::unchecked_through() const {
   const auto last = store_->last_shown();
-  if (!last) return std::nullopt;
-  return with_inherited(manifests_.through().unchecked_ns(last->first, last->second.wall_ns,
-                                                          wall_ns(), later_wall_ns()));
+  if (!last) return {};
+  CompleteThrough::Unchecked unchecked =
+      manifests_.through().unchecked(last->first, last->second.wall_ns, wall_ns(), later_wall_ns());
+  unchecked.through_ns = with_inherited(unchecked.through_ns);
+  return unchecked;
 }
 
 std::optional<int64_t> Replica::given_ns() const {
   const std::optional<int64_t> saved_ns = with_inherited(manifests_.through().saved().through_ns);
-  return manifests_.complete_through_ns() ? saved_ns : std::max(saved_ns, unchecked_through_ns());
+  return manifests_.complete_through_ns() ? saved_ns
+                                          : std::max(saved_ns, unchecked_through().through_ns);
 }
 
 SourceStatus Replica::status() const {
