@@ -67,7 +67,8 @@ That test also saw the time follow the clock in an office that was filled from e
 **Beyond any fix.** Once such an office's own clock has passed the plant's last time, it overstates until the plant is heard. An export has only the plant's clocks, and is the same as one that a plant with right clocks made later.
 Likewise 0.1.0 and 0.2.0 kept a heartbeat's time only in memory. After an upgrade, an idle chain goes by its last write until its plant is heard.
 
-**Left.** A backup of 0.2.0 has no checked time, and a break of 0.2.0 no recorded one.
+**Left.** A backup of 0.2.0 has no checked time, and a break of 0.2.0 no recorded one. If most clocks of both sides step back together, the office takes them for fast ones that were set right, and follows them.
+Withholding the time instead, as a plant does, has not been tried. It would stop the newest bills after each such correction, for as long as the clocks had been fast. `CompleteThrough.KnownBug*` and `test_an_upgrade_keeps_the_complete_through_of_an_idle_chain` show what is left.
 
 **Cost.** One small synced file a second for each replica. The directory's third format gains two fields. An idle chain's time is up to a second older. After a ruling that lowers the time, it is NULL and the stretch in doubt gets 503, until the new history has come or its clock is set.
 

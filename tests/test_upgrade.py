@@ -5,6 +5,7 @@ import time
 import pytest
 
 from harness import BINARY, free_hosts, site_nodes, wait_until, weir
+from harness.known import expect, known_bug
 from harness.releases import FIRST, RELEASES
 
 BUDGET = {"budget.outage": "30s", "budget.catch_up": "3s"}
@@ -146,6 +147,24 @@ def test_an_upgraded_office_takes_the_released_plants_files(released, start_clus
     load.stop()
     load.check(cluster)
     assert cluster.chain()["plant"]["version"] == released.version
+
+
+@known_bug("the released programs kept a heartbeat's time only in memory")
+@each_release
+def test_an_upgrade_keeps_the_complete_through_of_an_idle_chain(released, start_cluster):
+    cluster = start_cluster(settings=BUDGET, binary=released.program)
+    plant = cluster.substations[0]
+    plant.write("m v=1 1")
+    cluster.wait_current(plant)
+    idle_until_ns = time.time_ns() + 10 * 10**9
+
+    def through_ns():
+        return int(cluster.office[0].sql("SELECT complete_through_ns FROM chains")["rows"][0][0])
+
+    wait_until(lambda: through_ns() > idle_until_ns)
+    plant.faults(mode="blackhole")
+    upgrade(cluster.office)
+    expect(wait_until(through_ns) > idle_until_ns, "it went back to the last write")
 
 
 @each_release

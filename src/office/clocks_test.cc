@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -25,6 +27,20 @@ TEST(CompleteThrough, AFastPlantVouchesForNothingThatComesAfterItsLinkFailed) {
   world.run_for(10s);
   EXPECT_LE(through_ns(world.read_on("o1")), failed_ns);
   EXPECT_GE(through_ns(world.read_on("o1")), failed_ns - Duration(1s).count());
+}
+
+// The office takes them for clocks that were all fast, and have been set right.
+TEST(CompleteThrough, KnownBugItGoesBackIfTheClocksOfBothSidesDo) {
+  World world({.nodes = 3});
+  world.run_for(5s);
+  const int64_t before_ns = through_ns(world.read());
+  world.plant().machine().wall_origin_ns -= Duration(10min).count();
+  for (const NodeName& name : world.up()) {
+    world.machine(name).wall_origin_ns -= Duration(10min).count();
+  }
+  world.run_for(10s);
+  const int64_t after_ns = world.read().value().status.shown_through_ns().value_or(before_ns);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(after_ns, before_ns), "after_ns");
 }
 
 TEST(CompleteThrough, NeverGoesBackFromOneReplicaToTheNext) {
