@@ -73,6 +73,21 @@ void bound_doubt(const OfficeStore& store, const Manifest& rival, const Parting&
   if (brief) facts.election = election->at;
 }
 
+// A merged file does not say where its seals end, but the rival's files are never merged. So each
+// of its landmarks up to its last seal is such an end.
+Position last_shared_seal(const Manifest& rival, const Parting& parting) {
+  Position seal = parting.seal;
+  if (rival.seals.empty()) return seal;
+  const auto consider = [&](Position end) {
+    if (end <= std::min(parting.shared.position, rival.seals.back().range.last)) {
+      seal = std::max(seal, end);
+    }
+  };
+  for (const Landmark& landmark : rival.landmarks) consider(landmark.position);
+  for (const SealSum& sum : rival.seals) consider(sum.range.last);
+  return seal;
+}
+
 }  // namespace
 
 Descent descent_of(const Manifest& manifest) {
@@ -100,8 +115,9 @@ bool knows_epoch_of(const OfficeStore& store, const Manifest& manifest) {
 
 Successor successor_of_fork(const OfficeStore& store, const Manifest& rival, const Parting& parting,
                             const std::vector<Epoch>& old_epochs) {
+  const Position seal = last_shared_seal(rival, parting);
   Successor successor{.facts = {.lineage = rival.lineage,
-                                .new_after = std::max(parting.seal, rival.kept_after.position),
+                                .new_after = std::max(seal, rival.kept_after.position),
                                 .shared_through = parting.shared.position,
                                 .shared_era = parting.era,
                                 .log_time = rival.log_time},

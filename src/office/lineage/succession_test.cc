@@ -40,6 +40,24 @@ TEST(Fork, ARebuiltPlantStopsItsChainUntilANewLineage) {
   expect_follows_after_new_lineage(world);
 }
 
+// By then the office has merged all seals from the first to well past the parting.
+TEST(Fork, ANewLineageBeginsAtTheLastSharedSealThoughTheOfficeHasMergedIt) {
+  World world({.nodes = 3});
+  world.run_for(50s);
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(60s);
+  world.plant().stop();
+  world.start_plant("s01", backup);
+  world.run_for(3s);
+  ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  EXPECT_TRUE(world.catches_up());
+  const Position starts_after = world.read().value().snapshot->breaks().at(0).facts.new_after;
+  const auto last_seal = std::ranges::find_if(backup.rbegin(), backup.rend(), [](const auto& span) {
+    return span->header().closes_seal();
+  });
+  EXPECT_EQ(starts_after, (*last_seal)->header().last.position);
+}
+
 TEST(Fork, ARestoredPlantIsFoundThoughItsPositionsLookLikeDuplicates) {
   World world({});
   world.run_for(8s);
