@@ -7,9 +7,16 @@ If a ruling then deleted the held data, the name stayed until the replicas resta
 
 **Fix.** No name is presumed for a series that is registered after the applied position. It comes with the span that registers it.
 
-**Left.** Until the lineage has applied its first span, it does not know how many series it began with. So names from beyond a gap that begins just at the break are still listed. No row or value is wrong.
-Presumed names would need a catalog of their own, which has not been tried.
+**Second fix.** Until a lineage has applied its first span, it does not know how many series it began with, so a gap that began just at the break still showed names.
+Until then presumed names wait in a catalog of their own. The first span says which of them are older than the break, and the rest are dropped.
+While reads stop at a gap before a break, they leave out the names at the catalog's end that only later lineages have.
 
-**Cost.** None.
+**Left.** No row or value is wrong in either case.
 
-**Tests.** `NamesTest.AfterABreakASeriesFromBeyondAGap*`, and `NamesTest.KnownBug*`.
+- If such an earlier gap is filled only in part, and that part registers a series, the later lineages' names lie before it, and are listed until the gap closes. A reader's series are a prefix of the catalog.
+- A series that was registered in a gap that was given up gets its name with its next sample. A mark counts series as the plant did, so one from between the two gains that series' empty rows.
+  Telling would take the position of each series' first sample after the break, which no file or ledger keeps.
+
+**Cost.** The names in a lineage's first held files are copied once more.
+
+**Tests.** `NamesTest.AfterABreakASeriesFromBeyondAGap*`, `SoIsOneFromBeyondAGap*`, `ASeriesFromASkippedGapKeepsItsName*`, and `NamesTest.KnownBug*`.

@@ -1,10 +1,23 @@
 #include "store/lineage/snapshot_maker.h"
 
+#include <algorithm>
+
 #include "store/lineage/history.h"
 #include "store/lineage/stretch_resolver.h"
 #include "store/write/merge_plan.h"
 
 namespace weir::storage {
+namespace {
+
+// The eras beyond a gap have put their names in the catalog too.
+void leave_out_later_names(SnapshotParts& parts) {
+  const auto has_last = [&](const EraView& era) {
+    return era.ids->to_lineage(parts.series_count - 1).has_value();
+  };
+  while (parts.series_count > 0 && std::ranges::none_of(parts.eras, has_last)) --parts.series_count;
+}
+
+}  // namespace
 
 SnapshotPtr SnapshotMaker::snapshot() {
   if (snapshot_) return snapshot_;
@@ -35,6 +48,7 @@ SnapshotPtr SnapshotMaker::snapshot() {
     parts->breaks.push_back({history_.shown(era, spans.origin()), history_.breaks()[era - 1]});
     add_stretch(*parts, stages);
   }
+  if (working < history_.breaks().size()) leave_out_later_names(*parts);
   parts->last =
       newest.applied() == newest.floor() ? parts->eras.back().floor : newest.applied().boundary;
   parts->last.position = history_.position();

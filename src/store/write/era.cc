@@ -39,7 +39,8 @@ Era::Era(std::shared_ptr<Catalog> catalog, uint64_t lineage, Position origin, Fo
       forerunner_(forerunner),
       floor_{.boundary = {.position = origin}},
       sealed_(floor_),
-      applied_(floor_) {}
+      applied_(floor_),
+      early_(origin.value > 0 ? std::make_unique<EarlyNames>() : nullptr) {}
 
 void Era::close(Position end) {
   end_ = end;
@@ -268,6 +269,8 @@ void Era::raise_floor(const Ledger& ledger) {
   if (position > sealed_.position()) sealed_ = floor_;
   if (position > applied_.position()) {
     learn_names(ledger.names);
+    admit_early_names(floor_.series);
+    early_.reset();
     learn_notes(ledger.notes);
     applied_ = floor_;
     // Nothing else has shown that a held span here continues the ledger's history.
@@ -284,6 +287,7 @@ void Era::advance() {
   for (auto next = entries_.upper_bound(applied_.position()); next != entries_.end(); ++next) {
     Entry& entry = next->second;
     if (entry.stored.range().after > applied_.position()) break;
+    admit_early_names(entry.stored.header().series_before);
     if (!entry.unnamed.empty()) bear_out_by_the_run_from(next);
     name_by_forerunner(entry.unnamed);
     if (!entry.durable || !entry.unnamed.empty()) break;
@@ -297,6 +301,7 @@ void Era::advance() {
     held_.remove(entry.stored);
     readable_.add(entry.stored);
     applied_ = end_of(entry.stored.header());
+    early_.reset();
   }
   for (auto next = entries_.upper_bound(sealed_.position());
        next != entries_.end() && next->first <= applied_.position() && next->second.stored.file;

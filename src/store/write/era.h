@@ -154,6 +154,14 @@ class Era {
   uint64_t rewrites() const { return rewrites_; }
 
  private:
+  // Presumed names that are kept out of the catalog until the era's first span shows which of them
+  // were registered before it.
+  struct EarlyNames {
+    Catalog catalog;
+    IdMap ids;
+    SeriesId admitted = 0;  // the ids below this have been passed on
+  };
+
   int64_t wall_by_present_clock(const Boundary& boundary) const;
   Entry* entry_of(const Stored& stored);
   const Entry* covering(Range range) const;
@@ -165,6 +173,8 @@ class Era {
   void retire(const Stored& stored);
   void advance();
   std::optional<SeriesId> inherited_id(SeriesId id) const;
+  void presume(SeriesId id, const SeriesView& name);
+  void admit_early_names(SeriesId count);
   void make_sure_of(SeriesId id);
   void bear_out(Entry& entry);
   void bear_out_by_the_run_from(Entries::iterator next);
@@ -189,6 +199,7 @@ class Era {
       std::make_shared<std::vector<StampedAhead>>();
   IdMap ids_;
   mutable std::shared_ptr<const IdMap> shared_ids_;
+  std::unique_ptr<EarlyNames> early_;  // only while nothing is applied after a break
   IdMap sure_ids_;
   mutable std::shared_ptr<const IdMap> shared_sure_ids_;
   std::vector<std::shared_ptr<const SpanFile>> retired_;

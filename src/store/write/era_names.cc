@@ -36,26 +36,45 @@ void Era::bear_out_by_the_run_from(Entries::iterator next) {
   }
 }
 
+void Era::presume(SeriesId id, const SeriesView& name) {
+  if (ids_.to_store(id)) return;
+  const SeriesId store_id = catalog_->add(name);
+  if (!ids_.to_lineage(store_id)) ids_.add(id, store_id);
+  shared_ids_.reset();
+}
+
+// `count` series were registered before a span that the era is about to apply.
+void Era::admit_early_names(SeriesId count) {
+  if (!early_) return;
+  for (SeriesId id = early_->admitted; id < std::min(count, early_->ids.end()); ++id) {
+    if (const auto early = early_->ids.to_store(id)) presume(id, early_->catalog.name(*early));
+  }
+  early_->admitted = std::max(early_->admitted, count);
+}
+
 void Era::presume_names(Arrival& arrival) {
   if (origin_.value == 0) return;
   // Readers list the whole catalog. So a series that is registered after `applied` enters it only
   // with the span that does so, which is applied before any that uses it.
-  const auto is_to_come = [this](SeriesId id) {
-    return applied_.position() > origin_ && id >= applied_.series;
-  };
+  const SeriesId registered = early_ ? early_->admitted : applied_.series;
   std::erase_if(arrival.names, [&](const NamedSeries& named) {
-    return is_to_come(named.id) && named.id < arrival.stored.header().series_before;
+    return !early_ && named.id >= registered && named.id < arrival.stored.header().series_before;
   });
-  const KnownNames known{*catalog_, ids_};
   for (const auto& [id, name] : arrival.names) {
-    if (ids_.to_store(id) || is_to_come(id)) continue;
-    const SeriesId store_id = catalog_->add(SeriesView::of(name));
-    if (!ids_.to_lineage(store_id)) ids_.add(id, store_id);
-    shared_ids_.reset();
+    if (id < registered) {
+      presume(id, SeriesView::of(name));
+    } else if (early_ && !early_->ids.to_store(id)) {
+      early_->ids.add(id, early_->catalog.add(SeriesView::of(name)));
+    }
   }
+  const auto is_presumed = [&](const NamedSeries& named) {
+    const bool is_early = early_ && named.id >= registered && !ids_.to_store(named.id);
+    return is_early ? KnownNames{early_->catalog, early_->ids}.has(named)
+                    : KnownNames{*catalog_, ids_}.has(named);
+  };
   // The span that registers an id has the last word, whatever is presumed by then.
   std::erase_if(arrival.names, [&](const NamedSeries& named) {
-    if (named.id >= arrival.stored.header().series_before || !known.has(named)) return false;
+    if (named.id >= arrival.stored.header().series_before || !is_presumed(named)) return false;
     auto& runs = arrival.bears_out;
     if (runs.empty() || runs.back().second + 1 != named.id) runs.emplace_back(named.id, named.id);
     runs.back().second = named.id;

@@ -70,18 +70,90 @@ TEST_P(NamesTest, AfterABreakASeriesFromBeyondAGapIsListedOnceTheGapCloses) {
   EXPECT_EQ(node.table(), expected);
 }
 
-TEST_P(NamesTest, KnownBugASeriesFromBeyondAGapThatBeginsAtABreakIsListed) {
+TEST_P(NamesTest, SoIsOneFromBeyondAGapThatBeginsAtTheBreak) {
   real.add_seals(2);
   node.offer(real.live);
   const Position origin = real.last().position;
   ASSERT_EQ(node.start_lineage({origin, real.lineage(), origin}), ok());
   const SeriesId before = node.store->snapshot()->series_count();
   real.add_seals(1);
-  real.add({.writes = {{"beyond", 1}}, .closes_seal = true});
-  ASSERT_EQ(node.offer(real.sealed.back()), Verdict::hold);
+  const SpanPtr first = real.sealed.back();
+  real.add({.writes = {{"inside", 1}}, .closes_seal = true});
+  const SpanPtr second = real.sealed.back();
+  for (const int64_t time_ns : {2, 3}) {
+    real.add({.writes = {{"inside", time_ns}, {"beyond", time_ns}}, .closes_seal = true});
+    ASSERT_EQ(node.offer(real.sealed.back()), Verdict::hold);
+  }
   if (GetParam()) node.power_cycle();
-  const SeriesId listed = node.store->snapshot()->series_count();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed, before), "listed");
+  EXPECT_EQ(node.store->snapshot()->series_count(), before);
+  ASSERT_EQ(node.offer(first), Verdict::apply);
+  EXPECT_EQ(node.store->snapshot()->series_count(), before);
+
+  ASSERT_EQ(node.offer(second), Verdict::apply);
+  EXPECT_EQ(node.store->snapshot()->series_count(), before + 2);
+  Table expected = real.table_at(origin);
+  real.play({origin, real.last().position}, expected,
+            node.store->position().value - real.last().position.value);
+  EXPECT_EQ(node.table(), expected);
+}
+
+TEST_P(NamesTest, SoIsOneFromBeyondAGapThatEndsAtABreak) {
+  real.add_seals(2);
+  node.offer(real.live);
+  const SeriesId before = node.store->snapshot()->series_count();
+  real.add_seals(1);
+  Node peer{world, "b"};
+  peer.offer(real.sealed);
+  const Position origin = real.last().position;
+  for (Node* one : {&node, &peer})
+    ASSERT_EQ(one->start_lineage({origin, real.lineage(), origin}), ok());
+  real.add({.writes = {{"beyond", 1}}, .closes_seal = true});
+  node.offer(real.sealed.back());
+  if (GetParam()) node.power_cycle();
+  EXPECT_EQ(node.store->snapshot()->series_count(), before);
+
+  ASSERT_EQ(node.pull("b"), ok());
+  EXPECT_EQ(node.store->snapshot()->series_count(), before + 1);
+  EXPECT_TRUE(node.table().contains({"beyond", 1}));
+}
+
+// Nothing says when such a series was registered, and its name comes with its next sample.
+TEST_P(NamesTest, KnownBugAnEarlierPositionGainsASeriesFromAGapThatWasGivenUp) {
+  real.add_seals(1);
+  node.offer(real.live);
+  const Position before = real.last().position;
+  real.add({.writes = {{"quiet", 1}}, .closes_seal = true});
+  ASSERT_EQ(node.start_lineage({before, real.lineage(), real.last().position}), ok());
+  real.add_seals(1);
+  ASSERT_EQ(node.offer(real.sealed.back()), Verdict::apply);
+  const SnapshotPtr marked = node.store->snapshot();
+  real.add({.writes = {{"quiet", 2}}, .closes_seal = true});
+  ASSERT_EQ(node.offer(real.sealed.back()), Verdict::apply);
+  if (GetParam()) node.power_cycle();
+  const SeriesId listed =
+      must(node.store->snapshot()->rewound(marked->position(), marked->registered()))
+          ->series_count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed, marked->series_count()), "listed");
+}
+
+// On opening, only the first file that names a series keeps the name.
+TEST_P(NamesTest, ASeriesFromASkippedGapKeepsItsNameBehindAGapThatBeginsAtTheBreak) {
+  real.add_seals(1);
+  node.offer(real.live);
+  const Position before = real.last().position;
+  real.add({.writes = {{"breaker", 1}}, .closes_seal = true});
+  ASSERT_EQ(node.start_lineage({before, real.lineage(), real.last().position}), ok());
+  real.add_seals(1);
+  const SpanPtr first = real.sealed.back();
+  for (const int64_t time_ns : {2, 3}) {
+    real.add({.writes = {{"breaker", time_ns}}, .closes_seal = true});
+    ASSERT_EQ(node.offer(real.sealed.back()), Verdict::hold);
+  }
+  if (GetParam()) node.power_cycle();
+  ASSERT_EQ(node.offer(first), Verdict::apply);
+  EXPECT_EQ(node.offer(real.add({.writes = {{"breaker", 4}}})), Verdict::apply);
+  node.power_cycle();
+  for (const int64_t time_ns : {2, 3, 4}) EXPECT_TRUE(node.table().contains({"breaker", time_ns}));
 }
 
 TEST_P(NamesTest, ASpanThatGivesANewSeriesAnOldNameIsNeverApplied) {
