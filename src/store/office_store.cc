@@ -42,6 +42,16 @@ Position held_seal_by(const Era& era, Position position) {
   return seal;
 }
 
+// Takes `history` on through the unbroken run of held spans that begins at its head.
+void follow_held_run(const Era& era, Descent& history) {
+  for (auto next = era.entries().upper_bound(history.head.position);
+       next != era.entries().end() && next->second.stored.range().after == history.head.position;
+       ++next) {
+    std::ranges::copy(next->second.notes.epochs, std::back_inserter(history.epochs));
+    history.head = next->second.stored.header().last;
+  }
+}
+
 }  // namespace
 
 Result<std::unique_ptr<OfficeStore>> OfficeStore::open(Environment environment,
@@ -110,6 +120,51 @@ absl::AnyInvocable<Position()> OfficeStore::held_seal_shared_with(
   };
 }
 
+std::optional<Descent> OfficeStore::held_history_unlike(const Descent& other) const {
+  const Era& era = history().newest().era();
+  if (other.epochs.empty() || other.lineage != era.lineage()) return std::nullopt;
+  const Era::Entries& entries = era.entries();
+  auto next = std::find_if(
+      entries.upper_bound(era.applied().position()), entries.end(), [&](const auto& entry) {
+        const std::vector<Epoch>& epochs = entry.second.notes.epochs;
+        const Position from =
+            std::max(entry.second.stored.range().after + 1, other.epochs.front().first);
+        const Position through = std::min(entry.first, other.head.position);
+        return lacks_an_epoch(epochs, other.epochs, from, through) ||
+               lacks_an_epoch(other.epochs, epochs, from, through);
+      });
+  if (next == entries.end()) return std::nullopt;
+
+  Descent held{.lineage = other.lineage, .head = next->second.stored.header().after};
+  // The epochs that began in a gap are known only from `other`, which may have parted by its last.
+  const auto is_earlier = [&](const Epoch& epoch) { return epoch.first <= held.head.position; };
+  if (!is_earlier(other.epochs.back()))
+    std::ranges::copy_if(other.epochs, std::back_inserter(held.epochs), is_earlier);
+  follow_held_run(era, held);
+  return held;
+}
+
+std::optional<Descent> OfficeStore::held_history_that_refused(Range range,
+                                                              const Descent& other) const {
+  const Era& era = history().newest().era();
+  const Position applied = era.applied().position();
+  const auto begins = [](const auto& entry) { return entry->second.stored.range().after; };
+  auto first = era.entries().lower_bound(std::max(range.after, applied + 1));
+  if (first == era.entries().end() || begins(first) > range.last) return std::nullopt;
+  while (first != era.entries().begin() && begins(first) > applied &&
+         std::prev(first)->first == begins(first)) {
+    --first;
+  }
+  if (begins(first) <= applied || other.lineage != era.lineage()) return std::nullopt;
+
+  Descent held{.lineage = other.lineage, .head = first->second.stored.header().after};
+  std::ranges::copy_if(other.epochs, std::back_inserter(held.epochs),
+                       [&](const Epoch& epoch) { return epoch.first < held.head.position; });
+  held.epochs.push_back({.first = held.head.position, .id = kUnseenEpoch});
+  follow_held_run(era, held);
+  return held;
+}
+
 void OfficeStore::drop_held(Position from) {
   history().newest().drop_held(
       [this](const Status& status) {
@@ -162,6 +217,8 @@ std::vector<std::string> OfficeStore::folders_made_from(size_t era) const {
 }
 
 std::optional<bool> OfficeStore::check_seal(Range range, uint64_t row_checksum) {
+  // A held file is a plant's own work. If it differs, it is of another history, and the only copy.
+  if (range.last > history().newest().era().applied().position()) return std::nullopt;
   const auto found = history().newest().era().entries().find(range.last);
   if (found == history().newest().era().entries().end()) return std::nullopt;
   const Stored stored = found->second.stored;

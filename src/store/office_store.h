@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "store/common/descent.h"
 #include "store/store.h"
 
 namespace weir {
@@ -47,6 +48,12 @@ class OfficeStore final : public Store {
   // For a lane: gives the last held end of a seal at or before one of `landmarks` that a held span
   // has too, or 0. The history of those landmarks then has all that the store lacks up to there.
   absl::AnyInvocable<Position()> held_seal_shared_with(std::vector<Landmark> landmarks) const;
+
+  // The history of the held spans, if their epochs show that `other` is not it.
+  std::optional<Descent> held_history_unlike(const Descent& other) const;
+  // The history of the run of held spans that `range` touches, given that `other` has another span
+  // there. It is taken to be `other` until that run, and kUnseenEpoch from then on.
+  std::optional<Descent> held_history_that_refused(Range range, const Descent& other) const;
 
   // Forgets and removes the newest lineage's held spans that begin at or after `from`. They may be
   // the only copy, so this takes an operator's ruling.

@@ -102,6 +102,13 @@ TEST_F(StoreTest, APlantsWordDestroysNoFileAndCountsOnlyForTheNewest) {
                   testing::Pair(testing::EndsWith(".differs"), **chain.sealed.back()->bytes())));
 }
 
+TEST_F(StoreTest, APlantsWordDoesNotCountAgainstAHeldFile) {
+  ASSERT_EQ(node.offer(chain.sealed[1]), Verdict::hold);
+  EXPECT_EQ(node.office().check_seal(range_of(chain.sealed[1]), 1), std::nullopt);
+  node.offer(chain.sealed[0]);
+  EXPECT_EQ(node.store->applied().position, end_of(chain.sealed[1]));
+}
+
 TEST_F(StoreTest, ARebuiltPlantIsAFork) {
   node.offer(part(chain.live, 0, 3));
   Chain rebuilt(2);

@@ -141,7 +141,8 @@ struct ReplicaReport {
   int64_t wall_ns = 0;  // its node's clock
   RetentionReport retention;
   std::optional<Fork> fork;
-  Descent own;  // while forked: the furthest plant that it takes for the chain's own
+  Descent own;            // while forked: the furthest plant that it takes for the chain's own
+  bool is_blank = false;  // as HistoryRecall::is_blank
   std::vector<Landmark> foreign_landmarks;  // as ForkWatch::foreign_landmarks
   Position fills_through;                   // as ForkWatch::shared_gap_end
   std::vector<Alarm> alarms;                // about this copy, not the chain

@@ -1,4 +1,5 @@
 // Two histories that part inside a gap, so that the store cannot tell which is the chain's own.
+#include "office/cluster/requests.h"
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -74,9 +75,30 @@ TEST_F(PartedInAGap, ADismissalKeepsWhatMostReplicasHeardFirstAndSetsOnlyTheOthe
   clone->stop();
   world.run_for(1s);
   EXPECT_THAT(message_of(rule("dismiss-fork")), HasSubstr("--accept held-data"));
+  EXPECT_THAT(message_of(rule("dismiss-fork")), HasSubstr("only copy"));
   ASSERT_EQ(rule("dismiss-fork", "held-data"), ok());
   EXPECT_TRUE(world.office("o2").replica("s01")->store().first_held_span());
   expect_goes_on_with(original);
+}
+
+TEST_F(PartedInAGap, AnEmptiedReplicaDoesNotSideWithThePeerThatItHearsFirst) {
+  hold_an_election(original);
+  let_the_replicas_differ();
+  clone->stop();
+  send(original, {"o1"});
+  world.run_for(1s);
+  fake::Disk::Image image = world.machine("o3").disk.image();
+  std::erase_if(image, [](const auto& file) { return file.first.starts_with("/data/chains/"); });
+  world.crash("o2");
+  world.run_for(5s);
+  world.restart_from("o3", image);
+  world.run_for(2s);
+  world.start("o2");
+  world.run_for(5s);
+  ASSERT_EQ(rule("dismiss-fork", "held-data"), ok());
+  world.run_for(1s);
+  EXPECT_EQ(newest_epoch(world.any().directory().sources.at("s01").kept.value()),
+            original->store().epochs().back().id);
 }
 
 TEST_F(PartedInAGap, IfTheDismissedHistoryFillsItARulingNamesAllThatWasHeardOfThat) {

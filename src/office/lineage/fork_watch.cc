@@ -48,6 +48,11 @@ bool ForkWatch::is_foreign(uint64_t epoch, const Landmark& head) const {
 bool ForkWatch::is_still_sent(const Manifest& retired) {
   const Duration now = runtime_.now();
   if (retired.standing != Standing::leading) return false;
+  // A file that waits for the ruling is offered again and again.
+  if (fork_ && retired_since_ && retired_since_->session == retired.session &&
+      retired.log_time < retired_since_->log_time) {
+    return false;
+  }
   if (!retired_since_ || retired_since_->session != retired.session ||
       retired_since_->position != store_.position() ||
       abs((retired.log_time - retired_since_->log_time) - (now - retired_since_->at)) >
@@ -206,6 +211,20 @@ void ForkWatch::declare(std::string evidence) {
 
 void ForkWatch::adopt(const std::optional<Fork>& peers_fork) {
   if (!fork_ && peers_fork && peers_fork->rulings >= record_.rulings) fork_ = peers_fork;
+}
+
+bool ForkWatch::take_for_own(const Descent& history) {
+  const bool strayed = furthest_.contradicts(history);
+  if (strayed || history.head.position > furthest_.head.position) furthest_ = history;
+  if (!strayed) return false;
+  own_.reset();
+  rival_.reset();
+  own_search_.forget();
+  rival_search_.forget();
+  own_since_fork_.clear();
+  beginning_.reset();
+  if (fork_) std::erase_if(fork_->rival_epochs, [this](uint64_t epoch) { return is_own(epoch); });
+  return true;
 }
 
 bool ForkWatch::adopt_kept() {

@@ -45,6 +45,8 @@ class ForkWatch {
   bool tick();
   void declare(std::string evidence);
   void adopt(const std::optional<Fork>& peers_fork);
+  // For a replica that had forgotten the chain's history. Says whether it had taken another.
+  bool take_for_own(const Descent& history);
   // Call it when the record has changed. Says whether a dismissal has set aside the history that
   // this replica had taken for the chain's own.
   bool heed_rulings();

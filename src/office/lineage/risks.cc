@@ -90,7 +90,8 @@ Risk strayed_replica_risk(const std::string& source) {
   return {std::string(kHeldData),
           fmt::format("the two histories of {} parted in a gap, and one replica has taken the "
                       "other one for the chain's own. This would delete what that replica holds "
-                      "behind the gap. Its peers keep theirs",
+                      "behind the gap. It may be the only copy of the real history, if the other "
+                      "replicas have been emptied, replaced or restored",
                       source)};
 }
 

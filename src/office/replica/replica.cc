@@ -52,6 +52,7 @@ Replica::Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord
       installer_(node.environment, *store_,
                  {folder_ + "/spool", options.spool_bytes_max, record.rulings},
                  [this](Range range) {
+                   if (!forked_) recall_history(recall_.from_refusal(range, forks_.furthest()));
                    forks_.declare(fmt::format("a span of positions {} to {} does not continue it",
                                               range.after + 1, range.last));
                    heed_peers();
@@ -64,6 +65,7 @@ Replica::Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord
       lone_damage_(*store_, peers_),
       manifests_(options.transit, std::move(disk.memory.hearing), disk.through),
       forks_(node.environment.runtime, *store_, record_, manifests_, std::move(disk.memory.forks)),
+      recall_(*store_, !forks_.furthest().epochs.empty(), node.environment.runtime.wall_ns()),
       replays_(node.environment.runtime, *store_, record_),
       old_ends_(node.environment.runtime, *store_, record_, [this] { store_changed(); }),
       old_import_(node.environment, *store_, folder_ + "/spool/import", options.spool_bytes_max),
@@ -71,7 +73,6 @@ Replica::Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord
       gated_since_(now()) {
   store_->on_change([this] { store_changed(); });
   store_->start();
-  for (const Range& run : store_->holdings().held) held_at_opening_ = run.last;
   adopt(std::move(record));
   store_changed();
 }
@@ -127,6 +128,7 @@ void Replica::adopt(SourceRecord record) {
   // What was heard before a ruling may be of the history that it set aside.
   if (record.rulings != record_.rulings && !record_.placement.replicas.empty()) {
     manifests_.start_over(false);
+    recall_.heed_ruling();
     if (record.held_dropped_by > record_.rulings) store_->drop_held();
   }
   if (record.breaks.size() != record_.breaks.size()) {
@@ -168,6 +170,7 @@ void Replica::store_changed() {
   }
   position_ = store_->position();
   manifests_.through().stand_at(position_);
+  recall_.heed_store();
   // Across a gap, or to an empty store, a rival passes for the chain's own.
   if (const std::optional<Manifest>& heard = manifests_.newest();
       heard && store_->contradicts(heard->lineage, heard->epochs, heard->head)) {
@@ -189,7 +192,7 @@ void Replica::tick(bool may_open, bool node_is_busy) {
   dissent_.tick(now());
   lone_damage_.tick(now(), forked_);
   heed_retention();
-  if (!is_between_lineages() && forks_.tick()) give_up_strayed_spans(held_at_opening_);
+  if (!is_between_lineages() && forks_.tick()) give_up_strayed_spans(recall_.held_at_opening());
   heed_peers();
   start_next_lineage();
   if (node_.roster.queued_bytes(store_->source(), self()) > 0) {
@@ -244,6 +247,7 @@ void Replica::mend() {
 // Whether the file is of this chain's history.
 bool Replica::hear(const Manifest& manifest, uint64_t file_bytes, bool is_set_aside) {
   const bool leaderless = manifest.standing == Standing::no_quorum;
+  if (!leaderless && !is_set_aside && recall_.is_blank()) recall_history_against(manifest);
   const ForkWatch::Claim claim =
       leaderless ? ForkWatch::Claim::rival : forks_.judge(manifest, is_set_aside);
   if (claim == ForkWatch::Claim::rival && manifest.standing != Standing::exported) {
@@ -302,9 +306,11 @@ void Replica::take(const Origin& origin, PacketRun packets, Callback<Status> don
 
 // And acts on a fork, whoever found it.
 void Replica::heed_peers() {
+  std::vector<const ReplicaReport*> reports;
   for (const NodeName& peer : peers_.holders()) {
     if (const ReplicaReport* report = peers_.report_of(peer)) {
       forks_.adopt(report->fork);
+      reports.push_back(report);
       if (record_.placement.is_replica(peer) && report->state != ReplicaState::failed) {
         clocks_.hear(peer, report->wall_ns, now() - node_.roster.silent_for(peer));
       }
@@ -313,6 +319,12 @@ void Replica::heed_peers() {
         manifests_.suggest_clock(*clock, now() - node_.roster.silent_for(peer));
       }
     }
+  }
+  // The first peer to be heard may be the one that has strayed.
+  const auto is_heard = [this](const NodeName& peer) { return peers_.report_of(peer) != nullptr; };
+  if (recall_.is_blank() && !is_between_lineages() &&
+      (is_open() || std::ranges::all_of(peers(), is_heard))) {
+    recall_history(recall_.from_peers(reports, record_.rulings));
   }
   forks_.heed_store();
   if (std::exchange(forked_, forks_.fork().has_value()) != forks_.fork().has_value()) remember();

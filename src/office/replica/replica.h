@@ -10,6 +10,7 @@
 #include "office/intake/deliveries.h"
 #include "office/lineage/earlier_gap.h"
 #include "office/lineage/fork_watch.h"
+#include "office/lineage/history_recall.h"
 #include "office/lineage/old_ends.h"
 #include "office/lineage/old_import.h"
 #include "office/lineage/replay_sieve.h"
@@ -142,6 +143,8 @@ class Replica final : QuorumRead::Reader {
   bool is_between_lineages() const;
   void start_next_lineage();
   void give_up_strayed_spans(Position from);
+  void recall_history_against(const Manifest& manifest);
+  void recall_history(const std::optional<Descent>& history);
   Boundary newest_shown() const;
   std::optional<size_t> wrong_era() const;
   std::vector<const ReplicaReport*> peers_with_these_breaks() const;
@@ -184,6 +187,7 @@ class Replica final : QuorumRead::Reader {
   PeerClocks clocks_;
   ManifestTracker manifests_;
   ForkWatch forks_;
+  HistoryRecall recall_;
   ReplaySieve replays_;
   OldEnds old_ends_;
   OldImport old_import_;
@@ -193,8 +197,6 @@ class Replica final : QuorumRead::Reader {
 
   Origin last_origin_;
   Position position_;
-  // The end of what it then held behind gaps. That may be from a backup, and the only copy.
-  Position held_at_opening_;
   Duration gated_since_;
   bool starting_lineage_ = false;
   bool forked_ = false;

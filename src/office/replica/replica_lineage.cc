@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "office/lineage/succession.h"
 #include "office/replica/replica.h"
 #include "store/lineage/inserted_breaks.h"
 
@@ -50,6 +51,22 @@ void Replica::take(OldExport file, OldImport::Done done) {
 void Replica::give_up_strayed_spans(Position from) {
   store_->drop_held(from);
   unapplied_.clear();
+}
+
+void Replica::recall_history_against(const Manifest& manifest) {
+  const Descent heard = descent_of(manifest);
+  recall_history(recall_.from_held_spans(heard));
+  if (forked_ || forks_.furthest().contradicts(heard) ||
+      !store_->contradicts(heard.lineage, {}, heard.head)) {
+    return;
+  }
+  recall_history(recall_.from_refusal({heard.head.position, heard.head.position}, heard));
+}
+
+void Replica::recall_history(const std::optional<Descent>& history) {
+  if (!history || !forks_.take_for_own(*history)) return;
+  manifests_.start_over(true);
+  give_up_strayed_spans(recall_.held_at_opening());
 }
 
 // Reads stop at a gap in an earlier era, and then show nothing of the newest.

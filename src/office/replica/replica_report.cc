@@ -111,6 +111,7 @@ ReplicaReport Replica::report() const {
           .retention = store_->retention_control().report(),
           .fork = forks_.fork(),
           .own = forked_ ? forks_.furthest() : Descent(),
+          .is_blank = recall_.is_blank(),
           .foreign_landmarks = forks_.foreign_landmarks(),
           .fills_through = fills_through_.value_or(Position{}),
           .alarms = alarms(),

@@ -8,6 +8,9 @@
 
 namespace weir {
 
+// Stands for an epoch whose beginning lies in a gap. Real ids are drawn at random.
+inline constexpr uint64_t kUnseenEpoch = 1;
+
 // How a history came to `head`.
 struct Descent {
   uint64_t lineage = 0;       // 0 before the first span

@@ -1,0 +1,115 @@
+"""A chain holds data behind a gap, its plant is restored, and the office's nodes forget."""
+
+import re
+import time
+
+import pytest
+from test_backup import SMALL_BUDGET
+from test_forks import VALUES, with_all_stopped
+from test_office import command
+from test_store import span_files
+
+from harness import wait_until, weir
+
+
+def write_until(plant, is_done, what):
+    def step():
+        plant.write(f"filler value=1 {time.time_ns()}")
+        return is_done()
+
+    wait_until(step, what, 120)
+
+
+def outlast_the_repeats(plant):
+    written = plant.leader().status()["applied"]
+    write_until(
+        plant, lambda: plant.leader().status()["link"]["sending_after"] >= written, "the window"
+    )
+
+
+def halt_and_restore_the_plant(cluster, tmp_path, copy_after, meanwhile=lambda: None):
+    """2 is in the gap, 3 and 4 behind it. The plant loses all after `copy_after`, and saves 5."""
+    plant = cluster.substations[0]
+
+    def save(value):
+        plant.write(f"m value={value} {value}")
+        outlast_the_repeats(plant)
+        if value == copy_after:
+            with_all_stopped(plant.nodes, lambda node: node.back_up(tmp_path / node.name))
+
+    plant.write("m value=1 1")
+    cluster.wait_current(plant)
+    plant.faults(mode="blackhole")
+    save(2)
+    outlast_the_repeats(plant)
+    plant.faults(mode="pass")
+    cluster.wait_for_state("s01", "halted")
+    save(3)
+    save(4)
+    assert cluster.rows(VALUES) == [[1]] and all(map(span_files, cluster.replicas()))
+    plant.faults(mode="blackhole")
+    meanwhile()
+    with_all_stopped(plant.nodes, lambda node: node.restore(tmp_path / node.name))
+    plant.write("m value=5 5")
+    outlast_the_repeats(plant)
+    plant.faults(mode="pass")
+
+
+def follow_the_advice(cluster):
+    """Never accepts the loss of held data that may be the old history's."""
+    plant, resent = cluster.substations[0], set()
+
+    def resend(code):
+        if code not in resent:
+            weir("resend", code, *plant.leader().target)
+            resent.add(code)
+
+    def rule(*accept):
+        words = ("source", "new-lineage", "s01", "--reason", "restored", *accept)
+        return weir(*words, *cluster.office[0].target, check=False).stderr
+
+    def step():
+        chain = cluster.chain()
+        for alarm in chain["alarms"]:
+            if alarm["code"] == "gap_unsent":
+                resend(alarm["resend_code"])
+        said = rule() if chain["state"] == "forked" else ""
+        if quoted := re.search(r"`weir resend (\S+)`", said):
+            resend(quoted[1])
+        elif "--accept old-gap" in said:
+            rule("--accept", "old-gap")
+        elif "most likely the new plant's own" in said:
+            rule("--accept", "unseen-parting,held-data")
+        elif "unseen-parting" in said:
+            rule("--accept", "unseen-parting")
+        assert cluster.rows(VALUES) == [[1], [2], [3], [4], [5]], (said, chain)
+        return chain["state"] == "live"
+
+    write_until(plant, step, "both histories")
+
+
+def test_replicas_that_are_emptied_during_the_fork_lose_nothing(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SMALL_BUDGET)
+    halt_and_restore_the_plant(cluster, tmp_path, copy_after=3)
+    cluster.wait_for_state("s01", "forked")
+    for node in cluster.replicas()[:2]:
+        node.wipe()
+        node.start()
+        wait_until(lambda: node.replica_states() == ["open"] * 3, "its gate")
+    follow_the_advice(cluster)
+
+
+@pytest.mark.parametrize("copy_after", [3, 2], ids=["behind_the_gap", "inside_it"])
+def test_a_restored_office_keeps_what_it_holds(start_cluster, tmp_path, copy_after):
+    cluster = start_cluster(settings=SMALL_BUDGET)
+
+    def restore_the_office():
+        command(cluster, "backup", tmp_path / "office")
+        for node in cluster.office:
+            node.wipe()
+            weir("restore", tmp_path / "office", "--confirm", "--config", node.folder / "weir.toml")
+        for node in cluster.office:
+            node.start()
+
+    halt_and_restore_the_plant(cluster, tmp_path, copy_after, restore_the_office)
+    follow_the_advice(cluster)
