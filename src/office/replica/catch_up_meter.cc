@@ -125,7 +125,7 @@ std::optional<Duration> CatchUpMeter::extrapolated() const {
   // From when it began to fall, not from the start of the wait before that.
   const Duration most = std::ranges::max(entries_, {}, &Reading::missing).missing;
   const auto near_most = [&](const Reading& reading) {
-    return reading.missing >= most - most / 200;
+    return reading.missing >= most - abs(most) / 200;
   };
   const Reading& peak = *std::find_if(entries_.rbegin(), entries_.rend(), near_most);
   const Duration gained = peak.missing - newest.missing;

@@ -181,5 +181,14 @@ TEST(CatchUpMeter, WithNothingStatedItGoesByWhatHasArrived) {
   EXPECT_EQ(meter.estimate(std::nullopt).left, 40s);
 }
 
+// The ends of a gap may be of two histories.
+TEST(CatchUpMeter, AGapThatEndsBeforeItBeginsHasNoForecast) {
+  CatchUpMeter meter;
+  for (Duration now{}; now < 1s; now += 100ms) {
+    meter.observe({.now = now, .missing = -56ms});
+    EXPECT_EQ(meter.forecast(std::nullopt).left, std::nullopt);
+  }
+}
+
 }  // namespace
 }  // namespace weir::office

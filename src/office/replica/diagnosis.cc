@@ -20,9 +20,10 @@ constexpr Duration kTickMax = 10s;
 
 Range range_of(const Gap& gap) { return {gap.after.position, gap.last.position}; }
 
+// The ends of a gap may be of two histories, so it may end before it begins.
 Duration plant_time_in(const std::vector<Gap>& gaps) {
   Duration missing{};
-  for (const Gap& gap : gaps) missing += gap.last.log_time - gap.after.log_time;
+  for (const Gap& gap : gaps) missing += std::max(gap.last.log_time - gap.after.log_time, 0ns);
   return missing;
 }
 
