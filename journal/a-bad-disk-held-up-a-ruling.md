@@ -16,4 +16,7 @@ The hung disk showed a third. Its node never heard of the ruling, so the status 
 
 **Cost:** Beside such a disk, the chain is unreadable for up to 30 s after the ruling.
 
-**Tests:** `RulingBesideABadDisk.*`.
+**Left:** A test of this fix found that one death then stops reads, until that node or the room is back. The replica that was passed over stays between two lineages, where it confirms no read.
+What it has may go beyond where the ruling ended the old history, so its position would be no safe point for an earlier read. No fix has been tried.
+
+**Tests:** `RulingBesideABadDisk.*`. `RulingBesideAFullDisk.KnownBug*` shows what is left.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -74,7 +76,25 @@ TEST_P(RulingBesideABadDisk, ThatFailedJustBeforeTheRuling) {
   expect_the_chain_goes_on();
 }
 
+class RulingBesideAFullDisk : public RulingBesideABadDisk {};
+
+// It cannot store the break, and a replica that is between two lineages confirms no read.
+TEST_P(RulingBesideAFullDisk, KnownBugOneDeathThenStopsReads) {
+  world.run_for(3s);
+  spoil();
+  restore_the_plant();
+  world.run_for(35s);
+  ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  world.run_for(35s);
+  world.resend_what_alarms_ask_for();
+  ASSERT_TRUE(world.catches_up());
+  world.crash(world.replicas().at(1));
+  const bool is_read = world.eventually([&] { return world.read().ok(); }, 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_read), "is_read");
+}
+
 INSTANTIATE_TEST_SUITE_P(Office, RulingBesideABadDisk, testing::Values(Fault::hung, Fault::full));
+INSTANTIATE_TEST_SUITE_P(Office, RulingBesideAFullDisk, testing::Values(Fault::full));
 
 }  // namespace
 }  // namespace weir::office
