@@ -13,13 +13,14 @@ Refusing them for any node that is copying was tried first. An independent test 
 It now links them into `store/stranded/` before it takes a peer's ledger. `weir export` includes them, so an office that lacks them goes on to their end. They go by the retention.
 
 **A third way:** At first they also went before any other file when room was needed. An independent test of that fix gave the nodes equal, full disks, and the returning node dropped them all within seconds, for third copies of its peers' old files.
-It now drops those copies as it fetches them, as a node on a small disk does, and stranded files only for what that cannot free. If more of its own files are last copies than are stranded, the stranded ones go first, as the older.
+It now drops those copies as it fetches them, as a node on a small disk does, and stranded files only for what that cannot free. If the oldest of its other files is a last copy too, the stranded ones go first, as the older.
 On 64 MiB disks, a node with 19 MiB kept all, and one that had left with a full disk kept the newest 30 of 42 MiB. Both had kept nothing. They rejoined in 6 s and 13 s, before and after. The copy can fill so small a disk between two measurements, but the node does not vote yet.
 
 **What still goes:** The oldest stranded files, if they do not fit beside the files that the link still needs. The node would have dropped them had it stayed. Keeping them would leave samples that have yet to arrive on two nodes,
 and a node that cannot send them if it leads, for the sake of files that the link has had its whole budget for.
 
 **What failed:** Dropping stranded files only when no other may go. Under a rising load, one file became free at each turn, which was too little, and the node refused writes.
+Keeping them until its newer last copies outweighed them: an independent test showed a node with a larger disk dropping those as they arose, which turned `gap_unsent` into `gap_lost`.
 
 **Rejected:** A store with holes, so that queries could read them. What lay between is on no node, and may have corrected any of their rows, so such an answer could show a value that had been replaced.
 Refusing every query that reaches their times would last until they are dropped, and then give the answer that it gives now.

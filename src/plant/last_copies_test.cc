@@ -293,6 +293,21 @@ TEST_F(StrandedKeeper, DropsThemFirstIfItsOtherFilesAreLastCopiesToo) {
   EXPECT_EQ(stranded_file_count(keeper), 0);
 }
 
+TEST_F(StrandedKeeper, DropsThemBeforeEvenOneNewerLastCopy) {
+  Node& keeper = strand_keeper();
+  write_for(1min);
+  for (Node& node : nodes) {
+    if (&node != &keeper) store_of(node).evict_oldest(1);
+  }
+  scheduler.run_for(2s);
+  const Position floor = floor_of(keeper);
+  ASSERT_LT(floor, floor_of(leader()));
+  cramp(keeper);
+  ASSERT_TRUE(scheduler.run_until(
+      [&] { return stranded(keeper) != had || floor_of(keeper) != floor; }, 10s));
+  EXPECT_EQ(floor_of(keeper), floor);
+}
+
 // All three disks are of one size, and the peers' are full when the node returns.
 class StrandedOnEqualDisks : public StrandedKeeper {
  protected:

@@ -105,17 +105,13 @@ std::vector<SpanPtr> Plant::files_that_may_go(uint64_t wanted_bytes, Position ca
 }
 
 // Stranded files are on no other node, so they go only for what the store's copies of the peers'
-// files cannot free. But the store drops only its oldest, and the peers may have dropped those
-// meanwhile. If they outweigh the stranded ones, those go first, as the older.
+// files cannot free. But the store drops only its oldest, and the peers may have dropped that
+// meanwhile. Then the stranded ones go first, as the older.
 uint64_t Plant::stranded_bytes_to_drop(uint64_t wanted_bytes, Position carried) const {
-  const uint64_t stranded_bytes = replica_->store().stranded().bytes();
-  if (stranded_bytes == 0) return 0;
-  uint64_t lone_bytes = 0;
-  for (const SpanPtr& file : oldest_files(SIZE_MAX)) {
-    if (!replica_->reports().has_dropped_seal(file->header().last.position)) break;
-    lone_bytes += file->size_bytes();
+  if (replica_->store().stranded().bytes() == 0) return 0;
+  for (const SpanPtr& file : oldest_files(1)) {
+    if (replica_->reports().has_dropped_seal(file->header().last.position)) return wanted_bytes;
   }
-  if (lone_bytes >= stranded_bytes) return wanted_bytes;
   const std::vector<SpanPtr> files = files_that_may_go(wanted_bytes, carried);
   for (const SpanPtr& file : files) wanted_bytes -= std::min(wanted_bytes, file->size_bytes());
   return files.size() < kEvictedAtOnceMax ? wanted_bytes : 0;
