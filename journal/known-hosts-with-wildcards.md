@@ -8,4 +8,6 @@
 
 **Fix.** Weir picks the host's lines by OpenSSH's rules, and gives libssh2 their keys under the URL's own spelling.
 
-**Tests.** `KnownHosts.NamesAreMatchedAsOpenSshDoes`, `KnownHosts.OfHashedNamesOnlyTheServersAreKept`, `test_sftp_takes_a_wildcard_for_a_host_in_upper_case`.
+**On the way.** An independent test showed that a wildcard's key of another kind then hid the server's own, and that a line without the port counted beside one with it. The more exact name now counts.
+
+**Tests.** `KnownHosts.TheMostExactNameCounts`, `KnownHosts.NamesAreMatchedAsOpenSshDoes`, `KnownHosts.OfHashedNamesOnlyTheServersAreKept`, `test_sftp_takes_a_wildcard_for_a_host_in_upper_case`.

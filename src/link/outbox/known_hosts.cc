@@ -46,11 +46,15 @@ bool covers(const std::string& names, const std::string& name) {
   return is_named;
 }
 
-// OpenSSH asks for the name with the port unless that is the usual one, and then for the name
-// alone.
-bool is_for(const std::string& names, std::string_view host, std::string_view port) {
-  return covers(names, std::string(host)) ||
-         (port != "22" && covers(names, fmt::format("[{}]:{}", host, port)));
+using Entry = std::vector<std::string>;  // the names, the kind and the key
+
+// OpenSSH asks for the name with the port unless that is the usual one. Only if it finds none does
+// it ask for the name alone.
+void keep_those_for(std::vector<Entry>& entries, std::string_view host, std::string_view port) {
+  std::string name = fmt::format("[{}]:{}", host, port);
+  const auto is_other = [&](const Entry& entry) { return !covers(entry[0], name); };
+  if (port == "22" || std::ranges::all_of(entries, is_other)) name = host;
+  std::erase_if(entries, is_other);
 }
 
 }  // namespace
@@ -59,7 +63,7 @@ std::string plain_known_hosts(std::string_view text, std::string_view host, std:
   // All that counts is ASCII. So this undoes a byte order mark, and the UTF-16 of PowerShell's `>`.
   std::string ascii(text);
   std::erase_if(ascii, [](unsigned char c) { return c == 0 || !absl::ascii_isascii(c); });
-  std::vector<std::vector<std::string>> entries;  // the names, the kind and the key
+  std::vector<Entry> entries;
   std::set<std::string> revoked;
   for (const absl::string_view line : absl::StrSplit(ascii, absl::ByAnyChar("\r\n"))) {
     std::vector<std::string> words =
@@ -67,9 +71,12 @@ std::string plain_known_hosts(std::string_view text, std::string_view host, std:
     if (words.size() >= 4 && words[0] == "@revoked") revoked.insert(words[3]);
     // A key begins with a small length.
     if (words.size() < 3 || words[0].starts_with('#') || !words[2].starts_with("AAAA")) continue;
-    if (is_for(words[0], host, port)) entries.push_back(std::move(words));
+    entries.push_back(std::move(words));
   }
-  std::ranges::stable_partition(entries, [](const auto& words) { return words[1] != "ssh-rsa"; });
+  keep_those_for(entries, host, port);
+  std::ranges::stable_sort(entries, {}, [](const Entry& entry) {
+    return std::pair(entry[1] == "ssh-rsa", entry[0].find_first_of("*?") != std::string::npos);
+  });
   std::string plain;
   for (const std::vector<std::string>& words : entries) {
     if (!revoked.contains(words[2])) plain += fmt::format("{} {} {}\n", host, words[1], words[2]);

@@ -11,7 +11,7 @@ namespace weir {
 // a key. It knows no wildcards, and minds a name's case. libcurl asks the server for the kind of
 // key that comes first, and takes any hashed name for the server's. And libssh2 1.10 checks an RSA
 // key only by SHA-1, which servers no longer offer. So this picks the host's keys itself, and puts
-// RSA keys last.
+// those of wildcards after its own, and RSA keys last.
 std::string plain_known_hosts(std::string_view text, std::string_view host, std::string_view port);
 
 // A file with the result of that, which lasts as long as this object.

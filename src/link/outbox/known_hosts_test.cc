@@ -48,6 +48,14 @@ TEST(KnownHosts, NamesAreMatchedAsOpenSshDoes) {
   EXPECT_EQ(plain_known_hosts("[diode]:*" + key, "diode", "22"), "");
 }
 
+TEST(KnownHosts, TheMostExactNameCounts) {
+  const std::string key = kEd25519.substr(kEd25519.find(' '));
+  const std::string other = " ecdsa-sha2-nistp256 AAAAE2VjZHNh\n";
+  EXPECT_EQ(plain("d*" + other + "diode" + key), kEd25519 + "diode" + other);
+  EXPECT_EQ(plain("d*" + other + "[diode]:2222" + key), kEd25519);
+  EXPECT_EQ(plain("diode" + other + "[diode]:2222" + key), kEd25519);
+}
+
 TEST(KnownHosts, AKeyThatIsMarkedAsRevokedIsLeftOut) {
   EXPECT_EQ(plain(kRsa + kEd25519 + "@revoked " + kEd25519), kRsa);
 }
