@@ -1,6 +1,6 @@
 # A tool that mirrored the outbox stalled a diode that maps its files
 
-**Found by** an independent test of [the fix that caused it](a-scan-passed-for-a-slow-diodes-reads.md). It is still open on tmpfs.
+**Found by** an independent test of [the fix that caused it](a-scan-passed-for-a-slow-diodes-reads.md). It is still open.
 
 **Symptom.** With `link.remove_after` on a `noatime` volume, a tool read the outbox's files for a while. When it stopped, so did the link, for good.
 
@@ -8,11 +8,9 @@
 
 **What cannot work.** A belief that lapses with time. The kernel reports the same for a diode that scans, reads, and then loses its line. Any stop that outlasted the belief would lose its files again.
 
-**Fix.** The page cache tells the two apart. While files are opened and none is read, the node syncs a new file and drops it from memory. A scan leaves it out, and a mapping brings it back.
-Once two such files in a row have come back with no true read, the node forgets that reads have shown.
+**Tried and undone.** The node dropped a new file from the page cache, and took its return for a mapping. That ended the stall after a minute, except on tmpfs. But an independent test showed that a scan which prefetches, or looks at a file's first bytes,
+brings it back too. A stopped diode then lost 1,100 files in 80 s. A stall loses nothing, raises an alarm, and ends by the runbook's steps.
 
-**Beyond this fix.** A file on tmpfs never leaves memory. There the runbook's steps end the stall.
+**Why the first fix stays.** Without it, a slow diode that scans loses files.
 
-**Cost.** The stall lasts about a minute, since a stalled outbox gets a file every 30 s. Each node learns it for itself, so the next leader may stall as long. While a scanning diode reads nothing, one file in fifty at most is synced. A person who maps the newest file of a stopped diode twice in a row makes its scan count again.
-
-**Tests.** `ScanningDiodeOnADisk.*`. `ScanningDiode.KnownBugOnTmpfs*` is expected to fail, and then follows the runbook.
+**Tests.** `ScanningDiode.KnownBug*` is expected to fail, and then follows the runbook.

@@ -15,6 +15,6 @@ A file that waits again is never removed sooner than before, and stays for up to
 
 **Beyond a fix.** While the line is down from the node's very first start, a scan looks just like a diode that maps its files. Those files go by age, as the README says.
 
-**Cost.** Beside a diode that maps its files and leaves no access time, a person who keeps reading the outbox now pauses the link until 4 s after the last read, however long the node has run. If that has met the last rule, the pause is about a minute, and on tmpfs it lasts until an operator acts.
+**Cost.** Beside a diode that maps its files and leaves no access time, a person who keeps reading the outbox now pauses the link until 4 s after the last read, however long the node has run. If that has met the last rule, the pause lasts until an operator acts.
 
 **Tests.** `ScanningDiode.*`.

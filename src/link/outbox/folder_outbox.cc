@@ -11,7 +11,6 @@
 #include <set>
 
 #include "link/outbox/outbox.h"
-#include "link/outbox/page_cache.h"
 
 namespace weir {
 namespace {
@@ -113,7 +112,6 @@ class MirroredFolderOutbox final : public FolderOutbox {
     take_reports();
     if (listings_since_read_ > kSlowestDiode) listings_after_reads_ = 0;
     listings_after_reads_ += listings_since_read_++ == 0 ? 1 : 0;
-    if (++listings_since_sample_ % kSlowestDiode == 0) check_sample();
     const std::set<std::string_view> listed(names.begin(), names.end());
     listed_max_ = std::max(listed_max_, listed.size());
     std::erase_if(touched_, [&](const auto& file) {
@@ -152,7 +150,6 @@ class MirroredFolderOutbox final : public FolderOutbox {
   static constexpr uint64_t kReadsByHand = 8;
   static constexpr uint64_t kFilesByHand = 100;
   static constexpr uint64_t kSlowestDiode = 50;  // reads one of this many files
-  static constexpr int kMappedSamplesMin = 2;    // one may have been a person's doing
 
   // It stays with the volume that it speaks of. A folder is nothing that a diode would send.
   std::string reminder() const { return staging() + "/reads-show"; }
@@ -175,38 +172,12 @@ class MirroredFolderOutbox final : public FolderOutbox {
     return !reads_have_shown_ && !reads_most_files() && !keeps_reading;
   }
 
-  // Files are opened and not read. Either the diode scans and its line is down, or it maps its
-  // files and the reads were somebody else's. Only then does a file come back into memory.
-  bool wants_sample() const {
-    const auto is_only_opened = [](const auto& file) { return (file.second & IN_ACCESS) == 0; };
-    return std::min(listings_since_read_, listings_since_sample_) >= kSlowestDiode &&
-           !opening_counts() && std::ranges::any_of(touched_, is_only_opened);
-  }
-
-  void take_sample(const std::string& path) {
-    if (!sample_.empty()) mapped_samples_ = 0;
-    sample_ = drop_from_memory(path) ? staged_name_ : "";
-    listings_since_sample_ = 0;
-  }
-
-  // Not before the diode has opened it, since this opens it too.
-  void check_sample() {
-    if (!touched_.contains(sample_) || !is_all_in_memory(folder() + "/" + sample_)) return;
-    sample_.clear();
-    if (++mapped_samples_ < kMappedSamplesMin) return;
-    ::rmdir(reminder().c_str());
-    reads_have_shown_ = false;
-    files_read_ = gone_read_in_a_row_ = mapped_samples_ = 0;
-  }
-
   void note(const std::string& name, uint32_t events) {
     uint32_t& reported = touched_[name];
     files_touched_ += reported == 0 ? 1 : 0;
     if ((events & ~reported & IN_ACCESS) != 0) {
       ++files_read_;
       listings_since_read_ = 0;
-      sample_.clear();
-      mapped_samples_ = 0;
     }
     reported |= events;
   }
@@ -215,7 +186,6 @@ class MirroredFolderOutbox final : public FolderOutbox {
     const std::array<timespec, 2> times{{{}, {.tv_nsec = UTIME_OMIT}}};
     marks_ = ::utimensat(AT_FDCWD, path.c_str(), times.data(), 0) == 0;
     if (staged_name_.empty()) return;
-    if (wants_sample()) take_sample(path);
     // The folder's watch misses a read through a hard link in another folder.
     const int watch = ::inotify_add_watch(watcher_, path.c_str(), kReads);
     if (watch >= 0) watched_[watch] = staged_name_;
@@ -247,9 +217,6 @@ class MirroredFolderOutbox final : public FolderOutbox {
   size_t listed_max_ = 0;
   uint64_t listings_after_reads_ = 0;  // since the last pause in them
   uint64_t listings_since_read_ = kSlowestDiode;
-  std::string sample_;  // the file that was last put out of memory, until it is back
-  uint64_t listings_since_sample_ = 0;
-  int mapped_samples_ = 0;  // in a row, with no true read among them
   bool shows_every_read_ = false;
   bool reads_have_shown_ = false;
   bool marks_ = false;  // whether the volume lets the time be set

@@ -8,7 +8,6 @@
 #include <set>
 
 #include "link/outbox/outbox_gauge.h"
-#include "link/outbox/page_cache.h"
 
 namespace weir {
 namespace {
@@ -54,7 +53,7 @@ class MirroredFolder : public testing::Test {
     return names;
   }
 
-  std::string folder_ = fmt::format("/dev/shm/weir-outbox-{}", ::getpid());
+  const std::string folder_ = fmt::format("/dev/shm/weir-outbox-{}", ::getpid());
   std::unique_ptr<Outbox> outbox_;
 };
 
@@ -174,12 +173,11 @@ class ScanningDiode : public MirroredFolder {
   }
 
   // Returns how many files a diode that maps them gets in half a minute, two minutes later.
-  size_t files_after_a_tool_has_mirrored_the_outbox(bool with_restart) {
+  size_t files_after_a_tool_has_mirrored_the_outbox() {
     maps_ = true;
     run_for(1min, 0);
     unread_.clear();
     run_for(1min, 1);
-    if (with_restart) start_node();
     run_for(2min, 0);
     const size_t before = written_;
     run_for(30s, 0);
@@ -233,8 +231,8 @@ TEST_F(ScanningDiode, OneThatMapsItsFilesGoesOnAfterAPersonHasCopiedThemAll) {
   }
 }
 
-TEST_F(ScanningDiode, KnownBugOnTmpfsOneThatMapsItsFilesGoesOnAfterAToolHasMirroredThem) {
-  const size_t files = files_after_a_tool_has_mirrored_the_outbox(false);
+TEST_F(ScanningDiode, KnownBugOneThatMapsItsFilesGoesOnAfterAToolHasMirroredThem) {
+  const size_t files = files_after_a_tool_has_mirrored_the_outbox();
   EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(files, 30s / plan_.tick, 1), "files");
 
   // What the runbook says.
@@ -244,32 +242,10 @@ TEST_F(ScanningDiode, KnownBugOnTmpfsOneThatMapsItsFilesGoesOnAfterAToolHasMirro
   EXPECT_FALSE(gauge_->full());
 }
 
-class ScanningDiodeOnADisk : public ScanningDiode {
- protected:
-  void SetUp() override {
-    folder_ = fmt::format("{}weir-outbox-{}", testing::TempDir(), ::getpid());
-    start_node();
-    const std::string path = folder_ + "/trial";
-    ASSERT_EQ(publish_file(posix_file_system(), path, "x"), ok());
-    if (!drop_from_memory(path)) GTEST_SKIP() << folder_ << " is on no disk";
-  }
-};
-
-TEST_F(ScanningDiodeOnADisk, OneThatMapsItsFilesGoesOnAfterEachTimeThatAToolHasMirroredThem) {
-  for (const bool with_restart : {false, true}) {
-    EXPECT_NEAR(files_after_a_tool_has_mirrored_the_outbox(with_restart), 30s / plan_.tick, 1);
-  }
-}
-
-TEST_F(ScanningDiodeOnADisk, OneThatStopsLosesNothingThoughAPersonMapsTheFilesNowAndThen) {
-  run_for(1min, 0);
-  run_for(30s, 1);
-  removed_unread_ = 0;
-  for (int look = 0; look < 3; ++look) {
-    run_for(5min, 0);
-    for (const std::string& name : unread_) open_and(name, map_it);
-  }
-  run_for(1min, 0);
+TEST_F(ScanningDiode, OneThatStopsLosesNothingThoughItsScanMapsEachFile) {
+  run_for(1min, 1);
+  maps_ = true;
+  run_for(10min, 0);
   EXPECT_EQ(removed_unread_, 0);
 }
 
