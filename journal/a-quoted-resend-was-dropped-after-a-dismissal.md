@@ -11,4 +11,4 @@ All senders in such an epoch have the same history up to there, and the store ta
 **Rejected.** Taking any dismissed sender's packets, or any in the rival's epoch. A clone that parted in the gap could then fill it with its own rows.
 So a dismissed plant that was resumed with its memory still needs an election first: its packets look like those of any other copy in that epoch.
 
-**Tests.** `HeldData.SoDoesOneThatWasDismissedByMistake` and `HeldData.ADismissedCloneDoesNotFillAGapThatAnotherRivalShares`. `HeldData.KnownBug*` shows what is left.
+**Tests.** `HeldData.SoDoesOneThatWasDismissedByMistake` and `HeldData.ADismissedCloneDoesNotFillAGapThatAnotherRivalShares`. `HeldData.KnownBugADismissedPlant*` shows what is left.

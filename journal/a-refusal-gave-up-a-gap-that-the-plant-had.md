@@ -8,4 +8,7 @@ that ends there. The two differ whenever the histories parted behind the gap, wh
 
 **Fix.** A head beyond the last shared seal is not compared with what is held. Lineage and epochs still are. It costs nothing.
 
-**Test.** `HeldData.SoDoesOneThatStandsWhereAHeldSpanEnds`.
+**Left.** Only a landmark in a held span proves a gap shared. A plant that was restored to a point inside a later gap may name none, and the refusal then advises giving up the first gap too.
+Its rows come with the resend after the ruling, but only under `--accept unseen-parting`. Going by epochs instead would let a copy that kept its memory fill the gap with its own rows.
+
+**Tests.** `HeldData.SoDoesOneThatStandsWhereAHeldSpanEnds`. `HeldData.KnownBugAPlantFromInsideASecondGap*` shows what is left.

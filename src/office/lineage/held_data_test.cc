@@ -119,6 +119,20 @@ TEST_F(HeldData, SoDoesOneThatStandsWhereAHeldSpanEnds) {
   expect_shows(saved, {});
 }
 
+// None of its landmarks lies in what is held between the two gaps.
+TEST_F(HeldData, KnownBugAPlantFromInsideASecondGapIsNotAskedForTheFirst) {
+  halt_at_a_gap();
+  outlast_the_repeats();
+  const std::vector<SpanPtr> backup = world.plant().history();
+  outlast_the_repeats();
+  world.run_for(10s);
+  replace_plant(backup);
+  for (int minutes = 0; minutes < 4; ++minutes) outlast_the_repeats();
+  const std::string said = refusal();
+  ASSERT_THAT(said, HasSubstr("only copy"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(said, HasSubstr("weir resend")), "weir resend");
+}
+
 TEST_F(HeldData, SoDoesOneThatWasDismissedByMistake) {
   halt_at_a_gap();
   const std::vector<SpanPtr> backup = world.plant().history();
