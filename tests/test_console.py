@@ -242,6 +242,29 @@ def test_a_breaker_of_floats_keeps_its_state(show, page, apart_s):
     wait_until(lambda: page.driver.execute_script(INKED_TENTHS) == [True] * 10, "the held state")
 
 
+@pytest.mark.parametrize(
+    "values, apart_s, is_held",
+    [
+        ([9, 5, 4, *[0, 1, 2, 1, 3, 2] * 3], 1, False),
+        ([7, 4, 1, 0], 2 * 86400, False),
+        (["true"] * 4 + [None] * 95 + ["false"], 20_000, True),
+    ],
+)
+def test_earlier_samples_tell_a_dead_float_from_a_breaker(show, page, values, apart_s, is_held):
+    samples = [(at, value) for at, value in enumerate(values) if value is not None]
+    lines = [
+        f"m v={value} {MAY_1_NS + at * apart_s * 10**9}"
+        for at, value in [*samples, (999, values[0])]
+    ]
+    show(lines)
+    page.point_at(PLOT, 0.4).click_and_hold().move_by_offset(50, 0).release().perform()
+    page.wait_for("#trend-note", "0 samples from")
+    if is_held:
+        wait_until(lambda: page.driver.execute_script(INKED_TENTHS) == [True] * 10, "the state")
+    else:
+        page.wait_for("#trend-chart", "No numbers")
+
+
 @pytest.mark.parametrize("polls, inked", [(5, False), (1, True)])
 def test_a_busy_relay_has_holes_only_if_it_is_polled(show, page, polls, inked):
     lines = each_second("fan running", [at // polls % 2 == 0 for at in range(12_000)])

@@ -9,6 +9,7 @@ const BUCKETS = 600;
 const HOLE_RATIO = 4;
 const NEIGHBOURS = 5;
 const EARLIER_SAMPLES = 16;
+const FLOAT_CHANGES = 4;
 const NEWEST_SAMPLES = 256;
 const EARLIER_US = 86400e6;
 /** The chart library finds no ticks for an axis that reaches beyond this. */
@@ -104,15 +105,16 @@ async function fetchLast(sensor, period, count, signal) {
 
 /**
  * The last values before an instant, newest first, which show what kind of sensor it is. They are
- * of one day, and of the last day before that if it has only one.
+ * of the last day that has any, and of further days until there are `count_min`.
  * @param {string[]} sensor
  * @param {number} before_us
+ * @param {number} count_min
  * @param {AbortSignal} signal
  */
-async function fetchEarlier(sensor, before_us, signal) {
+async function fetchEarlier(sensor, before_us, count_min, signal) {
   const earlier = [];
   let from_us = before_us;
-  while (earlier.length < 2) {
+  while (earlier.length < count_min) {
     const { rows: inForce } = await sql(
       `SELECT epoch_us(time) FROM values_at(${instant(from_us - 1)}) ${whereClause(sensor)}`,
       signal,
@@ -157,6 +159,15 @@ function withHoles(buckets) {
 /** @param {unknown[]} values */
 function repeatsIn(values) {
   return values.filter((text, index) => text === values[index - 1]).length;
+}
+
+/**
+ * Whether the values go to and fro between two states.
+ * @param {unknown[]} values
+ */
+function alternates(values) {
+  const areTwo = new Set(values).size === 2 && values.every((one) => STATE_TEXT.test(String(one)));
+  return areTwo && values.length > 2 && repeatsIn(values) === 0;
 }
 
 /** @param {Bucket} bucket */
@@ -232,16 +243,18 @@ export async function fetchTrace(sensor, period, signal) {
     ({ text }) => Number.isInteger(Number(text)) && Math.abs(Number(text)) <= HEIGHT_MAX,
   );
   const mayBeState = points.every(({ text }) => STATE_TEXT.test(text ?? ""));
-  const earlier = mayBeState ? await fetchEarlier(sensor, period.from_us, signal) : [];
+  const earlier = mayBeState ? await fetchEarlier(sensor, period.from_us, 1, signal) : [];
   const needsNewest = mayBeState && !buckets.every(isLevel);
   const newest = needsNewest ? await fetchLast(sensor, period, NEWEST_SAMPLES, signal) : [];
   if (mayBeState && areStates(earlier) && !isPolled(buckets, samples, earlier, newest)) {
     // A state holds until the next sample, however long that takes.
     const [text, through_s] = await fetchEdges(sensor, period, signal);
-    // With no change to go by, a float such as 0.0 may as well be a dead sensor's last reading.
-    const hasChanged = new Set(earlier.filter((value) => STATE_TEXT.test(String(value)))).size > 1;
+    // With no samples to go by, a float such as 0.0 may as well be a dead sensor's last reading.
     const isState =
-      STATE_TEXT.test(text ?? "") && (samples > 0 || hasChanged || !text?.includes("."));
+      STATE_TEXT.test(text ?? "") &&
+      (samples > 0 ||
+        !text?.includes(".") ||
+        alternates(await fetchEarlier(sensor, period.from_us, FLOAT_CHANGES, signal)));
     if (isState) points.unshift({ seconds: period.from_us / 1e6, text });
     const last = points.at(-1);
     const seconds = Math.min(period.to_us / 1e6, through_s ?? Number.NEGATIVE_INFINITY);
