@@ -4,5 +4,6 @@
 - **Showed as:** A meter stopped answering, and the collector wrote 4294967295, 99999999 or -1. The first month was withheld, and every later one was 0 and `ok`. A register that saturated at 2147483647 was billed too low even in the first.
 - **Cause:** An idle week is judged with only three weeks before it, so the leap and the meter's work were out of view. Only zeros made the search go on.
 - **Fix:** From a full or negative register it goes back until it sees the meter at work. A leap to a full register also counts as a great one: the first fix missed 9999999 after 5.7 million. Months at a full register before the meter first answered are `stuck` too, once it has.
+- **Again:** A test of this fix found 4294967.295 and 4294967296, which are the same register in kWh and as a float. They count as full too. Any other filler, such as 9999, or one that comes with a new serial number, is still billed like an empty house after three weeks.
 - **Cost:** A bill for such a meter reads back to where it stopped.
-- **Test:** `EnergyTwoFaults.ARegisterThatStaysFullIsNeverBilledAsIdle` and the one after it.
+- **Test:** `EnergyTwoFaults.ARegisterThatStaysFullIsNeverBilledAsIdle` and the two after it.

@@ -8,5 +8,9 @@
 | A time switch that sent its state once more was given up after three periods | Every sample had to differ from the one before | One in ten may repeat, if there are just two positions |
 | One bucket had coverage 0.49 or 0.05, by where the period began | A query saw a burst among its first 32 samples that the whole history does not have | Those count only once the earlier samples have been read |
 
-- **Cost:** An uneven sensor that comes to be polled and fails within 15 minutes is held as an uneven one, unless its values mostly repeat. Its samples are those of a ramp. So is one that answers once more, after a silence, within a day.
-- **Test:** In `Trend`: `AnUnevenSensorIsStill*`, `ATimeSwitchThat*`, `TheFirstSamplesThat*` and `UnevenSamplesAndRamps*`.
+A test of this fix found that it held dead sensors: a polled one whose link had limped, and a watchdog's bit with a few repeats. The values must now look like a ramp or a chatter,
+and only a switch with a period of an hour or more may repeat.
+
+- **Cost:** A polled value that only rises, such as a register, is held as an uneven one if it fails within 15 minutes of a spell of uneven gaps, or answers once more within a day. Its samples are those of a ramp.
+- **Left:** A ramp that follows another within 16 samples, or speeds up gradually, is still taken for polling.
+- **Test:** In `Trend`: `AnUnevenSensorIsStill*`, `APolledSensorThat*`, `KnownBugARamp*`, `ATimeSwitchThat*`, `TheFirstSamplesThat*` and `UnevenSamplesAndRamps*`.

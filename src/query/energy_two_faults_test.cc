@@ -1,4 +1,6 @@
 // Standstills whose start or end something else hides.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "query/test_meter.h"
@@ -151,6 +153,12 @@ TEST(EnergyTwoFaults, AnUnevenLoadDoesNotHideANightlyCatchUpOfAFewPolls) {
   }
 }
 
+TEST(EnergyTwoFaults, KnownBugAFreezeOnEveryOtherNightThatCatchesUpInTwoPollsPassesForARest) {
+  int wrong = 0;
+  for (uint64_t seed = 0; seed < 6; ++seed) wrong += wrong_days(seed, 5, 2, 2, true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong, 0), "wrong");
+}
+
 TEST(EnergyTwoFaults, AFewPowerCutsDoNotExcuseAFreeze) {
   for (const int cuts : {1, 3}) {
     const auto counts = house(cuts, [&](int at) { return at < cuts * 200 && at % 200 / 8 == 12; });
@@ -214,6 +222,17 @@ TEST(EnergyTwoFaults, ARegisterThatStaysFullIsNeverBilledAsIdle) {
             << filler << " " << offset << " " << day;
       }
     }
+  }
+}
+
+TEST(EnergyTwoFaults, NorIsOneThatWasScaledOrRoundedToAFloat) {
+  for (const double filler : {4'294'967.295, 429'496'729.5, 4'294'967'296.0}) {
+    test_store::Tick tick;
+    for (int at = 0; at <= 130 * kDay; at += 4) {
+      const double kwh = static_cast<double>(count(at)) / 1000;
+      tick.writes.push_back(real("m", at * kQuarterNs, at < kEdge ? kwh : filler));
+    }
+    EXPECT_EQ(Meter(tick).total(90 * kDay, 120 * kDay).flags, "stuck") << filler;
   }
 }
 

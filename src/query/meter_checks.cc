@@ -239,9 +239,9 @@ class Checker {
     const Reading& to = *readings_[after.first];
     if (to.flags == kExchange) return;
     // A value that came with a great change and never moved may be a stuck glitch.
-    if (to.value < from.value || to.value > 2 * from.value || is_full(to.value / unit_)) {
+    if (to.value < from.value || to.value > 2 * from.value || is_full(to.value, unit_)) {
       if (after.rises == 0) doubt(after.first, after.last + 1, kStuck);
-      if (before.rises == 0 && (before.weight <= after.weight || is_full(from.value / unit_))) {
+      if (before.rises == 0 && (before.weight <= after.weight || is_full(from.value, unit_))) {
         doubt(before.first, before.last + 1, kStuck);
       }
     }
@@ -303,7 +303,7 @@ class Checker {
   bool stands_at_filler(const Pause& pause) const {
     const Reading& first = *readings_[pause.first];
     return pause.first > 0 &&
-           (first.value == 0 ? first.flags == kReset : is_full(first.value / unit_));
+           (first.value == 0 ? first.flags == kReset : is_full(first.value, unit_));
   }
 
   // Until a meter has been seen at work, nothing tells that it should have moved.

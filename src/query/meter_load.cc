@@ -89,6 +89,15 @@ bool is_full(Amount count) {
   return bits == nines || (bits >= UINT16_MAX && (bits & (bits + 1)) == 0);
 }
 
+bool is_full(Amount value, Amount unit) {
+  const auto is_wide = [](Amount count) { return count == INT32_MAX || count == UINT32_MAX; };
+  const auto is_scaled = [&](int by) {
+    return value * by % unit == 0 && is_wide(value * by / unit);
+  };
+  return is_full(value / unit) || is_wide(value / unit - 1) ||
+         std::ranges::any_of(std::array{10, 100, 1000}, is_scaled);
+}
+
 // A rise is spread over the time since the register last changed. The tick of a coarse digit, and
 // the leap with which a frozen value catches up, took all that time to build up.
 MeterLoad learn_load(std::span<Reading> all, std::span<const Exchange> exchanges, Amount unit,

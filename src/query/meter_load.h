@@ -52,6 +52,9 @@ void explain_fall(const Readings& readings, size_t fall, Fits fits, Visit visit)
 
 // As a register reads that has overflowed, or whose bus gives no answer: 65535, 999999 and so on.
 bool is_full(Amount count);
+// The same of a reading in `unit`s. It may also be 32 bits that were divided by up to 1000, or
+// rounded up by a float.
+bool is_full(Amount value, Amount unit);
 
 // The last digit of a coarse register, or 0. It is the least rise, comes often, and the next larger
 // one is twice as much.

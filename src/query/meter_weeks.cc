@@ -220,7 +220,7 @@ class Judge {
   // that is full or negative may show what a collector writes while no meter answers.
   int64_t weeks_back_max(Amount first, Amount last) const {
     const Amount unit = Amount{inquiry_.metering.scale} * inquiry_.fraction;
-    if (first < 0 || is_full(first / unit)) return INT64_MAX;
+    if (first < 0 || is_full(first, unit)) return INT64_MAX;
     return first == last ? kSideWeeks : kSideWeeksMax;
   }
 

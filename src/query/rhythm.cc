@@ -28,6 +28,8 @@ constexpr int kDisturbanceRatio = 100;
 constexpr int kRampRatio = 10;
 // A switch may send its state again, as at a restart, in one of this many samples.
 constexpr size_t kSamplesPerResend = 10;
+// A faster one that does is rather a watchdog's bit, which is polled.
+constexpr int64_t kResendingPeriodMinNs = Duration(1h).count();
 // A tap changer has no position further from zero, and a status word takes few values.
 constexpr double kPositionMax = 40;
 constexpr size_t kStatusValuesMax = 8;
@@ -140,7 +142,7 @@ void Rhythm::set_floor() {
 
 // Each sample is a switch's position, and another than the one before. A few may repeat if there
 // are just two positions, since a polled value would then repeat far more often.
-bool Rhythm::shows_switching() const {
+bool Rhythm::shows_switching(bool may_resend) const {
   size_t repeats = 0;
   unsigned positions = 0;  // a bit for each
   for (size_t steps = 0; steps < gap_count(); ++steps) {
@@ -149,7 +151,18 @@ bool Rhythm::shows_switching() const {
     positions |= 1U << static_cast<int>(value);
     if (value == back(steps + 1).value) ++repeats;
   }
-  return repeats <= (std::popcount(positions) == 2 ? gap_count() / kSamplesPerResend : 0);
+  return repeats <=
+         (may_resend && std::popcount(positions) == 2 ? gap_count() / kSamplesPerResend : 0);
+}
+
+// The values mostly keep their direction. Those of a polled sensor turn at every other sample.
+bool Rhythm::shows_ramp() const {
+  size_t onward = 0;
+  for (size_t steps = 0; steps + 1 < gap_count(); ++steps) {
+    const double middle = back(steps + 1).value;
+    if ((back(steps).value - middle) * (middle - back(steps + 2).value) > 0) ++onward;
+  }
+  return onward * 4 >= (gap_count() - 1) * 3;
 }
 
 // Most samples only say again what the one before did, so something asks for them.
@@ -196,7 +209,7 @@ int64_t Rhythm::hold_ns(ValueType type) const {
   const int64_t period = period_ns();
   // A contact that chatters is regular too, however fast.
   const bool may_switch = type == ValueType::boolean || period >= kSwitchingPeriodMinNs;
-  if (may_switch && shows_switching()) return kForever;
+  if (may_switch && shows_switching(period >= kResendingPeriodMinNs)) return kForever;
   const int64_t from_ns =
       std::max(bursts_count_from_ns(), add_saturating(sees_bursts_after_ns_, 1));
   const auto burst = std::ranges::lower_bound(bursts_, from_ns, {}, &Burst::start_ns);
@@ -204,7 +217,8 @@ int64_t Rhythm::hold_ns(ValueType type) const {
   const bool is_burst =
       burst != bursts_.end() && may_be_burst() &&
       (burst->period_before_ns >= times(period, kDisturbanceRatio) || has_slowed());
-  const bool is_ramp = uneven_until_ns_ >= from_ns && may_be_burst() && !shows_polling();
+  const bool is_ramp =
+      uneven_until_ns_ >= from_ns && may_be_burst() && (shows_ramp() || shows_switching(true));
   return std::max(times(std::max(period, is_burst ? burst->period_before_ns : 0), kPeriodsHeld),
                   is_ramp ? uneven_hold_ns(type) : 0);
 }

@@ -106,7 +106,8 @@ class Rhythm {
   int64_t period_ns() const;
   int64_t uneven_hold_ns(ValueType type) const;
   void set_floor();
-  bool shows_switching() const;
+  bool shows_switching(bool may_resend = false) const;
+  bool shows_ramp() const;
   bool shows_polling() const;
   bool shows_measuring(ValueType type) const;
   int64_t gap_of_rank(size_t rank) const;  // 0 for the shortest

@@ -301,6 +301,24 @@ TEST(Trend, AnUnevenSensorIsStillUnevenAfterARampOrAChatter) {
   EXPECT_EQ(held_after({{1, 1}, {1, 3600}, {60, 1}}, amps), 3);
 }
 
+TEST(Trend, APolledSensorThatLimpsOrRepeatsIsStillGivenUp) {
+  std::vector<std::pair<int, double>> gaps(26, {2000, 1});
+  for (int at = 1; at < 26; ++at) gaps[at] = {1, at % 2 == 0 ? 200 : 60};
+  gaps.emplace_back(300, 1);
+  const auto noise = [](int n) { return 20 + n * 7 % 11; };
+  EXPECT_EQ(held_after(gaps, [&](int64_t at, int n) { return real("m", at, noise(n) + 0.5); }), 3);
+  EXPECT_EQ(held_after(gaps, [&](int64_t at, int n) { return whole("m", at, noise(n)); }), 3);
+  const auto watchdog = [](int64_t at, int n) { return whole("m", at, (n - n / 15) % 2); };
+  EXPECT_EQ(held_after({{100, 60}}, watchdog), 180);
+}
+
+// Its last 32 samples are those of a polled sensor with a few outages.
+TEST(Trend, KnownBugARampSoonAfterAnotherIsTakenForPolling) {
+  const double held_s = held_after(
+      {{1, 900}, {1, 4000}, {1, 300}, {30, 1}, {1, 4000}, {1, 300}, {1, 2000}, {30, 1}}, amps);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(held_s, 3600), "held_s");
+}
+
 TEST(Trend, ATimeSwitchThatSendsItsStateOnceMoreKeepsIt) {
   const auto state = [](int64_t at, int n) { return whole("m", at, std::max(n, 1) % 2); };
   EXPECT_EQ(held_after({{40, 43'200}, {1, 9000}}, state), 1'000'000);
