@@ -392,7 +392,14 @@ def test_a_json_value_stays_a_text_over_http(shared_cluster):
 
 
 def test_a_formula_of_exact_numbers_is_the_nearest_float(session):
-    forms = ["n / 10 * m", "n / m + m / n", "0.1 - n / m", "n / m / 0.3 * -2", "1 / (n / m)"]
+    forms = [
+        "n / 10 * m",
+        "n / m + m / n",
+        "0.1 - n / m",
+        "n / m / 0.3 * -2",
+        "1 / (n / m)",
+        "n / m - 4 / m",
+    ]
     numbers = "(SELECT unnest([-7, 0, 3, 1058300, NULL]))"
     for form in forms:
         floats = form.replace("n", "n::float").replace("m", "m::float")

@@ -67,6 +67,9 @@ Fraction combined(char step, Fraction left, Fraction right) {
             left.below * std::abs(right.above)};
   }
   if (step == '-') right.above = -right.above;
+  if (left.below == 0 && right.below == 0) {
+    return {left.above / left.below + right.above / right.below, 0};  // each is infinite or NaN
+  }
   if (left.below == right.below) return {left.above + right.above, left.below};
   return {left.above * right.below + right.above * left.below, left.below * right.below};
 }
