@@ -383,6 +383,16 @@ LOADED = {
 
 # A name, then the text of m.csv or files by name, the options, and words of the refusal.
 REFUSED = {
+    "sensors: meters' numbers are left out of --tag-column": (
+        f"Meter,Direction,Time,kWh\n1001,Import,{T0},1\n1001,Export,{T0},2\n",
+        ["--tag-column", "Direction"],
+        ["Meter", "--tag-column"],
+    ),
+    "sensors: a column that ends in id is no sensor's name": (
+        f"Meter,Grid,Time,kWh\nM1,A,{T0},1\nM1,B,{T0},2\n",
+        ["--tag-column", "Grid"],
+        ["Meter", "--tag-column for each"],
+    ),
     "sensors: a column of meters is left out of --tag-column": (
         f"Meter,Direction,Time,kWh\nM1,Import,{T0},1\nM1,Export,{T0},2\n",
         ["--tag-column", "Direction"],
@@ -829,6 +839,13 @@ def test_numbered_sensors_that_follow_each_other_are_not_merged(shared_cluster, 
     done, stored = load(shared_cluster.substations[0], tmp_path, "Time,Obj,U\n" + rows, [])
     keys = {key for key, *_ in stored}
     expect(done.returncode == 1 or len(keys) == 2, f"stored under {keys}")
+
+
+@known_bug("--tag-column takes a blank name as it stands")
+def test_blank_names_in_a_given_tag_column_are_not_merged(shared_cluster, tmp_path):
+    text = f"Meter,Time,kW\nA,{T0},1\n,{T1},2\nB,{T2},50\n,{T3},51\n"
+    done, stored = load(shared_cluster.substations[0], tmp_path, text, ["--tag-column", "Meter"])
+    expect(done.returncode == 1, f"stored {stored}")
 
 
 @known_bug("a second sensor's rows under a lone comment, which reads as a remark, join the first's")

@@ -75,6 +75,7 @@ def test_a_title_may_name_british_local_time(run, name):
         "# tz=US/Eastern",
         "Meter 7; time zone: Europe/Helsinki (UTC+02:00)",
         "Tidszon: Europe/Helsinki.",
+        "Time zone: -05:00",
         "Time zone: (UTC-05:00) Eastern Time",
     ],
 )
@@ -112,6 +113,9 @@ def headed(heading, month):
         ("Time (CET)", 1, "UTC"),
         ("time_cet", 1, "Europe/Helsinki"),
         ("Time (CET/CEST)", 7, "Europe/Helsinki"),
+        ("Time (CET/CEST)", 1, "Europe/Helsinki"),
+        ("Time EET (UTC+2)", 1, "Europe/Stockholm"),
+        ("Time (+01:00)", 1, "UTC"),
         ("Time (UTC+1)", 1, "UTC"),
         ("Time (UTC +1)", 1, "EET"),
         ("Date Time, GMT+01:00", 1, "Europe/Helsinki"),

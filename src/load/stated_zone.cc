@@ -26,7 +26,7 @@ std::string text_of(const SampleRow& title) {
 // What follows `Time zone:`. Not so `Site time zone:`, which may stand above times in UTC.
 std::string zone_given_by(const std::string& title) {
   static const std::regex kGivesZone(
-      R"((^|[,;|(])\W*(time[ _]?zone|tz|tidszon|zeitzone)\W+([^,;|]+))", std::regex::icase);
+      R"((^|[,;|(])\W*(time[ _]?zone|tz|tidszon|zeitzone)[^\w+-]+([^,;|]+))", std::regex::icase);
   std::smatch found;
   return title.size() <= kTextBytesMax && std::regex_search(title, found, kGivesZone) ? found.str(3)
                                                                                       : "";
@@ -73,18 +73,22 @@ bool title_says_utc(const SampleRow& title) {
 std::vector<StatedZone::Name> StatedZone::names_in(const std::string& text) {
   static const std::regex kName(
       R"((?:^|[^a-z])(?:([ce]es?t)(?![a-z])|((?:utc|gmt) ?[+-] ?\d\d?(?::?\d\d)?)(?![.,:h]?\d)|)"
-      R"(([a-z]+/[\w/+-]+)))",
+      R"(([a-z]+/[\w/+-]+))|(?:^|\()([+-]\d\d:\d\d))",
       std::regex::icase);
   std::vector<Name> places;
   std::vector<Name> offsets;
   if (text.size() > kTextBytesMax) return {};
   for (std::sregex_iterator at(text.begin(), text.end(), kName), end; at != end; ++at) {
     if (const auto place = zone_of_place(at->str(3))) places.push_back({at->str(3), place, {}});
-    const std::string name = absl::StrReplaceAll(at->str(1) + at->str(2), {{" ", ""}});
+    const std::string name = absl::StrReplaceAll(at->str(1) + at->str(2) + at->str(4), {{" ", ""}});
     const std::optional<int> offset_s = parse_offset(name);
     if (!offset_s) continue;
     const char* place = absl::ascii_tolower(name[0]) == 'c' ? "Europe/Brussels" : "Europe/Athens";
-    offsets.push_back({name, zone_of_place((*at)[1].matched ? place : ""), offset_s});
+    if ((*at)[1].matched) {
+      places.push_back({name, zone_of_place(place), offset_s});
+    } else {
+      offsets.push_back({name, {}, offset_s});
+    }
   }
   return places.empty() ? offsets : places;
 }
@@ -111,12 +115,15 @@ void StatedZone::read_titles(const std::vector<SampleRow>& titles) {
 
 bool StatedZone::fits(const Name& name, absl::Time time, const absl::TimeZone& zone) const {
   const int offset_s = zone.At(time).offset;
-  if (name.place) return offset_s == name.place->At(time).offset || offset_s == name.offset_s;
+  const bool is_fixed = !is_winter_zone(options_.zone) && parse_offset(options_.zone);
+  if (name.place) {
+    return offset_s == name.place->At(time).offset ||
+           (offset_s == name.offset_s && (is_fixed || is_winter_zone(name.text)));
+  }
   // People also write `UTC+1` for a clock that follows summer time.
   const auto has_it_after = [&](int days) {
     return zone.At(time + absl::Hours(24 * days)).offset == name.offset_s;
   };
-  const bool is_fixed = !is_winter_zone(options_.zone) && parse_offset(options_.zone);
   return std::ranges::any_of(std::array{0, 91, 182, 273}, has_it_after) ||
          (is_fixed && offset_s - kHourS == name.offset_s);
 }

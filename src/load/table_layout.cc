@@ -126,7 +126,7 @@ Status check_numbered_sensors(const TableHead& head, const TableLayout& layout) 
       return row.cell(i).find_first_of(".,") == std::string_view::npos;
     };
     if (column.role == ColumnRole::field && is_one_of(column, kNumberedNames) &&
-        std::ranges::all_of(head.data, is_whole)) {
+        !seems_tag(head, layout.columns, i) && std::ranges::all_of(head.data, is_whole)) {
       return invalid(
           "line {}: column {} could number the sensors or hold readings. Say which with "
           "--tag-column or --integer-column",
@@ -144,7 +144,8 @@ bool describes_a_tag(const TableHead& head, const std::vector<Column>& columns, 
     const auto is_as_before = [&](const SampleRow& row) {
       return descriptions.emplace(row.cell(tag), row.cell(index)).first->second == row.cell(index);
     };
-    if (columns[tag].role == ColumnRole::tag && (names_sensors(name) || name.ends_with("id")) &&
+    if (columns[tag].role == ColumnRole::tag &&
+        (names_sensors(name) || name == "id" || name == "serial") &&
         std::ranges::all_of(head.data, is_as_before)) {
       return true;
     }
@@ -278,7 +279,7 @@ Result<TableLayout> find_table_layout(const TextFile& file, const Options& optio
   layout.columns.resize(std::max(layout.columns.size(), clock_column.value_or(0) + 1));
   layout.columns[layout.time_column].role = ColumnRole::time;
   if (layout.clock_column) layout.columns[*layout.clock_column].role = ColumnRole::time;
-  if (guesses_tags) WEIR_TRY(check_numbered_sensors(head, layout));
+  if (!lists_tags) WEIR_TRY(check_numbered_sensors(head, layout));
   if (!guesses_tags && !lists_tags) WEIR_TRY(check_unnamed_tags(head, layout));
   WEIR_TRY(check_names(layout));
   return layout;
