@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
 #include <duckdb/parser/expression/function_expression.hpp>
 #include <duckdb/parser/expression/lambda_expression.hpp>
 
@@ -29,6 +30,13 @@ bool picks_by_constant(const std::vector<std::string_view>& tokens, size_t at) {
   return !may_be_lambda && after != "||";
 }
 
+bool begins_from_clause(const std::vector<std::string_view>& tokens, size_t at) {
+  const auto is = [&](size_t index, std::string_view word) {
+    return std::ranges::equal(tokens[index], word, {}, absl::ascii_tolower);
+  };
+  return at > 0 && is(at, "from") && !is(at - 1, "distinct");
+}
+
 }  // namespace
 
 std::string disguise_arrows(const std::string& statement) {
@@ -43,7 +51,7 @@ std::string disguise_arrows(const std::string& statement) {
       kept_one.push_back(false);
     } else if ((token == ")" || token == "]") && kept_one.size() > 1) {
       kept_one.pop_back();
-    } else if (token == ",") {
+    } else if (token == "," || begins_from_clause(tokens, at)) {
       kept_one.back() = false;
     } else if (is_arrow(token) && !kept_one.back()) {
       kept_one.back() = token == "->" && !picks_by_constant(tokens, at);

@@ -20,6 +20,12 @@ TEST_F(ArrowsTest, AnArrowNeedsNoBracketsInACondition) {
   }
 }
 
+TEST_F(ArrowsTest, NorAfterOneInTheSelectList) {
+  hold({whole("bus,bay=7", 1, 1), whole("bus,bay=8", 1, 1)});
+  EXPECT_EQ(run("SELECT key, tags->'bay' FROM series WHERE source = 's01' AND tags->>'bay' = '7'"),
+            R"(["bus,bay=7","\"7\""])");
+}
+
 TEST_F(ArrowsTest, WhatAlreadyWorkedKeepsItsMeaningAndItsName) {
   EXPECT_EQ(run(R"(SELECT j->'a' || 'b', j->k->>'c', j->'l'->0->>0, '->>' FROM (SELECT 'k' AS k,
                    '{"ab": 1, "k": {"c": 2}, "l": [[3]]}'::JSON AS j))"),
