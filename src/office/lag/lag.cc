@@ -2,11 +2,12 @@
 
 #include <algorithm>
 
+#include "base/wall.h"
+
 namespace weir::office {
 namespace {
 
-// Two clocks that differ by less than this agree.
-constexpr Duration kTolerance = 1s;
+constexpr Duration kTolerance = kLagTolerance;
 // A queue that drains, or a folder that is polled, keeps lowering the least delay.
 constexpr Duration kSteadyFor = 3s;
 // A replay comes all at once. Only a living plant shows the same delay again this much later.
@@ -237,20 +238,21 @@ void LagEstimator::heard(uint64_t session, Instant sent, Instant arrived, Durati
 }
 
 // A peer that has listened for longer may have seen files cross sooner, or the clocks agree.
-void LagEstimator::suggest_clock(const PlantClock& clock, Duration now) {
-  if (!heard_ || clock.session != session_.id) return;
+Duration LagEstimator::suggest_clock(const PlantClock& clock, Duration now) {
+  if (!heard_ || clock.session != session_.id) return 0s;
   const Duration unseen = clock.suspended.length - session_.suspended.length;
-  if (unseen < -kTolerance) return;
+  if (unseen < -kTolerance) return 0s;
   if (unseen > kTolerance) allow_for(clock.suspended);
   const Baseline theirs{now - clock.log_time, clock.shift};
   std::optional<Baseline>& own = session_.baseline;
   if (!own) {
     if (!session_.peers || theirs.difference < session_.peers->difference) session_.peers = theirs;
   } else if (theirs.difference < own->difference - kTolerance) {
-    own = theirs;
+    return std::exchange(*own, theirs).difference - theirs.difference;
   } else if (!own->shift && agree(own->difference, theirs.difference)) {
     own->shift = plus(theirs.shift, own->difference - theirs.difference);
   }
+  return 0s;
 }
 
 std::optional<PlantClock> LagEstimator::plant_clock(Duration now) const {
@@ -317,6 +319,12 @@ Result<Duration> LagEstimator::office_time_of(Instant moment) const {
         std::min(difference, std::prev(past_differences_.upper_bound(moment.monotonic))->second);
   }
   return moment.monotonic + difference - transit_;
+}
+
+std::optional<int64_t> LagEstimator::office_wall_ns_of(Instant moment) const {
+  if (!anchor_) return std::nullopt;
+  const Duration age = anchor_->sent.monotonic - moment.monotonic + anchor_->delay + transit_;
+  return add_saturating(anchor_->arrived.wall_ns, -age.count());
 }
 
 }  // namespace weir::office

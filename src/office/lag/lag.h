@@ -16,6 +16,9 @@
 
 namespace weir::office {
 
+// Two clocks that differ by less than this agree.
+inline constexpr Duration kLagTolerance = 1s;
+
 // One moment on one side's two clocks.
 struct Instant {
   Duration monotonic{};
@@ -74,8 +77,8 @@ class LagEstimator {
   // Another replica's `clock_offset`, for one that has lost its own.
   void suggest_offset(std::optional<Duration> offset) { offset_ = offset_ ? offset_ : offset; }
   // Another replica's `plant_clock`, which came at `now`. It can make the lag known, or larger,
-  // or tell of a suspend.
-  void suggest_clock(const PlantClock& clock, Duration now);
+  // or tell of a suspend. Returns how much larger: this machine may have stood still for that long.
+  Duration suggest_clock(const PlantClock& clock, Duration now);
   std::optional<PlantClock> plant_clock(Duration now) const;
 
   // After each file, with the moment that the data ends at. An outage since then is remembered,
@@ -84,6 +87,8 @@ class LagEstimator {
   // The office's monotonic time at a plant moment no later than the last file, or why it is not
   // known.
   Result<Duration> office_time_of(Instant moment) const;
+  // The same on the office's wall clock as it was at the last file, whatever the plant's showed.
+  std::optional<int64_t> office_wall_ns_of(Instant moment) const;
   LagBasis basis() const;
   // The last file's, beyond the transit. With no baseline, how much it has grown in this session.
   Duration delay() const;

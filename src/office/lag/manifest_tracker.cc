@@ -117,8 +117,12 @@ void ManifestTracker::overheard(const Manifest& manifest, Duration now) {
 ManifestTracker::Moment ManifestTracker::moment_at(Position head, Instant plant,
                                                    Duration now) const {
   const Result<Duration> office_time = estimator_.office_time_of(plant);
-  return {head, plant, office_time.ok() ? std::optional(*office_time) : std::nullopt,
-          estimator_.basis(), now};
+  return {head,
+          plant,
+          office_time.ok() ? std::optional(*office_time) : std::nullopt,
+          estimator_.office_wall_ns_of(plant),
+          estimator_.basis(),
+          now};
 }
 
 void ManifestTracker::applied(const Boundary& boundary, int64_t wall_now_ns) {
@@ -140,8 +144,28 @@ std::optional<Duration> ManifestTracker::behind_since() const {
   return awaited_.front().heard_at;
 }
 
-LagBasis ManifestTracker::lag_basis() const {
-  return complete_ && complete_->office_time ? complete_->basis : estimator_.basis();
+// A machine that was suspended has missed that much of a silence, but no more than its peer has
+// had.
+void ManifestTracker::suggest_clock(const PlantClock& clock, std::optional<Duration> silent_for,
+                                    Duration now) {
+  const Duration missed = estimator_.suggest_clock(clock, now);
+  if (heard_at_ && silent_for) {
+    heard_at_ = std::clamp(now - *silent_for, *heard_at_ - missed, *heard_at_);
+  }
+}
+
+// A wall clock that has gained on the lag has stepped, or this machine has been suspended. A peer
+// or a file that shows a suspend raises the lag by as much.
+LagBasis ManifestTracker::lag_basis(Instant now) const {
+  const Result<Duration> known = lag(now.monotonic);
+  if (!complete_ || !known.ok()) return estimator_.basis();
+  const std::optional<int64_t> then_ns = complete_->office_time
+                                             ? complete_->office_wall_ns
+                                             : estimator_.office_wall_ns_of(complete_->plant);
+  if (then_ns && now.wall_ns > add_saturating(*then_ns, (*known + kLagTolerance).count())) {
+    return LagBasis::least_delay;
+  }
+  return complete_->office_time ? complete_->basis : estimator_.basis();
 }
 
 Result<Duration> ManifestTracker::lag(Duration now) const {
@@ -149,8 +173,12 @@ Result<Duration> ManifestTracker::lag(Duration now) const {
     return unavailable("{}", newest_ ? "none of the history has arrived yet"
                                      : "nothing has been heard from the plant");
   }
-  if (complete_->office_time) return std::max<Duration>(now - *complete_->office_time, 0s);
-  return lag_of({.log_time = complete_->plant.monotonic, .wall_ns = complete_->plant.wall_ns}, now);
+  Result<Duration> reckoned =
+      lag_of({.log_time = complete_->plant.monotonic, .wall_ns = complete_->plant.wall_ns}, now);
+  if (!complete_->office_time) return reckoned;
+  // The baseline has fallen since, if this machine was suspended.
+  const Duration timed = std::max<Duration>(now - *complete_->office_time, 0s);
+  return reckoned.ok() && *reckoned > timed + kLagTolerance ? *reckoned : timed;
 }
 
 Result<Duration> ManifestTracker::lag_of(const Boundary& last, Duration now) const {

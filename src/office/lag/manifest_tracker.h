@@ -41,9 +41,8 @@ class ManifestTracker {
   CompleteThrough& through() { return through_; }
   const CompleteThrough& through() const { return through_; }
   void suggest_offset(std::optional<Duration> offset) { estimator_.suggest_offset(offset); }
-  void suggest_clock(const PlantClock& clock, Duration now) {
-    estimator_.suggest_clock(clock, now);
-  }
+  // From a peer's report, which came at `now`. The peer had then heard nothing for `silent_for`.
+  void suggest_clock(const PlantClock& clock, std::optional<Duration> silent_for, Duration now);
   std::optional<PlantClock> plant_clock(Duration now) const { return estimator_.plant_clock(now); }
 
   // The newest manifest of the sending plant node, and when it came.
@@ -60,7 +59,7 @@ class ManifestTracker {
   // What it would be if the store ended there.
   Result<Duration> lag_of(const Boundary& last, Duration now) const;
   // Of a lag that is known.
-  LagBasis lag_basis() const;
+  LagBasis lag_basis(Instant now) const;
   std::optional<int64_t> complete_through_ns() const { return through_.ns(); }
   // What the plant's own clock said at the newest moment that the store has.
   std::optional<int64_t> plant_wall_ns() const;
@@ -76,6 +75,7 @@ class ManifestTracker {
     Position head;
     Instant plant;
     std::optional<Duration> office_time;
+    std::optional<int64_t> office_wall_ns;
     LagBasis basis{};
     Duration heard_at{};
   };

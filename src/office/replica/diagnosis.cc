@@ -296,7 +296,7 @@ ChainReport Diagnosis::examine(const Facts& facts) {
                      .plant_has_quorum = hearing.plant_has_quorum()};
   if (const Result<Duration> lag = hearing.lag(facts.now); lag.ok()) {
     report.lag = *lag;
-    report.lag_basis = hearing.lag_basis();
+    report.lag_basis = hearing.lag_basis({facts.now, facts.wall_ns});
   } else {
     report.lag_unknown = message_of(lag.status());
   }

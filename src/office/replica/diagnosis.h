@@ -18,6 +18,7 @@ class Diagnosis {
     const MissingShards& missing_shards;
     std::optional<Position> filling_after;  // as the installer says
     Duration now{};
+    int64_t wall_ns = 0;
     uint64_t queued_bytes = 0;  // have crossed the diode, and wait in the office for this replica
     uint64_t taken_bytes = 0;   // running total of the sealed packets that it has worked through
     bool peer_is_ahead = false;

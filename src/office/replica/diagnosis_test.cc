@@ -105,6 +105,73 @@ TEST(Diagnosis, APlantClockThatJumpsWhileAllReplicasAreDownHidesNoDelay) {
   EXPECT_THAT(world.chain().report.lag_unknown, testing::HasSubstr("files seem 20s late"));
 }
 
+void suspend(World& world, const std::vector<NodeName>& nodes, Duration length) {
+  for (const NodeName& node : nodes) world.machine(node).suspend_for(length);
+  world.run_for(length);
+}
+
+void expect_silent_with_confirmed_lag(World& world, double lag_s) {
+  for (const NodeName& node : world.replicas()) {
+    const SourceStatus status = world.read_on(node).value().status;
+    EXPECT_EQ(status.state, "silent") << node;
+    EXPECT_NEAR(status.lag_s.value(), lag_s, 1) << node;
+    EXPECT_EQ(status.lag_basis, "clocks") << node;
+  }
+  EXPECT_NEAR(to_seconds(world.chain().report.lag.value()), lag_s, 1);
+  EXPECT_THAT(world.alarm_codes(), ElementsAre("silent"));
+}
+
+TEST(Diagnosis, AReplicaThatWasSuspendedLearnsOfTheSilenceFromItsPeers) {
+  // Its wall clock is right on waking, or has stood still too.
+  for (const Duration wall_behind : {0s, 25s}) {
+    World world({});
+    world.run_for(5s);
+    world.link().loss = 1;
+    world.run_for(1s);
+    const NodeName sleeper = world.replicas().front();
+    suspend(world, {sleeper}, 25s);
+    world.machine(sleeper).wall_origin_ns -= wall_behind.count();
+    world.run_for(2s);
+    expect_silent_with_confirmed_lag(world, 28);
+  }
+}
+
+TEST(Diagnosis, LagIsALowerBoundAfterTheWholeOfficeWasSuspendedUntilFilesCome) {
+  World world({});
+  world.run_for(5s);
+  world.link().loss = 1;
+  world.run_for(1s);
+  suspend(world, world.up(), 25s);
+  world.run_for(2s);
+  EXPECT_EQ(world.read().value().status.lag_basis, "least_delay");
+  EXPECT_EQ(world.chain().report.lag_basis, LagBasis::least_delay);
+
+  world.link().loss = 0;
+  ASSERT_TRUE(world.reaches(ChainState::repairing));
+  EXPECT_GT(world.chain().report.lag.value(), 27s);
+  ASSERT_TRUE(world.reaches(ChainState::live));
+  world.run_for(1s);
+  EXPECT_LT(world.chain().report.lag.value(), 1s);
+  EXPECT_EQ(world.chain().report.lag_basis, LagBasis::clocks);
+}
+
+TEST(Diagnosis, OneReplicasClockThatStepsForwardIsNoSuspend) {
+  World world({});
+  world.run_for(5s);
+  const NodeName stepper = world.replicas().front();
+  world.machine(stepper).wall_origin_ns += Duration(1h).count();
+  for (int turn = 0; turn < 20; ++turn, world.run_for(100ms)) {
+    const SourceStatus status = world.read_on(stepper).value().status;
+    EXPECT_EQ(status.state, "live");
+    EXPECT_LT(status.lag_s.value(), 1);
+  }
+  world.link().loss = 1;
+  world.run_for(1s);
+  world.machine(stepper).wall_origin_ns += Duration(1h).count();
+  world.run_for(14s);
+  expect_silent_with_confirmed_lag(world, 15);
+}
+
 TEST(Diagnosis, AnOutageWithinTheBudgetShowsAGapAndHeals) {
   World world({.sources = {"s01", "s02"}});
   world.run_for(3s);

@@ -64,6 +64,7 @@ Diagnosis::Facts Replica::facts_for_diagnosis() const {
           .missing_shards = installer_.receiver().missing_shards(),
           .filling_after = installer_.receiver().filling_after(),
           .now = now(),
+          .wall_ns = wall_ns(),
           .queued_bytes = node_.roster.queued_bytes(source, self()),
           .taken_bytes = installer_.receiver().taken_bytes(),
           .peer_is_ahead = std::ranges::any_of(peers(), is_ahead),

@@ -67,7 +67,7 @@ SourceStatus Replica::status() const {
                       .taken_back_ns = manifests_.through().taken_back_ns(later_wall_ns())};
   if (const Result<Duration> lag = manifests_.lag(now()); lag.ok()) {
     status.lag_s = to_seconds(*lag);
-    status.lag_basis = name_of(manifests_.lag_basis());
+    status.lag_basis = name_of(manifests_.lag_basis({now(), wall_ns()}));
   }
   return status;
 }
