@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_split.h>
 
+#include "office/lineage/succession.h"
+
 namespace weir::office {
 
 std::vector<Risk> risks_of(const Successor& successor, const std::string& source) {
@@ -14,14 +16,16 @@ std::vector<Risk> risks_of(const Successor& successor, const std::string& source
                      source)});
   }
   if (successor.parting_unseen) {
+    const Position through = successor.facts.doubted_through;
     risks.push_back(
         {"unseen-parting",
          fmt::format(
              "the plant may have parted from {} in a range that has expired here or was given up, "
-             "so the office cannot check what it repeats. What it saved up to position {} may be "
-             "left out if it was resumed with its memory, and rows from a range that was given up "
-             "may undo later corrections",
-             source, successor.facts.doubted_through)});
+             "so the office cannot check what it repeats. What it {} may be left out if it was "
+             "resumed with its memory, and rows from a range that was given up may undo later "
+             "corrections",
+             source,
+             through == kNoEnd ? "has saved" : fmt::format("saved up to position {}", through))});
   }
   const LineageBreak& facts = successor.facts;
   if (successor.rival && facts.new_after > facts.shared_through) {

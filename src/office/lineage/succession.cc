@@ -14,7 +14,6 @@ namespace {
 // and they are saved writes. If it has less, they may be either.
 constexpr uint64_t kDroppedEntriesMax = 256;
 constexpr Duration kDroppedWithin = 5s;
-constexpr Position kNoEnd{UINT64_MAX};
 
 bool has(const std::vector<Epoch>& epochs, const Epoch& epoch) {
   return std::ranges::count(epochs, epoch) > 0;

@@ -6,6 +6,9 @@
 
 namespace weir::office {
 
+// As `doubted_through`, it says that nothing bounds where two histories parted.
+inline constexpr Position kNoEnd{UINT64_MAX};
+
 Descent descent_of(const Manifest& manifest);
 // Every boundary that it names.
 std::vector<Landmark> landmarks_in(const Manifest& manifest);

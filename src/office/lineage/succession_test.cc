@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 
+#include "office/lineage/risks.h"
 #include "office/test_world.h"
 #include "store/disk/span_file.h"
 #include "store/test_node.h"
@@ -389,6 +390,28 @@ TEST(Fork, APartingIsFoundBeyondASkippedGapButNotInIt) {
   EXPECT_EQ(successor_if_restored_to(chain.sealed[3]).facts.doubted_through, resumed + 7);
   EXPECT_FALSE(successor_if_restored_to(chain.sealed[3]).parting_unseen);
   EXPECT_TRUE(successor_if_restored_to(chain.sealed[1]).parting_unseen);
+}
+
+// A plant that was resumed with its memory has had no election to bound the parting.
+TEST(Fork, AnUnseenPartingThatNothingBoundsIsGivenNoPosition) {
+  test_store::World world;
+  test_store::Node node(world, "a");
+  test_store::Chain chain(1);
+  chain.add_seals(6);
+  node.offer(chain.sealed[0]);
+  const Position resumed = test_store::end_of(chain.sealed[2]);
+  ASSERT_EQ(node.start_lineage({node.store->position(), chain.lineage(), resumed}), ok());
+  node.offer(test_store::part(chain.sealed, 3, 6));
+
+  const auto refusal_of = [&](std::vector<Epoch> epochs) {
+    const Successor successor = successor_in(
+        node.office(),
+        {.lineage = chain.lineage(), .epochs = std::move(epochs), .head = {.position = {900}}});
+    return message_of(accept(risks_of(successor, "s01"), "").status());
+  };
+  EXPECT_THAT(refusal_of({chain.epochs[0]}), HasSubstr("What it has saved may be left out"));
+  EXPECT_THAT(refusal_of({chain.epochs[0], {{801}, 5, {.position = {800}}}}),
+              HasSubstr("What it saved up to position 800 may be left out"));
 }
 
 World::Options three_that_scrub() {
