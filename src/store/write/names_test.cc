@@ -117,6 +117,29 @@ TEST_P(NamesTest, SoIsOneFromBeyondAGapThatEndsAtABreak) {
   EXPECT_TRUE(node.table().contains({"beyond", 1}));
 }
 
+// A reader's series are a prefix of the catalog, where the later name lies before the earlier one.
+TEST_P(NamesTest, KnownBugItIsListedOnceAPartOfThatGapRegistersASeries) {
+  real.add_seals(2);
+  node.offer(real.live);
+  const SeriesId before = node.store->snapshot()->series_count();
+  real.add({.writes = {{"inside", 1}}, .closes_seal = true});
+  Node peer{world, "b"};
+  peer.offer(real.sealed);
+  real.add_seals(1);
+  const Position origin = real.last().position;
+  for (Node* one : {&node, &peer})
+    ASSERT_EQ(one->start_lineage({origin, real.lineage(), origin}), ok());
+  real.add({.writes = {{"beyond", 1}}, .closes_seal = true});
+  node.offer(real.sealed.back());
+  if (GetParam()) node.power_cycle();
+
+  ASSERT_EQ(node.pull("b"), ok());
+  ASSERT_TRUE(node.table().contains({"inside", 1}));
+  ASSERT_FALSE(node.table().contains({"beyond", 1}));
+  const SeriesId listed = node.store->snapshot()->series_count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed, before + 1), "listed");
+}
+
 // Nothing says when such a series was registered, and its name comes with its next sample.
 TEST_P(NamesTest, KnownBugAnEarlierPositionGainsASeriesFromAGapThatWasGivenUp) {
   real.add_seals(1);
