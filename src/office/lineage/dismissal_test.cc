@@ -1,4 +1,6 @@
 // Two histories that part inside a gap, so that the store cannot tell which is the chain's own.
+#include <gtest/gtest-spi.h>
+
 #include "office/cluster/requests.h"
 #include "office/test_world.h"
 
@@ -45,6 +47,17 @@ class PartedInAGap : public testing::Test {
     ASSERT_EQ(world.chain().report.state, ChainState::forked);
   }
 
+  void empty_o3_while_o2_is_down() {
+    fake::Disk::Image image = world.machine("o3").disk.image();
+    std::erase_if(image, [](const auto& file) { return file.first.starts_with("/data/chains/"); });
+    world.crash("o2");
+    world.run_for(5s);
+    world.restart_from("o3", image);
+    world.run_for(2s);
+    world.start("o2");
+    world.run_for(5s);
+  }
+
   Status rule(const std::string& verb, const std::string& accept = "") {
     std::map<std::string, std::string> arguments = kRuling;
     arguments["accept"] = accept;
@@ -87,18 +100,26 @@ TEST_F(PartedInAGap, AnEmptiedReplicaDoesNotSideWithThePeerThatItHearsFirst) {
   clone->stop();
   send(original, {"o1"});
   world.run_for(1s);
-  fake::Disk::Image image = world.machine("o3").disk.image();
-  std::erase_if(image, [](const auto& file) { return file.first.starts_with("/data/chains/"); });
-  world.crash("o2");
-  world.run_for(5s);
-  world.restart_from("o3", image);
-  world.run_for(2s);
-  world.start("o2");
-  world.run_for(5s);
+  empty_o3_while_o2_is_down();
   ASSERT_EQ(rule("dismiss-fork", "held-data"), ok());
   world.run_for(1s);
   EXPECT_EQ(newest_epoch(world.any().directory().sources.at("s01").kept.value()),
             original->store().epochs().back().id);
+}
+
+TEST_F(PartedInAGap, KnownBugAnEmptiedReplicaCopiesWhatAStrayedPeerHolds) {
+  hold_an_election(original);
+  let_the_replicas_differ();
+  clone->stop();
+  send(original, {"o1"});
+  world.run_for(1s);
+  empty_o3_while_o2_is_down();
+  ASSERT_EQ(rule("dismiss-fork", "held-data"), ok());
+  world.run_for(12s);
+  const ChainState state = world.chain().report.state;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, ChainState::forked), "forked");
+  ASSERT_EQ(rule("dismiss-fork", "held-data"), ok());
+  expect_goes_on_with(original);
 }
 
 TEST_F(PartedInAGap, IfTheDismissedHistoryFillsItARulingNamesAllThatWasHeardOfThat) {
