@@ -38,11 +38,11 @@ Log time omits a suspend, so the two plants store the same bytes and show the sa
 **Cause.** Of two clocks, neither shows which is wrong, and what a node had vouched for was only in its own memory.
 
 **Fix.** Before a query is answered, its time is in the log, in the register `passed`, unless that is within a second of it. Each node lets the latest such time run on by its monotonic clock, and gives no earlier one, unless both clocks
-are earlier. If it learns of a later time during a read, it reads again. A node that has heard no clock but its own vouches for nothing, or a fast one would put the future in the log.
+are earlier. If its two clocks differ and it learns of a later time during a read, it reads again. A node that has heard no clock but its own vouches for nothing, or a fast one would put the future in the log.
 So the time goes back by no more than clocks may differ and still count as the same, even if both nodes restart.
 
 **Rejected.** The later of two clocks vouches for the future, and so do the log's own stamps, which go by it. Refusing would stop all queries of a plant with one node down and one wrong clock. Passing the time between nodes outside the log fails when both restart.
 
-**Cost.** Eight small messages a second from each node. At a plant that is being queried, about one query a second waits for a second entry in the log. After both nodes restart, `complete_through` goes on from the last query's, so it is behind until the clocks agree or the third node is back.
+**Cost.** Eight small messages a second from each node. At a plant that is being queried, about one query a second adds a second entry to the log. After both nodes restart, `complete_through` goes on from the last query's, so it is behind until the clocks agree or the third node is back.
 
 **Tests.** `site_clock_test.cc`, `CompleteThrough.*` and `tests/test_wrong_clocks.py`.

@@ -337,6 +337,7 @@ void Plant::keep_house() {
   retry_overrides();
   audit_late();
   follow_witnesses();
+  doubt_passed();
   replica_->judge_fitness();
   replica_->heed_retention();
   replica_->seal_agreement().replace_overruled_files();

@@ -46,6 +46,14 @@ struct WriteCounters {
   std::atomic<uint64_t> deferred_writes = 0;  // with a 503
 };
 
+// What kPassedRegister holds: a time that a query was given.
+struct Passed {
+  int64_t wall_ns = 0;
+  bool is_doubted = false;  // the plant's clocks have since been behind it
+
+  bool operator==(const Passed&) const = default;
+};
+
 class Plant final : private SenderHost {
  public:
   using RegisterListener = std::function<void(const std::string& name, const std::string& value)>;
@@ -154,6 +162,11 @@ class Plant final : private SenderHost {
 
   // plant_reads.cc
   void read_present(Callback<Result<Present>> done, bool is_first_try);
+  // Whether `passed_` still holds for clocks that show this time.
+  bool is_binding(int64_t now_ns) const;
+  bool needs_note(int64_t wall_ns) const;
+  void note_passed(int64_t wall_ns, Callback<Status> done);
+  void doubt_passed();
   void hear_passed(std::string_view note);
 
   // plant_eviction.cc
@@ -190,7 +203,8 @@ class Plant final : private SenderHost {
   DiskRoom disk_room_;
   HeldUpClock held_up_;
   WriteRhythm rhythm_;
-  std::optional<int64_t> noted_passed_ns_;
+  std::optional<Passed> passed_;  // the latest time that has been noted
+  int64_t last_noted_ns_ = 0;     // what the register holds
   std::optional<Duration> back_fill_held_at_;
   Status revocations_saved_;
   Spellings spellings_;

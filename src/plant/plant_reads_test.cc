@@ -1,4 +1,6 @@
 // A plant's `complete_through`, beyond which `values_at` gives NULL, while one clock is wrong.
+#include <gtest/gtest-spi.h>
+
 #include "plant/test_substation.h"
 
 namespace weir::test_substation {
@@ -39,6 +41,37 @@ class CompleteThrough : public Substation {
     scheduler.run_for(3s);
     (*some.begin())->machine.wall_origin_ns += step_of_first.count();
     for (Node* node : some) start(*node);
+  }
+
+  // The first node is suspended for 20 s, and is cut off so that no message waits for it. Returns
+  // what the second gave meanwhile.
+  int64_t suspend(bool stops_wall_clock, bool third_dies) {
+    scheduler.run_for(5s);
+    network.isolate("a");
+    scheduler.run_for(10ms);
+    wrong().machine.suspend_for(20s);
+    if (stops_wall_clock) wrong().machine.wall_origin_ns -= Duration(20s).count();
+    const Duration wakes_at = scheduler.now() + 20s;
+    scheduler.run_for(17s);
+    const int64_t given_ns = through_ns(right());
+    if (third_dies) stop(nodes[2]);
+    scheduler.run_for(wakes_at - scheduler.now());
+    network.faults.cut.clear();
+    return given_ns;
+  }
+
+  void expect_no_earlier_time_on_waking(bool stops_wall_clock, bool third_dies) {
+    const int64_t first_ns = suspend(stops_wall_clock, third_dies);
+    int answers = 0;
+    for (int round = 0; round < 100; ++round, scheduler.run_for(100ms)) {
+      wrong().plant->read_present([&](const Result<Plant::Present>& given) {
+        if (!given.ok()) return;
+        ++answers;
+        EXPECT_GE(given->taken_back_ns.value_or(given->complete_through_ns), first_ns);
+      });
+    }
+    scheduler.run_for(10s);
+    EXPECT_GT(answers, 50);
   }
 
   Node& wrong() { return nodes[0]; }
@@ -112,6 +145,60 @@ TEST_F(CompleteThrough, ATimeFromClocksThatWereAllDaysFastIsNotKept) {
   lose_third();
   restart({&wrong(), &right()}, 10min);
   through_ns(wrong());
+}
+
+TEST_F(CompleteThrough, ATimeFromFastClocksIsNoWitnessForANodeThatRestartsFast) {
+  step_all(1h);
+  present(right());
+  step_all(-1h);
+  lose_third();
+  for (const Duration step : {10min, 50min, 60min}) {
+    restart({&wrong(), &right()}, step);
+    for (Node* node : {&wrong(), &right()}) {
+      const Plant::Present given = present(*node);
+      EXPECT_LE(given.complete_through_ns, true_ns());
+      EXPECT_NE(given.taken_back_ns, std::nullopt);
+    }
+  }
+}
+
+TEST_F(CompleteThrough, TakesOneRoundOfTheLogHoweverSlowThatIs) {
+  scheduler.run_for(5s);
+  const auto read_at_each_node = [&](auto read) {
+    Duration longest{};
+    for (int round = 0; round < 30; ++round, scheduler.run_for(round < 15 ? 1100ms : 70ms)) {
+      read(*nodes[round % 3].plant, [&, began = scheduler.now()](const auto& outcome) {
+        EXPECT_EQ(outcome.status(), ok());
+        longest = std::max(longest, scheduler.now() - began);
+      });
+    }
+    scheduler.run_for(10s);
+    return longest;
+  };
+  network.faults.delay_min = network.faults.delay_max = 50ms;
+  const Duration plain = read_at_each_node([](Plant& plant, auto done) { plant.read(done); });
+  EXPECT_LT(read_at_each_node([](Plant& plant, auto done) { plant.read_present(done); }),
+            plain + 50ms);
+}
+
+TEST_F(CompleteThrough, IsNoEarlierAtANodeThatWakes) {
+  expect_no_earlier_time_on_waking(false, false);
+}
+
+TEST_F(CompleteThrough, NorIfItsWallClockStoodStillToo) {
+  expect_no_earlier_time_on_waking(true, false);
+}
+
+TEST_F(CompleteThrough, NorIfTheThirdNodeHasDiedMeanwhile) {
+  expect_no_earlier_time_on_waking(true, true);
+}
+
+TEST_F(CompleteThrough, KnownBugANodeWhoseClocksBothStoodStillStampsNoLineInThePast) {
+  const int64_t first_ns = suspend(true, true);
+  scheduler.run_for(8s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(wrong().plant->stamp_ns().value_or(INT64_MAX), first_ns)
+                              << "stamped in the past",
+                          "stamped in the past");
 }
 
 }  // namespace

@@ -46,6 +46,11 @@ void SiteClock::notice_leap() {
   }
 }
 
+bool SiteClock::may_have_slept(int64_t own_ns, int64_t median_ns) {
+  notice_leap();
+  return heard_since_leap_ && median_ns < own_ns;
+}
+
 int64_t SiteClock::wall_ns() const {
   const std::lock_guard lock(mutex_);
   return clocks_.median_ns(own_.wall_ns(), own_.now(), PeerClocks::OfTwo::later);
@@ -56,8 +61,7 @@ std::optional<int64_t> SiteClock::stamp_ns() {
   const int64_t own_ns = own_.wall_ns();
   if (clocks_.size() != peers_.size()) return own_ns;
   const int64_t median_ns = clocks_.median_ns(own_ns, own_.now(), PeerClocks::OfTwo::later);
-  notice_leap();
-  if (heard_since_leap_ && median_ns < own_ns) return std::nullopt;
+  if (may_have_slept(own_ns, median_ns)) return std::nullopt;
   return median_ns;
 }
 
@@ -67,12 +71,35 @@ std::optional<int64_t> SiteClock::passed_ns() {
   const Duration now = own_.now();
   const int64_t own_ns = own_.wall_ns();
   const int64_t later_ns = clocks_.median_ns(own_ns, now, PeerClocks::OfTwo::later);
+  if (may_have_slept(own_ns, later_ns)) return std::nullopt;
+  limit_passed(later_ns, now);
   passed_ns_ = std::max(passed_ns_, clocks_.median_ns(own_ns, now, PeerClocks::OfTwo::earlier));
   if (passed_lead_ns_) {
-    passed_lead_ns_ = std::min(*passed_lead_ns_, add_saturating(later_ns, -now.count()));
     passed_ns_ = std::max(passed_ns_, add_saturating(*passed_lead_ns_, now.count()));
   }
   return passed_ns_ = std::min(passed_ns_, later_ns);
+}
+
+bool SiteClock::is_disputed() const {
+  const std::lock_guard lock(mutex_);
+  const Duration now = own_.now();
+  const int64_t own_ns = own_.wall_ns();
+  return clocks_.median_ns(own_ns, now, PeerClocks::OfTwo::earlier) !=
+         clocks_.median_ns(own_ns, now, PeerClocks::OfTwo::later);
+}
+
+// A time that is ahead of both clocks says nothing of which is right.
+void SiteClock::limit_passed(int64_t later_ns, Duration now) {
+  const int64_t lead_ns = add_saturating(later_ns, -now.count());
+  if (passed_ns_ > add_saturating(later_ns, kApartMax.count())) passed_ns_ = INT64_MIN;
+  if (passed_lead_ns_ > add_saturating(lead_ns, kApartMax.count())) passed_lead_ns_.reset();
+  if (passed_lead_ns_ > lead_ns) passed_lead_ns_ = lead_ns;
+}
+
+void SiteClock::forget_passed() {
+  const std::lock_guard lock(mutex_);
+  passed_ns_ = INT64_MIN;
+  passed_lead_ns_.reset();
 }
 
 void SiteClock::hear_passed(int64_t wall_ns) {
@@ -85,9 +112,11 @@ void SiteClock::tell_peers() {
   const int64_t own_ns = own_.wall_ns();
   for (const NodeName& peer : peers_) transport_.send(peer, kChannel, wire::encode(own_ns));
   std::unique_lock lock(mutex_);
-  const bool is_outvoted =
-      clocks_.median_ns(own_ns, own_.now(), PeerClocks::OfTwo::later) != own_ns;
+  const Duration now = own_.now();
+  const int64_t later_ns = clocks_.median_ns(own_ns, now, PeerClocks::OfTwo::later);
+  if (clocks_.size() > 0) limit_passed(later_ns, now);
   lock.unlock();
+  const bool is_outvoted = later_ns != own_ns;
   if (!std::exchange(is_outvoted_, is_outvoted) && is_outvoted) {
     log::warning("this machine's clock says {}, so the node goes by its peers', which say {}",
                  format_wall(own_ns), format_wall(wall_ns()));

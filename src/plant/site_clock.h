@@ -16,6 +16,9 @@ namespace weir {
 
 class SiteClock final : public Runtime {
  public:
+  // Each of two nodes may be a second from the median.
+  static constexpr Duration kApartMax = 2s;
+
   // `nodes` may include this one.
   SiteClock(Environment environment, std::vector<NodeName> nodes);
   void start() { tell_peers(); }
@@ -27,10 +30,15 @@ class SiteClock final : public Runtime {
   std::optional<int64_t> stamp_ns();
   // For the plant's own queries, which no office checks: a time that has surely passed. Of two
   // clocks the earlier counts, and it stands still if that one steps back. It is no earlier than
-  // `hear_passed` shows, unless both clocks are. Empty until a peer's clock has been heard.
+  // `hear_passed` shows, unless both clocks have been. Empty until a peer's clock has been heard,
+  // and after a leap, as `stamp_ns` is.
   std::optional<int64_t> passed_ns();
+  // Whether it has only two clocks, and they differ.
+  bool is_disputed() const;
   // Some node has found that this time has passed, though perhaps long ago.
   void hear_passed(int64_t wall_ns);
+  // What was found so far may have come from fast clocks.
+  void forget_passed();
 
   Duration now() const override { return own_.now(); }
   uint64_t random() override { return own_.random(); }
@@ -46,6 +54,8 @@ class SiteClock final : public Runtime {
   void tell_peers();
   void hear(const NodeName& peer, int64_t wall_ns);
   void notice_leap();
+  bool may_have_slept(int64_t own_ns, int64_t median_ns);
+  void limit_passed(int64_t later_ns, Duration now);
 
   Runtime& own_;
   Transport& transport_;

@@ -116,6 +116,20 @@ TEST_F(ThreeClocks, OfOnlyTwoNeitherVouchesForTheFutureNorTurnsTheTimeBack) {
   EXPECT_EQ(before_ns[0], machines[1]->wall_ns());
 }
 
+TEST_F(ThreeClocks, OfOnlyTwoATimeThatIsAheadOfBothSidesWithNeither) {
+  for (const auto& machine : machines) machine->kill();
+  scheduler.run_for(1s);
+  step_clock(0, 10min);
+  for (const size_t node : {0, 1}) {
+    clocks[node] = std::make_unique<SiteClock>(machines[node]->environment(),
+                                               std::vector<NodeName>{"a", "b", "c"});
+    clocks[node]->start();
+  }
+  scheduler.run_for(1s);
+  clocks[0]->hear_passed(machines[1]->wall_ns() + Duration(1h).count());
+  EXPECT_LE(clocks[0]->passed_ns().value(), machines[1]->wall_ns());
+}
+
 TEST_F(ThreeClocks, AllThatAreSetTogetherAreFollowed) {
   for (size_t node = 0; node < 3; ++node) step_clock(node, -1h);
   scheduler.run_for(3s);

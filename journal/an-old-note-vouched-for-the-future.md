@@ -1,0 +1,8 @@
+# An old note vouched for the future
+
+- **Found by:** An independent test of [a fix](slow-plant-clock-hides-latest.md#a-slow-one-of-two). No release had it.
+- **Showed as:** A plant was queried while all its clocks were an hour fast, and they were put right. Later one node was down, and another restarted ten minutes fast. Its `values_at` gave a value five minutes from now.
+- **Cause:** Of two clocks that differ, the time in the register `passed` decides. It was taken for a witness though the clocks had since contradicted it.
+- **Fix:** A leader whose clocks are behind that time marks it as doubted in the log. A doubted time is still withheld, but raises no node's own. Nor does one that is ahead of both of a node's clocks.
+- **Cost:** If it was the step back that was wrong, a node with a slow one of two clocks withholds `complete_through` until another node has answered a query.
+- **Test:** `CompleteThrough.ATimeFromFastClocksIsNoWitness*` and `ThreeClocks.OfOnlyTwoATimeThatIsAheadOfBoth*`.
