@@ -11,5 +11,5 @@
 - **Not chosen:** Making Meter a tag unasked. A script that ran with 0.2.0 would then write its rows to other series.
 - **Cost:** Such a script now stops until it gives that column a role.
 - **Again:** A test of this fix merged meters that were numbered, or stood beside `--tag-column Grid`. Both now stop it.
-- **Left:** A given tag column is not checked for blank or rounded names, since that option is how the manual accepts them. `--tag-column Channel` in a file of one meter still makes Meter a field, as the manual says, since the file is like one of Tag and Name.
+- **Left:** `--tag-column Channel` in a file of one meter still makes Meter a field, as the manual says, since the file is like one of Tag and Name.
 - **Test:** The cases "sensors:", "titles:" and "encoding:" in `tests/test_load_cases.py` that give these options.

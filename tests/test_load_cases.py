@@ -841,11 +841,32 @@ def test_numbered_sensors_that_follow_each_other_are_not_merged(shared_cluster, 
     expect(done.returncode == 1 or len(keys) == 2, f"stored under {keys}")
 
 
-@known_bug("--tag-column takes a blank name as it stands")
-def test_blank_names_in_a_given_tag_column_are_not_merged(shared_cluster, tmp_path):
-    text = f"Meter,Time,kW\nA,{T0},1\n,{T1},2\nB,{T2},50\n,{T3},51\n"
-    done, stored = load(shared_cluster.substations[0], tmp_path, text, ["--tag-column", "Meter"])
-    expect(done.returncode == 1, f"stored {stored}")
+def load_named(cluster, tmp_path, names):
+    rows = "".join(f"{name},{time},1.5\n" for name, time in zip(names.split(","), MINUTES))
+    text = "Meter,Time,kW\n" + rows
+    return load(cluster.substations[0], tmp_path, text, ["--tag-column", "Meter"])
+
+
+@pytest.mark.parametrize("names", ["A,,B,", "A,,", "A,,,B", "A,,B,,A,,B,", "A,7.35999E+17"])
+def test_blank_or_rounded_names_in_a_given_tag_column_are_not_merged(
+    shared_cluster, tmp_path, names
+):
+    done, stored = load_named(shared_cluster, tmp_path, names)
+    assert (done.returncode, stored) == (1, []) and "line 3" in done.stderr, done.stderr
+
+
+@pytest.mark.parametrize("names", ["A,B,,A,B,", "A,,A,", "A,A,,,B,B,,", ",A,,B,", "1.5E3,NULL"])
+def test_a_given_tag_may_be_blank_for_a_series_of_its_own(shared_cluster, tmp_path, names):
+    done, stored = load_named(shared_cluster, tmp_path, names)
+    assert done.returncode == 0, done.stderr
+    assert len({key for key, *_ in stored}) == len(set(names.split(",")))
+
+
+@known_bug("InfluxDB 2 writes an empty string just as it writes a null")
+def test_an_empty_string_of_a_typed_export_is_a_sample(shared_cluster, tmp_path):
+    text = flux("Trip", "", "Trip", kind="string")
+    done, stored = load(shared_cluster.substations[0], tmp_path, text, [])
+    expect(done.returncode == 1 or len(stored) == 3, f"stored {stored}")
 
 
 @known_bug("a second sensor's rows under a lone comment, which reads as a remark, join the first's")

@@ -1,6 +1,7 @@
 #include "load/table_walk.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -19,6 +20,14 @@ constexpr size_t kTimeBytesMin = 7;  // a serial date and a cell
 // Of the last column's names and states, which a cut one is held against.
 constexpr size_t kLastTextsMax = 10'000;
 constexpr size_t kLastTextBytesMax = 256;
+
+// As in 7.35999E+17. A spreadsheet rounds from twelve digits on, so `1.5E3` may be a true name.
+bool has_long_exponent(std::string_view cell) {
+  constexpr int kExponentMin = 11;
+  int exponent = 0;
+  return absl::SimpleAtoi(std::string(cell.substr(cell.find_first_of("eE") + 1)), &exponent) &&
+         exponent >= kExponentMin;
+}
 
 }  // namespace
 
@@ -84,6 +93,10 @@ Status TableWalk::take(const Row& row, const std::function<Status(const DataRow&
     return ok();
   }
   if (!std::exchange(key.has_rows, true)) doubt_sensor_names(row);
+  if (!options_.tag_columns.empty()) {
+    for (const size_t column : tag_columns_)
+      namings_[column].blocks.observe(row.cell(column), row.line);
+  }
   second_tables_.observe_data(doubts_);
   DataRow data{row, key_index, key.text, *time_ns};
   if (const std::optional<TimeReader::RepeatedHour>& hour = times_.open_hour()) {
@@ -137,21 +150,22 @@ bool TableWalk::is_start_of_earlier_text(std::string_view last) const {
 
 // Each of these would merge several sensors into one series.
 void TableWalk::doubt_sensor_names(const Row& row) {
-  if (!options_.tag_columns.empty()) return;
+  const bool is_given = !options_.tag_columns.empty();
   for (const size_t column : tag_columns_) {
     const std::string_view cell = row.cell(column);
     Naming& naming = namings_[column];
     naming.has_name |= !cell.empty();
-    if (cell.empty() && naming.blank_line == 0) naming.blank_line = row.line;
+    if (cell.empty() && !is_given && naming.blank_line == 0) naming.blank_line = row.line;
     if (layout_.columns[column].role != ColumnRole::tag) continue;
     const CellKind kind = read_cell(cell).kind;
-    if (kind == CellKind::number && is_rounded(cell)) {
+    if (kind == CellKind::number && is_rounded(cell) && (!is_given || has_long_exponent(cell))) {
       doubts_.raise(Doubt::sensor_name,
                     "line {}: {} is a sensor's number that a spreadsheet has rounded. Export it as "
-                    "text, or use --tag-column if that is its name.",
-                    row.line, shown(cell));
-    } else if (kind == CellKind::missing ||
-               (cell.size() > 1 && cell[0] == '#' && !absl::ascii_isdigit(cell[1]))) {
+                    "text{}.",
+                    row.line, shown(cell),
+                    has_long_exponent(cell) ? "" : ", or use --tag-column if that is its name");
+    } else if (!is_given && (kind == CellKind::missing || (cell.size() > 1 && cell[0] == '#' &&
+                                                           !absl::ascii_isdigit(cell[1])))) {
       doubts_.raise(Doubt::sensor_name,
                     "line {}: {} in column {} stands for no name, or begins a comment. Correct or "
                     "remove the row, or use --tag-column if that is the sensor's name.",
@@ -165,6 +179,11 @@ void TableWalk::doubt_blank_names() {
   const bool has_names = std::ranges::any_of(namings_, &Naming::has_name);
   for (const size_t column : tag_columns_) {
     const Naming& naming = namings_[column];
+    if (layout_.columns[column].role == ColumnRole::tag && naming.blocks.blank_line() != 0) {
+      doubts_.raise(Doubt::sensor_name,
+                    "line {}: column {} names a sensor only in the first of its rows. Fill it in.",
+                    naming.blocks.blank_line(), shown(layout_.columns[column].name));
+    }
     if (naming.blank_line == 0 || (has_names && !naming.has_name) ||
         layout_.columns[column].role == ColumnRole::tag_list)
       continue;

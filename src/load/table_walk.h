@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "load/block_names.h"
 #include "load/last_cells.h"
 #include "load/repeated_hours.h"
 #include "load/second_tables.h"
@@ -49,6 +50,7 @@ class TableWalk {
   struct Naming {
     bool has_name = false;
     uint64_t blank_line = 0;
+    BlockNames blocks;  // under --tag-column, which allows other blanks
   };
 
   Status take(const Row& row, const std::function<Status(const DataRow&)>& visit);
