@@ -15,7 +15,7 @@ A test of those fixes found two cases left, both with a load that is uneven by 3
 | A freeze on every other night, beside a daily rest, gave up to 16 wrong daily totals of 27 | Half of the days is under 60% | A third will do if no pause at that time ends plainly, as a real rest mostly does |
 | A nightly catch-up of two or three polls gave up to 19 | It was not exact, and its first rise did not stand out from its second | A catch-up that is too quick for a heater interrupts work, as one of a single poll does |
 
-Both at once, a freeze on every other night that catches up in two polls, still give wrong totals (`KnownBugAFreezeOnEveryOtherNight*`).
+Both at once, a freeze on every other night that catches up in two polls, had [a cause of their own](a-steep-catch-up-passed-for-a-heater.md).
 These two withhold no more sound totals. Of 2,484 that end in the rest of a house that rests each day, or every second or third, 85 are withheld with them and without.
 
 ## Cost

@@ -113,7 +113,9 @@ TEST(EnergyTwoFaults, ADailyRestDoesNotExcuseANightlyFreeze) {
 }
 
 // The load is uneven by 30%. It freezes for two hours around midnight, once in so many `days`.
-int wrong_days(uint64_t seed, int poll_minutes, int days, int catch_up_polls, bool rests_at_noon) {
+// It is read from the start of `first_day`.
+int wrong_days(uint64_t seed, int poll_minutes, int days, int catch_up_polls, bool rests_at_noon,
+               int first_day = 0) {
   std::mt19937_64 random(seed);
   const int hour = 60 / poll_minutes;
   const int day = 24 * hour;
@@ -131,12 +133,12 @@ int wrong_days(uint64_t seed, int poll_minutes, int days, int catch_up_polls, bo
     }
   }
   test_store::Tick tick;
-  for (int at = 0; at < std::ssize(shown); ++at) {
+  for (int at = first_day * day; at < std::ssize(shown); ++at) {
     tick.writes.push_back(whole("m", kMinuteNs * at * poll_minutes, shown[at]));
   }
   const Meter meter(tick);
   int wrong = 0;
-  for (int date = 0; date < 27; ++date) {
+  for (int date = 2 * first_day; date < 27; ++date) {
     const auto taken = static_cast<double>(counts[(date + 1) * day] - counts[date * day]);
     wrong += meter.total(date * kDay, (date + 1) * kDay).amount.value_or(taken) != taken ? 1 : 0;
   }
@@ -153,9 +155,16 @@ TEST(EnergyTwoFaults, AnUnevenLoadDoesNotHideANightlyCatchUpOfAFewPolls) {
   }
 }
 
-TEST(EnergyTwoFaults, KnownBugAFreezeOnEveryOtherNightThatCatchesUpInTwoPollsPassesForARest) {
-  int wrong = 0;
-  for (uint64_t seed = 0; seed < 6; ++seed) wrong += wrong_days(seed, 5, 2, 2, true);
+TEST(EnergyTwoFaults, AFreezeOnEveryOtherNightThatCatchesUpInTwoPollsIsNoRest) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    EXPECT_EQ(wrong_days(seed, 5, 2, 2, true), 0) << seed;
+    EXPECT_EQ(wrong_days(seed, 5, 2, 2, true, 1), 0) << seed;  // first read amid a freeze
+  }
+}
+
+// Two quarter hours after two hours are as slow as a heater's catch-up.
+TEST(EnergyTwoFaults, KnownBugAFreezeByTheClockThatCatchesUpLikeAHeaterPassesForARest) {
+  const int wrong = wrong_days(0, 15, 2, 2, true);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong, 0), "wrong");
 }
 
@@ -244,6 +253,66 @@ TEST(EnergyTwoFaults, NorIsOneThatWasFullUntilItsMeterFirstAnswered) {
   const Meter meter(tick);
   EXPECT_EQ(meter.total(kDay, 30 * kDay).flags, "stuck");
   EXPECT_EQ(meter.total(101 * kDay, 129 * kDay).amount, count(129 * kDay) - count(101 * kDay));
+}
+
+// Read each hour for 200 days. From the 50th, it shows `filler` under the serial number `then`.
+Meter failing_meter(int64_t filler, int then) {
+  test_store::Tick tick;
+  for (int at = 0; at <= 200 * kDay; at += 4) {
+    tick.writes.push_back(whole("m", at * kQuarterNs, at < 50 * kDay ? count(at) : filler));
+    tick.writes.push_back(whole("m serial", at * kQuarterNs, at < 50 * kDay ? 1 : then));
+  }
+  return Meter(tick);
+}
+
+TEST(EnergyTwoFaults, NorIsAnyValueThatCameByAFallOrAGreatLeap) {
+  for (const int64_t filler : {9999L, 32'767L, 1L, 1'000'000'000L, 4'294'967'294L}) {
+    const Meter meter = failing_meter(filler, 1);
+    EXPECT_EQ(meter.total(kDay, 40 * kDay).amount, count(40 * kDay) - count(kDay)) << filler;
+    for (const int day : {60, 90, 160}) {
+      EXPECT_EQ(meter.total(day * kDay, (day + 30) * kDay).flags, "stuck") << filler << " " << day;
+    }
+  }
+}
+
+TEST(EnergyTwoFaults, NorIsAFullRegisterUnderANewSerialNumber) {
+  const Metering metering{.serial_field = "serial"};
+  for (const int day : {60, 90, 160}) {
+    const auto total = [&](int64_t value) {
+      return failing_meter(value, 2).total(day * kDay, (day + 30) * kDay, metering);
+    };
+    EXPECT_EQ(total(UINT32_MAX).flags, "stuck") << day;
+    EXPECT_EQ(total(-9999).flags, "stuck") << day;
+    EXPECT_EQ(total(12).amount, 0) << day;  // a new meter in an empty house
+  }
+}
+
+TEST(EnergyTwoFaults, NorIsAFullOneThatWasHardlyEverSeenAtWork) {
+  for (const int rises : {0, 5}) {
+    const Meter meter =
+        meter_of([&](int at) { return int64_t{999'999} - 500 * std::max(rises - at, 0); });
+    EXPECT_EQ(meter.total(kDay, kEdge).flags, "stuck") << rises;
+  }
+}
+
+// Its readings are just those of a new meter in an empty house.
+TEST(EnergyTwoFaults, KnownBugAnotherFillerUnderANewSerialNumberIsBilled) {
+  const Total total =
+      failing_meter(9999, 2).total(90 * kDay, 120 * kDay, {.serial_field = "serial"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(total.amount, std::nullopt), "amount");
+}
+
+// Its readings are just those of a site that takes all its energy in one hour of the week.
+TEST(EnergyTwoFaults, KnownBugARegisterThatIsRefreshedOnlyWeeklyIsBilled) {
+  test_store::Tick tick;
+  for (int at = 0; at <= 250 * kDay; at += 4) {
+    const int refreshed = at < 50 * kDay ? at : at - at % (7 * kDay);
+    tick.writes.push_back(
+        whole("m", at * kQuarterNs, count(std::max(refreshed, std::min(at, 50 * kDay)))));
+  }
+  const auto taken = static_cast<double>(count(152 * kDay) - count(121 * kDay));
+  const double billed = Meter(tick).total(121 * kDay, 152 * kDay).amount.value_or(taken);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(billed, taken), "billed");
 }
 
 }  // namespace

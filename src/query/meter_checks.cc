@@ -63,6 +63,7 @@ class Checker {
       doubt_around(stretches[next - 1], stretches[next]);
     }
     if (!stretches.empty()) doubt_last_stretch(stretches);
+    for (const Stretch& stretch : stretches) doubt_filler(stretch);
     doubt_pauses(stretches);
     for (size_t at = 1; at < readings_.size() && modulus_ != 0; ++at) {
       if (may_hide_turn(at)) doubt_step(at, kTurn);
@@ -239,7 +240,7 @@ class Checker {
     const Reading& to = *readings_[after.first];
     if (to.flags == kExchange) return;
     // A value that came with a great change and never moved may be a stuck glitch.
-    if (to.value < from.value || to.value > 2 * from.value || is_full(to.value, unit_)) {
+    if (is_abrupt(from.value, to.value) || is_full(to.value, unit_)) {
       if (after.rises == 0) doubt(after.first, after.last + 1, kStuck);
       if (before.rises == 0 && (before.weight <= after.weight || is_full(from.value, unit_))) {
         doubt(before.first, before.last + 1, kStuck);
@@ -306,11 +307,27 @@ class Checker {
            (first.value == 0 ? first.flags == kReset : is_full(first.value, unit_));
   }
 
-  // Until a meter has been seen at work, nothing tells that it should have moved.
+  // No new meter starts out full or negative, so an exchange does not excuse that.
+  void doubt_filler(const Stretch& stretch) {
+    const Amount shown = value(stretch.first);
+    const bool fell_below_zero =
+        stretch.first > 0 && shown < std::min<Amount>(value(stretch.first - 1), 0);
+    if (stretch.rises == 0 && stretch.last > stretch.first &&
+        (is_full(shown, unit_) || fell_below_zero)) {
+      doubt(stretch.first, stretch.last + 1, kStuck);
+    }
+  }
+
+  // Until a meter has been seen at work, only a full register tells that it should have moved.
   void doubt_pauses(const std::vector<Stretch>& stretches) {
     size_t rises = 0;
     for (const Stretch& stretch : stretches) rises += stretch.rises;
-    if (rises < kWorkingChanges) return;
+    if (rises < kWorkingChanges) {
+      for (size_t at = 1; at < readings_.size() && rises > 0; ++at) {
+        readings_[at]->may_lag |= value(at) == value(at - 1) && is_full(value(at), unit_);
+      }
+      return;
+    }
     const auto may_turn = [&](const Pause& pause) { return may_end_in_turn(pause); };
     for (const Pause& pause : judge_pauses(readings_, load_, modulus_, may_turn)) {
       const Stretch& stretch =

@@ -50,6 +50,9 @@ void explain_fall(const Readings& readings, size_t fall, Fits fits, Visit visit)
   }
 }
 
+// A fall, or a great leap.
+inline bool is_abrupt(Amount from, Amount to) { return to < from || to > 2 * from; }
+
 // As a register reads that has overflowed, or whose bus gives no answer: 65535, 999999 and so on.
 bool is_full(Amount count);
 // The same of a reading in `unit`s. It may also be 32 bits that were divided by up to 1000, or

@@ -234,7 +234,11 @@ class PauseJudge {
     const CatchUp catch_up = find_catch_up(
         steps_between(pause.first, 0), steps_between(pause.last, readings_.size() - 1),
         pause.length_ns + std::min(step - load_.spacing_ns, 0.0));
-    const double catch_up_ns = elapsed_ns(at(pause.last), at(pause.last + catch_up.steps));
+    // An ordinary step that happens to be high does not make a steep catch-up a gentle one.
+    size_t end = pause.last + catch_up.steps;
+    while (end > pause.last + 1 && kReheatRatio * load_of(rise(end), step_ns(end)) < pause.load)
+      --end;
+    const double catch_up_ns = elapsed_ns(at(pause.last), at(end));
     const bool may_reheat = catch_up.steps > 1 && (pause.length_ns >= kNightNs ||
                                                    kReheatRatio * catch_up_ns >= pause.length_ns);
     if (may_reheat && pause.is_on_time && ends_daily(pause)) return;
@@ -259,8 +263,9 @@ class PauseJudge {
       const auto interrupts_alike = [&](const Facts& other) {
         return compares(other) && other.interrupts;
       };
+      // The readings may have begun in the middle of a freeze.
       const auto rests_alike = [&](const Facts& other) {
-        return compares(other) && !other.interrupts;
+        return compares(other) && !other.interrupts && other.first > 0;
       };
       const auto comes = [&](const auto& is_alike, double share) {
         return is_daily(pause, is_alike, share, load_.spacing_ns / 2);

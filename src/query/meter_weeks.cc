@@ -216,19 +216,37 @@ class Judge {
     return judge_with(week, kRareLoadWeeks);
   }
 
+  // Whether the value with which the week begins came by a fall or a great leap, within a year.
+  Result<bool> came_abruptly(int64_t week) {
+    const Amount value = of_week(week)[0].value;
+    const auto is_near = [&](int64_t time_ns) { return week - week_of(time_ns) <= kSideWeeksMax; };
+    for (size_t alike = 0;; ++alike) {
+      while (alike == index_of(week) && has_earlier() && is_near(range_.from_ns - 1))
+        WEIR_TRY(read_earlier());
+      if (alike == index_of(week)) return false;
+      const Reading& before = readings_[index_of(week) - alike - 1];
+      if (!is_near(before.time_ns)) return false;
+      if (before.value != value) return is_abrupt(before.value, value);
+    }
+  }
+
   // A register that has not moved since is idle, whatever came over three weeks before. But one
-  // that is full or negative may show what a collector writes while no meter answers.
-  int64_t weeks_back_max(Amount first, Amount last) const {
+  // that is full or negative, or came to its value abruptly, may show what a collector writes while
+  // no meter answers.
+  Result<int64_t> weeks_back_max(int64_t week, Amount last) {
+    const Amount first = of_week(week)[0].value;
     const Amount unit = Amount{inquiry_.metering.scale} * inquiry_.fraction;
     if (first < 0 || is_full(first, unit)) return INT64_MAX;
-    return first == last ? kSideWeeks : kSideWeeksMax;
+    if (first != last) return kSideWeeksMax;
+    WEIR_ASSIGN(const bool may_be_filler, came_abruptly(week));
+    return may_be_filler ? kSideWeeksMax : kSideWeeks;
   }
 
   Result<std::span<const Reading>> judge_with(int64_t week, int64_t side_weeks) {
     WEIR_ASSIGN(const size_t after, side_after(week, side_weeks));
     const Amount last = readings_[index_of(week + 1) + after - 1].value;
-    WEIR_ASSIGN(const size_t before,
-                side_before(week, side_weeks, weeks_back_max(of_week(week)[0].value, last)));
+    WEIR_ASSIGN(const int64_t weeks_max, weeks_back_max(week, last));
+    WEIR_ASSIGN(const size_t before, side_before(week, side_weeks, weeks_max));
     const std::span<Reading> own = of_week(week);
     std::vector<Reading> view;
     for (const Reading& reading : std::span(own.data() - before, before + own.size() + after)) {
