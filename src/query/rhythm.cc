@@ -26,6 +26,10 @@ constexpr int64_t kEndedBurstMaxNs = Duration(24h).count();
 constexpr int kDisturbanceRatio = 100;
 // A ramp or a chatter is at least this many times as fast as the changes before it.
 constexpr int kRampRatio = 10;
+// The calm before a ramp is looked for in this many gaps.
+constexpr size_t kCalmGapsMax = 5;
+// Two gaps that differ by one part in this many, or less, are those of polls.
+constexpr int kPollJitterParts = 200;
 // A switch may send its state again, as at a restart, in one of this many samples.
 constexpr size_t kSamplesPerResend = 10;
 // A faster one that does is rather a watchdog's bit, which is polled.
@@ -105,10 +109,30 @@ void Rhythm::note_burst(int64_t time_ns) {
 
 // The last three gaps are the first that are alike.
 void Rhythm::note_new_pace() {
-  if (last_gap_ns_ >= kBurstGapMaxNs || gap_count() < kGapsOfPace + kGapsToGuess || is_periodic())
-    return;
+  if (last_gap_ns_ >= kBurstGapMaxNs || gap_count() < kGapsOfPace + kGapsToGuess) return;
   const int64_t median_before_ns = gap_of_rank((gap_count() + kGapsOfPace - 1) / 2);
-  if (median_before_ns >= times(last_gap_ns_, kRampRatio)) uneven_until_ns_ = back(0).time_ns;
+  const bool was_slow = median_before_ns >= times(last_gap_ns_, kRampRatio);
+  if (was_slow ? !is_periodic() : ends_calm()) uneven_until_ns_ = back(0).time_ns;
+}
+
+// An earlier ramp may fill most of the gaps. Between two ramps, a deadband sensor has long gaps,
+// no two alike, in which its value moves slowly. A polled value moves on through an outage.
+bool Rhythm::ends_calm() const {
+  const auto rate = [&](size_t steps) {
+    return std::abs(back(steps).value - back(steps + 1).value) /
+           static_cast<double>(gap_back(steps));
+  };
+  const double onward = (back(0).value - back(1).value) * (back(1).value - back(2).value);
+  if (!(onward > 0)) return false;
+  size_t calm = 0;
+  for (size_t steps = kGapsOfPace; steps < std::min(kGapsOfPace + kCalmGapsMax, gap_count());
+       ++steps) {
+    const int64_t gap_ns = gap_back(steps);
+    if (gap_ns < times(last_gap_ns_, kRampRatio)) continue;
+    if (std::abs(gap_ns - gap_back(steps - 1)) <= gap_ns / kPollJitterParts) return false;
+    if (rate(steps) * kRampRatio <= rate(0)) ++calm;
+  }
+  return calm >= kGapsOfPace;
 }
 
 bool Rhythm::may_be_burst() const { return gap_of_rank(gap_count() / 2) < kBurstGapMaxNs; }

@@ -98,6 +98,7 @@ class Rhythm {
   }
   void note_burst(int64_t time_ns);
   void note_new_pace();
+  bool ends_calm() const;
   int64_t pace_ns(size_t steps_back) const;
   bool has_slowed() const;
   int64_t bursts_count_from_ns() const;

@@ -312,10 +312,24 @@ TEST(Trend, APolledSensorThatLimpsOrRepeatsIsStillGivenUp) {
   EXPECT_EQ(held_after({{100, 60}}, watchdog), 180);
 }
 
-// Its last 32 samples are those of a polled sensor with a few outages.
-TEST(Trend, KnownBugARampSoonAfterAnotherIsTakenForPolling) {
-  const double held_s = held_after(
-      {{1, 900}, {1, 4000}, {1, 300}, {30, 1}, {1, 4000}, {1, 300}, {1, 2000}, {30, 1}}, amps);
+TEST(Trend, ARampSoonAfterAnotherIsNotTakenForPolling) {
+  const std::vector<std::pair<int, double>> gaps{{1, 900},  {1, 4000}, {1, 300},  {30, 1},
+                                                 {1, 4000}, {1, 300},  {1, 2000}, {30, 1}};
+  EXPECT_EQ(held_after(gaps, amps), 86400);
+
+  // These are polled: a register, a noisy value, a watchdog's bit, and one with two recordings.
+  const auto counts = [](int64_t at, int) { return whole("m", at, at / kSecondNs); };
+  EXPECT_EQ(held_after(gaps, counts), 900);
+  EXPECT_EQ(held_after(gaps, [](int64_t at, int n) { return real("m", at, n * 7 % 11 + 0.5); }),
+            900);
+  EXPECT_EQ(held_after(gaps, [](int64_t at, int n) { return whole("m", at, n % 2); }), 900);
+  EXPECT_EQ(held_after({{40, 900}, {30, 1}, {4, 900}, {1, 300}, {30, 1}}, amps), 2700);
+}
+
+// Its last 32 samples are those of a polled sensor with an outage.
+TEST(Trend, KnownBugARampRightAfterAnotherIsTakenForPolling) {
+  const double held_s =
+      held_after({{1, 900}, {1, 4000}, {1, 300}, {60, 1}, {1, 4000}, {60, 1}}, amps);
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(held_s, 3600), "held_s");
 }
 
