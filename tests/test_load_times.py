@@ -4,6 +4,7 @@ from datetime import datetime, timedelta
 
 import pytest
 
+from harness.known import expect, known_bug
 from harness.loading import UTC, load, ns
 
 STOCKHOLM = ["--zone", "Europe/Stockholm"]
@@ -101,6 +102,13 @@ def test_a_title_that_agrees_or_may_mean_the_site_is_no_obstacle(run, title, hea
     assert min(time_ns for _, _, time_ns, _ in rows) == ns(first)
 
 
+@pytest.mark.parametrize("second", ["Exported 2024-08-01 10:00 UTC", "UTC offset: +03:00"])
+def test_a_second_title_that_only_mentions_utc_excuses_nothing(run, second):
+    text = f"Time zone: Europe/Helsinki\n{second}\n" + zoned("kV", "1.5")
+    done, rows = run(text, ["--zone", "UTC"])
+    assert (done.returncode, rows) == (1, []) and "a title says" in done.stderr, done.stderr
+
+
 def headed(heading, month):
     return f'"{heading}",kW\n2024-{month:02}-15 00:00,1.5\n2024-{month:02}-15 01:00,2.5\n'
 
@@ -145,6 +153,13 @@ def test_a_heading_that_names_another_zone_stops_the_load(run, heading, month, z
 def test_a_heading_that_can_mean_the_given_zone_is_no_obstacle(run, heading, month, zone):
     done, rows = run(headed(heading, month), ["--zone", zone])
     assert (done.returncode, len(rows)) == (0, 2), done.stderr
+
+
+@known_bug("an offset is allowed for a zone that has it at any time of the year")
+def test_a_summer_offset_above_rows_of_winter_is_not_read_an_hour_off(run):
+    done, rows = run(headed("Time (UTC+2)", 1), STOCKHOLM)
+    first_ns = min((time_ns for _, _, time_ns, _ in rows), default=None)
+    expect(done.returncode == 1 or first_ns == ns("2024-01-14T22:00Z"), f"stored {rows}")
 
 
 def clocked(clocks):

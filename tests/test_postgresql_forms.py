@@ -423,3 +423,23 @@ def test_the_floor_division_of_sqlalchemy_gives_a_whole_number(session):
     statement = "SELECT count(*) FROM range(9) r(n) WHERE n / %s::INTEGER = %s::INTEGER"
     (count,) = session.execute(statement, [2, 1]).fetchone()
     expect(count == 2, f"{count} of the rows 2 and 3 were counted")
+
+
+@known_bug("a cast's column is not named after what it casts")
+def test_order_by_a_name_means_the_cast_that_bears_it(session):
+    times = "(VALUES (timestamptz '2024-01-01 09:00:00Z'), ('2024-01-02 08:00:00Z')) t(time)"
+    rows = session.execute(f"SELECT time::time FROM {times} ORDER BY time").fetchall()
+    expect([clock.hour for (clock,) in rows] == [8, 9], f"sorted as {rows}")
+
+
+@known_bug("`extract(hour ...)` is an integer, so asyncpg cuts a list's fractions")
+def test_a_list_that_is_compared_with_an_hour_keeps_its_fractions(shared_cluster):
+    async def ask():
+        connection = await asyncpg.connect(shared_cluster.office[0].pg)
+        try:
+            statement = "SELECT extract(hour FROM timestamp '2024-01-01 01:00:00') = ANY($1)"
+            return await connection.fetchval(statement, [1.5])
+        finally:
+            await connection.close()
+
+    expect(asyncio.run(ask()) is False, "1.5 was taken for 1")

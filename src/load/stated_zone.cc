@@ -32,9 +32,12 @@ std::string zone_given_by(const std::string& title) {
                                                                                       : "";
 }
 
+// Not so `Exported 10:00 UTC`, which is the zone of that one time, nor `UTC offset: +2`.
 bool mentions_utc(const std::string& title) {
+  static const std::regex kOtherUse(R"(\d:\d\d \(?(UTC|GMT)|(UTC|GMT)[ -][Oo]ffset\W*0*[1-9])");
   static const std::regex kUtc(R"(\b(UTC|GMT)\b(?! ?[+-]))");
-  return title.size() <= kTextBytesMax && std::regex_search(title, kUtc);
+  return title.size() <= kTextBytesMax &&
+         std::regex_search(std::regex_replace(title, kOtherUse, ""), kUtc);
 }
 
 }  // namespace
