@@ -162,6 +162,24 @@ TEST_F(CompleteThrough, ATimeFromFastClocksIsNoWitnessForANodeThatRestartsFast) 
   }
 }
 
+TEST_F(CompleteThrough, NorIfItIsTooFarAheadToBeWithheld) {
+  step_all(48h);
+  present(right());
+  step_all(-48h);
+  lose_third();
+  restart({&wrong()}, 10min);
+  through_ns(wrong());
+}
+
+TEST_F(CompleteThrough, ATimeFromFastClocksIsWithheldUntilItHasCome) {
+  step_all(1min);
+  const int64_t first_ns = present(right()).complete_through_ns;
+  step_all(-1min);
+  for (Node& node : nodes) EXPECT_EQ(present(node).taken_back_ns, first_ns);
+  scheduler.run_for(1min);
+  for (Node& node : nodes) EXPECT_GE(through_ns(node), first_ns);
+}
+
 TEST_F(CompleteThrough, TakesOneRoundOfTheLogHoweverSlowThatIs) {
   scheduler.run_for(5s);
   const auto read_at_each_node = [&](auto read) {
