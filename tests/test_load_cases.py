@@ -393,6 +393,16 @@ REFUSED = {
         ["--tag-column", "Grid"],
         ["Meter", "--tag-column for each"],
     ),
+    "sensors: a logger's serial number does not name its meters": (
+        f"Serial,Meter,Time,kWh\nG77,M1,{T0},1.5\n",
+        ["--tag-column", "Serial"],
+        ["Meter", "--tag-column for each"],
+    ),
+    "encoding: a byte order mark stands before another encoding": (
+        "\ufeffExport\nMeter,Time,kW\n".encode() + f"Ås,{T0},1\n".encode("cp1252"),
+        ["--encoding", "windows-1252"],
+        ["line 3", "byte order mark"],
+    ),
     "sensors: a column of meters is left out of --tag-column": (
         f"Meter,Direction,Time,kWh\nM1,Import,{T0},1\nM1,Export,{T0},2\n",
         ["--tag-column", "Direction"],

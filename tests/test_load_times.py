@@ -77,6 +77,8 @@ def test_a_title_may_name_british_local_time(run, name):
         "Meter 7; time zone: Europe/Helsinki (UTC+02:00)",
         "Tidszon: Europe/Helsinki.",
         "Time zone: -05:00",
+        "Time zone: Europe/Helsinki (EET)",
+        "Time zone-Europe/Helsinki",
         "Time zone: (UTC-05:00) Eastern Time",
     ],
 )
@@ -122,6 +124,10 @@ def headed(heading, month):
         ("time_cet", 1, "Europe/Helsinki"),
         ("Time (CET/CEST)", 7, "Europe/Helsinki"),
         ("Time (CET/CEST)", 1, "Europe/Helsinki"),
+        ("Time (EET/EEST)", 7, "Europe/Stockholm"),
+        ("Time Europe/Stockholm (CET)", 7, "+01:00"),
+        ("Time (+0100)", 1, "UTC"),
+        ("Time [+01:00]", 1, "UTC"),
         ("Time EET (UTC+2)", 1, "Europe/Stockholm"),
         ("Time (+01:00)", 1, "UTC"),
         ("Time (UTC+1)", 1, "UTC"),
@@ -141,6 +147,7 @@ def test_a_heading_that_names_another_zone_stops_the_load(run, heading, month, z
         ("Time (CET)", 7, "Europe/Stockholm"),
         ("Time (CET)", 7, "+01:00"),
         ("Time (CEST)", 1, "Europe/Stockholm"),
+        ("Time (CEST)", 1, "Etc/GMT-2"),
         ("Time (UTC+1)", 7, "Europe/Stockholm"),
         ("Time (UTC+1)", 7, "+02:00"),
         ("Time (UTC+2)", 1, "Europe/Stockholm"),
@@ -289,3 +296,9 @@ def test_one_that_adds_nothing_to_them_is_loaded(run, text, options, first, extr
     assert (
         min(time_ns for _, _, time_ns, _ in rows) == ns(f"2024-07-13T{first}Z") + extra_ms * 10**6
     )
+
+
+@known_bug("a clock of twelve hours is seen only if a row has the hour 1")
+def test_a_clock_of_twelve_hours_that_skips_the_first_is_not_loaded(run):
+    done, rows = run(clocked("08:15,10:15,12:15,02:15,04:15,06:15"), ["--zone", "UTC"])
+    expect(done.returncode == 1, f"stored {rows}")

@@ -26,7 +26,8 @@ std::string text_of(const SampleRow& title) {
 // What follows `Time zone:`. Not so `Site time zone:`, which may stand above times in UTC.
 std::string zone_given_by(const std::string& title) {
   static const std::regex kGivesZone(
-      R"((^|[,;|(])\W*(time[ _]?zone|tz|tidszon|zeitzone)[^\w+-]+([^,;|]+))", std::regex::icase);
+      R"((^|[,;|(])\W*(time[ _]?zone|tz|tidszon|zeitzone)(?:[^\w+-]|-(?! ?\d))+([^,;|]+))",
+      std::regex::icase);
   std::smatch found;
   return title.size() <= kTextBytesMax && std::regex_search(title, found, kGivesZone) ? found.str(3)
                                                                                       : "";
@@ -76,9 +77,10 @@ bool title_says_utc(const SampleRow& title) {
 std::vector<StatedZone::Name> StatedZone::names_in(const std::string& text) {
   static const std::regex kName(
       R"((?:^|[^a-z])(?:([ce]es?t)(?![a-z])|((?:utc|gmt) ?[+-] ?\d\d?(?::?\d\d)?)(?![.,:h]?\d)|)"
-      R"(([a-z]+/[\w/+-]+))|(?:^|\()([+-]\d\d:\d\d))",
+      R"(([a-z]+/[\w/+-]+))|(?:^|[(\[])([+-]\d\d(?::\d\d|00|30)(?!\d)))",
       std::regex::icase);
   std::vector<Name> places;
+  std::vector<Name> short_names;
   std::vector<Name> offsets;
   if (text.size() > kTextBytesMax) return {};
   for (std::sregex_iterator at(text.begin(), text.end(), kName), end; at != end; ++at) {
@@ -88,12 +90,13 @@ std::vector<StatedZone::Name> StatedZone::names_in(const std::string& text) {
     if (!offset_s) continue;
     const char* place = absl::ascii_tolower(name[0]) == 'c' ? "Europe/Brussels" : "Europe/Athens";
     if ((*at)[1].matched) {
-      places.push_back({name, zone_of_place(place), offset_s});
+      short_names.push_back({name, zone_of_place(place), offset_s});
     } else {
       offsets.push_back({name, {}, offset_s});
     }
   }
-  return places.empty() ? offsets : places;
+  if (!places.empty()) return places;
+  return short_names.empty() ? offsets : short_names;
 }
 
 StatedZone::StatedZone(const TableLayout& layout, const Options& options) : options_(options) {
@@ -121,7 +124,7 @@ bool StatedZone::fits(const Name& name, absl::Time time, const absl::TimeZone& z
   const bool is_fixed = !is_winter_zone(options_.zone) && parse_offset(options_.zone);
   if (name.place) {
     return offset_s == name.place->At(time).offset ||
-           (offset_s == name.offset_s && (is_fixed || is_winter_zone(name.text)));
+           (offset_s == name.offset_s && zone.At(time + absl::Hours(24 * 182)).offset == offset_s);
   }
   // People also write `UTC+1` for a clock that follows summer time.
   const auto has_it_after = [&](int days) {

@@ -144,8 +144,7 @@ bool describes_a_tag(const TableHead& head, const std::vector<Column>& columns, 
     const auto is_as_before = [&](const SampleRow& row) {
       return descriptions.emplace(row.cell(tag), row.cell(index)).first->second == row.cell(index);
     };
-    if (columns[tag].role == ColumnRole::tag &&
-        (names_sensors(name) || name == "id" || name == "serial") &&
+    if (columns[tag].role == ColumnRole::tag && (names_sensors(name) || name == "id") &&
         std::ranges::all_of(head.data, is_as_before)) {
       return true;
     }

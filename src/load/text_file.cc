@@ -34,7 +34,8 @@ Result<TextFile> TextFile::open(FileSystem& fs, const std::string& path, std::st
   // One --encoding is for all files of a load, and this one may say that it is UTF-8.
   std::string start(std::min<uint64_t>(kByteOrderMark.size(), text.size_bytes_), '\0');
   WEIR_TRY(file->read_into(0, start.data(), start.size()));
-  text.encoding_ = start == kByteOrderMark ? "UTF-8" : std::move(encoding);
+  text.has_mark_ = start == kByteOrderMark;
+  text.encoding_ = text.has_mark_ ? "UTF-8" : std::move(encoding);
   return text;
 }
 
@@ -77,6 +78,12 @@ Status TextFile::convert(const std::function<Result<bool>(std::string&)>& hand_o
                         (errno == EILSEQ || in_left == size);
     std::string_view text(converted.data(), out);
     line += count_newlines(text);
+    if (failed && has_mark_) {
+      return invalid(
+          "line {} is not UTF-8 (byte 0x{:02x}), though the file begins with its byte order mark. "
+          "Save all of it in one encoding",
+          line, static_cast<uint8_t>(*in));
+    }
     if (failed) {
       return invalid(
           "line {} is not {} (byte 0x{:02x}). Name the file's encoding with --encoding, such as "

@@ -39,6 +39,7 @@ class TextFile {
   FileSystem* fs_ = nullptr;
   std::string path_;
   std::string encoding_;
+  bool has_mark_ = false;  // UTF-8's byte order mark
   uint64_t size_bytes_ = 0;
   mutable std::map<uint64_t, uint64_t> checksums_;  // of the pieces read so far, by offset
   std::function<void(uint64_t)> tell_;
