@@ -26,6 +26,10 @@ constexpr int64_t kEndedBurstMaxNs = Duration(24h).count();
 constexpr int kDisturbanceRatio = 100;
 // A ramp or a chatter is at least this many times as fast as the changes before it.
 constexpr int kRampRatio = 10;
+// A value moves about as fast as before, up to this factor.
+constexpr int kAlikeRateRatio = 4;
+// A polled value hardly goes to and fro this often without a repeat.
+constexpr size_t kChatterGaps = 20;
 // The calm before a ramp is looked for in this many gaps.
 constexpr size_t kCalmGapsMax = 5;
 // Two gaps that differ by one part in this many, or less, are those of polls.
@@ -112,16 +116,29 @@ void Rhythm::note_new_pace() {
   if (last_gap_ns_ >= kBurstGapMaxNs || gap_count() < kGapsOfPace + kGapsToGuess) return;
   const int64_t median_before_ns = gap_of_rank((gap_count() + kGapsOfPace - 1) / 2);
   const bool was_slow = median_before_ns >= times(last_gap_ns_, kRampRatio);
-  if (was_slow ? !is_periodic() : ends_calm()) uneven_until_ns_ = back(0).time_ns;
+  if (was_slow ? !is_periodic() && !moved_on_through_gaps() : ends_calm())
+    uneven_until_ns_ = back(0).time_ns;
+}
+
+double Rhythm::rate_back(size_t steps) const {
+  return std::abs(back(steps).value - back(steps + 1).value) / static_cast<double>(gap_back(steps));
+}
+
+// In most long gaps the value moved about as fast as it does now, as a polled one does in an
+// outage.
+bool Rhythm::moved_on_through_gaps() const {
+  const double rate = std::max({rate_back(0), rate_back(1), rate_back(2)});
+  int votes = 0;
+  for (size_t steps = kGapsOfPace; steps < gap_count(); ++steps) {
+    if (gap_back(steps) < times(last_gap_ns_, kRampRatio)) continue;
+    votes += rate_back(steps) * kAlikeRateRatio > rate ? 1 : -1;
+  }
+  return votes > 0;
 }
 
 // An earlier ramp may fill most of the gaps. Between two ramps, a deadband sensor has long gaps,
 // no two alike, in which its value moves slowly. A polled value moves on through an outage.
 bool Rhythm::ends_calm() const {
-  const auto rate = [&](size_t steps) {
-    return std::abs(back(steps).value - back(steps + 1).value) /
-           static_cast<double>(gap_back(steps));
-  };
   const double onward = (back(0).value - back(1).value) * (back(1).value - back(2).value);
   if (!(onward > 0)) return false;
   size_t calm = 0;
@@ -130,7 +147,7 @@ bool Rhythm::ends_calm() const {
     const int64_t gap_ns = gap_back(steps);
     if (gap_ns < times(last_gap_ns_, kRampRatio)) continue;
     if (std::abs(gap_ns - gap_back(steps - 1)) <= gap_ns / kPollJitterParts) return false;
-    if (rate(steps) * kRampRatio <= rate(0)) ++calm;
+    if (rate_back(steps) * kRampRatio <= rate_back(0)) ++calm;
   }
   return calm >= kGapsOfPace;
 }
@@ -177,6 +194,14 @@ bool Rhythm::shows_switching(bool may_resend) const {
   }
   return repeats <=
          (may_resend && std::popcount(positions) == 2 ? gap_count() / kSamplesPerResend : 0);
+}
+
+// The last values go to and fro between any two.
+bool Rhythm::shows_chatter() const {
+  for (size_t steps = 0; steps + 1 < std::min(gap_count(), kChatterGaps); ++steps) {
+    if (back(steps).value != back(steps + 2).value) return false;
+  }
+  return back(0).value != back(1).value;
 }
 
 // The values mostly keep their direction. Those of a polled sensor turn at every other sample.
@@ -241,8 +266,8 @@ int64_t Rhythm::hold_ns(ValueType type) const {
   const bool is_burst =
       burst != bursts_.end() && may_be_burst() &&
       (burst->period_before_ns >= times(period, kDisturbanceRatio) || has_slowed());
-  const bool is_ramp =
-      uneven_until_ns_ >= from_ns && may_be_burst() && (shows_ramp() || shows_switching(true));
+  const bool is_ramp = uneven_until_ns_ >= from_ns && may_be_burst() &&
+                       (shows_ramp() || shows_switching(true) || shows_chatter());
   return std::max(times(std::max(period, is_burst ? burst->period_before_ns : 0), kPeriodsHeld),
                   is_ramp ? uneven_hold_ns(type) : 0);
 }

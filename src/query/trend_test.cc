@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <ranges>
 
 #include "query/test_pages.h"
@@ -295,6 +296,11 @@ TEST(Trend, AnUnevenSensorIsStillUnevenAfterARampOrAChatter) {
   const auto tap = [](int64_t at, int n) { return whole("m", at, n % 33); };
   EXPECT_EQ(after({{33, 6}}, tap), 1'000'000);
 
+  EXPECT_EQ(after({{40, 1}}, [](int64_t at, int n) { return whole("m", at, 7 + n % 2); }),
+            1'000'000);
+  EXPECT_EQ(after({{40, 1}}, [](int64_t at, int n) { return real("m", at, 100.5 + n % 2); }),
+            86400);
+
   // These have come to be polled.
   EXPECT_EQ(after({{7200, 1}}, amps), 3);
   EXPECT_EQ(after({{60, 1}}, [](int64_t at, int) { return whole("m", at, 1); }), 3);
@@ -308,8 +314,40 @@ TEST(Trend, APolledSensorThatLimpsOrRepeatsIsStillGivenUp) {
   const auto noise = [](int n) { return 20 + n * 7 % 11; };
   EXPECT_EQ(held_after(gaps, [&](int64_t at, int n) { return real("m", at, noise(n) + 0.5); }), 3);
   EXPECT_EQ(held_after(gaps, [&](int64_t at, int n) { return whole("m", at, noise(n)); }), 3);
+  const auto meter = [](int64_t at, int) { return whole("m", at, at / kSecondNs); };
+  EXPECT_EQ(held_after(gaps, meter), 3);
+  const auto warmth = [](int64_t at, int) {
+    return real("m", at, 50 + std::sin(static_cast<double>(at) / 1e13));
+  };
+  EXPECT_EQ(held_after(gaps, warmth), 3);
   const auto watchdog = [](int64_t at, int n) { return whole("m", at, (n - n / 15) % 2); };
   EXPECT_EQ(held_after({{100, 60}}, watchdog), 180);
+}
+
+// Its last samples are just those of a contact that chatters.
+TEST(Trend, KnownBugAWatchdogThatDiesSoonAfterItsLinkLimpedIsHeld) {
+  std::vector<std::pair<int, double>> gaps(26, {2000, 1});
+  for (int at = 1; at < 26; ++at) gaps[at] = {1, at % 2 == 0 ? 200 : 60};
+  gaps.emplace_back(300, 1);
+  const double held_s = held_after(gaps, [](int64_t at, int n) { return whole("m", at, n % 2); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held_s, 3), "held_s");
+}
+
+// Its samples are those of a watchdog's bit that is polled.
+TEST(Trend, KnownBugAQuickTimeSwitchThatSendsItsStateOnceMoreIsGivenUp) {
+  const auto state = [](int64_t at, int n) { return whole("m", at, std::max(n, 1) % 2); };
+  const double held_s = held_after({{40, 1800}, {1, 400}}, state);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held_s, 1'000'000), "held_s");
+}
+
+// Its last samples are those of a polled sensor whose link had limped.
+TEST(Trend, KnownBugAnUnevenSensorIsGivenUpAfterABurstThatSwings) {
+  std::vector<std::pair<int, double>> gaps(40);
+  for (int at = 0; at < 40; ++at) gaps[at] = {1, at % 2 == 0 ? 4000 : 120 + 20 * at};
+  gaps.emplace_back(60, 1);
+  const auto swing = [](int64_t at, int n) { return real("m", at, 100 + 20 * std::sin(n * 1.3)); };
+  const double held_s = held_after(gaps, swing);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held_s, 86400), "held_s");
 }
 
 TEST(Trend, ARampSoonAfterAnotherIsNotTakenForPolling) {
