@@ -9,6 +9,7 @@ from selenium.webdriver.support.select import Select
 
 from harness import wait_until
 from harness.browser import open_data, open_page
+from harness.known import expect, known_bug
 
 MARKUP = "<img src=x onerror=alert(1)>"
 
@@ -247,6 +248,7 @@ def test_a_breaker_of_floats_keeps_its_state(show, page, apart_s):
     [
         ([9, 5, 4, *[0, 1, 2, 1, 3, 2] * 3], 1, False),
         ([7, 4, 1, 0], 2 * 86400, False),
+        ([0, 1] * 20, 60, False),
         (["true"] * 4 + [None] * 95 + ["false"], 20_000, True),
     ],
 )
@@ -263,6 +265,19 @@ def test_earlier_samples_tell_a_dead_float_from_a_breaker(show, page, values, ap
         wait_until(lambda: page.driver.execute_script(INKED_TENTHS) == [True] * 10, "the state")
     else:
         page.wait_for("#trend-chart", "No numbers")
+
+
+@known_bug("the last day's samples do not tell every dead sensor from a breaker")
+@pytest.mark.parametrize(
+    "values, is_held", [(["true"] * 20 + [None] * 40 + ["true"], False), ([0, 1, 0, 2], True)]
+)
+def test_a_late_answer_or_a_float_of_three_states_misleads_no_chart(show, page, values, is_held):
+    samples = [(at, value) for at, value in enumerate(values) if value is not None]
+    show([f"m v={v} {MAY_1_NS + at * 3600 * 10**9}" for at, v in [*samples, (999, values[0])]])
+    page.point_at(PLOT, 0.4).click_and_hold().move_by_offset(50, 0).release().perform()
+    page.wait_for("#trend-note", "0 samples from")
+    is_drawn = "No numbers" not in page.text("#trend-chart")
+    expect(is_drawn == is_held, f"drawn: {is_drawn}")
 
 
 @pytest.mark.parametrize("polls, inked", [(5, False), (1, True)])

@@ -399,6 +399,7 @@ def test_a_formula_of_exact_numbers_is_the_nearest_float(session):
         "n / m / 0.3 * -2",
         "1 / (n / m)",
         "n / m - 4 / m",
+        "1 / (1 / n + 1 / m) + 5",
     ]
     numbers = "(SELECT unnest([-7, 0, 3, 1058300, NULL]))"
     for form in forms:
@@ -443,3 +444,11 @@ def test_a_list_that_is_compared_with_an_hour_keeps_its_fractions(shared_cluster
             await connection.close()
 
     expect(asyncio.run(ask()) is False, "1.5 was taken for 1")
+
+
+@known_bug("an arrow after a comma or a bracket passes for a lambda's")
+def test_an_arrow_after_a_comma_can_be_tested_for_null(session):
+    try:
+        session.execute("SELECT key, tags->'bay' IS NULL FROM series")
+    except psycopg.Error as error:
+        expect(False, str(error))

@@ -26,6 +26,12 @@ TEST_F(ArrowsTest, NorAfterOneInTheSelectList) {
             R"(["bus,bay=7","\"7\""])");
 }
 
+TEST_F(ArrowsTest, AColumnThatIsNamedFromEndsNoItem) {
+  EXPECT_EQ(
+      run(R"(SELECT j->t.from->>'b' FROM (SELECT '{"a":{"b":"x"}}'::JSON j, 'a' AS "from") t)"),
+      R"(["x"])");
+}
+
 TEST_F(ArrowsTest, WhatAlreadyWorkedKeepsItsMeaningAndItsName) {
   EXPECT_EQ(run(R"(SELECT j->'a' || 'b', j->k->>'c', j->'l'->0->>0, '->>' FROM (SELECT 'k' AS k,
                    '{"ab": 1, "k": {"c": 2}, "l": [[3]]}'::JSON AS j))"),

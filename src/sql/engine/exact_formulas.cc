@@ -68,7 +68,9 @@ Fraction combined(char step, Fraction left, Fraction right) {
   }
   if (step == '-') right.above = -right.above;
   if (left.below == 0 && right.below == 0) {
-    return {left.above / left.below + right.above / right.below, 0};  // each is infinite or NaN
+    // Each is infinite or NaN. The parts stay finite, so that a later division can give zero.
+    const auto sum = left.above / left.below + right.above / right.below;
+    return {std::isnan(sum) ? 0.0 : sum > 0 ? 1.0 : -1.0, 0};
   }
   if (left.below == right.below) return {left.above + right.above, left.below};
   return {left.above * right.below + right.above * left.below, left.below * right.below};
