@@ -120,6 +120,12 @@ absl::AnyInvocable<Position()> OfficeStore::held_seal_shared_with(
   };
 }
 
+bool OfficeStore::holds_span_ending_at(const Landmark& landmark) const {
+  const Era::Entries& entries = history().newest().era().entries();
+  const auto found = entries.find(landmark.position);
+  return found != entries.end() && found->second.stored.header().last.landmark() == landmark;
+}
+
 std::optional<Descent> OfficeStore::held_history_unlike(const Descent& other) const {
   const Era& era = history().newest().era();
   if (other.epochs.empty() || other.lineage != era.lineage()) return std::nullopt;

@@ -49,6 +49,7 @@ class OfficeStore final : public Store {
   // has too, or 0. The history of those landmarks then has all that the store lacks up to there.
   absl::AnyInvocable<Position()> held_seal_shared_with(std::vector<Landmark> landmarks) const;
 
+  bool holds_span_ending_at(const Landmark& landmark) const;
   // The history of the held spans, if their epochs show that `other` is not it.
   std::optional<Descent> held_history_unlike(const Descent& other) const;
   // The history of the run of held spans that `range` touches, given that `other` has another span

@@ -141,6 +141,17 @@ TEST_F(ForgottenHistory, TheyDoSoTooIfTheyAreEmptiedBeforeTheForkIsFound) {
   expect_that_the_advice_loses_nothing();
 }
 
+TEST_F(ForgottenHistory, TheyKeepWhatTheyCopiedBeforeAnyPlantWasHeard) {
+  for (const NodeName node : {"o1", "o2"}) {
+    empty(node);
+    world.run_for(3s);
+  }
+  restore_the_plant();
+  refusal();
+  empty("o3");
+  expect_that_the_advice_loses_nothing();
+}
+
 TEST_F(ForgottenHistory, ARestoredOfficeKnowsItByWhatItHolds) {
   restore_the_office();
   restore_the_plant();
@@ -196,6 +207,28 @@ TEST_F(ForgottenHistoryFromInsideTheGap, APlantThatIsAskedToResendIt) {
   world.link().loss = 0;
   ASSERT_TRUE(world.reaches(ChainState::halted));
   world.resend_what_alarms_ask_for();
+  expect_that_the_advice_keeps_what_is_held();
+}
+
+TEST_F(ForgottenHistoryFromInsideTheGap, TheRealPlantIsKnownByItsHashesAfterACloneIsDismissed) {
+  const std::vector<SpanPtr> real = world.plant().history();
+  restore_the_plant();
+  refusal();
+  world.plant().stop();
+  world.run_for(1s);
+  ASSERT_EQ(rule("dismiss-fork"), ok());
+  world.run_for(1s);
+  world.start_plant("s01", real);
+  world.run_for(20s);
+  expect_shows_what_was_saved_after({});
+}
+
+TEST_F(ForgottenHistoryFromInsideTheGap, ReplicasThatAreAllEmptiedKnowItByWhatTheyCopied) {
+  for (const NodeName& node : world.up()) {
+    empty(node);
+    world.run_for(3s);
+  }
+  world.start_plant("s01", backup);
   expect_that_the_advice_keeps_what_is_held();
 }
 

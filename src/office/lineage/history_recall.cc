@@ -1,10 +1,18 @@
 #include "office/lineage/history_recall.h"
 
+#include <algorithm>
+
+#include "office/lineage/succession.h"
+
 namespace weir::office {
 
 HistoryRecall::HistoryRecall(const OfficeStore& store, bool has_memory, int64_t wall_ns)
     : store_(store), blank_(!has_memory), opened_ns_(wall_ns) {
-  for (const Range& run : store.holdings().held) held_at_opening_ = run.last;
+  note_what_is_held();
+}
+
+void HistoryRecall::note_what_is_held() {
+  for (const Range& run : store_.holdings().held) held_at_opening_ = run.last;
 }
 
 // Only before the first plant has been heard is it sure that none of the held spans are its own.
@@ -49,7 +57,22 @@ std::optional<Descent> HistoryRecall::from_peers(const std::vector<const Replica
   return *furthest;
 }
 
-void HistoryRecall::heed_store() {
+// Hashes run, so a plant that has one of those spans has the real history up to there.
+bool HistoryRecall::is_borne_out(const Manifest& heard, const Descent& own) const {
+  const auto unseen = std::ranges::find(own.epochs, kUnseenEpoch, &Epoch::id);
+  if (unseen == own.epochs.end() || heard.epochs.empty()) return false;
+  const auto is_held = [&](const Landmark& landmark) {
+    return landmark.position > unseen->first && landmark.position <= own.head.position &&
+           store_.holds_span_ending_at(landmark);
+  };
+  return std::ranges::any_of(landmarks_in(heard), is_held) &&
+         !store_.contradicts(heard.lineage, heard.epochs, heard.head) &&
+         !store_.held_history_unlike(descent_of(heard));
+}
+
+void HistoryRecall::heed_store(bool is_forked) {
+  // These are copies from peers. During a fork, a peer may have strayed.
+  if (blank_ && !first_heard_ && !is_forked) note_what_is_held();
   if (first_heard_ && store_.applied().position >= *first_heard_ && !holds_from_before()) {
     blank_ = false;
   }

@@ -15,8 +15,8 @@ class HistoryRecall {
 
   // Whether the replica's choice of history is still a guess.
   bool is_blank() const { return blank_; }
-  // The end of what the store held behind gaps when it opened. That may be from a backup, and the
-  // only copy.
+  // The end of what the store held behind gaps when it opened, or copied before it heard a plant.
+  // That may be from a backup, and the only copy.
   Position held_at_opening() const { return held_at_opening_; }
 
   // For each plant that is heard. Gives the history of those held spans, if it is another.
@@ -27,12 +27,15 @@ class HistoryRecall {
   // During a fork. Gives the history of the peers that knew the chain earlier, if they agree.
   std::optional<Descent> from_peers(const std::vector<const ReplicaReport*>& peers,
                                     uint64_t rulings);
+  // Whether `own` rests on kUnseenEpoch, and `heard` is the history that this stood for.
+  bool is_borne_out(const Manifest& heard, const Descent& own) const;
   // Call it when the store has changed. Once that has caught up, it is the witness.
-  void heed_store();
+  void heed_store(bool is_forked);
   // An operator has said which history is the chain's.
   void heed_ruling() { blank_ = false; }
 
  private:
+  void note_what_is_held();
   bool holds_from_before() const { return held_at_opening_ > store_.applied().position; }
 
   const OfficeStore& store_;

@@ -170,7 +170,7 @@ void Replica::store_changed() {
   }
   position_ = store_->position();
   manifests_.through().stand_at(position_);
-  recall_.heed_store();
+  recall_.heed_store(forked_);
   // Across a gap, or to an empty store, a rival passes for the chain's own.
   if (const std::optional<Manifest>& heard = manifests_.newest();
       heard && store_->contradicts(heard->lineage, heard->epochs, heard->head)) {
@@ -248,6 +248,10 @@ void Replica::mend() {
 bool Replica::hear(const Manifest& manifest, uint64_t file_bytes, bool is_set_aside) {
   const bool leaderless = manifest.standing == Standing::no_quorum;
   if (!leaderless && !is_set_aside && recall_.is_blank()) recall_history_against(manifest);
+  if (!leaderless && !is_set_aside && !record_.retired_epochs.contains(newest_epoch(manifest)) &&
+      recall_.is_borne_out(manifest, forks_.furthest())) {
+    forks_.take_for_own(descent_of(manifest));
+  }
   const ForkWatch::Claim claim =
       leaderless ? ForkWatch::Claim::rival : forks_.judge(manifest, is_set_aside);
   if (claim == ForkWatch::Claim::rival && manifest.standing != Standing::exported) {
