@@ -1,20 +1,27 @@
 #include "office/cluster/addresses.h"
 
-#include <algorithm>
-
 #include "base/log.h"
 #include "office/cluster/state_file.h"
 
 namespace weir::office {
 namespace {
 
-// Differs after each command that gives the node an address, even the one that it had.
-std::string last_command_for(const NodeName& name, const Directory& directory) {
-  const auto placed_it = [words = joining_words(name)](const AuditEvent& event) {
-    return event.detail.starts_with(words);
-  };
-  return fmt::format("{} {}", directory.nodes.at(name).url,
-                     std::ranges::count_if(directory.audit, placed_it));
+struct Command {
+  std::string name;  // differs after each, even one that gives the address that the node had
+  int64_t wall_ns = INT64_MAX;
+};
+
+Command last_command_for(const NodeName& name, const Directory& directory) {
+  const std::string words = joining_words(name);
+  Command last;
+  size_t count = 0;
+  for (const AuditEvent& event : directory.audit) {
+    if (!event.detail.starts_with(words)) continue;
+    last.wall_ns = event.wall_ns;
+    ++count;
+  }
+  last.name = fmt::format("{} {}", directory.nodes.at(name).url, count);
+  return last;
 }
 
 }  // namespace
@@ -32,9 +39,14 @@ bool Addresses::settings_count_for(const NodeName& name, const Directory& direct
   const std::string& url = is_named ? seeded->second.url : record.url;
   Entry& entry = saved_.entries.try_emplace(name, Entry{url}).first->second;
   if (!is_named) return false;
-  const std::string command = last_command_for(name, directory);
-  if (std::exchange(entry.in_settings, url) != url) entry.outranked = command;
-  if (entry.outranked != command || url == record.url) entry.outranked.clear();
+  const Command command = last_command_for(name, directory);
+  if (std::exchange(entry.in_settings, url) != url) {
+    entry = {url, command.name, environment_.runtime.wall_ns()};
+  }
+  // This node may have been down for a command, and hear of it only after the change.
+  if (!entry.outranked.empty() && command.wall_ns < entry.changed_ns)
+    entry.outranked = command.name;
+  if (entry.outranked != command.name || url == record.url) entry.outranked.clear();
   return !entry.outranked.empty();
 }
 

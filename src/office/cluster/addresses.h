@@ -22,7 +22,8 @@ class Addresses {
   struct Entry {
     std::string
         in_settings;  // the peer URL, as last seen; before they name it, the directory's first
-    std::string outranked;  // the last command when that changed; empty after the next
+    std::string outranked;   // the last command when that changed; empty after the next
+    int64_t changed_ns = 0;  // when that was
 
     bool operator==(const Entry&) const = default;
   };

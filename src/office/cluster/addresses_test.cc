@@ -21,6 +21,10 @@ class AddressesTest : public testing::Test {
     return addresses->nodes_of(directory).at("o2").url;
   }
 
+  void command(const NodeName& name, const std::string& url) {
+    audit.push_back({.wall_ns = machine.wall_ns(), .detail = joining_words(name) + url});
+  }
+
   fake::Scheduler scheduler{1};
   fake::Network network{scheduler};
   fake::Machine machine{network, "o1"};
@@ -55,12 +59,27 @@ TEST_F(AddressesTest, ACommandThatRepeatsTheAddressOutranksWrongSettings) {
   EXPECT_EQ(url_if_directory_has("a"), "a");
   start_with_settings("x");
   EXPECT_EQ(url_if_directory_has("a"), "x");
-  audit.push_back({.detail = joining_words("o3") + "c"});
+  command("o3", "c");
   EXPECT_EQ(url_if_directory_has("a"), "x");
-  audit.push_back({.detail = joining_words("o2") + "a"});
+  command("o2", "a");
   EXPECT_EQ(url_if_directory_has("a"), "a");
   start_with_settings("x");
   EXPECT_EQ(url_if_directory_has("a"), "a");
+}
+
+TEST_F(AddressesTest, ACommandThatIsOlderThanTheChangeDoesNotThoughItIsHeardLater) {
+  start_with_settings("a");
+  EXPECT_EQ(url_if_directory_has("a"), "a");
+  command("o2", "b");
+  const std::vector<AuditEvent> missed = std::exchange(audit, {});
+  start_with_settings("c");
+  EXPECT_EQ(url_if_directory_has("a"), "c");
+  start_with_settings("c");
+  audit = missed;
+  EXPECT_EQ(url_if_directory_has("b"), "c");
+  command("o2", "d");
+  start_with_settings("c");
+  EXPECT_EQ(url_if_directory_has("d"), "d");
 }
 
 TEST_F(AddressesTest, TheSettingsMayFirstNameAnAddedNodeWhenItMoves) {
