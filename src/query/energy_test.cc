@@ -404,7 +404,8 @@ void expect_periods_to_add_up(uint64_t rise_min, size_t after_repeats_max) {
     std::set<int64_t> lagging;  // those, and the values with which it may still be catching up
     size_t since_repeat = kCatchUpSteps;
     for (int64_t time_ns = 0; time_ns < 2700 * kMinuteNs;) {
-      time_ns += 1 + chain.random() % (chain.random() % 9 == 0 ? 200 * kMinuteNs : 8 * kMinuteNs);
+      const uint64_t draw = chain.random();
+      time_ns += 1 + draw % (chain.random() % 9 == 0 ? 200 * kMinuteNs : 8 * kMinuteNs);
       const uint64_t rise = std::max(chain.random() % 50, rise_min);
       value += rise;
       const bool is_stray = chain.random() % 10 == 0;
