@@ -46,15 +46,32 @@ bool covers(const std::string& names, const std::string& name) {
   return is_named;
 }
 
+bool covers_only_by_wildcard(const std::string& names, const std::string& name) {
+  const std::vector<std::string> patterns = absl::StrSplit(names, ',');
+  return std::ranges::none_of(patterns, [&](const std::string& pattern) {
+    return pattern.find_first_of("*?") == std::string::npos && covers(pattern, name);
+  });
+}
+
+// A key begins with the length of its kind's name, and that name.
+bool is_key_of(const std::string& kind, const std::string& key) {
+  std::string bytes;
+  return absl::Base64Unescape(key, &bytes) &&
+         bytes.starts_with(std::string(3, '\0') + static_cast<char>(kind.size()) + kind);
+}
+
 using Entry = std::vector<std::string>;  // the names, the kind and the key
 
 // OpenSSH asks for the name with the port unless that is the usual one. Only if it finds none does
 // it ask for the name alone.
-void keep_those_for(std::vector<Entry>& entries, std::string_view host, std::string_view port) {
+void pick_those_for(std::vector<Entry>& entries, std::string_view host, std::string_view port) {
   std::string name = fmt::format("[{}]:{}", host, port);
   const auto is_other = [&](const Entry& entry) { return !covers(entry[0], name); };
   if (port == "22" || std::ranges::all_of(entries, is_other)) name = host;
   std::erase_if(entries, is_other);
+  std::ranges::stable_sort(entries, {}, [&](const Entry& entry) {
+    return std::pair(entry[1] == "ssh-rsa", covers_only_by_wildcard(entry[0], name));
+  });
 }
 
 }  // namespace
@@ -69,14 +86,10 @@ std::string plain_known_hosts(std::string_view text, std::string_view host, std:
     std::vector<std::string> words =
         absl::StrSplit(line, absl::ByAnyChar(" \t"), absl::SkipEmpty());
     if (words.size() >= 4 && words[0] == "@revoked") revoked.insert(words[3]);
-    // A key begins with a small length.
-    if (words.size() < 3 || words[0].starts_with('#') || !words[2].starts_with("AAAA")) continue;
+    if (words.size() < 3 || words[0].starts_with('#') || !is_key_of(words[1], words[2])) continue;
     entries.push_back(std::move(words));
   }
-  keep_those_for(entries, host, port);
-  std::ranges::stable_sort(entries, {}, [](const Entry& entry) {
-    return std::pair(entry[1] == "ssh-rsa", entry[0].find_first_of("*?") != std::string::npos);
-  });
+  pick_those_for(entries, host, port);
   std::string plain;
   for (const std::vector<std::string>& words : entries) {
     if (!revoked.contains(words[2])) plain += fmt::format("{} {} {}\n", host, words[1], words[2]);

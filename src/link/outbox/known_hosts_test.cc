@@ -50,10 +50,15 @@ TEST(KnownHosts, NamesAreMatchedAsOpenSshDoes) {
 
 TEST(KnownHosts, TheMostExactNameCounts) {
   const std::string key = kEd25519.substr(kEd25519.find(' '));
-  const std::string other = " ecdsa-sha2-nistp256 AAAAE2VjZHNh\n";
+  const std::string other = " ecdsa-sha2-nistp256 AAAAE2VjZHNhLXNoYTItbmlzdHAyNTYA\n";
   EXPECT_EQ(plain("d*" + other + "diode" + key), kEd25519 + "diode" + other);
   EXPECT_EQ(plain("d*" + other + "[diode]:2222" + key), kEd25519);
   EXPECT_EQ(plain("diode" + other + "[diode]:2222" + key), kEd25519);
+  EXPECT_EQ(plain("diode,*.x" + key + "diode" + other), kEd25519 + "diode" + other);
+}
+
+TEST(KnownHosts, ALineWithNoKeyOfItsKindHidesNoOther) {
+  EXPECT_EQ(plain("[diode]:2222 ssh-ed25519 AAAAbroken\n" + kEd25519), kEd25519);
 }
 
 TEST(KnownHosts, AKeyThatIsMarkedAsRevokedIsLeftOut) {
