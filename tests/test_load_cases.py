@@ -50,6 +50,20 @@ LOADED = {
         ["--tag-column", "Tag"],
         [("m,Tag=T1", "Name", ns(T0), "Pump"), ("m,Tag=T1", "kW", ns(T0), 1.0)],
     ),
+    **{
+        f"sensors: {other} {cell!r} only describes the given {given}": (
+            f"{given},{other},Time,kW\nA1,{cell},{T0},1.5\n",
+            ["--tag-column", given],
+            [(key, other, ns(T0), value)] * (cell != "") + [(key, "kW", ns(T0), 1.5)],
+        )
+        for given, key, other, cell, value in (
+            ("Asset ID", "m,Asset\\ ID=A1", "Name", "Pump", "Pump"),
+            ("UUID", "m,UUID=A1", "Name", "Pump", "Pump"),
+            ("Tag", "m,Tag=A1", "Channel", "1", 1.0),
+            ("Tag", "m,Tag=A1", "Device", "7", 7.0),
+            ("Bay", "m,Bay=A1", "Point", "", None),
+        )
+    },
     "titles: those above --header-line differ only in their dates": (
         {
             f"{day}.csv": f"Exported 2024-03-{day}\nTIMESTAMP,kWh\nTS,Tot\n{time},1\n"
@@ -397,6 +411,24 @@ REFUSED = {
         f"Serial,Meter,Time,kWh\nG77,M1,{T0},1.5\n",
         ["--tag-column", "Serial"],
         ["Meter", "--tag-column for each"],
+    ),
+    **{
+        f"sensors: {other} may tell apart those of one {given}": (
+            f"{given},{other},Time,kWh\nA1,{cell},{T0},1.5\n",
+            ["--tag-column", given],
+            [other, "--tag-column"],
+        )
+        for given, other, cell in (
+            ("Site ID", "Name", "M1"),
+            ("Asset ID", "Meter", "M1"),
+            ("Meter", "Channel", "1"),
+            ("Channel", "Meter", "1001"),
+        )
+    },
+    "sensors: a given tag has two channels": (
+        f"Tag,Channel,Time,kWh\nA1,1,{T0},1.5\nA1,2,{T1},7.5\n",
+        ["--tag-column", "Tag"],
+        ["Channel", "--tag-column"],
     ),
     "encoding: a byte order mark stands before another encoding": (
         "\ufeffExport\nMeter,Time,kW\n".encode() + f"Ås,{T0},1\n".encode("cp1252"),

@@ -79,6 +79,7 @@ def test_a_title_may_name_british_local_time(run, name):
         "Time zone: -05:00",
         "Time zone: Europe/Helsinki (EET)",
         "Time zone-Europe/Helsinki",
+        "Time zone: Europe/London (times in UTC+01:00)",
         "Time zone: (UTC-05:00) Eastern Time",
     ],
 )
@@ -94,6 +95,8 @@ def test_a_title_that_names_another_place_stops_the_load(run, title):
         ("Time zone: Europe/Helsinki", "Time", "+03:00", "2024-07-12T21:00Z"),
         ("Time zone: Europe/Helsinki", "Time (UTC)", "UTC", "2024-07-13T00:00Z"),
         ("Time zone: Europe/Helsinki\nAll times are in UTC.", "Time", "UTC", "2024-07-13T00:00Z"),
+        ("Time zone: CET (times in UTC+00:00)", "Time", "UTC", "2024-07-13T00:00Z"),
+        ("Time zone: Europe/Oslo; times are in UTC+1", "Time", "+01:00", "2024-07-12T23:00Z"),
         ("Site time zone: Europe/Helsinki", "Time", "UTC", "2024-07-13T00:00Z"),
         ("Time zone: Europe/Nowhere", "Time", "UTC", "2024-07-13T00:00Z"),
     ],
@@ -200,6 +203,26 @@ def test_a_clock_that_has_lost_a_part_stops_the_load(run, clocks, words):
 def test_rows_that_are_only_out_of_order_are_loaded(run, clocks):
     done, rows = run(clocked(clocks), UTC)
     assert (done.returncode, len(rows)) == (0, clocks.count(",") + 1), done.stderr
+
+
+@pytest.mark.parametrize(
+    "first, second",
+    [
+        ("01:00,11:00,12:00", "01:00,11:00,12:00"),
+        ("10:00:00.2,10:00:00.4,10:00:00.6", "10:00:00.25,10:00:00.45,10:00:00.65"),
+    ],
+)
+def test_a_second_columns_rows_may_begin_again(run, first, second):
+    lines = [f"2024-03-14 {clock},1.5,\n" for clock in first.split(",")]
+    lines += [f"2024-03-14 {clock},,2.5\n" for clock in second.split(",")]
+    done, rows = run("Time,A,B\n" + "".join(lines), UTC)
+    assert (done.returncode, len(rows)) == (0, 6), done.stderr
+
+
+def test_columns_that_take_turns_hide_no_clock_of_twelve_hours(run):
+    lines = ["11:00,,2.5", "12:00,1.5,", "01:00,,2.5", "02:00,1.5,"]
+    done, rows = run("Time,A,B\n" + "".join(f"2024-03-14 {line}\n" for line in lines), UTC)
+    assert (done.returncode, rows) == (1, []) and "AM and PM" in done.stderr, done.stderr
 
 
 def hours(*numbers):

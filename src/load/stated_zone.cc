@@ -41,6 +41,16 @@ bool mentions_utc(const std::string& title) {
          std::regex_search(std::regex_replace(title, kOtherUse, ""), kUtc);
 }
 
+// As in `CET (times in UTC+00:00)`, where it is more than the zone's usual offset.
+std::optional<int> offset_of_times(const std::string& title) {
+  static const std::regex kGivesOffset(
+      R"(\btime ?(?:stamp)?s (?:are )?in ((?:utc|gmt)[+-]\d\d?(?::?\d\d)?)(?![.,:h]?\d))",
+      std::regex::icase);
+  std::smatch found;
+  if (title.size() > kTextBytesMax || !std::regex_search(title, found, kGivesOffset)) return {};
+  return parse_offset(found.str(1));
+}
+
 }  // namespace
 
 std::optional<absl::TimeZone> zone_of_place(std::string_view text) {
@@ -115,6 +125,8 @@ void StatedZone::read_titles(const std::vector<SampleRow>& titles) {
     std::ranges::move(names_in(zone_given_by(text)), std::back_inserter(names_));
     std::ranges::move(names_in(text), std::back_inserter(further));
     if (mentions_utc(text)) further.push_back({"UTC", absl::UTCTimeZone(), {}});
+    if (const std::optional<int> offset_s = offset_of_times(text))
+      further.push_back({text, absl::FixedTimeZone(*offset_s), {}});
   }
   if (!names_.empty()) std::ranges::move(further, std::back_inserter(names_));
 }

@@ -22,6 +22,12 @@ constexpr auto kSensorNames = std::to_array<std::string_view>(
 // Of those, the ones that may as well head a sensor's number as its reading.
 constexpr auto kNumberedNames = std::to_array<std::string_view>(
     {"tag", "sensor", "point", "channel", "meter", "device", "mätare", "zähler"});
+// A historian's tag is one signal, whereas a meter or a sensor may have several channels.
+constexpr auto kSignalNames = std::to_array<std::string_view>({"tag", "tagname", "tagid"});
+// A Name beside one of these is that thing's own. Beside a site's or a logger's, it may be a
+// meter's.
+constexpr auto kOwnIdNames =
+    std::to_array<std::string_view>({"uuid", "guid", "assetid", "equipmentid", "objectid"});
 constexpr auto kValueNames =
     std::to_array<std::string_view>({"value", "val", "reading", "wert", "värde"});
 
@@ -117,8 +123,28 @@ Status assign_role(TableLayout& layout, std::string_view option,
   return ok();
 }
 
+// Whether the column only describes a tag for which `may_have_it` holds, as Name does beside Tag.
+// An empty one tells no sensors apart either.
+template <class Test>
+bool describes_a_tag(const TableHead& head, const std::vector<Column>& columns, size_t index,
+                     const Test& may_have_it) {
+  for (size_t tag = 0; tag < columns.size(); ++tag) {
+    std::map<std::string_view, std::string_view> descriptions;
+    const auto is_as_before = [&](const SampleRow& row) {
+      return descriptions.emplace(row.cell(tag), row.cell(index)).first->second == row.cell(index);
+    };
+    if (columns[tag].role == ColumnRole::tag && may_have_it(columns[tag]) &&
+        std::ranges::all_of(head.data, is_as_before)) {
+      return true;
+    }
+  }
+  return std::ranges::all_of(head.data,
+                             [&](const SampleRow& row) { return row.cell(index).empty(); });
+}
+
 // Taken for a field, a column of sensors' numbers would merge their readings into one series.
-Status check_numbered_sensors(const TableHead& head, const TableLayout& layout) {
+Status check_numbered_sensors(const TableHead& head, const TableLayout& layout, bool guesses_tags) {
+  const auto names_signals = [](const Column& tag) { return is_one_of(tag, kSignalNames); };
   if (std::ranges::count_if(layout.columns, &Column::is_field) < 2) return ok();
   for (size_t i = 0; i < layout.columns.size(); ++i) {
     const Column& column = layout.columns[i];
@@ -126,7 +152,8 @@ Status check_numbered_sensors(const TableHead& head, const TableLayout& layout) 
       return row.cell(i).find_first_of(".,") == std::string_view::npos;
     };
     if (column.role == ColumnRole::field && is_one_of(column, kNumberedNames) &&
-        !seems_tag(head, layout.columns, i) && std::ranges::all_of(head.data, is_whole)) {
+        !seems_tag(head, layout.columns, i) && std::ranges::all_of(head.data, is_whole) &&
+        (guesses_tags || !describes_a_tag(head, layout.columns, i, names_signals))) {
       return invalid(
           "line {}: column {} could number the sensors or hold readings. Say which with "
           "--tag-column or --integer-column",
@@ -136,27 +163,16 @@ Status check_numbered_sensors(const TableHead& head, const TableLayout& layout) 
   return ok();
 }
 
-// As a sensor's Name does, beside its Tag or ID.
-bool describes_a_tag(const TableHead& head, const std::vector<Column>& columns, size_t index) {
-  for (size_t tag = 0; tag < columns.size(); ++tag) {
-    const std::string name = plain_name(columns[tag].name);
-    std::map<std::string_view, std::string_view> descriptions;
-    const auto is_as_before = [&](const SampleRow& row) {
-      return descriptions.emplace(row.cell(tag), row.cell(index)).first->second == row.cell(index);
-    };
-    if (columns[tag].role == ColumnRole::tag && (names_sensors(name) || name == "id") &&
-        std::ranges::all_of(head.data, is_as_before)) {
-      return true;
-    }
-  }
-  return false;
-}
-
 // --tag-column replaces the guess. Who gives it for Direction need not mean that Meter is no tag.
 Status check_unnamed_tags(const TableHead& head, const TableLayout& layout) {
   for (size_t i = 0; i < layout.columns.size(); ++i) {
+    const auto may_have_it = [&](const Column& tag) {
+      const std::string name = plain_name(tag.name);
+      return names_sensors(name) || name == "id" ||
+             (is_one_of(tag, kOwnIdNames) && plain_name(layout.columns[i].name) == "name");
+    };
     if (layout.columns[i].role == ColumnRole::field && seems_tag(head, layout.columns, i) &&
-        !describes_a_tag(head, layout.columns, i)) {
+        !describes_a_tag(head, layout.columns, i, may_have_it)) {
       return invalid(
           "line {}: column {} seems to name sensors too. Give --tag-column for each such column, "
           "or --text-column, --float-column or --ignore-column if it does not",
@@ -278,7 +294,7 @@ Result<TableLayout> find_table_layout(const TextFile& file, const Options& optio
   layout.columns.resize(std::max(layout.columns.size(), clock_column.value_or(0) + 1));
   layout.columns[layout.time_column].role = ColumnRole::time;
   if (layout.clock_column) layout.columns[*layout.clock_column].role = ColumnRole::time;
-  if (!lists_tags) WEIR_TRY(check_numbered_sensors(head, layout));
+  if (!lists_tags) WEIR_TRY(check_numbered_sensors(head, layout, guesses_tags));
   if (!guesses_tags && !lists_tags) WEIR_TRY(check_unnamed_tags(head, layout));
   WEIR_TRY(check_names(layout));
   return layout;

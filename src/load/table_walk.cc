@@ -104,7 +104,7 @@ Status TableWalk::take(const Row& row, const std::function<Status(const DataRow&
     if (hours_.is_in_second_run(data)) data.time_ns += hour->length_ns;
   }
   if (layout_.unit_ns == 0) stray_days_.observe(key_index, data.time_ns, row.line, doubts_);
-  if (const auto& date = times_.date()) unclear_clocks_.observe(key_index, *date, row.line);
+  if (const auto& date = times_.date()) unclear_clocks_.observe(key_index, *date, row);
   if (const absl::TimeZone* zone = times_.assumed_zone()) {
     stated_zone_.check(row.line, data.time_ns, *zone, doubts_);
     zone_columns_.check(row, data.time_ns, *zone, doubts_);

@@ -82,7 +82,7 @@ class TableWalk {
   std::string first_skipped_;
   SecondTableFinder second_tables_{layout_};
   StrayDayFinder stray_days_;
-  UnclearClockFinder unclear_clocks_;
+  UnclearClockFinder unclear_clocks_{layout_};
   StatedZone stated_zone_{layout_, options_};
   ZoneColumns zone_columns_{layout_, options_};
   std::vector<Naming> namings_;  // by column

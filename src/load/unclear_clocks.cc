@@ -4,7 +4,15 @@
 
 namespace weir::load {
 
-void UnclearClockFinder::observe(size_t key_index, const DateText& date, uint64_t line) {
+uint64_t UnclearClockFinder::fields_in(const Row& row) const {
+  uint64_t fields = 0;
+  for (size_t i = 0; i < layout_.columns.size(); ++i) {
+    if (layout_.columns[i].is_field() && !row.cell(i).empty()) fields |= uint64_t{1} << (i % 64);
+  }
+  return fields;
+}
+
+void UnclearClockFinder::observe(size_t key_index, const DateText& date, const Row& row) {
   // By the number of digits.
   constexpr std::array kDigitNs{1'000'000'000, 100'000'000, 10'000'000, 1'000'000};
   const int hour = date.second_of_day / 3600;
@@ -15,16 +23,21 @@ void UnclearClockFinder::observe(size_t key_index, const DateText& date, uint64_
   if (!may_be_12_hours_ && !may_be_counts_) return;
 
   const Clock now{date.parts, date.second_of_day, date.nanosecond,
-                  may_be_counts_ ? date.nanosecond / kDigitNs.at(date.fraction_digits) : 0};
+                  may_be_counts_ ? date.nanosecond / kDigitNs.at(date.fraction_digits) : 0,
+                  fields_in(row)};
   if (key_index >= last_.size()) last_.resize(key_index + 1);
   const Clock last = std::exchange(last_[key_index], now);
-  if (last.day != now.day) return;
-  if (last.second_of_day / 3600 == 12 && hour == 1 && afternoon_line_ == 0) afternoon_line_ = line;
+  last_[key_index].fields |= last.fields;
+  // Where the rows of other columns begin, no series goes back.
+  const bool begins_block = last.fields != 0 && now.fields != 0 && (last.fields & now.fields) == 0;
+  if (last.day != now.day || begins_block) return;
+  if (last.second_of_day / 3600 == 12 && hour == 1 && afternoon_line_ == 0)
+    afternoon_line_ = row.line;
   if (last.second_of_day != now.second_of_day || last.nanosecond == now.nanosecond) return;
   may_be_counts_ &= now.count > last.count;
   const bool falls = now.nanosecond < last.nanosecond;
   rises_less_falls_ += falls ? -1 : 1;
-  if (falls && fall_line_ == 0) fall_line_ = line;
+  if (falls && fall_line_ == 0) fall_line_ = row.line;
 }
 
 void UnclearClockFinder::finish(Doubts& doubts) const {

@@ -9,12 +9,15 @@
 
 #include "load/date_text.h"
 #include "load/doubts.h"
+#include "load/table_layout.h"
 
 namespace weir::load {
 
 class UnclearClockFinder {
  public:
-  void observe(size_t key_index, const DateText& date, uint64_t line);
+  explicit UnclearClockFinder(const TableLayout& layout) : layout_(layout) {}
+
+  void observe(size_t key_index, const DateText& date, const Row& row);
   // After the last row, since any row may show that the clock is an ordinary one.
   void finish(Doubts& doubts) const;
 
@@ -23,9 +26,13 @@ class UnclearClockFinder {
     std::array<int, 3> day{};
     int second_of_day = 0;
     int nanosecond = 0;
-    int count = 0;  // the fraction's digits as a whole number
+    int count = 0;        // the fraction's digits as a whole number
+    uint64_t fields = 0;  // a bit for each that the key has had a cell in, modulo 64
   };
 
+  uint64_t fields_in(const Row& row) const;
+
+  const TableLayout& layout_;
   std::vector<Clock> last_;  // by key
   bool may_be_12_hours_ = true;
   uint64_t afternoon_line_ = 0;  // the first at which 1 o'clock follows 12
