@@ -422,6 +422,24 @@ def test_rows(compare):
     compare(cases, "Europe/Stockholm")
 
 
+def test_a_time_with_a_zone_needs_no_seconds(compare):
+    texts = [
+        f"2024-05-01{clock}"
+        for clock in (" 06:00Z", "T00:30+02:00", " 23:30-05", " 6:00 +0530", " 06:00 ")
+    ]
+    cases = [
+        (f"SELECT '{text}'::{kind}",)
+        for text in [*texts, "2024-05-01 +02"]
+        for kind in ("timestamptz", "timestamp", "date")
+    ]
+    texts += ["2024-05-01 06:00 Asia/Tokyo", "2024-05-01 Asia/Tokyo"]
+    cases += [("SELECT timestamptz '2024-05-01 04:00:00Z' < %s", text) for text in texts]
+    rows = ", ".join(f"('{text}')" for text in [*texts, "2024-05-01 06:00"])
+    cases.append((f"SELECT t::timestamptz FROM (VALUES {rows}) v(t) ORDER BY 1",))
+    cases.append(("SELECT TIMESTAMPTZ '2024-05-01 06:00Z'::time = '08:00'",))
+    compare(cases, "Europe/Stockholm")
+
+
 def test_other_forms(compare):
     compare(
         [

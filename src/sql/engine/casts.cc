@@ -51,10 +51,17 @@ bool flattened(Vector& source, Vector& result, idx_t count, CastParameters& para
   return all;
 }
 
-// JDBC's `setDate` sends '2024-05-01 +02', in which DuckDB wants a clock.
-void add_midnight(Vector& texts, idx_t row, const std::string& text) {
-  if (text.size() < 12 || text[10] != ' ' || (text[11] != '+' && text[11] != '-')) return;
-  if (const Result<TimeText> time = read_time_text(text); time.ok()) {
+// DuckDB takes a zone only after seconds, which '2024-05-01 06:00Z' lacks. So does '2024-05-01
+// +02', which JDBC's `setDate` sends.
+void add_seconds(Vector& texts, idx_t row, const std::string& text) {
+  const size_t colon = text.find(':');
+  const bool lacks_seconds =
+      colon != text.npos && colon + 3 < text.size() && text[colon + 3] != ':';
+  const bool lacks_clock = text.size() >= 12 && text[10] == ' ' &&
+                           (text[11] == '+' || text[11] == '-' || absl::ascii_isalpha(text[11]));
+  if (!lacks_seconds && !lacks_clock) return;
+  const Result<TimeText> time = read_time_text(std::string(absl::StripAsciiWhitespace(text)));
+  if (time.ok()) {
     FlatVector::GetData<string_t>(texts)[row] = StringVector::AddString(texts, time->to_the_second);
   }
 }
@@ -71,7 +78,7 @@ bool cast_texts(Vector& texts, Vector& result, idx_t count, CastParameters& para
       FlatVector::SetNull(texts, row, true);
       all = false;
     }
-    if (type == Id::TIMESTAMP_TZ || type == Id::TIMESTAMP) add_midnight(texts, row, text);
+    add_seconds(texts, row, text);
     names_zone = names_zone || std::ranges::count_if(text, absl::ascii_isalpha) > 1;
   }
   if (type != Id::TIMESTAMP_TZ || !names_zone) {
