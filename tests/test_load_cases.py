@@ -423,6 +423,8 @@ REFUSED = {
             ("Asset ID", "Meter", "M1"),
             ("Meter", "Channel", "1"),
             ("Channel", "Meter", "1001"),
+            ("Channel", "Meter", "M1"),
+            ("Parameter", "Device", "M1"),
         )
     },
     "sensors: a given tag has two channels": (

@@ -28,6 +28,11 @@ constexpr auto kSignalNames = std::to_array<std::string_view>({"tag", "tagname",
 // meter's.
 constexpr auto kOwnIdNames =
     std::to_array<std::string_view>({"uuid", "guid", "assetid", "equipmentid", "objectid"});
+// Every meter has the same of these, so it is never only their description.
+constexpr auto kPartNames = std::to_array<std::string_view>(
+    {"channel", "field", "parameter", "metric", "variable", "measurement"});
+constexpr auto kMeterNames =
+    std::to_array<std::string_view>({"meter", "meterid", "device", "deviceid", "mätare", "zähler"});
 constexpr auto kValueNames =
     std::to_array<std::string_view>({"value", "val", "reading", "wert", "värde"});
 
@@ -167,6 +172,7 @@ Status check_numbered_sensors(const TableHead& head, const TableLayout& layout, 
 Status check_unnamed_tags(const TableHead& head, const TableLayout& layout) {
   for (size_t i = 0; i < layout.columns.size(); ++i) {
     const auto may_have_it = [&](const Column& tag) {
+      if (is_one_of(tag, kPartNames) && is_one_of(layout.columns[i], kMeterNames)) return false;
       const std::string name = plain_name(tag.name);
       return names_sensors(name) || name == "id" ||
              (is_one_of(tag, kOwnIdNames) && plain_name(layout.columns[i].name) == "name");
