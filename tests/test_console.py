@@ -267,6 +267,15 @@ def test_earlier_samples_tell_a_dead_float_from_a_breaker(show, page, values, ap
         page.wait_for("#trend-chart", "No numbers")
 
 
+@pytest.mark.parametrize("comes_back", [False, True])
+def test_a_text_ends_a_breakers_state(show, page, comes_back):
+    samples = {0: "0i", 7: "1i", 11: "0i", 22: "1i", 40: '"Comm Fail"', 100: '"Comm Fail"'}
+    if comes_back:
+        samples[70] = "1i"
+    show([f"breaker shut={v} {MAY_1_NS + at * 3600 * 10**9}" for at, v in samples.items()])
+    assert page.driver.execute_script(INKED_TENTHS) == [True] * 4 + [False] * 3 + [comes_back] * 3
+
+
 @known_bug("the last day's samples do not tell every dead sensor from a breaker")
 @pytest.mark.parametrize(
     "values, is_held", [(["true"] * 20 + [None] * 40 + ["true"], False), ([0, 1, 0, 2], True)]

@@ -48,17 +48,21 @@ function cornersOf(column) {
                      arg_max(${column}, time_ns)]::VARCHAR[]}`;
 }
 
+/** @param {Period} period */
+function bucketOf(period) {
+  return `time_ns // ${BigInt(Math.ceil((period.to_us - period.from_us + 1) / BUCKETS) * 1000)}`;
+}
+
 /**
  * @param {string[]} sensor
  * @param {Period} period
  * @param {AbortSignal} signal
  */
 async function fetchBuckets(sensor, period, signal) {
-  const bucket_ns = Math.ceil((period.to_us - period.from_us + 1) / BUCKETS) * 1000;
   const { rows, notices } = await sql(
     `SELECT count(*), if(bool_and(type <> 'float'), ${cornersOf("int_value")}, ${cornersOf("value")})
      FROM samples ${whereClause(sensor, period)} AND isfinite(value)
-     GROUP BY time_ns // ${BigInt(bucket_ns)} ORDER BY min(time_ns)`,
+     GROUP BY ${bucketOf(period)} ORDER BY min(time_ns)`,
     signal,
   );
   const typed = /** @type {[number, {seconds: number[], texts: string[]}][]} */ (rows);
@@ -69,6 +73,30 @@ async function fetchBuckets(sensor, period, signal) {
       .sort((a, b) => a.seconds - b.seconds),
   }));
   return { buckets, notices: notices ?? [] };
+}
+
+/**
+ * A state's points, with a hole from each text on, such as "Comm Fail".
+ * @param {Point[]} points
+ * @param {string[]} sensor
+ * @param {Period} period
+ * @param {AbortSignal} signal
+ * @returns {Promise<Point[]>}
+ */
+async function endedAtTexts(points, sensor, period, signal) {
+  const { rows } = await sql(
+    `SELECT min(time_ns) / 1e9, max(time_ns) / 1e9
+     FROM samples ${whereClause(sensor, period)} AND value IS NULL GROUP BY ${bucketOf(period)}`,
+    signal,
+  );
+  const holes = rows.flat().map((seconds) => ({ seconds: Number(seconds), text: null }));
+  return [...points, ...holes]
+    .sort((a, b) => a.seconds - b.seconds)
+    .flatMap((point, index, all) => {
+      if (point.text !== null) return [point];
+      const held = all[index - 1]?.text;
+      return held ? [{ seconds: point.seconds, text: held }, point] : [];
+    });
 }
 
 /**
@@ -256,6 +284,7 @@ export async function fetchTrace(sensor, period, signal) {
         !text?.includes(".") ||
         alternates(await fetchEarlier(sensor, period.from_us, FLOAT_CHANGES, signal)));
     if (isState) points.unshift({ seconds: period.from_us / 1e6, text });
+    if (points.length > 0) points = await endedAtTexts(points, sensor, period, signal);
     const last = points.at(-1);
     const seconds = Math.min(period.to_us / 1e6, through_s ?? Number.NEGATIVE_INFINITY);
     if (last && seconds > last.seconds) points.push({ seconds, text: last.text });
