@@ -64,6 +64,16 @@ LOADED = {
             ("Bay", "m,Bay=A1", "Point", "", None),
         )
     },
+    "date order: the given one makes a row of the other a bad row": (
+        "Time,a\n15.03.2024 10:00,1\n03.30.2024 10:00,2\n",
+        [*UTC, "--skip-bad-rows", "--date-order", "dmy"],
+        [("m", "a", ns("2024-03-15T10:00:00Z"), 1.0)],
+    ),
+    "texts: None alone is a word, and no sample among numbers or in a column of them": (
+        f"Time,Alarm,a,b,c\n{T0},None,1,None,NaN\n{T1},None,None,None,NaN\n",
+        ["--float-column", "b"],
+        series("Alarm", "None", "None") + series("a", 1.0),
+    ),
     "titles: those above --header-line differ only in their dates": (
         {
             f"{day}.csv": f"Exported 2024-03-{day}\nTIMESTAMP,kWh\nTS,Tot\n{time},1\n"
@@ -425,7 +435,25 @@ REFUSED = {
             ("Channel", "Meter", "1001"),
             ("Channel", "Meter", "M1"),
             ("Parameter", "Device", "M1"),
+            ("ID", "Meter", "M1"),
         )
+    },
+    "sensors: one name stands beside two numbered channels": (
+        f"Name,Channel,Time,kWh\nM1,1,{T0},1.5\nM1,2,{T0},7.5\n",
+        ["--tag-column", "Channel"],
+        ["Name", "--tag-column for each"],
+    ),
+    **{
+        f"date order: {dates} have both": (
+            "Time,a\n" + "".join(f"{date}.2024 10:00,1\n" for date in dates.split()),
+            [*UTC, "--skip-bad-rows"],
+            [
+                "'13.01.2024 10:00' has the day first",
+                "'01.30.2024 10:00' the month",
+                "--date-order",
+            ],
+        )
+        for dates in ("02.01 13.01 14.01 01.30", "01.30 02.01 13.01 14.01")
     },
     "sensors: a given tag has two channels": (
         f"Tag,Channel,Time,kWh\nA1,1,{T0},1.5\nA1,2,{T1},7.5\n",

@@ -51,6 +51,12 @@ std::optional<int> offset_of_times(const std::string& title) {
   return parse_offset(found.str(1));
 }
 
+// For a zone with this standard offset. Those near Europe's have their summer when it does.
+bool may_be_summer(int offset_s, absl::Time time) {
+  static const std::optional<absl::TimeZone> kEurope = zone_of_place("Europe/Brussels");
+  return offset_s < -kHourS || offset_s > 2 * kHourS || !kEurope || kEurope->At(time).is_dst;
+}
+
 }  // namespace
 
 std::optional<absl::TimeZone> zone_of_place(std::string_view text) {
@@ -116,13 +122,26 @@ StatedZone::StatedZone(const TableLayout& layout, const Options& options) : opti
   if (names_.empty()) read_titles(layout.titles);
 }
 
+// `GMT`, and Windows' `(UTC) Dublin`, may also stand for British local time.
+std::vector<StatedZone::Name> StatedZone::utc_in(const std::string& zone) {
+  static const std::regex kUtc(R"((?:(gmt)|utc) *(?:[().]\D*)?)", std::regex::icase);
+  std::smatch found;
+  if (!std::regex_match(zone, found, kUtc)) return {};
+  std::vector<Name> names{{"UTC", absl::UTCTimeZone(), {}}};
+  if (found[1].matched || zone.find("Dublin") != zone.npos)
+    names.push_back({"GMT", zone_of_place("Europe/London"), 0});
+  return names;
+}
+
 // A further zone may be that of the times, as in `All times are in UTC`.
 void StatedZone::read_titles(const std::vector<SampleRow>& titles) {
   is_title_ = true;
   std::vector<Name> further;
   for (const SampleRow& title : titles) {
     const std::string text = text_of(title);
-    std::ranges::move(names_in(zone_given_by(text)), std::back_inserter(names_));
+    const std::string zone = zone_given_by(text);
+    const std::vector<Name> names = names_in(zone);
+    std::ranges::copy(names.empty() ? utc_in(zone) : names, std::back_inserter(names_));
     std::ranges::move(names_in(text), std::back_inserter(further));
     if (mentions_utc(text)) further.push_back({"UTC", absl::UTCTimeZone(), {}});
     if (const std::optional<int> offset_s = offset_of_times(text))
@@ -143,7 +162,7 @@ bool StatedZone::fits(const Name& name, absl::Time time, const absl::TimeZone& z
     return zone.At(time + absl::Hours(24 * days)).offset == name.offset_s;
   };
   return std::ranges::any_of(std::array{0, 91, 182, 273}, has_it_after) ||
-         (is_fixed && offset_s - kHourS == name.offset_s);
+         (is_fixed && offset_s - kHourS == name.offset_s && may_be_summer(offset_s - kHourS, time));
 }
 
 void StatedZone::check(uint64_t line, int64_t time_ns, const absl::TimeZone& zone,

@@ -33,6 +33,7 @@ class StatedZone {
   };
 
   static std::vector<Name> names_in(const std::string& text);
+  static std::vector<Name> utc_in(const std::string& zone);
   void read_titles(const std::vector<SampleRow>& titles);
   bool fits(const Name& name, absl::Time time, const absl::TimeZone& zone) const;
 

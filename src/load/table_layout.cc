@@ -138,7 +138,7 @@ bool describes_a_tag(const TableHead& head, const std::vector<Column>& columns, 
     const auto is_as_before = [&](const SampleRow& row) {
       return descriptions.emplace(row.cell(tag), row.cell(index)).first->second == row.cell(index);
     };
-    if (columns[tag].role == ColumnRole::tag && may_have_it(columns[tag]) &&
+    if (columns[tag].role == ColumnRole::tag && may_have_it(tag) &&
         std::ranges::all_of(head.data, is_as_before)) {
       return true;
     }
@@ -149,7 +149,9 @@ bool describes_a_tag(const TableHead& head, const std::vector<Column>& columns, 
 
 // Taken for a field, a column of sensors' numbers would merge their readings into one series.
 Status check_numbered_sensors(const TableHead& head, const TableLayout& layout, bool guesses_tags) {
-  const auto names_signals = [](const Column& tag) { return is_one_of(tag, kSignalNames); };
+  const auto names_signals = [&](size_t tag) {
+    return is_one_of(layout.columns[tag], kSignalNames);
+  };
   if (std::ranges::count_if(layout.columns, &Column::is_field) < 2) return ok();
   for (size_t i = 0; i < layout.columns.size(); ++i) {
     const Column& column = layout.columns[i];
@@ -168,15 +170,29 @@ Status check_numbered_sensors(const TableHead& head, const TableLayout& layout, 
   return ok();
 }
 
+bool is_constant(const TableHead& head, size_t column) {
+  return std::ranges::all_of(head.data, [&](const SampleRow& row) {
+    return row.cell(column) == head.data[0].cell(column);
+  });
+}
+
+// The load itself asks for a tag that it would not guess, such as a numbered Channel or ID. Who
+// gives that one need not mean to give up the column that says whose file it is.
+bool may_describe(const TableHead& head, const std::vector<Column>& columns, size_t index,
+                  size_t tag) {
+  const bool is_guessed = seems_tag(head, columns, tag);
+  if (is_one_of(columns[index], kMeterNames))
+    return is_guessed && !is_one_of(columns[tag], kPartNames);
+  if (is_one_of(columns[tag], kOwnIdNames)) return plain_name(columns[index].name) == "name";
+  const std::string name = plain_name(columns[tag].name);
+  const bool heads_several = is_constant(head, index) && !is_constant(head, tag);
+  return is_guessed || ((names_sensors(name) || name == "id") && !heads_several);
+}
+
 // --tag-column replaces the guess. Who gives it for Direction need not mean that Meter is no tag.
 Status check_unnamed_tags(const TableHead& head, const TableLayout& layout) {
   for (size_t i = 0; i < layout.columns.size(); ++i) {
-    const auto may_have_it = [&](const Column& tag) {
-      if (is_one_of(tag, kPartNames) && is_one_of(layout.columns[i], kMeterNames)) return false;
-      const std::string name = plain_name(tag.name);
-      return names_sensors(name) || name == "id" ||
-             (is_one_of(tag, kOwnIdNames) && plain_name(layout.columns[i].name) == "name");
-    };
+    const auto may_have_it = [&](size_t tag) { return may_describe(head, layout.columns, i, tag); };
     if (layout.columns[i].role == ColumnRole::field && seems_tag(head, layout.columns, i) &&
         !describes_a_tag(head, layout.columns, i, may_have_it)) {
       return invalid(

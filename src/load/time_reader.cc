@@ -135,13 +135,15 @@ std::optional<absl::CivilDay> TimeReader::settle_day(const DateText& date, const
   used_order_ = true;
   if (!options_->date_order.empty()) return day;
   Spelling& spelling = spellings_[date.style];
-  if (spelling.is_proven) return day;
+  if (spelling.is_proven && day) return day;
   const auto other = day_of(date, order_ == DateOrder::dmy ? DateOrder::mdy : DateOrder::dmy);
-  spelling.is_proven = day && !other;
-  needs_month_first_ |= !day && other && order_ == DateOrder::dmy;
+  spelling.is_proven |= day && !other;
+  needs_month_first_ |= !day && other && order_ == DateOrder::dmy && date_of_order_.empty();
   const auto note = [&](std::string& first) {
     if (first.empty()) first = fmt::format("line {}: {}", place.line, shown(place.text));
   };
+  if (day && !other) note(date_of_order_);
+  if (!day && other) note(date_of_other_order_);
   if (day && other && day != other) note(spelling.unsure_date);
   if (date.short_year) note(short_year_date_);
   return day;
@@ -245,6 +247,15 @@ void TimeReader::finish(Doubts& doubts) const {
                  "{} could begin with the day, the month or the year. Say which with --date-order "
                  "dmy, mdy or ymd.",
                  short_year_date_);
+    return;
+  }
+  if (!date_of_order_.empty() && !date_of_other_order_.empty()) {
+    const bool is_dmy = order_ == DateOrder::dmy;
+    doubts.raise(Doubt::date_order,
+                 "{} has the day first, but {} the month. Correct the wrong ones, or give the "
+                 "order of the right ones with --date-order dmy or mdy.",
+                 is_dmy ? date_of_order_ : date_of_other_order_,
+                 is_dmy ? date_of_other_order_ : date_of_order_);
     return;
   }
   for (const auto& [style, spelling] : spellings_) {

@@ -87,6 +87,9 @@ class TimeReader {
     std::string unsure_date;  // the first that another order reads differently, and its line
   };
   std::map<DateStyle, Spelling> spellings_;
+  // The first that only `order_` reads, and the first that only the other does, with their lines.
+  std::string date_of_order_;
+  std::string date_of_other_order_;
   bool needs_month_first_ = false;
   bool used_order_ = false;
   bool used_zone_ = false;

@@ -159,6 +159,7 @@ void ValueRules::observe_cell(const Field& field, std::string_view cell, uint64_
     ++tally.booleans;
   } else if (reading.kind == CellKind::missing) {
     ++tally.missing;
+    tally.has_none |= field.role == ColumnRole::field && plain_name(cell) == "none";
   } else {
     if (reading.kind == CellKind::quantity) ++tally.quantities;
     if (tally.texts++ == 0) {

@@ -42,6 +42,7 @@ class ValueRules {
     uint64_t missing = 0;
     uint64_t quantities = 0;      // among the texts
     bool has_other_text = false;  // than the first
+    bool has_none = false;        // among the missing, unless the column is given as numbers
     bool has_huge = false;        // a whole number that a double would round
     bool has_one_type = false;    // as a field of InfluxDB has
     uint64_t text_line = 0;       // of the first text
@@ -53,8 +54,8 @@ class ValueRules {
       return numbers + (has_one_type || booleans <= texts ? 0 : booleans);
     }
     // The series' cells are all taken as they stand: `None` or `true` is then a word like any
-    // other.
-    bool is_text() const { return texts > 0 && readings() == 0; }
+    // other. `None` needs no other text beside it, since it is an alarm's usual state.
+    bool is_text() const { return (texts > 0 || has_none) && readings() == 0; }
   };
   struct Field {
     size_t column = 0;
