@@ -182,6 +182,7 @@ Result<std::string> ChainBackup::write(FileSystem& unfenced, const std::string& 
   const auto run = [&]() -> Result<BackupReport> {
     WEIR_TRY(fs.check());
     WEIR_TRY(save_directory(fs, folder));
+    WEIR_TRY(folder.begin_contents());
     const std::string chain = folder.chain(source_);
     WEIR_ASSIGN(BackupReport report,
                 prune ? store_.write_and_prune(fs, chain) : store_.write(fs, chain, aside));

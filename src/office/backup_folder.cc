@@ -24,8 +24,7 @@ Result<std::string> BackupFolder::mark() const {
   const auto is_foreign = [](const std::string& name) {
     return name != "lost+found" && !name.ends_with(kTemporarySuffix);
   };
-  if (std::ranges::any_of(names, is_foreign) &&
-      !fs_->open(path_ + kMarkName, OpenMode::read).ok()) {
+  if (std::ranges::any_of(names, is_foreign) && !has(kMarkName)) {
     return refused("{} is neither empty nor an earlier backup", path_);
   }
   std::string word = to_hex(secure_random(kWordBytes));
@@ -45,8 +44,7 @@ Status BackupFolder::check_mark(const std::string& word) const {
 }
 
 Result<Directory> BackupFolder::directory() const {
-  if (!fs_->open(path_ + kMarkName, OpenMode::read).ok())
-    return not_found("{} is no backup", path_);
+  if (!has(kMarkName)) return not_found("{} is no backup", path_);
   WEIR_ASSIGN(Directory directory, DirectoryCopy::load(*fs_, path_, {}));
   if (directory.nodes.empty()) return corrupt("{} has no readable directory", path_);
   return directory;
@@ -58,6 +56,10 @@ Status BackupFolder::save(const Directory& directory) const {
 
 std::string BackupFolder::chain(const std::string& source) const {
   return ReplicaSet::chains_folder(path_) + "/" + source;
+}
+
+bool BackupFolder::has(const char* name) const {
+  return fs_->open(path_ + name, OpenMode::read).ok();
 }
 
 std::vector<std::string> BackupFolder::names_in(const std::string& folder) const {
@@ -119,8 +121,7 @@ Result<BackupFolder> BackupFolder::begin_aside(const std::string& source,
 }
 
 Result<Directory> BackupFolder::mend_aside(const Directory& spare) const {
-  if (!fs_->open(path_ + kMarkName, OpenMode::read).ok())
-    WEIR_TRY(publish_file(*fs_, path_ + kMarkName, kAsideMark));
+  if (!has(kMarkName)) WEIR_TRY(publish_file(*fs_, path_ + kMarkName, kAsideMark));
   Result<Directory> own = directory();
   if (!absl::IsDataLoss(own.status())) return own;
   WEIR_TRY(save(spare));
@@ -130,8 +131,21 @@ Result<Directory> BackupFolder::mend_aside(const Directory& spare) const {
 Result<BackupContents> BackupFolder::contents() const {
   WEIR_ASSIGN(const auto body, read_state(*fs_, path_ + kContentsName, BackupContents::kMagic));
   if (body) return wire::decode<BackupContents>(*body);
-  if (!fs_->open(path_ + kContentsName, OpenMode::read).ok()) return BackupContents{};
-  return corrupt("{}{} is damaged", path_, kContentsName);
+  if (has(kContentsName)) return corrupt("{}{} is damaged", path_, kContentsName);
+  // Releases 0.2.0 and earlier wrote neither file.
+  const auto is_of_a_later_release = [this](const std::string& source) {
+    return fs_->open(chain(source) + "/" + CompleteThrough::Saved::kFileName, OpenMode::read).ok();
+  };
+  if (is_aside() ||
+      std::ranges::none_of(names_in(ReplicaSet::chains_folder(path_)), is_of_a_later_release)) {
+    return BackupContents{};
+  }
+  return corrupt("{}{} is missing", path_, kContentsName);
+}
+
+Status BackupFolder::begin_contents() const {
+  if (has(kContentsName) || !contents().ok()) return ok();
+  return save_state(*fs_, path_ + kContentsName, BackupContents{});
 }
 
 Status BackupFolder::note_contents(const std::string& source, bool with_asides) const {

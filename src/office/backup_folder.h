@@ -49,12 +49,16 @@ class BackupFolder {
   // For such a folder: its directory, which becomes `spare` if it was lost or damaged.
   Result<Directory> mend_aside(const Directory& spare) const;
 
+  // `corrupt` if the file is damaged, or is missing though a chain shows that it was there.
   Result<BackupContents> contents() const;
+  // Call it before a chain is written, so that an interrupted run does not look like that loss.
+  Status begin_contents() const;
   // Adds the source's chain to the contents, and adds or else strikes out its asides. Fails, once,
   // if one of them has gone.
   Status note_contents(const std::string& source, bool with_asides) const;
 
  private:
+  bool has(const char* name) const;
   std::vector<std::string> names_in(const std::string& folder) const;
 
   FileSystem* fs_;

@@ -12,6 +12,19 @@
 namespace weir::office {
 namespace {
 
+bool is_in_contents(const BackupFolder& folder, const std::string& source) {
+  const auto is_this = [&](const std::string& within) {
+    return folder.path() + "/" + within == folder.chain(source);
+  };
+  return std::ranges::any_of(folder.contents().value_or(BackupContents{}).chains, is_this);
+}
+
+// For a chain that is in the backup's contents. Nothing else shows that its last files are lost.
+void check_extent(FileSystem& fs, const std::string& path, std::vector<std::string>& faults) {
+  const Result<BackupOutline> outline = outline_backup(fs, path);
+  if (outline.ok() && !outline->was_completed) faults.push_back(path + " has no extent");
+}
+
 // A replica would take a damaged one for none, and give an earlier `complete_through`. Each chain
 // that is in the backup's contents has had one.
 void check_complete_through(FileSystem& fs, const BackupFolder& folder, const std::string& source,
@@ -19,12 +32,7 @@ void check_complete_through(FileSystem& fs, const BackupFolder& folder, const st
   using Saved = CompleteThrough::Saved;
   const std::string path = folder.chain(source) + "/" + Saved::kFileName;
   if (absl::IsNotFound(fs.open(path, OpenMode::read).status())) {
-    const auto is_this = [&](const std::string& within) {
-      return folder.path() + "/" + within == folder.chain(source);
-    };
-    if (std::ranges::any_of(folder.contents().value_or(BackupContents{}).chains, is_this)) {
-      faults.push_back(path + " is missing");
-    }
+    if (is_in_contents(folder, source)) faults.push_back(path + " is missing");
   } else if (const auto body = read_state(fs, path, Saved::kMagic); body.ok() && !*body) {
     faults.push_back(path + " is damaged");
   }
@@ -35,20 +43,20 @@ Result<std::map<std::string, BackupCheck>> survey(FileSystem& fs, const BackupFo
   WEIR_ASSIGN(const Directory directory, folder.directory());
   std::map<std::string, BackupCheck> checks;
   const Result<BackupContents> contents = folder.contents();
-  if (!contents.ok()) return contents.status();
-  for (const std::string& within : contents->chains) {
+  WEIR_ASSIGN(const std::set<std::string> sources, folder.sources());
+  if (!absl::IsDataLoss(contents.status()) || sources.empty()) WEIR_TRY(contents.status());
+  for (const BackupContents noted = contents.value_or(BackupContents{});
+       const std::string& within : noted.chains) {
     const std::string path = folder.path() + "/" + within;
-    const Result<BackupOutline> outline = outline_backup(fs, path);
-    BackupCheck& check = checks[path];
-    if (outline.ok() && !outline->was_completed) check.faults.push_back(path + " has no extent");
+    check_extent(fs, path, checks[path].faults);
   }
   const bool is_aside = folder.is_aside();
   for (const auto& [source, record] : directory.sources) {
     if (!is_aside) checks.try_emplace(folder.chain(source));
   }
-  WEIR_ASSIGN(const std::set<std::string> sources, folder.sources());
   for (const std::string& source : sources) {
     BackupCheck& check = checks[folder.chain(source)];
+    if (!contents.ok()) check.faults.push_back(message_of(contents.status()));
     check_complete_through(fs, folder, source, check.faults);
     if (directory.sources.contains(source)) continue;
     check.faults.push_back(fmt::format("the backup's directory does not know {}", source));
@@ -170,7 +178,12 @@ Result<std::map<std::string, BackupReport>> restore_node(FileSystem& fs, const s
     WEIR_ASSIGN(const BackupOutline chain, outline_backup(fs, folder.chain(source)));
     const std::string to = ReplicaSet::chains_folder(data_folder) + "/" + source;
     WEIR_ASSIGN(reports[source], restore_backup(fs, chain.folder, Replica::store_folder(to)));
-    check_complete_through(fs, folder, source, reports[source].faults);
+    std::vector<std::string>& faults = reports[source].faults;
+    if (const Status read = folder.contents().status(); !read.ok()) {
+      faults.push_back(message_of(read));
+    }
+    if (is_in_contents(folder, source)) check_extent(fs, folder.chain(source), faults);
+    check_complete_through(fs, folder, source, faults);
   }
   WEIR_TRY(DirectoryCopy::save(fs, data_folder, restored.kept));
   if (!has_later_copy) WEIR_TRY(DirectoryCopy::save(fs, data_folder, directory));

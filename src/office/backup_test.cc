@@ -38,6 +38,14 @@ class OfficeBackupTest : public testing::Test {
     return all;
   }
 
+  std::vector<std::string> faults_named_by_a_restore() {
+    const NodeName node = world.up().front();
+    const Directory directory = directory_in_backup(volume, "/backup", node).value();
+    EXPECT_EQ(volume.remove("/data"), ok());
+    EXPECT_EQ(volume.make_folder("/data"), ok());
+    return restore_node(volume, "/backup", {directory}, node, "/data").value().at("s01").faults;
+  }
+
   void restore(const std::string& folder = "/backup") {
     const std::vector<NodeName> nodes = world.up();
     for (const NodeName& node : nodes) {
@@ -225,10 +233,7 @@ TEST_F(OfficeBackupTest, ADamagedOrMissingCompleteThroughIsAFaultThatTheNextRunM
   ASSERT_EQ(back_up(world), ok());
   volume.flip_bit(path, 8 * 22);
   EXPECT_THAT(faults(), testing::ElementsAre(path + " is damaged"));
-  const Directory directory = directory_in_backup(volume, "/backup", world.up().front()).value();
-  ASSERT_EQ(volume.make_folder("/data"), ok());
-  const auto reports = restore_node(volume, "/backup", {directory}, world.up().front(), "/data");
-  EXPECT_EQ(reports.value().at("s01").faults, faults());
+  EXPECT_EQ(faults_named_by_a_restore(), faults());
   ASSERT_EQ(volume.remove(path), ok());
   EXPECT_THAT(faults(), testing::ElementsAre(path + " is missing"));
   ASSERT_EQ(back_up(world), ok());
@@ -239,6 +244,38 @@ TEST_F(OfficeBackupTest, TheLossOfAChainsExtentIsAFault) {
   ASSERT_EQ(back_up(world), ok());
   ASSERT_EQ(volume.remove("/backup/chains/s01/extent"), ok());
   EXPECT_THAT(faults(), testing::ElementsAre(HasSubstr("no extent")));
+  EXPECT_EQ(faults_named_by_a_restore(), faults());
+}
+
+// Without it, the loss of an extent or of a folder of earlier/ would not show.
+TEST_F(OfficeBackupTest, DamagedOrMissingContentsAreAFaultThatTheNextRunMends) {
+  const std::string path = "/backup/contents";
+  ASSERT_EQ(back_up(world), ok());
+  volume.flip_bit(path, size_t{8} * 22);
+  EXPECT_THAT(faults_named_by_a_restore(), testing::ElementsAre(path + " is damaged"));
+  EXPECT_THAT(faults(), testing::ElementsAre(path + " is damaged"));
+  ASSERT_EQ(volume.remove(path), ok());
+  EXPECT_THAT(faults_named_by_a_restore(), testing::ElementsAre(path + " is missing"));
+  EXPECT_THAT(faults(), testing::ElementsAre(path + " is missing"));
+  ASSERT_EQ(back_up(world), ok());
+  EXPECT_THAT(faults(), testing::IsEmpty());
+}
+
+TEST_F(OfficeBackupTest, ABackupOfAnEarlierReleaseNeedsNoContentsEvenIfTheNextRunIsCutShort) {
+  ASSERT_EQ(back_up(world), ok());
+  const std::string through = "/backup/chains/s01/complete-through";
+  const std::string through_bytes = read_file(volume, through).value();
+  ASSERT_EQ(volume.remove(through), ok());
+  ASSERT_EQ(volume.remove("/backup/contents"), ok());
+  EXPECT_THAT(faults(), testing::IsEmpty());
+  EXPECT_THAT(faults_named_by_a_restore(), testing::IsEmpty());
+
+  volume.faults.full_under = "/chains/";
+  ASSERT_FALSE(back_up(world).ok());
+  volume.faults = {};
+  // As if it had come to the last step before it notes the chain.
+  ASSERT_EQ(publish_file(volume, through, through_bytes), ok());
+  EXPECT_THAT(faults(), testing::IsEmpty());
 }
 
 TEST_F(OfficeBackupTest, AFolderOfEarlierThatIsArchivedIsSoundThereAndIsMissedOnce) {
