@@ -9,7 +9,6 @@ At the fork both new replicas deleted what they had copied from behind the gap. 
 
 **Cost.** Until then it walks its held spans at each change of its store. Copies that it makes later are still dropped if it has taken the wrong plant for the chain's own.
 
-**Left.** With all three replaced, the circle is gone, but a run on real processes still lost the held data. After `--accept old-gap` a second gap remained, and the refusal called what lay behind it
-"most likely the new plant's own". The cause is not known, and no test shows it yet.
+Ending the circle uncovered [advice that deleted the held data](held-data-was-called-the-new-plants.md).
 
 **Tests.** `ForgottenHistory.TheyKeepWhatTheyCopiedBeforeAnyPlantWasHeard`, `ForgottenHistoryFromInsideTheGap.ReplicasThatAreAllEmptiedKnowItByWhatTheyCopied`.

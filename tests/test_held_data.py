@@ -76,10 +76,10 @@ def follow_the_advice(cluster):
         said = rule() if chain["state"] == "forked" else ""
         if quoted := re.search(r"`weir resend (\S+)`", said):
             resend(quoted[1])
+        elif "cannot tell whose" in said:
+            rule("--accept", "unseen-parting,held-data")
         elif "--accept old-gap" in said:
             rule("--accept", "old-gap")
-        elif "most likely the new plant's own" in said:
-            rule("--accept", "unseen-parting,held-data")
         elif "unseen-parting" in said:
             rule("--accept", "unseen-parting")
         assert cluster.rows(VALUES) == [[1], [2], [3], [4], [5]], (said, chain)

@@ -54,8 +54,10 @@ std::optional<Successor> successor_among(const std::vector<const ReplicaReport*>
   if (best && best->past_gap && best->past_gap->lineage == best->facts.lineage &&
       best->old_head > Position{}) {
     best->held_is_unheard_of = std::ranges::any_of(reports, [&](const ReplicaReport* report) {
-      return report->state == ReplicaState::open && report->holdings.applied == best->old_head &&
-             best->past_gap->new_after >= best->old_head;
+      // A head that was recalled from held spans ends at their next gap.
+      const Position known_end = std::max(best->old_head, report->inherited);
+      return report->state == ReplicaState::open && report->holdings.applied == known_end &&
+             best->past_gap->new_after >= known_end;
     });
   }
   // One that has heard the rival for longer may know better when it began.
@@ -66,6 +68,16 @@ std::optional<Successor> successor_among(const std::vector<const ReplicaReport*>
     }
   }
   return best;
+}
+
+std::optional<int64_t> earliest_gap_end_ns(const std::vector<const ReplicaReport*>& reports) {
+  std::optional<int64_t> earliest;
+  for (const ReplicaReport* report : reports) {
+    for (const GapReport& gap : report->chain.gaps) {
+      earliest = std::min(earliest.value_or(gap.to_ns), gap.to_ns);
+    }
+  }
+  return earliest;
 }
 
 }  // namespace weir::office

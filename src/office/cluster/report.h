@@ -91,7 +91,7 @@ struct Successor {
   std::optional<LineageBreak> past_gap;
   std::optional<int64_t> began_ns;  // as in BreakRecord
   Position old_head;  // the furthest plant position that has been heard of the chain's own history
-  // `past_gap` would go on beyond `old_head`, so with spans that are likely the rival's own.
+  // `past_gap` would go on beyond `old_head`, so with spans that may be the rival's own.
   bool held_is_unheard_of = false;
 };
 
@@ -143,6 +143,7 @@ struct ReplicaReport {
   std::optional<Fork> fork;
   Descent own;            // while forked: the furthest plant that it takes for the chain's own
   bool is_blank = false;  // as HistoryRecall::is_blank
+  Position inherited;     // as HistoryRecall::inherited
   std::vector<Landmark> foreign_landmarks;  // as ForkWatch::foreign_landmarks
   Position fills_through;                   // as ForkWatch::shared_gap_end
   std::vector<Alarm> alarms;                // about this copy, not the chain
@@ -155,6 +156,8 @@ struct ReplicaReport {
 // A replica that has just restarted may not have heard both histories, so this is the best
 // informed of theirs.
 std::optional<Successor> successor_among(const std::vector<const ReplicaReport*>& reports);
+// The plant's wall time at which the oldest data begins that any of them holds behind a gap.
+std::optional<int64_t> earliest_gap_end_ns(const std::vector<const ReplicaReport*>& reports);
 
 // What a node's diodes leave of its network.
 struct Room {

@@ -271,7 +271,7 @@ class Planner {
     } else if (piled_on) {
       risks.push_back(piled_files_risk(name, *piled_on));
     } else if (held) {
-      risks.push_back(held_data_risk(*successor, name, *held));
+      risks.push_back(held_data_risk(*successor, name, *held, earliest_gap_end_ns(open)));
     } else if (successor->old_head > applied) {
       const Position shown = open.front()->position;
       risks.push_back(old_end_risk(name, {shown, shown + (successor->old_head - applied)}));

@@ -1,5 +1,4 @@
 // A chain holds data behind a gap, its plant is restored, and replicas forget whom they had heard.
-#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <gtest/gtest-spi.h>
 
@@ -13,29 +12,33 @@ using testing::HasSubstr;
 
 class ForgottenHistory : public testing::Test {
  protected:
-  ForgottenHistory() {
+  explicit ForgottenHistory(bool with_second_gap = false) {
     world.run_for(3s);
-    world.link().loss = 1;
-    world.run_for(40s);
-    world.link().loss = 0;
+    go_unheard_for(40s);
     EXPECT_TRUE(world.reaches(ChainState::halted));
     world.run_for(10s);
     backup = world.plant().history();
+    if (with_second_gap) go_unheard_for(40s);
     world.run_for(10s);
     world.plant().idle = true;
     world.run_for(3s);
     saved = test_store::table_of(world.plant().store().snapshot());
+    stopped_ns = world.plant().store().applied().wall_ns;
     world.plant().stop();
     world.run_for(1s);
     held_after = world.office("o1").replica("s01")->store().first_held_seal().value();
   }
 
+  void go_unheard_for(Duration time) {
+    world.link().loss = 1;
+    world.run_for(time);
+    world.link().loss = 0;
+  }
+
   // It goes unheard until it is past all that is held, and its repeats no longer reach the gap.
   void restore_the_plant() {
-    world.link().loss = 1;
     world.start_plant("s01", backup);
-    world.run_for(60s);
-    world.link().loss = 0;
+    go_unheard_for(60s);
   }
 
   // As a restore leaves it: with its spans, but not what it had heard.
@@ -90,14 +93,23 @@ class ForgottenHistory : public testing::Test {
       ASSERT_TRUE(write.position <= after || shown.contains(sample)) << write;
   }
 
+  // Times of this form sort as text.
+  bool calls_it_the_new_plants(const std::string& said) const {
+    const std::vector<std::string> parts = absl::StrSplit(said, "had stopped before ");
+    return parts.size() == 2 && parts[1] > format_wall(stopped_ns + Duration(1s).count());
+  }
+
   // For a plant that lacks the end of the gap.
   void expect_that_the_advice_keeps_what_is_held() {
     ASSERT_THAT(refusal(), HasSubstr("first give up the gap with --accept old-gap"));
     ASSERT_EQ(rule("new-lineage", "old-gap"), ok());
+    expect_that_the_last_ruling_keeps_what_was_held();
+  }
+
+  void expect_that_the_last_ruling_keeps_what_was_held() {
     world.run_for(5s);
-    std::string accepted = "unseen-parting";
-    if (absl::StrContains(refusal(), "most likely the new plant's own")) accepted += ",held-data";
-    ASSERT_EQ(rule("new-lineage", accepted), ok());
+    const bool deletes = calls_it_the_new_plants(refusal());
+    ASSERT_EQ(rule("new-lineage", deletes ? "unseen-parting,held-data" : "unseen-parting"), ok());
     world.resend_what_alarms_ask_for();
     ASSERT_TRUE(world.catches_up());
     expect_shows_what_was_saved_after(held_after);
@@ -107,6 +119,7 @@ class ForgottenHistory : public testing::Test {
   std::vector<SpanPtr> backup;
   test_store::Table saved;
   Position held_after;
+  int64_t stopped_ns = 0;
 };
 
 TEST_F(ForgottenHistory, ReplicasThatAreEmptiedDuringTheForkLearnItFromTheirPeer) {
@@ -202,9 +215,7 @@ TEST_F(ForgottenHistoryFromInsideTheGap, APlantThatFillsTheGapWithItsOwn) {
 
 TEST_F(ForgottenHistoryFromInsideTheGap, APlantThatIsAskedToResendIt) {
   restore_the_plant();
-  world.link().loss = 1;
-  world.run_for(100s);
-  world.link().loss = 0;
+  go_unheard_for(100s);
   ASSERT_TRUE(world.reaches(ChainState::halted));
   world.resend_what_alarms_ask_for();
   expect_that_the_advice_keeps_what_is_held();
@@ -251,9 +262,7 @@ TEST_F(ForgottenHistoryFromInsideTheGap, APlantThatWasDismissedIsHeardAgainAfter
 
 TEST_F(ForgottenHistoryFromInsideTheGap, KnownBugARestartTurnsAGuessIntoMemory) {
   restore_the_plant();
-  world.link().loss = 1;
-  world.run_for(100s);
-  world.link().loss = 0;
+  go_unheard_for(100s);
   world.run_for(10s);
   for (const NodeName& node : world.up()) world.restart(node);
   ASSERT_TRUE(world.reaches(ChainState::halted));
@@ -269,6 +278,60 @@ TEST_F(ForgottenHistoryFromInsideTheGap, WhatIsHeldCanStillBeGivenUp) {
   ASSERT_EQ(rule("new-lineage", "held-data"), ok());
   world.resend_what_alarms_ask_for();
   EXPECT_TRUE(world.catches_up());
+}
+
+// What the replicas recall of their history ends at the second gap.
+class ForgottenHistoryWithTwoGaps : public ForgottenHistory {
+ protected:
+  ForgottenHistoryWithTwoGaps() : ForgottenHistory(true) {
+    backup.resize(backup.size() / 8);
+    held_after = world.office("o1").replica("s01")->store().gaps().at(1).last.position;
+  }
+
+  void give_up_the_first_gap() {
+    ASSERT_THAT(refusal(), HasSubstr("first give up the gap with --accept old-gap"));
+    ASSERT_EQ(rule("new-lineage", "old-gap"), ok());
+    world.run_for(5s);
+  }
+};
+
+TEST_F(ForgottenHistoryWithTwoGaps, ARestoredOfficeKeepsWhatIsBehindTheSecond) {
+  restore_the_office();
+  world.start_plant("s01", backup);
+  give_up_the_first_gap();
+  expect_that_the_advice_keeps_what_is_held();
+}
+
+TEST_F(ForgottenHistoryWithTwoGaps, ItDoesSoTooIfThePlantHasPassedAllThatIsHeld) {
+  restore_the_office();
+  restore_the_plant();
+  go_unheard_for(50s);
+  give_up_the_first_gap();
+  expect_that_the_advice_keeps_what_is_held();
+}
+
+TEST_F(ForgottenHistoryWithTwoGaps, SoDoReplicasThatAreAllEmptied) {
+  for (const NodeName& node : world.up()) {
+    empty(node);
+    world.run_for(3s);
+  }
+  world.start_plant("s01", backup);
+  give_up_the_first_gap();
+  expect_that_the_advice_keeps_what_is_held();
+}
+
+TEST_F(ForgottenHistoryWithTwoGaps, ReplicasThatRestartBetweenTheRulingsSayThatTheyCannotTell) {
+  restore_the_office();
+  world.start_plant("s01", backup);
+  give_up_the_first_gap();
+  for (const NodeName& node : world.up()) world.restart(node);
+  const std::string said = refusal();
+  EXPECT_THAT(said, HasSubstr("cannot tell whose"));
+  EXPECT_THAT(said, HasSubstr("had stopped before 2"));
+  EXPECT_FALSE(calls_it_the_new_plants(said));
+  ASSERT_THAT(said, HasSubstr("keep it with --accept old-gap,mixed-histories"));
+  ASSERT_EQ(rule("new-lineage", "old-gap,mixed-histories"), ok());
+  expect_that_the_last_ruling_keeps_what_was_held();
 }
 
 }  // namespace

@@ -371,11 +371,14 @@ class RivalsSpans : public HeldData {
     world.run_for(2s);
     ASSERT_NE(world.chain().report.state, ChainState::forked);
     world.plant().stop();
+    clone_stopped_ns = world.plant().store().applied().wall_ns;
     world.run_for(1s);
     world.link() = {.loss = 1};
     world.start_plant("s01", shared);
     world.run_for(60s);
   }
+
+  int64_t clone_stopped_ns = 0;
 };
 
 TEST_F(RivalsSpans, AReplicaThatTookThemForItsOwnDropsThemOnceItsStoreCanTell) {
@@ -409,7 +412,10 @@ TEST_F(RivalsSpans, NoRefusalAdvisesToShowThemOnTopOfTheOldHistory) {
   }
   const std::string said = refusal();
   EXPECT_THAT(said, HasSubstr("the new plant's own"));
-  EXPECT_THAT(said, testing::Not(testing::ContainsRegex("old-gap|resend")));
+  EXPECT_THAT(said, testing::Not(testing::ContainsRegex("give up the gap|resend")));
+  const int64_t held_since_ns = strays.front()->header().after.wall_ns;
+  ASSERT_GT(held_since_ns, clone_stopped_ns);
+  EXPECT_THAT(said, HasSubstr("had stopped before " + format_wall(held_since_ns)));
   EXPECT_THAT(message_of(rule("new-lineage", "old-gap")), HasSubstr("mixed-histories"));
   ASSERT_EQ(rule("new-lineage", "held-data"), ok());
   catch_up_by_the_runbook();

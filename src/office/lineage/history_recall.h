@@ -18,6 +18,8 @@ class HistoryRecall {
   // The end of what the store held behind gaps when it opened, or copied before it heard a plant.
   // That may be from a backup, and the only copy.
   Position held_at_opening() const { return held_at_opening_; }
+  // The same if it opened with no memory, or else 0. It cannot say that those went unheard.
+  Position inherited() const { return had_memory_ ? Position{} : held_at_opening_; }
 
   // For each plant that is heard. Gives the history of those held spans, if it is another.
   std::optional<Descent> from_held_spans(const Descent& heard);
@@ -39,6 +41,7 @@ class HistoryRecall {
   bool holds_from_before() const { return held_at_opening_ > store_.applied().position; }
 
   const OfficeStore& store_;
+  bool had_memory_;
   bool blank_;
   int64_t opened_ns_;
   Position held_at_opening_;

@@ -45,14 +45,16 @@ std::vector<Risk> risks_of(const Successor& successor, const std::string& source
   if (successor.held_is_unheard_of && !successor.rival) {
     risks.push_back(
         {"mixed-histories",
-         fmt::format("the old history of {} was never heard to go as far as what waits behind the "
-                     "gap. If that is the new plant's, this mixes the two, and values go back",
-                     source)});
+         fmt::format(
+             "no replica remembers that the old history of {} went as far as what waits "
+             "behind the gap. If that is the new plant's, this mixes the two, and values go back",
+             source)});
   }
   return risks;
 }
 
-Risk held_data_risk(const Successor& successor, const std::string& source, Range held) {
+Risk held_data_risk(const Successor& successor, const std::string& source, Range held,
+                    std::optional<int64_t> since_ns) {
   std::string warning = fmt::format(
       "{} holds data behind a gap, in positions {} to {}. It may be the only copy, and this would "
       "delete it",
@@ -62,9 +64,12 @@ Risk held_data_risk(const Successor& successor, const std::string& source, Range
         ". To keep it, run `weir resend {}` at the plant, and rule again once that has arrived",
         successor.resend_code);
   } else if (successor.held_is_unheard_of) {
-    warning +=
-        ". But the old history was never heard to go so far, so it is most likely the new plant's "
-        "own, which that sends again";
+    warning += fmt::format(
+        ". The office cannot tell whose it is, since no replica remembers that the old history "
+        "went so far. Back up the office first. If the old plant had stopped before {}, it is the "
+        "new plant's own, which that sends again. Otherwise keep it with --accept "
+        "{},mixed-histories, and then rule again",
+        since_ns ? format_wall(*since_ns) + " by its own clock" : "that was saved", kOldGap);
   } else if (successor.past_gap) {
     warning += fmt::format(
         ". To keep it, first give up the gap with --accept {}, and then rule again", kOldGap);

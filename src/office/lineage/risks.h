@@ -14,8 +14,10 @@ inline constexpr std::string_view kHeldData = "held-data";
 inline constexpr std::string_view kOldGap = "old-gap";
 
 std::vector<Risk> risks_of(const Successor& successor, const std::string& source);
-// Of following a rival while a replica holds `held` behind a gap, in shown positions.
-Risk held_data_risk(const Successor& successor, const std::string& source, Range held);
+// Of following a rival while a replica holds `held` behind a gap, in shown positions. None of it
+// was saved before `since_ns`.
+Risk held_data_risk(const Successor& successor, const std::string& source, Range held,
+                    std::optional<int64_t> since_ns);
 // The same, while files of the old history wait on that node.
 Risk piled_files_risk(const std::string& source, const NodeName& node);
 // The same, if the old history has been heard to go on through `lacked`, in shown positions.
