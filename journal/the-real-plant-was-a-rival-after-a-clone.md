@@ -9,4 +9,4 @@ Once that was dismissed, the real plant forked the chain, and `new-lineage` advi
 
 **Left.** The plant must list the end of a span in the held run that refused the clone. A span that the clone left behind still brings the fork back, and takes a `dismiss-fork --accept held-data`.
 
-**Test.** `ForgottenHistoryFromInsideTheGap.TheRealPlantIsKnownByItsHashesAfterACloneIsDismissed`.
+**Tests.** `ForgottenHistoryAfterAClone`, and `ForgottenHistoryFromInsideTheGap.TheRealPlantIsKnownByItsHashesAfterACloneIsDismissed`.

@@ -2,6 +2,7 @@
 #include <absl/strings/str_split.h>
 #include <gtest/gtest-spi.h>
 
+#include "office/cluster/requests.h"
 #include "office/test_world.h"
 #include "store/test_node.h"
 
@@ -278,6 +279,67 @@ TEST_F(ForgottenHistoryFromInsideTheGap, WhatIsHeldCanStillBeGivenUp) {
   ASSERT_EQ(rule("new-lineage", "held-data"), ok());
   world.resend_what_alarms_ask_for();
   EXPECT_TRUE(world.catches_up());
+}
+
+// The held spans then have kUnseenEpoch, and the dismissal records that as the history to keep.
+class ForgottenHistoryAfterAClone : public ForgottenHistoryFromInsideTheGap {
+ protected:
+  // It rests where a held span ends, so its first manifest shows it for another history.
+  void dismiss_a_clone() {
+    world.run_for(3s);
+    const OfficeStore& store = world.office("o1").replica("s01")->store();
+    const auto is_held_seal = [&](const SpanPtr& span) {
+      const Boundary& last = span->header().last;
+      return last.position > held_after && span->header().closes_seal() &&
+             store.holds_span_ending_at(last.landmark());
+    };
+    const Position end = (*std::ranges::find_if(real, is_held_seal))->header().last.position;
+    world.link().loss = 1;
+    TestPlant& clone = world.start_plant("s01", backup);
+    // Once it is idle, it takes one more tick to close its seal.
+    while (clone.store().applied().position + 2 < end) world.run_for(1ms);
+    clone.idle = true;
+    go_unheard_for(60s);
+    ASSERT_EQ(clone.store().applied().position, end);
+    refusal();
+    clone.stop();
+    world.run_for(1s);
+    ASSERT_EQ(rule("dismiss-fork"), ok());
+    world.run_for(1s);
+    ASSERT_EQ(newest_epoch(world.any().directory().sources.at("s01").kept.value()), kUnseenEpoch);
+  }
+
+  void expect_that_the_real_plant_is_followed() {
+    world.run_for(20s);
+    ASSERT_EQ(world.chain().report.state, ChainState::halted);
+    world.resend_what_alarms_ask_for();
+    ASSERT_TRUE(world.catches_up());
+    EXPECT_TRUE(world.reaches(ChainState::live));
+    EXPECT_THAT(world.read().value().snapshot->breaks(), testing::IsEmpty());
+    expect_shows_what_was_saved_after({});
+  }
+
+  const std::vector<SpanPtr> real = world.plant().history();
+};
+
+TEST_F(ForgottenHistoryAfterAClone, TheRealPlantIsKnownByItsHashes) {
+  ASSERT_NO_FATAL_FAILURE(dismiss_a_clone());
+  world.start_plant("s01", real);
+  go_unheard_for(60s);
+  expect_that_the_real_plant_is_followed();
+}
+
+TEST_F(ForgottenHistoryAfterAClone, AReplicaThatHasYetToCopyTheHeldSpansDoesNotTakeItForARival) {
+  ASSERT_NO_FATAL_FAILURE(dismiss_a_clone());
+  world.start_plant("s01", real);
+  go_unheard_for(60s);
+  world.network.tap = [](std::string_view channel, std::string& message) {
+    if (channel == "spans") message.clear();
+  };
+  world.restart_from("o3", image_without_chains("o3"));
+  world.run_for(3s);
+  world.network.tap = {};
+  expect_that_the_real_plant_is_followed();
 }
 
 // What the replicas recall of their history ends at the second gap.
