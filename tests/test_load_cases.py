@@ -74,6 +74,19 @@ LOADED = {
         ["--float-column", "b"],
         series("Alarm", "None", "None") + series("a", 1.0),
     ),
+    **{
+        f"titles: one has a date above the times of {head!r}": (
+            f"Site;North\nExported;{T3}\n\n{head}\nM1;{T0};1\nM1;{T1};2\n",
+            [],
+            series("Value", 1.0, 2.0, key="m,Meter=M1"),
+        )
+        for head in ("Meter;Time;Value\n;;kWh", "Meter;Period;Value")
+    },
+    "titles: one that names a date stands above --header-line": (
+        f"Start date;2024-01-01\nPeriod;kWh\n{T0};1\n",
+        ["--header-line", "2"],
+        series("kWh", 1.0),
+    ),
     "titles: those above --header-line differ only in their dates": (
         {
             f"{day}.csv": f"Exported 2024-03-{day}\nTIMESTAMP,kWh\nTS,Tot\n{time},1\n"
@@ -455,6 +468,19 @@ REFUSED = {
         )
         for dates in ("02.01 13.01 14.01 01.30", "01.30 02.01 13.01 14.01")
     },
+    **{
+        f"titles: {title} is no header": (
+            f"Meter;M1\n{title}\nPeriod;kWh\n{T0};1\n{T1};2\n",
+            [],
+            ["lines 2 and 3", "--header-line"],
+        )
+        for title in ("Start date;2024-01-01", "Time zone;UTC", "Time step;15 min")
+    },
+    "titles: they are the only rows that fit": (
+        f"Site;Time\nExported;{T0}\nMeter;Period;Value\n" + f"M1;{T1};1\n" * 10,
+        ["--skip-bad-rows"],
+        ["only 1 of 12 rows", "--header-line"],
+    ),
     "sensors: a given tag has two channels": (
         f"Tag,Channel,Time,kWh\nA1,1,{T0},1.5\nA1,2,{T1},7.5\n",
         ["--tag-column", "Tag"],

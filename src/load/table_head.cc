@@ -184,6 +184,19 @@ bool is_rival_header(const SampleRow& above, const SampleRow& row, size_t time_c
          names_time(above.cell(time_column)) && std::ranges::none_of(above.cells, is_any_time);
 }
 
+// As `Start date;2024-01-01`, `Time step;15 min` and `Time zone;UTC` do, though they name a time.
+bool seems_title(const SampleRow& row, size_t time_column) {
+  constexpr auto kLabels = std::to_array<std::string_view>(
+      {"timezone", "tidszon", "zeitzone", "dateformat", "timeformat"});
+  const auto is_setting = [&](std::string_view cell) {
+    if (is_spelled_date(cell) && could_be_bad_time(cell)) return true;
+    return row.cells.size() == 2 &&
+           (is_clock_text(cell) || read_cell(cell).kind == CellKind::quantity);
+  };
+  return std::ranges::count(kLabels, plain_name(row.cell(time_column))) > 0 ||
+         std::ranges::any_of(row.cells, is_setting);
+}
+
 // Title rows and rows of units may stand above and below the header.
 Result<size_t> find_header(const Guess& guess, size_t first_data) {
   const Sample& sample = guess.sample;
@@ -208,6 +221,8 @@ Result<size_t> find_header(const Guess& guess, size_t first_data) {
     if (std::ranges::binary_search(candidates, row - 1) &&
         is_rival_header(sample[row - 1], sample[row], time_column))
       return either(row - 1, row);
+    if (row != candidates.back() && seems_title(sample[row], time_column))
+      return either(row, *std::ranges::upper_bound(candidates, row));
     return row;
   }
   if (candidates.size() == 1) return candidates[0];
@@ -219,6 +234,26 @@ Result<size_t> find_header(const Guess& guess, size_t first_data) {
     return invalid("no row above line {} names the columns. Add one", sample[first_data].line);
   }
   return either(candidates[candidates.size() - 2], candidates.back());
+}
+
+// A header below titles is the first row to name the time, or the first that is as wide as the
+// data. Gives the first row with a time, after any units.
+std::optional<size_t> data_under_header(const Guess& guess, size_t header) {
+  const Sample& sample = guess.sample;
+  const size_t column = guess.time_columns[0];
+  const Sample above(sample.begin(), sample.begin() + header);
+  for (size_t i = header + 1; i < std::min(sample.size(), header + 2 + kUnitRowsMax); ++i) {
+    if (!guess.is_time(sample[i].cell(column))) continue;
+    const bool is_named_above = count_rows(above, column, names_time) > 0;
+    const auto fits_data = [&](const SampleRow& row) {
+      return could_be_header(row, sample[i].cells.size());
+    };
+    const bool is_first_to_fit =
+        fits_data(sample[header]) && std::ranges::none_of(above, fits_data);
+    if (!is_named_above && (names_time(sample[header].cell(column)) || is_first_to_fit)) return i;
+    break;
+  }
+  return std::nullopt;
 }
 
 // The first row with a time, unless a header follows it: then it was a title, such as an export's
@@ -236,11 +271,8 @@ size_t find_first_data(const Guess& guess) {
       if (i > 0 && column == 0 && sample[i].cells.size() > 1 && sample[i - 1].cells.size() > 1)
         break;
       if (i > 0 && numbers > (is_number(sample[i].cell(column)) ? 1 : 0)) break;
-    } else if (names_time(sample[i].cell(column))) {
-      const bool is_first_header =
-          count_rows({sample.begin(), sample.begin() + i}, column, names_time) == 0;
-      if (is_first_header && i + 1 < sample.size() && guess.is_time(sample[i + 1].cell(column)))
-        return i + 1;
+    } else if (const std::optional<size_t> data = data_under_header(guess, i)) {
+      if (first < i || (*data == i + 1 && names_time(sample[i].cell(column)))) return *data;
     }
   }
   return first;

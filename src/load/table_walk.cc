@@ -15,6 +15,9 @@
 namespace weir::load {
 namespace {
 
+// So few good rows above so many bad ones may be titles above a table.
+constexpr uint64_t kTitleRowsMax = 3;
+constexpr uint64_t kTableRowsMin = 10;
 constexpr size_t kKeyBytesMax = 128 << 20;
 constexpr size_t kTimeBytesMin = 7;  // a serial date and a cell
 // Of the last column's names and states, which a cut one is held against.
@@ -58,6 +61,13 @@ Status TableWalk::run(const TextFile& file, const std::function<Status(const Dat
   stray_days_.finish(doubts_);
   unclear_clocks_.finish(doubts_);
   doubt_blank_names();
+  if (options_.header_line == 0 && good_rows_ > 0 && good_rows_ <= kTitleRowsMax &&
+      skipped_rows_ >= kTableRowsMin) {
+    doubts_.raise(Doubt::second_table,
+                  "only {} of {} rows fit line {}, which may be a title. Say which line names the "
+                  "columns with --header-line.",
+                  good_rows_, good_rows_ + skipped_rows_, layout_.header.line);
+  }
   return ok();
 }
 
@@ -98,6 +108,7 @@ Status TableWalk::take(const Row& row, const std::function<Status(const DataRow&
       namings_[column].blocks.observe(row.cell(column), row.line);
   }
   second_tables_.observe_data(doubts_);
+  ++good_rows_;
   DataRow data{row, key_index, key.text, *time_ns};
   if (const std::optional<TimeReader::RepeatedHour>& hour = times_.open_hour()) {
     data.repeated_hour = hour->turn_s;

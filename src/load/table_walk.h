@@ -78,6 +78,7 @@ class TableWalk {
   std::vector<Key> keys_;
   size_t last_key_ = 0;
   size_t key_bytes_ = 0;
+  uint64_t good_rows_ = 0;
   uint64_t skipped_rows_ = 0;
   std::string first_skipped_;
   SecondTableFinder second_tables_{layout_};
