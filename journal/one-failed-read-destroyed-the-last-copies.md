@@ -13,7 +13,7 @@ Refusing them for any node that is copying was tried first. An independent test 
 It now links them into `store/stranded/` before it takes a peer's ledger. `weir export` includes them, so an office that lacks them goes on to their end. They go by the retention.
 
 **A third way:** At first they also went before any other file when room was needed. An independent test of that fix gave the nodes equal, full disks, and the returning node dropped them all within seconds, for third copies of its peers' old files.
-It now drops those copies as it fetches them, as a node on a small disk does, and stranded files only for what that cannot free. If the oldest of its other files is a last copy too, the stranded ones go first, as the older.
+It now drops those copies as it fetches them, as a node on a small disk does, and stranded files only for what that cannot free. A node with [more room than its peers](one-lone-file-cost-all-the-stranded-ones.md) is the exception.
 On 64 MiB disks, a node with 19 MiB kept all, and one that had left with a full disk kept the newest 30 of 42 MiB. Both had kept nothing. They rejoined in 6 s and 13 s, before and after. The copy can fill so small a disk between two measurements, but the node does not vote yet.
 
 **What still goes:** The oldest stranded files, if they do not fit beside the files that the link still needs. The node would have dropped them had it stayed. Keeping them would leave samples that have yet to arrive on two nodes,

@@ -11,6 +11,17 @@ uint64_t reserve_of(const DiskSpace& disk) {
   return std::min(uint64_t{1} << 30, disk.total_bytes / 10);
 }
 
+Result<uint64_t> capacity_of(FileSystem& fs, const std::string& folder, uint64_t file_bytes) {
+  WEIR_ASSIGN(const DiskSpace disk, fs.space(folder));
+  const std::string log_folder = folder + "/log/entries";
+  WEIR_ASSIGN(const std::vector<std::string> segments, fs.list(log_folder));
+  uint64_t bytes = disk.free_bytes + file_bytes;
+  for (const std::string& segment : segments) {
+    bytes += size_of(fs, fmt::format("{}/{}", log_folder, segment));
+  }
+  return bytes - std::min(bytes, reserve_of(disk));
+}
+
 }  // namespace
 
 void DiskRoom::Window::add(Duration at, uint64_t size) {
@@ -26,6 +37,8 @@ void DiskRoom::Window::drop_before(Duration time) {
 DiskRoom::DiskRoom(Environment environment, const PlantStore& store, const Budget& budget,
                    const std::string& folder, uint64_t headroom_bytes_max)
     : runtime_(environment.runtime),
+      fs_(environment.fs),
+      folder_(folder),
       store_(store),
       headroom_(environment, folder + "/headroom", headroom_bytes_max),
       held_(budget) {}
@@ -40,12 +53,29 @@ void DiskRoom::measure(Duration log_time, Position carried) {
   std::erase_if(dropped_, [&](const auto& one) {
     return one.second.held_at < runtime_.now() - kMeasuredWithin;
   });
+  measure_capacity();
 
   if (is_exhausted()) {
     headroom_.give_back();
   } else if (fits_write(0)) {
     headroom_.take(store_.stats().disk);
   }
+}
+
+void DiskRoom::measure_capacity() {
+  const Position floor = store_.floor().position;
+  if (floor == Position{} || std::exchange(is_measuring_capacity_, true)) return;
+  uint64_t file_bytes = store_.stats().file_bytes + store_.stranded().bytes();
+  for (const auto& [last, dropped] : dropped_) {
+    if (last <= floor && !dropped.file.expired()) file_bytes += dropped.bytes;
+  }
+  runtime_.offload(
+      Lane("headroom", Priority::bulk),
+      [&fs = fs_, folder = folder_, file_bytes] { return capacity_of(fs, folder, file_bytes); },
+      lifetime_.guard([this](const Result<uint64_t>& bytes) {
+        if (bytes.ok()) capacity_bytes_ = *bytes;
+        is_measuring_capacity_ = false;
+      }));
 }
 
 uint64_t DiskRoom::owed_bytes(const StoreStats& stats) const {

@@ -33,6 +33,9 @@ class DiskRoom {
   bool is_young(Duration made, Duration now) const { return held_.is_young(made, now); }
   // How much of the oldest history should go.
   uint64_t bytes_to_free() const;
+  // What the node's files and its log can take together before any must go. Unlike the free space,
+  // it does not swing with the log, so nodes can be compared by it. Empty until files have gone.
+  std::optional<uint64_t> capacity_bytes() const { return capacity_bytes_; }
 
   // A file that has been dropped frees its room only once no reader has it.
   void note_dropped(const SpanPtr& file);
@@ -64,14 +67,20 @@ class DiskRoom {
 
   // What is measured as free, but is spoken for.
   uint64_t owed_bytes(const StoreStats& stats) const;
+  void measure_capacity();
 
   Runtime& runtime_;
+  FileSystem& fs_;
+  std::string folder_;
   const PlantStore& store_;
   Headroom headroom_;
   HeldFiles held_;
   Window back_fills_;                    // by this node's clock
   std::map<Position, Dropped> dropped_;  // by their ends
   Window saved_;                         // by this node's clock
+  std::optional<uint64_t> capacity_bytes_;
+  bool is_measuring_capacity_ = false;
+  Lifetime lifetime_;
 };
 
 }  // namespace weir

@@ -5,17 +5,17 @@
 namespace weir {
 namespace {
 
-uint64_t size_of(FileSystem& fs, const std::string& path) {
-  const auto file = fs.open(path, OpenMode::read);
-  return file.ok() ? (*file)->size().value_or(0) : 0;
-}
-
 Status write_zeros(FileSystem& fs, const std::string& path, uint64_t size) {
   WEIR_ASSIGN(const auto file, fs.open(path, OpenMode::stream));
   return file->write(0, std::string(size, '\0'));
 }
 
 }  // namespace
+
+uint64_t size_of(FileSystem& fs, const std::string& path) {
+  const auto file = fs.open(path, OpenMode::read);
+  return file.ok() ? (*file)->size().value_or(0) : 0;
+}
 
 Headroom::Headroom(Environment environment, std::string path, uint64_t bytes_max)
     : environment_(environment),

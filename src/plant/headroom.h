@@ -9,6 +9,9 @@
 
 namespace weir {
 
+// Blocks on the disk. 0 for a file that is missing, or cannot be opened.
+uint64_t size_of(FileSystem& fs, const std::string& path);
+
 class Headroom {
  public:
   // Blocks on the disk, to take its room before the node takes a write, if twice that is free.

@@ -1,4 +1,6 @@
 // What a plant answers when some of its nodes have dropped files that another keeps.
+#include <random>
+
 #include "plant/test_full_disk.h"
 
 namespace weir::test_substation {
@@ -276,38 +278,6 @@ TEST_F(StrandedKeeper, KeepsThemThroughAPowerCutAtAnyMoment) {
   }
 }
 
-TEST_F(StrandedKeeper, DropsThemFirstIfItsOtherFilesAreLastCopiesToo) {
-  Node& keeper = strand_keeper();
-  write_for(1min);
-  for (Node& node : nodes) {
-    if (&node != &keeper) store_of(node).evict_oldest(store_of(node).stats().file_count - 1);
-  }
-  scheduler.run_for(2s);
-  const Position floor = floor_of(keeper);
-  cramp(keeper);
-  ASSERT_TRUE(scheduler.run_until([&] { return stranded(keeper) != had; }, 10s));
-  EXPECT_EQ(floor_of(keeper), floor);
-  EXPECT_FALSE(stranded(keeper).empty());
-  write_for(1min);
-  EXPECT_GT(floor_of(keeper), floor);
-  EXPECT_EQ(stranded_file_count(keeper), 0);
-}
-
-TEST_F(StrandedKeeper, DropsThemBeforeEvenOneNewerLastCopy) {
-  Node& keeper = strand_keeper();
-  write_for(1min);
-  for (Node& node : nodes) {
-    if (&node != &keeper) store_of(node).evict_oldest(1);
-  }
-  scheduler.run_for(2s);
-  const Position floor = floor_of(keeper);
-  ASSERT_LT(floor, floor_of(leader()));
-  cramp(keeper);
-  ASSERT_TRUE(scheduler.run_until(
-      [&] { return stranded(keeper) != had || floor_of(keeper) != floor; }, 10s));
-  EXPECT_EQ(floor_of(keeper), floor);
-}
-
 // All three disks are of one size, and the peers' are full when the node returns.
 class StrandedOnEqualDisks : public StrandedKeeper {
  protected:
@@ -378,6 +348,66 @@ TEST_F(StrandedOnEqualDisks, TheyMakeWayForWritesThatComeFaster) {
   }
   EXPECT_LT(stranded(keeper).size(), had.size());
 }
+
+// The node's disk is larger than its peers' by a random amount, and they drop batches of files
+// ahead of need, as they do when their logs swell. The model: the node adds to its peers' history
+// either its stranded files or as much as its extra room holds, whichever is more.
+class StrandedOnAnyDisk : public StrandedOnEqualDisks, public testing::WithParamInterface<int> {
+ protected:
+  void drop_a_batch_at_peers_of(const Node& keeper, std::mt19937& random) {
+    const Position carried = leader().plant->sender().stats().sending_after;
+    const auto is_carried = [&](const SpanPtr& file) {
+      return file->header().last.position < carried;
+    };
+    const size_t percent = 50 + random() % 50;
+    for (Node& node : nodes) {
+      const size_t count = std::ranges::count_if(store_of(node).spans_after({}), is_carried);
+      if (&node != &keeper) store_of(node).evict_oldest(count * percent / 100);
+    }
+  }
+};
+
+TEST_P(StrandedOnAnyDisk, ThePlantKeepsAllTheHistoryThatItCan) {
+  std::mt19937 random(GetParam());
+  Node& keeper = strand_keeper_at(25 + random() % 20);
+  const StrandedFiles& files = store_of(keeper).stranded();
+  const uint64_t stranded_bytes = files.bytes();
+  ASSERT_TRUE(stranded(keeper) == had);
+  // A tenth of a disk is its reserve, so the extra room is clearly less or clearly more.
+  const bool has_more_room = GetParam() % 2 == 1;
+  const uint64_t percent = has_more_room ? 140 + random() % 60 : GetParam() * 10;
+  const uint64_t extra_bytes = stranded_bytes * percent / 100;
+  const uint64_t capacity = keeper.machine.disk.faults.capacity_bytes += extra_bytes;
+  // Or the disks are of one size, and another program has that much of the peers'.
+  for (Node& node : nodes) {
+    if (&node == &keeper || GetParam() % 4 < 2) continue;
+    node.machine.disk.faults.capacity_bytes = capacity;
+    ASSERT_EQ(publish_file(node.machine.disk, "/other", std::string(extra_bytes, 'x')), ok());
+  }
+
+  const Position first_floor = floor_of(keeper);
+  int seconds_with_last_copies = 0;
+  for (int second = 0; second < 600; ++second) {
+    if (random() % 60 == 0) drop_a_batch_at_peers_of(keeper, random);
+    const Position floor = floor_of(keeper);
+    const bool has_last_copies = std::ranges::all_of(
+        nodes, [&](const Node& node) { return &node == &keeper || floor_of(node) > floor; });
+    seconds_with_last_copies += has_last_copies;
+    const uint64_t bytes_before = files.bytes();
+    pour_for(1s);
+    ASSERT_LE(bytes_before - files.bytes(), capacity / 20) << "more went than was needed";
+    if (has_more_room && has_last_copies && files.bytes() > 0) {
+      ASSERT_EQ(floor_of(keeper), floor) << "a newer last copy went first";
+    }
+  }
+  EXPECT_GT(seconds_with_last_copies, 10);
+  EXPECT_EQ(files.bytes(), has_more_room ? 0 : stranded_bytes);
+  EXPECT_EQ(stranded_file_count(keeper), has_more_room ? 0 : had.size());
+  EXPECT_GT(floor_of(keeper), first_floor);
+  expect_takes_full_part(keeper);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StrandedOnAnyDisk, testing::Range(0, 8));
 
 TEST_F(StrandedKeeper, DropsThemAsTheyExpire) {
   retention = 2min;

@@ -36,7 +36,8 @@ struct NodeReport {
   Registers registers;
   bool outbox_writable = false;
   DiskSpace disk;
-  bool has_room = false;  // for writes
+  std::optional<uint64_t> capacity_bytes;  // see DiskRoom
+  bool has_room = false;                   // for writes
   bool has_room_for_back_fill = false;
   uint64_t refused_writes = 0;
   uint64_t refused_lines = 0;

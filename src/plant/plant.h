@@ -176,6 +176,7 @@ class Plant final : private SenderHost {
   void evict(std::span<const SpanPtr> files, std::string_view why);
   void count_evicted();
   std::vector<SpanPtr> files_that_may_go(uint64_t wanted_bytes, Position carried) const;
+  bool keeps_more_without_stranded() const;
   uint64_t stranded_bytes_to_drop(uint64_t wanted_bytes, Position carried) const;
   void evict_if_full();
   std::vector<Range> damage_beyond_repair() const;

@@ -104,13 +104,31 @@ std::vector<SpanPtr> Plant::files_that_may_go(uint64_t wanted_bytes, Position ca
   return files;
 }
 
-// Stranded files are on no other node, so they go only for what the store's copies of the peers'
-// files cannot free. But the store drops only its oldest, and the peers may have dropped that
-// meanwhile. Then the stranded ones go first, as the older.
+// The store has no holes, so in the long run a full node adds one of two things to what its peers
+// keep: its stranded files, or the files just before the peers' oldest, in the room that it has
+// beyond theirs. It takes whichever is more. With 28 GB stranded, a node of 100 GB beside peers of
+// 60 GB gives them up, to add 40 GB. One of 70 GB keeps them, and drops its copies early.
+//
+// What the peers have at the moment cannot tell the two apart. They drop files in batches, so on
+// equal disks too the oldest file here is often a last copy, for a few seconds.
+bool Plant::keeps_more_without_stranded() const {
+  const PeerReports& reports = replica_->reports();
+  std::optional<uint64_t> peers_bytes;
+  for (const NodeName& peer : reports.peers()) {
+    if (const NodeReport* report = reports.fresh(peer))
+      peers_bytes = std::max(peers_bytes, report->capacity_bytes);
+  }
+  return peers_bytes &&
+         disk_room_.capacity_bytes() >= *peers_bytes + replica_->store().stranded().bytes();
+}
+
+// Stranded files are on no other node. They go in place of a newer last copy that the node can go
+// on keeping, and otherwise only for what the store's files cannot free.
 uint64_t Plant::stranded_bytes_to_drop(uint64_t wanted_bytes, Position carried) const {
   if (replica_->store().stranded().bytes() == 0) return 0;
   for (const SpanPtr& file : oldest_files(1)) {
-    if (replica_->reports().has_dropped_seal(file->header().last.position)) return wanted_bytes;
+    const bool is_last_copy = replica_->reports().has_dropped_seal(file->header().last.position);
+    if (is_last_copy && keeps_more_without_stranded()) return wanted_bytes;
   }
   const std::vector<SpanPtr> files = files_that_may_go(wanted_bytes, carried);
   for (const SpanPtr& file : files) wanted_bytes -= std::min(wanted_bytes, file->size_bytes());

@@ -100,6 +100,7 @@ NodeReport Plant::own_report() const {
           .registers = replica_->registers(),
           .outbox_writable = sender_.outbox_writable(),
           .disk = replica_->store().stats().disk,
+          .capacity_bytes = disk_room_.capacity_bytes(),
           .has_room = disk_room_.fits_write(0),
           .has_room_for_back_fill = disk_room_.fits_back_fill(0),
           .refused_writes = counters_.refused_writes,
