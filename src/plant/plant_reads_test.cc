@@ -162,6 +162,20 @@ TEST_F(CompleteThrough, ATimeFromFastClocksIsNoWitnessForANodeThatRestartsFast) 
   }
 }
 
+TEST_F(CompleteThrough, NorIfTheClocksWerePutRightWhileThePlantWasOff) {
+  step_all(5min);
+  present(right());
+  for (Node& node : nodes) stop(node);
+  step_all(-5min);
+  for (Node& node : nodes) start(node);
+  lose_third();
+  restart({&wrong(), &right()}, 10min);
+  for (Node* node : {&wrong(), &right()}) {
+    const Plant::Present given = present(*node);
+    EXPECT_LE(given.complete_through_ns, true_ns());
+  }
+}
+
 TEST_F(CompleteThrough, NorIfItIsTooFarAheadToBeWithheld) {
   step_all(48h);
   present(right());
@@ -209,6 +223,19 @@ TEST_F(CompleteThrough, NorIfItsWallClockStoodStillToo) {
 
 TEST_F(CompleteThrough, NorIfTheThirdNodeHasDiedMeanwhile) {
   expect_no_earlier_time_on_waking(true, true);
+}
+
+// The nodes see just what they do in NorDoesEitherOfTwoThatHaveBothRestarted.
+TEST_F(CompleteThrough, KnownBugATimeFromFastClocksThatNoLeaderSawPutRightIsNoWitness) {
+  step_all(5min);
+  present(right());
+  lose_third();
+  right().machine.wall_origin_ns -= Duration(5min).count();
+  restart({&wrong(), &right()}, 5min);
+  const Plant::Present given = present(right());
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(given.taken_back_ns || given.complete_through_ns <= true_ns()),
+      "complete_through_ns");
 }
 
 TEST_F(CompleteThrough, KnownBugANodeWhoseClocksBothStoodStillStampsNoLineInThePast) {
