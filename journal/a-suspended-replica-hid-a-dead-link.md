@@ -10,6 +10,6 @@
 If the replicas' median wall clock has gained over a second on the lag, as when the whole office was suspended, the lag is marked as a lower bound.
 
 **Cost.** A step forward of most office clocks marks the lag until newer data comes. After a suspend of the whole office, `silent` still takes its usual time from waking.
-The woken replica's own figure is old until a peer's next report.
+The woken replica's own figure is [old until it hears a peer](a-woken-replica-called-a-dead-link-live.md).
 
 **Tests.** `Diagnosis.AReplicaThatWasSuspended*`, `Diagnosis.LagIsALowerBoundAfter*` and `Diagnosis.OneReplicasClock*`.

@@ -17,6 +17,39 @@ TEST(KnownBug, AFastPlantClockHidesASteadyDelayFromTheLag) {
       EXPECT_TRUE(report.lag >= 29s || report.lag_basis == LagBasis::least_delay), "lag_basis");
 }
 
+TEST(KnownBug, AReplicaThatHasJustWokenShowsItsOldStatusUntilItHearsAPeer) {
+  World world({});
+  world.run_for(5s);
+  world.link().loss = 1;
+  world.run_for(1s);
+  const NodeName sleeper = world.replicas().front();
+  world.network.isolate(sleeper);
+  world.run_for(10ms);
+  world.machine(sleeper).suspend_for(25s);
+  world.run_for(25s + 200ms);
+  const ChainReport report = world.office(sleeper).overview().chains.at(0).report;
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(report.lag >= 25s || report.lag_basis == LagBasis::least_delay), "lag_basis");
+}
+
+TEST(KnownBug, AReplicaThatMissedTheLastHeartbeatsGivesReadsTooHighALag) {
+  World world({});
+  world.run_for(5s);
+  world.plant().idle = true;
+  world.run_for(2s);
+  const NodeName absent = world.replicas().front();
+  world.network.isolate(absent);
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, world.replicas()[1]); };
+  world.run_for(10s);
+  world.link().loss = 1;
+  world.run_for(15s);
+  world.network.faults.cut.clear();
+  world.run_for(3s);
+  const double lag_s = world.read_on(absent).value().status.lag_s.value();
+  ASSERT_GT(lag_s, 17);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(lag_s, 20), "lag_s");
+}
+
 TEST(KnownBug, ADeathBesideAStuckReplicaStopsReadsIfTheThirdHasJustRestarted) {
   World world({});
   world.run_for(2s);

@@ -3,6 +3,7 @@
 
 #include "link/format/manifest.h"
 #include "office/cluster/calls.h"
+#include "office/lag/lag.h"
 #include "query/sources.h"
 #include "store/office_store.h"
 
@@ -52,6 +53,7 @@ struct Confirm {
     std::optional<std::pair<Position, uint64_t>> stuck_at;
     DirectoryState directory;         // spares the statement's roll call a question
     std::vector<HiddenRows> expired;  // as RetentionControl::noted
+    std::optional<PlantClock> plant_clock;
   };
 
   ChainRef chain;

@@ -46,6 +46,9 @@ struct PlantClock {
   Duration log_time{};
   Shift shift;
   Suspended suspended;
+  // Of the newest file that the replica has heard in that session. ManifestTracker fills them in.
+  uint64_t counter = 0;
+  Duration silent_for{};
 };
 
 // A file whose delay was known.

@@ -144,13 +144,26 @@ std::optional<Duration> ManifestTracker::behind_since() const {
   return awaited_.front().heard_at;
 }
 
+std::optional<PlantClock> ManifestTracker::plant_clock(Duration now) const {
+  std::optional<PlantClock> clock = estimator_.plant_clock(now);
+  if (!clock || !newest_ || !heard_at_) return std::nullopt;
+  clock->counter = newest_->counter;
+  clock->silent_for = now - *heard_at_;
+  return clock;
+}
+
 // A machine that was suspended has missed that much of a silence, but no more than its peer has
-// had.
-void ManifestTracker::suggest_clock(const PlantClock& clock, std::optional<Duration> silent_for,
-                                    Duration now) {
+// had. And a file that waited for it in the office crossed no later than the peer's last one did.
+void ManifestTracker::suggest_clock(const PlantClock& clock, Duration now) {
   const Duration missed = estimator_.suggest_clock(clock, now);
-  if (heard_at_ && silent_for) {
-    heard_at_ = std::clamp(now - *silent_for, *heard_at_ - missed, *heard_at_);
+  if (!newest_ || !heard_at_ || clock.session != newest_->session) return;
+  const Duration peer_heard_at = now - clock.silent_for;
+  if (clock.counter >= newest_->counter && peer_heard_at < *heard_at_ - kLagTolerance) {
+    heard_at_ = peer_heard_at;
+    ++corrections_;
+  } else if (missed > 0s) {
+    heard_at_ = std::clamp(peer_heard_at, *heard_at_ - missed, *heard_at_);
+    ++corrections_;
   }
 }
 

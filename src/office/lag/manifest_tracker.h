@@ -41,9 +41,11 @@ class ManifestTracker {
   CompleteThrough& through() { return through_; }
   const CompleteThrough& through() const { return through_; }
   void suggest_offset(std::optional<Duration> offset) { estimator_.suggest_offset(offset); }
-  // From a peer's report, which came at `now`. The peer had then heard nothing for `silent_for`.
-  void suggest_clock(const PlantClock& clock, std::optional<Duration> silent_for, Duration now);
-  std::optional<PlantClock> plant_clock(Duration now) const { return estimator_.plant_clock(now); }
+  // A peer's `plant_clock`, which came at `now`.
+  void suggest_clock(const PlantClock& clock, Duration now);
+  std::optional<PlantClock> plant_clock(Duration now) const;
+  // How often a peer has shown the lag or the silence to be longer than it seemed here.
+  uint64_t corrections() const { return corrections_; }
 
   // The newest manifest of the sending plant node, and when it came.
   const std::optional<Manifest>& newest() const { return newest_; }
@@ -100,6 +102,7 @@ class ManifestTracker {
   std::deque<Moment> awaited_;  // whose heads are not applied yet
   std::optional<Moment> complete_;
   CompleteThrough through_;
+  uint64_t corrections_ = 0;
 };
 
 }  // namespace weir::office

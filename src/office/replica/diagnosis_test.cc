@@ -136,6 +136,60 @@ TEST(Diagnosis, AReplicaThatWasSuspendedLearnsOfTheSilenceFromItsPeers) {
   }
 }
 
+TEST(Diagnosis, NoReadAndNoOtherNodeGoesByTheClockOfAReplicaThatHasJustWoken) {
+  for (size_t index = 0; index < 3; ++index) {
+    World world({});
+    world.run_for(5s);
+    world.link().loss = 1;
+    world.run_for(1s);
+    const NodeName sleeper = world.replicas().at(index);
+    world.network.isolate(sleeper);
+    world.run_for(10ms);
+    suspend(world, {sleeper}, 25s);
+    world.machine(sleeper).wall_origin_ns -= Duration(25s).count();
+    // Its own messages are the first to get through.
+    for (const NodeName& node : world.up()) world.network.faults.cut.erase({sleeper, node});
+    int answers = 0;
+    for (int turn = 0; turn < 200; ++turn, world.run_for(10ms)) {
+      if (turn == 100) world.network.faults.cut.clear();
+      world.begin_read(sleeper, "s01", [&](const Result<PinnedSource>& read) {
+        if (!read.ok()) return;
+        ++answers;
+        EXPECT_EQ(read->status.state, "silent");
+        EXPECT_GT(read->status.lag_s, 25);
+      });
+      for (const NodeName& node : world.up()) {
+        if (node == sleeper) continue;
+        const ChainReport report = world.office(node).overview().chains.at(0).report;
+        ASSERT_EQ(report.state, ChainState::silent) << node;
+        ASSERT_GT(report.lag, 25s) << node;
+      }
+    }
+    world.run_for(5s);
+    EXPECT_GT(answers, 50);
+  }
+}
+
+TEST(Diagnosis, FilesThatWaitedForASuspendedReplicaDoNotEndTheSilence) {
+  World world({});
+  world.run_for(5s);
+  const NodeName sleeper = world.replicas().front();
+  world.network.isolate(sleeper);
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, world.replicas()[1]); };
+  world.run_for(10ms);
+  world.machine(sleeper).suspend_for(25s);
+  world.run_for(1s);
+  const SharedBytes waiting = world.link().sent.back();
+  world.run_for(9s);
+  world.link().loss = 1;
+  world.run_for(15s);
+  world.network.faults.cut.clear();
+  world.run_for(1s);
+  world.deliver(waiting, sleeper);
+  world.run_for(2s);
+  EXPECT_EQ(world.read_on(sleeper).value().status.state, "silent");
+}
+
 TEST(Diagnosis, LagIsALowerBoundAfterTheWholeOfficeWasSuspendedUntilFilesCome) {
   World world({});
   world.run_for(5s);

@@ -169,8 +169,11 @@ void QuorumRead::take_agreement(uint64_t id, const NodeName& peer, const Pin& pi
   reader_.vouch(point.complete_through_ns);
   shown_.agree(point, true);
   const bool hides_enough = take_expired(reads_.at(id), pinned, reply);
+  if (reply.plant_clock) reader_.suggest_clock(*reply.plant_clock);
   if (is_ahead && asking == Asking::first) return lower_floor(id, {peer, theirs});
-  if (!hides_enough) return advance_read(id);
+  if (!hides_enough || pinned.clock_corrections != reader_.clock_corrections()) {
+    return advance_read(id);
+  }
   if (pinned.is_short_of_pledge) return;
   quickest_ = peer;
   held_at_.reset();
@@ -202,7 +205,9 @@ void QuorumRead::go_back_if_stuck(uint64_t id) {
       return found->second.stuck.reset();
     }
     const SourceStatus status = reader_.status_at((*snapshot)->last(), *point.complete_through_ns);
-    const Pin earlier{.source = {status, *snapshot}, .expired = expired};
+    const Pin earlier{.source = {status, *snapshot},
+                      .expired = expired,
+                      .clock_corrections = reader_.clock_corrections()};
     ask(id, peer, earlier, Asking::pledge);
   };
   runtime_.offload(

@@ -52,6 +52,10 @@ class QuorumRead {
     virtual std::optional<int64_t> complete_through_ns() const = 0;
     virtual void vouch(std::optional<int64_t> complete_through_ns) = 0;
     virtual CompleteThrough::Unchecked unchecked_through() const = 0;
+    // As ManifestTracker's. A reader that has just been woken learns the time from its witness.
+    virtual std::optional<PlantClock> plant_clock() const = 0;
+    virtual void suggest_clock(const PlantClock& clock) = 0;
+    virtual uint64_t clock_corrections() const = 0;
     virtual DirectoryState directory_state() const = 0;
     virtual const NodeName& self() const = 0;
     // Whether it is through its gate, and may answer.
@@ -112,6 +116,7 @@ class QuorumRead {
     CompleteThrough::Unchecked unchecked_through;
     std::vector<HiddenRows> expired;
     bool is_short_of_pledge = false;
+    uint64_t clock_corrections = 0;
   };
   struct Read {
     Callback<Result<PinnedSource>> done;  // empty for a trial
@@ -139,7 +144,7 @@ class QuorumRead {
 
   Pin pin() const {
     return {reader_.pin_own(), reader_.unchecked_through(), reader_.retention().hidden(),
-            shown_.pledged().has_value()};
+            shown_.pledged().has_value(), reader_.clock_corrections()};
   }
   void advance_read(uint64_t id);
   std::string why_unfinished(const Read& read) const;

@@ -59,7 +59,8 @@ Confirm::Reply QuorumRead::reply_to(const Question& question, bool agrees) const
   return {.agrees = agrees,
           .open_at = question.open_at,
           .directory = reader_.directory_state(),
-          .expired = reader_.retention().noted()};
+          .expired = reader_.retention().noted(),
+          .plant_clock = reader_.plant_clock()};
 }
 
 void QuorumRead::compare(Question question, SnapshotPtr snapshot) {

@@ -320,8 +320,7 @@ void Replica::heed_peers() {
       }
       manifests_.suggest_offset(report->chain.clock_offset);
       if (const std::optional<PlantClock>& clock = report->chain.plant_clock) {
-        manifests_.suggest_clock(*clock, report->chain.silent_for,
-                                 now() - node_.roster.silent_for(peer));
+        manifests_.suggest_clock(*clock, now() - node_.roster.silent_for(peer));
       }
     }
   }

@@ -115,6 +115,9 @@ class Replica final : QuorumRead::Reader {
   PinnedSource pin_own() const override { return {status(), store_->snapshot()}; }
   SourceStatus status_at(const Boundary& last, int64_t through_ns) const override;
   int64_t credible_until_ns() const override;
+  std::optional<PlantClock> plant_clock() const override { return manifests_.plant_clock(now()); }
+  void suggest_clock(const PlantClock& clock) override { manifests_.suggest_clock(clock, now()); }
+  uint64_t clock_corrections() const override { return manifests_.corrections(); }
   std::optional<int64_t> complete_through_ns() const override {
     return with_inherited(manifests_.complete_through_ns());
   }

@@ -24,6 +24,22 @@ auto standing_of(const ReplicaReport* report) {
                     report->chain.silent_for.has_value());
 }
 
+// A replica that has just been woken calls the chain live by a clock that stood still, until it
+// hears a peer. No report that counts is older than Roster::kDownAfter, so this one is as good as
+// down.
+bool has_overslept(const ReplicaReport& report, const std::vector<const ReplicaReport*>& reports) {
+  const std::optional<PlantClock>& own = report.chain.plant_clock;
+  if (!own || report.state != ReplicaState::open || report.chain.state != ChainState::live) {
+    return false;
+  }
+  return std::ranges::any_of(reports, [&](const ReplicaReport* peer) {
+    const std::optional<PlantClock>& theirs = peer->chain.plant_clock;
+    return peer->state == ReplicaState::open && theirs && theirs->session == own->session &&
+           theirs->suspended.length == own->suspended.length &&
+           theirs->log_time - own->log_time > Roster::kDownAfter + kLagTolerance;
+  });
+}
+
 // A replica that has just restarted has the data, but not yet the figures.
 ChainReport merge(const std::vector<const ReplicaReport*>& reports, const ReplicaReport& best) {
   ChainReport chain = best.chain;
@@ -190,6 +206,7 @@ ChainView chain_view(const std::string& source, const SourceRecord& record,
       if (!roster.is_stuck_in_fork(node, source, record.rulings)) reports.push_back(report);
     }
   }
+  std::erase_if(reports, [all = reports](const auto* one) { return has_overslept(*one, all); });
   if (reports.empty()) {
     chain.report.lag_unknown = "no replica is up";
   } else {
