@@ -160,7 +160,8 @@ class StormOfStuckReplicas : public testing::TestWithParam<uint64_t> {
       const std::vector<SpanPtr>& spans = world.plant().history();
       const auto lacked = std::ranges::upper_bound(
           spans, position, {}, [](const SpanPtr& span) { return span->header().last.position; });
-      if (lacked != spans.end()) EXPECT_LE(ns, (*lacked)->header().last.wall_ns);
+      if (lacked == spans.end()) return;
+      EXPECT_LE(ns, (*lacked)->header().last.wall_ns);
     });
   }
 
