@@ -11,6 +11,7 @@
 reads went back, and a revoked token worked. That was undone. A node cannot tell a slip from a move whose old machine still runs, so until the command a slip costs it that peer, as it does with a founder. `office_node_unreachable` names the address.
 
 A third test had a node miss a command, and then moved two nodes by their settings. It took the command for the later one when it heard of it, went back to the address that had been left, and the office had no quorum.
-A command that a node has not yet heard of is now ordered by its time. If that node's clock was fast at the change, a command within as long does not outrank its settings, and they must be corrected.
+Ordering the two by wall time mended that, but a fourth test showed that a fast clock then made a node ignore later commands, and that a founder's first command was not covered.
+No clock is used now: a command counts as the earlier one if the node hears of it while it catches up after the change. If it was in fact the later one, giving it again works.
 
 **Tests.** `AddressesTest.*`, and in `tests/test_office_addresses.py` those of a wrong address, of added nodes, and of the machine that a node has left.

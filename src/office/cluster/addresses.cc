@@ -6,22 +6,15 @@
 namespace weir::office {
 namespace {
 
-struct Command {
-  std::string name;  // differs after each, even one that gives the address that the node had
-  int64_t wall_ns = INT64_MAX;
-};
+// In place of the last command, until this node has caught up and knows which that was.
+constexpr std::string_view kAnyCommand = "*";
 
-Command last_command_for(const NodeName& name, const Directory& directory) {
+// Differs after each command, even one that gives the address that the node had.
+std::string last_command_for(const NodeName& name, const Directory& directory) {
   const std::string words = joining_words(name);
-  Command last;
-  size_t count = 0;
-  for (const AuditEvent& event : directory.audit) {
-    if (!event.detail.starts_with(words)) continue;
-    last.wall_ns = event.wall_ns;
-    ++count;
-  }
-  last.name = fmt::format("{} {}", directory.nodes.at(name).url, count);
-  return last;
+  const auto is_command = [&](const AuditEvent& event) { return event.detail.starts_with(words); };
+  return fmt::format("{} {}", directory.nodes.at(name).url,
+                     std::ranges::count_if(directory.audit, is_command));
 }
 
 }  // namespace
@@ -35,19 +28,24 @@ bool Addresses::settings_count_for(const NodeName& name, const Directory& direct
   const NodeRecord& record = directory.nodes.at(name);
   const auto seeded = options_.seed.nodes.find(name);
   const bool is_named = seeded != options_.seed.nodes.end();
-  if (record.founder) return is_named;
   const std::string& url = is_named ? seeded->second.url : record.url;
-  Entry& entry = saved_.entries.try_emplace(name, Entry{url}).first->second;
+  // Until a founder moves, the directory shows what the settings said.
+  if (record.founder && url == record.url && !saved_.entries.contains(name)) return is_named;
+  Entry& entry =
+      saved_.entries.try_emplace(name, Entry{record.founder ? record.url : url}).first->second;
   if (!is_named) return false;
-  const Command command = last_command_for(name, directory);
-  if (std::exchange(entry.in_settings, url) != url) {
-    entry = {url, command.name, environment_.runtime.wall_ns()};
+  const std::string command = last_command_for(name, directory);
+  if (std::exchange(entry.in_settings, url) != url) entry.outranked = kAnyCommand;
+  if (entry.outranked == kAnyCommand) {
+    if (!is_current_) return record.founder || url != record.url;
+    entry.outranked = command;
   }
-  // This node may have been down for a command, and hear of it only after the change.
-  if (!entry.outranked.empty() && command.wall_ns < entry.changed_ns)
-    entry.outranked = command.name;
-  if (entry.outranked != command.name || url == record.url) entry.outranked.clear();
-  return !entry.outranked.empty();
+  if (entry.outranked != command || url == record.url) entry.outranked.clear();
+  return record.founder || !entry.outranked.empty();
+}
+
+void Addresses::note_current(const Directory& directory) {
+  if (!std::exchange(is_current_, true)) nodes_of(directory);
 }
 
 std::map<NodeName, NodeRecord> Addresses::nodes_of(const Directory& directory) {

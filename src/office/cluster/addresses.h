@@ -3,7 +3,8 @@
 // A founder is where the settings say. A node that was added or replaced is where the directory
 // says, since the settings may be older than that command. But only a majority can change the
 // directory, and it may be unable to meet at the old addresses. So an address in the settings that
-// has changed since that command counts, until the next command for that node.
+// has changed since that command counts, until the next command for that node. A command that
+// this node hears of while it catches up after the change was given while it was down, so before.
 //
 // The other address is never tried: a machine that the node has left may answer there under its
 // name, and two such machines could each be part of a quorum.
@@ -22,8 +23,7 @@ class Addresses {
   struct Entry {
     std::string
         in_settings;  // the peer URL, as last seen; before they name it, the directory's first
-    std::string outranked;   // the last command when that changed; empty after the next
-    int64_t changed_ns = 0;  // when that was
+    std::string outranked;  // the last command when that changed; empty after the next
 
     bool operator==(const Entry&) const = default;
   };
@@ -38,6 +38,8 @@ class Addresses {
 
   // The directory's nodes, at the addresses to use. Call it with each new directory.
   std::map<NodeName, NodeRecord> nodes_of(const Directory& directory);
+  // This node has caught up with the office, so any further command is a new one.
+  void note_current(const Directory& directory);
 
  private:
   bool settings_count_for(const NodeName& name, const Directory& directory);
@@ -46,6 +48,7 @@ class Addresses {
   Environment environment_;
   const OfficeOptions& options_;
   Saved saved_;
+  bool is_current_ = false;
 };
 
 }  // namespace weir::office

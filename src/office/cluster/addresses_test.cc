@@ -18,11 +18,14 @@ class AddressesTest : public testing::Test {
   }
   std::string url_if_directory_has(const std::string& url, bool founder = false) {
     const Directory directory{.nodes = {{"o2", {.url = url, .founder = founder}}}, .audit = audit};
-    return addresses->nodes_of(directory).at("o2").url;
+    const std::string used = addresses->nodes_of(directory).at("o2").url;
+    if (is_current) addresses->note_current(directory);
+    EXPECT_EQ(addresses->nodes_of(directory).at("o2").url, used);
+    return used;
   }
 
   void command(const NodeName& name, const std::string& url) {
-    audit.push_back({.wall_ns = machine.wall_ns(), .detail = joining_words(name) + url});
+    audit.push_back({.detail = joining_words(name) + url});
   }
 
   fake::Scheduler scheduler{1};
@@ -31,6 +34,7 @@ class AddressesTest : public testing::Test {
   OfficeOptions options{.data_folder = "/data"};
   std::optional<Addresses> addresses;
   std::vector<AuditEvent> audit;
+  bool is_current = true;  // whether no other node has a later directory
 };
 
 TEST_F(AddressesTest, SettingsThatAreOlderThanACommandDoNotCount) {
@@ -68,18 +72,25 @@ TEST_F(AddressesTest, ACommandThatRepeatsTheAddressOutranksWrongSettings) {
 }
 
 TEST_F(AddressesTest, ACommandThatIsOlderThanTheChangeDoesNotThoughItIsHeardLater) {
-  start_with_settings("a");
-  EXPECT_EQ(url_if_directory_has("a"), "a");
-  command("o2", "b");
-  const std::vector<AuditEvent> missed = std::exchange(audit, {});
-  start_with_settings("c");
-  EXPECT_EQ(url_if_directory_has("a"), "c");
-  start_with_settings("c");
-  audit = missed;
-  EXPECT_EQ(url_if_directory_has("b"), "c");
-  command("o2", "d");
-  start_with_settings("c");
-  EXPECT_EQ(url_if_directory_has("d"), "d");
+  for (const bool founder : {false, true}) {
+    options.data_folder = founder ? "/data" : "/data/other";
+    ASSERT_EQ(machine.disk.make_folder(options.data_folder), ok());
+    audit.clear();
+    start_with_settings("a");
+    EXPECT_EQ(url_if_directory_has("a", founder), "a");
+    is_current = false;
+    start_with_settings("c");
+    EXPECT_EQ(url_if_directory_has("a", founder), "c");
+    start_with_settings("c");
+    command("o2", "b");
+    is_current = true;
+    EXPECT_EQ(url_if_directory_has("b"), "c") << founder;
+    scheduler.run_for(1s);
+    command("o2", "d");
+    start_with_settings("c");
+    EXPECT_EQ(url_if_directory_has("d"), "d") << founder;
+    scheduler.run_for(1s);
+  }
 }
 
 TEST_F(AddressesTest, TheSettingsMayFirstNameAnAddedNodeWhenItMoves) {

@@ -83,7 +83,7 @@ TEST(StateFile, AddressesOfVersion1Open) {
   const auto saved =
       load_state<Addresses::Saved>(posix_file_system(), golden_path("office-addresses-1.bin"))
           .value();
-  EXPECT_EQ(saved.entries.at("o2"), (Addresses::Entry{"b", "a", 5}));
+  EXPECT_EQ(saved.entries.at("o2"), (Addresses::Entry{"b", "a"}));
 }
 
 TEST(StateFile, AReplicasMemoryOfVersion1Opens) {
