@@ -41,6 +41,12 @@ bool mentions_utc(const std::string& title) {
          std::regex_search(std::regex_replace(title, kOtherUse, ""), kUtc);
 }
 
+// In `Exported 10:00 (+0100)`, the offset is that of one time.
+std::string without_stamp_offsets(const std::string& title) {
+  static const std::regex kStampOffset(R"(\d:\d\d ?[(\[][+-])");
+  return title.size() <= kTextBytesMax ? std::regex_replace(title, kStampOffset, " ") : title;
+}
+
 // As in `CET (times in UTC+00:00)`, where it is more than the zone's usual offset.
 std::optional<int> offset_of_times(const std::string& title) {
   static const std::regex kGivesOffset(
@@ -142,7 +148,7 @@ void StatedZone::read_titles(const std::vector<SampleRow>& titles) {
     const std::string zone = zone_given_by(text);
     const std::vector<Name> names = names_in(zone);
     std::ranges::copy(names.empty() ? utc_in(zone) : names, std::back_inserter(names_));
-    std::ranges::move(names_in(text), std::back_inserter(further));
+    std::ranges::move(names_in(without_stamp_offsets(text)), std::back_inserter(further));
     if (mentions_utc(text)) further.push_back({"UTC", absl::UTCTimeZone(), {}});
     if (const std::optional<int> offset_s = offset_of_times(text))
       further.push_back({text, absl::FixedTimeZone(*offset_s), {}});
@@ -153,15 +159,15 @@ void StatedZone::read_titles(const std::vector<SampleRow>& titles) {
 bool StatedZone::fits(const Name& name, absl::Time time, const absl::TimeZone& zone) const {
   const int offset_s = zone.At(time).offset;
   const bool is_fixed = !is_winter_zone(options_.zone) && parse_offset(options_.zone);
-  if (name.place) {
-    return offset_s == name.place->At(time).offset ||
-           (offset_s == name.offset_s && zone.At(time + absl::Hours(24 * 182)).offset == offset_s);
-  }
-  // People also write `UTC+1` for a clock that follows summer time.
+  constexpr std::array kSeasonDays{0, 91, 182, 273};
   const auto has_it_after = [&](int days) {
     return zone.At(time + absl::Hours(24 * days)).offset == name.offset_s;
   };
-  return std::ranges::any_of(std::array{0, 91, 182, 273}, has_it_after) ||
+  if (name.place)
+    return offset_s == name.place->At(time).offset ||
+           std::ranges::all_of(kSeasonDays, has_it_after);
+  // People also write `UTC+1` for a clock that follows summer time.
+  return std::ranges::any_of(kSeasonDays, has_it_after) ||
          (is_fixed && offset_s - kHourS == name.offset_s && may_be_summer(offset_s - kHourS, time));
 }
 
