@@ -34,7 +34,7 @@ bool begins_from_clause(const std::vector<std::string_view>& tokens, size_t at) 
   const auto is = [&](size_t index, std::string_view word) {
     return std::ranges::equal(tokens[index], word, {}, absl::ascii_tolower);
   };
-  return at > 0 && is(at, "from") && !is(at - 1, "distinct") && !tokens[at - 1].ends_with('.');
+  return at > 0 && is(at, "from") && !is(at - 1, "distinct") && tokens[at - 1] != ".";
 }
 
 }  // namespace

@@ -32,6 +32,12 @@ TEST_F(ArrowsTest, AColumnThatIsNamedFromEndsNoItem) {
       R"(["x"])");
 }
 
+TEST_F(ArrowsTest, ANumbersDotQualifiesNoFrom) {
+  EXPECT_EQ(run(R"(SELECT j->k->>'c' = 1. FROM (SELECT '{"k":{"c":1}}'::JSON j, 'k' k) t
+                   WHERE j->'k'->>'c' = '1' AND j->>'z' IS NULL)"),
+            "[true]");
+}
+
 TEST_F(ArrowsTest, WhatAlreadyWorkedKeepsItsMeaningAndItsName) {
   EXPECT_EQ(run(R"(SELECT j->'a' || 'b', j->k->>'c', j->'l'->0->>0, '->>' FROM (SELECT 'k' AS k,
                    '{"ab": 1, "k": {"c": 2}, "l": [[3]]}'::JSON AS j))"),
