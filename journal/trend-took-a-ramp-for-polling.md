@@ -12,7 +12,9 @@ A test of this fix found that it held dead sensors: a polled one whose link had 
 and only a switch with a period of an hour or more may repeat.
 
 - **Cost:** A polled value that steps with each sample, such as a watchdog, is held as an uneven one if it fails within 15 minutes of a spell of uneven gaps, or answers once more within a day. Its samples are those of a ramp or a chatter (`KnownBugAWatchdog*`).
-  A register or a temperature was held too, until a third test. Those move on through the long gaps, which now counts. That test also lost a chatter between states other than 0 to 3, so any two now do.
+  So is a register or a smooth temperature. A third test lost a chatter between states other than 0 to 3, so any two now do.
+- **Undone:** Giving up a value that had moved on through the long gaps. A fourth test showed that it dropped live sensors which move in steps and then ramp gently: all of 20 such loads.
+  That is plain use, whereas the dead register takes a limping link and then a failure (`ASensorThatMovedInSteps*`, `KnownBugASmoothValue*`).
 - **Again:** That test also lost the value after a second ramp, since the first filled the gaps whose median was taken. Three long, unlike gaps in which the value moved ten times as slowly now show a ramp too. A polled register moves on through an outage, and is not held.
 - **Left:** A ramp that follows another within three samples, or speeds up gradually, is still taken for polling. So is a second chatter within 16 samples.
 - **Test:** In `Trend`: `AnUnevenSensorIsStill*`, `APolledSensorThat*`, `ARampSoon*`, `KnownBugARamp*`, `ATimeSwitchThat*`, `TheFirstSamplesThat*` and `UnevenSamplesAndRamps*`.

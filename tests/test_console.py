@@ -248,7 +248,6 @@ def test_a_breaker_of_floats_keeps_its_state(show, page, apart_s):
     [
         ([9, 5, 4, *[0, 1, 2, 1, 3, 2] * 3], 1, False),
         ([7, 4, 1, 0], 2 * 86400, False),
-        ([0, 1] * 20, 60, False),
         (["true"] * 4 + [None] * 95 + ["false"], 20_000, True),
     ],
 )
@@ -274,6 +273,23 @@ def test_a_text_ends_a_breakers_state(show, page, comes_back):
         samples[70] = "1i"
     show([f"breaker shut={v} {MAY_1_NS + at * 3600 * 10**9}" for at, v in samples.items()])
     assert page.driver.execute_script(INKED_TENTHS) == [True] * 4 + [False] * 3 + [comes_back] * 3
+
+
+def is_drawn_after(show, page, seconds):
+    """Whether a float that went between 0 and 1 at those times has a line after them."""
+    show([f"m v={n % 2} {MAY_1_NS + at * 10**9}" for n, at in enumerate([*seconds, 60_000])])
+    page.point_at(PLOT, 0.4).click_and_hold().move_by_offset(50, 0).release().perform()
+    page.wait_for("#trend-note", "0 samples from")
+    return "No numbers" not in page.text("#trend-chart")
+
+
+def test_a_busy_state_of_floats_is_held(show, page):
+    assert is_drawn_after(show, page, [n * 400 + n * 137 % 350 for n in range(20)])
+
+
+@known_bug("the console judges a state by its values, and not by their pace")
+def test_a_dead_watchdog_of_floats_is_not_held(show, page):
+    expect(not is_drawn_after(show, page, range(0, 2400, 60)), "it is drawn")
 
 
 @known_bug("the last day's samples do not tell every dead sensor from a breaker")

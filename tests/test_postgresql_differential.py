@@ -4,8 +4,10 @@ import datetime
 import decimal
 import random
 
+import psycopg
 import pytest
 
+from harness.known import expect, known_bug
 from harness.postgresql import SEED
 
 ZONES = ["UTC", "Europe/Stockholm", "America/St_Johns", "Asia/Kathmandu", "Australia/Lord_Howe"]
@@ -438,6 +440,24 @@ def test_a_time_with_a_zone_needs_no_seconds(compare):
     cases.append((f"SELECT t::timestamptz FROM (VALUES {rows}) v(t) ORDER BY 1",))
     cases.append(("SELECT TIMESTAMPTZ '2024-05-01 06:00Z'::time = '08:00'",))
     compare(cases, "Europe/Stockholm")
+
+
+@known_bug("DuckDB's binder takes a name for another column than PostgreSQL's does")
+@pytest.mark.parametrize(
+    "statement, expected",
+    [
+        ('SELECT -n AS "N" FROM {} ORDER BY n', [-1, -2, -3]),
+        ("SELECT n * 10 AS n FROM {} GROUP BY n * 10 HAVING n * 10 < 25 ORDER BY 1", [10, 20]),
+        (
+            "SELECT n FROM {0} WHERE n IN (SELECT n FROM (SELECT n::int FROM {0} WHERE n = 2) u)",
+            [2],
+        ),
+    ],
+)
+def test_a_name_means_the_column_that_it_does_in_postgresql(shared_cluster, statement, expected):
+    with psycopg.connect(shared_cluster.office[0].pg, autocommit=True) as connection:
+        rows = connection.execute(statement.format("(VALUES (1), (2), (3)) v(n)")).fetchall()
+    expect([n for (n,) in rows] == expected, f"got {rows}")
 
 
 def test_other_forms(compare):

@@ -190,12 +190,12 @@ function repeatsIn(values) {
 }
 
 /**
- * Whether the values go to and fro between two states, and not all day long as a watchdog's do.
+ * Whether the values go to and fro between two states.
  * @param {unknown[]} values
  */
 function alternates(values) {
   const areTwo = new Set(values).size === 2 && values.every((one) => STATE_TEXT.test(String(one)));
-  return areTwo && values.length > 2 && values.length < EARLIER_SAMPLES && repeatsIn(values) === 0;
+  return areTwo && values.length > 2 && repeatsIn(values) === 0;
 }
 
 /** @param {Bucket} bucket */

@@ -26,8 +26,6 @@ constexpr int64_t kEndedBurstMaxNs = Duration(24h).count();
 constexpr int kDisturbanceRatio = 100;
 // A ramp or a chatter is at least this many times as fast as the changes before it.
 constexpr int kRampRatio = 10;
-// A value moves about as fast as before, up to this factor.
-constexpr int kAlikeRateRatio = 4;
 // A polled value hardly goes to and fro this often without a repeat.
 constexpr size_t kChatterGaps = 20;
 // The calm before a ramp is looked for in this many gaps.
@@ -116,24 +114,11 @@ void Rhythm::note_new_pace() {
   if (last_gap_ns_ >= kBurstGapMaxNs || gap_count() < kGapsOfPace + kGapsToGuess) return;
   const int64_t median_before_ns = gap_of_rank((gap_count() + kGapsOfPace - 1) / 2);
   const bool was_slow = median_before_ns >= times(last_gap_ns_, kRampRatio);
-  if (was_slow ? !is_periodic() && !moved_on_through_gaps() : ends_calm())
-    uneven_until_ns_ = back(0).time_ns;
+  if (was_slow ? !is_periodic() : ends_calm()) uneven_until_ns_ = back(0).time_ns;
 }
 
 double Rhythm::rate_back(size_t steps) const {
   return std::abs(back(steps).value - back(steps + 1).value) / static_cast<double>(gap_back(steps));
-}
-
-// In most long gaps the value moved about as fast as it does now, as a polled one does in an
-// outage.
-bool Rhythm::moved_on_through_gaps() const {
-  const double rate = std::max({rate_back(0), rate_back(1), rate_back(2)});
-  int votes = 0;
-  for (size_t steps = kGapsOfPace; steps < gap_count(); ++steps) {
-    if (gap_back(steps) < times(last_gap_ns_, kRampRatio)) continue;
-    votes += rate_back(steps) * kAlikeRateRatio > rate ? 1 : -1;
-  }
-  return votes > 0;
 }
 
 // An earlier ramp may fill most of the gaps. Between two ramps, a deadband sensor has long gaps,

@@ -99,7 +99,6 @@ class Rhythm {
   void note_burst(int64_t time_ns);
   void note_new_pace();
   double rate_back(size_t steps) const;
-  bool moved_on_through_gaps() const;
   bool ends_calm() const;
   bool shows_chatter() const;
   int64_t pace_ns(size_t steps_back) const;

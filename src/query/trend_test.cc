@@ -314,14 +314,31 @@ TEST(Trend, APolledSensorThatLimpsOrRepeatsIsStillGivenUp) {
   const auto noise = [](int n) { return 20 + n * 7 % 11; };
   EXPECT_EQ(held_after(gaps, [&](int64_t at, int n) { return real("m", at, noise(n) + 0.5); }), 3);
   EXPECT_EQ(held_after(gaps, [&](int64_t at, int n) { return whole("m", at, noise(n)); }), 3);
+  const auto watchdog = [](int64_t at, int n) { return whole("m", at, (n - n / 15) % 2); };
+  EXPECT_EQ(held_after({{100, 60}}, watchdog), 180);
+}
+
+TEST(Trend, ASensorThatMovedInStepsIsStillUnevenAfterAGentleRamp) {
+  std::vector<std::pair<int, double>> gaps(40);
+  for (int at = 0; at < 40; ++at) gaps[at] = {1, at % 2 == 0 ? 700 - at : 90 + at};
+  gaps.emplace_back(40, 5);
+  const auto load = [](int64_t at, int n) {
+    return real("m", at, n <= 40 ? n * 0.5 : 20 + n % 2 * 300.5);
+  };
+  EXPECT_EQ(held_after(gaps, load), 86400);
+}
+
+// Their last samples are those of a sensor that moved in steps, and then in a ramp.
+TEST(Trend, KnownBugASmoothValueThatDiesSoonAfterItsLinkLimpedIsHeld) {
+  std::vector<std::pair<int, double>> gaps(26, {2000, 1});
+  for (int at = 1; at < 26; ++at) gaps[at] = {1, at % 2 == 0 ? 200 : 60};
+  gaps.emplace_back(300, 1);
   const auto meter = [](int64_t at, int) { return whole("m", at, at / kSecondNs); };
-  EXPECT_EQ(held_after(gaps, meter), 3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held_after(gaps, meter), 3), "meter");
   const auto warmth = [](int64_t at, int) {
     return real("m", at, 50 + std::sin(static_cast<double>(at) / 1e13));
   };
-  EXPECT_EQ(held_after(gaps, warmth), 3);
-  const auto watchdog = [](int64_t at, int n) { return whole("m", at, (n - n / 15) % 2); };
-  EXPECT_EQ(held_after({{100, 60}}, watchdog), 180);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held_after(gaps, warmth), 3), "warmth");
 }
 
 // Its last samples are just those of a contact that chatters.
