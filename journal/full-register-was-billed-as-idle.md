@@ -7,6 +7,7 @@
 - **Again:** A test of this fix found 4294967.295 and 4294967296, which are the same register in kWh and as a float. They count as full too.
   It also found other fillers, such as 9999. An idle week now looks back up to a year for the last change, and takes it in if it was a fall or a great leap. A full or negative register is doubted under a new serial number too, and a full one if the meter was never seen at work.
 - **Left:** 0 or 9999 under a new serial number reads just like a new meter in an empty house. So does 9999 after a year (`KnownBugAnotherFiller*`).
+  A later test saturated registers at 32767, 6553.5 and 9999.99. They are not added, since a small register passes such values in ordinary use, and could rest at one (`KnownBugARegisterThatSaturates*`).
 - **Cost:** A bill for such a meter reads back to where it stopped, and for any idle one up to a year. As of a mark, it is refused if retention has since erased those rows.
   A meter that is replaced without a serial number, and then never moves, is `stuck` for a year.
 - **Test:** `EnergyTwoFaults.ARegisterThatStaysFullIsNeverBilledAsIdle` and the `NorIs*` after it.

@@ -337,3 +337,11 @@ def test_one_that_adds_nothing_to_them_is_loaded(run, text, options, first, extr
 def test_a_clock_of_twelve_hours_that_skips_the_first_is_not_loaded(run):
     done, rows = run(clocked("08:15,10:15,12:15,02:15,04:15,06:15"), ["--zone", "UTC"])
     expect(done.returncode == 1, f"stored {rows}")
+
+
+@known_bug("one date is taken for proof of the order if no other proves the opposite")
+def test_one_slipped_date_does_not_move_the_others_to_other_months(run):
+    dates = ["02.03", "03.03", "04.03", "03.15", "05.03", "06.03"]
+    done, rows = run("Time,kW\n" + "".join(f"{date}.2024 10:00,1.5\n" for date in dates), UTC)
+    first_ns = min((time_ns for _, _, time_ns, _ in rows), default=None)
+    expect(done.returncode == 1 or first_ns == ns("2024-03-02T10:00Z"), f"stored {rows}")

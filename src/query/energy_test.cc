@@ -346,6 +346,12 @@ TEST(Energy, KnownBugAMeterThatHasBeenBrokenForThreeWeeksIsBilled) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(billed, 96 * 500), "billed");
 }
 
+TEST(Energy, KnownBugARegisterThatSaturatesAt32767IsBilled) {
+  const auto saturates = [](int at) { return 32'767 - std::max(80 - at, 0) * 5; };
+  const double billed = meter_of(2200, saturates).total(0, 96).amount.value_or(96 * 5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(billed, 96 * 5), "billed");
+}
+
 TEST(Energy, WhetherALoadIsSuspectDoesNotDependOnThePeriod) {
   for (const int again : {1500, 19'000}) {
     const Meter meter = meter_of(20'000, [&](int at) {

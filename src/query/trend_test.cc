@@ -341,6 +341,13 @@ TEST(Trend, KnownBugASmoothValueThatDiesSoonAfterItsLinkLimpedIsHeld) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held_after(gaps, warmth), 3), "warmth");
 }
 
+TEST(Trend, KnownBugADeadSensorThatHadLostManyPollsIsHeld) {
+  std::vector<std::pair<int, double>> gaps(20, {6, 1});
+  for (int at = 0; at < 20; at += 2) gaps[at] = {1, 2};
+  const double held_s = held_after(gaps, amps);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held_s, 3), "held_s");
+}
+
 // Its last samples are just those of a contact that chatters.
 TEST(Trend, KnownBugAWatchdogThatDiesSoonAfterItsLinkLimpedIsHeld) {
   std::vector<std::pair<int, double>> gaps(26, {2000, 1});
