@@ -13,10 +13,10 @@ namespace {
 
 constexpr size_t kHeldRunsMax = 64;
 
-void add_to_runs(Range range, std::vector<Range>& runs) {
+void add_to_runs(Range range, std::vector<Range>& runs, size_t runs_max = kHeldRunsMax) {
   if (!runs.empty() && runs.back().last == range.after) {
     runs.back().last = range.last;
-  } else if (runs.size() < kHeldRunsMax) {
+  } else if (runs.size() < runs_max) {
     runs.push_back(range);
   }
 }
@@ -268,6 +268,16 @@ Holdings OfficeStore::holdings() const {
     if (next->second.stored.file) add_to_runs(range, holdings.held_files);
   }
   return holdings;
+}
+
+std::vector<Range> OfficeStore::held_runs() const {
+  const Era& era = history().ingesters()[history().working_era()]->era();
+  const Era::Entries& entries = era.entries();
+  std::vector<Range> runs;
+  for (auto next = entries.upper_bound(era.applied().position()); next != entries.end(); ++next) {
+    add_to_runs(next->second.stored.range(), runs, SIZE_MAX);
+  }
+  return runs;
 }
 
 EraPosition OfficeStore::complete_through() const {

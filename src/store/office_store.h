@@ -85,6 +85,8 @@ class OfficeStore final : public Store {
   Holdings holdings() const;
   // Their `era` and `applied`, without that walk.
   EraPosition complete_through() const;
+  // Their `held`, and not only the first few.
+  std::vector<Range> held_runs() const;
   uint64_t hash_at_position() const;
   Position shown_in(size_t era, Position plant_position) const;
   // The last era that shows anything, and its last boundary.

@@ -231,9 +231,7 @@ bool ForkWatch::adopt_kept() {
   const std::optional<Descent>& kept = record_.kept;
   if (!kept || store_.contradicts(kept->lineage, kept->epochs, kept->head)) return false;
   // No plant has that epoch, and a new replica lacks the spans that would show whose it is.
-  if (furthest_.epochs.empty() && std::ranges::count(kept->epochs, kUnseenEpoch, &Epoch::id) > 0) {
-    return false;
-  }
+  if (furthest_.epochs.empty() && kept->has_unseen_epoch()) return false;
   const bool strayed = furthest_.contradicts(*kept);
   if (strayed) note_other(furthest_);
   if (strayed || furthest_.epochs.empty()) furthest_ = *kept;

@@ -12,7 +12,7 @@ HistoryRecall::HistoryRecall(const OfficeStore& store, bool has_memory, int64_t 
 }
 
 void HistoryRecall::note_what_is_held() {
-  for (const Range& run : store_.holdings().held) held_at_opening_ = run.last;
+  if (std::vector<Range> runs = store_.held_runs(); !runs.empty()) opening_runs_ = std::move(runs);
 }
 
 // Only before the first plant has been heard is it sure that none of the held spans are its own.
@@ -26,8 +26,14 @@ std::optional<Descent> HistoryRecall::from_held_spans(const Descent& heard) {
 }
 
 std::optional<Descent> HistoryRecall::from_refusal(Range range, const Descent& own) {
-  if (!blank_ || !holds_from_before() || range.after > held_at_opening_ || own.epochs.empty()) {
+  if (!blank_ || !holds_from_before() || range.after > held_at_opening() || own.epochs.empty()) {
     return std::nullopt;
+  }
+  // The range may also touch spans of `own`, which have been held since.
+  const Position from = std::max(range.after, store_.applied().position + 1);
+  if (const auto run = std::ranges::lower_bound(opening_runs_, from, {}, &Range::last);
+      run != opening_runs_.end() && run->after <= range.last) {
+    range.after = std::max(range.after, run->after + 1);
   }
   std::optional<Descent> held = store_.held_history_that_refused(range, own);
   blank_ = !held;

@@ -17,9 +17,11 @@ class HistoryRecall {
   bool is_blank() const { return blank_; }
   // The end of what the store held behind gaps when it opened, or copied before it heard a plant.
   // That may be from a backup, and the only copy.
-  Position held_at_opening() const { return held_at_opening_; }
+  Position held_at_opening() const {
+    return opening_runs_.empty() ? Position{} : opening_runs_.back().last;
+  }
   // The same if it opened with no memory, or else 0. It cannot say that those went unheard.
-  Position inherited() const { return had_memory_ ? Position{} : held_at_opening_; }
+  Position inherited() const { return had_memory_ ? Position{} : held_at_opening(); }
 
   // For each plant that is heard. Gives the history of those held spans, if it is another.
   std::optional<Descent> from_held_spans(const Descent& heard);
@@ -38,13 +40,13 @@ class HistoryRecall {
 
  private:
   void note_what_is_held();
-  bool holds_from_before() const { return held_at_opening_ > store_.applied().position; }
+  bool holds_from_before() const { return held_at_opening() > store_.applied().position; }
 
   const OfficeStore& store_;
   bool had_memory_;
   bool blank_;
   int64_t opened_ns_;
-  Position held_at_opening_;
+  std::vector<Range> opening_runs_;
   std::optional<Position> first_heard_;  // the head of the first plant
 };
 

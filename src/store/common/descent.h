@@ -17,6 +17,7 @@ struct Descent {
   std::vector<Epoch> epochs;  // the last few, oldest first
   Boundary head;
 
+  bool has_unseen_epoch() const;
   // Whether neither can be a prefix of the other.
   bool contradicts(const Descent& other) const;
   bool operator==(const Descent&) const = default;
