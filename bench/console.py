@@ -23,9 +23,9 @@ FIELDS = ("volts", "amps", "watts", "quality")
 
 def make_sites(folder: Path, chains: int) -> tuple[list[Node], list[Node]]:
     office_hosts = free_hosts(6)
-    hosts = [host for _ in range(0, chains, 6) for host in free_hosts(6).split(",")]
+    hosts = free_hosts(chains).split(",")
     plants, sources = [], []
-    for number, host in enumerate(hosts[:chains]):
+    for number, host in enumerate(hosts):
         name, office = f"s{number + 1:03}", office_hosts.split(",")[number % 6]
         weir(
             *("init", "plant", "--dir", folder / name, "--source", name, "--hosts", host),

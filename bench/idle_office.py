@@ -19,8 +19,6 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 from harness import BINARY, Node, free_hosts, site_nodes, wait_until  # noqa: E402
 from harness.process import process_stat  # noqa: E402
 
-HOSTS_PER_BLOCK = 6
-
 
 def cpu_seconds(node: Node) -> float:
     stat = process_stat(node.pid)
@@ -28,10 +26,8 @@ def cpu_seconds(node: Node) -> float:
 
 
 def make_site(folder: Path, options: argparse.Namespace) -> list[Node]:
-    blocks = range(0, options.nodes, HOSTS_PER_BLOCK)
-    hosts = [free_hosts(min(HOSTS_PER_BLOCK, options.nodes - first)) for first in blocks]
     command: list[str | Path] = [BINARY, "init", "office", "--dir", folder / "site"]
-    command += ["--data", folder / "data", "--hosts", ",".join(hosts)]
+    command += ["--data", folder / "data", "--hosts", free_hosts(options.nodes)]
     for chain in range(options.chains):
         command += ["--source", f"s{chain:03}={secrets.token_hex(32)}"]
     subprocess.run(command, check=True, capture_output=True)

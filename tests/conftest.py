@@ -7,6 +7,13 @@ import pytest
 
 from harness import Cluster, Load
 from harness.postgresql import compare, postgresql  # noqa: F401
+from harness.site import release_hosts
+
+
+@pytest.fixture(scope="module", autouse=True)
+def _ports_of_a_file():
+    yield
+    release_hosts()
 
 
 @contextlib.contextmanager
