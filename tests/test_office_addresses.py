@@ -179,3 +179,33 @@ def test_a_node_that_keeps_running_finds_two_that_have_moved(replaced):
     replaced.start(1)
     replaced.wait_until_whole()
     expect(found, "the office answered only once office1 had restarted")
+
+
+@known_bug("a restored node cannot tell whether its settings are newer than the backup")
+def test_a_restored_office_finds_a_replaced_node_that_has_moved_since(replaced, tmp_path):
+    backup = tmp_path / "backup"
+    wait_until(lambda: weir("backup", backup, *target_of(replaced.running[1])), "a backup")
+    replaced.stop(1, 2, 3)
+    replaced.configure(0, 1, 5)
+    shutil.rmtree(tmp_path / "data")
+    for number in (1, 2, 3):
+        config = replaced.site / f"office{number}/weir.toml"
+        weir("restore", backup, "--confirm", "--keep", "admin,s01", "--config", config)
+    replaced.start(1, 2, 3)
+    first = replaced.running[1]
+
+    def calls_old_address():
+        return "in the name of office3" in str(first.status())
+
+    wait_until(lambda: calls_old_address() or replaced.is_whole(), "an alarm or answers")
+    found = replaced.is_whole()
+
+    for host in (2, 5):
+        replaced.stop(1, 2)
+        replaced.configure(0, 1, host)
+        replaced.start(1, 2)
+        url = tomllib.loads((first.folder / "weir.toml").read_text())["peers"]["office3"]["url"]
+        notes = [replaced.running[number].data / "addresses" for number in (1, 2)]
+        wait_until(lambda: all(url.encode() in path.read_bytes() for path in notes), "the notes")
+    replaced.wait_until_whole()
+    expect(found, "the office answered only once its settings had changed twice")
