@@ -12,7 +12,12 @@ void print_outcome(const boost::json::object& answer) {
   const boost::json::array& examples = answer.at("examples").as_array();
   for (const auto& name : examples) fmt::print("  {}\n", printable(name.as_string()));
   if (std::cmp_less(examples.size(), series)) fmt::print("  ...\n");
-  if (!deleted && series > 0) fmt::print("This was a dry run. Add --confirm to delete.\n");
+  if (series == 0) {
+    fmt::print(
+        "The plant knows no such series. The office has some only if the plant was restored or "
+        "rebuilt.\n");
+  }
+  if (!deleted) fmt::print("This was a dry run. Add --confirm to delete.\n");
 }
 
 Action declare(Arguments& arguments) {

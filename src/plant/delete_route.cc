@@ -140,7 +140,8 @@ Result<json::object> delete_range(Host& host, Plant& plant, const HttpRequest& h
   if (keeper) {
     WEIR_ASSIGN(plan.sample_count, count_at(host, plant, *keeper, http));
   }
-  const bool deletes = http.parameter("confirm") == "true" && !plan.deletion.series.empty();
+  // Even if no series matches here: the office may have some that this plant has forgotten.
+  const bool deletes = http.parameter("confirm") == "true";
   if (deletes) {
     const ClientWatch client(http);
     WEIR_TRY(http.check_still_wanted());

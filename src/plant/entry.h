@@ -24,6 +24,7 @@ struct Note {
 
 // A deletion lists the series that existed when it was planned. It also covers those that match
 // `pattern` and were registered from then until its entry, so that it hides whole requests.
+// With a pattern it may list none, since the office may have series that the plant has forgotten.
 struct LaterSeries {
   SeriesPattern pattern;
   SeriesId first = 0;

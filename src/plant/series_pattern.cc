@@ -1,9 +1,5 @@
 #include "plant/series_pattern.h"
 
-#include <algorithm>
-
-#include "span/series_key.h"
-
 namespace weir {
 
 std::vector<SeriesId> matching_series(const SeriesPattern& pattern, const Catalog& catalog,
@@ -12,10 +8,7 @@ std::vector<SeriesId> matching_series(const SeriesPattern& pattern, const Catalo
   std::vector<SeriesId> series;
   for (SeriesId id = first; id < end; ++id) {
     const SeriesView name = catalog.name(id);
-    if (name.db != pattern.db || (!pattern.field.empty() && name.field != pattern.field)) continue;
-    const KeyParts key = split_key(name.key);
-    const auto has = [&](const Tag& tag) { return std::ranges::count(key.tags, tag) > 0; };
-    if (key.measurement == wanted.measurement && std::ranges::all_of(wanted.tags, has)) {
+    if (pattern.admits(name.db, name.field) && includes(split_key(name.key), wanted)) {
       series.push_back(id);
     }
   }

@@ -70,10 +70,11 @@ Result<bool> StateMachine::take(const Act& act, const CommittedEntry& entry) {
   std::string detail = act.detail;
   if (act.deletion) {
     const std::vector<SeriesId>& series = act.deletion->series;
-    if (series.empty() || series.back() >= open_.contents.header.series_after ||
+    const uint64_t listed_end = series.empty() ? 0 : uint64_t{series.back()} + 1;
+    if ((series.empty() && !act.later_series) || listed_end > open_.contents.header.series_after ||
         std::ranges::adjacent_find(series, std::greater_equal()) != series.end() ||
         act.deletion->from_ns > act.deletion->to_ns ||
-        (act.later_series && act.later_series->first <= series.back())) {
+        (act.later_series && act.later_series->first < listed_end)) {
       return corrupt("a malformed deletion");
     }
     Deletion& deletion = notes.deletions.emplace_back(*act.deletion);
@@ -88,6 +89,10 @@ Result<bool> StateMachine::take(const Act& act, const CommittedEntry& entry) {
     }
   }
   notes.audit.push_back({entry.position, entry.wall_ns, act.actor, act.action, detail});
+  if (act.deletion && act.later_series) {
+    notes.audit.push_back(pattern_event(
+        notes.audit.back(), {act.later_series->pattern, open_.contents.header.series_after}));
+  }
   tick_bytes_ += entry.payload->size();
   return true;
 }

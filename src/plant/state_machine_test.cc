@@ -111,5 +111,18 @@ TEST_F(Machine, ADeletionCoversTheSeriesThatCameAfterItWasPlanned) {
   EXPECT_EQ(tick.contents.notes.deletions.at(0).series, (std::vector<SeriesId>{0, 2}));
 }
 
+TEST_F(Machine, ADeletionCarriesItsPatternEvenIfNoSeriesMatches) {
+  EXPECT_FALSE(*apply(lines("other v=1 1")));
+  EXPECT_FALSE(apply(encode_entry(Act{.deletion = Deletion{}})).ok());
+  const SeriesPattern pattern{"db", "m,bay=7", "v"};
+  const Act act{.deletion = Deletion{}, .later_series = LaterSeries{pattern, 0}};
+  const SpanNotes notes = (*apply(encode_entry(act)))->contents.notes;
+  EXPECT_TRUE(notes.deletions.at(0).series.empty());
+  EXPECT_EQ(notes.audit.at(1).position, notes.deletions.at(0).position);
+  // As the format's page has it, since spans keep these bytes.
+  EXPECT_EQ(notes.audit.at(1).action, "delete-pattern");
+  EXPECT_EQ(notes.audit.at(1).detail, "AmRiB20sYmF5PTcBdgE=");
+}
+
 }  // namespace
 }  // namespace weir

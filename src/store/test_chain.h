@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/hash.h"
+#include "span/delete_pattern.h"
 #include "span/test_spans.h"
 #include "store/read/snapshot.h"
 #include "store/test_selection.h"
@@ -34,7 +35,8 @@ struct Erasure {
   std::vector<std::string> keys;
   int64_t from_ns = 0;
   int64_t to_ns = 0;
-  std::string detail;  // for the audit trail
+  std::string detail;                    // for the audit trail
+  std::optional<SeriesPattern> pattern;  // which `keys` must be the plant's matches of
 };
 
 // By key and time.
@@ -165,6 +167,9 @@ class Chain {
     std::ranges::sort(deletion.series);
     notes.deletions.push_back(deletion);
     notes.audit.push_back({position, now_ns(), "admin", "delete", tick.erasure->detail});
+    if (!tick.erasure->pattern) return;
+    const auto registered = static_cast<SeriesId>(names_.size());
+    notes.audit.push_back(pattern_event(notes.audit.back(), {*tick.erasure->pattern, registered}));
   }
 
   void seal() {

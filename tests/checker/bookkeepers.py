@@ -21,7 +21,7 @@ def draw_range(chance: random.Random) -> list[int]:
 
 
 def draw_entry(book: str, number: int, chance: random.Random) -> Event:
-    """The first makes every page, since a delete of no series leaves no trace."""
+    """The first makes every page, since a delete of no series has no row in `deletions`."""
     cells = list(itertools.product(range(PAGES), range(TIMES)))
     entry = {"book": book, "number": number, "cells": [], "deletes": []}
     if number == 1:

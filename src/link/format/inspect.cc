@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "link/format/cut_span.h"
+#include "span/delete_pattern.h"
 #include "span/reader.h"
 #include "span/rows.h"
 
@@ -85,6 +86,11 @@ class Inspector {
            format_wall(deletion.from_ns), format_wall(deletion.to_ns));
     }
     for (const AuditEvent& event : notes.audit) {
+      if (const std::optional<DeletePattern> asked = pattern_in(event)) {
+        line("pattern", "at {}: db {:?}, key {:?}, field {:?}", event.position, asked->pattern.db,
+             asked->pattern.key, asked->pattern.field);
+        continue;
+      }
       line("audit", "at {}: {:?} {:?} {:?}", event.position, event.actor, event.action,
            event.detail);
     }

@@ -17,14 +17,6 @@ constexpr Duration kUnderWayFor = 10s;
 
 using SampleId = std::pair<SeriesId, int64_t>;  // a store id, and a time
 
-// Where the earlier history goes on, if it has given up this plant position.
-std::optional<Position> resumed_after(const Doubt& doubt, Position position) {
-  for (const auto& [range, resumed] : doubt.given_up) {
-    if (range.covers({position - 1, position})) return resumed;
-  }
-  return std::nullopt;
-}
-
 // Breaks of earlier releases must go on giving their answers, unless the gap was given up later.
 std::vector<std::pair<Range, Position>> given_up_since(const SnapshotParts& parts, size_t era,
                                                        const LineageBreak& ruling) {
@@ -54,7 +46,7 @@ class Trail {
       last_earlier_ = position;
       return;
     }
-    if (resumed_after(doubt, position - doubt.offset)) return;
+    if (doubt.stretch.resumed_after(position - doubt.offset)) return;
     const auto same = std::ranges::find(earlier_, value);
     if (same == earlier_.end()) {
       first_new_ = position;
@@ -233,9 +225,8 @@ std::optional<Doubt> find_doubt(SnapshotParts& parts, const LineageBreak& facts)
               .parted = parent.shown(std::min(shared.position, parent.limit)),
               .era_begins = parts.breaks.back().position,
               .offset = era.offset,
-              .stretch = {.through = through},
-              .ends_soon = facts.log_time != 0ns,
-              .given_up = given_up_since(parts, shared.era, facts)};
+              .stretch = {.through = through, .given_up = given_up_since(parts, shared.era, facts)},
+              .ends_soon = facts.log_time != 0ns};
   if (facts.election.position > Position{}) {
     doubt.stretch.election = facts.election.position;
     doubt.stretch.elected = parts.eras.at(facts.election.era).shown(facts.election.position);
@@ -312,7 +303,7 @@ Result<std::vector<size_t>> StretchJudge::overruled(const Rows& rows) const {
   Versions versions(since_, selection, {.positions = true}, {}, progress_);
   WEIR_TRY(follow(versions, doubt_, earlier_stretches_, trails));
 
-  std::vector<Deletion> deletions = deletions_of(*since_, &selection.series);
+  std::vector<Deletion> deletions = deletions_of(*since_, selection.series);
   std::erase_if(deletions, [&](const Deletion& deletion) {
     return deletion.position <= doubt_.parted || deletion.to_ns < selection.from_ns ||
            deletion.from_ns > selection.to_ns;
@@ -320,7 +311,7 @@ Result<std::vector<size_t>> StretchJudge::overruled(const Rows& rows) const {
   const auto is_overruled = [&](SampleId sample, Position plant_position) {
     const Trail& trail = trails.at(sample);
     const Position position = era.shown(plant_position);
-    const std::optional<Position> resumed = resumed_after(doubt_, plant_position);
+    const std::optional<Position> resumed = doubt_.stretch.resumed_after(plant_position);
     const auto deletes_since = [&](const Deletion& deletion) {
       return deletion.position > *resumed && deletion.position < doubt_.era_begins &&
              covers(deletion, sample);

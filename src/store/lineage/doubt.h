@@ -22,11 +22,6 @@ struct Doubt {
   // Whether only the first seconds after the parting are doubted. Earlier releases judged the whole
   // stretch, and their breaks must go on giving the answers that they gave.
   bool ends_soon = false;
-  // What the earlier history has given up since the parting, in plant positions, each with the
-  // shown position at which it goes on. A row from there cannot be looked up. It counts as a repeat
-  // if the earlier history has written or deleted its sample since, and else takes the lost one's
-  // place.
-  std::vector<std::pair<Range, Position>> given_up;
   // If set: whether a retention rule has expired this series at `parted`, and so in the stretch.
   std::function<bool(SeriesId)> expired;
 };

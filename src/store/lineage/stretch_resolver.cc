@@ -18,7 +18,7 @@ uint64_t StretchResolver::key_of(const Stored& span, Position limit) const {
       });
   const std::array facts{span.span->fingerprint(), doubt.parted.value, doubt.stretch.through.value,
                          stages, deletions};
-  return checksum(wire::encode(facts) + wire::encode(doubt.given_up));
+  return checksum(wire::encode(facts) + wire::encode(doubt.stretch.given_up));
 }
 
 Result<Stored> StretchResolver::resolve(const Stored& span, Position limit,

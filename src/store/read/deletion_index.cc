@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "store/read/forgotten_series.h"
+
 namespace weir::storage {
 namespace {
 
@@ -39,6 +41,14 @@ Position rank_of(const Deletion& deletion, const EraView& era) {
   return doubted ? stretch->elected : era.shown(deletion.position);
 }
 
+// One from a range that the earlier history has given up may be that history's own. The series that
+// it began afterward must keep their rows.
+Position rank_for_forgotten(const Deletion& deletion, const EraView& era) {
+  const Position rank = rank_of(deletion, era);
+  if (!era.stretch || deletion.position > era.stretch->through) return rank;
+  return std::min(rank, era.stretch->resumed_after(deletion.position).value_or(rank));
+}
+
 }  // namespace
 
 std::span<const DeletedRange> overlapping(std::span<const DeletedRange> timeline, int64_t from_ns,
@@ -50,7 +60,10 @@ std::span<const DeletedRange> overlapping(std::span<const DeletedRange> timeline
 
 DeletionIndex::DeletionIndex(const SnapshotParts& parts, const Selection& selection, Hides hides) {
   if (hides == Hides::deleted) {
-    for (const EraView& era : parts.eras) add_era(era, selection);
+    for (size_t era = 0; era < parts.eras.size(); ++era) {
+      add_era(parts.eras[era], selection);
+      add_forgotten(parts, era, selection);
+    }
   }
   for (const Lapse& lapse : parts.lapses) {
     std::vector<SeriesId> lapsed = selection.series;
@@ -85,6 +98,17 @@ void DeletionIndex::add_era(const EraView& era, const Selection& selection) {
     }
     if (known->second == nullptr) continue;
     known->second->push_back({deletion.from_ns, deletion.to_ns, rank_of(deletion, era)});
+  }
+}
+
+void DeletionIndex::add_forgotten(const SnapshotParts& parts, size_t era,
+                                  const Selection& selection) {
+  for (const ForgottenSeries& forgotten : forgotten_series(parts, era, selection)) {
+    Timeline& timeline = add_timeline(forgotten.store_ids);
+    for (const Deletion* deletion : forgotten.deletions) {
+      timeline.push_back(
+          {deletion->from_ns, deletion->to_ns, rank_for_forgotten(*deletion, parts.eras[era])});
+    }
   }
 }
 

@@ -44,6 +44,7 @@ class DeletionIndex {
 
  private:
   void add_era(const EraView& era, const Selection& selection);
+  void add_forgotten(const SnapshotParts& parts, size_t era, const Selection& selection);
   Timeline& add_timeline(std::span<const SeriesId> store_ids);
 
   std::deque<Timeline> timelines_;

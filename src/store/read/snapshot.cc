@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/wall.h"
+#include "span/delete_pattern.h"
 #include "store/read/erased_rows.h"
 #include "store/read/snapshot_parts.h"
 
@@ -82,7 +83,7 @@ std::optional<int64_t> Snapshot::elected_ns() const {
 }
 
 std::vector<Deletion> Snapshot::deletions(const std::vector<SeriesId>& series) const {
-  return deletions_of(*parts_, &series);
+  return deletions_of(*parts_, series);
 }
 
 bool Snapshot::had_series(SeriesId id, SeriesId registered) const {
@@ -146,7 +147,7 @@ std::vector<AuditEvent> Snapshot::audit() const {
   for (const EraView& era : parts_->eras) {
     for (AuditEvent event : era.notes->audit) {
       if (event.position > era.limit) break;
-      if (event.position <= era.repeated) continue;
+      if (event.position <= era.repeated || is_pattern_event(event)) continue;
       if (era.stretch && std::ranges::count(era.stretch->retried_acts, event.position) > 0)
         continue;
       event.position = era.shown(event.position);

@@ -2,7 +2,16 @@
 
 #include <algorithm>
 
+#include "store/read/forgotten_series.h"
+
 namespace weir::storage {
+
+std::optional<Position> Stretch::resumed_after(Position position) const {
+  for (const auto& [range, resumed] : given_up) {
+    if (range.covers({position - 1, position})) return resumed;
+  }
+  return std::nullopt;
+}
 
 Result<std::vector<Boundary>> all_boundaries(const Stored& stored) {
   Result<std::vector<Boundary>> boundaries = stored.span->inner_boundaries();
@@ -36,14 +45,24 @@ std::span<const Deletion> deletions_in(const EraView& era) {
 }
 
 std::vector<Deletion> deletions_of(const SnapshotParts& parts,
-                                   const std::vector<SeriesId>* series) {
+                                   const std::vector<SeriesId>& series) {
   std::vector<Deletion> found;
-  for (const EraView& era : parts.eras) {
-    const auto selected = series ? lineage_ids_of(era, *series) : std::vector<SeriesId>();
-    for (const Deletion& deletion : deletions_in(era)) {
+  for (size_t index = 0; index < parts.eras.size(); ++index) {
+    const EraView& era = parts.eras[index];
+    const std::vector<SeriesId> selected = lineage_ids_of(era, series);
+    const std::span<const Deletion> own = deletions_in(era);
+    for (const Deletion& deletion : own) {
       found.push_back({era.shown(deletion.position),
-                       store_ids_in_both(era, deletion.series, series ? selected : deletion.series),
-                       deletion.from_ns, deletion.to_ns});
+                       store_ids_in_both(era, deletion.series, selected), deletion.from_ns,
+                       deletion.to_ns});
+    }
+    const std::span<Deletion> shown = std::span(found).last(own.size());
+    for (const ForgottenSeries& forgotten : forgotten_series(parts, index, {series})) {
+      for (const Deletion* deletion : forgotten.deletions) {
+        std::vector<SeriesId>& covered = shown[deletion - own.data()].series;
+        const std::vector<SeriesId> listed = std::exchange(covered, {});
+        std::ranges::set_union(listed, forgotten.store_ids, std::back_inserter(covered));
+      }
     }
   }
   return found;

@@ -14,11 +14,17 @@ namespace weir::storage {
 struct Stretch {
   // Whether an earlier lineage's election may have dropped what the era has at this position.
   bool may_be_dropped(Position position) const { return election && position >= *election; }
+  // Where the earlier history goes on, if it has given up this position.
+  std::optional<Position> resumed_after(Position position) const;
 
   Position through;
   std::optional<Position> election;
   Position elected;                    // the election's shown position, at which such entries rank
   std::vector<Position> retried_acts;  // that an earlier lineage took again
+  // What the earlier history has given up since the parting, each with the shown position at which
+  // it goes on. A row from there cannot be looked up. It counts as a repeat if the earlier history
+  // has written or deleted its sample since, and else takes the lost one's place.
+  std::vector<std::pair<Range, Position>> given_up;
   // Blocks. Gives what to read in place of a span that begins before `through`, for a snapshot with
   // this EraView::limit: a copy that lacks the repeated and overruled rows.
   std::function<Result<Stored>(const Stored&, Position limit, const Progress&)> resolve;
@@ -113,8 +119,8 @@ struct SnapshotParts {
 
 // Those that the snapshot reads from this era, in its plant positions and lineage ids.
 std::span<const Deletion> deletions_in(const EraView& era);
-// In shown positions and store ids. If `series` is given, each lists only those among them.
-std::vector<Deletion> deletions_of(const SnapshotParts& parts, const std::vector<SeriesId>* series);
+// In shown positions and store ids. Each lists those of `series` (sorted) that it covers.
+std::vector<Deletion> deletions_of(const SnapshotParts& parts, const std::vector<SeriesId>& series);
 
 // These take and give sorted ids.
 std::vector<SeriesId> lineage_ids_of(const EraView& era, std::span<const SeriesId> store_ids);

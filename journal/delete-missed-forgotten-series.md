@@ -1,0 +1,13 @@
+# A delete missed the series that its plant had forgotten
+
+- **Found by:** An independent test of the operator's tools.
+- **Showed as:** After a plant was restored or rebuilt, `weir delete` succeeded, but the office went on showing and billing matching series that only the old history had.
+  If only such series matched, the plant logged nothing.
+- **Cause:** The plant turned the pattern into its own series ids, and only those crossed the diode.
+- **Fix:** The pattern crosses too, and a reader matches it against the series of the earlier eras. The plant logs a confirmed delete even if it knows no matching series.
+  The pattern travels as a second audit event, which `audit` does not show. So spans, ledgers and backups keep it with no new version, and it never expires.
+- **Rejected:** A new field in the deletion needs new versions of the span and the ledger. Parsing the audit's sentence is ambiguous, and would change answers as of existing marks.
+  So deletes that earlier releases made hide what they always did, and must be repeated.
+- **A trap:** A delete in a range that the old history has given up may be that history's own, sent again. For forgotten series it ranks at the end of the gap, or it would hide rows that were written after it.
+- **Cost:** After a break, a scan that a delete reaches into splits the key of each selected series that the plant had forgotten. A confirmed delete with a misspelt key leaves a row in `audit`.
+- **Tests:** `ForgottenSeriesTest.*`, `Machine.ADeletionCarriesItsPatternEvenIfNoSeriesMatches`, `test_forgotten_series.py`.

@@ -1,0 +1,69 @@
+#include "store/read/forgotten_series.h"
+
+#include <algorithm>
+#include <map>
+
+#include "span/delete_pattern.h"
+
+namespace weir::storage {
+namespace {
+
+struct Sought {
+  KeyParts key;
+  SeriesId registered = 0;  // at the first of the deletions
+  ForgottenSeries found;
+};
+
+std::map<SeriesPattern, Sought> patterns_of(const EraView& era, const Selection& selection) {
+  const std::span<const Deletion> deletions = deletions_in(era);
+  std::map<SeriesPattern, Sought> patterns;
+  for (const AuditEvent& event : era.notes->audit) {
+    if (!is_pattern_event(event)) continue;
+    const auto deletion =
+        std::ranges::lower_bound(deletions, event.position, {}, &Deletion::position);
+    if (deletion == deletions.end() || deletion->position != event.position ||
+        deletion->to_ns < selection.from_ns || deletion->from_ns > selection.to_ns) {
+      continue;
+    }
+    const std::optional<DeletePattern> asked = pattern_in(event);
+    if (!asked) continue;
+    const auto [sought, is_new] = patterns.try_emplace(asked->pattern);
+    if (is_new) sought->second = {split_key(asked->pattern.key), asked->registered};
+    sought->second.found.deletions.push_back(&*deletion);
+  }
+  return patterns;
+}
+
+}  // namespace
+
+std::vector<ForgottenSeries> forgotten_series(const SnapshotParts& parts, size_t era,
+                                              const Selection& selection) {
+  if (era == 0) return {};
+  std::map<SeriesPattern, Sought> patterns = patterns_of(parts.eras[era], selection);
+  if (patterns.empty()) return {};
+  SeriesId always_known = std::numeric_limits<SeriesId>::max();
+  for (const auto& [pattern, sought] : patterns) {
+    always_known = std::min(always_known, sought.registered);
+  }
+  for (const SeriesId id : selection.series) {
+    const auto has_it = [id](const EraView& old) { return old.ids->to_lineage(id).has_value(); };
+    if (parts.eras[era].ids->to_lineage(id).value_or(always_known) < always_known ||
+        std::ranges::none_of(std::span(parts.eras).first(era), has_it)) {
+      continue;
+    }
+    const SeriesView name = parts.catalog->name(id);
+    const KeyParts key = split_key(name.key);
+    for (auto& [pattern, sought] : patterns) {
+      if (pattern.admits(name.db, name.field) && includes(key, sought.key)) {
+        sought.found.store_ids.push_back(id);
+      }
+    }
+  }
+  std::vector<ForgottenSeries> all;
+  for (auto& [pattern, sought] : patterns) {
+    if (!sought.found.store_ids.empty()) all.push_back(std::move(sought.found));
+  }
+  return all;
+}
+
+}  // namespace weir::storage
