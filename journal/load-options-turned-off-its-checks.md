@@ -11,5 +11,5 @@
 - **Not chosen:** Making Meter a tag unasked. A script that ran with 0.2.0 would then write its rows to other series.
 - **Cost:** Such a script now stops until it gives that column a role.
 - **Again:** A test of this fix merged meters that were numbered, or stood beside `--tag-column Grid`. Both now stop it.
-- **Later:** The load asks for `--tag-column Channel` too, and in a file of one meter, Meter then passed for the channel's description. A meter or device now describes no channel, parameter or tag that the load would not guess, and nor does one name beside several such tags.
+- **Later:** The load asks for `--tag-column Channel` too, and in a file of one meter, Meter then passed for the channel's description. A meter or device now describes no channel or parameter. A tag that the load would not guess is described only by Name, and not by one name for several.
 - **Test:** The cases "sensors:", "titles:" and "encoding:" in `tests/test_load_cases.py` that give these options.

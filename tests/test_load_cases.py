@@ -50,28 +50,29 @@ LOADED = {
         ["--tag-column", "Tag"],
         [("m,Tag=T1", "Name", ns(T0), "Pump"), ("m,Tag=T1", "kW", ns(T0), 1.0)],
     ),
-    **{
-        f"sensors: {other} {cell!r} only describes the given {given}": (
-            f"{given},{other},Time,kW\nA1,{cell},{T0},1.5\n",
-            ["--tag-column", given],
-            [(key, other, ns(T0), value)] * (cell != "") + [(key, "kW", ns(T0), 1.5)],
-        )
-        for given, key, other, cell, value in (
-            ("Asset ID", "m,Asset\\ ID=A1", "Name", "Pump", "Pump"),
-            ("UUID", "m,UUID=A1", "Name", "Pump", "Pump"),
-            ("Tag", "m,Tag=A1", "Channel", "1", 1.0),
-            ("Tag", "m,Tag=A1", "Device", "7", 7.0),
-            ("Bay", "m,Bay=A1", "Point", "", None),
-        )
-    },
+    "sensors: an empty column names none": (
+        f"Bay,Point,Time,kW\nA1,,{T0},1.5\n",
+        ["--tag-column", "Bay"],
+        series("kW", 1.5, key="m,Bay=A1"),
+    ),
+    "sensors: --text-column says that a name only describes the given tag": (
+        f"UUID,Name,Time,kW\nA1,Pump,{T0},1.5\n",
+        ["--tag-column", "UUID", "--text-column", "Name"],
+        series("Name", "Pump", key="m,UUID=A1") + series("kW", 1.5, key="m,UUID=A1"),
+    ),
+    "sensors: --integer-column says so of a number": (
+        f"Tag,Channel,Time,kW\nA1,7,{T0},1.5\n",
+        ["--tag-column", "Tag", "--integer-column", "Channel"],
+        series("Channel", 7, key="m,Tag=A1") + series("kW", 1.5, key="m,Tag=A1"),
+    ),
     "date order: the given one makes a row of the other a bad row": (
         "Time,a\n15.03.2024 10:00,1\n03.30.2024 10:00,2\n",
         [*UTC, "--skip-bad-rows", "--date-order", "dmy"],
         [("m", "a", ns("2024-03-15T10:00:00Z"), 1.0)],
     ),
-    "texts: None alone is a word, and no sample among numbers or in a column of them": (
+    "texts: None is a word in a column of texts, and else no sample": (
         f"Time,Alarm,a,b,c\n{T0},None,1,None,NaN\n{T1},None,None,None,NaN\n",
-        ["--float-column", "b"],
+        ["--float-column", "b", "--text-column", "Alarm"],
         series("Alarm", "None", "None") + series("a", 1.0),
     ),
     **{
@@ -449,6 +450,8 @@ REFUSED = {
             ("Channel", "Meter", "M1"),
             ("Parameter", "Device", "M1"),
             ("ID", "Meter", "M1"),
+            ("Tag", "Meter", "17"),
+            ("AssetID", "Name", "Oil"),
         )
     },
     "sensors: one name stands beside two numbered channels": (
@@ -480,6 +483,21 @@ REFUSED = {
         f"Site;Time\nExported;{T0}\nMeter;Period;Value\n" + f"M1;{T1};1\n" * 10,
         ["--skip-bad-rows"],
         ["only 1 of 12 rows", "--header-line"],
+    ),
+    "sensors: a sensor stands beside its numbered channel": (
+        f"Channel,Sensor,Time,kW\n1,T1,{T0},1.5\n",
+        ["--tag-column", "Channel"],
+        ["Sensor", "--tag-column for each"],
+    ),
+    "texts: a series has nothing but None": (
+        f"Time,a,b\n{T0},1,None\n{T1},2,NaN\n",
+        [],
+        ["column 'b'", "--text-column", "--float-column"],
+    ),
+    "titles: a row of data above a remark is none": (
+        "2024-01-01 00:00,3.5,4\nlogger,was,restarted\n2024-01-01 01:00,1.5,2\n",
+        UTC,
+        ["no row above line 1 names the columns"],
     ),
     "sensors: a given tag has two channels": (
         f"Tag,Channel,Time,kWh\nA1,1,{T0},1.5\nA1,2,{T1},7.5\n",

@@ -245,11 +245,10 @@ std::optional<size_t> data_under_header(const Guess& guess, size_t header) {
   for (size_t i = header + 1; i < std::min(sample.size(), header + 2 + kUnitRowsMax); ++i) {
     if (!guess.is_time(sample[i].cell(column))) continue;
     const bool is_named_above = count_rows(above, column, names_time) > 0;
-    const auto fits_data = [&](const SampleRow& row) {
-      return could_be_header(row, sample[i].cells.size());
-    };
+    const size_t width = sample[i].cells.size();
+    const auto is_narrower = [&](const SampleRow& row) { return row.cells.size() < width; };
     const bool is_first_to_fit =
-        fits_data(sample[header]) && std::ranges::none_of(above, fits_data);
+        could_be_header(sample[header], width) && std::ranges::all_of(above, is_narrower);
     if (!is_named_above && (names_time(sample[header].cell(column)) || is_first_to_fit)) return i;
     break;
   }

@@ -22,12 +22,6 @@ constexpr auto kSensorNames = std::to_array<std::string_view>(
 // Of those, the ones that may as well head a sensor's number as its reading.
 constexpr auto kNumberedNames = std::to_array<std::string_view>(
     {"tag", "sensor", "point", "channel", "meter", "device", "mätare", "zähler"});
-// A historian's tag is one signal, whereas a meter or a sensor may have several channels.
-constexpr auto kSignalNames = std::to_array<std::string_view>({"tag", "tagname", "tagid"});
-// A Name beside one of these is that thing's own. Beside a site's or a logger's, it may be a
-// meter's.
-constexpr auto kOwnIdNames =
-    std::to_array<std::string_view>({"uuid", "guid", "assetid", "equipmentid", "objectid"});
 // Every meter has the same of these, so it is never only their description.
 constexpr auto kPartNames = std::to_array<std::string_view>(
     {"channel", "field", "parameter", "metric", "variable", "measurement"});
@@ -128,30 +122,14 @@ Status assign_role(TableLayout& layout, std::string_view option,
   return ok();
 }
 
-// Whether the column only describes a tag for which `may_have_it` holds, as Name does beside Tag.
-// An empty one tells no sensors apart either.
-template <class Test>
-bool describes_a_tag(const TableHead& head, const std::vector<Column>& columns, size_t index,
-                     const Test& may_have_it) {
-  for (size_t tag = 0; tag < columns.size(); ++tag) {
-    std::map<std::string_view, std::string_view> descriptions;
-    const auto is_as_before = [&](const SampleRow& row) {
-      return descriptions.emplace(row.cell(tag), row.cell(index)).first->second == row.cell(index);
-    };
-    if (columns[tag].role == ColumnRole::tag && may_have_it(tag) &&
-        std::ranges::all_of(head.data, is_as_before)) {
-      return true;
-    }
-  }
+// Such a column tells no sensors apart.
+bool is_empty(const TableHead& head, size_t column) {
   return std::ranges::all_of(head.data,
-                             [&](const SampleRow& row) { return row.cell(index).empty(); });
+                             [&](const SampleRow& row) { return row.cell(column).empty(); });
 }
 
 // Taken for a field, a column of sensors' numbers would merge their readings into one series.
 Status check_numbered_sensors(const TableHead& head, const TableLayout& layout, bool guesses_tags) {
-  const auto names_signals = [&](size_t tag) {
-    return is_one_of(layout.columns[tag], kSignalNames);
-  };
   if (std::ranges::count_if(layout.columns, &Column::is_field) < 2) return ok();
   for (size_t i = 0; i < layout.columns.size(); ++i) {
     const Column& column = layout.columns[i];
@@ -160,7 +138,7 @@ Status check_numbered_sensors(const TableHead& head, const TableLayout& layout, 
     };
     if (column.role == ColumnRole::field && is_one_of(column, kNumberedNames) &&
         !seems_tag(head, layout.columns, i) && std::ranges::all_of(head.data, is_whole) &&
-        (guesses_tags || !describes_a_tag(head, layout.columns, i, names_signals))) {
+        (guesses_tags || !is_empty(head, i))) {
       return invalid(
           "line {}: column {} could number the sensors or hold readings. Say which with "
           "--tag-column or --integer-column",
@@ -183,18 +161,32 @@ bool may_describe(const TableHead& head, const std::vector<Column>& columns, siz
   const bool is_guessed = seems_tag(head, columns, tag);
   if (is_one_of(columns[index], kMeterNames))
     return is_guessed && !is_one_of(columns[tag], kPartNames);
-  if (is_one_of(columns[tag], kOwnIdNames)) return plain_name(columns[index].name) == "name";
   const std::string name = plain_name(columns[tag].name);
   const bool heads_several = is_constant(head, index) && !is_constant(head, tag);
-  return is_guessed || ((names_sensors(name) || name == "id") && !heads_several);
+  return is_guessed || ((names_sensors(name) || name == "id") && !heads_several &&
+                        plain_name(columns[index].name) == "name");
+}
+
+// As a sensor's Name does, beside its Tag or ID.
+bool describes_a_tag(const TableHead& head, const std::vector<Column>& columns, size_t index) {
+  for (size_t tag = 0; tag < columns.size(); ++tag) {
+    std::map<std::string_view, std::string_view> descriptions;
+    const auto is_as_before = [&](const SampleRow& row) {
+      return descriptions.emplace(row.cell(tag), row.cell(index)).first->second == row.cell(index);
+    };
+    if (columns[tag].role == ColumnRole::tag && may_describe(head, columns, index, tag) &&
+        std::ranges::all_of(head.data, is_as_before)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // --tag-column replaces the guess. Who gives it for Direction need not mean that Meter is no tag.
 Status check_unnamed_tags(const TableHead& head, const TableLayout& layout) {
   for (size_t i = 0; i < layout.columns.size(); ++i) {
-    const auto may_have_it = [&](size_t tag) { return may_describe(head, layout.columns, i, tag); };
     if (layout.columns[i].role == ColumnRole::field && seems_tag(head, layout.columns, i) &&
-        !describes_a_tag(head, layout.columns, i, may_have_it)) {
+        !is_empty(head, i) && !describes_a_tag(head, layout.columns, i)) {
       return invalid(
           "line {}: column {} seems to name sensors too. Give --tag-column for each such column, "
           "or --text-column, --float-column or --ignore-column if it does not",

@@ -173,6 +173,12 @@ void ValueRules::observe_cell(const Field& field, std::string_view cell, uint64_
 
 void ValueRules::doubt_stray_text(const Tally& tally, std::string_view column,
                                   Doubts& doubts) const {
+  if (tally.has_none && tally.texts == 0 && tally.readings() == 0) {
+    doubts.raise(Doubt::stray_text,
+                 "a series in column {} has no value but 'None'. Use --text-column if that is a "
+                 "state, such as an alarm's, or --float-column if it stands for no number.",
+                 shown(column));
+  }
   if (tally.texts == 0 || !options_.stray_text.empty()) return;
   if (tally.readings() > 0) {
     doubts.raise(

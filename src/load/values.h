@@ -54,8 +54,8 @@ class ValueRules {
       return numbers + (has_one_type || booleans <= texts ? 0 : booleans);
     }
     // The series' cells are all taken as they stand: `None` or `true` is then a word like any
-    // other. `None` needs no other text beside it, since it is an alarm's usual state.
-    bool is_text() const { return (texts > 0 || has_none) && readings() == 0; }
+    // other.
+    bool is_text() const { return texts > 0 && readings() == 0; }
   };
   struct Field {
     size_t column = 0;
