@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "consensus/entry.h"
+#include "consensus/stamp.h"
 
 namespace weir::raft {
 
@@ -89,6 +90,7 @@ struct Message {
   std::optional<Duration> log_time_lead;  // of a leader: how far log time is ahead of that clock
   uint64_t lineage = 0;                   // as Application::lineage
   std::vector<Position> replaced_at;  // by voter, as far as the sender knows (see note_replaced)
+  Stamp stamp;
 };
 
 struct Outgoing {

@@ -56,6 +56,7 @@ ReplicatedLog::Node::Node(Environment environment, Options options, Application&
       storage_(
           std::make_shared<raft::Storage>(environment, options_.folder, options_.segment_bytes)),
       proposals_(environment.runtime.random() | 1),
+      reverts_(environment.runtime, proposals_.proposer()),
       applied_at_(environment.runtime.now()),
       served_at_(applied_at_) {}
 
@@ -197,6 +198,8 @@ void ReplicatedLog::Node::receive(const NodeName& from, std::string_view bytes) 
   }
   core_->set_lineage(application_.lineage(first_epoch_));
   if (!core_->is_stranger(*message) && !is_from_known_machines(from, *message)) return;
+  if (!core_->is_stranger(*message)) hear_stamp(from, message->stamp);
+  if (!core_ || is_overtaken_append(*message)) return;
   // Only a leader sends these. Any other may be from its next life, whose clock is another.
   const auto& body = message->body;
   if (message->term >= core_->term() &&
@@ -423,11 +426,12 @@ void ReplicatedLog::Node::load(Entries entries, Callback<Entries> done) {
 }
 
 void ReplicatedLog::Node::transmit(raft::Outgoing outgoing) {
-  constexpr size_t kHeadBytes = 192;
+  constexpr size_t kHeadBytes = 256;
   outgoing.message.sent_at = environment_.runtime.now();
   if (core_ && core_->leads()) outgoing.message.log_time_lead = core_->log_time_lead();
   outgoing.message.lineage = application_.lineage(first_epoch_);
   outgoing.message.replaced_at = replaced_at_;
+  outgoing.message.stamp = reverts_.stamp_for(outgoing.to);
   const auto& body = outgoing.message.body;
   const bool bulky =
       std::holds_alternative<raft::Append>(body) || std::holds_alternative<raft::Forward>(body);

@@ -6,6 +6,7 @@
 #include "consensus/leader_clock.h"
 #include "consensus/proposals.h"
 #include "consensus/replicated_log.h"
+#include "consensus/revert_detector.h"
 #include "consensus/storage.h"
 
 namespace weir {
@@ -19,6 +20,9 @@ class ReplicatedLog::Node {
   void propose(SharedBytes payload, Callback<Result<Position>> done, Asker asker);
   void trim(Position position);
   void pause_applying(bool paused);
+  Stamp stamp_for(const NodeName& voter) const { return reverts_.stamp_for(voter); }
+  void hear_stamp(const NodeName& voter, const Stamp& stamp);
+  void doubt_disk();
   void set_ailing(bool ailing) { ailing_ = ailing; }
   void note_replaced(const NodeName& voter, Position position);
   Status hand_over(const NodeName& successor);
@@ -60,6 +64,9 @@ class ReplicatedLog::Node {
   void transmit(raft::Outgoing outgoing);
   bool has_peers() const { return group_.voters.size() > 1; }
 
+  // reverts.cc
+  bool is_overtaken_append(const raft::Message& message);
+
   // applying.cc
   void feed_application();
   bool catch_up_if_behind();
@@ -85,6 +92,9 @@ class ReplicatedLog::Node {
   std::shared_ptr<raft::Storage> storage_;  // used on the lane only
   std::optional<raft::Core> core_;          // while the log is open
   raft::Proposals proposals_;
+  RevertDetector reverts_;
+  std::pair<raft::Term, uint64_t> appender_;  // the term and the run of the last append
+  Duration newest_append_at_{};
   raft::LeaderClock leader_clock_;
   Duration leaders_log_time_lead_{};
   Duration next_tick_at_{};

@@ -86,6 +86,11 @@ void Proposals::abandon_all(const Status& cause) {
   while (!waiting_.empty()) abandon_oldest(cause);
 }
 
+void Proposals::start_over(uint64_t proposer) {
+  abandon_all(unavailable("this node has stood still; the write may be saved nonetheless"));
+  proposer_ = proposer;
+}
+
 Proposals::Waiting Proposals::take_oldest() {
   Waiting oldest = std::move(waiting_.front());
   waiting_.pop_front();

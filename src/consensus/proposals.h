@@ -22,6 +22,7 @@ class Proposals {
 
   explicit Proposals(uint64_t proposer) : proposer_(proposer) {}
 
+  uint64_t proposer() const { return proposer_; }
   size_t waiting_bytes() const { return waiting_bytes_; }
   // Its outcome is awaited until `deadline`, which is no earlier than `expires_at`. It expires
   // early if it is to be sent when `has_left`, which may be empty, says so.
@@ -41,6 +42,8 @@ class Proposals {
   // Entries were skipped, so the fate of what was sent cannot be learned.
   void abandon_sent();
   void abandon_all(const Status& cause);
+  // The log may hold serials that this node has forgotten using, so it goes on as another proposer.
+  void start_over(uint64_t proposer);
 
  private:
   struct Waiting {

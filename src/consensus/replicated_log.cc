@@ -23,6 +23,13 @@ void ReplicatedLog::note_replaced(const NodeName& voter, Position position) {
   node_->note_replaced(voter, position);
 }
 
+Stamp ReplicatedLog::stamp_for(const NodeName& voter) const { return node_->stamp_for(voter); }
+
+void ReplicatedLog::hear_stamp(const NodeName& voter, const Stamp& stamp) {
+  node_->hear_stamp(voter, stamp);
+}
+
+void ReplicatedLog::doubt_disk() { node_->doubt_disk(); }
 Status ReplicatedLog::hand_over(const NodeName& successor) { return node_->hand_over(successor); }
 Status ReplicatedLog::override_gate() { return node_->override_gate(); }
 Status ReplicatedLog::check_override() const { return node_->check_override(); }

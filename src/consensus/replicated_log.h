@@ -8,6 +8,7 @@
 #include "base/metrics.h"
 #include "consensus/asker.h"
 #include "consensus/model.h"
+#include "consensus/stamp.h"
 
 namespace weir {
 
@@ -25,6 +26,8 @@ class ReplicatedLog {
     Duration tick = 50ms;
     // While nothing is being written, a follower that answers gets a heartbeat only this often.
     int idle_heartbeat_ticks = 1;
+    // Off only if the transport carries stamps (revert_detector.h), and leads to `doubt_disk`.
+    bool detects_reverts = true;
     Duration proposal_timeout = 4s;
     Duration vote_out_after = 60s;
     size_t proposed_bytes_max = size_t{64} << 20;  // awaiting their outcome on this node
@@ -93,6 +96,15 @@ class ReplicatedLog {
   // that has heard of it, until this node has too. So the application must spread such news to
   // gated nodes by itself, and repeat it at each start.
   void note_replaced(const NodeName& voter, Position position);
+
+  // Two followers exchange no messages. So the application must carry a stamp to each other voter
+  // every RevertDetector::kStampEvery, and as this node passes its gate. It must not pass on that
+  // of a replaced machine, or of another lineage.
+  Stamp stamp_for(const NodeName& voter) const;
+  void hear_stamp(const NodeName& voter, const Stamp& stamp);
+  // This machine may have been put back to a snapshot. The node passes its gate again, and waiting
+  // proposals end as `unavailable`.
+  void doubt_disk();
 
   // Starts to pass the leadership to `successor`, or if that is empty to the best fit peer.
   // Refused if this node does not lead or there is no such fit peer.

@@ -28,11 +28,18 @@ Machine::Machine(Network& network, NodeName name)
       network_(network),
       scheduler_(network.scheduler_),
       name_(std::move(name)) {
-  WEIR_CHECK(network_.machines_.emplace(name_, this).second);
+  join_network();
   kill();
 }
 
-Machine::~Machine() { network_.machines_.erase(name_); }
+Machine::~Machine() { leave_network(); }
+
+void Machine::join_network() { WEIR_CHECK(network_.machines_.emplace(name_, this).second); }
+
+void Machine::leave_network() {
+  const auto own = network_.machines_.find(name_);
+  if (own != network_.machines_.end() && own->second == this) network_.machines_.erase(own);
+}
 
 void Machine::kill() {
   // Destroying a task may add another.

@@ -74,6 +74,10 @@ class Machine final : public Runtime, public Transport {
   void pause_for(Duration length);
   // The same, but the monotonic clock stands still, as in a suspended virtual machine.
   void suspend_for(Duration length);
+  // Frees its name for another machine, and takes it back. A machine that is suspended in between
+  // is a snapshot with memory, to which that other one is reverted.
+  void leave_network();
+  void join_network();
   // Work that is given to the lane from now on waits this long.
   void block(const Lane& lane, Duration length) { lane_free_at_[lane] = scheduler_.now() + length; }
 

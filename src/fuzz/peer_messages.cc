@@ -1,6 +1,7 @@
 // Messages to running plant and office nodes, in the name of a peer that has just died. An input is
 // a byte that picks the channel, then the message.
 
+#include "consensus/messages.h"
 #include "fake/machine.h"
 #include "fuzz/target.h"
 #include "link/test_key.h"
@@ -40,6 +41,20 @@ std::string under_strain(const std::string& input) {
   return input[0] + wire::encode(office::BulkReceipt{receipt.id, "full", true});
 }
 
+// Another node's stamp would shut the receiver's gate, and little would be read after that.
+std::string unstamped(std::string_view channel, const std::string& bytes) {
+  if (channel == "office" || channel.starts_with("office-log")) {
+    ByteReader in(bytes);
+    Stamp stamp;
+    wire::read(in, stamp);
+    return wire::encode(Stamp{}).append(in.rest());
+  }
+  if (!channel.starts_with("log")) return bytes;
+  auto message = wire::decode<raft::Message>(bytes).value();
+  message.stamp = {};
+  return wire::encode(message);
+}
+
 class Clusters {
  public:
   Clusters() {
@@ -74,7 +89,7 @@ class Clusters {
     for (fake::Machine* impostor : impostors()) {
       for (size_t i = 0; i < kChannels.size(); ++i) {
         impostor->listen(kChannels[i], [&heard, i](const NodeName&, const std::string& message) {
-          heard.insert(static_cast<char>(i) + message);
+          heard.insert(static_cast<char>(i) + unstamped(kChannels[i], message));
         });
       }
     }

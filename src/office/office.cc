@@ -55,10 +55,11 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
       directory_(environment, options_, std::move(opened), roster_,
                  [this] { directory_changed(); }),
       partners_(environment.transport, directory_.peers()),
-      calls_(among_partners(), "office"),
+      boot_(environment.runtime.random()),
+      stamped_(environment.runtime, boot_, partners_, [this] { close_gates(); }),
+      calls_({environment.runtime, environment.fs, stamped_}, "office"),
       exchange_(environment),
       addresses_(environment, options_),
-      boot_(environment.runtime.random()),
       room_(environment.fs, options_.data_folder + "/reserve"),
       seat_(self(), boot_, calls_, directory_.get(), std::bind_front(&Office::make_log, this)),
       roll_call_(environment, calls_, directory_, roster_),
@@ -127,6 +128,12 @@ void Office::directory_changed() {
   roll_call_.advance();
 }
 
+void Office::close_gates() {
+  if (DirectoryLog* log = seat_.log()) log->doubt_disk();
+  roll_call_.doubt_self();
+  replicas_.close_gates();
+}
+
 void Office::publish_readers(bool directory_is_new) {
   if (readers_.rank(roster_, pace_.interval_max(directory_.intended())) || directory_is_new) {
     published_ = std::make_shared<const std::vector<SourceLocation>>(readers_.ranked());
@@ -135,7 +142,7 @@ void Office::publish_readers(bool directory_is_new) {
 
 std::unique_ptr<DirectoryLog> Office::make_log(const NodeName& seat) {
   return std::make_unique<DirectoryLog>(
-      Environment{environment_.runtime, room_, partners_}, options_, seat, directory(), roster_,
+      Environment{environment_.runtime, room_, stamped_}, options_, seat, directory(), roster_,
       [this](const Directory& committed) { directory_.offer(committed); });
 }
 
@@ -188,13 +195,15 @@ void Office::send_report() {
   for (NodeName& node : pace_.due_for(report, self(), directory_.intended(), roster_)) {
     due.insert(std::move(node));
   }
+  std::map<NodeName, Stamp> stamps;
+  for (const NodeName& node : due) stamps[node] = stamped_.stamp_for(node);
   std::string message;
   for (const NodeName& node : due) {
     if (message.empty()) {
       const auto own = nodes_.find(self());
-      message = wire::encode(
-          ReportMessage{report, directory_.report(roll_call_.state().vouched_for),
-                        own == nodes_.end() ? NodeRecord{} : own->second, roster_.echoes()});
+      message = wire::encode(ReportMessage{
+          report, directory_.report(roll_call_.state().vouched_for),
+          own == nodes_.end() ? NodeRecord{} : own->second, roster_.echoes(), stamps});
     }
     environment_.transport.send(node, kReportChannel, message);
   }
@@ -205,7 +214,7 @@ void Office::send_report() {
 void Office::receive_report(bool is_proven, const NodeName& from, std::string_view message) {
   Result<ReportMessage> received = wire::decode<ReportMessage>(message);
   if (!received.ok()) return;
-  auto& [report, copy, sender, echoes] = *received;
+  auto& [report, copy, sender, echoes, stamps] = *received;
   const bool counts = directory_.hear(from, std::move(copy));
   // An empty or old disk may know none of the office's present nodes, or not where they are now.
   // One that has long been part of an office goes to no stranger, which may be of a copy.
@@ -218,7 +227,9 @@ void Office::receive_report(bool is_proven, const NodeName& from, std::string_vi
   }
   // It may be from a copy of the office, while the node itself is down.
   if (!is_proven) unproven_at_[from] = environment_.runtime.now();
-  if (counts && is_proven) roster_.record(from, std::move(report), echoes[self()]);
+  if (!counts || !is_proven) return;
+  stamped_.hear(from, stamps[self()]);
+  roster_.record(from, std::move(report), echoes[self()]);
 }
 
 void Office::take(Intake::Offer offer) {

@@ -16,6 +16,7 @@
 #include "office/cluster/readers.h"
 #include "office/cluster/report_pace.h"
 #include "office/cluster/roll_call.h"
+#include "office/cluster/stamped_transport.h"
 #include "office/control/seat.h"
 #include "office/intake/landing.h"
 #include "office/intake/too_new_files.h"
@@ -83,10 +84,10 @@ class Office final : public Sources {
   Office(Environment environment, OfficeOptions options, DirectoryCopy::Opened opened);
 
   const NodeName& self() const { return environment_.transport.self(); }
-  Environment among_partners() { return {environment_.runtime, environment_.fs, partners_}; }
   void start();
   void tick();
   void directory_changed();
+  void close_gates();
   void publish_readers(bool directory_is_new);
   void take(Intake::Offer offer);
   std::unique_ptr<DirectoryLog> make_log(const NodeName& seat);
@@ -103,6 +104,8 @@ class Office final : public Sources {
   Roster roster_;
   DirectoryCopy directory_;
   PartnersTransport partners_;
+  uint64_t boot_;
+  StampedTransport stamped_;
   Calls calls_;
   SpanExchange exchange_;
   Addresses addresses_;
@@ -113,7 +116,6 @@ class Office final : public Sources {
   Readers readers_;
   std::atomic<Locations> published_;
   std::function<void(const Directory&)> directory_listener_;
-  uint64_t boot_;
   ReservedRoom room_;
   Seat seat_;
   RollCall roll_call_;

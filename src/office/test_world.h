@@ -45,6 +45,10 @@ class World {
   void start(const NodeName& name) {
     Node& node = nodes_[name];
     if (!node.machine) node.machine = std::make_unique<fake::Machine>(network, name);
+    node.office = open_on(*node.machine);
+  }
+  std::unique_ptr<Office> open_on(fake::Machine& host) {
+    const NodeName& name = host.self();
     std::vector<Peer> peers = peers_;
     if (std::ranges::count(peers, name, &Peer::name) == 0) peers.push_back(peer(name));
     std::vector<SeedSource> sources;
@@ -55,7 +59,7 @@ class World {
     if (options_.adjust) options_.adjust(name, options);
     options.data_folder = "/data";
     options.seed = seed_directory(peers, sources);
-    node.office = Office::open(node.machine->environment(), options).value();
+    return Office::open(host.environment(), options).value();
   }
   // In the settings of each node that starts from now on.
   void list_in_settings(const NodeName& name) { peers_.push_back(peer(name)); }

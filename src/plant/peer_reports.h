@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/environment.h"
+#include "consensus/stamp.h"
 #include "plant/registers.h"
 #include "span/header.h"
 #include "store/common/options.h"
@@ -43,6 +44,7 @@ struct NodeReport {
   uint64_t refused_lines = 0;
   uint64_t evicted_spans = 0;
   std::vector<Alarm> alarms;
+  std::map<NodeName, Stamp> log_stamps;  // by receiver; see ReplicatedLog::stamp_for
   // Filled in as it leaves.
   ReportStamp stamp;
   std::map<NodeName, ReportStamp> echoes;  // of each peer's newest

@@ -300,6 +300,8 @@ void Plant::role_changed(LogRole role) {
   if (std::exchange(sending_, false)) sender_.follow();
   held_up_.rest();
   ticks_.reset();
+  // Both peers must be able to tell this run from a snapshot of an earlier one before it does work.
+  if (std::exchange(is_gated_, role == LogRole::gated) && !is_gated_) send_report();
   if (role != LogRole::leader) return;
   leader_known_at_ = environment_.runtime.now();
   begin_ticks();
@@ -328,6 +330,14 @@ void Plant::register_changed(const std::string& name, const std::string& value) 
   }
 }
 
+void Plant::send_report() {
+  NodeReport report = own_report();
+  for (const NodeName& peer : replica_->reports().peers()) {
+    report.log_stamps[peer] = replica_->log().stamp_for(peer);
+  }
+  replica_->reports().broadcast(std::move(report));
+}
+
 void Plant::keep_house() {
   const Duration now = environment_.runtime.now();
   // A winner of an election calls itself the leader, but sends nothing until it has committed.
@@ -349,7 +359,7 @@ void Plant::keep_house() {
   evict_if_full();
   evict_if_beyond_repair();
   yield_if_evicted();
-  replica_->reports().broadcast(own_report());
+  send_report();
   environment_.runtime.after(PeerReports::kInterval, lifetime_.guard([this] { keep_house(); }));
 }
 

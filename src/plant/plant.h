@@ -156,6 +156,7 @@ class Plant final : private SenderHost {
   void follow_witnesses();
   void keep_registers();
   void save_registers();
+  void send_report();
   void keep_house();
   bool is_in_step() const;
   bool has_room_for(uint64_t entry_bytes) const;
@@ -223,6 +224,7 @@ class Plant final : private SenderHost {
   std::map<Position, int64_t> dropped_through_ns_;
   std::optional<Position> office_waits_after_;  // by the last resend code
   std::set<std::string> overriders_;            // whose overrides await a peer's word
+  bool is_gated_ = true;
   bool sending_ = false;
   std::optional<Metronome> ticks_;  // while it leads
   Lifetime leadership_;

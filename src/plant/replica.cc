@@ -268,6 +268,8 @@ bool Replica::hear(const NodeName& peer, const NodeReport& report) {
   if (report.lineage != 0 && own != 0 && report.lineage != own) return false;
   const std::string address = std::string(kPeerPrefix) + peer;
   if (report.registers.set_at(address) < registers_.set_at(address)) return false;
+  const auto stamp = report.log_stamps.find(environment_.transport.self());
+  if (stamp != report.log_stamps.end()) log_.hear_stamp(peer, stamp->second);
   merge_registers(report.role == LogRole::leader ? report.registers : report.registers.addresses());
   return true;
 }

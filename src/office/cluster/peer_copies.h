@@ -4,6 +4,7 @@
 // each other: each counts the other as down, so whichever side is a quorum goes on as the office.
 #pragma once
 
+#include "consensus/stamp.h"
 #include "office/cluster/kinship.h"
 #include "office/cluster/roster.h"
 
@@ -25,6 +26,7 @@ struct ReportMessage {
   CopyReport copy;
   NodeRecord sender;
   std::map<NodeName, uint64_t> echoes;  // as in Roster
+  std::map<NodeName, Stamp> stamps;     // by receiver
 };
 
 class PeerCopies {

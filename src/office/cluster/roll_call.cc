@@ -40,6 +40,12 @@ DirectoryState RollCall::state() const {
   return {directory_.version, copy_.access_digest(), vouched_for_};
 }
 
+void RollCall::doubt_self() {
+  vouched_for_ = false;
+  started_ = environment_.runtime.now();
+  for (auto& [node, peer] : peers_) peer.answered_for = 0;
+}
+
 void RollCall::confirm(Voices voices, Callback<Status> done) {
   requests_.push_back({++serial_, voices, std::move(done), environment_.runtime.now()});
   finish_decided();

@@ -41,6 +41,8 @@ class RollCall {
 
   // Takes the operator's word for this node's disk. False if it needed none.
   bool vouch_for_self() { return !std::exchange(vouched_for_, true); }
+  // Its disk may be old after all, so its word counts no more than at a start.
+  void doubt_self();
   std::vector<Alarm> alarms() const;
 
  private:

@@ -23,6 +23,7 @@ ReplicatedLog::Options log_options(const OfficeOptions& office, const Directory&
                                  .channel = "office-log",
                                  .tick = 100ms,
                                  .idle_heartbeat_ticks = 3,
+                                 .detects_reverts = false,
                                  .segment_bytes = kLogSegmentBytes};
   for (const auto& [name, holder] : directory.seats) options.voters.push_back(name);
   return options;

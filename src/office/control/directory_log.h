@@ -53,6 +53,7 @@ class DirectoryLog final : ReplicatedLog::Application {
   // Answers once the nodes that are up have the change. A change to a token or a key fails unless
   // it is settled by then (quorum.h, key_witnesses.h), though it stays in force.
   void run(OfficeCommand command, Calls::Respond<OfficeCommand> done);
+  void doubt_disk() { log_.doubt_disk(); }
   Status override_gate() { return log_.override_gate(); }
   std::optional<std::string> testament() const { return log_.testament(); }
   void inherit(std::string_view testament) { log_.inherit(testament); }

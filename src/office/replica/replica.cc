@@ -155,6 +155,13 @@ void Replica::close_gate() {
   quorum_read_.start_over();
 }
 
+void Replica::doubt_disk() {
+  close_gate();
+  gated_since_ = now();
+  for (const NodeName& peer : peers()) quorum_read_.forget_run_of(peer);
+  quorum_read_.advance();
+}
+
 void Replica::update_pause() {
   fills_through_ = is_between_lineages() ? std::nullopt : forks_.shared_gap_end();
   store_->set_ceiling(fills_through_);

@@ -82,6 +82,8 @@ class Replica final : QuorumRead::Reader {
   Result<Probe::Reply> answer(const NodeName& from, const Probe& probe);
   void answer(const NodeName& from, const Confirm& confirm, Calls::Respond<Confirm> respond);
   Status force_gate();
+  // Its disk may be old after all. Reads in progress fail, and it passes its gate again.
+  void doubt_disk();
   // What to remove and fetch again, once this object is gone. That is all, if both peers are open
   // on one history and this copy holds another: no read ever showed the difference. Or it is an
   // earlier era that is wrong here, and right at a peer.

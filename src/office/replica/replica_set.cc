@@ -139,6 +139,12 @@ void ReplicaSet::adopt() {
   }
 }
 
+void ReplicaSet::close_gates() {
+  for (auto& [source, slot] : slots_) {
+    if (slot.replica) slot.replica->doubt_disk();
+  }
+}
+
 void ReplicaSet::tick(bool directory_is_current) {
   const Duration now = node_.environment.runtime.now();
   const size_t catch_ups = std::ranges::count_if(slots_, [](const auto& slot) {

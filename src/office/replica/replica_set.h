@@ -19,6 +19,7 @@ class ReplicaSet final : public OwnReplicas {
   // Call it as soon as the directory has changed.
   void adopt();
   void tick(bool directory_is_current);
+  void close_gates();
 
   SolvedShards take_solved(const std::string& source) override;
   void send_solved(const NodeName& to, BulkDelivery delivery) override;

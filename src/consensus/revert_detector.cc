@@ -1,0 +1,75 @@
+#include "consensus/revert_detector.h"
+
+#include <algorithm>
+
+namespace weir {
+namespace {
+
+// A stamp may wait for its turn on the way out, and on the way back.
+constexpr Duration kOutOfTouchAfter = 3 * RevertDetector::kStampEvery;
+// No machine runs on from a snapshot, and is put back to it, in less.
+constexpr Duration kStandstillMin = 1s;
+constexpr size_t kRunsKeptMax = 64;
+// Far beyond any uptime, and low enough for sums not to overflow.
+constexpr Duration kClockMax = Duration::max() / 4;
+
+bool is_plausible(const Stamp& stamp) {
+  const auto fits = [](Duration time) { return time >= -kClockMax && time <= kClockMax; };
+  return stamp.run != 0 && fits(stamp.sent_at) && fits(stamp.heard) && fits(stamp.clock_at_least);
+}
+
+}  // namespace
+
+Stamp RevertDetector::stamp_for(const NodeName& peer) const {
+  Stamp stamp{.run = run_, .sent_at = clock()};
+  const auto known = peers_.find(peer);
+  if (known == peers_.end()) return stamp;
+  const Run& last = known->second.runs.front();
+  stamp.confirmed = known->second.confirmed;
+  stamp.heard_run = last.id;
+  stamp.heard = last.heard;
+  stamp.clock_at_least = last.clock.at_least(runtime_.now());
+  return stamp;
+}
+
+bool RevertDetector::is_in_touch(const NodeName& peer) const {
+  const auto known = peers_.find(peer);
+  return known != peers_.end() && known->second.is_in_touch;
+}
+
+RevertDetector::Run& RevertDetector::bring_forward(Peer& peer, uint64_t run) {
+  std::deque<Run>& runs = peer.runs;
+  if (const auto known = std::ranges::find(runs, run, &Run::id); known != runs.end()) {
+    std::rotate(runs.begin(), known, known + 1);
+  } else {
+    if (runs.size() == kRunsKeptMax) runs.pop_back();
+    runs.push_front({.id = run});
+  }
+  return runs.front();
+}
+
+RevertDetector::Verdict RevertDetector::hear(const NodeName& name, const Stamp& stamp) {
+  if (!is_plausible(stamp)) return Verdict::sound;
+  Peer& peer = peers_[name];
+  Run& run = bring_forward(peer, stamp.run);
+  const bool was_in_touch = peer.is_in_touch;
+  bool forgot = stamp.confirmed > run.heard;
+  run.heard = std::max(run.heard, stamp.sent_at);
+  run.clock.hear({}, stamp.sent_at, runtime_.now());
+
+  if (stamp.heard_run == run_) {
+    const Duration now = clock();
+    const Duration behind = std::max(stamp.heard, stamp.clock_at_least) - now;
+    forgot = forgot || stamp.heard > now ||
+             (behind >= kStandstillMin && now - peer.confirmed >= kOutOfTouchAfter);
+    lost_ += std::max(behind, Duration{});
+    peer.confirmed = std::max(peer.confirmed, stamp.heard);
+    peer.is_in_touch = true;
+  }
+  if (!forgot) return Verdict::sound;
+  if (!was_in_touch) return Verdict::reverted_or_restarted;
+  for (auto& [other, state] : peers_) state.is_in_touch = false;
+  return Verdict::reverted;
+}
+
+}  // namespace weir

@@ -1,0 +1,69 @@
+// Tells a running node that its machine was put back to a snapshot that has its memory. Such a
+// node has an old disk, and no start has sent it through its gate.
+//
+// Every message carries a stamp, which the receiver judges before it reads the rest. A stamp says
+// what the sender remembers of the receiver, so it is the node that forgot that finds out.
+// Wall clocks play no part, and a late message proves less, never more. There are two signs:
+//
+// - The peer remembers more of their talk. B has confirmed C's message of 90 s, and now has heard
+//   C only up to 70 s. B may have rebooted in between. If C has, neither knows the other's run,
+//   and both take it for the sign.
+// - This node's clock has stood still while the two were out of touch. The peer could not have
+//   noticed a revert then, so a mere suspend counts as one.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "base/runtime.h"
+#include "base/transport.h"
+#include "consensus/leader_clock.h"
+#include "consensus/stamp.h"
+
+namespace weir {
+
+class RevertDetector {
+ public:
+  enum class Verdict : uint8_t {
+    sound,
+    reverted,
+    // This process has yet to exchange stamps with that peer, so it may be the node's restart that
+    // made it forget.
+    reverted_or_restarted,
+  };
+
+  // Peers must exchange stamps at least this often.
+  static constexpr Duration kStampEvery = 1s;
+
+  // `run` is random, and new at each start.
+  RevertDetector(const Runtime& runtime, uint64_t run) : runtime_(runtime), run_(run | 1) {}
+
+  Stamp stamp_for(const NodeName& peer) const;
+  // Each sign is given once. After `reverted`, no peer is in touch, as after a start.
+  Verdict hear(const NodeName& peer, const Stamp& stamp);
+  // Whether the peer has ever answered a stamp of this process.
+  bool is_in_touch(const NodeName& peer) const;
+
+ private:
+  struct Run {
+    uint64_t id = 0;
+    Duration heard{};
+    raft::LeaderClock clock;
+  };
+  struct Peer {
+    std::deque<Run> runs;  // the one that was heard last is first
+    Duration confirmed{};
+    bool is_in_touch = false;
+  };
+
+  // The monotonic clock, with the time added that peers have seen it lose.
+  Duration clock() const { return runtime_.now() + lost_; }
+  static Run& bring_forward(Peer& peer, uint64_t run);
+
+  const Runtime& runtime_;
+  uint64_t run_;
+  Duration lost_{};
+  std::map<NodeName, Peer> peers_;
+};
+
+}  // namespace weir

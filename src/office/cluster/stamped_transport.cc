@@ -1,0 +1,32 @@
+#include "office/cluster/stamped_transport.h"
+
+#include "base/log.h"
+#include "base/wire.h"
+
+namespace weir::office {
+
+void StampedTransport::send(const NodeName& to, std::string_view channel, std::string message) {
+  bare_.send(to, channel, wire::encode(stamp_for(to)).append(message));
+}
+
+void StampedTransport::listen(std::string_view channel, Handler handler) {
+  bare_.listen(channel,
+               [this, handler = std::move(handler)](const NodeName& from, std::string message) {
+                 ByteReader in(message);
+                 Stamp stamp;
+                 wire::read(in, stamp);
+                 if (!in.ok()) return;
+                 hear(from, stamp);
+                 message.erase(0, message.size() - in.rest().size());
+                 handler(from, std::move(message));
+               });
+}
+
+void StampedTransport::hear(const NodeName& peer, const Stamp& stamp) {
+  if (peer == self() || detector_.hear(peer, stamp) != RevertDetector::Verdict::reverted) return;
+  log::warning("{} shows that this machine was reverted or suspended, so it passes its gates again",
+               peer);
+  reverted_();
+}
+
+}  // namespace weir::office
