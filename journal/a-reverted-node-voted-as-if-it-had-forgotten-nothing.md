@@ -6,7 +6,7 @@
 - **Cause:** A process passed its gates once. A resumed one has an old disk, but no start.
 - **Fix:** The log's messages, the office's calls and both sites' reports carry a [stamp](../docs/internals/consensus.md#a-machine-that-is-reverted-with-its-memory). It says what the sender remembers of the receiver.
   A node that has forgotten something, or whose clock stood still while it was out of touch, passes its gates again.
-- **The same mistake elsewhere,** found by reading: a reverted node used its proposals' serials again, so a forgotten entry could answer a new write. A reverted leader sent other entries in its old term, which stopped a sound follower with `log_diverged`.
+- **The same mistake elsewhere:** [Serials were used twice](a-reverted-node-confirmed-unsaved-writes.md). And, found by reading, a reverted leader sent other entries in its old term, which stopped a sound follower with `log_diverged`.
 - **Rejected:**
   - The wall clock's leap. A step looks the same, and must not stop a site that has one node dead.
   - Taking every standstill for a revert. A node that wakes from a suspend just after a peer has died must go on, which `CompleteThrough.NorIfTheThirdNodeHasDiedMeanwhile` checks.

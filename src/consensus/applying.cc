@@ -115,6 +115,8 @@ void ReplicatedLog::Node::apply(const Entries& entries) {
                         .wall_ns = head.wall_ns,
                         .epoch = head.epoch != 0 ? std::optional(head.epoch) : std::nullopt,
                         .payload = payload});
+    // No stamp shows a revert if both peers have restarted while this machine was off.
+    if (proposals_.has_forgotten(head.proposal, *payload)) change_proposer();
     proposals_.applied(head);
   }
   if (opened || applied_.position < core_->log().committed()) wake();

@@ -65,6 +65,7 @@ class ReplicatedLog::Node {
   bool has_peers() const { return group_.voters.size() > 1; }
 
   // reverts.cc
+  void change_proposer();
   bool is_overtaken_append(const raft::Message& message);
 
   // applying.cc

@@ -61,6 +61,13 @@ void Proposals::note_taken(uint64_t serial) {
   stalled_ticks_ = unheard_ticks_left_ = 0;
 }
 
+bool Proposals::has_forgotten(ProposalId id, std::string_view payload) const {
+  if (id.proposer != proposer_) return false;
+  if (id.serial > newest_) return true;
+  return !waiting_.empty() && id.serial >= waiting_.front().serial &&
+         *waiting_.at(id.serial - waiting_.front().serial).payload != payload;
+}
+
 void Proposals::applied(const EntryHead& head) {
   if (head.epoch != 0) {
     sent_ = resume_ = taken_ = unheard_ticks_left_ = 0;

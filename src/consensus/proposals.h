@@ -38,6 +38,8 @@ class Proposals {
                                      Duration log_time_lead);
   // `taken` is that leader's word.
   void tick(Duration now, ProposalId taken);
+  // Whether the entry is of this proposer, and is not what that has proposed under its serial.
+  bool has_forgotten(ProposalId id, std::string_view payload) const;
   void applied(const EntryHead& head);
   // Entries were skipped, so the fate of what was sent cannot be learned.
   void abandon_sent();

@@ -69,6 +69,9 @@ TEST(RevertedProposer, AnEntryThatItHasForgottenDoesNotAnswerALaterProposal) {
     proposals.add(share("x"), 4s, 4s, {}, [&](const auto& position) { saved += position.ok(); });
   };
   add();
+  EXPECT_FALSE(proposals.has_forgotten({1, 1}, "x"));
+  EXPECT_TRUE(proposals.has_forgotten({1, 1}, "y"));
+  EXPECT_TRUE(proposals.has_forgotten({1, 2}, "x"));
   proposals.start_over(3);
   add();
   for (const uint64_t serial : {1, 2}) proposals.applied({.proposal = {1, serial}});

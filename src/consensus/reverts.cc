@@ -12,8 +12,12 @@ constexpr Duration kOvertakenByMax = 250ms;
 
 void ReplicatedLog::Node::doubt_disk() {
   if (stopped_ || !has_peers()) return;
-  proposals_.start_over(environment_.runtime.random() | 1);
+  change_proposer();
   open(true);
+}
+
+void ReplicatedLog::Node::change_proposer() {
+  proposals_.start_over(environment_.runtime.random() | 1);
 }
 
 void ReplicatedLog::Node::hear_stamp(const NodeName& voter, const Stamp& stamp) {

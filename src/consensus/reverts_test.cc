@@ -174,6 +174,21 @@ TEST_P(Reverts, AFollowerKeepsItsEntriesWhenItsLeaderIsPutBack) {
   EXPECT_TRUE(c->is(LogRole::follower));
 }
 
+// The leader takes another payload under that serial, as from B's machine before a revert.
+TEST_P(Reverts, AWriteIsNotAnsweredByAForgottenOneThatHadItsSerial) {
+  cluster.network.tap = [](std::string_view channel, std::string& bytes) {
+    if (channel != "log-data") return;
+    raft::Message message = wire::decode<raft::Message>(bytes).value();
+    auto* forward = std::get_if<raft::Forward>(&message.body);
+    if (forward == nullptr) return;
+    forward->payload = share("forgotten");
+    bytes = wire::encode(message);
+  };
+  EXPECT_FALSE(cluster.write(*b));
+  cluster.network.tap = {};
+  EXPECT_TRUE(cluster.write(*b));
+}
+
 TEST_P(Reverts, APauseIsNone) {
   cut_off_c();
   wait(4s);
