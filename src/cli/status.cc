@@ -105,6 +105,24 @@ std::vector<std::pair<std::string, json::value>> alarms_in(const json::object& s
   return found;
 }
 
+// The copies that cannot stand in for another just now, which raise no alarm while they catch up.
+std::vector<std::string> unready_in(const json::object& status) {
+  std::vector<std::string> found;
+  if (status.contains("chains")) {
+    for (const json::value& chain : status.at("chains").as_array()) {
+      for (const json::value& replica : chain.at("replica_details").as_array()) {
+        // One that joins is a fourth copy.
+        if (replica.at("state") == "open" || replica.at("state") == "joining") continue;
+        found.push_back(fmt::format("{} on {} is {}", text(chain.at("source")),
+                                    text(replica.at("node")), text(replica.at("state"))));
+      }
+    }
+  } else if (const json::value* nodes = status.if_contains("nodes_not_ready")) {
+    for (const json::value& node : nodes->as_array()) found.push_back(text(node));
+  }
+  return found;
+}
+
 void print_values(const json::object& values, const std::string& prefix) {
   for (const auto& [key, value] : values) {
     const std::string name = prefix + std::string(key);
@@ -123,6 +141,9 @@ void print_status(const json::object& status) {
   } else {
     print_values(status, "");
   }
+  if (const std::vector<std::string> unready = unready_in(status); !unready.empty()) {
+    fmt::print("\nNOT READY, so stop no other node yet:\n  {}\n", fmt::join(unready, "\n  "));
+  }
   for (const auto& [subject, alarm] : alarms_in(status)) {
     fmt::print("\nALARM {}{}: {}\n  Next: {}\n", text(alarm.at("code")), subject,
                text(alarm.at("message")), text(alarm.at("action")));
@@ -139,6 +160,7 @@ Result<Health> report(const Target& target, bool as_json) {
     print_status(status);
   }
   if (!alarms_in(status).empty()) return kAlarmed;
+  if (!unready_in(status).empty()) return kRepairing;
   const auto live = [](const json::value& chain) { return chain.at("state") == "live"; };
   return !status.contains("chains") || std::ranges::all_of(status.at("chains").as_array(), live)
              ? kWell

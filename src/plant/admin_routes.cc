@@ -32,6 +32,17 @@ json::object link_json(const SenderStats& link) {
           {"catch_up_s", to_seconds(link.budget.catch_up)}};
 }
 
+// Those that could not help to save a write just now, such as one that is filling an empty disk.
+json::array nodes_not_ready(const Plant& plant, const NodeName& self, const LogStatus& log) {
+  json::array nodes;
+  if (!log.saves) nodes.emplace_back(self);
+  for (const NodeName& peer : plant.replica().reports().peers()) {
+    const NodeReport* report = plant.replica().reports().fresh(peer);
+    if (report == nullptr || !report->reads) nodes.emplace_back(peer);
+  }
+  return nodes;
+}
+
 json::object status_json(const Plant& plant) {
   const LogStatus log = plant.replica().log().status();
   const Store& store = plant.replica().store();
@@ -46,6 +57,7 @@ json::object status_json(const Plant& plant) {
           {"catching_up", log.catching_up},
           {"waiting_for", json::array(log.waiting_for.begin(), log.waiting_for.end())},
           {"nodes_down", json::array(health.nodes_down.begin(), health.nodes_down.end())},
+          {"nodes_not_ready", nodes_not_ready(plant, health.node, log)},
           {"log_first", log.first.value},
           {"committed", log.committed.value},
           {"applied", store.applied().position.value},
