@@ -314,6 +314,35 @@ TEST_F(BackupTest, ARestoreNamesWhatADamagedJournalOrAMissingFileTakesAway) {
   EXPECT_EQ(journals, 1);
 }
 
+TEST_F(BackupTest, ARestoreGoesOnPastAnUnreadableFileButNotAnOutageOrABadTarget) {
+  chain.add_seals(3);
+  node.offer(chain.sealed);
+  must(back_up());
+  fake::Disk& disk = node.machine.disk;
+  const std::string file = "/era-0/" + must(disk.list("backup/era-0")).at(1);
+  const auto fail_reads_of = [&](const std::string& start, bool as_bad_sectors) {
+    disk.faults.reads_fail_as_bad_sectors = as_bad_sectors;
+    disk.faults.read_fails = [start](const std::string& path, std::optional<uint64_t> offset) {
+      return offset && path.starts_with(start);
+    };
+  };
+  fail_reads_of("restored" + file, true);
+  EXPECT_FALSE(restore_backup(disk, "backup", "restored").ok());
+  fail_reads_of("backup/era-0/", false);
+  EXPECT_FALSE(restore_backup(disk, "backup", "restored").ok());
+  fail_reads_of("backup" + file, false);
+  EXPECT_EQ(must(restore_backup(disk, "backup", "restored")).damaged, std::vector{"backup" + file});
+  disk.faults.full_under = "restored/era-0";
+  EXPECT_FALSE(restore_backup(disk, "backup", "restored").ok());
+  disk.faults.full_under.reset();
+
+  fail_reads_of("backup" + file, true);
+  damaged = true;
+  EXPECT_EQ(restore().damaged, std::vector{"backup" + file});
+  EXPECT_EQ(node.store->gaps().size(), 1);
+  EXPECT_EQ(node.store->position(), end_of(chain.sealed[0]));
+}
+
 TEST_F(BackupTest, ADamagedFileInTheBackupBecomesAGap) {
   chain.add_seals(3);
   node.offer(chain.sealed);

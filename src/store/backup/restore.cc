@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/damage.h"
 #include "store/backup/backup.h"
 #include "store/backup/files.h"
 #include "store/disk/ledger.h"
@@ -57,6 +58,15 @@ Status restore_file(FileSystem& fs, const std::string& from, const std::string& 
   return publish_written(fs, *target, temporary, to);
 }
 
+// Whether a failed copy is the fault of that one file of the backup. No read on a read-only volume
+// is marked as a bad sector, so there a second such file in a row is taken for an outage.
+bool is_unreadable(FileSystem& fs, const std::string& path, bool follows_another) {
+  const Status opened = fs.open(path, OpenMode::read).status();
+  if (!opened.ok()) return is_bad_sector(opened);
+  const Status read = read_file(fs, path).status();
+  return is_bad_sector(read) || (!read.ok() && !follows_another);
+}
+
 }  // namespace
 
 Result<BackupOutline> outline_backup(FileSystem& fs, const std::string& backup) {
@@ -93,13 +103,21 @@ Result<BackupReport> restore_backup(FileSystem& fs, const std::string& backup,
   const std::string scratch = fmt::format("{}/check{}", folder, kTemporarySuffix);
   WEIR_ASSIGN(BackupCheck check, verify_backup(fs, backup, scratch, CheckDepth::headers));
   BackupReport report{.faults = std::move(check.faults)};
+  bool last_was_unreadable = false;
   for (const std::string& path : paths) {
+    const std::string from = fmt::format("{}/{}", backup, path);
+    const std::string to = fmt::format("{}/{}", folder, path);
     if (path == retention_file::kName && absl::IsDataLoss(retention_file::check(fs, backup))) {
-      report.damaged.push_back(fmt::format("{}/{}", backup, path));
+      report.damaged.push_back(from);
       continue;
     }
-    WEIR_TRY(restore_file(fs, fmt::format("{}/{}", backup, path),
-                          fmt::format("{}/{}", folder, path), report));
+    Status restored = restore_file(fs, from, to, report);
+    if (!restored.ok()) {
+      if (!is_unreadable(fs, from, last_was_unreadable)) return restored;
+      report.damaged.push_back(from);
+      WEIR_TRY(fs.remove(to + std::string(kTemporarySuffix)));
+    }
+    last_was_unreadable = !restored.ok();
   }
   return report;
 }
