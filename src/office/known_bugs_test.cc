@@ -50,6 +50,22 @@ TEST(KnownBug, AReplicaThatMissedTheLastHeartbeatsGivesReadsTooHighALag) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(lag_s, 20), "lag_s");
 }
 
+TEST(KnownBug, AReplicaThatSleptBesideRestartedPeersCallsADeadLinkLive) {
+  World world({});
+  world.run_for(5s);
+  world.link().loss = 1;
+  const std::vector<NodeName> replicas = world.replicas();
+  for (const NodeName& peer : {replicas[1], replicas[2]}) {
+    world.restart(peer);
+    world.run_for(2s);
+  }
+  world.machine(replicas[0]).suspend_for(25s);
+  world.run_for(27s);
+  ASSERT_EQ(world.open_replicas(), 3);
+  const bool is_live = world.chain().report.state == ChainState::live;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_live), "is_live");
+}
+
 TEST(KnownBug, ADeathBesideAStuckReplicaStopsReadsIfTheThirdHasJustRestarted) {
   World world({});
   world.run_for(2s);

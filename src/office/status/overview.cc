@@ -40,9 +40,21 @@ bool has_overslept(const ReplicaReport& report, const std::vector<const ReplicaR
   });
 }
 
+// The ages of the reports that are late.
+using Lateness = std::map<const ReplicaReport*, Duration>;
+
+// Nothing shows that a replica has had a file since its last report.
+std::optional<Duration> lag_by_now(const ReplicaReport& report, const Lateness& lateness) {
+  const auto late = lateness.find(&report);
+  if (!report.chain.lag || late == lateness.end()) return report.chain.lag;
+  return *report.chain.lag + late->second;
+}
+
 // A replica that has just restarted has the data, but not yet the figures.
-ChainReport merge(const std::vector<const ReplicaReport*>& reports, const ReplicaReport& best) {
+ChainReport merge(const std::vector<const ReplicaReport*>& reports, const ReplicaReport& best,
+                  const Lateness& lateness) {
   ChainReport chain = best.chain;
+  chain.lag = lag_by_now(best, lateness);
   chain.successor = successor_among(reports);
   for (const ReplicaReport* report : reports) {
     const bool no_further =
@@ -56,10 +68,11 @@ ChainReport merge(const std::vector<const ReplicaReport*>& reports, const Replic
       chain.state = ChainState::forked;
       chain.alarms = report->chain.alarms;
     }
-    if (alike && report->chain.lag &&
-        (!chain.lag || std::pair(report->chain.lag_basis, report->chain.lag) <
-                           std::pair(chain.lag_basis, chain.lag))) {
-      chain.lag = report->chain.lag;
+    const std::optional<Duration> lag = lag_by_now(*report, lateness);
+    if (alike && lag &&
+        (!chain.lag ||
+         std::pair(report->chain.lag_basis, lag) < std::pair(chain.lag_basis, chain.lag))) {
+      chain.lag = lag;
       chain.lag_basis = report->chain.lag_basis;
       chain.clock_offset = report->chain.clock_offset;
     }
@@ -196,6 +209,7 @@ ChainView chain_view(const std::string& source, const SourceRecord& record,
                   .breaks = record.breaks,
                   .keys = record.keys};
   std::vector<const ReplicaReport*> reports;
+  Lateness lateness;
   for (const NodeName& node : record.placement.holders()) {
     ReplicaView& replica = chain.replicas.emplace_back(ReplicaView{node, nodes.at(node).http});
     replica.joining = !record.placement.is_replica(node);
@@ -203,6 +217,7 @@ ChainView chain_view(const std::string& source, const SourceRecord& record,
       replica.state = report->state;
       replica.position = report->position;
       replica.copies_later = report->copies_later;
+      if (roster.silent_for(node) >= kReportLate) lateness[report] = roster.silent_for(node);
       if (!roster.is_stuck_in_fork(node, source, record.rulings)) reports.push_back(report);
     }
   }
@@ -218,7 +233,7 @@ ChainView chain_view(const std::string& source, const SourceRecord& record,
     chain.applied = position_as_read(source, record.placement, roster).value_or(best.position);
     chain.lineage = best.lineage;
     chain.stored_bytes = best.stored_bytes;
-    chain.report = merge(reports, best);
+    chain.report = merge(reports, best, lateness);
     if (held) show_as_read(*held, chain.applied, chain.report);
     allow_for_silence(record.placement, roster, chain);
   }

@@ -44,5 +44,21 @@ TEST(Overview, ANodeThatHasJustBeenCutOffShowsNoMoreThanQueriesGet) {
   }
 }
 
+TEST(Overview, TheLagOfADeadLinkGoesOnGrowingWhenAReplicaFallsSilent) {
+  for (size_t index = 0; index < 3; ++index) {
+    World world({});
+    world.run_for(5s);
+    world.link().loss = 1;
+    world.run_for(1500ms);
+    world.crash(world.replicas().at(index));
+    for (Duration dead_for = 1500ms; dead_for < 7s; dead_for += 100ms, world.run_for(100ms)) {
+      for (const NodeName& node : world.up()) {
+        const Duration lag = world.office(node).overview().chains.at(0).report.lag.value();
+        ASSERT_NEAR(to_seconds(lag), to_seconds(dead_for), 1.4) << node;
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace weir::office
