@@ -4,7 +4,8 @@ import shutil
 
 from test_store import span_files
 
-from harness import free_hosts, site_nodes, small_volume, wait_until, weir
+from harness import ROOT, free_hosts, site_nodes, small_volume, wait_until, weir
+from harness.program import preloadable
 
 SMALL_BUDGET = {"budget.outage": "5s", "budget.catch_up": "2s"}
 
@@ -19,6 +20,24 @@ def test_a_backup_goes_round_a_frozen_replica(start_cluster, tmp_path):
     assert "s01: through" in weir("backup", tmp_path / "backup", *other.target).stdout
     first.resume()
     weir("verify-backup", tmp_path / "backup")
+
+
+def test_a_backup_goes_round_a_replica_whose_mount_hangs(start_cluster, tmp_path):
+    cluster, backup = start_cluster(), tmp_path / "volume"
+    library = preloadable(ROOT / "tests/harness/failing_reads.c", tmp_path)
+    first = next(node for node in cluster.office if node.http == cluster.chain()["replicas"][0])
+    other = next(node for node in cluster.office if node is not first)
+    first.kill()
+    first.start(env={"LD_PRELOAD": str(library), "FAILING_READS": str(backup), "READS_HANG": "1"})
+    cluster.wait_current(cluster.substations[0])
+
+    def has_met_it():
+        done = weir("backup", backup, *other.target, check=False, timeout=180)
+        return f"{first.http} has made no progress" in done.stdout + done.stderr
+
+    wait_until(has_met_it, "a backup that gives up on that replica", 240)
+    wait_until(lambda: weir("backup", backup, *other.target), "a backup beside that replica")
+    weir("verify-backup", backup)
 
 
 def test_a_backup_to_an_empty_name_is_refused(cluster):

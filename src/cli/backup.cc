@@ -16,6 +16,20 @@ namespace {
 
 namespace json = boost::json;
 
+// A replica that hangs in a change may yet complete it, so no other takes over from that one.
+Status check_progress(const Target& replica, const std::string& word) {
+  const Result<json::object> stall = replica.fetch_json(
+      {.path = "/status/backup", .parameters = {{"word", word}}, .timeout = 10s});
+  if (!stall.ok() || !stall->contains("stalled_s")) return ok();
+  const Duration length = std::chrono::floor<std::chrono::seconds>(
+      from_seconds(stall->at("stalled_s").to_number<double>()));
+  const std::string cause =
+      fmt::format("{} has made no progress for {}, so its disk or its mount of the folder hangs",
+                  replica.url, format_duration(length));
+  if (stall->at("has_begun") == false) return unavailable("{}", cause);
+  return refused("{}. Mend that, or stop that node, and back up again", cause);
+}
+
 Status back_up(const Target& target, const std::string& relative_folder, bool prune) {
   if (relative_folder.empty()) return invalid("name the backup's folder");
   WEIR_ASSIGN(json::object status, target.fetch_json({.path = "/status"}));
@@ -34,7 +48,7 @@ Status back_up(const Target& target, const std::string& relative_folder, bool pr
   size_t failed = 0;
   for (const json::value& chain : status["chains"].get_array()) {
     const std::string source(chain.at("source").as_string());
-    const Status saved = ask_a_replica(target.credentials, chain, [&]() -> Result<Target::Call> {
+    const auto make_call = [&]() -> Result<Target::Call> {
       // A new word stops a node that was given up on. Another's word means that a later run began.
       WEIR_TRY(office::BackupFolder(posix_file_system(), folder).check_mark(word));
       WEIR_TRY(mark());
@@ -44,7 +58,10 @@ Status back_up(const Target& target, const std::string& relative_folder, bool pr
                                          {"folder", folder},
                                          {"word", word},
                                          {"prune", fmt::to_string(prune)}}};
-    });
+    };
+    const Status saved =
+        ask_a_replica(target.credentials, chain, make_call,
+                      [&](const Target& replica) { return check_progress(replica, word); });
     if (saved.ok()) continue;
     ++failed;
     fmt::print(stderr, "{}: {}\n", source, message_of(saved));

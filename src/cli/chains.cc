@@ -22,31 +22,41 @@ std::vector<std::string> replicas_of(const boost::json::value& chain) {
   return open;
 }
 
-Result<boost::json::object> call_while_alive(const Target& replica, Target::Call call) {
-  bool silent = false;
+Status check_alive(const Target& replica, const ProgressCheck& check_progress) {
+  if (!HttpClient(replica.credentials)
+           .call({.url = replica.url + "/ping", .timeout = kPingTimeout})
+           .ok()) {
+    return unavailable("{} has stopped answering", replica.url);
+  }
+  return check_progress ? check_progress(replica) : ok();
+}
+
+Result<boost::json::object> call_while_alive(const Target& replica, Target::Call call,
+                                             const ProgressCheck& check_progress) {
+  Status alive;
   call.timeout = 0s;
   call.cancelled = [&, pinged = std::chrono::steady_clock::now()]() mutable {
-    if (silent || std::chrono::steady_clock::now() - pinged < kPingEvery) return silent;
-    silent = !HttpClient(replica.credentials)
-                  .call({.url = replica.url + "/ping", .timeout = kPingTimeout})
-                  .ok();
-    pinged = std::chrono::steady_clock::now();
-    return silent;
+    if (alive.ok() && std::chrono::steady_clock::now() - pinged >= kPingEvery) {
+      alive = check_alive(replica, check_progress);
+      pinged = std::chrono::steady_clock::now();
+    }
+    return !alive.ok();
   };
   Result<boost::json::object> said = replica.fetch_json(call);
-  if (silent && !said.ok()) return unavailable("{} has stopped answering", replica.url);
+  if (!said.ok()) WEIR_TRY(alive);
   return said;
 }
 
 }  // namespace
 
 Status ask_a_replica(const Credentials& credentials, const boost::json::value& chain,
-                     const std::function<Result<Target::Call>()>& make_call) {
+                     const std::function<Result<Target::Call>()>& make_call,
+                     const ProgressCheck& check_progress) {
   std::vector<std::string> causes;
   for (const std::string& url : replicas_of(chain)) {
     const Result<Target::Call> call = make_call();
     const Result<boost::json::object> said =
-        call.ok() ? call_while_alive({url, credentials}, *call) : call.status();
+        call.ok() ? call_while_alive({url, credentials}, *call, check_progress) : call.status();
     // A try that failed may have changed something, and only its answer says what.
     const std::string earlier =
         causes.empty() ? "" : fmt::format("\n  An earlier try failed: {}", fmt::join(causes, "; "));

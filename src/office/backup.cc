@@ -15,10 +15,14 @@ namespace {
 // it. A backup's may be the only copy, and may read again later.
 class FencedFileSystem final : public FileSystem {
  public:
-  FencedFileSystem(FileSystem& fs, const std::string& folder, std::string word)
-      : fs_(fs), folder_(fs, folder), word_(std::move(word)) {}
+  FencedFileSystem(FileSystem& fs, const std::string& folder, std::string word,
+                   std::function<void()> on_step)
+      : fs_(fs), folder_(fs, folder), word_(std::move(word)), on_step_(std::move(on_step)) {}
 
-  Status check() const { return unread_.ok() ? folder_.check_mark(word_) : unread_; }
+  Status check() const {
+    on_step_();
+    return unread_.ok() ? folder_.check_mark(word_) : unread_;
+  }
 
   Result<std::shared_ptr<File>> open(const std::string& path, OpenMode mode) override {
     if (mode != OpenMode::read) WEIR_TRY(check());
@@ -74,6 +78,7 @@ class FencedFileSystem final : public FileSystem {
   };
 
   Status note_read(const Status& read) {
+    on_step_();
     if (read.ok() || absl::IsDataLoss(read)) return read;
     unread_.Update(
         io_error("{}. If it stays so, move that file out of the folder, and back up again",
@@ -84,6 +89,7 @@ class FencedFileSystem final : public FileSystem {
   FileSystem& fs_;
   BackupFolder folder_;
   std::string word_;
+  std::function<void()> on_step_;
   Status unread_;
 };
 
@@ -169,8 +175,9 @@ Status ChainBackup::split_asides(FileSystem& fs, const BackupFolder& folder,
 }
 
 Result<std::string> ChainBackup::write(FileSystem& unfenced, const std::string& path,
-                                       const std::string& word, bool prune) {
-  FencedFileSystem fs(unfenced, path, word);
+                                       const std::string& word, bool prune,
+                                       const std::function<void()>& on_step) {
+  FencedFileSystem fs(unfenced, path, word, on_step);
   const BackupFolder folder(fs, path);
   std::string notes;
   const Backup::NewFolder aside = [&]() -> Result<std::string> {

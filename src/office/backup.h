@@ -16,9 +16,11 @@ class ChainBackup {
 
   // Blocks, and stops as soon as the folder has another word than `word`. Returns what it did, for
   // the operator. With `prune`, the backup forgets the rows that the store has erased, and those
-  // set aside.
-  Result<std::string> write(FileSystem& fs, const std::string& folder, const std::string& word,
-                            bool prune);
+  // set aside. It calls `on_step` before it first changes the folder, and at each use of a file
+  // there.
+  Result<std::string> write(
+      FileSystem& fs, const std::string& folder, const std::string& word, bool prune,
+      const std::function<void()>& on_step = [] {});
 
  private:
   ChainBackup(OfficeStore& store, Directory directory, CompleteThrough::Saved through)

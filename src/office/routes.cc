@@ -7,6 +7,7 @@
 #include "base/await.h"
 #include "node/token_routes.h"
 #include "office/backup.h"
+#include "office/backup_watch.h"
 #include "office/status/status_json.h"
 #include "store/retention_review.h"
 
@@ -72,20 +73,29 @@ HttpResponse command(Runtime& runtime, Office& office, const HttpRequest& reques
       run(runtime, office, {.verb = verb, .arguments = request.query, .actor = request.principal}));
 }
 
-Result<std::string> back_up(Environment environment, Office& office, const HttpRequest& request) {
+Result<std::string> back_up(Environment environment, Office& office, BackupWatch& watch,
+                            const HttpRequest& request) {
   static std::mutex writing;
   const std::unique_lock lock(writing, std::try_to_lock);
   if (!lock) return unavailable("this node is still writing an earlier backup");
   const std::string folder = request.parameter("folder");
   const std::string source = request.parameter("source");
   const std::string word = request.parameter("word");
+  watch.begin(word, environment.runtime.now());
   WEIR_TRY(BackupFolder(environment.fs, folder).check_mark(word));
   WEIR_ASSIGN(ChainBackup backup,
               await<Result<ChainBackup>>(environment.runtime, kCommandTimeout,
                                          [&office, source](auto reply) {
                                            ChainBackup::prepare(office, source, std::move(reply));
                                          }));
-  return backup.write(environment.fs, folder, word, request.parameter("prune") == "true");
+  return backup.write(environment.fs, folder, word, request.parameter("prune") == "true",
+                      [&] { watch.step(environment.runtime.now()); });
+}
+
+HttpResponse backup_stall(const std::optional<BackupWatch::Stall>& stall) {
+  if (!stall) return json_response(boost::json::object());
+  return json_response(boost::json::object{{"stalled_s", to_seconds(stall->length)},
+                                           {"has_begun", stall->has_begun}});
 }
 
 HttpResponse retention(Runtime& runtime, Office& office, const HttpRequest& request) {
@@ -172,8 +182,12 @@ void mount_office(Host& host, Office& office) {
   host.http().route("POST", "/admin/retention", Role::admin, bound(retention));
   // The status, from a node that has confirmed that it knows every source.
   host.http().route("GET", kBackupPath, Role::admin, bound(status));
-  host.http().route("POST", kBackupPath, Role::admin, [&](const HttpRequest& request) {
-    return say(back_up(host.environment(), office, request));
+  const auto watch = std::make_shared<BackupWatch>();
+  host.http().route("POST", kBackupPath, Role::admin, [&, watch](const HttpRequest& request) {
+    return say(back_up(host.environment(), office, *watch, request));
+  });
+  host.http().route("GET", "/status/backup", Role::read, [&, watch](const HttpRequest& request) {
+    return backup_stall(watch->stall(request.parameter("word"), runtime.now()));
   });
   mount_token_routes(host, [&](const std::string& actor, const std::string& name,
                                const std::optional<TokenRecord>& record) {

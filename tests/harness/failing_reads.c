@@ -1,4 +1,5 @@
 // For LD_PRELOAD: reads of every file whose path has $FAILING_READS in it give EIO.
+// With $READS_HANG they never end instead.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <stdio.h>
@@ -12,6 +13,7 @@ ssize_t pread(int file, void* out, size_t size, off_t offset) {
   char path[4096] = {0};
   snprintf(link, sizeof link, "/proc/self/fd/%d", file);
   if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, getenv("FAILING_READS"))) {
+    while (getenv("READS_HANG")) sleep(1);
     errno = EIO;
     return -1;
   }
