@@ -11,10 +11,11 @@ The file then stayed the oldest until every stranded one had gone, and went itse
 Nodes report their capacity for that, as free space, files and log together, which does not swing. Dropping stranded files cannot tip the choice towards dropping more on equal disks, since the extra room stays nil.
 
 **What failed.** Weighing the lone files against the stranded ones, which had lost newer files on a larger disk.
+Comparing only with peers that are up: a second test stopped the one other large node, and all stranded files went. A peer now counts as it last reported, and one that has not reported counts as large.
 
 **Rejected.** Always dropping copies before any last copy: on a larger disk those copies are the next last copies, so that loses the same files. Comparing the disks' sizes, which misses what other programs take.
 
 **Cost.** A node whose extra room is less than its stranded files does not use that room for newer history, until they expire or are removed. The plant cannot know which the office lacks.
 Plant reports have one more field, and a node that has dropped files sizes up its log twice a second.
 
-**Test.** `Seeds/StrandedOnAnyDisk.*`. It replaces two tests in which a small node gave up its stranded files beside peers with vast disks.
+**Test.** `StrandedOnEqualDisks.TheyOutlastTheOnlyPeerThatHasAsMuchRoom` and `Seeds/StrandedOnAnyDisk.*`. The second replaces two tests in which a small node gave up its stranded files beside peers with vast disks.

@@ -349,6 +349,19 @@ TEST_F(StrandedOnEqualDisks, TheyMakeWayForWritesThatComeFaster) {
   EXPECT_LT(stranded(keeper).size(), had.size());
 }
 
+TEST_F(StrandedOnEqualDisks, TheyOutlastTheOnlyPeerThatHasAsMuchRoom) {
+  Node& keeper = strand_keeper_at(30);
+  Node& large = *std::ranges::find_if(
+      nodes, [&](const Node& node) { return &node != &keeper && &node != &leader(); });
+  const uint64_t extra_bytes = 2 * store_of(keeper).stranded().bytes();
+  for (Node* node : {&keeper, &large}) node->machine.disk.faults.capacity_bytes += extra_bytes;
+  pour_for(5min);
+  ASSERT_TRUE(stranded(keeper) == had);
+  stop(large);
+  pour_for(2min);
+  EXPECT_TRUE(stranded(keeper) == had);
+}
+
 // The node's disk is larger than its peers' by a random amount, and they drop batches of files
 // ahead of need, as they do when their logs swell. The model: the node adds to its peers' history
 // either its stranded files or as much as its extra room holds, whichever is more.

@@ -115,8 +115,10 @@ bool Plant::keeps_more_without_stranded() const {
   const PeerReports& reports = replica_->reports();
   std::optional<uint64_t> peers_bytes;
   for (const NodeName& peer : reports.peers()) {
-    if (const NodeReport* report = reports.fresh(peer))
-      peers_bytes = std::max(peers_bytes, report->capacity_bytes);
+    // One that is down still has its files, and one whose room is unknown may have as much.
+    const NodeReport* report = reports.last(peer);
+    if (report == nullptr || !report->capacity_bytes) return false;
+    peers_bytes = std::max(peers_bytes, report->capacity_bytes);
   }
   return peers_bytes &&
          disk_room_.capacity_bytes() >= *peers_bytes + replica_->store().stranded().bytes();
