@@ -13,5 +13,7 @@ reads went back, and a revoked token worked. That was undone. A node cannot tell
 A third test had a node miss a command, and then moved two nodes by their settings. It took the command for the later one when it heard of it, went back to the address that had been left, and the office had no quorum.
 Ordering the two by wall time mended that, but a fourth test showed that a fast clock then made a node ignore later commands, and that a founder's first command was not covered.
 No clock is used now: a command counts as the earlier one if the node hears of it while it catches up after the change. If it was in fact the later one, giving it again works.
+A fifth test had two of four nodes miss a command and hear only each other, so catching up now ends only once a quorum is heard.
+It also restored one node from before two moves of a founder, by the settings and then by a command. That node takes its old settings for changed ones, until the command is repeated. This is open: it has no record that tells the two apart.
 
 **Tests.** `AddressesTest.*`, and in `tests/test_office_addresses.py` those of a wrong address, of added nodes, and of the machine that a node has left.

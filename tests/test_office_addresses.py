@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import time
 import tomllib
 
 import pytest
@@ -112,6 +113,24 @@ def test_added_nodes_move_though_the_settings_of_the_others_never_named_them(off
     office.configure(5, 6, 7, 8, 9)
     office.start(1, 2, 3, 4, 5)
     office.wait_until_whole()
+
+
+def test_two_nodes_that_missed_a_command_find_those_that_moved_after_it(tmp_path):
+    with contextlib.ExitStack() as stack:
+        office = Office(tmp_path, stack)
+        office.configure(0, 1, 2, 3)
+        office.start(1, 2, 3, 4)
+        office.wait_until_whole()
+        office.stop(1, 4)
+        office.record_addresses(3)
+        office.stop(2, 3)
+        office.configure(0, 4, 5, 3)
+        office.start(1, 4)
+        for node in office.running.values():
+            wait_until(lambda: sum(peer["up"] for peer in node.status()["nodes"]) == 2, "a peer")
+        time.sleep(1)
+        office.start(2, 3)
+        office.wait_until_whole()
 
 
 def test_a_command_outranks_a_wrong_address_in_the_settings(replaced):

@@ -99,7 +99,7 @@ void Office::tick() {
   send_report();
   publish_readers(false);
   directory_.tick();
-  if (directory_.is_current()) addresses_.note_current(directory());
+  if (directory_.knows_all_commands()) addresses_.note_current(directory());
   roll_call_.advance();
   seat_.tick(directory_.is_current());
   if (ticks_ % kTicksPerDiskCheck == 0) disk_.check();

@@ -1,5 +1,6 @@
 #include "office/cluster/addresses.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "fake/machine.h"
@@ -91,6 +92,16 @@ TEST_F(AddressesTest, ACommandThatIsOlderThanTheChangeDoesNotThoughItIsHeardLate
     EXPECT_EQ(url_if_directory_has("d"), "d") << founder;
     scheduler.run_for(1s);
   }
+}
+
+TEST_F(AddressesTest, KnownBugARestoredNodeTakesOldSettingsForChangedOnes) {
+  start_with_settings("b");
+  is_current = false;
+  EXPECT_EQ(url_if_directory_has("a", true), "b");
+  command("o2", "c");
+  is_current = true;
+  const std::string used = url_if_directory_has("c");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(used, "c"), "used");
 }
 
 TEST_F(AddressesTest, TheSettingsMayFirstNameAnAddedNodeWhenItMoves) {
