@@ -186,6 +186,10 @@ Result<std::string> ChainBackup::write(FileSystem& unfenced, const std::string& 
                          made.path());
     return made.chain(source_);
   };
+  const auto save_through = [&](const std::string& chain) {
+    return save_state(fs, chain + "/" + CompleteThrough::Saved::kFileName, through_);
+  };
+  store_.on_draft(save_through);
   const auto run = [&]() -> Result<BackupReport> {
     WEIR_TRY(fs.check());
     WEIR_TRY(save_directory(fs, folder));
@@ -193,7 +197,7 @@ Result<std::string> ChainBackup::write(FileSystem& unfenced, const std::string& 
     const std::string chain = folder.chain(source_);
     WEIR_ASSIGN(BackupReport report,
                 prune ? store_.write_and_prune(fs, chain) : store_.write(fs, chain, aside));
-    WEIR_TRY(save_state(fs, chain + "/" + CompleteThrough::Saved::kFileName, through_));
+    WEIR_TRY(save_through(chain));
     const Status split = prune ? ok() : split_asides(fs, folder, aside);
     WEIR_TRY(folder.note_contents(source_, !prune));
     WEIR_TRY(prune ? fs.remove(folder.earlier(source_)) : split);

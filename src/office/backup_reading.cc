@@ -30,7 +30,9 @@ void check_extent(FileSystem& fs, const std::string& path, std::vector<std::stri
 void check_complete_through(FileSystem& fs, const BackupFolder& folder, const std::string& source,
                             std::vector<std::string>& faults) {
   using Saved = CompleteThrough::Saved;
-  const std::string path = folder.chain(source) + "/" + Saved::kFileName;
+  const Result<BackupOutline> outline = outline_backup(fs, folder.chain(source));
+  const std::string path =
+      (outline.ok() ? outline->folder : folder.chain(source)) + "/" + Saved::kFileName;
   if (absl::IsNotFound(fs.open(path, OpenMode::read).status())) {
     if (is_in_contents(folder, source)) faults.push_back(path + " is missing");
   } else if (const auto body = read_state(fs, path, Saved::kMagic); body.ok() && !*body) {

@@ -240,6 +240,23 @@ TEST_F(OfficeBackupTest, ADamagedOrMissingCompleteThroughIsAFaultThatTheNextRunM
   EXPECT_THAT(faults(), testing::IsEmpty());
 }
 
+TEST_F(OfficeBackupTest, ARunThatBeginsAChainAgainAndIsCutShortLeavesNoFault) {
+  OfficeOptions brief;
+  brief.chain.store.retention = 5s;
+  World forgetful({.nodes = 1, .office = brief});
+  forgetful.run_for(3s);
+  ASSERT_EQ(back_up(forgetful), ok());
+  forgetful.run_for(60s);
+  volume.faults.full_under = "/backup/chains/s01/complete-through";
+  ASSERT_FALSE(back_up(forgetful).ok());
+  volume.faults = {};
+  ASSERT_THAT(BackupFolder(volume, "/backup").asides("s01"), testing::SizeIs(1));
+  EXPECT_THAT(faults(), testing::IsEmpty());
+  // As if it had stopped between its two renames.
+  ASSERT_EQ(volume.rename("/backup/chains/s01", "/backup/chains/s01.tmp"), ok());
+  EXPECT_THAT(faults(), testing::IsEmpty());
+}
+
 TEST_F(OfficeBackupTest, TheLossOfAChainsExtentIsAFault) {
   ASSERT_EQ(back_up(world), ok());
   ASSERT_EQ(volume.remove("/backup/chains/s01/extent"), ok());

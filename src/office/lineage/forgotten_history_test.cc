@@ -52,6 +52,43 @@ TEST_F(ForgottenHistory, TheyKeepWhatTheyCopiedBeforeAnyPlantWasHeard) {
   expect_that_the_advice_loses_nothing();
 }
 
+// Cut off, it finds the fork by itself, and knows no more than that the held spans are another's.
+TEST_F(ForgottenHistory, AnEmptiedReplicaThatHasRefusedACloneAgreesWithPeersThatRemember) {
+  empty("o1");
+  world.run_for(3s);
+  backup.resize(backup.size() / 8);
+  const SharedBytes file = file_of_a_clone_at_a_held_end();
+  world.network.isolate("o1");
+  world.deliver(file, "o1");
+  world.run_for(500ms);
+  ASSERT_TRUE(world.office("o1").replica("s01")->report().own.has_unseen_epoch());
+  world.network.faults.cut.clear();
+  refusal();
+  world.plant().stop();
+  world.run_for(1s);
+  EXPECT_EQ(rule("dismiss-fork"), ok());
+}
+
+TEST_F(ForgottenHistory, KnownBugPeersDropWhatTheyHoldIfAnEmptiedReplicaAppliesARivalsSpans) {
+  empty("o1");
+  world.run_for(3s);
+  backup.resize(backup.size() / 8);
+  world.link().loss = 1;
+  world.start_plant("s01", backup);
+  world.run_for(2s);
+  world.link().loss = 0;
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o2"); };
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  // As if it had taken them just before it learnt of the fork.
+  world.give_history_to("o1");
+  world.run_for(10s);
+  const auto holds = [&](const NodeName& node) {
+    return world.office(node).replica("s01")->store().first_held_seal() == held_after;
+  };
+  ASSERT_TRUE(holds("o1"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(holds("o2")), "holds");
+}
+
 TEST_F(ForgottenHistory, ARestoredOfficeKnowsItByWhatItHolds) {
   restore_the_office();
   restore_the_plant();
@@ -183,25 +220,11 @@ TEST_F(ForgottenHistoryFromInsideTheGap, WhatIsHeldCanStillBeGivenUp) {
 // The held spans then have kUnseenEpoch, and the dismissal records that as the history to keep.
 class ForgottenHistoryAfterAClone : public ForgottenHistoryFromInsideTheGap {
  protected:
-  // It rests where a held span ends, so its first manifest shows it for another history.
   void dismiss_a_clone() {
     world.run_for(3s);
-    const OfficeStore& store = world.office("o1").replica("s01")->store();
-    const auto is_held_seal = [&](const SpanPtr& span) {
-      const Boundary& last = span->header().last;
-      return last.position > held_after && span->header().closes_seal() &&
-             store.holds_span_ending_at(last.landmark());
-    };
-    const Position end = (*std::ranges::find_if(real, is_held_seal))->header().last.position;
-    world.link().loss = 1;
-    TestPlant& clone = world.start_plant("s01", backup);
-    // Once it is idle, it takes one more tick to close its seal.
-    while (clone.store().applied().position + 2 < end) world.run_for(1ms);
-    clone.idle = true;
-    go_unheard_for(60s);
-    ASSERT_EQ(clone.store().applied().position, end);
+    file_of_a_clone_at_a_held_end();
     refusal();
-    clone.stop();
+    world.plant().stop();
     world.run_for(1s);
     ASSERT_EQ(rule("dismiss-fork"), ok());
     world.run_for(1s);
@@ -223,6 +246,22 @@ class ForgottenHistoryAfterAClone : public ForgottenHistoryFromInsideTheGap {
 
 TEST_F(ForgottenHistoryAfterAClone, TheRealPlantIsKnownByItsHashes) {
   ASSERT_NO_FATAL_FAILURE(dismiss_a_clone());
+  world.start_plant("s01", real);
+  go_unheard_for(60s);
+  expect_that_the_real_plant_is_followed();
+}
+
+TEST_F(ForgottenHistoryAfterAClone, ItIsKnownTooIfEmptiedReplicasHearTheCloneAgain) {
+  ASSERT_NO_FATAL_FAILURE(dismiss_a_clone());
+  for (const NodeName& node : world.up()) {
+    empty(node);
+    world.run_for(3s);
+  }
+  world.start_plant("s01", std::vector(world.plant().history()));
+  refusal();
+  world.plant().stop();
+  world.run_for(1s);
+  ASSERT_EQ(rule("dismiss-fork"), ok());
   world.start_plant("s01", real);
   go_unheard_for(60s);
   expect_that_the_real_plant_is_followed();

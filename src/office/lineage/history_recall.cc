@@ -37,7 +37,22 @@ std::optional<Descent> HistoryRecall::from_refusal(Range range, const Descent& o
   }
   std::optional<Descent> held = store_.held_history_that_refused(range, own);
   blank_ = !held;
+  if (held) refused_ = own;
   return held;
+}
+
+std::optional<Descent> HistoryRecall::from_witness(
+    const std::vector<const ReplicaReport*>& peers) const {
+  for (const ReplicaReport* peer : peers) {
+    const Descent& own = peer->own;
+    if (!peer->is_blank && !own.has_unseen_epoch() && own.contradicts(refused_) &&
+        own.head.position >= held_at_opening() &&
+        !store_.contradicts(own.lineage, own.epochs, own.head) &&
+        !store_.held_history_unlike(own)) {
+      return own;
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<Descent> HistoryRecall::from_peers(const std::vector<const ReplicaReport*>& peers,

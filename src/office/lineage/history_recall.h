@@ -31,6 +31,8 @@ class HistoryRecall {
   // During a fork. Gives the history of the peers that knew the chain earlier, if they agree.
   std::optional<Descent> from_peers(const std::vector<const ReplicaReport*>& peers,
                                     uint64_t rulings);
+  // After `from_refusal`: the history of a peer that has heard the plant of those spans, if any.
+  std::optional<Descent> from_witness(const std::vector<const ReplicaReport*>& peers) const;
   // Whether `own` rests on kUnseenEpoch, and `heard` is the history that this stood for.
   bool is_borne_out(const Manifest& heard, const Descent& own) const;
   // Call it when the store has changed. Once that has caught up, it is the witness.
@@ -47,6 +49,7 @@ class HistoryRecall {
   bool blank_;
   int64_t opened_ns_;
   std::vector<Range> opening_runs_;
+  Descent refused_;                      // the plant that the held spans have refused
   std::optional<Position> first_heard_;  // the head of the first plant
 };
 

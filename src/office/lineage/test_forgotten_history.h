@@ -40,6 +40,28 @@ class ForgottenHistory : public testing::Test {
     go_unheard_for(60s);
   }
 
+  // Starts one from the backup, unheard until it rests there. Its manifests then show it at once.
+  SharedBytes file_of_a_clone_at_a_held_end() {
+    const OfficeStore& store = world.office("o1").replica("s01")->store();
+    const auto is_held_seal = [&](const SpanPtr& span) {
+      const Boundary& last = span->header().last;
+      return last.position > held_after && span->header().closes_seal() &&
+             store.holds_span_ending_at(last.landmark());
+    };
+    const Position end =
+        (*std::ranges::find_if(world.plant().history(), is_held_seal))->header().last.position;
+    SharedBytes newest;
+    world.link().divert = [&](const SharedBytes& file) { newest = file; };
+    TestPlant& clone = world.start_plant("s01", backup);
+    // Once it is idle, it takes one more tick to close its seal.
+    while (clone.store().applied().position + 2 < end) world.run_for(1ms);
+    clone.idle = true;
+    world.run_for(60s);
+    world.link().divert = {};
+    EXPECT_EQ(clone.store().applied().position, end);
+    return newest;
+  }
+
   // As a restore leaves it: with its spans, but not what it had heard.
   fake::Disk::Image image_without_memory(const NodeName& node) {
     fake::Disk::Image image = world.machine(node).disk.image();

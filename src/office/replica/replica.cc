@@ -337,6 +337,9 @@ void Replica::heed_peers() {
       (is_open() || std::ranges::all_of(peers(), is_heard))) {
     recall_history(recall_.from_peers(reports, record_.rulings));
   }
+  if (forks_.furthest().has_unseen_epoch() && !is_between_lineages()) {
+    recall_history(recall_.from_witness(reports));
+  }
   forks_.heed_store();
   if (std::exchange(forked_, forks_.fork().has_value()) != forks_.fork().has_value()) remember();
   update_pause();

@@ -55,7 +55,15 @@ void Replica::give_up_strayed_spans(Position from) {
 
 void Replica::recall_history_against(const Manifest& manifest) {
   const Descent heard = descent_of(manifest);
-  recall_history(recall_.from_held_spans(heard));
+  std::optional<Descent> held = recall_.from_held_spans(heard);
+  // That has this plant's epochs in the gap, which may be a clone's. The real plant could never
+  // take its place, as it can that of a history with kUnseenEpoch.
+  if (const std::optional<Descent>& kept = record_.kept;
+      held && kept && kept->has_unseen_epoch() &&
+      store_->holds_span_ending_at(kept->head.landmark())) {
+    held = kept;
+  }
+  recall_history(held);
   if (forked_ || forks_.furthest().contradicts(heard) ||
       !store_->contradicts(heard.lineage, {}, heard.head)) {
     return;

@@ -125,6 +125,7 @@ struct Backup::State {
     WEIR_TRY(fs->remove(folder));
     WEIR_TRY(read_all());
     WEIR_TRY(write_all());
+    if (finish_draft) WEIR_TRY(finish_draft(folder));
     if (!aside) {
       const std::string doomed = draft_of_backup(folder);
       WEIR_TRY(fs->remove(doomed));
@@ -363,6 +364,7 @@ struct Backup::State {
   FileSystem* fs = nullptr;
   std::string folder;
   NewFolder aside;  // null to prune
+  std::function<Status(const std::string&)> finish_draft;
   std::vector<LineageBreak> known_breaks;
   std::vector<std::unique_ptr<Present>> backed_up;  // by era
   // Up to here, the backup is to have no row that the store has erased.
@@ -403,6 +405,10 @@ Backup::Backup(OfficeStore& store)
 
 Backup::Backup(Backup&&) noexcept = default;
 Backup::~Backup() = default;
+
+void Backup::on_draft(std::function<Status(const std::string&)> finish) {
+  state_->finish_draft = std::move(finish);
+}
 
 void Backup::close_folder() {
   state_->backed_up.clear();

@@ -45,6 +45,9 @@ class Backup {
   Result<BackupReport> write_and_prune(FileSystem& fs, const std::string& folder) {
     return write(fs, folder, nullptr);
   }
+  // A write that begins the backup again calls this with the new folder, before that takes the old
+  // one's place. It is for files that the caller keeps in a backup.
+  void on_draft(std::function<Status(const std::string&)> finish);
   // Lets go of the folder's files, which must be done before their FileSystem goes.
   void close_folder();
 
