@@ -6,11 +6,12 @@ The refusal called what lay behind it "most likely the new plant's own", and its
 **Cause.** A replica with no memory recalls the old history from its held spans, but only as far as their next gap, since the epochs in that gap are unknown. The ruling took that head for the furthest that had ever been heard.
 Once the chain stood there, the rest seemed [never to have been the old history's](old-gap-showed-the-rivals-own-spans.md).
 
-**Fix.** A replica that opened with no memory reports how far it held spans then, and all of those count as the old history's.
-Where doubt remains, the refusal no longer guesses. It says that the office cannot tell, gives the time at which the data begins, and names both ways on.
+**Fix.** Once the chain is at or past the head that is remembered, the refusal no longer guesses. It says that the office cannot tell, gives the time at which the data begins, and names both ways on.
+
+**Failed.** The first form counted all that such a replica held on opening as the old history's. An independent test restored a backup that also had the new plant's spans, followed the advice to show them, and a counter went back.
 
 **Weighed.** Taking the recalled head past later gaps would make a rival of the real plant if it had an election in one. The new plant's hashes prove too little, since its landmarks miss most short runs.
 
-**Cost.** One more field in a replica's report. It is not stored, so replicas that all restart between two rulings leave the choice to the operator.
+**Cost.** The operator must know when the old plant stopped, and may have to accept `mixed-histories` for data that is the old history's.
 
-**Tests.** `ForgottenHistoryWithTwoGaps`, and `RivalsSpans.NoRefusalAdvisesToShowThemOnTopOfTheOldHistory` for the time.
+**Tests.** `ForgottenHistoryWithTwoGaps`, `ForgottenHistory.TheNewPlantsSpansAreNotShown*`, and `RivalsSpans.NoRefusalAdvisesToShowThemOnTopOfTheOldHistory` for the time.

@@ -2,6 +2,7 @@
 
 import re
 import time
+from datetime import datetime
 
 import pytest
 from test_backup import SMALL_BUDGET
@@ -28,7 +29,10 @@ def outlast_the_repeats(plant):
 
 
 def halt_and_restore_the_plant(cluster, tmp_path, copy_after, meanwhile=lambda: None):
-    """2 is in the gap, 3 and 4 behind it. The plant loses all after `copy_after`, and saves 5."""
+    """2 is in the gap, 3 and 4 behind it. The plant loses all after `copy_after`, and saves 5.
+
+    Returns the time by which the old plant had sent its last.
+    """
     plant = cluster.substations[0]
 
     def save(value):
@@ -48,14 +52,16 @@ def halt_and_restore_the_plant(cluster, tmp_path, copy_after, meanwhile=lambda: 
     save(4)
     assert cluster.rows(VALUES) == [[1]] and all(map(span_files, cluster.replicas()))
     plant.faults(mode="blackhole")
+    stopped = time.time()
     meanwhile()
     with_all_stopped(plant.nodes, lambda node: node.restore(tmp_path / node.name))
     plant.write("m value=5 5")
     outlast_the_repeats(plant)
     plant.faults(mode="pass")
+    return stopped
 
 
-def follow_the_advice(cluster):
+def follow_the_advice(cluster, stopped):
     """Never accepts the loss of held data that may be the old history's."""
     plant, resent = cluster.substations[0], set()
 
@@ -76,8 +82,9 @@ def follow_the_advice(cluster):
         said = rule() if chain["state"] == "forked" else ""
         if quoted := re.search(r"`weir resend (\S+)`", said):
             resend(quoted[1])
-        elif "cannot tell whose" in said:
-            rule("--accept", "unseen-parting,held-data")
+        elif since := re.search(r"had stopped before (\S+Z)", said):
+            is_new = datetime.fromisoformat(since[1]).timestamp() > stopped
+            rule("--accept", "unseen-parting,held-data" if is_new else "old-gap,mixed-histories")
         elif "--accept old-gap" in said:
             rule("--accept", "old-gap")
         elif "unseen-parting" in said:
@@ -90,13 +97,13 @@ def follow_the_advice(cluster):
 
 def test_replicas_that_are_emptied_during_the_fork_lose_nothing(start_cluster, tmp_path):
     cluster = start_cluster(settings=SMALL_BUDGET)
-    halt_and_restore_the_plant(cluster, tmp_path, copy_after=3)
+    stopped = halt_and_restore_the_plant(cluster, tmp_path, copy_after=3)
     cluster.wait_for_state("s01", "forked")
     for node in cluster.replicas()[:2]:
         node.wipe()
         node.start()
         wait_until(lambda: node.replica_states() == ["open"] * 3, "its gate")
-    follow_the_advice(cluster)
+    follow_the_advice(cluster, stopped)
 
 
 @pytest.mark.parametrize("copy_after", [3, 2], ids=["behind_the_gap", "inside_it"])
@@ -111,5 +118,5 @@ def test_a_restored_office_keeps_what_it_holds(start_cluster, tmp_path, copy_aft
         for node in cluster.office:
             node.start()
 
-    halt_and_restore_the_plant(cluster, tmp_path, copy_after, restore_the_office)
-    follow_the_advice(cluster)
+    stopped = halt_and_restore_the_plant(cluster, tmp_path, copy_after, restore_the_office)
+    follow_the_advice(cluster, stopped)

@@ -50,14 +50,13 @@ std::optional<Successor> successor_among(const std::vector<const ReplicaReport*>
     if (best && best->rival && best->rival->contradicts(report->own))
       best->old_head = std::max(best->old_head, report->own.head.position);
   }
-  // Any other `old_head` may show only that the replicas have forgotten it, as after a restore.
+  // What waits beyond `old_head` may be either plant's: a head that was recalled from held spans
+  // ends at their next gap. With no `old_head`, the replicas have only forgotten it.
   if (best && best->past_gap && best->past_gap->lineage == best->facts.lineage &&
       best->old_head > Position{}) {
     best->held_is_unheard_of = std::ranges::any_of(reports, [&](const ReplicaReport* report) {
-      // A head that was recalled from held spans ends at their next gap.
-      const Position known_end = std::max(best->old_head, report->inherited);
-      return report->state == ReplicaState::open && report->holdings.applied == known_end &&
-             best->past_gap->new_after >= known_end;
+      return report->state == ReplicaState::open && report->holdings.applied >= best->old_head &&
+             best->past_gap->new_after >= best->old_head;
     });
   }
   // One that has heard the rival for longer may know better when it began.

@@ -143,7 +143,6 @@ struct ReplicaReport {
   std::optional<Fork> fork;
   Descent own;            // while forked: the furthest plant that it takes for the chain's own
   bool is_blank = false;  // as HistoryRecall::is_blank
-  Position inherited;     // as HistoryRecall::inherited
   std::vector<Landmark> foreign_landmarks;  // as ForkWatch::foreign_landmarks
   Position fills_through;                   // as ForkWatch::shared_gap_end
   std::vector<Alarm> alarms;                // about this copy, not the chain

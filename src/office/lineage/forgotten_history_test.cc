@@ -79,14 +79,18 @@ TEST_F(ForgottenHistory, KnownBugPeersDropWhatTheyHoldIfAnEmptiedReplicaAppliesA
   world.link().loss = 0;
   world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o2"); };
   ASSERT_TRUE(world.reaches(ChainState::forked));
+  world.plant().stop();
   // As if it had taken them just before it learnt of the fork.
-  world.give_history_to("o1");
-  world.run_for(10s);
+  for (const SpanPtr& span : world.plant().history()) {
+    world.office("o1").replica("s01")->store().offer(*span->bytes(), [](const auto&) {});
+  }
   const auto holds = [&](const NodeName& node) {
     return world.office(node).replica("s01")->store().first_held_seal() == held_after;
   };
+  ASSERT_TRUE(holds("o2"));
+  const bool drops = world.scheduler.run_until([&] { return !holds("o2"); }, 10s);
   ASSERT_TRUE(holds("o1"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(holds("o2")), "holds");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(drops), "drops");
 }
 
 TEST_F(ForgottenHistory, ARestoredOfficeKnowsItByWhatItHolds) {

@@ -413,6 +413,7 @@ TEST_F(RivalsSpans, NoRefusalAdvisesToShowThemOnTopOfTheOldHistory) {
   const std::string said = refusal();
   EXPECT_THAT(said, HasSubstr("the new plant's own"));
   EXPECT_THAT(said, testing::Not(testing::ContainsRegex("give up the gap|resend")));
+  EXPECT_THAT(said, testing::Not(testing::ContainsRegex("old-gap([^,]|,[^m])")));
   const int64_t held_since_ns = strays.front()->header().after.wall_ns;
   ASSERT_GT(held_since_ns, clone_stopped_ns);
   EXPECT_THAT(said, HasSubstr("had stopped before " + format_wall(held_since_ns)));

@@ -7,7 +7,7 @@
 namespace weir::office {
 
 HistoryRecall::HistoryRecall(const OfficeStore& store, bool has_memory, int64_t wall_ns)
-    : store_(store), had_memory_(has_memory), blank_(!has_memory), opened_ns_(wall_ns) {
+    : store_(store), blank_(!has_memory), opened_ns_(wall_ns) {
   note_what_is_held();
 }
 

@@ -20,8 +20,6 @@ class HistoryRecall {
   Position held_at_opening() const {
     return opening_runs_.empty() ? Position{} : opening_runs_.back().last;
   }
-  // The same if it opened with no memory, or else 0. It cannot say that those went unheard.
-  Position inherited() const { return had_memory_ ? Position{} : held_at_opening(); }
 
   // For each plant that is heard. Gives the history of those held spans, if it is another.
   std::optional<Descent> from_held_spans(const Descent& heard);
@@ -45,7 +43,6 @@ class HistoryRecall {
   bool holds_from_before() const { return held_at_opening() > store_.applied().position; }
 
   const OfficeStore& store_;
-  bool had_memory_;
   bool blank_;
   int64_t opened_ns_;
   std::vector<Range> opening_runs_;

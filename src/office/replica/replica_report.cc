@@ -113,7 +113,6 @@ ReplicaReport Replica::report() const {
           .fork = forks_.fork(),
           .own = forked_ ? forks_.furthest() : Descent(),
           .is_blank = recall_.is_blank(),
-          .inherited = recall_.inherited(),
           .foreign_landmarks = forks_.foreign_landmarks(),
           .fills_through = fills_through_.value_or(Position{}),
           .alarms = alarms(),
