@@ -8,6 +8,8 @@
   The pattern travels as a second audit event, which `audit` does not show. So spans, ledgers and backups keep it with no new version, and it never expires.
 - **Rejected:** A new field in the deletion needs new versions of the span and the ledger. Parsing the audit's sentence is ambiguous, and would change answers as of existing marks.
   So deletes that earlier releases made hide what they always did, and must be repeated.
-- **A trap:** A delete in a range that the old history has given up may be that history's own, sent again. For forgotten series it ranks at the end of the gap, or it would hide rows that were written after it.
+- **What failed:** At first every delete of the new history counted. An independent test showed two that hid rows which were written after them: one that was sent again from a gap, and one that waited while a rebuilt plant stood in.
+  The pattern now has its log time, and counts only if that is after the ruling. No wall clock is compared.
+- **Open:** So a delete between the restore and the ruling misses those series, and must be repeated. Only clocks could tell it from those two, and a wrong one would hide rows for good.
 - **Cost:** After a break, a scan that a delete reaches into splits the key of each selected series that the plant had forgotten. A confirmed delete with a misspelt key leaves a row in `audit`.
 - **Tests:** `ForgottenSeriesTest.*`, `Machine.ADeletionCarriesItsPatternEvenIfNoSeriesMatches`, `test_forgotten_series.py`.

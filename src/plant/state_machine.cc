@@ -91,7 +91,8 @@ Result<bool> StateMachine::take(const Act& act, const CommittedEntry& entry) {
   notes.audit.push_back({entry.position, entry.wall_ns, act.actor, act.action, detail});
   if (act.deletion && act.later_series) {
     notes.audit.push_back(pattern_event(
-        notes.audit.back(), {act.later_series->pattern, open_.contents.header.series_after}));
+        notes.audit.back(),
+        {act.later_series->pattern, open_.contents.header.series_after, entry.log_time}));
   }
   tick_bytes_ += entry.payload->size();
   return true;

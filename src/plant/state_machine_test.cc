@@ -121,7 +121,7 @@ TEST_F(Machine, ADeletionCarriesItsPatternEvenIfNoSeriesMatches) {
   EXPECT_EQ(notes.audit.at(1).position, notes.deletions.at(0).position);
   // As the format's page has it, since spans keep these bytes.
   EXPECT_EQ(notes.audit.at(1).action, "delete-pattern");
-  EXPECT_EQ(notes.audit.at(1).detail, "AmRiB20sYmF5PTcBdgE=");
+  EXPECT_EQ(notes.audit.at(1).detail, "AmRiB20sYmF5PTcBdgEA");
 }
 
 }  // namespace

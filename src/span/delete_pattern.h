@@ -30,6 +30,7 @@ bool includes(const KeyParts& key, const KeyParts& wanted);
 struct DeletePattern {
   SeriesPattern pattern;
   SeriesId registered = 0;  // the deletion lists all matching series below this id
+  Duration log_time{};      // of its entry
 };
 
 // The event that follows `act`, the delete's own.

@@ -169,7 +169,9 @@ class Chain {
     notes.audit.push_back({position, now_ns(), "admin", "delete", tick.erasure->detail});
     if (!tick.erasure->pattern) return;
     const auto registered = static_cast<SeriesId>(names_.size());
-    notes.audit.push_back(pattern_event(notes.audit.back(), {*tick.erasure->pattern, registered}));
+    const Duration log_time = live.empty() ? Duration(1s) : last().log_time + 1s;
+    notes.audit.push_back(
+        pattern_event(notes.audit.back(), {*tick.erasure->pattern, registered, log_time}));
   }
 
   void seal() {

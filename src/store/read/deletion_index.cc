@@ -41,14 +41,6 @@ Position rank_of(const Deletion& deletion, const EraView& era) {
   return doubted ? stretch->elected : era.shown(deletion.position);
 }
 
-// One from a range that the earlier history has given up may be that history's own. The series that
-// it began afterward must keep their rows.
-Position rank_for_forgotten(const Deletion& deletion, const EraView& era) {
-  const Position rank = rank_of(deletion, era);
-  if (!era.stretch || deletion.position > era.stretch->through) return rank;
-  return std::min(rank, era.stretch->resumed_after(deletion.position).value_or(rank));
-}
-
 }  // namespace
 
 std::span<const DeletedRange> overlapping(std::span<const DeletedRange> timeline, int64_t from_ns,
@@ -106,8 +98,7 @@ void DeletionIndex::add_forgotten(const SnapshotParts& parts, size_t era,
   for (const ForgottenSeries& forgotten : forgotten_series(parts, era, selection)) {
     Timeline& timeline = add_timeline(forgotten.store_ids);
     for (const Deletion* deletion : forgotten.deletions) {
-      timeline.push_back(
-          {deletion->from_ns, deletion->to_ns, rank_for_forgotten(*deletion, parts.eras[era])});
+      timeline.push_back({deletion->from_ns, deletion->to_ns, rank_of(*deletion, parts.eras[era])});
     }
   }
 }

@@ -14,7 +14,15 @@ struct Sought {
   ForgottenSeries found;
 };
 
-std::map<SeriesPattern, Sought> patterns_of(const EraView& era, const Selection& selection) {
+// How far the era's history had come at the ruling that followed it. A delete from before then may
+// be older than the rows of a history that it never knew.
+Duration followed_from(const SnapshotParts& parts, size_t era) {
+  while (era > 1 && parts.breaks[era - 1].facts.log_time == 0ns) --era;
+  return parts.breaks[era - 1].facts.log_time;
+}
+
+std::map<SeriesPattern, Sought> patterns_of(const EraView& era, Duration after,
+                                            const Selection& selection) {
   const std::span<const Deletion> deletions = deletions_in(era);
   std::map<SeriesPattern, Sought> patterns;
   for (const AuditEvent& event : era.notes->audit) {
@@ -26,7 +34,7 @@ std::map<SeriesPattern, Sought> patterns_of(const EraView& era, const Selection&
       continue;
     }
     const std::optional<DeletePattern> asked = pattern_in(event);
-    if (!asked) continue;
+    if (!asked || asked->log_time <= after) continue;
     const auto [sought, is_new] = patterns.try_emplace(asked->pattern);
     if (is_new) sought->second = {split_key(asked->pattern.key), asked->registered};
     sought->second.found.deletions.push_back(&*deletion);
@@ -39,7 +47,8 @@ std::map<SeriesPattern, Sought> patterns_of(const EraView& era, const Selection&
 std::vector<ForgottenSeries> forgotten_series(const SnapshotParts& parts, size_t era,
                                               const Selection& selection) {
   if (era == 0) return {};
-  std::map<SeriesPattern, Sought> patterns = patterns_of(parts.eras[era], selection);
+  std::map<SeriesPattern, Sought> patterns =
+      patterns_of(parts.eras[era], followed_from(parts, era), selection);
   if (patterns.empty()) return {};
   SeriesId always_known = std::numeric_limits<SeriesId>::max();
   for (const auto& [pattern, sought] : patterns) {

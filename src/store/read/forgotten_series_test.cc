@@ -1,4 +1,6 @@
 // A delete by a plant that has forgotten some of the series that it is about.
+#include <gtest/gtest-spi.h>
+
 #include "store/test_node.h"
 
 namespace weir::test_store {
@@ -30,6 +32,25 @@ class ForgottenSeriesTest : public testing::Test {
                                .shared_through = parted,
                                .doubted_through = doubted_through}),
               ok());
+  }
+
+  // The office gives up a gap that has a delete, and the plant is then restored to its end.
+  void resend_a_delete_from_a_gap_before_writing(const std::string& key) {
+    a.offer(old.live);
+    old.add(deleting({.key = "m"}, {"m,bay=1"}));
+    restored = old;
+    const Position resumed = old.last().position;
+    old.add({.writes = {{key, 1}}, .closes_seal = true});
+    ASSERT_EQ(a.start_lineage({.old_last = parted, .lineage = old.lineage(), .new_after = resumed}),
+              ok());
+    a.offer(old.sealed.back());
+    ASSERT_EQ(a.start_lineage({.old_last = old.last().position,
+                               .lineage = old.lineage(),
+                               .shared_through = parted,
+                               .doubted_through = resumed,
+                               .log_time = restored.last().log_time}),
+              ok());
+    a.offer(restored.live);
   }
 
   static Names samples_in(const Table& table) {
@@ -119,22 +140,45 @@ TEST_F(ForgottenSeriesTest, AreNotHiddenByADeleteThatBothHistoriesMadeBeforeThey
 }
 
 TEST_F(ForgottenSeriesTest, AreNotHiddenByADeleteFromAGapBeforeThem) {
+  resend_a_delete_from_a_gap_before_writing("m,bay=2");
+  EXPECT_EQ(samples_in(a.table()), Names{"m,bay=2 at 1"});
+}
+
+TEST_F(ForgottenSeriesTest, KnownBugSuchADeleteHidesLaterRowsOfASeriesThatItLists) {
+  resend_a_delete_from_a_gap_before_writing("m,bay=1");
+  const Names shown = samples_in(a.table());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown, Names{"m,bay=1 at 1"}), "shown");
+}
+
+TEST_F(ForgottenSeriesTest, AreNotHiddenByADeleteThatWaitedWhileAnotherPlantStoodIn) {
   a.offer(old.live);
   old.add(deleting({.key = "m"}, {"m,bay=1"}));
-  restored = old;
-  const Position resumed = old.last().position;
-  old.add({.writes = {{"m,bay=2", 1}}, .closes_seal = true});
-  ASSERT_EQ(a.start_lineage({.old_last = parted, .lineage = old.lineage(), .new_after = resumed}),
+  Chain stand_in(3);
+  ASSERT_EQ(a.start_lineage({.old_last = parted, .lineage = stand_in.lineage()}), ok());
+  a.offer(stand_in.add({.writes = {{"m,bay=2", 1}}, .closes_seal = true}));
+  ASSERT_EQ(a.start_lineage({.old_last = stand_in.last().position,
+                             .lineage = old.lineage(),
+                             .shared_through = parted,
+                             .log_time = old.last().log_time}),
             ok());
-  a.offer(old.sealed.back());
+  a.offer(old.live);
+  EXPECT_EQ(samples_in(a.table()), Names{"m,bay=2 at 1"});
+  a.offer(old.add(deleting({.key = "m"}, {"m,bay=1"})));
+  EXPECT_EQ(samples_in(a.table()), Names{});
+}
+
+TEST_F(ForgottenSeriesTest, KnownBugADeleteBetweenTheRestoreAndTheRulingMissesThem) {
+  old.add({.writes = {{"m,bay=2", 1}}, .closes_seal = true});
+  a.offer(old.live);
+  restored.add(deleting({.key = "m"}, {"m,bay=1"}));
   ASSERT_EQ(a.start_lineage({.old_last = old.last().position,
                              .lineage = old.lineage(),
                              .shared_through = parted,
-                             .doubted_through = resumed,
-                             .log_time = 1s}),
+                             .log_time = restored.last().log_time}),
             ok());
   a.offer(restored.live);
-  EXPECT_EQ(samples_in(a.table()), Names{"m,bay=2 at 1"});
+  const Names shown = samples_in(a.table());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown, Names{}), "shown");
 }
 
 TEST_F(ForgottenSeriesTest, AreFoundInAllEarlierHistoriesOfARebuiltPlant) {
