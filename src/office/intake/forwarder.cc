@@ -49,15 +49,25 @@ void Forwarder::recovered(const std::string& source, PacketQueue::Recovered parc
   for (auto& [node, feed] : chain.feeds) feed.next = 0;
 }
 
+// Also while it has no parcels: a node that is cut off defers its files until a majority is back.
+void Forwarder::note_split(const std::string& source, Chain& chain) {
+  const auto record = directory_->sources.find(source);
+  if (record == directory_->sources.end()) return;
+  const Placement& placement = record->second.placement;
+  const size_t heard = std::ranges::count_if(placement.holders(), [&](const NodeName& node) {
+    return roster_.silent_for(node) < Roster::kDownAfter;
+  });
+  if (heard < placement.majority()) {
+    chain.awaits_all_until = environment_.runtime.now() + Roster::kDownAfter;
+  }
+}
+
 void Forwarder::locate(const std::string& source, Chain& chain) {
   const auto record = directory_->sources.find(source);
   chain.destinations = record == directory_->sources.end()
                            ? Destinations{}
                            : Destinations::of(source, record->second, roster_);
   if (record != directory_->sources.end()) chain.holders = record->second.placement.holders();
-  if (chain.destinations.up.size() < chain.destinations.majority) {
-    chain.awaits_all_until = environment_.runtime.now() + Roster::kDownAfter;
-  }
   if (chain.destinations.forked) {
     chain.forked_at = chain.forked_at.value_or(chain.numbered);
   } else if (std::exchange(chain.forked_at, std::nullopt)) {
@@ -369,6 +379,7 @@ void Forwarder::tick() {
   }
   std::set<NodeName> fed;
   for (auto& [source, chain] : chains_) {
+    note_split(source, chain);
     bring_back(chain);
     queue_solved(source, chain);
     if (chain.parcels.empty()) {

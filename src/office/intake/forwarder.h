@@ -123,6 +123,7 @@ class Forwarder {
   using Parcels = std::map<uint64_t, Waiting>;
 
   void recovered(const std::string& source, PacketQueue::Recovered parcels);
+  void note_split(const std::string& source, Chain& chain);
   void locate(const std::string& source, Chain& chain);
   Waiting& begin_parcel(Chain& chain, Parcel parcel, Place place) const;
   void spill(const std::string& source, uint64_t number, const std::shared_ptr<Outcome>& outcome);

@@ -277,25 +277,44 @@ TEST_F(ForwarderTest, WhatIsOnTheDiskWaitsThroughARestartForAnyReplica) {
   EXPECT_EQ(from_.disk.used_bytes(), 0);
 }
 
-TEST_F(ForwarderTest, AfterASplitAParcelWaitsForTheReplicaThatIsHeardLast) {
-  directory_.sources["greedy"].placement.replicas = {"from", "a", "b"};
-  from_.listen(kBulkChannel, [&](const NodeName&, const std::string& message) {
-    ByteReader in(message);
-    BulkDelivery delivery;
-    wire::read(in, delivery);
-    from_.send("from", kBulkReceiptChannel, wire::encode(BulkReceipt{delivery.id}));
-  });
-  const auto run_with_own_replica_for = [&](Duration length) {
+// The node has the third replica itself, and has been cut off from the other two.
+class ForwarderInASplit : public ForwarderTest {
+ protected:
+  ForwarderInASplit() {
+    directory_.sources["greedy"].placement.replicas = {"from", "a", "b"};
+    from_.listen(kBulkChannel, [&](const NodeName&, const std::string& message) {
+      ByteReader in(message);
+      BulkDelivery delivery;
+      wire::read(in, delivery);
+      from_.send("from", kBulkReceiptChannel, wire::encode(BulkReceipt{delivery.id}));
+    });
+    a_.up = b_.up = false;
+    run_with_own_replica_for(5s);
+  }
+
+  void run_with_own_replica_for(Duration length) {
     for (Duration ran{}; ran < length; ran += Roster::kReportEvery) {
       roster_.record("from", {.sequence = reports_ + 1});
       run_for(Roster::kReportEvery);
     }
-  };
-  a_.up = b_.up = false;
-  run_with_own_replica_for(5s);
+  }
+};
+
+TEST_F(ForwarderInASplit, AParcelWaitsForTheReplicaThatIsHeardLast) {
   send("greedy", 3);
   run_with_own_replica_for(5s);
   a_.up = true;
+  run_with_own_replica_for(1s);
+  b_.up = true;
+  run_with_own_replica_for(1s);
+  EXPECT_EQ(a_.packets.size(), 3);
+  EXPECT_EQ(b_.packets.size(), 3);
+}
+
+TEST_F(ForwarderInASplit, SoDoesOneThatWasDeferredUntilTheFirstWasHeard) {
+  a_.up = true;
+  run_with_own_replica_for(300ms);
+  send("greedy", 3);
   run_with_own_replica_for(1s);
   b_.up = true;
   run_with_own_replica_for(1s);
