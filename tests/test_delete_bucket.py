@@ -13,3 +13,17 @@ def test_the_default_policy_is_dropped_unless_a_db_has_that_name(cluster):
     for db in ("a/autogen", "b/autogen", "b/autogen"):
         weir("delete", "m", "--db", db, *PERIOD, *node.target)
     assert node.sql("SELECT db FROM samples")["rows"] == [["b"]]
+
+
+def test_a_bucket_that_matches_nothing_is_not_guessed_for_the_office(cluster):
+    node = cluster.substations[0].leader()
+
+    def delete(db):
+        words = ("delete", "m", "--db", db, "--from", "0", "--until", "9", "--confirm")
+        return weir(*words, *node.target, check=False)
+
+    refused = delete("c/autogen")
+    assert refused.returncode == 1 and "as c, or as c/autogen/" in refused.stderr
+    assert [delete(db).returncode for db in ("c", "c/autogen/")] == [0, 0]
+    details = "SELECT detail FROM audit WHERE action = 'delete' ORDER BY position"
+    assert [row[0].split("'")[1] for row in node.sql(details)["rows"]] == ["c", "c/autogen"]

@@ -142,6 +142,14 @@ Result<json::object> delete_range(Host& host, Plant& plant, const HttpRequest& h
   }
   // Even if no series matches here: the office may have some that this plant has forgotten.
   const bool deletes = http.parameter("confirm") == "true";
+  // Only the plant's own series show which db was meant, and the office may have both.
+  if (const std::string named = http.parameter("db");
+      deletes && plan.deletion.series.empty() && named == request.pattern.db + "/autogen") {
+    return invalid(
+        "nothing was deleted: the plant has no such series. For those that only the office has, "
+        "give the db as {}, or as {}/ if it really has that name",
+        request.pattern.db, named);
+  }
   if (deletes) {
     const ClientWatch client(http);
     WEIR_TRY(http.check_still_wanted());
