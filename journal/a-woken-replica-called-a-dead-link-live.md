@@ -11,7 +11,8 @@ If the link died during the suspend, SQL still said `live` 4 s later, beside a l
 A replica takes over the silence of a peer that has heard all that it has.
 
 **Still open.** A machine whose clocks both stood still cannot know that until it hears one that ran. So its own status is old until a peer's report, and two woken replicas can confirm each other's read.
-A replica that missed the last heartbeats counts its lag from the last that it heard, which errs on the safe side: 29 s for 19 s. `KnownBug.AReplicaThat*` show both.
+A replica that missed the last heartbeats counts its lag from the last that it heard, which errs on the safe side: 29 s for 19 s.
+A second test had the plant elect a leader during the suspend. The replica takes no clock of a session that it has not heard, so it says `live` for up to 10 s. `KnownBug.AReplicaThat*` show all three.
 
 **Cost.** About 25 more bytes in each confirmation of a read, and a second round for the first read after waking.
 

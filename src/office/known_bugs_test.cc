@@ -66,6 +66,25 @@ TEST(KnownBug, AReplicaThatSleptBesideRestartedPeersCallsADeadLinkLive) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_live), "is_live");
 }
 
+TEST(KnownBug, AReplicaThatSleptThroughAPlantsElectionCallsADeadLinkLive) {
+  World world({});
+  world.run_for(5s);
+  const NodeName sleeper = world.replicas().front();
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, world.replicas()[1]); };
+  world.network.isolate(sleeper);
+  world.run_for(10ms);
+  world.machine(sleeper).suspend_for(25s);
+  world.plant().stop();
+  world.start_plant("s01", world.plant().history());
+  world.run_for(5s);
+  world.link().loss = 1;
+  world.run_for(20s);
+  world.network.faults.cut.clear();
+  world.run_for(3s);
+  const std::string state = world.read_on(sleeper).value().status.state;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, "silent"), "live");
+}
+
 TEST(KnownBug, ADeathBesideAStuckReplicaStopsReadsIfTheThirdHasJustRestarted) {
   World world({});
   world.run_for(2s);
