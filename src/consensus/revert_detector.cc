@@ -10,6 +10,7 @@ constexpr Duration kOutOfTouchAfter = 3 * RevertDetector::kStampEvery;
 // No machine runs on from a snapshot, and is put back to it, in less.
 constexpr Duration kStandstillMin = 1s;
 constexpr size_t kRunsKeptMax = 64;
+constexpr size_t kLossesKeptMax = 1024;
 // Far beyond any uptime, and low enough for sums not to overflow.
 constexpr Duration kClockMax = Duration::max() / 4;
 
@@ -48,6 +49,18 @@ RevertDetector::Run& RevertDetector::bring_forward(Peer& peer, uint64_t run) {
   return runs.front();
 }
 
+void RevertDetector::add_lost(Duration length) {
+  lost_ += length;
+  if (losses_.size() == kLossesKeptMax) losses_.pop_front();
+  losses_.emplace_back(clock(), length);
+}
+
+Duration RevertDetector::lost_since(Duration time) const {
+  Duration sum{};
+  for (const auto& [after, length] : losses_) sum += after > time ? length : Duration{};
+  return sum;
+}
+
 RevertDetector::Verdict RevertDetector::hear(const NodeName& name, const Stamp& stamp) {
   if (!is_plausible(stamp)) return Verdict::sound;
   Peer& peer = peers_[name];
@@ -60,9 +73,11 @@ RevertDetector::Verdict RevertDetector::hear(const NodeName& name, const Stamp& 
   if (stamp.heard_run == run_) {
     const Duration now = clock();
     const Duration behind = std::max(stamp.heard, stamp.clock_at_least) - now;
+    // Stale stamps show a suspend piece by piece, and no piece is time out of touch.
     forgot = forgot || stamp.heard > now ||
-             (behind >= kStandstillMin && now - peer.confirmed >= kOutOfTouchAfter);
-    lost_ += std::max(behind, Duration{});
+             (behind >= kStandstillMin &&
+              now - peer.confirmed - lost_since(peer.confirmed) >= kOutOfTouchAfter);
+    if (behind > Duration{}) add_lost(behind);
     peer.confirmed = std::max(peer.confirmed, stamp.heard);
     peer.is_in_touch = true;
   }

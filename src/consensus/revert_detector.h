@@ -58,11 +58,16 @@ class RevertDetector {
 
   // The monotonic clock, with the time added that peers have seen it lose.
   Duration clock() const { return runtime_.now() + lost_; }
+  void add_lost(Duration length);
+  // What has been added since the clock read that.
+  Duration lost_since(Duration time) const;
   static Run& bring_forward(Peer& peer, uint64_t run);
 
   const Runtime& runtime_;
   uint64_t run_;
   Duration lost_{};
+  std::deque<std::pair<Duration, Duration>>
+      losses_;  // the last few: the clock after each, its length
   std::map<NodeName, Peer> peers_;
 };
 

@@ -62,6 +62,18 @@ TEST_F(TwoDetectors, OnlyTheNodeThatStoodStillFindsOut) {
   talk(b, c);
 }
 
+TEST_F(TwoDetectors, ASuspendIsNoTimeOutOfTouchThoughItsFirstStampsAreStale) {
+  talk(b, c);
+  b_machine.suspend_for(20s);
+  std::vector<Stamp> stamps;
+  for (int count = 0; count < 4; ++count) {
+    scheduler.run_for(5s);
+    stamps.push_back(c.stamp_for("b"));
+  }
+  for (const Stamp& stamp : stamps) EXPECT_EQ(b.hear("c", stamp), sound);
+  talk(b, c);
+}
+
 TEST(RevertedProposer, AnEntryThatItHasForgottenDoesNotAnswerALaterProposal) {
   raft::Proposals proposals(1);
   int saved = 0;
