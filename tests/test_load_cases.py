@@ -70,6 +70,11 @@ LOADED = {
         [*UTC, "--skip-bad-rows", "--date-order", "dmy"],
         [("m", "a", ns("2024-03-15T10:00:00Z"), 1.0)],
     ),
+    "texts: None is the state of one sensor in a column of many": (
+        f"Time,Tag,Value\n{T0},kW,1.5\n{T0},Alarm,None\n",
+        ["--stray-text", "keep"],
+        series("Value", 1.5, key="m,Tag=kW") + series("Value", "None", key="m,Tag=Alarm"),
+    ),
     "texts: None is a word in a column of texts, and else no sample": (
         f"Time,Alarm,a,b,c\n{T0},None,1,None,NaN\n{T1},None,None,None,NaN\n",
         ["--float-column", "b", "--text-column", "Alarm"],
