@@ -44,7 +44,8 @@ def test_halted_chain_is_named_with_its_resend_code(start_cluster, page):
         page.wait_for("#sign-in-problem", "unknown")
     page.type("#token", cluster.token + "\n")
     page.wait_for("#headline", "All 2 chains are live")
-    wait_until(lambda: status(node)[0] == 0, "three open replicas of each chain")
+    [code] = wait_until(lambda: {status(node)[0]} - {1}, "three open replicas of each chain")
+    assert code == 0
 
     plant.faults(mode="blackhole")
     for second in range(15):
