@@ -367,6 +367,7 @@ Result<std::string> Office::open_directory_gate(const std::string& actor) {
     const Status opened = log != nullptr ? log->override_gate()
                                          : refused("{} is no voter in the directory's log", self());
     if (directory().version == 0 || !roll_call_.vouch_for_self()) WEIR_TRY(opened);
+    if (!opened.ok()) seat_.override_once_open();
   }
   audit_gate("the directory", self(), actor);
   return fmt::format("the directory no longer waits on {}", self());

@@ -349,5 +349,18 @@ TEST(RollCall, AStatementThatWaitedWhileATokenWasRevokedIsRefused) {
   EXPECT_EQ(sources_on(world, "o4").value(), 1);
 }
 
+TEST(RollCall, AnOverrideCountsThoughTheDirectorysLogOpensOnlyAfterIt) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  for (const char* node : {"o1", "o2", "o3"}) world.crash(node);
+  world.start("o1");
+  world.run_for(1s);
+  ASSERT_EQ(world.office("o1").open_directory_gate("ada").status(), ok());
+  world.start("o3");
+  world.run_for(3s);
+  ASSERT_EQ(world.office("o3").open_directory_gate("ada").status(), ok());
+  EXPECT_TRUE(world.eventually([&] { return world.run("token", {{"name", "bob"}}).ok(); }));
+}
+
 }  // namespace
 }  // namespace weir::office

@@ -22,6 +22,7 @@ Seat::Seat(NodeName self, uint64_t boot, Calls& calls, const Directory& director
 void Seat::tick(bool directory_is_current) {
   if (log_ && !log_->seated()) {
     held_.words = log_->testament().value_or("");
+    awaits_override_ = false;
     return log_.reset();
   }
   if (const std::optional<NodeName> seat = directory_.seat_of(self_);
@@ -30,6 +31,7 @@ void Seat::tick(bool directory_is_current) {
     log_ = make_log_(*seat);
   }
   if (!log_) return;
+  if (awaits_override_) awaits_override_ = !log_->votes() && !log_->override_gate().ok();
   if (!log_->votes()) ask_former_holder();
   log_->tick();
 }

@@ -24,6 +24,8 @@ class Seat {
   DirectoryLog* log() const { return log_ && log_->seated() ? log_.get() : nullptr; }
   // It takes a seat only with `directory_is_current`.
   void tick(bool directory_is_current);
+  // For an override that came before the log was open.
+  void override_once_open() { awaits_override_ = directory_.seat_of(self_).has_value(); }
 
  private:
   struct Testament {
@@ -46,6 +48,7 @@ class Seat {
   const Directory& directory_;
   MakeLog make_log_;
   std::unique_ptr<DirectoryLog> log_;
+  bool awaits_override_ = false;
   Testament held_;  // of the last seat that this node has held; it has words once that is lost
 };
 
