@@ -70,11 +70,6 @@ LOADED = {
         [*UTC, "--skip-bad-rows", "--date-order", "dmy"],
         [("m", "a", ns("2024-03-15T10:00:00Z"), 1.0)],
     ),
-    "texts: None is the state of one sensor in a column of many": (
-        f"Time,Tag,Value\n{T0},kW,1.5\n{T0},Alarm,None\n",
-        ["--stray-text", "keep"],
-        series("Value", 1.5, key="m,Tag=kW") + series("Value", "None", key="m,Tag=Alarm"),
-    ),
     "texts: None is a word in a column of texts, and else no sample": (
         f"Time,Alarm,a,b,c\n{T0},None,1,None,NaN\n{T1},None,None,None,NaN\n",
         ["--float-column", "b", "--text-column", "Alarm"],
@@ -981,6 +976,14 @@ def test_a_given_tag_may_be_blank_for_a_series_of_its_own(shared_cluster, tmp_pa
     done, stored = load_named(shared_cluster, tmp_path, names)
     assert done.returncode == 0, done.stderr
     assert len({key for key, *_ in stored}) == len(set(names.split(",")))
+
+
+@known_bug("the options that settle a series of None are for a whole column")
+def test_one_sensor_that_says_only_none_loads_beside_numbers(shared_cluster, tmp_path):
+    text = f"Time,Tag,Value\n{T0},kW,1.5\n{T0},Alarm,None\n"
+    done, stored = load(shared_cluster.substations[0], tmp_path, text, ["--text-column", "Value"])
+    assert done.returncode == 0, done.stderr
+    expect({row[-1] for row in stored} == {1.5, "None"}, f"stored {stored}")
 
 
 @known_bug("InfluxDB 2 writes an empty string just as it writes a null")

@@ -173,12 +173,10 @@ void ValueRules::observe_cell(const Field& field, std::string_view cell, uint64_
 
 void ValueRules::doubt_stray_text(const Tally& tally, std::string_view column,
                                   Doubts& doubts) const {
-  if (tally.has_only_none() && options_.stray_text.empty()) {
+  if (tally.has_none && tally.texts == 0 && tally.readings() == 0) {
     doubts.raise(Doubt::stray_text,
-                 "a series in column {} has no value but 'None'. Use --stray-text keep or "
-                 "--text-column if that is a "
-                 "state, such as an alarm's, and --stray-text skip or --float-column if it stands "
-                 "for no number.",
+                 "a series in column {} has no value but 'None'. Use --text-column if that is a "
+                 "state, such as an alarm's, or --float-column if it stands for no number.",
                  shown(column));
   }
   if (tally.texts == 0 || !options_.stray_text.empty()) return;
@@ -235,7 +233,7 @@ void ValueRules::settle(Doubts& doubts) {
 bool ValueRules::append_value(std::string& out, const Row& row, const Field& field,
                               const Tally& tally) const {
   const std::string_view cell = row.cell(field.column);
-  if (!is_text(tally)) {
+  if (!tally.is_text()) {
     const size_t start = out.size();
     if (marks_.append(out, cell, tally.marks)) {
       if (field.role == ColumnRole::integer_field || tally.has_huge) make_integer(out, start);
@@ -268,14 +266,8 @@ void ValueRules::append_fields(std::string& out, const DataRow& data) const {
   }
 }
 
-// The series' cells are all taken as they stand: `None` or `true` is then a word like any other.
-bool ValueRules::is_text(const Tally& tally) const {
-  if (tally.has_only_none()) return options_.stray_text == "keep";
-  return tally.texts > 0 && tally.readings() == 0;
-}
-
 uint64_t ValueRules::stored_count(const Tally& tally) const {
-  if (is_text(tally)) return tally.texts + tally.booleans + tally.missing;
+  if (tally.is_text()) return tally.texts + tally.booleans + tally.missing;
   return tally.numbers + tally.booleans + (keeps_texts(tally) ? tally.texts : 0);
 }
 
@@ -304,7 +296,7 @@ uint64_t ValueRules::dropped_count() const {
 std::vector<std::string> ValueRules::skipped_texts() const {
   std::vector<std::string> texts;
   for (const Tally& tally : tallies_) {
-    if (tally.texts > 0 && !is_text(tally) && !keeps_texts(tally))
+    if (tally.texts > 0 && !tally.is_text() && !keeps_texts(tally))
       texts.push_back(fmt::format("'{}' on line {}", tally.text, tally.text_line));
   }
   return texts;
@@ -320,8 +312,8 @@ std::string ValueRules::describe(size_t column) const {
   for (size_t i = field; i < tallies_.size(); i += fields_.size()) {
     const Tally& tally = tallies_[i];
     add(tally.numbers > 0, integers || tally.has_huge ? "integer" : "float");
-    add(tally.booleans > 0 && !is_text(tally), "boolean");
-    add(is_text(tally) || (tally.texts > 0 && keeps_texts(tally)), "text");
+    add(tally.booleans > 0 && !tally.is_text(), "boolean");
+    add(tally.is_text() || (tally.texts > 0 && keeps_texts(tally)), "text");
   }
   return kinds.empty() ? "empty" : fmt::format("{}", fmt::join(kinds, " and "));
 }

@@ -53,7 +53,9 @@ class ValueRules {
     uint64_t readings() const {
       return numbers + (has_one_type || booleans <= texts ? 0 : booleans);
     }
-    bool has_only_none() const { return has_none && texts == 0 && readings() == 0; }
+    // The series' cells are all taken as they stand: `None` or `true` is then a word like any
+    // other.
+    bool is_text() const { return texts > 0 && readings() == 0; }
   };
   struct Field {
     size_t column = 0;
@@ -67,7 +69,6 @@ class ValueRules {
                       Tally& tally, Doubts& doubts);
   void doubt_stray_text(const Tally& tally, std::string_view column, Doubts& doubts) const;
   bool keeps_texts(const Tally& tally) const;
-  bool is_text(const Tally& tally) const;
   uint64_t stored_count(const Tally& tally) const;
   bool append_value(std::string& out, const Row& row, const Field& field, const Tally& tally) const;
 
