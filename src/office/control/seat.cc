@@ -20,6 +20,7 @@ Seat::Seat(NodeName self, uint64_t boot, Calls& calls, const Directory& director
 }
 
 void Seat::tick(bool directory_is_current) {
+  if (!directory_.seat_of(self_)) awaits_override_ = false;
   if (log_ && !log_->seated()) {
     held_.words = log_->testament().value_or("");
     awaits_override_ = false;
