@@ -60,6 +60,10 @@ TEST_F(ForgottenHistoryWithTwoGaps, SoDoReplicasThatRestartBetweenTheRulings) {
   world.start_plant("s01", backup);
   give_up_the_first_gap();
   for (const NodeName& node : world.up()) world.restart(node);
+  const std::string said = refusal();
+  EXPECT_THAT(said, HasSubstr("cannot tell whose"));
+  EXPECT_THAT(said, HasSubstr("had stopped before 2"));
+  EXPECT_THAT(said, HasSubstr("keep it with --accept old-gap,mixed-histories"));
   expect_that_the_advice_keeps_the_rest();
 }
 
