@@ -23,3 +23,6 @@ a parcel was set aside 5.2 and 4.9 times, and the office restarted within a turn
 Seed 115 failed with "the plant does not take writes again", though it took them. Full disks had made two nodes drop old files, and two of those then rotted on the third, behind a sound one.
 The check wanted a read of everything from each node, which can only be refused there. Dropping the sound files too, as 0.2.0 did, would destroy last copies that the office may still ask for.
 So the check now takes a saved write, a refusal for damage and a full read of the later requests from a node whose every damaged file is such a last copy, and a whole read from all others. [That refusal is right](damaged-last-copy-was-promised.md).
+
+At 50ddea9, one of 20,000 seeds failed. In seed 82000703, full disks had made two nodes drop a file that the office lacked, and the third node's copy rotted. Those rows were then nowhere, and the chain halted with `gap_lost`, which is right.
+The simulated operator accepts a loss only once all three nodes have dropped files, so it never ruled. That check is unchanged.
