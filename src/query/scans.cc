@@ -92,7 +92,7 @@ size_t bucket_edges_of(const ScanKind& kind) {
 }
 
 Status run_scan(const Snapshot& pinned, const Selection& selection, const ScanKind& kind,
-                PageSink& sink) {
+                PageSink& sink, const SensorCatalog& sensors) {
   const size_t edges = bucket_edges_of(kind);
   const absl::Cleanup give_back = [edges] { edges_in_use -= edges; };
   const size_t all_edges = edges_in_use += edges;
@@ -105,7 +105,14 @@ Status run_scan(const Snapshot& pinned, const Selection& selection, const ScanKi
     return send_samples(snapshot, selection, samples->sieve, sink);
   }
   PageBuilder out(sink);
-  WEIR_TRY(std::visit([&](const auto& how) { return scan(snapshot, selection, how, out); }, kind));
+  const auto run = [&](const auto& how) {
+    if constexpr (requires { scan(snapshot, selection, how, sensors, out); }) {
+      return scan(snapshot, selection, how, sensors, out);
+    } else {
+      return scan(snapshot, selection, how, out);
+    }
+  };
+  WEIR_TRY(std::visit(run, kind));
   return out.flush();
 }
 

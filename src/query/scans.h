@@ -12,6 +12,7 @@
 #include "query/energy.h"
 #include "query/newest.h"
 #include "query/page.h"
+#include "query/sensor_catalog.h"
 #include "query/sieve.h"
 #include "query/trend.h"
 #include "store/read/snapshot.h"
@@ -73,7 +74,7 @@ inline constexpr size_t kBucketEdgesAtOnce = size_t{1} << 20;
 
 // Trends and energy take their time range from their edges, which must rise.
 Status run_scan(const Snapshot& pinned, const Selection& selection, const ScanKind& kind,
-                PageSink& sink);
+                PageSink& sink, const SensorCatalog& sensors = {});
 
 // The part of `run_scan` that is in partials.cc.
 Status scan(const Snapshot&, const Selection&, const PartialScan&, PageBuilder&);

@@ -130,6 +130,21 @@ Status check_pattern(const std::string& pattern) {
   return ok();
 }
 
+std::vector<std::string> literal_runs(const std::string& pattern) {
+  std::vector<std::string> runs(1);
+  for (const std::string& part : parts_of(pattern)) {
+    // A bracket around one character is how a pattern spells a '*' or a '['.
+    const bool is_quoted = part.size() == 3 && part[0] == '[';
+    if (is_quoted || (part.size() == 1 && part != "*" && part != "?")) {
+      runs.back() += part[is_quoted ? 1 : 0];
+    } else {
+      runs.emplace_back();
+    }
+  }
+  std::erase(runs, "");
+  return runs;
+}
+
 bool matches_every_series(const std::string& pattern) {
   const auto is_particular = [](const std::string& part) {
     return part != "*" && part != "?" && part != " " && part != "[, ]" && part != "[ ,]";

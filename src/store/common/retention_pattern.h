@@ -1,7 +1,9 @@
-// The shell patterns of retention rules, which are matched against all of "KEY FIELD".
+// The shell patterns of retention rules and of the sensor catalog, which are matched against all of
+// "KEY FIELD".
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 
@@ -12,6 +14,9 @@ bool pattern_matches(const std::string& pattern, const std::string& text);
 
 // Refuses a pattern that no series can match, whose rule would keep nothing.
 Status check_pattern(const std::string& pattern);
+
+// The stretches between the wildcards, which every match contains.
+std::vector<std::string> literal_runs(const std::string& pattern);
 
 bool matches_every_series(const std::string& pattern);
 
