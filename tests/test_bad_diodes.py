@@ -55,7 +55,8 @@ def signed_again(file, key_file):
 
 
 def from_a_later_release(file, key_file):
-    return signed_again(file[:8] + struct.pack("<H", 3) + file[10:], key_file)
+    [version] = struct.unpack_from("<H", file, 8)
+    return signed_again(file[:8] + struct.pack("<H", version + 1) + file[10:], key_file)
 
 
 def varint(number):

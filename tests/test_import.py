@@ -10,7 +10,7 @@ from test_link_repair import TINY, resend_code
 from test_plant_faults import fill, give_volume
 
 from harness import wait_until, weir
-from harness.releases import RELEASES
+from harness.releases import RELEASES, THIRD
 
 
 def halt_behind_a_large_span(cluster):
@@ -65,7 +65,8 @@ def test_an_import_at_an_office_of_an_earlier_release_succeeds(released, start_c
     cluster = start_cluster(settings=TINY, binary=released.program)
     code, disk = halt_behind_a_large_span(cluster), tmp_path / "disk"
     weir("export", code, disk, *cluster.substations[0].leader().target)
-    assert "0.2.0 or earlier" in weir("import", disk, *cluster.office[0].target).stdout
+    said = weir("import", disk, *cluster.office[0].target).stdout
+    assert ("0.2.0 or earlier" in said) == (released is not THIRD)
     cluster.wait_for_state("s01", "live")
 
 

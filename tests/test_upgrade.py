@@ -6,7 +6,7 @@ import pytest
 
 from harness import BINARY, free_hosts, site_nodes, wait_until, weir
 from harness.known import expect, known_bug
-from harness.releases import FIRST, RELEASES
+from harness.releases import FIRST, RELEASES, THIRD
 
 BUDGET = {"budget.outage": "30s", "budget.catch_up": "3s"}
 BY_HAND = "FROM samples WHERE db = '' ORDER BY key, field, time_ns"
@@ -149,8 +149,14 @@ def test_an_upgraded_office_takes_the_released_plants_files(released, start_clus
     assert cluster.chain()["plant"]["version"] == released.version
 
 
-@known_bug("the released programs kept a heartbeat's time only in memory")
-@each_release
+FORGETFUL = known_bug("0.2.0 and earlier kept a heartbeat's time only in memory")
+
+
+@pytest.mark.parametrize(
+    "released",
+    [one if one is THIRD else pytest.param(one, marks=FORGETFUL) for one in RELEASES],
+    ids=repr,
+)
 def test_an_upgrade_keeps_the_complete_through_of_an_idle_chain(released, start_cluster):
     cluster = start_cluster(settings=BUDGET, binary=released.program)
     plant = cluster.substations[0]

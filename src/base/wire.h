@@ -1,5 +1,8 @@
-// Turns plain structs into bytes and back, field by field (docs/internals/formats/wire.md).
-// Reordering the fields of a stored or shipped struct therefore changes its format.
+// Packs plain structs into bytes and back, field by field (docs/internals/formats/wire.md). This is
+// for layouts that never change, and for what releases stored before base/tagged.h.
+//
+// A struct that has grown since a release packed it says how many fields it had then, as
+// `static constexpr size_t kPackedFields`. It can still be read packed, but not written.
 //
 // Supported: integers, enums, bool, double, Duration, std::string, SharedBytes (never null),
 // optional, variant, pair, array, vector, map, set, and structs of these with no base class.
@@ -14,6 +17,7 @@
 #include <variant>
 
 #include "base/bytes.h"
+#include "base/ordinal.h"
 #include "base/status.h"
 #include "base/time.h"
 
@@ -27,8 +31,20 @@ inline constexpr bool kIs<Template<Args...>, Template> = true;
 template <class T>
 concept FixedArray = std::ranges::range<T> && requires { std::tuple_size<T>::value; };
 
+// Keeps the place of a field of type T that is no longer used.
+template <class T>
+struct Retired {
+  using Former = T;
+
+  auto operator<=>(const Retired&) const = default;
+};
+
+template <class T>
+concept Grown = requires { T::kPackedFields; };
+
 template <class T>
 void write(ByteWriter& out, const T& value) {
+  static_assert(!Grown<T> && !kIs<T, Retired>, "its layout has changed, so use base/tagged.h");
   if constexpr (std::is_enum_v<T>) {
     write(out, static_cast<std::underlying_type_t<T>>(value));
   } else if constexpr (std::is_floating_point_v<T> || (std::is_integral_v<T> && sizeof(T) == 1)) {
@@ -62,6 +78,13 @@ void write(ByteWriter& out, const T& value) {
 
 template <class T>
 void read(ByteReader& in, T& value);
+
+template <size_t Count, class T>
+void read_first(ByteReader& in, T& value) {
+  [&]<size_t... Place>(std::index_sequence<Place...>) {
+    (read(in, boost::pfr::get<Place>(value)), ...);
+  }(std::make_index_sequence<Count>());
+}
 
 template <size_t Index = 0, class Variant>
 void read_alternative(ByteReader& in, uint64_t index, Variant& value) {
@@ -129,6 +152,11 @@ void read(ByteReader& in, T& value) {
     for (auto& element : value) read(in, element);
   } else if constexpr (std::ranges::range<T>) {
     read_elements(in, value);
+  } else if constexpr (kIs<T, Retired>) {
+    typename T::Former former{};
+    read(in, former);
+  } else if constexpr (Grown<T>) {
+    read_first<T::kPackedFields>(in, value);
   } else if constexpr (!std::is_empty_v<T>) {
     boost::pfr::for_each_field(value, [&](auto& field) { read(in, field); });
   }
@@ -148,6 +176,16 @@ Result<T> decode(std::string_view bytes) {
   ByteReader in(bytes);
   T value{};
   read(in, value);
+  if (!in.finished()) return corrupt("malformed record of {} bytes", bytes.size());
+  return value;
+}
+
+// The same for a version in which the struct had only its first `Count` fields.
+template <class T, size_t Count>
+Result<T> decode_first(std::string_view bytes) {
+  ByteReader in(bytes);
+  T value{};
+  read_first<Count>(in, value);
   if (!in.finished()) return corrupt("malformed record of {} bytes", bytes.size());
   return value;
 }

@@ -1,5 +1,5 @@
 // Who leads and who counts, when a node answers but cannot do its work or is not what it seems.
-#include "base/wire.h"
+#include "base/tagged.h"
 #include "consensus/messages.h"
 #include "consensus/test_cluster.h"
 
@@ -30,7 +30,7 @@ class Fitness : public ::testing::Test {
   template <class Body>
   void lose_in_this_term() {
     cluster.network.tap = [term = leader->log->status().term](auto, std::string& bytes) {
-      const raft::Message message = wire::decode<raft::Message>(bytes).value();
+      const raft::Message message = tagged::decode<raft::Message>(bytes).value();
       if (message.term.value == term && std::holds_alternative<Body>(message.body)) bytes.clear();
     };
   }

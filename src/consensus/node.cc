@@ -2,7 +2,7 @@
 
 #include "base/damage.h"
 #include "base/log.h"
-#include "base/wire.h"
+#include "base/tagged.h"
 
 namespace weir {
 namespace {
@@ -182,7 +182,7 @@ void ReplicatedLog::Node::tick() {
 void ReplicatedLog::Node::receive(const NodeName& from, std::string_view bytes) {
   count_ticks();
   wake();
-  Result<raft::Message> message = wire::decode<raft::Message>(bytes);
+  Result<raft::Message> message = tagged::decode<raft::Message>(bytes);
   if (!message.ok()) {
     ++bad_messages_;
     return;
@@ -286,11 +286,11 @@ Status ReplicatedLog::Node::override_gate() {
 
 std::optional<std::string> ReplicatedLog::Node::testament() const {
   if (!core_ || stopped_ || !core_->gate().is_open()) return std::nullopt;
-  return wire::encode(std::pair(core_->term(), core_->log().last()));
+  return tagged::encode(std::pair(core_->term(), core_->log().last()));
 }
 
 void ReplicatedLog::Node::inherit(std::string_view testament) {
-  const auto last = wire::decode<std::pair<raft::Term, raft::Point>>(testament);
+  const auto last = tagged::decode<std::pair<raft::Term, raft::Point>>(testament);
   if (!core_ || !last.ok()) return;
   core_->inherit({last->first, last->second});
   wake();
@@ -437,8 +437,7 @@ void ReplicatedLog::Node::transmit(raft::Outgoing outgoing) {
       std::holds_alternative<raft::Append>(body) || std::holds_alternative<raft::Forward>(body);
   std::string bytes;
   bytes.reserve(kHeadBytes + payload_bytes_of(outgoing.message));
-  ByteWriter out(bytes);
-  wire::write(out, outgoing.message);
+  tagged::append(bytes, outgoing.message);
   environment_.transport.send(outgoing.to, bulky ? data_channel_ : options_.channel,
                               std::move(bytes));
 }

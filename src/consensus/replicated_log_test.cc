@@ -1,4 +1,4 @@
-#include "base/wire.h"
+#include "base/tagged.h"
 #include "consensus/messages.h"
 #include "consensus/test_cluster.h"
 
@@ -209,7 +209,7 @@ class Loyalty : public Group {
     third->kill();
     std::vector<bool> votes;
     third->machine.listen("log", [&](const NodeName&, const std::string& bytes) {
-      const raft::Message message = wire::decode<raft::Message>(bytes).value();
+      const raft::Message message = tagged::decode<raft::Message>(bytes).value();
       if (const auto* reply = std::get_if<raft::VoteReply>(&message.body)) {
         votes.push_back(reply->granted);
       }
@@ -218,7 +218,7 @@ class Loyalty : public Group {
     const raft::Point far_ahead{.position = {1000}, .term = {1000}};
     for (const bool trial : {true, false}) {
       const raft::Message request{{1000}, raft::VoteRequest{1, trial, far_ahead}};
-      third->machine.send(second->machine.self(), "log", wire::encode(request));
+      third->machine.send(second->machine.self(), "log", tagged::encode(request));
     }
     wait(50ms);
     EXPECT_TRUE(leader->log->holds_lease());

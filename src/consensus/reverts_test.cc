@@ -1,6 +1,7 @@
 // A voter whose machine is put back to a snapshot that has its memory, and what only looks like it.
 #include <gtest/gtest-spi.h>
 
+#include "base/tagged.h"
 #include "consensus/messages.h"
 #include "consensus/test_cluster.h"
 
@@ -30,11 +31,11 @@ class Reverts : public ::testing::TestWithParam<uint64_t> {
     for (Member* member : running) {
       if (member == nullptr || !member->log) continue;
       member->machine.listen("stamps", [member](const NodeName& from, const std::string& bytes) {
-        member->log->hear_stamp(from, wire::decode<Stamp>(bytes).value());
+        member->log->hear_stamp(from, tagged::decode<Stamp>(bytes).value());
       });
       for (const NodeName& peer : cluster.options.voters) {
         if (peer == member->machine.self()) continue;
-        member->machine.send(peer, "stamps", wire::encode(member->log->stamp_for(peer)));
+        member->machine.send(peer, "stamps", tagged::encode(member->log->stamp_for(peer)));
       }
     }
     cluster.scheduler.at(cluster.scheduler.now() + 500ms, [this] { carry_stamps(); });
@@ -153,7 +154,7 @@ TEST_P(Reverts, BesideBothPeersTheNodeCatchesUpByItself) {
 TEST_P(Reverts, AFollowerKeepsItsEntriesWhenItsLeaderIsPutBack) {
   std::optional<raft::Message> sent;
   cluster.network.tap = [&](auto, std::string& bytes) {
-    raft::Message message = wire::decode<raft::Message>(bytes).value();
+    raft::Message message = tagged::decode<raft::Message>(bytes).value();
     const auto* append = std::get_if<raft::Append>(&message.body);
     if (append != nullptr && !append->entries.empty()) sent = std::move(message);
   };
@@ -169,7 +170,7 @@ TEST_P(Reverts, AFollowerKeepsItsEntriesWhenItsLeaderIsPutBack) {
   other.payload = share(std::string(other.payload->size(), 'x'));
   other.head.point.hash = raft::running_hash(append.previous.hash, other.head, *other.payload);
   sent->stamp = {.run = sent->stamp.run};
-  a->machine.send(c->machine.self(), "log-data", wire::encode(*sent));
+  a->machine.send(c->machine.self(), "log-data", tagged::encode(*sent));
   wait(1s);
   EXPECT_TRUE(c->is(LogRole::follower));
 }
@@ -178,11 +179,11 @@ TEST_P(Reverts, AFollowerKeepsItsEntriesWhenItsLeaderIsPutBack) {
 TEST_P(Reverts, AWriteIsNotAnsweredByAForgottenOneThatHadItsSerial) {
   cluster.network.tap = [](std::string_view channel, std::string& bytes) {
     if (channel != "log-data") return;
-    raft::Message message = wire::decode<raft::Message>(bytes).value();
+    raft::Message message = tagged::decode<raft::Message>(bytes).value();
     auto* forward = std::get_if<raft::Forward>(&message.body);
     if (forward == nullptr) return;
     forward->payload = share("forgotten");
-    bytes = wire::encode(message);
+    bytes = tagged::encode(message);
   };
   EXPECT_FALSE(cluster.write(*b));
   cluster.network.tap = {};

@@ -30,7 +30,7 @@ std::vector<std::string> http_requests() {
       "GET /status?a=%41&b=c+d HTTP/1.1\r\nAuthorization: Token x\r\n\r\nHEAD / HTTP/1.0\r\n\r\n",
       "POST /sql HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 9\r\n\r\n{\"a\":[1]}",
       "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n3;x=y\r\na=b\r\n0\r\nT: v\r\n\r\n",
-      "GET /scan/3 HTTP/1.1\r\nUpgrade: weir/3\r\n\r\n",
+      "GET /scan/4 HTTP/1.1\r\nUpgrade: weir/4\r\n\r\n",
       fmt::format("POST /write HTTP/1.1\r\nContent-Length: {}\r\n\r\n{}", packed.size(), packed)};
 }
 

@@ -31,14 +31,14 @@ constexpr std::array kChannels = {"log",
 std::string under_strain(const std::string& input) {
   const std::string_view channel = kChannels[input[0]];
   if (channel == "office-reports") {
-    auto message = wire::decode<office::ReportMessage>(input.substr(1)).value();
+    auto message = tagged::decode<office::ReportMessage>(input.substr(1)).value();
     message.report.room = {.now = 4e6, .was_short = true};
     message.report.queued_bytes["s"]["a"] = 1 << 30;
-    return input[0] + wire::encode(message);
+    return input[0] + tagged::encode(message);
   }
   if (channel != office::kBulkReceiptChannel) return input;
-  auto receipt = wire::decode<office::BulkReceipt>(input.substr(1)).value();
-  return input[0] + wire::encode(office::BulkReceipt{receipt.id, "full", true});
+  auto receipt = tagged::decode<office::BulkReceipt>(input.substr(1)).value();
+  return input[0] + tagged::encode(office::BulkReceipt{receipt.id, "full", true});
 }
 
 // Another node's stamp would shut the receiver's gate, and little would be read after that.
@@ -46,13 +46,13 @@ std::string unstamped(std::string_view channel, const std::string& bytes) {
   if (channel == "office" || channel.starts_with("office-log")) {
     ByteReader in(bytes);
     Stamp stamp;
-    wire::read(in, stamp);
-    return wire::encode(Stamp{}).append(in.rest());
+    tagged::read_head(in, stamp);
+    return tagged::encode_head(Stamp{}).append(in.rest());
   }
   if (!channel.starts_with("log")) return bytes;
-  auto message = wire::decode<raft::Message>(bytes).value();
+  auto message = tagged::decode<raft::Message>(bytes).value();
   message.stamp = {};
-  return wire::encode(message);
+  return tagged::encode(message);
 }
 
 class Clusters {

@@ -67,7 +67,7 @@ std::vector<std::string> requests() {
   made.emplace_back(by_name);
   std::vector<std::string> encoded;
   encoded.reserve(made.size());
-  for (const ReplicaRequest& request : made) encoded.push_back(wire::encode(request));
+  for (const ReplicaRequest& request : made) encoded.push_back(tagged::encode(request));
   return encoded;
 }
 
@@ -79,7 +79,7 @@ LeaseId read_answer(const ReplicaRequest& request) {
   LeaseId lease = kNoLease;
   for (Frame frame; call->next(frame).ok() && frame.kind != FrameKind::end;) {
     if (frame.kind == FrameKind::head && std::holds_alternative<PinRequest>(request)) {
-      lease = must(wire::decode<PinReply>(frame.body)).lease;
+      lease = must(tagged::decode<PinReply>(frame.body)).lease;
     } else if (Page page; scan != nullptr && scan->wanted_cells <= 1) {
       WEIR_CHECK(decode_page(frame.body, scan->wanted_cells, page).ok());
     }
@@ -88,7 +88,7 @@ LeaseId read_answer(const ReplicaRequest& request) {
 }
 
 const Target kScanRequest("scan_request", requests, [](std::string_view input) {
-  Result<ReplicaRequest> request = wire::decode<ReplicaRequest>(input);
+  Result<ReplicaRequest> request = tagged::decode<ReplicaRequest>(input);
   if (!request.ok() || std::holds_alternative<ReleaseRequest>(*request)) return;
   static const LeaseId kLease = read_answer(PinRequest{.source = "s01", .lease = 24h});
   std::visit(

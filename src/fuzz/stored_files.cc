@@ -22,7 +22,8 @@ namespace {
 // ---- The sender's note ----
 
 std::vector<std::string> notes() {
-  return {golden("sender-note-1.bin"), golden("sender-note-2.bin"), golden("sender-note-3.bin")};
+  return {golden("sender-note-1.bin"), golden("sender-note-2.bin"), golden("sender-note-3.bin"),
+          golden("sender-note-4.bin")};
 }
 
 // Going on from a note takes time in proportion to the stripes and rounds that it has come through.

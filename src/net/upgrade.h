@@ -10,7 +10,7 @@ namespace weir {
 
 // What two nodes must have in common to talk, named in the Upgrade header by both. Raise it in any
 // release that changes a message between nodes.
-inline constexpr std::string_view kPeerProtocol = "weir/3";
+inline constexpr std::string_view kPeerProtocol = "weir/4";
 
 // The answer to a node that asks for `protocol`, which is another.
 HttpResponse refuse_protocol(std::string_view protocol);

@@ -129,8 +129,8 @@ Result<Directory> BackupFolder::mend_aside(const Directory& spare) const {
 }
 
 Result<BackupContents> BackupFolder::contents() const {
-  WEIR_ASSIGN(const auto body, read_state(*fs_, path_ + kContentsName, BackupContents::kMagic));
-  if (body) return wire::decode<BackupContents>(*body);
+  WEIR_ASSIGN(const auto stored, read_state(*fs_, path_ + kContentsName, BackupContents::kMagic));
+  if (stored) return stored->decode<BackupContents>();
   if (has(kContentsName)) return corrupt("{}{} is damaged", path_, kContentsName);
   // Releases 0.2.0 and earlier wrote neither file.
   const auto is_of_a_later_release = [this](const std::string& source) {

@@ -201,7 +201,7 @@ void Office::send_report() {
   for (const NodeName& node : due) {
     if (message.empty()) {
       const auto own = nodes_.find(self());
-      message = wire::encode(ReportMessage{
+      message = tagged::encode(ReportMessage{
           report, directory_.report(roll_call_.state().vouched_for),
           own == nodes_.end() ? NodeRecord{} : own->second, roster_.echoes(), stamps});
     }
@@ -212,7 +212,7 @@ void Office::send_report() {
 }
 
 void Office::receive_report(bool is_proven, const NodeName& from, std::string_view message) {
-  Result<ReportMessage> received = wire::decode<ReportMessage>(message);
+  Result<ReportMessage> received = tagged::decode<ReportMessage>(message);
   if (!received.ok()) return;
   auto& [report, copy, sender, echoes, stamps] = *received;
   const bool counts = directory_.hear(from, std::move(copy));

@@ -1,5 +1,6 @@
 #include "plant/entry.h"
 
+#include "base/tagged.h"
 #include "base/wire.h"
 
 namespace weir {
@@ -13,7 +14,8 @@ enum class Kind : uint8_t {
   first_act = 4,
   sealed = 5,
   samples_with_limit = 6,
-  act = 7
+  packed_act = 7,
+  act = 8
 };
 
 template <class T>
@@ -22,8 +24,8 @@ SharedBytes encode_as(Kind kind, const T& value) {
 }
 
 template <class T>
-Result<PlantEntry> decode_as(std::string_view bytes) {
-  WEIR_ASSIGN(T value, wire::decode<T>(bytes));
+Result<PlantEntry> as_entry(Result<T> decoded) {
+  WEIR_ASSIGN(T value, std::move(decoded));
   return PlantEntry(std::move(value));
 }
 
@@ -40,7 +42,9 @@ SharedBytes encode_entry(const BatchWriter& batch) {
 
 SharedBytes encode_entry(const Tick& tick) { return encode_as(Kind::tick, tick); }
 SharedBytes encode_entry(const Note& note) { return encode_as(Kind::note, note); }
-SharedBytes encode_entry(const Act& act) { return encode_as(Kind::act, act); }
+SharedBytes encode_entry(const Act& act) {
+  return share(wire::encode(Kind::act) + tagged::encode(act));
+}
 SharedBytes encode_entry(const Sealed& sealed) { return encode_as(Kind::sealed, sealed); }
 
 bool holds_samples(std::string_view payload) {
@@ -60,15 +64,17 @@ Result<PlantEntry> decode_entry(std::string_view payload) {
     case Kind::samples:
       return PlantEntry(Samples{rest});
     case Kind::tick:
-      return decode_as<Tick>(rest);
+      return as_entry(wire::decode<Tick>(rest));
     case Kind::note:
-      return decode_as<Note>(rest);
+      return as_entry(wire::decode<Note>(rest));
     case Kind::first_act:
-      return decode_as<Act>(std::string(rest) + wire::encode(std::optional<LaterSeries>()));
+      return as_entry(wire::decode_first<Act, 5>(rest));
+    case Kind::packed_act:
+      return as_entry(wire::decode<Act>(rest));
     case Kind::act:
-      return decode_as<Act>(rest);
+      return as_entry(tagged::decode<Act>(rest));
     case Kind::sealed:
-      return decode_as<Sealed>(rest);
+      return as_entry(wire::decode<Sealed>(rest));
     case Kind::samples_with_limit: {
       ByteReader in(rest);
       const uint64_t name_bytes_max = in.varint();

@@ -3,9 +3,8 @@
 #pragma once
 
 #include "base/environment.h"
-#include "base/framing.h"
 #include "base/log.h"
-#include "base/wire.h"
+#include "base/record_file.h"
 
 namespace weir {
 
@@ -18,15 +17,14 @@ class NoteFile {
   // Blocks on the disk.
   Note load() const {
     const std::string bytes = read_file(environment_.fs, path_).value_or("");
-    const Result<std::string_view> body = framing_.unwrap(bytes, path_);
-    return body.ok() ? wire::decode<Note>(*body).value_or(Note{}) : Note{};
+    return unwrap_record<Note>(framing_, bytes, path_).value_or(Note{});
   }
 
   // `done` runs once the file has it, or has failed to.
   void save(const Note& note, Task done = [] {}) {
     environment_.runtime.offload(
         "checkpoint",
-        [&fs = environment_.fs, path = path_, bytes = framing_.wrap(wire::encode(note))] {
+        [&fs = environment_.fs, path = path_, bytes = wrap_record(framing_, note)] {
           const Status written = publish_file(fs, path, bytes);
           if (!written.ok()) log::warning("{}", message_of(written));
         },

@@ -18,7 +18,7 @@ std::string hold_up(HeldUpClock& clock, Duration from, Duration to) {
 
 TEST(HeldUpClock, ItsNoteIsWrittenAsBefore) {
   HeldUpClock clock;
-  EXPECT_EQ(hold_up(clock, 100s, 115s), golden("plant-held-up-1.bin"));
+  EXPECT_EQ(to_hex(hold_up(clock, 100s, 115s)), to_hex(golden("plant-held-up-2.bin")));
 }
 
 TEST(HeldUpClock, TheNextLeaderGoesOnFromTheNoteAndCountsNothingInBetween) {
@@ -49,13 +49,18 @@ TEST(PeerAddresses, ItsFileIsWrittenAndRead) {
   PeerAddresses first(machine.environment(), "/data/addresses", {{"c", "http://old"}});
   first.replaced("c", Position{300}, "http://new");
   scheduler.run_for(1s);
-  EXPECT_EQ(machine.disk.image().at("/data/addresses"), golden("plant-addresses-1.bin"));
+  EXPECT_EQ(to_hex(machine.disk.image().at("/data/addresses")),
+            to_hex(golden("plant-addresses-2.bin")));
 
-  PeerAddresses copy(machine.environment(), "/data/addresses", {{"c", "http://copy"}});
-  copy.replaced("c", Position{300}, "http://new");
-  EXPECT_EQ(copy.url_of("c"), "http://copy");
-  copy.replaced("c", Position{400}, "http://later");
-  EXPECT_EQ(copy.url_of("c"), "http://later");
+  for (const char* name : {"plant-addresses-1.bin", "plant-addresses-2.bin"}) {
+    ASSERT_EQ(publish_file(machine.disk, "/data/addresses", golden(name)), ok());
+    PeerAddresses copy(machine.environment(), "/data/addresses", {{"c", "http://copy"}});
+    copy.replaced("c", Position{300}, "http://new");
+    EXPECT_EQ(copy.url_of("c"), "http://copy");
+    copy.replaced("c", Position{400}, "http://later");
+    EXPECT_EQ(copy.url_of("c"), "http://later");
+    scheduler.run_for(1s);
+  }
 }
 
 TEST(Unaudited, ItsFileIsWrittenAndRead) {
@@ -66,8 +71,12 @@ TEST(Unaudited, ItsFileIsWrittenAndRead) {
   Unaudited first(machine.environment(), "/data/unaudited");
   first.add({"ann", "replace", "c", "http://new"}, [] {});
   scheduler.run_for(1s);
-  EXPECT_EQ(machine.disk.image().at("/data/unaudited"), golden("plant-unaudited-1.bin"));
-  EXPECT_EQ(Unaudited(machine.environment(), "/data/unaudited").oldest()->url, "http://new");
+  EXPECT_EQ(to_hex(machine.disk.image().at("/data/unaudited")),
+            to_hex(golden("plant-unaudited-2.bin")));
+  for (const char* name : {"plant-unaudited-1.bin", "plant-unaudited-2.bin"}) {
+    ASSERT_EQ(publish_file(machine.disk, "/data/unaudited", golden(name)), ok());
+    EXPECT_EQ(Unaudited(machine.environment(), "/data/unaudited").oldest()->url, "http://new");
+  }
 }
 
 }  // namespace

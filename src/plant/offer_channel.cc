@@ -1,6 +1,6 @@
 #include "plant/offer_channel.h"
 
-#include "base/wire.h"
+#include "base/tagged.h"
 
 namespace weir {
 namespace {
@@ -15,7 +15,7 @@ constexpr size_t kGatheredBytesMax = size_t{160} << 10;
 void OfferChannel::listen(std::function<void(Offer)> offered) {
   const auto receive = [offered = std::move(offered)](const NodeName& /*from*/,
                                                       const std::string& message) {
-    Result<std::vector<Offer>> offers = wire::decode<std::vector<Offer>>(message);
+    Result<std::vector<Offer>> offers = tagged::decode<std::vector<Offer>>(message);
     if (!offers.ok()) return;
     for (Offer& offer : *offers) offered(std::move(offer));
   };
@@ -31,7 +31,7 @@ void OfferChannel::send(Offer offer) {
 
 void OfferChannel::flush() {
   if (gathered_.empty()) return;
-  const std::string message = wire::encode(std::exchange(gathered_, {}));
+  const std::string message = tagged::encode(std::exchange(gathered_, {}));
   gathered_bytes_ = 0;
   gathering_.cancel();
   for (const NodeName& peer : reports_.peers()) {

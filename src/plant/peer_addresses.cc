@@ -6,7 +6,7 @@ namespace weir {
 PeerAddresses::PeerAddresses(Environment environment, std::string path,
                              std::map<NodeName, std::string> configured)
     : environment_(environment),
-      file_(environment, std::move(path), {"WEIRADDR", 1}),
+      file_(environment, std::move(path), {"WEIRADDR", 2}),
       configured_(std::move(configured)),
       in_use_(configured_),
       learned_(file_.load()) {}

@@ -1,6 +1,6 @@
 #include "plant/peer_reports.h"
 
-#include "base/wire.h"
+#include "base/tagged.h"
 
 namespace weir {
 namespace {
@@ -15,7 +15,7 @@ PeerReports::PeerReports(Environment environment, std::vector<NodeName> peers,
   for (const NodeName& peer : peers_) heard_[peer].at = started_at_;
   const auto receive = [this, heard = std::move(heard)](const NodeName& from,
                                                         const std::string& message) {
-    Result<NodeReport> report = wire::decode<NodeReport>(message);
+    Result<NodeReport> report = tagged::decode<NodeReport>(message);
     if (!report.ok() || !heard_.contains(from) || !heard(from, *report)) return;
     Heard& peer = heard_[from];
     if (report->reads || fresh(from) == nullptr) peer.read_at = environment_.runtime.now();
@@ -30,7 +30,7 @@ void PeerReports::broadcast(NodeReport own) {
   for (const auto& [peer, heard] : heard_) {
     if (heard.report) own.echoes[peer] = heard.report->stamp;
   }
-  const std::string message = wire::encode(own);
+  const std::string message = tagged::encode(own);
   for (const NodeName& peer : peers_) environment_.transport.send(peer, kChannel, message);
 }
 

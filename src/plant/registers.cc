@@ -1,12 +1,11 @@
 #include "plant/registers.h"
 
-#include "base/framing.h"
-#include "base/wire.h"
+#include "base/record_file.h"
 
 namespace weir {
 namespace {
 
-constexpr Framing<uint16_t> kFraming{"WEIRCKPT", 1};
+constexpr Framing<uint16_t> kFraming{"WEIRCKPT", 2};
 
 }  // namespace
 
@@ -43,12 +42,11 @@ Registers Registers::addresses() const {
 }
 
 std::string encode_checkpoint(const Checkpoint& checkpoint) {
-  return kFraming.wrap(wire::encode(checkpoint));
+  return wrap_record(kFraming, checkpoint);
 }
 
 Result<Checkpoint> decode_checkpoint(std::string_view bytes) {
-  WEIR_ASSIGN(const std::string_view body, kFraming.unwrap(bytes, "the checkpoint"));
-  return wire::decode<Checkpoint>(body);
+  return unwrap_record<Checkpoint>(kFraming, bytes, "the checkpoint");
 }
 
 }  // namespace weir

@@ -1,3 +1,4 @@
+#include "base/tagged.h"
 #include "base/wire.h"
 #include "plant/test_substation.h"
 #include "span/reader.h"
@@ -60,7 +61,7 @@ TEST_F(Substation, AnOverruledFileIsGivenUpOnlyOnceAPeerHasTheRightOne) {
   EXPECT_EQ(replica.store().spans_after(last - 1).at(0), own);
 
   const NodeReport claim{.role = LogRole::follower, .overruled_files = {{last, 1}}};
-  leader().machine.send(node.machine.self(), "plant", wire::encode(claim));
+  leader().machine.send(node.machine.self(), "plant", tagged::encode(claim));
   ASSERT_TRUE(scheduler.run_until(
       [&] {
         replica.seal_agreement().replace_overruled_files();
@@ -173,7 +174,7 @@ TEST_F(Substation, AFollowerKeepsItsOwnRowsIfTheLeadersSpanIsWrong) {
   rows.bits.at(0) ^= 1;
   network.faults.cut.clear();
   const SpanMaker::Offer forgery{.span = *encode_span({right->header()}, rows).value()->bytes()};
-  leader().machine.send(node.machine.self(), "live", wire::encode(std::vector{forgery}));
+  leader().machine.send(node.machine.self(), "live", tagged::encode(std::vector{forgery}));
   scheduler.run_for(5s);
   EXPECT_EQ(read(node), saved);
   EXPECT_THAT(leader().plant->health().alarms,

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/tagged.h"
 #include "base/wall.h"
-#include "base/wire.h"
 
 namespace weir {
 namespace {
@@ -21,7 +21,7 @@ SiteClock::SiteClock(Environment environment, std::vector<NodeName> nodes)
   std::erase(peers_, transport_.self());
   transport_.listen(kChannel,
                     lifetime_.guard([this](const NodeName& from, const std::string& text) {
-                      const Result<int64_t> wall_ns = wire::decode<int64_t>(text);
+                      const Result<int64_t> wall_ns = tagged::decode<int64_t>(text);
                       if (!wall_ns.ok() || std::ranges::count(peers_, from) == 0) return;
                       hear(from, *wall_ns);
                     }));
@@ -110,7 +110,7 @@ void SiteClock::hear_passed(int64_t wall_ns) {
 
 void SiteClock::tell_peers() {
   const int64_t own_ns = own_.wall_ns();
-  for (const NodeName& peer : peers_) transport_.send(peer, kChannel, wire::encode(own_ns));
+  for (const NodeName& peer : peers_) transport_.send(peer, kChannel, tagged::encode(own_ns));
   std::unique_lock lock(mutex_);
   const Duration now = own_.now();
   const int64_t later_ns = clocks_.median_ns(own_ns, now, PeerClocks::OfTwo::later);

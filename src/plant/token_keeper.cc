@@ -6,6 +6,7 @@
 
 #include "base/await.h"
 #include "base/log.h"
+#include "base/tagged.h"
 #include "base/wire.h"
 #include "node/token_routes.h"
 #include "plant/routes.h"
@@ -20,11 +21,16 @@ constexpr std::string_view kRevokedPrefix = "revoked/";
 constexpr std::string_view kTracedPrefix = "traced/";
 // Followed by the name of a token whose revocations are noted by hash, and need no note by name.
 constexpr std::string_view kRevokingPrefix = "revoking/";
+// A token's register begins with this. A packed one, of 0.3.0 or earlier, begins with 0 or 1.
+constexpr char kTokenVersion = 2;
 
 }  // namespace
 
 std::optional<TokenRecord> token_in_register(const std::string& value) {
-  return wire::decode<std::optional<TokenRecord>>(value).value_or(std::nullopt);
+  using Record = std::optional<TokenRecord>;
+  return (value.starts_with(kTokenVersion) ? tagged::decode<Record>(value.substr(1))
+                                           : wire::decode<Record>(value))
+      .value_or(std::nullopt);
 }
 
 TokenKeeper::TokenKeeper(Host& host, Plant& plant)
@@ -37,7 +43,7 @@ TokenKeeper::TokenKeeper(Host& host, Plant& plant)
     if (runtime_.now() - request.arrived_at > kOutcomeTimeout) {
       return error_response(unavailable("the change waited too long, and was not made"));
     }
-    const Result<Change> change = wire::decode<Change>(request.body);
+    const Result<Change> change = tagged::decode<Change>(request.body);
     const Status done = change.ok() ? commit_as_leader(*change) : change.status();
     return done.ok() ? HttpResponse{.status = 204} : error_response(done);
   });
@@ -104,7 +110,7 @@ Status TokenKeeper::commit(const Change& change) {
   WEIR_ASSIGN(const HttpResponse answer, HttpClient(host_.peer_credentials())
                                              .call({.method = "POST",
                                                     .url = leader + kChangePath,
-                                                    .body = wire::encode(change),
+                                                    .body = tagged::encode(change),
                                                     .timeout = 4 * kOutcomeTimeout}));
   WEIR_TRY(status_of(answer));
   if (change.record) {
@@ -126,11 +132,11 @@ Status TokenKeeper::commit_as_leader(const Change& change) {
   const std::optional<TokenRecord> revoked = host_.tokens().find(name);
   WEIR_TRY(save(encode_entry(record ? Note{std::string(kTracedPrefix) + name, hash_of(*record)}
                                     : Note{std::string(kRevokingPrefix) + name})));
-  WEIR_TRY(save(encode_entry(
-      Act{.actor = actor,
-          .action = record ? "token add" : "token revoke",
-          .detail = record ? fmt::format("{} ({})", name, name_of(record->role)) : name,
-          .note = Note{std::string(kTokenPrefix) + name, wire::encode(record)}})));
+  WEIR_TRY(save(encode_entry(Act{
+      .actor = actor,
+      .action = record ? "token add" : "token revoke",
+      .detail = record ? fmt::format("{} ({})", name, name_of(record->role)) : name,
+      .note = Note{std::string(kTokenPrefix) + name, kTokenVersion + tagged::encode(record)}})));
   // For a node that never sees the token. The revocation stands without it.
   if (revoked)
     save(encode_entry(Note{std::string(kRevokedPrefix) + hash_of(*revoked)})).IgnoreError();

@@ -3,7 +3,7 @@
 namespace weir {
 
 Unaudited::Unaudited(Environment environment, std::string path)
-    : file_(environment, std::move(path), {"WEIRUNAU", 1}), commands_(file_.load()) {}
+    : file_(environment, std::move(path), {"WEIRUNAU", 2}), commands_(file_.load()) {}
 
 void Unaudited::add(Command command, Task saved) {
   commands_.push_back(std::move(command));

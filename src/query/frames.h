@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "base/status.h"
-#include "base/wire.h"
+#include "base/tagged.h"
 
 namespace weir {
 
@@ -46,7 +46,7 @@ class FrameWriter {
 
   template <class Message>
   Status request(const Message& message) {
-    append_frame(pending_, FrameKind::head, wire::encode(message));
+    append_frame(pending_, FrameKind::head, tagged::encode(message));
     return flush();
   }
   // Ends an answer with `outcome` or its error.

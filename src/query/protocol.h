@@ -9,7 +9,7 @@
 namespace weir {
 
 // A worker upgrades a request for this path on a peer port. The last part is the version.
-inline constexpr const char* kScanPath = "/scan/3";
+inline constexpr const char* kScanPath = "/scan/4";
 
 // Random for each worker, which gives it as the parameter `worker` of that request.
 using WorkerId = std::string;

@@ -61,11 +61,11 @@ Result<PinReply> RemoteSnapshot::pin_at(size_t replica, Duration patience) {
   WEIR_TRY(call.next(frame));
   if (frame.kind != FrameKind::head) return corrupt("a pin without a reply");
   absl::Cleanup abandon = [&] { links_.drop_tether(url); };
-  WEIR_ASSIGN(PinReply reply, wire::decode<PinReply>(frame.body));
+  WEIR_ASSIGN(PinReply reply, tagged::decode<PinReply>(frame.body));
   WEIR_TRY(receive_names(call, reply.names));
   const Result<ScanRequest> scan = early_scan_of(request_, reply);
   if (scan.ok()) {
-    early_.emplace(wire::encode(*scan), Holder{replica, reply.lease, reply.catalog_id},
+    early_.emplace(tagged::encode(*scan), Holder{replica, reply.lease, reply.catalog_id},
                    std::move(call));
   } else {
     WEIR_TRY(call.next(frame));
@@ -138,7 +138,7 @@ Result<Names> RemoteSnapshot::names(const NamesWanted& wanted) {
     Frame frame;
     WEIR_TRY(call.next(frame));
     if (frame.kind != FrameKind::head) return corrupt("series names are missing");
-    WEIR_ASSIGN(Names names, wire::decode<Names>(frame.body));
+    WEIR_ASSIGN(Names names, tagged::decode<Names>(frame.body));
     WEIR_TRY(receive_names(call, names));
     WEIR_TRY(call.next(frame));
     return names;
@@ -154,7 +154,7 @@ Result<std::vector<AuditEvent>> RemoteSnapshot::audit() {
 bool RemoteSnapshot::has_begun(const ScanRequest& request, uint64_t catalog_id) {
   const std::scoped_lock lock(mutex_);
   return early_ && early_->holder.catalog_id == catalog_id &&
-         early_->request == wire::encode(request);
+         early_->request == tagged::encode(request);
 }
 
 auto RemoteSnapshot::take_early_scan(const ScanRequest& request, uint64_t catalog_id)

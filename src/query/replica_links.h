@@ -54,7 +54,7 @@ class ReplicaLinks {
     WEIR_ASSIGN(Call answer, call(url, request, patience));
     Frame frame;
     WEIR_TRY(answer.next(frame));
-    return wire::decode<Reply>(frame.body);
+    return tagged::decode<Reply>(frame.body);
   }
 
   // On a node that has failed lately, the lease is left to end with its tether.

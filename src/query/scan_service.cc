@@ -6,6 +6,7 @@
 
 #include "base/await.h"
 #include "base/hash.h"
+#include "base/tagged.h"
 #include "base/wall.h"
 #include "base/wire.h"
 #include "query/delivery.h"
@@ -130,7 +131,7 @@ void ScanService::serve(Socket& socket, const WorkerId& worker) {
 
 Status ScanService::serve_next(Connection& connection, Frame& frame) {
   WEIR_TRY(read_frame(connection.socket, frame));
-  WEIR_ASSIGN(ReplicaRequest request, wire::decode<ReplicaRequest>(frame.body));
+  WEIR_ASSIGN(ReplicaRequest request, tagged::decode<ReplicaRequest>(frame.body));
   const auto handle = [&]<class Request>(Request& message) {
     if constexpr (std::is_same_v<Request, ReleaseRequest>) {
       release(message.lease);
@@ -209,8 +210,8 @@ std::optional<Status> ScanService::answer_from(const SnapshotPtr& expected, Pinn
     if (needs_lease(request, reply)) {
       WEIR_ASSIGN(reply.lease, grant(request, *snapshot, connection));
     }
-    if (!request.names) return writer.head(wire::encode(reply));
-    return send_names(**snapshot, reply.names, [&] { return wire::encode(reply); }, writer);
+    if (!request.names) return writer.head(tagged::encode(reply));
+    return send_names(**snapshot, reply.names, [&] { return tagged::encode(reply); }, writer);
   };
   HeldSink sink(pinning, send_reply, writer);
   Status scanned;
@@ -254,20 +255,20 @@ Result<std::string> ScanService::answer(const NamesRequest& request, Connection&
   connection.writer.expect_long();
   Names names = names_of(lease.source, *lease.snapshot, request.wanted);
   WEIR_TRY(
-      send_names(*lease.snapshot, names, [&] { return wire::encode(names); }, connection.writer));
+      send_names(*lease.snapshot, names, [&] { return tagged::encode(names); }, connection.writer));
   return "";
 }
 
 Result<std::string> ScanService::answer(const AuditRequest& request, Connection& connection) {
   if (request.lease) {
     WEIR_ASSIGN(const Lease lease, leased(*request.lease, connection));
-    return wire::encode(lease.snapshot->audit());
+    return tagged::encode(lease.snapshot->audit());
   }
   WEIR_ASSIGN(const std::vector<AuditEvent> events,
               await<Result<std::vector<AuditEvent>>>(runtime_, 5s, [this](auto reply) {
                 sources_.read_office_audit(std::move(reply));
               }));
-  return wire::encode(events);
+  return tagged::encode(events);
 }
 
 Result<LeaseId> ScanService::grant(const PinRequest& request, SnapshotPtr snapshot,

@@ -26,19 +26,19 @@ SharedBytes with_a_wrong_value(const SharedBytes& bytes) {
 }
 
 void tap_offers(Run& run, double wrong_share, std::string& message) {
-  auto offers = wire::decode<std::vector<SpanMaker::Offer>>(message).value();
+  auto offers = tagged::decode<std::vector<SpanMaker::Offer>>(message).value();
   if (offers.size() > 1) run.mark("several spans in one offer");
   if (!run.chance(wrong_share)) return;
   SpanMaker::Offer& offer = run.pick(offers);
   if (SharedBytes wrong = with_a_wrong_value(offer.span)) {
     run.mark("wrong span offered");
     offer.span = std::move(wrong);
-    message = wire::encode(offers);
+    message = tagged::encode(offers);
   }
 }
 
 void tap_log(Run& run, std::string_view message) {
-  const raft::Message decoded = wire::decode<raft::Message>(message).value();
+  const raft::Message decoded = tagged::decode<raft::Message>(message).value();
   const auto* append = std::get_if<raft::Append>(&decoded.body);
   if (append == nullptr || append->entries.size() < 2) return;
   const auto& last = append->entries.back();
@@ -51,17 +51,17 @@ void tap_log(Run& run, std::string_view message) {
 }
 
 void tap_report(Run& run, std::string& message) {
-  auto sent = wire::decode<office::ReportMessage>(message).value();
+  auto sent = tagged::decode<office::ReportMessage>(message).value();
   if (!sent.report.room.now) return;
   run.mark("peers held back for a diode");
   *sent.report.room.now *= kRoomScale;
-  message = wire::encode(sent);
+  message = tagged::encode(sent);
 }
 
 void tap_delivery(Run& run, const Site& site, std::string_view message) {
   ByteReader in(message);
   office::BulkDelivery delivery;
-  wire::read(in, delivery);
+  tagged::read_head(in, delivery);
   if (delivery.tags != 0) run.mark("parcel withheld from a laggard");
   for (const PacketLabel& label : delivery.labels) {
     const std::string_view bytes = in.raw(label.size_bytes());
@@ -89,7 +89,7 @@ fake::Network::Tap office_wiretap(Run& run, const Site& site) {
     if (channel == "office-reports") tap_report(run, message);
     if (channel == office::kBulkChannel) tap_delivery(run, site, message);
     if (channel == office::kBulkReceiptChannel &&
-        wire::decode<office::BulkReceipt>(message)->no_room) {
+        tagged::decode<office::BulkReceipt>(message)->no_room) {
       run.mark("replica had no room for a parcel");
     }
   };

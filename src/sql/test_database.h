@@ -40,7 +40,7 @@ class DatabaseTest : public testing::Test {
     std::vector<ColumnInfo> columns;
     const auto send = [&](FrameKind kind, std::string_view body) {
       if (kind == FrameKind::head) {
-        format->begin(columns = must(wire::decode<AnswerHead>(body)).columns, json);
+        format->begin(columns = must(tagged::decode<AnswerHead>(body)).columns, json);
         return ok();
       }
       if (kind == FrameKind::pulse) return ok();
@@ -57,7 +57,7 @@ class DatabaseTest : public testing::Test {
                                   .sources = {{"s01", addresses},
                                               {"s02", addresses_of_s02.value_or(addresses)}}},
                                  send));
-    seen = must(wire::decode<QueryOutcome>(outcome));
+    seen = must(tagged::decode<QueryOutcome>(outcome));
     return json.substr(json.find(R"("rows":[)") + 8);
   }
 
@@ -81,10 +81,10 @@ class DatabaseTest : public testing::Test {
 
   Description describe(const std::string& statement, std::vector<Parameter> declared = {}) {
     return must(
-        wire::decode<Description>(must(database->answer({.verb = WorkerRequest::Verb::describe,
-                                                         .statement = statement,
-                                                         .parameters = std::move(declared)},
-                                                        {}))));
+        tagged::decode<Description>(must(database->answer({.verb = WorkerRequest::Verb::describe,
+                                                           .statement = statement,
+                                                           .parameters = std::move(declared)},
+                                                          {}))));
   }
 
   // Replaces the samples of both sources.

@@ -26,4 +26,4 @@ class Release:
         return done
 
 
-RELEASES = FIRST, SECOND = Release("0.1.0"), Release("0.2.0")
+RELEASES = FIRST, SECOND, THIRD = Release("0.1.0"), Release("0.2.0"), Release("0.3.0")

@@ -4,6 +4,7 @@
 #include <boost/locale/encoding_utf.hpp>
 #include <cmath>
 
+#include "base/tagged.h"
 #include "base/wire.h"
 #include "link/format/manifest_v1.h"
 #include "link/format/packet_hash.h"
@@ -95,8 +96,12 @@ bool decode_manifest(const Envelope& envelope, FileHead& head) {
     return reject(head, Rejection::too_new, "format version {}; this release reads up to {}",
                   head.version, kDiodeFileVersion);
   }
-  Result<Manifest> manifest = head.version == 1 ? decode_manifest_v1(envelope.manifest)
-                                                : wire::decode<Manifest>(envelope.manifest);
+  Result<Manifest> manifest = head.version == 1   ? decode_manifest_v1(envelope.manifest)
+                              : head.version == 2 ? wire::decode<Manifest>(envelope.manifest)
+                                                  : tagged::decode<Manifest>(envelope.manifest);
+  if (absl::IsUnimplemented(manifest.status())) {
+    return reject(head, Rejection::too_new, "its manifest needs a later release");
+  }
   if (!manifest.ok() || manifest->standing > Standing::exported ||
       !std::isfinite(manifest->budget.loss) || !std::isfinite(manifest->budget.burst) ||
       manifest->landmarks.size() > kLandmarksMax || manifest->epochs.size() > kEpochsListed ||
@@ -180,7 +185,7 @@ Unpacked unpack(const FileHead& head, const File& file, const PacketFilter& want
 
 std::string write_head(const std::string& source, const Manifest& manifest,
                        std::span<const SigningKey> keys, uint16_t version) {
-  const std::string encoded = wire::encode(manifest);
+  const std::string encoded = tagged::encode(manifest);
   const size_t size = kPreambleBytes + source.size() + sizeof(uint32_t) + encoded.size() +
                       keys.size() * (sizeof(KeyId) + sizeof(Signature)) + kChecksumBytes;
   WEIR_CHECK(source.size() <= kSourceBytesMax && size <= kHeadBytesMax);

@@ -17,7 +17,7 @@
 
 namespace weir {
 
-inline constexpr uint16_t kDiodeFileVersion = 2;
+inline constexpr uint16_t kDiodeFileVersion = 3;
 inline constexpr uint64_t kFileBytesMax = 64 << 20;
 inline constexpr uint64_t kHeadBytesMax = 1 << 20;
 inline constexpr size_t kPreambleBytes = 16;

@@ -82,8 +82,8 @@ TEST(DiodeFile, EachWrongSenderHasItsCause) {
   EXPECT_EQ(contents(make_file({})), "unsigned");
   EXPECT_EQ(contents(make_file({kNextKey})), "unknown_key");
   EXPECT_EQ(contents(write_head("s02", {}, {&kKey, 1})), "misdelivered");
-  EXPECT_EQ(contents(write_head("s01", {}, {&kKey, 1}, 3)), "too_new");
-  EXPECT_EQ(contents(write_head("s01", {}, {&kNextKey, 1}, 3)), "unknown_key");
+  EXPECT_EQ(contents(write_head("s01", {}, {&kKey, 1}, kDiodeFileVersion + 1)), "too_new");
+  EXPECT_EQ(contents(write_head("s01", {}, {&kNextKey, 1}, kDiodeFileVersion + 1)), "unknown_key");
   EXPECT_EQ(contents("PK\3\4 some other file altogether"), "corrupt");
 }
 

@@ -76,14 +76,15 @@ TEST(Golden, NoteOfVersion2Opens) {
   EXPECT_EQ(cursors.resend_limit.bytes_per_s(), std::nullopt);
 }
 
-TEST(Golden, NoteOfVersion3Opens) {
+TEST(Golden, NotesOfVersions3And4Open) {
   const Cursors cursors = Cursors::decode(golden("sender-note-3.bin")).value();
   EXPECT_EQ(cursors.overlay.lanes.at(0).passes.at(0).older.cells_read, 123);
   EXPECT_EQ(cursors.resend_limit.last, (Range{{10}, {20}}));
   EXPECT_EQ(cursors.resend_limit.bytes_per_s(), 1'250'000);
   EXPECT_EQ(cursors.unfinished.first_flights.next.rounds, 12);
   EXPECT_EQ(cursors.unfinished.rungs.at(1).at(0).span, Position{100});
-  EXPECT_EQ(cursors.encode(), golden("sender-note-3.bin"));
+  EXPECT_EQ(to_hex(cursors.encode()), to_hex(golden("sender-note-4.bin")));
+  EXPECT_EQ(Cursors::decode(golden("sender-note-4.bin")).value().encode(), cursors.encode());
 }
 
 TEST(Note, ACountThatNoSenderReachesBeginsANewTurn) {

@@ -1,5 +1,6 @@
 // What a diode file says about its plant and its packets (docs/internals/formats/diode-file.md).
-// All is signed. These structs are shipped through base/wire.h, so their field order is the format.
+// All is signed. These structs are shipped through base/tagged.h, so their field order is the
+// format.
 #pragma once
 
 #include <string>

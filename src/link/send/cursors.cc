@@ -2,12 +2,13 @@
 
 #include <algorithm>
 
+#include "base/tagged.h"
 #include "base/wire.h"
 
 namespace weir {
 namespace {
 
-constexpr char kCursorsVersion = 3;
+constexpr char kCursorsVersion = 4;
 constexpr size_t kPausesMax = 16;
 
 // Version 1 had two plain carousels.
@@ -35,11 +36,20 @@ Result<Cursors> decode_v1(std::string_view bytes) {
                  .resends = std::move(old.resends)};
 }
 
-// Version 2 ended before `resend_limit`.
-Result<Cursors> decode_v2(std::string_view bytes) {
-  return wire::decode<Cursors>(std::string(bytes) + wire::encode(ResendLimit{}) +
-                               wire::encode(std::vector<Position>{}) +
-                               wire::encode(Cursors::Unfinished{}));
+Result<Cursors> decode_any(std::string_view bytes) {
+  ByteReader in(bytes);
+  switch (in.fixed<char>()) {
+    case 1:
+      return decode_v1(in.rest());
+    case 2:  // it ended before `resend_limit`
+      return wire::decode_first<Cursors, 7>(in.rest());
+    case 3:
+      return wire::decode<Cursors>(in.rest());
+    case kCursorsVersion:
+      return tagged::decode<Cursors>(in.rest());
+    default:
+      return too_new("the sender's note is of a later version");
+  }
 }
 
 bool can_be_reached(const Nest::Cursor& lane) {
@@ -88,15 +98,10 @@ Duration SendingClock::between(Duration from, Duration to) const {
   return sending;
 }
 
-std::string Cursors::encode() const { return kCursorsVersion + wire::encode(*this); }
+std::string Cursors::encode() const { return kCursorsVersion + tagged::encode(*this); }
 
 Result<Cursors> Cursors::decode(std::string_view bytes) {
-  if (bytes.starts_with('\1')) return decode_v1(bytes.substr(1));
-  if (!bytes.starts_with('\2') && !bytes.starts_with(kCursorsVersion)) {
-    return too_new("the sender's note is of a later version");
-  }
-  WEIR_ASSIGN(Cursors cursors, bytes.starts_with('\2') ? decode_v2(bytes.substr(1))
-                                                       : wire::decode<Cursors>(bytes.substr(1)));
+  WEIR_ASSIGN(Cursors cursors, decode_any(bytes));
   if (!std::ranges::all_of(cursors.overlay.lanes, can_be_reached)) cursors.overlay.lanes.clear();
   return cursors;
 }

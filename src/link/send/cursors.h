@@ -46,7 +46,7 @@ struct Cursors {
   } unfinished;
 
   std::string encode() const;
-  // Also takes versions 1 and 2. After version 1, or a place that no sender can have reached, the
+  // Also takes earlier versions. After version 1, or a place that no sender can have reached, the
   // overlay begins a new turn.
   static Result<Cursors> decode(std::string_view bytes);
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "base/wire.h"
+#include "base/tagged.h"
 #include "link/test_outage.h"
 
 namespace weir::test_link {
@@ -149,9 +149,9 @@ TEST(Overlay, ACursorOfOtherSpansStillGivesSoundPacketsAndEveryShard) {
     Overlay before(plan, {.joined = Position{120}});
     fill(before, 1, 20 << 20);
     for (int packet = 0; packet < packets_before; ++packet) before.next();
-    const std::string note = wire::encode(before.cursor());
+    const std::string note = tagged::encode(before.cursor());
 
-    Overlay after(plan, wire::decode<Overlay::Cursor>(note).value());
+    Overlay after(plan, tagged::decode<Overlay::Cursor>(note).value());
     fill(after, 31, 30 << 20);
     std::set<ShardName> sent;
     const auto shards = static_cast<size_t>(after.demand(1h).shards);

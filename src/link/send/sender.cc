@@ -1,8 +1,8 @@
 #include "link/send/sender.h"
 
 #include "base/log.h"
+#include "base/tagged.h"
 #include "base/version.h"
-#include "base/wire.h"
 #include "link/send/describe.h"
 #include "link/send/loader.h"
 
@@ -181,7 +181,7 @@ void Sender::State::send(Cargo cargo) {
   manifest.seals = seals;
   manifest.budget = kept_budget();
   manifest.health = health();
-  if (loader) loader->note_head(wire::encode(manifest).size() + kHeadFrameBytes);
+  if (loader) loader->note_head(tagged::encode(manifest).size() + kHeadFrameBytes);
   dispatcher.send(std::move(cargo), lifetime.guard([this] { send_owed_file(); }));
 }
 

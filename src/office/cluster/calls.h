@@ -7,11 +7,11 @@
 #include <string>
 
 #include "base/environment.h"
-#include "base/wire.h"
+#include "base/tagged.h"
 
 namespace weir::office {
 
-// A Request is a wire struct with a `Reply` type and a `kId` that is unique on its channel. Each
+// A Request is a tagged struct with a `Reply` type and a `kId` that is unique on its channel. Each
 // call has a fresh random nonce, so a reply always postdates the call that it answers.
 class Calls {
  public:
@@ -26,10 +26,9 @@ class Calls {
     std::string message = begin(Request::kId, timeout, to,
                                 [done = std::move(done)](Result<std::string_view> reply) mutable {
                                   if (!reply.ok()) return done(reply.status());
-                                  done(wire::decode<typename Request::Reply>(*reply));
+                                  done(tagged::decode<typename Request::Reply>(*reply));
                                 });
-    ByteWriter out(message);
-    wire::write(out, request);
+    tagged::append(message, request);
     environment_.transport.send(to, channel_, std::move(message));
   }
 
@@ -38,11 +37,11 @@ class Calls {
   void serve(std::function<void(const NodeName& from, Request, Respond<Request>)> handler) {
     handlers_[Request::kId] = [this, handler = std::move(handler)](
                                   const NodeName& from, uint64_t nonce, std::string_view body) {
-      Result<Request> request = wire::decode<Request>(body);
+      Result<Request> request = tagged::decode<Request>(body);
       if (!request.ok()) return respond(from, nonce, request.status());
       handler(from, *std::move(request), [this, from, nonce](auto reply) {
         if (!reply.ok()) return respond(from, nonce, reply.status());
-        respond(from, nonce, wire::encode(*reply));
+        respond(from, nonce, tagged::encode(*reply));
       });
     };
   }

@@ -112,7 +112,7 @@ DirectoryCopy::DirectoryCopy(Environment environment, const OfficeOptions& optio
       started_(environment.runtime.now()) {
   begin_with(std::move(opened));
   environment_.transport.listen(kChannel, [this](const NodeName& from, const std::string& message) {
-    const auto received = wire::decode<Directory>(message);
+    const auto received = tagged::decode<Directory>(message);
     if (!received.ok()) return;
     if (!unread_.ok()) offered_by_.insert(from);
     offer(*received);
@@ -420,7 +420,7 @@ void DirectoryCopy::tick() {
                            : now - sent->second >= kResendAfter;
     if (!due) continue;
     sent->second = now;
-    environment_.transport.send(node, kChannel, wire::encode(directory_));
+    environment_.transport.send(node, kChannel, tagged::encode(directory_));
   }
 }
 

@@ -86,10 +86,11 @@ struct Patch {
 namespace {
 
 constexpr std::string_view kMagic = "WEIRODIR";
-constexpr uint32_t kVersion = 3;
+constexpr uint32_t kVersion = 4;
 
-// The log's entries have no version, so each format adds its kinds to those of the last.
-using StoredEntry = std::variant<version_2::Patch, version_2::Directory, Patch, Directory>;
+// An entry of the log begins with its kind. These are the kinds of versions 2 and 3.
+using PackedEntry = std::variant<version_2::Patch, version_2::Directory, Patch, Directory>;
+constexpr char kTaggedKind = std::variant_size_v<PackedEntry>;
 
 BreakRecord upgrade(const version_1::BreakRecord& old) {
   return {old.facts.upgraded(), old.ended_at, old.followed, std::nullopt, old.facts.wall_ns};
@@ -160,40 +161,37 @@ Directory upgrade(const version_1::Directory& old) {
   return directory;
 }
 
-// Fails with `too_new` if the file has another version.
 template <class Stored>
-Result<Directory> load_as(FileSystem& fs, const std::string& path, uint32_t version,
-                          const Directory& fallback) {
-  WEIR_ASSIGN(const auto body, read_state(fs, path, kMagic, version));
-  if (!body) return fallback;
-  WEIR_ASSIGN(Stored stored, wire::decode<Stored>(*body));
-  if constexpr (std::is_same_v<Stored, Directory>) {
-    return stored;
-  } else {
-    return upgrade(stored);
-  }
+Result<Directory> upgraded(std::string_view body) {
+  WEIR_ASSIGN(const Stored stored, wire::decode<Stored>(body));
+  return upgrade(stored);
 }
 
 }  // namespace
 
 Result<Directory> load_directory(FileSystem& fs, const std::string& path,
                                  const Directory& fallback) {
-  Result<Directory> loaded = load_as<Directory>(fs, path, kVersion, fallback);
-  if (absl::IsUnimplemented(loaded.status())) {
-    loaded = load_as<version_2::Directory>(fs, path, 2, fallback);
+  WEIR_ASSIGN(const std::optional<StoredState> stored, read_state(fs, path, kMagic, kVersion));
+  if (!stored) return fallback;
+  switch (stored->version) {
+    case 1:
+      return upgraded<version_1::Directory>(stored->body);
+    case 2:
+      return upgraded<version_2::Directory>(stored->body);
+    case 3:
+      return wire::decode<Directory>(stored->body);
+    default:
+      return tagged::decode<Directory>(stored->body);
   }
-  if (absl::IsUnimplemented(loaded.status())) {
-    loaded = load_as<version_1::Directory>(fs, path, 1, fallback);
-  }
-  return loaded;
 }
 
 std::string encode_entry(const DirectoryEntry& entry) {
-  return wire::encode(std::visit([](const auto& held) { return StoredEntry(held); }, entry));
+  return kTaggedKind + tagged::encode(entry);
 }
 
 Result<DirectoryEntry> decode_entry(std::string_view bytes) {
-  WEIR_ASSIGN(StoredEntry stored, wire::decode<StoredEntry>(bytes));
+  if (bytes.starts_with(kTaggedKind)) return tagged::decode<DirectoryEntry>(bytes.substr(1));
+  WEIR_ASSIGN(PackedEntry stored, wire::decode<PackedEntry>(bytes));
   return std::visit(
       []<class Held>(Held& held) -> DirectoryEntry {
         if constexpr (std::is_same_v<Held, Patch> || std::is_same_v<Held, Directory>) {
@@ -206,7 +204,7 @@ Result<DirectoryEntry> decode_entry(std::string_view bytes) {
 }
 
 Status save_directory(FileSystem& fs, const std::string& path, const Directory& directory) {
-  return publish_file(fs, path, frame_state(kMagic, wire::encode(directory), kVersion));
+  return publish_file(fs, path, frame_state(kMagic, tagged::encode(directory), kVersion));
 }
 
 }  // namespace weir::office

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/wire.h"
+#include "base/tagged.h"
 
 namespace weir::office {
 namespace {
@@ -29,7 +29,7 @@ bool is_calm(const ReplicaReport* replica) {
 std::string gist_of(const NodeReport& report, const Directory& directory, const Roster& roster) {
   std::string gist;
   ByteWriter out(gist);
-  const auto note = [&](const auto&... facts) { (wire::write(out, facts), ...); };
+  const auto note = [&](const auto&... facts) { (out.sized(tagged::encode(facts)), ...); };
   note(report.directory_version, report.access_digest, report.directory_unsaved, report.votes,
        report.leads, report.has_clients, report.landing, report.unheard, report.failing_reads,
        report.room);

@@ -1,12 +1,12 @@
 #include "office/cluster/stamped_transport.h"
 
 #include "base/log.h"
-#include "base/wire.h"
+#include "base/tagged.h"
 
 namespace weir::office {
 
 void StampedTransport::send(const NodeName& to, std::string_view channel, std::string message) {
-  bare_.send(to, channel, wire::encode(stamp_for(to)).append(message));
+  bare_.send(to, channel, tagged::encode_head(stamp_for(to)).append(message));
 }
 
 void StampedTransport::listen(std::string_view channel, Handler handler) {
@@ -14,7 +14,7 @@ void StampedTransport::listen(std::string_view channel, Handler handler) {
                [this, handler = std::move(handler)](const NodeName& from, std::string message) {
                  ByteReader in(message);
                  Stamp stamp;
-                 wire::read(in, stamp);
+                 tagged::read_head(in, stamp);
                  if (!in.ok()) return;
                  hear(from, stamp);
                  message.erase(0, message.size() - in.rest().size());

@@ -66,7 +66,7 @@ TEST(StateFile, LogEntriesOfVersion2AndOfThisOneAreToldApart) {
 
   facts.old_hash = 6;
   const DirectoryEntry patch = Patch{.based_on = 9, .sources = directory.sources};
-  EXPECT_EQ(wire::encode(decode_entry(encode_entry(patch)).value()), wire::encode(patch));
+  EXPECT_EQ(tagged::encode(decode_entry(encode_entry(patch)).value()), tagged::encode(patch));
 }
 
 TEST(StateFile, ACompleteThroughOfVersion1Opens) {

@@ -2,7 +2,7 @@
 // them, so they need no placement version.
 #pragma once
 
-#include "base/wire.h"
+#include "base/tagged.h"
 #include "link/format/diode_file.h"
 
 namespace weir::office {

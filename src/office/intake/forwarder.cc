@@ -24,7 +24,7 @@ Forwarder::Forwarder(Environment environment, const Roster& roster, Options opti
     : environment_(environment), roster_(roster), options_(std::move(options)) {
   environment_.transport.listen(
       kBulkReceiptChannel, [this](const NodeName&, const std::string& message) {
-        const Result<BulkReceipt> receipt = wire::decode<BulkReceipt>(message);
+        const Result<BulkReceipt> receipt = tagged::decode<BulkReceipt>(message);
         if (receipt.ok()) finish(*receipt);
       });
 }

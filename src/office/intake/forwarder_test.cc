@@ -51,10 +51,10 @@ class ForwarderTest : public testing::Test {
     if (!taker.up) return;
     ByteReader in(message);
     BulkDelivery delivery;
-    wire::read(in, delivery);
+    tagged::read_head(in, delivery);
     if (scheduler_.now() < taker.full_until) {
       return taker.machine.send("from", kBulkReceiptChannel,
-                                wire::encode(BulkReceipt{delivery.id, "it is full", true}));
+                                tagged::encode(BulkReceipt{delivery.id, "it is full", true}));
     }
     taker.order.push_back(delivery.origin.source);
     for (const PacketLabel& label : delivery.labels) {
@@ -64,7 +64,7 @@ class ForwarderTest : public testing::Test {
     }
     taker.free_at = std::max(taker.free_at, scheduler_.now()) + taker.each;
     taker.machine.after(taker.free_at - scheduler_.now(), [&taker, id = delivery.id] {
-      taker.machine.send("from", kBulkReceiptChannel, wire::encode(BulkReceipt{id}));
+      taker.machine.send("from", kBulkReceiptChannel, tagged::encode(BulkReceipt{id}));
     });
   }
 
@@ -285,8 +285,8 @@ class ForwarderInASplit : public ForwarderTest {
     from_.listen(kBulkChannel, [&](const NodeName&, const std::string& message) {
       ByteReader in(message);
       BulkDelivery delivery;
-      wire::read(in, delivery);
-      from_.send("from", kBulkReceiptChannel, wire::encode(BulkReceipt{delivery.id}));
+      tagged::read_head(in, delivery);
+      from_.send("from", kBulkReceiptChannel, tagged::encode(BulkReceipt{delivery.id}));
     });
     a_.up = b_.up = false;
     run_with_own_replica_for(5s);

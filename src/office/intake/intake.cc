@@ -225,7 +225,7 @@ void Intake::send_live(const JobPtr& job, const std::vector<Packet>& packets) {
     std::ranges::copy_if(packets, std::back_inserter(delivery.packets), [&](const Packet& packet) {
       return job->destinations.wanted_by(destination, packet.label);
     });
-    environment_.transport.send(destination.node, kLiveChannel, wire::encode(delivery));
+    environment_.transport.send(destination.node, kLiveChannel, tagged::encode(delivery));
   }
 }
 

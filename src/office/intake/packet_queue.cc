@@ -64,7 +64,7 @@ struct PacketQueue::Bytes {
             BulkDelivery delivery) {
     const auto parcel = parcels.find(number);
     if (parcel == parcels.end()) delivery.labels.clear();
-    std::string message = wire::encode(delivery);
+    std::string message = tagged::encode_head(delivery);
     message.reserve(message.size() + Parcel{.labels = delivery.labels}.size_bytes());
     for (size_t next = 0; next < delivery.labels.size(); ++next) {
       const Place& place = parcel->second[indices[next]];

@@ -291,7 +291,7 @@ void Replica::take(LiveDelivery delivery) {
 void Replica::take_live(LiveDelivery delivery) {
   if (!forked_) return installer_.receiver().take_live(delivery.packets);
   if (delivery.packets.empty() || unapplied_bytes_ > kUnappliedBytesMax) return;
-  unapplied_bytes_ += wire::encode(delivery).size();
+  unapplied_bytes_ += tagged::encode(delivery).size();
   unapplied_.push_back(std::move(delivery));
 }
 

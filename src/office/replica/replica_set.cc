@@ -57,7 +57,7 @@ void ReplicaSet::serve() {
   node_.environment.transport.listen(kBulkChannel, std::bind_front(&ReplicaSet::take_bulk, this));
   node_.environment.transport.listen(
       kLiveChannel, [this](const NodeName&, const std::string& bytes) {
-        Result<LiveDelivery> delivery = wire::decode<LiveDelivery>(bytes);
+        Result<LiveDelivery> delivery = tagged::decode<LiveDelivery>(bytes);
         if (!delivery.ok()) return;
         if (Replica* replica = find(delivery->origin.source)) replica->take(*std::move(delivery));
       });
@@ -67,7 +67,7 @@ void ReplicaSet::take_bulk(const NodeName& from, std::string message) {
   PacketRun packets{.buffer = share(std::move(message))};
   ByteReader in(*packets.buffer);
   BulkDelivery delivery;
-  wire::read(in, delivery);
+  tagged::read_head(in, delivery);
   if (!in.ok()) return;
   packets.labels = std::move(delivery.labels);
   packets.bytes = in.rest();
@@ -77,7 +77,7 @@ void ReplicaSet::take_bulk(const NodeName& from, std::string message) {
     BulkReceipt receipt{id};
     if (!taken.ok()) receipt.refusal = message_of(taken);
     receipt.no_room = absl::IsResourceExhausted(taken);
-    transport.send(from, kBulkReceiptChannel, wire::encode(receipt));
+    transport.send(from, kBulkReceiptChannel, tagged::encode(receipt));
   };
   Replica* replica = find(delivery.origin.source);
   if (replica == nullptr) return answer(not_here(delivery.origin.source));
@@ -96,7 +96,7 @@ void ReplicaSet::send_solved(const NodeName& to, BulkDelivery delivery) {
   auto send = [&transport = node_.environment.transport, to,
                delivery = std::move(delivery)](PacketRun packets) mutable {
     delivery.labels = std::move(packets.labels);
-    transport.send_bulk(to, kBulkChannel, wire::encode(delivery).append(packets.bytes));
+    transport.send_bulk(to, kBulkChannel, tagged::encode_head(delivery).append(packets.bytes));
   };
   if (replica == nullptr) return send({});
   replica->receiver().read_solved(std::move(labels), std::move(send));

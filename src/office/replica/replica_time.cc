@@ -98,7 +98,7 @@ SourceStatus Replica::status_at(const Boundary& last, int64_t through_ns) const 
 // `saved` is what the file holds, or empty if that is not known.
 template <class State>
 void Replica::save(std::string path, State state, std::string& saved) {
-  std::string bytes = wire::encode(state);
+  std::string bytes = tagged::encode(state);
   if (bytes == saved) return;
   saved = std::move(bytes);
   node_.environment.runtime.offload(

@@ -161,11 +161,11 @@ void Database::State::apply_session(const WorkerRequest& request) {
 }
 
 std::string Database::State::recall_description(const WorkerRequest& request) {
-  std::string key = wire::encode(request);
+  std::string key = tagged::encode(request);
   if (const auto kept = descriptions.find(key); kept != descriptions.end()) return kept->second;
   const Description described = describe_statement(runner->context(), request);
   check_size(described.columns);
-  std::string description = wire::encode(described);
+  std::string description = tagged::encode(described);
   if (descriptions.size() >= kDescriptionsMax) descriptions.clear();
   if (key.size() + description.size() <= kKeptDescriptionBytesMax) {
     descriptions.emplace(std::move(key), description);
@@ -181,11 +181,12 @@ Status Database::State::execute(const WorkerRequest& request, const Send& send, 
   DataChunk* chunk = runner->fetch();
   sent = true;
   std::vector<std::string> notices = query->outcome().notices;
-  WEIR_TRY(send(FrameKind::head, wire::encode(AnswerHead{columns, query->directories(), notices})));
+  WEIR_TRY(
+      send(FrameKind::head, tagged::encode(AnswerHead{columns, query->directories(), notices})));
   for (ChunkEncoder encoder(runner->context()); chunk != nullptr; chunk = runner->fetch()) {
     if (const QueryOutcome so_far = query->outcome(); so_far.notices != notices) {
       notices = so_far.notices;
-      WEIR_TRY(send(FrameKind::pulse, wire::encode(so_far)));
+      WEIR_TRY(send(FrameKind::pulse, tagged::encode(so_far)));
     }
     WEIR_TRY(send_in_batches(*chunk, encoder, send));
   }
@@ -202,7 +203,7 @@ Result<std::string> Database::State::attempt(const WorkerRequest& request, const
     if (request.verb == WorkerRequest::Verb::check_zone) return "";
     if (request.verb == WorkerRequest::Verb::describe) return recall_description(request);
     WEIR_TRY(execute(request, send, sent));
-    return wire::encode(query->outcome());
+    return tagged::encode(query->outcome());
   } catch (const std::exception& exception) {
     const Status ours = query->failure();
     return ours.ok() ? status_of_exception(exception) : ours;

@@ -63,11 +63,11 @@ Status run_sql_worker(Translate translate) {
   Frame frame;
   WEIR_TRY(at("sql-worker is started by a node", read_frame(socket, frame)));
   die_with_node();
-  WEIR_ASSIGN(const WorkerSetup setup, wire::decode<WorkerSetup>(frame.body));
+  WEIR_ASSIGN(const WorkerSetup setup, tagged::decode<WorkerSetup>(frame.body));
   WEIR_ASSIGN(const auto database, Database::open(setup));
   FrameWriter writer(socket);
   while (read_request(socket, frame).ok()) {
-    WEIR_ASSIGN(WorkerRequest request, wire::decode<WorkerRequest>(frame.body));
+    WEIR_ASSIGN(WorkerRequest request, tagged::decode<WorkerRequest>(frame.body));
     const bool answered =
         writer.finish(answer(*database, std::move(request), translate, writer)).ok();
     if (!answered || !database->tidy()) break;

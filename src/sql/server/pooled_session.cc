@@ -93,7 +93,7 @@ class WorkerCursor final : public Cursor {
     began_at_ = WorkerProcess::Clock::now();
     loan_.emplace(session_.common_, monotonic_now() + pool_.time_limit(), session_.hang_up_);
     WEIR_TRY(exchange_.receive(frame_));
-    WEIR_ASSIGN(head_, wire::decode<AnswerHead>(frame_.body));
+    WEIR_ASSIGN(head_, tagged::decode<AnswerHead>(frame_.body));
     outcome_.notices = head_.notices;
     return charge_for(frame_);
   }
@@ -124,7 +124,7 @@ class WorkerCursor final : public Cursor {
       WEIR_TRY(exchange_.receive(frame_));
     }
     if (frame_.kind != FrameKind::data) {
-      WEIR_ASSIGN(outcome_, wire::decode<QueryOutcome>(frame_.body));
+      WEIR_ASSIGN(outcome_, tagged::decode<QueryOutcome>(frame_.body));
       return frame_.kind == FrameKind::end ? ok() : advance();
     }
     WEIR_TRY(decode_batch(frame_.body, head_.columns, batch_));
@@ -197,7 +197,7 @@ Status PooledSession::set_time_zone(const std::string& name) {
 Result<Description> PooledSession::describe(SqlRequest request) {
   WEIR_ASSIGN(const std::string answer,
               ask_worker(for_worker(WorkerRequest::Verb::describe, std::move(request))));
-  return wire::decode<Description>(answer);
+  return tagged::decode<Description>(answer);
 }
 
 Result<std::unique_ptr<Cursor>> PooledSession::execute(SqlRequest asked) {

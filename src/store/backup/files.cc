@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/framing.h"
-#include "base/wire.h"
+#include "base/record_file.h"
 #include "store/lineage/history.h"
 #include "store/upkeep/retention_file.h"
 
@@ -12,7 +12,7 @@ namespace {
 
 constexpr uint64_t kCopyBytes = uint64_t{4} << 20;
 constexpr Framing<uint16_t> kFirstExtentFraming{"WEIREXTN", 1};
-constexpr Framing<uint16_t> kExtentFraming{"WEIREXTN", 2};
+constexpr Framing<uint16_t> kExtentFraming{"WEIREXTN", 3};
 
 }  // namespace
 
@@ -70,15 +70,13 @@ Result<std::optional<Extent>> read_extent(FileSystem& fs, const std::string& fol
     WEIR_ASSIGN(const auto whole, wire::decode<EraPosition>(*body));
     return Extent{whole};
   }
-  WEIR_ASSIGN(const std::string_view body, kExtentFraming.unwrap(*bytes, path));
-  return wire::decode<Extent>(body);
+  return unwrap_record<Extent>(kExtentFraming, *bytes, path);
 }
 
 Status write_extent(FileSystem& fs, const std::string& folder, Extent extent) {
   WEIR_ASSIGN(const std::vector<std::string> names, fs.list(folder));
   extent.has_retention_file = std::ranges::count(names, retention_file::kName) > 0;
-  return publish_file(fs, folder + "/" + kExtentFileName,
-                      kExtentFraming.wrap(wire::encode(extent)));
+  return publish_file(fs, folder + "/" + kExtentFileName, wrap_record(kExtentFraming, extent));
 }
 
 }  // namespace weir::storage

@@ -1,6 +1,7 @@
 #include "store/disk/ledger.h"
 
 #include "base/hash.h"
+#include "base/tagged.h"
 #include "base/wire.h"
 #include "span/ahead.h"
 
@@ -9,15 +10,15 @@ namespace {
 
 constexpr std::string_view kLedgerMagic = "WLDG";
 constexpr std::string_view kBreaksMagic = "WBRK";
-constexpr uint32_t kLedgerVersion = 2;
-constexpr uint32_t kBreaksVersion = 2;
+constexpr uint32_t kLedgerVersion = 3;
+constexpr uint32_t kBreaksVersion = 3;
 
 template <class T>
 std::string frame(std::string_view magic, uint32_t version, const T& value) {
   std::string bytes(magic);
   ByteWriter out(bytes);
   out.fixed(version);
-  wire::write(out, value);
+  tagged::append(bytes, value);
   out.fixed(checksum(bytes));
   return bytes;
 }
@@ -38,6 +39,13 @@ Result<Framed> unframe(std::string_view magic, uint32_t version_max, std::string
   return Framed{version, in.rest()};
 }
 
+Result<Ledger> ledger_in(const Framed& framed) {
+  // Version 1 ended before `erased_ahead`.
+  if (framed.version == 1) return wire::decode_first<Ledger, 4>(framed.body);
+  if (framed.version == 2) return wire::decode<Ledger>(framed.body);
+  return tagged::decode<Ledger>(framed.body);
+}
+
 }  // namespace
 
 std::string encode_ledger(const Ledger& ledger) {
@@ -46,9 +54,7 @@ std::string encode_ledger(const Ledger& ledger) {
 
 Result<Ledger> decode_ledger(std::string_view bytes) {
   WEIR_ASSIGN(const Framed framed, unframe(kLedgerMagic, kLedgerVersion, bytes));
-  std::string body(framed.body);
-  if (framed.version == 1) body += wire::encode(std::vector<StampedAhead>());
-  WEIR_ASSIGN(Ledger ledger, wire::decode<Ledger>(body));
+  WEIR_ASSIGN(Ledger ledger, ledger_in(framed));
   for (const NamedSeries& named : ledger.names) {
     if (named.id >= ledger.floor.series) return corrupt("series {} is not registered", named.id);
     if (framed.version == 1) add_ahead(ledger.erased_ahead, untimed(named.id));
@@ -62,7 +68,9 @@ std::string encode_breaks(const std::vector<LineageBreak>& breaks) {
 
 Result<std::vector<LineageBreak>> decode_breaks(std::string_view bytes) {
   WEIR_ASSIGN(const Framed framed, unframe(kBreaksMagic, kBreaksVersion, bytes));
-  if (framed.version == kBreaksVersion) return wire::decode<std::vector<LineageBreak>>(framed.body);
+  if (framed.version == kBreaksVersion)
+    return tagged::decode<std::vector<LineageBreak>>(framed.body);
+  if (framed.version == 2) return wire::decode<std::vector<LineageBreak>>(framed.body);
   WEIR_ASSIGN(const auto unhashed, wire::decode<std::vector<UnhashedBreak>>(framed.body));
   std::vector<LineageBreak> breaks;
   breaks.reserve(unhashed.size());

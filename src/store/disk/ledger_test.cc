@@ -18,8 +18,8 @@ TEST(StoreFormat, TheDocumentedLedgerIsWrittenAndRead) {
                                 .audit = {{Position{6}, 3, "a", "b", "c"}}},
                       .names = {{0, {"d", "m", "v"}}},
                       .erased_ahead = {{0, 5, 6}}};
-  EXPECT_EQ(to_hex(encode_ledger(ledger)), to_hex(golden("store-ledger-2.bin")));
-  for (const int version : {1, 2}) {
+  EXPECT_EQ(to_hex(encode_ledger(ledger)), to_hex(golden("store-ledger-3.bin")));
+  for (const int version : {1, 2, 3}) {
     const Ledger read = decode_ledger(golden(fmt::format("store-ledger-{}.bin", version))).value();
     EXPECT_EQ(read.floor, ledger.floor);
     EXPECT_EQ(read.notes, ledger.notes);
@@ -41,7 +41,8 @@ TEST(StoreFormat, TheDocumentedBreakIsWrittenAndRead) {
                                     {0, Position{5}},
                                     6,
                                     1ns}};
-  EXPECT_EQ(to_hex(encode_breaks(breaks)), to_hex(golden("store-breaks-2.bin")));
+  EXPECT_EQ(to_hex(encode_breaks(breaks)), to_hex(golden("store-breaks-3.bin")));
+  EXPECT_EQ(decode_breaks(golden("store-breaks-3.bin")).value(), breaks);
   EXPECT_EQ(decode_breaks(golden("store-breaks-2.bin")).value(), breaks);
   breaks[0].old_hash = 0;
   breaks[0].log_time = 0ns;
@@ -54,7 +55,7 @@ TEST(StoreFormat, DamageAndLaterVersionsAreToldApart) {
     EXPECT_TRUE(absl::IsDataLoss(decode_breaks(bytes.substr(0, size)).status()));
   }
   EXPECT_TRUE(absl::IsDataLoss(decode_ledger(bytes).status()));
-  bytes[4] = 3;
+  ++bytes[4];
   EXPECT_TRUE(absl::IsDataLoss(decode_breaks(bytes).status()));
   bytes.resize(bytes.size() - sizeof(uint64_t));
   ByteWriter(bytes).fixed(checksum(bytes));

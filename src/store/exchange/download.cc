@@ -1,6 +1,6 @@
 #include "store/exchange/download.h"
 
-#include "base/wire.h"
+#include "base/tagged.h"
 
 namespace weir::storage::exchange {
 namespace {
@@ -100,7 +100,7 @@ void Download::ask(Asked& asked) {
   asked.last_at = environment_.runtime.now();
   requests_[id] = {asked.requests.front(), asked.last_at};
   const Request request{route_.source, id, route_.era, ChunkOf{asked.begun->item, asked.offset}};
-  environment_.transport.send(route_.peer, kRequestChannel, wire::encode(request));
+  environment_.transport.send(route_.peer, kRequestChannel, tagged::encode(request));
 }
 
 Download::Asked Download::forget(uint64_t first_id) {

@@ -4,7 +4,7 @@
 
 #include "base/hash.h"
 #include "base/log.h"
-#include "base/wire.h"
+#include "base/tagged.h"
 #include "store/exchange/exchange_pull.h"
 #include "store/exchange/exchange_server.h"
 
@@ -39,7 +39,7 @@ struct SpanExchange::State {
     const exchange::Failure failure{fmt::format("{} is not stored here", request.source)};
     environment.transport.send(
         from, exchange::kReplyChannel,
-        wire::encode(exchange::Reply{request.source, request.id, {}, failure}));
+        tagged::encode(exchange::Reply{request.source, request.id, {}, failure}));
   }
 
   void receive_chunk(const NodeName& from, std::string message) {
@@ -145,13 +145,13 @@ SpanExchange::SpanExchange(Environment environment) : state_(new State{environme
   environment.transport.listen(
       exchange::kRequestChannel,
       state.lifetime.guard([&state](const NodeName& from, const std::string& message) {
-        const auto request = wire::decode<exchange::Request>(message);
+        const auto request = tagged::decode<exchange::Request>(message);
         if (request.ok()) state.serve(from, *request);
       }));
   environment.transport.listen(
       exchange::kReplyChannel,
       state.lifetime.guard([&state](const NodeName& from, const std::string& message) {
-        auto reply = wire::decode<exchange::Reply>(message);
+        auto reply = tagged::decode<exchange::Reply>(message);
         if (reply.ok()) state.receive(from, *std::move(reply));
       }));
   environment.transport.listen(

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/wire.h"
+#include "base/tagged.h"
 #include "store/exchange/thinning.h"
 #include "store/lineage/inserted_breaks.h"
 
@@ -70,7 +70,7 @@ void Pull::ask_next() {
   awaited_id_ = environment_.runtime.random();
   Request request{history_.context().options.source, *awaited_id_, era_, std::move(next)};
   std::ranges::transform(history_.breaks(), std::back_inserter(request.break_ids), id_of);
-  send_again(request.id, wire::encode(request), environment_.runtime.now() + kSilenceMax);
+  send_again(request.id, tagged::encode(request), environment_.runtime.now() + kSilenceMax);
 }
 
 void Pull::send_again(uint64_t id, const std::string& message, Duration give_up_at) {
@@ -242,7 +242,7 @@ void Pull::install(const Item& item, Fetched fetched, Callback<Status> done) {
       [this, range = item.range, done = std::move(done)](const Result<Verdict>& verdict) mutable {
         if (absl::IsDataLoss(verdict.status())) {
           const Request request{history_.context().options.source, 0, era_, Suspect{range}};
-          environment_.transport.send(goal_.peer, kRequestChannel, wire::encode(request));
+          environment_.transport.send(goal_.peer, kRequestChannel, tagged::encode(request));
         }
         done(status_of(verdict, range.last));
       });

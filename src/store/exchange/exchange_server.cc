@@ -1,7 +1,7 @@
 #include "store/exchange/exchange_server.h"
 
 #include "base/hash.h"
-#include "base/wire.h"
+#include "base/tagged.h"
 #include "store/exchange/thinning.h"
 #include "store/lineage/inserted_breaks.h"
 
@@ -188,7 +188,7 @@ void Server::reply(const NodeName& to, const Request& request, Answer answer) {
   }
   environment_.runtime.on_lane("serve-spans",
                                [&transport = environment_.transport, to, reply = std::move(reply)] {
-                                 transport.send(to, kReplyChannel, wire::encode(reply));
+                                 transport.send(to, kReplyChannel, tagged::encode(reply));
                                });
 }
 

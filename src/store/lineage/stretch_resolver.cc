@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "base/log.h"
+#include "base/tagged.h"
 #include "base/wire.h"
 #include "span/merge.h"
 
@@ -18,7 +19,7 @@ uint64_t StretchResolver::key_of(const Stored& span, Position limit) const {
       });
   const std::array facts{span.span->fingerprint(), doubt.parted.value, doubt.stretch.through.value,
                          stages, deletions};
-  return checksum(wire::encode(facts) + wire::encode(doubt.stretch.given_up));
+  return checksum(tagged::encode_head(facts) + wire::encode(doubt.stretch.given_up));
 }
 
 Result<Stored> StretchResolver::resolve(const Stored& span, Position limit,

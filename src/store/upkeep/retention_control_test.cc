@@ -394,7 +394,7 @@ TEST_F(RetentionControlTest, ReadsTheFirstVersionOfItsFile) {
   EXPECT_EQ(must(retention_file::load(node.machine.disk, "data")).record, record);
 }
 
-TEST_F(RetentionControlTest, ReadsAndWritesTheSecondVersionOfItsFile) {
+TEST_F(RetentionControlTest, ReadsTheSecondVersionOfItsFileAndWritesTheThird) {
   const RetentionRecord record{.version = 1,
                                .setting = {3ns, {{"a *", 2ns}}},
                                .earlier = {{0ns, {{"b *", 1ns}}}},
@@ -406,7 +406,10 @@ TEST_F(RetentionControlTest, ReadsAndWritesTheSecondVersionOfItsFile) {
   control().heed({{.in_force = record}}, 3);
   world.scheduler.run_for(1s);
   EXPECT_EQ(to_hex(must(read_file(node.machine.disk, "data/retention"))),
-            to_hex(golden("store-retention-2.bin")));
+            to_hex(golden("store-retention-3.bin")));
+  EXPECT_EQ(must(retention_file::load(node.machine.disk, "data")).record, record);
+  ASSERT_EQ(publish_file(node.machine.disk, "data/retention", golden("store-retention-2.bin")),
+            ok());
   EXPECT_EQ(must(retention_file::load(node.machine.disk, "data")).record, record);
 }
 

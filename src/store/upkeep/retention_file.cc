@@ -1,8 +1,7 @@
 #include "store/upkeep/retention_file.h"
 
-#include "base/framing.h"
 #include "base/log.h"
-#include "base/wire.h"
+#include "base/record_file.h"
 #include "store/common/retention_pattern.h"
 #include "store/disk/spare_files.h"
 #include "store/write/merge_plan.h"
@@ -11,15 +10,7 @@ namespace weir::retention_file {
 namespace {
 
 constexpr Framing<uint16_t> kFirstFraming{"WEIRKEEP", 1};
-constexpr Framing<uint16_t> kFraming{"WEIRKEEP", 2};
-
-// Those of a RetentionRecord that version 1 lacks.
-struct LaterFields {
-  bool restored = false;
-  std::vector<HiddenRows> hidden;
-  std::vector<HiddenRows> proposed;
-  Position revived_through;
-};
+constexpr Framing<uint16_t> kFraming{"WEIRKEEP", 3};
 
 std::string path_in(const std::string& folder) { return folder + "/" + kName; }
 
@@ -27,10 +18,10 @@ RetentionRecord record_of_backup() { return {.unproven = RetentionSetting{}, .re
 
 // Each of its lengths may yet get a note and a proposal.
 uint64_t bytes_to_come(const RetentionRecord& record) {
-  constexpr uint64_t kNumbersBytesMax = 6 * 10;
+  constexpr uint64_t kNumbersBytesMax = 6 * 11 + 3 * 4;  // with their tags, and three lengths
   const RetentionSetting setting = record.unproven.value_or(record.setting);
   return 2 * storage::Retention(setting).lengths().size() *
-         (wire::encode(setting).size() + kNumbersBytesMax);
+         (tagged::encode(setting).size() + kNumbersBytesMax);
 }
 
 // A rule that may now pick other series than when it was put in force must be confirmed again.
@@ -51,18 +42,15 @@ Result<Loaded> load(FileSystem& fs, const std::string& folder) {
   if (absl::IsNotFound(bytes.status())) return Loaded{};
   WEIR_TRY(bytes.status());
   if (const auto first = kFirstFraming.unwrap(*bytes, path_in(folder)); first.ok()) {
-    const std::string later_fields = wire::encode(LaterFields{});
-    WEIR_ASSIGN(RetentionRecord record,
-                wire::decode<RetentionRecord>(std::string(*first) + later_fields));
+    // It ended before `restored`.
+    WEIR_ASSIGN(RetentionRecord record, (wire::decode_first<RetentionRecord, 4>(*first)));
     return Loaded{.record = from_first_version(std::move(record)), .is_first_version = true};
   }
-  const Result<std::string_view> body = kFraming.unwrap(*bytes, path_in(folder));
-  if (body.ok()) {
-    WEIR_ASSIGN(RetentionRecord record, wire::decode<RetentionRecord>(*body));
-    return Loaded{.record = std::move(record)};
-  }
-  if (!absl::IsDataLoss(body.status())) return body.status();
-  log::warning("{}, and must come from a peer", message_of(body.status()));
+  Result<RetentionRecord> record =
+      unwrap_record<RetentionRecord>(kFraming, *bytes, path_in(folder));
+  if (record.ok()) return Loaded{.record = *std::move(record)};
+  if (!absl::IsDataLoss(record.status())) return record.status();
+  log::warning("{}, and must come from a peer", message_of(record.status()));
   return Loaded{.is_damaged = true};
 }
 
@@ -72,19 +60,19 @@ Status check(FileSystem& fs, const std::string& folder) {
 }
 
 Status save(FileSystem& fs, const std::string& folder, const RetentionRecord& record) {
-  return publish_file(fs, path_in(folder), kFraming.wrap(wire::encode(record)));
+  return publish_file(fs, path_in(folder), wrap_record(kFraming, record));
 }
 
 Status save_with_spares(FileSystem& fs, const std::string& folder, const RetentionRecord& record) {
   const std::string path = path_in(folder);
-  const std::string bytes = kFraming.wrap(wire::encode(record));
+  const std::string bytes = wrap_record(kFraming, record);
   const Status saved = publish_file(fs, path, bytes);
   return absl::IsResourceExhausted(saved) ? storage::write_to_spare(fs, path, bytes) : saved;
 }
 
 Status make_spares(FileSystem& fs, const std::string& folder, const RetentionRecord& record) {
   return storage::make_spares(fs, path_in(folder),
-                              kFraming.wrap(wire::encode(record)).size() + bytes_to_come(record));
+                              wrap_record(kFraming, record).size() + bytes_to_come(record));
 }
 
 Status remember_in_backup(FileSystem& fs, const std::string& folder,
