@@ -10,12 +10,11 @@ namespace {
 constexpr Duration kSettleLimit = 30s;
 constexpr Duration kHealLimit = 60s;
 constexpr Duration kLagPromised = 10s;
-constexpr Duration kOperatorPatience = 6s;
 constexpr double kCalmLoss = 0.02;
-constexpr size_t kAdviceFollowedMax = 2;
 
 Budget budget_for(Run& run, Chain::Fate fate) {
-  const bool small = fate == Chain::Fate::beyond_budget || fate == Chain::Fate::beyond_disk;
+  const bool small = fate == Chain::Fate::beyond_budget || fate == Chain::Fate::beyond_disk ||
+                     (run.theme == Theme::forks && run.chance(0.5));
   return {.loss = 0.1,
           .burst = 2,
           .outage = small ? 5s : 120s,
@@ -33,17 +32,37 @@ Chain::Chain(Run& run, std::string source, Fate fate, Headquarters& office)
       fate_(fate),
       office_(office),
       budget_(budget_for(run, fate)),
-      crossing_(run, std::bind_front(&Chain::deliver, this)),
       shown_(plants_) {
-  found_plant({});
+  if (fate >= Fate::restored) census_.emplace(source_);
+  const uint64_t seed = fate == Fate::resumed ? run.random() : 0;
+  Run& own = fate == Fate::resumed ? run.branch(seed) : run;
+  crossing_ = &crossings_.emplace_back(own, std::bind_front(&Chain::deliver, this));
+  plants_.push_back(make_plant(own, *crossing_, {}));
+  if (fate != Fate::resumed) return;
+  Run& twins = run.branch(seed);
+  crossings_.emplace_back(twins, [this](const std::string& name, const SharedBytes& bytes) {
+    if (!twin_) deliver(name, bytes);
+  });
+  twin_ = make_plant(twins, crossings_.back(), {});
+  twin_follows_ = true;
 }
 
-Substation& Chain::found_plant(const Substation::Backup& backup) {
-  const std::string name = source_ + std::string(plants_.size(), '+');
-  plants_.push_back(std::make_unique<Substation>(run_, source_, name, budget_, crossing_, backup));
-  plant().site().choose_weather(true);
-  plant().site().start_all();
-  return plant();
+std::unique_ptr<Substation> Chain::make_plant(Run& run, Crossing& crossing,
+                                              const Substation::Backup& backup) {
+  const std::string name = source_ + std::string(fate_ == Fate::resumed ? 0 : plants_.size(), '+');
+  auto made = std::make_unique<Substation>(run, source_, name, budget_, crossing, backup);
+  made->site().choose_weather(true);
+  made->site().start_all();
+  return made;
+}
+
+void Chain::found_plant(const Substation::Backup& backup) {
+  plants_.push_back(make_plant(run_, *crossing_, backup));
+}
+
+void Chain::act_on(Substation& active, const std::function<void(Substation&, Crossing&)>& act) {
+  act(active, *crossing_);
+  if (twin_follows_) act(*twin_, crossings_.back());
 }
 
 void Chain::deliver(const std::string& name, const SharedBytes& bytes) {
@@ -61,36 +80,84 @@ void Chain::deliver(const std::string& name, const SharedBytes& bytes) {
 void Chain::step(double fault_share) {
   const bool both_run = fate_ == Fate::cloned || fate_ == Fate::supplanted;
   Substation& active = both_run ? *run_.pick(plants_) : plant();
-  active.make_request();
-  if (run_.chance(fault_share)) active.site().strike();
-  if (run_.chance(fault_share / 20)) active.freeze_on_a_write();
-  active.site().tend();
-  if (run_.chance(fault_share / 2) && run_.now() >= link_dead_until_) crossing_.strike();
+  act_on(active, [](Substation& one, Crossing&) { one.make_request(); });
+  if (run_.chance(fault_share)) {
+    act_on(active, [](Substation& one, Crossing&) { one.site().strike(); });
+  }
+  if (run_.chance(fault_share / 20)) {
+    act_on(active, [](Substation& one, Crossing&) { one.freeze_on_a_write(); });
+  }
+  act_on(active, [](Substation& one, Crossing&) { one.site().tend(); });
+  if (run_.chance(fault_share / 2) && run_.now() >= link_dead_until_) {
+    act_on(active, [](Substation&, Crossing& link) { link.strike(); });
+  }
   if (run_.chance(0.5)) read_at_office();
   if (run_.chance(0.05)) office_.confirm_retention(source_);
+  keep_copies();
+}
+
+void Chain::keep_copies() {
   const bool wants_backup = (fate_ == Fate::restored || fate_ == Fate::cloned) && !has_rival();
-  if (wants_backup && run_.chance(0.05) && !plant().site().has_lost_disk()) {
+  const double backup_share = run_.theme == Theme::forks ? 0.02 : 0.05;
+  if (wants_backup && run_.chance(backup_share) && !plant().site().has_lost_disk()) {
     backup_ = plant().backup();
   }
+  count_spans();
+  if (run_.theme != Theme::forks) return;
+  if (twin_follows_ && run_.chance(0.015)) take_snapshot();
+  if (run_.chance(0.01)) office_.import(old_export_);
+  if (run_.chance(0.05)) {
+    office_.back_up(source_, [this, shown = shown_through_] { backed_up_through_ = shown; });
+  }
+}
+
+void Chain::take_snapshot() {
+  if (twin_->site().images() != plant().site().images()) fail("the twin is not like the plant");
+  run_.note("{}: a snapshot is taken, with memory", source_);
+  if (twin_->awaits_an_answer()) run_.mark("snapshot with a request under way");
+  twin_follows_ = false;
+  twin_->suspend();
+}
+
+void Chain::resume_snapshot() {
+  if (twin_follows_) take_snapshot();
+  run_.mark("plant resumed with its memory");
+  plant().site().shut_down();
+  plants_.push_back(std::move(twin_));
+  crossing_ = &crossings_.back();
+  plant().site().wake();
+}
+
+void Chain::restore_office() {
+  run_.require(at(source_, shown_.judge_again()));
+  if (census_) census_.emplace(source_);
+  office_.restore();
+  shown_.forget();
+  shown_through_ = backed_up_through_;
+  shown_last_ = {};
+  original_heard_.reset();
+  advice_followed_ = 0;
 }
 
 void Chain::meet_fate() {
   if (fate_ == Fate::within_budget) return;
   if (fate_ == Fate::beyond_budget || fate_ == Fate::beyond_disk) {
-    crossing_.set_mode(DiodeMode::blackhole);
+    crossing_->set_mode(DiodeMode::blackhole);
     link_dead_until_ = run_.now() + 3 * budget_.outage;
     return;
   }
+  if (run_.theme == Theme::forks && run_.chance(0.5)) old_export_ = plant().export_range();
   if (fate_ == Fate::supplanted) {
     // Or both might save one request, which the model would take for a repeat.
     const bool quiet = run_.await([this] { return !plant().awaits_an_answer(); }, 5s);
     if (!quiet || plant().site().has_lost_disk()) return;
     run_.mark("plant supplanted");
-    crossing_.unplug();
+    crossing_->unplug();
     found_plant(backup_ = plant().backup());
     return;
   }
   run_.note("{}: a second history begins", source_);
+  if (fate_ == Fate::resumed) return resume_snapshot();
   run_.mark(fate_ == Fate::cloned ? "plant cloned" : "plant restored or rebuilt");
   if (fate_ != Fate::cloned) plant().site().shut_down();
   found_plant(backup_);
@@ -100,16 +167,20 @@ void Chain::meet_fate() {
 
 void Chain::lose_link() {
   run_.note("{}: the link goes dead", source_);
-  crossing_.set_mode(DiodeMode::blackhole);
+  act_on(plant(), [](Substation&, Crossing& link) { link.set_mode(DiodeMode::blackhole); });
 }
 
 void Chain::work() {
-  plant().make_request();
-  plant().site().tend();
+  act_on(plant(), [](Substation& one, Crossing&) {
+    one.make_request();
+    one.site().tend();
+  });
+  if (run_.theme == Theme::forks) keep_copies();
 }
 
 void Chain::regain_link() {
-  if (run_.now() >= link_dead_until_) crossing_.heal(kCalmLoss);
+  if (run_.now() < link_dead_until_) return;
+  act_on(plant(), [](Substation&, Crossing& link) { link.heal(kCalmLoss); });
 }
 
 void Chain::stop_writing() { last_written_ = settle_plant(); }
@@ -180,7 +251,7 @@ std::optional<View> Chain::judge(const Server& node, const PinnedSource& pinned,
 // ---- Healing ----
 
 void Chain::require_recovery() {
-  crossing_.spare_writers();
+  crossing_->spare_writers();
   if (fate_ == Fate::cloned) plants_.front()->site().heal();
   if (fate_ == Fate::supplanted && has_rival()) return_to_original();
   plant().site().heal();
@@ -188,7 +259,7 @@ void Chain::require_recovery() {
   // A plant takes writes whatever the state of its link.
   if (!settle_plant()) return;
   if (link_dead_until_ > run_.now()) run_.run_for(link_dead_until_ - run_.now());
-  crossing_.heal(kCalmLoss);
+  for (Crossing& crossing : crossings_) crossing.heal(kCalmLoss);
   require_convergence();
 }
 
@@ -200,7 +271,7 @@ void Chain::return_to_original() {
   std::swap(plants_.front(), plants_.back());
   if (run_.chance(0.5)) plant().site().shut_down();
   plant().ledger().doubt_since(backup_.taken_at);
-  crossing_.plug_in();
+  crossing_->plug_in();
 }
 
 void Chain::run_out_of_disk() {
@@ -231,6 +302,16 @@ void Chain::require_convergence() {
   if (whole && !office_comes_to(is_whole, kLagPromised)) return fail("P3: the office lags in calm");
   // The plant has since shown positions that the office showed first.
   run_.require(at(source_, shown_.judge_again()));
+  count_spans();
+  if (census_) run_.require_no_loss(at(source_, census_->require_all_kept()));
+}
+
+// An office that is full may drop what the only plant that it knows of can send again.
+void Chain::count_spans() {
+  if (!census_) return;
+  office_.count(*census_);
+  const bool may_evict = run_.scale == Scale::cramped && !office_.has_seen_a_fork(source_);
+  census_->close_round(run_.now(), may_evict);
 }
 
 void Chain::leave_one_plant() {
@@ -252,8 +333,9 @@ bool Chain::office_comes_to(const std::function<bool(const View&)>& wanted, Dura
   const auto latest = std::make_shared<std::map<NodeName, View>>();
   for (const Duration end = run_.now() + limit; run_.now() < end && !run_.failed();) {
     const office::ChainView chain = office_.chain(source_).value();
-    break_allowed_ |= *plant().floors().begin() > Position{};
+    break_allowed_ |= plant().has_lost_history();
     office_.watch();
+    count_spans();
     answer_alarms(chain);
     bool done =
         !live || (chain.report.state == office::ChainState::live && chain.report.gaps.empty());
@@ -271,70 +353,6 @@ bool Chain::office_comes_to(const std::function<bool(const View&)>& wanted, Dura
     run_.run_for(400ms);
   }
   return false;
-}
-
-// As the runbook says.
-void Chain::answer_alarms(const office::ChainView& chain) {
-  if (break_allowed_ && std::ranges::any_of(chain.report.alarms, [](const auto& alarm) {
-        return alarm.alarm.code == "replicas_disagree";
-      })) {
-    office_.remove_unshown_copies(source_, shown_last_);
-  }
-  const office::ChainState state = chain.report.state;
-  if (state != office::ChainState::halted && state != office::ChainState::forked) return;
-  if (chain.report.alarms.empty()) return fail("P4: the chain has stopped with no alarm");
-  if (state == office::ChainState::forked && break_allowed_) rule(chain.report);
-  if (fate_ == Fate::within_budget && !waited_too_long_) return;
-  for (const office::ChainAlarm& alarm : chain.report.alarms) {
-    if (!alarm.resend_code.empty()) plant().resend(alarm.resend_code);
-    if (alarm.alarm.code != "gap_lost" || !break_allowed_) continue;
-    office_.command({"new-lineage", {{"source", source_}, {"reason", "the range is lost"}}});
-  }
-}
-
-// The operator tries what a refusal advises, and then accepts just the risks that it names, of
-// those that a second history can cause. A refusal for any other must end by itself.
-void Chain::rule(const office::ChainReport& report) {
-  const std::string refusal = std::exchange(refusal_, {});
-  // What follows `start` in the refusal.
-  const auto quoted = [&](std::string_view start, const char* ends) -> std::string {
-    const size_t at = refusal.rfind(start);
-    if (at == std::string::npos) return "";
-    const std::string rest = refusal.substr(at + start.size());
-    return rest.substr(0, rest.find_first_of(ends));
-  };
-  const std::string risks = quoted("use --accept ", " ");
-  const std::string code = quoted("`weir resend ", "`");
-  const bool advises_dismissal =
-      !risks.empty() && refusal.find("dismiss-fork") != std::string::npos;
-  const bool follows_advice =
-      (advises_dismissal || !code.empty()) && advice_followed_++ < kAdviceFollowedMax;
-  office::OfficeCommand command{"dismiss-fork",
-                                {{"source", source_}, {"reason", "the plant was restored"}}};
-  // One plant is left. If the office still hears its own history, it is on that plant's already.
-  if (report.successor && (report.successor->contested || report.successor->may_be_own)) {
-    // A dismissal has not helped, so some of what waits behind a gap is the other's.
-    if (std::exchange(dismissed_, true) && !report.gaps.empty())
-      command.arguments["accept"] = "held-data";
-  } else if (follows_advice && !code.empty()) {
-    plant().resend(code);
-    return run_.run_for(kOperatorPatience);
-  } else if (!follows_advice) {
-    command.verb = "new-lineage";
-    std::vector<std::string_view> taken{"held-data", "lost-start"};
-    std::erase_if(taken, [&](auto risk) { return risks.find(risk) == std::string::npos; });
-    command.arguments["accept"] = fmt::format("{}", fmt::join(taken, ","));
-  }
-  if (follows_advice) run_.mark("advice of a ruling followed");
-  if (!command.arguments["accept"].empty()) {
-    run_.mark("accepted " + command.arguments["accept"]);
-    original_heard_.reset();
-  }
-  const auto outcome = std::make_shared<std::optional<Status>>();
-  office_.command(command, [outcome](const Status& status) { *outcome = status; });
-  run_.await([&] { return outcome->has_value(); }, kOperatorPatience);
-  if (absl::IsFailedPrecondition(outcome->value_or(ok()))) refusal_ = message_of(**outcome);
-  if (refusal_.empty()) run_.run_for(kOperatorPatience);
 }
 
 void Chain::fail(std::string_view what) {

@@ -16,6 +16,7 @@ class Chain {
     rebuilt,        // or to empty disks
     cloned,         // or a copy of it runs beside it, on the same diode
     supplanted,     // or a copy takes its place on the diode, and in the end gives it back
+    resumed,        // or it goes back to a snapshot of its machines with their memory
   };
 
   Chain(Run& run, std::string source, Fate fate, Headquarters& office);
@@ -24,6 +25,9 @@ class Chain {
   void step(double fault_share);
   // The first half of the storm is over.
   void meet_fate();
+
+  // The whole office goes back to its last backup, and with it all that this chain has shown.
+  void restore_office();
 
   // Ends this chain's faults. The office must then come to show just what the plant saved.
   void require_recovery();
@@ -34,7 +38,7 @@ class Chain {
   void lose_link();
   void work();
   void regain_link();
-  bool has_lost_too_much() const { return crossing_.loss_since_healed() > budget_.loss; }
+  bool has_lost_too_much() const { return crossing_->loss_since_healed() > budget_.loss; }
   bool keeps_its_budget() { return plant().keeps_its_budget(); }
   const Budget& budget() const { return budget_; }
   bool has_shown_rows() const { return has_shown_rows_; }
@@ -46,9 +50,19 @@ class Chain {
   void require_all_heard();
 
  private:
+  static constexpr Duration kOperatorPatience = 6s;
+
   Substation& plant() { return *plants_.back(); }
   bool has_rival() const { return plants_.size() > 1; }
-  Substation& found_plant(const Substation::Backup& backup);
+  std::unique_ptr<Substation> make_plant(Run& run, Crossing& crossing,
+                                         const Substation::Backup& backup);
+  void found_plant(const Substation::Backup& backup);
+  // Does the same to the twin, while that is to stay like the plant.
+  void act_on(Substation& active, const std::function<void(Substation&, Crossing&)>& act);
+  void take_snapshot();
+  void resume_snapshot();
+  void keep_copies();
+  void count_spans();
 
   void deliver(const std::string& name, const SharedBytes& bytes);
   void read_at_office();
@@ -62,18 +76,28 @@ class Chain {
   // Whether every replica comes to show something that `wanted` accepts, and the chain is `live`.
   bool office_comes_to(const std::function<bool(const View&)>& wanted, Duration limit,
                        bool live = true);
-  void answer_alarms(const office::ChainView& chain);
-  void rule(const office::ChainReport& report);
   void leave_one_plant();
   void fail(std::string_view what);
+
+  // rulings.cc
+  void answer_alarms(const office::ChainView& chain);
+  void fill_gap(const std::string& code);
+  void rule(const office::ChainReport& report);
 
   Run& run_;
   std::string source_;
   Fate fate_;
   Headquarters& office_;
   Budget budget_;
-  Crossing crossing_;
+  std::deque<Crossing> crossings_;                   // the plant's, and its twin's
+  Crossing* crossing_ = nullptr;                     // that of the plant which runs
   std::vector<std::unique_ptr<Substation>> plants_;  // the original, and any rival
+  // For Fate::resumed. It lives the plant's life unheard, until it is suspended as the snapshot.
+  std::unique_ptr<Substation> twin_;
+  bool twin_follows_ = false;
+  std::vector<SharedBytes> old_export_;  // of the original, for the operator to find later
+  Position backed_up_through_;
+  std::optional<Census> census_;  // if the chain is to have a second history
   Substation::Backup backup_;
   Duration link_dead_until_{};
   std::optional<View> last_written_;
@@ -84,7 +108,8 @@ class Chain {
   bool has_shown_rows_ = false;
   bool waited_too_long_ = false;  // for other chains to heal, with its own link still broken
   bool dismissed_ = false;
-  std::string refusal_;  // of the last `new-lineage`
+  std::string refusal_;    // of the last `new-lineage`
+  std::string last_code_;  // of a `gap_lost`
   size_t advice_followed_ = 0;
   // How far the original's files have gone that reached a calm office while its clone ran, unless a
   // ruling has named their loss.

@@ -2,6 +2,8 @@
 
 #include "link/format/keys.h"
 #include "link/test_key.h"
+#include "office/backup.h"
+#include "office/backup_reading.h"
 #include "sim/wiretap.h"
 #include "sim/workload.h"
 #include "store/upkeep/retention_control.h"
@@ -13,6 +15,7 @@ namespace {
 constexpr Duration kFilesTakenWithin = 800ms;
 // What a diode's buffer holds.
 constexpr Duration kUploadWaitMax = 2s;
+constexpr const char* kBackupFolder = "/backup";
 
 std::string url_of(const NodeName& node) { return "http://" + node; }
 
@@ -164,6 +167,7 @@ void Headquarters::remove_unshown_copies(const std::string& source, const Bounda
     run_.note("{}: the operator removes its copy of {}", node->name(), source);
     run_.mark("diverged copy removed");
     site_.crash(*node, false);
+    ++node->disk_losses;
     WEIR_CHECK(node->machine.disk.remove("/data/chains/" + source).ok());
   }
   site_.start_all();
@@ -178,6 +182,68 @@ void Headquarters::drain_or_restore_a_node() {
     return command({"add-node", {{"node", name}, {"peer_url", record.url}, {"http", record.http}}});
   }
   command({"drain-node", {{"node", run_.pick(nodes_)->name()}}});
+}
+
+void Headquarters::import(const std::vector<SharedBytes>& files) {
+  OfficeNode* node = any_running();
+  if (node == nullptr || files.empty()) return;
+  run_.note("{}: takes an import", node->name());
+  run_.mark("import");
+  for (const SharedBytes& file : files) node->upload(file, {}, [] {});
+}
+
+void Headquarters::back_up(const std::string& source, Task done) {
+  OfficeNode* node = any_running();
+  if (node == nullptr) return;
+  auto write = [this, done = std::move(done)](Result<office::ChainBackup> backup) mutable {
+    if (!backup.ok()) return;
+    const std::string word = office::BackupFolder(backup_volume_, kBackupFolder).mark().value();
+    const Result<std::string> written = backup->write(backup_volume_, kBackupFolder, word, false);
+    run_.note("backup: {}", written.ok() ? *written : message_of(written.status()));
+    if (written.ok()) done();
+  };
+  node->machine.post([node, source, write = std::move(write)]() mutable {
+    office::ChainBackup::prepare(*node->process, source, std::move(write));
+  });
+}
+
+void Headquarters::restore() {
+  const bool has_backup = office::BackupFolder(backup_volume_, kBackupFolder).directory().ok();
+  run_.note("the office is {}", has_backup ? "restored" : "rebuilt");
+  run_.mark(has_backup ? "office restored" : "office rebuilt");
+  const auto image_for = [&](const OfficeNode& node) -> Result<fake::Disk::Image> {
+    if (!has_backup) return fake::Disk::Image();
+    fake::Disk disk(run_);
+    disk.restore(backup_volume_.image());
+    WEIR_TRY(disk.make_folder(node.options.data_folder));
+    WEIR_ASSIGN(office::Directory directory,
+                office::directory_in_backup(disk, kBackupFolder, node.name()));
+    WEIR_TRY(office::restore_node(disk, kBackupFolder, {std::move(directory)}, node.name(),
+                                  node.options.data_folder)
+                 .status());
+    WEIR_TRY(disk.remove(kBackupFolder));
+    return disk.image();
+  };
+  Site::Images images;
+  for (const auto& node : nodes_) {
+    Result<fake::Disk::Image> image = image_for(*node);
+    if (!image.ok()) return run_.require(at("the backup cannot be restored", image.status()));
+    images.push_back(*std::move(image));
+  }
+  site_.restore_all(images);
+  site_.start_all();
+}
+
+void Headquarters::count(Census& census) const {
+  for (const auto& node : nodes_) census.count(*node, site_.has_rot(*node));
+}
+
+bool Headquarters::has_seen_a_fork(const std::string& source) const {
+  return std::ranges::all_of(nodes_, [&](const auto& node) {
+    office::Replica* replica = node->running() ? node->process->replica(source) : nullptr;
+    return replica == nullptr || !replica->store().breaks().empty() ||
+           replica->report().chain.state == office::ChainState::forked;
+  });
 }
 
 void Headquarters::spoil_kept_files() {

@@ -1,6 +1,7 @@
 // The real office nodes, and the operator who watches them.
 #pragma once
 
+#include "sim/census.h"
 #include "sim/listener.h"
 #include "sim/office_node.h"
 
@@ -31,6 +32,12 @@ class Headquarters {
   // and starts the nodes again.
   void remove_unshown_copies(const std::string& source, const Boundary& shown);
   void drain_or_restore_a_node();
+  // As `weir import` uploads them, to any node that runs.
+  void import(const std::vector<SharedBytes>& files);
+  // Brings the office's one backup up to date. `done` runs only if that succeeds.
+  void back_up(const std::string& source, Task done);
+  // Empties every node, and restores it from that backup if there is one.
+  void restore();
   // Changes every node's settings, so that rows of kScratchKey would expire at once.
   void shorten_retention();
   // Whatever change is pending on any one replica.
@@ -50,6 +57,11 @@ class Headquarters {
   Listener listener_for(const std::string& source);
   // Whether any replica has the sealed span.
   bool has_span(const std::string& source, Range range);
+
+  // Adds what the nodes now have of its source.
+  void count(Census& census) const;
+  // Whether each running replica is forked, or has a lineage break.
+  bool has_seen_a_fork(const std::string& source) const;
 
   // Checks the nodes' invariants, and marks passing states.
   void watch();
@@ -83,6 +95,7 @@ class Headquarters {
   std::map<std::string, Duration> uploads_end_at_;  // by source
   bool kept_files_spoilt_ = false;
   std::set<std::string> confirmed_;
+  fake::Disk backup_volume_{run_};
 };
 
 }  // namespace weir::sim

@@ -69,7 +69,7 @@ Status Ledger::covers(const View& view, Duration time, const Origin& origin) con
     }
   }
   for (const auto& [id, request] : requests_) {
-    if (id < origin.first) continue;
+    if (id < origin.first || (origin.lacks_some && request.submitted_at < parted_at_)) continue;
     if (request.saved_at < time && request.submitted_at > resumed && !view.requests.contains(id)) {
       return violation("saved request {} is missing at position {}", id, view.position);
     }
@@ -90,6 +90,7 @@ Status Ledger::equals(const View& view, const View& plant, const Origin& origin)
 }
 
 bool Ledger::may_yield(RequestId id, const Origin& origin) const {
+  if (origin.lacks_some) return true;
   return requests_.at(id).doubted && (!origin.within_doubt || origin.within_doubt->contains(id));
 }
 

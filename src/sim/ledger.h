@@ -46,7 +46,8 @@ struct Origin {
   std::set<Cell> overruled;  // if the break has a doubt: what `base` changed after the parting
   // If known: all requests up to the end of that doubt. No later one may rank below `base`.
   std::optional<std::set<RequestId>> within_doubt;
-  RequestId first = 0;  // earlier requests were not read
+  bool lacks_some = false;  // `base` is past a lost stretch, which the new history may share
+  RequestId first = 0;      // earlier requests were not read
 };
 
 // A request takes its place in the history within this long, or never (docs/guarantees.md).

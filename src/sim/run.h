@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
 
 #include "base/hash.h"
@@ -17,6 +18,12 @@ struct Outcome {
   std::string violation;  // the first broken promise; empty if none
   Marks marks;
   uint64_t digest = 0;  // of all that was noted: equal in two runs of one seed
+  std::string loss;     // of a span that the office had received (census.h)
+};
+
+enum class Theme : uint8_t {
+  mixed,  // every kind of fault, and now and then a second history
+  forks,  // always a second history, amid gaps, exports and restores of the office
 };
 
 // How large a world's spans are beside its limits.
@@ -29,27 +36,35 @@ enum class Scale : uint8_t {
 // What the parts of one simulated world share: time, chance and the verdict.
 class Run : public fake::Scheduler {
  public:
-  using Scheduler::Scheduler;
+  Run(uint64_t seed, Theme theme);
+
+  // A part of this world with a chance of its own. Two branches of one seed that are given the same
+  // calls at the same times stay alike in every byte, which is how a running plant is copied.
+  Run& branch(uint64_t seed);
+  // From now on this branch has nothing in common with its twin.
+  void diverge();
+
+  // The whole world runs, whichever branch is asked.
+  void run_for(Duration length);
 
   // Counts from 1.
   uint64_t next_id() { return ++ids_; }
-  void mark(const std::string& name) { ++outcome_.marks[name]; }
+  void mark(const std::string& name) { ++trunk_.outcome_.marks[name]; }
 
   template <class... Args>
   void note(fmt::format_string<Args...> format, Args&&... args) {
     const std::string text = fmt::format(format, std::forward<Args>(args)...);
-    outcome_.digest = checksum(text, outcome_.digest + now().count());
+    trunk_.outcome_.digest = checksum(text, outcome().digest + now().count());
     log::info("[{:.4f}] {}", to_seconds(now()), text);
   }
 
-  void require(const Status& kept) {
-    if (kept.ok() || failed()) return;
-    outcome_.violation = fmt::format("at {:.4f} s: {}", to_seconds(now()), message_of(kept));
-    log::error("{}", outcome_.violation);
-  }
+  void require(const Status& kept) { record(kept, trunk_.outcome_.violation); }
+  void require_no_loss(const Status& kept) { record(kept, trunk_.outcome_.loss); }
 
-  bool failed() const { return !outcome_.violation.empty(); }
-  const Outcome& outcome() const { return outcome_; }
+  bool failed() const { return !outcome().violation.empty(); }
+  const Outcome& outcome() const { return trunk_.outcome_; }
+  // Of each shard that any plant has sent plain.
+  std::map<Term, Digest>& shard_hashes() { return trunk_.shard_hashes_; }
 
   // As `run_until`, but looks at `condition` only now and then, and gives up on a violation.
   template <class Condition>
@@ -66,14 +81,20 @@ class Run : public fake::Scheduler {
     return items[below(items.size())];
   }
 
-  const Scale scale = chance(0.4)   ? Scale::wide_link
-                      : chance(0.8) ? Scale::narrow_link
-                                    : Scale::cramped;
-  // Of each shard that any plant has sent plain.
-  std::map<Term, Digest> shard_hashes;
+  const Theme theme;
+  const Scale scale;
 
  private:
+  Run(uint64_t seed, Run& trunk);
+
+  void record(const Status& kept, std::string& first_failure);
+  void keep_pace();
+  void catch_up() { Scheduler::run_for(trunk_.now() - now()); }
+
+  Run& trunk_;
+  std::vector<std::unique_ptr<Run>> branches_;
   Outcome outcome_;
+  std::map<Term, Digest> shard_hashes_;
   uint64_t ids_ = 0;
 };
 

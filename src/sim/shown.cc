@@ -1,6 +1,7 @@
 #include "sim/shown.h"
 
 #include "sim/workload.h"
+#include "store/lineage/history.h"
 
 namespace weir::sim {
 namespace {
@@ -30,13 +31,22 @@ Status Shown::begin_lineage(const Snapshot& snapshot, const ShownBreak& shown) {
   if (lineages_.rbegin()->second.views.rbegin()->first > base.position) {
     return violation("P2: the break at {} leaves out what was shown", shown.position);
   }
-  const bool skips = plants_.size() == 1;
+  const bool is_fork = plants_.size() > 1 && !storage::goes_on_past_a_gap(shown.facts);
   const Position lost = *plants_.back()->floors().rbegin();
-  if (skips && shown.facts.new_after > lost) {
+  if (plants_.size() == 1 && shown.facts.new_after > lost) {
     return violation("P1: positions up to {} are given up, but the plant lost only those up to {}",
                      shown.facts.new_after, lost);
   }
-  Origin& origin = lineages_[shown.position].origin = {base, skips};
+  const Origin& earlier = lineages_.rbegin()->second.origin;
+  const bool lacks_some = is_fork && (earlier.skips || earlier.lacks_some);
+  Origin& origin = lineages_[shown.position].origin = {
+      .base = base,
+      .skips = !is_fork || shown.facts.new_after > shown.facts.shared_through,
+      .lacks_some = lacks_some};
+  for (const auto& plant : plants_) {
+    const Duration parted_at = lacks_some ? 0s : plants_.back()->ledger().parted_at();
+    if (is_fork) origin.overruled.merge(plant->ledger().touched_since(parted_at, base));
+  }
   if (shown.facts.election.position == Position{}) return ok();
   if (shown.facts.doubted_through >= shown.facts.election.position + kOverruledEntriesMax) {
     return violation("P1: positions {} to {} may rank below the old history",
@@ -46,10 +56,6 @@ Status Shown::begin_lineage(const Snapshot& snapshot, const ShownBreak& shown) {
   const Views& reads = plants_.back()->views();
   if (const auto read = reads.lower_bound(shown.facts.doubted_through); read != reads.end()) {
     origin.within_doubt = read->second.requests;
-  }
-  for (const auto& plant : plants_) {
-    origin.overruled.merge(
-        plant->ledger().touched_since(plants_.back()->ledger().parted_at(), base));
   }
   return ok();
 }
@@ -112,7 +118,8 @@ bool Shown::has_all_of(const View& view, const View& plant) const {
   const Origin& origin = lineage_of(view).origin;
   // Past a lost range, the node that was read may have more than the one that was sending.
   return view.requests.contains(*plant.requests.rbegin()) &&
-         (origin.skips || std::ranges::includes(view.requests, plant.requests)) &&
+         (origin.skips || origin.lacks_some ||
+          std::ranges::includes(view.requests, plant.requests)) &&
          ledger.covers(view, Duration::max(), origin).ok() &&
          ledger.equals(view, plant, origin).ok();
 }

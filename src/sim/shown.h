@@ -18,6 +18,9 @@ class Shown {
   // Judges every read once more, against all that the plants have shown by now.
   Status judge_again() const;
 
+  // The office has been restored, so it begins again from less.
+  void forget() { lineages_ = {{Position{}, {}}}; }
+
   // Whether an admitted read has everything of `plant`, a read of the newest plant.
   bool has_all_of(const View& view, const View& plant) const;
 

@@ -21,7 +21,7 @@ struct Mailbox {
 
 class Farm {
  public:
-  explicit Farm(size_t jobs) {
+  Farm(size_t jobs, Theme theme) : theme_(theme) {
     for (size_t i = 0; i < jobs; ++i) {
       void* shared = ::mmap(nullptr, sizeof(Mailbox), PROT_READ | PROT_WRITE,
                             MAP_SHARED | MAP_ANONYMOUS, -1, 0);
@@ -40,7 +40,7 @@ class Farm {
     if (child == 0) {
       ::alarm(kSecondsPerSeedMax);
       mailbox->size =
-          wire::encode(simulate(seed)).copy(mailbox->bytes.data(), mailbox->bytes.size());
+          wire::encode(simulate(seed, theme_)).copy(mailbox->bytes.data(), mailbox->bytes.size());
       std::_Exit(0);
     }
     busy_[child] = {seed, mailbox};
@@ -62,12 +62,13 @@ class Farm {
         wire::decode<Outcome>({mailbox->bytes.data(), mailbox->size})
             .value_or(Outcome{fmt::format("ended by signal {}", WTERMSIG(status))});
     for (const auto& [name, count] : outcome.marks) marks_[name] += count;
-    if (outcome.violation.empty()) return;
+    if (outcome.violation.empty() && outcome.loss.empty()) return;
     ++failures_;
-    fmt::print("seed {}: {}\n", seed, outcome.violation);
+    fmt::print("seed {}: {}\n", seed, outcome.violation.empty() ? outcome.loss : outcome.violation);
     static_cast<void>(std::fflush(stdout));
   }
 
+  Theme theme_;
   std::vector<Mailbox*> idle_;
   std::map<pid_t, std::pair<uint64_t, Mailbox*>> busy_;
   Marks marks_;
@@ -80,17 +81,21 @@ int run(int argc, char** argv) {
   uint64_t count = 1;
   size_t jobs = 1;
   bool trace = false;
+  bool forks = false;
   app.add_option("--seed", first, "The first seed");
   app.add_option("--count", count, "How many seeds to run");
   app.add_option("--jobs", jobs, "How many to run at once")->check(CLI::Range(1, 1024));
   app.add_flag("--trace", trace, "Replay one seed in this process, and log all that happens");
+  app.add_flag("--forks", forks, "Give every world a second history, amid gaps and restores");
   CLI11_PARSE(app, argc, argv);
+  const Theme theme = forks ? Theme::forks : Theme::mixed;
 
   if (trace) {
     log::start(log::Level::debug, "sim", false);
-    return simulate(first).violation.empty() ? 0 : 1;
+    const Outcome outcome = simulate(first, theme);
+    return outcome.violation.empty() && outcome.loss.empty() ? 0 : 1;
   }
-  Farm farm(jobs);
+  Farm farm(jobs, theme);
   for (uint64_t i = 0; i < count; ++i) farm.start(first + i);
   const uint64_t failures = farm.finish();
   fmt::print("{} of {} seeds failed\n", failures, count);

@@ -101,6 +101,16 @@ void Site::shut_down() {
   for (Server* server : servers_) crash(*server, true);
 }
 
+void Site::suspend(bool stops_wall_clocks) {
+  static constexpr Duration kStep = 200ms;
+  clock_stepped_ |= stops_wall_clocks;
+  run_.at(run_.now() + kStep, suspension_.guard([=, this] { suspend(stops_wall_clocks); }));
+  for (Server* server : servers_) {
+    server->machine.suspend_for(kStep);
+    if (stops_wall_clocks) server->machine.wall_origin_ns -= kStep.count();
+  }
+}
+
 void Site::start(Server& server) {
   if (server.running()) return;
   const Status launched = server.launch();
@@ -117,6 +127,7 @@ void Site::crash(Server& server, bool power_cut) {
   server.machine.disk.thaw();
   if (power_cut) server.machine.disk.lose_power();
   files_damaged_ |= power_cut;
+  server.disk_losses += power_cut ? 1 : 0;
 }
 
 Site::Images Site::images() const {

@@ -31,6 +31,7 @@ class Server {
   virtual std::string describe() const = 0;
 
   fake::Machine machine;
+  uint64_t disk_losses = 0;  // how often a fault or an operator may have taken files from it
 };
 
 // Keeps to the fault model: one server at a time has lost data.
@@ -56,6 +57,9 @@ class Site {
   void cramp_disks();
   // For good.
   void shut_down();
+  // Every machine stands still with its memory until `wake`, and so may its wall clock.
+  void suspend(bool stops_wall_clocks);
+  void wake() { suspension_.renew(); }
 
   void crash(Server& server, bool power_cut);
   Images images() const;
@@ -113,6 +117,7 @@ class Site {
   bool rotten_ = false;  // the amnesiac may have damage that nobody has met yet
   Server* long_dead_ = nullptr;
   std::map<const Server*, std::string> traced_;
+  Lifetime suspension_;
 };
 
 }  // namespace weir::sim

@@ -1,5 +1,8 @@
 #include "sim/substation.h"
 
+#include "link/format/diode_file.h"
+#include "link/format/resend_code.h"
+#include "link/send/export.h"
 #include "link/test_key.h"
 #include "sim/wiretap.h"
 #include "sim/workload.h"
@@ -68,6 +71,7 @@ Substation::Substation(Run& run, const std::string& source, const std::string& n
       eviction_age_(budget.outage + 2 * budget.catch_up),
       outage_(budget.outage),
       restored_(backup.taken_at > 0s),
+      had_filled_disk_(backup.had_filled_disk),
       offers_go_wrong_(run.chance(0.15)),
       site_(run),
       ledger_(backup.ledger),
@@ -108,6 +112,11 @@ std::multiset<Position> Substation::floors() const {
     if (node->running()) floors.insert(node->plant->replica().store().floor().position);
   }
   return floors;
+}
+
+bool Substation::has_lost_history() const {
+  return *floors().begin() > Position{} ||
+         std::ranges::any_of(nodes_, [&](const auto& node) { return has_rotten_last_copy(*node); });
 }
 
 bool Substation::keeps_its_budget() const {
@@ -253,7 +262,7 @@ void Substation::read(Node& node, Callback<const View&> seen) {
     run_.mark("plant read");
     const Origin origin{.skips = floor > Position{} && run_.now() >= eviction_age_};
     if (origin.skips) run_.mark("plant read after an eviction");
-    if (origin.skips && !site_.has_filled_disk()) {
+    if (origin.skips && !site_.has_filled_disk() && !had_filled_disk_) {
       run_.require(violation("{}: P1: history is gone, and no disk was full", node.name()));
     }
     run_.require(at(node.name() + ": P1", ledger_.covers(*view, began, origin)));
@@ -330,6 +339,36 @@ void Substation::resend(const std::string& code) {
       run_.note("resend {}: {}", code, range.status().ToString());
     });
   }
+}
+
+std::vector<SharedBytes> Substation::export_range(const std::string& asked) {
+  const Node& node = *run_.pick(nodes_);
+  if (!node.running()) return {};
+  const PlantStore& store = node.plant->replica().store();
+  if (store.sealed().position == Position{}) return {};
+  const Range all{{}, store.sealed().position};
+  const std::string code =
+      asked.empty() ? resend_code(store.source(), store.lineage(), all) : asked;
+  const Result<Export> made = Export::prepare(store, node.options.sender.keys, code);
+  std::string bytes;
+  const auto save = [&](std::string_view piece) {
+    bytes += piece;
+    return ok();
+  };
+  if (!made.ok() || !made->write(save).ok()) return {};
+  run_.note("{}: exports {}", node.name(), code);
+  std::vector<SharedBytes> files;
+  for (std::string_view rest = bytes; !rest.empty(); rest.remove_prefix(files.back()->size())) {
+    files.push_back(share(std::string(rest.substr(0, read_head_unverified(rest).file_bytes))));
+  }
+  return files;
+}
+
+void Substation::suspend() {
+  retries_.renew();
+  ledger_.doubt_since(run_.now());
+  run_.diverge();
+  site_.suspend(run_.chance(0.2));
 }
 
 }  // namespace weir::sim

@@ -18,6 +18,7 @@ class Substation {
     Ledger ledger;
     Views views;
     Duration taken_at{};
+    bool had_filled_disk = false;
   };
 
   // Its nodes are called `name` plus a letter, and are not yet started.
@@ -31,10 +32,14 @@ class Substation {
   const Views& views() const { return views_.at(Position{}); }
   // How far each running node has dropped history, which only a full disk allows. Lowest first.
   std::multiset<Position> floors() const;
+  // Whether some history is on no node: all have dropped it, or its last copy has rotted.
+  bool has_lost_history() const;
   // Whether no sender says that catching up would take longer than the budget.
   bool keeps_its_budget() const;
   bool awaits_an_answer() const { return awaited_.use_count() > 1; }
-  Backup backup() const { return {site_.images(), ledger_, views(), run_.now()}; }
+  Backup backup() const {
+    return {site_.images(), ledger_, views(), run_.now(), site_.has_filled_disk()};
+  }
 
   // A write, a deletion or a read through any node. Its outcome is judged when it comes.
   void make_request();
@@ -44,6 +49,10 @@ class Substation {
   std::optional<View> settle(Duration limit);
   // What the operator does with a code from the office.
   void resend(const std::string& code);
+  // The files that `weir export` saves at some node, if that has the range. Without a code, of all.
+  std::vector<SharedBytes> export_range(const std::string& asked = {});
+  // As a snapshot of every machine with its memory. Its clients go away, and Site::wake resumes it.
+  void suspend();
 
  private:
   class Node;
@@ -67,7 +76,8 @@ class Substation {
   std::map<Position, Duration> led_for_before_;  // by the last position of each run
   std::optional<Duration> timed_at_;
   bool was_led_ = false;
-  bool restored_;  // with files of unknown age
+  bool restored_;         // with files of unknown age
+  bool had_filled_disk_;  // before its backup
   bool offers_go_wrong_;
   Site site_;
   std::vector<std::unique_ptr<Node>> nodes_;

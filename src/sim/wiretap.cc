@@ -67,8 +67,8 @@ void tap_delivery(Run& run, const Site& site, std::string_view message) {
     const std::string_view bytes = in.raw(label.size_bytes());
     if (label.hash != Digest{}) continue;  // one of the plant's own packets
     run.mark("solved shard sent");
-    const auto sent = run.shard_hashes.find(label.terms.front());
-    if (sent == run.shard_hashes.end() || sent->second == packet_hash(bytes)) continue;
+    const auto sent = run.shard_hashes().find(label.terms.front());
+    if (sent == run.shard_hashes().end() || sent->second == packet_hash(bytes)) continue;
     // Shards carry no checksum on the disk. The span's own finds the damage, at the cost of a turn.
     if (site.may_have_damaged_files()) continue;
     run.require(violation("P6: a replica passes on a shard that the plant never sent"));
@@ -100,7 +100,7 @@ void inspect_file(Run& run, std::string_view file) {
   for (const PacketLabel& packet : manifest.packets) {
     if (packet.terms.size() != 1 || packet.kind() != SpanKind::sealed) continue;
     const Term& term = packet.terms.front();
-    const auto [sent, is_first] = run.shard_hashes.emplace(term, packet.hash);
+    const auto [sent, is_first] = run.shard_hashes().emplace(term, packet.hash);
     if (sent->second != packet.hash) {
       run.require(violation("P7: shard {} of the span that ends at {} has changed", term.shard,
                             term.span.range.last));

@@ -101,10 +101,18 @@ Result<View> view_of(const Snapshot& snapshot, Position floor, RequestId first) 
       if (!fresh) return violation("P5: {} at time {} is shown twice", key, rows.time_ns[i]);
     }
   }
+  // Two histories may each have carried out a request that was under way when they parted.
+  std::set<std::pair<RequestId, size_t>> deletions;
+  const std::vector<ShownBreak> breaks = snapshot.breaks();
   for (const AuditEvent& event : snapshot.audit()) {
     if (event.action != "delete" || event.position <= floor) continue;
     const RequestId id = std::stoull(event.detail);
-    if (id < first || view.requests.insert(id).second) continue;
+    if (id < first) continue;
+    view.requests.insert(id);
+    const size_t forks = std::ranges::count_if(breaks, [&](const ShownBreak& shown) {
+      return shown.position < event.position && !shown.facts.skips_a_gap();
+    });
+    if (deletions.emplace(id, forks).second) continue;
     return violation("P5: deletion {} is shown twice", event.detail);
   }
   return view;

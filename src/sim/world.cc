@@ -21,7 +21,15 @@ Chain::Fate random_fate(Run& run) {
   return run.chance(0.42) ? run.pick(kRareFates) : Chain::Fate::within_budget;
 }
 
+Chain::Fate random_second_history(Run& run) {
+  static constexpr std::array kFates{
+      Chain::Fate::resumed,  Chain::Fate::resumed, Chain::Fate::resumed, Chain::Fate::restored,
+      Chain::Fate::restored, Chain::Fate::rebuilt, Chain::Fate::cloned,  Chain::Fate::supplanted};
+  return run.pick(kFates);
+}
+
 std::vector<std::string> random_sources(Run& run) {
+  if (run.theme == Theme::forks) return {"s1"};
   std::vector<std::string> sources{"s1", "s2", "s3"};
   sources.resize(run.chance(0.8) ? 1 : run.chance(0.8) ? 2 : 3);
   return sources;
@@ -29,8 +37,8 @@ std::vector<std::string> random_sources(Run& run) {
 
 class World {
  public:
-  explicit World(uint64_t seed)
-      : run_(seed),
+  World(uint64_t seed, Theme theme)
+      : run_(seed, theme),
         sources_(random_sources(run_)),
         moving_(run_.chance(0.2)),
         office_(run_, sources_, moving_) {
@@ -38,7 +46,9 @@ class World {
     office_.site().choose_weather(!moving_);
     office_.site().start_all();
     for (const std::string& source : sources_) {
-      const Chain::Fate fate = chains_.empty() ? random_fate(run_) : Chain::Fate::within_budget;
+      const Chain::Fate fate = theme == Theme::forks ? random_second_history(run_)
+                               : chains_.empty()     ? random_fate(run_)
+                                                     : Chain::Fate::within_budget;
       chains_.emplace_back(run_, source, fate, office_);
     }
   }
@@ -46,6 +56,39 @@ class World {
   Outcome live() {
     run_.run_for(run_.between(0s, 1500ms));
     rage(false);
+    run_.theme == Theme::forks ? go_through_a_fork() : go_through_anything();
+    office_.site().shut_down();
+    return run_.outcome();
+  }
+
+ private:
+  void go_through_a_fork() {
+    Chain& chain = chains_.front();
+    // Beyond a small budget each outage leaves a gap, and what follows waits behind it.
+    for (int outages = 0; outages < 2 && run_.chance(0.5); ++outages) {
+      work_blind(kOutageMax);
+      chain.regain_link();
+      rage(false);
+    }
+    if (run_.chance(0.1)) chain.restore_office();
+    chain.meet_fate();
+    if (run_.chance(0.25)) {
+      run_.mark("second history unheard at first");
+      work_blind(kOutageMax);
+      chain.regain_link();
+    }
+    rage(false);
+    if (run_.chance(0.1)) chain.restore_office();
+    run_.note("the storm is over");
+    office_.site().heal();
+    if (!run_.failed()) chain.require_recovery();
+    if (run_.failed() || !run_.chance(0.25)) return;
+    chain.restore_office();
+    run_.run_for(kSealedWithin);
+    chain.require_convergence();
+  }
+
+  void go_through_anything() {
     if (run_.chance(0.1) && std::ranges::all_of(chains_, &Chain::has_shown_rows)) {
       office_.shorten_retention();
     }
@@ -68,11 +111,8 @@ class World {
         std::ranges::all_of(chains_, outlasts)) {
       hear_one_turn();
     }
-    office_.site().shut_down();
-    return run_.outcome();
   }
 
- private:
   void work_blind(Duration length_max) {
     for (Chain& chain : chains_) chain.lose_link();
     for (const Duration end = run_.now() + run_.between(0s, length_max); run_.now() < end;) {
@@ -143,6 +183,6 @@ class World {
 
 }  // namespace
 
-Outcome simulate(uint64_t seed) { return World(seed).live(); }
+Outcome simulate(uint64_t seed, Theme theme) { return World(seed, theme).live(); }
 
 }  // namespace weir::sim

@@ -1,5 +1,6 @@
 #include "sim/world.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -67,9 +68,20 @@ TEST(CatchUps, EachRarePathIsTaken) {
 // The seed once showed a run of lost files that took nearly all of one span's shards.
 TEST(CatchUps, OneWholeTurnLeavesNoGap) { EXPECT_EQ(simulate(14005949).violation, ""); }
 
+TEST(Forks, KnownBugARulingOrARepairLosesSpansThatTheOfficeHadReceived) {
+  std::string loss;
+  for (uint64_t seed = 0; seed < 1000 && loss.empty(); ++seed) {
+    loss = simulate(seed, Theme::forks).loss;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(loss, ""), "has lost");
+}
+
 TEST(Replay, ASeedTakesTheSameCourseEveryTime) {
   for (uint64_t seed = 1000; seed < 1010; ++seed) {
     EXPECT_EQ(simulate(seed).digest, simulate(seed).digest) << "seed " << seed;
+  }
+  for (uint64_t seed = 1000; seed < 1003; ++seed) {
+    EXPECT_EQ(simulate(seed, Theme::forks).digest, simulate(seed, Theme::forks).digest);
   }
   EXPECT_NE(simulate(1).digest, simulate(2).digest);
 }

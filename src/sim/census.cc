@@ -1,0 +1,65 @@
+#include "sim/census.h"
+
+#include "span/reader.h"
+#include "store/read/snapshot_parts.h"
+
+namespace weir::sim {
+
+const std::vector<Landmark>& Census::ticks_in(const std::string& file) {
+  const auto [known, is_new] = by_file_checksum_.try_emplace(checksum(file));
+  if (!is_new) return known->second;
+  const Result<SpanPtr> span = Span::open(share(std::string(file)));
+  if (!span.ok() || (*span)->header().source != source_) return known->second;
+  for (const Boundary& boundary : (*span)->inner_boundaries().value_or(std::vector<Boundary>())) {
+    known->second.push_back(boundary.landmark());
+  }
+  known->second.push_back((*span)->header().last.landmark());
+  return known->second;
+}
+
+void Census::count(const OfficeNode& node, bool has_rot) {
+  Holder& holder = holders_[node.name()];
+  if (std::exchange(holder.disk_losses, node.disk_losses) != node.disk_losses || has_rot) {
+    excused_.merge(holder.in_files);
+    excused_.merge(holder.applied);
+    holder.applied.clear();
+  }
+  holder.in_files.clear();
+  for (const auto& [path, bytes] : node.machine.disk.image()) {
+    // The spool's files only help to solve packets.
+    if (!path.ends_with(".span") || path.find("/spool/") != std::string::npos) continue;
+    const std::vector<Landmark>& ticks = ticks_in(bytes);
+    holder.in_files.insert(ticks.begin(), ticks.end());
+  }
+  const SnapshotPtr snapshot = node.running() ? node.process->peek(source_) : nullptr;
+  if (!snapshot) return;
+  holder.applied.clear();
+  for (const storage::Piece& piece : snapshot->parts().pieces) {
+    if (!piece.stored.file) holder.applied.insert(piece.stored.header().last.landmark());
+  }
+}
+
+void Census::close_round(Duration now, bool may_evict) {
+  Ticks stored;
+  for (const auto& [name, holder] : holders_) {
+    stored.insert(holder.in_files.begin(), holder.in_files.end());
+    stored.insert(holder.applied.begin(), holder.applied.end());
+  }
+  for (const Landmark& tick : stored_) {
+    if (!may_evict && !stored.contains(tick) && !excused_.contains(tick)) {
+      missing_since_.emplace(tick, now);
+    }
+  }
+  std::erase_if(missing_since_, [&](const auto& gone) { return stored.contains(gone.first); });
+  stored_ = std::move(stored);
+  excused_.clear();
+}
+
+Status Census::require_all_kept() const {
+  if (missing_since_.empty()) return ok();
+  const auto& [first, since] = *missing_since_.begin();
+  return violation("the office has lost {} ticks that it had received; that at {} went by {:.4f} s",
+                   missing_since_.size(), first.position, to_seconds(since));
+}
+
+}  // namespace weir::sim

@@ -1,0 +1,88 @@
+// What the operator does about a chain that has stopped.
+#include "sim/chain.h"
+
+namespace weir::sim {
+namespace {
+
+constexpr size_t kAdviceFollowedMax = 2;
+
+}  // namespace
+
+// As the runbook says.
+void Chain::answer_alarms(const office::ChainView& chain) {
+  if (break_allowed_ && std::ranges::any_of(chain.report.alarms, [](const auto& alarm) {
+        return alarm.alarm.code == "replicas_disagree";
+      })) {
+    office_.remove_unshown_copies(source_, shown_last_);
+  }
+  const office::ChainState state = chain.report.state;
+  if (state != office::ChainState::halted && state != office::ChainState::forked) return;
+  if (chain.report.alarms.empty()) return fail("P4: the chain has stopped with no alarm");
+  if (state == office::ChainState::forked && break_allowed_) rule(chain.report);
+  if (fate_ == Fate::within_budget && !waited_too_long_) return;
+  for (const office::ChainAlarm& alarm : chain.report.alarms) {
+    const bool is_lost = alarm.alarm.code == "gap_lost" && break_allowed_;
+    // While a resend is tried again and again, the chain is never halted for long enough to rule.
+    const bool is_futile = is_lost && alarm.resend_code == last_code_;
+    if (is_lost) last_code_ = alarm.resend_code;
+    if (!alarm.resend_code.empty() && !is_futile) fill_gap(alarm.resend_code);
+    if (!is_lost) continue;
+    office_.command({"new-lineage", {{"source", source_}, {"reason", "the range is lost"}}});
+  }
+}
+
+void Chain::fill_gap(const std::string& code) {
+  const bool by_disk = run_.theme == Theme::forks && run_.chance(0.5);
+  by_disk ? office_.import(plant().export_range(code)) : plant().resend(code);
+}
+
+// The operator tries what a refusal advises, and then accepts just the risks that it names, of
+// those that a second history can cause. A refusal for any other must end by itself.
+void Chain::rule(const office::ChainReport& report) {
+  const std::string refusal = std::exchange(refusal_, {});
+  // What follows `start` in the refusal.
+  const auto quoted = [&](std::string_view start, const char* ends) -> std::string {
+    const size_t at = refusal.rfind(start);
+    if (at == std::string::npos) return "";
+    const std::string rest = refusal.substr(at + start.size());
+    return rest.substr(0, rest.find_first_of(ends));
+  };
+  const std::string risks = quoted("use --accept ", " ");
+  const std::string code = quoted("`weir resend ", "`");
+  const bool advises_dismissal =
+      !risks.empty() && refusal.find("dismiss-fork") != std::string::npos;
+  const bool follows_advice =
+      (advises_dismissal || !code.empty()) && advice_followed_++ < kAdviceFollowedMax;
+  office::OfficeCommand command{"dismiss-fork",
+                                {{"source", source_}, {"reason", "the plant was restored"}}};
+  // One plant is left. If the office still hears its own history, it is on that plant's already.
+  if (report.successor && (report.successor->contested || report.successor->may_be_own)) {
+    // A dismissal has not helped, so some of what waits behind a gap is the other's.
+    if (std::exchange(dismissed_, true) && !report.gaps.empty())
+      command.arguments["accept"] = "held-data";
+  } else if (follows_advice && !code.empty()) {
+    fill_gap(code);
+    return run_.run_for(kOperatorPatience);
+  } else if (!follows_advice) {
+    command.verb = "new-lineage";
+    std::vector<std::string_view> taken{"held-data", "lost-start"};
+    if (run_.theme == Theme::forks) taken.insert(taken.end(), {"unseen-parting", "same-history"});
+    std::erase_if(taken, [&](auto risk) { return risks.find(risk) == std::string::npos; });
+    command.arguments["accept"] = fmt::format("{}", fmt::join(taken, ","));
+    if (run_.theme == Theme::forks && refusal.find("gap with --accept old-gap") != refusal.npos) {
+      command.arguments["accept"] = "old-gap";
+    }
+  }
+  if (follows_advice) run_.mark("advice of a ruling followed");
+  if (!command.arguments["accept"].empty()) {
+    run_.mark("accepted " + command.arguments["accept"]);
+    original_heard_.reset();
+  }
+  const auto outcome = std::make_shared<std::optional<Status>>();
+  office_.command(command, [outcome](const Status& status) { *outcome = status; });
+  run_.await([&] { return outcome->has_value(); }, kOperatorPatience);
+  if (absl::IsFailedPrecondition(outcome->value_or(ok()))) refusal_ = message_of(**outcome);
+  if (refusal_.empty()) run_.run_for(kOperatorPatience);
+}
+
+}  // namespace weir::sim

@@ -1,0 +1,52 @@
+#include "sim/run.h"
+
+namespace weir::sim {
+namespace {
+
+// A branch's clock is at most this far behind.
+constexpr Duration kPace = 1ms;
+// More requests and draws than any world makes.
+constexpr uint64_t kIdsMax = 1'000'000;
+constexpr uint64_t kDrawsMax = 4'000'000;
+
+}  // namespace
+
+Run::Run(uint64_t seed, Theme theme)
+    : Scheduler(seed),
+      theme(theme),
+      scale(chance(0.4)   ? Scale::wide_link
+            : chance(0.8) ? Scale::narrow_link
+                          : Scale::cramped),
+      trunk_(*this) {}
+
+Run::Run(uint64_t seed, Run& trunk)
+    : Scheduler(seed), theme(trunk.theme), scale(trunk.scale), trunk_(trunk) {}
+
+Run& Run::branch(uint64_t seed) {
+  if (branches_.empty()) keep_pace();
+  branches_.push_back(std::unique_ptr<Run>(new Run(seed, *this)));
+  return *branches_.back();
+}
+
+void Run::keep_pace() {
+  at(now() + kPace, [this] { keep_pace(); });
+  for (const auto& branch : branches_) branch->catch_up();
+}
+
+void Run::diverge() {
+  ids_ += kIdsMax;
+  for (uint64_t draws = 0; draws < kDrawsMax; ++draws) random();
+}
+
+void Run::run_for(Duration length) {
+  trunk_.Scheduler::run_for(length);
+  for (const auto& branch : trunk_.branches_) branch->catch_up();
+}
+
+void Run::record(const Status& kept, std::string& first_failure) {
+  if (kept.ok() || !first_failure.empty()) return;
+  first_failure = fmt::format("at {:.4f} s: {}", to_seconds(now()), message_of(kept));
+  log::error("{}", first_failure);
+}
+
+}  // namespace weir::sim
