@@ -68,16 +68,22 @@ class LaggingReplicas : public OfficeWideOutage {
  protected:
   LaggingReplicas() : OfficeWideOutage({.queue_memory_bytes = 0}) {}
 
-  uint64_t taken_bytes(const NodeName& node) {
-    return world_.office(node).replica("s01")->receiver().taken_bytes();
+  // Summed over the chains, by the replica that is `steps` after the node on which each lands.
+  uint64_t taken_bytes(size_t steps) {
+    uint64_t bytes = 0;
+    for (size_t chain = 0; chain < kSources.size(); ++chain) {
+      const NodeName node = fmt::format("o{}", (chain + steps) % kSources.size() + 1);
+      bytes += world_.office(node).replica(kSources[chain])->receiver().taken_bytes();
+    }
+    return bytes;
   }
 };
 
 TEST_P(LaggingReplicas, HealAsSoonFromSolvedShardsAndTakeFewerBytes) {
-  const uint64_t own = taken_bytes("o1");
-  const uint64_t peers = taken_bytes("o2");
+  const uint64_t own = taken_bytes(0);
+  const uint64_t peers = taken_bytes(1);
   expect_all_whole_within(kSmallBudget.catch_up + 1s);
-  EXPECT_LT(taken_bytes("o2") - peers, taken_bytes("o1") - own);
+  EXPECT_LT(taken_bytes(1) - peers, taken_bytes(0) - own);
   Metrics metrics;
   world_.office("o1").report(metrics);
   EXPECT_THAT(metrics.prometheus_text(), testing::ContainsRegex("sent_solved_bytes_total [1-9]"));

@@ -12,6 +12,8 @@ constexpr uint64_t kChainWindowBytes = 12 << 20;
 // The wait for a receipt follows how long they take, or a slow network would fill with repeats.
 constexpr Duration kPatienceMin = 2s;
 constexpr Duration kPatienceMax = 2min;
+// Only a late receipt shows that a longer wait is needed. Silence may be mere loss.
+constexpr Duration kPatienceUnprovedMax = 10s;
 constexpr Duration kRetryAfter = 200ms;
 constexpr Duration kPauseMax = 1s;
 // Sending also slows a node's diodes where one path or processor serves both ways. It gets this
@@ -374,7 +376,9 @@ void Forwarder::tick() {
     if (up && delivery.sent_at >= peers_[delivery.to].doubled_at) slow.insert(delivery.to);
   }
   for (const NodeName& node : slow) {
-    peers_[node].patience = 2 * std::clamp(peers_[node].patience, kPatienceMin, kPatienceMax);
+    Duration& patience = peers_[node].patience;
+    patience =
+        std::max(patience, std::min(2 * std::max(patience, kPatienceMin), kPatienceUnprovedMax));
     peers_[node].doubled_at = now;
   }
   std::set<NodeName> fed;

@@ -258,6 +258,15 @@ TEST_F(ForwarderTest, OneSecondOfLostMessagesCostsOnlyAFewMore) {
   EXPECT_EQ(b_.packets.size(), 10);
 }
 
+TEST_F(ForwarderTest, MinutesOfLostMessagesCostOnlySecondsMore) {
+  network_.faults.loss = 1;
+  send("greedy", 10);
+  run_for(130s);
+  network_.faults.loss = 0;
+  run_for(12s);
+  EXPECT_EQ(b_.packets.size(), 10);
+}
+
 TEST_F(ForwarderTest, WhatIsOnTheDiskWaitsThroughARestartForAnyReplica) {
   a_.up = b_.up = false;
   send("greedy", 30);

@@ -144,7 +144,8 @@ TEST_F(EarlierRead, AnOverrideLiftsThePledge) {
 
 class StormOfStuckReplicas : public testing::TestWithParam<uint64_t> {
  protected:
-  NodeName any() { return fmt::format("o{}", 1 + world.scheduler.below(3)); }
+  // A full disk may have moved the chain.
+  NodeName any() { return world.replicas().at(world.scheduler.below(3)); }
 
   void begin_read(const NodeName& node) {
     // The replica moves on during any read, so only this tells an earlier one.
