@@ -5,12 +5,11 @@
 namespace weir {
 namespace {
 
-// A stamp may wait for its turn on the way out, and on the way back.
-constexpr Duration kOutOfTouchAfter = 3 * RevertDetector::kStampEvery;
 // No machine runs on from a snapshot, and is put back to it, in less.
 constexpr Duration kStandstillMin = 1s;
+// A time daemon slews a clock by a twelfth at most.
+constexpr int kSlewOneIn = 10;
 constexpr size_t kRunsKeptMax = 64;
-constexpr size_t kLossesKeptMax = 1024;
 // Far beyond any uptime, and low enough for sums not to overflow.
 constexpr Duration kClockMax = Duration::max() / 4;
 
@@ -49,16 +48,15 @@ RevertDetector::Run& RevertDetector::bring_forward(Peer& peer, uint64_t run) {
   return runs.front();
 }
 
-void RevertDetector::add_lost(Duration length) {
+// Stamps that have waited for this node show a standstill piece by piece.
+bool RevertDetector::add_lost(Duration length) {
+  const Duration now = runtime_.now();
+  const Duration slewed = (now - std::exchange(lost_at_, now)) / kSlewOneIn;
   lost_ += length;
-  if (losses_.size() == kLossesKeptMax) losses_.pop_front();
-  losses_.emplace_back(clock(), length);
-}
-
-Duration RevertDetector::lost_since(Duration time) const {
-  Duration sum{};
-  for (const auto& [after, length] : losses_) sum += after > time ? length : Duration{};
-  return sum;
+  lately_lost_ = std::max(lately_lost_ - slewed, 0ns) + length;
+  if (lately_lost_ < kStandstillMin) return false;
+  lately_lost_ = {};
+  return true;
 }
 
 RevertDetector::Verdict RevertDetector::hear(const NodeName& name, const Stamp& stamp) {
@@ -73,11 +71,8 @@ RevertDetector::Verdict RevertDetector::hear(const NodeName& name, const Stamp& 
   if (stamp.heard_run == run_) {
     const Duration now = clock();
     const Duration behind = std::max(stamp.heard, stamp.clock_at_least) - now;
-    // Stale stamps show a suspend piece by piece, and no piece is time out of touch.
-    forgot = forgot || stamp.heard > now ||
-             (behind >= kStandstillMin &&
-              now - peer.confirmed - lost_since(peer.confirmed) >= kOutOfTouchAfter);
-    if (behind > Duration{}) add_lost(behind);
+    const bool stood_still = behind > 0ns && add_lost(behind);
+    forgot = forgot || stamp.heard > now || stood_still;
     peer.confirmed = std::max(peer.confirmed, stamp.heard);
     peer.is_in_touch = true;
   }

@@ -8,8 +8,8 @@
 // - The peer remembers more of their talk. B has confirmed C's message of 90 s, and now has heard
 //   C only up to 70 s. B may have rebooted in between. If C has, neither knows the other's run,
 //   and both take it for the sign.
-// - This node's clock has stood still while the two were out of touch. The peer could not have
-//   noticed a revert then, so a mere suspend counts as one.
+// - This node's clock has stood still for a second, by the peer's. The machine may only have been
+//   suspended, but a peer that was cut off meanwhile cannot tell that from a revert.
 #pragma once
 
 #include <deque>
@@ -58,16 +58,15 @@ class RevertDetector {
 
   // The monotonic clock, with the time added that peers have seen it lose.
   Duration clock() const { return runtime_.now() + lost_; }
-  void add_lost(Duration length);
-  // What has been added since the clock read that.
-  Duration lost_since(Duration time) const;
+  // Returns whether that makes a standstill.
+  bool add_lost(Duration length);
   static Run& bring_forward(Peer& peer, uint64_t run);
 
   const Runtime& runtime_;
   uint64_t run_;
   Duration lost_{};
-  std::deque<std::pair<Duration, Duration>>
-      losses_;  // the last few: the clock after each, its length
+  Duration lately_lost_{};  // as of `lost_at_`
+  Duration lost_at_{};
   std::map<NodeName, Peer> peers_;
 };
 

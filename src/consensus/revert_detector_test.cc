@@ -52,7 +52,6 @@ TEST_F(TwoDetectors, ARestartIsNoRevertAtEitherNode) {
 
 TEST_F(TwoDetectors, OnlyTheNodeThatStoodStillFindsOut) {
   talk(b, c);
-  scheduler.run_for(5s);
   b_machine.suspend_for(10s);
   scheduler.run_for(10s);
   EXPECT_EQ(c.hear("b", b.stamp_for("c")), sound);
@@ -62,16 +61,24 @@ TEST_F(TwoDetectors, OnlyTheNodeThatStoodStillFindsOut) {
   talk(b, c);
 }
 
-TEST_F(TwoDetectors, ASuspendIsNoTimeOutOfTouchThoughItsFirstStampsAreStale) {
+TEST_F(TwoDetectors, StampsThatWaitedShowAStandstillPieceByPiece) {
   talk(b, c);
-  b_machine.suspend_for(20s);
+  b_machine.suspend_for(1500ms);
   std::vector<Stamp> stamps;
-  for (int count = 0; count < 4; ++count) {
-    scheduler.run_for(5s);
+  for (int count = 0; count < 30; ++count) {
+    scheduler.run_for(50ms);
     stamps.push_back(c.stamp_for("b"));
   }
-  for (const Stamp& stamp : stamps) EXPECT_EQ(b.hear("c", stamp), sound);
+  const auto shows_it = [&](const Stamp& stamp) { return b.hear("c", stamp) == reverted; };
+  EXPECT_EQ(std::ranges::count_if(stamps, shows_it), 1);
   talk(b, c);
+}
+
+TEST_F(TwoDetectors, AClockThatIsSlewedHasNotStoodStill) {
+  for (int round = 0; round < 200; ++round) {
+    b_machine.suspend_for(25ms);
+    talk(b, c);
+  }
 }
 
 TEST(RevertedProposer, AnEntryThatItHasForgottenDoesNotAnswerALaterProposal) {

@@ -1,6 +1,4 @@
 // A voter whose machine is put back to a snapshot that has its memory, and what only looks like it.
-#include <gtest/gtest-spi.h>
-
 #include "base/tagged.h"
 #include "consensus/messages.h"
 #include "consensus/test_cluster.h"
@@ -190,6 +188,7 @@ TEST_P(Reverts, AWriteIsNotAnsweredByAForgottenOneThatHadItsSerial) {
   EXPECT_TRUE(cluster.write(*b));
 }
 
+// A machine whose steady clock leaps on waking gives the same run, even if it was reverted.
 TEST_P(Reverts, APauseIsNone) {
   cut_off_c();
   wait(4s);
@@ -228,14 +227,12 @@ TEST_P(Reverts, NorASuspendAmongPeersEvenIfTheyAreLaterOutOfTouch) {
 
 // To B and C, this run is the same as one in which B's machine goes on, saves writes with A, and is
 // then reverted.
-TEST_P(Reverts, KnownBugASnapshotAtTheMomentOfACutIsTakenForASuspend) {
+TEST_P(Reverts, AMachineThatHasStoodStillCountsAsRestarted) {
   cut_off_c();
   suspend_b();
   a->kill();
   wake_b();
-  cluster.network.faults.cut.clear();
-  wait(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(b->is(LogRole::gated)), "gated");
+  expect_to_wait_for_a();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Reverts, ::testing::Range<uint64_t>(1, 6));

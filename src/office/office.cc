@@ -56,7 +56,7 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
                  [this] { directory_changed(); }),
       partners_(environment.transport, directory_.peers()),
       boot_(environment.runtime.random()),
-      stamped_(environment.runtime, boot_, partners_, [this] { close_gates(); }),
+      stamped_(environment.runtime, boot_, partners_, std::bind_front(&Office::close_gates, this)),
       calls_({environment.runtime, environment.fs, stamped_}, "office"),
       exchange_(environment),
       addresses_(environment, options_),
@@ -128,10 +128,23 @@ void Office::directory_changed() {
   roll_call_.advance();
 }
 
-void Office::close_gates() {
-  if (DirectoryLog* log = seat_.log()) log->doubt_disk();
-  roll_call_.doubt_self();
-  replicas_.close_gates();
+// After a mere restart, each gate is still to hear the witness or was passed without it. Only the
+// latter may have been passed before a snapshot.
+void Office::close_gates(const NodeName& witness, bool may_have_restarted) {
+  DirectoryLog* log = seat_.log();
+  if (!may_have_restarted) {
+    log::warning("{} shows that this machine was reverted or suspended, so its gates close",
+                 witness);
+    if (log != nullptr) log->doubt_disk();
+    roll_call_.doubt_self();
+    return replicas_.close_gates();
+  }
+  if (log != nullptr && log->has_heard_enough() && directory().seat_of(witness)) log->doubt_disk();
+  if (roll_call_.state().vouched_for) roll_call_.doubt_self();
+  for (const auto& [source, record] : directory().sources) {
+    Replica* replica = record.placement.is_replica(witness) ? replicas_.find(source) : nullptr;
+    if (replica != nullptr && replica->report().passed_gate) replica->doubt_disk();
+  }
 }
 
 void Office::publish_readers(bool directory_is_new) {

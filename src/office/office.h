@@ -87,7 +87,7 @@ class Office final : public Sources {
   void start();
   void tick();
   void directory_changed();
-  void close_gates();
+  void close_gates(const NodeName& witness, bool may_have_restarted);
   void publish_readers(bool directory_is_new);
   void take(Intake::Offer offer);
   std::unique_ptr<DirectoryLog> make_log(const NodeName& seat);

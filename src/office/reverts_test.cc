@@ -1,6 +1,4 @@
 // An office node whose machine is put back to a snapshot that has its memory.
-#include <gtest/gtest-spi.h>
-
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -110,14 +108,30 @@ TEST_P(RevertedNode, APauseAndAStepOfTheClockAreNoRevert) {
 
 // To o2 and o3, this run is the same as one in which o2's machine goes on, answers with o1, and is
 // then reverted.
-TEST_P(RevertedNode, KnownBugASnapshotAtTheMomentOfACutIsTakenForASuspend) {
+TEST_P(RevertedNode, AMachineThatHasStoodStillCountsAsRestarted) {
   for (const NodeName node : {"o2", "o3"}) world.network.isolate(node);
   world.run_for(10ms);
   world.machine("o2").suspend_for(kLost);
   world.run_for(kLost);
   lose_o1_and_heal();
-  const bool answers = world.eventually([&] { return world.read_on("o2").ok(); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(answers), "answers");
+  expect_to_wait_for_o1();
+}
+
+// An override lets o2 pass its gates without o3. So o3 knows nothing of the run in the snapshot.
+TEST_P(RevertedNode, NorIfItHadNotHeardThatOneSinceItsStart) {
+  world.network.isolate("o3");
+  world.restart("o2");
+  world.run_for(2s);
+  ASSERT_EQ(world.office("o2").open_directory_gate("ada").status(), ok());
+  const auto open = [&](const auto& done) { world.office("o2").open_gate("s01", "ada", done); };
+  ASSERT_EQ(world.outcome_of<Result<std::string>>(open).status(), ok());
+  ASSERT_TRUE(world.eventually([&] { return world.read_on("o2").ok(); }));
+  world.network.isolate("o2");
+  world.run_for(10ms);
+  world.scheduler.at(world.scheduler.now() + 1ms, [&] { world.network.faults.cut.clear(); });
+  go_on_and_revert();
+  lose_o1_and_heal();
+  expect_to_wait_for_o1();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RevertedNode, testing::Range<uint64_t>(1, 4));

@@ -221,8 +221,15 @@ TEST_F(CompleteThrough, NorIfItsWallClockStoodStillToo) {
   expect_no_earlier_time_on_waking(true, false);
 }
 
-TEST_F(CompleteThrough, NorIfTheThirdNodeHasDiedMeanwhile) {
-  expect_no_earlier_time_on_waking(true, true);
+TEST_F(CompleteThrough, ANodeThatWakesBesideADeadOneWaitsForItAndGivesNoEarlierTime) {
+  const int64_t first_ns = suspend(true, true);
+  for (int round = 0; round < 100; ++round, scheduler.run_for(100ms)) {
+    wrong().plant->read_present([](const auto& given) { EXPECT_FALSE(given.ok()); });
+  }
+  scheduler.run_for(5s);
+  start(nodes[2]);
+  scheduler.run_for(5s);
+  EXPECT_GE(through_ns(wrong()), first_ns);
 }
 
 // The nodes see just what they do in NorDoesEitherOfTwoThatHaveBothRestarted.

@@ -1,6 +1,5 @@
 #include "office/cluster/stamped_transport.h"
 
-#include "base/log.h"
 #include "base/tagged.h"
 
 namespace weir::office {
@@ -23,10 +22,9 @@ void StampedTransport::listen(std::string_view channel, Handler handler) {
 }
 
 void StampedTransport::hear(const NodeName& peer, const Stamp& stamp) {
-  if (peer == self() || detector_.hear(peer, stamp) != RevertDetector::Verdict::reverted) return;
-  log::warning("{} shows that this machine was reverted or suspended, so it passes its gates again",
-               peer);
-  reverted_();
+  using enum RevertDetector::Verdict;
+  const RevertDetector::Verdict verdict = peer == self() ? sound : detector_.hear(peer, stamp);
+  if (verdict != sound) reverted_(peer, verdict == reverted_or_restarted);
 }
 
 }  // namespace weir::office

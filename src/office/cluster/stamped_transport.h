@@ -8,9 +8,11 @@ namespace weir::office {
 // the loop only.
 class StampedTransport final : public Transport {
  public:
+  // `may_have_restarted`: the peer's sign may also be due to this process's own start.
+  using Reverted = std::function<void(const NodeName& peer, bool may_have_restarted)>;
+
   // `reverted` runs before the message that shows it is handled.
-  StampedTransport(const Runtime& runtime, uint64_t run, Transport& bare,
-                   std::function<void()> reverted)
+  StampedTransport(const Runtime& runtime, uint64_t run, Transport& bare, Reverted reverted)
       : bare_(bare), detector_(runtime, run), reverted_(std::move(reverted)) {}
 
   const NodeName& self() const override { return bare_.self(); }
@@ -25,7 +27,7 @@ class StampedTransport final : public Transport {
  private:
   Transport& bare_;
   RevertDetector detector_;
-  std::function<void()> reverted_;
+  Reverted reverted_;
 };
 
 }  // namespace weir::office

@@ -60,6 +60,8 @@ class DirectoryLog final : ReplicatedLog::Application {
 
   bool seated() const { return transport_.seated(); }
   bool votes() const;
+  // Whether its gate needs to hear no further peer.
+  bool has_heard_enough() const { return votes() || log_.status().floor > Position{}; }
   bool leads() const { return log_.role() == LogRole::leader; }
   std::vector<Alarm> alarms() const;
 
