@@ -1,7 +1,10 @@
 JOBS ?= $(shell nproc)
 PYTHON = /usr/bin/python3
+# A test on real processes mostly waits, but wants its cores at once when it does not.
+PYTEST = $(PYTHON) -m pytest -q -n $$(( (3 * $(JOBS) + 7) / 8 ))
+QUICK_TESTS = main_job plant_writes sql_examples billing load_manual postgresql status_command
 
-.PHONY: build demo package test lint format sanitize clean
+.PHONY: build demo package quick test lint format sanitize clean
 
 build:
 	@tools/install build
@@ -15,18 +18,25 @@ package: build
 	@tools/install package
 	tools/package build/release/weir dist
 
+quick:
+	@tools/install build test
+	@cmake --preset release >/dev/null
+	@cmake --build build/release -j $(JOBS)
+	ctest --test-dir build/release -j $(JOBS) --output-on-failure
+	$(PYTEST) $(QUICK_TESTS:%=tests/test_%.py)
+
 test:
 	@tools/install build test package
 	@cmake --preset release >/dev/null
 	@cmake --build build/release -j $(JOBS)
 	JOBS=$(JOBS) tools/build-released
 	ctest --test-dir build/release -j $(JOBS) --output-on-failure
-	$(PYTHON) -m pytest -q -n $$(( ($(JOBS) + 7) / 8 ))
+	$(PYTEST) --durations 15
 
 lint:
 	@tools/install build test lint
-	@cmake --preset release >/dev/null
-	JOBS=$(JOBS) tools/lint
+	@cmake --preset release -B build/lint >/dev/null
+	JOBS=$(JOBS) BUILD=build/lint tools/lint
 
 format:
 	@tools/install lint

@@ -186,7 +186,7 @@ def sound_history():
         "drops": dict(kind="intake", node="office", start=9, end=9.1, **drops()),
         "hasty": write("6", 1, ["x"], 50, 50.01, status=None) | {"hasty": True},
         "built": dict(kind="history", source="s01", acknowledged=[[5, 7]], found=[[[], [[5, 7]]]]),
-        "clock": dict(kind="clock", source="s01", node="plant1", ahead_s=100),
+        "clock": dict(kind="clock", source="s01", node="plant1", at=0, ahead_s=100),
         "load": dict(kind="load", source="s01", acknowledged=series, found=[[["o1"], series]]),
     }
     return copy.deepcopy(events | BOOK)
@@ -194,6 +194,20 @@ def sound_history():
 
 def broken_rules(events):
     return {rule for rule, _ in check(list(events))}
+
+
+@pytest.mark.parametrize("gain", [0.0045, -0.0045])
+def test_a_wall_clock_that_drifts_leaves_the_same_tolerance(gain):
+    def rules_at(moment, gain):
+        history = sound_history()
+        history["early"]["complete_through"] = 100 + moment * (1 + gain)
+        walls = [dict(kind="wall", at=at, ahead_s=50 + at * gain) for at in range(80)]
+        return broken_rules([*history.values(), *walls])
+
+    moments = [step / 200 for step in range(800, 1400)]
+    limit = next(moment for moment in moments if rules_at(moment, 0))
+    assert rules_at(limit + 0.002, gain) == {"incomplete"}
+    assert rules_at(limit - 0.007, gain) == set()
 
 
 def cells(x, y):

@@ -18,7 +18,8 @@
 | history| as a load, with one count and checksum for all that `weir history` built          |
 | intake | node, start, end, figures: that office node's metrics of queued and dropped packets|
 | use    | where, token, node, start, end, status: of a query with a token that was given     |
-| clock  | source, node, ahead_s: its wall clock less this record's clock, at most            |
+| clock  | source, node, at, ahead_s: its wall clock less this record's clock, at most        |
+| wall   | at, ahead_s: the same of the recording machine's wall clock, ten times a second    |
 | order  | where, verb (as audited), words, start, end, tries [[node, exit code, output]]     |
 | roster | node, and what it says in the end: nodes {name: state}, keys and replicas          |
 |        | {source: [...]}, audit [[source, action, count]]                                   |

@@ -95,6 +95,30 @@ class Record:
     def answered(self, kind: str, source: str) -> list[Event]:
         return [e for e in self.of[kind] if e["source"] == source and e["status"] == 200]
 
+    def wall_ahead_s(self, at: float) -> float:
+        """How far the recording machine's wall clock was ahead of the record's clock then."""
+        walls = self.of["wall"]
+        after = bisect.bisect(walls, at, key=lambda wall: wall["at"])
+        if after in (0, len(walls)):
+            return walls[max(after - 1, 0)]["ahead_s"] if walls else 0
+        first, last = walls[after - 1], walls[after]
+        share = (at - first["at"]) / (last["at"] - first["at"])
+        return first["ahead_s"] + share * (last["ahead_s"] - first["ahead_s"])
+
+    def moment_of(self, source: str, plant_time: float) -> float:
+        """When, on the record's clock, that plant's fastest wall clock showed this time."""
+        leads = [
+            clock["ahead_s"] - self.wall_ahead_s(clock["at"])
+            for clock in self.of["clock"]
+            if clock["source"] == source
+        ]
+        wall = plant_time - min(max(leads, default=0), min(leads, default=0) + CLOCKS_APART_MAX_S)
+        moment = 0.0
+        # The offset changes slowly, so each round comes a hundred times closer.
+        for _ in range(5):
+            moment = wall - self.wall_ahead_s(moment)
+        return moment
+
     def clocks_right(self, source: str, at: float) -> bool:
         """Whether none of that plant's clocks had been stepped by then."""
         return not any(
@@ -145,9 +169,7 @@ def freshness(record: Record, read: Event, writes: Writes) -> Iterator[Violation
         yield "invisible", f"{describe(read)} has no lag, though the clocks are right again"
     missing = writes.first_missing(prefix_of(read))
     if missing and record.clocks_right(read["source"], read["end"]):
-        clocks = [c["ahead_s"] for c in record.of["clock"] if c["source"] == read["source"]]
-        ahead_s = min(max(clocks, default=0), min(clocks, default=0) + CLOCKS_APART_MAX_S)
-        claimed = read["complete_through"] - ahead_s
+        claimed = record.moment_of(read["source"], read["complete_through"])
         if saved_at(missing) < claimed - CLOCK_DRIFT_MAX_S:
             evidence = f"{describe(read)} lacks {describe(missing)}"
             yield "incomplete", f"{evidence}, yet is complete through {claimed:.3f}"

@@ -150,7 +150,24 @@ def record_clocks(cluster: Cluster, record: Recorder) -> None:
                 return float(answer["rows"][0][0]) / 1e6 - start
 
             ahead_s = min(wait_until(ahead_at_most_s, f"clock of {node}") for _ in range(20))
-            record.add("clock", source=plant.name, node=repr(node), ahead_s=ahead_s)
+            measured = dict(at=time.monotonic(), ahead_s=ahead_s)
+            record.add("clock", source=plant.name, node=repr(node), **measured)
+
+
+def watch_wall_clock(record: Recorder, stop: threading.Event) -> None:
+    """A wall clock that is being corrected can gain milliseconds a second on the record's."""
+
+    def reading() -> tuple[float, float, float]:
+        start, wall, end = time.monotonic(), time.time(), time.monotonic()
+        return end - start, start, wall
+
+    while True:
+        stopped = stop.is_set()
+        _, at, wall = min(reading() for _ in range(3))
+        record.add("wall", at=at, ahead_s=wall - at)
+        if stopped:
+            return
+        stop.wait(0.1)
 
 
 def distinct_answers(query: str, nodes: list[Node]) -> list[list[Any]]:
@@ -198,7 +215,11 @@ def record_rosters(cluster: Cluster, record: Recorder) -> None:
 
 def record_run(cluster: Cluster, script: Script, plan: Plan, record: Recorder) -> None:
     """Raises AssertionError if the system does not heal, and the record then lacks its end."""
+    with running([watch_wall_clock], record):
+        record_phases(cluster, script, plan, record)
 
+
+def record_phases(cluster: Cluster, script: Script, plan: Plan, record: Recorder) -> None:
     def settle_and_mark(name: str) -> None:
         settle(cluster, plan.patience_s)
         record.add("mark", name=name, at=time.monotonic())
