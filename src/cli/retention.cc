@@ -23,7 +23,11 @@ std::string source_of(const json::value& chain) {
   return std::string(chain.at("source").as_string());
 }
 
-Status review(const Target& target, const std::vector<std::string>& sources, bool confirm) {
+Status review(const Target& target, const std::vector<std::string>& sources, bool confirm,
+              const std::string& accept) {
+  if (!accept.empty() && (accept != "revived-rows" || confirm || sources.empty())) {
+    return invalid("the form is: weir retention SOURCE --accept revived-rows");
+  }
   if (confirm && sources.empty()) return invalid("name each source whose rows may be erased");
   WEIR_ASSIGN(const json::array chains, chains_of(target));
   for (const std::string& source : sources) {
@@ -35,9 +39,11 @@ Status review(const Target& target, const std::vector<std::string>& sources, boo
   for (const json::value& chain : chains) {
     const std::string source = source_of(chain);
     if (!sources.empty() && std::ranges::count(sources, source) == 0) continue;
-    Target::Call call{.method = "POST",
-                      .path = "/admin/retention",
-                      .parameters = {{"source", source}, {"confirm", fmt::to_string(confirm)}}};
+    Target::Call call{
+        .method = "POST",
+        .path = "/admin/retention",
+        .parameters = {
+            {"source", source}, {"confirm", fmt::to_string(confirm)}, {"accept", accept}}};
     outcome.Update(at(source, ask_a_replica(target.credentials, chain, [&] { return call; })));
   }
   return outcome;
@@ -49,8 +55,11 @@ const Command kRetention("retention", "Show what a shorter retention would erase
                                "source", "The substations, such as s01; all if none is named");
                            auto confirm =
                                arguments.flag("--confirm", "Erase; without this it is a dry run");
+                           auto accept = arguments.option<std::string>(
+                               "--accept",
+                               "revived-rows: take resent files that may bring back erased rows");
                            auto target = arguments.target();
-                           return [=] { return review(*target, *sources, *confirm); };
+                           return [=] { return review(*target, *sources, *confirm, *accept); };
                          });
 
 }  // namespace

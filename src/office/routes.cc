@@ -112,11 +112,14 @@ HttpResponse retention(Runtime& runtime, Office& office, const HttpRequest& requ
       return &replica->store();
     return unavailable("this node has no open copy of {}", source);
   };
-  return say(review_retention(
-      runtime, find, request.parameter("confirm") == "true", [&](const std::string& change) {
-        return run(runtime, office, {"retention", {{"change", change}}, {}, request.principal})
-            .status();
-      }));
+  const auto audit = [&](const std::string& change) {
+    return run(runtime, office, {"retention", {{"change", change}}, {}, request.principal})
+        .status();
+  };
+  if (request.parameter("accept") == "revived-rows") {
+    return say(accept_revived_rows(runtime, find, audit));
+  }
+  return say(review_retention(runtime, find, request.parameter("confirm") == "true", audit));
 }
 
 HttpResponse override_gate(Runtime& runtime, Office& office, const HttpRequest& request) {

@@ -5,6 +5,9 @@ namespace weir {
 namespace {
 
 HttpResponse retention(Runtime& runtime, Plant& plant, const HttpRequest& request) {
+  if (!request.parameter("accept").empty()) {
+    return error_response(invalid("--accept is for the office, which takes resent files"));
+  }
   const auto find = [&plant, source = request.parameter("source")]() -> Result<Store*> {
     Store& store = plant.replica().store();
     if (source != store.source()) return not_found("this plant is {}", store.source());

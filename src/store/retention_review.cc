@@ -3,6 +3,7 @@
 #include "base/await.h"
 #include "base/printable.h"
 #include "store/common/retention_setting.h"
+#include "store/lineage/history.h"
 #include "store/upkeep/erasure_preview.h"
 #include "store/upkeep/retention_control.h"
 
@@ -105,6 +106,27 @@ Result<std::string> review_retention(Runtime& runtime, const std::function<Resul
   }));
   return fmt::format("{}: the retention has gone {}.\nThat erases {}.\nIt keeps {}",
                      standing.source, change, describe(erasure), series);
+}
+
+Result<std::string> accept_revived_rows(Runtime& runtime,
+                                        const std::function<Result<Store*>()>& find,
+                                        const std::function<Status(const std::string&)>& audit) {
+  const auto source_of = [find](bool accepts) -> Result<std::string> {
+    WEIR_ASSIGN(Store* const store, find());
+    storage::StoreContext& context = store->history().context();
+    if (accepts) context.revivals_accepted_until = context.runtime.now() + 24h;
+    return store->source();
+  };
+  const auto on_loop = [&](bool accepts) {
+    return await<Result<std::string>>(runtime, kLoopTimeout,
+                                      [=](auto reply) { reply(source_of(accepts)); });
+  };
+  WEIR_ASSIGN(const std::string source, on_loop(false));
+  const std::string outcome =
+      fmt::format("{} takes resent files for a day, even if they bring back erased rows", source);
+  WEIR_TRY(audit(outcome));
+  WEIR_TRY(on_loop(true).status());
+  return outcome + ".";
 }
 
 }  // namespace weir

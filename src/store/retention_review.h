@@ -12,4 +12,10 @@ Result<std::string> review_retention(Runtime& runtime, const std::function<Resul
                                      bool confirm,
                                      const std::function<Status(const std::string&)>& audit);
 
+// Blocks, with `find` and `audit` as above. For a day, or until it restarts, the store then takes
+// resent files that may bring back erased rows (lineage/late_file.h).
+Result<std::string> accept_revived_rows(Runtime& runtime,
+                                        const std::function<Result<Store*>()>& find,
+                                        const std::function<Status(const std::string&)>& audit);
+
 }  // namespace weir

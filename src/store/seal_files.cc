@@ -1,6 +1,7 @@
 #include "store/seal_files.h"
 
 #include "store/lineage/history.h"
+#include "store/lineage/late_file.h"
 
 namespace weir {
 
@@ -42,6 +43,11 @@ void SealFiles::offer(const std::string& path, Range range, By by, Callback<Resu
   History& history = store_.history();
   SpanIngester* const taker = history.taker_of(range);
   SpanIngester& ingester = taker != nullptr ? *taker : history.newest();
+  // Such a file is offered again and again, and should not be copied each time.
+  if (const Status known = check_thinning_is_known(history, ingester, range); !known.ok()) {
+    return history.context().runtime.post(
+        lifetime_.guard([known, done = std::move(done)]() mutable { done(known); }));
+  }
   history.context().runtime.offload(
       history.context().lanes.install[0],
       [folder = ingester.folder(), path, by] {

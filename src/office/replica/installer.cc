@@ -9,6 +9,8 @@ constexpr Duration kShownFor = 1min;
 
 const char* remedy_for(const Status& refusal) {
   if (absl::IsUnimplemented(refusal)) return "Upgrade this office node.";
+  if (absl::IsPermissionDenied(refusal))
+    return "Restore a backup that has those positions, or accept the risk.";
   if (absl::IsUnavailable(refusal)) return "Give this node more processors, or add a node.";
   if (absl::IsInvalidArgument(refusal) || absl::IsDataLoss(refusal)) {
     return "Check this node's disk. If other replicas say the same, the plant, or whoever has its "

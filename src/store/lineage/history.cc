@@ -238,6 +238,11 @@ void History::offer_shared_part(SpanIngester& ingester, const Draft& draft, Rang
 
 void History::offer_thinned_alike(SpanIngester& ingester, const Draft& draft, Range range,
                                   SpanIngester::Done done) {
+  if (const Status known = check_thinning_is_known(*this, ingester, range); !known.ok()) {
+    context_.runtime.on_lane(context_.lanes.files,
+                             [folder = ingester.folder(), draft] { folder->discard(draft); });
+    return done(known);
+  }
   std::optional<PastThinning> past = PastThinning::after(*this, ingester, range);
   if (!past) return ingester.offer_seal(draft, range, std::move(done));
   context_.runtime.offload(

@@ -26,6 +26,18 @@ std::vector<Stored> thinned_from(const History& history, const SpanIngester& ing
   return files;
 }
 
+// The rules on record, and the age, that a stage in a file's name stands for.
+std::optional<std::pair<Retention, Duration>> rule_of_stage(const History& history,
+                                                            uint64_t stage) {
+  for (const RetentionSetting& setting : history.context().retention_so_far) {
+    const Retention retention(setting);
+    for (const Duration length : retention.lengths()) {
+      if (stage != 0 && retention.stage(length) == stage) return std::pair(retention, length);
+    }
+  }
+  return std::nullopt;
+}
+
 Result<std::set<SeriesId>> erased_series(const PastThinning& past, const Span& span) {
   std::set<SeriesId> erased;
   std::map<SeriesName, SeriesId> open;
@@ -60,6 +72,29 @@ Status write_thinned(const PastThinning& past, const Draft& whole, File& out) {
 
 }  // namespace
 
+// Those releases merged thinned files with whole ones, and left the rule out of the name. Release
+// 0.1.0 also took a lost series' name out of the file.
+Status check_thinning_is_known(const History& history, const SpanIngester& ingester, Range range) {
+  const StoreContext& context = history.context();
+  if (!ingester.era().wants(range, SpanKind::sealed) ||
+      context.runtime.now() < context.revivals_accepted_until) {
+    return ok();
+  }
+  for (const Stored& stored : thinned_from(history, ingester, range)) {
+    const uint64_t stage = stored.file ? stored.file->name().thinned : 0;
+    const bool is_merged = stored.header().seals_after > stored.header().seals_before + 1;
+    if (!rule_of_stage(history, stage) &&
+        (stored.span->version() == 1 || (is_merged && stage == 0))) {
+      return forbidden(
+          "positions {} to {} lie before a file from which release 0.2.0 or earlier has erased "
+          "rows by a rule that it did not note. They may bring back values whose corrections are "
+          "erased. To take them all the same: weir retention {} --accept revived-rows",
+          range.after + 1, range.last, context.options.source);
+    }
+  }
+  return ok();
+}
+
 std::optional<PastThinning> PastThinning::after(const History& history,
                                                 const SpanIngester& ingester, Range range) {
   if (!ingester.era().wants(range, SpanKind::sealed)) return std::nullopt;
@@ -77,12 +112,8 @@ std::optional<PastThinning> PastThinning::after(const History& history,
     const auto name = SpanFileName::parse(lost.path.substr(lost.path.rfind('/') + 1));
     if (name && lost.range.last >= range.last) stages.insert(name->thinned);
   }
-  stages.erase(0);
-  for (const RetentionSetting& setting : history.context().retention_so_far) {
-    const Retention retention(setting);
-    for (const Duration length : retention.lengths()) {
-      if (stages.contains(retention.stage(length))) past.named.emplace_back(retention, length);
-    }
+  for (const uint64_t stage : stages) {
+    if (auto rule = rule_of_stage(history, stage)) past.named.push_back(*std::move(rule));
   }
   if (past.named.empty() && past.later.empty()) return std::nullopt;
   return past;

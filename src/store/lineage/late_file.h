@@ -10,6 +10,10 @@
 
 namespace weir::storage {
 
+// Releases up to 0.2.0 wrote thinned files that do not show which series they have lost. A file
+// that lies before one is `forbidden`, unless an operator has accepted the risk.
+Status check_thinning_is_known(const History& history, const SpanIngester& ingester, Range range);
+
 struct PastThinning {
   // The rules and ages by which the file that it replaces and later ones were thinned, as far as
   // their names tell.

@@ -1,7 +1,6 @@
-#include <gtest/gtest-spi.h>
-
 #include "span/merge.h"
 #include "store/disk/span_file.h"
+#include "store/lineage/history.h"
 #include "store/seal_files.h"
 #include "store/test_node.h"
 #include "store/upkeep/retention_control.h"
@@ -60,19 +59,27 @@ class LateFile : public testing::Test {
     node.start();
   }
 
-  void expect_resending_the_first_seals_changes_nothing(size_t count = 1) {
+  Result<Verdict> resend(const SpanPtr& seal) {
+    SealFiles files(node.office(), [](const SpanPtr&, const std::string&) {});
+    WEIR_TRY(publish_file(node.machine.disk, "data/resent", **seal->bytes()));
+    return world.wait<Result<Verdict>>([&](const auto& done) {
+      files.offer("data/resent", range_of(seal), SealFiles::By::link, done);
+    });
+  }
+
+  void accept_the_risk() {
+    node.store->history().context().revivals_accepted_until = Duration::max();
+  }
+
+  void expect_resending_the_first_seals_changes_nothing(size_t count = 1, bool accepted = false) {
     const Table before = node.table();
     ASSERT_FALSE(before.contains({"brief", 1}));
     ASSERT_TRUE(before.contains({"lasting", 1}));
     ASSERT_EQ(node.machine.disk.remove(node.span_files().front()), ok());
     node.start();
-    SealFiles files(node.office(), [](const SpanPtr&, const std::string&) {});
+    if (accepted) accept_the_risk();
     for (const SpanPtr& seal : part(chain.sealed, 0, count)) {
-      ASSERT_EQ(publish_file(node.machine.disk, "data/resent", **seal->bytes()), ok());
-      const auto verdict = world.wait<Result<Verdict>>([&](const auto& done) {
-        files.offer("data/resent", range_of(seal), SealFiles::By::link, done);
-      });
-      ASSERT_EQ(must(verdict), Verdict::apply);
+      ASSERT_EQ(must(resend(seal)), Verdict::apply);
     }
     EXPECT_EQ(node.table(), before);
   }
@@ -134,12 +141,7 @@ TEST_F(LateFile, AFileThatWasTheLastToBeThinnedRevivesNothing) {
   node.machine.disk.flip_bit(node.span_files().front(), 8 * (chain.sealed[0]->size_bytes() / 2));
   node.store->suspect(range_of(chain.sealed[0]));
   world.scheduler.run_for(5s);
-  ASSERT_EQ(publish_file(node.machine.disk, "data/resent", **chain.sealed[0]->bytes()), ok());
-  SealFiles files(node.office(), [](const SpanPtr&, const std::string&) {});
-  const auto verdict = world.wait<Result<Verdict>>([&](const auto& done) {
-    files.offer("data/resent", range_of(chain.sealed[0]), SealFiles::By::link, done);
-  });
-  ASSERT_EQ(must(verdict), Verdict::apply);
+  ASSERT_EQ(must(resend(chain.sealed[0])), Verdict::apply);
   EXPECT_EQ(node.store->stats().row_count, rows);
   EXPECT_EQ(node.table(), before);
 }
@@ -152,11 +154,11 @@ TEST_F(LateFile, CompactionKeepsWhatShowsThatAFileHasLostASeries) {
   ASSERT_EQ(range_of(node.store->spans_after({}, 1)[0]).last, end_of(chain.sealed[7]));
   node.options.compact = false;
   drop_stages();
-  expect_resending_the_first_seals_changes_nothing(8);
+  expect_resending_the_first_seals_changes_nothing(8, true);
 }
 
 // Such a file looks just as it would if the rule had taken out some other series.
-TEST_F(LateFile, KnownBugACorrectedValueComesBackIfAnEarlierReleaseMergedAwayTheSigns) {
+TEST_F(LateFile, AFileBeforeOneThatAnEarlierReleaseMergedIsRefusedUntilTheRiskIsAccepted) {
   erase_brief_in_part_of_a_run();
   for (const size_t first : {0, 8}) {
     const std::vector<SpanPtr> files = node.store->spans_after({}, 16);
@@ -166,7 +168,17 @@ TEST_F(LateFile, KnownBugACorrectedValueComesBackIfAnEarlierReleaseMergedAwayThe
               ok());
   }
   node.start();
-  EXPECT_NONFATAL_FAILURE(expect_resending_the_first_seals_changes_nothing(8), "before");
+  ASSERT_EQ(node.machine.disk.remove(node.span_files().front()), ok());
+  node.start();
+  const Status refusal = resend(chain.sealed[0]).status();
+  EXPECT_TRUE(absl::IsPermissionDenied(refusal)) << refusal;
+  EXPECT_NE(message_of(refusal).find("--accept revived-rows"), std::string::npos);
+  EXPECT_EQ(node.table(), Table());
+
+  accept_the_risk();
+  for (const SpanPtr& seal : part(chain.sealed, 0, 8))
+    ASSERT_EQ(must(resend(seal)), Verdict::apply);
+  EXPECT_TRUE(node.table().contains({"lasting", 1}));
 }
 
 }  // namespace

@@ -44,8 +44,9 @@ struct StoreContext {
   std::function<void(size_t era, Range, Callback<Status>)> copy_compacted;
   // At a plant: durably keeps the files in a range that a peer's ledger is about to pass.
   std::function<void(Range, Callback<Status>)> keep_stranded;
-  std::vector<RetentionSetting> retention_so_far;  // the settings that are or were in force
-  EraTime aged_through = EraTime::max();           // later time adds nothing to a row's age
+  std::vector<RetentionSetting> retention_so_far;      // the settings that are or were in force
+  EraTime aged_through = EraTime::max();               // later time adds nothing to a row's age
+  Duration revivals_accepted_until = Duration::min();  // see lineage/late_file.h
   bool compaction_held = false;
   // How long that, or copying, may hold compaction back on end.
   Duration compaction_delay_max = 30min;
