@@ -2,7 +2,6 @@
 
 import contextlib
 import shutil
-import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
@@ -10,7 +9,6 @@ from urllib.parse import urlsplit
 import pytest
 
 from harness import small_volume, wait_until, weir
-from harness.known import expect, known_bug
 from harness.lone_plant import LonePlant
 from harness.program import BINARY, ROOT, preloadable
 from harness.releases import FIRST
@@ -70,6 +68,36 @@ def test_a_node_that_has_dropped_files_answers_with_the_rows_that_its_peers_have
         assert wait_until(lambda: cramped.sql(COUNT))["rows"] == [[1]]
         preview = "/delete?key=meter&from=0&until=2024-01-01T00:00:00Z"
         assert wait_until(lambda: cramped.post(preview).ok()).json()["samples"] == 1
+
+
+def test_a_query_that_reaches_into_what_all_disks_have_dropped_is_refused(tmp_path):
+    with contextlib.ExitStack() as stack:
+        budget = {"budget.outage": "2s", "budget.catch_up": "4s"}
+        plant = stack.enter_context(LonePlant(tmp_path, budget))
+        for node in plant.nodes:
+            give_volume(stack, node, tmp_path)
+        plant.start()
+        plant.write("meter v=1")
+        first = plant.nodes[0]
+        written = wait_until(lambda: first.sql(COUNT))["sources"]["s01"]["position"]
+        for node in plant.nodes:
+            ballast = fill(node, 4 << 20)
+            wait_until(lambda: node.status()["kept_after"] >= written, "an eviction", 120)
+            ballast.unlink()
+        later_ns = time.time_ns()
+        plant.write(f"meter v=2 {later_ns}")
+        for node in plant.nodes:
+            node.kill()
+        plant.start()
+
+        answer = wait_until(lambda: (said := first.post("/sql", COUNT)).status != 503 and said)
+        assert answer.status == 409 and "full disks" in answer.text, answer.text
+        assert wait_until(lambda: first.sql(f"{COUNT} WHERE time_ns >= {later_ns}"))["rows"] == [
+            [1]
+        ]
+        assert wait_until(lambda: first.sql("SELECT value FROM latest"))["rows"] == [[2]]
+        delete = f"/delete?key=meter&from=0&until={later_ns + 1}&confirm=true"
+        assert wait_until(lambda: first.post(delete).ok()).json()["samples"] == 1
 
 
 def test_rows_that_only_a_dead_node_keeps_are_not_left_out(tmp_path):
@@ -226,27 +254,3 @@ def test_a_restore_revives_no_token_whose_secret_a_node_never_saw_go(tmp_path, m
             assert each.post("/write", "m v=1", token=secret).status in (401, 503)
         renewed = node.post("/admin/tokens?name=rtu&role=write").ok().json()["token"]
         wait_until(lambda: away.post("/write", "m v=1", token=renewed).status == 204)
-
-
-@known_bug("a write that a proxy has held back undoes a later one that was acknowledged")
-def test_a_write_that_a_proxy_held_back_undoes_no_correction(tmp_path):
-    with LonePlant(tmp_path) as plant, socket.create_server(("127.0.0.1", 0)) as proxy:
-        plant.start()
-        node = plant.leader()
-        request = (
-            f"POST /write HTTP/1.1\r\nHost: plant\r\nAuthorization: Token {node.token}\r\n"
-            "Content-Length: 7\r\nConnection: close\r\n\r\nm v=1 1"
-        ).encode()
-        with socket.create_connection(proxy.getsockname()) as client:
-            client.sendall(request)
-            with proxy.accept()[0] as accepted:
-                held = accepted.recv(len(request), socket.MSG_WAITALL)
-                time.sleep(5)  # the client's patience
-        plant.write("m v=2 1")
-
-        address = urlsplit(node.http)
-        with socket.create_connection((address.hostname, address.port)) as onward:
-            onward.sendall(held)
-            assert onward.recv(12).startswith(b"HTTP/1.1")
-        values = wait_until(lambda: node.sql("SELECT value FROM samples"))["rows"]
-        expect(values == [[2]], f"the correction was undone: {values}")

@@ -81,7 +81,7 @@ Result<Planned> plan_here(Runtime& runtime, Plant& plant, const HttpRequest& htt
   WEIR_ASSIGN(DeleteRequest request, read_request(http));
   WEIR_ASSIGN(const SnapshotPtr snapshot,
               await<Result<SnapshotPtr>>(runtime, kOutcomeTimeout, [&plant, whole](auto reply) {
-                whole ? plant.read_whole(std::move(reply)) : plant.read(std::move(reply));
+                whole ? plant.read_whole(std::move(reply), Plant::Lost::leave_out) : plant.read(std::move(reply));
               }));
   request.pattern.db = db_meant(request.pattern.db, *snapshot);
   WEIR_ASSIGN(DeletePlan plan, plan_deletion(*snapshot, request));

@@ -35,7 +35,7 @@ TEST_F(FullDisk, AReadThatMayNeedRowsThatOnlyADeadNodeKeepsIsRefused) {
   keeper.machine.disk.restore({});
   start(keeper);
   scheduler.run_for(30s);
-  EXPECT_EQ(read_guarded(leader()), ok());
+  expect_only_lost_rows_refused(leader());
 }
 
 TEST_F(FullDisk, SoIsOneWhenThatNodeDiesAsTheOthersDropThem) {
@@ -56,7 +56,7 @@ TEST_F(FullDisk, ADeadNodeStopsNoReadUntilTheOthersDropWhatItHas) {
   scheduler.run_for(10s);
   stop(follower());
   scheduler.run_for(10s);
-  EXPECT_EQ(read_guarded(leader()), ok());
+  expect_only_lost_rows_refused(leader());
   store_of(leader()).evict_oldest(1);
   scheduler.run_for(1s);
   EXPECT_TRUE(absl::IsUnavailable(read_guarded(leader()))) << read_guarded(leader());
@@ -76,24 +76,49 @@ TEST_F(FullDisk, ADeadNodeStopsNoReadOfTimesAfterTheDroppedSamples) {
   EXPECT_EQ(read_guarded(node, dropped_ns + 1), ok());
 }
 
-TEST_F(FullDisk, NorForASampleFromTheFutureThatAllHaveDropped) {
-  const int64_t now_ns = leader().plant->wall_ns();
-  ASSERT_EQ(write(leader(), "ahead", now_ns + Duration(1h).count(), 1), ok());
+TEST_F(FullDisk, AReadThatReachesIntoWhatAllHaveDroppedIsRefusedAlsoAfterARestart) {
+  const int64_t dropped_ns = leader().plant->wall_ns();
+  ASSERT_EQ(write(leader(), "meter", dropped_ns, 1), ok());
+  write_for(20s);
+  ASSERT_EQ(write(leader(), "meter", dropped_ns + 1, 2), ok());
+  for (Node& node : nodes) store_of(node).evict_oldest(2);
+  scheduler.run_for(5s);
+  for (Node& node : nodes) stop(node);
+  for (Node& node : nodes) start(node);
+  scheduler.run_for(10s);
+  for (Node& node : nodes) {
+    const Status refusal = read_guarded(node, dropped_ns);
+    EXPECT_TRUE(absl::IsFailedPrecondition(refusal)) << refusal;
+    EXPECT_THAT(message_of(refusal), testing::HasSubstr("full disks"));
+    EXPECT_EQ(read_guarded(node, dropped_ns + 1), ok());
+  }
+}
+
+TEST_F(FullDisk, ADroppedForecastStopsOnlyTheReadsOfItsOwnSeriesAndTime) {
+  const int64_t ahead_ns = leader().plant->wall_ns() + Duration(20h).count();
+  ASSERT_EQ(write(leader(), "forecast", ahead_ns, 1), ok());
   write_for(40s);
-  const auto drop_some = [&](Node& node) {
-    const Position floor = floor_of(node);
-    cramp(node);
-    ASSERT_TRUE(scheduler.run_until([&] { return floor_of(node) > floor; }, 10s));
-    node.machine.disk.faults = {};
-  };
-  for (Node& node : nodes) drop_some(node);
-  write_for(10s);
-  stop(follower());
-  write_for(30s);
-  Node& node = leader();
-  drop_some(node);
-  EXPECT_TRUE(absl::IsUnavailable(read_guarded(node)));
-  EXPECT_EQ(read_guarded(node, now_ns), ok());
+  for (Node& node : nodes) store_of(node).evict_oldest(2);
+  scheduler.run_for(5s);
+  const int64_t lately_ns = leader().plant->wall_ns() - Duration(20s).count();
+  EXPECT_THAT(message_of(read_guarded(leader(), lately_ns)), testing::HasSubstr("'forecast v'"));
+  EXPECT_EQ(read_guarded(leader(), lately_ns, SeriesId{1}), ok());
+  EXPECT_EQ(read_guarded(leader(), ahead_ns + 1), ok());
+}
+
+TEST_F(FullDisk, RowsThatHaveExpiredStopNoRead) {
+  retention = 40s;
+  for (Node& node : nodes) stop(node);
+  for (Node& node : nodes) {
+    node.machine.disk.restore({});
+    start(node);
+  }
+  write_for(20s);
+  for (Node& node : nodes) store_of(node).evict_oldest(2);
+  scheduler.run_for(5s);
+  EXPECT_TRUE(absl::IsFailedPrecondition(read_guarded(leader())));
+  write_for(40s);
+  EXPECT_EQ(read_guarded(leader()), ok());
 }
 
 TEST_F(FullDisk, AReadIsRefusedWhileANodeThatIsFarBehindStillHasItsRows) {
@@ -127,7 +152,7 @@ TEST_F(FullDisk, ANodeThatIsCopyingTheHistoryStopsNoRead) {
   start(heir);
   scheduler.run_for(5s);
   ASSERT_LT(store_of(heir).sealed().position, floor_of(leader()));
-  EXPECT_EQ(read_guarded(leader()), ok());
+  expect_only_lost_rows_refused(leader());
 }
 
 class Keeper : public FullDisk {
@@ -215,7 +240,7 @@ TEST_F(KeeperWithABadSector, KeepsThemUntilAPersonRemovesTheFile) {
   start(keeper);
   EXPECT_TRUE(scheduler.run_until([&] { return keeper.plant->knows_registers(); }, 1min));
   scheduler.run_for(PeerReports::kInterval * 2);
-  EXPECT_EQ(read_guarded(leader()), ok());
+  expect_only_lost_rows_refused(leader());
 }
 
 TEST_F(KeeperWithABadSector, KeepsThemOnceItsPeersHaveDroppedMoreThanItEverHad) {
@@ -251,7 +276,7 @@ TEST_F(StrandedKeeper, KeepsItsFilesAndAnswersAsItsPeersDo) {
   ASSERT_GT(had.size(), 5);
   EXPECT_EQ(stranded(keeper), had);
   EXPECT_EQ(read(keeper), read(leader()));
-  EXPECT_EQ(read_guarded(leader()), ok());
+  expect_only_lost_rows_refused(leader());
 }
 
 TEST_F(StrandedKeeper, KeepsThemThroughAPowerCutAtAnyMoment) {

@@ -43,7 +43,7 @@ struct WriteCounters {
   std::atomic<uint64_t> saved_samples = 0;
   std::atomic<uint64_t> refused_writes = 0;  // with a 4xx, so that a client drops some or all
   std::atomic<uint64_t> refused_lines = 0;
-  std::atomic<uint64_t> deferred_writes = 0;  // with a 503
+  std::atomic<uint64_t> deferred_writes = 0;  // with a 503, or for a stale ticket
 };
 
 // What kPassedRegister holds: a time that a query was given.
@@ -64,6 +64,9 @@ class Plant final : private SenderHost {
     std::optional<int64_t>
         taken_back_ns;  // a later time that was given before a step of the clocks
   };
+
+  // What a read does about rows that every node has dropped ahead of the retention.
+  enum class Lost : uint8_t { refuse, leave_out };
 
   // Blocks on the disk, so call it before the loop starts.
   static Result<std::unique_ptr<Plant>> open(Environment environment, PlantOptions options);
@@ -86,7 +89,7 @@ class Plant final : private SenderHost {
   void read(Callback<Result<SnapshotPtr>> done);
   // The same for a user, who must get all that any node keeps: it is checked by `check_keeps_most`,
   // and guarded by `guard_dropped`.
-  void read_whole(Callback<Result<SnapshotPtr>> done);
+  void read_whole(Callback<Result<SnapshotPtr>> done, Lost lost = Lost::refuse);
   // The same for a query, with a time by which all that had been saved is in it.
   void read_present(Callback<Result<Present>> done);
 
@@ -111,8 +114,9 @@ class Plant final : private SenderHost {
   std::vector<NodeName> peers_that_keep_more() const;
   // `unavailable` if there is such a peer, or may be.
   Status check_keeps_most() const;
-  // A read of the result fails if it may need rows that only a peer has which cannot answer.
-  Result<SnapshotPtr> guard_dropped(SnapshotPtr snapshot) const;
+  // A read of the result fails if it may need rows that this node has dropped: as `unavailable` if
+  // a peer that cannot answer may have them, and otherwise as `refused`.
+  Result<SnapshotPtr> guard_dropped(SnapshotPtr snapshot, Lost lost = Lost::refuse) const;
   Replica& replica() const { return *replica_; }
   const Sender& sender() const { return sender_; }
   LogRole role() const { return replica_->log().role(); }
@@ -219,9 +223,6 @@ class Plant final : private SenderHost {
   std::deque<Range> evicting_needed_;    // what the link still needs, of the last files to go
   std::optional<Range> evicted_needed_;  // what the link still needed, of all evicted so far
   uint64_t evicted_spans_ = 0;
-  Range dropped_;  // the last unbroken run of files that this process has evicted
-  // The latest sample of each of those files, by its end, unless a later file has one as late.
-  std::map<Position, int64_t> dropped_through_ns_;
   std::optional<Position> office_waits_after_;  // by the last resend code
   std::set<std::string> overriders_;            // whose overrides await a peer's word
   bool is_gated_ = true;

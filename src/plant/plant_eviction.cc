@@ -58,13 +58,6 @@ void Plant::evict(std::span<const SpanPtr> files, std::string_view why) {
   for (const SpanPtr& file : files) {
     const Range range = range_of(file->header());
     disk_room_.note_dropped(file);
-    if (range.after > dropped_.last) dropped_.after = range.after;
-    dropped_.last = std::max(dropped_.last, range.last);
-    const int64_t through_ns = file->header().max_time_ns;
-    std::erase_if(dropped_through_ns_, [&](const auto& earlier) {
-      return earlier.first < range.last && earlier.second <= through_ns;
-    });
-    dropped_through_ns_[range.last] = through_ns;
     if (range.last > sending_after) evicting_needed_.push_back(range);
   }
   log::warning("{}; dropping positions up to {}", why, files.back()->header().last.position);
@@ -200,10 +193,10 @@ bool Plant::has_evicted() const {
          (keep == 0s || log_time() - floor.log_time < keep);
 }
 
-void Plant::read_whole(Callback<Result<SnapshotPtr>> done) {
+void Plant::read_whole(Callback<Result<SnapshotPtr>> done, Lost lost) {
   if (const Status whole = check_keeps_most(); !whole.ok()) return done(whole);
-  read([this, done = std::move(done)](const Result<SnapshotPtr>& own) mutable {
-    done(own.ok() ? guard_dropped(*own) : own);
+  read([this, lost, done = std::move(done)](const Result<SnapshotPtr>& own) mutable {
+    done(own.ok() ? guard_dropped(*own, lost) : own);
   });
 }
 
@@ -236,9 +229,10 @@ std::vector<NodeName> Plant::peers_that_keep_more() const {
 }
 
 // A peer that is silent has at most what it last reported.
-Result<SnapshotPtr> Plant::guard_dropped(SnapshotPtr snapshot) const {
+Result<SnapshotPtr> Plant::guard_dropped(SnapshotPtr snapshot, Lost lost) const {
   if (!has_evicted()) return snapshot;
   const Position floor = replica_->store().floor().position;
+  const int64_t through_ns = replica_->store().evicted_through_ns();
   const PeerReports& reports = replica_->reports();
   for (const NodeName& peer : reports.peers()) {
     const NodeReport* last = reports.last(peer);
@@ -248,16 +242,14 @@ Result<SnapshotPtr> Plant::guard_dropped(SnapshotPtr snapshot) const {
     if (now && now->sealed <= now->floor.position &&
         std::ranges::count(now->alarms, "span_damaged", &Alarm::code) == 0)
       continue;
-    int64_t through_ns = std::numeric_limits<int64_t>::max();
-    if (last && last->floor.position >= dropped_.after && floor <= dropped_.last) {
-      through_ns = dropped_through_ns_.upper_bound(last->floor.position)->second;
-    }
-    WEIR_ASSIGN(snapshot,
-                snapshot->guarded(
-                    unavailable("a full disk has dropped rows here that {} may still have", peer),
-                    fmt::format("bring {} back", peer), through_ns));
+    return snapshot->guarded(
+        unavailable("a full disk has dropped rows here that {} may still have", peer),
+        fmt::format("bring {} back", peer), through_ns);
   }
-  return snapshot;
+  if (lost == Lost::leave_out) return snapshot;
+  return snapshot->guarded(
+      refused("this plant has dropped rows ahead of its retention, for full disks or damage"),
+      "ask the office", through_ns);
 }
 
 // The leader sends from its own store, and tells the office that all before its floor is lost.

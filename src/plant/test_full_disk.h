@@ -22,16 +22,23 @@ class FullDisk : public Substation {
   }
   static Position floor_of(const Node& node) { return store_of(node).floor().position; }
 
-  // How a query's read of all series from `from_ns` on ends.
-  Status read_guarded(Node& node, int64_t from_ns = 0) {
+  // How a query's read of the series from `first`, and the times from `from_ns`, ends.
+  Status read_guarded(Node& node, int64_t from_ns = 0, SeriesId first = 0) {
     const SnapshotPtr history = node.plant->guard_dropped(snapshot(node)).value();
     Selection selection = everything(*history);
     selection.from_ns = from_ns;
+    std::erase_if(selection.series, [&](SeriesId id) { return id < first; });
     const std::unique_ptr<Scan> scan = history->scan(selection, {.positions = true});
     for (Rows rows;;) {
       WEIR_ASSIGN(const bool more, scan->next(rows));
       if (!more) return ok();
     }
+  }
+
+  // No peer is waited for, and `write_for` stamps its samples before 20.
+  void expect_only_lost_rows_refused(Node& node) {
+    EXPECT_TRUE(absl::IsFailedPrecondition(read_guarded(node))) << read_guarded(node);
+    EXPECT_EQ(read_guarded(node, 20), ok());
   }
 
   // Flips `bits` that are spread evenly over the file.

@@ -34,4 +34,8 @@ void PlantStore::pin_after(Position position) { upkeep().expiry().pin_after(posi
 
 void PlantStore::evict_oldest(size_t count) { upkeep().expiry().evict_oldest(count); }
 
+int64_t PlantStore::evicted_through_ns() const {
+  return history().newest().era().dropped_through_ns();
+}
+
 }  // namespace weir

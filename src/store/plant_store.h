@@ -30,6 +30,8 @@ class PlantStore final : public Store {
   void pin_after(Position position);
   // The last resort on a full disk: expires the oldest files, pinned or not.
   void evict_oldest(size_t count = 1);
+  // No evicted row is stamped later, but for those that Snapshot::guarded knows by their series.
+  int64_t evicted_through_ns() const;
 
   StrandedFiles& stranded() const { return *stranded_; }
 

@@ -12,6 +12,11 @@ struct Ledger {
   SpanNotes notes;
   std::vector<NamedSeries> names;
   std::vector<StampedAhead> erased_ahead;  // as in span/ahead.h; not in version 1
+  // No row that was dropped ahead of its retention is stamped later, but for those in
+  // `erased_ahead`. Releases up to 0.3.0 did not note it.
+  std::optional<int64_t> dropped_through_ns;
+
+  static constexpr size_t kPackedFields = 5;
 };
 
 std::string encode_ledger(const Ledger& ledger);

@@ -39,7 +39,7 @@ void Expiry::expire() {
       }
       floor = end_of(entry.stored.header());
     }
-    if (floor) return raise_floor(ingester, *floor);
+    if (floor) return raise_floor(ingester, *floor, false);
     if (!ingester.era().entries().empty()) return;
   }
 }
@@ -50,13 +50,13 @@ void Expiry::evict_oldest(size_t count) {
   for (const auto& [last, entry] : ingester.era().entries() | std::views::take(count)) {
     if (last <= ingester.era().sealed().position()) floor = end_of(entry.stored.header());
   }
-  if (floor && !busy_) raise_floor(ingester, *floor);
+  if (floor && !busy_) raise_floor(ingester, *floor, true);
 }
 
 // After a failure the store has an alarm, and the caller comes again.
-void Expiry::raise_floor(SpanIngester& ingester, const Mark& floor) {
+void Expiry::raise_floor(SpanIngester& ingester, const Mark& floor, bool early) {
   busy_ = true;
-  ingester.expire(floor, [this](const Status& /*retried*/) {
+  ingester.expire(floor, early, [this](const Status& /*retried*/) {
     busy_ = false;
     reserved_bytes_ = 0;  // the ledger may have used some
   });

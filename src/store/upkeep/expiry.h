@@ -22,7 +22,7 @@ class Expiry {
 
  private:
   Position noted_beyond(std::optional<Duration> keep) const;
-  void raise_floor(SpanIngester& ingester, const Mark& floor);
+  void raise_floor(SpanIngester& ingester, const Mark& floor, bool early);
 
   History& history_;
   StoreContext& context_;

@@ -248,7 +248,10 @@ int64_t Era::plausible_through_ns(const Boundary& written) const {
 }
 
 Ledger Era::ledger_at(const Mark& floor) const {
-  Ledger ledger{.lineage = lineage_, .floor = floor, .erased_ahead = *erased_ahead_};
+  Ledger ledger{.lineage = lineage_,
+                .floor = floor,
+                .erased_ahead = *erased_ahead_,
+                .dropped_through_ns = dropped_through_ns_};
   copy_notes(*notes_, {Position{}, floor.position()}, ledger.notes);
   return ledger;
 }
@@ -280,6 +283,7 @@ void Era::raise_floor(const Ledger& ledger) {
       drop_held(next->first);
     }
   }
+  dropped_through_ns_ = ledger.dropped_through_ns.value_or(plausible_through_ns(floor_.boundary));
   advance();
 }
 

@@ -77,6 +77,7 @@ class Era {
   const std::shared_ptr<const std::vector<StampedAhead>>& erased_ahead() const {
     return erased_ahead_;
   }
+  int64_t dropped_through_ns() const { return dropped_through_ns_; }  // see Ledger
   // A row written by `written` is noted when it is erased if it is stamped after `ahead_after_ns`.
   // So none that is not noted is stamped after `plausible_through_ns`. The two differ if the
   // plant's clock has since been set, or the plant has been off.
@@ -197,6 +198,7 @@ class Era {
   std::shared_ptr<const SpanNotes> notes_ = std::make_shared<SpanNotes>();
   std::shared_ptr<const std::vector<StampedAhead>> erased_ahead_ =
       std::make_shared<std::vector<StampedAhead>>();
+  int64_t dropped_through_ns_ = INT64_MIN;
   IdMap ids_;
   mutable std::shared_ptr<const IdMap> shared_ids_;
   std::unique_ptr<EarlyNames> early_;  // only while nothing is applied after a break

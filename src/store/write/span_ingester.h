@@ -57,8 +57,9 @@ class SpanIngester {
     settle();
   }
 
-  // Durably expires the spans up to `floor`, which ends an applied span.
-  void expire(const Mark& floor, Callback<Status> done);
+  // Durably expires the spans up to `floor`, which ends an applied span. If they go `early`,
+  // ahead of their retention, the ledger notes closely which times their rows had.
+  void expire(const Mark& floor, bool early, Callback<Status> done);
   // Takes over a peer's ledger, in place of spans that can no longer be had.
   void adopt_ledger(std::string bytes, Callback<Status> done);
   // For a lane: makes the ledger at `floor`.

@@ -1,11 +1,16 @@
 // The ingester's ledger: how an era's floor rises, by expiry or from a peer.
 #include <algorithm>
 
+#include "base/wall.h"
 #include "span/ahead.h"
 #include "store/write/span_ingester.h"
 
 namespace weir::storage {
 namespace {
+
+// Of the files that go early, each series with a row this far ahead of its writing is noted by
+// itself. So a forecast, or one fast clock, does not stop the queries of all other series.
+constexpr Duration kEarlyLeadMax = 5s;
 
 // A file that cannot be read must expire too. Any of its series may then have had its last time.
 void note_ahead(std::vector<StampedAhead>& list, const SpanPtr& span, int64_t after_ns) {
@@ -32,17 +37,23 @@ absl::AnyInvocable<Ledger()> SpanIngester::ledger_maker(const Mark& floor) const
   };
 }
 
-void SpanIngester::expire(const Mark& floor, Callback<Status> done) {
+void SpanIngester::expire(const Mark& floor, bool early, Callback<Status> done) {
   std::vector<std::pair<Stored, int64_t>> leaving;
   for (const auto& [last, entry] : era_.entries()) {
     if (last > floor.position()) break;
-    leaving.emplace_back(entry.stored, era_.ahead_after_ns(entry.stored.header().last));
+    const Boundary& written = entry.stored.header().last;
+    const int64_t closely_ns =
+        early ? add_saturating(written.wall_ns, kEarlyLeadMax.count()) : INT64_MAX;
+    leaving.emplace_back(entry.stored, std::min(era_.ahead_after_ns(written), closely_ns));
   }
   write_ledger(
-      [make = ledger_maker(floor), leaving = std::move(leaving)]() mutable {
+      [make = ledger_maker(floor), leaving = std::move(leaving), early]() mutable {
         Ledger ledger = make();
         for (const auto& [stored, after_ns] : std::exchange(leaving, {})) {
           note_ahead(ledger.erased_ahead, stored.span, after_ns);
+          if (!early) continue;
+          const std::optional through_ns = std::min(stored.header().max_time_ns, after_ns);
+          ledger.dropped_through_ns = std::max(ledger.dropped_through_ns, through_ns);
         }
         return ledger;
       },
