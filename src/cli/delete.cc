@@ -38,7 +38,8 @@ Action declare(Arguments& arguments) {
                                            {"from", *from},
                                            {"until", *until},
                                            {"confirm", fmt::to_string(*confirm)}},
-                            .timeout = 1h};
+                            .timeout = 1h,
+                            .has_ticket = *confirm};
     WEIR_ASSIGN(const boost::json::object answer, target->fetch_json(call));
     print_outcome(answer);
     return ok();

@@ -1,5 +1,7 @@
 #include "cli/target.h"
 
+#include "plant/ticket.h"
+
 namespace weir {
 
 Result<std::string> Target::fetch(const Call& call) const {
@@ -8,12 +10,13 @@ Result<std::string> Target::fetch(const Call& call) const {
   for (const auto& [name, value] : call.parameters) {
     address += fmt::format("{}{}={}", std::exchange(separator, '&'), name, url_escape(value));
   }
-  Result<std::string> body = HttpClient(credentials)
-                                 .fetch({.method = call.method,
-                                         .url = address,
-                                         .timeout = call.timeout,
-                                         .sink = call.sink,
-                                         .cancelled = call.cancelled});
+  const HttpCall request{.method = call.method,
+                         .url = address,
+                         .timeout = call.timeout,
+                         .sink = call.sink,
+                         .cancelled = call.cancelled};
+  Result<std::string> body = call.has_ticket ? TicketedClient(credentials, url).fetch(request)
+                                             : HttpClient(credentials).fetch(request);
   if (!absl::IsUnauthenticated(body.status())) return body;
   return absl::UnauthenticatedError(fmt::format(
       "{} {}. Set WEIR_TOKEN to the contents of a token of that site, such as its admin.token", url,

@@ -15,6 +15,7 @@ struct Target {
     Duration timeout = 30s;                                       // zero for none
     BodySink sink;                                                // as in HttpCall
     std::function<bool()> cancelled;                              // the same
+    bool has_ticket = false;  // for a change at a plant, which must not be delivered late
   };
 
   // The body of a 2xx response; any other status is an error.

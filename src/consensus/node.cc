@@ -1,6 +1,7 @@
 #include "consensus/node.h"
 
 #include "base/damage.h"
+#include "base/hash.h"
 #include "base/log.h"
 #include "base/tagged.h"
 
@@ -244,6 +245,9 @@ void ReplicatedLog::Node::propose(SharedBytes payload, Callback<Result<Position>
     refusal = too_large("a log entry of {} bytes is over {}", payload->size(), kPayloadBytesMax);
   } else if (expires_at <= now) {
     refusal = unavailable("the write waited too long, and nothing of it was saved");
+  } else if (asker.ticket_end && has_passed(*asker.ticket_end)) {
+    refusal = absl::AbortedError(
+        "the request's ticket is too old, or is from before an election; nothing was saved");
   } else if (stopped_) {
     refusal = unavailable("{}", stopped_->message);
   } else if (!disk_error_.ok()) {
@@ -255,8 +259,8 @@ void ReplicatedLog::Node::propose(SharedBytes payload, Callback<Result<Position>
     return environment_.runtime.post(
         lifetime_.guard([done = std::move(done), refusal]() mutable { done(refusal); }));
   }
-  proposals_.add(std::move(payload), expires_at, now + options_.proposal_timeout,
-                 std::move(asker.has_left), std::move(done));
+  proposals_.add(std::move(payload), expires_at, now + options_.proposal_timeout, std::move(asker),
+                 std::move(done));
   wake();
 }
 
@@ -305,16 +309,38 @@ void ReplicatedLog::Node::wake() {
   }));
 }
 
+Duration ReplicatedLog::Node::by_leaders_clock(Duration own) const {
+  return core_->leads() ? own : leader_clock_.at_least(own);
+}
+
+Duration ReplicatedLog::Node::log_time_lead() const {
+  return core_->leads() ? core_->log_time_lead() : leaders_log_time_lead_;
+}
+
+std::optional<LogMoment> ReplicatedLog::Node::moment() const {
+  if (!core_ || !in_leaders_epoch() || (!core_->leads() && !leader_clock_.is_of(core_->term()))) {
+    return std::nullopt;
+  }
+  // A restored site may repeat a term, but not with the same lead to the nanosecond.
+  const Duration lead = log_time_lead();
+  return LogMoment{checksum(fmt::format("{} {}", core_->term(), lead.count())),
+                   by_leaders_clock(environment_.runtime.now()) + lead};
+}
+
+bool ReplicatedLog::Node::has_passed(LogMoment end) const {
+  const std::optional<LogMoment> now = moment();
+  return now && (now->leadership != end.leadership || now->log_time >= end.log_time);
+}
+
 void ReplicatedLog::Node::forward_proposals() {
+  const std::optional<LogMoment> now = proposals_.has_unsent() ? moment() : std::nullopt;
+  if (!now) return;
   const bool leads = core_->leads();
-  if (!leads && !leader_clock_.is_of(core_->term())) return;
-  const auto by_leaders_clock = [&](Duration own) {
-    return leads ? own : leader_clock_.at_least(own);
-  };
-  const Duration log_time_lead = leads ? core_->log_time_lead() : leaders_log_time_lead_;
+  const auto converted = [this](Duration own) { return by_leaders_clock(own); };
   // The application may answer a proposal with another.
   while (proposals_.has_unsent()) {
-    for (raft::Forward& forward : proposals_.take_forwards(by_leaders_clock, log_time_lead)) {
+    for (raft::Forward& forward :
+         proposals_.take_forwards(converted, log_time_lead(), now->leadership)) {
       forward.routine = application_.is_routine(*forward.payload);
       if (leads) {
         application_.proposal_came(group_.self, *forward.payload);
@@ -329,7 +355,7 @@ void ReplicatedLog::Node::forward_proposals() {
 void ReplicatedLog::Node::advance() {
   count_ticks();
   if (next_tick_at_ < timer_at_ && core_ && core_->quiet_ticks() == 1) set_timer(1);
-  if (core_ && in_leaders_epoch()) forward_proposals();
+  forward_proposals();
   if (core_) {
     if (applied_point_) core_->trim(trim_wanted_);
     Runtime& runtime = environment_.runtime;

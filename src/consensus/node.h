@@ -34,6 +34,7 @@ class ReplicatedLog::Node {
   LogRole role() const;
   bool holds_lease() const;
   Duration log_time() const;
+  std::optional<LogMoment> moment() const;
   LogStatus status() const;
   void report(Metrics& metrics) const;
 
@@ -53,6 +54,9 @@ class ReplicatedLog::Node {
   bool is_from_known_machines(const NodeName& from, const raft::Message& message) const;
   void wake();
   void advance();
+  Duration by_leaders_clock(Duration own) const;
+  Duration log_time_lead() const;
+  bool has_passed(LogMoment end) const;
   void forward_proposals();
   void linger(std::optional<Duration> until);
   void hedge(std::optional<Duration> at);

@@ -13,21 +13,27 @@ constexpr unsigned kUnheardForTicks = 200;
 
 }  // namespace
 
-void Proposals::add(SharedBytes payload, Duration expires_at, Duration deadline,
-                    std::function<bool()> has_left, Done done) {
+void Proposals::add(SharedBytes payload, Duration expires_at, Duration deadline, Asker asker,
+                    Done done) {
   waiting_bytes_ += sizeof(Waiting) + payload->size();
   waiting_.push_back(
-      {++newest_, std::move(payload), expires_at, deadline, std::move(has_left), std::move(done)});
+      {++newest_, std::move(payload), expires_at, deadline, std::move(asker), std::move(done)});
 }
 
 std::vector<Forward> Proposals::take_forwards(
-    absl::FunctionRef<Duration(Duration)> by_leaders_clock, Duration log_time_lead) {
+    absl::FunctionRef<Duration(Duration)> by_leaders_clock, Duration log_time_lead,
+    uint64_t leadership) {
   std::vector<Forward> forwards;
   const size_t unsent = std::min<size_t>(newest_ - resume_, waiting_.size());
   for (size_t i = waiting_.size() - unsent; i < waiting_.size(); ++i) {
     Waiting& next = waiting_[i];
     // It still goes, since a leader takes the serials in order.
-    if (next.has_left && next.has_left()) next.expires_at_leader = Duration::min();
+    const std::optional<LogMoment>& ticket_end = next.asker.ticket_end;
+    if ((next.asker.has_left && next.asker.has_left()) ||
+        (ticket_end && ticket_end->leadership != leadership)) {
+      next.expires_at_leader = Duration::min();
+    }
+    if (ticket_end && !next.expires_at_log_time) next.expires_at_log_time = ticket_end->log_time;
     if (!next.expires_at_leader) {
       const Duration by_own_clock = by_leaders_clock(next.expires_at) + log_time_lead;
       next.expires_at_log_time =

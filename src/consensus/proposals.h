@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/runtime.h"
+#include "consensus/asker.h"
 #include "consensus/messages.h"
 
 namespace weir::raft {
@@ -25,9 +26,8 @@ class Proposals {
   uint64_t proposer() const { return proposer_; }
   size_t waiting_bytes() const { return waiting_bytes_; }
   // Its outcome is awaited until `deadline`, which is no earlier than `expires_at`. It expires
-  // early if it is to be sent when `has_left`, which may be empty, says so.
-  void add(SharedBytes payload, Duration expires_at, Duration deadline,
-           std::function<bool()> has_left, Done done);
+  // early if it is to be sent when its asker has left, and with the asker's ticket.
+  void add(SharedBytes payload, Duration expires_at, Duration deadline, Asker asker, Done done);
 
   // Whether the leader has lately taken nothing for 3 s, of all that was sent to it.
   bool are_unheard() const { return unheard_ticks_left_ > 0; }
@@ -35,7 +35,7 @@ class Proposals {
   // What to send now to the leader whose opening was applied last. Log time is `log_time_lead`
   // ahead of that leader's clock.
   std::vector<Forward> take_forwards(absl::FunctionRef<Duration(Duration)> by_leaders_clock,
-                                     Duration log_time_lead);
+                                     Duration log_time_lead, uint64_t leadership);
   // `taken` is that leader's word.
   void tick(Duration now, ProposalId taken);
   // Whether the entry is of this proposer, and is not what that has proposed under its serial.
@@ -53,7 +53,7 @@ class Proposals {
     SharedBytes payload;
     Duration expires_at{};
     Duration deadline{};
-    std::function<bool()> has_left;
+    Asker asker;
     Done done;
     // Reckoned once for each leader, in case this node's clock later stands still.
     std::optional<Duration> expires_at_leader;

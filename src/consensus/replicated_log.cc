@@ -38,6 +38,7 @@ void ReplicatedLog::inherit(std::string_view testament) { node_->inherit(testame
 LogRole ReplicatedLog::role() const { return node_->role(); }
 bool ReplicatedLog::holds_lease() const { return node_->holds_lease(); }
 Duration ReplicatedLog::log_time() const { return node_->log_time(); }
+std::optional<LogMoment> ReplicatedLog::moment() const { return node_->moment(); }
 LogStatus ReplicatedLog::status() const { return node_->status(); }
 void ReplicatedLog::report(Metrics& metrics) const { node_->report(metrics); }
 

@@ -79,7 +79,8 @@ class ReplicatedLog {
   //
   // An entry gets its place in the log within `proposal_timeout` of being asked for and before
   // `done` runs, or never. It may be applied later, but not after one that is proposed later. Once
-  // its asker has left, no leader is offered it again.
+  // its asker has left, no leader is offered it again. A ticket that has ended gives `aborted` if
+  // this node can tell at once, and otherwise `unavailable`.
   void propose(SharedBytes payload, Callback<Result<Position>> done, Asker asker = {});
 
   // The application's state up to `position` is durable, and peers can `catch_up` from it.
@@ -129,6 +130,8 @@ class ReplicatedLog {
   bool holds_lease() const;
   // The newest applied entry's log time, plus the time since. Falls back when a leader changes.
   Duration log_time() const;
+  // A moment that the present leader has surely reached. Empty while this node knows none.
+  std::optional<LogMoment> moment() const;
   LogStatus status() const;
   void report(Metrics& metrics) const;
 

@@ -17,13 +17,14 @@ struct ErrorKind {
 };
 
 // The first serves for whatever is not listed.
-constexpr std::array<ErrorKind, 7> kErrorKinds = {{
+constexpr std::array<ErrorKind, 8> kErrorKinds = {{
     {absl::StatusCode::kUnavailable, 503, "unavailable"},
     {absl::StatusCode::kInvalidArgument, 400, "invalid"},
     {absl::StatusCode::kUnauthenticated, 401, "unauthorized"},
     {absl::StatusCode::kPermissionDenied, 403, "forbidden"},
     {absl::StatusCode::kNotFound, 404, "not found"},
     {absl::StatusCode::kFailedPrecondition, 409, "conflict"},
+    {absl::StatusCode::kAborted, 412, "conflict"},
     {absl::StatusCode::kOutOfRange, 413, "request too large"},
 }};
 

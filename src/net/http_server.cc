@@ -96,6 +96,7 @@ struct HttpServer::State {
   std::function<void(const HttpRequest&)> observe_refusal;
   std::function<bool()> knows_all_tokens;
   std::function<Status(const HttpRequest&)> confirm_admin;
+  std::map<std::string, std::function<std::string()>> added_headers;
   TlsContext tls;
   std::unique_ptr<Listener> listener;
 
@@ -189,7 +190,9 @@ struct HttpServer::State {
         connection.respond(std::move(refusal));
         return;
       }
-      more = connection.respond(answer(socket, connection, *request));
+      HttpResponse response = answer(socket, connection, *request);
+      for (const auto& [name, value] : added_headers) response.headers[name] = value();
+      more = connection.respond(std::move(response));
     }
   }
 };
@@ -215,6 +218,10 @@ void HttpServer::doubt_writers_unless(std::function<bool()> knows_all_tokens) {
 
 void HttpServer::confirm_admins_with(std::function<Status(const HttpRequest&)> confirm) {
   state_->confirm_admin = std::move(confirm);
+}
+
+void HttpServer::add_header(std::string name, std::function<std::string()> value) {
+  state_->added_headers[std::move(name)] = std::move(value);
 }
 
 Result<uint16_t> HttpServer::serve(const ListenOptions& options) {

@@ -45,6 +45,9 @@ class HttpServer {
   // learns of revocations. Its error is the answer; otherwise the token is checked once more.
   void confirm_admins_with(std::function<Status(const HttpRequest&)> confirm);
 
+  // Before `serve`. Each answer gets this header. `value` is called from many threads.
+  void add_header(std::string name, std::function<std::string()> value);
+
   // Returns the port, once listening.
   Result<uint16_t> serve(const ListenOptions& options);
 

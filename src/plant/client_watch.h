@@ -5,8 +5,7 @@
 #include <memory>
 #include <mutex>
 
-#include "consensus/asker.h"
-#include "net/http.h"
+#include "plant/ticket.h"
 
 namespace weir {
 
@@ -20,9 +19,10 @@ class ClientWatch {
     shared_->request = nullptr;
   }
 
-  // It may outlive the watch.
-  Asker asker(Duration asked_at) const {
-    return {asked_at, [shared = shared_] { return shared->has_left(); }};
+  // It may outlive the watch. `invalid` if the request has a malformed ticket.
+  Result<Asker> asker(Duration asked_at) const {
+    WEIR_ASSIGN(const std::optional<LogMoment> ticket_end, ticket_end_of(*shared_->request));
+    return Asker{asked_at, [shared = shared_] { return shared->has_left(); }, ticket_end};
   }
 
  private:

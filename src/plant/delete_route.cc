@@ -81,7 +81,8 @@ Result<Planned> plan_here(Runtime& runtime, Plant& plant, const HttpRequest& htt
   WEIR_ASSIGN(DeleteRequest request, read_request(http));
   WEIR_ASSIGN(const SnapshotPtr snapshot,
               await<Result<SnapshotPtr>>(runtime, kOutcomeTimeout, [&plant, whole](auto reply) {
-                whole ? plant.read_whole(std::move(reply), Plant::Lost::leave_out) : plant.read(std::move(reply));
+                whole ? plant.read_whole(std::move(reply), Plant::Lost::leave_out)
+                      : plant.read(std::move(reply));
               }));
   request.pattern.db = db_meant(request.pattern.db, *snapshot);
   WEIR_ASSIGN(DeletePlan plan, plan_deletion(*snapshot, request));
@@ -153,13 +154,14 @@ Result<json::object> delete_range(Host& host, Plant& plant, const HttpRequest& h
   if (deletes) {
     const ClientWatch client(http);
     WEIR_TRY(http.check_still_wanted());
+    WEIR_ASSIGN(Asker asker, client.asker(runtime.now()));
     WEIR_TRY(save_act(runtime, plant,
                       {.actor = http.principal,
                        .action = "delete",
                        .detail = describe(request, plan),
                        .deletion = plan.deletion,
                        .later_series = LaterSeries{request.pattern, series_count}},
-                      client.asker(runtime.now())));
+                      std::move(asker)));
   }
   return json::object{{"deleted", deletes},
                       {"samples", plan.sample_count},

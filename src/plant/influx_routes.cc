@@ -52,8 +52,8 @@ class WriteHandler {
     const Status outcome = write(request);
     if (outcome.ok()) return as_influx({.status = 204});
     HttpResponse response = error_response(outcome);
-    ++(response.status == 503 ? plant_.counters().deferred_writes
-                              : plant_.counters().refused_writes);
+    ++(response.status == 503 || absl::IsAborted(outcome) ? plant_.counters().deferred_writes
+                                                          : plant_.counters().refused_writes);
     return as_influx(std::move(response));
   }
 
@@ -90,10 +90,11 @@ class WriteHandler {
   Status save(const Prepared& prepared, const HttpRequest& request) {
     const ClientWatch client(request);
     WEIR_TRY(request.check_still_wanted());
+    WEIR_ASSIGN(Asker asker, client.asker(request.arrived_at));
     return await<Status, &Runtime::dispatch>(
         runtime_, kOutcomeTimeout,
         [this, entry = prepared.entry, is_back_fill = prepared.is_back_fill,
-         writer = request.principal, asker = client.asker(request.arrived_at)](auto reply) {
+         writer = request.principal, asker = std::move(asker)](auto reply) {
           check_not_revoked(writer, [=, this, reply = std::move(reply)](Status admitted) mutable {
             if (admitted.ok() && is_back_fill) admitted = plant_.admit_back_fill(entry->size());
             if (!admitted.ok()) return reply(admitted);
@@ -194,6 +195,7 @@ void mount_influx_routes(Host& host, Plant& plant) {
         "POST", path, Role::write,
         [writes](HttpRequest& request) { return writes->handle(request); }, kBodyBytesMax);
   }
+  http.add_header(kTicketHeader, [&plant] { return plant.ticket(); });
   http.doubt_writers_unless([&runtime, &plant] {
     return ask(runtime, [&plant] { return plant.knows_registers(); }).value_or(false);
   });

@@ -60,6 +60,7 @@ Result<ParsedWrite> Plant::parse(std::string_view body, WriteOptions options) {
 }
 
 void Plant::write(SharedBytes entry, Callback<Status> done, Asker asker) {
+  if (asker.ticket_end) renew_tickets();  // a refusal must bring a good one
   if (holds_samples(*entry) && !has_room_for(entry->size())) {
     return environment_.runtime.post(lifetime_.guard([done = std::move(done)]() mutable {
       done(unavailable("the disk is full of data that the link still needs; nothing was saved"));
@@ -338,12 +339,19 @@ void Plant::send_report() {
   replica_->reports().broadcast(std::move(report));
 }
 
+void Plant::renew_tickets() {
+  const std::optional<LogMoment> moment = replica_->log().moment();
+  // The clock is read second, since a ticket must not be ahead of the log.
+  if (moment) tickets_.set(*moment, environment_.runtime.now());
+}
+
 void Plant::keep_house() {
   const Duration now = environment_.runtime.now();
   // A winner of an election calls itself the leader, but sends nothing until it has committed.
   const bool is_led = role() != LogRole::candidate && !replica_->log().status().leader.empty();
   if (is_led) leader_known_at_ = now;
   if (!ticks_) sender_.tick();
+  renew_tickets();
   retry_overrides();
   audit_late();
   follow_witnesses();

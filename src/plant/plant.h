@@ -17,6 +17,7 @@
 #include "plant/peer_addresses.h"
 #include "plant/replica.h"
 #include "plant/site_clock.h"
+#include "plant/ticket.h"
 #include "plant/unaudited.h"
 #include "plant/write_request.h"
 #include "plant/write_rhythm.h"
@@ -77,6 +78,7 @@ class Plant final : private SenderHost {
   Result<ParsedWrite> parse(std::string_view body, WriteOptions options);
   int64_t wall_ns() const { return clock_->wall_ns(); }
   std::optional<int64_t> stamp_ns() const { return clock_->stamp_ns(); }
+  std::string ticket() const { return tickets_.issue(environment_.runtime.now()); }
   WriteCounters& counters() { return counters_; }
   const PlantOptions& options() const { return options_; }
 
@@ -161,6 +163,7 @@ class Plant final : private SenderHost {
   void keep_registers();
   void save_registers();
   void send_report();
+  void renew_tickets();
   void keep_house();
   bool is_in_step() const;
   bool has_room_for(uint64_t entry_bytes) const;
@@ -215,6 +218,7 @@ class Plant final : private SenderHost {
   Status revocations_saved_;
   Spellings spellings_;
   WriteCounters counters_;
+  TicketIssuer tickets_;
   RegisterListener register_listener_;
   Duration leader_known_at_;
   Duration kept_most_at_;  // when no peer last kept more
