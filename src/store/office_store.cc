@@ -171,12 +171,14 @@ std::optional<Descent> OfficeStore::held_history_that_refused(Range range,
   return held;
 }
 
-void OfficeStore::drop_held(Position from) {
-  history().newest().drop_held(
+void OfficeStore::set_resendable(Range range) { history().context().resendable = range; }
+
+void OfficeStore::pool_held(const std::function<bool(const SpanHeader&)>& chosen) {
+  history().newest().pool_held(
       [this](const Status& status) {
         if (!status.ok()) history().context().disk_failure = status;
       },
-      from);
+      chosen);
 }
 
 std::optional<EarlierGap> OfficeStore::earlier_gap() const {

@@ -56,9 +56,10 @@ class OfficeStore final : public Store {
   // there. It is taken to be `other` until that run, and kUnseenEpoch from then on.
   std::optional<Descent> held_history_that_refused(Range range, const Descent& other) const;
 
-  // Forgets and removes the newest lineage's held spans that begin at or after `from`. They may be
-  // the only copy, so this takes an operator's ruling.
-  void drop_held(Position from = {});
+  // Moves the newest lineage's chosen held spans, or else all, to the pool.
+  void pool_held(const std::function<bool(const SpanHeader&)>& chosen = {});
+  // What the plant that is being heard still keeps. No other held file is evicted to make room.
+  void set_resendable(Range range);
 
   std::optional<EarlierGap> earlier_gap() const;
   // Up to here, the plant that is followed now has the history of that earlier era too.

@@ -102,7 +102,8 @@ class Node {
   std::vector<std::string> span_files() const {
     std::vector<std::string> paths;
     for (const auto& [path, bytes] : machine.disk.image()) {
-      if (path.starts_with("data/") && path.ends_with(".span")) paths.push_back(path);
+      if (path.starts_with("data/") && !path.starts_with("data/pool/") && path.ends_with(".span"))
+        paths.push_back(path);
     }
     return paths;
   }

@@ -69,7 +69,7 @@ TEST_F(ForgottenHistory, AnEmptiedReplicaThatHasRefusedACloneAgreesWithPeersThat
   EXPECT_EQ(rule("dismiss-fork"), ok());
 }
 
-TEST_F(ForgottenHistory, KnownBugPeersDropWhatTheyHoldIfAnEmptiedReplicaAppliesARivalsSpans) {
+TEST_F(ForgottenHistory, PeersKeepWhatTheyHoldIfAnEmptiedReplicaAppliesARivalsSpans) {
   empty("o1");
   world.run_for(3s);
   backup.resize(backup.size() / 8);
@@ -84,13 +84,14 @@ TEST_F(ForgottenHistory, KnownBugPeersDropWhatTheyHoldIfAnEmptiedReplicaAppliesA
   for (const SpanPtr& span : world.plant().history()) {
     world.office("o1").replica("s01")->store().offer(*span->bytes(), [](const auto&) {});
   }
-  const auto holds = [&](const NodeName& node) {
-    return world.office(node).replica("s01")->store().first_held_seal() == held_after;
+  world.run_for(10s);
+  const auto is_first_held = [&](const auto& file) {
+    return file.first.find(fmt::format("/{:012}-", held_after.value)) != std::string::npos &&
+           file.first.find("/store/") != std::string::npos && !file.first.ends_with(".tmp");
   };
-  ASSERT_TRUE(holds("o2"));
-  const bool drops = world.scheduler.run_until([&] { return !holds("o2"); }, 10s);
-  ASSERT_TRUE(holds("o1"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(drops), "drops");
+  for (const NodeName& node : world.up()) {
+    EXPECT_TRUE(std::ranges::any_of(world.machine(node).disk.image(), is_first_held)) << node;
+  }
 }
 
 TEST_F(ForgottenHistory, ARestoredOfficeKnowsItByWhatItHolds) {

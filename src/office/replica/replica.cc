@@ -129,7 +129,7 @@ void Replica::adopt(SourceRecord record) {
   if (record.rulings != record_.rulings && !record_.placement.replicas.empty()) {
     manifests_.start_over(false);
     recall_.heed_ruling();
-    if (record.held_dropped_by > record_.rulings) store_->drop_held();
+    if (record.held_dropped_by > record_.rulings) store_->pool_held();
   }
   if (record.breaks.size() != record_.breaks.size()) {
     unapplied_.clear();

@@ -32,8 +32,6 @@ void Replica::start_next_lineage() {
     return;
   }
   const BreakRecord& next = record_.breaks[made];
-  // What is held beyond the old history's end belongs to it, unless only a gap is skipped.
-  if (next.followed) store_->drop_held(next.facts.old_last);
   store_->start_lineage(made, next.facts, lifetime_.guard([this](const Status& started) {
     starting_lineage_ = false;
     if (started.ok()) return update_pause();
@@ -49,7 +47,7 @@ void Replica::take(OldExport file, OldImport::Done done) {
 
 // They would be applied once the gap is filled, here and on the peers that fetch them.
 void Replica::give_up_strayed_spans(Position from) {
-  store_->drop_held(from);
+  store_->pool_held([from](const SpanHeader& held) { return held.after.position >= from; });
   unapplied_.clear();
 }
 

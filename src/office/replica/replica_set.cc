@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "store/pool/pool_folder.h"
 
 namespace weir::office {
 namespace {
@@ -205,7 +206,9 @@ void ReplicaSet::open(const std::string& source, Slot& slot) {
       [environment = node_.environment, source, folder = folder_for(source), options,
        breaks = directory_.sources.at(source).breaks,
        wrong = slot.wrong_folders]() -> Result<Replica::Disk> {
-        for (const std::string& path : wrong) WEIR_TRY(environment.fs.remove(path));
+        for (const std::string& path : wrong) {
+          WEIR_TRY(storage::remove_into_pool(environment.fs, Replica::store_folder(folder), path));
+        }
         return Replica::load(environment, source, folder, options, breaks);
       },
       [this, source, &slot](Result<Replica::Disk> disk) {

@@ -91,7 +91,7 @@ TEST_F(AsideTest, HeldFilesThatARulingOnAForkDropsAreKept) {
   back_up_behind_a_gap();
   Chain rebuilt(2);
   rebuilt.add_seals(1);
-  node.office().drop_held();
+  node.office().pool_held();
   ASSERT_EQ(node.start_lineage({end_of(chain.sealed[1]), rebuilt.lineage()}), ok());
   node.offer(rebuilt.sealed);
   const std::vector<std::string> aside = must(back_up()).set_aside;

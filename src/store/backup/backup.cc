@@ -4,6 +4,7 @@
 
 #include "store/backup/aside.h"
 #include "store/backup/files.h"
+#include "store/backup/pool_copy.h"
 #include "store/backup/present.h"
 #include "store/lineage/history.h"
 #include "store/lineage/inserted_breaks.h"
@@ -348,6 +349,8 @@ struct Backup::State {
       WEIR_TRY(fs->remove(path));
       WEIR_TRY(fs->sync_folder(folder_of(path)));
     }
+    PoolFolder pooled(*fs, folder);
+    WEIR_TRY(copy_pool(*pool, pooled, *fs, eras, !aside, report));
     const EraPosition noted = noted_extent().value_or(Extent{}).whole;
     return write_extent(*fs, folder, {is_before(noted, extent) ? extent : noted, held});
   }
@@ -356,6 +359,7 @@ struct Backup::State {
   EraPosition extent;
   std::vector<LineageBreak> breaks;
   std::vector<EraCopy> eras;
+  std::shared_ptr<const PoolFolder> pool;
   std::optional<EraPosition> unthinned;
   std::vector<RetentionSetting> thinned_by;
   Position expired_through;
@@ -399,6 +403,7 @@ Backup::Backup(OfficeStore& store)
   const size_t working = store.history().working_era();
   state_->thinned_by = store.retention_control().settings_so_far();
   state_->expired_through = store.retention_control().expired_through();
+  state_->pool = store.history().context().pool;
   state_->unthinned = first_to_thin(store);
   state_->extent = {working, state_->eras[working].applied.position()};
 }

@@ -22,8 +22,8 @@ struct BackupReport {
   std::vector<std::string> faults;     // of a restored backup, such as the positions that it lacks
 };
 
-// Everything that a store has applied or holds in files at one moment. Keeps those files from
-// being removed. Good for one write.
+// Everything that a store has applied or holds in files at one moment, and its pool. Keeps those
+// files from being removed. Good for one write.
 class Backup {
  public:
   // Gives a path that is not there yet, in a folder that is, on the backup's volume.

@@ -113,7 +113,7 @@ TEST_F(BackupTest, ForgetsHeldFilesThatTheStoreHasSetAside) {
   ASSERT_EQ(node.offer(rival.sealed.back()), Verdict::hold);
   must(back_up());
 
-  node.office().drop_held();
+  node.office().pool_held();
   chain.add_seals(6);
   node.offer(chain.sealed);
   EXPECT_EQ(must(back_up()).position, chain.last().position);

@@ -5,6 +5,7 @@
 #include "store/backup/files.h"
 #include "store/disk/ledger.h"
 #include "store/lineage/history.h"
+#include "store/pool/pool_folder.h"
 #include "store/upkeep/retention_file.h"
 
 namespace weir {
@@ -13,13 +14,13 @@ using namespace storage;
 
 namespace {
 
-// Relative to a store's folder, which has eras, and in each a journal.
+// Relative to a store's folder, which has a pool and eras, and in each era a journal.
 Result<std::vector<std::string>> list_store(FileSystem& fs, const std::string& folder,
                                             const std::string& within = "") {
   WEIR_ASSIGN(const std::vector<std::string> names, fs.list(folder));
   std::vector<std::string> paths;
   for (const std::string& name : names) {
-    if (name.starts_with("era-") || name == "journal") {
+    if (name.starts_with("era-") || name == "journal" || name == PoolFolder::kName) {
       WEIR_ASSIGN(const auto inside, list_store(fs, fmt::format("{}/{}", folder, name),
                                                 fmt::format("{}{}/", within, name)));
       paths.insert(paths.end(), inside.begin(), inside.end());

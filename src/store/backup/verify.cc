@@ -3,6 +3,7 @@
 #include "store/backup/backup.h"
 #include "store/backup/files.h"
 #include "store/lineage/history.h"
+#include "store/pool/pool_folder.h"
 #include "store/upkeep/retention_file.h"
 
 namespace weir {
@@ -21,7 +22,8 @@ class Verifier {
     // A restore copies whatever else the office has put here.
     for (const std::string& name : names) {
       const bool is_checked_below = name.starts_with("era-") || name == kExtentFileName ||
-                                    name == kBreaksFileName || name == retention_file::kName;
+                                    name == kBreaksFileName || name == retention_file::kName ||
+                                    name == PoolFolder::kName;
       if (is_checked_below || name.ends_with(kTemporarySuffix)) continue;
       const std::string path = fmt::format("{}/{}", backup_, name);
       sound(read_file(fs_, path), path);
@@ -50,6 +52,7 @@ class Verifier {
         if (run.era == era) expect(folder, run.range, holes);
       }
     }
+    check_pool();
     WEIR_TRY(scratch_failure_);
     return check_;
   }
@@ -82,6 +85,21 @@ class Verifier {
     if (depth_ == CheckDepth::rows) WEIR_TRY(verify(*span));
     ++check_.file_count;
     return span->header();
+  }
+
+  void check_pool() {
+    const PoolFolder pool(fs_, backup_);
+    const auto check = [&](const PoolName& name) -> Status {
+      WEIR_ASSIGN(const std::vector<SpanPtr> spans, pool.open(name));
+      for (const SpanPtr& span : spans) WEIR_TRY(depth_ == CheckDepth::rows ? verify(*span) : ok());
+      ++check_.file_count;
+      return ok();
+    };
+    for (const PoolName& name : sound(pool.list()).value_or(std::vector<PoolName>())) {
+      if (const Status checked = at(pool.path_of(name), check(name)); !checked.ok()) {
+        fault("{}", message_of(checked));
+      }
+    }
   }
 
   // Such a failure says nothing of the backup.

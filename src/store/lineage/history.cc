@@ -4,6 +4,7 @@
 #include "base/log.h"
 #include "store/lineage/cut_span.h"
 #include "store/lineage/late_file.h"
+#include "store/pool/pool_folder.h"
 
 namespace weir::storage {
 namespace {
@@ -77,6 +78,9 @@ std::string era_folder_name(size_t era, const LineageBreak* facts) {
 History::History(Environment environment, StoreOptions options)
     : context_{environment.runtime, environment.fs, std::move(options)} {
   context_.changed = [this] { announce_change(); };
+  if (context_.options.journal) {
+    context_.pool = std::make_shared<PoolFolder>(context_.fs, context_.options.folder);
+  }
 }
 
 History::~History() {
@@ -133,6 +137,20 @@ void History::add_break(uint64_t breaks_before, LineageBreak facts, Callback<Sta
         invalid("no lineage can end at {} and go on after {}", facts.old_last, facts.new_after));
   }
   breaking_ = true;
+  // What is held beyond the old history's end has no place in it. Past a skipped gap it goes on.
+  const auto is_left_out = [facts](const SpanHeader& held) {
+    return held.after.position >= facts.old_last &&
+           !(goes_on_past_a_gap(facts) && held.after.position >= facts.new_after);
+  };
+  newest().pool_held(
+      [this, facts, done = std::move(done)](const Status& pooled) mutable {
+        breaking_ = pooled.ok();
+        pooled.ok() ? write_break(std::move(facts), std::move(done)) : done(pooled);
+      },
+      is_left_out);
+}
+
+void History::write_break(LineageBreak facts, Callback<Status> done) {
   std::vector<LineageBreak> breaks = breaks_;
   breaks.push_back(facts);
   // On this lane it comes after any removal of held spans, which it would otherwise hand down.

@@ -76,6 +76,7 @@ class History {
 
  private:
   void begin_era(Opened opened, const LineageBreak* facts);
+  void write_break(LineageBreak facts, Callback<Status> done);
   void screen(absl::AnyInvocable<Result<SpanPtr>()> open,
               Callback<std::optional<Result<Verdict>>> then);
   void offer_shared_part(SpanIngester& ingester, const Draft& draft, Range range,

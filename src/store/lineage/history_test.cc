@@ -362,7 +362,7 @@ TEST_F(LineageTest, ABreakLearnedTwiceAtOnceCountsOnce) {
 TEST_F(LineageTest, DroppedSpansAreNotHandedDown) {
   old.add_seals(4);
   a.offer(part(old.sealed, 2, 4));
-  a.office().drop_held();
+  a.office().pool_held();
   EXPECT_EQ(a.store->lineage(), 0);
   ASSERT_EQ(a.start_lineage({Position{}, old.lineage(), end_of(old.sealed[1])}), ok());
   a.power_cycle();

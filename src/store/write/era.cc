@@ -224,12 +224,14 @@ void Era::drop_held(Position last) {
   ++version_;
 }
 
-void Era::drop_all_held(Position from) {
-  const Entry* straddling = covering({from, from + 1});
-  if (straddling && straddling->stored.range().after < from) from = straddling->stored.range().last;
-  erase_inside(entries_, {std::max(reach(), from), Position{UINT64_MAX}});
+std::vector<Stored> Era::take_held(const std::function<bool(const SpanHeader&)>& chosen) {
+  std::vector<Stored> taken;
+  for (auto next = entries_.upper_bound(reach()); next != entries_.end(); ++next) {
+    if (chosen(next->second.stored.header())) taken.push_back(next->second.stored);
+  }
+  for (const Stored& stored : taken) drop_held(stored.range().last);
   if (entries_.empty() && applied_.position() == origin_) lineage_ = given_lineage_;
-  ++version_;
+  return taken;
 }
 
 int64_t Era::wall_by_present_clock(const Boundary& boundary) const {

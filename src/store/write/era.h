@@ -135,9 +135,9 @@ class Era {
   void mark_readable(const Stored& stored);
   // Drops the span that ends at `last`, unless it is applied.
   void drop_held(Position last);
-  // Drops those beyond `reach` that begin at or after `from`, and a lineage that only they had
-  // claimed.
-  void drop_all_held(Position from = {});
+  // Drops the chosen ones of those beyond `reach`, and a lineage that only they had claimed. Gives
+  // them in order.
+  std::vector<Stored> take_held(const std::function<bool(const SpanHeader&)>& chosen);
 
   // Without names, which take long to copy: see `ids`. `floor` is `floor()` or ends an applied
   // span.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/pool/pool_folder.h"
+
 namespace weir::storage {
 namespace {
 
@@ -124,7 +126,7 @@ Callback<Result<Candidate>> SpanIngester::then_admit(Position vouched, Done done
         era_.conflicts_with_applied(header, examined->inner)) {
       return admit(*std::move(examined), std::move(done));
     }
-    drop_held([this, candidate = *std::move(examined),
+    pool_held([this, candidate = *std::move(examined),
                done = std::move(done)](const Status& status) mutable {
       status.ok() ? admit(std::move(candidate), std::move(done)) : done(status);
     });
@@ -132,14 +134,19 @@ Callback<Result<Candidate>> SpanIngester::then_admit(Position vouched, Done done
 }
 
 // The files go at once and durably, ahead of any journal write, or recovery might prefer them.
-void SpanIngester::drop_held(Callback<Status> done, Position from) {
+void SpanIngester::pool_held(Callback<Status> done,
+                             const std::function<bool(const SpanHeader&)>& chosen) {
   settle();
-  era_.drop_all_held(from);
+  std::vector<Stored> spans =
+      era_.take_held([&](const SpanHeader& header) { return !chosen || chosen(header); });
   std::vector<std::string> paths;
   for (const auto& file : era_.take_retired()) paths.push_back(file->path());
   context_.runtime.offload(
       context_.lanes.live,
-      [folder = folder_, paths = std::move(paths)] { return folder->remove(paths); },
+      [folder = folder_, pool = context_.pool, spans = std::move(spans), paths = std::move(paths)] {
+        if (pool) WEIR_TRY(pool->keep(spans));
+        return paths.empty() ? ok() : folder->remove(paths);
+      },
       lifetime_.guard(std::move(done)));
   settle();
 }
@@ -186,6 +193,8 @@ void SpanIngester::admit(Candidate candidate, Done done) {
     verdict = Verdict::discard;
   }
 
+  if (verdict == Verdict::fork && context_.pool)
+    return refuse(std::move(candidate), std::move(done));
   if (verdict == Verdict::discard || verdict == Verdict::fork) {
     discard_draft(candidate);
     return done(verdict);
@@ -205,6 +214,22 @@ void SpanIngester::discard_draft(const Candidate& candidate) {
   context_.runtime.on_lane(context_.lanes.files, [folder = folder_, draft = *candidate.draft] {
     folder->discard(draft);
   });
+}
+
+// If the pool cannot take it, that must not hide the fork.
+void SpanIngester::refuse(Candidate candidate, Done done) {
+  context_.runtime.offload(
+      context_.lanes.live,
+      [pool = context_.pool, folder = folder_, candidate = std::move(candidate)] {
+        if (!candidate.draft) return pool->keep({&candidate.arrival.stored, 1});
+        Status kept = pool->keep_file(candidate.draft->path);
+        folder->discard(*candidate.draft);
+        return kept;
+      },
+      lifetime_.guard([this, done = std::move(done)](const Status& kept) mutable {
+        if (!kept.ok()) context_.disk_failure = kept;
+        done(Verdict::fork);
+      }));
 }
 
 void SpanIngester::install(Candidate candidate, Done done) {
@@ -247,6 +272,7 @@ bool SpanIngester::make_room(bool for_file, Position last, uint64_t bytes, uint6
   for (auto next = era_.entries().rbegin(); freed < excess; ++next) {
     if (next == era_.entries().rend() || next->first <= kept) return false;
     if ((next->second.stored.file != nullptr) != for_file) continue;
+    if (for_file && !context_.resendable.covers(next->second.stored.range())) continue;
     victims.push_back(next->first);
     freed += next->second.stored.span->size_bytes();
   }

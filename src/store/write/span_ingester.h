@@ -31,7 +31,8 @@ class SpanIngester {
   const std::vector<LostFile>& lost() const { return sweeper_.lost(); }
 
   // A span that ends at or before `vouched`, which a peer has applied, outranks held spans of a
-  // rival history: those were never shown, and would keep this replica from ever catching up.
+  // rival history: those were never shown, and would keep this replica from ever catching up. They
+  // go to the pool, as does any span that is refused as a fork.
   void offer(SharedBytes bytes, Position vouched, Done done);
   // The same for a sealed span that the caller has written to a draft, which this call takes over.
   void offer(Draft draft, Position vouched, Done done);
@@ -44,9 +45,10 @@ class SpanIngester {
 
   // For a file that is known to be wrong: it is never read again, even after a restart.
   void condemn(const Stored& stored);
-  // Those that begin at or after `from`.
-  void drop_held(Callback<Status> done, Position from = {});
-  // Frees `bytes` of a full disk, if the held files that end after `last` have that much.
+  // Moves the chosen held spans, or else all, to the pool. A plant has none, and drops them.
+  void pool_held(Callback<Status> done, const std::function<bool(const SpanHeader&)>& chosen = {});
+  // Frees `bytes` of a full disk, if the held files that end after `last`, and that the plant
+  // could send again, have that much.
   void evict_held_files(Position last, uint64_t bytes);
   void close(Position end) { era_.close(end); }
 
@@ -77,6 +79,7 @@ class SpanIngester {
   bool sealing_is_far_behind() const;
   void admit(Candidate candidate, Done done);
   void discard_draft(const Candidate& candidate);
+  void refuse(Candidate candidate, Done done);
   void install(Candidate candidate, Done done);
   bool make_room(bool for_file, Position last, uint64_t bytes, uint64_t limit_bytes);
   void settle();

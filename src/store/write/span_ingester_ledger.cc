@@ -78,7 +78,7 @@ void SpanIngester::adopt_ledger(std::string bytes, Callback<Status> done) {
           write_ledger([ledger = std::move(ledger)]() mutable { return std::move(ledger); },
                        std::move(done));
         };
-        if (rival) return drop_held(std::move(write));
+        if (rival) return pool_held(std::move(write));
         context_.keep_stranded ? context_.keep_stranded(passed, std::move(write)) : write(ok());
       }));
 }

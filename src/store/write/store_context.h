@@ -28,6 +28,7 @@ struct Lanes {
   Lane files{"store-files"};  // the small files, and removals
 };
 
+class PoolFolder;
 class SpanIngester;
 
 struct StoreContext {
@@ -37,6 +38,9 @@ struct StoreContext {
   // A plant's writes wait once its sealing falls behind, so there it must not yield.
   Lanes lanes{options.source, options.journal ? Priority::bulk : Priority::normal};
   std::shared_ptr<Catalog> catalog = std::make_shared<Catalog>();
+  std::shared_ptr<PoolFolder> pool;  // null at a plant
+  // What the plant that is being heard still keeps. No other held file is evicted.
+  Range resendable{{}, Position{UINT64_MAX}};
   std::function<void()> changed;
   std::function<void(const SpanIngester&, const Stored&)> file_added;  // may be empty
   // Set while a peer compacts for this store: fetches its file of a range of an era, in place of

@@ -1,0 +1,91 @@
+#include "store/pool/pool_folder.h"
+
+#include "store/backup/test_backup.h"
+
+namespace weir::test_store {
+namespace {
+
+using storage::PoolFolder;
+using storage::PoolName;
+
+class PoolTest : public BackupTest {
+ protected:
+  PoolTest() {
+    chain.add_seals(1);
+    rival = chain;
+    rival.random.seed(7);
+    chain.add_seals(3);
+    rival.add_seals(3);
+  }
+
+  std::set<uint64_t> pooled() {
+    const PoolFolder pool(node.machine.disk, node.options.folder);
+    std::set<uint64_t> fingerprints;
+    for (const PoolName& name : must(pool.list())) {
+      for (const SpanPtr& span : must(pool.open(name))) fingerprints.insert(span->fingerprint());
+    }
+    return fingerprints;
+  }
+  static std::set<uint64_t> prints(const std::vector<SpanPtr>& spans) {
+    std::set<uint64_t> fingerprints;
+    for (const SpanPtr& span : spans) fingerprints.insert(span->fingerprint());
+    return fingerprints;
+  }
+
+  Chain rival{1};
+};
+
+TEST_F(PoolTest, ItKeepsASpanThatIsRefusedAsAFork) {
+  node.offer(chain.sealed);
+  ASSERT_EQ(node.offer(rival.sealed[2]), Verdict::fork);
+  node.power_cycle();
+  EXPECT_EQ(pooled(), prints({rival.sealed[2]}));
+  EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
+}
+
+TEST_F(PoolTest, ItKeepsHeldSpansThatAPeersHistoryOutranks) {
+  node.offer(chain.sealed[0]);
+  ASSERT_EQ(node.offer(chain.sealed[2]), Verdict::hold);
+  ASSERT_EQ(node.offer(chain.live.back()), Verdict::hold);
+  Node peer(world, "b");
+  peer.offer(rival.sealed);
+  // The first asks only for the gaps.
+  for (int pull = 0; pull < 2; ++pull) ASSERT_EQ(node.pull("b"), ok());
+  node.power_cycle();
+  EXPECT_EQ(node.table(), rival.table_at(rival.last().position));
+  EXPECT_EQ(pooled(), prints({chain.sealed[2], chain.live.back()}));
+}
+
+TEST_F(PoolTest, ItKeepsWhatABreakLeavesOutAndSoDoesABackup) {
+  node.offer(chain.sealed[0]);
+  node.offer(part(chain.sealed, 2, 4));
+  ASSERT_EQ(node.start_lineage({end_of(chain.sealed[0]), Chain(2).lineage()}), ok());
+  must(back_up());
+  restore();
+  EXPECT_EQ(pooled(), prints({chain.sealed[2], chain.sealed[3]}));
+}
+
+TEST_F(PoolTest, ItKeepsTheSpansOfAStoreThatIsRemoved) {
+  chain.add_seals(1);
+  const std::vector<SpanPtr> spans{chain.sealed[0], chain.live[chain.live.size() / 5]};
+  for (const SpanPtr& span : spans) ASSERT_EQ(node.offer(span), Verdict::apply);
+  node.stop();
+  const std::string& folder = node.options.folder;
+  ASSERT_EQ(storage::remove_into_pool(node.machine.disk, folder, folder), ok());
+  node.power_cycle();
+  EXPECT_EQ(node.store->position(), Position{});
+  EXPECT_EQ(pooled(), prints(spans));
+}
+
+TEST_F(PoolTest, OnlyWhatThePlantCanSendAgainGivesWayToANearerSpan) {
+  node.options.held_bytes_max = chain.sealed[3]->size_bytes() + chain.sealed[2]->size_bytes() - 1;
+  node.power_cycle();
+  ASSERT_EQ(node.offer(chain.sealed[3]), Verdict::hold);
+  node.office().set_resendable({{}, end_of(chain.sealed[2])});
+  EXPECT_EQ(node.offer(chain.sealed[2]), Verdict::discard);
+  node.office().set_resendable({{}, end_of(chain.sealed[3])});
+  EXPECT_EQ(node.offer(chain.sealed[2]), Verdict::hold);
+}
+
+}  // namespace
+}  // namespace weir::test_store
