@@ -131,7 +131,7 @@ def test_a_mark_that_was_cut_or_mistyped_is_refused(node):
         assert refusal.status == 400 and "whole and unchanged" in refusal.text
 
 
-def test_troubles_at_the_edges_need_no_options(start_cluster):
+def test_troubles_at_the_edges_give_no_wrong_total(start_cluster):
     cluster = start_cluster(substations=2)
     first, second = cluster.substations
     sound = register(1, 7000)
@@ -155,10 +155,12 @@ def test_troubles_at_the_edges_need_no_options(start_cluster):
         ("s01", "meter,id=1", used),
         ("s01", "meter,id=float32", pytest.approx(used / 1000, abs=1e-4)),
         ("s01", "meter,id=higher", None),
-        ("s01", "meter,id=idle", 0),
+        ("s01", "meter,id=idle", None),
         ("s01", "meter,id=wild", None),
         ("s02", "meter,id=1", sum(consumption(2))),
     ]
+    idle = f"energy_total({START}, {STOP}, rests := '40 days') WHERE tags['id'] = 'idle'"
+    assert node.sql(f"SELECT total FROM {idle}")["rows"] == [[0]]
     month = f"SELECT energy FROM energy({START}, {STOP}, step := '32 days', scale := 1000)"
     picked = "WHERE tags['id'] IN ('float32', 'wild') ORDER BY key"
     assert node.sql(f"{month} {picked}")["rows"] == [[used], [None]]
@@ -241,7 +243,7 @@ def test_an_undelivered_period_is_refused(start_cluster):
     assert notice.startswith("s02 is silent")
 
 
-def test_a_boiler_with_a_daily_burst_is_billed(shared_cluster):
+def test_a_boiler_with_a_daily_burst_is_billed_once_it_is_declared(shared_cluster):
     plant, true = shared_cluster.substations[0], {}
     for burst in (1000, 4000):
         day = [0] * 16 + [burst] + [100] * 47 + [0] * 32
@@ -255,7 +257,47 @@ def test_a_boiler_with_a_daily_burst_is_billed(shared_cluster):
         true[burst] = 31 * sum(day)
     shared_cluster.wait_current(plant)
     bills = shared_cluster.rows(
-        """SELECT total, reason FROM energy_total('2024-07-01 00:00Z', '2024-08-01 00:00Z')
+        """SELECT total, reason FROM energy_total('2024-07-01 00:00Z', '2024-08-01 00:00Z',
+                                                 rests := '13 hours', energy_max := 4000)
         WHERE source = 's01' AND db = 'boiler' ORDER BY key"""
     )
     assert bills == [[true[1000], None], [true[4000], None]]
+
+
+def test_a_solar_meter_is_billed_once_its_rests_are_declared(shared_cluster):
+    plant, node = shared_cluster.substations[0], shared_cluster.office[0]
+    made = [wh if 30 < at % 96 < 66 else 0 for at, wh in enumerate(consumption(7))]
+    shown = list(itertools.accumulate(made, initial=900_000))
+    shown[1000:1200] = [65535] * 200
+    plant.write("\n".join(f"solar wh={wh}i {time}" for wh, time in zip(shown, EDGES)))
+    shared_cluster.wait_current(plant)
+    assert EXAMPLES.rows(node, "Invoice for solar meters") == [
+        ["s01", "", "solar", sum(made), None]
+    ]
+
+    bill = (
+        f"SELECT total, reason FROM energy_total({START}, {STOP}, {{}}) WHERE key = 'solar'".format
+    )
+    [[total, reason]] = node.sql(bill("fillers := 65535"))["rows"]
+    assert total is None and reason.endswith("declare rests")
+    given = node.post("/sql?param1=18h&param2=%7B65535,0%7D", bill("rests := $1, fillers := $2"))
+    assert given.ok().json()["rows"] == [[sum(made), None]]
+    for argument, cause in (("fillers := ['x']", "numbers"), ("rests := '-1 day'", "negative")):
+        refusal = node.post("/sql", bill(argument))
+        assert refusal.status == 400 and cause in refusal.text
+
+
+def test_an_estimated_reading_at_an_edge_is_not_billed(shared_cluster):
+    plant = shared_cluster.substations[0]
+    words = ["Good", "ok", "estimated", "The operation succeeded. StatusGood (0x0)", "GOOD"]
+    lines = (f'site wh={500 * i}i,Quality="{word}" {EDGES[i]}' for i, word in enumerate(words))
+    plant.write("\n".join(lines))
+    shared_cluster.wait_current(plant)
+    bills = [
+        shared_cluster.rows(
+            f"SELECT total, flags FROM energy_total({START}, {stop}) "
+            "WHERE source = 's01' AND key = 'site' AND field = 'wh'"
+        )[0]
+        for stop in EDGES[1:5]
+    ]
+    assert bills == [[500, "ok"], [None, "unknown_quality"], [1500, "ok"], [2000, "ok"]]

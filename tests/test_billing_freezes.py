@@ -6,7 +6,6 @@ import pytest
 
 from harness import weir
 from harness.examples import SECOND, ns
-from harness.known import expect, known_bug
 
 HOUR = 3600 * SECOND
 DAY = 24 * HOUR
@@ -47,13 +46,6 @@ def test_true_readings_in_place_of_the_repeats_settle_the_bills(shared_cluster, 
     assert bills_with_true_edges(shared_cluster, name, freeze, deletes_repeats=True) == BILLS
 
 
-@known_bug("a true reading amid the repeats of a frozen value passes for a glitch")
-def test_a_true_reading_amid_the_repeats_settles_the_bills(shared_cluster):
-    bills = bills_with_true_edges(shared_cluster, "amid", SHORT)
-    expect(bills == BILLS, f"billed {bills}")
-
-
-@known_bug("true readings amid the repeats do not keep a long freeze from passing for a rest")
-def test_a_long_freeze_with_true_readings_is_not_billed_as_a_rest(shared_cluster):
-    bills = bills_with_true_edges(shared_cluster, "long", ENDLESS)
-    expect(all(bill in (None, true) for bill, true in zip(bills, BILLS)), f"billed {bills}")
+@pytest.mark.parametrize("name, freeze", [("amid", SHORT), ("long", ENDLESS)])
+def test_true_readings_amid_the_repeats_leave_the_bills_withheld(shared_cluster, name, freeze):
+    assert bills_with_true_edges(shared_cluster, name, freeze) == [None, None]

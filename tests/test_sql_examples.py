@@ -136,11 +136,13 @@ def test_no_value_is_carried_past_what_was_delivered(node):
     future = node.sql(f"SELECT value, age FROM values_at(now() + INTERVAL 1 HOUR) {where}")
     assert future["rows"] == [[None, None]]
     period = "now() - INTERVAL 90 MINUTE, now() + INTERVAL 90 MINUTE, '1 hour'"
-    rows = node.sql(f"SELECT mean, coverage FROM trend({period}) {where}")["rows"]
+    rows = node.sql(f"SELECT mean, coverage FROM trend({period}, hold := 'forever') {where}")[
+        "rows"
+    ]
     assert rows == [[4.0, 1.0], [4.0, pytest.approx(0.5, abs=0.05)], [None, 0.0]]
 
 
-def test_a_dead_sensor_has_no_mean_and_a_breaker_keeps_its_state(cluster):
+def test_a_silent_sensor_has_a_mean_only_by_its_hold(cluster):
     plant, node = cluster.substations[0], cluster.office[0]
     plant.write("\n".join(f"bay amps={i % 7}.5 {NOON - i * 10 * SECOND}" for i in range(60)))
     plant.write(f"bay closed=t {NOON - 400 * 86400 * SECOND}")
@@ -153,7 +155,16 @@ def test_a_dead_sensor_has_no_mean_and_a_breaker_keeps_its_state(cluster):
         return node.sql(f"SELECT {columns} FROM {call} WHERE key = 'bay' ORDER BY field, time")
 
     whole = [1.0, 21 * 86400]
-    assert weeks()["rows"] == [[0.5, 30], [None, 0], whole, whole, [1.0, 6], [None, 0]]
+    assert weeks()["rows"] == [[None, 30], *[[None, 0]] * 3, [None, 6], [None, 0]]
+    assert weeks(", hold := 'forever'")["rows"][2:4] == [whole, whole]
+    assert weeks(", hold := 'forever', fillers := [0.5]")["rows"][:2] == [[None, 0]] * 2
+    reasons = "SELECT DISTINCT reason FROM trend('2024-05-02', '2024-05-04', '1 day')"
+    assert node.sql(f"{reasons} WHERE key = 'bay' AND field = 'amps'")["rows"] == [
+        [
+            "the sensor was silent after 2024-05-01T12:00:00Z, and may have been dead or steady: "
+            "declare its hold"
+        ]
+    ]
     held = [[0.5, 3600], [None, 0], [None, 0], [None, 0], [1.0, 3600], [None, 0]]
     assert weeks(", hold := '1 hour'")["rows"] == held
 

@@ -8,7 +8,9 @@ namespace weir {
 namespace {
 
 // With only these, an interval's energy is still exactly its own.
-constexpr uint16_t kHandled = kRollover | kStray | kBadQuality;
+constexpr uint16_t kHandled = kRollover | kStray | kBadQuality | kFiller;
+// With one of these, an interval has no energy.
+constexpr uint16_t kUnknown = kMissing | kRiseUnknown | kStuck | kUnknownQuality;
 
 // Edge i of the period, and the interval that ends there. Slot 0 takes all that came before.
 struct Slot {
@@ -20,8 +22,8 @@ struct Slot {
 
 class Ledger {
  public:
-  Ledger(const Metering& metering, const EnergyLimit& limit)
-      : metering_(metering), limit_(limit), edges_(metering.edges_ns) {}
+  Ledger(const Metering& metering, const MeterRules& rules)
+      : metering_(metering), rules_(rules), edges_(metering.edges_ns) {}
 
   void book(const MeterHistory& history) {
     slots_.assign(edges_.size() + 1, {});
@@ -39,7 +41,7 @@ class Ledger {
       const bool closes = by_time > 0 && is_nearest_after(edges_[by_time - 1], last, reading);
       Slot& slot = slots_[closes ? by_time - 1 : by_time];
       if (last != nullptr) {
-        slot.energy += rise_between(*last, reading, metering_.modulus);
+        slot.energy += rise_between(*last, reading, rules_.modulus);
         slot.flags |= reading.flags;
       }
       slot.readings += reading.count;
@@ -57,7 +59,7 @@ class Ledger {
       const Reading* end = slot.last != nullptr ? slot.last : start;
       const uint16_t flags = flags_of(index, start);
       WEIR_TRY(out.begin_row(series, edges_[index - 1]));
-      out.end_row({Cell::when((flags & (kMissing | kRiseUnknown)) == 0, int64_t(slot.energy)),
+      out.end_row({Cell::when((flags & kUnknown) == 0, int64_t(slot.energy)),
                    Cell::of((flags & ~kHandled) == 0), out.text(spell_flags(flags)),
                    Cell::of(slot.readings), register_of(start), register_of(end)});
       start = end;
@@ -84,16 +86,20 @@ class Ledger {
     if (!is_read_at(index - 1) || !is_read_at(index)) flags |= kGap;
     const bool may_lag = slot.last->may_lag || (start != nullptr && start->may_lag);
     if (may_lag && (flags & kRiseUnknown) == 0) flags |= kStuck;
+    if (slot.last->is_unvouched || (start != nullptr && start->is_unvouched)) {
+      flags |= kUnknownQuality;
+    }
     // Each step was checked, but an interval may have many.
     const int64_t from_ns = start != nullptr ? start->time_ns : edges_[index - 1];
-    const bool too_much = slot.energy > INT64_MAX ||
-                          (limit_.is_stated() && static_cast<double>(slot.energy) >
-                                                     limit_.between(from_ns, slot.last->time_ns));
-    return too_much && (flags & kRiseUnknown) == 0 ? flags | kJump : flags;
+    const bool too_much =
+        slot.energy > INT64_MAX ||
+        (rules_.limit.is_stated() &&
+         static_cast<double>(slot.energy) > rules_.limit.between(from_ns, slot.last->time_ns));
+    return too_much && (flags & (kRiseUnknown | kStuck)) == 0 ? flags | kJump : flags;
   }
 
   const Metering& metering_;
-  const EnergyLimit& limit_;
+  const MeterRules& rules_;
   const std::vector<int64_t>& edges_;
   std::vector<Slot> slots_;  // and one more, for all that comes after the period
 };
@@ -101,14 +107,14 @@ class Ledger {
 }  // namespace
 
 Status scan(const Snapshot& snapshot, const Selection& selection, const EnergyScan& kind,
-            PageBuilder& out) {
-  const EnergyLimit limit(kind.metering, 1, kind.metering.edges_ns);
-  Ledger ledger(kind.metering, limit);
+            const SensorCatalog& sensors, PageBuilder& out) {
   const auto bill = [&](MeterHistory& history) {
+    Ledger ledger(kind.metering, history.rules);
     ledger.book(history);
     return ledger.emit(history.series, out);
   };
-  return judge_meters(snapshot, selection, kind.metering, limit, 1, bill, out);
+  return judge_meters({snapshot, kind.metering, sensors, 1, kind.metering.edges_ns, out}, selection,
+                      bill);
 }
 
 }  // namespace weir

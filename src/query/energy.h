@@ -8,11 +8,17 @@
 
 #include "query/page.h"
 #include "query/quality_filter.h"
+#include "query/sensor_catalog.h"
 #include "store/read/snapshot.h"
 
 namespace weir {
 
-// What a query says about its meters and its period.
+// A scaled register, or a difference of two.
+using Amount = __int128;
+
+inline constexpr Duration kQuarterHour = 15min;
+
+// What a query says about its meters and its period. That outranks the sensor catalog.
 struct Metering {
   std::vector<int64_t> edges_ns;
   int64_t horizon_ns = 0;    // no reading after this decides anything
@@ -23,6 +29,8 @@ struct Metering {
   int64_t step_ns = 1;
   std::string serial_field;  // a field of the same key that names the meter, if any
   std::optional<QualityFilter> quality;
+  std::optional<int64_t> rests_ns;  // the longest standstill to believe
+  std::optional<std::vector<double>> fillers;
 };
 
 // A row for each register and interval [edges_ns[i], edges_ns[i + 1]), in whole units.
@@ -50,7 +58,9 @@ struct EnergyTotalScan {
   Metering metering;
 };
 
-Status scan(const Snapshot&, const Selection&, const EnergyScan&, PageBuilder&);
-Status scan(const Snapshot&, const Selection&, const EnergyTotalScan&, PageBuilder&);
+Status scan(const Snapshot&, const Selection&, const EnergyScan&, const SensorCatalog&,
+            PageBuilder&);
+Status scan(const Snapshot&, const Selection&, const EnergyTotalScan&, const SensorCatalog&,
+            PageBuilder&);
 
 }  // namespace weir

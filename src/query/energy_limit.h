@@ -3,18 +3,18 @@
 
 #include <span>
 
-#include "query/meter_history.h"
+#include "query/energy.h"
 
 namespace weir {
 
 class EnergyLimit {
  public:
+  EnergyLimit() = default;
   // Each interval between `steps_ns` counts as one step, even a day of 25 hours or a month of 31
-  // days. Elsewhere a step lasts `metering.step_ns`. Amounts are `fraction` times the scaled ones.
-  EnergyLimit(const Metering& metering, uint64_t fraction, std::span<const int64_t> steps_ns = {})
-      : metering_(metering),
-        steps_ns_(steps_ns),
-        per_step_(Amount{metering.energy_max} * fraction) {}
+  // days. Elsewhere a step lasts `step_ns`.
+  EnergyLimit(Amount per_step, int64_t step_ns, int64_t tolerance_ns,
+              std::span<const int64_t> steps_ns = {})
+      : per_step_(per_step), step_ns_(step_ns), tolerance_ns_(tolerance_ns), steps_ns_(steps_ns) {}
 
   bool is_stated() const { return per_step_ != 0; }
   Amount per_step() const { return per_step_; }
@@ -29,9 +29,10 @@ class EnergyLimit {
   // The time on a scale where all steps are equally long.
   Amount even_ns(Amount time_ns) const;
 
-  const Metering& metering_;
-  const std::span<const int64_t> steps_ns_;
-  const Amount per_step_;
+  Amount per_step_ = 0;
+  int64_t step_ns_ = 1;
+  int64_t tolerance_ns_ = 0;
+  std::span<const int64_t> steps_ns_;
 };
 
 }  // namespace weir

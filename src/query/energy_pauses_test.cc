@@ -1,6 +1,5 @@
 // Registers that pause: at rest between bursts, in a power cut, or frozen.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "query/test_meter.h"
 
@@ -58,10 +57,13 @@ TEST(EnergyPauses, BurstsByTheClockAreBilled) {
       if (at % 16 == 5) return 750;
       return at % 16 == 6 || at % 160 == 7 ? tail : 0;
     });
-    EXPECT_EQ(heater.meter().total(kDay, kStop).amount, heater.taken(kDay, kStop)) << tail;
+    EXPECT_EQ(heater.meter().total(kDay, kStop, resting(4h, {.energy_max = 750})).amount,
+              heater.taken(kDay, kStop))
+        << tail;
   }
   const Site site(workshop);
-  EXPECT_EQ(site.meter().total(kDay, kStop).amount, site.taken(kDay, kStop));
+  EXPECT_EQ(site.meter().total(kDay, kStop, resting(14h, {.energy_max = 1500})).amount,
+            site.taken(kDay, kStop));
 }
 
 TEST(EnergyPauses, AStandstillAndASilenceWithinThePeriodChangeNoTotal) {
@@ -89,8 +91,10 @@ TEST(EnergyPauses, ASmallRegisterDoesNotTurnUnseenBehindAFrozenValue) {
 
 TEST(EnergyPauses, ALargeRegisterIsBilledThroughAShutdownWithTimeForATurn) {
   const Site site([](int at) { return at / kDay >= 3 && at / kDay < 12 ? 0 : steady(at); });
-  EXPECT_EQ(site.meter({}, 400'000).total(kDay, kStop, {.modulus = 400'000}).amount,
+  EXPECT_EQ(site.meter({}, 400'000).total(kDay, kStop, resting(240h, {.modulus = 400'000})).amount,
             site.taken(kDay, kStop));
+  EXPECT_THAT(site.meter({}, 400'000).total(kDay, kStop, {.modulus = 400'000}).reason,
+              testing::HasSubstr("rests"));
 }
 
 TEST(EnergyPauses, OtherPausesDoNotVouchForAFreezeThatCaughtUpInASilence) {
@@ -103,7 +107,7 @@ TEST(EnergyPauses, OtherPausesDoNotVouchForAFreezeThatCaughtUpInASilence) {
 TEST(EnergyPauses, ARestThatEndsInASilenceIsBilled) {
   const Site site(weekdays);
   const Meter meter = site.meter({{12 * kDay - 1, 12 * kDay - 1, 13 * kDay}});
-  EXPECT_EQ(meter.total(kDay, 11 * kDay).amount, site.taken(kDay, 11 * kDay));
+  EXPECT_EQ(meter.total(kDay, 11 * kDay, resting(48h)).amount, site.taken(kDay, 11 * kDay));
 }
 
 TEST(EnergyPauses, AFreezeAtNightIsSeenThoughItsCatchUpIsNoPeak) {
@@ -113,7 +117,8 @@ TEST(EnergyPauses, AFreezeAtNightIsSeenThoughItsCatchUpIsNoPeak) {
 
 TEST(EnergyPauses, AHolidayThatEndsWithABurstIsBilled) {
   const Site site([](int at) { return at / kDay >= 12 && at / kDay < 16 ? 0 : workshop(at); });
-  EXPECT_EQ(site.meter().total(kDay, kStop).amount, site.taken(kDay, kStop));
+  EXPECT_EQ(site.meter().total(kDay, kStop, resting(120h, {.energy_max = 1500})).amount,
+            site.taken(kDay, kStop));
 }
 
 // Read every quarter hour. Its serial number changes at `exchanged`, and is not read with a zero.
@@ -133,7 +138,7 @@ TEST(EnergyPauses, ZerosBetweenTwoMetersAreNoReadingsOfTheNewOne) {
     return at < kStop + 8 ? 0 : 12'000 + (at - kStop - 8) * 5000;
   });
   const Metering metering{.serial_field = "serial"};
-  EXPECT_EQ(meter.total(kStop, kStop + kDay, metering).flags, "exchange");
+  EXPECT_EQ(meter.total(kStop, kStop + kDay, resting(24h, metering)).flags, "exchange");
   EXPECT_EQ(meter.total(kStop + 8, kStop + 18, metering).amount, 50'000);
   EXPECT_EQ(meter.total(kStop - 14, kStop - 4, metering).amount, 50'000);
 }
@@ -147,7 +152,7 @@ TEST(EnergyPauses, ADeadMeterStaysStuckOnceItIsExchangedOrReadsZero) {
     });
     const Metering metering{.serial_field = "serial"};
     EXPECT_EQ(meter.total(kDay, kStop, metering).flags, "stuck") << load;
-    EXPECT_EQ(meter.total(kDies - 10, kDies, metering).amount, 5000) << load;
+    EXPECT_EQ(meter.total(kDies - 11, kDies - 1, metering).amount, 5000) << load;
   }
 }
 
@@ -158,8 +163,9 @@ TEST(EnergyPauses, AFreezeIsSeenThoughTheMeterRestsForLonger) {
   EXPECT_EQ(site.meter({{kStop - 1, kStop}}).total(kDay, kStop).flags, "stuck");
   // It has not ended yet.
   EXPECT_EQ(site.meter({{kStop - 4, kStop + 2, INT32_MAX}}).total(kDay, kStop).flags, "stuck");
-  EXPECT_EQ(site.meter({{11 * kDay, 11 * kDay, INT32_MAX}}).total(kDay, 11 * kDay).amount,
-            site.taken(kDay, 11 * kDay));
+  EXPECT_EQ(
+      site.meter({{11 * kDay, 11 * kDay, INT32_MAX}}).total(kDay, 11 * kDay, resting(48h)).amount,
+      site.taken(kDay, 11 * kDay));
 }
 
 TEST(EnergyPauses, FrequentFreezesAreNoBursts) {
@@ -170,14 +176,17 @@ TEST(EnergyPauses, FrequentFreezesAreNoBursts) {
       freezes.push_back({at, at + 5});
     const Meter meter = site.meter(freezes);
     const int from = freezes[2].from;
-    EXPECT_EQ(meter.total(from, kStop).flags, "stuck") << every;
-    EXPECT_EQ(meter.total(from, kStop - 2).amount, site.taken(from, kStop - 2)) << every;
+    EXPECT_EQ(meter.total(from, kStop).flags, "suspect,stuck") << every;
+    EXPECT_EQ(meter.total(from - 1, kStop, {.energy_max = 3300}).flags, "stuck") << every;
+    EXPECT_EQ(meter.total(from - 1, kStop - 3, {.energy_max = 3300}).amount,
+              site.taken(from - 1, kStop - 3))
+        << every;
   }
 }
 
 TEST(EnergyPauses, ATurnIsNotLostBehindAFreezeThatIsShorterThanAWeekend) {
   const Site site(weekdays);
-  EXPECT_EQ(site.meter({}, 16384).total(kDay, kStop, {.modulus = 16384}).amount,
+  EXPECT_EQ(site.meter({}, 16384).total(kDay, kStop, resting(48h, {.modulus = 16384})).amount,
             site.taken(kDay, kStop));
   for (int length = 32; length < 80; ++length) {
     const Meter meter = site.meter({{7 * kDay, 7 * kDay + length}}, 16384);
@@ -191,14 +200,16 @@ TEST(EnergyPauses, ABoilerIsBilledWhateverItsMorningBurst) {
       if (at % kDay == 16) return burst;
       return at % kDay > 16 && at % kDay < 64 ? steady(at) / 5 : 0;
     });
-    EXPECT_EQ(site.meter().total(kDay, kStop).amount, site.taken(kDay, kStop)) << burst;
+    EXPECT_EQ(site.meter().total(kDay, kStop, resting(13h, {.energy_max = 12'000})).amount,
+              site.taken(kDay, kStop))
+        << burst;
   }
 }
 
 TEST(EnergyPauses, ACollectorThatIsFrozenHalfOfTheTimeKeepsNoTimetable) {
   std::vector<Freeze> freezes;
   for (int at = kStop % 110 + 80; at < 2 * kStop; at += 110) freezes.push_back({at, at + 60});
-  EXPECT_EQ(Site(steady).meter(freezes).total(freezes[0].from, kStop).flags, "stuck");
+  EXPECT_EQ(Site(steady).meter(freezes).total(freezes[0].from, kStop).flags, "suspect,stuck");
 }
 
 TEST(EnergyPauses, OneEarlierPowerCutDoesNotExcuseAFreezeThatHasNotEnded) {
@@ -208,7 +219,7 @@ TEST(EnergyPauses, OneEarlierPowerCutDoesNotExcuseAFreezeThatHasNotEnded) {
 
 TEST(EnergyPauses, AnIdleSeasonThatEndsWithATrialRunIsBilled) {
   const Site site([](int at) { return at < 3 * kDay || at == 26 * kDay + 40 ? office(at) : 0; });
-  EXPECT_EQ(site.meter().total(kDay, kStop).amount, site.taken(kDay, kStop));
+  EXPECT_EQ(site.meter().total(kDay, kStop, resting(30 * 24h)).amount, site.taken(kDay, kStop));
 }
 
 TEST(EnergyPauses, AFreezeOverTheQuietHoursOfAMeterThatNeverRestsIsSeen) {
@@ -219,7 +230,7 @@ TEST(EnergyPauses, AFreezeOverTheQuietHoursOfAMeterThatNeverRestsIsSeen) {
   // Other freezes do not show that it rests.
   const auto at_noon = [](int day) { return Freeze{day * kDay + 48, day * kDay + 60}; };
   const Meter meter = site.meter({at_noon(2), at_noon(6), at_noon(11), at_noon(17), night});
-  EXPECT_EQ(meter.total(kDay, kStop).flags, "stuck");
+  EXPECT_EQ(meter.total(kDay, kStop).flags, "suspect,stuck");
 }
 
 TEST(EnergyPauses, AValueThatFrozeJustBeforeItWasReadAtTheEdgeIsNotBilled) {
@@ -241,7 +252,7 @@ TEST(EnergyPauses, ALoadThatComesOnceAMonthIsBilled) {
   EXPECT_EQ(Meter(tick).total(170 * kDay, 200 * kDay).amount, 30 * kDay + 9000);
 }
 
-TEST(EnergyPauses, AStandstillOfMonthsIsJudgedByHowItEnds) {
+TEST(EnergyPauses, NoDeclarationVouchesForAStandstillThatEndsWithALeapOrAFall) {
   constexpr int kDies = 10 * kDay;
   constexpr int kEnds = 150 * kDay;
   const auto flags = [&](int64_t leap, int month) {
@@ -251,7 +262,7 @@ TEST(EnergyPauses, AStandstillOfMonthsIsJudgedByHowItEnds) {
           at < kEnds ? std::min(at, kDies) * 500 : (at - kEnds + kDies + 4) * 500 + leap;
       tick.writes.push_back(whole("m", at * kQuarterNs, 5'000'000 + value));
     }
-    return Meter(tick).total(month * 30 * kDay, (month + 1) * 30 * kDay).flags;
+    return Meter(tick).total(month * 30 * kDay, (month + 1) * 30 * kDay, resting(365 * 24h)).flags;
   };
   for (const int month : {0, 2}) {
     EXPECT_EQ(flags(0, month), "ok");
@@ -261,23 +272,15 @@ TEST(EnergyPauses, AStandstillOfMonthsIsJudgedByHowItEnds) {
 }
 
 // Its readings are just those of a pump that ran once, after the edge.
-TEST(EnergyPauses, KnownBugAFreezeThatEndsLikeTheMetersOwnRestsIsBilled) {
+TEST(EnergyPauses, AFreezeThatEndsLikeTheMetersOwnRestsIsNotBilled) {
   const Site site([](int at) { return at % 10 == kStop % 10 ? 2000 : 0; });
   const double taken = site.taken(kDay, kStop);
   const double billed = site.meter({{kStop - 1, kStop}}).total(kDay, kStop).amount.value_or(taken);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(billed, taken), "billed");
-}
-
-// Its readings are just those of a site whose load came a few minutes late.
-TEST(EnergyPauses, KnownBugAWrongReadingThatIsPlausibleIsBilled) {
-  const Site site([](int at) { return at == kStop ? 200 : at == kStop + 1 ? 800 : 500; });
-  const double taken = Site([](int) { return 500; }).taken(kDay, kStop);
-  const double billed = site.meter().total(kDay, kStop).amount.value_or(taken);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(billed, taken), "billed");
+  EXPECT_EQ(billed, taken);
 }
 
 // Its readings are just those of the same house after a power cut.
-TEST(EnergyPauses, KnownBugAFreezeWithAGentleCatchUpIsBilled) {
+TEST(EnergyPauses, AFreezeWithAGentleCatchUpIsNotBilled) {
   const auto house = [](int at) { return 300 + at * 37 % 11 * 60; };
   const int held_back = house(kStop - 1) + house(kStop) + house(kStop + 1);
   const Site shown([&](int at) {
@@ -286,11 +289,11 @@ TEST(EnergyPauses, KnownBugAFreezeWithAGentleCatchUpIsBilled) {
   });
   const double taken = Site(house).taken(kDay, kStop);
   const double billed = shown.meter().total(kDay, kStop).amount.value_or(taken);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(billed, taken), "billed");
+  EXPECT_EQ(billed, taken);
 }
 
 // Its readings are just those of the same pump without its one long run.
-TEST(EnergyPauses, KnownBugAFreezeOfAWholeTurnThatEndsLikeARestIsBilled) {
+TEST(EnergyPauses, AFreezeOfAWholeTurnThatEndsLikeARestIsNotBilled) {
   constexpr int kFrom = 7 * kDay;
   const Site site([](int at) {
     const bool runs = at % 30 < 2 || (at > kFrom + 22 && at <= kFrom + 42);
@@ -299,7 +302,7 @@ TEST(EnergyPauses, KnownBugAFreezeOfAWholeTurnThatEndsLikeARestIsBilled) {
   const double taken = site.taken(kDay, kStop);
   const Meter meter = site.meter({{kFrom + 22, kFrom + 42}}, 10'000);
   const double billed = meter.total(kDay, kStop, {.modulus = 10'000}).amount.value_or(taken);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(billed, taken), "billed");
+  EXPECT_EQ(billed, taken);
 }
 
 }  // namespace

@@ -53,6 +53,7 @@ class Site {
       : random_(seed), kind_(kind), event_(event), at_(kStart + kDay + below(3 * kDay)) {
     // A fault shows only against a load that is known, so those sites have a steady one.
     const auto load = is_sound() ? static_cast<Load>(seed % int(Load::count)) : Load::steady;
+    bursts_ = load == Load::boiler && kind.poll < kHour;
     const int64_t size = 8 + below(100);
     int64_t level = 0;
     for (int minute = 0; minute < kEnd; ++minute) {
@@ -71,6 +72,7 @@ class Site {
       metering_.energy_max = std::max(2 * daily * std::max(15, kind.refresh) / kDay, int64_t{2});
     }
     daily_ = daily;
+    if (is_sound()) declare();
   }
 
   bool is_sound() const { return event_ <= Event::stray_zeros; }
@@ -98,6 +100,19 @@ class Site {
     return minute > from && minute < from + length;
   }
   int64_t count(int minute) const { return taken_[minute - minute % kind_.refresh] / kind_.digit; }
+
+  void declare() {
+    int rests = 0;
+    for (int minute = 0, since = 0; minute < kEnd; minute += kind_.poll) {
+      if (count(minute) != count(since)) since = minute;
+      rests = std::max(rests, minute - since);
+    }
+    metering_.rests_ns = rests * kMinuteNs;
+    for (int minute = 15; bursts_ && minute < kEnd; ++minute) {
+      metering_.energy_max =
+          std::max<uint64_t>(metering_.energy_max, count(minute) - count(minute - 15));
+    }
+  }
 
   // A roll-over is known only from the top tenth to the bottom tenth.
   int64_t step_max() const {
@@ -169,6 +184,7 @@ class Site {
   const Event event_;
   const int at_;
   std::vector<int64_t> taken_{0};  // in Wh, by minute
+  bool bursts_ = false;
   int64_t first_ = 5'000'000;
   int64_t daily_ = 0;  // its mean use, in the register's unit
   Metering metering_{.serial_field = "serial"};

@@ -1,10 +1,6 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
-
-#include <set>
 
 #include "query/energy_limit.h"
-#include "query/meter_catch_up.h"
 #include "query/test_meter.h"
 
 namespace weir::test_query {
@@ -42,8 +38,8 @@ Meter meter_of(int last, const std::function<int64_t(int quarter)>& register_at)
 
 TEST(Energy, TheReadingNearestToAnEdgeCloses) {
   EXPECT_THAT(
-      bill(
-          {{0.5, 100}, {14.2, 110}, {15.1, 111}, {15.5, 113}, {29.9, 120}, {30.2, 121}, {45, 150}}),
+      bill({{0.5, 100}, {14.2, 110}, {15.1, 111}, {15.5, 113}, {29.9, 120}, {30.2, 121}, {45, 150}},
+           {.energy_max = 50}),
       ElementsAre("11 ok", "9 ok", "30 ok"));
 }
 
@@ -54,14 +50,14 @@ TEST(Energy, WithoutAReadingAtAnEdgeBothSidesAreFlagged) {
 
 TEST(Energy, ARolloverNeedsItsModulus) {
   const std::vector<std::pair<double, int64_t>> readings{{0, 980}, {15, 995}, {30, 2}, {45, 20}};
-  EXPECT_THAT(bill(readings), ElementsAre("15 ok", "? reset", "18 ok"));
+  EXPECT_THAT(bill(readings, {.energy_max = 50}), ElementsAre("15 ok", "? reset", "18 ok"));
   EXPECT_THAT(bill(readings, {.modulus = 1000}), ElementsAre("15 ok", "7 rollover", "18 ok"));
-  EXPECT_THAT(bill({{0, 500}, {15, 520}, {30, 5}, {45, 20}}, {.modulus = 1000}),
+  EXPECT_THAT(bill({{0, 500}, {15, 520}, {30, 5}, {45, 20}}, {.modulus = 1000, .energy_max = 50}),
               ElementsAre("20 ok", "? reset", "15 ok"));
 }
 
 TEST(Energy, AZeroAtARolloverMayBeStraySoOnlyTheSumIsSure) {
-  EXPECT_THAT(bill({{0, 980}, {15, 995}, {30, 0}, {45, 20}}, {.modulus = 1000}),
+  EXPECT_THAT(bill({{0, 980}, {15, 995}, {30, 0}, {45, 20}}, {.modulus = 1000, .energy_max = 50}),
               ElementsAre("15 ok", "? missing,stray_zero", "25 gap,rollover"));
 }
 
@@ -71,8 +67,9 @@ TEST(Energy, AStrayZeroIsIgnoredAndAResetIsNot) {
 }
 
 TEST(Energy, AStrayZeroLongBeforeThePeriodDoesNotBillTheWholeRegister) {
-  EXPECT_THAT(bill({{-9000, 95000}, {-3000, 0}, {15, 95100}, {30, 95150}, {45, 95200}}),
-              ElementsAre("100 gap", "50 ok", "50 ok"));
+  EXPECT_THAT(
+      bill({{-9000, 95000}, {-3000, 0}, {15, 95100}, {30, 95150}, {45, 95200}}, {.energy_max = 50}),
+      ElementsAre("100 gap", "50 ok", "50 ok"));
 }
 
 TEST(Energy, AZeroThatNothingFollowsIsNotGuessedAt) {
@@ -107,9 +104,10 @@ TEST(Energy, AnExchangeBeforeThePeriodIsSeenInTheIntervalThatItSpoils) {
 
 TEST(Energy, AnIdleMetersGlitchOnAnEdgeBillsNothing) {
   const Meter meter = meter_of(200, [](int quarter) { return quarter == 0 ? 1421 : 15'000'000; });
-  EXPECT_THAT(lines_of(meter.intervals(-1, 2)), ElementsAre("? missing,glitch", "0 gap", "0 ok"));
-  EXPECT_EQ(meter.total(0, 96).amount, 0);
-  EXPECT_EQ(meter.total(-96, 0).amount, 0);
+  EXPECT_THAT(lines_of(meter.intervals(-1, 2, resting(168h))),
+              ElementsAre("? missing,glitch", "0 gap", "0 ok"));
+  EXPECT_EQ(meter.total(0, 96, resting(168h)).amount, 0);
+  EXPECT_EQ(meter.total(-96, 0, resting(168h)).amount, 0);
 }
 
 TEST(Energy, AWildLastReadingIsNotBilled) {
@@ -136,7 +134,10 @@ TEST(Energy, ASmallFallCastsDoubtOnBothItsSides) {
 TEST(Energy, AFrozenValueThatCatchesUpDoesNotCloseAPeriod) {
   const Meter meter = meter_of(99, [](int at) { return 200'000 + (at / 20 == 1 ? 20 : at) * 500; });
   EXPECT_EQ(meter.total(0, 30).flags, "stuck");
-  EXPECT_EQ(meter.total(0, 20).amount, 10'000);
+  // The value may have frozen early in the step to its first reading.
+  EXPECT_EQ(meter.total(0, 20).flags, "stuck");
+  EXPECT_EQ(meter.total(0, 19).amount, 9500);
+  EXPECT_EQ(meter.total(0, 30, resting(24h)).flags, "stuck");
 }
 
 TEST(Energy, ATemporaryMeterIsNoGlitch) {
@@ -219,9 +220,8 @@ TEST(Energy, AWideToleranceDoesNotTightenATotalsLimit) {
 
 TEST(Energy, ALongMonthIsOneStep) {
   constexpr int64_t kDayNs = 96 * kQuarterNs;
-  const Metering metering{.tolerance_ns = kMinuteNs, .energy_max = 10, .step_ns = 30 * kDayNs};
   const std::vector<int64_t> edges_ns{0, 31 * kDayNs, 59 * kDayNs, 90 * kDayNs};
-  const EnergyLimit limit(metering, 1, edges_ns);
+  const EnergyLimit limit(10, 30 * kDayNs, kMinuteNs, edges_ns);
   EXPECT_EQ(limit.between(0, 31 * kDayNs), 10);
   EXPECT_EQ(limit.between(59 * kDayNs - kMinuteNs, 90 * kDayNs + kMinuteNs), 10);
   EXPECT_EQ(limit.between(0, 32 * kDayNs), 20);
@@ -290,19 +290,6 @@ TEST(Energy, AFastMetersNearestReadingClosesBesideAGlitch) {
   }
 }
 
-TEST(Energy, ABusyMeterThatStopsWaitsUntilItMovesOrHasStoodForThreeWeeks) {
-  const auto stops = [](int at) { return 200'000 + std::min(at, 80) * 500; };
-  EXPECT_EQ(meter_of(120, stops).total(0, 96).flags, "stuck");
-  EXPECT_EQ(meter_of(120, stops).total(0, 80).amount, 40'000);
-  EXPECT_EQ(meter_of(2200, stops).total(0, 96).amount, 40'000);
-  const auto resumes = [&](int at) { return stops(at) + std::max(at - 119, 0) * 500; };
-  EXPECT_EQ(meter_of(120, resumes).total(0, 96).amount, 40'000);
-  const auto rests_each_night = [](int at) {
-    return 200'000 + ((at + 96) / 96 * 48 + std::min((at + 96) % 96, 48)) * 500;
-  };
-  EXPECT_EQ(meter_of(96, rests_each_night).total(0, 96).amount, 24'000);
-}
-
 TEST(Energy, TwoBadReadingsThatFitEachOtherDoNotEndAHistory) {
   const auto garbage = [](int at) { return at < 95 ? 900'000 + at * 500 : (at - 95) * 1421; };
   EXPECT_EQ(meter_of(96, garbage).intervals(95, 96).at(0).line(), "? suspect");
@@ -317,7 +304,7 @@ TEST(Energy, AStandstillThatEndsInASilenceMayHaveCaughtUpInIt) {
       tick.writes.push_back(whole("m", at * kQuarterNs, 200'000 + shown * 500));
   }
   EXPECT_EQ(Meter(tick).total(0, 96).flags, "stuck");
-  EXPECT_EQ(Meter(tick).total(0, 80).amount, 40'000);
+  EXPECT_EQ(Meter(tick).total(0, 79).amount, 39'500);
 }
 
 // Read every 10 seconds, from a day before quarter 0 until five days after.
@@ -339,17 +326,16 @@ TEST(Energy, GlitchesDoNotCrowdOutTheEndOfAFastMetersFreeze) {
   }
 }
 
-// Its readings are just those of a house that was left empty.
-TEST(Energy, KnownBugAMeterThatHasBeenBrokenForThreeWeeksIsBilled) {
+TEST(Energy, AMeterThatHasBeenBrokenForThreeWeeksIsNotBilled) {
   const auto breaks = [](int at) { return 200'000 + std::min(at, 80) * 500; };
   const double billed = meter_of(2200, breaks).total(0, 96).amount.value_or(96 * 500);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(billed, 96 * 500), "billed");
+  EXPECT_EQ(billed, 96 * 500);
 }
 
-TEST(Energy, KnownBugARegisterThatSaturatesAt32767IsBilled) {
+TEST(Energy, ARegisterThatSaturatesAt32767IsNotBilled) {
   const auto saturates = [](int at) { return 32'767 - std::max(80 - at, 0) * 5; };
   const double billed = meter_of(2200, saturates).total(0, 96).amount.value_or(96 * 5);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(billed, 96 * 5), "billed");
+  EXPECT_EQ(billed, 96 * 5);
 }
 
 TEST(Energy, WhetherALoadIsSuspectDoesNotDependOnThePeriod) {
@@ -398,29 +384,20 @@ TEST(Energy, AnIntervalIsTheSameInEveryPeriodThatHoldsIt) {
 }
 
 // With silences and stray zeros. A value that repeats may have been frozen, so only if none does
-// must every rise be given. Only `after_repeats_max` intervals may be stuck but touch no such
-// value.
-void expect_periods_to_add_up(uint64_t rise_min, size_t after_repeats_max) {
-  std::set<std::pair<uint64_t, int64_t>> after_repeats;
+// must every rise be given.
+void expect_periods_to_add_up(uint64_t rise_min) {
   for (uint64_t seed = 0; seed < 30; ++seed) {
     Chain chain(seed);
     test_store::Tick tick{.writes = {whole("m", 0, 100000)}};
     int64_t value = 100000;
-    std::set<int64_t> repeated;
-    std::set<int64_t> lagging;  // those, and the values with which it may still be catching up
-    size_t since_repeat = kCatchUpSteps;
     for (int64_t time_ns = 0; time_ns < 2700 * kMinuteNs;) {
       const uint64_t draw = chain.random();
       time_ns += 1 + draw % (chain.random() % 9 == 0 ? 200 * kMinuteNs : 8 * kMinuteNs);
       const uint64_t rise = std::max(chain.random() % 50, rise_min);
       value += rise;
       const bool is_stray = chain.random() % 10 == 0;
-      since_repeat = rise == 0 ? 0 : since_repeat + (is_stray ? 0 : 1);
-      if (rise == 0) repeated.insert(value);
-      if (since_repeat < kCatchUpSteps) lagging.insert(value);
       tick.writes.push_back(whole("m", time_ns, is_stray ? 0 : value));
     }
-    if (rise_min == 0) repeated.insert(value);
     value += rise_min;
     tick.writes.push_back(whole("m", 3000 * kMinuteNs, value));
     const Meter meter(tick);
@@ -428,10 +405,7 @@ void expect_periods_to_add_up(uint64_t rise_min, size_t after_repeats_max) {
       int64_t energy = 0;
       for (const Interval& one : meter.intervals(first, last)) {
         const bool is_stuck = one.flags.ends_with("stuck");
-        if (is_stuck && !repeated.contains(one.start) && !repeated.contains(one.end)) {
-          EXPECT_TRUE(lagging.contains(one.start) || lagging.contains(one.end));
-          after_repeats.emplace(seed, one.start);
-        }
+        EXPECT_TRUE(!is_stuck || rise_min == 0);
         energy += is_stuck ? one.end - one.start : one.energy.value_or(0);
       }
       return energy;
@@ -441,12 +415,10 @@ void expect_periods_to_add_up(uint64_t rise_min, size_t after_repeats_max) {
       ASSERT_EQ(sum(0, cut) + sum(cut, 200), value - 100000) << seed << " " << cut;
     }
   }
-  EXPECT_LE(after_repeats.size(), after_repeats_max);
 }
 
-TEST(Energy, PeriodsAddUpWhereverTheyAreCut) { expect_periods_to_add_up(1, 0); }
-// In ten intervals of its 6,000, the uneven rises after a repeat make up for it by chance.
-TEST(Energy, AnIntervalThatIsStuckStillCountsOnce) { expect_periods_to_add_up(0, 10); }
+TEST(Energy, PeriodsAddUpWhereverTheyAreCut) { expect_periods_to_add_up(1); }
+TEST(Energy, AnIntervalThatIsStuckStillCountsOnce) { expect_periods_to_add_up(0); }
 
 }  // namespace
 }  // namespace weir::test_query

@@ -34,25 +34,42 @@ std::string explain(uint16_t flag, const Reading& from, const Reading& to) {
           step);
     case kJump:
       return fmt::format("the register rose by more than energy_max, {}", step);
-    case kStuck:
-      return fmt::format(
-          "the register may be stuck: it stood still {}, and its other readings do not show "
-          "that this was a rest and no frozen value",
-          step);
     case kTurn:
-      return fmt::format("the register may have made a whole turn unseen as it went {}", step);
+      return fmt::format(
+          "the register may have made a whole turn unseen as it went {}, in a silence or behind a "
+          "frozen value: energy_max or rests may rule that out",
+          step);
     default:
       return fmt::format(
-          "the register went {}, which does not fit the meter's other readings: a "
+          "the register went {}, which the meter's other readings do not bear out: a "
           "bad reading, an exchange, or a load that needs energy_max",
           step);
   }
 }
 
+std::string explain(const Stop& stop, const Reading& edge, const MeterRules& rules) {
+  const std::string still =
+      fmt::format("the register stood still at {} from {} to {}{}", spell_amount(stop.value),
+                  format_wall(stop.first_ns), format_wall(stop.last_ns),
+                  edge.time_ns > stop.last_ns ? ", and then ran faster than before" : "");
+  if (stop.is_abrupt) {
+    return fmt::format(
+        "{}, next to a fall or a leap, so it may be stuck: declare fillers, or energy_max if "
+        "the leap was real, or replace those samples with the meter's own reading",
+        still);
+  }
+  return fmt::format("{}, so it was at rest or stuck: if it can rest for that long, {} rests",
+                     still, rules.rests_ns ? "raise its declared" : "declare");
+}
+
 class Bill {
  public:
-  Bill(MeterHistory& history, const Metering& metering, const EnergyLimit& limit)
-      : metering_(metering), limit_(limit), readings_(history.readings) {
+  Bill(MeterHistory& history, const Metering& metering)
+      : metering_(metering),
+        rules_(history.rules),
+        limit_(rules_.limit),
+        stops_(history.stops),
+        readings_(history.readings) {
     for (size_t slot = 1; slot < metering.edges_ns.size(); ++slot) flags_ |= history.left_out[slot];
     for (const Reading& reading : readings_) {
       if (reading.time_ns >= start_ns() && reading.time_ns <= stop_ns()) {
@@ -63,6 +80,8 @@ class Bill {
     first_ = reading_at(start_ns(), "start");
     last_ = reading_at(stop_ns(), "end");
     if (first_ != nullptr && last_ != nullptr) add_up();
+    if (first_ != nullptr) check_edge(*first_);
+    if (last_ != nullptr) check_edge(*last_);
     if (reason_.empty() && limit_.is_stated()) check_limit();
   }
 
@@ -85,14 +104,13 @@ class Bill {
  private:
   int64_t start_ns() const { return metering_.edges_ns.front(); }
   int64_t stop_ns() const { return metering_.edges_ns.back(); }
-  Amount modulus() const { return Amount{metering_.modulus} * kFraction; }
 
   void withhold(uint16_t flag, const std::string& reason) {
     (reason_ += reason_.empty() ? "" : "; ") += reason;
     flags_ |= flag;
   }
 
-  // The nearest within the tolerance. A register that stood still across the edge is known too.
+  // The nearest within the tolerance. A standstill across the edge gives one too.
   const Reading* reading_at(int64_t edge_ns, const char* edge) {
     const auto next = std::ranges::upper_bound(readings_, edge_ns, {}, &Reading::time_ns);
     const Reading* before = next != readings_.begin() ? &next[-1] : nullptr;
@@ -104,8 +122,8 @@ class Bill {
       return early_ns <= late_ns ? before : after;
     }
     if (before != nullptr && after != nullptr && before->value == after->value &&
-        after->flags == 0 && !after->may_lag) {
-      return before;
+        after->flags == 0) {
+      return after->is_unvouched ? after : before;
     }
     withhold(kGap, fmt::format("no good reading at the period's {}: {}, and {}", edge,
                                before != nullptr ? "the last before it is " + spell(*before)
@@ -121,13 +139,25 @@ class Bill {
         withhold(to.flags, explain(to.flags, *from, to));
       }
       flags_ |= to.flags;
-      total_ += rise_between(*from, to, modulus());
+      total_ += rise_between(*from, to, rules_.modulus);
     }
-    for (const Reading* edge : {first_, last_}) {
-      if (!edge->may_lag || (flags_ & kStuck) != 0) continue;
-      const Reading* since = edge;
-      while (since->may_lag && since != readings_.data()) --since;
-      withhold(kStuck, explain(kStuck, *since, *edge));
+  }
+
+  void check_edge(const Reading& edge) {
+    if (edge.may_lag && (flags_ & kStuck) == 0) {
+      // A reading that was thinned out may lie just outside its standstill's.
+      const auto distance_ns = [&](const Stop& stop) {
+        return std::max({Amount{stop.first_ns} - edge.time_ns,
+                         Amount{edge.time_ns} - stop.lags_through_ns, Amount{0}});
+      };
+      WEIR_CHECK(!stops_.empty());
+      withhold(kStuck, explain(std::ranges::min(stops_, {}, distance_ns), edge, rules_));
+    }
+    if (edge.is_unvouched && (flags_ & kUnknownQuality) == 0) {
+      withhold(kUnknownQuality,
+               fmt::format("the quality field of the reading {} does not say that it is good: give "
+                           "quality and good",
+                           spell(edge)));
     }
   }
 
@@ -145,7 +175,7 @@ class Bill {
     const Reading* from = first_;  // the earlier reading that leaves the least room
     Amount rise = 0;               // since then
     for (const Reading* to = first_ + 1; to <= last_; ++to) {
-      rise += rise_between(to[-1], *to, modulus());
+      rise += rise_between(to[-1], *to, rules_.modulus);
       const Amount begun = quarters_to(*from, 0);
       const Amount touched = std::max<Amount>(quarters_to(*to, metering_.step_ns - 1) - begun, 1);
       if (rise > touched * limit_.per_step()) return withhold(kJump, explain(kJump, *from, *to));
@@ -157,7 +187,9 @@ class Bill {
   }
 
   const Metering& metering_;
+  const MeterRules& rules_;
   const EnergyLimit& limit_;
+  const std::vector<Stop>& stops_;
   std::vector<Reading>& readings_;
   const Reading* first_ = nullptr;
   const Reading* last_ = nullptr;
@@ -169,12 +201,11 @@ class Bill {
 }  // namespace
 
 Status scan(const Snapshot& snapshot, const Selection& selection, const EnergyTotalScan& kind,
-            PageBuilder& out) {
-  const EnergyLimit limit(kind.metering, kFraction);
+            const SensorCatalog& sensors, PageBuilder& out) {
   const auto bill = [&](MeterHistory& history) {
-    return Bill(history, kind.metering, limit).emit(history.series, out);
+    return Bill(history, kind.metering).emit(history.series, out);
   };
-  return judge_meters(snapshot, selection, kind.metering, limit, kFraction, bill, out);
+  return judge_meters({snapshot, kind.metering, sensors, kFraction, {}, out}, selection, bill);
 }
 
 }  // namespace weir

@@ -17,6 +17,7 @@ class Customer {
  public:
   Customer(uint64_t seed, int troubles) : random_(seed) {
     const auto load = static_cast<Load>(below(int(Load::count)));
+    rests_ = load > Load::spiky;
     per_quarter_ = below(4) == 0 ? 3 : 1;
     in_float_kwh_ = below(4) == 0;
     rolls_over_ = !in_float_kwh_ && below(5) == 0;
@@ -60,6 +61,7 @@ class Customer {
   double taken(int first, int last) const {
     return static_cast<double>(taken_[last * per_quarter_] - taken_[first * per_quarter_]);
   }
+  bool rests() const { return rests_; }
   int unit() const { return in_float_kwh_ ? 1000 : 1; }
   // Two float32 registers of up to 65,536 kWh are each within 2 Wh.
   double error_max() const { return in_float_kwh_ ? 4 : 0; }
@@ -149,6 +151,7 @@ class Customer {
 
   std::mt19937_64 random_;
   int per_quarter_ = 1;  // readings
+  bool rests_ = false;
   bool in_float_kwh_ = false;
   bool rolls_over_ = false;
   bool has_quality_ = false;
@@ -169,15 +172,21 @@ TEST_P(EnergyTotal, IsNeverWrongAndSeldomWithheldWithoutNeed) {
   for (uint64_t seed = 0; seed < kSeeds; ++seed) {
     Customer customer(seed * 10 + GetParam(), GetParam());
     const Meter meter = customer.meter();
-    Metering metering = customer.metering();
+    Metering metering =
+        customer.rests() ? resting(Sensor::kForever, customer.metering()) : customer.metering();
     const Total total = meter.total(kStart, kStop, metering);
     if (total.amount) {
       EXPECT_NEAR(*total.amount * customer.unit(), customer.taken(kStart, kStop),
                   customer.error_max())
           << "seed " << seed << ": " << total.flags;
     }
-    billable += customer.is_billable() ? 1 : 0;
-    withheld += customer.is_billable() && !total.amount ? 1 : 0;
+    // No declaration vouches for a rest that a trouble begins or ends.
+    const bool rests_in_trouble =
+        customer.rests() && GetParam() > 0 &&
+        total.reason.find("next to a fall or a leap") != std::string::npos;
+    const bool is_billable = customer.is_billable() && !rests_in_trouble;
+    billable += is_billable ? 1 : 0;
+    withheld += is_billable && !total.amount ? 1 : 0;
 
     metering.scale = customer.unit();
     for (int quarter = kStart; const Interval& one : meter.intervals(kStart, kStop, metering)) {

@@ -1,6 +1,4 @@
 // Standstills whose start or end something else hides.
-#include <gtest/gtest-spi.h>
-
 #include <random>
 
 #include "query/test_meter.h"
@@ -40,6 +38,7 @@ TEST(EnergyTwoFaults, SoIsAnExactOneOverManyPolls) {
       return count(at) - 4000 * std::max(kEdge + steps - at, 0) / steps;
     });
     EXPECT_EQ(meter.total(kDay, kEdge).flags, "stuck") << steps;
+    EXPECT_EQ(meter.total(kDay, kEdge + steps - 1).flags, "stuck") << steps;
   }
 }
 
@@ -48,7 +47,7 @@ TEST(EnergyTwoFaults, AHeaterThatIsHeldBackEachNightAndThenReheatsIsBilled) {
     const int past = (at + 6) % kDay;
     return int64_t{5'000'000} + 500 * (past <= 8 ? at - past : at - std::max(16 - past, 0));
   };
-  EXPECT_EQ(meter_of(shown).total(kDay, kEdge).amount, shown(kEdge) - shown(kDay));
+  EXPECT_EQ(meter_of(shown).total(kDay, kEdge, resting(2h)).amount, shown(kEdge) - shown(kDay));
 }
 
 TEST(EnergyTwoFaults, ANightlyCatchUpThatNoHeaterCouldMakeIsAFreeze) {
@@ -81,8 +80,7 @@ TEST(EnergyTwoFaults, RandomRestsDoNotExcuseANightlyFreeze) {
       wrong += meter.total(edge - 40, edge).amount.value_or(taken) != taken ? 1 : 0;
     }
   }
-  // Those of a freeze in a run's first or last steps, which reads like a later start.
-  EXPECT_LE(wrong, 8 * 20 / 8);
+  EXPECT_EQ(wrong, 0);
 }
 
 // A house takes little, but now and then far more than a freeze holds back.
@@ -106,10 +104,9 @@ TEST(EnergyTwoFaults, ADailyRestDoesNotExcuseANightlyFreeze) {
   for (int edge = 4 * kDay; edge < 24 * kDay; edge += kDay) {
     EXPECT_EQ(meter.total(edge - 48, edge).flags, "stuck") << edge;
     const auto taken = static_cast<double>(counts[edge + 25] - counts[edge - 48]);
-    billed_in_rests += meter.total(edge - 48, edge + 25).amount == taken ? 1 : 0;
+    billed_in_rests += meter.total(edge - 48, edge + 25, resting(1h)).amount == taken ? 1 : 0;
   }
-  // The other five rests end with a burst, as the freezes do.
-  EXPECT_GE(billed_in_rests, 15);
+  EXPECT_EQ(billed_in_rests, 20);
 }
 
 // The load is uneven by 30%. It freezes for two hours around midnight, once in so many `days`.
@@ -163,9 +160,9 @@ TEST(EnergyTwoFaults, AFreezeOnEveryOtherNightThatCatchesUpInTwoPollsIsNoRest) {
 }
 
 // Two quarter hours after two hours are as slow as a heater's catch-up.
-TEST(EnergyTwoFaults, KnownBugAFreezeByTheClockThatCatchesUpLikeAHeaterPassesForARest) {
+TEST(EnergyTwoFaults, AFreezeByTheClockThatCatchesUpLikeAHeaterIsNoRest) {
   const int wrong = wrong_days(0, 15, 2, 2, true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong, 0), "wrong");
+  EXPECT_EQ(wrong, 0);
 }
 
 TEST(EnergyTwoFaults, AFewPowerCutsDoNotExcuseAFreeze) {
@@ -174,7 +171,9 @@ TEST(EnergyTwoFaults, AFewPowerCutsDoNotExcuseAFreeze) {
     const Meter meter =
         meter_of([&](int at) { return counts[at > kEdge - 8 && at <= kEdge ? kEdge - 8 : at]; });
     EXPECT_EQ(meter.total(kEdge - kDay, kEdge).flags, "stuck") << cuts;
-    EXPECT_EQ(meter.total(100, 3 * kDay + 8).amount, counts[3 * kDay + 8] - counts[100]) << cuts;
+    EXPECT_EQ(meter.total(100, 3 * kDay + 8, resting(2h)).amount,
+              counts[3 * kDay + 8] - counts[100])
+        << cuts;
   }
 }
 
@@ -183,7 +182,7 @@ TEST(EnergyTwoFaults, APowerCutWithASmallReboundIsBilled) {
     if (at <= kEdge) return count(std::min(at, kEdge - 5));
     return count(at - 5) + 200 * std::min(at - kEdge, 4);
   };
-  EXPECT_EQ(meter_of(shown).total(kDay, kEdge).amount, shown(kEdge) - count(kDay));
+  EXPECT_EQ(meter_of(shown).total(kDay, kEdge, resting(2h)).amount, shown(kEdge) - count(kDay));
 }
 
 TEST(EnergyTwoFaults, AGlitchDoesNotHideWhenAValueFroze) {
@@ -283,7 +282,12 @@ TEST(EnergyTwoFaults, NorIsAFullRegisterUnderANewSerialNumber) {
     };
     EXPECT_EQ(total(UINT32_MAX).flags, "stuck") << day;
     EXPECT_EQ(total(-9999).flags, "stuck") << day;
-    EXPECT_EQ(total(12).amount, 0) << day;  // a new meter in an empty house
+    // A new meter in an empty house.
+    EXPECT_EQ(failing_meter(12, 2)
+                  .total(day * kDay, (day + 30) * kDay, resting(365 * 24h, metering))
+                  .amount,
+              0)
+        << day;
   }
 }
 
@@ -296,14 +300,14 @@ TEST(EnergyTwoFaults, NorIsAFullOneThatWasHardlyEverSeenAtWork) {
 }
 
 // Its readings are just those of a new meter in an empty house.
-TEST(EnergyTwoFaults, KnownBugAnotherFillerUnderANewSerialNumberIsBilled) {
+TEST(EnergyTwoFaults, NorIsAnyOtherFillerUnderANewSerialNumber) {
   const Total total =
       failing_meter(9999, 2).total(90 * kDay, 120 * kDay, {.serial_field = "serial"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(total.amount, std::nullopt), "amount");
+  EXPECT_EQ(total.amount, std::nullopt);
 }
 
 // Its readings are just those of a site that takes all its energy in one hour of the week.
-TEST(EnergyTwoFaults, KnownBugARegisterThatIsRefreshedOnlyWeeklyIsBilled) {
+TEST(EnergyTwoFaults, ARegisterThatIsRefreshedOnlyWeeklyIsNotBilled) {
   test_store::Tick tick;
   for (int at = 0; at <= 250 * kDay; at += 4) {
     const int refreshed = at < 50 * kDay ? at : at - at % (7 * kDay);
@@ -312,7 +316,7 @@ TEST(EnergyTwoFaults, KnownBugARegisterThatIsRefreshedOnlyWeeklyIsBilled) {
   }
   const auto taken = static_cast<double>(count(152 * kDay) - count(121 * kDay));
   const double billed = Meter(tick).total(121 * kDay, 152 * kDay).amount.value_or(taken);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(billed, taken), "billed");
+  EXPECT_EQ(billed, taken);
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "query/meter_pauses.h"
+#include "query/meter_standstills.h"
 
 namespace weir {
 namespace {
@@ -12,13 +12,6 @@ constexpr int kCreep = 10;
 // A glitch may last for any time, but not count like a meter: that would be a temporary one.
 constexpr size_t kGlitchStretchesMax = 8;
 constexpr size_t kGlitchRisesMax = 3;
-// If a step is a smaller share of the modulus, a catch-up hardly ever lands within one of its
-// start.
-constexpr double kTurnShareMin = 0.01;
-// A step that has this share of the load before it was not cut short.
-constexpr double kWholeStepShare = 0.8;
-// A step that is this many times as long as the one before lacks a reading.
-constexpr double kLongStepRatio = 1.5;
 
 // Readings `first` to `last`, without a break between them.
 struct Stretch {
@@ -37,20 +30,17 @@ struct Stretch {
 
 class Checker {
  public:
-  Checker(std::span<Reading> all, std::span<const Exchange> exchanges, const Metering& metering,
-          const EnergyLimit& limit, uint64_t fraction)
-      : limit_(limit),
-        exchanges_(exchanges),
-        modulus_(Amount{metering.modulus} * fraction),
-        unit_(Amount{metering.scale} * fraction) {
+  Checker(std::span<Reading> all, std::span<const Exchange> exchanges, const MeterRules& rules)
+      : rules_(rules), limit_(rules.limit), exchanges_(exchanges), modulus_(rules.modulus) {
+    const Amount unit = rules.unit;
     const bool whole = std::ranges::all_of(
-        all, [&](const Reading& reading) { return unit_ == 1 || reading.value % unit_ == 0; });
-    creep_ = kCreep * (whole ? unit_ : std::max<Amount>(unit_ / 1000, 1));
-    load_ = learn_load(all, exchanges, unit_, modulus_);
+        all, [&](const Reading& reading) { return unit == 1 || reading.value % unit == 0; });
+    creep_ = kCreep * (whole ? unit : std::max<Amount>(unit / 1000, 1));
+    load_ = learn_load(all, exchanges, modulus_);
     for (Reading& reading : all) readings_.push_back(&reading);
   }
 
-  void run() {
+  std::vector<Stop> run(bool is_cut) {
     drop_stray_zeros();
     drop_glitches();
     const std::vector<Stretch> stretches = cut();
@@ -59,15 +49,16 @@ class Checker {
     }
     for (size_t next = 1; next < stretches.size(); ++next) name_break(stretches[next].first);
     for (const Exchange& exchange : exchanges_) place(exchange, stretches);
+    const std::vector<Standstill> standstills = doubted_standstills(readings_, rules_, is_cut);
     for (size_t next = 1; next < stretches.size(); ++next) {
       doubt_around(stretches[next - 1], stretches[next]);
     }
     if (!stretches.empty()) doubt_last_stretch(stretches);
-    for (const Stretch& stretch : stretches) doubt_filler(stretch);
-    doubt_pauses(stretches);
-    for (size_t at = 1; at < readings_.size() && modulus_ != 0; ++at) {
-      if (may_hide_turn(at)) doubt_step(at, kTurn);
-    }
+    for (size_t at = 1; at < readings_.size(); ++at) doubt_turn(at - 1, at);
+    std::vector<Stop> stops;
+    stops.reserve(standstills.size());
+    for (const Standstill& standstill : standstills) stops.push_back(doubt_lag(standstill));
+    return stops;
   }
 
  private:
@@ -75,8 +66,7 @@ class Checker {
 
   double rise_max(const Reading& from, const Reading& to) const {
     if (limit_.is_stated()) return limit_.between(from.time_ns, to.time_ns);
-    return std::max({load_.rise_max(from, to, load_.ratio), static_cast<double>(creep_),
-                     to.may_catch_up ? load_.catch_up_max : 0});
+    return std::max(load_.rise_max(from, to), static_cast<double>(creep_));
   }
 
   bool continues(const Reading& from, const Reading& to) const {
@@ -84,24 +74,33 @@ class Checker {
     return rise >= 0 && static_cast<double>(rise) <= rise_max(from, to);
   }
 
-  // Whether the step to this reading had time for a whole turn more than it shows.
-  bool may_hide_turn(size_t at) const {
+  // The step to `at` is unknown if there was time for a whole turn more than it shows, since the
+  // reading that is `known` to have been true.
+  void doubt_turn(size_t known, size_t at) {
+    if (modulus_ == 0) return;
     const Reading& from = *readings_[at - 1];
     const Reading& to = *readings_[at];
     // A meter that was seen to stand still at this very value has not been round to it again.
     if (from.value == to.value && (to.count > 1 || (at > 1 && value(at - 2) == to.value) ||
                                    (at + 1 < readings_.size() && value(at + 1) == to.value))) {
-      return false;
+      return;
     }
-    // A frozen value was last true when the standstill began.
-    size_t known = at - 1;
-    while (readings_[known]->may_lag && !to.may_lag) --known;
     const Reading& since = *readings_[known];
     // A month's `energy_max` may be several turns, which no meter makes between any two readings.
-    const double likely =
-        std::max(load_.rise_max(since, to, kPeakRatio), limit_.evenly(elapsed_ns(since, to)));
-    return static_cast<double>(rise_between(from, to, modulus_) + modulus_) <=
-           std::min(likely, rise_max(since, to));
+    const double likely = std::max(load_.rise_max(since, to), limit_.evenly(elapsed_ns(since, to)));
+    if (static_cast<double>(rise_between(from, to, modulus_) + modulus_) <=
+        std::min(likely, rise_max(since, to))) {
+      doubt_step(at, kTurn);
+    }
+  }
+
+  Stop doubt_lag(const Standstill& standstill) {
+    const auto [first, last, lags_through, is_abrupt] = standstill;
+    for (size_t at = first; at <= lags_through; ++at) readings_[at]->may_lag = true;
+    // The value may have frozen early in the step that led to it.
+    if (last + 1 < readings_.size()) doubt_turn(std::max<size_t>(first, 1) - 1, last + 1);
+    return {value(first), readings_[first]->time_ns, readings_[last]->time_ns,
+            readings_[lags_through]->time_ns, is_abrupt};
   }
 
   void ignore_between(size_t from, size_t to) {
@@ -229,9 +228,9 @@ class Checker {
   }
 
   // The readings [first, end) may be wrong, and so may every step to or from one.
-  void doubt(size_t first, size_t end, MeterFlag flag = kSuspect) {
+  void doubt(size_t first, size_t end) {
     for (size_t at = first; first < end && at <= end && at < readings_.size(); ++at) {
-      doubt_step(at, flag);
+      doubt_step(at, kSuspect);
     }
   }
 
@@ -239,13 +238,6 @@ class Checker {
     const Reading& from = *readings_[before.last];
     const Reading& to = *readings_[after.first];
     if (to.flags == kExchange) return;
-    // A value that came with a great change and never moved may be a stuck glitch.
-    if (is_abrupt(from.value, to.value) || is_full(to.value, unit_)) {
-      if (after.rises == 0) doubt(after.first, after.last + 1, kStuck);
-      if (before.rises == 0 && (before.weight <= after.weight || is_full(from.value, unit_))) {
-        doubt(before.first, before.last + 1, kStuck);
-      }
-    }
     // Among several breaks, a few readings may fit each other by chance.
     const auto is_short = [](const Stretch& stretch) { return stretch.rises <= kGlitchRisesMax; };
     if (before.first > 0 && readings_[before.first]->flags != kExchange && is_short(before)) {
@@ -256,29 +248,7 @@ class Checker {
       explain_fall(
           readings_, after.first, [&](const auto& a, const auto& b) { return continues(a, b); },
           [&](size_t first, size_t last) { doubt(first + 1, last); });
-      return;
     }
-    // A collector that repeats its last value through an outage catches up in one leap.
-    size_t frozen = before.last;
-    while (frozen > before.first && value(frozen - 1) == from.value) --frozen;
-    if (frozen == before.last || !continues(*readings_[frozen], to)) return;
-    doubt_start(frozen);
-    doubt(frozen + 1, after.first, kStuck);
-  }
-
-  // A value may have frozen before its first reading: among those that were thinned out, lost or
-  // ignored, or early in a step that then falls short of the one before.
-  void doubt_start(size_t first) {
-    const auto load_to = [&](size_t at) {
-      const Reading& from = *readings_[at - 1];
-      return static_cast<double>(rise_between(from, *readings_[at], modulus_)) /
-             elapsed_ns(from, *readings_[at]);
-    };
-    const bool falls_short = first > 1 && load_to(first) < kWholeStepShare * load_to(first - 1);
-    const auto step_ns = [&](size_t at) { return elapsed_ns(*readings_[at - 1], *readings_[at]); };
-    const bool lacks_one = first > 1 && step_ns(first) > kLongStepRatio * step_ns(first - 1);
-    if (falls_short || lacks_one || (first > 0 && readings_[first]->count > 1))
-      readings_[first]->may_lag = true;
   }
 
   // A few readings after the last break are a glitch if the meter comes back, which it still may.
@@ -291,60 +261,10 @@ class Checker {
     }
   }
 
-  // Whether a catch-up by whole turns could well have passed for an ordinary step.
-  bool may_end_in_turn(const Pause& still) const {
-    const Reading& to = *readings_[still.last + 1];
-    const auto modulus = static_cast<double>(modulus_);
-    return modulus_ != 0 && rise_max(*readings_[still.first], to) >= modulus &&
-           load_.rise_max(*readings_[still.last], to, kPeakRatio) >= kTurnShareMin * modulus;
-  }
-
-  // Whether its value may be what a collector writes while no meter answers. A meter that counts on
-  // from there does not show when it began to.
-  bool stands_at_filler(const Pause& pause) const {
-    const Reading& first = *readings_[pause.first];
-    return pause.first > 0 &&
-           (first.value == 0 ? first.flags == kReset : is_full(first.value, unit_));
-  }
-
-  // No new meter starts out full or negative, so an exchange does not excuse that.
-  void doubt_filler(const Stretch& stretch) {
-    const Amount shown = value(stretch.first);
-    const bool fell_below_zero =
-        stretch.first > 0 && shown < std::min<Amount>(value(stretch.first - 1), 0);
-    if (stretch.rises == 0 && stretch.last > stretch.first &&
-        (is_full(shown, unit_) || fell_below_zero)) {
-      doubt(stretch.first, stretch.last + 1, kStuck);
-    }
-  }
-
-  // Until a meter has been seen at work, only a full register tells that it should have moved.
-  void doubt_pauses(const std::vector<Stretch>& stretches) {
-    size_t rises = 0;
-    for (const Stretch& stretch : stretches) rises += stretch.rises;
-    if (rises < kWorkingChanges) {
-      for (size_t at = 1; at < readings_.size() && rises > 0; ++at) {
-        readings_[at]->may_lag |= value(at) == value(at - 1) && is_full(value(at), unit_);
-      }
-      return;
-    }
-    const auto may_turn = [&](const Pause& pause) { return may_end_in_turn(pause); };
-    for (const Pause& pause : judge_pauses(readings_, load_, modulus_, may_turn)) {
-      const Stretch& stretch =
-          std::ranges::upper_bound(stretches, pause.first, {}, &Stretch::first)[-1];
-      const bool is_filler = stands_at_filler(pause);
-      if ((pause.is_rest && !is_filler) || stretch.rises == 0) continue;
-      doubt_start(pause.first);
-      readings_[pause.first]->may_lag |= is_filler;
-      for (size_t at = pause.first + 1; at <= pause.last + pause.lagging; ++at)
-        readings_[at]->may_lag = true;
-    }
-  }
-
+  const MeterRules& rules_;
   const EnergyLimit& limit_;
   const std::span<const Exchange> exchanges_;
   const Amount modulus_;
-  const Amount unit_;  // the amount of a 1 in the register as it was written
   Amount creep_ = 0;
   MeterLoad load_;
   Readings readings_;  // those not yet found to be stray
@@ -352,9 +272,9 @@ class Checker {
 
 }  // namespace
 
-void check_readings(std::span<Reading> readings, std::span<const Exchange> exchanges,
-                    const Metering& metering, const EnergyLimit& limit, uint64_t fraction) {
-  Checker(readings, exchanges, metering, limit, fraction).run();
+std::vector<Stop> check_readings(std::span<Reading> readings, std::span<const Exchange> exchanges,
+                                 const MeterRules& rules, bool is_cut) {
+  return Checker(readings, exchanges, rules).run(is_cut);
 }
 
 }  // namespace weir

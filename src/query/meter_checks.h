@@ -12,14 +12,14 @@
 // for one more whole turn, or the serial number may have changed in it.
 #pragma once
 
-#include "query/energy_limit.h"
 #include "query/meter_exchanges.h"
 #include "query/meter_history.h"
 
 namespace weir {
 
-// Sets the flags of the readings, which `read_meters` gave for the same `metering` and `fraction`.
-void check_readings(std::span<Reading> readings, std::span<const Exchange> exchanges,
-                    const Metering& metering, const EnergyLimit& limit, uint64_t fraction);
+// Gives the readings their verdict, and returns the standstills that make some of them lag.
+// `is_cut` is as in meter_standstills.h.
+std::vector<Stop> check_readings(std::span<Reading> readings, std::span<const Exchange> exchanges,
+                                 const MeterRules& rules, bool is_cut);
 
 }  // namespace weir

@@ -5,7 +5,7 @@
 #include <cmath>
 #include <utility>
 
-#include "query/meter_hitches.h"
+#include "query/fillers.h"
 #include "query/sibling_fields.h"
 #include "span/rows.h"
 
@@ -72,54 +72,64 @@ class ReadingFold final : public SeriesFold {
  public:
   using Visit = absl::FunctionRef<Status(MeterHistory&)>;
 
-  ReadingFold(const Metering& metering, uint64_t fraction, Visit visit)
-      : metering_(metering), edges_(metering.edges_ns), fraction_(fraction), visit_(visit) {}
+  ReadingFold(const MeterScan& scan, Visit visit)
+      : scan_(scan), metering_(scan.metering), edges_(metering_.edges_ns), visit_(visit) {}
 
-  Status run(const Snapshot& snapshot, const Selection& range, PageBuilder& out) {
-    if (metering_.quality) {
-      WEIR_ASSIGN(qualities_, read_quality(snapshot, range, {}, *metering_.quality, out));
-    }
-    return fold_series(snapshot, range, {}, *this, out);
+  Status run(const Selection& range) {
+    WEIR_ASSIGN(qualities_,
+                metering_.quality
+                    ? read_quality(scan_.snapshot, range, {}, *metering_.quality, scan_.out)
+                    : read_undeclared_quality(scan_.snapshot, range, scan_.out));
+    return fold_series(scan_.snapshot, range, {}, *this, scan_.out);
   }
 
   void begin(SeriesId series) override {
     history_.series = series;
+    const Sensor sensor =
+        scan_.sensors.find(scan_.snapshot.source(), scan_.snapshot.catalog().name(series));
+    history_.rules = rules_of(metering_, sensor, scan_.fraction, scan_.steps_ns);
+    history_.stops.clear();
     history_.readings.clear();
     history_.beside_edges.clear();
     history_.left_out.assign(edges_.size() + 1, 0);
     quality_ = qualities_.of(series);
     slot_ = last_slot_ = 0;
     week_ = INT64_MIN;
-    hitches_.emplace(Amount{metering_.modulus} * fraction_);
   }
 
   Status add(const Rows& rows, size_t row, size_t end) override {
     for (; row < end; ++row) {
       const int64_t time_ns = rows.time_ns[row];
       while (slot_ < edges_.size() && time_ns > edges_[slot_]) ++slot_;
-      const bool good = !metering_.quality || quality_.state_at(time_ns) == kGoodQuality;
-      const auto value = amount_of(rows.type[row], rows.bits[row], metering_.scale, fraction_);
-      if (good && value) {
-        append({.value = *value, .time_ns = time_ns});
+      const SiblingState quality = quality_.state_at(time_ns);
+      const ValueType type = rows.type[row];
+      if (metering_.quality && quality != kGoodQuality) {
+        history_.left_out[slot_] |= kBadQuality;
+      } else if (is_filler(history_.rules.fillers, type, rows.bits[row])) {
+        history_.left_out[slot_] |= kFiller;
+      } else if (const auto value =
+                     amount_of(type, rows.bits[row], metering_.scale, scan_.fraction)) {
+        append({.value = *value, .time_ns = time_ns, .is_unvouched = quality == kPoorQuality});
       } else {
-        history_.left_out[slot_] |= good ? kUnreadable : kBadQuality;
+        history_.left_out[slot_] |= kUnreadable;
       }
     }
     return check_size(history_);
   }
 
-  Status end() override {
-    history_.hitches = hitches_->finish();
-    return visit_(history_);
-  }
+  Status end() override { return visit_(history_); }
 
  private:
   void append(Reading reading) {
-    hitches_->note(reading);
     std::vector<Reading>& readings = history_.readings;
     if (const int64_t week = week_of(reading.time_ns); std::exchange(week_, week) != week) {
       week_first_ = readings.size();
       pace_ = {};
+    } else if (Reading& before = readings.back(); before.value == reading.value) {
+      reading.other_ns = before.other_ns;
+      reading.repeats = before.repeats = true;
+    } else {
+      reading.other_ns = before.time_ns;
     }
     const bool leaps = pace_.leaps_to(reading);
     const bool beside_leap = std::exchange(leapt_, leaps) || leaps;
@@ -140,7 +150,12 @@ class ReadingFold final : public SeriesFold {
     const Reading& middle = history_.readings.back();
     if (first.value == middle.value && middle.value == last.value) return true;
     if (!is_within(2, last, kThinningNs)) return false;
-    if (first.value <= middle.value && middle.value <= last.value && !beside_leap) return true;
+    const bool ends_standstill = middle.repeats && middle.value != last.value &&
+                                 Amount{middle.time_ns} - middle.other_ns > metering_.tolerance_ns;
+    if (first.value <= middle.value && middle.value <= last.value && !beside_leap &&
+        !ends_standstill) {
+      return true;
+    }
     return is_within(kCrowdedMinuteReadings, last, kThinningNs) &&
            is_within(kCrowdedDayReadings, last, kWeekNs / 7);
   }
@@ -152,9 +167,9 @@ class ReadingFold final : public SeriesFold {
            readings[readings.size() - count].time_ns / length_ns == last.time_ns / length_ns;
   }
 
+  const MeterScan& scan_;
   const Metering& metering_;
   const std::vector<int64_t>& edges_;
-  const uint64_t fraction_;
   const Visit visit_;
   SiblingFields qualities_;
 
@@ -162,7 +177,6 @@ class ReadingFold final : public SeriesFold {
   SiblingCursor quality_;
   size_t slot_ = 0;  // the first edge that is not before the last sample
   Pace pace_;
-  std::optional<HitchFinder> hitches_;
   int64_t week_ = 0;
   size_t week_first_ = 0;  // its first reading
   // Of the newest reading, and the step to it:
@@ -174,9 +188,10 @@ class ReadingFold final : public SeriesFold {
 }  // namespace
 
 std::string spell_flags(uint16_t flags) {
-  static constexpr std::array kNames{"missing",     "gap",   "rollover", "stray_zero", "reset",
-                                     "exchange",    "jump",  "suspect",  "unreadable", "glitch",
-                                     "bad_quality", "stuck", "turn"};
+  static constexpr std::array kNames{"missing",    "gap",      "rollover",       "stray_zero",
+                                     "reset",      "exchange", "jump",           "suspect",
+                                     "unreadable", "glitch",   "bad_quality",    "stuck",
+                                     "turn",       "filler",   "unknown_quality"};
   if (flags == 0) return "ok";
   std::string text;
   for (size_t bit = 0; bit < kNames.size(); ++bit) {
@@ -185,10 +200,9 @@ std::string spell_flags(uint16_t flags) {
   return text;
 }
 
-Status read_meters(const Snapshot& snapshot, const Selection& selection, const Metering& metering,
-                   uint64_t fraction, absl::FunctionRef<Status(MeterHistory&)> visit,
-                   PageBuilder& out) {
-  return ReadingFold(metering, fraction, visit).run(snapshot, selection, out);
+Status read_meters(const MeterScan& scan, const Selection& selection,
+                   absl::FunctionRef<Status(MeterHistory&)> visit) {
+  return ReadingFold(scan, visit).run(selection);
 }
 
 Status check_size(const MeterHistory& history) {

@@ -5,12 +5,9 @@
 
 #include <algorithm>
 
-#include "query/energy.h"
+#include "query/meter_rules.h"
 
 namespace weir {
-
-// A scaled register, or a difference of two.
-using Amount = __int128;
 
 // What happened to a meter. The names are those of docs/billing.md.
 enum MeterFlag : uint16_t {
@@ -27,13 +24,11 @@ enum MeterFlag : uint16_t {
   kBadQuality = 1 << 10,
   kStuck = 1 << 11,
   kTurn = 1 << 12,
+  kFiller = 1 << 13,
+  kUnknownQuality = 1 << 14,
 };
 inline constexpr uint16_t kStray = kStrayZero | kGlitch;  // a reading with one of these is ignored
-inline constexpr uint16_t kRiseUnknown = kReset | kExchange | kJump | kSuspect | kStuck | kTurn;
-
-// A meter has been seen at work after this many changes, and is idle after a standstill this long.
-inline constexpr size_t kWorkingChanges = 16;
-inline constexpr int64_t kIdleReachNs = Duration(21 * 24h).count();
+inline constexpr uint16_t kRiseUnknown = kReset | kExchange | kJump | kSuspect | kTurn;
 
 // "ok", or the names with commas between.
 std::string spell_flags(uint16_t flags);
@@ -48,10 +43,13 @@ inline int64_t start_of_week(int64_t week) {
 struct Reading {
   Amount value = 0;
   int64_t time_ns = 0;
-  uint64_t count = 1;         // with the readings just before it that were thinned out
-  uint16_t flags = 0;         // of the reading, and of the step that leads to it
-  bool may_lag = false;       // perhaps frozen, so no period may start or end with it
-  bool may_catch_up = false;  // the step to it ends such a standstill
+  uint64_t count = 1;            // with the readings just before it that were thinned out
+  int64_t other_ns = INT64_MIN;  // of the last sample before it in its week with another value
+  bool repeats = false;          // a sample beside it in its week has the same value
+  bool is_unvouched = false;     // its key has a quality field, which does not say that it is good
+  // The verdict:
+  uint16_t flags = 0;    // of the reading, and of the step that leads to it
+  bool may_lag = false;  // perhaps frozen, so no period may start or end with it
 };
 
 // From one reading to the next that is not stray, unless that has a flag of kRiseUnknown.
@@ -59,12 +57,13 @@ inline Amount rise_between(const Reading& from, const Reading& to, Amount modulu
   return to.value - from.value + ((to.flags & kRollover) != 0 ? modulus : 0);
 }
 
-// The readings after the first of these times, and up to the second, repeat a value that may have
-// been frozen (meter_hitches.h).
-struct Hitch {
-  int64_t since_ns = 0;
+// A standstill that nothing vouches for, as far as it was read (meter_standstills.h).
+struct Stop {
+  Amount value = 0;
+  int64_t first_ns = 0;
   int64_t last_ns = 0;
-  int64_t lags_until_ns = INT64_MIN;  // if it caught up over several steps
+  int64_t lags_through_ns = 0;
+  bool is_abrupt = false;
 };
 
 // A fast meter is thinned to about two readings a minute, and an idle one to the ends of its
@@ -72,21 +71,31 @@ struct Hitch {
 // of that week alone.
 struct MeterHistory {
   SeriesId series = 0;
+  MeterRules rules;
   std::vector<Reading> readings;  // in time order
   // Those next to an edge of the period that were thinned out. Each counts from the last of
   // `readings` before it.
   std::vector<Reading> beside_edges;
-  std::vector<Hitch> hitches;  // in time order
-  // kUnreadable and kBadQuality, for samples that gave no reading. Entry i is for the times up to
-  // and including edge i, and the last is for those after the period.
+  std::vector<Stop> stops;  // those that make a reading lag, some more than once
+  // kUnreadable, kBadQuality and kFiller, for samples that gave no reading. Entry i is for the
+  // times up to and including edge i, and the last is for those after the period.
   std::vector<uint16_t> left_out;
 };
 
-// Visits each selected series in turn. Amounts are `fraction` times the scaled register; if that is
-// 1, a sample that is not whole after scaling is unreadable.
-Status read_meters(const Snapshot& snapshot, const Selection& selection, const Metering& metering,
-                   uint64_t fraction, absl::FunctionRef<Status(MeterHistory&)> visit,
-                   PageBuilder& out);
+// What the meters of a scan share. Amounts are `fraction` times the scaled register; if that is 1,
+// a sample that is not whole after scaling is unreadable.
+struct MeterScan {
+  const Snapshot& snapshot;
+  const Metering& metering;
+  const SensorCatalog& sensors;
+  uint64_t fraction;
+  std::span<const int64_t> steps_ns;  // see `rules_of`
+  PageBuilder& out;
+};
+
+// Visits each selected series in turn.
+Status read_meters(const MeterScan& scan, const Selection& selection,
+                   absl::FunctionRef<Status(MeterHistory&)> visit);
 
 // Refuses a history that would take too much memory.
 Status check_size(const MeterHistory& history);

@@ -10,9 +10,8 @@
 
 namespace weir {
 
-// A rise may be this many times the meter's peak, and more while there are few steps to go by.
+// A rise may be this many times the meter's peak.
 inline constexpr double kPeakRatio = 4;
-inline constexpr double kFewStepsRatio = 100;  // divided by their number
 // Through a silence, a meter is believed to have run at no more than this many times its peak.
 inline constexpr double kSilenceRatio = 1.5;
 // A step is a silence if it is this many times as long as the usual one.
@@ -50,42 +49,23 @@ void explain_fall(const Readings& readings, size_t fall, Fits fits, Visit visit)
   }
 }
 
-// A fall, or a great leap.
-inline bool is_abrupt(Amount from, Amount to) { return to < from || to > 2 * from; }
-
-// As a register reads that has overflowed, or whose bus gives no answer: 65535, 999999 and so on.
-bool is_full(Amount count);
-// The same of a reading in `unit`s. It may also be 32 bits that were divided by up to 1000, or
-// rounded up by a float.
-bool is_full(Amount value, Amount unit);
-
-// The last digit of a coarse register, or 0. It is the least rise, comes often, and the next larger
-// one is twice as much.
-double tick_of(std::span<const double> rises);
-
-// What a meter has shown that it can take.
+// What a meter has shown that it can take. With under three rises, that is nothing.
 struct MeterLoad {
-  double peak_per_ns = 0;   // that it can keep up
-  double burst_per_ns = 0;  // for one step, which is more if it starts with a burst after a rest
+  double peak_per_ns = 0;
   double spacing_ns = Duration(1min).count();  // between changes; a shorter step counts as this
-  double ratio = kPeakRatio + kFewStepsRatio;
-  // With which a value that often freezes catches up.
-  double catch_up_max = 0;
 
   bool is_silence(const Reading& from, const Reading& to) const {
     return to.count == 1 && elapsed_ns(from, to) > kSilenceSpacings * spacing_ns;
   }
-  double burst() const { return burst_per_ns * spacing_ns; }
   double at_peak(const Reading& from, const Reading& to) const {
-    return burst() + peak_per_ns * std::max(elapsed_ns(from, to) - spacing_ns, 0.0);
+    return peak_per_ns * std::max(elapsed_ns(from, to), spacing_ns);
   }
-  double rise_max(const Reading& from, const Reading& to, double step_ratio) const {
-    return kSilenceRatio * at_peak(from, to) + burst() * (step_ratio - kSilenceRatio);
+  double rise_max(const Reading& from, const Reading& to) const {
+    return kSilenceRatio * at_peak(from, to) +
+           (kPeakRatio - kSilenceRatio) * peak_per_ns * spacing_ns;
   }
 };
 
-// `unit` is the amount of a 1 in the register as it was written. This also sets `may_catch_up`.
-MeterLoad learn_load(std::span<Reading> all, std::span<const Exchange> exchanges, Amount unit,
-                     Amount modulus);
+MeterLoad learn_load(std::span<Reading> all, std::span<const Exchange> exchanges, Amount modulus);
 
 }  // namespace weir

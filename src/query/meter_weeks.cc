@@ -10,7 +10,9 @@
 namespace weir {
 namespace {
 
-constexpr int64_t kSideWeeks = kIdleReachNs / kWeekNs;
+constexpr int64_t kSideWeeks = 3;
+// A meter has been seen at work after this many changes.
+constexpr size_t kWorkingChanges = 16;
 // The search for the meter at work gives up after a year, unless the register has shown next to
 // nothing but zero.
 constexpr int64_t kSideWeeksMax = 53;
@@ -63,14 +65,8 @@ std::optional<int64_t> last_good_ns(std::span<const Reading> readings) {
   return last != readings.rend() ? std::optional(last->time_ns) : std::nullopt;
 }
 
-// What the meters of a query share.
-struct Inquiry {
-  const Snapshot& snapshot;
-  const Metering& metering;
-  const EnergyLimit& limit;
-  uint64_t fraction;
+struct Inquiry : MeterScan {
   int64_t horizon_ns;
-  PageBuilder& out;
 
   Selection weeks(std::vector<SeriesId> series, int64_t first, int64_t last) const {
     const int64_t end_ns = start_of_week(last + 1);
@@ -103,7 +99,7 @@ class Judge {
       end = *week + 1;
     }
     const auto opens = [&](const Reading& reading) {
-      return reading.time_ns <= start_ns && is_good(reading) && !reading.may_lag;
+      return reading.time_ns <= start_ns && is_good(reading);
     };
     while (std::ranges::none_of(of_week(first), opens)) {
       WEIR_ASSIGN(const std::optional<int64_t> week, week_before(first));
@@ -115,7 +111,6 @@ class Judge {
     readings_.erase(readings_.begin(), readings_.begin() + index_of(first));
     doubt_seams();
     restore_edges();
-    doubt_hitches();
     return ok();
   }
 
@@ -168,25 +163,22 @@ class Judge {
   }
 
   Status read(const Selection& more, size_t at) {
-    const auto& [snapshot, metering, limit, fraction, horizon_ns, out] = inquiry_;
     const auto insert = [&](const MeterHistory& part) {
       readings_.insert(readings_.begin() + at, part.readings.begin(), part.readings.end());
-      std::vector<Hitch>& hitches = history_.hitches;
-      hitches.insert(at == 0 ? hitches.begin() : hitches.end(), part.hitches.begin(),
-                     part.hitches.end());
       return check_size(history_);
     };
-    WEIR_TRY(read_meters(snapshot, more, metering, fraction, insert, out));
+    WEIR_TRY(read_meters(inquiry_, more, insert));
     if (readings_.empty()) return ok();
     const Selection all{range_.series, readings_.front().time_ns, readings_.back().time_ns};
-    WEIR_ASSIGN(const SiblingFields serials, read_serials(snapshot, all, metering, out));
-    exchanges_ = exchanges_of(serials, history_.series, metering);
+    WEIR_ASSIGN(const SiblingFields serials,
+                read_serials(inquiry_.snapshot, all, inquiry_.metering, inquiry_.out));
+    exchanges_ = exchanges_of(serials, history_.series, inquiry_.metering);
     return ok();
   }
 
   // How many readings after the week it is judged with.
   Result<size_t> side_after(int64_t week, int64_t weeks_min) {
-    for (Side side(weeks_min, kSideWeeksMax);;) {
+    for (Side side(weeks_min, std::max(kSideWeeksMax, rest_weeks()));;) {
       for (size_t at = index_of(week + 1) + side.size(); at < readings_.size(); ++at) {
         if (side.ends_before(week_of(readings_[at].time_ns) - week)) return side.size();
         side.note(readings_[at]);
@@ -212,51 +204,35 @@ class Judge {
   Result<std::span<const Reading>> judge(int64_t week) {
     WEIR_ASSIGN(const std::span<const Reading> own, judge_with(week, kSideWeeks));
     const auto is_suspect = [](const Reading& reading) { return reading.flags == kSuspect; };
-    if (inquiry_.limit.is_stated() || std::ranges::none_of(own, is_suspect)) return own;
+    if (history_.rules.limit.is_stated() || std::ranges::none_of(own, is_suspect)) return own;
     return judge_with(week, kRareLoadWeeks);
   }
 
-  // Whether the value with which the week begins came by a fall or a great leap, within a year.
-  Result<bool> came_abruptly(int64_t week) {
-    const Amount value = of_week(week)[0].value;
-    const auto is_near = [&](int64_t time_ns) { return week - week_of(time_ns) <= kSideWeeksMax; };
-    for (size_t alike = 0;; ++alike) {
-      while (alike == index_of(week) && has_earlier() && is_near(range_.from_ns - 1))
-        WEIR_TRY(read_earlier());
-      if (alike == index_of(week)) return false;
-      const Reading& before = readings_[index_of(week) - alike - 1];
-      if (!is_near(before.time_ns)) return false;
-      if (before.value != value) return is_abrupt(before.value, value);
-    }
-  }
-
-  // A register that has not moved since is idle, whatever came over three weeks before. But one
-  // that is full or negative, or came to its value abruptly, may show what a collector writes while
-  // no meter answers.
-  Result<int64_t> weeks_back_max(int64_t week, Amount last) {
-    const Amount first = of_week(week)[0].value;
-    const Amount unit = Amount{inquiry_.metering.scale} * inquiry_.fraction;
-    if (first < 0 || is_full(first, unit)) return INT64_MAX;
-    if (first != last) return kSideWeeksMax;
-    WEIR_ASSIGN(const bool may_be_filler, came_abruptly(week));
-    return may_be_filler ? kSideWeeksMax : kSideWeeks;
-  }
+  // A standstill that reaches this far from a week is longer than `rests`.
+  int64_t rest_weeks() const { return history_.rules.rests_ns.value_or(0) / kWeekNs + 2; }
 
   Result<std::span<const Reading>> judge_with(int64_t week, int64_t side_weeks) {
     WEIR_ASSIGN(const size_t after, side_after(week, side_weeks));
-    const Amount last = readings_[index_of(week + 1) + after - 1].value;
-    WEIR_ASSIGN(const int64_t weeks_max, weeks_back_max(week, last));
+    // A register that has not moved since has no rise to judge by its earlier ones.
+    const bool is_idle = of_week(week)[0].value == readings_[index_of(week + 1) + after - 1].value;
+    const int64_t weeks_max = std::max(is_idle ? kSideWeeks : kSideWeeksMax, rest_weeks());
     WEIR_ASSIGN(const size_t before, side_before(week, side_weeks, weeks_max));
     const std::span<Reading> own = of_week(week);
-    std::vector<Reading> view;
-    for (const Reading& reading : std::span(own.data() - before, before + own.size() + after)) {
-      view.push_back({reading.value, reading.time_ns, reading.count});
+    std::vector<Reading> view(own.data() - before, own.data() + own.size() + after);
+    for (Reading& reading : view) {
+      reading.flags = 0;
+      reading.may_lag = false;
     }
     std::vector<Exchange> exchanges = exchanges_;
     std::erase_if(exchanges, [&](const Exchange& exchange) {
       return exchange.by_ns < view.front().time_ns || exchange.after_ns >= view.back().time_ns;
     });
-    check_readings(view, exchanges, inquiry_.metering, inquiry_.limit, inquiry_.fraction);
+    const bool is_cut = std::max(before, after) >= kSideReadingsMax;
+    for (const Stop& stop : check_readings(view, exchanges, history_.rules, is_cut)) {
+      if (week_of(stop.first_ns) <= week && week <= week_of(stop.lags_through_ns)) {
+        history_.stops.push_back(stop);
+      }
+    }
     std::copy_n(view.begin() + before, own.size(), own.begin());
     comes_from_ns_[week] = last_good_ns(std::span(view).first(before));
     WEIR_TRY(inquiry_.out.pulse());
@@ -291,7 +267,7 @@ class Judge {
         if (next->value < from.value || next->value > to.value) continue;
         Reading& reading = all.emplace_back(*next);
         reading.count -= std::exchange(counted, next->count);
-        reading.may_lag = next->value == to.value ? to.may_lag : from.may_lag || to.may_lag;
+        reading.may_lag = next->value == to.value ? to.may_lag : from.may_lag;
         // A register that rolls over to exactly 0 counts on from a zero that is taken for stray.
         const bool counts_on = from.flags == kStrayZero && next->value != 0;
         reading.flags = is_good(from) || counts_on ? to.flags : from.flags;
@@ -300,16 +276,6 @@ class Judge {
       all.emplace_back(to).count -= counted;
     }
     readings_ = std::move(all);
-  }
-
-  void doubt_hitches() {
-    for (const Hitch& hitch : history_.hitches) {
-      auto reading = std::ranges::upper_bound(readings_, hitch.since_ns, {}, &Reading::time_ns);
-      const int64_t until_ns = std::max(hitch.last_ns, hitch.lags_until_ns);
-      for (; reading != readings_.end() && reading->time_ns <= until_ns; ++reading) {
-        reading->may_lag = true;
-      }
-    }
   }
 
   const Inquiry& inquiry_;
@@ -323,29 +289,29 @@ class Judge {
 
 }  // namespace
 
-Status judge_meters(const Snapshot& snapshot, const Selection& selection, const Metering& metering,
-                    const EnergyLimit& limit, uint64_t fraction,
-                    absl::FunctionRef<Status(MeterHistory&)> visit, PageBuilder& out) {
+Status judge_meters(const MeterScan& scan, const Selection& selection,
+                    absl::FunctionRef<Status(MeterHistory&)> visit) {
+  const Metering& metering = scan.metering;
   WEIR_TRY(check_edges(metering.edges_ns));
   if (metering.tolerance_ns < 0 || metering.step_ns <= 0 || metering.scale == 0) {
     return invalid("a tolerance is not negative, and a step and a scale are positive");
   }
   const int64_t stop_ns = add_saturating(metering.edges_ns.back(), metering.tolerance_ns);
-  const Inquiry inquiry{snapshot, metering, limit, fraction, std::max(metering.horizon_ns, stop_ns),
-                        out};
+  const Inquiry inquiry{scan, std::max(metering.horizon_ns, stop_ns)};
   // Most meters have a good reading within a day of each edge, and need no more than this.
   const int64_t first =
       week_of(add_saturating(metering.edges_ns.front(), -kWeekNs / 7)) - kSideWeeks;
   const int64_t last = week_of(add_saturating(stop_ns, kWeekNs / 7)) + kSideWeeks;
   for (Selection& part : split(selection, selection.series.size() / kMetersAtOnce + 1)) {
     const Selection range = inquiry.weeks(std::move(part.series), first, last);
-    WEIR_ASSIGN(const SiblingFields serials, read_serials(snapshot, range, metering, out));
+    WEIR_ASSIGN(const SiblingFields serials,
+                read_serials(scan.snapshot, range, metering, scan.out));
     const auto judge = [&](MeterHistory& history) {
       WEIR_TRY(
           Judge(inquiry, history, exchanges_of(serials, history.series, metering), range).run());
       return visit(history);
     };
-    WEIR_TRY(read_meters(snapshot, range, metering, fraction, judge, out));
+    WEIR_TRY(read_meters(scan, range, judge));
   }
   return ok();
 }

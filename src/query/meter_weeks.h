@@ -5,19 +5,17 @@
 //
 //     |  -3  |  -2  |  -1  | week |  +1  |  +2  |  +3  |
 //
-// A side reaches further until it has seen the meter at work. So it shows how a long standstill
-// began and ended, and enough of a meter that is read once a month.
+// A side reaches further until it has seen the meter at work. So it shows enough of a meter that is
+// read once a month, and whether a standstill is longer than `rests`.
 #pragma once
 
-#include "query/energy_limit.h"
 #include "query/meter_history.h"
 
 namespace weir {
 
 // Visits each selected series in turn. Its `readings` have their flags, include those beside the
 // edges, and reach to a good one on each side of the period if there is one.
-Status judge_meters(const Snapshot& snapshot, const Selection& selection, const Metering& metering,
-                    const EnergyLimit& limit, uint64_t fraction,
-                    absl::FunctionRef<Status(MeterHistory&)> visit, PageBuilder& out);
+Status judge_meters(const MeterScan& scan, const Selection& selection,
+                    absl::FunctionRef<Status(MeterHistory&)> visit);
 
 }  // namespace weir

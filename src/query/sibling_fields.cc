@@ -1,6 +1,7 @@
 #include "query/sibling_fields.h"
 
 #include <absl/functional/function_ref.h>
+#include <absl/strings/match.h>
 #include <fnmatch.h>
 
 #include <algorithm>
@@ -14,7 +15,6 @@ namespace weir {
 namespace {
 
 constexpr size_t kChangesMax = size_t{4} << 20;  // 96 MiB
-constexpr SiblingState kPoorQuality = 2;
 
 using StateOfText = absl::FunctionRef<SiblingState(const std::string&)>;
 
@@ -135,6 +135,23 @@ Result<SiblingFields> read_quality(const Snapshot& snapshot, const Selection& se
     return fnmatch(filter.good.c_str(), text.c_str(), 0) == 0 ? kGoodQuality : kPoorQuality;
   };
   return read_siblings(snapshot, selection, neighbours, filter.field, judge, {}, out);
+}
+
+Result<SiblingFields> read_undeclared_quality(const Snapshot& snapshot, const Selection& selection,
+                                              PageBuilder& out) {
+  // The last is how Telegraf ends OPC UA's status Good.
+  const auto judge = [](const std::string& text) {
+    return absl::EqualsIgnoreCase(text, "good") || absl::EqualsIgnoreCase(text, "ok") ||
+                   text.ends_with("(0x0)")
+               ? kGoodQuality
+               : kPoorQuality;
+  };
+  WEIR_ASSIGN(SiblingFields all, read_siblings(snapshot, selection, {}, "Quality", judge, {}, out));
+  WEIR_ASSIGN(SiblingFields more,
+              read_siblings(snapshot, selection, {}, "quality", judge, {}, out));
+  all.sibling_of.merge(more.sibling_of);
+  all.changes.merge(more.changes);
+  return all;
 }
 
 Result<SiblingFields> read_identity(const Snapshot& snapshot, const Selection& selection,

@@ -13,6 +13,7 @@ namespace weir {
 // A sibling's value, boiled down to a number. Zero means that it has had none.
 using SiblingState = uint64_t;
 inline constexpr SiblingState kGoodQuality = 1;
+inline constexpr SiblingState kPoorQuality = 2;
 
 struct SiblingChange {
   static constexpr int64_t kNone = INT64_MIN;
@@ -59,6 +60,9 @@ struct SiblingFields {
 Result<SiblingFields> read_quality(const Snapshot& snapshot, const Selection& selection,
                                    const Neighbours& neighbours, const QualityFilter& filter,
                                    PageBuilder& out);
+// Of a field `Quality` or `quality` that the query does not name. Only words that say so are good.
+Result<SiblingFields> read_undeclared_quality(const Snapshot& snapshot, const Selection& selection,
+                                              PageBuilder& out);
 // States differ where values do. This also reads the next sample, if it comes by `look_until_ns`.
 Result<SiblingFields> read_identity(const Snapshot& snapshot, const Selection& selection,
                                     const Neighbours& neighbours, const std::string& field,

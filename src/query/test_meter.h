@@ -11,6 +11,11 @@ namespace weir::test_query {
 inline constexpr int64_t kMinuteNs = 60'000'000'000;
 inline constexpr int64_t kQuarterNs = 15 * kMinuteNs;
 
+inline Metering resting(Duration rests, Metering metering = {}) {
+  metering.rests_ns = rests.count();
+  return metering;
+}
+
 struct Interval {
   std::optional<int64_t> energy;
   bool exact = false;
@@ -31,7 +36,8 @@ struct Total {
 // The first series that is written is the register.
 class Meter {
  public:
-  explicit Meter(const test_store::Tick& tick) : holding_(chain_of(tick)) {}
+  explicit Meter(const test_store::Tick& tick, const Sensor& declared = {})
+      : holding_(chain_of(tick)), sensors_({{"", "*", declared}}) {}
 
   std::vector<Interval> intervals(int first, int last, Metering metering = {}) const {
     for (int quarter = first; quarter <= last; ++quarter) {
@@ -88,11 +94,12 @@ class Meter {
 
   std::vector<Page> run(const ScanKind& kind) const {
     CollectedPages pages;
-    EXPECT_EQ(run_scan(*holding_.snapshot(), {.series = {0}}, kind, pages), ok());
+    EXPECT_EQ(run_scan(*holding_.snapshot(), {.series = {0}}, kind, pages, sensors_), ok());
     return pages.all;
   }
 
   Holding holding_;
+  SensorCatalog sensors_;
 };
 
 }  // namespace weir::test_query

@@ -101,6 +101,25 @@ class Site {
   }
   Metering metering() const { return {.modulus = static_cast<uint64_t>(modulus_)}; }
 
+  // The longest time for which a sound collector would show one value.
+  int64_t longest_rest_ns() const {
+    int longest = 0;
+    for (int minute = 0, since = 0; minute < end_; minute += kind_.poll) {
+      if (count(minute) != count(since)) since = minute;
+      longest = std::max(longest, minute - since);
+    }
+    return longest * kMinuteNs;
+  }
+
+  // The most that a sound collector would show in any quarter hour, and a tenth more.
+  uint64_t energy_max() const {
+    int64_t most = 0;
+    for (int minute = 15; minute < end_; ++minute) {
+      most = std::max(most, count(minute) - count(minute - 15));
+    }
+    return most + most / 10 + 1;
+  }
+
   test_store::Tick samples() const {
     test_store::Tick tick;
     auto frozen = freezes_.begin();

@@ -1,9 +1,10 @@
-#include <gtest/gtest-spi.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <cmath>
 #include <ranges>
+#include <set>
 
+#include "query/polling_period.h"
 #include "query/test_pages.h"
 #include "query/test_replica.h"
 
@@ -131,373 +132,229 @@ TEST(Trend, MeansOfGoodSamplesAreThoseOfAPlainModelInAnyPeriod) {
   }
 }
 
-// The seconds in which the first series has a value, in each of `buckets` from `start_s`.
-std::vector<double> covered(const Holding& holding, int64_t start_s, int64_t step_s, int buckets) {
-  struct Coverage final : PageSink {
-    Status send(const Page& page) override {
-      for (const uint64_t bits : page.cells[TrendScan::coverage].bits) {
-        seconds.push_back(std::round(std::bit_cast<double>(bits) * step_s));
-      }
-      return ok();
-    }
-    Status pulse() override { return ok(); }
-    double step_s = 0;
-    std::vector<double> seconds;
-  } coverage;
-  coverage.step_s = static_cast<double>(step_s);
-  TrendScan scan{.horizon_ns = INT64_MAX};
+struct Row {
+  std::optional<double> mean;
+  std::optional<double> mean_linear;
+  double covered_s = 0;
+  std::string reason;
+
+  bool operator==(const Row&) const = default;
+};
+
+// Of the first series, in each of `buckets` from `start_s`.
+std::vector<Row> rows_of(const Holding& holding, int64_t start_s, int64_t step_s, int buckets,
+                         const Sensor& declared = {}, TrendScan scan = {.horizon_ns = INT64_MAX}) {
   for (int edge = 0; edge <= buckets; ++edge) {
     scan.edges_ns.push_back((start_s + edge * step_s) * kSecondNs);
   }
-  EXPECT_EQ(run_scan(*holding.snapshot(), {.series = {0}}, scan, coverage), ok());
-  return coverage.seconds;
+  CollectedPages pages;
+  const SensorCatalog sensors({{"", "*", declared}});
+  EXPECT_EQ(run_scan(*holding.snapshot(), {.series = {0}}, scan, pages, sensors), ok());
+  std::vector<Row> rows;
+  for (const Page& page : pages.all) {
+    for (size_t row = 0; row < page.size(); ++row) {
+      const auto real = [&](size_t cell) -> std::optional<double> {
+        if (page.cells[cell].type[row] == kNullType) return {};
+        return std::bit_cast<double>(page.cells[cell].bits[row]);
+      };
+      const CellColumn& reason = page.cells[TrendScan::reason];
+      rows.push_back({real(TrendScan::mean), real(TrendScan::mean_linear),
+                      std::round(*real(TrendScan::coverage) * static_cast<double>(step_s)),
+                      reason.type[row] != kNullType ? page.texts[reason.bits[row]] : ""});
+    }
+  }
+  return rows;
 }
 
-TEST(Trend, ASilentSensorLosesCoverageAndASwitchKeepsItsState) {
-  constexpr int64_t kDayS = 86400;
-  // For how long after its last sample, at time zero, a series has a value, of five weeks.
-  const auto held_s = [](const std::function<Write(int64_t before)>& sample) {
-    Chain chain(1);
-    test_store::Tick tick;
-    for (int64_t before = 40; before >= 0; --before) tick.writes.push_back(sample(before));
-    chain.add(tick);
-    const Holding holding(chain);
-    const double all = covered(holding, 0, 35 * kDayS, 1).at(0);
-    EXPECT_EQ(covered(holding, 34 * kDayS, kDayS, 1).at(0), all > 34 * kDayS ? kDayS : 0);
-    return all;
-  };
-  const auto every = [](int64_t seconds, int64_t before) { return -before * seconds * kSecondNs; };
-  const auto uneven = [](int64_t before) { return -(before * 90 + before % 2 * 40) * kSecondNs; };
-  EXPECT_EQ(held_s([&](int64_t n) { return real("m", every(10, n), 0.5 * n); }), 30);
-  EXPECT_EQ(held_s([&](int64_t n) { return whole("m", every(kDayS, n), 7); }), 3 * kDayS);
-  EXPECT_EQ(held_s([&](int64_t n) { return real("m", uneven(n), 0.5 * n); }), kDayS);
-  EXPECT_EQ(held_s([&](int64_t n) { return whole("tap", uneven(n), n % 9); }), 35 * kDayS);
-  EXPECT_EQ(held_s([&](int64_t n) { return whole("m", every(3600, n), 1 + n % 2); }), 35 * kDayS);
-
-  const auto state = [](int64_t time_ns, uint64_t on) {
-    return Write{"m", time_ns, ValueType::boolean, on};
-  };
-  // Polled, steadily or not; then reporting only its changes.
-  EXPECT_EQ(held_s([&](int64_t n) { return state(every(1, n), 1); }), 3);
-  EXPECT_EQ(held_s([&](int64_t n) { return state(every(10, n), n / 3 % 2); }), 30);
-  EXPECT_EQ(held_s([&](int64_t n) { return state(uneven(n), 1); }), kDayS);
-  EXPECT_EQ(held_s([&](int64_t n) { return whole("tap", uneven(n), n / 20); }), kDayS);
-  EXPECT_EQ(held_s([&](int64_t n) { return state(uneven(n), n % 2); }), 35 * kDayS);
-  EXPECT_EQ(held_s([&](int64_t n) { return state(every(1, n), n % 2); }), 35 * kDayS);
-  const auto tripped = [&](int64_t n) { return n < 3 ? -n * kSecondNs / 10 : every(900, n - 2); };
-  EXPECT_EQ(held_s([&](int64_t n) { return state(tripped(n), n % 2 == 1 || n > 2); }), 2700);
+Holding holding_of(const test_store::Tick& tick) {
+  Chain chain(1);
+  chain.add(tick);
+  return Holding(chain);
 }
 
-// For how many seconds a series has a value after its last sample, given the gaps that lead to it.
-double held_after(std::vector<std::pair<int, double>> counts_and_gaps_s,
-                  const std::function<Write(int64_t time_ns, int before)>& sample) {
+using Gaps = std::vector<std::pair<int, double>>;  // how many, and how long in seconds
+using Sampler = std::function<Write(int64_t time_ns, int before)>;
+
+Write amps(int64_t time_ns, int before) { return real("m", time_ns, 100.5 + before); }
+
+// These gaps lead to a last sample at time zero.
+test_store::Tick samples_of(const Gaps& gaps, const Sampler& sample = amps) {
   test_store::Tick tick{.writes = {sample(0, 0)}};
   int64_t time_ns = 0;
-  for (auto [count, gap_s] : counts_and_gaps_s | std::views::reverse) {
+  for (auto [count, gap_s] : gaps | std::views::reverse) {
     while (count-- > 0) {
       time_ns -= std::llround(gap_s * kSecondNs);
       tick.writes.push_back(sample(time_ns, static_cast<int>(tick.writes.size())));
     }
   }
+  return tick;
+}
+
+// For how many seconds the last value lasts, if no hold is declared. Whatever its values, the
+// series has no mean beyond that, and has one for just as long as it is declared to.
+double held_after(const Gaps& gaps) {
+  const std::vector<Sampler> kinds{
+      amps,
+      [](int64_t at, int n) { return whole("m", at, 17 + n); },
+      [](int64_t at, int n) { return whole("m", at, n % 2); },
+      [](int64_t at, int n) { return whole("m", at, std::max(n, 1) % 2); },
+      [](int64_t at, int) { return Write{"m", at, ValueType::boolean, 1}; },
+      [](int64_t at, int n) { return real("m", at, 100 + 20 * std::sin(n * 1.3)); }};
+  std::set<double> held_s;
+  for (const Sampler& sample : kinds) {
+    const Holding holding = holding_of(samples_of(gaps, sample));
+    const Row plain = rows_of(holding, 0, 1'000'000, 1).at(0);
+    EXPECT_EQ(plain.mean, std::nullopt);
+    EXPECT_EQ(plain.mean_linear, std::nullopt);
+    EXPECT_THAT(plain.reason, testing::EndsWith("declare its hold"));
+    held_s.insert(plain.covered_s);
+    const Write last = sample(0, 0);
+    const double value = value_as_double(last.type, last.bits);
+    EXPECT_EQ(rows_of(holding, 0, 1'000'000, 1, {.hold = 1h}).at(0), (Row{value, value, 3600}));
+    EXPECT_EQ(rows_of(holding, 0, 1'000'000, 1, {.hold = Sensor::kForever}).at(0),
+              (Row{value, value, 1'000'000}));
+  }
+  EXPECT_EQ(held_s.size(), 1);
+  return *held_s.begin();
+}
+
+Gaps uneven_gaps(int count, const Gaps& then) {
+  Gaps gaps;
+  for (int at = 0; at < count; ++at) gaps.emplace_back(1, at % 2 == 0 ? 4000 : 120 + 20 * at);
+  gaps.insert(gaps.end(), then.begin(), then.end());
+  return gaps;
+}
+
+TEST(Trend, APolledValueLastsForThreePeriods) {
+  EXPECT_EQ(held_after({{40, 10}}), 30);
+  EXPECT_EQ(held_after({{40, 86400}}), 3 * 86400);
+  EXPECT_EQ(held_after({{3, 10}}), 30);
+  EXPECT_EQ(held_after({{40, 1800}, {1, 400}}), 5400);
+}
+
+TEST(Trend, ATripOrAFewLateAnswersAreNoNewPeriod) {
+  EXPECT_EQ(held_after({{40, 10}, {1, 1}, {2, 0.04}}), 30);
+  EXPECT_EQ(held_after({{40, 1}, {2, 3600}}), 3);
+  EXPECT_EQ(held_after({{40, 60}, {30, 1}}), 3);
+  EXPECT_EQ(held_after({{40, 1}, {16, 60}}), 180);
+}
+
+TEST(Trend, ADeadSensorThatHadLimpedOrLostPollsIsNotHeld) {
+  EXPECT_EQ(held_after(uneven_gaps(25, {{300, 1}})), 3);
+  Gaps lossy(20, {6, 1});
+  for (int at = 0; at < 20; at += 2) lossy[at] = {1, 2};
+  EXPECT_EQ(held_after(lossy), 3);
+}
+
+TEST(Trend, AValueOfASeriesThatIsNotPolledLastsOnlyAsDeclared) {
+  EXPECT_EQ(held_after({}), 0);
+  EXPECT_EQ(held_after({{1, 10}}), 0);
+  EXPECT_EQ(held_after({{2, 10}}), 0);
+  EXPECT_EQ(held_after({{1, 5}, {1, 90}, {1, 20}, {1, 300}, {1, 7}, {2, 60}, {1, 9}, {1, 200}}), 0);
+  EXPECT_EQ(held_after(uneven_gaps(40, {})), 0);
+}
+
+// `held_after` checks that there is no mean until a hold is declared, and the right one then.
+TEST(Trend, TheRestAfterABurstOrARampIsNotLeftOutOfAMean) {
+  EXPECT_EQ(held_after(uneven_gaps(40, {{60, 1}})), 3);
+  EXPECT_EQ(held_after({{1, 900}, {1, 4000}, {1, 300}, {60, 1}, {1, 4000}, {60, 1}}), 3);
+  EXPECT_EQ(held_after({{40, 900}, {7200, 1}}), 3);
+  EXPECT_EQ(held_after({{40, 900}, {18'000, 0.1}}), 0);
+}
+
+TEST(Trend, ASteadilyPolledSensorHasItsMeansFromItsFirstSample) {
   Chain chain(1);
-  chain.add(tick);
-  return covered(Holding(chain), 0, 1'000'000, 1).at(0);
-}
-
-Write amps(int64_t time_ns, int before) { return real("m", time_ns, 100.5 + before); }
-
-TEST(Trend, AFewGapsThatAreAlikeAreNoNewPeriod) {
-  EXPECT_EQ(held_after({{40, 10}, {1, 1}, {2, 0.04}}, amps), 30);
-  EXPECT_EQ(held_after({{40, 10}, {20, 0.04}}, amps), 30);
-  EXPECT_EQ(held_after({{40, 1}, {2, 3600}}, amps), 3);
-  EXPECT_EQ(held_after({{40, 1}, {5, 60}}, amps), 180);
-  EXPECT_EQ(held_after({{40, 60}, {30, 1}}, amps), 3);
-  EXPECT_EQ(held_after({{40, 60}, {30, 1}, {1, 30}}, amps), 180);
-  EXPECT_EQ(held_after({{40, 900}, {940, 1}}, amps), 3);
-}
-
-TEST(Trend, ADeadSensorIsGivenUpEvenIfItIsNewOrReportsWholeNumbers) {
-  EXPECT_EQ(held_after({{4, 10}}, amps), 86400);
-  const std::vector<std::pair<int, double>> uneven{{1, 5},  {1, 90}, {1, 20},  {1, 300}, {1, 7},
-                                                   {1, 60}, {1, 9},  {1, 200}, {1, 30},  {1, 100}};
-  const auto integers = [&](const auto& value) {
-    return held_after(uneven,
-                      [&](int64_t time_ns, int n) { return whole("m", time_ns, value(n)); });
-  };
-  EXPECT_EQ(integers([](int n) { return 400 + 7 * n; }), 86400);
-  // A setpoint, a tap changer, and a status word.
-  EXPECT_EQ(integers([](int n) { return n * 7 % 31; }), 1'000'000);
-  EXPECT_EQ(integers([](int n) { return 17 + n; }), 1'000'000);
-  EXPECT_EQ(integers([](int n) { return 0x8000 + n % 3; }), 1'000'000);
-}
-
-TEST(Trend, AStateThatWasSentAgainAFewTimesIsKept) {
-  const auto held_s = [](const auto& sample) { return held_after({{1, 3600}, {1, 5400}}, sample); };
-  EXPECT_EQ(held_s([](int64_t at, int) { return Write{"m", at, ValueType::boolean, 1}; }),
-            1'000'000);
-  EXPECT_EQ(held_s([](int64_t at, int) { return real("m", at, 1); }), 1'000'000);
-  EXPECT_EQ(held_s([](int64_t at, int n) { return real("tap", at, 9 + n); }), 1'000'000);
-}
-
-TEST(Trend, PollsAreHeldThroughALongBurst) {
-  for (const auto& burst : {std::pair(50, 0.02), {5000, 0.02}, {600, 1}}) {
-    for (int polls = 0; polls <= 4; ++polls) {
-      EXPECT_EQ(held_after({{40, 900}, burst, {polls, 900}}, amps), 2700)
-          << burst.first << " " << polls;
-    }
-  }
-}
-
-TEST(Trend, AMissedPollOrAnEventBeforeABurstDoesNotLoseThePeriod) {
-  EXPECT_EQ(held_after({{40, 900}, {1, 1800}, {1, 900}, {100, 0.02}, {1, 900}}, amps), 2700);
-  EXPECT_EQ(held_after({{40, 900}, {1, 100}, {1, 800}, {1, 900}, {100, 0.02}, {1, 900}}, amps),
-            2700);
-}
-
-TEST(Trend, ABurstGivesTheSameCoverageInEveryPeriod) {
-  for (uint64_t seed = 0; seed < 20; ++seed) {
-    Chain chain(seed);
-    test_store::Tick tick;
-    for (int64_t second = 0; second < 20'000;) {
-      const int64_t period_s = chain.random() % 2 == 0 ? 1 : 20 + chain.random() % 200;
-      for (uint64_t left = chain.random() % (period_s == 1 ? 1500 : 8); left > 0; --left) {
-        tick.writes.push_back(real("m", (second += period_s) * kSecondNs, 0.5));
-      }
-      second += chain.random() % 300;
-    }
-    chain.add(tick);
-    const Holding holding(chain);
-    const std::vector<double> all = covered(holding, 0, 100, 200);
-    for (int bucket = 0; bucket < 200; ++bucket) {
-      ASSERT_EQ(covered(holding, bucket * 100, 100, 1).at(0), all[bucket]) << seed << " " << bucket;
-    }
-  }
-}
-
-TEST(Trend, ThePollsAfterABurstOfHoursAreHeld) {
-  EXPECT_EQ(held_after({{40, 900}, {7200, 1}, {1, 300}}, amps), 2700);
-  EXPECT_EQ(held_after({{40, 900}, {7200, 1}, {2, 900}}, amps), 2700);
-  EXPECT_EQ(held_after({{40, 900}, {20'000, 5}, {2, 900}}, amps), 15);
-}
-
-TEST(Trend, AnUnevenSensorIsStillUnevenAfterARampOrAChatter) {
-  const auto after = [](std::initializer_list<std::pair<int, double>> burst, const auto& sample) {
-    std::vector<std::pair<int, double>> gaps(40);
-    for (int at = 0; at < 40; ++at) gaps[at] = {1, at % 2 == 0 ? 4000 : 120 + 20 * at};
-    gaps.insert(gaps.end(), burst);
-    return held_after(gaps, sample);
-  };
-  EXPECT_EQ(after({{30, 1}}, amps), 86400);
-  EXPECT_EQ(after({{600, 1}}, amps), 86400);
-  EXPECT_EQ(after({{7200, 1}, {1, 2000}}, amps), 86400);
-  const auto breaker = [](int64_t at, int n) { return whole("m", at, n % 2); };
-  EXPECT_EQ(after({{30, 0.1}}, breaker), 1'000'000);
-  EXPECT_EQ(held_after({{1, 900}, {1, 90'000}, {1, 4000}, {30, 0.1}}, breaker), 1'000'000);
-  const auto tap = [](int64_t at, int n) { return whole("m", at, n % 33); };
-  EXPECT_EQ(after({{33, 6}}, tap), 1'000'000);
-
-  EXPECT_EQ(after({{40, 1}}, [](int64_t at, int n) { return whole("m", at, 7 + n % 2); }),
-            1'000'000);
-  EXPECT_EQ(after({{40, 1}}, [](int64_t at, int n) { return real("m", at, 100.5 + n % 2); }),
-            86400);
-
-  // These have come to be polled.
-  EXPECT_EQ(after({{7200, 1}}, amps), 3);
-  EXPECT_EQ(after({{60, 1}}, [](int64_t at, int) { return whole("m", at, 1); }), 3);
-  EXPECT_EQ(held_after({{1, 1}, {1, 3600}, {60, 1}}, amps), 3);
-}
-
-TEST(Trend, APolledSensorThatLimpsOrRepeatsIsStillGivenUp) {
-  std::vector<std::pair<int, double>> gaps(26, {2000, 1});
-  for (int at = 1; at < 26; ++at) gaps[at] = {1, at % 2 == 0 ? 200 : 60};
-  gaps.emplace_back(300, 1);
-  const auto noise = [](int n) { return 20 + n * 7 % 11; };
-  EXPECT_EQ(held_after(gaps, [&](int64_t at, int n) { return real("m", at, noise(n) + 0.5); }), 3);
-  EXPECT_EQ(held_after(gaps, [&](int64_t at, int n) { return whole("m", at, noise(n)); }), 3);
-  const auto watchdog = [](int64_t at, int n) { return whole("m", at, (n - n / 15) % 2); };
-  EXPECT_EQ(held_after({{100, 60}}, watchdog), 180);
-}
-
-TEST(Trend, ASensorThatMovedInStepsIsStillUnevenAfterAGentleRamp) {
-  std::vector<std::pair<int, double>> gaps(40);
-  for (int at = 0; at < 40; ++at) gaps[at] = {1, at % 2 == 0 ? 700 - at : 90 + at};
-  gaps.emplace_back(40, 5);
-  const auto load = [](int64_t at, int n) {
-    return real("m", at, n <= 40 ? n * 0.5 : 20 + n % 2 * 300.5);
-  };
-  EXPECT_EQ(held_after(gaps, load), 86400);
-}
-
-// Their last samples are those of a sensor that moved in steps, and then in a ramp.
-TEST(Trend, KnownBugASmoothValueThatDiesSoonAfterItsLinkLimpedIsHeld) {
-  std::vector<std::pair<int, double>> gaps(26, {2000, 1});
-  for (int at = 1; at < 26; ++at) gaps[at] = {1, at % 2 == 0 ? 200 : 60};
-  gaps.emplace_back(300, 1);
-  const auto meter = [](int64_t at, int) { return whole("m", at, at / kSecondNs); };
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held_after(gaps, meter), 3), "meter");
-  const auto warmth = [](int64_t at, int) {
-    return real("m", at, 50 + std::sin(static_cast<double>(at) / 1e13));
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held_after(gaps, warmth), 3), "warmth");
-}
-
-TEST(Trend, KnownBugADeadSensorThatHadLostManyPollsIsHeld) {
-  std::vector<std::pair<int, double>> gaps(20, {6, 1});
-  for (int at = 0; at < 20; at += 2) gaps[at] = {1, 2};
-  const double held_s = held_after(gaps, amps);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held_s, 3), "held_s");
-}
-
-// Its last samples are just those of a contact that chatters.
-TEST(Trend, KnownBugAWatchdogThatDiesSoonAfterItsLinkLimpedIsHeld) {
-  std::vector<std::pair<int, double>> gaps(26, {2000, 1});
-  for (int at = 1; at < 26; ++at) gaps[at] = {1, at % 2 == 0 ? 200 : 60};
-  gaps.emplace_back(300, 1);
-  const double held_s = held_after(gaps, [](int64_t at, int n) { return whole("m", at, n % 2); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held_s, 3), "held_s");
-}
-
-// Its samples are those of a watchdog's bit that is polled.
-TEST(Trend, KnownBugAQuickTimeSwitchThatSendsItsStateOnceMoreIsGivenUp) {
-  const auto state = [](int64_t at, int n) { return whole("m", at, std::max(n, 1) % 2); };
-  const double held_s = held_after({{40, 1800}, {1, 400}}, state);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held_s, 1'000'000), "held_s");
-}
-
-// Its last samples are those of a polled sensor whose link had limped.
-TEST(Trend, KnownBugAnUnevenSensorIsGivenUpAfterABurstThatSwings) {
-  std::vector<std::pair<int, double>> gaps(40);
-  for (int at = 0; at < 40; ++at) gaps[at] = {1, at % 2 == 0 ? 4000 : 120 + 20 * at};
-  gaps.emplace_back(60, 1);
-  const auto swing = [](int64_t at, int n) { return real("m", at, 100 + 20 * std::sin(n * 1.3)); };
-  const double held_s = held_after(gaps, swing);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held_s, 86400), "held_s");
-}
-
-TEST(Trend, ARampSoonAfterAnotherIsNotTakenForPolling) {
-  const std::vector<std::pair<int, double>> gaps{{1, 900},  {1, 4000}, {1, 300},  {30, 1},
-                                                 {1, 4000}, {1, 300},  {1, 2000}, {30, 1}};
-  EXPECT_EQ(held_after(gaps, amps), 86400);
-
-  // These are polled: a register, a noisy value, a watchdog's bit, and one with two recordings.
-  const auto counts = [](int64_t at, int) { return whole("m", at, at / kSecondNs); };
-  EXPECT_EQ(held_after(gaps, counts), 900);
-  EXPECT_EQ(held_after(gaps, [](int64_t at, int n) { return real("m", at, n * 7 % 11 + 0.5); }),
-            900);
-  EXPECT_EQ(held_after(gaps, [](int64_t at, int n) { return whole("m", at, n % 2); }), 900);
-  EXPECT_EQ(held_after({{40, 900}, {30, 1}, {4, 900}, {1, 300}, {30, 1}}, amps), 2700);
-}
-
-// Its last 32 samples are those of a polled sensor with an outage.
-TEST(Trend, KnownBugARampRightAfterAnotherIsTakenForPolling) {
-  const double held_s =
-      held_after({{1, 900}, {1, 4000}, {1, 300}, {60, 1}, {1, 4000}, {60, 1}}, amps);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(held_s, 3600), "held_s");
-}
-
-TEST(Trend, ATimeSwitchThatSendsItsStateOnceMoreKeepsIt) {
-  const auto state = [](int64_t at, int n) { return whole("m", at, std::max(n, 1) % 2); };
-  EXPECT_EQ(held_after({{40, 43'200}, {1, 9000}}, state), 1'000'000);
-}
-
-TEST(Trend, TheFirstSamplesThatAQueryReadsShowNoFalseBurst) {
-  std::vector<int64_t> seconds{-156600, -156540, -156480, -156420, -156360, -155700,
-                               -154800, -153900, -153569, -153000, -152433, -152373,
-                               -152313, -152253, -152193, -152100, -151200, -150300,
-                               -149400, -148500, -147600, -146700, -146132};
-  for (int64_t at = -145'800; at <= -132'300; at += 900) seconds.push_back(at);
-  seconds.insert(seconds.end(), {-127175, -52523, -41400, -40500, -39689, -39600, -39428, -39368,
-                                 -39308, -39248, -39188, -38700, -38632, -37800, -25200, -21600});
-  for (int64_t at = -11'700; at < -11'660; ++at) seconds.push_back(at);
-  seconds.push_back(0);
   test_store::Tick tick;
-  for (const int64_t at : seconds) tick.writes.push_back(real("m", at * kSecondNs, 0.5));
-  Chain chain(1);
-  chain.add(tick);
-  const Holding holding(chain);
-  const double alone = covered(holding, 0, 900, 1).at(0);
-  for (int before = 1; before < 200; ++before) {
-    ASSERT_EQ(covered(holding, -900 * before, 900, before + 1).back(), alone) << before;
+  for (int poll = 0; poll < 600; ++poll) {
+    const int64_t jitter_ns = poll > 0 ? chain.random() % (2 * kSecondNs) : 0;
+    if (poll % 20 != 7) tick.writes.push_back(amps(poll * 10 * kSecondNs + jitter_ns, poll));
+  }
+  const Holding holding = holding_of(tick);
+  const std::vector<Row> right = rows_of(holding, 0, 5, 1200, {.hold = 1min});
+  EXPECT_EQ(rows_of(holding, 0, 5, 1200), right);
+  for (int bucket = 0; bucket < 80; ++bucket) {
+    EXPECT_EQ(rows_of(holding, bucket * 5, 5, 1).at(0), right[bucket]) << bucket;
   }
 }
 
-TEST(Trend, UnevenSamplesAndRampsGiveTheSameCoverageInEveryPeriod) {
-  for (uint64_t seed = 0; seed < 20; ++seed) {
-    Chain chain(seed);
-    test_store::Tick tick;
-    for (int64_t second = 0; second < 100'000;) {
-      const uint64_t kind = chain.random() % 3;
-      for (uint64_t left = chain.random() % (kind == 0 ? 1200 : 40); left > 0; --left) {
-        second += kind == 0 ? 1 : kind == 1 ? 60 : 1 + chain.random() % 900;
-        tick.writes.push_back(real("m", second * kSecondNs, 0.5 + static_cast<double>(left)));
-      }
-    }
-    chain.add(tick);
-    const Holding holding(chain);
-    const std::vector<double> all = covered(holding, 0, 500, 200);
-    for (int bucket = 0; bucket < 198; ++bucket) {
-      ASSERT_EQ(covered(holding, bucket * 500, 500, 3),
-                std::vector(all.begin() + bucket, all.begin() + bucket + 3))
-          << seed << " " << bucket;
-    }
-  }
+TEST(Trend, ALineAcrossAnUndeclaredSilenceIsNotGuessedAt) {
+  test_store::Tick tick = samples_of({{40, 10}});
+  tick.writes.push_back(real("m", 1000 * kSecondNs, 7));
+  const Row row = rows_of(holding_of(tick), 0, 10, 1).at(0);
+  EXPECT_EQ(row.mean, 100.5);
+  EXPECT_EQ(row.mean_linear, std::nullopt);
+  EXPECT_THAT(row.reason, testing::HasSubstr("silent after 1970-01-01T00:00:00"));
 }
 
-// Its samples are just those of a sensor that was made faster and failed.
-TEST(Trend, KnownBugTheLastSampleOfASlowBurstIsNotHeldUntilTheNextPoll) {
-  const double held_s = held_after({{40, 900}, {7200, 1}}, amps);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(held_s, 900), "held_s");
+TEST(Trend, ATextOrAFillerEndsAValueBeyondDoubt) {
+  test_store::Tick tick = samples_of({{40, 10}});
+  tick.writes.push_back(whole("m", 10 * kSecondNs, -9999));
+  const Row ended{100.5, 100.5, 10};
+  EXPECT_EQ(rows_of(holding_of(tick), 0, 1000, 1, {.fillers = {-9999}}).at(0), ended);
+  tick.writes.back().type = ValueType::string;
+  EXPECT_EQ(rows_of(holding_of(tick), 0, 1000, 1).at(0), ended);
 }
 
-// Its samples are just those of a sensor that was made faster for half an hour and failed.
-TEST(Trend, KnownBugTheLastSampleOfALongBurstIsNotHeldUntilTheNextPoll) {
-  const double held_s = held_after({{40, 900}, {18'000, 0.1}}, amps);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(held_s, 900), "held_s");
-}
-
-// Its samples are just those of a setting that was changed once.
-TEST(Trend, KnownBugASensorThatDiesAfterTwoSamplesIsHeldForEver) {
-  const double held_s = held_after({{1, 10}}, amps);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(held_s, 86400), "held_s");
-}
-
-// Its samples, whole degrees at uneven times, are just those of a tap changer.
-TEST(Trend, KnownBugADeadSensorOfSmallWholeNumbersIsHeldForEver) {
-  const auto degrees = [](int64_t time_ns, int n) { return whole("m", time_ns, 17 + n); };
-  const double held_s = held_after({{2, 5}, {2, 90}, {2, 20}, {2, 300}, {2, 7}}, degrees);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(held_s, 86400), "held_s");
+TEST(Trend, AnArgumentOutranksTheCatalog) {
+  const TrendScan scan{
+      .horizon_ns = INT64_MAX, .hold_ns = 7 * kSecondNs, .fillers = std::vector<double>{}};
+  const Sensor declared{.hold = 1h, .fillers = {100.5}};
+  EXPECT_EQ(rows_of(holding_of(samples_of({})), 0, 1000, 1, declared, scan).at(0).covered_s, 7);
 }
 
 TEST(Trend, TheMeansOfHugeValuesAreFinite) {
-  Chain chain(1);
-  chain.add({.writes = {real("m", 0, 1.5e308), real("m", kSecondNs, 1.5e308),
-                        real("m", 2 * kSecondNs, -1.5e308)}});
-  CollectedPages pages;
-  const TrendScan scan{.edges_ns = {0, 2 * kSecondNs}, .horizon_ns = INT64_MAX};
-  ASSERT_EQ(run_scan(*Holding(chain).snapshot(), {.series = {0}}, scan, pages), ok());
-  const auto cell = [&](size_t index) {
-    return std::bit_cast<double>(pages.all.at(0).cells[index].bits[0]);
-  };
-  EXPECT_DOUBLE_EQ(cell(TrendScan::mean), 1.5e308);
-  EXPECT_DOUBLE_EQ(cell(TrendScan::mean_linear), 0.75e308);
+  const Holding holding =
+      holding_of({.writes = {real("m", 0, 1.5e308), real("m", kSecondNs, 1.5e308),
+                             real("m", 2 * kSecondNs, -1.5e308)}});
+  const Row row = rows_of(holding, 0, 2, 1, {.hold = 1s}).at(0);
+  EXPECT_DOUBLE_EQ(*row.mean, 1.5e308);
+  EXPECT_DOUBLE_EQ(*row.mean_linear, 0.75e308);
 }
 
-TEST(Trend, ABucketHasTheSameCoverageInEveryPeriodThatHoldsIt) {
+// Polls, bursts, silences and uneven gaps.
+test_store::Tick restless(Chain& chain) {
+  test_store::Tick tick;
+  for (int64_t second = 0; second < 100'000;) {
+    const uint64_t kind = chain.random() % 3;
+    const int64_t period_s = kind == 0 ? 1 + chain.random() % 3 : 20 + chain.random() % 200;
+    for (uint64_t left = chain.random() % (kind == 0 ? 1200 : 60); left > 0; --left) {
+      second += kind == 2 ? 1 + chain.random() % 900 : period_s;
+      if (chain.random() % 30 == 0) second += chain.random() % (4 * period_s);
+      tick.writes.push_back(real("m", second * kSecondNs, 0.5 + static_cast<double>(left)));
+    }
+  }
+  return tick;
+}
+
+TEST(Trend, ABucketIsTheSameInEveryPeriodAndItsMeansHoldHoweverLongValuesLast) {
+  int means = 0;
   for (uint64_t seed = 0; seed < 20; ++seed) {
     Chain chain(seed);
-    test_store::Tick tick;
-    for (int64_t second = 0, period_s = 1; second < 6000; second += period_s) {
-      if (chain.random() % 60 == 0) period_s = 1 + chain.random() % 9;
-      if (chain.random() % 25 == 0) second += chain.random() % 150;
-      tick.writes.push_back(real("m", second * kSecondNs, 0.5));
+    const Holding holding = holding_of(restless(chain));
+    const std::vector<Row> all = rows_of(holding, 0, 500, 200);
+    const std::vector<Row> steady = rows_of(holding, 0, 500, 200, {.hold = Sensor::kForever});
+    for (int bucket = 0; bucket < 198; ++bucket) {
+      SCOPED_TRACE(fmt::format("{} {}", seed, bucket));
+      const Row& row = all[bucket];
+      ASSERT_EQ(rows_of(holding, bucket * 500, 500, 3).at(0), row);
+      ASSERT_EQ(row.reason.empty(), row.mean_linear == steady[bucket].mean_linear);
+      if (!row.mean) continue;
+      ++means;
+      ASSERT_NEAR(*row.mean, *steady[bucket].mean, 1e-9);
+      ASSERT_EQ(row.covered_s, steady[bucket].covered_s);
     }
-    chain.add(tick);
-    const Holding holding(chain);
-    const std::vector<double> all = covered(holding, 0, 50, 120);
-    EXPECT_LT(std::ranges::min(all), 50);
-    for (int bucket = 0; bucket < 120; ++bucket) {
-      ASSERT_EQ(covered(holding, bucket * 50, 50, 1).at(0), all[bucket]) << seed << " " << bucket;
-    }
+  }
+  EXPECT_GT(means, 500);
+}
+
+TEST(PollingPeriod, ItsShortCutAgreesWithItsMedian) {
+  Chain chain(1);
+  PollingPeriod period;
+  for (const Write& write : restless(chain).writes) {
+    period.note(write.time_ns);
+    const int64_t hold_ns = period.hold_ns();
+    const int64_t gap_ns = 1 + chain.random() % (2 * hold_ns + 1);
+    ASSERT_EQ(period.holds_for(gap_ns), gap_ns <= hold_ns);
   }
 }
 

@@ -1,8 +1,11 @@
 #include "sql/tables/arguments.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
+#include <cmath>
 #include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/function/function_binder.hpp>
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
@@ -171,6 +174,25 @@ Result<std::optional<interval_t>> CallArguments::length(const char* name) const 
   if (value == nullptr) return std::nullopt;
   WEIR_ASSIGN(const interval_t given, length_of(context_, *value));
   return given;
+}
+
+Result<std::optional<int64_t>> CallArguments::lasting_ns(const char* name) const {
+  if (absl::EqualsIgnoreCase(text(name).value_or(""), "forever")) return INT64_MAX;
+  WEIR_ASSIGN(const auto given, length(name));
+  return given ? std::optional(nanoseconds_in(*given)) : std::nullopt;
+}
+
+// A parameter comes as text, such as [1, 2] or PostgreSQL's {1,2}, so a list is read from its text.
+Result<std::optional<std::vector<double>>> CallArguments::numbers(const char* name) const {
+  const std::optional<std::string> list = text(name);
+  if (!list) return std::nullopt;
+  std::vector<double> numbers;
+  for (const auto item : absl::StrSplit(*list, absl::ByAnyChar("[]{}, "), absl::SkipEmpty())) {
+    if (!absl::SimpleAtod(item, &numbers.emplace_back()) || !std::isfinite(numbers.back())) {
+      return invalid("{} takes a list of numbers, such as [65535, -9999]", name);
+    }
+  }
+  return numbers;
 }
 
 Result<uint64_t> CallArguments::whole(const char* name, uint64_t otherwise) const {

@@ -26,6 +26,10 @@ class CallArguments {
   // Of named arguments.
   std::optional<std::string> text(const char* name) const;
   Result<std::optional<duckdb::interval_t>> length(const char* name) const;
+  // A length, or 'forever' as INT64_MAX.
+  Result<std::optional<int64_t>> lasting_ns(const char* name) const;
+  // A list of numbers, or one.
+  Result<std::optional<std::vector<double>>> numbers(const char* name) const;
   Result<uint64_t> whole(const char* name, uint64_t otherwise) const;
 
  private:

@@ -17,7 +17,6 @@ using namespace duckdb;
 
 constexpr Duration kDefaultTolerance = 1min;
 constexpr Duration kToleranceMax = 1h;
-constexpr Duration kMeteringStep = 15min;
 
 // What mark() gives:
 // SOURCE:POSITION:REGISTERED:COMPLETE_THROUGH_NS[:TAKEN_BACK_NS][~ERASURE]@HISTORY for each source,
@@ -81,8 +80,8 @@ Status trend(const CallArguments& given, ScanUse& use) {
   WEIR_ASSIGN(const interval_t step, given.length(2));
   WEIR_ASSIGN(scan.edges_ns, given.edges_ns(step));
   WEIR_ASSIGN(scan.quality, quality_of(given));
-  WEIR_ASSIGN(const auto hold, given.length("hold"));
-  if (hold) scan.hold_ns = nanoseconds_in(*hold);
+  WEIR_ASSIGN(scan.fillers, given.numbers("fillers"));
+  WEIR_ASSIGN(scan.hold_ns, given.lasting_ns("hold"));
   if (scan.hold_ns.value_or(1) <= 0) return invalid("hold must be positive");
   return ok();
 }
@@ -97,6 +96,9 @@ Status read_metering(const CallArguments& given, int64_t apart_ns, ScanUse& use)
   WEIR_ASSIGN(metering.scale, given.whole("scale", 1));
   WEIR_ASSIGN(metering.modulus, given.whole("modulus", 0));
   WEIR_ASSIGN(metering.energy_max, given.whole("energy_max", 0));
+  WEIR_ASSIGN(metering.fillers, given.numbers("fillers"));
+  WEIR_ASSIGN(metering.rests_ns, given.lasting_ns("rests"));
+  if (metering.rests_ns.value_or(0) < 0) return invalid("rests must not be negative");
   if (metering.scale == 0) return invalid("scale must be at least 1");
   WEIR_ASSIGN(const auto tolerance, given.length("tolerance"));
   const int64_t tolerance_max_ns = std::min(kToleranceMax.count(), apart_ns / 2);
@@ -111,7 +113,7 @@ Status read_metering(const CallArguments& given, int64_t apart_ns, ScanUse& use)
 Status energy(const CallArguments& given, ScanUse& use) {
   Metering& metering = std::get<EnergyScan>(*use.kind).metering;
   WEIR_ASSIGN(const auto stated, given.length("step"));
-  const interval_t step = stated.value_or(Interval::FromMicro(kMeteringStep / 1us));
+  const interval_t step = stated.value_or(Interval::FromMicro(kQuarterHour / 1us));
   WEIR_ASSIGN(metering.edges_ns, given.edges_ns(step));
   metering.step_ns = nanoseconds_in(step);
   return read_metering<EnergyScan>(given, metering.step_ns, use);
@@ -123,7 +125,7 @@ Status energy_total(const CallArguments& given, ScanUse& use) {
   WEIR_ASSIGN(const int64_t stop_ns, given.time_ns(1));
   if (stop_ns <= start_ns) return invalid("the period must end after it starts");
   metering.edges_ns = {start_ns, stop_ns};
-  metering.step_ns = kMeteringStep.count();
+  metering.step_ns = kQuarterHour.count();
   WEIR_TRY(check_edges(metering.edges_ns));
   return read_metering<EnergyTotalScan>(given, stop_ns - start_ns, use);
 }
@@ -142,7 +144,8 @@ void trend_columns(ScanUse& use) {
                                          {"min", Shape::real, Cells::min},
                                          {"min_time", Shape::timestamp, Cells::min_ns},
                                          {"max", Shape::real, Cells::max},
-                                         {"max_time", Shape::timestamp, Cells::max_ns}});
+                                         {"max_time", Shape::timestamp, Cells::max_ns},
+                                         {"reason", Shape::text, Cells::reason}});
 }
 
 void energy_columns(ScanUse& use) {
@@ -253,13 +256,16 @@ void register_scan_tables(ExtensionLoader& loader) {
                                                           {"scale", any},
                                                           {"modulus", any},
                                                           {"energy_max", any},
+                                                          {"rests", any},
+                                                          {"fillers", any},
                                                           {"serial", text}});
   const auto sample_columns = [](ScanUse& use) { use.add_value_columns("", SampleScan::value); };
   add("read_series", {}, {}, {}, nullptr, nullptr);
   add("read_samples", {}, quality, SampleScan{}, sample_columns, read_samples);
   add("read_latest", {}, quality, NewestScan{}, newest_columns, read_latest);
   add("values_at", {any}, quality, NewestScan{}, newest_columns, values_at);
-  add("trend", {any, any, any}, with(quality, {{"hold", any}}), TrendScan{}, trend_columns, trend);
+  add("trend", {any, any, any}, with(quality, {{"hold", any}, {"fillers", any}}), TrendScan{},
+      trend_columns, trend);
   add("energy", {any, any}, with(meter, {{"step", any}}), EnergyScan{}, energy_columns, energy);
   add("energy_total", {any, any}, meter, EnergyTotalScan{}, total_columns, energy_total);
   add("read_corrections", {}, {}, CorrectionsScan{}, correction_columns, nullptr);
