@@ -188,6 +188,7 @@ def test_a_restored_plant_undoes_no_correction_or_deletion(cluster, tmp_path):
         assert shown("value FROM samples") == expected
         assert shown("value FROM latest") == [110, 9, value]
         assert shown("new_value FROM corrections") == [110, 9]
+        assert shown("revision FROM corrections") == [1, 1]
         assert cluster.rows("SELECT count(*) FROM audit WHERE action = 'delete'") == [[2]]
 
 

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "query/test_pages.h"
@@ -7,18 +6,19 @@
 namespace weir::test_query {
 namespace {
 
-// A span keeps the order of a tick's rows, but not the position of each one's request.
-TEST(Corrections, KnownBugThoseOfOneTickShareAPosition) {
+TEST(Corrections, RevisionsOrderThoseOfOneSampleWithinATickAndAcrossTicks) {
   Chain chain(1);
-  chain.add({.writes = {whole("m", 5, 1), whole("m", 5, 2), whole("m", 5, 3)}});
+  chain.add({.writes = {whole("m", 5, 1), whole("m", 6, 7), whole("m", 5, 2), whole("m", 5, 2),
+                        whole("m", 6, 8), whole("m", 5, 3), whole("n", 6, 0)}});
+  chain.add({.writes = {whole("m", 5, 1), whole("n", 6, 9)}});
   CollectedPages pages;
-  ASSERT_EQ(run_scan(*Holding(chain).snapshot(), {.series = {0}}, CorrectionsScan{}, pages), ok());
-  const Page& page = pages.all.at(0);
-  ASSERT_EQ(page.size(), 2);
-  EXPECT_EQ(page.cells[CorrectionsScan::new_value].bits[0], 2);
-  EXPECT_EQ(page.cells[CorrectionsScan::old_value].bits[1], 2);
-  const auto& positions = page.cells[CorrectionsScan::position].bits;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(positions[0], positions[1]), "positions");
+  ASSERT_EQ(run_scan(*Holding(chain).snapshot(), {.series = {0, 1}}, CorrectionsScan{}, pages),
+            ok());
+  const auto& cells = pages.all.at(0).cells;
+  using Numbers = std::vector<uint64_t>;
+  EXPECT_EQ(cells[CorrectionsScan::old_value].bits, (Numbers{1, 2, 3, 7, 0}));
+  EXPECT_EQ(cells[CorrectionsScan::new_value].bits, (Numbers{2, 3, 1, 8, 9}));
+  EXPECT_EQ(cells[CorrectionsScan::revision].bits, (Numbers{1, 2, 3, 1, 1}));
 }
 
 }  // namespace

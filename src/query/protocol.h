@@ -75,6 +75,7 @@ struct Names {
   uint64_t catalog_id = 0;
   // If so, the rest of `bytes` follows in `data` frames, of which the last is empty.
   bool continued = false;
+  std::vector<SeriesId> absent;  // as in Snapshot
 };
 
 // Answered by a `head` with a PinReply, the pages of the early scan if any, and an empty `end`.
@@ -109,6 +110,7 @@ struct PinReply {
   std::vector<SeriesId> scanned;  // by the early scan
   DirectoryStates directories;    // as in PinnedSource
   uint64_t history = 0;           // differs if `position` was reached by another way
+  SeriesId absent_count = 0;      // of the ids below `series_count`
 };
 
 // The scan whose pages follow that reply. An error if none does.

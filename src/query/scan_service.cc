@@ -67,7 +67,9 @@ Status check_age_of_mark(const Snapshot& snapshot, int64_t marked_ns) {
 
 Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request) {
   if (request.as_of) {
-    WEIR_ASSIGN(snapshot, snapshot->as_of(*request.as_of));
+    WEIR_ASSIGN(snapshot, request.registered
+                              ? snapshot->rewound(*request.as_of, *request.registered)
+                              : snapshot->as_of(*request.as_of));
   }
   if (request.history && *request.history != history_of(*snapshot)) {
     return refused(
@@ -85,10 +87,7 @@ Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request) {
     return invalid("a scan's series must be sorted");
   }
   const auto scan = [&](std::vector<SeriesId> own, PageSink& pages) {
-    std::erase_if(own, [&](SeriesId id) {
-      return id >= snapshot->series_count() ||
-             (request.registered && !snapshot->had_series(id, *request.registered));
-    });
+    std::erase_if(own, [&](SeriesId id) { return !snapshot->has_series(id); });
     const Selection selection{std::move(own), request.selection.from_ns, request.selection.to_ns};
     return run_scan(*snapshot, selection, request.kind, pages);
   };
@@ -170,6 +169,7 @@ Names ScanService::names_of(const std::string& source, const Snapshot& snapshot,
   names.matches = index.find(snapshot, wanted.match,
                              lacked > kNamesWorthKeepingMax ? lacked / 2 : NameMatch::kSeriesMax);
   if (!names.matches) names.first = known;
+  names.absent.assign(snapshot.absent().begin(), snapshot.absent().end());
   return names;
 }
 
@@ -181,6 +181,7 @@ PinReply ScanService::describe(const Snapshot& snapshot, const PinRequest& reque
                  .erasure = snapshot.erasure(),
                  .catalog_id = catalog_id_of(snapshot),
                  .history = history_of(snapshot)};
+  reply.absent_count = snapshot.absent().size();
   if (request.names) reply.names = names_of(request.source, snapshot, *request.names);
   reply.scanned = series_to_scan_early(request, reply);
   return reply;

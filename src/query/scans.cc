@@ -41,6 +41,8 @@ Status scan(const Snapshot& snapshot, const Selection& selection, const SampleSc
 Status scan(const Snapshot& snapshot, const Selection& selection, const CorrectionsScan&,
             PageBuilder& out) {
   const auto corrections = snapshot.corrections(selection);
+  std::pair<SeriesId, int64_t> sample;
+  int64_t revision = 0;
   for (Corrections batch;;) {
     WEIR_ASSIGN(const bool more, corrections->next(batch));
     if (!more) return ok();
@@ -48,10 +50,12 @@ Status scan(const Snapshot& snapshot, const Selection& selection, const Correcti
     WEIR_ASSIGN(const auto written, snapshot.boundaries_at(batch.before.position));
     WEIR_ASSIGN(const auto corrected, snapshot.boundaries_at(after.position));
     for (size_t row = 0; row < after.size(); ++row) {
+      const std::pair next(after.series[row], after.time_ns[row]);
+      if (std::exchange(sample, next) != next) revision = 0;
       WEIR_TRY(out.begin_row(after.series[row], after.time_ns[row]));
       out.end_row({out.value(batch.before, row), out.value(after, row),
                    Cell::of(written[row].wall_ns), Cell::of(corrected[row].wall_ns),
-                   Cell::of(after.position[row].value)});
+                   Cell::of(after.position[row].value), Cell::of(++revision)});
     }
     WEIR_TRY(out.pulse());
   }

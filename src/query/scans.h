@@ -54,8 +54,9 @@ struct PartialScan {
   int64_t merge_to_ns = std::numeric_limits<int64_t>::max();
 };
 
+// `revision` counts a sample's corrections from 1. Those of one tick share their position.
 struct CorrectionsScan {
-  enum Cells : uint8_t { old_value, new_value, written_ns, corrected_ns, position };
+  enum Cells : uint8_t { old_value, new_value, written_ns, corrected_ns, position, revision };
 };
 
 // A row for each series of each deletion, with the time at which the range starts.

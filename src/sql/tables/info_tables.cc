@@ -45,8 +45,8 @@ void add_chain(Query&, RemoteSnapshot& snapshot, std::vector<Row>& rows) {
                   through_ns ? Value::BIGINT(*through_ns) : Value(),
                   status.lag_s ? Value::DOUBLE(*status.lag_s) : Value(),
                   status.lag_basis.empty() ? Value() : Value(status.lag_basis),
-                  number(facts.series_count), number(facts.registered), number(facts.breaks.size()),
-                  number(facts.erasure), number(facts.history)});
+                  number(facts.series_count - facts.absent_count), number(facts.registered),
+                  number(facts.breaks.size()), number(facts.erasure), number(facts.history)});
 }
 
 // As `parse_mark` reads it.

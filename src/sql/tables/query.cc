@@ -75,12 +75,14 @@ Result<NamedView> Query::open_one(PinRequest request, SourceView& view) {
     WEIR_TRY(pin_one(std::move(request), view));
     names = view.snapshot->take_names();
   }
+  std::vector<SeriesId> absent = std::move(names.absent);
   WEIR_ASSIGN(auto table, world_.names.add(source, std::move(names)));
-  NamedView named{view.snapshot.get(), std::move(table)};
+  NamedView named{view.snapshot.get(), std::move(table), std::move(absent)};
   if (!named.names->matches()) {
     if (named.names->size() < named.series_count())
       return corrupt("{}: series names are missing", source);
     view.all_names = named.names;
+    view.absent = named.absent;
   }
   return named;
 }
@@ -130,7 +132,7 @@ std::vector<NamedView> Query::open(const std::vector<std::string>& sources, cons
   std::vector<std::pair<size_t, PinRequest>> requests;
   for (const std::string& source : sources) {
     const SourceView& view = views_[source];
-    opened.push_back({view.snapshot.get(), view.all_names});
+    opened.push_back({view.snapshot.get(), view.all_names, view.absent});
     if (view.all_names) continue;
     const std::shared_ptr<NameTable> known = world_.names.find(source);
     PinRequest request{.source = source,

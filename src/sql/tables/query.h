@@ -26,6 +26,7 @@ struct World {
 struct SourceView {
   std::unique_ptr<RemoteSnapshot> snapshot;
   std::shared_ptr<NameTable> all_names;  // once a scan has needed them
+  std::vector<SeriesId> absent;          // of those
 };
 
 // What one scan needs of each of its sources.
@@ -39,8 +40,9 @@ struct Needs {
 struct NamedView {
   RemoteSnapshot* snapshot = nullptr;
   std::shared_ptr<NameTable> names;  // holds at least the snapshot's series that match
+  std::vector<SeriesId> absent;      // sorted
 
-  // The snapshot's series are the ids in `names` below this.
+  // The snapshot's series are the ids in `names` below this, but for the absent ones.
   SeriesId series_count() const;
 };
 

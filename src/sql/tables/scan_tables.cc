@@ -177,7 +177,8 @@ void correction_columns(ScanUse& use) {
   use.add_value_columns("new_", Cells::new_value);
   use.columns.insert(use.columns.end(), {{"written_at", Shape::timestamp, Cells::written_ns},
                                          {"corrected_at", Shape::timestamp, Cells::corrected_ns},
-                                         {"position", Shape::bigint, Cells::position}});
+                                         {"position", Shape::bigint, Cells::position},
+                                         {"revision", Shape::bigint, Cells::revision}});
 }
 
 void deletion_columns(ScanUse& use) {

@@ -78,6 +78,10 @@ Result<ScanRequest> plan_source(ClientContext& context, const ScanUse& use, cons
                       .erasure = delivered.erasure,
                       .history = delivered.history};
   if (use.mark && !delivered.history) request.marked_ns = delivered.complete_through_ns;
+  if (!use.kind) {  // a replica leaves them out of a scan
+    std::erase_if(request.selection.series,
+                  [&](SeriesId id) { return std::ranges::binary_search(view.absent, id); });
+  }
   WEIR_TRY(fit_to_delivery(delivered, request.kind, request.selection));
   return request;
 }

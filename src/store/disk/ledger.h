@@ -5,6 +5,13 @@
 
 namespace weir::storage {
 
+// Of a series that was registered before its era began: the era's first row or deletion of it lies
+// within these positions.
+struct FirstUse {
+  SeriesId id = 0;
+  Range within;
+};
+
 // What must be remembered of a lineage's expired spans.
 struct Ledger {
   uint64_t lineage = 0;
@@ -15,6 +22,7 @@ struct Ledger {
   // No row that was dropped ahead of its retention is stamped later, but for those in
   // `erased_ahead`. Releases up to 0.3.0 did not note it.
   std::optional<int64_t> dropped_through_ns;
+  std::vector<FirstUse> first_uses;  // of `names`, as far as they may lie after the floor
 
   static constexpr size_t kPackedFields = 5;
 };

@@ -4,20 +4,10 @@
 
 #include "store/lineage/history.h"
 #include "store/lineage/stretch_resolver.h"
+#include "store/read/listed_series.h"
 #include "store/write/merge_plan.h"
 
 namespace weir::storage {
-namespace {
-
-// The eras beyond a gap have put their names in the catalog too.
-void leave_out_later_names(SnapshotParts& parts) {
-  const auto has_last = [&](const EraView& era) {
-    return era.ids->to_lineage(parts.series_count - 1).has_value();
-  };
-  while (parts.series_count > 0 && std::ranges::none_of(parts.eras, has_last)) --parts.series_count;
-}
-
-}  // namespace
 
 SnapshotPtr SnapshotMaker::snapshot() {
   if (snapshot_) return snapshot_;
@@ -48,7 +38,7 @@ SnapshotPtr SnapshotMaker::snapshot() {
     parts->breaks.push_back({history_.shown(era, spans.origin()), history_.breaks()[era - 1]});
     add_stretch(*parts, stages);
   }
-  if (working < history_.breaks().size()) leave_out_later_names(*parts);
+  if (!parts->has_plant_ids) add_listing(*parts);
   parts->last =
       newest.applied() == newest.floor() ? parts->eras.back().floor : newest.applied().boundary;
   parts->last.position = history_.position();
@@ -129,6 +119,8 @@ EraView SnapshotMaker::view_of(size_t era) const {
                .repeated = era > 0 ? history_.breaks()[era - 1].shared_through : Position{},
                .limit = spans.read_through(),
                .ids = spans.ids(),
+               .used_ids = spans.used_ids(),
+               .first_uses = spans.first_uses(),
                .notes = spans.notes(),
                .erased_ahead = spans.erased_ahead()};
   if (era > 0 && view.floor.position == spans.origin()) {
@@ -136,6 +128,17 @@ EraView SnapshotMaker::view_of(size_t era) const {
   }
   if (era < history_.first_kept_era()) view.floor = {.position = view.limit};
   return view;
+}
+
+void SnapshotMaker::add_listing(SnapshotParts& parts) {
+  std::vector<std::shared_ptr<const IdMap>> ids;
+  std::ranges::transform(parts.eras, std::back_inserter(ids), &EraView::used_ids);
+  if (ids != listing_.ids || parts.registered != listing_.registered) {
+    list_series(parts);
+    listing_ = {std::move(ids), parts.registered, parts.series_count, parts.absent};
+  }
+  parts.series_count = listing_.series_count;
+  parts.absent = listing_.absent;
 }
 
 // For the last era of `parts`.

@@ -38,15 +38,25 @@ class SnapshotMaker {
     PieceList::Shared pieces;
   };
 
+  // What `list_series` last made of the first two.
+  struct Listing {
+    std::vector<std::shared_ptr<const IdMap>> ids;
+    SeriesId registered = 0;
+    SeriesId series_count = 0;
+    std::shared_ptr<const std::vector<SeriesId>> absent;
+  };
+
   std::vector<uint64_t> state_of_files() const;
   void list_files();
   void add_pieces(size_t era, Range range, std::vector<Piece>& pieces) const;
   EraView view_of(size_t era) const;
+  void add_listing(SnapshotParts& parts);
   void add_stretch(SnapshotParts& parts, uint64_t& stages);
 
   const History& history_;
   ExpiredRows expired_{history_};
   Files files_;
+  Listing listing_;
   SnapshotPtr snapshot_;
   std::vector<std::function<void()>> stretch_work_;  // for `snapshot_`
   std::shared_ptr<NewestMemo> memo_;

@@ -7,7 +7,7 @@
 #include "base/wall.h"
 #include "span/delete_pattern.h"
 #include "store/read/erased_rows.h"
-#include "store/read/snapshot_parts.h"
+#include "store/read/listed_series.h"
 
 namespace weir {
 
@@ -86,11 +86,12 @@ std::vector<Deletion> Snapshot::deletions(const std::vector<SeriesId>& series) c
   return deletions_of(*parts_, series);
 }
 
-bool Snapshot::had_series(SeriesId id, SeriesId registered) const {
-  return std::ranges::any_of(parts_->eras, [&](const EraView& era) {
-    const std::optional<SeriesId> in_lineage = era.ids->to_lineage(id);
-    return in_lineage && (&era != &parts_->eras.back() || *in_lineage < registered);
-  });
+std::span<const SeriesId> Snapshot::absent() const {
+  return parts_->absent ? *parts_->absent : std::span<const SeriesId>();
+}
+
+bool Snapshot::has_series(SeriesId id) const {
+  return id < series_count() && !std::ranges::binary_search(absent(), id);
 }
 
 uint64_t Snapshot::erasure() const { return parts_->stamp.pack(); }
@@ -136,8 +137,10 @@ Result<SnapshotPtr> Snapshot::rewound(Position position, SeriesId registered) co
   WEIR_ASSIGN(const SnapshotPtr earlier, as_of(position));
   auto parts = std::make_shared<SnapshotParts>(earlier->parts());
   parts->registered = registered;
-  while (parts->series_count > 0 && !earlier->had_series(parts->series_count - 1, registered)) {
-    --parts->series_count;
+  if (has_plant_ids()) {
+    parts->series_count = std::min(series_count(), registered);
+  } else {
+    WEIR_TRY(list_earlier_series(*parts));
   }
   return std::make_shared<const Snapshot>(std::move(parts));
 }

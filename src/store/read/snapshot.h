@@ -6,6 +6,7 @@
 #include <limits>
 #include <memory>
 #include <optional>
+#include <span>
 
 #include "span/header.h"
 #include "store/common/catalog.h"
@@ -105,18 +106,19 @@ class Snapshot {
   const Boundary& last() const;
   Position position() const { return last().position; }
 
-  // The catalog goes on growing; this snapshot's series are the ids below `series_count`.
+  // The catalog goes on growing; this snapshot's series are the ids below `series_count`, but for
+  // the `absent` ones (sorted), which only a store with a lineage break has.
   const Catalog& catalog() const;
   std::shared_ptr<const Catalog> shared_catalog() const;
   SeriesId series_count() const;
+  std::span<const SeriesId> absent() const;
+  bool has_series(SeriesId id) const;
   // Whether the ids are the plant's, and so the same on every replica. Once the store has a break
   // they are not, even as of an earlier position.
   bool has_plant_ids() const;
   // How many series the newest lineage had registered when the store gave this snapshot. Unlike
   // `series_count`, it is the same on every replica.
   SeriesId registered() const;
-  // Whether the series existed at this position, given what `registered` was there.
-  bool had_series(SeriesId id, SeriesId registered) const;
 
   // Says what retention has taken out (erasure_stamp.h), and is 0 until it has. Replicas may differ
   // in it.

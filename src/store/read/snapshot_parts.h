@@ -4,6 +4,7 @@
 #include <mutex>
 #include <span>
 
+#include "store/disk/ledger.h"
 #include "store/read/erasure_stamp.h"
 #include "store/read/piece_list.h"
 #include "store/read/snapshot.h"
@@ -38,6 +39,8 @@ struct EraView {
   Position repeated;  // rows and notes up to here are read from an earlier era instead
   Position limit;     // later rows and notes are not part of the snapshot
   std::shared_ptr<const IdMap> ids;
+  std::shared_ptr<const IdMap> used_ids;  // these two as Era gives them
+  std::shared_ptr<const std::vector<FirstUse>> first_uses;
   std::shared_ptr<const SpanNotes> notes;
   std::shared_ptr<const std::vector<StampedAhead>> erased_ahead;  // of its expired spans
   std::optional<Stretch> stretch;                                 // of what follows `repeated`
@@ -93,6 +96,7 @@ struct SnapshotParts {
   Boundary last;
   std::shared_ptr<const Catalog> catalog;
   SeriesId series_count = 0;
+  std::shared_ptr<const std::vector<SeriesId>> absent;  // null without a lineage break
   SeriesId registered = 0;
   bool has_plant_ids = true;
   std::vector<EraView> eras;

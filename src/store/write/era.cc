@@ -254,12 +254,14 @@ Ledger Era::ledger_at(const Mark& floor) const {
                 .floor = floor,
                 .erased_ahead = *erased_ahead_,
                 .dropped_through_ns = dropped_through_ns_};
+  ledger.first_uses = first_uses_;
   copy_notes(*notes_, {Position{}, floor.position()}, ledger.notes);
   return ledger;
 }
 
 void Era::raise_floor(const Ledger& ledger) {
   const Position position = ledger.floor.position();
+  learn_first_uses(ledger);
   // A folder that a backup has set aside may begin at the origin. Its files rely on these names.
   if (position == origin_ && position == applied_.position()) learn_names(ledger.names);
   if (position <= floor_.position()) return;
@@ -302,7 +304,7 @@ void Era::advance() {
       break;
     }
     bear_out(entry);
-    learn_names(std::exchange(entry.names, {}));
+    learn_names(std::exchange(entry.names, {}), &entry.stored.header());
     learn_notes(std::exchange(entry.notes, {}));
     held_.remove(entry.stored);
     readable_.add(entry.stored);

@@ -73,6 +73,10 @@ class Era {
   std::shared_ptr<const IdMap> ids() const;
   // Those of them that are not merely presumed. Null if the era has every registration.
   std::shared_ptr<const IdMap> sure_ids() const;
+  // The sure ones, or else all: those that its applied spans register or use.
+  std::shared_ptr<const IdMap> used_ids() const { return origin_.value > 0 ? sure_ids() : ids(); }
+  // Those that may lie after `floor`.
+  std::shared_ptr<const std::vector<FirstUse>> first_uses() const;
   // Of the expired spans.
   const std::shared_ptr<const std::vector<StampedAhead>>& erased_ahead() const {
     return erased_ahead_;
@@ -139,7 +143,7 @@ class Era {
   // them in order.
   std::vector<Stored> take_held(const std::function<bool(const SpanHeader&)>& chosen);
 
-  // Without names, which take long to copy: see `ids`. `floor` is `floor()` or ends an applied
+  // Without names, which take long to copy: see `used_ids`. `floor` is `floor()` or ends an applied
   // span.
   Ledger ledger_at(const Mark& floor) const;
   // Forgets the spans up to the ledger's floor, which may lie beyond `applied`.
@@ -176,10 +180,11 @@ class Era {
   std::optional<SeriesId> inherited_id(SeriesId id) const;
   void presume(SeriesId id, const SeriesView& name);
   void admit_early_names(SeriesId count);
-  void make_sure_of(SeriesId id);
+  void make_sure_of(SeriesId id, const SpanHeader* user = nullptr);
   void bear_out(Entry& entry);
   void bear_out_by_the_run_from(Entries::iterator next);
-  void learn_names(const std::vector<NamedSeries>& names);
+  void learn_names(const std::vector<NamedSeries>& names, const SpanHeader* user = nullptr);
+  void learn_first_uses(const Ledger& ledger);
   void learn_notes(const SpanNotes& notes);
 
   std::shared_ptr<Catalog> catalog_;
@@ -204,6 +209,8 @@ class Era {
   std::unique_ptr<EarlyNames> early_;  // only while nothing is applied after a break
   IdMap sure_ids_;
   mutable std::shared_ptr<const IdMap> shared_sure_ids_;
+  std::vector<FirstUse> first_uses_;
+  mutable std::shared_ptr<const std::vector<FirstUse>> shared_first_uses_;
   std::vector<std::shared_ptr<const SpanFile>> retired_;
   std::vector<Stored> added_;
   Tally held_;

@@ -15,16 +15,36 @@ std::shared_ptr<const IdMap> Era::sure_ids() const {
   return shared_sure_ids_;
 }
 
-void Era::make_sure_of(SeriesId id) {
+std::shared_ptr<const std::vector<FirstUse>> Era::first_uses() const {
+  if (!shared_first_uses_)
+    shared_first_uses_ = std::make_shared<std::vector<FirstUse>>(first_uses_);
+  return shared_first_uses_;
+}
+
+// Before its names are learned. Those that are sure already have their first uses.
+void Era::learn_first_uses(const Ledger& ledger) {
+  std::ranges::copy_if(ledger.first_uses, std::back_inserter(first_uses_),
+                       [&](const FirstUse& use) { return !sure_ids_.to_store(use.id); });
+  std::erase_if(first_uses_,
+                [&](const FirstUse& use) { return use.within.last <= ledger.floor.position(); });
+  shared_first_uses_.reset();
+}
+
+// No span is applied before the ids that it uses are sure. So if `user` is the first to show this
+// one, nothing up to `applied` has used it.
+void Era::make_sure_of(SeriesId id, const SpanHeader* user) {
   const std::optional<SeriesId> store_id = ids_.to_store(id);
   if (origin_.value == 0 || !store_id || sure_ids_.to_store(id) == store_id) return;
   sure_ids_.add(id, *store_id);
   shared_sure_ids_.reset();
+  if (user == nullptr || id >= user->series_before) return;
+  first_uses_.push_back({id, {applied_.position(), user->last.position}});
+  shared_first_uses_.reset();
 }
 
 void Era::bear_out(Entry& entry) {
   for (const auto& [first, last] : std::exchange(entry.bears_out, {})) {
-    for (SeriesId id = first; id <= last; ++id) make_sure_of(id);
+    for (SeriesId id = first; id <= last; ++id) make_sure_of(id, &entry.stored.header());
   }
 }
 
@@ -54,8 +74,8 @@ void Era::admit_early_names(SeriesId count) {
 
 void Era::presume_names(Arrival& arrival) {
   if (origin_.value == 0) return;
-  // Readers list the whole catalog. So a series that is registered after `applied` enters it only
-  // with the span that does so, which is applied before any that uses it.
+  // A series that is registered after `applied` enters the catalog only with the span that does
+  // so, which is applied before any that uses it.
   const SeriesId registered = early_ ? early_->admitted : applied_.series;
   std::erase_if(arrival.names, [&](const NamedSeries& named) {
     return !early_ && named.id >= registered && named.id < arrival.stored.header().series_before;
@@ -124,7 +144,7 @@ bool Era::repeats_a_name(const std::vector<NamedSeries>& names) const {
          });
 }
 
-void Era::learn_names(const std::vector<NamedSeries>& names) {
+void Era::learn_names(const std::vector<NamedSeries>& names, const SpanHeader* user) {
   for (const auto& [id, name] : names) {
     if (origin_.value == 0 && ids_.to_store(id)) continue;
     // A plant's catalog has the name already, and comparing is far cheaper than finding.
@@ -135,7 +155,7 @@ void Era::learn_names(const std::vector<NamedSeries>& names) {
       ids_.add(id, store_id);
       shared_ids_.reset();
     }
-    make_sure_of(id);
+    make_sure_of(id, user);
   }
 }
 

@@ -1,6 +1,5 @@
 // A store takes no series' name from another history, and none twice.
-#include <gtest/gtest-spi.h>
-
+#include "store/read/snapshot_parts.h"
 #include "store/test_node.h"
 
 namespace weir::test_store {
@@ -13,6 +12,32 @@ class NamesTest : public testing::TestWithParam<bool> {
     const SpanContents contents{.header = span->header(),
                                 .names = {{span->header().series_before, {"", key, "v"}}}};
     return must(encode_span(contents, must(read_all_rows(span))));
+  }
+
+  static std::set<std::string> keys_in(const Snapshot& snapshot) {
+    std::set<std::string> keys;
+    for (SeriesId id = 0; id < snapshot.series_count(); ++id) {
+      if (snapshot.has_series(id)) keys.emplace(snapshot.catalog().name(id).key);
+    }
+    return keys;
+  }
+
+  // Gives up a gap in which "quiet" is registered.
+  void skip_its_registration() {
+    real.add_seals(1);
+    node.offer(real.live);
+    const Position before = real.last().position;
+    real.add({.writes = {{"quiet", 1}}, .closes_seal = true});
+    ASSERT_EQ(node.start_lineage({before, real.lineage(), real.last().position}), ok());
+    real.add_seals(1);
+    ASSERT_EQ(node.offer(real.sealed.back()), Verdict::apply);
+  }
+
+  // As of the last boundary at or before one of the plant's positions.
+  bool lists_quiet_at(Position position, SeriesId registered) {
+    const SnapshotPtr now = node.store->snapshot();
+    const Position shown = position + (now->position().value - real.last().position.value);
+    return keys_in(*must(now->rewound(shown, registered))).contains("quiet");
   }
 
   World world;
@@ -117,11 +142,11 @@ TEST_P(NamesTest, SoIsOneFromBeyondAGapThatEndsAtABreak) {
   EXPECT_TRUE(node.table().contains({"beyond", 1}));
 }
 
-// A reader's series are a prefix of the catalog, where the later name lies before the earlier one.
-TEST_P(NamesTest, KnownBugItIsListedOnceAPartOfThatGapRegistersASeries) {
+// In the catalog, the later name lies before the earlier one.
+TEST_P(NamesTest, NorIsItListedWhenAPartOfThatGapRegistersASeries) {
   real.add_seals(2);
   node.offer(real.live);
-  const SeriesId before = node.store->snapshot()->series_count();
+  std::set<std::string> keys = keys_in(*node.store->snapshot());
   real.add({.writes = {{"inside", 1}}, .closes_seal = true});
   Node peer{world, "b"};
   peer.offer(real.sealed);
@@ -136,27 +161,60 @@ TEST_P(NamesTest, KnownBugItIsListedOnceAPartOfThatGapRegistersASeries) {
   ASSERT_EQ(node.pull("b"), ok());
   ASSERT_TRUE(node.table().contains({"inside", 1}));
   ASSERT_FALSE(node.table().contains({"beyond", 1}));
-  const SeriesId listed = node.store->snapshot()->series_count();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed, before + 1), "listed");
+  keys.insert("inside");
+  EXPECT_EQ(keys_in(*node.store->snapshot()), keys);
 }
 
-// Nothing says when such a series was registered, and its name comes with its next sample.
-TEST_P(NamesTest, KnownBugAnEarlierPositionGainsASeriesFromAGapThatWasGivenUp) {
-  real.add_seals(1);
-  node.offer(real.live);
-  const Position before = real.last().position;
-  real.add({.writes = {{"quiet", 1}}, .closes_seal = true});
-  ASSERT_EQ(node.start_lineage({before, real.lineage(), real.last().position}), ok());
-  real.add_seals(1);
-  ASSERT_EQ(node.offer(real.sealed.back()), Verdict::apply);
-  const SnapshotPtr marked = node.store->snapshot();
-  real.add({.writes = {{"quiet", 2}}, .closes_seal = true});
+TEST_P(NamesTest, ASeriesFromAGapThatWasGivenUpShowsFromItsNextSample) {
+  skip_its_registration();
+  const SeriesId registered = node.store->snapshot()->registered();
+  std::vector<Position> earlier{real.last().position};
+  real.add({.writes = {{"a", 50}}});
+  earlier.push_back(real.last().position);
+  real.add({.writes = {{"quiet", 2}}});
+  const Position written = real.last().position;
+  real.add({.writes = {{"a", 51}, {"newer", 1}}, .closes_seal = true});
   ASSERT_EQ(node.offer(real.sealed.back()), Verdict::apply);
   if (GetParam()) node.power_cycle();
-  const SeriesId listed =
-      must(node.store->snapshot()->rewound(marked->position(), marked->registered()))
-          ->series_count();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed, marked->series_count()), "listed");
+  for (const Position position : earlier) EXPECT_FALSE(lists_quiet_at(position, registered));
+  EXPECT_TRUE(lists_quiet_at(written, registered));
+  EXPECT_TRUE(keys_in(*node.store->snapshot()).contains("quiet"));
+}
+
+TEST_P(NamesTest, TheLedgerKeepsWhereItFirstShowed) {
+  node.options.retention = 20s;
+  node.power_cycle();
+  skip_its_registration();
+  const SeriesId registered = node.store->snapshot()->registered();
+  const Position expired = real.last().position;
+  const auto go_on = [&](int seals) {
+    for (; seals > 0; --seals) {
+      real.add_seals(1);
+      node.offer(real.sealed.back());
+    }
+  };
+  go_on(30);
+  const Position before = real.last().position;
+  node.offer(real.add({.writes = {{"quiet", 2}}, .closes_seal = true}));
+  node.offer(real.sealed.back());
+  go_on(1);
+  world.scheduler.run_for(30s);
+  ASSERT_GE(node.store->snapshot()->parts().eras.back().floor.position, expired);
+  if (GetParam()) node.power_cycle();
+  EXPECT_FALSE(lists_quiet_at(before, registered));
+  EXPECT_TRUE(lists_quiet_at(real.last().position, registered));
+}
+
+TEST_P(NamesTest, ItIsNotListedWhileThatSampleLiesBeyondAnotherGap) {
+  skip_its_registration();
+  real.add_seals(1);
+  const SpanPtr missing = real.sealed.back();
+  real.add({.writes = {{"quiet", 2}}, .closes_seal = true});
+  ASSERT_EQ(node.offer(real.sealed.back()), Verdict::hold);
+  if (GetParam()) node.power_cycle();
+  EXPECT_FALSE(keys_in(*node.store->snapshot()).contains("quiet"));
+  ASSERT_EQ(node.offer(missing), Verdict::apply);
+  EXPECT_TRUE(keys_in(*node.store->snapshot()).contains("quiet"));
 }
 
 // On opening, only the first file that names a series keeps the name.

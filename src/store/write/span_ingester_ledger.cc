@@ -27,7 +27,8 @@ void note_ahead(std::vector<StampedAhead>& list, const SpanPtr& span, int64_t af
 }  // namespace
 
 absl::AnyInvocable<Ledger()> SpanIngester::ledger_maker(const Mark& floor) const {
-  return [ledger = era_.ledger_at(floor), ids = era_.ids(), catalog = context_.catalog]() mutable {
+  return [ledger = era_.ledger_at(floor), ids = era_.used_ids(),
+          catalog = context_.catalog]() mutable {
     for (SeriesId id = 0; id < std::min(ledger.floor.series, ids->end()); ++id) {
       if (const auto known = ids->to_store(id)) {
         ledger.names.push_back({id, catalog->name(*known).copy()});
