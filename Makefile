@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 PYTHON = /usr/bin/python3
 # A test on real processes mostly waits, but wants its cores at once when it does not.
-PYTEST = $(PYTHON) -m pytest -q -n $$(( (3 * $(JOBS) + 7) / 8 ))
+PYTEST = $(PYTHON) -m pytest -q --dist loadfile -n $$(( (3 * $(JOBS) + 7) / 8 ))
 QUICK_TESTS = main_job plant_writes sql_examples billing load_manual postgresql status_command
 
 .PHONY: build demo package quick test lint format sanitize clean

@@ -9,6 +9,13 @@ from harness import Cluster, Load
 from harness.postgresql import compare, postgresql  # noqa: F401
 from harness.site import release_hosts
 
+# Each takes minutes, and would otherwise be left running alone at the end.
+LONG_FILES = {"test_upgrade", "test_slow_office", "test_store", "test_office", "test_monitoring"}
+
+
+def pytest_collection_modifyitems(items):
+    items.sort(key=lambda item: item.path.stem not in LONG_FILES)
+
 
 @pytest.fixture(scope="module", autouse=True)
 def _ports_of_a_file():
