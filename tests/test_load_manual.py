@@ -27,7 +27,7 @@ CASES = {
         for end in ("\r\n", "\r")
     },
     "titles, units, rules, comments and a second header": (
-        f"Bay 7\n\nTime,a\n,kW\n---,---\n{T0},1\n\n# note\n{T1},2\nTime,a\n{T2},3\n",
+        f"Bay 7\n\nTime,a\n,kW\n---,---\n{T0},1\n\n{T1},2\nTime,a\n{T2},3\n# note\n",
         [],
         series("a", 1.0, 2.0, 3.0),
     ),

@@ -117,3 +117,21 @@ def test_a_held_request_of_weir_delete_hides_no_later_write(plant):
         plant.write("kept v=2 1")
         assert held[0]().status == 412
     assert values(node, "kept") == [[2]]
+
+
+def test_a_held_request_of_weir_load_undoes_no_correction(plant, tmp_path):
+    node, file = plant.leader(), tmp_path / "loaded.lp"
+    file.write_text("loaded v=1 1700000000000000000\n")
+    with proxy_to(node, lambda path, body: body) as (url, held):
+        assert run(node, url, "load", file).returncode == 0
+        plant.write("loaded v=2 1700000000000000000")
+        assert held[0]().status == 412
+    assert values(node, "loaded") == [[2]]
+
+
+def test_weir_load_works_over_a_line_that_is_slower_than_a_tickets_life(plant, tmp_path):
+    node, file = plant.leader(), tmp_path / "slow.lp"
+    file.write_text("slow v=1 1700000000000000000\n")
+    with proxy_to(node, delay_s=5.2) as (url, _):
+        assert run(node, url, "load", file).returncode == 0
+    assert values(node, "slow") == [[1]]

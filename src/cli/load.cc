@@ -1,6 +1,8 @@
 #include "load/load.h"
 
+#include "base/file_system.h"
 #include "cli/command.h"
+#include "load/layout_file.h"
 
 namespace weir {
 namespace {
@@ -9,7 +11,7 @@ using Names = std::vector<std::string>;
 using load::Options;
 
 // Declares the options on how to read the files, and returns what gathers them.
-std::function<Options()> reading_options(Arguments& arguments) {
+std::function<Result<Options>()> reading_options(Arguments& arguments) {
   std::vector<std::function<void(Options&)>> setters;
   const auto add = [&]<class T>(T Options::* member, const char* name, const char* help) {
     std::shared_ptr<T> value;
@@ -20,8 +22,10 @@ std::function<Options()> reading_options(Arguments& arguments) {
     }
     setters.emplace_back([=](Options& options) { options.*member = *value; });
   };
+  auto layout = arguments.option<std::string>(
+      "--layout", "A file that says how to read them; `weir preview --draft` drafts it");
   add(&Options::format, "--format", "csv or lp (line protocol), if name and content do not tell");
-  add(&Options::encoding, "--encoding", "Such as windows-1252, latin1 or UTF-16");
+  add(&Options::encoding, "--encoding", "If not UTF-8: such as windows-1252, latin1 or UTF-16");
   add(&Options::precision, "--precision",
       "The unit of times that are numbers: ns, us, ms, s, m, h or excel");
   add(&Options::measurement, "--measurement",
@@ -44,11 +48,14 @@ std::function<Options()> reading_options(Arguments& arguments) {
   add(&Options::stray_text, "--stray-text", "Text among numbers: skip or keep");
   add(&Options::skip_bad_rows, "--skip-bad-rows", "Leave out rows with a bad time or extra cells");
   add(&Options::keep_last, "--keep-last", "Let a later row replace one with the same time");
-  return [setters] {
+  return [setters, layout]() -> Result<Options> {
     Options options;
     for (const auto& set : setters) set(options);
     if (const char* folder = std::getenv("TMPDIR")) options.scratch_folder = folder;
-    return options;
+    if (layout->empty()) return options;
+    WEIR_ASSIGN(const std::string text, read_file(posix_file_system(), *layout));
+    Result<Options> all = load::with_layout(std::move(options), text);
+    return all.ok() ? all : at(*layout, all.status());
   };
 }
 
@@ -62,7 +69,8 @@ const Command kLoad("load", "Write history from CSV or line protocol files to a 
                       auto options = reading_options(arguments);
                       return [=]() -> Status {
                         WEIR_ASSIGN(const Duration retry_for, parse_duration(*patience));
-                        return load::load_files(*files, options(),
+                        WEIR_ASSIGN(const Options all, options());
+                        return load::load_files(*files, all,
                                                 {target->url, target->credentials, *db, retry_for});
                       };
                     });
@@ -71,8 +79,15 @@ const Command kPreview("preview", "Show how `weir load` would read files, writin
                        [](Arguments& arguments) {
                          auto files = arguments.required<Names>("files", "The files");
                          auto lines = arguments.flag("--lines", "Print it all as line protocol");
+                         auto draft = arguments.flag("--draft", "Print a layout for the file");
                          auto options = reading_options(arguments);
-                         return [=] { return load::preview_files(*files, options(), *lines); };
+                         return [=]() -> Status {
+                           WEIR_ASSIGN(const Options all, options());
+                           if (*draft && *lines)
+                             return invalid("give --draft or --lines, not both");
+                           return *draft ? load::print_draft(*files, all)
+                                         : load::preview_files(*files, all, *lines);
+                         };
                        });
 
 }  // namespace

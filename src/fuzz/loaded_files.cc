@@ -28,7 +28,9 @@ const Target kLoadedFile("loaded_file", files, [](std::string_view bytes) {
   const load::Options options{.zone = "Europe/Stockholm"};
   const Result<load::TextFile> file = load::TextFile::open(disk, "/in/m", options.encoding);
   if (!file.ok()) return;
-  const Result<load::Source> source = load::survey(*file, options);
+  load::Draft draft;
+  const Result<load::Source> source = load::survey(*file, options, draft);
+  draft.text();
   // A file that passed the survey must not stop halfway.
   if (source.ok()) WEIR_CHECK(source->convert([](std::string_view) { return ok(); }).ok());
 });

@@ -95,7 +95,7 @@ bool scan_compact_date(Scanner& in, DateText& date) {
 }
 
 bool scan_date(Scanner& in, DateText& date) {
-  if (number_of(in.peek_word(), kWeekdays) > 0) {
+  if (is_weekday(in.peek_word())) {
     in.drop_word();
     in.skip(", .");
   }
@@ -136,6 +136,21 @@ bool scan_half_day(Scanner& in, int& hour, DateStyle& style) {
   return true;
 }
 
+bool scan_fraction(Scanner& in, DateText& date) {
+  Number fraction = in.number(9);
+  date.fraction_digits = fraction.digits;
+  for (; fraction.digits < 9; ++fraction.digits) fraction.value *= 10;
+  date.nanosecond = fraction.value;
+  in.skip("0");
+  return date.fraction_digits > 0;
+}
+
+// Meters end their day at 24:00.
+bool set_clock(DateText& date, int hour, int minute, int second) {
+  date.second_of_day = (hour * 60 + minute) * 60 + second;
+  return hour < 24 || (date.second_of_day == 24 * 3600 && date.nanosecond == 0);
+}
+
 bool scan_clock(Scanner& in, DateText& date) {
   Number hour = in.number(2);
   const std::string_view separator = in.rest().starts_with('.') ? "." : ":";
@@ -148,20 +163,12 @@ bool scan_clock(Scanner& in, DateText& date) {
     second = in.number(2);
     if (separated && second.digits == 0) return false;
   }
-  if (second.digits > 0 && in.take(".,")) {
-    Number fraction = in.number(9);
-    date.fraction_digits = fraction.digits;
-    for (; fraction.digits < 9; ++fraction.digits) fraction.value *= 10;
-    date.nanosecond = fraction.value;
-    in.skip("0");
-  }
+  if (second.digits > 0 && in.take(".,")) scan_fraction(in, date);
   if (!scan_half_day(in, hour.value, date.style) || minute.value > 59 || second.value > 59)
     return false;
   date.has_clock = true;
   date.could_be_period = second.digits == 0 && in.rest().starts_with('-');
-  date.second_of_day = (hour.value * 60 + minute.value) * 60 + second.value;
-  // Meters end their day at 24:00.
-  return hour.value < 24 || (date.second_of_day == 24 * 3600 && date.nanosecond == 0);
+  return set_clock(date, hour.value, minute.value, second.value);
 }
 
 bool scan_clock_and_offset(Scanner& in, DateText& date) {
@@ -173,20 +180,85 @@ bool scan_clock_and_offset(Scanner& in, DateText& date) {
   return date.offset_s.has_value();
 }
 
+// What a format's fields have read, beside the date.
+struct Clock {
+  int hour = 0;
+  int minute = 0;
+  int second = 0;
+  std::optional<bool> is_afternoon;
+};
+
+bool scan_field(Scanner& in, char field, DateText& date, Clock& clock) {
+  const auto number = [&](int& out, int digits_min, int digits_max, int max) {
+    const Number read = in.number(digits_max);
+    out = read.value;
+    return read.digits >= digits_min && out <= max;
+  };
+  const std::string_view word = in.peek_word();
+  switch (field) {
+    case 'Y':
+      return number(date.parts[0], 4, 4, 9999);
+    case 'y':
+      date.short_year = true;
+      return number(date.parts[0], 2, 2, 99);
+    case 'm':
+      return number(date.parts[1], 1, 2, 12);
+    case 'd':
+      return number(date.parts[2], 1, 2, 31);
+    case 'H':
+      return number(clock.hour, 1, 2, 24);
+    case 'I':
+      return number(clock.hour, 1, 2, 12) && clock.hour > 0;
+    case 'M':
+      return number(clock.minute, 1, 2, 59);
+    case 'S':
+      return number(clock.second, 1, 2, 59);
+    case 'f':
+      return scan_fraction(in, date);
+    case 'L': {
+      int count = 0;
+      const bool fits = number(count, 1, 3, 999);
+      date.nanosecond = count * 1'000'000;
+      return fits;
+    }
+    case 'b':
+      in.drop_word();
+      return (date.parts[1] = number_of(word, kMonths)) > 0;
+    case 'a':
+      in.drop_word();
+      return is_weekday(word);
+    case 'p':
+      clock.is_afternoon = in.take_word("pm");
+      return *clock.is_afternoon || in.take_word("am");
+    case 'z': {
+      const std::string_view text = in.rest().substr(0, in.rest().find(' '));
+      in = Scanner(in.rest().substr(text.size()));
+      date.names_winter_zone = is_winter_zone(text);
+      return (date.offset_s = parse_offset(text)).has_value();
+    }
+    case '*':
+      in.drop_word();
+      return !word.empty() || in.number(9).digits > 0;
+    default:
+      return in.take("%");
+  }
+}
+
 }  // namespace
 
-bool DateStyle::agrees_with(const DateStyle& other) const {
-  const auto agree = [](std::optional<bool> a, std::optional<bool> b) {
-    return !a || !b || a == b;
+bool DateStyle::merge(const DateStyle& other) {
+  bool agrees = mark == other.mark;
+  const auto add = [&](std::optional<bool>& own, std::optional<bool> shown) {
+    if (!own) own = shown;
+    agrees &= !shown || own == shown;
   };
-  return mark == other.mark && agree(has_half_day, other.has_half_day) &&
-         std::ranges::equal(is_padded, other.is_padded, agree);
+  add(has_half_day, other.has_half_day);
+  add(is_padded[0], other.is_padded[0]);
+  add(is_padded[1], other.is_padded[1]);
+  return agrees;
 }
 
-bool is_word_of_dates(std::string_view word) {
-  return number_of(word, kMonths) > 0 || number_of(word, kWeekdays) > 0 || word == "am" ||
-         word == "pm" || (absl::ascii_isalpha(word[0]) && parse_offset(word));
-}
+bool is_weekday(std::string_view word) { return number_of(word, kWeekdays) > 0; }
 
 bool is_winter_zone(std::string_view text) {
   return same_word(text, "cet") || same_word(text, "eet");
@@ -231,6 +303,45 @@ std::optional<DateText> parse_date_text(std::string_view text) {
   if (!scan_clock_and_offset(in, date)) return std::nullopt;
   date.could_be_period &= !is_iso;
   return date;
+}
+
+std::optional<DateText> parse_date_text(std::string_view text, std::string_view format) {
+  if (format.empty()) return parse_date_text(text);
+  Scanner in(text);
+  DateText date{.parts = {0, 1, 1}, .order = DateOrder::ymd};
+  Clock clock;
+  for (size_t at = 0; at < format.size(); ++at) {
+    const char letter = format[at];
+    if (letter == '%' ? !scan_field(in, format[++at], date, clock) : !in.take({&letter, 1}))
+      return std::nullopt;
+    if (letter == ' ') in.skip(" ");
+  }
+  if (clock.is_afternoon) clock.hour = clock.hour % 12 + (*clock.is_afternoon ? 12 : 0);
+  date.has_clock = format.find("%H") != format.npos || clock.is_afternoon;
+  if (!in.done() || !set_clock(date, clock.hour, clock.minute, clock.second)) return std::nullopt;
+  return date;
+}
+
+Status check_time_format(std::string_view format) {
+  std::string fields;
+  for (size_t at = format.find('%'); at != format.npos; at = format.find('%', at + 2))
+    fields += at + 1 < format.size() ? format[at + 1] : ' ';
+  const auto count = [&](std::string_view any_of) {
+    return std::ranges::count_if(fields,
+                                 [&](char field) { return any_of.find(field) != any_of.npos; });
+  };
+  // Each part comes once at most, and only with the one above it.
+  const std::array counts{count("Yy"), count("mb"), count("d"), count("HI"),
+                          count("M"),  count("S"),  count("fL")};
+  if (counts[0] == 1 && std::ranges::is_sorted(counts, std::greater()) &&
+      count("I") == count("p") && std::cmp_equal(count("YymbdHIMSfLpaz*%"), fields.size()))
+    return ok();
+  return invalid(
+      "time_format '{}' must have the year (%Y or %y), and may go on with the month (%m or %b), "
+      "%d, "
+      "the hour (%H, or %I and %p), %M, %S and the fraction (%f or %L), each once. Its other "
+      "fields are %a, %z, %* and %%",
+      format);
 }
 
 bool is_clock_text(std::string_view text) {

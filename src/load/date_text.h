@@ -8,6 +8,8 @@
 #include <optional>
 #include <string_view>
 
+#include "base/status.h"
+
 namespace weir::load {
 
 enum class DateOrder : uint8_t { dmy, mdy, ymd };
@@ -19,8 +21,8 @@ struct DateStyle {
   std::optional<bool> has_half_day;              // AM or PM
 
   auto operator<=>(const DateStyle&) const = default;
-  // Whether one program, with one setting, could have written both.
-  bool agrees_with(const DateStyle& other) const;
+  // Adds what the other shows. False if no program, with one setting, could have written both.
+  bool merge(const DateStyle& other);
 };
 
 struct DateText {
@@ -41,12 +43,15 @@ struct DateText {
 // 20240301T120000Z and their kin. It does not check that the day exists.
 std::optional<DateText> parse_date_text(std::string_view text);
 
+// By a format such as `%d.%m.%Y %H:%M`, which has passed the check (docs/loading.md). With no
+// format, as above.
+std::optional<DateText> parse_date_text(std::string_view text, std::string_view format);
+Status check_time_format(std::string_view format);
+
 // Whether the text is a clock time alone, such as 12:00:05.
 bool is_clock_text(std::string_view text);
 
-// Whether the word, in lower case and not empty, is the name of a month or weekday, AM or PM, or a
-// zone.
-bool is_word_of_dates(std::string_view word);
+bool is_weekday(std::string_view word);
 
 // CET and EET name both an offset and a zone that has summer time.
 bool is_winter_zone(std::string_view text);

@@ -48,10 +48,11 @@ void DigitDateFinder::observe(std::string_view count, uint64_t line) {
 
 void DigitDateFinder::finish(Doubts& doubts) const {
   if (first_.empty() || spellings_.empty()) return;
-  doubts.raise(Doubt::time_unit,
-               "{} could be a count since 1970 or a date as {}, and so could all the others. Give "
-               "a count's unit with --precision; write a date as 2024-03-14 10:15.",
-               first_, spellings_[0]);
+  doubts.raise(
+      Doubt::time_unit,
+      "{} could be a count since 1970 or a date as {}, and so could all the others. Give "
+      "a count's unit with --precision; for a date, put a time_format in its place in a layout.",
+      first_, spellings_[0]);
 }
 
 }  // namespace weir::load

@@ -35,11 +35,12 @@ std::string_view likely_type(std::string_view cell) {
 class FluxWalk {
  public:
   FluxWalk(const TextFile& file, const Options& options, TimeReader times,
-           const SampleCounter::Visit& visit)
+           const SampleCounter::Visit& visit, Doubts& doubts)
       : options_(options),
         common_key_(common_key(file.path(), options)),
         times_(std::move(times)),
-        visit_(visit) {}
+        visit_(visit),
+        doubts_(doubts) {}
 
   Status take(const Row& row) {
     if (row.cells[0].starts_with('#')) {
@@ -60,11 +61,14 @@ class FluxWalk {
       return invalid("it has more cells than line {} names", table_.header.line);
     if (row.is_unended && row.width < table_.header.cells.size())
       return invalid("the file ends in the middle of this row");
+    if (row.is_unended && options_.last_line_end == "required")
+      return invalid("it lacks the line end that the layout requires");
+    const bool may_be_cut = row.is_unended && options_.last_line_end.empty();
     const std::string_view last = row.cell(table_.header.cells.size() - 1);
-    if (row.is_unended && last != table_.last_cell && table_.last_cell.starts_with(last))
+    if (may_be_cut && last != table_.last_cell && table_.last_cell.starts_with(last))
       return invalid("{} seems cut, since it lacks a line end and goes on in the row above",
                      shown(last));
-    if (const auto cut = row.is_unended ? table_.last_cells.find_cut(last, false) : std::nullopt)
+    if (const auto cut = may_be_cut ? table_.last_cells.find_cut(last, false) : std::nullopt)
       return invalid("{}", *cut);
     table_.last_cell = last;
     table_.last_cells.add(last);
@@ -109,8 +113,9 @@ class FluxWalk {
       const std::string_view cell = cell_at(column);
       // A tag may be called `table` or `result` too.
       const bool is_first = std::ranges::find(names, name) == names.begin() + column;
-      if (cell.empty() || name.empty() || (name == "table" && is_first) || name == "_start" ||
-          name == "_stop" || name == "_time" || (name == "_field" && !is_pivoted))
+      if ((cell.empty() && !is_empty_text(row, column, is_pivoted)) || name.empty() ||
+          (name == "table" && is_first) || name == "_start" || name == "_stop" || name == "_time" ||
+          (name == "_field" && !is_pivoted))
         continue;
       const std::string_view type = table_.types.cell(column);
       if (name == "result" && is_first) {
@@ -144,6 +149,22 @@ class FluxWalk {
     if (line_.fault != nullptr) return invalid("{}", line_.fault);
     line_.number = row.line;
     return visit_(line_);
+  }
+
+  // InfluxDB writes an empty string just as it writes a null. A pivot is full of nulls.
+  bool is_empty_text(const Row& row, size_t column, bool is_pivoted) {
+    const std::string_view name = table_.header.cell(column);
+    const bool is_value = is_pivoted
+                              ? !is_grouped_by(column) && name != "result" && name != "_measurement"
+                              : name == "_value";
+    if (!is_value || table_.types.cell(column) != "string") return false;
+    if (!is_pivoted && options_.empty_text.empty()) {
+      doubts_.raise(Doubt::empty_text,
+                    "line {}: the empty _value could be an empty string, or no value. Say which in "
+                    "a layout, with empty_text = \"sample\" or \"null\".",
+                    row.line);
+    }
+    return options_.empty_text == "sample";
   }
 
   bool is_grouped_by(size_t column) const {
@@ -208,19 +229,19 @@ class FluxWalk {
   KeyParts common_key_;
   TimeReader times_;
   const SampleCounter::Visit& visit_;
-  Doubts doubts_;
+  Doubts& doubts_;
   Table table_;
   std::string result_;
   Line line_;
 };
 
 Status read_lines(const TextFile& file, const Options& options, char delimiter,
-                  const SampleCounter::Visit& visit) {
+                  const SampleCounter::Visit& visit, Doubts& doubts) {
   WEIR_ASSIGN(TimeReader times, TimeReader::make(options, 0, DateOrder::dmy));
   // The visitor's own failure, or its wish to stop, is no fault of a line.
   Status visited;
   const SampleCounter::Visit noting_visit = [&](const Line& line) { return visited = visit(line); };
-  FluxWalk walk(file, options, std::move(times), noting_visit);
+  FluxWalk walk(file, options, std::move(times), noting_visit, doubts);
   const auto take = [&](const Row& row) -> Result<bool> {
     const Status status = walk.take(row);
     WEIR_TRY(visited);
@@ -249,16 +270,22 @@ std::optional<char> find_flux_delimiter(const TextFile& file) {
   return std::nullopt;
 }
 
-Result<Source> survey_flux(const TextFile& file, const Options& options, char delimiter) {
+Result<Source> survey_flux(const TextFile& file, const Options& options, char delimiter,
+                           Draft& draft) {
   const auto walk = [&file, &options, delimiter](const SampleCounter::Visit& visit) {
-    return read_lines(file, options, delimiter, visit);
+    Doubts none;
+    return read_lines(file, options, delimiter, visit, none);
   };
   Preview preview;
   SampleCounter counter(file.file_system(), options);
-  WEIR_TRY(walk([&](const Line& line) {
+  const auto take = [&](const Line& line) {
     preview.cover(line.time_ns);
     return at(fmt::format("line {}", line.number), counter.add(line));
-  }));
+  };
+  Doubts doubts;
+  const Status status = read_lines(file, options, delimiter, take, doubts);
+  draft.doubts = doubts.kinds();
+  WEIR_TRY(status);
   WEIR_ASSIGN(const SampleCount count, counter.finish(walk));
   if (count.clash && !options.keep_last) {
     return invalid(

@@ -1,13 +1,12 @@
 // What a file says above its rows about whose they are and in which units. Files of one load that
-// fill the same series must agree in that, as the parts of one file must (second_tables.h).
+// fill the same series must agree in that, as the parts of one file must (row_checks.h).
 #pragma once
 
 #include "load/source.h"
-#include "load/table_layout.h"
+#include "load/table.h"
 
 namespace weir::load {
 
-// `preview` gives the times of the rows.
-Preview::Headings headings_of(const TableLayout& layout, const Preview& preview);
+Preview::Headings headings_of(const Table& table, const Options& options);
 
 }  // namespace weir::load

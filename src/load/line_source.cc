@@ -94,8 +94,10 @@ class ExportContext {
 };
 
 // What a cut file's last line looks like: its time has lost digits.
-Status check_last_line(const TextFile& file, uint64_t number, int64_t time_ns, int64_t least_ns) {
-  if (time_ns < 0 || time_ns > least_ns / 4) return ok();
+Status check_last_line(const TextFile& file, const Options& options, uint64_t number,
+                       int64_t time_ns, int64_t least_ns) {
+  const bool seems_cut = least_ns > 0 && time_ns >= 0 && time_ns <= least_ns / 4;
+  if (options.last_line_end.empty() ? !seems_cut : options.last_line_end == "optional") return ok();
   bool is_ended = false;
   WEIR_TRY(file.read([&](std::string_view text) {
     if (!text.empty()) is_ended = text.ends_with('\n');
@@ -103,7 +105,7 @@ Status check_last_line(const TextFile& file, uint64_t number, int64_t time_ns, i
   }));
   if (is_ended) return ok();
   return invalid(
-      "line {}: the file ends in the middle of its time, which reads as {}. Remove the line, "
+      "line {}: the file may end in the middle of its time, which reads as {}. Remove the line, "
       "or end it if it is whole",
       number, format_wall(time_ns));
 }
@@ -137,12 +139,14 @@ Result<bool> begins_with_line_protocol(const TextFile& file) {
 }
 
 // A user who says what the columns are for overrules the file's annotations.
-Result<Source> survey_table(const TextFile& file, const Options& options) {
-  const bool is_told = !options.time_column.empty() || !options.tag_columns.empty() ||
+Result<Source> survey_table(const TextFile& file, const Options& options, Draft& draft) {
+  const bool is_told = !options.columns.empty() || !options.series.empty() ||
+                       !options.time_column.empty() || !options.tag_columns.empty() ||
                        !options.float_columns.empty() || !options.integer_columns.empty() ||
                        !options.text_columns.empty() || !options.ignored_columns.empty();
   const std::optional<char> delimiter = is_told ? std::nullopt : find_flux_delimiter(file);
-  return delimiter ? survey_flux(file, options, *delimiter) : survey_csv(file, options);
+  return delimiter ? survey_flux(file, options, *delimiter, draft)
+                   : survey_csv(file, options, draft);
 }
 
 }  // namespace
@@ -151,6 +155,8 @@ Result<Source> survey_line_protocol(const TextFile& file, const Options& options
   if (!options.measurement.empty() || !options.tags.empty()) {
     return invalid("line protocol names its own series, so --measurement and --tag do not apply");
   }
+  if (!options.columns.empty() || !options.series.empty())
+    return invalid("it is line protocol, so the layout's columns do not apply");
   WEIR_ASSIGN(const int64_t unit_ns, parse_precision(options.precision));
   Preview preview;
   SampleCounter counter(file.file_system(), options);
@@ -175,7 +181,7 @@ Result<Source> survey_line_protocol(const TextFile& file, const Options& options
   };
   WEIR_TRY(
       read_lines(file, unit_ns, take, [&](std::string_view text) { context.take_comments(text); }));
-  if (least_before_ns > 0) WEIR_TRY(check_last_line(file, last_number, last_ns, least_before_ns));
+  WEIR_TRY(check_last_line(file, options, last_number, last_ns, least_before_ns));
   WEIR_ASSIGN(const SampleCount count, counter.finish([&](const SampleCounter::Visit& visit) {
     return read_lines(file, unit_ns, visit);
   }));
@@ -200,7 +206,7 @@ Result<Source> survey_line_protocol(const TextFile& file, const Options& options
                 [&file, unit_ns](const LineSink& sink) { return convert(file, unit_ns, sink); }};
 }
 
-Result<Source> survey(const TextFile& file, const Options& options) {
+Result<Source> survey(const TextFile& file, const Options& options, Draft& draft) {
   const auto ends_in = [&](const char* suffix) {
     return absl::EndsWithIgnoreCase(file.path(), suffix);
   };
@@ -208,8 +214,10 @@ Result<Source> survey(const TextFile& file, const Options& options) {
   if (options.format.empty() && !is_lines && !ends_in(".csv") && !ends_in(".tsv")) {
     WEIR_ASSIGN(is_lines, begins_with_line_protocol(file));
   }
+  draft = {options};
+  if (is_lines) draft.layout.format = "lp";
   WEIR_ASSIGN(Source source,
-              is_lines ? survey_line_protocol(file, options) : survey_table(file, options));
+              is_lines ? survey_line_protocol(file, options) : survey_table(file, options, draft));
   if (source.preview.samples == 0) return invalid("it holds no samples");
   return source;
 }

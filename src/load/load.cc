@@ -1,11 +1,14 @@
 #include "load/load.h"
 
+#include <absl/strings/str_split.h>
+
 #include "load/cell.h"
 #include "load/progress.h"
 #include "load/sample_counter.h"
 #include "load/source.h"
 #include "load/uploader.h"
 #include "plant/bucket.h"
+#include "plant/ticket.h"
 
 namespace weir::load {
 namespace {
@@ -15,6 +18,7 @@ constexpr size_t kLanes = 4;
 constexpr Uploader::Pace kPace{.first_bytes = 16 << 10, .brisk = 10s};
 constexpr size_t kPreviewLines = 2;
 constexpr size_t kPreviewLineBytes = 160;
+constexpr size_t kDraftLinesMax = 40;  // in a refusal
 
 struct Input {
   std::unique_ptr<TextFile> file;
@@ -44,14 +48,25 @@ Status print_preview(const Input& input) {
   return absl::IsCancelled(stopped) ? ok() : stopped;
 }
 
-Result<Input> survey_file(const std::string& path, const Options& options) {
+Result<Input> survey_file(const std::string& path, const Options& options, Draft& draft) {
   WEIR_ASSIGN(TextFile opened, TextFile::open(posix_file_system(), path, options.encoding));
   auto file = std::make_unique<TextFile>(std::move(opened));
   Progress progress("checking", file->size_bytes());
   file->on_progress([&](uint64_t bytes) { progress.show(bytes); });
-  WEIR_ASSIGN(Source source, survey(*file, options));
+  WEIR_ASSIGN(Source source, survey(*file, options, draft));
   file->on_progress(nullptr);
   return Input{std::move(file), std::move(source)};
+}
+
+// The end of a refusal.
+std::string offer(const Draft& draft) {
+  if (!draft.has_questions()) return "";
+  const std::string text = draft.text();
+  const bool is_short = count_newlines(text) <= kDraftLinesMax;
+  return fmt::format(
+      "\nA layout can settle this. `weir preview --draft` prints {}: save it, put an answer in "
+      "place of each \"?\", and give it as --layout.{}",
+      is_short ? "the one below" : "one", is_short ? "\n\n" + text.substr(0, text.size() - 1) : "");
 }
 
 bool share_series(const Preview& earlier, const Preview& later) {
@@ -93,9 +108,12 @@ Status check_headings(const Input& earlier, const Input& later) {
     if (!is_lines && !share_series(known, later.source.preview)) return ok();
     return invalid(
         "{} and {} fill the same series, but {} is {} in one and {} in the other. Load each by "
-        "itself, and with a {} of its own unless they belong together.\nNothing was written.",
+        "itself, and with a {} of its own unless they belong together.{}\nNothing was written.",
         earlier.file->path(), later.file->path(), subject, shown(other->second), shown(text),
-        is_lines ? "--db" : "--tag");
+        is_lines ? "--db" : "--tag",
+        subject == "the title"
+            ? " If the titles name no sensor, say remarks = \"ignore\" in a layout."
+            : "");
   }
   return ok();
 }
@@ -162,9 +180,11 @@ Result<std::vector<Input>> survey_files(const std::vector<std::string>& paths,
   WEIR_TRY(check_options(options));
   std::vector<Input> inputs;
   for (const std::string& path : paths) {
-    Result<Input> input = survey_file(path, options);
+    Draft draft;
+    Result<Input> input = survey_file(path, options, draft);
     if (!input.ok()) {
-      return invalid("{}: {}\nNothing was written.", path, message_of(input.status()));
+      return invalid("{}: {}\nNothing was written.{}", path, message_of(input.status()),
+                     offer(draft));
     }
     if (prints_previews) WEIR_TRY(print_preview(*input));
     for (const Input& earlier : inputs) {
@@ -227,7 +247,8 @@ Status load_files(const std::vector<std::string>& paths, const Options& options,
   WEIR_ASSIGN(const SampleCount count, count_all(inputs, options));
   std::vector<Uploader::Post> posts(kLanes);
   for (Uploader::Post& post : posts) {
-    post = [call = write, lane = std::make_shared<HttpClient>(destination.credentials)](
+    post = [call = write,
+            lane = std::make_shared<TicketedClient>(destination.credentials, destination.url)](
                std::string_view batch) mutable {
       call.body = batch;
       return lane->fetch(call).status();
@@ -239,6 +260,20 @@ Status load_files(const std::vector<std::string>& paths, const Options& options,
   if (count.repeated > 0) {
     fmt::print("{} more repeated a series and time. The last of each was kept.\n", count.repeated);
   }
+  return ok();
+}
+
+Status print_draft(const std::vector<std::string>& paths, const Options& options) {
+  WEIR_TRY(check_options(options));
+  if (paths.size() != 1)
+    return invalid("--draft takes one file. Its layout then serves the others");
+  Draft draft;
+  Status status = at(paths[0], survey_file(paths[0], options, draft).status());
+  if (!status.ok() && draft.doubts.empty()) return status;
+  const std::vector<std::string> notes =
+      absl::StrSplit(message_of(status), '\n', absl::SkipEmpty());
+  for (const std::string& note : notes) fmt::print("# {}\n", shortened(note, SIZE_MAX));
+  fmt::print("{}", draft.text());
   return ok();
 }
 

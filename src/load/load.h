@@ -18,6 +18,9 @@ struct Destination {
 Status load_files(const std::vector<std::string>& paths, const Options& options,
                   const Destination& destination);
 
+// Prints a layout for one file, with its doubts as comments.
+Status print_draft(const std::vector<std::string>& paths, const Options& options);
+
 // Prints how each file would be read; or, with `as_lines`, the line protocol that would be sent.
 Status preview_files(const std::vector<std::string>& paths, const Options& options, bool as_lines);
 

@@ -27,8 +27,10 @@ void PeriodFinder::observe(const DateText& date, int64_t local_s,
   if (const std::optional<Span> last = std::exchange(last_, now)) {
     if (now.start_s < now.end_s && now.end_s - now.start_s == last->end_s - last->start_s &&
         (now.start_s == last->end_s || now.end_s == last->start_s)) {
-      doubts.raise(Doubt::period, "line {}: {} is a period. Keep only its start, or its end.", line,
-                   shown(text));
+      doubts.raise(Doubt::time_format,
+                   "line {}: {} is a period. Keep only its start or its end, or pass over one with "
+                   "%* in a layout's time_format.",
+                   line, shown(text));
     }
     const bool clocks_went_back = now.local_s == last->local_s && now.end_s == last->end_s + kHourS;
     behaves_like_offset_ |=
@@ -48,15 +50,19 @@ void PeriodFinder::observe(const DateText& date, int64_t local_s,
 }
 
 void PeriodFinder::finish(Doubts& doubts) const {
-  if (doubts.has(Doubt::period)) return;
+  if (doubts.has(Doubt::time_format)) return;
   if (!no_offset_.empty()) {
-    doubts.raise(Doubt::period, "{} is a period. Keep only its start, or its end.", no_offset_);
+    doubts.raise(Doubt::time_format,
+                 "{} is a period. Keep only its start or its end, or pass over one with %* in a "
+                 "layout's time_format.",
+                 no_offset_);
   } else if (!unconfirmed_.empty() &&
              (contradicts_zone_ || !behaves_like_offset_ || end_max_s_ - end_min_s_ > kHourS)) {
-    doubts.raise(Doubt::period,
-                 "{} could be a period, or a time west of UTC. Of a period, keep only the start or "
-                 "the end. Else give --zone a zone that has this offset, or write the seconds.",
-                 unconfirmed_);
+    doubts.raise(
+        Doubt::time_format,
+        "{} could be a period, or a time west of UTC. Of a period, keep only the start or "
+        "the end. Else give --zone a zone that has this offset, or a layout's time_format with %z.",
+        unconfirmed_);
   }
 }
 

@@ -27,7 +27,7 @@ Status RepeatFinder::mark(const DataRow& data, Grain grain, MarkSorter& sorter) 
             .line = data.row.line};
   for (uint32_t column = 0; column < data.row.cells.size(); ++column) {
     const std::string_view cell = data.row.cells[column];
-    if (!layout_.columns[column].is_field() || cell.empty()) continue;
+    if (!table_.columns[column].is_field() || cell.empty()) continue;
     if (grain == Grain::rows) {
       mark.value_hash = checksum(cell, mark.value_hash + column);
     } else {

@@ -19,8 +19,8 @@ class RepeatFinder {
   using Lines = std::pair<uint64_t, uint64_t>;
 
   // Each call of `make_sorter` gives an empty one.
-  RepeatFinder(const TableLayout& layout, std::function<MarkSorter()> make_sorter)
-      : layout_(layout), make_sorter_(std::move(make_sorter)) {}
+  RepeatFinder(const Table& table, std::function<MarkSorter()> make_sorter)
+      : table_(table), make_sorter_(std::move(make_sorter)) {}
 
   void add(const DataRow& data);
   // The first line that clashes with an earlier one, after that one.
@@ -46,7 +46,7 @@ class RepeatFinder {
   // Leaves in doubt only the times at which marks differ.
   Result<std::optional<Lines>> compare(const Walk& walk, Grain grain);
 
-  const TableLayout& layout_;
+  const Table& table_;
   std::function<MarkSorter()> make_sorter_;
   std::vector<Times> seen_;  // these two by key
   std::vector<Times> doubtful_;

@@ -19,7 +19,7 @@ struct TestRow {
 
 class Repeats : public testing::Test {
  protected:
-  Repeats() { layout.columns.resize(kColumns); }
+  Repeats() { table.columns.resize(kColumns); }
 
   // With room for only seven marks, so that nearly every file spills.
   Result<std::optional<RepeatFinder::Lines>> find(const std::vector<TestRow>& rows) {
@@ -30,7 +30,7 @@ class Repeats : public testing::Test {
       }
       return ok();
     };
-    RepeatFinder finder(layout, [&] { return MarkSorter(disk, "/tmp", 7); });
+    RepeatFinder finder(table, [&] { return MarkSorter(disk, "/tmp", 7); });
     WEIR_TRY(walk([&](const DataRow& data) {
       finder.add(data);
       return ok();
@@ -57,7 +57,7 @@ class Repeats : public testing::Test {
 
   fake::Scheduler scheduler{1};
   fake::Disk disk{scheduler};
-  TableLayout layout;
+  Table table;
   int walks = 0;
 };
 

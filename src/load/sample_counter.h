@@ -35,7 +35,7 @@ class SampleCounter {
   // Gives each sample as a row of one cell, whose key is its series.
   Status split(const Line& line, const RepeatFinder::Visit& visit);
 
-  TableLayout one_field_{.columns = {Column()}};
+  Table one_field_{.columns = {Column()}};
   RepeatFinder repeats_;
   absl::flat_hash_map<uint64_t, uint64_t> canonical_keys_;  // by the key as written; both hashed
   absl::flat_hash_map<uint64_t, size_t> series_indexes_;

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <charconv>
 
 #include "base/hash.h"
 #include "load/cell.h"
@@ -37,6 +38,14 @@ constexpr auto kStateWords = std::to_array<std::string_view>(
      "open",  "closed", "yes",       "no",           "running", "stopped", "tripped",
      "fault", "normal", "alarm",     "valid",        "invalid", "auto",    "manual"});
 
+constexpr auto kCompassPoints = std::to_array<std::string_view>(
+    {"n", "nne", "ne", "ene", "e",    "ese", "se",  "sse",      "s",     "ssw",  "sw",    "wsw",
+     "w", "wnw", "nw", "nnw", "calm", "var", "vrb", "variable", "north", "east", "south", "west"});
+// As `plain_name` gives them. `#` is the first.
+constexpr auto kRowNumberNames = std::to_array<std::string_view>(
+    {"", "id", "no", "nr", "index", "row", "rowid", "rowno", "rownumber", "record", "recordid",
+     "recordno", "recno", "seq", "seqno", "sequence"});
+
 bool is_in(std::string_view word, std::span<const std::string_view> words) {
   return std::ranges::find(words, word) != words.end();
 }
@@ -59,111 +68,143 @@ std::string last_word(std::string_view name) {
   return word;
 }
 
-// The fields that neither the user nor their names have settled. A lone field is the reading.
-std::vector<size_t> open_columns(const TableLayout& layout) {
-  std::vector<size_t> open;
-  if (std::ranges::count_if(layout.columns, &Column::is_field) < 2) return open;
-  for (size_t i = 0; i < layout.columns.size(); ++i) {
-    const Column& column = layout.columns[i];
-    if (column.role == ColumnRole::field && !is_in(last_word(column.name), kRemarkWords)) {
-      open.push_back(i);
-    }
-  }
-  return open;
+// Whether a number under this name, such as `Meter ID` or `stationid`, says whose rows they are.
+bool names_identity(std::string_view name) {
+  const std::string word = last_word(name);
+  const auto is_run_together = [&](std::string_view first) {
+    return word.starts_with(first) && is_in(word.substr(first.size()), kIdentityWords);
+  };
+  return !plain_name(name).ends_with("setpoint") &&
+         (is_in(word, kIdentityWords) || std::ranges::any_of(kIdentityWords, is_run_together));
 }
 
-std::vector<size_t> without_quantities(const TableLayout& layout, std::vector<size_t> columns) {
-  std::erase_if(columns, [&](size_t column) {
-    return is_in(last_word(layout.columns[column].name), kQuantityWords);
-  });
-  return columns;
+// A data frame writes 7 as 7.0.
+std::optional<int64_t> whole_number(std::string_view cell) {
+  if (cell.ends_with(".0")) cell.remove_suffix(2);
+  int64_t number = 0;
+  const auto [end, error] = std::from_chars(cell.begin(), cell.end(), number);
+  return error == std::errc() && end == cell.end() ? std::optional(number) : std::nullopt;
 }
 
 }  // namespace
 
-bool names_identity(const std::string& word) {
-  // Also run together, as in `stationid`.
-  return is_in(word, kIdentityWords) ||
-         std::ranges::any_of(kIdentityWords, [&](std::string_view first) {
-           return word.starts_with(first) && is_in(word.substr(first.size()), kIdentityWords);
-         });
-}
-
-SensorColumnFinder::SensorColumnFinder(const TableLayout& layout)
-    : layout_(layout), by_behaviour_(layout, without_quantities(layout, open_columns(layout))) {
-  const std::vector<Column>& columns = layout.columns;
-  const auto is_field = [](const Column& column) { return column.is_field(); };
+SensorColumnFinder::SensorColumnFinder(const Table& table) : table_(table) {
+  const std::vector<Column>& columns = table.columns;
+  // A lone field is the reading.
+  if (std::ranges::count_if(columns, &Column::is_field) < 2) return;
   const bool readings_follow_time =
-      std::any_of(columns.begin() + layout.time_column, columns.end(), is_field);
-  for (const size_t i : open_columns(layout)) {
-    const std::string word = last_word(columns[i].name);
-    const bool leads = i < layout.time_column && readings_follow_time;
-    watched_.push_back({.column = i, .may_be_numbered = leads || names_identity(word)});
+      std::ranges::any_of(columns.begin() + table.time_column, columns.end(), &Column::is_field);
+  for (size_t i = 0; i < columns.size(); ++i) {
+    const std::string& name = columns[i].name;
+    if (columns[i].role != ColumnRole::field || is_in(last_word(name), kRemarkWords)) continue;
+    const std::string plain = plain_name(name);
+    const bool is_quantity = is_in(last_word(name), kQuantityWords) || plain.ends_with("setpoint");
+    watched_.push_back(
+        {.column = i,
+         .is_wind = plain.find("wind") != plain.npos || plain.starts_with("vind") || plain == "wd",
+         .may_be_numbered = (i < table.time_column && readings_follow_time) || names_identity(name),
+         .counts_rows = i == 0 && is_in(plain, kRowNumberNames),
+         .takes_turns = !is_quantity,
+         .marks_restarts = !is_quantity});
   }
 }
 
 void SensorColumnFinder::observe(const DataRow& data) {
-  by_behaviour_.observe(data);
-  firsts_.resize(std::max(firsts_.size(), (data.key_index + 1) * watched_.size()));
+  if (watched_.empty()) return;
+  if (data.key_index >= last_times_.size()) {
+    last_times_.resize(data.key_index + 1, {data.time_ns, 0});
+    seen_.resize(last_times_.size() * watched_.size());
+  }
+  auto& [last_ns, way] = last_times_[data.key_index];
+  const int step = (data.time_ns > last_ns ? 1 : 0) - (data.time_ns < last_ns ? 1 : 0);
+  if (way == 0) way = step;
+  last_ns = data.time_ns;
   for (size_t place = data.key_index * watched_.size(); Watched & watched : watched_) {
-    First& first = firsts_[place++];
-    if (watched.holds_readings) continue;
+    Seen& seen = seen_[place++];
     const std::string_view cell = data.row.cell(watched.column);
     if (cell.empty()) continue;
-    if (cell == first.cell) {
-      ++watched.word_rows;
-      continue;
-    }
-    const CellReading reading = read_cell(cell);
-    const auto placed = [&] { return fmt::format("{} on line {}", shown(cell), data.row.line); };
-    if (reading.kind == CellKind::missing && watched.missing_rows++ == 0)
-      watched.missing = placed();
-    if (reading.kind == CellKind::number) {
-      // A data frame writes 7 as 7.0, and a spreadsheet rounds a long number to 7.35999E+17.
-      const bool is_whole = !reading.has_mark || cell.ends_with(".0") || is_rounded(cell);
-      watched.holds_readings = !watched.may_be_numbered || !is_whole;
-    } else if (reading.kind < CellKind::quantity || is_in(plain_name(cell), kStateWords) ||
-               is_clock_text(cell)) {
-      continue;
-    }
-    if (first.line == 0) {
-      ++watched.word_rows;
-      if (watched.word.empty() && reading.kind != CellKind::number) watched.word = placed();
-      const uint64_t series = checksum(layout_.columns[watched.column].name, checksum(data.key));
-      first = {series, data.row.line, std::string(cell)};
-    } else if (watched.change.empty()) {
-      watched.change = fmt::format("{} on line {} and {} on line {}", shown(first.cell), first.line,
-                                   shown(cell), data.row.line);
-    }
+    if (watched.may_be_names && cell != seen.cell) observe_name(cell, data, watched, seen);
+    if (watched.counts_rows || watched.takes_turns || watched.marks_restarts)
+      observe_number(cell, step * way < 0, watched, seen);
   }
+}
+
+void SensorColumnFinder::observe_name(std::string_view cell, const DataRow& data, Watched& watched,
+                                      Seen& seen) const {
+  const CellReading reading = read_cell(cell);
+  const auto placed = [&] { return fmt::format("{} on line {}", shown(cell), data.row.line); };
+  if (reading.kind == CellKind::missing && watched.missing.empty()) watched.missing = placed();
+  if (reading.kind == CellKind::number) {
+    // A spreadsheet rounds a long number to 7.35999E+17.
+    const bool is_whole = !reading.has_mark || cell.ends_with(".0") || is_rounded(cell);
+    watched.may_be_names = watched.may_be_numbered && is_whole;
+  } else if (const std::string word = plain_name(cell);
+             reading.kind < CellKind::quantity || is_in(word, kStateWords) || is_clock_text(cell) ||
+             is_weekday(word) || (watched.is_wind && is_in(word, kCompassPoints))) {
+    return;
+  }
+  if (seen.line == 0) {
+    if (watched.word.empty() && reading.kind != CellKind::number) watched.word = placed();
+    seen.series = checksum(table_.columns[watched.column].name, checksum(data.key));
+    seen.line = data.row.line;
+    seen.cell = cell;
+  } else if (watched.change.empty()) {
+    watched.change = fmt::format("{} on line {} and {}", shown(seen.cell), seen.line, placed());
+  }
+}
+
+void SensorColumnFinder::observe_number(std::string_view cell, bool restarts, Watched& watched,
+                                        Seen& seen) {
+  const std::optional<int64_t> number = whole_number(cell);
+  if (!number) {
+    watched.counts_rows = watched.takes_turns = watched.marks_restarts = false;
+    return;
+  }
+  const std::optional<int64_t> above = std::exchange(watched.row_number, number);
+  watched.counts_rows &= !above || __int128{*number} - *above == 1;
+
+  const uint64_t index = seen.numbers++;
+  const bool stays = std::exchange(seen.last_number, *number) == *number && index > 0;
+  watched.marks_restarts &= index == 0 || stays != restarts;
+  watched.has_runs |= stays;
+  watched.has_restarts |= restarts;
+
+  if (seen.round_size == 0 && index > 0 && *number == seen.turns[0]) seen.round_size = index;
+  if (seen.round_size == 0 && index < kTurnsMax) seen.turns[index] = *number;
+  const size_t size = seen.round_size;
+  watched.takes_turns &=
+      !stays && (size > 0 ? seen.turns[index % size] == *number : index < kTurnsMax);
+  watched.has_rounds |= size > 0 && seen.numbers >= 2 * size;
 }
 
 void SensorColumnFinder::settle(Doubts& doubts) const {
   for (const Watched& watched : watched_) {
-    if (watched.holds_readings) continue;
-    std::string change = watched.change;
-    // Two sensors have about as many rows each.
-    const auto [fewer, more] = std::minmax(watched.word_rows, watched.missing_rows);
-    const bool are_two =
-        (fewer > 1 && more <= 2 * fewer) || (fewer > 0 && watched.word.starts_with("'+'"));
-    if (change.empty() && !watched.word.empty() && are_two)
-      change = fmt::format("{} and {}", watched.word, watched.missing);
-    if (change.empty()) continue;
-    doubts.raise(Doubt::sensor_column,
-                 "column {} holds {}. If it says whose row it is, name it with --tag-column. If it "
-                 "is a reading, use --text-column or --integer-column; else --ignore-column.",
-                 shown(layout_.columns[watched.column].name), change);
+    std::string sign;
+    if (watched.takes_turns && watched.has_rounds) sign = "numbers that take turns";
+    if (watched.marks_restarts && watched.has_runs && watched.has_restarts)
+      sign = "numbers that change just where the times start again";
+    if (watched.may_be_names && !watched.counts_rows) {
+      if (!watched.word.empty() && !watched.missing.empty())
+        sign = fmt::format("{} and {}", watched.word, watched.missing);
+      if (!watched.change.empty()) sign = watched.change;
+    }
+    if (sign.empty()) continue;
+    doubts.raise_on(watched.column, Doubt::sensor_column,
+                    "column {} holds {}. If it says whose row it is, name it with --tag-column. If "
+                    "it is a reading, use --float-column, --integer-column or --text-column; else "
+                    "--ignore-column.",
+                    shown(table_.columns[watched.column].name), sign);
   }
-  if (!doubts.has(Doubt::sensor_column)) by_behaviour_.settle(doubts);
 }
 
 std::map<uint64_t, Preview::Label> SensorColumnFinder::labels() const {
   std::map<uint64_t, Preview::Label> labels;
-  for (size_t place = 0; place < firsts_.size(); ++place) {
+  for (size_t place = 0; place < seen_.size(); ++place) {
     const Watched& watched = watched_[place % watched_.size()];
-    const First& first = firsts_[place];
-    if (watched.holds_readings || first.line == 0) continue;
-    labels[first.series] = {layout_.columns[watched.column].name, first.cell};
+    const Seen& seen = seen_[place];
+    if (!watched.may_be_names || seen.line == 0 || (watched.counts_rows && !watched.change.empty()))
+      continue;
+    labels[seen.series] = {table_.columns[watched.column].name, seen.cell};
   }
   return labels;
 }

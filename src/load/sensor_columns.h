@@ -2,22 +2,19 @@
 // have different times never clash, so nothing else would keep them from becoming one series.
 #pragma once
 
-#include "load/numbered_sensors.h"
 #include "load/source.h"
 #include "load/table_walk.h"
 
 namespace weir::load {
 
-// Whether a number under this word, such as `id` or `bay`, says whose rows they are.
-bool names_identity(const std::string& word);
-
-// A column is watched if it holds words, or whole numbers under a name such as `Bay` or to the left
-// of the times. It is doubted once it holds two different ones under one key. Columns that the user
-// has settled, and names and words that describe a reading (`Status`, `Good`), are passed over.
-// Other numbers are doubted if they behave like names (numbered_sensors.h).
+// A column that the user has not settled is doubted if, under one key, it holds
+//
+// - two different words, unless its name or its words describe a reading (`Status`, `Good`);
+// - two different whole numbers, under a name such as `Bay` or to the left of the times;
+// - a few whole numbers that take turns in every row, or that change just where the times restart.
 class SensorColumnFinder {
  public:
-  explicit SensorColumnFinder(const TableLayout& layout);
+  explicit SensorColumnFinder(const Table& table);
 
   void observe(const DataRow& data);
   void settle(Doubts& doubts) const;
@@ -25,27 +22,44 @@ class SensorColumnFinder {
   std::map<uint64_t, Preview::Label> labels() const;
 
  private:
+  static constexpr size_t kTurnsMax = 8;
+
   struct Watched {
     size_t column = 0;
-    bool may_be_numbered = false;
-    bool holds_readings = false;
+    bool is_wind = false;
+    // Each of these ends with the first row that rules it out.
+    bool may_be_names = true;
+    bool may_be_numbered = false;  // by its name or its place
+    bool counts_rows = false;
+    bool takes_turns = false;
+    bool marks_restarts = false;
+    bool has_rounds = false;  // two whole ones
+    bool has_runs = false;    // a number has stayed
+    bool has_restarts = false;
+    std::optional<int64_t> row_number;
     std::string change;  // the first, in words
-    // `-`, `NA` and `None` mostly mark an empty cell, but may be names too.
-    uint64_t word_rows = 0;
-    uint64_t missing_rows = 0;
+    // `-`, `NA` and `None` mostly mark an empty cell, but beside a word they may be names too.
     std::string word;  // these two are the first, with their lines
     std::string missing;
   };
-  struct First {
+  // Of one key in one watched column.
+  struct Seen {
     uint64_t series = 0;
     uint64_t line = 0;
-    std::string cell;
+    std::string cell;  // the first
+    std::array<int64_t, kTurnsMax> turns{};
+    size_t round_size = 0;  // once the first number has come back
+    uint64_t numbers = 0;
+    int64_t last_number = 0;
   };
 
-  const TableLayout& layout_;
-  NumberedSensorFinder by_behaviour_;
+  void observe_name(std::string_view cell, const DataRow& data, Watched& watched, Seen& seen) const;
+  static void observe_number(std::string_view cell, bool restarts, Watched& watched, Seen& seen);
+
+  const Table& table_;
   std::vector<Watched> watched_;
-  std::vector<First> firsts_;  // by key, then watched column
+  std::vector<Seen> seen_;                           // by key, then watched column
+  std::vector<std::pair<int64_t, int>> last_times_;  // by key, with the way that they run
 };
 
 }  // namespace weir::load

@@ -7,7 +7,7 @@
 #include <memory>
 #include <optional>
 
-#include "load/options.h"
+#include "load/layout_file.h"
 #include "load/text_file.h"
 
 namespace weir::load {
@@ -47,13 +47,14 @@ struct Source {
   std::function<Status(const LineSink&)> convert;
 };
 
-// `file` and `options` must outlive the result.
-Result<Source> survey_csv(const TextFile& file, const Options& options);
+// `file` and `options` must outlive the result. `draft` gets what is found out, even on failure.
+Result<Source> survey_csv(const TextFile& file, const Options& options, Draft& draft);
 Result<Source> survey_line_protocol(const TextFile& file, const Options& options);
 // InfluxDB 2's CSV. A file is one if it has such a delimiter.
 std::optional<char> find_flux_delimiter(const TextFile& file);
-Result<Source> survey_flux(const TextFile& file, const Options& options, char delimiter);
+Result<Source> survey_flux(const TextFile& file, const Options& options, char delimiter,
+                           Draft& draft);
 // One of the three, by the options, the file's name or its first lines.
-Result<Source> survey(const TextFile& file, const Options& options);
+Result<Source> survey(const TextFile& file, const Options& options, Draft& draft);
 
 }  // namespace weir::load

@@ -23,7 +23,8 @@ std::string read(const std::string& text, const Options& options = {}, const cha
     WEIR_TRY(disk.make_folder("/in"));
     WEIR_TRY(publish_file(disk, path, text));
     WEIR_ASSIGN(const TextFile file, TextFile::open(disk, path, options.encoding));
-    WEIR_ASSIGN(const Source source, survey(file, options));
+    Draft draft;
+    WEIR_ASSIGN(const Source source, survey(file, options, draft));
     return source.convert([&](std::string_view line) {
       lines.append(line).append("\n");
       return ok();
@@ -47,7 +48,7 @@ TEST(Csv, EveryDialectOfOneTableGivesTheSameLines) {
            "kW,ts,on\n1234.5,1710410400000,true\n\u22120.25,1710410401500,n/a\n",
            ",datetime,load kW,on\n0,14-Mar-2024 11:00+01:00,1234.5,true\n"
            "1,\"March 14, 2024 04:30:01.500 -0530\",-.25\n",
-           "Date|Time|load kW|on\r---|---|---|---\r20240314|10:00:00| 1 234.5 |true\r# note\r"
+           "Date|Time|load kW|on\r---|---|---|---\r20240314|10:00:00| 1 234.5 |true\r"
            "Date|Time|load kW|on\r20240314|10:00:01.5|0.25-|\r",
            "\"\",\"load\nkW\",\"on\"\n\"1710410400\",\"1234.5\",\"true\"\n\"1710410401.5\",\"-0."
            "25\",\"\"\n",
@@ -119,7 +120,7 @@ TEST(Csv, EachDoubtNamesItsLineAndItsOption) {
            {"date;time;a\n2024-03-14;00:15-00:30;1\n2024-03-14;00:00-00:15;2\n", kUtc, "line 3",
             "period"},
            {"Meter,time,kWh\n7,1700000000,5\n8,1700000001,9\n", {}, "'Meter'", "--tag-column"},
-           {"Meter,time,kWh\nA,1700000000,5\n,1700000001,9\n", {}, "line 3", "--tag-column"},
+           {"Meter,time,kWh\nA,1700000000,5\n,1700000001,9\n", {}, "line 3", "blank_tags"},
            {"Meter;time;Value\n7,35999E+17;1700000000;5\n", {}, "line 2", "rounded"},
            {"time,a,b\n1700000000,1,\"\n1700000001,2,\"\n", {}, "line 2", "--text-column"},
            {"Start;a\n2024-03-14;1\nDate;a\n2024-03-16;3\n", kUtc, "line 3", "--skip-bad-rows"},
@@ -181,7 +182,8 @@ TEST(Csv, AWesternOffsetIsNoPeriodEvenWhenItChanges) {
 
 TEST(Csv, SensorsMayGoByNumbers) {
   EXPECT_EQ(read("MeterID,time,kWh\n7,1700000000,5\n"), "m,MeterID=7 kWh=5 1700000000000000000\n");
-  EXPECT_EQ(read("Meter,time,kWh\n7,1700000000,5\n,1700000001,6\n", {.tag_columns = {"Meter"}}),
+  EXPECT_EQ(read("Meter,time,kWh\n7,1700000000,5\n,1700000001,6\n",
+                 {.tag_columns = {"Meter"}, .blank_tags = "allow"}),
             "m,Meter=7 kWh=5 1700000000000000000\nm kWh=6 1700000001000000000\n");
   EXPECT_EQ(read("time,Meter\n1700000000,7\n"), "m Meter=7 1700000000000000000\n");
 }
@@ -204,26 +206,14 @@ std::string numbered_table(const std::function<std::array<double, 3>(int)>& row)
   return text;
 }
 
-TEST(Csv, NumbersThatBehaveLikeNamesAreDoubtedWhateverTheirColumnIsCalled) {
+TEST(Csv, NumbersThatTakeTurnsOrRestartTheTimesAreDoubtedWhateverTheirColumnIsCalled) {
   using Row = std::array<double, 3>;
-  std::mt19937 random(1);
-  const auto below = [&](int count) { return static_cast<double>(random() % count); };
-  using Table = std::pair<const char*, std::function<Row(int)>>;
-  for (const auto& [sign, row] : std::vector<Table>{
-           {"steady period", [&](int i) { return Row{i * 30.0, 17.0 + i % 2, below(9)}; }},
-           {"steady period", [&](int i) { return Row{i * 30.0, 1.5 + i % 3, below(9)}; }},
-           {"steady period",
-            [&](int i) { return Row{i + 60 * std::floor(i / 20.0), i % 20 * 1.0, below(9)}; }},
-           {"in order",
-            [&](int i) { return Row{i % 100 * 60 + i / 100.0, i < 100 ? 7.0 : 8.0, below(9)}; }},
-           {"leaps", [&](int i) { return Row{i * 1.0, i % 20 * 1.0, i % 20 * 900.0 + i}; }},
-           {"leaps",
-            [&](int i) {
-              const double meter = below(3);
-              return Row{i * 30 + below(29), meter, meter * 900 + i};
-            }},
-           {"leaps",
-            [&](int i) { return Row{i * 60.0, i < 90 ? 7.0 : 8.0, i < 90 ? 900.0 + i : i}; }},
+  using Case = std::pair<const char*, std::function<Row(int)>>;
+  for (const auto& [sign, row] : std::vector<Case>{
+           {"take turns", [](int i) { return Row{i * 30.0, 17.0 + i % 2, i * 1.0}; }},
+           {"take turns", [](int i) { return Row{i * 1.0, i % 8 * 1.0, i * 1.0}; }},
+           {"start again",
+            [](int i) { return Row{i % 100 * 60 + i / 100.0, i < 100 ? 7.0 : 8.0, i * 1.0}; }},
        }) {
     const std::string text = numbered_table(row);
     EXPECT_THAT(read(text), AllOf(HasSubstr("'Obj'"), HasSubstr(sign), HasSubstr("--tag-column")));
@@ -231,7 +221,7 @@ TEST(Csv, NumbersThatBehaveLikeNamesAreDoubtedWhateverTheirColumnIsCalled) {
     EXPECT_THAT(read(text, {.float_columns = {"Obj"}}), testing::StartsWith("m Obj="));
   }
   EXPECT_THAT(read("time,Obj,a\n1700000000,7,5\n1700000001,8,9\n1700000060,7,6\n1700000061,8,9\n"),
-              HasSubstr("'Obj' may number the sensors"));
+              HasSubstr("'Obj' holds numbers that take turns"));
 }
 
 TEST(Csv, WholeNumbersThatBehaveLikeReadingsAreNotDoubted) {

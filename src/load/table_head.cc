@@ -42,6 +42,24 @@ bool could_be_bad_time(std::string_view cell) {
   return std::ranges::count_if(cell, absl::ascii_isdigit) > 4 && !names_time(cell);
 }
 
+bool could_be_formatted(std::string_view cell) {
+  return is_any_time(cell) || could_be_bad_time(cell);
+}
+
+// By column, for as many as `width`.
+std::vector<bool> given_roles(const Options& options, const SampleRow& header, size_t width) {
+  std::vector<bool> given(width);
+  const std::vector parts{options.clock_column, options.fraction_column};
+  for (const auto* names : {&options.tag_columns, &options.float_columns, &options.integer_columns,
+                            &options.text_columns, &options.ignored_columns, &parts}) {
+    for (const std::string& name : *names) {
+      const size_t column = name.empty() ? width : find_column(header, name).value_or(width);
+      if (column < width) given[column] = true;
+    }
+  }
+  return given;
+}
+
 using CellTest = bool (*)(std::string_view);
 
 // The first rows from `from_line` on, and above `end_line`.
@@ -92,13 +110,13 @@ struct Guess {
   std::optional<size_t> clock_column;
 };
 
-void find_named_time_column(Guess& guess, const std::string& name) {
-  guess.is_time = is_any_time;
+void find_named_time_column(Guess& guess, const Options& options) {
+  guess.is_time = options.time_format.empty() ? is_any_time : could_be_formatted;
   for (const SampleRow& row : guess.sample) {
-    if (const std::optional<size_t> column = find_column(row, name);
+    if (const std::optional<size_t> column = find_column(row, options.time_column);
         column && row.cells.size() > 1) {
       if (count_rows(guess.sample, *column, is_clock_text) >
-          count_rows(guess.sample, *column, is_any_time)) {
+          count_rows(guess.sample, *column, guess.is_time)) {
         guess.clock_column = column;
       } else {
         guess.time_columns = {*column};
@@ -108,17 +126,16 @@ void find_named_time_column(Guess& guess, const std::string& name) {
   }
 }
 
-// A number counts only under a name for time, or in the first column. Dates come before numbers,
-// which `check_rival_times` then looks at.
+// This only finds the table. Whether the column is surely the time is judged with its name known.
 void find_time_columns(Guess& guess, const Options& options) {
   std::vector<size_t> all;
   for (const SampleRow& row : guess.sample) {
     while (all.size() < row.cells.size()) all.push_back(all.size());
   }
-  std::erase_if(all, [&](size_t column) {
-    return std::ranges::any_of(
-        guess.sample, [&](const SampleRow& row) { return has_given_role(options, row, column); });
-  });
+  for (const size_t width = all.size(); const SampleRow& row : guess.sample) {
+    const std::vector<bool> given = given_roles(options, row, width);
+    std::erase_if(all, [&](size_t column) { return given[column]; });
+  }
   // InfluxDB 1's export leaves no doubt, whatever its fields hold.
   const auto first_row_has = [&](size_t column, std::string_view name) {
     return !guess.sample.empty() && guess.sample[0].cell(column) == name;
@@ -138,12 +155,14 @@ void find_time_columns(Guess& guess, const Options& options) {
     guess.time_columns = std::move(columns);
     guess.is_time = test;
   };
+  if (!options.time_format.empty()) consider(could_be_formatted, named);
   consider(is_spelled_date, all);
   consider(is_count, named);
   if (!all.empty() && all[0] == 0) consider(is_count, {0});
   consider(is_number, named);
 }
 
+// One with no timed rows if only its cells can be made out.
 Result<Guess> best_guess(const TextFile& file, const Options& options) {
   std::string_view delimiters =
       options.delimiter == "tab" ? "\t" : std::string_view(options.delimiter);
@@ -155,14 +174,20 @@ Result<Guess> best_guess(const TextFile& file, const Options& options) {
     failure = sample.status();
     if (!sample.ok()) continue;
     Guess guess{delimiter, *std::move(sample)};
-    if (!options.time_column.empty()) find_named_time_column(guess, options.time_column);
+    if (!options.time_column.empty()) find_named_time_column(guess, options);
     if (options.time_column.empty() || guess.clock_column) find_time_columns(guess, options);
-    if (guess.time_columns.empty()) continue;
+    if (guess.time_columns.empty()) {
+      const bool has_cells =
+          !guess.sample.empty() && guess.sample[guess.sample.size() / 2].width > 1;
+      if (has_cells && best.sample.empty()) best = std::move(guess);
+      continue;
+    }
     guess.timed_rows = count_rows(guess.sample, guess.time_columns[0], guess.is_time);
-    if (guess.timed_rows * 2 > best.timed_rows * 3) best = std::move(guess);
+    if (guess.timed_rows * 2 > best.timed_rows * 3 || best.sample.empty()) best = std::move(guess);
   }
   if (best.timed_rows > 0) return best;
   WEIR_TRY(failure);
+  if (best.sample.size() > 1) return best;
   return invalid(
       "no rows with a time and a value are among its first {}. If it has some, say where with "
       "--time-column, --delimiter and --header-line; a file that is not UTF-8 needs --encoding",
@@ -198,7 +223,7 @@ bool seems_title(const SampleRow& row, size_t time_column) {
 }
 
 // Title rows and rows of units may stand above and below the header.
-Result<size_t> find_header(const Guess& guess, size_t first_data) {
+Result<size_t> find_header(const Guess& guess, size_t first_data, Doubts& doubts) {
   const Sample& sample = guess.sample;
   const size_t time_column = guess.time_columns[0];
   // The times need no name, even in the last column.
@@ -213,8 +238,10 @@ Result<size_t> find_header(const Guess& guess, size_t first_data) {
     candidates.push_back(i);
   }
   const auto either = [&](size_t upper, size_t lower) {
-    return invalid("lines {} and {} could both name the columns. Say which with --header-line",
-                   sample[upper].line, sample[lower].line);
+    doubts.raise(Doubt::header,
+                 "lines {} and {} could both name the columns. Say which with --header-line.",
+                 sample[upper].line, sample[lower].line);
+    return doubts.status();
   };
   for (const size_t row : candidates | std::views::reverse) {
     if (!names_time(sample[row].cell(time_column))) continue;
@@ -302,7 +329,8 @@ bool holds_units(const SampleRow& row, const Sample& data, size_t time_column) {
   return has_unit || !has_other_words;
 }
 
-Result<int64_t> find_unit_ns(const TableHead& head, const Options& options) {
+Result<int64_t> find_unit_ns(const TableHead& head, const Options& options, Doubts& doubts) {
+  if (!options.time_format.empty()) return 0;
   if (count_rows(head.data, head.time_column, is_spelled_date) * 2 >= head.data.size()) return 0;
   if (options.precision == "excel") return kDayNs;
   if (!options.precision.empty()) return parse_precision(options.precision);
@@ -313,11 +341,63 @@ Result<int64_t> find_unit_ns(const TableHead& head, const Options& options) {
     if (is_surely_since_1970(count)) return likely_unit_ns(count);
   }
   if (count_rows(head.data, head.time_column, is_number) == 0) return 0;
-  return invalid(
-      "line {}: the time {} is a plain number whose size does not show what it counts. Use "
+  doubts.raise(
+      Doubt::time_unit,
+      "{} is a plain number whose size does not show what it counts. Use "
       "--precision excel for a spreadsheet's serial dates, or --precision s, ms, us or ns for a "
-      "count since 1970; write any other time as a date",
-      head.data[0].line, shown(head.data[0].cell(head.time_column)));
+      "count since 1970; write any other time as a date.",
+      head.first_cell(head.time_column));
+  return 0;
+}
+
+// No column is surely the time. Names those that may be.
+void doubt_time_column(const TableHead& head, Doubts& doubts) {
+  std::vector<std::string> cells;
+  for (size_t column = 0; column < head.header.cells.size(); ++column) {
+    const std::string_view cell = head.data[0].cell(column);
+    if (head.has_role[column] || !(names_time(head.header.cell(column)) || is_count(cell) ||
+                                   (could_be_bad_time(cell) && !is_number(cell))))
+      continue;
+    doubts.unsettle(column);
+    if (cells.size() < 4) cells.push_back(head.first_cell(column));
+  }
+  doubts.raise(Doubt::time_column,
+               "no column that line {} names is surely the time{}{}. Name the one that is with "
+               "--time-column. If the table was not found, give --header-line or --delimiter.",
+               head.header.line, cells.empty() ? "" : ". It could be ", fmt::join(cells, ", or "));
+}
+
+// Of a table in which no time can be read, to say why and to draft its layout.
+Result<TableHead> head_without_times(const Guess& guess, const Options& options, Doubts& doubts) {
+  const Sample& sample = guess.sample;
+  const size_t width = sample[sample.size() / 2].cells.size();
+  const auto header = std::ranges::find_if(sample, [&](const SampleRow& row) {
+    return options.header_line > 0 || row.cells.size() >= width;
+  });
+  TableHead head{guess.delimiter, *header, {header + 1, sample.end()}};
+  if (head.data.empty()) return invalid("it has no rows below its header");
+  head.has_role = given_roles(options, head.header, head.header.cells.size());
+  const std::vector<std::string>& names = head.header.cells;
+  std::optional<size_t> column;
+  if (!options.time_column.empty()) {
+    column = find_column(head.header, options.time_column);
+    if (!column) {
+      return invalid("the time column {} is not a column of line {}", shown(options.time_column),
+                     head.header.line);
+    }
+  } else if (std::ranges::count_if(names, names_time) == 1) {
+    column = std::ranges::find_if(names, names_time) - names.begin();
+  }
+  head.time_column = column.value_or(0);
+  if (column) {
+    doubts.raise(Doubt::time_format,
+                 "{} is not spelled as any time that is read unaided. Give its spelling as "
+                 "time_format in a layout, with the zone that it is in.",
+                 head.first_cell(*column));
+  } else {
+    doubt_time_column(head, doubts);
+  }
+  return head;
 }
 
 }  // namespace
@@ -329,21 +409,22 @@ bool names_time(std::string_view name) {
          plain == "ts" || plain == "t" || plain.starts_with("tid");
 }
 
-bool has_given_role(const Options& options, const SampleRow& header, size_t column) {
-  for (const auto* names : {&options.tag_columns, &options.float_columns, &options.integer_columns,
-                            &options.text_columns, &options.ignored_columns}) {
-    for (const std::string& name : *names) {
-      if (find_column(header, name) == column) return true;
-    }
-  }
-  return false;
+std::string TableHead::first_cell(size_t column) const {
+  const auto filled =
+      std::ranges::find_if(data, [&](const SampleRow& row) { return !row.cell(column).empty(); });
+  const SampleRow& row = filled == data.end() ? data[0] : *filled;
+  return fmt::format(
+      "line {}: {} in column {}", row.line, shown(row.cell(column)),
+      header.cell(column).empty() ? fmt::to_string(column + 1) : shown(header.cell(column)));
 }
 
-Status two_time_columns(const SampleRow& header, size_t one, size_t other) {
-  return invalid(
-      "line {}: columns {} and {} both hold times. Say which is the samples' with --time-column. "
+void doubt_two_times(const SampleRow& header, size_t one, size_t other, Doubts& doubts) {
+  doubts.unsettle(one);
+  doubts.raise_on(
+      other, Doubt::time_column,
+      "line {}: columns {} and {} could both hold the times. Say which does with --time-column. "
       "If each sensor has its own, load the file once for each, and leave out the others' columns "
-      "with --ignore-column",
+      "with --ignore-column.",
       header.line, shown(header.cell(std::min(one, other))),
       shown(header.cell(std::max(one, other))));
 }
@@ -369,23 +450,29 @@ std::string plain_name(std::string_view name) {
 std::optional<size_t> find_column(const SampleRow& header, std::string_view name) {
   const auto named = std::ranges::find(header.cells, name);
   if (named != header.cells.end()) return named - header.cells.begin();
+  // The last column may lack even the delimiter before its name.
+  const bool is_unnamed = name.starts_with("column ");
   size_t number = 0;
-  if (!absl::SimpleAtoi(std::string(name), &number) || number == 0) return std::nullopt;
-  return number <= header.cells.size() ? std::optional(number - 1) : std::nullopt;
+  if (!absl::SimpleAtoi(std::string(name.substr(is_unnamed ? 7 : 0)), &number) || number == 0)
+    return std::nullopt;
+  return number <= header.cells.size() + (is_unnamed ? 1 : 0) ? std::optional(number - 1)
+                                                              : std::nullopt;
 }
 
-Result<TableHead> find_table_head(const TextFile& file, const Options& options) {
+Result<TableHead> find_table_head(const TextFile& file, const Options& options, Doubts& doubts) {
   WEIR_ASSIGN(const Guess guess, best_guess(file, options));
+  if (guess.timed_rows == 0) return head_without_times(guess, options, doubts);
   const Sample& sample = guess.sample;
   const size_t first_timed = find_first_data(guess);
   size_t header = 0;
   if (options.header_line == 0) {
-    WEIR_ASSIGN(header, find_header(guess, first_timed));
+    WEIR_ASSIGN(header, find_header(guess, first_timed, doubts));
   }
   TableHead head{guess.delimiter, sample[header], {}, guess.time_columns[0]};
   head.given_clock_column = guess.clock_column;
   if (guess.time_columns.size() > 1)
-    return two_time_columns(head.header, guess.time_columns[0], guess.time_columns[1]);
+    doubt_two_times(head.header, guess.time_columns[0], guess.time_columns[1], doubts);
+  head.has_role = given_roles(options, head.header, head.header.cells.size());
   Sample timed;
   std::ranges::copy_if(sample, std::back_inserter(timed), [&](const SampleRow& row) {
     return guess.is_time(row.cell(head.time_column));
@@ -409,7 +496,14 @@ Result<TableHead> find_table_head(const TextFile& file, const Options& options) 
   }
   head.data.assign(sample.begin() + first_data, sample.end());
   if (head.data.empty()) return invalid("it has no rows below its header");
-  WEIR_ASSIGN(head.unit_ns, find_unit_ns(head, options));
+  // A bare number is a time only under a name that says so, or as a data frame's unnamed index.
+  const std::string_view name = head.header.cell(head.time_column);
+  if (guess.is_time != is_spelled_date && !names_time(name) && !name.empty() &&
+      (options.time_column.empty() || guess.clock_column)) {
+    doubt_time_column(head, doubts);
+    return head;
+  }
+  WEIR_ASSIGN(head.unit_ns, find_unit_ns(head, options, doubts));
   return head;
 }
 

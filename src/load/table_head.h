@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "load/csv_rows.h"
+#include "load/doubts.h"
 #include "load/options.h"
 
 namespace weir::load {
@@ -28,24 +29,27 @@ struct TableHead {
   std::vector<SampleRow> titles;             // the rows above the header
   std::vector<SampleRow> units;              // the rows between the header and the data
   std::vector<SampleRow> captions;           // the comments there, and rows of one cell
+  std::vector<bool> has_role;  // by column: an option other than --time-column says what it is for
+
+  // Whether the column is left to the rules.
+  bool is_open(size_t column) const { return column != time_column && !has_role[column]; }
+  // Such as `line 2: '10:00' in column 'From'`.
+  std::string first_cell(size_t column) const;
 };
 
-Result<TableHead> find_table_head(const TextFile& file, const Options& options);
+// Raises a doubt if it is unclear which column holds the times, or how.
+Result<TableHead> find_table_head(const TextFile& file, const Options& options, Doubts& doubts);
 
 // A line of dashes or the like, and a line that begins with `#`.
 bool is_rule(Cells cells);
 bool is_comment(Cells cells);
 
-// By name, or else by number from 1.
+// By name, or else by number from 1: as `3`, or as `column 3`.
 std::optional<size_t> find_column(const SampleRow& header, std::string_view name);
-
-// Whether an option other than --time-column says what the column is for.
-bool has_given_role(const Options& options, const SampleRow& header, size_t column);
 
 // Whether the name has a word such as `time` or `date` in it.
 bool names_time(std::string_view name);
-// The refusal of a table that has two columns of times.
-Status two_time_columns(const SampleRow& header, size_t one, size_t other);
+void doubt_two_times(const SampleRow& header, size_t one, size_t other, Doubts& doubts);
 
 // Lower case, and letters and digits only: `Tag Name` is `tagname`.
 std::string plain_name(std::string_view name);

@@ -35,7 +35,7 @@ Result<TextFile> TextFile::open(FileSystem& fs, const std::string& path, std::st
   std::string start(std::min<uint64_t>(kByteOrderMark.size(), text.size_bytes_), '\0');
   WEIR_TRY(file->read_into(0, start.data(), start.size()));
   text.has_mark_ = start == kByteOrderMark;
-  text.encoding_ = text.has_mark_ ? "UTF-8" : std::move(encoding);
+  text.encoding_ = text.has_mark_ || encoding.empty() ? "UTF-8" : std::move(encoding);
   return text;
 }
 

@@ -16,7 +16,8 @@ class TextFile {
   // Is called on another thread.
   using Visit = std::function<Result<bool>(std::string_view text)>;
 
-  // `encoding` is a name that iconv knows. What is appended to the file later is never read.
+  // `encoding` is a name that iconv knows, or none for UTF-8. What is appended to the file later is
+  // never read.
   static Result<TextFile> open(FileSystem& fs, const std::string& path, std::string encoding);
 
   // From the start, without a byte-order mark. The file is open only meanwhile, since a load may

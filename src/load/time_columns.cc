@@ -23,6 +23,11 @@ bool names_clock(std::string_view name) {
   return std::ranges::find(kClockNames, plain) != kClockNames.end();
 }
 
+bool names_day(std::string_view name) {
+  const std::string plain = plain_name(name);
+  return plain == "date" || plain == "datum" || plain == "datetime";
+}
+
 // These name a clock only if no other column could be one.
 bool hints_at_clock(std::string_view name) {
   constexpr auto kNames = std::to_array<std::string_view>(
@@ -48,40 +53,17 @@ bool is_day(std::string_view cell) {
   return date && date->second_of_day == 0 && date->nanosecond == 0;
 }
 
-// A clock runs one way through a day's rows. Durations go up and down.
-bool runs_like_clock(const TableHead& head, size_t column) {
-  constexpr size_t kStepsMin = 3;
-  size_t up = 0;
-  size_t down = 0;
-  std::optional<DateText> before;
-  for (const SampleRow& row : head.data) {
-    const std::optional<DateText> now = parse_date_text(
-        fmt::format("{} {}", without_midnight(row.cell(head.time_column)), row.cell(column)));
-    if (now && before && now->parts == before->parts) {
-      up += now->second_of_day > before->second_of_day ? 1 : 0;
-      down += now->second_of_day < before->second_of_day ? 1 : 0;
-    }
-    before = now;
-  }
-  return std::max(up, down) >= kStepsMin && std::min(up, down) * 5 <= std::max(up, down);
-}
-
-bool is_open(const TableHead& head, const Options& options, size_t column) {
-  return column != head.time_column && !has_given_role(options, head.header, column);
-}
-
-Status check_half_days(const TableHead& head, const Options& options) {
+void doubt_half_days(const TableHead& head, Doubts& doubts) {
   const auto is_half_day = [](std::string_view cell) {
     return plain_name(cell) == "am" || plain_name(cell) == "pm";
   };
   for (size_t column = 0; column < head.header.cells.size(); ++column) {
-    if (!is_open(head, options, column) || !mostly(head, column, is_half_day)) continue;
-    return invalid(
-        "line {}: column {} holds AM or PM apart from the clock. Join the two in one cell, or use "
-        "--text-column if it is no part of the time",
-        head.data[0].line, shown(head.header.cell(column)));
+    if (!head.is_open(column) || !mostly(head, column, is_half_day)) continue;
+    doubts.raise_on(column, Doubt::time_part,
+                    "{} is AM or PM apart from the clock. Join the two in one cell, or use "
+                    "--text-column if it is no part of the time.",
+                    head.first_cell(column));
   }
-  return ok();
 }
 
 // A column with one of these names, and whole numbers up to `count_max`, may hold the part of each
@@ -90,14 +72,23 @@ struct TimePart {
   std::span<const std::string_view> names;
   int count_max;
   int64_t whole_ns;
-  std::string_view example;
+  std::string_view remedy;
 };
 constexpr auto kHourNames = std::to_array<std::string_view>(
     {"hour", "hourending", "hourbeginning", "hourofday", "timme", "stunde", "tunti", "uur"});
 constexpr auto kMillisecondNames = std::to_array<std::string_view>(
-    {"millitm", "millis", "millisec", "millisecond", "milliseconds", "msec"});
-constexpr std::array kTimeParts = {TimePart{kHourNames, 25, kDayNs, "2024-03-14 06:00"},
-                                   TimePart{kMillisecondNames, 999, 1'000'000'000, "10:15:30.120"}};
+    {"ms", "millitm", "millis", "millisec", "millisecond", "milliseconds", "msec", "msecs"});
+constexpr auto kFractionNames = std::to_array<std::string_view>(
+    {"us",          "µs",           "usec",       "usecs",       "micros", "microsec",
+     "microsecond", "microseconds", "ns",         "nsec",        "nsecs",  "nano",
+     "nanos",       "nanosec",      "nanosecond", "nanoseconds", "frac",   "fracsec",
+     "fraction",    "subsec",       "subsecond",  "subseconds"});
+constexpr std::string_view kFractionRemedy =
+    "Give it the role milliseconds, microseconds or nanoseconds in a layout";
+constexpr std::array kTimeParts = {
+    TimePart{kHourNames, 25, kDayNs, "Join it to them, as in 2024-03-14 06:00"},
+    TimePart{kMillisecondNames, 999, 1'000'000'000, kFractionRemedy},
+    TimePart{kFractionNames, INT_MAX, 1'000'000'000, kFractionRemedy}};
 
 bool holds_part(const TableHead& head, size_t column, const TimePart& part) {
   if (std::ranges::count(part.names, plain_name(head.header.cell(column))) == 0) return false;
@@ -115,13 +106,16 @@ bool holds_part(const TableHead& head, size_t column, const TimePart& part) {
          });
 }
 
-// Whether the time cell says anything finer than `whole_ns`. A midnight with an offset does.
-bool is_finer(const TableHead& head, std::string_view cell, int64_t whole_ns) {
-  if (head.unit_ns != 0)
-    return head.unit_ns < whole_ns || cell.find_first_of(".,") != std::string_view::npos;
-  const std::optional<DateText> date = parse_date_text(cell);
-  return date && (date->nanosecond != 0 ||
-                  (whole_ns == kDayNs && (date->second_of_day != 0 || date->offset_s)));
+// Whether any time says something finer than `whole_ns`. A midnight with an offset does.
+bool has_finer(const TableHead& head, const Options& options, int64_t whole_ns) {
+  return std::ranges::any_of(head.data, [&](const SampleRow& row) {
+    const std::string_view cell = row.cell(head.time_column);
+    if (head.unit_ns != 0)
+      return head.unit_ns < whole_ns || cell.find_first_of(".,") != std::string_view::npos;
+    const std::optional<DateText> date = parse_date_text(cell, options.time_format);
+    return date && (date->nanosecond != 0 ||
+                    (whole_ns == kDayNs && (date->second_of_day != 0 || date->offset_s)));
+  });
 }
 
 // With each clock in the cell of its date.
@@ -166,6 +160,14 @@ bool is_rival(const TableHead& head, const Options& options, size_t column) {
     return date && date->has_clock && !is_number(cell);
   });
   if (!has_counts && !has_dates) {
+    const std::string_view own_name = head.header.cell(head.time_column);
+    const auto has_digit = [](std::string_view cell) {
+      return cell.find_first_of("0123456789") != std::string_view::npos;
+    };
+    // It is called the time, whatever it holds, and the time column is not.
+    if (!names_time(own_name) && (names_clock(name) || names_day(name)))
+      return mostly(head, column, has_digit) &&
+             (head.unit_ns != 0 || !mostly(head, column, is_clock_text));
     // The user has said that the times are numbers, and the time column's are not.
     return !options.precision.empty() && head.unit_ns == 0 && names_time(name) &&
            mostly(head, column, is_number);
@@ -176,16 +178,9 @@ bool is_rival(const TableHead& head, const Options& options, size_t column) {
   return names_time(name) || (has_counts && apart && *apart < absl::Hours(31 * 24));
 }
 
-}  // namespace
-
-std::string_view without_midnight(std::string_view text) {
-  const size_t colon = text.find(':');
-  if (colon == std::string_view::npos || !is_day(text)) return text;
-  return text.substr(0, text.find_last_not_of("0123456789", colon - 1));
-}
-
-Result<std::optional<size_t>> find_clock_column(const TableHead& head, const Options& options) {
-  WEIR_TRY(check_half_days(head, options));
+std::optional<size_t> find_clock_column(const TableHead& head, const Options& options,
+                                        Doubts& doubts) {
+  if (!options.clock_column.empty()) return find_column(head.header, options.clock_column);
   if (head.given_clock_column) return head.given_clock_column;
   const auto has_clock = [&](const SampleRow& row) {
     return parse_date_text(row.cell(head.time_column)) && !is_day(row.cell(head.time_column));
@@ -201,7 +196,7 @@ Result<std::optional<size_t>> find_clock_column(const TableHead& head, const Opt
   std::vector<size_t> clocks;
   std::vector<size_t> named;
   for (size_t column = 0; column < head.header.cells.size(); ++column) {
-    if (!is_open(head, options, column) || mostly(head, column, is_surely_since_1970)) continue;
+    if (!head.is_open(column) || mostly(head, column, is_surely_since_1970)) continue;
     if (mostly(head, column, is_clock_text)) clocks.push_back(column);
     if (names_clock(head.header.cell(column)) && mostly(head, column, [](auto) { return true; }))
       named.push_back(column);
@@ -216,58 +211,63 @@ Result<std::optional<size_t>> find_clock_column(const TableHead& head, const Opt
   // Midnight may be the true time, as in a daily table or the first rows of many meters. So it
   // takes more to join a clock to it, and any other clock is asked about.
   const bool may_join = has_dates_alone || (named.size() == 1 && options.time_column.empty());
-  const auto first_cell = [&](size_t column) {
-    const auto row = std::ranges::find_if(
-        head.data, [&](const SampleRow& other) { return !other.cell(column).empty(); });
-    return fmt::format("line {}: {} in column {}", row->line, shown(row->cell(column)),
-                       shown(head.header.cell(column)));
-  };
   if (may_join && named.size() == 1) {
-    if (std::ranges::binary_search(clocks, named[0])) return named[0];
-    return invalid(
-        "{} is no clock time, and the dates have none. Write it as 10:15 or 10:15:30.5; or use "
-        "--float-column, --text-column or --ignore-column if it is no part of the time",
-        first_cell(named[0]));
+    if (std::ranges::binary_search(clocks, named[0]) || !options.time_format.empty())
+      return named[0];
+    doubts.raise_on(
+        named[0], Doubt::time_part,
+        "{} is no clock time, and the dates have none. Write it as 10:15 or 10:15:30.5, or give a "
+        "layout's time_format; or use "
+        "--float-column, --text-column or --ignore-column if it is no part of the time.",
+        head.first_cell(named[0]));
+    return std::nullopt;
   }
-  if (clocks.empty()) return std::nullopt;
-  if (may_join && clocks.size() == 1 &&
-      (hints_at_clock(head.header.cell(clocks[0])) || runs_like_clock(head, clocks[0])))
+  if (may_join && clocks.size() == 1 && hints_at_clock(head.header.cell(clocks[0])))
     return clocks[0];
-  return invalid(
-      "{} may or may not be the samples' time of day. Name the column that is with --time-column; "
-      "if none is, use --text-column or --ignore-column",
-      first_cell(clocks[0]));
+  for (const size_t column : clocks) {
+    doubts.raise_on(column, Doubt::time_part,
+                    "{} may or may not be the samples' time of day. Name the column that is with "
+                    "--time-column; "
+                    "if none is, use --text-column or --ignore-column.",
+                    head.first_cell(column));
+  }
+  return std::nullopt;
 }
 
-Status check_time_parts(const TableHead& head, std::optional<size_t> clock_column,
-                        const Options& options) {
+}  // namespace
+
+std::string_view without_midnight(std::string_view text) {
+  const size_t colon = text.find(':');
+  if (colon == std::string_view::npos || !is_day(text)) return text;
+  return text.substr(0, text.find_last_not_of("0123456789", colon - 1));
+}
+
+bool has_only_days(const TableHead& head, const Options& options) {
+  return !has_finer(head, options, kDayNs);
+}
+
+std::optional<size_t> settle_time_columns(const TableHead& head, const Options& options,
+                                          Doubts& doubts) {
+  doubt_half_days(head, doubts);
+  const std::optional<size_t> clock_column = find_clock_column(head, options, doubts);
   const TableHead joined = clock_column ? with_clocks(head, *clock_column) : head;
-  for (const TimePart& part : kTimeParts) {
-    const bool has_part = std::ranges::any_of(joined.data, [&](const SampleRow& row) {
-      return is_finer(head, row.cell(head.time_column), part.whole_ns);
-    });
-    if (has_part || (clock_column && part.whole_ns == kDayNs)) continue;
-    for (size_t column = 0; column < head.header.cells.size(); ++column) {
-      if (!is_open(head, options, column) || !holds_part(head, column, part)) continue;
-      return invalid(
-          "line {}: column {} may hold a part of the samples' times. Join it to them, as in {}; or "
-          "use --float-column, --integer-column or --ignore-column if it is no part of the time",
-          head.header.line, shown(head.header.cell(column)), part.example);
+  for (size_t column = 0; column < head.header.cells.size(); ++column) {
+    if (!head.is_open(column) || column == clock_column) continue;
+    if (options.time_column.empty() && !doubts.has(Doubt::time_column) &&
+        is_rival(joined, options, column))
+      doubt_two_times(head.header, head.time_column, column, doubts);
+    for (const TimePart& part : kTimeParts) {
+      if (!holds_part(head, column, part) || (clock_column && part.whole_ns == kDayNs) ||
+          has_finer(joined, options, part.whole_ns))
+        continue;
+      doubts.raise_on(column, Doubt::time_part,
+                      "line {}: column {} may hold a part of the samples' times. {}; or use "
+                      "--float-column, --integer-column or --ignore-column if it is no part of the "
+                      "time.",
+                      head.header.line, shown(head.header.cell(column)), part.remedy);
     }
   }
-  return ok();
-}
-
-Status check_rival_times(const TableHead& head, std::optional<size_t> clock_column,
-                         const Options& options) {
-  if (!options.time_column.empty()) return ok();
-  if (clock_column)
-    return check_rival_times(with_clocks(head, *clock_column), std::nullopt, options);
-  for (size_t column = 0; column < head.header.cells.size(); ++column) {
-    if (is_open(head, options, column) && is_rival(head, options, column))
-      return two_time_columns(head.header, head.time_column, column);
-  }
-  return ok();
+  return clock_column;
 }
 
 }  // namespace weir::load

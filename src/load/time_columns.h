@@ -6,16 +6,14 @@
 
 namespace weir::load {
 
-// The column that holds the clock, if the time column has only the day. Refuses if that is unclear.
-Result<std::optional<size_t>> find_clock_column(const TableHead& head, const Options& options);
+// The column that holds the clock, if the time column has only the day. Raises a doubt if that is
+// unclear, if a column may hold the hour or the fraction that the times lack, or if another column
+// could as well hold the times.
+std::optional<size_t> settle_time_columns(const TableHead& head, const Options& options,
+                                          Doubts& doubts);
 
-// Refuses a table whose times lack their hour or their milliseconds, if a column may hold those.
-Status check_time_parts(const TableHead& head, std::optional<size_t> clock_column,
-                        const Options& options);
-
-// Refuses a table in which another column could as well hold the samples' times.
-Status check_rival_times(const TableHead& head, std::optional<size_t> clock_column,
-                         const Options& options);
+// Whether the time column's cells say nothing finer than the day.
+bool has_only_days(const TableHead& head, const Options& options);
 
 // The day of `2024-07-14 00:00:00`, as databases write a date. Any other text is left whole.
 std::string_view without_midnight(std::string_view text);

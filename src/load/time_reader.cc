@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 
 #include <charconv>
-#include <regex>
 #include <utility>
 
 #include "load/cell.h"
@@ -91,7 +90,8 @@ std::optional<int64_t> TimeReader::read(std::string_view text, uint64_t line, Do
   open_hour_.reset();
   assumed_zone_ = false;
   if (unit_ns_ != 0) return read_count(place, doubts);
-  if (text != last_text_) last_parsed_ = parse_date_text(last_text_.assign(text));
+  if (text != last_text_)
+    last_parsed_ = parse_date_text(last_text_.assign(text), options_->time_format);
   const std::optional<DateText>& date = last_parsed_;
   if (!date) return std::nullopt;
   if (!last_midnight_s_ || date->parts != last_date_.parts || date->order != last_date_.order ||
@@ -104,7 +104,7 @@ std::optional<int64_t> TimeReader::read(std::string_view text, uint64_t line, Do
   const int64_t local_s = *last_midnight_s_ + date->second_of_day;
   if (!date->offset_s) return local_to_ns(local_s, date->nanosecond, place, doubts);
   if (date->names_winter_zone) return read_winter_zone(*date, local_s, place, doubts);
-  periods_.observe(*date, local_s, zone_, text, line, doubts);
+  if (options_->time_format.empty()) periods_.observe(*date, local_s, zone_, text, line, doubts);
   return to_ns(local_s - *date->offset_s, date->nanosecond);
 }
 
@@ -131,20 +131,24 @@ std::optional<int64_t> TimeReader::read_winter_zone(const DateText& date, int64_
 
 std::optional<absl::CivilDay> TimeReader::settle_day(const DateText& date, const Place& place) {
   const std::optional<absl::CivilDay> day = day_of(date, order_);
-  if (date.order) return day;
-  used_order_ = true;
+  used_order_ |= !date.order;
   if (!options_->date_order.empty()) return day;
-  Spelling& spelling = spellings_[date.style];
-  if (spelling.is_proven && day) return day;
-  const auto other = day_of(date, order_ == DateOrder::dmy ? DateOrder::mdy : DateOrder::dmy);
-  spelling.is_proven |= day && !other;
-  needs_month_first_ |= !day && other && order_ == DateOrder::dmy && date_of_order_.empty();
   const auto note = [&](std::string& first) {
     if (first.empty()) first = fmt::format("line {}: {}", place.line, shown(place.text));
   };
+  if (day && date.short_year && date.order == DateOrder::dmy) {
+    const std::optional<absl::CivilDay> year_first = day_of(date, DateOrder::ymd);
+    has_year_last_ |= !year_first;
+    if (year_first != day) note(named_month_date_);
+  }
+  if (date.order) return day;
+  const auto other = day_of(date, order_ == DateOrder::dmy ? DateOrder::mdy : DateOrder::dmy);
+  if (!style_) style_ = date.style;
+  if (day) has_one_style_ &= style_->merge(date.style);
+  needs_month_first_ |= !day && other && order_ == DateOrder::dmy && date_of_order_.empty();
   if (day && !other) note(date_of_order_);
   if (!day && other) note(date_of_other_order_);
-  if (day && other && day != other) note(spelling.unsure_date);
+  if (day && other && day != other) note(unsure_date_);
   if (date.short_year) note(short_year_date_);
   return day;
 }
@@ -167,14 +171,6 @@ std::optional<int64_t> TimeReader::read_count(const Place& place, Doubts& doubts
   const int64_t ms = *since_1900_ns / 1'000'000;
   return local_to_ns((absl::CivilSecond(1899, 12, 30, 0, 0, 0) - k1970) + ms / 1000,
                      static_cast<int>(ms % 1000) * 1'000'000, place, doubts);
-}
-
-// Not so `Time (UTC+1)`, which people also write for a clock that follows summer time.
-void TimeReader::note_heading(std::string_view name) {
-  static const std::regex kSaysUtc(
-      R"((utc|(^|[^a-z])gmt)(time|date|(?![a-z]))(?! ?(\+|-|−) ?0{0,2}:?0?[1-9]))",
-      std::regex::icase);
-  heading_says_utc_ |= std::regex_search(name.begin(), name.end(), kSaysUtc);
 }
 
 // No zone has changed its clocks and changed them back within one day.
@@ -204,19 +200,13 @@ std::optional<int64_t> TimeReader::local_to_ns(int64_t local_s, int nanosecond, 
     }
     return to_ns(local_s, nanosecond);
   }
-  if (heading_says_utc_ && steady_offset_s(local_s) != 0) {
-    doubts.raise(Doubt::zone,
-                 "line {}: its column's heading says UTC, but --zone says {}. Load this file with "
-                 "--zone UTC, or correct the heading.",
-                 place.line, options_->zone);
-  }
   if (const std::optional<int64_t> offset_s = steady_offset_s(local_s))
     return to_ns(local_s - *offset_s, nanosecond);
   const absl::TimeZone::TimeInfo info = zone_->At(k1970 + local_s);
   const std::optional<int64_t> first_ns = to_ns(absl::ToUnixSeconds(info.pre), nanosecond);
   if (info.kind == absl::TimeZone::TimeInfo::UNIQUE) return first_ns;
   if (info.kind == absl::TimeZone::TimeInfo::SKIPPED) {
-    doubts.raise(Doubt::skipped_hour,
+    doubts.raise(Doubt::zone,
                  "line {}: {} never occurred in {}, whose clocks went forward then. If this clock "
                  "ignores daylight saving, give its fixed offset, such as --zone {}.",
                  place.line, shown(place.text), options_->zone,
@@ -242,6 +232,12 @@ std::optional<int64_t> TimeReader::local_to_ns(int64_t local_s, int nanosecond, 
 void TimeReader::finish(Doubts& doubts) const {
   periods_.finish(doubts);
   digit_dates_.finish(doubts);
+  if (!named_month_date_.empty() && !has_year_last_) {
+    doubts.raise(Doubt::date_order,
+                 "{} could begin with the day or with the year. Say which with --date-order dmy or "
+                 "--date-order ymd.",
+                 named_month_date_);
+  }
   if (!short_year_date_.empty()) {
     doubts.raise(Doubt::date_order,
                  "{} could begin with the day, the month or the year. Say which with --date-order "
@@ -258,26 +254,30 @@ void TimeReader::finish(Doubts& doubts) const {
                  is_dmy ? date_of_other_order_ : date_of_order_);
     return;
   }
-  for (const auto& [style, spelling] : spellings_) {
-    // 30/10/2024 says nothing of 11/1/2024 if it may have been written as 01/10/2024 was.
-    const auto proves = [this, &style = style](const auto& proof) {
-      return proof.second.is_proven && proof.first.agrees_with(style) &&
-             (proof.first == style || std::ranges::none_of(spellings_, [&](const auto& other) {
-                return proof.first.agrees_with(other.first) && !style.agrees_with(other.first);
-              }));
-    };
-    if (spelling.unsure_date.empty() || std::ranges::any_of(spellings_, proves)) continue;
-    doubts.raise(
-        Doubt::date_order,
-        "{} could have the day or the month first, and no date of its spelling shows which. "
-        "Say so with --date-order dmy or --date-order mdy.",
-        spelling.unsure_date);
-  }
+  if (unsure_date_.empty() || !shown_order().empty()) return;
+  doubts.raise(Doubt::date_order,
+               "{} could have the day or the month first, and {}. Say so with --date-order dmy or "
+               "--date-order mdy.",
+               unsure_date_,
+               date_of_order_.empty() ? "no date in this file shows which. Other files do not "
+                                        "count, since they may be written otherwise"
+                                      : "the file spells its dates in more than one way");
+}
+
+std::string_view TimeReader::shown_order() const {
+  if (date_of_order_.empty() || !has_one_style_) return "";
+  return order_ == DateOrder::dmy ? "dmy" : "mdy";
+}
+
+std::string TimeReader::describe_misfit(std::string_view text) const {
+  const std::string& format = options_->time_format;
+  return fmt::format("{} is not a time {}between the years 1678 and 2261", shown(text),
+                     format.empty() ? "" : "as " + format + ", ");
 }
 
 std::string TimeReader::describe() const {
   constexpr std::array<std::string_view, 3> kOrders = {"day", "month", "year"};
-  std::string text = "dates";
+  std::string text = options_->time_format.empty() ? "dates" : "dates as " + options_->time_format;
   if (unit_ns_ == kDayNs) {
     text = "spreadsheet serial dates";
   } else if (unit_ns_ != 0) {

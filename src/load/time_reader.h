@@ -4,7 +4,6 @@
 #include <absl/time/time.h>
 
 #include <limits>
-#include <map>
 
 #include "load/date_text.h"
 #include "load/digit_dates.h"
@@ -38,8 +37,6 @@ class TimeReader {
   // assumed unless the options give one.
   static Result<TimeReader> make(const Options& options, int64_t unit_ns, DateOrder order);
 
-  // Each cell that heads a time column. If one says UTC, no other zone is taken without a doubt.
-  void note_heading(std::string_view name);
   // Nothing if the text is no time. After raising a doubt, it still gives its best guess.
   std::optional<int64_t> read(std::string_view text, uint64_t line, Doubts& doubts);
   // Under `--repeated-hour in-order`, the hour of the last time read, if it is one. The time given
@@ -48,17 +45,19 @@ class TimeReader {
 
   // Of the last time read, unless times are plain numbers.
   const std::optional<DateText>& date() const { return last_parsed_; }
-  // The zone that the last time read was placed in, unless it or its heading named its own.
-  const absl::TimeZone* assumed_zone() const {
-    return assumed_zone_ && zone_ && !heading_says_utc_ ? &*zone_ : nullptr;
-  }
+  // The zone that the last time read was placed in, unless it named its own.
+  const absl::TimeZone* assumed_zone() const { return assumed_zone_ && zone_ ? &*zone_ : nullptr; }
 
   // Whether a date has shown that the month comes first, and none that the day does.
   bool needs_month_first() const { return needs_month_first_; }
   // After the last row.
   void finish(Doubts& doubts) const;
 
+  // Why `read` gave nothing.
+  std::string describe_misfit(std::string_view text) const;
   std::string describe() const;
+  // After the last row: the order of day and month, if the file's own dates have shown it.
+  std::string_view shown_order() const;
 
  private:
   struct Place {
@@ -82,11 +81,9 @@ class TimeReader {
   std::optional<int64_t> day_offset_s_;
   DateOrder order_ = DateOrder::dmy;
   // 13.03.2024 says nothing of 3/11/2024, nor 13/03/2024 10:00 of 3/11/2024 10:00 AM.
-  struct Spelling {
-    bool is_proven = false;
-    std::string unsure_date;  // the first that another order reads differently, and its line
-  };
-  std::map<DateStyle, Spelling> spellings_;
+  std::optional<DateStyle> style_;
+  bool has_one_style_ = true;
+  std::string unsure_date_;  // the first that another order reads differently, and its line
   // The first that only `order_` reads, and the first that only the other does, with their lines.
   std::string date_of_order_;
   std::string date_of_other_order_;
@@ -94,13 +91,14 @@ class TimeReader {
   bool used_order_ = false;
   bool used_zone_ = false;
   bool assumed_zone_ = false;
-  bool heading_says_utc_ = false;
   std::array<absl::TimeZone, 2> winter_zones_;  // CET and EET, with their summer time
   bool has_winter_zone_in_summer_ = false;
   std::optional<RepeatedHour> open_hour_;
   PeriodFinder periods_;
   DigitDateFinder digit_dates_;
   std::string short_year_date_;
+  std::string named_month_date_;  // the first such as 14-Mar-24
+  bool has_year_last_ = false;    // one of those can be read in no other way
   // A long file often has a row for each sensor at one time.
   std::string last_text_;
   std::optional<DateText> last_parsed_;

@@ -31,15 +31,25 @@ def table(header: str, *rows: str, delimiter: str = ",") -> str:
     return "\n".join([header, *(f"{time}{delimiter}{row}" for time, row in zip(TIMES, rows)), ""])
 
 
+def save(folder: Path, files: Files) -> list[Path]:
+    named = files if isinstance(files, Mapping) else {"m.csv": files}
+    for name, text in named.items():
+        (folder / name).write_bytes(text if isinstance(text, bytes) else text.encode())
+    return [folder / name for name in named]
+
+
+def layout(folder: Path, text: str) -> list[str]:
+    """The option that gives this layout."""
+    (folder / "layout.toml").write_text(text)
+    return ["--layout", str(folder / "layout.toml")]
+
+
 def load(
     plant: Substation, folder: Path, files: Files, options: Sequence[str]
 ) -> tuple[subprocess.CompletedProcess[str], list[Row]]:
     """Loads the files into a new db. Gives the finished process and that db's rows."""
-    named = files if isinstance(files, Mapping) else {"m.csv": files}
-    for name, text in named.items():
-        (folder / name).write_bytes(text if isinstance(text, bytes) else text.encode())
     node, db = plant.leader(), uuid.uuid4().hex
-    paths = [folder / name for name in named]
+    paths = save(folder, files)
     done = weir("load", *paths, *options, *node.target, "--db", db, check=False)
     columns = "key, field, time_ns, type, value, int_value, text_value"
     rows = []

@@ -25,12 +25,14 @@ enum class ColumnRole : uint8_t {
 struct Column {
   std::string name;
   ColumnRole role = ColumnRole::field;
+  // What the layout says of some of its series, and then of the rest.
+  std::vector<const ColumnLayout*> layouts;
 
   bool names_series() const { return role >= ColumnRole::measurement && !is_field(); }
   bool is_field() const { return role >= ColumnRole::field; }
 };
 
-struct TableLayout {
+struct Table {
   char delimiter = ',';
   std::vector<SampleRow> titles;  // the rows above the header
   SampleRow header;
@@ -39,16 +41,24 @@ struct TableLayout {
   uint64_t first_line = 0;  // of the data
   size_t time_column = 0;
   std::optional<size_t> clock_column;  // if the time column has only the date
+  std::optional<size_t> fraction_column;
+  int64_t fraction_ns = 0;
   std::vector<size_t> zone_columns;
   int64_t unit_ns = 0;
   std::vector<Column> columns;
+  size_t width = 0;  // the columns that the file has
+  // Columns such as `00:30`, each a time of the row's day. Two more columns then follow the file's,
+  // for such a heading and its cell.
+  std::vector<size_t> clock_headed;
+  uint64_t cut_line = 0;          // a last row that the survey has left out
   KeyParts key;                   // what every row's key has
   size_t width_min = 0;           // a row with fewer cells has lost some
   bool is_influx_export = false;  // of InfluxDB 1, with its own commas
   Padding padding = Padding::dropped;
 };
 
-Result<TableLayout> find_table_layout(const TextFile& file, const Options& options);
+// From its first rows. With a doubt raised, the result serves only to draft a layout.
+Result<Table> find_table(const TextFile& file, const Options& options, Doubts& doubts);
 
 // Whether the word, as `plain_name` gives it, is one such as `meter` or `sensor`.
 bool names_sensors(std::string_view word);

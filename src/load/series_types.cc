@@ -1,0 +1,341 @@
+#include "load/series_types.h"
+
+#include <bit>
+#include <charconv>
+
+#include "base/hash.h"
+#include "plant/line_protocol.h"
+
+namespace weir::load {
+namespace {
+
+// A double holds every whole number of fewer digits.
+constexpr size_t kHugeDigitsMin = 16;
+constexpr size_t kShownBytes = 24;
+
+bool has_fraction(std::string_view cell, CellReading reading) {
+  return reading.with_point != reading.with_comma &&
+         cell.find(reading.with_point ? '.' : ',') != std::string_view::npos;
+}
+
+// 9007199254740993.0 is, but not 9007199254740994.0, which a double holds and may well have
+// written.
+bool is_huge_with_zero(std::string_view cell) {
+  if (!cell.ends_with(".0") && !cell.ends_with(",0")) return false;
+  uint64_t whole = 0;
+  const char* digits = cell.begin() + (cell[0] == '-' ? 1 : 0);
+  return std::from_chars(digits, cell.end(), whole).ptr == cell.end() - 2 && whole != 0 &&
+         std::bit_width(whole >> std::countr_zero(whole)) > 53;
+}
+
+// Without its sign, point and exponent, and without zeros at either end.
+std::string significant_digits(std::string_view number) {
+  std::string digits(number.substr(0, number.find('e')));
+  std::erase_if(digits, [](char letter) { return letter == '.' || letter == '-'; });
+  digits.erase(digits.find_last_not_of('0') + 1);
+  return digits.erase(0, digits.find_first_not_of('0'));
+}
+
+// Not so `0042`, `2.10`, `1,5`, `12E3`, or more digits than a float or an integer has. A data frame
+// that has passed the export on writes 2 as `2.0`.
+bool is_spelled_as_by_influx(std::string_view number) {
+  if (number.starts_with('-')) number.remove_prefix(1);
+  if (number.ends_with(".0")) number.remove_suffix(2);
+  double value = 0;
+  if (std::from_chars(number.begin(), number.end(), value).ptr != number.end()) return false;
+  const size_t exponent = number.find_first_of("eE");
+  const bool has_exponent = exponent != number.npos;
+  if (has_exponent && number.substr(exponent, 2) != "e+" && number.substr(exponent, 2) != "e-")
+    return false;
+  const bool leads_with_zero = number.size() > 1 && number[0] == '0' && number[1] != '.';
+  const bool trails_with_zero =
+      number.ends_with('0') && number.find('.') != number.npos && !has_exponent;
+  const bool is_exact = integer_suffix(number) != '\0' ||
+                        significant_digits(number) == significant_digits(fmt::to_string(value));
+  return is_exact && !leads_with_zero && !trails_with_zero;
+}
+
+// Whether a cell that reads so is a value of that type, or no sample. Any other is a text.
+bool fits(CellReading reading, const SeriesType& type) {
+  if (reading.kind == CellKind::boolean) return type.booleans;
+  if (reading.kind == CellKind::missing) return !type.nulls;
+  return reading.kind == CellKind::number && type.has_numbers() &&
+         (type.decimal_mark != '.' || reading.with_point) &&
+         (type.decimal_mark != ',' || reading.with_comma);
+}
+
+}  // namespace
+
+TypeFinder::TypeFinder(const Table& table, const Options& options)
+    : table_(table), options_(options), marks_(table.delimiter, options) {
+  for (size_t i = 0; i < table.columns.size(); ++i) {
+    if (table.columns[i].is_field()) fields_.push_back(i);
+  }
+}
+
+void TypeFinder::add_key(std::string_view key, Tally* tally) const {
+  const std::vector<Tag> tags = split_key(key).tags;
+  const auto is_own = [&](const Tag& tag) { return std::ranges::count(tags, tag) > 0; };
+  for (const size_t field : fields_) {
+    const Column& column = table_.columns[field];
+    const auto layout = std::ranges::find_if(column.layouts, [&](const ColumnLayout* some) {
+      return std::ranges::all_of(some->tags, is_own);
+    });
+    if (layout != column.layouts.end()) tally->said = &(*layout)->type;
+    tally++->name_hash = checksum(column.name, checksum(key));
+  }
+}
+
+void TypeFinder::observe(const DataRow& data, Doubts& doubts) {
+  if (data.key_index >= keys_.size()) {
+    keys_.resize(data.key_index + 1);
+    tallies_.resize(keys_.size() * fields_.size());
+  }
+  Tally* tally = &tallies_[data.key_index * fields_.size()];
+  if (keys_[data.key_index].empty()) add_key(keys_[data.key_index] = data.key, tally);
+  size_t line_bytes = data.key.size() + 32;
+  for (const size_t column : fields_) {
+    Tally& own = *tally++;
+    const std::string_view cell = data.row.cell(column);
+    if (cell.empty() && options_.empty_text != "sample") continue;
+    const size_t size = data.row.text(column).size();
+    line_bytes += table_.columns[column].name.size() + 1 + size;
+    if (size > kStringBytesMax)
+      doubts.raise(Doubt::bad_value, "line {}: a text is longer than 64 KiB.", data.row.line);
+    observe_cell(column, cell, data.row.line, own, doubts);
+  }
+  // Escapes can double a text.
+  if (line_bytes > kLineBytesMax / 2) {
+    doubts.raise(Doubt::bad_value, "line {}: the row's names and values exceed 512 KiB.",
+                 data.row.line);
+  }
+}
+
+void TypeFinder::observe_cell(size_t column, std::string_view cell, uint64_t line, Tally& tally,
+                              Doubts& doubts) {
+  const auto& [name, role, layouts] = table_.columns[column];
+  const SeriesType* said = tally.said;
+  if (said != nullptr && said->nulls && std::ranges::count(*said->nulls, cell) > 0) {
+    ++tally.nulls;
+    return;
+  }
+  if (cell.empty()) {
+    ++tally.empty;
+    return;
+  }
+  const bool is_text = said != nullptr ? said->is_text() : role == ColumnRole::text_field;
+  CellReading reading = is_text ? CellReading{} : read_cell(cell);
+  if (said != nullptr) {
+    if (!fits(reading, *said)) reading = {};
+  } else if (table_.is_influx_export && role == ColumnRole::field) {
+    // There, only an empty cell holds nothing. A data frame that passes it on writes `True`.
+    if (reading.kind == CellKind::missing) reading = {};
+    const bool is_number = reading.kind == CellKind::number;
+    if (is_number ? !is_spelled_as_by_influx(cell)
+                  : reading.kind == CellKind::boolean && !cell.ends_with("rue") &&
+                        !cell.ends_with("alse")) {
+      doubts.raise_on(column, Doubt::bad_value,
+                      "line {}: InfluxDB writes no {} as {}. Use --text-column if column {} holds "
+                      "strings; else --float-column.",
+                      line, is_number ? "number" : "boolean", shown(cell), shown(name));
+    }
+  }
+  if (reading.kind == CellKind::number) {
+    observe_number(column, cell, reading, line, tally, doubts);
+  } else if (reading.kind == CellKind::boolean) {
+    ++tally.booleans;
+  } else if (reading.kind == CellKind::missing) {
+    ++tally.missing;
+    tally.has_none |= role == ColumnRole::field && plain_name(cell) == "none";
+  } else {
+    if (reading.kind == CellKind::quantity) ++tally.quantities;
+    if (tally.texts++ == 0) {
+      tally.text_line = line;
+      tally.text = shortened(cell, kShownBytes);
+    } else if (!tally.has_other_text) {
+      tally.has_other_text = tally.text != shortened(cell, kShownBytes);
+    }
+  }
+}
+
+void TypeFinder::observe_number(size_t column, std::string_view cell, CellReading reading,
+                                uint64_t line, Tally& tally, Doubts& doubts) {
+  ++tally.numbers;
+  if (cell.size() >= kHugeDigitsMin && !tally.has_huge)
+    tally.has_huge = has_fraction(cell, reading) ? is_huge_with_zero(cell) : is_huge(cell);
+  char mark = tally.said != nullptr ? tally.said->decimal_mark : '\0';
+  if (mark == '\0') marks_.observe(cell, reading, line, tally.marks);
+  if (tally.said != nullptr ? tally.said->floats
+                            : table_.columns[column].role != ColumnRole::integer_field)
+    return;
+  // 1,234 is whole under one mark only, which is not known yet unless the user has given it.
+  if (mark == '\0' && !options_.decimal.empty()) mark = options_.decimal == "comma" ? ',' : '.';
+  const bool unsure = mark == '\0' && reading.has_mark && reading.with_point && reading.with_comma;
+  if (mark == '\0') mark = reading.with_point ? '.' : ',';
+  std::string number;
+  if (unsure || !append_number(number, cell, mark) || !make_integer(number, 0)) {
+    doubts.raise(Doubt::bad_value, "line {}: {} in column {} is not a whole number of 64 bits{}.",
+                 line, shown(cell), shown(table_.columns[column].name),
+                 unsure ? ", unless --decimal says so" : "");
+  }
+}
+
+// Where cells of several kinds are mixed, this is what --stray-text makes of them.
+SeriesType TypeFinder::type_of(const Tally& tally, const Column& column) const {
+  const bool keeps = options_.stray_text == "keep" && tally.texts > 0;
+  if (tally.said != nullptr) {
+    SeriesType type = *tally.said;
+    type.texts |= keeps;
+    return type;
+  }
+  // A field of InfluxDB has one type, and a `true` or two among messages is a word like the others.
+  const bool has_one_type = table_.is_influx_export && column.role == ColumnRole::field;
+  const uint64_t readings =
+      tally.numbers + (has_one_type || tally.booleans <= tally.texts ? 0 : tally.booleans);
+  if ((tally.texts > 0 && readings == 0) || column.role == ColumnRole::text_field)
+    return {.texts = true};
+  const bool is_integer = column.role == ColumnRole::integer_field;
+  const bool has_numbers = tally.numbers > 0 || (tally.missing > 0 && tally.booleans == 0);
+  return {.floats = has_numbers && !is_integer,
+          .integers = has_numbers && (is_integer || tally.has_huge),
+          .booleans = tally.booleans > 0,
+          // Texts that differ and outnumber the numbers are a series of messages, and no strays.
+          .texts = keeps || (tally.has_other_text && tally.texts > readings)};
+}
+
+std::optional<std::string> TypeFinder::find_stray(const Tally& tally, const Column& column) const {
+  if (tally.said == nullptr && tally.has_none &&
+      tally.texts + tally.numbers + tally.booleans == 0) {
+    return fmt::format(
+        "a series in column {} has no value but 'None'. Use --text-column if that is a state, "
+        "such as an alarm's, or --float-column if it stands for no number. A layout can say that "
+        "of one series.",
+        shown(column.name));
+  }
+  if (tally.texts == 0 || !options_.stray_text.empty()) return std::nullopt;
+  const std::string place =
+      fmt::format("line {}: '{}' in column {}", tally.text_line, tally.text, shown(column.name));
+  if (tally.said != nullptr) {
+    if (tally.said->texts) return std::nullopt;
+    return place +
+           " is not of the type that the layout gives it. Correct it, list it under null, "
+           "or add \"text\" to the type.";
+  }
+  if (tally.numbers > 0 || (tally.booleans > 0 && !table_.is_influx_export)) {
+    return fmt::format(
+        "{} is not {}. Use --stray-text skip to leave such cells out, --stray-text keep to store "
+        "them as text, or --text-column if the whole column is text.",
+        place,
+        tally.numbers > 0 ? "a plain number, in a series that has numbers"
+                          : "true or false, in a series that has those");
+  }
+  if (tally.quantities * 2 <= tally.texts) return std::nullopt;
+  return place +
+         " begins a series of numbers with units. Remove the units, or store them as text "
+         "with --text-column or --stray-text keep.";
+}
+
+void TypeFinder::settle(Doubts& doubts) {
+  for (size_t i = 0; i < tallies_.size(); ++i) {
+    Tally& tally = tallies_[i];
+    const Column& column = table_.columns[fields_[i % fields_.size()]];
+    if (const std::optional<std::string> stray = find_stray(tally, column)) {
+      doubts.raise(Doubt::stray_text, "{}", *stray);
+      tally.is_doubted = true;
+    }
+    tally.type = type_of(tally, column);
+    const char mark = marks_.settle(tally.marks, column.name, doubts);
+    if (tally.type.decimal_mark == '\0') tally.type.decimal_mark = mark;
+  }
+  marks_.finish(doubts);
+}
+
+std::vector<SeriesType> TypeFinder::types() const {
+  std::vector<SeriesType> types;
+  types.reserve(tallies_.size());
+  for (const Tally& tally : tallies_) types.push_back(tally.type);
+  return types;
+}
+
+void TypeFinder::draft(size_t column, ColumnLayout& layout,
+                       std::vector<ColumnLayout>& others) const {
+  struct Group {
+    SeriesType type;
+    std::vector<size_t> keys;
+  };
+  std::vector<Group> groups;
+  const size_t field = std::ranges::find(fields_, column) - fields_.begin();
+  for (size_t key = 0; key < keys_.size(); ++key) {
+    const Tally& tally = tallies_[key * fields_.size() + field];
+    if (!tally.is_doubted && !tally.type.is_said()) continue;
+    SeriesType type = tally.is_doubted ? SeriesType{} : tally.type;
+    type.decimal_mark = tally.said != nullptr ? tally.said->decimal_mark : '\0';
+    auto group = std::ranges::find(groups, type, &Group::type);
+    if (group == groups.end()) group = groups.insert(group, {type});
+    group->keys.push_back(key);
+  }
+  if (groups.empty()) return;
+  const auto common = std::ranges::max_element(
+      groups, {}, [](const Group& group) { return group.type.is_said() ? group.keys.size() : 0; });
+  layout.role.clear();
+  layout.type = common->type;
+  for (const Group& group : groups) {
+    if (&group == &*common) continue;
+    for (const size_t key : group.keys)
+      others.push_back({layout.name, "", group.type, split_key(keys_[key]).tags});
+  }
+}
+
+uint64_t TypeFinder::Tally::stored() const {
+  if (type.is_text()) return texts + booleans + missing + empty;
+  return numbers + booleans + (type.texts ? texts : 0);
+}
+
+std::vector<uint64_t> TypeFinder::series_hashes() const {
+  std::vector<uint64_t> hashes;
+  for (const Tally& tally : tallies_) {
+    if (tally.stored() > 0) hashes.push_back(tally.name_hash);
+  }
+  std::ranges::sort(hashes);
+  return hashes;
+}
+
+uint64_t TypeFinder::sample_count() const {
+  uint64_t count = 0;
+  for (const Tally& tally : tallies_) count += tally.stored();
+  return count;
+}
+
+uint64_t TypeFinder::dropped_count() const {
+  uint64_t count = 0;
+  for (const Tally& tally : tallies_)
+    count += tally.numbers + tally.booleans + tally.texts + tally.missing + tally.nulls +
+             (tally.type.is_text() ? tally.empty : 0);
+  return count - sample_count();
+}
+
+std::vector<std::string> TypeFinder::skipped_texts() const {
+  std::vector<std::string> texts;
+  for (const Tally& tally : tallies_) {
+    if (tally.texts > 0 && !tally.type.texts)
+      texts.push_back(fmt::format("'{}' on line {}", tally.text, tally.text_line));
+  }
+  return texts;
+}
+
+std::string TypeFinder::describe(size_t column) const {
+  std::vector<std::string_view> kinds;
+  const auto add = [&](bool present, std::string_view kind) {
+    if (present && std::ranges::find(kinds, kind) == kinds.end()) kinds.push_back(kind);
+  };
+  const size_t field = std::ranges::find(fields_, column) - fields_.begin();
+  for (size_t i = field; i < tallies_.size(); i += fields_.size()) {
+    const Tally& tally = tallies_[i];
+    add(tally.numbers > 0, tally.type.integers ? "integer" : "float");
+    add(tally.booleans > 0 && tally.type.booleans, "boolean");
+    add(tally.stored() > 0 && tally.type.texts, "text");
+  }
+  return kinds.empty() ? "empty" : fmt::format("{}", fmt::join(kinds, " and "));
+}
+
+}  // namespace weir::load
