@@ -206,7 +206,7 @@ TEST(EnergyPauses, ABoilerIsBilledWhateverItsMorningBurst) {
   }
 }
 
-TEST(EnergyPauses, ACollectorThatIsFrozenHalfOfTheTimeKeepsNoTimetable) {
+TEST(EnergyPauses, ACollectorThatIsFrozenHalfOfTheTimeIsNotBilled) {
   std::vector<Freeze> freezes;
   for (int at = kStop % 110 + 80; at < 2 * kStop; at += 110) freezes.push_back({at, at + 60});
   EXPECT_EQ(Site(steady).meter(freezes).total(freezes[0].from, kStop).flags, "suspect,stuck");

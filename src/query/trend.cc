@@ -80,11 +80,36 @@ class TrendFold final : public SeriesFold {
     if (qualities_ != nullptr) quality_ = qualities_->of(series);
   }
 
+  // An undeclared series' rows wait until there are enough to tell its first polling period.
   Status add(const Rows& rows, size_t row, size_t end) override {
-    if (!hold_ns_ && !first_hold_ns_) {
-      const auto times_ns = std::span(rows.time_ns).subspan(row, end - row);
-      WEIR_ASSIGN(first_hold_ns_, first_hold_ns(snapshot_, series_, times_ns, kind_.horizon_ns));
+    if (hold_ns_ || first_hold_ns_) return fold(rows, row, end);
+    const size_t waiting_end = std::min(end, row + PollingPeriod::kFirstGaps + 1 - first_.size());
+    append_rows(first_, rows, row, waiting_end);
+    if (first_.size() <= PollingPeriod::kFirstGaps) return ok();
+    WEIR_TRY(fold_first(kind_.horizon_ns));
+    return fold(rows, waiting_end, end);
+  }
+
+  Status end() override {
+    if (first_.size() > 0) {
+      // Without a neighbour after the period, the series has no later sample to look for.
+      const int64_t last_ns = first_.time_ns.back();
+      WEIR_TRY(fold_first(last_ns >= edges_.back() ? kind_.horizon_ns
+                                                   : std::min(last_ns, kind_.horizon_ns)));
     }
+    WEIR_TRY(follow_quality(edges_.back()).status());
+    return release(edges_.back());
+  }
+
+ private:
+  Status fold_first(int64_t until_ns) {
+    WEIR_ASSIGN(first_hold_ns_, first_hold_ns(snapshot_, series_, first_.time_ns, until_ns));
+    WEIR_TRY(fold(first_, 0, first_.size()));
+    clear_rows(first_);
+    return ok();
+  }
+
+  Status fold(const Rows& rows, size_t row, size_t end) {
     for (; row < end; ++row) {
       if (qualities_ == nullptr) row = add_within_bucket(rows, row, end);
       if (row == end) break;
@@ -102,12 +127,6 @@ class TrendFold final : public SeriesFold {
     return ok();
   }
 
-  Status end() override {
-    WEIR_TRY(follow_quality(edges_.back()).status());
-    return release(edges_.back());
-  }
-
- private:
   bool in_period() const { return index_ + 1 < edges_.size(); }
 
   // Of the held value.
@@ -124,6 +143,7 @@ class TrendFold final : public SeriesFold {
   size_t add_within_bucket(const Rows& rows, size_t row, size_t end) {
     if (!held_ || !in_period() || held_->time_ns < edges_[index_]) return row;
     const int64_t last_ns = std::min(edges_[index_ + 1] - 1, kind_.horizon_ns);
+    if (rows.time_ns[row] > last_ns || !lasts(rows.time_ns[row] - held_->time_ns)) return row;
     Bucket bucket = bucket_;  // locals stay in registers
     Point held = *held_;
     for (; row < end && rows.time_ns[row] <= last_ns && rows.type[row] == held_type_; ++row) {
@@ -248,6 +268,7 @@ class TrendFold final : public SeriesFold {
   ValueType held_type_ = ValueType::float64;
   PollingPeriod period_;  // up to the held sample
   std::optional<int64_t> first_hold_ns_;
+  Rows first_;  // that wait for it
   SiblingCursor quality_;
 };
 
