@@ -364,6 +364,13 @@ LOADED = {
         + series("device", "SMT ", key="ups,site=a")
         + series("value", 1.5, key="ups,site=a"),
     ),
+    "influx 1: one field's type differs by measurement, and by a further tag": (
+        f'name,tags,time,v\na,x=1,{ns(T0)},1\nb,x=1,{ns(T0)},on\nb,"x=1,y=2",{ns(T0)},2\n',
+        [],
+        series("v", 1.0, key="a,x=1")
+        + series("v", "on", key="b,x=1")
+        + series("v", 2.0, key="b,x=1,y=2"),
+    ),
     "influx 1: no tags": (
         f"name,time,hz\ngrid,{ns(T0)},50.5\n",
         [],

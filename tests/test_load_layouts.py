@@ -358,6 +358,11 @@ MISFITS = {
             (columns(a='"time"'), [], "are said to be the time"),
             ('time_format = "%d.%m"', [], "must have the year"),
             ('time_format = "%Y-%m-%d %I:%M"', [], "%I and %p"),
+            (
+                '[[series]]\ncolumn = "a"\ntags = { x = "1" }\ntype = "text"',
+                [],
+                "'x', which is no tag",
+            ),
             ('zone = "UTC"', STOCKHOLM, "differs from the option"),
             (FLOAT, ["--integer-column", "a"], "differ about column 'a'"),
         ]

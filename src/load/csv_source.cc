@@ -35,10 +35,12 @@ void draft_table(const Table& table, const Doubts& doubts, Draft& draft) {
   layout.delimiter = table.delimiter == '\t' ? "tab" : std::string(1, table.delimiter);
   layout.header_line = table.header.line;
   layout.columns.clear();
+  std::map<std::string_view, size_t> uses;
+  for (const std::string& name : table.header.cells) ++uses[name];
   for (size_t i = 0; i < table.width; ++i) {
     const Column& column = table.columns[i];
     ColumnLayout& own = layout.columns.emplace_back(std::string(table.header.cell(i)), "auto");
-    if (own.name.empty() || std::ranges::count(table.header.cells, own.name) > 1)
+    if (own.name.empty() || uses[table.header.cell(i)] > 1)
       own.name = fmt::format("column {}", i + 1);
     if (column.role == ColumnRole::ignored) own.role = "ignore";
     if (column.role == ColumnRole::tag) own.role = "tag";
@@ -193,7 +195,13 @@ class CsvSource {
     for (size_t i = 0; i < table_.width; ++i) {
       const Column& column = table_.columns[i];
       const bool may_name = labels.contains(column.name) || doubts.is_unsettled(i);
-      if (column.is_field() && !may_name) values.draft(i, layout.columns[i], layout.series);
+      if (column.is_field() && !may_name) {
+        values.draft(i, layout.columns[i], layout.series);
+        continue;
+      }
+      for (const ColumnLayout* series : column.layouts) {
+        if (!series->tags.empty()) layout.series.push_back(*series);
+      }
     }
     // The first entry that fits a series counts.
     std::ranges::stable_sort(layout.series, std::greater(),

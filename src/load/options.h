@@ -31,7 +31,7 @@ struct ColumnLayout {
   std::string name;
   std::string role;  // as the file spells it; empty if the column is a field of this type
   SeriesType type;
-  std::vector<Tag> tags;
+  std::vector<Tag> tags;  // sorted
 };
 
 struct Options {

@@ -55,6 +55,12 @@ bool is_spelled_as_by_influx(std::string_view number) {
   return is_exact && !leads_with_zero && !trails_with_zero;
 }
 
+std::vector<std::string> names_of(const std::vector<Tag>& tags) {
+  std::vector<std::string> names(tags.size());
+  std::ranges::transform(tags, names.begin(), &Tag::name);
+  return names;
+}
+
 // Whether a cell that reads so is a value of that type, or no sample. Any other is a text.
 bool fits(CellReading reading, const SeriesType& type) {
   if (reading.kind == CellKind::boolean) return type.booleans;
@@ -69,20 +75,29 @@ bool fits(CellReading reading, const SeriesType& type) {
 TypeFinder::TypeFinder(const Table& table, const Options& options)
     : table_(table), options_(options), marks_(table.delimiter, options) {
   for (size_t i = 0; i < table.columns.size(); ++i) {
-    if (table.columns[i].is_field()) fields_.push_back(i);
+    if (!table.columns[i].is_field()) continue;
+    fields_.push_back(i);
+    Layouts& layouts = layouts_.emplace_back();
+    for (size_t place = 0; const ColumnLayout* layout : table.columns[i].layouts) {
+      layouts.tag_names.insert(names_of(layout->tags));
+      layouts.places.try_emplace(layout->tags, place++);
+    }
   }
 }
 
 void TypeFinder::add_key(std::string_view key, Tally* tally) const {
   const std::vector<Tag> tags = split_key(key).tags;
-  const auto is_own = [&](const Tag& tag) { return std::ranges::count(tags, tag) > 0; };
-  for (const size_t field : fields_) {
-    const Column& column = table_.columns[field];
-    const auto layout = std::ranges::find_if(column.layouts, [&](const ColumnLayout* some) {
-      return std::ranges::all_of(some->tags, is_own);
-    });
-    if (layout != column.layouts.end()) tally->said = &(*layout)->type;
-    tally++->name_hash = checksum(column.name, checksum(key));
+  for (size_t field = 0; field < fields_.size(); ++field, ++tally) {
+    const Column& column = table_.columns[fields_[field]];
+    size_t first = column.layouts.size();
+    for (const std::vector<std::string>& names : layouts_[field].tag_names) {
+      std::vector<Tag> some = tags;
+      std::erase_if(some, [&](const Tag& tag) { return std::ranges::count(names, tag.name) == 0; });
+      const auto found = layouts_[field].places.find(some);
+      if (found != layouts_[field].places.end()) first = std::min(first, found->second);
+    }
+    if (first < column.layouts.size()) tally->said = &column.layouts[first]->type;
+    tally->name_hash = checksum(column.name, checksum(key));
   }
 }
 
@@ -264,7 +279,7 @@ void TypeFinder::draft(size_t column, ColumnLayout& layout,
     std::vector<size_t> keys;
   };
   std::vector<Group> groups;
-  const size_t field = std::ranges::find(fields_, column) - fields_.begin();
+  const size_t field = std::ranges::lower_bound(fields_, column) - fields_.begin();
   for (size_t key = 0; key < keys_.size(); ++key) {
     const Tally& tally = tallies_[key * fields_.size() + field];
     if (!tally.is_doubted && !tally.type.is_said()) continue;
@@ -277,12 +292,25 @@ void TypeFinder::draft(size_t column, ColumnLayout& layout,
   if (groups.empty()) return;
   const auto common = std::ranges::max_element(
       groups, {}, [](const Group& group) { return group.type.is_said() ? group.keys.size() : 0; });
-  layout.role.clear();
-  layout.type = common->type;
+  // An exception must fit no other series, so all need one measurement and the same tags' names.
+  const KeyParts usual = split_key(keys_[common->keys[0]]);
+  const bool has_one_form =
+      groups.size() == 1 || std::ranges::all_of(keys_, [&](const std::string& key) {
+        const KeyParts parts = split_key(key);
+        return key.empty() || (parts.measurement == usual.measurement &&
+                               names_of(parts.tags) == names_of(usual.tags));
+      });
+  if (has_one_form) layout = {layout.name, "", common->type};
   for (const Group& group : groups) {
-    if (&group == &*common) continue;
-    for (const size_t key : group.keys)
-      others.push_back({layout.name, "", group.type, split_key(keys_[key]).tags});
+    for (const size_t key : group.keys) {
+      const bool is_users =
+          !group.type.is_said() || tallies_[key * fields_.size() + field].said != nullptr;
+      if (has_one_form ? &group == &*common : !is_users) continue;
+      std::vector<Tag> tags = split_key(keys_[key]).tags;
+      std::erase_if(tags,
+                    [&](const Tag& tag) { return std::ranges::count(table_.key.tags, tag) > 0; });
+      others.push_back({layout.name, "", group.type, std::move(tags)});
+    }
   }
 }
 
@@ -328,7 +356,7 @@ std::string TypeFinder::describe(size_t column) const {
   const auto add = [&](bool present, std::string_view kind) {
     if (present && std::ranges::find(kinds, kind) == kinds.end()) kinds.push_back(kind);
   };
-  const size_t field = std::ranges::find(fields_, column) - fields_.begin();
+  const size_t field = std::ranges::lower_bound(fields_, column) - fields_.begin();
   for (size_t i = field; i < tallies_.size(); i += fields_.size()) {
     const Tally& tally = tallies_[i];
     add(tally.numbers > 0, tally.type.integers ? "integer" : "float");

@@ -51,6 +51,12 @@ class TypeFinder {
     uint64_t stored() const;
   };
 
+  // A field's layouts, by their tags: the first that has each, as its place among them.
+  struct Layouts {
+    std::set<std::vector<std::string>> tag_names;
+    std::map<std::vector<Tag>, size_t> places;
+  };
+
   void add_key(std::string_view key, Tally* tally) const;
   void observe_cell(size_t column, std::string_view cell, uint64_t line, Tally& tally,
                     Doubts& doubts);
@@ -61,7 +67,8 @@ class TypeFinder {
 
   const Table& table_;
   const Options& options_;
-  std::vector<size_t> fields_;  // their columns
+  std::vector<size_t> fields_;    // their columns
+  std::vector<Layouts> layouts_;  // by field
   std::vector<std::string> keys_;
   std::vector<Tally> tallies_;  // by key, then field
   DecimalMarks marks_;

@@ -165,6 +165,27 @@ Status assign_roles(const Options& options, bool has_time_column, Table& table) 
   return ok();
 }
 
+// A misspelt exception would leave its series with another type.
+Status check_series(const Table& table) {
+  std::set<std::string_view> tags;
+  for (const Tag& tag : table.key.tags) tags.insert(tag.name);
+  for (const Column& column : table.columns) {
+    if (column.role == ColumnRole::tag_list) return ok();
+    if (column.role == ColumnRole::tag) tags.insert(column.name);
+  }
+  for (const Column& column : table.columns) {
+    for (const ColumnLayout* series : column.layouts) {
+      if (!column.is_field())
+        return invalid("the layout gives a type to {}, which is no field", shown(column.name));
+      for (const Tag& tag : series->tags) {
+        if (!tags.contains(tag.name))
+          return invalid("a series of the layout has {}, which is no tag", shown(tag.name));
+      }
+    }
+  }
+  return ok();
+}
+
 // A row for each day, and a column for each time of day.
 Status find_clock_headings(const TableHead& head, const Options& options, Table& table,
                            Doubts& doubts) {
@@ -358,6 +379,7 @@ Result<Table> find_table(const TextFile& file, const Options& options, Doubts& d
   guess_roles(head, guesses_tags, table.columns);
   WEIR_TRY(match_layout(options, table));
   WEIR_TRY(assign_roles(options, !doubts.has(Doubt::time_column), table));
+  if (has_times) WEIR_TRY(check_series(table));
   if (has_times) WEIR_TRY(find_clock_headings(head, options, table, doubts));
   if (!lists_tags) doubt_sensor_columns(head, table, guesses_tags, doubts);
   if (doubts.status().ok()) WEIR_TRY(check_names(table));
