@@ -1,14 +1,12 @@
 """What a restored or rebuilt plant leaves behind: marks, and replicas of release 0.2.0."""
 
 import shutil
-import threading
 import time
 
 from test_store import span_files
 
 from harness import BINARY, ROOT, wait_until, weir
 from harness.clocks import Clocks
-from harness.known import expect, known_bug
 
 RELEASED = ROOT / "build/released/0.2.0/weir"
 VALUES = "SELECT value FROM samples WHERE key = 'm' ORDER BY time"
@@ -72,52 +70,6 @@ def test_a_mark_of_another_history_is_refused(cluster, tmp_path):
     assert_refused(at_plant, query(tuesday))
     assert_refused(at_plant, query(tuesday, "tuesday"))
     assert_refused(at_office, query(wednesday))
-
-
-def test_a_mark_of_release_0_2_0_is_refused_by_a_restored_plant(start_cluster, tmp_path):
-    plant = start_cluster(binary=RELEASED).substations[0]
-    node = plant.nodes[0]
-    plant.write("m value=1 1")
-    [[sound]] = wait_until(lambda: node.sql("SELECT mark()"))["rows"]
-    with_all_stopped(plant.nodes, lambda node: node.back_up(tmp_path / node.name))
-    plant.write("m value=2 1")
-    [[mark]] = wait_until(lambda: node.sql("SELECT mark()"))["rows"]
-    time.sleep(1)  # no restore is quicker
-
-    def restore_and_upgrade(node):
-        node.restore(tmp_path / node.name)
-        node.command[0] = str(BINARY)
-
-    with_all_stopped(plant.nodes, restore_and_upgrade)
-    while at_most(plant, int(mark.split(":")[1])):
-        plant.write("m value=3 1")
-    query = f"SELECT value FROM read_samples(as_of := '{mark}') WHERE key = 'm'"
-    answer = wait_until(lambda: (a := node.post("/sql", query)).status != 503 and a)
-    assert answer.status != 200 or answer.json()["rows"] == [[2]], answer.text
-    assert wait_until(lambda: node.sql(query.replace(mark, sound)))["rows"] == [[1]]
-
-
-@known_bug("a mark of 0.2.0 that waited for a leader is refused as restored", strict=False)
-def test_a_mark_that_release_0_2_0_gave_during_an_election_holds(start_cluster):
-    plant = start_cluster(binary=RELEASED).substations[0]
-    plant.write("m value=1 1")
-    leader = plant.leader()
-    asked, other = (node for node in plant.nodes if node is not leader)
-    leader.pause()
-    other.pause()
-    time.sleep(0.3)
-    threading.Timer(1.5, other.resume).start()
-    [[mark]] = wait_until(lambda: asked.sql("SELECT mark()"))["rows"]
-    leader.resume()
-
-    def upgrade(node):
-        node.command[0] = str(BINARY)
-
-    with_all_stopped(plant.nodes, upgrade)
-    query = f"SELECT value FROM read_samples(as_of := '{mark}') WHERE key = 'm'"
-    answer = wait_until(lambda: (a := asked.post("/sql", query)).status != 503 and a)
-    expect("restored since" not in answer.text, answer.text)
-    assert answer.json()["rows"] == [[1]]
 
 
 def test_complete_through_does_not_go_back_at_a_ruling_for_a_restored_plant(cluster, tmp_path):

@@ -12,6 +12,7 @@ Result<std::string> Target::fetch(const Call& call) const {
   }
   const HttpCall request{.method = call.method,
                          .url = address,
+                         .body = call.body,
                          .timeout = call.timeout,
                          .sink = call.sink,
                          .cancelled = call.cancelled};

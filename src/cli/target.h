@@ -16,6 +16,7 @@ struct Target {
     BodySink sink;                                                // as in HttpCall
     std::function<bool()> cancelled;                              // the same
     bool has_ticket = false;  // for a change at a plant, which must not be delivered late
+    std::string_view body;
   };
 
   // The body of a 2xx response; any other status is an error.

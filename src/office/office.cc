@@ -119,6 +119,7 @@ void Office::directory_changed() {
     nodes_[name] = record;
   }
   std::erase_if(nodes_, [&](const auto& node) { return !directory().nodes.contains(node.first); });
+  sensors_.adopt(directory().sensors.value);
   // None from the settings alone: a statement takes a list of the same length for the same list.
   if (directory().version > 0) readers_.adopt(directory(), nodes_);
   publish_readers(true);

@@ -22,6 +22,7 @@
 #include "office/intake/too_new_files.h"
 #include "office/replica/replica_set.h"
 #include "office/status/overview.h"
+#include "query/sensor_history.h"
 
 namespace weir::office {
 
@@ -53,6 +54,7 @@ class Office final : public Sources {
   void pin(const std::string& source, Callback<Result<PinnedSource>> done) override;
   void hurry_pin(const std::string& source) override;
   SnapshotPtr peek(const std::string& source) const override;
+  const SensorHistory& sensors() const override { return sensors_; }
   const std::vector<AuditEvent>& office_audit() const { return directory().audit; }
   void read_office_audit(Callback<Result<std::vector<AuditEvent>>> done) override;
 
@@ -113,6 +115,7 @@ class Office final : public Sources {
   // The nodes that have a later directory, and are reached where they themselves said.
   std::set<NodeName> guides_;
   ReportPace pace_;
+  SensorHistory sensors_;
   Readers readers_;
   std::atomic<Locations> published_;
   std::function<void(const Directory&)> directory_listener_;

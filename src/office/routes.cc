@@ -8,6 +8,7 @@
 #include "node/token_routes.h"
 #include "office/backup.h"
 #include "office/backup_watch.h"
+#include "office/sensor_routes.h"
 #include "office/status/status_json.h"
 #include "store/retention_review.h"
 
@@ -192,6 +193,7 @@ void mount_office(Host& host, Office& office) {
   host.http().route("GET", "/status/backup", Role::read, [&, watch](const HttpRequest& request) {
     return backup_stall(watch->stall(request.parameter("word"), runtime.now()));
   });
+  mount_sensor_routes(host, office);
   mount_token_routes(host, [&](const std::string& actor, const std::string& name,
                                const std::optional<TokenRecord>& record) {
     std::vector<std::string> admins = admins_besides(host.tokens(), name);

@@ -1,1 +1,2 @@
-weir_module(query weir_store weir_net)
+find_library(libcsv csv REQUIRED)
+weir_module(query weir_store weir_net ${libcsv})

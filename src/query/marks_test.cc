@@ -1,5 +1,5 @@
 // A scan as of a mark repeats its answer, or is refused if it reaches into what has been erased.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "query/meter_history.h"
 #include "query/scans.h"
@@ -50,8 +50,8 @@ class MarksTest : public testing::Test {
 
   bool passes(const Selection& selection, const ScanKind& kind = SampleScan{}) const {
     CollectedPages pages;
-    const SnapshotPtr snapshot =
-        must(node.store->snapshot()->for_query(MarkedErasure{marked, of_earlier_release}));
+    const SnapshotPtr snapshot = must(node.store->snapshot()->for_query(
+        MarkedErasure{marked, of_earlier_release, is_of_this_site}));
     const Status status = run_scan(*snapshot, selection, kind, pages);
     EXPECT_TRUE(status.ok() || absl::IsFailedPrecondition(status)) << status;
     return status.ok();
@@ -70,6 +70,7 @@ class MarksTest : public testing::Test {
   Node node{world, "a"};
   uint64_t marked = 0;
   bool of_earlier_release = false;
+  bool is_of_this_site = true;
 };
 
 TEST_F(MarksTest, AfterExpiryOnlyLaterTimesOrANewerMarkPass) {
@@ -186,7 +187,7 @@ TEST_F(MarksTest, OneOfTheLastReleaseGainsNoRowFromARestoreWhateverItsLengthsWer
 }
 
 // A rule at the office had erased the row. To a plant, the hash looks like that of its own floor.
-TEST_F(MarksTest, KnownBugOneOfTheLastReleaseCanGainRowsAtTheOtherSite) {
+TEST_F(MarksTest, OneOfTheLastReleaseGainsNoRowAtTheOtherSite) {
   chain.clock_error_ns = 5 * kDayNs;
   const Selection late{{0}, chain.now_ns() + 5 * kDayNs, chain.now_ns() + 5 * kDayNs};
   chain.add({.writes = {{"a", late.from_ns}}, .closes_seal = true});
@@ -199,8 +200,9 @@ TEST_F(MarksTest, KnownBugOneOfTheLastReleaseCanGainRowsAtTheOtherSite) {
   node.offer(chain.live);
   keep({20s});
   ASSERT_TRUE(node.table().contains({"a", late.from_ns}));
-  const bool gains_it = passes(late);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(gains_it), "gains_it");
+  is_of_this_site = false;
+  EXPECT_FALSE(passes(late));
+  EXPECT_TRUE(passes({{0, 1}, kLaterNs + 1}));
 }
 
 // The peer has missed a compaction. Another rule is further on, so the mark's positions stay.

@@ -29,13 +29,16 @@ struct ScanRequest {
   // With `as_of`: the PinReply's `registered` at that position. Later series are left out.
   std::optional<SeriesId> registered;
   // With the `as_of` of a mark: the PinReply's `erasure` when that was taken.
-  std::optional<uint64_t> erasure;
+  std::optional<MarkedErasure> erasure;
   // Of the selection's series, as in Names, if its ids are another catalog's. Pages keep those ids.
   std::optional<std::string> names;
   // With the `as_of` of a mark that has it: the PinReply's `history` when that was taken.
   std::optional<uint64_t> history;
   // With the `as_of` of a mark that lacks it: the time through which the source was then complete.
   std::optional<int64_t> marked_ns;
+  SensorsVersion sensors = kNoSensors;
+  // It is a mark's, and no longer in force. So a replica that lacks it is not merely behind.
+  bool sensors_are_past = false;
 };
 
 // The series whose db, key, field, measurement and tags are each in their list, where there is one.
@@ -112,6 +115,10 @@ struct PinReply {
   uint64_t history = 0;           // differs if `position` was reached by another way
   SeriesId absent_count = 0;      // of the ids below `series_count`
 };
+
+inline constexpr const char* kConvertMarkAdvice =
+    "If you know that it was taken at this site, of the history that is here now, give it to "
+    "convert_mark(), and use the result";
 
 // The scan whose pages follow that reply. An error if none does.
 Result<ScanRequest> early_scan_of(const PinRequest& request, const PinReply& reply);

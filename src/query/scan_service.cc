@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/await.h"
 #include "base/hash.h"
@@ -13,11 +14,13 @@
 #include "query/name_transfer.h"
 #include "query/numbering.h"
 #include "query/pinning.h"
+#include "query/sensor_history.h"
 
 namespace weir {
 namespace {
 
 constexpr Duration kAnswerWithoutLeaseMax = 1min;
+constexpr Duration kSensorsWaitMax = 500ms;  // half of a worker's patience
 // A worker takes about 50 ms to fetch and split this many names, which later statements repay.
 constexpr size_t kNamesWorthKeepingMax = 100'000;
 
@@ -61,11 +64,30 @@ Status check_age_of_mark(const Snapshot& snapshot, int64_t marked_ns) {
   if (!elected_ns || *elected_ns <= add_saturating(marked_ns, kSlack.count())) return ok();
   return refused(
       "the mark is of {}, but what this site has at position {} was written after {}. So the plant "
-      "has been restored since, unless its clocks were wrong",
-      format_wall(marked_ns), snapshot.position(), format_wall(*elected_ns));
+      "may have been restored since. {}",
+      format_wall(marked_ns), snapshot.position(), format_wall(*elected_ns), kConvertMarkAdvice);
 }
 
-Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request) {
+Result<SensorHistory::CatalogPtr> sensors_for(const ScanRequest& request, const Sources& sources) {
+  Result<SensorHistory::CatalogPtr> sensors = sources.sensors().catalog(request.sensors);
+  // The worker's node may have been the first to hear of an import.
+  for (const Duration until = monotonic_now() + kSensorsWaitMax;
+       absl::IsNotFound(sensors.status()) && !request.sensors_are_past &&
+       monotonic_now() < until;) {
+    std::this_thread::sleep_for(5ms);
+    sensors = sources.sensors().catalog(request.sensors);
+  }
+  if (!absl::IsNotFound(sensors.status())) return sensors;
+  if (!request.sensors_are_past) return unavailable("it has yet to copy the sensor catalog");
+  return refused(
+      "{}, which the mark names. Import that version at the office and ask there, or pair the mark "
+      "with another by convert_mark()",
+      message_of(sensors.status()));
+}
+
+Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request,
+                 const Sources& sources) {
+  WEIR_ASSIGN(const SensorHistory::CatalogPtr sensors, sensors_for(request, sources));
   if (request.as_of) {
     WEIR_ASSIGN(snapshot, request.registered
                               ? snapshot->rewound(*request.as_of, *request.registered)
@@ -79,9 +101,7 @@ Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request) {
         snapshot->position());
   }
   if (request.marked_ns) WEIR_TRY(check_age_of_mark(*snapshot, *request.marked_ns));
-  std::optional<MarkedErasure> marked;
-  if (request.erasure) marked = {*request.erasure, !request.history};
-  WEIR_ASSIGN(snapshot, snapshot->for_query(marked));
+  WEIR_ASSIGN(snapshot, snapshot->for_query(request.erasure));
   std::vector<SeriesId>& series = request.selection.series;
   if (std::ranges::adjacent_find(series, std::greater_equal()) != series.end()) {
     return invalid("a scan's series must be sorted");
@@ -89,7 +109,7 @@ Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request) {
   const auto scan = [&](std::vector<SeriesId> own, PageSink& pages) {
     std::erase_if(own, [&](SeriesId id) { return !snapshot->has_series(id); });
     const Selection selection{std::move(own), request.selection.from_ns, request.selection.to_ns};
-    return run_scan(*snapshot, selection, request.kind, pages);
+    return run_scan(*snapshot, selection, request.kind, pages, *sensors);
   };
   if (!request.names) return scan(std::move(series), sink);
   return scan_by_name(snapshot->catalog(), series, *request.names, scan, sink);
@@ -218,7 +238,7 @@ std::optional<Status> ScanService::answer_from(const SnapshotPtr& expected, Pinn
   Status scanned;
   if (scan.ok()) {
     writer.want_cells(scan->wanted_cells);
-    scanned = scan_into(sink, *snapshot, *scan);
+    scanned = scan_into(sink, *snapshot, *scan, sources_);
   }
   const Status released = sink.release();
   if (superseded) return std::nullopt;
@@ -247,7 +267,7 @@ Result<std::string> ScanService::answer(ScanRequest& request, Connection& connec
   if (request.selection.series.size() > PinRequest::kEarlySeriesMax)
     connection.writer.expect_long();
   connection.writer.want_cells(request.wanted_cells);
-  WEIR_TRY(scan_into(connection.writer, lease.snapshot, request));
+  WEIR_TRY(scan_into(connection.writer, lease.snapshot, request, sources_));
   return "";
 }
 

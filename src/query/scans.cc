@@ -89,6 +89,11 @@ Status scan(const Snapshot& snapshot, const Selection& selection, const Deletion
 
 }  // namespace
 
+bool heeds_sensors(const ScanKind& kind) {
+  return std::holds_alternative<TrendScan>(kind) || std::holds_alternative<EnergyScan>(kind) ||
+         std::holds_alternative<EnergyTotalScan>(kind) || std::holds_alternative<SensorScan>(kind);
+}
+
 size_t bucket_edges_of(const ScanKind& kind) {
   if (const auto* trend = std::get_if<TrendScan>(&kind)) return trend->edges_ns.size();
   const auto* energy = std::get_if<EnergyScan>(&kind);

@@ -12,7 +12,7 @@
 #include "query/energy.h"
 #include "query/newest.h"
 #include "query/page.h"
-#include "query/sensor_catalog.h"
+#include "query/sensor_scan.h"
 #include "query/sieve.h"
 #include "query/trend.h"
 #include "store/read/snapshot.h"
@@ -65,7 +65,9 @@ struct DeletionsScan {
 };
 
 using ScanKind = std::variant<SampleScan, PartialScan, NewestScan, TrendScan, EnergyScan,
-                              CorrectionsScan, DeletionsScan, EnergyTotalScan>;
+                              CorrectionsScan, DeletionsScan, EnergyTotalScan, SensorScan>;
+
+bool heeds_sensors(const ScanKind& kind);
 
 // A scan holds some 70 bytes for each of these, at the replica.
 size_t bucket_edges_of(const ScanKind& kind);

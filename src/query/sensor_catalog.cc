@@ -52,6 +52,8 @@ std::vector<SensorRule> most_particular_first(std::vector<SensorRule> rules) {
   return sorted;
 }
 
+}  // namespace
+
 void fill_in(Sensor& sensor, const Sensor& from) {
   if (!sensor.hold) sensor.hold = from.hold;
   if (!sensor.rests) sensor.rests = from.rests;
@@ -62,11 +64,23 @@ void fill_in(Sensor& sensor, const Sensor& from) {
   if (sensor.description.empty()) sensor.description = from.description;
 }
 
-}  // namespace
+std::vector<SensorRule> merged(std::vector<SensorRule> rules, const std::vector<SensorRule>& more) {
+  absl::flat_hash_map<std::pair<std::string, std::string>, size_t> places;
+  for (const SensorRule& rule : rules)
+    places.try_emplace({rule.source, rule.pattern}, places.size());
+  for (const SensorRule& rule : more) {
+    const auto [place, is_new] = places.try_emplace({rule.source, rule.pattern}, rules.size());
+    if (is_new) rules.push_back(rule);
+    fill_in(rules[place->second].sensor, rule.sensor);
+  }
+  return rules;
+}
 
 std::string pattern_for(std::string_view key, std::string_view field) {
-  return absl::StrReplaceAll(absl::StrCat(absl_view(key), " ", absl_view(field)),
-                             {{"*", "[*]"}, {"?", "[?]"}, {"[", "[[]"}});
+  std::string pattern = absl::StrReplaceAll(absl::StrCat(absl_view(key), " ", absl_view(field)),
+                                            {{"*", "[*]"}, {"?", "[?]"}, {"[", "[[]"}});
+  if (pattern.ends_with(' ')) pattern.replace(pattern.size() - 1, 1, "[ ]");  // a cell is trimmed
+  return pattern;
 }
 
 SensorCatalog::SensorCatalog(std::vector<SensorRule> rules)

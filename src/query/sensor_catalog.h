@@ -18,6 +18,11 @@ struct SensorRule {
   bool operator==(const SensorRule&) const = default;
 };
 
+// Takes from `from` what `sensor` does not declare.
+void fill_in(Sensor& sensor, const Sensor& from);
+// One rule for each source and pattern, of which `rules` has no two. They come first, and outrank.
+std::vector<SensorRule> merged(std::vector<SensorRule> rules, const std::vector<SensorRule>& more);
+
 // The pattern that matches this series alone.
 std::string pattern_for(std::string_view key, std::string_view field);
 

@@ -10,10 +10,12 @@
 #include "base/runtime.h"
 #include "base/status.h"
 #include "base/transport.h"
+#include "query/sensor_edit.h"
 #include "span/model.h"
 
 namespace weir {
 
+class SensorHistory;
 class Snapshot;
 
 // A node that holds a source, and where its scan service listens.
@@ -27,6 +29,10 @@ struct ReplicaAddress {
 struct SourceLocation {
   std::string source;
   std::vector<ReplicaAddress> replicas;  // those believed to be up come first
+  // The sensor catalog in force, which is one for all sources. A plant has none.
+  std::optional<SensorsVersion> sensors;
+  // Up to here, the office knows of only one history, and shows the plant's own positions.
+  Position unforked_through;
 
   bool operator==(const SourceLocation&) const = default;
 };
@@ -105,6 +111,9 @@ class Sources {
 
   // What `pin` would probably give, or null. It is not confirmed, and serves only to get ahead.
   virtual std::shared_ptr<const Snapshot> peek(const std::string& /*source*/) const { return {}; }
+
+  // From any thread. It has each version that `locate` has named.
+  virtual const SensorHistory& sensors() const;
 
   // Administrative acts at the office. Those at a plant are in its snapshots.
   virtual void read_office_audit(Callback<Result<std::vector<AuditEvent>>> done) {

@@ -84,6 +84,11 @@ bool apply(const Patch& patch, Directory& directory) {
   for (const auto& [seat, holder] : patch.seats) directory.seated_at[seat] = directory.version;
   overwrite(patch.sources, directory.sources);
   directory.merge_access(patch.access);
+  if (const std::optional<SensorEdit>& edit = patch.sensors.value) {
+    directory.sensors.value.push_back(*edit);
+    directory.sensors_awaited = true;
+  }
+  if (patch.settles_sensors) directory.sensors_awaited = false;
   if (patch.settles_electorate) directory.earlier.clear();
   if (directory.electorate() != before) directory.earlier.push_back(before);
   if (patch.event) {

@@ -1,4 +1,5 @@
-// What all office nodes must agree on: nodes, sources, placement, tokens and the audit trail.
+// What all office nodes must agree on: nodes, sources, placement, tokens, sensors and the audit
+// trail.
 // Every node keeps a copy on its disk, and goes on with that copy whoever else is down.
 #pragma once
 
@@ -9,10 +10,12 @@
 #include <variant>
 #include <vector>
 
+#include "base/tagged.h"
 #include "base/transport.h"
 #include "node/tokens.h"
 #include "office/cluster/access.h"
 #include "office/cluster/report.h"
+#include "query/sensor_edit.h"
 #include "store/common/descent.h"
 #include "store/common/holdings.h"
 
@@ -112,6 +115,10 @@ struct Directory {
   // Those of versions that a quorum of stale nodes could still go by.
   std::vector<Electorate> earlier;
   std::map<NodeName, Heir> heirs;  // by seat (control/seat.h)
+  tagged::Vital<SensorEdits> sensors = {SensorEdits()};
+  bool sensors_awaited = false;  // the last edit may not be settled yet (quorum.h)
+
+  static constexpr size_t kPackedFields = 10;
 
   // How many chains the node holds or is about to.
   size_t load_of(const NodeName& node) const;
@@ -137,6 +144,10 @@ struct Patch {
   bool settles_electorate = false;  // no quorum can go by an earlier one any more
   std::optional<AuditEvent> event;
   std::map<NodeName, Heir> heirs;  // for those in `seats`
+  tagged::Vital<std::optional<SensorEdit>> sensors = {std::nullopt};
+  bool settles_sensors = false;
+
+  static constexpr size_t kPackedFields = 8;
 };
 
 // An entry of the directory's log.

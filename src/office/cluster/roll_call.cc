@@ -96,10 +96,18 @@ bool RollCall::agrees(const NodeName& node, const Request& request) const {
          is_no_newer(peer->second.answer);
 }
 
+// Until then, a later statement could find a quorum that still has the catalog before it.
+Status RollCall::check_sensors_settled(const Request& request) const {
+  if (!directory_.sensors_awaited || request.voices != Voices::vouched_for) return ok();
+  const Status settled = check_settled(directory_.version, directory_, roster_);
+  return settled.ok() ? ok() : at("a new sensor catalog", settled);
+}
+
 bool RollCall::is_confirmed(const Request& request) const {
   const auto counts = [&](const NodeName& node) {
     return (request.voices != Voices::voters || directory_.seat_of(node)) && agrees(node, request);
   };
+  if (!check_sensors_settled(request).ok()) return false;
   // An override must get through while the office grows, since it is what ends that wait.
   return directory_.version > 0 && copy_.check_takes_part().ok() &&
          (request.voices == Voices::all || copy_.check_not_growing().ok()) &&
@@ -116,6 +124,7 @@ Status RollCall::why_unconfirmed(const Request& request) const {
   }
   WEIR_TRY(copy_.check_takes_part());
   WEIR_TRY(copy_.check_not_growing());
+  WEIR_TRY(check_sensors_settled(request));
   if (request.voices == Voices::voters) {
     return unavailable("{} cannot tell whether it knows every command. That takes two of {}", self,
                        fmt::join(electorate_.voters, ", "));

@@ -1,6 +1,7 @@
-// Tells a statement that this node knows every source that any read has shown, and every
-// revocation that has succeeded. For that, a quorum (quorum.h) must say, after the statement has
-// begun, that it has no newer directory. No clock is involved, so a pause cannot fool it.
+// Tells a statement that this node knows every source and sensor catalog that any read has shown,
+// and every revocation that has succeeded. For that, a quorum (quorum.h) must say, after the
+// statement has begun, that it has no newer directory. No clock is involved, so a pause cannot fool
+// it.
 //
 // A starting node may be on an old disk, so its word counts only once a quorum of other nodes has
 // vouched for it. Statements that overlap share their questions, and the replicas that a statement
@@ -64,6 +65,7 @@ class RollCall {
   };
 
   bool agrees(const NodeName& node, const Request& request) const;
+  Status check_sensors_settled(const Request& request) const;
   bool is_confirmed(const Request& request) const;
   Status why_unconfirmed(const Request& request) const;
   void finish_decided();

@@ -21,6 +21,8 @@ namespace {
 
 constexpr size_t kArgumentBytesMax = 1000;
 constexpr size_t kKeysMax = 8;
+// The whole directory must fit one entry of its log, and is written again at each change.
+constexpr size_t kSensorEditsBytesMax = size_t{24} << 20;
 
 // Each verb fills in the patch, and says what it did.
 class Planner {
@@ -37,7 +39,7 @@ class Planner {
         {"add-key", &Planner::add_key},           {"revoke-key", &Planner::revoke_key},
         {"new-lineage", &Planner::new_lineage},   {"dismiss-fork", &Planner::dismiss_fork},
         {"token", &Planner::change_token},        {"override", &Planner::note_gate},
-        {"retention", &Planner::note_retention}};
+        {"retention", &Planner::note_retention},  {"sensors", &Planner::edit_sensors}};
     const auto verb = kVerbs.find(command_.verb);
     if (verb == kVerbs.end()) return not_found("the office has no command '{}'", command_.verb);
     for (const auto& [name, value] : command_.arguments) {
@@ -338,6 +340,24 @@ class Planner {
     patch_.access.tokens[name] = next_entry(directory_.access.tokens, name, command_.token);
     if (!command_.token) return fmt::format("revoked {}", name);
     return fmt::format("added {} with the role {}", name, name_of(command_.token->role));
+  }
+
+  Result<std::string> edit_sensors() {
+    if (!command_.sensors) return invalid("a sensor catalog is imported at /admin/sensors");
+    const SensorEdits& edits = directory_.sensors.value;
+    if (command_.sensors->before != newest_version(edits)) {
+      return unavailable("another sensor catalog has just been imported");
+    }
+    size_t bytes = command_.sensors->packed->size();
+    for (const SensorEdit& edit : edits) bytes += edit.packed->size();
+    if (bytes > kSensorEditsBytesMax) {
+      return too_large(
+          "all changes to the sensor catalog may take {} MiB when compressed, and this one would "
+          "pass that. Change fewer rules, or use wildcards",
+          kSensorEditsBytesMax >> 20);
+    }
+    patch_.sensors.value = command_.sensors;
+    return argument("summary");
   }
 
   // The gate is opened first, since this log may be waiting for the same dead node.

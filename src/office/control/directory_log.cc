@@ -29,10 +29,10 @@ ReplicatedLog::Options log_options(const OfficeOptions& office, const Directory&
   return options;
 }
 
-// Nodes that lack the change would refuse the token or the files. The other commands but for
-// revocations may be what brings missing nodes back, so they cannot wait for those.
-bool grants_access(const OfficeCommand& command) {
-  return command.verb == "add-key" || (command.verb == "token" && command.token);
+// Nodes that lack the change would refuse the token or the files, or bill by another catalog. The
+// other commands but for revocations may be what brings missing nodes back, so they cannot wait.
+bool needs_settling(const OfficeCommand& command) {
+  return command.sensors || command.verb == "add-key" || (command.verb == "token" && command.token);
 }
 
 }  // namespace
@@ -107,7 +107,7 @@ void DirectoryLog::carry_out(Waiting waiting) {
   }
   Result<Patch> patch = plan(waiting.command, adopted_, roster_, runtime_.wall_ns());
   if (!patch.ok()) return waiting.done(patch.status());
-  if (grants_access(waiting.command)) {
+  if (needs_settling(waiting.command)) {
     if (const Status able = check_settled(0, adopted_, roster_); !able.ok())
       return waiting.done(able);
   }
@@ -147,7 +147,7 @@ bool DirectoryLog::answer_if_spread(Spreading& change) {
 
 Status DirectoryLog::check_in_force(const Spreading& change) const {
   const OfficeCommand& command = change.waiting.command;
-  if (!command.revokes() && !grants_access(command)) return ok();
+  if (!command.revokes() && !needs_settling(command)) return ok();
   WEIR_TRY(check_settled(change.version, adopted_, roster_));
   if (!command.revokes_key()) return ok();
   const SourceRecord& source = adopted_.sources.at(command.arguments.at("source"));

@@ -34,8 +34,9 @@ class PlacementPlanner {
         balance_(directory, available_nodes(directory, roster)) {}
 
   std::optional<Patch> next() const {
-    if (!directory_.earlier.empty() && is_settled()) {
-      return Patch{.based_on = directory_.version, .settles_electorate = true};
+    if ((!directory_.earlier.empty() || directory_.sensors_awaited) && is_settled()) {
+      return Patch{
+          .based_on = directory_.version, .settles_electorate = true, .settles_sensors = true};
     }
     for (const auto& [name, source] : directory_.sources) {
       if (std::optional<Patch> patch = admit(name, source)) return patch;

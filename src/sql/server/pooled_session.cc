@@ -208,7 +208,8 @@ Result<std::unique_ptr<Cursor>> PooledSession::execute(SqlRequest asked) {
   if (absl::IsCancelled(opened)) return opened;
   WEIR_ASSIGN(const Locations sources, located.confirmed(cursor->directories()));
   // Sources are only ever added.
-  if (sources->size() != located.presumed->size()) {
+  if (sources->size() != located.presumed->size() ||
+      (!sources->empty() && sources->front().sensors != located.presumed->front().sensors)) {
     cursor = std::make_unique<WorkerCursor>(*this);
     opened = cursor->open(std::move(request), sources);
   }

@@ -6,6 +6,7 @@
 #include "query/scan_service.h"
 #include "sql/server/http_route.h"
 #include "sql/server/pooled_session.h"
+#include "sql/server/suggest_route.h"
 
 namespace weir {
 namespace {
@@ -82,6 +83,7 @@ Result<std::unique_ptr<SqlEngine>> mount_sql(Host& host, Sources& sources) {
   auto service = std::make_unique<Service>(host, sources);
   WEIR_TRY(service->start());
   mount_sql_route(host.http(), *service);
+  mount_suggest_route(host.http(), *service, sources);
   return service;
 }
 

@@ -1,6 +1,7 @@
-// The small tables about whole sources: chains, lineage_breaks, audit and the entries of a mark.
+// The small tables about whole sources: chains, lineage_breaks and audit.
 #include <duckdb/main/extension/extension_loader.hpp>
 
+#include "sql/tables/marks.h"
 #include "sql/tables/query.h"
 #include "sql/tables/tables.h"
 
@@ -47,21 +48,6 @@ void add_chain(Query&, RemoteSnapshot& snapshot, std::vector<Row>& rows) {
                   status.lag_basis.empty() ? Value() : Value(status.lag_basis),
                   number(facts.series_count - facts.absent_count), number(facts.registered),
                   number(facts.breaks.size()), number(facts.erasure), number(facts.history)});
-}
-
-// As `parse_mark` reads it.
-void add_mark_entry(Query&, RemoteSnapshot& snapshot, std::vector<Row>& rows) {
-  const PinReply& facts = snapshot.facts();
-  const SourceStatus& status = facts.status;
-  std::string entry =
-      fmt::format("{}:{}:{}", snapshot.source(), facts.position.value, facts.registered);
-  if (status.withholds_time()) {
-    entry += fmt::format(":{}:{}", status.complete_through_ns.value_or(0), *status.taken_back_ns);
-  } else if (status.complete_through_ns) {
-    entry += fmt::format(":{}", *status.complete_through_ns);
-  }
-  if (facts.erasure != 0) entry += "~" + number(facts.erasure).ToString();
-  rows.push_back({snapshot.source(), entry + "@" + number(facts.history).ToString()});
 }
 
 void add_breaks(Query&, RemoteSnapshot& snapshot, std::vector<Row>& rows) {
@@ -149,7 +135,7 @@ void register_info_tables(ExtensionLoader& loader) {
        {"breaks", whole},
        {"erasure", whole},
        {"history", whole}});
-  add("weir_mark_entries", add_mark_entry, {{"entry", text}});
+  register_mark_table(loader);
   add("read_lineage_breaks", add_breaks,
       {{"position", whole}, {"time", time}, {"actor", text}, {"reason", text}});
   add("read_audit", add_audit,

@@ -59,6 +59,23 @@ std::vector<std::string> Query::source_names() const {
   return names;
 }
 
+SensorsVersion Query::sensors() const {
+  return sources_.empty() ? kNoSensors : sources_.front().sensors.value_or(kNoSensors);
+}
+
+Result<const SourceLocation*> Query::location_of(const std::string& source) const {
+  const auto location = std::ranges::lower_bound(sources_, source, {}, &SourceLocation::source);
+  if (location != sources_.end() && location->source == source) return &*location;
+  return refused("the mark names {}, which is not a source here", source);
+}
+
+Result<uint64_t> Query::history_at(const SourceLocation& location, Position position) {
+  PinRequest request{
+      .source = location.source, .as_of = position, .lease = world_.setup.time_limit};
+  WEIR_ASSIGN(const auto snapshot, RemoteSnapshot::pin(world_.links, location, std::move(request)));
+  return snapshot->facts().history;
+}
+
 Status Query::pin_one(PinRequest request, SourceView& view) {
   request.lease = world_.setup.time_limit;
   const auto location = std::ranges::find(sources_, request.source, &SourceLocation::source);

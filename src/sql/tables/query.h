@@ -56,6 +56,11 @@ class Query final : public duckdb::ClientContextState {
   Query(World& world, const std::vector<SourceLocation>& sources);
 
   std::vector<std::string> source_names() const;
+  SensorsVersion sensors() const;
+  // For a source that a mark names.
+  Result<const SourceLocation*> location_of(const std::string& source) const;
+  // As PinReply::history was there.
+  Result<uint64_t> history_at(const SourceLocation& location, Position position);
   // Pins, side by side, those that the statement has not read yet.
   std::vector<SourceView*> pin(const std::vector<std::string>& sources);
   std::vector<NamedView> open(const std::vector<std::string>& sources, const Needs& needs);

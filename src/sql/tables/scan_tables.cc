@@ -1,11 +1,9 @@
 // The columns and arguments of each table whose rows belong to series.
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-
-#include <duckdb/common/crypto/md5.hpp>
 #include <duckdb/main/extension/extension_loader.hpp>
+#include <ranges>
 
 #include "query/fold.h"
+#include "query/sensor_cells.h"
 #include "sql/tables/arguments.h"
 #include "sql/tables/query.h"
 #include "sql/tables/scan_use.h"
@@ -17,38 +15,6 @@ using namespace duckdb;
 
 constexpr Duration kDefaultTolerance = 1min;
 constexpr Duration kToleranceMax = 1h;
-
-// What mark() gives:
-// SOURCE:POSITION:REGISTERED:COMPLETE_THROUGH_NS[:TAKEN_BACK_NS][~ERASURE]@HISTORY for each source,
-// with commas between, then a slash and check digits. Without those, a mark that was cut at a comma
-// would silently leave sources out.
-Result<std::map<std::string, Delivered>> parse_mark(const std::string& text) {
-  const std::string entries = text.substr(0, text.rfind('/'));
-  MD5Context digest;
-  digest.Add(entries);
-  if (text != entries + '/' + digest.FinishHex().substr(0, 8)) {
-    return invalid("as_of takes a text that mark() gave, whole and unchanged");
-  }
-  std::map<std::string, Delivered> mark;
-  for (const absl::string_view entry : absl::StrSplit(entries, ',')) {
-    const std::pair<std::string, std::string> named = absl::StrSplit(entry, '@');
-    const std::pair<std::string, std::string> halves = absl::StrSplit(named.first, '~');
-    const std::vector<std::string> parts = absl::StrSplit(halves.first, ':');
-    Delivered& delivered = mark[parts[0]];
-    delivered.erasure = 0;
-    if (parts.size() < 3 || parts.size() > 5 ||
-        (!named.second.empty() && !absl::SimpleAtoi(named.second, &delivered.history.emplace())) ||
-        (!halves.second.empty() && !absl::SimpleAtoi(halves.second, &*delivered.erasure)) ||
-        !absl::SimpleAtoi(parts[2], &delivered.registered.emplace()) ||
-        !absl::SimpleAtoi(parts[1], &delivered.as_of.emplace().value) ||
-        (parts.size() > 3 &&
-         !absl::SimpleAtoi(parts[3], &delivered.complete_through_ns.emplace())) ||
-        (parts.size() > 4 && !absl::SimpleAtoi(parts[4], &delivered.taken_back_ns.emplace()))) {
-      return invalid("as_of takes a text that mark() gave");
-    }
-  }
-  return mark;
-}
 
 Result<std::optional<QualityFilter>> quality_of(const CallArguments& given) {
   const auto field = given.text("quality");
@@ -192,6 +158,17 @@ void deletion_columns(ScanUse& use) {
                                          {"position", Shape::bigint, Cells::position}});
 }
 
+void sensor_columns(ScanUse& use) {
+  use.columns.resize(kNameColumnCount);
+  for (int cell = 0;
+       const std::string_view name : kSensorColumns | std::views::drop(kSensorKeyColumns)) {
+    use.columns.push_back({std::string(name), Shape::text, cell++});
+  }
+  if (std::get<SensorScan>(*use.kind).drafts) {
+    use.columns.push_back({"note", Shape::text, SensorScan::note});
+  }
+}
+
 struct Table final : TableFunctionInfo {
   std::optional<ScanKind> kind;
   void (*add_columns)(ScanUse&) = nullptr;
@@ -269,6 +246,8 @@ void register_scan_tables(ExtensionLoader& loader) {
       trend_columns, trend);
   add("energy", {any, any}, with(meter, {{"step", any}}), EnergyScan{}, energy_columns, energy);
   add("energy_total", {any, any}, meter, EnergyTotalScan{}, total_columns, energy_total);
+  add("read_sensors", {}, {}, SensorScan{}, sensor_columns, nullptr);
+  add("suggest_sensors", {}, {}, SensorScan{.drafts = true}, sensor_columns, nullptr);
   add("read_corrections", {}, {}, CorrectionsScan{}, correction_columns, nullptr);
   add("read_deletions", {}, {}, DeletionsScan{}, deletion_columns, nullptr);
 }

@@ -43,6 +43,7 @@ struct ThreadScan final : LocalTableFunctionState {
 
 bool gives_row_per_series(const ScanUse& use) {
   return !use.kind || std::holds_alternative<NewestScan>(*use.kind) ||
+         std::holds_alternative<SensorScan>(*use.kind) ||
          std::holds_alternative<EnergyTotalScan>(*use.kind);
 }
 
@@ -61,28 +62,35 @@ int64_t statement_time_ns(ClientContext& context) {
   return MetaTransaction::Get(context).start_timestamp.value * 1000;
 }
 
+ScanRequest request_for(const Query& query, const ScanUse& use, Selection selection) {
+  ScanRequest request{.selection = std::move(selection), .kind = use.kind.value_or(SampleScan{})};
+  if (heeds_sensors(request.kind)) {
+    request.sensors = use.mark ? use.mark->sensors : query.sensors();
+    request.sensors_are_past = request.sensors != query.sensors();
+  }
+  return request;
+}
+
 // Every source is asked to fit, even one without a matching series: those may be yet to arrive.
 Result<ScanRequest> plan_source(ClientContext& context, const ScanUse& use, const Filters& filters,
                                 const NamedView& view) {
   const PinReply& facts = view.snapshot->facts();
-  const Delivered delivered = use.mark ? use.mark->at(view.snapshot->source())
-                                       : delivered_now(facts.status, statement_time_ns(context));
-  if (delivered.as_of > facts.position) {
-    return refused("the mark is at position {}, and the chain only at {}", *delivered.as_of,
-                   facts.position);
+  const std::string& source = view.snapshot->source();
+  Query& query = Query::of(context);
+  ScanRequest request =
+      request_for(query, use, filters.select(context, *view.names, view.series_count()));
+  const MarkEntry* marked = use.mark ? &use.mark->entries.at(source) : nullptr;
+  if (marked != nullptr) {
+    WEIR_TRY(aim_at(*marked, *query.take(query.location_of(source)), facts, request));
   }
-  ScanRequest request{.as_of = delivered.as_of,
-                      .selection = filters.select(context, *view.names, view.series_count()),
-                      .kind = use.kind.value_or(SampleScan{}),
-                      .registered = delivered.registered,
-                      .erasure = delivered.erasure,
-                      .history = delivered.history};
-  if (use.mark && !delivered.history) request.marked_ns = delivered.complete_through_ns;
   if (!use.kind) {  // a replica leaves them out of a scan
     std::erase_if(request.selection.series,
                   [&](SeriesId id) { return std::ranges::binary_search(view.absent, id); });
   }
-  WEIR_TRY(fit_to_delivery(delivered, request.kind, request.selection));
+  WEIR_TRY(fit_to_delivery(marked != nullptr
+                               ? marked->delivered
+                               : delivered_now(facts.status, statement_time_ns(context)),
+                           request.kind, request.selection));
   return request;
 }
 
@@ -92,7 +100,7 @@ std::optional<ScanRequest> foresee(ClientContext& context, const ScanUse& use,
                                    const Filters& filters, NameTable* known) {
   const std::optional<Selection> range = filters.time_range();
   if (!use.kind || use.mark || !range) return {};
-  ScanRequest request{.selection = *range, .kind = *use.kind};
+  ScanRequest request = request_for(Query::of(context), use, *range);
   const NameMatch match = filters.name_match();
   if (match.is_indexed() && filters.match_is_exact()) return request;
   if (known == nullptr || match.keys) return {};
@@ -123,15 +131,10 @@ void ask_ahead_if_small(SharedScan& shared, size_t threads) {
 std::vector<std::string> sources_to_read(ClientContext& context, const ScanUse& use,
                                          const Filters& filters) {
   Query& query = Query::of(context);
-  const std::vector<std::string> known = query.source_names();
-  if (!use.mark) return filters.select_sources(context, known);
-  const auto names = std::views::keys(*use.mark);
+  if (!use.mark) return filters.select_sources(context, query.source_names());
+  const auto names = std::views::keys(use.mark->entries);
   std::vector<std::string> marked = filters.select_sources(context, {names.begin(), names.end()});
-  for (const std::string& source : marked) {
-    if (std::ranges::count(known, source) == 0) {
-      query.fail(refused("the mark names {}, which is not a source here", source));
-    }
-  }
+  for (const std::string& source : marked) query.take(query.location_of(source));
   return marked;
 }
 

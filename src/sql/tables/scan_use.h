@@ -1,7 +1,7 @@
 // A bound use of a table whose rows belong to series.
 #pragma once
 
-#include "query/delivery.h"
+#include "sql/tables/marks.h"
 #include "sql/tables/tables.h"
 
 namespace weir {
@@ -43,7 +43,7 @@ struct ScanUse final : TableUse {
 
   std::vector<ScanColumn> columns;
   std::optional<ScanKind> kind;  // absent for the series themselves
-  std::optional<std::map<std::string, Delivered>> mark;
+  std::optional<Mark> mark;
   // A statement is described with NULL for its parameters, so a bad argument fails only on running.
   Status argument_error;
   bool joins_only_constants = false;  // no join above it has a table on its other side

@@ -20,6 +20,7 @@ void refuse_copy(Serializer&, optional_ptr<FunctionData>, const TableFunction& f
 const char* const kTableViewsSql = R"sql(
 CREATE VIEW samples AS FROM read_samples();
 CREATE VIEW series AS FROM read_series();
+CREATE VIEW sensors AS FROM read_sensors();
 CREATE VIEW latest AS FROM read_latest();
 CREATE VIEW corrections AS FROM read_corrections();
 CREATE VIEW deletions AS FROM read_deletions();
@@ -27,9 +28,8 @@ CREATE VIEW chains AS FROM read_chains();
 CREATE VIEW lineage_breaks AS FROM read_lineage_breaks();
 CREATE VIEW audit AS FROM read_audit();
 
-CREATE MACRO mark() AS (
-  SELECT entries || '/' || left(md5(entries), 8) FROM (
-    SELECT string_agg(entry, ',' ORDER BY source) FROM weir_mark_entries()) AS listed(entries));
+CREATE MACRO mark() AS (FROM weir_mark());
+CREATE MACRO convert_mark(given, sensors := '') AS (FROM weir_mark(given, sensors));
 )sql";
 
 void adopt(TableFunction& function) {

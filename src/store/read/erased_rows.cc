@@ -36,18 +36,19 @@ Range shown_range(const SnapshotParts& parts, const Piece& piece) {
 }
 
 // A mark of 0.2.0 has only a hash of what was missing. The end of a single length is found again by
-// trying each file. Otherwise anything may have been missing that a rule on record reaches, or that
-// a restore has brought back.
-ErasureStamp stamp_of_earlier_release(const SnapshotParts& parts, uint64_t marked) {
-  if (marked == 0) return {};
+// trying each file. Otherwise anything may have been missing. Only at the mark's own site is that
+// limited to what a rule on record reaches, and what a restore has brought back.
+ErasureStamp stamp_of_earlier_release(const SnapshotParts& parts, const MarkedErasure& marked) {
+  if (marked.erasure == 0) return {};
   const auto found = std::ranges::find_if(parts.pieces, [&](const Piece& piece) {
-    return hash_erased_end(piece.era, piece.stored.range().last, 0) == marked;
+    return hash_erased_end(piece.era, piece.stored.range().last, 0) == marked.erasure;
   });
   const bool is_found = found != parts.pieces.end();
   const Position end = is_found ? shown_range(parts, *found).last : parts.last.position;
+  if (!marked.is_of_this_site) return {.of_all = end};
   const Position revived = std::min(end, parts.revived_through);
   if (parts.has_had_rules) return {.of_all = revived, .by_rules = end};
-  // Otherwise it is taken to be of this copy, which has since erased more.
+  // Otherwise this copy has since erased more.
   const bool is_foreign = is_found || (parts.erased.empty() && parts.thinned_through == Position{});
   return {.of_all = is_foreign ? end : revived};
 }
@@ -148,9 +149,8 @@ Status ErasedRows::add_erased_by_unknown_rules(const SnapshotParts& parts) {
 // This copy may have rows that the mark's lacked: the retention has been lengthened before they
 // were erased, or they have been restored, or the mark is from the other site.
 Status ErasedRows::add_missing_at_mark(const SnapshotParts& parts, const MarkedErasure& marked) {
-  const ErasureStamp then = marked.of_earlier_release
-                                ? stamp_of_earlier_release(parts, marked.erasure)
-                                : ErasureStamp::unpack(marked.erasure);
+  const ErasureStamp then = marked.of_earlier_release ? stamp_of_earlier_release(parts, marked)
+                                                      : ErasureStamp::unpack(marked.erasure);
   // Rounded as the mark's positions are.
   const ErasureStamp gone =
       ErasureStamp::unpack(ErasureStamp{parts.stamp.of_all, parts.thinned_through}.pack());

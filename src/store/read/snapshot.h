@@ -76,6 +76,7 @@ struct ShownBreak {
 struct MarkedErasure {
   uint64_t erasure = 0;
   bool of_earlier_release = false;  // 0.2.0 gave a mere hash, and 0.1.0 always 0
+  bool is_of_this_site = false;     // of such a mark, by its user's word
 };
 
 class Snapshot;

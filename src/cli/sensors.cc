@@ -1,0 +1,93 @@
+#include <cstring>
+#include <fstream>
+#include <iostream>
+
+#include "base/printable.h"
+#include "cli/command.h"
+#include "query/sensor_csv.h"
+
+namespace weir {
+namespace {
+
+// It may be a pipe.
+Result<std::string> read_input(const std::string& path) {
+  std::ifstream file;
+  if (path != "-") file.open(path, std::ios::binary);
+  std::istream& in = path == "-" ? std::cin : file;
+  std::string bytes;
+  for (std::string piece(1 << 16, '\0'); in && bytes.size() <= kSensorFileBytesMax;) {
+    in.read(piece.data(), std::ssize(piece));
+    bytes.append(piece, 0, in.gcount());
+  }
+  if (bytes.size() > kSensorFileBytesMax) {
+    return too_large("a catalog's file has {} MiB at most", kSensorFileBytesMax >> 20);
+  }
+  if (!in.eof()) return io_error("cannot read {}: {}", path, std::strerror(errno));
+  return bytes;
+}
+
+Status import(const Target& target, const std::string& path, Target::Call call, bool dry_run) {
+  WEIR_ASSIGN(const std::string bytes, read_input(path));
+  call.body = bytes;
+  const Result<boost::json::object> answer = target.fetch_json(call);
+  if (!answer.ok())
+    return absl::IsInvalidArgument(answer.status()) ? at(path, answer.status()) : answer.status();
+  fmt::print("{}{}\n", dry_run ? "Nothing was changed. The file's " : "",
+             std::string_view(answer->at("done").as_string()));
+  for (const boost::json::value& source : answer->at("unknown_sources").as_array()) {
+    fmt::print(stderr, "notice: no source {} is enrolled, so its rules match nothing yet\n",
+               printable(source.as_string()));
+  }
+  return ok();
+}
+
+Status print_csv(const Target& target, const Target::Call& call) {
+  WEIR_ASSIGN(const std::string text, target.fetch(call));
+  const bool written = std::fwrite(text.data(), 1, text.size(), stdout) == text.size();
+  if (written && std::fflush(stdout) == 0) return ok();
+  return io_error("cannot write: {}", std::strerror(errno));
+}
+
+const Command kImport(
+    "sensors import", "Make a CSV file the office's sensor catalog", [](Arguments& arguments) {
+      auto file = arguments.required<std::string>("file", "The file, or - for the input");
+      auto merge = arguments.flag("--merge", "Keep what the file does not declare anew");
+      auto dry_run = arguments.flag("--dry-run", "Only say what would change");
+      auto encoding = arguments.option<std::string>("--encoding", "Such as windows-1252", "UTF-8");
+      auto target = arguments.target();
+      return [=] {
+        return import(*target, *file,
+                      {.method = "PUT",
+                       .path = "/admin/sensors",
+                       .parameters = {{"merge", fmt::to_string(*merge)},
+                                      {"dry_run", fmt::to_string(*dry_run)},
+                                      {"encoding", *encoding}},
+                       .timeout = 5min},
+                      *dry_run);
+      };
+    });
+
+const Command kList("sensors list", "Print the sensor catalog as CSV", [](Arguments& arguments) {
+  auto version = arguments.filter("--version", "An earlier version, as in a mark or in `audit`");
+  auto target = arguments.target();
+  return [=] {
+    Target::Call call{.path = "/sensors"};
+    if (!version->empty()) call.parameters = {{"version", *version}};
+    return print_csv(*target, call);
+  };
+});
+
+const Command kSuggest("sensors suggest", "Print the sensor catalog, with drafts of what it lacks",
+                       [](Arguments& arguments) {
+                         auto source =
+                             arguments.filter("--source", "Draft rules for this substation only");
+                         auto target = arguments.target();
+                         return [=] {
+                           return print_csv(*target, {.path = "/sensors/suggest",
+                                                      .parameters = {{"source", *source}},
+                                                      .timeout = 0s});
+                         };
+                       });
+
+}  // namespace
+}  // namespace weir

@@ -1,0 +1,12 @@
+#include "query/sources.h"
+
+#include "query/sensor_history.h"
+
+namespace weir {
+
+const SensorHistory& Sources::sensors() const {
+  static const SensorHistory kNone;
+  return kNone;
+}
+
+}  // namespace weir

@@ -1,0 +1,40 @@
+// A mark's text, and what it stands for (docs/marks.md).
+#pragma once
+
+#include "query/delivery.h"
+#include "query/sensor_edit.h"
+
+namespace duckdb {
+class ExtensionLoader;
+}
+
+namespace weir {
+
+struct MarkEntry {
+  // Releases up to 0.2.0 named no history, and kept only a hash of what had expired. Converting
+  // such a mark adds the history, and says at which site it was taken.
+  enum class Origin : uint8_t { recent, old, old_of_office, old_of_plant };
+
+  Delivered delivered;
+  Origin origin = Origin::recent;
+};
+
+struct Mark {
+  std::map<std::string, MarkEntry> entries;  // by source
+  SensorsVersion sensors = kNoSensors;
+};
+
+Result<Mark> parse_mark(const std::string& text);
+
+struct PinReply;
+struct ScanRequest;
+
+// Makes `request` one as of the entry. Refused if that may mean something else here than where it
+// was taken.
+Status aim_at(const MarkEntry& entry, const SourceLocation& location, const PinReply& facts,
+              ScanRequest& request);
+
+// The table behind mark() and convert_mark().
+void register_mark_table(duckdb::ExtensionLoader& loader);
+
+}  // namespace weir
