@@ -31,7 +31,8 @@ milliseconds without zeros, days that end under their own date, and one date wit
 ## Numbered sensors
 
 `Time,SP,Output` must load, and `Time,Obj,U` has the same bytes. So the tests of leaps and periods went, and with them the refusal of sensors that report at
-random times or one after the other. Two exact signs stay: up to eight numbers that take turns in every row, and a number that changes just where the times start again.
+random times or one after the other. Two exact signs stay: numbers that take turns in every row, and a number that changes just where the times start again.
+More than eight that come round at an even pace are let through, since a sawtooth has those bytes, and always loaded.
 No value is lost in the rest, since the number is stored beside each reading, and two rows at one time still stop the load.
 
 ## Decimal marks: a wrong guess

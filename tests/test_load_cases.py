@@ -954,6 +954,14 @@ REFUSED = {
         UTC,
         ["'Date' could both", "--time-column"],
     ),
+    **{
+        f"time column: counts under {own!r} stand before {name}": (
+            f"{own},{name},kWh\n1200000000000,{cell},5.5\n",
+            UTC,
+            [f"'{name}' could both", "--time-column"],
+        )
+        for own, name, cell in [("", "Month", "2025-03"), ("Operating time", "Day", "20250314")]
+    },
     "date order: another file does not show it": (
         {"a.csv": "Time,a\n26.03.2017,1\n", "b.csv": "Time,a\n01.06.2017,1\n"},
         UTC,

@@ -254,6 +254,11 @@ OBEYED = {
         ),
         series("a", None, None, 1.0) + series("b", "N/A", None, "x"),
     ),
+    "a null that is a number has any of that number's spellings": (
+        table("Time;a", "-9999,00", "-9.999", "-9,999e3", "-9,999", delimiter=";"),
+        'decimal = "comma"\n' + columns(a='{ type = "float", null = "-9999" }'),
+        series("a", None, None, None, -9.999),
+    ),
     "types that the cells would not show": (
         table("Time,a,b,c", "0042,7,true", "TRUE,NaN,x"),
         columns(a='"text"', b='"integer"', c='["boolean", "text"]'),
@@ -325,6 +330,18 @@ MISFITS = {
     "a number for a boolean": (table("Time,a", "1"), columns(a='"boolean"'), [], "line 2: '1'"),
     "a fraction for an integer": (table("Time,a", "1.5"), columns(a='"integer"'), [], "'1.5'"),
     "another null": (table("Time,a", "NaN"), columns(a='{type="float", null=[]}'), [], "'NaN'"),
+    "a null under one mark": (
+        table("Time,a", "1.5", '"-9,999"'),
+        columns(a='{ type = "float", null = "-9999" }'),
+        [],
+        "line 3: '-9,999' in column 'a' is a null under one decimal mark",
+    ),
+    "a packed clock that has lost its zero": (
+        "Time,a\n20240314 1300,1\n20240315 130,2\n",
+        'time_format = "%Y%m%d %H%M"',
+        UTC,
+        "line 3: '20240315 130' is not a time",
+    ),
     "another mark": (table("Time,a", "1.5"), 'decimal = "comma"', [], "line 2: '1.5'"),
     "another format": (
         "Time,a\n2024-03,1\n2024-04-01,2\n",

@@ -134,6 +134,12 @@ bool append_number(std::string& out, std::string_view cell, char decimal_mark) {
   return false;
 }
 
+std::optional<long double> number_of(std::string_view cell, char decimal_mark) {
+  std::string text;
+  if (!append_number(text, cell, decimal_mark)) return std::nullopt;
+  return std::strtold(text.c_str(), nullptr);
+}
+
 CellReading read_cell(std::string_view cell) {
   if (cell.empty()) return {CellKind::empty};
   if (const Plain plain = read_plain(cell); plain.valid) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -30,6 +31,9 @@ CellReading read_cell(std::string_view cell);
 // Appends the number as line protocol spells a float. False, appending nothing, if the cell is not
 // one under this decimal mark.
 bool append_number(std::string& out, std::string_view cell, char decimal_mark);
+
+// Under this decimal mark. It is exact for any whole number of 64 bits.
+std::optional<long double> number_of(std::string_view cell, char decimal_mark);
 
 // For a cell of kind number: whether it is a long one that has lost its end, as 7.35999E+17 has.
 bool is_rounded(std::string_view cell);

@@ -188,11 +188,12 @@ struct Clock {
   std::optional<bool> is_afternoon;
 };
 
-bool scan_field(Scanner& in, char field, DateText& date, Clock& clock) {
+// `is_packed` if a number follows or precedes with nothing between: 130 is then no %H%M.
+bool scan_field(Scanner& in, char field, bool is_packed, DateText& date, Clock& clock) {
   const auto number = [&](int& out, int digits_min, int digits_max, int max) {
     const Number read = in.number(digits_max);
     out = read.value;
-    return read.digits >= digits_min && out <= max;
+    return read.digits >= (is_packed ? digits_max : digits_min) && out <= max;
   };
   const std::string_view word = in.peek_word();
   switch (field) {
@@ -312,7 +313,13 @@ std::optional<DateText> parse_date_text(std::string_view text, std::string_view 
   Clock clock;
   for (size_t at = 0; at < format.size(); ++at) {
     const char letter = format[at];
-    if (letter == '%' ? !scan_field(in, format[++at], date, clock) : !in.take({&letter, 1}))
+    const auto is_number_at = [&](size_t place) {
+      return place < format.size() && format[place] == '%' &&
+             std::string_view("YymdHIMSfL").find(format[place + 1]) != format.npos;
+    };
+    const bool is_packed = is_number_at(at - 2) || is_number_at(at + 2);
+    if (letter == '%' ? !scan_field(in, format[++at], is_packed, date, clock)
+                      : !in.take({&letter, 1}))
       return std::nullopt;
     if (letter == ' ') in.skip(" ");
   }

@@ -138,6 +138,11 @@ Result<ColumnLayout> read_column(const toml::node& node, std::optional<std::stri
                                       shown(key.str())));
     }
   }
+  for (const std::string& null : column.type.nulls.value_or(Names())) {
+    const auto [point, comma] = std::pair(number_of(null, '.'), number_of(null, ','));
+    if (column.type.has_numbers() && (point || comma) && (!point || !comma || point == comma))
+      column.type.null_numbers.push_back(point ? *point : *comma);
+  }
   if (!column.type.is_said()) return fault(node, shown(column.name) + " lacks its type");
   if (!name && column.name.empty()) return fault(node, "this series lacks its column");
   return column;

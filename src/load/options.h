@@ -18,6 +18,7 @@ struct SeriesType {
   bool texts = false;
   // The cells that are no sample. By default NaN, N/A and the like, unless it holds only texts.
   std::optional<std::vector<std::string>> nulls;
+  std::vector<long double> null_numbers;  // those of them that are numbers, however spelled
   char decimal_mark = '\0';
 
   bool has_numbers() const { return floats || integers; }

@@ -12,6 +12,9 @@
 namespace weir::load {
 namespace {
 
+constexpr size_t kFewTurnsMax = 8;
+constexpr size_t kTurnsKeptMax = 1 << 20;  // of all columns: 8 MB
+
 // The last word of a column's name, in lower case.
 constexpr auto kRemarkWords = std::to_array<std::string_view>(
     {"value",    "val",       "reading",  "wert",      "värde",   "status",
@@ -105,27 +108,29 @@ SensorColumnFinder::SensorColumnFinder(const Table& table) : table_(table) {
          .may_be_numbered = (i < table.time_column && readings_follow_time) || names_identity(name),
          .counts_rows = i == 0 && is_in(plain, kRowNumberNames),
          .takes_turns = !is_quantity,
-         .marks_restarts = !is_quantity});
+         .marks_restarts = !is_quantity,
+         .turns_left = kTurnsKeptMax / columns.size()});
   }
 }
 
 void SensorColumnFinder::observe(const DataRow& data) {
   if (watched_.empty()) return;
-  if (data.key_index >= last_times_.size()) {
-    last_times_.resize(data.key_index + 1, {data.time_ns, 0});
-    seen_.resize(last_times_.size() * watched_.size());
+  if (data.key_index >= paces_.size()) {
+    paces_.resize(data.key_index + 1, {data.time_ns});
+    seen_.resize(paces_.size() * watched_.size());
   }
-  auto& [last_ns, way] = last_times_[data.key_index];
-  const int step = (data.time_ns > last_ns ? 1 : 0) - (data.time_ns < last_ns ? 1 : 0);
-  if (way == 0) way = step;
-  last_ns = data.time_ns;
+  Pace& pace = paces_[data.key_index];
+  const __int128 step_ns = __int128{data.time_ns} - std::exchange(pace.last_ns, data.time_ns);
+  if (pace.first_step_ns == 0) pace.first_step_ns = step_ns;
+  has_even_pace_ &= step_ns == pace.first_step_ns;
+  const bool restarts = step_ns != 0 && (step_ns < 0) != (pace.first_step_ns < 0);
   for (size_t place = data.key_index * watched_.size(); Watched & watched : watched_) {
     Seen& seen = seen_[place++];
     const std::string_view cell = data.row.cell(watched.column);
     if (cell.empty()) continue;
     if (watched.may_be_names && cell != seen.cell) observe_name(cell, data, watched, seen);
     if (watched.counts_rows || watched.takes_turns || watched.marks_restarts)
-      observe_number(cell, step * way < 0, watched, seen);
+      observe_number(cell, restarts, watched, seen);
   }
 }
 
@@ -169,18 +174,24 @@ void SensorColumnFinder::observe_number(std::string_view cell, bool restarts, Wa
   watched.has_runs |= stays;
   watched.has_restarts |= restarts;
 
-  if (seen.round_size == 0 && index > 0 && *number == seen.turns[0]) seen.round_size = index;
-  if (seen.round_size == 0 && index < kTurnsMax) seen.turns[index] = *number;
-  const size_t size = seen.round_size;
-  watched.takes_turns &=
-      !stays && (size > 0 ? seen.turns[index % size] == *number : index < kTurnsMax);
-  watched.has_rounds |= size > 0 && seen.numbers >= 2 * size;
+  seen.is_round |= !seen.turns.empty() && *number == seen.turns[0];
+  const size_t size = seen.turns.size();
+  watched.takes_turns =
+      watched.takes_turns && !stays &&
+      (seen.is_round ? seen.turns[index % size] == *number : watched.turns_left-- > 0);
+  if (!watched.takes_turns) return;
+  if (!seen.is_round) seen.turns.push_back(*number);
+  if (seen.is_round && seen.numbers >= 2 * size &&
+      (watched.round_size == 0 || size < watched.round_size))
+    watched.round_size = size;
 }
 
 void SensorColumnFinder::settle(Doubts& doubts) const {
   for (const Watched& watched : watched_) {
     std::string sign;
-    if (watched.takes_turns && watched.has_rounds) sign = "numbers that take turns";
+    if (watched.takes_turns && watched.round_size > 0 &&
+        (watched.round_size <= kFewTurnsMax || !has_even_pace_))
+      sign = "numbers that take turns";
     if (watched.marks_restarts && watched.has_runs && watched.has_restarts)
       sign = "numbers that change just where the times start again";
     if (watched.may_be_names && !watched.counts_rows) {

@@ -11,7 +11,8 @@ namespace weir::load {
 //
 // - two different words, unless its name or its words describe a reading (`Status`, `Good`);
 // - two different whole numbers, under a name such as `Bay` or to the left of the times;
-// - a few whole numbers that take turns in every row, or that change just where the times restart.
+// - whole numbers that take turns in every row, or that change just where the times restart. But
+//   more than eight that come round at an even pace are a sawtooth.
 class SensorColumnFinder {
  public:
   explicit SensorColumnFinder(const Table& table);
@@ -22,8 +23,6 @@ class SensorColumnFinder {
   std::map<uint64_t, Preview::Label> labels() const;
 
  private:
-  static constexpr size_t kTurnsMax = 8;
-
   struct Watched {
     size_t column = 0;
     bool is_wind = false;
@@ -33,8 +32,9 @@ class SensorColumnFinder {
     bool counts_rows = false;
     bool takes_turns = false;
     bool marks_restarts = false;
-    bool has_rounds = false;  // two whole ones
-    bool has_runs = false;    // a number has stayed
+    size_t round_size = 0;  // the least of which some key has had two
+    size_t turns_left = 0;  // that there is room for
+    bool has_runs = false;  // a number has stayed
     bool has_restarts = false;
     std::optional<int64_t> row_number;
     std::string change;  // the first, in words
@@ -47,10 +47,15 @@ class SensorColumnFinder {
     uint64_t series = 0;
     uint64_t line = 0;
     std::string cell;  // the first
-    std::array<int64_t, kTurnsMax> turns{};
-    size_t round_size = 0;  // once the first number has come back
+    std::vector<int64_t> turns;
+    bool is_round = false;  // the first number has come back
     uint64_t numbers = 0;
     int64_t last_number = 0;
+  };
+
+  struct Pace {
+    int64_t last_ns = 0;
+    __int128 first_step_ns = 0;
   };
 
   void observe_name(std::string_view cell, const DataRow& data, Watched& watched, Seen& seen) const;
@@ -58,8 +63,9 @@ class SensorColumnFinder {
 
   const Table& table_;
   std::vector<Watched> watched_;
-  std::vector<Seen> seen_;                           // by key, then watched column
-  std::vector<std::pair<int64_t, int>> last_times_;  // by key, with the way that they run
+  std::vector<Seen> seen_;   // by key, then watched column
+  std::vector<Pace> paces_;  // by key
+  bool has_even_pace_ = true;
 };
 
 }  // namespace weir::load

@@ -126,11 +126,22 @@ void TypeFinder::observe(const DataRow& data, Doubts& doubts) {
   }
 }
 
+char TypeFinder::said_mark(const Tally& tally) const {
+  if (tally.said != nullptr && tally.said->decimal_mark != '\0') return tally.said->decimal_mark;
+  return options_.decimal.empty() ? '\0' : options_.decimal == "comma" ? ',' : '.';
+}
+
 void TypeFinder::observe_cell(size_t column, std::string_view cell, uint64_t line, Tally& tally,
                               Doubts& doubts) {
   const auto& [name, role, layouts] = table_.columns[column];
   const SeriesType* said = tally.said;
-  if (said != nullptr && said->nulls && std::ranges::count(*said->nulls, cell) > 0) {
+  if (said != nullptr && is_null(cell, *said, said_mark(tally))) {
+    if (said_mark(tally) == '\0' && is_null(cell, *said, '.') != is_null(cell, *said, ',')) {
+      doubts.raise(Doubt::decimal_mark,
+                   "line {}: {} in column {} is a null under one decimal mark, and a reading under "
+                   "the other. Say which with --decimal point or --decimal comma.",
+                   line, shown(cell), shown(name));
+    }
     ++tally.nulls;
     return;
   }
@@ -178,13 +189,13 @@ void TypeFinder::observe_number(size_t column, std::string_view cell, CellReadin
   ++tally.numbers;
   if (cell.size() >= kHugeDigitsMin && !tally.has_huge)
     tally.has_huge = has_fraction(cell, reading) ? is_huge_with_zero(cell) : is_huge(cell);
-  char mark = tally.said != nullptr ? tally.said->decimal_mark : '\0';
-  if (mark == '\0') marks_.observe(cell, reading, line, tally.marks);
+  if (tally.said == nullptr || tally.said->decimal_mark == '\0')
+    marks_.observe(cell, reading, line, tally.marks);
   if (tally.said != nullptr ? tally.said->floats
                             : table_.columns[column].role != ColumnRole::integer_field)
     return;
   // 1,234 is whole under one mark only, which is not known yet unless the user has given it.
-  if (mark == '\0' && !options_.decimal.empty()) mark = options_.decimal == "comma" ? ',' : '.';
+  char mark = said_mark(tally);
   const bool unsure = mark == '\0' && reading.has_mark && reading.with_point && reading.with_comma;
   if (mark == '\0') mark = reading.with_point ? '.' : ',';
   std::string number;
@@ -260,7 +271,7 @@ void TypeFinder::settle(Doubts& doubts) {
     }
     tally.type = type_of(tally, column);
     const char mark = marks_.settle(tally.marks, column.name, doubts);
-    if (tally.type.decimal_mark == '\0') tally.type.decimal_mark = mark;
+    tally.type.decimal_mark = said_mark(tally) != '\0' ? said_mark(tally) : mark;
   }
   marks_.finish(doubts);
 }

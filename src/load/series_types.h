@@ -58,6 +58,7 @@ class TypeFinder {
   };
 
   void add_key(std::string_view key, Tally* tally) const;
+  char said_mark(const Tally& tally) const;  // or zero
   void observe_cell(size_t column, std::string_view cell, uint64_t line, Tally& tally,
                     Doubts& doubts);
   void observe_number(size_t column, std::string_view cell, CellReading reading, uint64_t line,

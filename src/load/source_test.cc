@@ -212,6 +212,8 @@ TEST(Csv, NumbersThatTakeTurnsOrRestartTheTimesAreDoubtedWhateverTheirColumnIsCa
   for (const auto& [sign, row] : std::vector<Case>{
            {"take turns", [](int i) { return Row{i * 30.0, 17.0 + i % 2, i * 1.0}; }},
            {"take turns", [](int i) { return Row{i * 1.0, i % 8 * 1.0, i * 1.0}; }},
+           {"take turns",
+            [](int i) { return Row{i + 60 * std::floor(i / 20.0), i % 20 * 1.0, 1}; }},
            {"start again",
             [](int i) { return Row{i % 100 * 60 + i / 100.0, i < 100 ? 7.0 : 8.0, i * 1.0}; }},
        }) {

@@ -1,5 +1,7 @@
 #include "load/time_columns.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <charconv>
 #include <span>
@@ -26,6 +28,12 @@ bool names_clock(std::string_view name) {
 bool names_day(std::string_view name) {
   const std::string plain = plain_name(name);
   return plain == "date" || plain == "datum" || plain == "datetime";
+}
+
+bool names_period(std::string_view name) {
+  const std::string plain = plain_name(name);
+  return plain.ends_with("day") || plain.ends_with("month") || plain.ends_with("period") ||
+         plain.ends_with("date") || plain.ends_with("stamp");
 }
 
 // These name a clock only if no other column could be one.
@@ -168,6 +176,17 @@ bool is_rival(const TableHead& head, const Options& options, size_t column) {
     if (!names_time(own_name) && (names_clock(name) || names_day(name)))
       return mostly(head, column, has_digit) &&
              (head.unit_ns != 0 || !mostly(head, column, is_clock_text));
+    // Counts under a name that only hints at a time, beside anything like a date.
+    const auto is_long = [](std::string_view cell) {
+      return std::ranges::count_if(cell, absl::ascii_isdigit) >= 5;
+    };
+    const auto is_spelled_date = [&](std::string_view cell) {
+      return parse_date_text(cell) && !is_number(cell);
+    };
+    if (head.unit_ns != 0 && !names_clock(own_name) && !names_day(own_name) &&
+        (((names_day(name) || names_period(name)) && mostly(head, column, is_long)) ||
+         mostly(head, column, is_spelled_date)))
+      return true;
     // The user has said that the times are numbers, and the time column's are not.
     return !options.precision.empty() && head.unit_ns == 0 && names_time(name) &&
            mostly(head, column, is_number);

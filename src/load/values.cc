@@ -9,7 +9,7 @@ namespace {
 
 bool append_value(std::string& out, const Row& row, size_t column, const SeriesType& type) {
   const std::string_view cell = row.cell(column);
-  if (type.nulls && std::ranges::find(*type.nulls, cell) != type.nulls->end()) return false;
+  if (type.nulls && is_null(cell, type, type.decimal_mark)) return false;
   const size_t start = out.size();
   const char mark = type.decimal_mark;
   if (type.has_numbers() &&
@@ -69,6 +69,20 @@ void append_string(std::string& out, std::string_view text) {
     out += letter;
   }
   out += '"';
+}
+
+bool is_null(std::string_view cell, const SeriesType& type, char decimal_mark) {
+  if (!type.nulls) return false;
+  if (std::ranges::count(*type.nulls, cell) > 0) return true;
+  if (type.null_numbers.empty()) return false;
+  const CellReading reading = read_cell(cell);
+  const auto is_under = [&](char mark) {
+    if (reading.with_point && reading.with_comma && decimal_mark != '\0' && mark != decimal_mark)
+      return false;
+    const std::optional<long double> number = number_of(cell, mark);
+    return number && std::ranges::count(type.null_numbers, *number) > 0;
+  };
+  return (reading.with_point && is_under('.')) || (reading.with_comma && is_under(','));
 }
 
 FieldWriter::FieldWriter(const Table& table, const Options& options, std::vector<SeriesType> types)

@@ -17,6 +17,10 @@ char integer_suffix(std::string_view number);
 // Turns the number at the end of `out` into an integer, if it is one: 12.0 is.
 bool make_integer(std::string& out, size_t start);
 
+// Whether the layout lists the cell as no sample. If `1.000` may be a null, it takes a decimal mark
+// to say so; with none given, it counts as one.
+bool is_null(std::string_view cell, const SeriesType& type, char decimal_mark);
+
 class FieldWriter {
  public:
   // `types` are by key, and then by field.
