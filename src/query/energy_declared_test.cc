@@ -55,6 +55,11 @@ TEST(EnergyDeclared, AStandstillThatNoReadingShowsAtTheEdgeNeedsRestsToo) {
   EXPECT_EQ(Meter(tick).total(0, kDay, resting(10h)).amount, 40'000);
 }
 
+TEST(EnergyDeclared, AWideToleranceExcusesNoFreeze) {
+  const Meter meter(readings(200, [](int at) { return steady(at == kDay ? at - 1 : at); }));
+  EXPECT_EQ(meter.total(0, kDay, {.tolerance_ns = 60 * kMinuteNs}).flags, "stuck");
+}
+
 TEST(EnergyDeclared, ARegisterThatIsRefreshedHourlyGivesNoQuarterHours) {
   const Meter meter(readings(600, [](int at) { return steady(at - (at + kDay) % 4); }));
   for (const Interval& one : meter.intervals(0, kDay)) EXPECT_EQ(one.line(), "? stuck");

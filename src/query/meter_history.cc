@@ -151,7 +151,7 @@ class ReadingFold final : public SeriesFold {
     if (first.value == middle.value && middle.value == last.value) return true;
     if (!is_within(2, last, kThinningNs)) return false;
     const bool ends_standstill = middle.repeats && middle.value != last.value &&
-                                 Amount{middle.time_ns} - middle.other_ns > metering_.tolerance_ns;
+                                 Amount{middle.time_ns} - middle.other_ns > history_.rules.brief_ns;
     if (first.value <= middle.value && middle.value <= last.value && !beside_leap &&
         !ends_standstill) {
       return true;

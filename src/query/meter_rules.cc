@@ -6,6 +6,8 @@ namespace weir {
 namespace {
 
 constexpr Amount kMillion = 1'000'000;
+// A wide tolerance is meant for a meter that is read off the hour, and excuses no freeze.
+constexpr Duration kBriefMax = 1min;
 // Beyond any reading, and small enough to multiply by a count of steps.
 constexpr Amount kMillionthsMax = Amount{1} << 96;
 
@@ -20,7 +22,7 @@ MeterRules rules_of(const Metering& metering, const Sensor& sensor, uint64_t fra
   MeterRules rules{.unit = Amount{metering.scale} * fraction,
                    .modulus = Amount{metering.modulus} * fraction,
                    .rests_ns = metering.rests_ns,
-                   .tolerance_ns = metering.tolerance_ns,
+                   .brief_ns = std::min(metering.tolerance_ns, kBriefMax.count()),
                    .fillers = metering.fillers.value_or(sensor.fillers)};
   if (!rules.rests_ns && sensor.rests) rules.rests_ns = sensor.rests->count();
   const Amount millionths_each = kMillion / fraction;

@@ -37,7 +37,7 @@ class Finder {
   bool is_brief(size_t first, size_t last) const {
     if (first == 0) return false;
     const int64_t moved_ns = at(first).count > 1 ? at(first).other_ns : at(first - 1).time_ns;
-    return Amount{at(last).time_ns} - moved_ns <= rules_.tolerance_ns;
+    return Amount{at(last).time_ns} - moved_ns <= rules_.brief_ns;
   }
 
   bool is_declared(size_t first, size_t last) const {
