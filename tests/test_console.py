@@ -9,7 +9,6 @@ from selenium.webdriver.support.select import Select
 
 from harness import wait_until
 from harness.browser import open_data, open_page
-from harness.known import expect, known_bug
 
 MARKUP = "<img src=x onerror=alert(1)>"
 
@@ -34,7 +33,7 @@ def plot(page, plant, cluster, db, lines, period="All time"):
         "document.querySelectorAll('#sensors input').forEach(b => b.click())"
     )
     page.wait_for("#trend-note", "samples from")
-    wait_until(lambda: len(drawn(page, "lines")) == sensors, "the charts")
+    wait_until(lambda: len(drawn(page, "labels")) == sensors, "the charts")
 
 
 def run(page, statement, outcome):
@@ -134,9 +133,15 @@ def test_search_plot_query_and_download_keep_text_as_text(cluster, page, tmp_pat
 
 @pytest.fixture
 def show(shared_cluster, page):
-    """show(lines) plots them."""
+    """show(lines) plots them, and show(lines, hold="1h") first declares that for every sensor."""
     plant, db = shared_cluster.substations[0], f"db{time.time_ns()}"
-    return lambda lines, **options: plot(page, plant, shared_cluster, db, lines, **options)
+
+    def declare_and_plot(lines, hold=None, **options):
+        catalog = "source,pattern,hold\n" + (f",*,{hold}\n" if hold else "")
+        shared_cluster.office[0].request("PUT", "/admin/sensors", catalog).ok()
+        plot(page, plant, shared_cluster, db, lines, **options)
+
+    return declare_and_plot
 
 
 def each_second(name, values):
@@ -192,7 +197,10 @@ def test_numbers_keep_every_digit(show, page, tmp_path):
 @pytest.mark.parametrize("shut, opened", [("true", "false"), ("2i", "1i")])
 def test_a_breaker_is_drawn_in_steps_and_keeps_its_state(show, page, shut, opened):
     changes = {0: shut, 1: opened, 2: shut, 3: opened, 500: shut, 1000: opened}
-    show([f"breaker shut={value} {MAY_1_NS + at * 10**9}" for at, value in changes.items()])
+    show(
+        [f"breaker shut={value} {MAY_1_NS + at * 10**9}" for at, value in changes.items()],
+        hold="forever",
+    )
     (corners,) = drawn(page, "lines")
     assert len({y for _, y in corners}) == 2
     assert all(x0 == x1 or y0 == y1 for (x0, y0), (x1, y1) in zip(corners, corners[1:]))
@@ -210,60 +218,46 @@ def test_a_polled_sensor_that_reads_zero_is_not_held_through_its_hole(show, page
     assert page.driver.execute_script(INKED_TENTHS) == [True] * 4 + [False] * 3 + [True] * 3
 
 
-def test_a_polled_breaker_that_died_before_the_period_is_not_held(show, page):
-    show(each_second("breaker shut", ["true"] * 50) + [f"breaker shut=true {MAY_1_NS + 10**12}"])
-    page.point_at(PLOT, 0.4).click_and_hold().move_by_offset(50, 0).release().perform()
-    wait_until(lambda: "samples from 2024-05-01 00:00" not in page.text("#trend-note"), "the zoom")
-    page.wait_for("#trend-chart", "No numbers")
-
-
-@pytest.mark.parametrize("read", [[*range(400, 449), 0], [400, 400, 0], [5, 4, 3, 2, 1, 0]])
-def test_a_current_that_read_zero_and_died_before_the_period_is_not_held(show, page, read):
-    amps = [f"{value}i" for value in read]
-    show(each_second("feeder amps", amps) + [f"feeder amps=400i {MAY_1_NS + 10**12}"])
-    page.point_at(PLOT, 0.4).click_and_hold().move_by_offset(50, 0).release().perform()
-    wait_until(lambda: "samples from 2024-05-01 00:00" not in page.text("#trend-note"), "the zoom")
-    page.wait_for("#trend-chart", "No numbers")
-
-
-@pytest.mark.parametrize("codes", [[1, 2, 255, 1, 2], [-1, 2, -1, 2]])
-def test_a_breaker_that_once_gave_a_fault_code_keeps_its_state(show, page, codes):
-    changes = each_second("breaker position", [f"{code}i" for code in codes])
-    show(changes + [f"breaker position=1i {MAY_1_NS + 10**12}"])
-    page.point_at(PLOT, 0.4).click_and_hold().move_by_offset(50, 0).release().perform()
-    page.wait_for("#trend-note", "0 samples from 2024-05-01 00:0")
-    wait_until(lambda: page.driver.execute_script(INKED_TENTHS) == [True] * 10, "the held state")
-
-
-@pytest.mark.parametrize("apart_s", [1, 2 * 86400])
-def test_a_breaker_of_floats_keeps_its_state(show, page, apart_s):
-    show([f"breaker shut={at % 2} {MAY_1_NS + at * apart_s * 10**9}" for at in (0, 1, 2, 1001)])
-    page.point_at(PLOT, 0.4).click_and_hold().move_by_offset(50, 0).release().perform()
-    page.wait_for("#trend-note", "0 samples from")
-    wait_until(lambda: page.driver.execute_script(INKED_TENTHS) == [True] * 10, "the held state")
-
-
+@pytest.mark.parametrize("hold", [None, "10s", "forever"])
 @pytest.mark.parametrize(
-    "values, apart_s, is_held",
+    "values",
     [
-        ([9, 5, 4, *[0, 1, 2, 1, 3, 2] * 3], 1, False),
-        ([7, 4, 1, 0], 2 * 86400, False),
-        (["true"] * 4 + [None] * 95 + ["false"], 20_000, True),
+        ["true"] * 50,  # a polled breaker
+        [n % 2 for n in range(40)],  # a watchdog
+        ["true"] * 20 + [None] * 40 + ["true"],  # a relay whose last answer came late
+        [0, 1, 0, 2],  # a breaker of floats
+        ["1i", "2i", "255i", "1i", "2i"],  # one that gave a fault code
+        ["400i", "400i", "0i"],  # a current that fell to zero
     ],
 )
-def test_earlier_samples_tell_a_dead_float_from_a_breaker(show, page, values, apart_s, is_held):
-    samples = [(at, value) for at, value in enumerate(values) if value is not None]
-    lines = [
-        f"m v={value} {MAY_1_NS + at * apart_s * 10**9}"
-        for at, value in [*samples, (999, values[0])]
-    ]
-    show(lines)
+def test_a_silent_sensor_is_drawn_for_just_as_long_as_its_hold(show, page, values, hold):
+    lines = each_second("m v", [*values, *[None] * (999 - len(values)), values[0]])
+    show([line for line in lines if "None" not in line], hold=hold)
     page.point_at(PLOT, 0.4).click_and_hold().move_by_offset(50, 0).release().perform()
-    page.wait_for("#trend-note", "0 samples from")
-    if is_held:
+    page.wait_for("#trend-note", "0 samples from 2024-05-01 00:06")
+    if hold == "forever":
         wait_until(lambda: page.driver.execute_script(INKED_TENTHS) == [True] * 10, "the state")
     else:
         page.wait_for("#trend-chart", "No numbers")
+    assert ("declare its hold" in page.text("#trend-chart")) == (hold is None)
+
+
+def test_a_breaker_that_is_polled_hourly_has_its_state_in_the_last_minutes(show, page):
+    last_ns = time.time_ns() - 1200 * 10**9
+    lines = [f"breaker shut=true {last_ns - hour * 3600 * 10**9}" for hour in range(30)]
+    show(lines, period="Last 5 minutes")
+    assert page.driver.execute_script(INKED_TENTHS) == [True] * 10
+
+
+@pytest.mark.parametrize("failed_polls", [1, 3])
+def test_a_polled_breaker_is_not_drawn_through_a_text(show, page, failed_polls):
+    show(
+        each_second(
+            "b shut", ['"Comm Fail"' if 4 <= at < 4 + failed_polls else "1i" for at in range(11)]
+        )
+    )
+    inked = [not 4 <= tenth < 4 + failed_polls for tenth in range(10)]
+    assert page.driver.execute_script(INKED_TENTHS) == inked
 
 
 @pytest.mark.parametrize("comes_back", [False, True])
@@ -271,44 +265,17 @@ def test_a_text_ends_a_breakers_state(show, page, comes_back):
     samples = {0: "0i", 7: "1i", 11: "0i", 22: "1i", 40: '"Comm Fail"', 100: '"Comm Fail"'}
     if comes_back:
         samples[70] = "1i"
-    show([f"breaker shut={v} {MAY_1_NS + at * 3600 * 10**9}" for at, v in samples.items()])
+    show(
+        [f"breaker shut={v} {MAY_1_NS + at * 3600 * 10**9}" for at, v in samples.items()],
+        hold="forever",
+    )
     assert page.driver.execute_script(INKED_TENTHS) == [True] * 4 + [False] * 3 + [comes_back] * 3
 
 
-def is_drawn_after(show, page, seconds):
-    """Whether a float that went between 0 and 1 at those times has a line after them."""
-    show([f"m v={n % 2} {MAY_1_NS + at * 10**9}" for n, at in enumerate([*seconds, 60_000])])
-    page.point_at(PLOT, 0.4).click_and_hold().move_by_offset(50, 0).release().perform()
-    page.wait_for("#trend-note", "0 samples from")
-    return "No numbers" not in page.text("#trend-chart")
-
-
-def test_a_busy_state_of_floats_is_held(show, page):
-    assert is_drawn_after(show, page, [n * 400 + n * 137 % 350 for n in range(20)])
-
-
-@known_bug("the console judges a state by its values, and not by their pace")
-def test_a_dead_watchdog_of_floats_is_not_held(show, page):
-    expect(not is_drawn_after(show, page, range(0, 2400, 60)), "it is drawn")
-
-
-@known_bug("the last day's samples do not tell every dead sensor from a breaker")
-@pytest.mark.parametrize(
-    "values, is_held", [(["true"] * 20 + [None] * 40 + ["true"], False), ([0, 1, 0, 2], True)]
-)
-def test_a_late_answer_or_a_float_of_three_states_misleads_no_chart(show, page, values, is_held):
-    samples = [(at, value) for at, value in enumerate(values) if value is not None]
-    show([f"m v={v} {MAY_1_NS + at * 3600 * 10**9}" for at, v in [*samples, (999, values[0])]])
-    page.point_at(PLOT, 0.4).click_and_hold().move_by_offset(50, 0).release().perform()
-    page.wait_for("#trend-note", "0 samples from")
-    is_drawn = "No numbers" not in page.text("#trend-chart")
-    expect(is_drawn == is_held, f"drawn: {is_drawn}")
-
-
-@pytest.mark.parametrize("polls, inked", [(5, False), (1, True)])
-def test_a_busy_relay_has_holes_only_if_it_is_polled(show, page, polls, inked):
-    lines = each_second("fan running", [at // polls % 2 == 0 for at in range(12_000)])
-    show(lines[:4800] + lines[8400:])
+@pytest.mark.parametrize("hold, inked", [(None, False), ("forever", True)])
+def test_a_busy_relay_has_holes_unless_its_state_is_declared_to_last(show, page, hold, inked):
+    lines = each_second("fan running", [at % 2 == 0 for at in range(12_000)])
+    show(lines[:4800] + lines[8400:], hold=hold)
     assert page.driver.execute_script(INKED_TENTHS) == [True] * 4 + [inked] * 3 + [True] * 3
 
 

@@ -63,7 +63,8 @@ function draw([source, db, key, field], fetched, period, digits) {
   const figure = el("figure", name);
   byId("trend-chart").append(figure);
   if (fetched.status === "rejected") return figure.append(el("p.problem", fetched.reason.message));
-  const { points, heights, format, isWhole } = fetched.value;
+  const { points, heights, format, isWhole, reason } = fetched.value;
+  if (reason) figure.append(el("p.dim", `The line is broken because ${reason}.`));
   if (points.length === 0) return figure.append(el("p.dim", "No numbers in this period."));
   const chart = timeChart(figure, {
     height: sensors.length === 1 ? 300 : 170,
