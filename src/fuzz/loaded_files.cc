@@ -30,7 +30,7 @@ const Target kLoadedFile("loaded_file", files, [](std::string_view bytes) {
   if (!file.ok()) return;
   load::Draft draft;
   const Result<load::Source> source = load::survey(*file, options, draft);
-  draft.text();
+  load::with_layout({}, draft.text()).IgnoreError();
   // A file that passed the survey must not stop halfway.
   if (source.ok()) WEIR_CHECK(source->convert([](std::string_view) { return ok(); }).ok());
 });

@@ -314,7 +314,7 @@ std::optional<DateText> parse_date_text(std::string_view text, std::string_view 
   for (size_t at = 0; at < format.size(); ++at) {
     const char letter = format[at];
     const auto is_number_at = [&](size_t place) {
-      return place < format.size() && format[place] == '%' &&
+      return place < format.size() - 1 && format[place] == '%' &&
              std::string_view("YymdHIMSfL").find(format[place + 1]) != format.npos;
     };
     const bool is_packed = is_number_at(at - 2) || is_number_at(at + 2);

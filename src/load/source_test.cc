@@ -326,6 +326,28 @@ TEST(Csv, AnyOneByteChangedGivesLinesOrAnError) {
   }
 }
 
+TEST(Layout, AnyOneByteChangedGivesLinesOrAnError) {
+  const std::string text = "Day,At,ms,Tag,v\n2403,10:00,7,a,1.5\n2404,10:01,8,b,x\n";
+  const std::string layout =
+      "time_format='%y%m %*:%*'\nzone='UTC'\n"
+      "columns={Day='time',2='clock',ms='milliseconds',Tag='tag',v={type='float',null='9'}}\n"
+      "series=[{column='v',tags={Tag='b'},type=['text']}]";
+  ASSERT_EQ(read(text, *with_layout({}, layout)),
+            "m,Tag=a v=1.5 1709251200007000000\nm,Tag=b v=\"x\" 1711929600008000000\n");
+  for (size_t i = 0; i < layout.size(); ++i) {
+    for (const char letter : std::string_view("\0%16'", 5)) {
+      std::string changed = layout;
+      changed[i] = letter;
+      const Result<Options> options = with_layout({}, changed);
+      if (!options.ok() || !check_options(*options).ok()) continue;
+      const std::string lines = read(text, *options);
+      if (!lines.starts_with("error")) {
+        EXPECT_EQ(read(lines, {.precision = "ns"}, "m.lp"), lines);
+      }
+    }
+  }
+}
+
 TEST(Csv, RowsSurviveBeingCutByTheReadingWindow) {
   std::string text = "time,a,b\r\n";
   std::string expected;
