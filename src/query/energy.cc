@@ -2,6 +2,7 @@
 // of the later one, so intervals add up.
 #include "query/energy.h"
 
+#include "base/wall.h"
 #include "query/meter_weeks.h"
 
 namespace weir {
@@ -10,7 +11,7 @@ namespace {
 // With only these, an interval's energy is still exactly its own.
 constexpr uint16_t kHandled = kRollover | kStray | kBadQuality | kFiller;
 // With one of these, an interval has no energy.
-constexpr uint16_t kUnknown = kMissing | kRiseUnknown | kStuck | kUnknownQuality;
+constexpr uint16_t kUnknown = kMissing | kRiseUnknown | kStuck | kUnknownQuality | kConflict;
 
 // Edge i of the period, and the interval that ends there. Slot 0 takes all that came before.
 struct Slot {
@@ -47,6 +48,7 @@ class Ledger {
       slot.readings += reading.count;
       slot.last = last = &reading;
     }
+    note_conflicts(history.conflicts);
   }
 
   Status emit(SeriesId series, PageBuilder& out) const {
@@ -68,6 +70,19 @@ class Ledger {
   }
 
  private:
+  // An interval depends on all from the reading that it starts with to its end.
+  void note_conflicts(const ConflictTimes& conflicts) {
+    const Reading* start = slots_[0].last;
+    for (size_t index = 1; index < edges_.size(); ++index) {
+      int64_t from_ns = add_saturating(edges_[index - 1], -metering_.tolerance_ns);
+      if (start != nullptr) from_ns = std::min(from_ns, start->time_ns);
+      if (conflicts.first_in(from_ns, add_saturating(edges_[index], metering_.tolerance_ns))) {
+        slots_[index].flags |= kConflict;
+      }
+      if (slots_[index].last != nullptr) start = slots_[index].last;
+    }
+  }
+
   bool is_nearest_after(int64_t edge_ns, const Reading* last, const Reading& reading) const {
     const Amount late_ns = Amount{reading.time_ns} - edge_ns;
     return late_ns <= metering_.tolerance_ns &&

@@ -1,6 +1,7 @@
 // A period's total for each meter, or the reason why there is none.
 #include <algorithm>
 
+#include "base/wall.h"
 #include "query/energy.h"
 #include "query/meter_weeks.h"
 
@@ -82,6 +83,7 @@ class Bill {
     if (first_ != nullptr && last_ != nullptr) add_up();
     if (first_ != nullptr) check_edge(*first_);
     if (last_ != nullptr) check_edge(*last_);
+    check_conflicts(history.conflicts);
     if (reason_.empty() && limit_.is_stated()) check_limit();
   }
 
@@ -159,6 +161,18 @@ class Bill {
                            "quality and good",
                            spell(edge)));
     }
+  }
+
+  void check_conflicts(const ConflictTimes& conflicts) {
+    const int64_t from_ns = add_saturating(start_ns(), -metering_.tolerance_ns);
+    const int64_t to_ns = add_saturating(stop_ns(), metering_.tolerance_ns);
+    const std::optional<int64_t> time_ns =
+        conflicts.first_in(first_ != nullptr ? std::min(from_ns, first_->time_ns) : from_ns,
+                           last_ != nullptr ? std::max(to_ns, last_->time_ns) : to_ns);
+    if (!time_ns) return;
+    withhold(kConflict, fmt::format("two histories of the plant differ on this meter at {}: see "
+                                    "the table conflicts, and write or delete those samples again",
+                                    format_wall(*time_ns)));
   }
 
   // Each step was checked, but a quarter hour may have many. Between any two readings, the meter

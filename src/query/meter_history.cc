@@ -188,16 +188,32 @@ class ReadingFold final : public SeriesFold {
 }  // namespace
 
 std::string spell_flags(uint16_t flags) {
-  static constexpr std::array kNames{"missing",    "gap",      "rollover",       "stray_zero",
-                                     "reset",      "exchange", "jump",           "suspect",
-                                     "unreadable", "glitch",   "bad_quality",    "stuck",
-                                     "turn",       "filler",   "unknown_quality"};
+  static constexpr std::array kNames{
+      "missing", "gap",     "rollover",        "stray_zero", "reset",       "exchange",
+      "jump",    "suspect", "unreadable",      "glitch",     "bad_quality", "stuck",
+      "turn",    "filler",  "unknown_quality", "conflict"};
   if (flags == 0) return "ok";
   std::string text;
   for (size_t bit = 0; bit < kNames.size(); ++bit) {
     if ((flags >> bit & 1) != 0) (text += text.empty() ? "" : ",") += kNames[bit];
   }
   return text;
+}
+
+void ConflictTimes::add(std::span<const Stretch> more) {
+  std::vector<Stretch> all = std::exchange(stretches_, {});
+  all.insert(all.end(), more.begin(), more.end());
+  std::ranges::sort(all);
+  for (const Stretch& next : all) {
+    if (stretches_.empty() || stretches_.back().second < next.first) stretches_.push_back(next);
+    stretches_.back().second = std::max(stretches_.back().second, next.second);
+  }
+}
+
+std::optional<int64_t> ConflictTimes::first_in(int64_t from_ns, int64_t to_ns) const {
+  const auto first = std::ranges::lower_bound(stretches_, from_ns, {}, &Stretch::second);
+  if (first == stretches_.end() || first->first > to_ns) return std::nullopt;
+  return std::max(first->first, from_ns);
 }
 
 Status read_meters(const MeterScan& scan, const Selection& selection,

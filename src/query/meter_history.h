@@ -26,6 +26,7 @@ enum MeterFlag : uint16_t {
   kTurn = 1 << 12,
   kFiller = 1 << 13,
   kUnknownQuality = 1 << 14,
+  kConflict = 1 << 15,
 };
 inline constexpr uint16_t kStray = kStrayZero | kGlitch;  // a reading with one of these is ignored
 inline constexpr uint16_t kRiseUnknown = kReset | kExchange | kJump | kSuspect | kTurn;
@@ -66,6 +67,19 @@ struct Stop {
   bool is_abrupt = false;
 };
 
+// When a meter's samples are in conflict (meter_conflicts.h).
+class ConflictTimes {
+ public:
+  using Stretch = std::pair<int64_t, int64_t>;  // its first and last time
+
+  void add(std::span<const Stretch> more);
+  // The first such time in this range.
+  std::optional<int64_t> first_in(int64_t from_ns, int64_t to_ns) const;
+
+ private:
+  std::vector<Stretch> stretches_;  // in order, and apart
+};
+
 // A fast meter is thinned to about two readings a minute, and an idle one to the ends of its
 // standstill. Both sides of every fall and leap stay. What stays of a week depends on the samples
 // of that week alone.
@@ -80,6 +94,7 @@ struct MeterHistory {
   // kUnreadable, kBadQuality and kFiller, for samples that gave no reading. Entry i is for the
   // times up to and including edge i, and the last is for those after the period.
   std::vector<uint16_t> left_out;
+  ConflictTimes conflicts;
 };
 
 // What the meters of a scan share. Amounts are `fraction` times the scaled register; if that is 1,

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "query/meter_checks.h"
+#include "query/meter_conflicts.h"
 #include "query/meter_load.h"
 
 namespace weir {
@@ -306,7 +307,9 @@ Status judge_meters(const MeterScan& scan, const Selection& selection,
     const Selection range = inquiry.weeks(std::move(part.series), first, last);
     WEIR_ASSIGN(const SiblingFields serials,
                 read_serials(scan.snapshot, range, metering, scan.out));
+    WEIR_ASSIGN(MeterConflicts conflicts, read_conflicts(scan, range.series));
     const auto judge = [&](MeterHistory& history) {
+      history.conflicts = std::move(conflicts[history.series]);
       WEIR_TRY(
           Judge(inquiry, history, exchanges_of(serials, history.series, metering), range).run());
       return visit(history);

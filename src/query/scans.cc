@@ -9,6 +9,8 @@
 
 #include "query/sibling_fields.h"
 #include "span/rows.h"
+#include "store/lineage/conflicts.h"
+#include "store/read/erased_rows.h"
 
 namespace weir {
 namespace {
@@ -85,6 +87,24 @@ Status scan(const Snapshot& snapshot, const Selection& selection, const Deletion
     WEIR_TRY(out.pulse());
   }
   return ok();
+}
+
+Status scan(const Snapshot& snapshot, const Selection& selection, const ConflictsScan&,
+            PageBuilder& out) {
+  if (const auto& guard = snapshot.parts().guard) WEIR_TRY(guard->check(selection));
+  const auto cell_of = [&](const storage::Sample& sample) {
+    if (!sample.found) return Cell{};
+    return sample.type == ValueType::string ? out.text(sample.text)
+                                            : Cell{sample.type, sample.bits};
+  };
+  const auto add = [&](const Conflict& conflict) {
+    WEIR_TRY(out.begin_row(conflict.series, conflict.time_ns));
+    out.end_row({cell_of(conflict.shown), cell_of(conflict.lost),
+                 out.text(conflict.lost.found ? "write" : "delete"),
+                 Cell::of(conflict.lineage_break.value)});
+    return ok();
+  };
+  return for_each_conflict(snapshot, selection, [&] { return out.pulse(); }, add);
 }
 
 }  // namespace

@@ -64,8 +64,14 @@ struct DeletionsScan {
   enum Cells : uint8_t { to_ns, deleted_ns, position };
 };
 
-using ScanKind = std::variant<SampleScan, PartialScan, NewestScan, TrendScan, EnergyScan,
-                              CorrectionsScan, DeletionsScan, EnergyTotalScan, SensorScan>;
+// A row for each Conflict (store/lineage/conflicts.h). A deleted sample's value is null.
+struct ConflictsScan {
+  enum Cells : uint8_t { shown_value, lost_value, loser, position };
+};
+
+using ScanKind =
+    std::variant<SampleScan, PartialScan, NewestScan, TrendScan, EnergyScan, CorrectionsScan,
+                 DeletionsScan, EnergyTotalScan, SensorScan, ConflictsScan>;
 
 bool heeds_sensors(const ScanKind& kind);
 

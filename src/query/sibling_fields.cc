@@ -106,11 +106,7 @@ Result<SiblingFields> read_siblings(const Snapshot& snapshot, const Selection& s
                                     PageBuilder& out) {
   SiblingFields siblings;
   for (const SeriesId series : selection.series) {
-    SeriesView name = snapshot.catalog().name(series);
-    name.field = field;
-    const std::optional<SeriesId> sibling = snapshot.catalog().find(name);
-    if (!sibling || *sibling >= snapshot.series_count()) continue;
-    siblings.sibling_of[series] = *sibling;
+    if (const auto id = sibling_of(snapshot, series, field)) siblings.sibling_of[series] = *id;
   }
   ChangeFold fold(siblings, state_of);
   for (const auto& [size, read] : plan_reads(siblings, selection, neighbours)) {
@@ -121,6 +117,14 @@ Result<SiblingFields> read_siblings(const Snapshot& snapshot, const Selection& s
 }
 
 }  // namespace
+
+std::optional<SeriesId> sibling_of(const Snapshot& snapshot, SeriesId series,
+                                   std::string_view field) {
+  SeriesView name = snapshot.catalog().name(series);
+  name.field = field;
+  const std::optional<SeriesId> sibling = snapshot.catalog().find(name);
+  return sibling && *sibling < snapshot.series_count() ? sibling : std::nullopt;
+}
 
 SiblingCursor SiblingFields::of(SeriesId series) const {
   const auto sibling = sibling_of.find(series);
@@ -146,11 +150,12 @@ Result<SiblingFields> read_undeclared_quality(const Snapshot& snapshot, const Se
                ? kGoodQuality
                : kPoorQuality;
   };
-  WEIR_ASSIGN(SiblingFields all, read_siblings(snapshot, selection, {}, "Quality", judge, {}, out));
-  WEIR_ASSIGN(SiblingFields more,
-              read_siblings(snapshot, selection, {}, "quality", judge, {}, out));
-  all.sibling_of.merge(more.sibling_of);
-  all.changes.merge(more.changes);
+  SiblingFields all;
+  for (const std::string_view field : kQualityFields) {
+    WEIR_ASSIGN(SiblingFields more, read_siblings(snapshot, selection, {}, field, judge, {}, out));
+    all.sibling_of.merge(more.sibling_of);
+    all.changes.merge(more.changes);
+  }
   return all;
 }
 

@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <span>
 
 #include "query/fold.h"
@@ -54,6 +55,12 @@ struct SiblingFields {
 
   SiblingCursor of(SeriesId series) const;
 };
+
+// The fields that give a key's quality if the query names none.
+inline constexpr std::array<std::string_view, 2> kQualityFields{"Quality", "quality"};
+
+std::optional<SeriesId> sibling_of(const Snapshot& snapshot, SeriesId series,
+                                   std::string_view field);
 
 // Each reads the selected series' siblings over the selection's time range, and as far beyond it
 // as a series' `neighbours` lie, with the values in force at the start.

@@ -38,6 +38,11 @@ class Meter {
  public:
   explicit Meter(const test_store::Tick& tick, const Sensor& declared = {})
       : holding_(chain_of(tick)), sensors_({{"", "*", declared}}) {}
+  // The plant is copied after `shared`, and the office follows the copy, whose seam has `seam`.
+  Meter(const test_store::Tick& shared, const test_store::Tick& old, const test_store::Tick& seam)
+      : Meter(shared) {
+    holding_.fork(chain_of(shared), old, seam);
+  }
 
   std::vector<Interval> intervals(int first, int last, Metering metering = {}) const {
     for (int quarter = first; quarter <= last; ++quarter) {

@@ -36,6 +36,19 @@ class Holding {
     world_.scheduler.run_for(1s);
   }
 
+  // `chain` is what it holds. Each of two histories goes on from there with one tick.
+  void fork(Chain chain, const test_store::Tick& old, const test_store::Tick& seam) {
+    Chain copy = chain;
+    copy.random.seed(2);
+    const Position shared = chain.last().position;
+    node_.offer(chain.add(old));
+    copy.add(seam);
+    LineageBreak facts = test_store::restored_from(chain, shared, copy);
+    facts.seam = {.through = facts.doubted_through};
+    ASSERT_EQ(node_.start_lineage(facts), ok());
+    node_.offer(copy.live);
+  }
+
   SnapshotPtr snapshot() const { return node_.store->snapshot(); }
 
  private:

@@ -32,7 +32,7 @@ Chain::Chain(Run& run, std::string source, Fate fate, Headquarters& office)
       fate_(fate),
       office_(office),
       budget_(budget_for(run, fate)),
-      shown_(plants_) {
+      shown_(plants_, fate == Fate::cloned || fate == Fate::supplanted) {
   if (fate >= Fate::restored) census_.emplace(source_);
   const uint64_t seed = fate == Fate::resumed ? run.random() : 0;
   Run& own = fate == Fate::resumed ? run.branch(seed) : run;
@@ -234,9 +234,7 @@ std::optional<View> Chain::judge(const Server& node, const PinnedSource& pinned,
   shown_through_ = std::max(shown_through_, view->position);
   if (!pinned.snapshot->breaks().empty()) {
     run_.mark(has_rival() ? "office read after a fork" : "office read after a lost range");
-    if (pinned.snapshot->breaks().front().facts.election.position > Position{}) {
-      run_.mark("office read with a doubted stretch");
-    }
+    if (!view->conflicts.empty()) run_.mark("office read with a conflict");
     if (!break_allowed_) fail("a new lineage began that no operator asked for");
     if (original_heard_) run_.mark("a ruling named no loss of the original's");
     if (pinned.snapshot->breaks().front().facts.old_last < original_heard_) {
@@ -271,6 +269,7 @@ void Chain::return_to_original() {
   std::swap(plants_.front(), plants_.back());
   if (run_.chance(0.5)) plant().site().shut_down();
   plant().ledger().doubt_since(backup_.taken_at);
+  plant().ledger().keep_epoch();
   crossing_->plug_in();
 }
 

@@ -8,6 +8,9 @@
 namespace weir::sim {
 namespace {
 
+// Ten seconds, and a tick's worth.
+constexpr Duration kSeamMax = 11s;
+
 std::optional<std::string> value_in(const View& view, const Cell& cell) {
   const auto found = view.cells.find(cell);
   return found == view.cells.end() ? std::nullopt : std::optional(found->second);
@@ -33,10 +36,10 @@ void Ledger::doubt_since(Duration time) {
   parted_at_ = time;
 }
 
-std::set<Cell> Ledger::touched_since(Duration time, const View& view) const {
+std::set<Cell> Ledger::touched(const View& before, const View& after) const {
   std::set<Cell> cells;
   for (const auto& [id, request] : requests_) {
-    if (request.saved_at <= time || !view.requests.contains(id)) continue;
+    if (before.requests.contains(id) || !after.requests.contains(id)) continue;
     for (const auto& [cell, value] : request.effects) cells.insert(cell);
   }
   return cells;
@@ -82,7 +85,8 @@ Status Ledger::equals(const View& view, const View& plant, const Origin& origin)
     if (!view.requests.contains(id) || origin.base.requests.contains(id)) continue;
     for (const auto& [cell, value] : requests_.at(id).effects) {
       if (value_in(view, cell) == value_in(plant, cell)) continue;
-      if (may_yield(id, origin) && is_kept(view, origin, cell)) continue;
+      if (may_yield(id, origin) && is_kept(view, origin, cell) && view.conflicts.contains(cell))
+        continue;
       return violation("P1: {} at time {} is not as at the plant", cell.first, cell.second);
     }
   }
@@ -90,8 +94,15 @@ Status Ledger::equals(const View& view, const View& plant, const Origin& origin)
 }
 
 bool Ledger::may_yield(RequestId id, const Origin& origin) const {
-  if (origin.lacks_some) return true;
-  return requests_.at(id).doubted && (!origin.within_doubt || origin.within_doubt->contains(id));
+  if (origin.within_seam && !origin.within_seam->contains(id)) return false;
+  const Request& request = requests_.at(id);
+  if (request.doubted || origin.lacks_some || origin.ran_side_by_side) return true;
+  // One that was made after the parting, and saved, proves the two histories to differ.
+  const auto ends_seam = [&](const auto& other) {
+    return other.second.submitted_at > parted_at_ &&
+           other.second.saved_at < request.submitted_at - kSeamMax;
+  };
+  return keeps_epoch_ && std::ranges::none_of(requests_, ends_seam);
 }
 
 Status Ledger::judge_step(const View& before, const View& after, const Origin& origin) const {

@@ -27,9 +27,11 @@ struct View {
   // Each write also leaves a row that the office's retention may erase, each replica in its own
   // time.
   int64_t expired_rows = 0;
+  std::set<Cell> conflicts;
 
   bool operator==(const View& other) const {
-    return position == other.position && requests == other.requests && cells == other.cells;
+    return position == other.position && requests == other.requests && cells == other.cells &&
+           conflicts == other.conflicts;
   }
 };
 
@@ -43,11 +45,12 @@ using Views = std::map<Position, View>;
 struct Origin {
   View base;                 // what was shown up to a lineage break
   bool skips = false;        // one stretch of requests, before all that are new, is lost
-  std::set<Cell> overruled;  // if the break has a doubt: what `base` changed after the parting
-  // If known: all requests up to the end of that doubt. No later one may rank below `base`.
-  std::optional<std::set<RequestId>> within_doubt;
-  bool lacks_some = false;  // `base` is past a lost stretch, which the new history may share
-  RequestId first = 0;      // earlier requests were not read
+  std::set<Cell> overruled;  // after a fork: what `base` changed after the parting
+  // If known: all requests up to the end of the seam. No later one may rank below `base`.
+  std::optional<std::set<RequestId>> within_seam;
+  bool ran_side_by_side = false;  // so any request of the seam may rank below `base`
+  bool lacks_some = false;        // `base` is past a lost stretch, which the new history may share
+  RequestId first = 0;            // earlier requests were not read
 };
 
 // A request takes its place in the history within this long, or never (docs/guarantees.md).
@@ -62,16 +65,18 @@ class Ledger {
   // Two histories parted at `time`. The requests so far that had no answer by then may rank below
   // what the other went on to write.
   void doubt_since(Duration time);
-  Duration parted_at() const { return parted_at_; }
+  // This history goes on without an election, so its first new requests may do so too.
+  void keep_epoch() { keeps_epoch_ = true; }
   RequestId newest() const { return requests_.empty() ? 0 : requests_.rbegin()->first; }
-  // The cells of the requests in `view` that had no answer by `time`.
-  std::set<Cell> touched_since(Duration time, const View& view) const;
+  // The cells of the requests that only `after` has.
+  std::set<Cell> touched(const View& before, const View& after) const;
 
   // Whether `view` can be a prefix of the history, given that all of `others` are.
   Status judge(const View& view, const Views& others, const Origin& origin = {}) const;
   // Whether `view` has every request that was saved before `time`.
   Status covers(const View& view, Duration time, const Origin& origin = {}) const;
-  // Whether each cell that was written since `origin` is as in `plant`, a read of the same moment.
+  // Whether each cell that was written since `origin` is as in `plant`, a read of the same moment,
+  // or else is listed as a conflict.
   Status equals(const View& view, const View& plant, const Origin& origin = {}) const;
 
  private:
@@ -93,6 +98,7 @@ class Ledger {
 
   std::map<RequestId, Request> requests_;
   Duration parted_at_ = Duration::max();
+  bool keeps_epoch_ = false;
 };
 
 }  // namespace weir::sim

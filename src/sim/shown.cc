@@ -9,8 +9,6 @@ namespace {
 // A one-way link cannot see the least delay that it ever had: up to 1.5 s of transit, 1 s between
 // scans, and a pause of 3 s at either end.
 constexpr Duration kLagSlack = 9s;
-// How many entries from an election on may rank below it, apart from the tick that is then open.
-constexpr uint64_t kOverruledEntriesMax = 256;
 
 }  // namespace
 
@@ -43,19 +41,19 @@ Status Shown::begin_lineage(const Snapshot& snapshot, const ShownBreak& shown) {
       .base = base,
       .skips = !is_fork || shown.facts.new_after > shown.facts.shared_through,
       .lacks_some = lacks_some};
-  for (const auto& plant : plants_) {
-    const Duration parted_at = lacks_some ? 0s : plants_.back()->ledger().parted_at();
-    if (is_fork) origin.overruled.merge(plant->ledger().touched_since(parted_at, base));
-  }
-  if (shown.facts.election.position == Position{}) return ok();
-  if (shown.facts.doubted_through >= shown.facts.election.position + kOverruledEntriesMax) {
-    return violation("P1: positions {} to {} may rank below the old history",
-                     shown.facts.election.position, shown.facts.doubted_through);
+  if (!shown.facts.seam) return ok();
+  const storage::EraView& parent = snapshot.parts().eras.at(shown.facts.shared_era);
+  WEIR_ASSIGN(const SnapshotPtr then, snapshot.as_of(parent.shown(shown.facts.shared_through)));
+  WEIR_ASSIGN(const View shared, view_of(*then));
+  for (const auto& plant : plants_) origin.overruled.merge(plant->ledger().touched(shared, base));
+  origin.ran_side_by_side = shown.facts.seam->is_exact;
+  if (origin.ran_side_by_side && !may_overlap_ && snapshot.breaks().size() == 1) {
+    return violation("P1: one history began after the other, and its seam lasts until the ruling");
   }
   // A read ends at a boundary, so this one has all of the open tick.
   const Views& reads = plants_.back()->views();
-  if (const auto read = reads.lower_bound(shown.facts.doubted_through); read != reads.end()) {
-    origin.within_doubt = read->second.requests;
+  if (const auto read = reads.lower_bound(shown.facts.seam->through); read != reads.end()) {
+    origin.within_seam = read->second.requests;
   }
   return ok();
 }

@@ -8,8 +8,9 @@ namespace weir::sim {
 
 class Shown {
  public:
-  // The original plant, and any rival.
-  explicit Shown(const std::vector<std::unique_ptr<Substation>>& plants) : plants_(plants) {}
+  // The original plant and any rival, and whether the office may hear the two at once.
+  Shown(const std::vector<std::unique_ptr<Substation>>& plants, bool may_overlap)
+      : plants_(plants), may_overlap_(may_overlap) {}
 
   // What the snapshot shows; a violation if that breaks a promise, and `corrupt` for damage.
   Result<View> admit(const Snapshot& snapshot);
@@ -38,6 +39,7 @@ class Shown {
   const Lineage& lineage_of(const View& view) const;
 
   const std::vector<std::unique_ptr<Substation>>& plants_;
+  bool may_overlap_;
   std::map<Position, Lineage> lineages_{{Position{}, {}}};  // by first shown position
 };
 

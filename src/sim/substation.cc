@@ -367,6 +367,7 @@ std::vector<SharedBytes> Substation::export_range(const std::string& asked) {
 void Substation::suspend() {
   retries_.renew();
   ledger_.doubt_since(run_.now());
+  ledger_.keep_epoch();
   run_.diverge();
   site_.suspend(run_.chance(0.2));
 }

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "span/rows.h"
+#include "store/lineage/conflicts.h"
 #include "store/test_selection.h"
 
 namespace weir::sim {
@@ -101,6 +102,11 @@ Result<View> view_of(const Snapshot& snapshot, Position floor, RequestId first) 
       if (!fresh) return violation("P5: {} at time {} is shown twice", key, rows.time_ns[i]);
     }
   }
+  const auto note = [&](const Conflict& conflict) {
+    view.conflicts.emplace(snapshot.catalog().name(conflict.series).key, conflict.time_ns);
+    return ok();
+  };
+  WEIR_TRY(for_each_conflict(snapshot, selection, {}, note));
   // Two histories may each have carried out a request that was under way when they parted.
   std::set<std::pair<RequestId, size_t>> deletions;
   const std::vector<ShownBreak> breaks = snapshot.breaks();

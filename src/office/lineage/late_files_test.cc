@@ -1,5 +1,6 @@
 // Files of the old history that reach the office only once its chain has forked.
 #include "office/test_world.h"
+#include "store/lineage/test_conflicts.h"
 #include "store/test_node.h"
 
 namespace weir::office {
@@ -63,7 +64,8 @@ class LateFiles : public testing::TestWithParam<std::tuple<Way, TestPlant::Start
     }
     const test_store::Table new_rows = test_store::table_of(world.plant().store().snapshot());
     ASSERT_TRUE(world.catches_up());
-    const test_store::Table shown = test_store::table_of(world.read().value().snapshot);
+    const test_store::Table shown =
+        test_store::table_with_lost_writes(world.read().value().snapshot);
     // Its last tick, which has no rows, may not have been sent.
     EXPECT_GE(world.read().value().snapshot->breaks().at(0).facts.old_last + 2, old_end);
     for (const auto& [sample, write] : new_rows) ASSERT_EQ(shown.at(sample).bits, write.bits);

@@ -1,5 +1,6 @@
 // A plant is rebuilt, restored or resumed with its memory, and the office is told to follow it.
 #include "office/test_world.h"
+#include "store/lineage/test_conflicts.h"
 #include "store/test_node.h"
 
 namespace weir::office {
@@ -69,7 +70,7 @@ TEST(Fork, ARestoredPlantIsFoundThoughItsPositionsLookLikeDuplicates) {
 constexpr auto kWithMemory = TestPlant::Start::with_memory;
 
 void expect_shows_all_of(World& world, const test_store::Table& saved) {
-  const test_store::Table shown = test_store::table_of(world.read().value().snapshot);
+  const test_store::Table shown = test_store::table_with_lost_writes(world.read().value().snapshot);
   ASSERT_FALSE(saved.empty());
   for (const auto& [sample, write] : saved) {
     ASSERT_TRUE(shown.contains(sample)) << write;

@@ -3,17 +3,10 @@
 #include <algorithm>
 
 #include "base/wall.h"
+#include "office/lineage/seam_bounds.h"
 
 namespace weir::office {
 namespace {
-
-// A backup may hold entries that the old history dropped at its next election, and then took again
-// when they were retried. Each writer waits for its answer, so these are few. They come within 2 s
-// of the last one kept, since senders write notes, and 3 s later a leader that cannot commit gives
-// up. If the rival has more of that epoch, it is the office's own history that began from a copy,
-// and they are saved writes. If it has less, they may be either.
-constexpr uint64_t kDroppedEntriesMax = 256;
-constexpr Duration kDroppedWithin = 5s;
 
 bool has(const std::vector<Epoch>& epochs, const Epoch& epoch) {
   return std::ranges::count(epochs, epoch) > 0;
@@ -21,55 +14,6 @@ bool has(const std::vector<Epoch>& epochs, const Epoch& epoch) {
 
 bool has(const std::vector<LineageExtent>& lineages, const Epoch& epoch) {
   return std::ranges::any_of(lineages, [&](const auto& one) { return has(one.epochs, epoch); });
-}
-
-struct Election {
-  EraPosition at;
-  Duration log_time{};
-};
-
-// Of the store's histories that may be the rival's, the one that may be so the longest ends with
-// this election, which the rival never had. Empty if one of them has had no such election.
-std::optional<Election> last_own_election(const OfficeStore& store, const Manifest& rival) {
-  const std::vector<LineageExtent> lineages = store.lineages();
-  std::vector<std::optional<Election>> by_history;
-  for (size_t era = 0; era < lineages.size(); ++era) {
-    const LineageExtent& own = lineages[era];
-    if (own.lineage != rival.lineage) continue;
-    if (by_history.empty() || !store.breaks()[era - 1].skips_a_gap()) by_history.emplace_back();
-    const auto lacked = std::ranges::find_if(own.epochs, [&](const Epoch& epoch) {
-      return epoch.first >= rival.epochs.front().first && epoch.first <= own.last &&
-             !has(rival.epochs, epoch);
-    });
-    if (lacked != own.epochs.end() && !by_history.back()) {
-      by_history.back() = {{era, lacked->first}, lacked->log_time};
-    }
-  }
-  return std::ranges::max(by_history, {}, [](const std::optional<Election>& election) {
-    return election ? election->at.position : kNoEnd;
-  });
-}
-
-// Fills in the stretch in which the two parted.
-void bound_doubt(const OfficeStore& store, const Manifest& rival, const Parting& parting,
-                 LineageBreak& facts) {
-  const std::vector<LineageExtent> lineages = store.lineages();
-  const auto foreign = std::ranges::find_if(rival.epochs, [&](const Epoch& epoch) {
-    return epoch.first > parting.shared.position && !has(lineages, epoch);
-  });
-  const Position rival_end = foreign == rival.epochs.end() ? kNoEnd : foreign->first - 1;
-  facts.doubted_through = std::min(rival_end, parting.apart ? parting.apart->position : kNoEnd);
-
-  const std::optional<Election> election = last_own_election(store, rival);
-  if (!election || election->at.position <= parting.shared.position ||
-      election->at.position > facts.doubted_through) {
-    return;
-  }
-  const Position ended = election->at.position - 1;
-  const bool brief = rival_end - ended <= kDroppedEntriesMax &&
-                     foreign->log_time <= election->log_time + kDroppedWithin;
-  facts.doubted_through = brief ? rival_end : ended;
-  if (brief) facts.election = election->at;
 }
 
 // A merged file does not say where its seals end, but the rival's files are never merged. So each
@@ -113,7 +57,7 @@ bool knows_epoch_of(const OfficeStore& store, const Manifest& manifest) {
 }
 
 Successor successor_of_fork(const OfficeStore& store, const Manifest& rival, const Parting& parting,
-                            const std::vector<Epoch>& old_epochs) {
+                            const std::vector<Epoch>& old_epochs, bool side_by_side) {
   const Position seal = last_shared_seal(rival, parting);
   Successor successor{.facts = {.lineage = rival.lineage,
                                 .new_after = std::max(seal, rival.kept_after.position),
@@ -121,10 +65,7 @@ Successor successor_of_fork(const OfficeStore& store, const Manifest& rival, con
                                 .shared_era = parting.era,
                                 .log_time = rival.log_time},
                       .rival = descent_of(rival)};
-  if (!rival.epochs.empty() &&
-      std::ranges::count(store.lineages(), rival.lineage, &LineageExtent::lineage) > 0) {
-    bound_doubt(store, rival, parting, successor.facts);
-  }
+  place_seam(store, rival, parting, side_by_side, successor.facts);
   successor.parting_unseen =
       parting.unseen_after.value_or(kNoEnd) < successor.facts.doubted_through;
 

@@ -19,9 +19,9 @@ std::vector<uint64_t> foreign_epochs(const OfficeStore& store, const Manifest& m
 bool knows_epoch_of(const OfficeStore& store, const Manifest& manifest);
 
 // For a plant with another history, given what its landmarks show. `old_epochs` are those
-// that have been heard of the store's own.
+// that have been heard of the store's own. `side_by_side` is as for `place_seam`.
 Successor successor_of_fork(const OfficeStore& store, const Manifest& rival, const Parting& parting,
-                            const std::vector<Epoch>& old_epochs);
+                            const std::vector<Epoch>& old_epochs, bool side_by_side = false);
 
 // A wall time before which that plant saved nothing of its own, if its manifest can tell one.
 std::optional<int64_t> beginning_of(const Manifest& rival, const Parting& parting,

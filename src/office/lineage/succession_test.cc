@@ -31,34 +31,6 @@ TEST(Fork, ARivalThatNoLongerListsASharedEpochIsPlacedByItsLandmarks) {
   EXPECT_EQ(successor_in(store, rival).facts.doubted_through, Position{60});
 }
 
-TEST(Fork, EntriesThatAnElectionMayHaveDroppedAreDoubtedButALongerRunIsNot) {
-  World world({});
-  world.run_for(3s);
-  world.plant().stop();
-  world.start_plant("s01", std::vector(world.plant().history()));
-  world.run_for(3s);
-  const OfficeStore& store = world.office(world.replicas()[0]).replica("s01")->store();
-  const Epoch election = store.epochs().back();
-  const Position ended = election.first - 1;
-  const auto doubt_if_rival_has = [&](uint64_t more, Duration longer = 0s) {
-    const Manifest rival{
-        .lineage = store.lineage(),
-        .epochs = {store.epochs().front(),
-                   {ended + more + 1, 5, election.follows, election.log_time + longer}},
-        .head = {.position = ended + 9000}};
-    const LineageBreak facts = successor_in(store, rival).facts;
-    EXPECT_EQ(facts.shared_through, ended);
-    return std::pair(facts.election.position, facts.doubted_through);
-  };
-  EXPECT_EQ(doubt_if_rival_has(0), std::pair(Position{}, ended));
-  EXPECT_EQ(doubt_if_rival_has(9), std::pair(election.first, ended + 9));
-  EXPECT_EQ(doubt_if_rival_has(256), std::pair(election.first, ended + 256));
-  EXPECT_EQ(doubt_if_rival_has(257), std::pair(Position{}, ended));
-  EXPECT_EQ(doubt_if_rival_has(5000), std::pair(Position{}, ended));
-  EXPECT_EQ(doubt_if_rival_has(9, 5s), std::pair(election.first, ended + 9));
-  EXPECT_EQ(doubt_if_rival_has(9, 5001ms), std::pair(Position{}, ended));
-}
-
 TEST(Fork, APartingIsFoundBeyondASkippedGapButNotInIt) {
   test_store::World world;
   test_store::Node node(world, "a");

@@ -169,6 +169,14 @@ void sensor_columns(ScanUse& use) {
   }
 }
 
+void conflict_columns(ScanUse& use) {
+  using Cells = ConflictsScan;
+  use.add_value_columns("shown_", Cells::shown_value);
+  use.add_value_columns("lost_", Cells::lost_value);
+  use.columns.insert(use.columns.end(), {{"loser", Shape::text, Cells::loser},
+                                         {"position", Shape::bigint, Cells::position}});
+}
+
 struct Table final : TableFunctionInfo {
   std::optional<ScanKind> kind;
   void (*add_columns)(ScanUse&) = nullptr;
@@ -189,7 +197,8 @@ unique_ptr<FunctionData> bind(ClientContext& context, TableFunctionBindInput& in
   // The other kinds need samples from outside the times of the rows that they give.
   auto use =
       make_uniq<ScanUse>(table.kind && (std::holds_alternative<SampleScan>(*table.kind) ||
-                                        std::holds_alternative<CorrectionsScan>(*table.kind)));
+                                        std::holds_alternative<CorrectionsScan>(*table.kind) ||
+                                        std::holds_alternative<ConflictsScan>(*table.kind)));
   use->kind = table.kind;
   if (table.kind) {
     use->add_time_columns();
@@ -249,6 +258,7 @@ void register_scan_tables(ExtensionLoader& loader) {
   add("read_sensors", {}, {}, SensorScan{}, sensor_columns, nullptr);
   add("suggest_sensors", {}, {}, SensorScan{.drafts = true}, sensor_columns, nullptr);
   add("read_corrections", {}, {}, CorrectionsScan{}, correction_columns, nullptr);
+  add("read_conflicts", {}, {}, ConflictsScan{}, conflict_columns, nullptr);
   add("read_deletions", {}, {}, DeletionsScan{}, deletion_columns, nullptr);
 }
 

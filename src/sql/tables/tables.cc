@@ -24,6 +24,7 @@ CREATE VIEW sensors AS FROM read_sensors();
 CREATE VIEW latest AS FROM read_latest();
 CREATE VIEW corrections AS FROM read_corrections();
 CREATE VIEW deletions AS FROM read_deletions();
+CREATE VIEW conflicts AS FROM read_conflicts();
 CREATE VIEW chains AS FROM read_chains();
 CREATE VIEW lineage_breaks AS FROM read_lineage_breaks();
 CREATE VIEW audit AS FROM read_audit();

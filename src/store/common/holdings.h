@@ -18,6 +18,7 @@ struct Range {
   Position after;
   Position last;
 
+  bool has(Position position) const { return after < position && position <= last; }
   bool covers(const Range& other) const { return after <= other.after && other.last <= last; }
   bool overlaps(const Range& other) const { return after < other.last && other.after < last; }
   auto operator<=>(const Range&) const = default;
@@ -49,8 +50,19 @@ struct EraPosition {
   bool operator==(const EraPosition&) const = default;
 };
 
+// How far the seam of a new history may reach (lineage/seam.h).
+struct SeamBounds {
+  Position through;  // it ends with the tick that is open here, at the latest
+  // The histories were written side by side, so it does not end sooner. `through` is a boundary.
+  bool is_exact = false;
+
+  bool operator==(const SeamBounds&) const = default;
+};
+
 // An operator's decision to go on with another history of the source, or past a gap for good.
 struct LineageBreak {
+  static constexpr size_t kPackedFields = 12;
+
   Position old_last;     // the earlier lineage is read up to this plant position
   uint64_t lineage = 0;  // of the spans to take from now on; it may equal the earlier one
   Position new_after;    // 0, or the plant position after which a span begins
@@ -61,18 +73,21 @@ struct LineageBreak {
   // not read again, since it would undo their later corrections and deletions.
   Position shared_through;
   uint64_t shared_era = 0;  // the first that has that boundary
-  // The two parted after it, and no later than the tick that was open here. In this stretch each
-  // row is compared with the earlier history (lineage/doubt.h).
+  // The two parted after it, and no later than the tick that was open here.
   Position doubted_through;
-  // Unless at 0: an earlier lineage had this election in the stretch. It may have dropped what the
-  // new one has from there on, so that overrules nothing written since.
+  // Only without a seam, and unless at 0: an earlier lineage had this election by then. It may have
+  // dropped what the new one has from there on, so that overrules nothing written since.
   EraPosition election;
   // The earlier lineage's hash at `old_last`. 0 if it is empty, or if the break is from a release
   // that did not record it.
   uint64_t old_hash = 0;
   // How far the new history had come at the ruling. 0 past a gap, and from those releases.
   Duration log_time{};
+  // Empty past a gap, and from releases up to 0.3.0, which compared values (lineage/doubt.h).
+  std::optional<SeamBounds> seam;
 
+  // Up to here, what the new history has may not simply be read after the earlier ones.
+  Position stretch_end() const { return seam ? seam->through : doubted_through; }
   bool skips_a_gap() const { return new_after > old_last && doubted_through == Position{}; }
   bool operator==(const LineageBreak&) const = default;
 };

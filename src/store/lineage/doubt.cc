@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "span/thinned.h"
 #include "store/lineage/history.h"
 #include "store/read/versions.h"
 
@@ -14,8 +13,6 @@ namespace {
 // Past the parting, both histories have a write only if its request was under way then. A plant
 // takes or refuses a request within half of this.
 constexpr Duration kUnderWayFor = 10s;
-
-using SampleId = std::pair<SeriesId, int64_t>;  // a store id, and a time
 
 // Breaks of earlier releases must go on giving their answers, unless the gap was given up later.
 std::vector<std::pair<Range, Position>> given_up_since(const SnapshotParts& parts, size_t era,
@@ -67,18 +64,6 @@ class Trail {
 };
 
 using Trails = absl::flat_hash_map<SampleId, Trail>;
-
-Selection selection_of(const Trails& trails) {
-  Selection selection{.from_ns = INT64_MAX, .to_ns = INT64_MIN};
-  for (const auto& [sample, trail] : trails) {
-    selection.series.push_back(sample.first);
-    selection.from_ns = std::min(selection.from_ns, sample.second);
-    selection.to_ns = std::max(selection.to_ns, sample.second);
-  }
-  std::ranges::sort(selection.series);
-  selection.series.erase(std::ranges::unique(selection.series).begin(), selection.series.end());
-  return selection;
-}
 
 // In each earlier era of the lineage, the shown positions up to the end of the tick that was open
 // where the stretch ends. No later row can be shared.
@@ -150,32 +135,11 @@ Status follow(Versions& versions, const Doubt& doubt, std::span<const Range> str
   return ok();
 }
 
-bool covers(const Deletion& deletion, SampleId sample) {
-  return deletion.from_ns <= sample.second && sample.second <= deletion.to_ns &&
-         std::ranges::binary_search(deletion.series, sample.first);
-}
-
 // A deletion that both histories have ends what is repeated, so one in the stretch is the era's
 // own. It has hidden the earlier history's write, and a later write must not pass for that one.
 bool follows_own(const Doubt& doubt, const Deletion& deletion, SampleId sample, Position position) {
   return doubt.era_begins <= deletion.position && deletion.position < position &&
          covers(deletion, sample);
-}
-
-// An act closes its tick, so one that an earlier era has too is a shared boundary.
-EraPosition last_shared(const SnapshotParts& parts, const LineageBreak& facts) {
-  EraPosition shared{facts.shared_era, facts.shared_through};
-  for (const AuditEvent& event : parts.eras.back().notes->audit) {
-    if (event.position <= facts.shared_through || event.position > facts.doubted_through) continue;
-    for (size_t era = 0; era + 1 < parts.eras.size() && shared.position < event.position; ++era) {
-      const EraView& old = parts.eras[era];
-      if (old.repeated < event.position && event.position <= old.limit &&
-          std::ranges::count(old.notes->audit, event) > 0) {
-        shared = {era, event.position};
-      }
-    }
-  }
-  return shared;
 }
 
 // The era's acts that are requests which an earlier lineage took again, after its election.
@@ -196,25 +160,14 @@ std::vector<Position> retried_acts(const SnapshotParts& parts, const Doubt& doub
   return retried;
 }
 
-bool is_compared(const SnapshotParts& parts, const Doubt& doubt, const Piece& piece) {
-  const Range range = piece.stored.range();
-  if (piece.era < doubt.era) return parts.eras[piece.era].shown(range.last) > doubt.parted;
-  return piece.era == doubt.era && range.last > doubt.repeated &&
-         range.after < doubt.stretch.through;
-}
-
 }  // namespace
 
 std::optional<Doubt> find_doubt(SnapshotParts& parts, const LineageBreak& facts) {
   EraView& era = parts.eras.back();
   const size_t index = parts.eras.size() - 1;
-  Position earlier_end;
-  for (const EraView& old : std::span(parts.eras).first(index)) {
-    if (old.lineage == era.lineage) earlier_end = std::max(earlier_end, old.limit);
-  }
-  const Position through = std::min(facts.doubted_through, earlier_end);
+  const Position through = std::min(facts.doubted_through, earlier_end(parts));
   if (through <= era.repeated) return std::nullopt;
-  const EraPosition shared = last_shared(parts, facts);
+  const EraPosition shared = last_shared(parts, facts, facts.doubted_through);
   const EraView& parent = parts.eras.at(shared.era);
   // Once what it may repeat has expired, so has the stretch.
   era.repeated = parent.floor.position > shared.position ? through : shared.position;
@@ -235,40 +188,17 @@ std::optional<Doubt> find_doubt(SnapshotParts& parts, const LineageBreak& facts)
   return doubt;
 }
 
-const Piece* first_piece_since(const SnapshotParts& parts, const Doubt& doubt) {
-  auto first = std::ranges::partition_point(parts.pieces, [&](const Piece& piece) {
-    return piece.era < doubt.era &&
-           (parts.breaks[piece.era].position <= doubt.parted || !is_compared(parts, doubt, piece));
-  });
-  if (first != parts.pieces.end() && first->era == doubt.era) {
-    first = piece_at(parts, doubt.era, doubt.repeated + 1);
-  }
-  return first != parts.pieces.end() && is_compared(parts, doubt, *first) ? &*first : nullptr;
-}
-
 Result<StretchJudge> StretchJudge::make(const SnapshotParts& parts, const Doubt& doubt,
                                         const Stored& span, Position limit, Progress progress) {
-  std::vector<Piece> compared;
-  std::ranges::copy_if(parts.pieces, std::back_inserter(compared),
-                       [&](const Piece& piece) { return is_compared(parts, doubt, piece); });
-  // A backup does not say how far a former rule had come, but its files do.
-  LostSeries search;
-  for (const auto& [stored, era] : compared) {
-    if (era == doubt.era || stored.header().expired_checksum == 0) continue;
-    const Status read = search.look_at(stored.span, [](const SeriesName&) { return true; });
-    if (!read.ok()) return stored.blame(read);
-  }
-  auto since = std::make_shared<SnapshotParts>(parts);
-  since->pieces = {std::make_shared<std::vector<Piece>>(), std::move(compared)};
-  since->was_read = std::make_shared<std::atomic<bool>>();
-
+  const std::shared_ptr<SnapshotParts> since =
+      with_pieces(parts, [&](const Piece& piece) { return is_compared(parts, doubt, piece); });
   StretchJudge judge;
   judge.doubt_ = doubt;
   judge.limit_ = limit;
-  judge.erased_ = search.lost();
+  WEIR_ASSIGN(judge.erased_, erased_since(parts, doubt));
   WEIR_ASSIGN(judge.tick_end_, end_of_doubt(parts, doubt, span));
   WEIR_ASSIGN(judge.earlier_stretches_, earlier_stretches(*since, doubt.stretch.through));
-  judge.since_ = std::move(since);
+  judge.since_ = since;
   judge.progress_ = std::move(progress);
   return judge;
 }

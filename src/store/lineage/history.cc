@@ -44,7 +44,7 @@ Result<History::Opened> open_era(FileSystem& fs, const StoreOptions& options,
   const bool partial = era > 0 && breaks[era - 1].new_after.value > 0;
   WEIR_ASSIGN(opened.recovered, opened.folder->recover(opened.journal.get(), partial));
   std::shared_ptr<ResolvedSpans> resolved;
-  if (era > 0 && breaks[era - 1].doubted_through > breaks[era - 1].shared_through) {
+  if (era > 0 && breaks[era - 1].stretch_end() > breaks[era - 1].shared_through) {
     const std::string name = era_folder_name(era, &breaks[era - 1]);
     WEIR_ASSIGN(resolved, ResolvedSpans::open(fs, options.folder + "/" + name + "/resolved"));
   }
@@ -313,6 +313,9 @@ void History::announce_change() {
 Range History::doubted(size_t era) const {
   if (!resolved_[era]) return {};
   const LineageBreak& facts = breaks_[era - 1];
+  if (facts.seam) {
+    return {facts.shared_through, snapshots_.end_of_seam(era).value_or(facts.seam->through)};
+  }
   const Position earlier_end =
       std::ranges::max(std::span(breaks_).first(era), {}, &LineageBreak::old_last).old_last;
   return {facts.shared_through, std::min(facts.doubted_through, earlier_end)};
@@ -331,14 +334,31 @@ size_t History::first_kept_era() const {
   return era;
 }
 
+// The shown position after which the era's stretch depends on the earlier eras. A seam among those
+// depends on what follows its own parting.
+Position History::held_after(size_t era) const {
+  const auto parting = [&](const LineageBreak& facts) {
+    return shown(facts.shared_era, facts.shared_through);
+  };
+  Position after = parting(breaks_[era - 1]);
+  for (size_t earlier = era - 1; earlier > 0 && breaks_[era - 1].seam; --earlier) {
+    const LineageBreak& facts = breaks_[earlier - 1];
+    const Position end = std::min(facts.stretch_end(), breaks_[earlier].old_last);
+    if (end > facts.shared_through && shown(earlier, end) > after) {
+      after = std::min(after, parting(facts));
+    }
+  }
+  return after;
+}
+
 // The last later era whose doubted stretch is compared with this position. All such positions age
 // from that break on, and so expire together with the stretch: if some went first, either its
 // repeats or the rows that it has corrected or deleted would come back.
 std::optional<size_t> History::last_doubting(size_t era, Position plant_position) const {
   for (size_t later = breaks_.size(); later > era; --later) {
     const LineageBreak& facts = breaks_[later - 1];
-    if (facts.doubted_through > facts.shared_through &&
-        shown(era, plant_position) > shown(facts.shared_era, facts.shared_through)) {
+    if (facts.stretch_end() > facts.shared_through &&
+        shown(era, plant_position) > held_after(later)) {
       return later;
     }
   }

@@ -83,6 +83,7 @@ class History {
                          SpanIngester::Done done);
   void announce_change();
   Duration ruled_at(size_t era) const;
+  Position held_after(size_t era) const;
   std::optional<size_t> last_doubting(size_t era, Position plant_position) const;
 
   StoreContext context_;

@@ -1,16 +1,12 @@
-// Where another history parted from a snapshot's, going by the hashes of its boundaries.
-#include <algorithm>
+#include "store/lineage/parting.h"
 
-#include "store/read/snapshot_parts.h"
+#include <algorithm>
 
 namespace weir {
 
 using namespace storage;
 
-namespace {
-
-// The plant positions of an era's history that were given up or have expired.
-Range unseen_in(const SnapshotParts& parts, size_t era) {
+Range storage::unseen_in(const SnapshotParts& parts, size_t era) {
   const Position floor = parts.eras[era].floor.position;
   if (era == 0) return {{}, floor};
   const LineageBreak& facts = parts.breaks[era - 1].facts;
@@ -18,9 +14,7 @@ Range unseen_in(const SnapshotParts& parts, size_t era) {
           floor};
 }
 
-// The piece that a landmark can be checked against. What an era repeats is not read, so it proves
-// nothing.
-const Piece* piece_for(const SnapshotParts& parts, size_t era, Position position) {
+const Piece* storage::piece_for(const SnapshotParts& parts, size_t era, Position position) {
   const EraView& view = parts.eras[era];
   if (position <= view.repeated || position > view.limit) return nullptr;
   const auto piece = piece_at(parts, era, position);
@@ -28,6 +22,8 @@ const Piece* piece_for(const SnapshotParts& parts, size_t era, Position position
       piece != parts.pieces.end() && piece->era == era && piece->stored.range().after <= position;
   return covers ? &*piece : nullptr;
 }
+
+namespace {
 
 Result<std::optional<Boundary>> find_in(const Stored& stored, const Landmark& landmark) {
   std::vector<Boundary> boundaries{stored.header().last};

@@ -1,5 +1,5 @@
-// Keeps, for each span of one era's doubted stretch, a copy without the rows that are overruled
-// (doubt.h). Readers take that copy in its place, and so need know nothing of the doubt.
+// Keeps, for each span of one era's stretch, a copy without the rows that are overruled
+// (stretch.h). Readers take that copy in its place, and so need know nothing of the doubt.
 //
 // The spans themselves stay as the plant sent them, for peers and backups. A copy is made once, by
 // whoever needs it first, and that of a file is stored. One that is lost is simply made again.

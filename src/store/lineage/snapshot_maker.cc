@@ -141,38 +141,61 @@ void SnapshotMaker::add_listing(SnapshotParts& parts) {
   parts.absent = listing_.absent;
 }
 
+std::optional<Position> SnapshotMaker::end_of_seam(size_t era) const {
+  return seams_.contains(era) ? seams_.at(era)->known_end() : std::nullopt;
+}
+
+// Says of a series whether it has expired in that piece. Null if none can have.
+std::function<bool(SeriesId)> SnapshotMaker::rules_that_expired(const Piece* piece,
+                                                                const SnapshotParts& parts,
+                                                                uint64_t& stages) {
+  if (piece == nullptr) return nullptr;
+  const StoreOptions& options = history_.context().options;
+  std::vector<std::pair<Retention, Duration>> rules = expired_.former_rules_that_reached(*piece);
+  // Rules that await their peers' may be wrong, unless they have been in force before.
+  const bool thinned = piece->stored.file && piece->stored.file->name().thinned != 0;
+  // Without a seam, the retention of all series counts only once it has erased the parting.
+  const bool counts = !options.retention_rules.empty() || parts.breaks.back().facts.seam;
+  if (counts && (!options.retention_awaited || thinned)) {
+    rules.emplace_back(Retention(options), expired_.age_of(*piece));
+  }
+  for (const auto& [retention, age] : rules) stages += retention.stage(age);
+  if (rules.empty()) return nullptr;
+  return [rules, catalog = parts.catalog](SeriesId series) {
+    return std::ranges::any_of(rules, [&](const auto& rule) {
+      return rule.first.expired(catalog->name(series), rule.second);
+    });
+  };
+}
+
 // For the last era of `parts`.
 void SnapshotMaker::add_stretch(SnapshotParts& parts, uint64_t& stages) {
-  const std::shared_ptr<ResolvedSpans>& copies = history_.resolved(parts.eras.size() - 1);
-  std::optional<Doubt> doubt = find_doubt(parts, parts.breaks.back().facts);
+  const size_t era = parts.eras.size() - 1;
+  const LineageBreak& facts = parts.breaks.back().facts;
+  const std::shared_ptr<ResolvedSpans>& copies = history_.resolved(era);
+  std::optional<Doubt> doubt = facts.seam ? find_seam(parts, facts) : find_doubt(parts, facts);
   if (!doubt) {
     if (copies) stretch_work_.emplace_back([copies] { copies->keep_only({}); });
     return;
   }
-  // A series leaves the stretch when a rule expires it at the parting. Otherwise a row would come
-  // back once the one that it repeats, or that corrected it, had been thinned out.
-  const StoreOptions& options = history_.context().options;
-  const Piece* oldest = first_piece_since(parts, *doubt);
-  std::vector<std::pair<Retention, Duration>> rules;
-  if (oldest) rules = expired_.former_rules_that_reached(*oldest);
-  if (oldest && !options.retention_rules.empty()) {
-    // Rules that await their peers' may be wrong, unless they have been in force before.
-    const bool thinned = oldest->stored.file && oldest->stored.file->name().thinned != 0;
-    if (!options.retention_awaited || thinned) {
-      rules.emplace_back(Retention(options), expired_.age_of(*oldest));
-    }
+  // A series leaves the stretch when a rule expires it in the earlier eras. Otherwise a row would
+  // come back once the one that it repeats, or that corrected it, had been thinned out.
+  doubt->expired = rules_that_expired(first_piece_since(parts, *doubt), parts, stages);
+  std::shared_ptr<SeamFinder> seam;
+  if (facts.seam) {
+    seam = seams_.try_emplace(era, std::make_shared<SeamFinder>()).first->second;
+    const auto own = piece_at(parts, era, Position{});
+    const Piece* newest_old = own == parts.pieces.begin() ? nullptr : &*std::prev(own);
+    doubt->expired_at_break = rules_that_expired(newest_old, parts, stages);
   }
-  for (const auto& [retention, age] : rules) stages += retention.stage(age);
-  if (!rules.empty()) {
-    doubt->expired = [rules, catalog = parts.catalog](SeriesId series) {
-      return std::ranges::any_of(rules, [&](const auto& rule) {
-        return rule.first.expired(catalog->name(series), rule.second);
-      });
-    };
+  const auto resolver =
+      std::make_shared<const StretchResolver>(parts, *doubt, stages, copies, seam);
+  Stretch& stretch = parts.eras.back().stretch.emplace(doubt->stretch);
+  stretch.resolve = std::bind_front(&StretchResolver::resolve, resolver);
+  if (seam) {
+    stretch.locate = std::bind_front(&StretchResolver::locate, resolver);
+    stretch.expired = std::bind_front(&StretchResolver::expired, resolver);
   }
-  const auto resolver = std::make_shared<const StretchResolver>(parts, *doubt, stages, copies);
-  parts.eras.back().stretch.emplace(doubt->stretch).resolve =
-      std::bind_front(&StretchResolver::resolve, resolver);
   stretch_work_.emplace_back([resolver] { resolver->resolve_files(); });
 }
 

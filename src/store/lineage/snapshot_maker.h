@@ -3,12 +3,12 @@
 #pragma once
 
 #include "store/common/options.h"
-#include "store/lineage/doubt.h"
 #include "store/lineage/expired_rows.h"
 
 namespace weir::storage {
 
 class History;
+class SeamFinder;
 
 class SnapshotMaker {
  public:
@@ -30,6 +30,8 @@ class SnapshotMaker {
   // For a lane: resolves the files of doubted stretches before a reader has to, and removes the
   // copies that are no longer needed. Null in a store without a doubted stretch.
   std::function<void()> stretch_work();
+  // Where the era's seam ends, if that has been found yet.
+  std::optional<Position> end_of_seam(size_t era) const;
 
  private:
   // All pieces up to the working era's `sealed`.
@@ -51,6 +53,8 @@ class SnapshotMaker {
   void add_pieces(size_t era, Range range, std::vector<Piece>& pieces) const;
   EraView view_of(size_t era) const;
   void add_listing(SnapshotParts& parts);
+  std::function<bool(SeriesId)> rules_that_expired(const Piece* piece, const SnapshotParts& parts,
+                                                   uint64_t& stages);
   void add_stretch(SnapshotParts& parts, uint64_t& stages);
 
   const History& history_;
@@ -58,7 +62,8 @@ class SnapshotMaker {
   Files files_;
   Listing listing_;
   SnapshotPtr snapshot_;
-  std::vector<std::function<void()>> stretch_work_;  // for `snapshot_`
+  std::vector<std::function<void()>> stretch_work_;      // for `snapshot_`
+  std::map<size_t, std::shared_ptr<SeamFinder>> seams_;  // by era
   std::shared_ptr<NewestMemo> memo_;
   std::pair<uint64_t, uint64_t> memo_state_;  // the rewrites and the erasure that it is for
   std::shared_ptr<std::atomic<bool>> was_read_ = std::make_shared<std::atomic<bool>>(false);

@@ -22,10 +22,33 @@ uint64_t StretchResolver::key_of(const Stored& span, Position limit) const {
   return checksum(tagged::encode_head(facts) + wire::encode(doubt.stretch.given_up));
 }
 
+Result<Stretch::Expired> StretchResolver::expired(const Progress& progress) const {
+  WEIR_ASSIGN(const SeamPlace place, locate(progress));
+  return expired_in_seam(parts, doubt, place);
+}
+
+Result<Position> StretchResolver::end(const Progress& progress) const {
+  if (!seam) return doubt.stretch.through;
+  WEIR_ASSIGN(const SeamPlace place, locate(progress));
+  return std::min(place.end, doubt.stretch.through);
+}
+
+Result<RowJudge> StretchResolver::judge_for(const Stored& span, Position limit,
+                                            const Progress& progress) const {
+  if (seam) {
+    WEIR_ASSIGN(const SeamPlace place, locate(progress));
+    return judge_of_seam(parts, doubt, place, limit, progress);
+  }
+  WEIR_ASSIGN(StretchJudge judge, StretchJudge::make(parts, doubt, span, limit, progress));
+  return std::bind_front(&StretchJudge::overruled, std::move(judge));
+}
+
 Result<Stored> StretchResolver::resolve(const Stored& span, Position limit,
                                         const Progress& progress) const {
+  WEIR_ASSIGN(const Position through, end(progress));
+  if (span.range().after >= through) return span;
   const auto make = [&](File* out) -> Result<SpanPtr> {
-    WEIR_ASSIGN(const StretchJudge judge, StretchJudge::make(parts, doubt, span, limit, progress));
+    WEIR_ASSIGN(const RowJudge judge, judge_for(span, limit, progress));
     Status judged;
     MergeOptions options{.kind = span.header().kind};
     options.name_of = [&](SeriesId id) -> Result<SeriesName> {
@@ -33,7 +56,7 @@ Result<Stored> StretchResolver::resolve(const Stored& span, Position limit,
       return known ? parts.catalog->name(*known).copy() : SeriesName{};
     };
     options.left_out = [&](const Rows& rows) {
-      Result<std::vector<size_t>> overruled = judge.overruled(rows);
+      Result<std::vector<size_t>> overruled = judge(rows);
       judged = overruled.status();
       return overruled;
     };
@@ -51,15 +74,20 @@ Result<Stored> StretchResolver::resolve(const Stored& span, Position limit,
 
 void StretchResolver::resolve_files() const {
   const Position limit = parts.eras.back().limit;
+  const auto warn = [](const Status& failure) {
+    log::warning("cannot resolve a lineage break: {}", message_of(failure));
+  };
+  const Result<Position> through = end({});
+  if (!through.ok()) return warn(through.status());
   std::vector<uint64_t> keys;
   for (auto piece = piece_at(parts, doubt.era, doubt.repeated + 1);
        piece != parts.pieces.end() && piece->era == doubt.era &&
-       piece->stored.range().after < doubt.stretch.through;
+       piece->stored.range().after < *through;
        ++piece) {
     keys.push_back(key_of(piece->stored, limit));
     if (!piece->stored.file || copies->has(keys.back())) continue;
     const Status resolved = resolve(piece->stored, limit, {}).status();
-    if (!resolved.ok()) log::warning("cannot resolve a lineage break: {}", message_of(resolved));
+    if (!resolved.ok()) warn(resolved);
   }
   copies->keep_only(keys);
 }

@@ -33,14 +33,6 @@ Timeline without_overlaps(const std::vector<DeletedRange>& ranges) {
   return timeline;
 }
 
-// A deletion in a doubted stretch stands where it ranks.
-Position rank_of(const Deletion& deletion, const EraView& era) {
-  const std::optional<Stretch>& stretch = era.stretch;
-  const bool doubted = stretch && stretch->may_be_dropped(deletion.position) &&
-                       deletion.position <= stretch->through;
-  return doubted ? stretch->elected : era.shown(deletion.position);
-}
-
 }  // namespace
 
 std::span<const DeletedRange> overlapping(std::span<const DeletedRange> timeline, int64_t from_ns,
@@ -50,13 +42,43 @@ std::span<const DeletedRange> overlapping(std::span<const DeletedRange> timeline
           std::ranges::upper_bound(first, timeline.end(), to_ns, {}, &DeletedRange::from_ns)};
 }
 
-DeletionIndex::DeletionIndex(const SnapshotParts& parts, const Selection& selection, Hides hides) {
-  if (hides == Hides::deleted) {
-    for (size_t era = 0; era < parts.eras.size(); ++era) {
-      add_era(parts.eras[era], selection);
-      add_forgotten(parts, era, selection);
-    }
+Result<DeletionIndex> DeletionIndex::of_all(const SnapshotParts& parts, const Selection& selection,
+                                            const Progress& progress) {
+  DeletionIndex index;
+  for (size_t era = 0; era < parts.eras.size(); ++era) {
+    if (deletions_in(parts.eras[era]).empty()) continue;
+    WEIR_ASSIGN(const Rank rank, rank_in(parts.eras[era], progress));
+    index.add_era(parts.eras[era], selection, rank);
+    index.add_forgotten(parts, era, selection, rank);
   }
+  index.finish(parts, selection);
+  return index;
+}
+
+DeletionIndex DeletionIndex::of_expired(const SnapshotParts& parts, const Selection& selection) {
+  DeletionIndex index;
+  index.finish(parts, selection);
+  return index;
+}
+
+auto DeletionIndex::rank_in(const EraView& era, const Progress& progress) -> Result<Rank> {
+  const std::optional<Stretch>& stretch = era.stretch;
+  Range early;
+  Position rank;
+  if (stretch && stretch->locate) {
+    WEIR_ASSIGN(const SeamPlace seam, stretch->locate(progress));
+    early.last = seam.end;
+    rank = seam.parted;
+  } else if (stretch && stretch->election) {
+    early = {*stretch->election - 1, stretch->through};
+    rank = stretch->elected;
+  }
+  return [&era, early, rank](const Deletion& deletion) {
+    return early.has(deletion.position) ? rank : era.shown(deletion.position);
+  };
+}
+
+void DeletionIndex::finish(const SnapshotParts& parts, const Selection& selection) {
   for (const Lapse& lapse : parts.lapses) {
     std::vector<SeriesId> lapsed = selection.series;
     std::erase_if(lapsed, [&](SeriesId id) {
@@ -72,8 +94,7 @@ DeletionIndex::DeletionIndex(const SnapshotParts& parts, const Selection& select
   of_any_series_ = without_overlaps(of_any_series_);
 }
 
-void DeletionIndex::add_era(const EraView& era, const Selection& selection) {
-  if (deletions_in(era).empty()) return;
+void DeletionIndex::add_era(const EraView& era, const Selection& selection, const Rank& rank) {
   const std::vector<SeriesId> selected = lineage_ids_of(era, selection.series);
   // Comparing bytes finds a repeated set many times sooner than matching its ids would.
   std::map<std::string_view, Timeline*> by_set;
@@ -89,16 +110,16 @@ void DeletionIndex::add_era(const EraView& era, const Selection& selection) {
           by_set.emplace_hint(known, bytes, store_ids.empty() ? nullptr : &add_timeline(store_ids));
     }
     if (known->second == nullptr) continue;
-    known->second->push_back({deletion.from_ns, deletion.to_ns, rank_of(deletion, era)});
+    known->second->push_back({deletion.from_ns, deletion.to_ns, rank(deletion)});
   }
 }
 
 void DeletionIndex::add_forgotten(const SnapshotParts& parts, size_t era,
-                                  const Selection& selection) {
+                                  const Selection& selection, const Rank& rank) {
   for (const ForgottenSeries& forgotten : forgotten_series(parts, era, selection)) {
     Timeline& timeline = add_timeline(forgotten.store_ids);
     for (const Deletion* deletion : forgotten.deletions) {
-      timeline.push_back({deletion->from_ns, deletion->to_ns, rank_of(*deletion, parts.eras[era])});
+      timeline.push_back({deletion->from_ns, deletion->to_ns, rank(*deletion)});
     }
   }
 }

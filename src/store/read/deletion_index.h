@@ -30,21 +30,28 @@ std::span<const DeletedRange> overlapping(std::span<const DeletedRange> timeline
 
 class DeletionIndex {
  public:
-  // Rows that retention has expired count as deleted, and are all that `expired` hides.
-  enum class Hides : uint8_t { deleted, expired };
+  // Rows that retention has expired count as deleted. Reads the disk if a seam may have a deletion.
+  static Result<DeletionIndex> of_all(const SnapshotParts& parts, const Selection& selection,
+                                      const Progress& progress);
+  static DeletionIndex of_expired(const SnapshotParts& parts, const Selection& selection);
 
   DeletionIndex() = default;
-  DeletionIndex(const SnapshotParts& parts, const Selection& selection,
-                Hides hides = Hides::deleted);
   DeletionIndex(DeletionIndex&&) noexcept = default;
+  DeletionIndex& operator=(DeletionIndex&&) noexcept = default;
 
   // All timelines in one, to rule a block out without looking at its series.
   const Timeline& of_any_series() const { return of_any_series_; }
   std::span<const Timeline* const> of(SeriesId store_id) const;
 
  private:
-  void add_era(const EraView& era, const Selection& selection);
-  void add_forgotten(const SnapshotParts& parts, size_t era, const Selection& selection);
+  // Gives the shown position at which a deletion of one era takes effect.
+  using Rank = std::function<Position(const Deletion&)>;
+
+  static Result<Rank> rank_in(const EraView& era, const Progress& progress);
+  void add_era(const EraView& era, const Selection& selection, const Rank& rank);
+  void add_forgotten(const SnapshotParts& parts, size_t era, const Selection& selection,
+                     const Rank& rank);
+  void finish(const SnapshotParts& parts, const Selection& selection);
   Timeline& add_timeline(std::span<const SeriesId> store_ids);
 
   std::deque<Timeline> timelines_;

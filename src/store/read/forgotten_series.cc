@@ -14,11 +14,12 @@ struct Sought {
   ForgottenSeries found;
 };
 
-// How far the era's history had come at the ruling that followed it. A delete from before then may
-// be older than the rows of a history that it never knew.
+// A break without a seam leaves out the deletes from before its ruling, which may be older than the
+// rows of a history that they never knew.
 Duration followed_from(const SnapshotParts& parts, size_t era) {
-  while (era > 1 && parts.breaks[era - 1].facts.log_time == 0ns) --era;
-  return parts.breaks[era - 1].facts.log_time;
+  const auto facts = [&]() -> const LineageBreak& { return parts.breaks[era - 1].facts; };
+  while (era > 1 && facts().log_time == 0ns && !facts().seam) --era;
+  return facts().seam ? Duration::min() : facts().log_time;
 }
 
 std::map<SeriesPattern, Sought> patterns_of(const EraView& era, Duration after,

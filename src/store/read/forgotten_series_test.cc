@@ -1,6 +1,4 @@
 // A delete by a plant that has forgotten some of the series that it is about.
-#include <gtest/gtest-spi.h>
-
 #include "store/test_node.h"
 
 namespace weir::test_store {
@@ -48,7 +46,24 @@ class ForgottenSeriesTest : public testing::Test {
                                .lineage = old.lineage(),
                                .shared_through = parted,
                                .doubted_through = resumed,
-                               .log_time = restored.last().log_time}),
+                               .log_time = restored.last().log_time,
+                               .seam = seam}),
+              ok());
+    a.offer(restored.live);
+  }
+
+  // The old history has a series of its own. The plant is restored, and has come this far at the
+  // ruling.
+  void rule_when_restored_has(const std::vector<Tick>& ticks) {
+    old.add({.writes = {{"m,bay=2", 1}}, .closes_seal = true});
+    a.offer(old.live);
+    for (const Tick& tick : ticks) restored.add(tick);
+    ASSERT_EQ(a.start_lineage({.old_last = old.last().position,
+                               .lineage = old.lineage(),
+                               .shared_through = parted,
+                               .doubted_through = parted,
+                               .log_time = ruled_at.value_or(restored.last().log_time),
+                               .seam = seam}),
               ok());
     a.offer(restored.live);
   }
@@ -75,6 +90,8 @@ class ForgottenSeriesTest : public testing::Test {
   Chain old{1};
   Chain restored{1};
   Position parted;
+  std::optional<SeamBounds> seam;  // none, as in a break of release 0.3.0
+  std::optional<Duration> ruled_at;
   Node a{world, "a"};
 };
 
@@ -144,10 +161,12 @@ TEST_F(ForgottenSeriesTest, AreNotHiddenByADeleteFromAGapBeforeThem) {
   EXPECT_EQ(samples_in(a.table()), Names{"m,bay=2 at 1"});
 }
 
-TEST_F(ForgottenSeriesTest, KnownBugSuchADeleteHidesLaterRowsOfASeriesThatItLists) {
+TEST_F(ForgottenSeriesTest, ADeleteFromAGapHidesEarlierRowsAndNoLaterOne) {
+  old.add({.writes = {{"m,bay=1", 2}}, .closes_seal = true});
+  parted = old.last().position;
+  seam = {.through = parted + 3};
   resend_a_delete_from_a_gap_before_writing("m,bay=1");
-  const Names shown = samples_in(a.table());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown, Names{"m,bay=1 at 1"}), "shown");
+  EXPECT_EQ(samples_in(a.table()), Names{"m,bay=1 at 1"});
 }
 
 TEST_F(ForgottenSeriesTest, AreNotHiddenByADeleteThatWaitedWhileAnotherPlantStoodIn) {
@@ -167,18 +186,26 @@ TEST_F(ForgottenSeriesTest, AreNotHiddenByADeleteThatWaitedWhileAnotherPlantStoo
   EXPECT_EQ(samples_in(a.table()), Names{});
 }
 
-TEST_F(ForgottenSeriesTest, KnownBugADeleteBetweenTheRestoreAndTheRulingMissesThem) {
-  old.add({.writes = {{"m,bay=2", 1}}, .closes_seal = true});
-  a.offer(old.live);
+TEST_F(ForgottenSeriesTest, AreHiddenByADeleteBetweenTheRestoreAndTheRuling) {
+  seam = {.through = parted};
+  rule_when_restored_has({{.opens_epoch = true}, deleting({.key = "m"}, {"m,bay=1"}), {}});
+  EXPECT_EQ(samples_in(a.table()), Names{});
+}
+
+// An idle leader's log time runs on, and the next leader's begins again at the last entry.
+TEST_F(ForgottenSeriesTest, AreHiddenByADeleteAfterAnIdlePlantsElection) {
+  seam = {.through = parted};
+  ruled_at = 1h;
+  rule_when_restored_has({{.opens_epoch = true}});
+  restored.add({.opens_epoch = true});
   restored.add(deleting({.key = "m"}, {"m,bay=1"}));
-  ASSERT_EQ(a.start_lineage({.old_last = old.last().position,
-                             .lineage = old.lineage(),
-                             .shared_through = parted,
-                             .log_time = restored.last().log_time}),
-            ok());
   a.offer(restored.live);
-  const Names shown = samples_in(a.table());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown, Names{}), "shown");
+  EXPECT_EQ(samples_in(a.table()), Names{});
+}
+
+TEST_F(ForgottenSeriesTest, StayAsTheyWereAfterADeleteBeforeARulingWithoutASeam) {
+  rule_when_restored_has({deleting({.key = "m"}, {"m,bay=1"})});
+  EXPECT_EQ(samples_in(a.table()), Names{"m,bay=2 at 1"});
 }
 
 TEST_F(ForgottenSeriesTest, AreFoundInAllEarlierHistoriesOfARebuiltPlant) {

@@ -43,13 +43,14 @@ class Search {
          const Progress& progress)
       : parts_(parts),
         counted_(counted),
-        deletions_(parts, selection),
+        selection_(selection),
         slice_{.from_ns = selection.from_ns,
                .to_ns = selection.to_ns,
                .deletions = &deletions_,
                .progress = &progress} {}
 
   Status run(std::span<Seeker* const> seekers) {
+    WEIR_ASSIGN(deletions_, DeletionIndex::of_all(parts_, selection_, *slice_.progress));
     const PieceList& pieces = parts_.pieces;
     // An open end says nothing of the present.
     const std::vector<int64_t> sure_until =
@@ -186,6 +187,7 @@ class Search {
 
   const SnapshotParts& parts_;
   Counted counted_;
+  const Selection& selection_;
   DeletionIndex deletions_;
   Slice slice_;
   std::vector<Seeker*> open_;  // in the slice's order

@@ -66,9 +66,8 @@ class Batches {
 class FinalScan final : public Scan {
  public:
   FinalScan(const std::shared_ptr<const SnapshotParts>& parts, const Selection& selection,
-            ScanOptions options, const Progress& progress)
-      : batches_(parts, selection, std::move(options), DeletionIndex(*parts, selection), progress) {
-  }
+            ScanOptions options, DeletionIndex deletions, const Progress& progress)
+      : batches_(parts, selection, std::move(options), std::move(deletions), progress) {}
 
   Result<bool> next(Rows& rows) override {
     clear_rows(rows);
@@ -171,8 +170,8 @@ class ChangeScan final : public CorrectionScan {
   // Summaries skip the blocks that nothing rewrites. A deletion does not erase a correction.
   void begin(const Selection& selection, bool positions) {
     const ScanOptions options{positions, [](const RunSummary&) { return true; }};
-    batches_.emplace(parts_, selection, options,
-                     DeletionIndex(*parts_, selection, DeletionIndex::Hides::expired), progress_);
+    batches_.emplace(parts_, selection, options, DeletionIndex::of_expired(*parts_, selection),
+                     progress_);
   }
 
   // The rows of the next batch that a different value replaces.
@@ -232,7 +231,10 @@ std::unique_ptr<RefusedScan> refusal_of(const SnapshotParts& parts, const Select
 
 std::unique_ptr<Scan> Snapshot::scan(const Selection& selection, ScanOptions options) const {
   if (auto refusal = refusal_of(*parts_, selection)) return refusal;
-  return std::make_unique<FinalScan>(parts_, selection, std::move(options), progress_);
+  Result<DeletionIndex> deletions = DeletionIndex::of_all(*parts_, selection, progress_);
+  if (!deletions.ok()) return std::make_unique<RefusedScan>(deletions.status());
+  return std::make_unique<FinalScan>(parts_, selection, std::move(options), *std::move(deletions),
+                                     progress_);
 }
 
 std::unique_ptr<CorrectionScan> Snapshot::corrections(const Selection& selection) const {

@@ -11,14 +11,27 @@
 
 namespace weir::storage {
 
-// What a reader must know of an era's doubted stretch (lineage/doubt.h), in plant positions.
+// Where an era's seam lies (lineage/seam.h). It holds for every position that the era has so far.
+struct SeamPlace {
+  Position shared;           // the seam follows this boundary
+  Position parted;           // the same, as an earlier era shows it. The seam ranks there
+  Position repeats_end;      // no later row can be one that an earlier history has too
+  Position end{UINT64_MAX};  // a boundary, once the era has come that far
+};
+
+// What a reader must know of the stretch with which an era begins (lineage/stretch.h), in plant
+// positions.
 struct Stretch {
+  // Whether a rule has expired a row of this series, by its store id, at this position.
+  using Expired = std::function<bool(SeriesId, Position)>;
+
   // Whether an earlier lineage's election may have dropped what the era has at this position.
   bool may_be_dropped(Position position) const { return election && position >= *election; }
   // Where the earlier history goes on, if it has given up this position.
   std::optional<Position> resumed_after(Position position) const;
 
   Position through;
+  // These four are for a break without a seam.
   std::optional<Position> election;
   Position elected;                    // the election's shown position, at which such entries rank
   std::vector<Position> retried_acts;  // that an earlier lineage took again
@@ -29,6 +42,9 @@ struct Stretch {
   // Blocks. Gives what to read in place of a span that begins before `through`, for a snapshot with
   // this EraView::limit: a copy that lacks the repeated and overruled rows.
   std::function<Result<Stored>(const Stored&, Position limit, const Progress&)> resolve;
+  // These two block, and are set only for a seam.
+  std::function<Result<SeamPlace>(const Progress&)> locate;
+  std::function<Result<Expired>(const Progress&)> expired;
 };
 
 // One lineage, in its own plant positions.

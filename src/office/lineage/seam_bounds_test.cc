@@ -1,0 +1,73 @@
+#include "office/lineage/seam_bounds.h"
+
+#include "office/lineage/succession.h"
+#include "store/test_node.h"
+
+namespace weir::office {
+namespace {
+
+using test_store::end_of;
+
+// The store has six seals. A rival is at position 900.
+class SeamBoundsTest : public testing::Test {
+ protected:
+  SeamBoundsTest() { chain.add_seals(6); }
+
+  // Its own election comes two entries after that seal.
+  Manifest restored_to(size_t seal) const {
+    const Landmark follows = chain.sealed[seal]->header().last.landmark();
+    return {.lineage = chain.lineage(),
+            .epochs = {chain.epochs[0], {follows.position + 3, 5, follows}},
+            .head = {.position = {900}}};
+  }
+
+  SeamBounds bounds_of(const Manifest& rival, bool side_by_side = false) const {
+    const Parting parting =
+        node.store->snapshot()->parting_from(rival.lineage, landmarks_in(rival)).value();
+    LineageBreak facts;
+    place_seam(node.office(), rival, parting, side_by_side, facts);
+    return facts.seam.value();
+  }
+
+  test_store::World world;
+  test_store::Node node{world, "a"};
+  test_store::Chain chain{1};
+};
+
+TEST_F(SeamBoundsTest, EndBeforeTheRivalsOwnElectionOrElseAtTheRuling) {
+  node.offer(chain.sealed);
+  Manifest rival = restored_to(2);
+  EXPECT_EQ(bounds_of(rival), SeamBounds{end_of(chain.sealed[2]) + 2});
+  rival.epochs.pop_back();
+  EXPECT_EQ(bounds_of(rival), SeamBounds{{900}});
+}
+
+TEST_F(SeamBoundsTest, ARebuiltPlantHasNoSeamUnlessItRanBesideTheOld) {
+  node.offer(chain.sealed);
+  const Manifest rebuilt{.lineage = 2, .epochs = {{{1}, 2}}, .head = {.position = {900}}};
+  EXPECT_EQ(bounds_of(rebuilt), SeamBounds{});
+  EXPECT_EQ(bounds_of(rebuilt, true), (SeamBounds{{900}, true}));
+  EXPECT_EQ(bounds_of(restored_to(2), true), (SeamBounds{{900}, true}));
+}
+
+TEST_F(SeamBoundsTest, AnElectionInARangeThatWasGivenUpMayBeTheOldHistorys) {
+  node.offer(chain.sealed[0]);
+  ASSERT_EQ(node.start_lineage({node.store->position(), chain.lineage(), end_of(chain.sealed[2])}),
+            ok());
+  node.offer(test_store::part(chain.sealed, 3, 6));
+  EXPECT_EQ(bounds_of(restored_to(1)), SeamBounds{{900}});
+  EXPECT_EQ(bounds_of(restored_to(3)), SeamBounds{end_of(chain.sealed[3]) + 2});
+}
+
+TEST_F(SeamBoundsTest, AHistoryThatWasEndedMayHaveRunUntilTheRuling) {
+  node.offer(chain.sealed);
+  ASSERT_EQ(node.start_lineage({.old_last = node.store->position(),
+                                .lineage = chain.lineage(),
+                                .shared_through = end_of(chain.sealed[1])}),
+            ok());
+  EXPECT_EQ(bounds_of(restored_to(4)), (SeamBounds{{900}, true}));
+  EXPECT_EQ(bounds_of(restored_to(1)), SeamBounds{end_of(chain.sealed[1]) + 2});
+}
+
+}  // namespace
+}  // namespace weir::office
