@@ -4,6 +4,7 @@ import base64
 import contextlib
 import random
 import shutil
+import time
 
 import pytest
 from test_link_repair import TINY, resend_code
@@ -117,11 +118,14 @@ def test_a_node_that_its_peers_have_outrun_still_exports_its_last_copies(start_c
             ballast.unlink()
         keeper.start()
         wait_until(lambda: keeper.status()["kept_after"] >= lost, "the catch-up")
-        plant.write("m value=3 3")
+        later_ns = time.time_ns()
+        plant.write(f"m value=3 {later_ns}")
         plant.faults(mode="pass")
 
         export = ("export", resend_code(cluster), tmp_path / "disk", *keeper.target)
         wait_until(lambda: weir(*export, check=False).returncode == 0, "an export")
         weir("import", tmp_path / "disk", *office.target)
         cluster.wait_for_rows(values, [[1]])
-        assert wait_until(lambda: keeper.sql(values))["rows"] == [[3]]
+        kept_times = f"SELECT value FROM samples WHERE key = 'm' AND time_ns >= {later_ns}"
+        assert wait_until(lambda: keeper.sql(kept_times))["rows"] == [[3]]
+        assert keeper.post("/sql", values).status == 409
