@@ -8,3 +8,5 @@
 - **Left:** A quotient that passes through a subquery, a function, a sign or an aggregate, or meets a parameter without a type, is a float from there on. As a float, `total / 1000` is cast to an integer with halves to even.
 - **Cost:** Such a formula is worked out in long doubles, which are slower: in one run on a busy machine, `sum(i / 1000 * 1.15)` of 20 million rows took 2.07 s, and 0.17 s before.
 - **Test:** `test_a_formula_that_goes_on_from_a_quotient_loses_no_cent` and `test_a_formula_of_exact_numbers_is_the_nearest_float`. `test_a_quotient_from_a_subquery_loses_no_cent` is expected to fail.
+
+What is left open here, and its expected failures, were settled [later](postgresql-answers-or-refuses.md).

@@ -7,3 +7,5 @@
 - **Not fixed:** Stored files have no finer position, and one that was made up would not be a place in the chain. The scan does give these rows in order, but SQL has no column for that.
   It would take a new column, or a new format at both ends of the diode.
 - **Test:** `Corrections.KnownBugThoseOfOneTickShareAPosition`.
+
+The table has since got the column `revision`, which counts the rows of one sample as the scan gives them.

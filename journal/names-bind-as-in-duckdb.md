@@ -9,3 +9,5 @@ An independent test of clients found three kinds. All are open: each is a rule o
 | `time::date IN (SELECT time FROM hot)`, where `hot` selects `time::date` | wrong rows, since the cast's column has another name and `time` is the outer row's | Naming the cast makes it an alias, which brings in the second fault |
 
 - **Test:** `test_a_name_means_the_column_that_it_does_in_postgresql`, expected to fail.
+
+What is left open here, and its expected failures, were settled [later](postgresql-answers-or-refuses.md).

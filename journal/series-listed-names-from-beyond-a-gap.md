@@ -20,3 +20,5 @@ While reads stop at a gap before a break, they leave out the names at the catalo
 **Cost.** The names in a lineage's first held files are copied once more.
 
 **Tests.** `NamesTest.AfterABreakASeriesFromBeyondAGap*`, `SoIsOneFromBeyondAGap*`, `ASeriesFromASkippedGapKeepsItsName*`, and `NamesTest.KnownBug*`.
+
+What is left open here, and its expected failures, were settled [later](where-a-series-first-showed.md).

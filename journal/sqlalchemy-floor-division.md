@@ -22,3 +22,5 @@ SQLAlchemy 1.4 also sends that text for `t.c.n / t.c.m`.
 It stays a known issue. SQLAlchemy 1.4 was run for this entry; what version 2 sends is taken from the finder's report.
 
 - **Test:** `test_the_floor_division_of_sqlalchemy_gives_a_whole_number`, which is expected to fail.
+
+What is left open here, and its expected failures, were settled [later](postgresql-answers-or-refuses.md).

@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from harness import Cluster, Load
-from harness.postgresql import compare, postgresql  # noqa: F401
+from harness.postgresql import agree, compare, postgresql  # noqa: F401
 from harness.site import release_hosts
 
 # Each takes minutes, and would otherwise be left running alone at the end.

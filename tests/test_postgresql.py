@@ -425,7 +425,7 @@ def test_the_kinds_of_statement_that_grafana_sends(url):
     assert "samples" in psql(url, tables).split()
     assert psql(url, columns).split() == COLUMNS
     assert "at replicas" in psql(url, f"EXPLAIN {panel}")
-    assert psql(url, panel) == "1782999900.0|0.30000000000000004\n"
+    assert psql(url, panel) == "1782999900|0.30000000000000004\n"
 
 
 def test_answer_from_a_silent_source_comes_with_a_notice(cluster):

@@ -4,10 +4,8 @@ import datetime
 import decimal
 import random
 
-import psycopg
 import pytest
 
-from harness.known import expect, known_bug
 from harness.postgresql import SEED
 
 ZONES = ["UTC", "Europe/Stockholm", "America/St_Johns", "Asia/Kathmandu", "Australia/Lord_Howe"]
@@ -405,19 +403,18 @@ def test_rows(compare):
         "(k, t) NOT IN (('a', '2024-05-01T12:00:00Z'))",
         "(k, n) = ('a', 4.4)",
         "(k, n) IN (('a', '04'), ('b', '6'))",
-        "(k, n) NOT IN (VALUES ('a', 4), ('c', NULL))",
-        "(k, n) NOT IN (SELECT 'a', 4 UNION SELECT 'c', NULL)",
+        "(k, n) NOT IN (VALUES ('a', 4), ('c', 5))",
         "(k, x) IN (VALUES ('a', 1.5), ('b', NULL))",
         "timestamptz '2024-05-01 01:00:00' <= ANY (SELECT t::date FROM (SELECT t) u)",
         "timestamptz '2024-05-01 01:00:00' <= ANY (SELECT date '2024-05-01' FROM pg_type)",
     ]
     cases = [(f"SELECT k FROM {rows} WHERE {condition} ORDER BY k",) for condition in conditions]
     for test in (
-        "(k, x) IN (VALUES ('a', 1.5), ('b', NULL))",
-        f"(k, x) IN (SELECT k, x FROM {rows})",
+        "(k, n) IN (VALUES ('a', 4), ('b', 6))",
+        f"(k, n) IN (SELECT k, n FROM {rows})",
     ):
         cases.append(
-            (f"SELECT {test}, count(*) FILTER (WHERE {test}) FROM {rows} GROUP BY k, x ORDER BY k",)
+            (f"SELECT {test}, count(*) FILTER (WHERE {test}) FROM {rows} GROUP BY k, n ORDER BY k",)
         )
     for default in ("'2024-05-02'", "date '2024-05-02'", "timestamp '2024-05-02 01:00'"):
         cases.append((f"SELECT lead(t, 1, {default}) OVER (ORDER BY t) FROM {rows} ORDER BY k",))
@@ -442,22 +439,333 @@ def test_a_time_with_a_zone_needs_no_seconds(compare):
     compare(cases, "Europe/Stockholm")
 
 
-@known_bug("DuckDB's binder takes a name for another column than PostgreSQL's does")
-@pytest.mark.parametrize(
-    "statement, expected",
-    [
-        ('SELECT -n AS "N" FROM {} ORDER BY n', [-1, -2, -3]),
-        ("SELECT n * 10 AS n FROM {} GROUP BY n * 10 HAVING n * 10 < 25 ORDER BY 1", [10, 20]),
-        (
-            "SELECT n FROM {0} WHERE n IN (SELECT n FROM (SELECT n::int FROM {0} WHERE n = 2) u)",
-            [2],
-        ),
-    ],
+NUMBERS = "(VALUES (1), (2), (3)) v(n)"
+TIMES = (
+    "(VALUES (timestamptz '2024-01-01 09:00Z', 70), ('2024-01-02 08:00Z', 160), "
+    "('2024-01-02 07:00Z', 20)) t(time, value)"
 )
-def test_a_name_means_the_column_that_it_does_in_postgresql(shared_cluster, statement, expected):
-    with psycopg.connect(shared_cluster.office[0].pg, autocommit=True) as connection:
-        rows = connection.execute(statement.format("(VALUES (1), (2), (3)) v(n)")).fetchall()
-    expect([n for (n,) in rows] == expected, f"got {rows}")
+
+
+def test_columns_have_their_names(agree):
+    items = ["n::text", "(n + 1)::text", "1::float", "'2024-05-01'::date", "n::varchar(3)", "true"]
+    items += ["count(*)", "max(n)::bigint", "n + 1", "-n", "N AS Total", 'n AS "Total"', "V.N"]
+    items += ["coalesce(n, 1)", "nullif(n, 1)", "CASE WHEN n > 1 THEN 1 END", "greatest(n, 1)"]
+    items += ["CASE WHEN n > 1 THEN 1 ELSE n END", "(SELECT 1 AS one)", "(SELECT max(2))::text"]
+    items += ["EXISTS (SELECT 1)", "n IN (SELECT 1)", "(ARRAY[n])[1]", "rank() OVER ()", "1::bool"]
+    items += ["trim(' a')", "substring('abc' FROM 2)", "position('b' IN 'abc')", "'a' || 'b'"]
+    items += ["extract(year FROM date '2024-05-01')", "date_part('year', date '2024-05-01')"]
+    items += ["interval '1 day'", r"'a_' LIKE 'a\_'", "'a' SIMILAR TO 'a'", "(n, n) IS NULL"]
+    items += ["percentile_cont(0) WITHIN GROUP (ORDER BY n DESC)", "1 = ANY(ARRAY[n])", "1e3"]
+    items += ["timestamp '2024-05-01' AT TIME ZONE 'UTC'", "count(*) OVER ()", "2::numeric"]
+    listed = [f"SELECT {item} FROM (VALUES (2)) v(n) GROUP BY n" for item in items]
+    agree([*listed, "VALUES (1, 2)", "SELECT column2 FROM (VALUES (1, 2)) v"])
+
+
+def test_a_name_means_the_column_that_it_does_in_postgresql(agree):
+    statements = [
+        f'SELECT -n AS "N" FROM {NUMBERS} ORDER BY n',
+        f'SELECT -n AS n, n AS "N" FROM {NUMBERS} ORDER BY n',
+        f'SELECT DISTINCT ON (n) n % 2 AS "N" FROM {NUMBERS} ORDER BY n',
+        f'SELECT n % 2 AS "N", count(*) FROM {NUMBERS} GROUP BY "N" ORDER BY "N"',
+        f'SELECT n % 2 AS "N", count(*) FROM {NUMBERS} GROUP BY ROLLUP("N") ORDER BY 1',
+        f"SELECT n % 2 AS n, count(*) FROM {NUMBERS} GROUP BY n ORDER BY 1",
+        f"SELECT n * 10 AS n FROM {NUMBERS} GROUP BY n * 10 HAVING n * 10 < 25 ORDER BY 1",
+        f"SELECT max(n) AS n FROM {NUMBERS} HAVING max(n) > 1",
+        f"SELECT sum(n) AS n FROM {NUMBERS} HAVING n > 1",
+        f"SELECT n FROM {NUMBERS} WHERE n IN (SELECT n FROM (SELECT n::int FROM "
+        f"{NUMBERS} WHERE n = 2) u)",
+        f"SELECT n FROM {NUMBERS} WHERE EXISTS (SELECT 5 AS n FROM (VALUES (1)) w(m) WHERE n = 2)",
+        f"SELECT (SELECT n + 1 AS n) FROM {NUMBERS} ORDER BY 1",
+        f"SELECT * FROM {NUMBERS}, LATERAL (SELECT 5 AS n, n AS m) l ORDER BY 1",
+        f'SELECT (SELECT n FROM (SELECT 7 AS "N") u) FROM {NUMBERS} ORDER BY 1',
+        f'SELECT n FROM (SELECT 7 AS "N") u, {NUMBERS} ORDER BY 1',
+        f'SELECT n AS m, -n AS "M" FROM {NUMBERS} UNION SELECT 9, 9 ORDER BY m',
+        f"SELECT time::time FROM {TIMES} ORDER BY time",
+        f"SELECT (time + interval '1h')::time FROM {TIMES} ORDER BY time",
+        f'SELECT time::time AS "Time" FROM {TIMES} ORDER BY time',
+        f"SELECT time, time::date FROM {TIMES} ORDER BY time",
+        f"SELECT *, time::date FROM {TIMES} ORDER BY time",
+        f"SELECT *, time FROM {TIMES} ORDER BY time",
+        f"SELECT time FROM (SELECT time::date, time FROM {TIMES}) u",
+        f"SELECT time::date, count(*) FROM {TIMES} GROUP BY time::date "
+        "HAVING time::date > '2024-01-01' ORDER BY time",
+        f"SELECT time::date, count(*) FROM {TIMES} GROUP BY 1 ORDER BY count DESC",
+        f"SELECT time::date FROM {TIMES} WHERE time > '2024-01-02 07:30Z' ORDER BY time::date",
+        f"SELECT floor(value / 50.0) AS value FROM {TIMES} GROUP BY 1 "
+        "HAVING floor(value / 50.0) >= 1 ORDER BY 1",
+        f"WITH s AS (SELECT * FROM {TIMES}), hot AS (SELECT time::date FROM s WHERE value > 100) "
+        "SELECT value FROM s WHERE time::date IN (SELECT time FROM hot) ORDER BY 1",
+        f"WITH s AS (SELECT * FROM {TIMES}) SELECT value / 100.0 AS value FROM s "
+        "GROUP BY value / 100.0 HAVING value / 100.0 > 1",
+        "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 AS n FROM r WHERE n < 3) "
+        'SELECT -n AS "N" FROM r ORDER BY n',
+        f"SELECT w.n FROM {NUMBERS} JOIN (VALUES (9), (8)) w(n) ON v.n + w.n = 10 ORDER BY n",
+        'SELECT -g AS "G" FROM generate_series(1, 3) g ORDER BY g',
+        f"SELECT * FROM {NUMBERS} JOIN (VALUES (2, 1)) w(n, m) USING (n) ORDER BY n",
+        f"SELECT n, count(*) FROM {NUMBERS} NATURAL FULL JOIN (VALUES (7)) w(n) "
+        "GROUP BY n HAVING n > 1 ORDER BY n",
+    ]
+    agree(statements)
+
+
+def test_quotients_and_means_have_their_digits(agree):
+    dice = random.Random(SEED)
+
+    def number():
+        size = 10 ** dice.randint(1, 7)
+        return f"({dice.randint(-size, size)}.{dice.choice(['0', '5', '125', '07'])})"
+
+    forms = ["round({a} / {b}, 20)", "floor({a} / 7 * 7)", "round({a} / {b} * ({c} / 7.0), 6)"]
+    forms += [
+        "({a} / 1000)::int",
+        "({a} / 8)::numeric(7, 2)",
+        "ceil({a} / 4), trunc({a} / 4), trunc({a} / 7, 3)",
+        "round(-({a} / 1e3) * {b}, 2)",
+        "{a} % {b}",
+        "{a} / ({b} - {b})",
+    ]
+    forms += [
+        "round(q * 1.15, 2), round(sum(q) * 1.15, 2) FROM (SELECT {a} / 1000 AS q) s GROUP BY q"
+    ]
+    forms += [
+        "round(avg(x), 20), round(avg(x::int)) FROM (VALUES ({a}), ({b}), ({c}), (NULL)) v(x)"
+    ]
+    forms += [
+        "avg(x) OVER (ORDER BY x ROWS 1 PRECEDING) FROM (VALUES ({a}), ({b})) v(x) ORDER BY x"
+    ]
+    forms += ["round({a}::numeric * {b}::numeric * 0.001::numeric, 9)", "{a}::float / {b}"]
+    statements = [dice.choice(forms).format(a=number(), b=number(), c=number()) for _ in range(700)]
+    statements += [
+        "round(kwh * 1.15, 2) FROM (SELECT 1058300 / 1000.0 AS kwh) s",
+        "floor(3 / 7.0 * 7)",
+    ]
+    statements += ["1714564800040000500 / 1e9", "1714564800040000500::numeric / 1000000000"]
+    statements += ["avg(n) FROM (VALUES (1714564800040000500), (1714564800040000502)) v(n)"]
+    statements += ["round(avg(n)) FROM (VALUES (2), (3)) v(n)", "0.123456789012::numeric", "1.5e-3"]
+    statements += [
+        "1 / NULL::numeric",
+        "NULL::numeric / 0",
+        "avg(n) FROM (SELECT 1 WHERE false) v(n)",
+    ]
+    agree([f"SELECT {statement}" for statement in statements])
+
+
+def test_floats_and_division_by_zero(agree):
+    forms = [
+        f"round({half}::float8), round({half})" for half in ("0.5", "1.5", "2.5", "-2.5", "2.6")
+    ]
+    for kind in ("int", "bigint", "smallint", "numeric", "float8", "real"):
+        forms += [f"1::{kind} / 0::{kind}", f"(NULL::{kind} / 0::{kind})::text"]
+        forms += [f"(6::{kind} / nullif(n, 0))::int FROM (VALUES (0), (2)) v(n) ORDER BY n"]
+        forms += [
+            f"CASE WHEN n <> 0 THEN 6::{kind} / n END::int FROM (VALUES (0), (2)) v(n) ORDER BY n"
+        ]
+        forms += [f"n FROM (VALUES (0), (2)) v(n) WHERE n <> 0 AND 6::{kind} / n > 1"]
+    forms += [
+        "5 % 0",
+        "mod(5.5, 0)",
+        "interval '1 hour' / 0",
+        "interval '1 hour' / 4",
+        "'nan'::float / 0",
+    ]
+    forms += [
+        f"'{x}'::{kind}::text"
+        for kind in ("float8", "real")
+        for x in (
+            "3",
+            "-0",
+            "0.1",
+            "1e15",
+            "123456789012345",
+            "1e-5",
+            "0.0001",
+            "1e6",
+            "123456",
+            "inf",
+            "-inf",
+            "nan",
+            "1.5e30",
+        )
+    ]
+    forms += [
+        "'kW ' || 3::float",
+        "concat(true, 2::float, NULL), concat_ws(',', false, 1), 'a' || true",
+    ]
+    agree([f"SELECT {form}" for form in forms])
+
+
+def test_nulls_in_orders_and_rows(agree):
+    rows = "(VALUES (1, 1), (1, NULL), (2, NULL), (NULL, 1), (0, 5), (NULL, NULL)) v(a, b)"
+    forms = [
+        f"a, b FROM {rows} ORDER BY a DESC, b {way}" for way in ("", "DESC", "DESC NULLS LAST")
+    ]
+    forms += [f"a FROM {rows} UNION SELECT 7 ORDER BY a DESC LIMIT 2"]
+    forms += [f"string_agg(coalesce(a, 9)::text, '' ORDER BY a DESC) FROM {rows}"]
+    forms += [f"(ARRAY(SELECT a FROM {rows} ORDER BY a DESC))[1] AS first"]
+    tests = [
+        f"(a, b) {test} {other}"
+        for test in ("=", "<>", "<", "<=", ">", ">=", "IS DISTINCT FROM")
+        for other in ("(1, 1)", "(1, NULL::int)", "(b, a)")
+    ]
+    tests += [
+        "(a, b) IN ((1, 1), (2, NULL))",
+        "(a, b) NOT IN ((1, 1), (0, NULL))",
+        "(a, b) IN ((1, 1))",
+    ]
+    tests += ["(a, b) BETWEEN (0, 9) AND (2, 0)", "v IS NULL", "v IS NOT NULL"]
+    tests += ["rank() OVER (ORDER BY a DESC)", "rank() OVER w"]
+    forms += [f"{test} FROM {rows} WINDOW w AS (ORDER BY b DESC) ORDER BY a, b" for test in tests]
+    forms += [f"a FROM {rows} WHERE (a, b) IN (VALUES (1, 1), (2, NULL))"]
+    agree([f"SELECT {form}" for form in forms])
+
+
+def test_texts_and_arrays(agree):
+    forms = [
+        f"substr('gödsel', {first}{count})"
+        for first in (-9, -2, 0, 1, 3, 9)
+        for count in ("", ", 0", ", 4", ", -1")
+    ]
+    forms += ["'gödsel'::varchar(3)", "CAST(12345 AS character varying(2))", "'ab'::varchar(9)"]
+    forms += [
+        "'abc'::char",
+        "'abc'::char(2)",
+        "NULL::char(3)",
+        "btrim('  a '), btrim('xaxy', 'yx')",
+    ]
+    forms += ["format('%s kWh, 5%%', 5)", "format('%s%s %s', NULL, true, 2::float)", "format('%s')"]
+    forms += ["format('{}')", "format(NULL, 1)", "split_part('a,b', ',', -1)", "'a' || NULL"]
+    forms += [
+        f"regexp_replace({arguments})"
+        for arguments in (
+            "'abcd', 'a|ab|abc', '-'",
+            r"E'a\nb', 'a.b', '-'",
+            r"'abc', '(b)', '[\&\1\\]'",
+            "'a,b,c', '^.*?,', ''",
+            "'aAa', 'a', '-', 'gi'",
+            r"'a  b', '\s*', '', 'g'",
+        )
+    ]
+    lists = ["ARRAY[1, 2]", "ARRAY[1, NULL]", "ARRAY[]::int[]", "NULL::int[]"]
+    for one in lists:
+        forms += [f"array_length({one}, 1)", f"array_to_string({one}, ',')", f"({one})[0]"]
+        forms += [f"array_position({one}, 2)", f"array_to_string(array_append({one}, 3), ',') AS a"]
+        forms += [f"({one})[n] FROM {NUMBERS} ORDER BY n", f"array_length(({one})[0:1], 1)"]
+        for other in lists:
+            forms += [f"{one} {test} {other}" for test in ("@>", "<@", "&&", "=")]
+            forms += [f"array_to_string({one} || {other}, ','), array_cat({one}, {other}) IS NULL"]
+    forms += [
+        f"array_length(string_to_array({text}, {glue}), 1)"
+        for text in ("'a,b'", "''", "NULL")
+        for glue in ("','", "''", "NULL")
+    ]
+    document = """'{"a": {"b": [5, "x"], "c/d": 1}}'::json"""
+    forms += [f"{document} #>> '{path}'" for path in ("{a,b,1}", "{a,c/d}", "{z}")]
+    forms += [f"1, j -> 'z' IS NULL, (j -> 'a' -> 'b' ->> 0 || 'x') FROM (SELECT {document}) v(j)"]
+    agree([f"SELECT {form}" for form in forms])
+
+
+@pytest.mark.parametrize("zone", ZONES)
+def test_times_are_written_and_binned(agree, zone):
+    dice = random.Random(SEED)
+    patterns = (
+        "YYYY YYY YY Y IYYY IYY IY IW ID Q MM MONTH Month MON Mon WW W DAY Day DY Dy DDD DD D J"
+    )
+    patterns += " HH24 HH12 HH AM PM MI SS SSSS SSSSS MS US FF1 FF4 FF6 OF TZH TZM"
+    pieces = [*patterns.split(), *patterns.lower().split()]
+    pieces += [f"FM{piece}" for piece in patterns.split()]
+    marks = ["-", " ", ":", ", ", '"T"', '" of "', "/", ".", "", "é"]
+    forms = []
+    for _ in range(300):
+        time = datetime.datetime.fromisoformat(
+            dice.choice([*CHANGES, "2021-01-01 00:00", "2024-12-30 12:00"])
+        )
+        time += datetime.timedelta(seconds=dice.choice([3600, 400 * 86400]) * dice.uniform(-1, 1))
+        given = f"'{time}Z'::{dice.choice(['timestamptz', 'timestamptz', 'timestamp', 'date'])}"
+        pattern = "".join(
+            dice.choice(pieces) + dice.choice(marks) for _ in range(dice.randint(0, 4))
+        )
+        stride = dice.choice(["15 minutes", "1 day", "7 days", "0.7 seconds", "1 month", "0"])
+        origin = dice.choice(["'2000-01-01'", "timestamptz '2030-01-01 00:07Z'"])
+        forms += [
+            f"to_char({given}, '{pattern}')",
+            f"date_bin('{stride}', '{time}Z'::timestamptz, {origin})",
+        ]
+    forms += ["date_bin('1 hour', timestamp '1969-05-01 10:20', timestamp '2000-01-01 00:30')"]
+    forms += ["date_trunc('month', date '2024-05-07') AT TIME ZONE 'Asia/Tokyo'"]
+    agree([f"SELECT {form}" for form in forms], zone, refusals=0.02)
+
+
+@pytest.mark.parametrize("zone", ZONES[:3])
+def test_times_are_read_by_their_format(agree, zone):
+    dice = random.Random(SEED)
+    formats = {
+        "YYYY-MM-DD HH24:MI:SS": "%Y-%m-%d %H:%M:%S",
+        "YYYYMMDDHH24MI": "%Y%m%d%H%M",
+        'YYYY-MM-DD"T"HH24:MI:SS.USTZH:TZM': "%Y-%m-%dT%H:%M:%S.%f-03:30",
+        "YYYY-MM-DD HH24:MI:SS.MS TZH": "%Y-%m-%d %H:%M:%S.5 +02",
+        "DD/MM/YY HH12:MI AM": "%-d/%-m/%y %I:%M %p",
+        "Dy, DD Mon YYYY": "%a, %d %b %Y",
+        "FMMonth FMDD, YYYY HH24": "%B %-d, %Y",
+        "yyyy-mm": "%Y/%m",
+    }
+    plain, mangled = [], []
+    for _ in range(300):
+        time = datetime.datetime.fromisoformat(dice.choice(CHANGES))
+        time += datetime.timedelta(seconds=dice.choice([7200, 9000 * 86400]) * dice.uniform(-1, 1))
+        pattern, own = dice.choice(list(formats.items()))
+        text, function = time.strftime(own), dice.choice(["to_timestamp", "to_date"])
+        plain.append(f"SELECT {function}('{text}', '{pattern}')")
+        at = dice.randrange(len(text))
+        text = text[:at] + dice.choice(["", *"0139 -+:x"]) + text[at + dice.choice([0, 1, 1, 99]) :]
+        mangled.append(f"SELECT {function}('{text}', '{pattern}')")
+    agree(plain, zone)
+    agree(plain + mangled, zone, refusals=0.3)
+
+
+def test_numbers_and_lengths_are_written_and_bucketed(agree):
+    dice = random.Random(SEED)
+    forms = []
+    for _ in range(600):
+        whole = dice.choice(["9999999", "9,999,990", "9G999G999", "0000000", "9,990,999"])
+        fraction = (
+            dice.choice(["", "", ".99", ".00", ".09", ".909"])
+            if "G" not in whole
+            else dice.choice(["", "D99"])
+        )
+        number = dice.choice(
+            [0, 0.5, -0.004, 12.005, dice.randint(-(10**6), 10**6) / dice.choice([1, 8, 1000])]
+        )
+        given = f"({number})::{dice.choice(['numeric', 'float8', 'int'])}"
+        forms.append(f"to_char({given}, '{dice.choice(['', 'FM'])}{whole}{fraction}')")
+    forms += [
+        f"to_char({given}, '{pattern}')"
+        for pattern in ("HH24:MI:SS.MS", "HH12 AM SSSS", "FMHH24")
+        for given in ("interval '2 days 30 hours 5.25 seconds'", "time '00:07:09'")
+    ]
+    forms += ["to_char(interval '14 months 3 days', 'YYYY-MM DD')", "to_char(NULL::date, 'YYYY')"]
+    forms += [
+        f"width_bucket(({x})::{kind}, {bounds}, 5)"
+        for x in (-1, 0, 2, 5.5, 10, 11, "NULL")
+        for kind in ("numeric", "float8")
+        for bounds in ("0, 10", "10, 0", "1, 1")
+    ]
+    forms += ["make_interval(days => 3, secs => 1.5)", "make_interval(0, 0, 1, 2, 3, 4)"]
+    agree([f"SELECT {form}" for form in forms])
+
+
+def test_parts_of_a_time_have_their_types(agree):
+    time = "timestamptz '2024-05-01 10:20:30.5Z'"
+    parts = ["year", "hour", "dow", "isodow", "week", "second", "epoch", "century", "microseconds"]
+    forms = [f"extract({part} FROM {time}), date_part('{part}', {time})" for part in parts]
+    forms += [
+        f"extract(minute FROM {time}) / 8",
+        f"{time} + floor(extract(minute FROM {time}) / 15) * interval '15 min'",
+    ]
+    forms += [
+        f"{time} - extract(dow FROM {time}) * interval '1 day'",
+        f"extract(hour FROM {time})::text",
+    ]
+    agree([f"SELECT {form}" for form in forms], "Europe/Stockholm")
 
 
 def test_other_forms(compare):

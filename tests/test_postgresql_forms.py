@@ -8,8 +8,6 @@ import asyncpg
 import psycopg
 import pytest
 
-from harness.known import expect, known_bug
-
 
 @pytest.fixture(scope="module")
 def session(shared_cluster):
@@ -69,17 +67,64 @@ def test_a_column_may_have_its_schema_beside_a_cte(session):
         ("7 / 2", "3.5"),
         ("1 / 0 = 'infinity'::float", "true"),
         ("n FROM (VALUES (1), (NULL)) v(n) ORDER BY n DESC LIMIT 1", "1"),
-        ("round(2.5::float)", "3.0"),
+        ("round(2.5::double)", "3.0"),
         ("'feeder'::varchar(3)", "feeder"),
         ("substr('feeder', -2)", "er"),
         ("(1, NULL) = (1, NULL)", "true"),
+        ("(1, 2) NOT IN (VALUES (3, 2), (4, NULL))", "true"),
+        ("(1, NULL::int) IN (VALUES (1, NULL::int))", None),
         ("regexp_matches('a', 'a')", "true"),
         ("format('{}', 1)", "1"),
-        ("0.123456789012::numeric", "0.1234567890"),
+        (r"regexp_replace('a b', '(a) ', '\0\1\\')", r"a a\b"),
+        ("round('inf'::double, 2)", "inf"),
+        ("[round(x, 500), round(x, -500)] FROM (SELECT 1.5::double) v(x)", "[1.5, 0.0]"),
+        ("roundbankers(1.005, 2)", "1.0"),
+        ("list_transform([1], x -> x + 1)[-1]", "2"),
+        ("typeof(1.5 / 2) || typeof(avg(1))", "DOUBLEDOUBLE"),
     ],
 )
-def test_a_form_keeps_the_answer_that_earlier_releases_promised(session, form, answer):
-    assert session.execute(f"SELECT x::text FROM (SELECT {form}) t(x)").fetchall() == [(answer,)]
+def test_http_keeps_the_dialect_of_duckdb(shared_cluster, form, answer):
+    assert shared_cluster.rows(f"SELECT x::text FROM (SELECT {form}) t(x)") == [[answer]]
+
+
+@pytest.mark.parametrize(
+    "form, cause",
+    [
+        ("1 / 0", "division by zero"),
+        ("1 / 3e15", "too small"),
+        ("1714564800040000500 / 1", "18 digits before its point"),
+        ("date_part('hour', now()) // 8", "takes integers"),
+        ("'a'::char(3)", "would pad"),
+        ("(ARRAY[1, 2])[-1]", "before the start"),
+        ("(ARRAY[1, 2])[n:] FROM (VALUES (-1)) v(n)", "before the start"),
+        ("ARRAY[1, 2]::text", "use array_to_string"),
+        ("(1, 2) NOT IN (VALUES (3, 2), (1, NULL))", "use EXISTS"),
+        ("(1, n) IN (VALUES (1, 2)) FROM (VALUES (NULL::int)) v(n)", "use EXISTS"),
+        ("regexp_matches('a', 'a')", "use ~"),
+        (r"'a b' ~ 'a\b'", "means something else"),
+        ("regexp_replace('baac', 'a*', '-', 'g')", "empty text"),
+        ("regexp_replace('abab', 'a.*?b*', '-')", "lazy"),
+        (r"regexp_replace('a', 'a', '\0')", "the whole match"),
+        ("date '2024-05-01' AT TIME ZONE 'Europe/Stockholm'", "cast the date to timestamp"),
+        ("date_trunc('century', now())", "a year before"),
+        ("date_trunc(u, now()) FROM (VALUES ('day'), ('millennium')) v(u)", "a year before"),
+        ("format('{}', 1)", "fills in %s"),
+        ("format('%I', 'a')", "only %s"),
+        ("list_transform([1], x -> x + 1)", "lambda x"),
+        ('n FROM (SELECT 1 AS "N", 2 AS n) u', "more than one column"),
+        ('* FROM (WITH "Series" AS (SELECT 1) SELECT * FROM series) u', "only in case"),
+        ("to_char(now(), 'YYYY-MM-DDTHH24')", "begins 'THH2'"),
+        ("to_char(now(), 'HH24 TZ')", "begins 'TZ'"),
+        ("to_char(12, 'RN')", "not supported"),
+        ("to_char(1234, '99')", "too many digits"),
+        ("to_date('2024 17', 'IYYY IW')", "IYYY is not supported"),
+        ("to_date('2024-05-01 x', 'YYYY-MM-DD')", "plainly fits"),
+        ("to_date('05-01', 'MM-DD')", "with a year"),
+    ],
+)
+def test_what_would_not_be_postgresql_s_answer_is_refused(session, form, cause):
+    with pytest.raises(psycopg.Error, match=cause):
+        session.execute(f"SELECT {form}")
 
 
 def test_asyncpg_gives_any_number_for_integer_arithmetic(shared_cluster):
@@ -191,7 +236,7 @@ def test_a_label_may_stand_among_numbers_in_a_union(session):
         ("n || $1::text FROM range(3) r(n) ORDER BY n DESC", [None], None),
         ("extract(epoch FROM now() - $1::timestamptz)", [None], None),
         ("coalesce('a' || $1::text, $2::text)", [None, "b"], "b"),
-        ("[n] || [$1::int] || $2::int[] FROM range(1) r(n)", [1, None], None),
+        ("[n] || [$1::int] || $2::int[] FROM range(1) r(n)", [1, None], "[0,1]"),
     ],
 )
 def test_a_cast_parameter_is_described_as_it_runs(shared_cluster, form, parameters, answer):
@@ -214,9 +259,6 @@ HOURS = "FROM (VALUES (1), (2), (NULL), (4), (8)) v(n)"
     [
         ("round(0.145::real, 2)", "0.15"),
         ("round_even(1015 / 1000.0, 2)", "1.02"),
-        ("roundbankers(1.005, 2)", "1.0"),
-        ("[round(x, 500), round(x, -500)] FROM (SELECT 1.5::float) v(x)", "[1.5, 0.0]"),
-        ("round('inf'::float, 2)", "inf"),
         (f"median(to_hours(n)) {HOURS}", "03:00:00"),
         (f"median(to_days(n)) {HOURS} WHERE n < 3", "1 day 12:00:00"),
         (
@@ -226,7 +268,6 @@ HOURS = "FROM (VALUES (1), (2), (NULL), (4), (8)) v(n)"
         ("list_median([interval '1 day -1 hour', interval '22 hours'])", "22:30:00"),
         (f"count(struct_pack(*COLUMNS('m'))) {JOIN}", "2"),
         (f"* FROM query('SELECT count(b.*) {JOIN}')", "1"),
-        (r"regexp_replace('a b', '(a) ', '\0\1\\')", r"a a\b"),
         (r"regexp_replace('a(b', '(?P<n>a)\((b)', '\2\1')", "ba"),
         ("x.unnest FROM unnest([7]) x", "7"),
         ("printf('%d%% %,.1f', -5, 1000.5)", "-5% 1,000.5"),
@@ -241,7 +282,7 @@ def test_a_form_that_postgresql_lacks(session, form, answer):
 @pytest.mark.parametrize(
     "form, cause",
     [
-        (f"(SELECT b IS NULL) {JOIN}", "name its columns"),
+        (f"(SELECT coalesce(b) IS NULL) {JOIN}", "name its columns"),
         (f"count(m.*) {JOIN.replace(' b(', ' m(')}", "count one of its columns"),
         ("interval '1:30.5'", "not a length of time"),
         (r"regexp_replace('a b', ' ', '\ ')", "a backslash must come before"),
@@ -254,10 +295,10 @@ def test_an_unclear_form_is_refused(session, form, cause):
         session.execute(f"SELECT {form}")
 
 
-def test_a_rewritten_column_keeps_its_name(session):
+def test_a_rewritten_column_keeps_its_name_over_http(shared_cluster):
     percentile = "percentile_cont(0) WITHIN GROUP (ORDER BY pi() DESC)"
-    columns = session.execute(f"SELECT 1 = ANY(NULL), (1, 2) IS NULL, {percentile}").description
-    assert [column.name for column in columns] == [
+    statement = f"DESCRIBE SELECT 1 = ANY(NULL), (1, 2) IS NULL, {percentile}"
+    assert [row[0] for row in shared_cluster.rows(statement)] == [
         "(1 = ANY(SELECT unnest(NULL)))",
         '(main."row"(1, 2) IS NULL)',
         "quantile_cont(0 ORDER BY pi() DESC)",
@@ -391,7 +432,7 @@ def test_a_json_value_stays_a_text_over_http(shared_cluster):
     assert shared_cluster.rows("SELECT to_json('a')") == [['"a"']]
 
 
-def test_a_formula_of_exact_numbers_is_the_nearest_float(session):
+def test_a_formula_of_exact_numbers_is_the_nearest_float_over_http(shared_cluster):
     forms = [
         "n / 10 * m",
         "n / m + m / n",
@@ -403,52 +444,75 @@ def test_a_formula_of_exact_numbers_is_the_nearest_float(session):
     ]
     numbers = "(SELECT unnest([-7, 0, 3, 1058300, NULL]))"
     for form in forms:
-        floats = form.replace("n", "n::float").replace("m", "m::float")
+        floats = form.replace("n", "n::double").replace("m", "m::double")
         query = f"SELECT {form}, {floats} FROM {numbers} a(n), {numbers} b(m)"
-        for got, roughly in session.execute(query):
-            assert got == pytest.approx(roughly, rel=1e-14, nan_ok=True), form
-    exact = session.execute("SELECT 1058300 / 1000 * 1.15, 1 / 10 + 2 / 10, 1 / 49 * 49")
-    assert exact.fetchone() == (1217.045, 0.3, 1)
+        for got, roughly in shared_cluster.rows(query):
+            assert got == pytest.approx(roughly, rel=1e-14), form
+    exact = shared_cluster.rows("SELECT 1058300 / 1000 * 1.15, 1 / 10 + 2 / 10, 1 / 49 * 49")
+    assert exact == [[1217.045, 0.3, 1]]
 
 
-@known_bug("a column that holds a quotient is a float")
-def test_a_quotient_from_a_subquery_loses_no_cent(session):
-    query = "SELECT round(kwh * 1.15, 2) FROM (SELECT 1058300 / 1000.0 AS kwh)"
-    (amount,) = session.execute(query).fetchone()
-    expect(amount == 1217.05, f"1217.045 was rounded to {amount}")
+@pytest.mark.parametrize("price", [Decimal("1.15"), "1.15"])
+@pytest.mark.parametrize("divisor", ["1000", "1000.0", "1e3"])
+def test_a_quotient_from_a_subquery_loses_no_cent(session, divisor, price):
+    query = f"SELECT round(kwh * %s, 2) FROM (SELECT 1058300 / {divisor} AS kwh)"
+    assert session.execute(query, [price]).fetchone() == (Decimal("1217.05"),)
 
 
-@known_bug("SQLAlchemy 2 counts on `/` to drop the fraction")
-def test_the_floor_division_of_sqlalchemy_gives_a_whole_number(session):
-    # As it writes `n // 2 == 1` for a column of integers.
-    statement = "SELECT count(*) FROM range(9) r(n) WHERE n / %s::INTEGER = %s::INTEGER"
-    (count,) = session.execute(statement, [2, 1]).fetchone()
-    expect(count == 2, f"{count} of the rows 2 and 3 were counted")
+@pytest.mark.parametrize("binary", [False, True])
+def test_a_quotient_of_integers_keeps_its_fraction(session, binary):
+    # SQLAlchemy 2 sends the first for `n // 2` of an integer column, too.
+    statement = "SELECT n / %s::INTEGER, n // 2, n / 7 FROM range(7, 8) r(n)"
+    row = session.execute(statement, [2], binary=binary).fetchone()
+    assert [str(value) for value in row] == ["3.5", "3", "1"]
 
 
-@known_bug("a cast's column is not named after what it casts")
-def test_order_by_a_name_means_the_cast_that_bears_it(session):
-    times = "(VALUES (timestamptz '2024-01-01 09:00:00Z'), ('2024-01-02 08:00:00Z')) t(time)"
-    rows = session.execute(f"SELECT time::time FROM {times} ORDER BY time").fetchall()
-    expect([clock.hour for (clock,) in rows] == [8, 9], f"sorted as {rows}")
+@pytest.mark.parametrize("part", ["extract(hour FROM {})", "date_part('hour', {})"])
+def test_a_list_that_is_compared_with_an_hour_keeps_its_fractions(shared_cluster, part):
+    hour = part.format("timestamp '2024-01-01 01:00:00'")
 
-
-@known_bug("`extract(hour ...)` is an integer, so asyncpg cuts a list's fractions")
-def test_a_list_that_is_compared_with_an_hour_keeps_its_fractions(shared_cluster):
-    async def ask():
+    async def ask(hours):
         connection = await asyncpg.connect(shared_cluster.office[0].pg)
         try:
-            statement = "SELECT extract(hour FROM timestamp '2024-01-01 01:00:00') = ANY($1)"
-            return await connection.fetchval(statement, [1.5])
+            return await connection.fetchval(f"SELECT {hour} = ANY($1)", hours)
         finally:
             await connection.close()
 
-    expect(asyncio.run(ask()) is False, "1.5 was taken for 1")
+    assert [asyncio.run(ask(hours)) for hours in ([1.5], [1, 2])] == [False, True]
 
 
-@known_bug("an arrow after a comma or a bracket passes for a lambda's")
-def test_an_arrow_after_a_comma_can_be_tested_for_null(session):
-    try:
-        session.execute("SELECT key, tags->'bay' IS NULL FROM series")
-    except psycopg.Error as error:
-        expect(False, str(error))
+def test_an_arrow_after_a_comma_can_be_tested_for_null(shared_cluster, session):
+    shared_cluster.substations[0].write("feeder,Site=North amps=1 1", db="arrows")
+    shared_cluster.wait_current(shared_cluster.substations[0])
+    items = "field, tags->'bay' IS NULL, (tags->'Site' IS NULL), tags.Site"
+    rows = session.execute(f"SELECT {items} FROM series WHERE db = 'arrows'").fetchall()
+    assert rows == [("amps", True, False, "North")]
+
+
+@pytest.mark.parametrize(
+    "table", ["samples", "read_samples()", "trend('2024-05-01', '2024-05-02', '1 hour')"]
+)
+@pytest.mark.parametrize(
+    "key",
+    ["time::date", "to_char(time, 'YYYY-MM-DD')", "date_bin('1 day', time, '2000-01-01')"],
+)
+def test_an_item_may_differ_from_a_table_s_column_only_in_case(shared_cluster, session, table, key):
+    plant = shared_cluster.substations[0]
+    plant.write("\n".join(f"m v=1 {(1714521600 + 3600 * h) * 10**9}" for h in range(24)), db="case")
+    shared_cluster.wait_current(plant)
+    query = f"""SELECT {key} AS "Time", count(*) FROM {table} WHERE db = 'case' GROUP BY "Time" """
+    assert [count for _, count in session.execute(query)] == [24]
+
+
+@pytest.mark.parametrize(
+    "key",
+    [
+        "to_char(time, 'YYYY-MM')",
+        "date_bin('15 minutes', time, '2000-01-01')",
+        "extract(hour FROM time)",
+        "floor(extract(epoch FROM time) / 300) * 300",
+    ],
+)
+def test_the_replicas_aggregate_by_the_groups_that_tools_ask_for(session, key):
+    plan = session.execute(f"EXPLAIN SELECT {key}, avg(value) FROM samples GROUP BY 1").fetchall()
+    assert "Aggregates" in plan[0][1]

@@ -21,6 +21,9 @@ constexpr int kDigitsMax = 340;
 constexpr size_t kListBytesMax = size_t{4} << 20;
 
 void append_numeric(std::string& out, __int128 units, int scale) {
+  for (const bool trims = scale >= kNumericScale; trims && scale > 0 && units % 10 == 0; --scale) {
+    units /= 10;
+  }
   std::string decimal = fmt::to_string(units).substr(units < 0 ? 1 : 0);
   const int fraction_groups = (scale + 3) / 4;
   decimal.append(fraction_groups * 4 - scale, '0');

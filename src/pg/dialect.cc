@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <ranges>
 #include <utility>
 
 #include "base/version.h"
@@ -256,12 +257,16 @@ std::optional<std::string> with_catalog(const std::string& query) {
 
   // Twice, for a call inside a call.
   renamed = apply_rules(catalog_rules(), apply_rules(catalog_rules(), renamed));
-  std::vector<std::string> definitions;
-  definitions.reserve(tables.size());
-  for (const CatalogTable& table : tables) {
-    definitions.push_back(
+  // Only those that it needs: DuckDB's parser copies all of them once for each.
+  std::deque<std::string> definitions;
+  std::string uses = renamed;
+  for (const CatalogTable& table : tables | std::views::reverse) {
+    if (uses.find(table.name.substr(table.name.find('.') + 1)) == uses.npos) continue;
+    uses += table.query;
+    definitions.push_front(
         fmt::format("{} AS NOT MATERIALIZED ({})", short_name(table), table.query));
   }
+  if (definitions.empty()) return renamed;
   const bool has_own = Word{Tokens(renamed).next()}.is("with");
   return fmt::format(fmt::runtime(has_own ? "WITH {} FROM (\n{}\n)" : "WITH {} {}"),
                      fmt::join(definitions, ", "), renamed);

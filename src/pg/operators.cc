@@ -1,19 +1,19 @@
 #include "pg/operators.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <map>
 #include <utility>
 
+#include "pg/array_text.h"
 #include "pg/words.h"
+#include "sql/protocol/numerics.h"
 
 namespace weir::pg {
 namespace {
-
-// To DuckDB a bare `numeric` has three decimals.
-constexpr const char* kBareNumeric = "DECIMAL(38, 10)";
 
 bool is_any(const Word& word, std::initializer_list<std::string_view> keywords) {
   return std::ranges::any_of(keywords, [&](std::string_view keyword) { return word.is(keyword); });
@@ -21,7 +21,20 @@ bool is_any(const Word& word, std::initializer_list<std::string_view> keywords) 
 
 bool is_string(const Word& word) { return word.text.ends_with('\''); }
 
-// To DuckDB a `float` has four bytes.
+// DuckDB's parser would drop the length, so the whole becomes a name (postgresql_forms.h).
+Replacement name_text_type(Words type) {
+  const bool is_char = is_any(type[0], {"char", "character"});
+  const size_t words = is_char && type.size() > 1 && type[1].is("varying") ? 2 : 1;
+  const bool pads = is_char && words == 1;
+  if (!is_char && !type[0].is("varchar")) return {};
+  if (type.size() < words + 3 || !type[words].is("(") || !type[words + 2].is(")")) {
+    return {pads ? 1 : 0, "\"bpchar(1)\""};
+  }
+  return {words + 3,
+          quote(fmt::format("{}({})", pads ? "bpchar" : "varchar", type[words + 1].text), '"')};
+}
+
+// To DuckDB a `float` has four bytes, and a bare `numeric` three decimals.
 std::string widen_types(const std::string& query) {
   std::vector<bool> is_cast;  // for each open bracket
   Word last;
@@ -30,46 +43,41 @@ std::string widen_types(const std::string& query) {
     const Word after = rest.size() > 1 ? rest[1] : Word{};
     if (rest[0].is("(")) is_cast.push_back(is_any(before, {"cast", "try_cast"}));
     if (rest[0].is(")") && !is_cast.empty()) is_cast.pop_back();
-    const bool is_type = before.is("::") || is_string(after) ||
-                         (before.is("as") && !is_cast.empty() && is_cast.back());
-    if (!is_type || after.is("(")) return {};
+    const bool ends_cast =
+        before.is("::") || (before.is("as") && !is_cast.empty() && is_cast.back());
+    if (Replacement text = ends_cast ? name_text_type(rest) : Replacement{}; text.first > 0)
+      return text;
+    if (!(ends_cast || is_string(after)) || after.is("(")) return {};
     if (rest[0].is("float")) return {1, "DOUBLE"};
-    if (is_any(rest[0], {"numeric", "decimal", "dec"})) return {1, kBareNumeric};
+    if (is_any(rest[0], {"numeric", "decimal", "dec"}))
+      return {1, fmt::format("DECIMAL(38, {})", kNumericScale)};
     return {};
   });
 }
 
-// Null for the units that have no fraction, which DuckDB's own function serves.
-const char* exact_function_for(const Word& word) {
-  static const std::map<std::string, const char*> kFunctions = [] {
-    std::map<std::string, const char*> all{{"epoch", "exact_epoch"}};
-    for (const char* unit : {"s", "sec", "secs", "second", "seconds"}) all[unit] = "exact_seconds";
-    for (const char* unit :
-         {"ms", "msec", "msecs", "msecond", "mseconds", "millisecond", "milliseconds"}) {
-      all[unit] = "exact_milliseconds";
-    }
-    return all;
-  }();
-  const auto found = kFunctions.find(absl::AsciiStrToLower(word.value()));
-  return found != kFunctions.end() ? found->second : nullptr;
+// `#>> '{a,0}'` is `->> '/a/0'`. Anything else is left to fail.
+Replacement convert_path(const Word& arrow, const Word& path) {
+  const Result<ArrayElements> steps = read_array_text(path.value());
+  if (!is_string(path) || !steps.ok() || steps->empty()) return {};
+  std::string pointer;
+  for (const std::optional<std::string>& step : *steps) {
+    if (!step || step->starts_with('-')) return {};
+    pointer += "/" + absl::StrReplaceAll(*step, {{"~", "~0"}, {"/", "~1"}});
+  }
+  return {2, fmt::format("-{} {}", arrow.text.substr(1), quote(pointer, '\''))};
 }
 
-std::string convert_calls(const std::string& query) {
+std::string convert_literals(const std::string& query) {
   return rewrite(query, [](Words rest) -> Replacement {
+    if (rest.size() > 1 && is_any(rest[0], {"#>", "#>>"})) return convert_path(rest[0], rest[1]);
     if (rest.size() < 3) return {};
+    // Unquoted names are folded to lower case, which would make this another tag.
+    if (rest[0].is("tags") && rest[1].is(".") && absl::ascii_isalpha(rest[2].text[0])) {
+      return {3, "tags." + quote(rest[2].text, '"')};
+    }
     // How psycopg2 writes bytes. DuckDB would take two digits after the x, and the rest as text.
-    if (rest[0].text.starts_with("'\\x") && rest[1].is("::") && rest[2].is("bytea")) {
-      return {3, fmt::format("from_hex('{})", rest[0].text.substr(3))};
-    }
-    if (rest.size() < 4 || !rest[1].is("(")) return {};
-    const char* exact =
-        is_any(rest[0], {"extract", "date_part"}) ? exact_function_for(rest[2]) : nullptr;
-    if (rest[0].is("extract") && rest[3].is("from") && exact != nullptr) {
-      return {4, fmt::format("{}(", exact)};
-    }
-    const bool is_plain = is_any(rest[2], {"[", "array"}) ||
-                          (is_string(rest[2]) && rest[3].is(",") && exact == nullptr);
-    return rest[0].is("date_part") && !is_plain ? Replacement{1, "exact_date_part"} : Replacement{};
+    if (!rest[0].text.starts_with("'\\x") || !rest[1].is("::") || !rest[2].is("bytea")) return {};
+    return {3, fmt::format("from_hex('{})", rest[0].text.substr(3))};
   });
 }
 
@@ -167,7 +175,7 @@ std::string convert_patterns(const std::string& query) {
 
 std::string translate_operators(const std::string& query) {
   return convert_patterns(
-      rename_operators(widen_types(refuse_substring_patterns(convert_calls(query)))));
+      rename_operators(widen_types(refuse_substring_patterns(convert_literals(query)))));
 }
 
 }  // namespace weir::pg

@@ -4,8 +4,8 @@
 
 namespace weir::pg {
 
-// Gives `float`, `numeric`, `bytea`, `extract`, `~`, LIKE and SIMILAR TO the meanings that they
-// have in PostgreSQL, where DuckDB's would lose digits or rows. It uses the functions of
+// Gives `float`, `numeric`, `varchar(n)`, `bytea`, `#>`, `~`, LIKE and SIMILAR TO the meanings that
+// they have in PostgreSQL, where DuckDB's would lose digits or rows. It uses the functions of
 // sql/engine/postgresql.h.
 std::string translate_operators(const std::string& query);
 

@@ -80,7 +80,7 @@ void append_date(std::string& out, int32_t days) {
 }  // namespace
 
 void TextValues::prepare(const Batch& batch, size_t index) {
-  if (speller_.is_number()) prepared_ = speller_.prepare(batch, index, false);
+  if (speller_.is_number() && !trims_) prepared_ = speller_.prepare(batch, index, false);
 }
 
 void TextValues::append(std::string& out, const Column& column, size_t row) {
@@ -111,8 +111,13 @@ void TextValues::append(std::string& out, const Column& column, size_t row) {
     default:
       break;
   }
-  TextOut text(out);
-  speller_.append_text(column, row, text);
+  const size_t start = out.size();
+  {
+    TextOut text(out);
+    speller_.append_text(column, row, text);
+  }
+  if (trims_)
+    out.resize(start + without_trailing_zeros(std::string_view(out).substr(start)).size());
 }
 
 void TextValues::append_timestamp(std::string& out, int64_t micros, bool zoned) {

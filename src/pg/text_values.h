@@ -6,13 +6,15 @@
 #include <string>
 
 #include "sql/output/spelling.h"
+#include "sql/protocol/numerics.h"
 
 namespace weir::pg {
 
 // Spells one column's values as PostgreSQL does with DateStyle ISO and IntervalStyle postgres.
 class TextValues {
  public:
-  TextValues(const ColumnInfo& column, absl::TimeZone zone) : speller_(column), zone_(zone) {}
+  TextValues(const ColumnInfo& column, absl::TimeZone zone)
+      : speller_(column), trims_(column.scale >= kNumericScale), zone_(zone) {}
 
   // Call it for each new batch whose column `index` is to be spelled.
   void prepare(const Batch& batch, size_t index);
@@ -28,6 +30,7 @@ class TextValues {
   void enter_minute(int64_t second, bool zoned);
 
   Speller speller_;
+  bool trims_;
   const Speller::Prepared* prepared_ = nullptr;
   absl::TimeZone zone_;
   // Rows come in runs within one minute, or at least one day, so the last one's spelling is kept.

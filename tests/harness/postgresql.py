@@ -75,3 +75,35 @@ def compare(postgresql, shared_cluster):
 
     with psycopg.connect(shared_cluster.office[0].pg, autocommit=True) as weir:
         yield check
+
+
+@pytest.fixture
+def agree(postgresql, shared_cluster):
+    """Checks that both servers fail, or give the same names, classes of value and digits."""
+
+    def answer(connection, statement):
+        try:
+            cursor = connection.execute(statement, prepare=False)
+            rows = [[(type(v).__name__, v if v == v else "NaN") for v in row] for row in cursor]
+            return [column.name for column in cursor.description], rows
+        except (psycopg.DataError, psycopg.ProgrammingError, psycopg.NotSupportedError) as error:
+            return str(error)
+
+    def check(statements, zone="UTC", refusals=0.0):
+        """Weir may refuse that share of what PostgreSQL answers."""
+        answered, refused, wrong = 0, [], []
+        for connection in (postgresql, weir):
+            connection.execute(f"SET TIME ZONE '{zone}'")
+        for statement in statements:
+            expected, got = answer(postgresql, statement), answer(weir, statement)
+            answered += not isinstance(expected, str)
+            if isinstance(got, str):
+                refused += [] if isinstance(expected, str) else [f"{statement}: {got}"]
+            elif got != expected:
+                wrong.append(f"{zone}: {statement}: {got}, not {expected}")
+        assert not wrong, "\n".join(wrong[:20])
+        assert len(refused) <= refusals * answered, "\n".join(refused[:20])
+        assert answered > len(statements) / 2
+
+    with psycopg.connect(shared_cluster.office[0].pg, autocommit=True) as weir:
+        yield check

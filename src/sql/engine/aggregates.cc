@@ -19,15 +19,6 @@ using namespace duckdb;
 
 constexpr const char* kNonzero = "nonzero";
 
-vector<AggregateFunction>& overloads_of(DatabaseInstance& database, const char* name) {
-  const auto transaction = CatalogTransaction::GetSystemTransaction(database);
-  return Catalog::GetSystemCatalog(database)
-      .GetSchema(transaction, DEFAULT_SCHEMA)
-      .GetEntry(transaction, CatalogType::AGGREGATE_FUNCTION_ENTRY, name)
-      ->Cast<AggregateFunctionCatalogEntry>()
-      .functions.functions;
-}
-
 void replace(DatabaseInstance& database, const AggregateFunction& mended) {
   for (AggregateFunction& overload : overloads_of(database, mended.name.c_str())) {
     if (overload.arguments == mended.arguments) overload = mended;
@@ -91,11 +82,6 @@ ExpressionPtr bind_nonzero(FunctionBindExpressionInput& input) {
   return std::move(input.children[0]);
 }
 
-struct OwnBind final : AggregateFunctionInfo {
-  explicit OwnBind(bind_aggregate_function_t own) : bind(own) {}
-  bind_aggregate_function_t bind;
-};
-
 // The library checks that a fraction is neither under 0 nor over 1, which NaN passes.
 void refuse_nan_fractions(AggregateFunction& overload) {
   overload.function_info = make_shared_ptr<OwnBind>(overload.bind);
@@ -113,6 +99,15 @@ void refuse_nan_fractions(AggregateFunction& overload) {
 }
 
 }  // namespace
+
+vector<AggregateFunction>& overloads_of(DatabaseInstance& database, const char* name) {
+  const auto transaction = CatalogTransaction::GetSystemTransaction(database);
+  return Catalog::GetSystemCatalog(database)
+      .GetSchema(transaction, DEFAULT_SCHEMA)
+      .GetEntry(transaction, CatalogType::AGGREGATE_FUNCTION_ENTRY, name)
+      ->Cast<AggregateFunctionCatalogEntry>()
+      .functions.functions;
+}
 
 void mend_percentiles(QueryNode& query) {
   keep_names(query, is_descending_percentile);

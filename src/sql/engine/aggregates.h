@@ -7,6 +7,16 @@
 
 namespace weir {
 
+// DuckDB's own, to be changed before any statement runs.
+duckdb::vector<duckdb::AggregateFunction>& overloads_of(duckdb::DatabaseInstance& database,
+                                                        const char* name);
+
+// Keeps an overload's way of binding, for the one that takes its place.
+struct OwnBind final : duckdb::AggregateFunctionInfo {
+  explicit OwnBind(duckdb::bind_aggregate_function_t own) : bind(own) {}
+  duckdb::bind_aggregate_function_t bind;
+};
+
 void mend_aggregates(duckdb::DatabaseInstance& database);
 // DuckDB negates the fraction of a percentile in descending order, which does nothing to zero.
 void mend_percentiles(duckdb::QueryNode& query);

@@ -14,8 +14,15 @@ namespace weir {
 
 inline constexpr const char* kExactQuotient = "exact_quotient";
 
+// DuckDB's own arithmetic of 128 bits is many times slower than the compiler's.
+inline __int128 units_in(duckdb::hugeint_t value) {
+  return __int128{value.upper} << 64 | value.lower;
+}
+inline duckdb::hugeint_t stored(__int128 units) {
+  return {static_cast<int64_t>(units >> 64), static_cast<uint64_t>(units)};
+}
 inline long double widened(duckdb::hugeint_t units) {
-  return static_cast<long double>(__int128{units.upper} << 64 | units.lower);
+  return static_cast<long double>(units_in(units));
 }
 
 void mend_arithmetic(duckdb::ExtensionLoader& loader);

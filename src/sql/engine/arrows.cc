@@ -39,7 +39,7 @@ bool begins_from_clause(const std::vector<std::string_view>& tokens, size_t at) 
 
 }  // namespace
 
-std::string disguise_arrows(const std::string& statement) {
+std::string disguise_arrows(const std::string& statement, bool lambdas) {
   std::string disguised = statement;
   if (statement.find("->") == statement.npos) return disguised;
   const std::vector<std::string_view> tokens = sql_tokens(statement);
@@ -54,7 +54,7 @@ std::string disguise_arrows(const std::string& statement) {
     } else if (token == "," || begins_from_clause(tokens, at)) {
       kept_one.back() = false;
     } else if (is_arrow(token) && !kept_one.back()) {
-      kept_one.back() = token == "->" && !picks_by_constant(tokens, at);
+      kept_one.back() = lambdas && token == "->" && !picks_by_constant(tokens, at);
       if (!kept_one.back()) disguised[token.data() - statement.data()] = '/';
     }
   }

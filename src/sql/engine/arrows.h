@@ -7,7 +7,8 @@
 
 namespace weir {
 
-std::string disguise_arrows(const std::string& statement);
+// Without `lambdas`, every arrow is disguised, and postgresql_forms.h takes it for JSON's.
+std::string disguise_arrows(const std::string& statement, bool lambdas);
 void restore_arrows(duckdb::QueryNode& query);
 
 }  // namespace weir

@@ -7,6 +7,8 @@
 #include <duckdb/common/types/decimal.hpp>
 #include <duckdb/function/cast/cast_function_set.hpp>
 
+#include "sql/engine/arithmetic.h"
+#include "sql/engine/postgresql.h"
 #include "sql/engine/rounding.h"
 #include "sql/tables/filters.h"
 #include "sql/tables/length_text.h"
@@ -152,23 +154,26 @@ bool cast_floats(Vector& floats, Vector& result, idx_t count, CastParameters& pa
   return all;
 }
 
-// DuckDB divides, which gives the nearest double only if both numbers are exact as doubles.
-bool cast_decimals(Vector& decimals, Vector& result, idx_t count, CastParameters& parameters) {
-  constexpr int kExactScaleMax = 22;
-  const hugeint_t exact_max(int64_t{1} << 53);
+// DuckDB divides, which gives the nearest double only if both numbers are exact as doubles. A long
+// double tells it too, unless its three roundings could decide.
+bool cast_decimals(Vector& decimals, Vector& result, idx_t count, CastParameters&) {
+  constexpr long double kError = 0x1p-61L;
   const int scale = DecimalType::GetScale(decimals.GetType());
-  const bool all = cast_as_before(decimals, result, count, parameters);
+  const long double power = widened(Hugeint::POWERS_OF_TEN[scale]);
+  FlatVector::Validity(result).Copy(FlatVector::Validity(decimals), count);
   with_units(decimals, [&](const auto* given) {
     for (idx_t row = 0; row < count; ++row) {
       if (FlatVector::IsNull(decimals, row)) continue;
       const hugeint_t units(given[row]);
-      if (scale <= kExactScaleMax && units <= exact_max && units >= -exact_max) continue;
-      const std::string text = fmt::format("{}e-{}", units.ToString(), scale);
-      std::from_chars(text.data(), text.data() + text.size(),
-                      FlatVector::GetData<double>(result)[row]);
+      const long double near = widened(units) / power;
+      double& out = FlatVector::GetData<double>(result)[row];
+      out = static_cast<double>(near * (1 - kError));
+      if (out == static_cast<double>(near * (1 + kError))) continue;
+      const std::string text = fmt::format("{}e-{}", units_in(units), scale);
+      std::from_chars(text.data(), text.data() + text.size(), out);
     }
   });
-  return all;
+  return true;
 }
 
 // DuckDB's own cast keeps the low bits of a number that does not fit.
@@ -196,6 +201,9 @@ BoundCastInfo bind(BindCastInput& input, const LogicalType& source, const Logica
   if (as_postgresql && source.id() == Id::MAP && target == LogicalType::VARCHAR) {
     return input.GetCastFunction(source, LogicalType::JSON());
   }
+  if (as_postgresql && target == LogicalType::VARCHAR) return postgresql_cast_to_text(source);
+  if (as_postgresql && source.id() == Id::DECIMAL && target.id() != Id::DOUBLE)
+    return postgresql_cast_to_number(source, target);
   const cast_function_t mended = mended_cast(source, target);
   if (mended == nullptr) return nullptr;
   const vector<BindCastFunction>& binders = input.function_set.bind_functions;

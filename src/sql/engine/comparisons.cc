@@ -11,6 +11,7 @@
 #include "sql/engine/row_tests.h"
 #include "sql/engine/set_operations.h"
 #include "sql/tables/expressions.h"
+#include "sql/tables/filters.h"
 #include "sql/tables/literals.h"
 
 namespace weir {
@@ -156,7 +157,7 @@ bool suffers_as_text(const LogicalType& type) {
 void mend_comparisons(ClientContext& context, LogicalOperator& plan) {
   check_branches(context, plan);
   widen_joins(context, plan);
-  mend_row_tests(plan);
+  mend_row_tests(plan, speaks_postgresql(context));
   visit_all(plan, [&](Expression& expression) { mend(context, expression); });
 }
 

@@ -16,6 +16,7 @@
 #include "sql/engine/clock_casts.h"
 #include "sql/engine/null_lists.h"
 #include "sql/engine/postgresql.h"
+#include "sql/engine/postgresql_names.h"
 #include "sql/engine/whole_rows.h"
 #include "sql/tables/nanoseconds.h"
 #include "sql/tables/parse_tree.h"
@@ -112,9 +113,12 @@ unique_ptr<SQLStatement> parse_query(ClientContext& context, const std::string& 
   if (text.find('\0') != std::string::npos || !Value::StringIsValid(text)) {
     throw ParserException("a statement must be UTF-8 without NUL characters");
   }
-  Parser parser(context.GetParserOptions());
+  const bool as_postgresql = speaks_postgresql(context);
+  ParserOptions options = context.GetParserOptions();
+  options.preserve_identifier_case = !as_postgresql;
+  Parser parser(options);
   try {
-    parser.ParseQuery(disguise_arrows(spell_out_row_counts(text)));
+    parser.ParseQuery(disguise_arrows(spell_out_row_counts(text), !as_postgresql));
   } catch (const std::exception& exception) {
     ErrorData error(exception);
     error.AddErrorLocation(text);
@@ -125,9 +129,9 @@ unique_ptr<SQLStatement> parse_query(ClientContext& context, const std::string& 
     throw ParserException("expected one statement, and got %d", parser.statements.size());
   }
   QueryNode& query = query_of(*parser.statements[0]);
-  restore_arrows(query);
+  as_postgresql ? bind_names_as_postgresql(context, query) : restore_arrows(query);
   mend_parsed(query);
-  if (speaks_postgresql(context)) expand_series(query);
+  if (as_postgresql) expand_series(query);
   return std::move(parser.statements[0]);
 }
 

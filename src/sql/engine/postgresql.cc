@@ -2,13 +2,14 @@
 
 #include <absl/strings/match.h>
 
+#include <duckdb/function/function_binder.hpp>
 #include <duckdb/parser/expression/list.hpp>
 #include <duckdb/parser/parsed_expression_iterator.hpp>
 #include <duckdb/parser/query_node/select_node.hpp>
 #include <duckdb/parser/tableref/table_function_ref.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 
-#include "sql/engine/overloads.h"
+#include "base/status.h"
 #include "sql/tables/filters.h"
 #include "sql/tables/parse_tree.h"
 
@@ -91,33 +92,6 @@ ScalarFunction exact_epoch(const LogicalType& type) {
           }};
 }
 
-bool has_epoch(const Expression& expression) {
-  bool found = expression.return_type == epoch_type();
-  visit_operands(expression, [&](const Expression& child) { found = found || has_epoch(child); });
-  return found;
-}
-
-// Each bare `numeric` factor takes ten of a product's 38 digits for decimals. With two of them, too
-// few are left for the seconds since 1970, so such a product is one of doubles.
-void leave_room_in_products(ScalarFunction& overload, const ScalarFunction& of_doubles) {
-  constexpr int kScaleMax = 20;
-  static const bind_scalar_function_t kBind = overload.bind;
-  static const ScalarFunction kOfDoubles = of_doubles;
-  overload.bind = [](ClientContext& context, ScalarFunction& function,
-                     vector<ExpressionPtr>& factors) -> unique_ptr<FunctionData> {
-    int scale = 0;
-    for (const ExpressionPtr& factor : factors) {
-      const LogicalType& type = factor->return_type;
-      if (type.id() == LogicalTypeId::DECIMAL) scale += DecimalType::GetScale(type);
-    }
-    if (scale <= kScaleMax || !(has_epoch(*factors[0]) || has_epoch(*factors[1]))) {
-      return kBind(context, function, factors);
-    }
-    function = kOfDoubles;
-    return nullptr;
-  };
-}
-
 bool is_call_of(const ParsedExpression& expression, const char* name) {
   return expression.GetExpressionClass() == ExpressionClass::FUNCTION &&
          expression.Cast<FunctionExpression>().function_name == name;
@@ -190,7 +164,50 @@ void unnest_series_in(SelectNode& select) {
   ParsedExpressionIterator::EnumerateQueryNodeModifiers(select, unnest_series);
 }
 
+struct Bindings final : ScalarFunctionInfo {
+  bind_scalar_function_t own = nullptr;
+  BoundData (*for_postgresql)(BoundCall&) = nullptr;
+  FunctionNullHandling null_handling{};
+};
+
 }  // namespace
+
+BoundData BoundCall::own() const {
+  return own_bind != nullptr ? own_bind(context, function, operands) : nullptr;
+}
+
+void bind_for_postgresql(ScalarFunction& overload, BoundData (*bind)(BoundCall&), Nulls nulls) {
+  WEIR_CHECK(!overload.function_info && !overload.bind_extended);
+  auto bindings = make_shared_ptr<Bindings>();
+  bindings->own = overload.bind;
+  bindings->for_postgresql = bind;
+  bindings->null_handling = overload.null_handling;
+  overload.function_info = std::move(bindings);
+  if (nulls == Nulls::bound) overload.null_handling = FunctionNullHandling::SPECIAL_HANDLING;
+  overload.bind = [](ClientContext& context, ScalarFunction& function, Operands& operands) {
+    const auto& kept = function.function_info->Cast<Bindings>();
+    function.null_handling = kept.null_handling;
+    BoundCall call{context, function, operands, kept.own};
+    return speaks_postgresql(context) ? kept.for_postgresql(call) : call.own();
+  };
+}
+
+void check_first(ScalarFunction& function, void (*check)(DataChunk&)) {
+  BaseScalarFunction::SetReturnsError(function);
+  function.function = [check, unchecked = function.function](
+                          DataChunk& arguments, ExpressionState& state, Vector& result) {
+    check(arguments);
+    unchecked(arguments, state, result);
+  };
+}
+
+ExpressionPtr bind_call(ClientContext& context, const char* name, Operands operands) {
+  ErrorData error;
+  ExpressionPtr bound =
+      FunctionBinder(context).BindScalarFunction(DEFAULT_SCHEMA, name, std::move(operands), error);
+  if (!bound) error.Throw();
+  return bound;
+}
 
 void expand_series(QueryNode& query) {
   // A statement may also call the column of `unnest` by DuckDB's name for it.
@@ -233,8 +250,6 @@ void register_postgresql_functions(ExtensionLoader& loader) {
   epochs.AddFunction(exact_epoch<dtime_t>(LogicalType::TIME));
   epochs.AddFunction(exact_epoch<dtime_tz_t>(LogicalType::TIME_TZ));
   loader.RegisterFunction(std::move(epochs));
-  leave_room_in_products(overload_of(loader, "*", {LogicalTypeId::DECIMAL, LogicalTypeId::DECIMAL}),
-                         overload_of(loader, "*", {LogicalType::DOUBLE, LogicalType::DOUBLE}));
 
   ScalarFunction start(kSeriesStart, vector<LogicalType>(3, LogicalType::ANY), LogicalType::DATE,
                        nullptr);
@@ -242,14 +257,9 @@ void register_postgresql_functions(ExtensionLoader& loader) {
   start.null_handling = FunctionNullHandling::SPECIAL_HANDLING;
   loader.RegisterFunction(std::move(start));
 
-  for (const LogicalTypeId type : {LogicalType::TIMESTAMP, LogicalType::DATE}) {
-    ScalarFunction& truncate = overload_of(loader, "date_trunc", {LogicalType::VARCHAR, type});
-    static const bind_scalar_function_t kBindAsDate = truncate.bind;  // the same for both
-    truncate.bind = [](ClientContext& context, ScalarFunction& function,
-                       vector<unique_ptr<Expression>>& arguments) {
-      return speaks_postgresql(context) ? nullptr : kBindAsDate(context, function, arguments);
-    };
-  }
+  mend_postgresql_numbers(loader);
+  mend_postgresql_texts(loader);
+  mend_postgresql_times(loader);
 }
 
 // In a LIKE pattern, a backslash escapes only `_`, `%` and itself. Any other stays a backslash, so
@@ -269,6 +279,25 @@ CREATE MACRO exact_date_part(unit, moment) AS CASE
   ELSE date_part(coalesce(unit, 'year'), if(unit IS NULL, NULL, moment)) END;
 CREATE MACRO exact_seconds(moment) AS date_part('microseconds', moment) * 0.000001;
 CREATE MACRO exact_milliseconds(moment) AS date_part('microseconds', moment) * 0.001;
+CREATE MACRO postgresql_array_length(list, depth) AS nullif(array_length(list, depth), 0);
+CREATE MACRO postgresql_array_to_string(list, glue) AS CASE
+  WHEN typeof(list) = 'BOOLEAN[]' THEN error('cast an array of booleans to text[] to join it')
+  WHEN list IS NOT NULL AND glue IS NOT NULL THEN coalesce(array_to_string(list, glue), '') END;
+CREATE MACRO postgresql_string_to_array(whole, glue) AS CASE WHEN whole = '' THEN []
+  WHEN glue = '' AND whole IS NOT NULL THEN [whole] ELSE string_split(whole, coalesce(glue, '')) END;
+CREATE MACRO postgresql_contains(list, part) AS CASE
+  WHEN list IS NOT NULL THEN list_has_all(list, part) AND coalesce(list_count(part), 0) = len(part) END;
+CREATE MACRO btrim(whole) AS trim(whole), (whole, characters) AS trim(whole, characters);
+CREATE MACRO make_interval(years := 0, months := 0, weeks := 0, days := 0, hours := 0, mins := 0,
+    secs := 0) AS to_years(years) + to_months(months) + to_weeks(weeks) + to_days(days)
+  + to_hours(hours) + to_minutes(mins) + to_microseconds((secs::DOUBLE * 1e6)::BIGINT);
+CREATE MACRO width_bucket(operand, low, high, buckets) AS CASE
+  WHEN operand + low + high + buckets IS NULL THEN NULL
+  WHEN buckets < 1 OR low = high OR isnan(operand) OR NOT isfinite(high - low)
+    THEN error('width_bucket takes a number, two finite bounds that differ, and a positive count')
+  WHEN if(low < high, operand < low, operand > low) THEN 0
+  WHEN if(low < high, operand >= high, operand <= high) THEN buckets::INT + 1
+  ELSE floor(buckets::HUGEINT * (operand - low) / (high - low))::INT + 1 END;
 CREATE MACRO setting_in(settings, name) AS coalesce(
     settings[lower(name)], error('unrecognized configuration parameter "' || name || '"')),
   (settings, name, missing_ok) AS if(missing_ok, settings[lower(name)], coalesce(

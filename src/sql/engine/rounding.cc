@@ -8,6 +8,7 @@
 #include <duckdb/common/types/decimal.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 
+#include "sql/engine/arithmetic.h"
 #include "sql/engine/overloads.h"
 #include "sql/tables/expressions.h"
 
@@ -91,11 +92,11 @@ std::optional<hugeint_t> units_of(Float number, int width, int scale, Rounding r
   if (kept < 0 || number == 0) return 0;
   if (kept > width) return {};
   digits.resize(std::max<size_t>(digits.size(), kept + 1), '0');
-  hugeint_t units = 0;
+  __int128 units = 0;
   for (int index = 0; index < kept; ++index) units = units * 10 + (digits[index] - '0');
   if (digits[kept] >= '5' && rounding != Rounding::toward_zero) units += 1;
-  if (units >= Hugeint::POWERS_OF_TEN[width]) return {};
-  return number < 0 ? -units : units;
+  if (units >= units_in(Hugeint::POWERS_OF_TEN[width])) return {};
+  return stored(number < 0 ? -units : units);
 }
 template std::optional<hugeint_t> units_of(float, int, int, Rounding);
 template std::optional<hugeint_t> units_of(double, int, int, Rounding);

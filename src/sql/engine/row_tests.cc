@@ -4,6 +4,7 @@
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/list.hpp>
 
+#include "sql/engine/overloads.h"
 #include "sql/tables/expressions.h"
 
 namespace weir {
@@ -22,8 +23,25 @@ void check_reach(const Expression& operand, const vector<ColumnBinding>& at_hand
   });
 }
 
+void refuse_nulls_in(ExpressionPtr& field) {
+  const LogicalType type = field->return_type;
+  ScalarFunction check(
+      "not_null", {type}, type, [](DataChunk& given, ExpressionState&, Vector& result) {
+        if (VectorOperations::HasNull(given.data[0], given.size())) {
+          throw InvalidInputException(
+              "a row with a NULL in it is tested against a subquery: use EXISTS or NOT EXISTS");
+        }
+        result.Reference(given.data[0]);
+      });
+  check.null_handling = FunctionNullHandling::SPECIAL_HANDLING;
+  BaseScalarFunction::SetReturnsError(check);
+  field = call_unlisted(std::move(check), std::move(field));
+}
+
 class RowTests {
  public:
+  explicit RowTests(bool refuses_nulls) : refuses_nulls_(refuses_nulls) {}
+
   void mend(LogicalOperator& plan) {
     if (plan.type == LogicalOperatorType::LOGICAL_FILTER) {
       for (const ExpressionPtr& condition : plan.expressions) note_plain_tests(*condition);
@@ -65,6 +83,9 @@ class RowTests {
                                                         LogicalType::BOOLEAN);
       is_null->children.push_back(each->left->Copy());
       any->children.push_back(std::move(is_null));
+      if (!refuses_nulls_) continue;
+      refuse_nulls_in(each->left);
+      refuse_nulls_in(each->right);
     }
     has_null_[join.mark_index] = std::move(any);
   }
@@ -84,6 +105,7 @@ class RowTests {
                                                        std::move(expression), std::move(is_sure));
   }
 
+  bool refuses_nulls_;
   // Both are by the table of a test's result.
   std::set<idx_t> plain_;  // it only decides whether a row passes, so NULL is as good as false
   std::map<idx_t, ExpressionPtr> has_null_;
@@ -91,6 +113,8 @@ class RowTests {
 
 }  // namespace
 
-void mend_row_tests(LogicalOperator& plan) { RowTests().mend(plan); }
+void mend_row_tests(LogicalOperator& plan, bool refuses_nulls) {
+  RowTests(refuses_nulls).mend(plan);
+}
 
 }  // namespace weir

@@ -9,6 +9,7 @@
 #include <duckdb/planner/expression_iterator.hpp>
 #include <numeric>
 
+#include "sql/output/time_formats.h"
 #include "sql/protocol/fixed_zone.h"
 
 namespace weir {
@@ -65,9 +66,12 @@ class Refiner {
     if (arguments.size() < 2) return false;
     if (name == "//")
       return column_of(*arguments[0]) == kTimeNsColumn && cut_quotient(*arguments[1]);
+    if (name == "to_char") return is_time(*arguments[0]) && cut_format(constant_of(*arguments[1]));
     const Value* first = constant_of(*arguments[0]);
     if (first == nullptr || !is_time(*arguments[1])) return false;
     if (name == "time_bucket") return cut_bucket(first->GetValue<interval_t>(), arguments);
+    if (name == "date_bin")
+      return cut_bins(first->GetValue<interval_t>(), constant_of(*arguments[2]));
     const bool by_part = name == "date_trunc" || name == "datetrunc" || name == "date_part";
     return by_part && arguments.size() == 2 && cut_part(first->ToString());
   }
@@ -92,6 +96,21 @@ class Refiner {
         width.micros * 1000, width.micros == 0 ? Duration(24h).count() : kBucketOrigin.count()));
     if (!zoned && width.micros != 0) return cut(unit);
     return cut_calendar(unit, zoned ? constant_of(*arguments[2])->ToString() : time_zone_);
+  }
+
+  bool cut_format(const Value* given) {
+    if (given == nullptr) return false;
+    const Result<TimeFormat> format = TimeFormat::parse(given->ToString());
+    return format.ok() && format->grain() >= 1s && cut_calendar(format->grain(), time_zone_);
+  }
+
+  bool cut_bins(interval_t stride, const Value* origin) {
+    if (origin == nullptr || stride.months != 0) return false;
+    const __int128 micros = __int128{stride.days} * Interval::MICROS_PER_DAY + stride.micros;
+    if (micros <= 0 || micros > INT64_MAX / 1000) return false;
+    const auto length = static_cast<int64_t>(micros);
+    return cut(
+        std::chrono::microseconds(std::gcd(length, origin->GetValueUnsafe<int64_t>() % length)));
   }
 
   // Division rounds toward zero, so its steps lie otherwise before 1970.
