@@ -42,7 +42,9 @@ def load_real_data(cluster: Cluster) -> None:
 def count_real_answers(node: Node) -> Verdicts:
     """Of each hour in which a series has samples, and each day in which a register has."""
     verdicts: Verdicts = {}
-    spans = "SELECT db, min(time_ns), max(time_ns) FROM samples WHERE db <> '' GROUP BY db"
+    spans = (
+        f"SELECT db, min(time_ns), max(time_ns) FROM samples WHERE db IN {REAL_SETS} GROUP BY db"
+    )
     for db, first, last in node.sql(spans + " ORDER BY db")["rows"]:
         period = f"{first - first % (DAY * NS)}, {last - last % (DAY * NS) + DAY * NS}"
         hours = f"trend({period}, '1 hour') WHERE db = '{db}' AND min IS NOT NULL"

@@ -77,7 +77,7 @@ def test_the_list_imports_as_the_same_version(site, tmp_path):
     version = declare(node, 'pattern;fillers;description\n"a,b=ö *";-1 6553,5;"=A1, ""B"";\nC"\n')
     file = tmp_path / "listed.csv"
     file.write_text(listed(node))
-    assert file.read_text() == HEADING + ',"a,b=ö *",,,,,"\'-1 6553.5",,"\'=A1, ""B"";\nC"\n'
+    assert file.read_text() == HEADING + ',"a,b=ö *",,,,,"\'-1; 6553.5",,"\'=A1, ""B"";\nC"\n'
     assert declare(node, HEADING) == "0" * 16 and listed(node) == HEADING
     assert version in weir("sensors", "import", file, *node.target).stdout
 

@@ -77,8 +77,9 @@ std::vector<SensorRule> merged(std::vector<SensorRule> rules, const std::vector<
 }
 
 std::string pattern_for(std::string_view key, std::string_view field) {
-  std::string pattern = absl::StrReplaceAll(absl::StrCat(absl_view(key), " ", absl_view(field)),
-                                            {{"*", "[*]"}, {"?", "[?]"}, {"[", "[[]"}});
+  std::string pattern =
+      absl::StrReplaceAll(absl::StrCat(absl_view(key), " ", absl_view(field)),
+                          {{"*", "[*]"}, {"?", "[?]"}, {"[", "[[]"}, {"\u00a0", "[\u00a0]"}});
   if (pattern.ends_with(' ')) pattern.replace(pattern.size() - 1, 1, "[ ]");  // a cell is trimmed
   return pattern;
 }

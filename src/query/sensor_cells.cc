@@ -48,7 +48,7 @@ bool is_digits(std::string_view text) {
 }
 
 std::string with_plain_signs(const std::string& text) {
-  return absl::StrReplaceAll(text, {{"\u00a0", " "}, {"\u202f", " "}, {"\u2212", "-"}});
+  return absl::StrReplaceAll(text, {{"\u202f", " "}, {"\u2212", "-"}});
 }
 
 bool is_grouped(const std::string& digits, char mark) {
@@ -109,19 +109,19 @@ Result<Millionths> read_amount(const std::string& given, bool may_have_decimal_c
 }
 
 // A spreadsheet saves a long number as it shows it, so 2^48 becomes 2.81475E+14.
-Result<Millionths> read_modulus(const std::string& given, bool may_have_decimal_commas) {
-  const size_t exponent = given.find_first_of("eE");
-  WEIR_ASSIGN(const Millionths amount, read_amount(given, may_have_decimal_commas));
-  if (exponent != given.npos && given.find_first_of("123456789", 1) < exponent) {
-    return invalid("'{}' may have been rounded by a spreadsheet. Write all its digits", given);
-  }
-  return amount;
+Status check_unrounded(const std::string& text) {
+  const size_t exponent = text.find("E+");
+  if (exponent == text.npos || text.find_first_of("123456789", text.find_first_of(".,")) > exponent)
+    return ok();
+  return invalid("'{}' may have been rounded by a spreadsheet. Write all its digits", text);
 }
 
 // A spreadsheet's "0:15:00" or "36:00:00". With one colon it could be hours or minutes.
 std::string with_units(const std::string& text) {
   const std::vector<std::string> parts = absl::StrSplit(text, ':');
-  return parts.size() == 3 ? fmt::format("{}h{}m{}s", parts[0], parts[1], parts[2]) : text;
+  return parts.size() == 3 && is_digits(parts[0])
+             ? fmt::format("{}h{}m{}s", parts[0], parts[1], parts[2])
+             : text;
 }
 
 Result<Duration> read_length(const std::string& given, bool may_have_decimal_commas) {
@@ -152,21 +152,32 @@ Result<Duration> read_length(const std::string& given, bool may_have_decimal_com
   return Duration(static_cast<int64_t>(total_ns));
 }
 
+Result<double> read_filler(std::string word, bool may_have_decimal_commas) {
+  WEIR_TRY(check_unrounded(word));
+  const std::string given = word;
+  const size_t comma = word.find(',');
+  if (may_have_decimal_commas && comma != word.npos && word.size() - comma <= 3) word[comma] = '.';
+  double value = 0;
+  if (absl::SimpleAtod(word, &value) && std::isfinite(value)) return value == 0 ? 0 : value;
+  return invalid("'{}' is not a number. Write a list such as 65535; -999.9", given);
+}
+
 Result<std::vector<double>> read_fillers(const std::string& given, bool may_have_decimal_commas) {
   std::vector<double> values;
-  const std::vector<std::string> words =
-      absl::StrSplit(absl::StrReplaceAll(with_plain_signs(given), {{", ", " "}}),
-                     absl::ByAnyChar(" ;|"), absl::SkipEmpty());
-  for (std::string word : words) {
-    const size_t comma = word.find(',');
-    if (may_have_decimal_commas && comma != word.npos && word.size() - comma <= 3)
-      word[comma] = '.';
-    double value = 0;
-    if (!absl::SimpleAtod(word, &value) || !std::isfinite(value)) {
-      return invalid("'{}' is not a list of numbers with spaces between, such as 65535 -999.9",
-                     given);
+  const std::string list = absl::StrReplaceAll(with_plain_signs(given), {{", ", ";"}});
+  for (const absl::string_view part : absl::StrSplit(list, absl::ByAnyChar(";|"))) {
+    const std::string item(absl::StripAsciiWhitespace(part));
+    const std::string digits = item.substr(item.starts_with('-') ? 1 : 0);
+    if (!is_digits(digits) &&
+        (is_grouped(digits, ' ') || (may_have_decimal_commas && is_grouped(digits, '.')))) {
+      return invalid(
+          "'{}' may have a mark between its thousands. Leave that out, and part two numbers with a "
+          "semicolon",
+          item);
     }
-    values.push_back(value == 0 ? 0 : value);
+    for (const absl::string_view word : absl::StrSplit(item, ' ', absl::SkipEmpty())) {
+      WEIR_ASSIGN(values.emplace_back(), read_filler(std::string(word), may_have_decimal_commas));
+    }
   }
   std::ranges::sort(values);
   values.erase(std::unique(values.begin(), values.end()), values.end());
@@ -205,7 +216,7 @@ SensorCells cells_of(const SensorRule& rule) {
                     sensor.rests ? spell_length(*sensor.rests) : "",
                     sensor.modulus ? spell_amount(*sensor.modulus) : "",
                     sensor.energy_max ? spell_amount(*sensor.energy_max) : "",
-                    fmt::format("{}", fmt::join(sensor.fillers, " ")),
+                    fmt::format("{}", fmt::join(sensor.fillers, "; ")),
                     sensor.unit,
                     sensor.description};
   while (cells.size() > kSensorKeyColumns && cells.back().empty()) cells.pop_back();
@@ -229,7 +240,8 @@ Status read_cell(size_t column, const std::string& text, bool may_have_decimal_c
     case rests:
       return set(sensor.rests, read_length(text, may_have_decimal_commas));
     case modulus:
-      return set(sensor.modulus, read_modulus(text, may_have_decimal_commas));
+      WEIR_TRY(check_unrounded(text));
+      return set(sensor.modulus, read_amount(text, may_have_decimal_commas));
     case energy_max:
       return set(sensor.energy_max, read_amount(text, may_have_decimal_commas));
     case fillers:

@@ -18,7 +18,9 @@ namespace {
 constexpr size_t kCellBytesMax = 4096;
 constexpr size_t kRulesMax = 1'000'000;
 constexpr size_t kHeadBytesMax = 64 << 10;  // the heading is looked for in these
-constexpr std::string_view kNoteColumn = "note";
+// Any other heading may be a misspelt `source`, without which a rule would be for all.
+constexpr auto kNoteColumns =
+    std::to_array<std::string_view>({"note", "notes", "remark", "remarks", "comment", "comments"});
 constexpr size_t kPatternColumn = 1;
 // A spreadsheet would run a text that begins with one of these, unless an apostrophe comes first.
 constexpr std::string_view kFormulaStarts = "=+-@'";
@@ -42,7 +44,10 @@ Result<std::string> as_utf8(std::string_view bytes, const std::string& encoding)
         "windows-1252 or --encoding UTF-16",
         std::ranges::count(text.substr(0, text.find('\0')), '\n') + 1, encoding);
   }
-  return absl::StrReplaceAll(text, {{"\ufeff", ""}, {"\r\n", "\n"}, {"\r", "\n"}});
+  // A space that does not break is meant as a plain one, unless a pattern has it in brackets.
+  return absl::StrReplaceAll(
+      text,
+      {{"\ufeff", ""}, {"[\u00a0]", "[\u00a0]"}, {"\u00a0", " "}, {"\r\n", "\n"}, {"\r", "\n"}});
 }
 
 struct Row {
@@ -51,11 +56,7 @@ struct Row {
 };
 
 std::string plain_cell(std::string text) {
-  for (size_t size = 0; std::exchange(size, text.size()) != text.size();) {
-    absl::StripAsciiWhitespace(&text);
-    if (text.starts_with("\u00a0")) text.erase(0, 2);
-    if (text.ends_with("\u00a0")) text.resize(text.size() - 2);
-  }
+  absl::StripAsciiWhitespace(&text);
   if (text.size() > 1 && text[0] == '\'' && kFormulaStarts.find(text[1]) != text.npos) {
     text.erase(0, 1);
   }
@@ -102,7 +103,7 @@ Status for_each_row(std::string_view text, char delimiter,
 // kSensorColumns.size() for the notes, and more for any other.
 size_t column_named(const std::string& heading) {
   const std::string name = absl::StrReplaceAll(absl::AsciiStrToLower(heading), {{" ", "_"}});
-  if (name == kNoteColumn) return kSensorColumns.size();
+  if (std::ranges::count(kNoteColumns, name) > 0) return kSensorColumns.size();
   const auto found = std::ranges::find(kSensorColumns, name);
   return found == kSensorColumns.end() ? SIZE_MAX : found - kSensorColumns.begin();
 }
@@ -150,8 +151,10 @@ class RuleReader {
     for (const std::string& name : row.cells) {
       const size_t column = column_named(name);
       if (column == SIZE_MAX && !name.empty()) {
-        return invalid("there is no column '{:.60}'. A catalog has {}, and passes over {}", name,
-                       fmt::join(kSensorColumns, ", "), kNoteColumn);
+        return invalid(
+            "there is no column '{:.60}'. A catalog has {}. Call any other {} to have it passed "
+            "over",
+            name, fmt::join(kSensorColumns, ", "), kNoteColumns[0]);
       }
       if (column < kSensorColumns.size() && std::ranges::count(columns_, column) > 0) {
         return invalid("the column {} comes twice", name);
@@ -244,7 +247,7 @@ std::string write_sensor_csv(const std::vector<SensorRule>& rules,
                              const std::vector<std::string>& notes) {
   std::string out;
   std::vector<std::string> cells(kSensorColumns.begin(), kSensorColumns.end());
-  if (!notes.empty()) cells.emplace_back(kNoteColumn);
+  if (!notes.empty()) cells.emplace_back(kNoteColumns[0]);
   append_row(cells, out);
   for (size_t index = 0; index < rules.size(); ++index) {
     cells = cells_of(rules[index]);

@@ -13,7 +13,7 @@ namespace {
 
 constexpr double kPeriodsHeld = 3;  // so that two lost polls are no outage
 constexpr size_t kGapsToJudge = 8;
-constexpr double kMinuteNs = 60e9;
+constexpr double kChatterGapMaxNs = 60e9;
 // A status word takes few values, and a tap changer has no position further from zero.
 constexpr size_t kStatesMax = 8;
 constexpr double kPositionMax = 40;
@@ -28,6 +28,7 @@ struct Pattern {
   double repeats = 0;         // the share that did not
   double silent_share = 0;    // of the time, in gaps of over kPeriodsHeld medians
   bool is_even = false;       // most gaps are about as long as the one before
+  bool keeps_pace = false;    // that, or most are just the median, as when polls are lost
   bool has_deadband = false;  // hardly any step is small
 };
 
@@ -43,6 +44,10 @@ Pattern::Pattern(DraftSamples samples) {
   if (gaps_ns.empty()) return;
   median_ns = quantile(gaps_ns, 0.5);
   is_even = gaps_ns.size() > 1 && alike * 4 >= (gaps_ns.size() - 1) * 3;
+  const size_t on_time = std::ranges::count_if(
+      gaps_ns, [&](double gap_ns) { return std::abs(gap_ns - median_ns) <= median_ns / 20; });
+  keeps_pace =
+      (is_even && gaps_ns.size() >= kGapsToJudge) || (on_time > 1 && 2 * on_time > gaps_ns.size());
   double all_ns = 0;
   for (const double gap_ns : gaps_ns) {
     all_ns += gap_ns;
@@ -56,21 +61,28 @@ Pattern::Pattern(DraftSamples samples) {
   has_deadband = repeats <= 0.1 && quantile(moves, 0.05) >= median_step / 2;
 }
 
-bool shows_states(DraftSamples samples) {
-  std::set<double> values;
-  double furthest = 0;
-  for (const DraftSample& sample : samples) {
-    if (sample.value != std::trunc(sample.value)) return false;
-    furthest = std::max(furthest, std::abs(sample.value));
-    if (values.size() <= kStatesMax) values.insert(sample.value);
-  }
-  return furthest <= kPositionMax || (values.size() <= kStatesMax && samples.size() > kStatesMax);
+bool has_positions_up_to(double furthest, DraftSamples samples) {
+  return std::ranges::all_of(samples, [&](const DraftSample& sample) {
+    return sample.value == std::trunc(sample.value) && std::abs(sample.value) <= furthest;
+  });
 }
 
-// A time switch is even too, but a watchdog's bit that is polled turns faster.
-bool reports_changes_of_state(const Pattern& pattern) {
-  if (!pattern.is_even) return pattern.repeats <= 0.5 || pattern.gaps_ns.size() < kGapsToJudge;
-  return pattern.repeats <= 0.1 && (pattern.median_ns >= kMinuteNs || pattern.silent_share > 0.5);
+bool shows_states(DraftSamples samples) {
+  std::set<double> values;
+  for (const DraftSample& sample : samples) {
+    if (values.size() <= kStatesMax) values.insert(sample.value);
+  }
+  return has_positions_up_to(kPositionMax, samples) ||
+         (has_positions_up_to(0x1p64, samples) && values.size() <= kStatesMax &&
+          samples.size() > kStatesMax);
+}
+
+// Of series that keep a pace, only a switch may be one: if it has moved a few times, or chatters.
+bool reports_changes_of_state(DraftSamples samples, const Pattern& pattern) {
+  const bool has_few_gaps = pattern.gaps_ns.size() < kGapsToJudge;
+  if (!pattern.keeps_pace) return shows_states(samples) && (pattern.repeats <= 0.5 || has_few_gaps);
+  return has_positions_up_to(3, samples) && pattern.repeats <= 0.1 &&
+         (has_few_gaps || (pattern.median_ns < kChatterGapMaxNs && pattern.silent_share > 0.5));
 }
 
 // The longest length that `count` of them come within `factor` of. So one outage sets no habit.
@@ -164,12 +176,12 @@ void draft_hold(DraftSamples samples, Draft& draft) {
   if (samples.empty()) return;
   const Pattern pattern(samples);
   const bool has_few_gaps = pattern.gaps_ns.size() < kGapsToJudge;
-  if (shows_states(samples) && reports_changes_of_state(pattern)) {
+  if (reports_changes_of_state(samples, pattern)) {
     draft.sensor.hold = Sensor::kForever;
     draft.notes.emplace_back("It is taken for a state that reports only its changes.");
   } else if (pattern.gaps_ns.size() < 2) {
     draft.notes.emplace_back("It has too few samples to tell how it reports. Give a hold.");
-  } else if (has_few_gaps && !pattern.is_even) {
+  } else if (has_few_gaps && !pattern.keeps_pace) {
     draft.sensor.hold = Sensor::kForever;
     draft.notes.emplace_back("It has few samples, and is taken for a setting.");
   } else {

@@ -99,6 +99,7 @@ class Register {
   bool is_refreshed_seldom() const {
     if (!moves_in_single_steps_) return false;
     std::vector<double> spans_ns;
+    spans_ns.reserve(rises_.size());
     for (const Rise& rise : rises_) spans_ns.push_back(rise.span_ns);
     const double usual_ns = quantile(spans_ns, 0.5);
     const size_t alike = std::ranges::count_if(rises_, [&](const Rise& rise) {
@@ -106,6 +107,24 @@ class Register {
              rise.amount > 2.5 * digit_;
     });
     return alike * 4 >= rises_.size() * 3;
+  }
+
+  // A single lost update hides in an uneven load. Over many, it shows that nothing was missing.
+  bool makes_up_as_a_rule() const {
+    double across = 0;
+    double beside = 0;
+    size_t count = 0;
+    for (size_t at = 1; at + 1 < rises_.size(); ++at) {
+      if (!rises_[at].stood_still() || rises_[at - 1].stood_still() ||
+          rises_[at + 1].stood_still() || rises_[at].amount < 10 * digit_) {
+        continue;
+      }
+      across += rises_[at].load();
+      beside += (rises_[at - 1].load() + rises_[at + 1].load()) / 2;
+      ++count;
+    }
+    return count >= kRisesMin && across >= 0.9 * beside &&
+           2 * count >= size_t(std::ranges::count_if(rises_, &Rise::stood_still));
   }
 
  private:
@@ -191,6 +210,11 @@ void draft_rests(DraftSamples samples, Draft& draft) {
         fmt::format("It seems to rest, but also to have frozen {} and then caught up. Delete those "
                     "repeats, or make sure that they are true, and then give rests {}.",
                     when(*freeze), spell_length(believed)));
+  } else if (longest != nullptr && meter.makes_up_as_a_rule()) {
+    draft.notes.push_back(
+        fmt::format("It often stands still and then makes up for it, as if it had frozen. If those "
+                    "are rests, give rests {}.",
+                    spell_length(believed)));
   } else if (longest != nullptr) {
     draft.sensor.rests = believed;
     draft.notes.push_back(fmt::format(

@@ -151,7 +151,7 @@ Result<SensorHistory::CatalogPtr> SensorHistory::catalog(SensorsVersion version)
   lock.unlock();
   Result<std::vector<SensorRule>> rules = rebuild(edits);
   if (!rules.ok()) return at("sensor catalog " + spell_version(version), rules.status());
-  const CatalogPtr built = std::make_shared<const SensorCatalog>(*std::move(rules));
+  CatalogPtr built = std::make_shared<const SensorCatalog>(*std::move(rules));
 
   CatalogPtr dropped;  // is freed after the lock
   const std::scoped_lock keeping(mutex_);
