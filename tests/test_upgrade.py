@@ -5,8 +5,7 @@ import time
 import pytest
 
 from harness import BINARY, free_hosts, site_nodes, wait_until, weir
-from harness.known import expect, known_bug
-from harness.releases import FIRST, RELEASES, THIRD
+from harness.releases import FIRST, RELEASES
 
 BUDGET = {"budget.outage": "30s", "budget.catch_up": "3s"}
 BY_HAND = "FROM samples WHERE db = '' ORDER BY key, field, time_ns"
@@ -149,15 +148,8 @@ def test_an_upgraded_office_takes_the_released_plants_files(released, start_clus
     assert cluster.chain()["plant"]["version"] == released.version
 
 
-FORGETFUL = known_bug("0.2.0 and earlier kept a heartbeat's time only in memory")
-
-
-@pytest.mark.parametrize(
-    "released",
-    [one if one is THIRD else pytest.param(one, marks=FORGETFUL) for one in RELEASES],
-    ids=repr,
-)
-def test_an_upgrade_keeps_the_complete_through_of_an_idle_chain(released, start_cluster):
+@each_release
+def test_an_upgrade_gives_no_earlier_complete_through_of_an_idle_chain(released, start_cluster):
     cluster = start_cluster(settings=BUDGET, binary=released.program)
     plant = cluster.substations[0]
     plant.write("m v=1 1")
@@ -165,12 +157,19 @@ def test_an_upgrade_keeps_the_complete_through_of_an_idle_chain(released, start_
     idle_until_ns = time.time_ns() + 10 * 10**9
 
     def through_ns():
-        return int(cluster.office[0].sql("SELECT complete_through_ns FROM chains")["rows"][0][0])
+        return int(cluster.rows("SELECT complete_through_ns FROM chains")[0][0] or 0)
 
     wait_until(lambda: through_ns() > idle_until_ns)
     plant.faults(mode="blackhole")
     upgrade(cluster.office)
-    expect(wait_until(through_ns) > idle_until_ns, "it went back to the last write")
+    # Before 0.3.0, a heartbeat's time was only in memory.
+    if released in RELEASES[:2]:
+        assert through_ns() == 0
+        answer = cluster.office[0].post("/sql", f"FROM values_at({idle_until_ns})")
+        assert answer.status == 503 and "an upgrade" in answer.text, answer.text
+        assert cluster.rows("SELECT value FROM values_at('2020-01-01') WHERE key = 'm'") == [[1]]
+        plant.faults(mode="pass")
+    assert wait_until(through_ns) > idle_until_ns
 
 
 @each_release

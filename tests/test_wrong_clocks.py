@@ -6,7 +6,6 @@ import pytest
 
 from harness import wait_until, weir
 from harness.clocks import Clocks
-from harness.known import expect, known_bug
 from harness.lone_plant import LonePlant
 
 HOUR_NS = 3600 * 10**9
@@ -43,10 +42,13 @@ def test_a_whole_plant_that_was_days_slow_hides_nothing_from_latest(tmp_path):
         def set_all(ahead_s):
             clocks.set(plant.nodes, ahead_s)
             through = "SELECT complete_through_ns / 1e9 FROM chains"
+
+            def has_stepped(node):
+                [[through_s]] = node.sql(through)["rows"]
+                return (through_s is None) == (ahead_s < 0)
+
             for node in plant.nodes:
-                wait_until(
-                    lambda: abs(node.sql(through)["rows"][0][0] - time.time() - ahead_s) < 600
-                )
+                wait_until(lambda: has_stepped(node))
 
         set_all(-2 * 86400)
         plant.write(f"breaker closed=0 {time.time_ns()}")
@@ -79,18 +81,64 @@ def test_a_whole_plant_that_steps_back_refuses_what_it_has_taken_back(tmp_path):
             assert node.sql(before)["rows"] == [[1]]
 
 
-@known_bug("a plant cannot tell clocks that step back from fast ones that are set right")
 @pytest.mark.parametrize("ahead_s", [-600, -2 * 86400])
-def test_a_whole_plant_that_steps_back_gives_no_other_answer(tmp_path, ahead_s):
+def test_a_whole_plant_that_steps_back_gives_no_other_answer_until_accepted(tmp_path, ahead_s):
     with LonePlant(tmp_path / "plant") as plant:
         since_ns = step_back_after_a_query(plant, tmp_path, ahead_s)
-        query = LATEST if ahead_s == -600 else f"SELECT value FROM values_at({since_ns})"
-        answer = plant.nodes[0].post("/sql", query)
-        expect(answer.status == 503 or answer.json()["rows"] == [[0]], answer.text)
+        node, value_at = plant.nodes[0], f"SELECT value FROM values_at({since_ns})"
+        for query in (LATEST, value_at):
+            answer = node.post("/sql", query)
+            assert answer.status == 503 and "clocks have gone back" in answer.text, answer.text
+        assert "time_withheld" in [alarm["code"] for alarm in node.status()["alarms"]]
+
+        weir("clock", "accept", "s01", "--reason", "they were fast", *plant.nodes[1].target)
+        [[through_s]] = node.sql("SELECT complete_through_ns / 1e9 FROM chains")["rows"]
+        assert abs(through_s - time.time() - ahead_s) < 60
+        assert node.sql(value_at)["rows"] == [[None]]
+        [[detail]] = node.sql("SELECT detail FROM audit WHERE action = 'clock'")["rows"]
+        assert ("9m" if ahead_s == -600 else "47h") in detail and "they were fast" in detail
 
 
-@known_bug("nothing earlier shows that a plant's clocks were slow from its first write")
-def test_a_plant_that_began_days_slow_hides_nothing_from_latest(tmp_path):
+def test_two_nodes_whose_clocks_differ_take_no_line_without_a_time(tmp_path):
+    with LonePlant(tmp_path / "plant") as plant:
+        plant.start()
+        clocks, (right, fast, third) = Clocks(plant.nodes, tmp_path), plant.nodes
+        plant.write(f"breaker closed=1 {time.time_ns() - HOUR_NS}")
+        third.kill()
+        clocks.set([fast], 600)
+        wait_until(lambda: right.sql("SELECT complete_through FROM chains")["rows"] == [[None]])
+        answer = right.post("/write", "breaker closed=2")
+        assert answer.status == 503 and "clocks agree" in answer.text, answer.text
+        right.post("/write", f"breaker closed=0 {time.time_ns()}").ok()
+        assert right.sql(LATEST)["rows"] == [[0]]
+        earlier = f"SELECT value FROM values_at({time.time_ns() - HOUR_NS // 2})"
+        assert right.sql(earlier)["rows"] == [[1]]
+        clocks.set([fast], 0)
+        wait_until(lambda: right.post("/write", "breaker closed=3").ok())
+        assert wait_until(lambda: right.sql(LATEST))["rows"] == [[3]]
+
+
+def test_latest_says_when_it_passes_over_a_fast_devices_sample(cluster):
+    plant, now_ns = cluster.substations[0], time.time_ns() // 1000 * 1000
+    soon_ns, far_ns = now_ns + HOUR_NS // 6, now_ns + 99 * HOUR_NS
+    plant.write(
+        f"a v=9 {soon_ns}\nb v=1 {now_ns}\nb v=9 {soon_ns}\nc v=2 {now_ns}\n"
+        f"d v=3 {now_ns}\nd v=9 {far_ns}\ne v=9 {far_ns}"
+    )
+    cluster.wait_current(plant)
+    for node in (plant.nodes[0], cluster.office[0], cluster.office[0]):
+        rows = node.sql(
+            "SELECT value, epoch_us(passed_over) * 1000 FROM latest "
+            "WHERE length(key) = 1 ORDER BY key"
+        )
+        expected = [[None, soon_ns], [1, soon_ns], [2, None], [3, far_ns], [None, far_ns]]
+        assert rows["rows"] == expected
+        assert "passed over" in node.sql("SELECT value FROM latest WHERE key = 'b'")["notices"][0]
+        assert node.sql("SELECT value FROM latest WHERE key = 'c'")["notices"] == []
+
+
+# A device whose clock leapt by two days, beside a plant that was then suspended, saves the same.
+def test_latest_names_what_it_passes_over_at_a_plant_that_began_days_slow(tmp_path):
     with LonePlant(tmp_path / "plant") as plant:
         plant.start()
         clocks = Clocks(plant.nodes, tmp_path)
@@ -104,8 +152,28 @@ def test_a_plant_that_began_days_slow_hides_nothing_from_latest(tmp_path):
         plant.leader().sql(LATEST)
         clocks.set(plant.nodes, 0)
         time.sleep(1)  # the nodes compare their clocks four times a second
-        latest = plant.leader().sql(LATEST)["rows"]
-        expect(latest == [[0]], f"latest is {latest}")
+        latest = "SELECT value, epoch_us(passed_over) FROM latest"
+        assert plant.leader().sql(latest)["rows"] == [[1, now_ns // 1000]]
+        value_at = f"SELECT value FROM values_at({now_ns})"
+        assert wait_until(lambda: plant.leader().sql(value_at)["rows"] == [[0]])
+
+
+def test_an_office_whose_clocks_went_back_with_the_plants_waits_for_a_command(cluster, tmp_path):
+    plant, through = cluster.substations[0], "SELECT complete_through_ns / 1e9 FROM chains"
+    nodes = [*plant.nodes, *cluster.office]
+    clocks = Clocks(nodes, tmp_path)
+    clocks.set(nodes, 3600)
+    plant.write(f"breaker closed=1 {time.time_ns()}")
+    wait_until(lambda: (cluster.rows(through)[0][0] or 0) > time.time() + 3000, "the fast time")
+    clocks.set(nodes, 0)
+    wait_until(lambda: cluster.rows(through) == [[None]], "the step")
+    answer = cluster.office[0].post("/sql", f"FROM values_at({time.time_ns() + HOUR_NS // 2})")
+    assert answer.status == 503 and "clocks have gone back" in answer.text, answer.text
+    accept = ("clock", "accept", "s01", "--reason", "a bad time server")
+    wait_until(lambda: weir(*accept, *cluster.office[0].target))
+    assert abs(wait_until(lambda: cluster.rows(through)[0][0]) - time.time()) < 60
+    [[detail]] = cluster.rows("SELECT detail FROM audit WHERE action = 'clock'")
+    assert "59m" in detail and "a bad time server" in detail
 
 
 def test_a_whole_plant_that_steps_back_turns_nothing_back_at_the_office(cluster, clocks):

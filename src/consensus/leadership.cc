@@ -249,7 +249,8 @@ void Leadership::append(Clocks clocks, EntryHead head, SharedBytes payload) {
   head.point.position = log_.last().position + 1;
   head.point.term = opening_.term;
   head.point.log_time = clocks.now + *log_time_offset_;
-  head.wall_ns = clocks.wall_ns;
+  same_wall_ = std::exchange(wall_ns_, clocks.wall_ns) == clocks.wall_ns ? same_wall_ + 1 : 0;
+  head.wall_ns = clocks.wall_ns + same_wall_;
   head.payload_bytes = payload->size();
   head.point.hash = running_hash(log_.last().hash, head, *payload);
   log_.append({head, std::move(payload)});

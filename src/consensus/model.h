@@ -27,7 +27,7 @@ struct CommittedEntry {
   Position position;
   uint64_t hash = 0;
   Duration log_time{};  // monotonic time, summed over all leaders; never falls
-  int64_t wall_ns = 0;  // the leader's wall clock, for people only
+  int64_t wall_ns = 0;  // the leader's; entries that share a reading are a nanosecond apart
   // Set on the entry that opens a leadership, as the entry at position 1 does. Random, never 0.
   std::optional<uint64_t> epoch;
   // What was proposed. Never null; empty on the log's own entries (openings and membership).

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -29,18 +27,79 @@ TEST(CompleteThrough, AFastPlantVouchesForNothingThatComesAfterItsLinkFailed) {
   EXPECT_GE(through_ns(world.read_on("o1")), failed_ns - Duration(1s).count());
 }
 
-// The office takes them for clocks that were all fast, and have been set right.
-TEST(CompleteThrough, KnownBugItGoesBackIfTheClocksOfBothSidesDo) {
+void step_both_sides(World& world, Duration step) {
+  world.plant().machine().wall_origin_ns += step.count();
+  for (const NodeName& name : world.up()) world.machine(name).wall_origin_ns += step.count();
+}
+
+void expect_gone_back(World& world, int64_t given_ns, int64_t sure_until_ns) {
+  for (const NodeName& name : world.replicas()) {
+    if (!world.is_up(name)) continue;
+    const SourceStatus status = world.read_on(name).value().status;
+    EXPECT_EQ(status.shown_through_ns(), std::nullopt) << name;
+    EXPECT_EQ(status.doubt, TimeDoubt::clocks_went_back);
+    EXPECT_GE(status.taken_back_ns, given_ns);
+    EXPECT_LE(status.complete_through_ns, sure_until_ns);
+  }
+  EXPECT_EQ(world.chain().report.complete_through_ns, std::nullopt);
+}
+
+TEST(CompleteThrough, IsWithheldWhileTheClocksOfBothSidesAreBehindIt) {
   World world({.nodes = 3});
   world.run_for(5s);
   const int64_t before_ns = through_ns(world.read());
-  world.plant().machine().wall_origin_ns -= Duration(10min).count();
-  for (const NodeName& name : world.up()) {
-    world.machine(name).wall_origin_ns -= Duration(10min).count();
-  }
+  step_both_sides(world, -1min);
+  world.run_for(15s);
+  expect_gone_back(world, before_ns, true_ns(world) - Duration(59s).count());
+  EXPECT_GE(through_ns(world.read()), true_ns(world) - Duration(63s).count());
+  EXPECT_THAT(world.alarm_codes(), testing::Contains("time_withheld"));
+  world.run_for(50s);
+  EXPECT_GE(world.read().value().status.shown_through_ns(), before_ns);
+  EXPECT_THAT(world.alarm_codes(), testing::IsEmpty());
+}
+
+TEST(CompleteThrough, AndDoesNotComeBackWithTheClocksAloneOnAnyDisk) {
+  World world({.nodes = 3});
+  step_both_sides(world, 1min);
+  world.run_for(5s);
+  const int64_t before_ns = through_ns(world.read());
+  step_both_sides(world, -1min);
+  world.run_for(8s);
+  world.link().loss = 1;
+  const int64_t cut_ns = true_ns(world);
+  world.run_for(2min);
+  for (const NodeName& name : world.replicas()) world.restart(name);
+  world.run_for(5s);
+  world.restart_from("o1", {});
   world.run_for(10s);
-  const int64_t after_ns = world.read().value().status.shown_through_ns().value_or(before_ns);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(after_ns, before_ns), "after_ns");
+  expect_gone_back(world, before_ns, cut_ns);
+}
+
+TEST(CompleteThrough, GoesBackOnCommandEvenAtAReplicaThatWasDown) {
+  World world({.nodes = 3});
+  EXPECT_TRUE(world.catches_up());
+  EXPECT_TRUE(absl::IsFailedPrecondition(world.run("clock", kRuling).status()));
+  step_both_sides(world, 48h);
+  world.run_for(5s);
+  const int64_t before_ns = through_ns(world.read());
+  world.crash("o1");
+  step_both_sides(world, -48h);
+  world.machine("o1").wall_origin_ns -= Duration(48h).count();
+  world.run_for(8s);
+  expect_gone_back(world, before_ns, true_ns(world));
+  EXPECT_THAT(world.run("clock", kRuling).value(), testing::HasSubstr("47h59m5"));
+  EXPECT_EQ(world.any().directory().audit.back().action, "clock");
+  world.start("o1");
+  int64_t shown_ns = 0;
+  for (size_t round = 0; round < 100; ++round, world.run_for(100ms)) {
+    const Result<PinnedSource> pinned = world.read_on(world.replicas()[round % 3]);
+    if (!pinned.ok() || !pinned->status.shown_through_ns()) continue;
+    ASSERT_LE(through_ns(pinned), true_ns(world));
+    ASSERT_GE(through_ns(pinned), std::exchange(shown_ns, through_ns(pinned)));
+  }
+  EXPECT_GE(shown_ns, true_ns(world) - Duration(2s).count());
+  EXPECT_GE(world.read_on("o1").value().status.shown_through_ns(), shown_ns);
+  EXPECT_THAT(world.alarm_codes(), testing::IsEmpty());
 }
 
 TEST(CompleteThrough, NeverGoesBackFromOneReplicaToTheNext) {

@@ -183,6 +183,10 @@ void mount_office(Host& host, Office& office) {
   host.http().route("GET", "/status", Role::read, bound(status));
   host.http().route("POST", std::string(kCommandPath) + "*", Role::admin, bound(command));
   host.http().route("POST", kOverridePath, Role::admin, bound(override_gate));
+  host.http().route("POST", "/admin/clock", Role::admin, [&](const HttpRequest& request) {
+    return say(run(runtime, office,
+                   {.verb = "clock", .arguments = request.query, .actor = request.principal}));
+  });
   host.http().route("POST", "/admin/retention", Role::admin, bound(retention));
   // The status, from a node that has confirmed that it knows every source.
   host.http().route("GET", kBackupPath, Role::admin, bound(status));

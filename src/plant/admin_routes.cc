@@ -12,6 +12,7 @@ namespace json = boost::json;
 
 constexpr const char* kOverridePath = "/admin/override";
 constexpr const char* kReplacePath = "/admin/replace";
+constexpr size_t kReasonBytesMax = 1000;
 
 json::object range_json(const Range& range) {
   return {{"first", range.after.value + 1}, {"last", range.last.value}};
@@ -156,6 +157,24 @@ class Admin {
             }};
   }
 
+  HttpResponse accept_clock(const HttpRequest& request) {
+    const std::string source = request.parameter("source");
+    const std::string reason = request.parameter("reason");
+    if (source != plant_.options().replica.source) {
+      return error_response(not_found("this plant is {}", plant_.options().replica.source));
+    }
+    if (reason.empty() || reason.size() > kReasonBytesMax) {
+      return error_response(invalid("give a reason of up to {} bytes", kReasonBytesMax));
+    }
+    const auto act =
+        await<Result<Act>>(runtime_, kOutcomeTimeout,
+                           [&plant = plant_, actor = request.principal, reason](auto reply) {
+                             reply(plant.time().acceptance(actor, reason));
+                           });
+    const Status saved = act.ok() ? save_act(runtime_, plant_, *act) : act.status();
+    return saved.ok() ? json_response(json::object{{"done", act->detail}}) : error_response(saved);
+  }
+
   HttpResponse override_gate(const HttpRequest& request) {
     const auto done = await<Result<bool>>(
         runtime_, kOutcomeTimeout, [&plant = plant_, actor = request.principal](auto reply) {
@@ -211,6 +230,7 @@ void mount_admin_routes(Host& host, Plant& plant) {
   http.route("GET", "/status", Role::read, std::bind_front(&Admin::status, admin));
   http.route("POST", "/resend", Role::admin, std::bind_front(&Admin::resend, admin));
   http.route("GET", "/export", Role::admin, std::bind_front(&Admin::export_range, admin));
+  http.route("POST", "/admin/clock", Role::admin, std::bind_front(&Admin::accept_clock, admin));
   http.route("POST", kOverridePath, Role::admin, std::bind_front(&Admin::override_gate, admin));
   http.route("POST", kReplacePath, Role::admin, std::bind_front(&Admin::replace, admin));
   host.peer_http().route("POST", "/plant/resend", Role::admin,

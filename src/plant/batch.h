@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <limits>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -18,6 +19,9 @@ namespace weir {
 inline constexpr size_t kDatabaseBytesMax = 255;
 // Part of the log's format: the limit of an entry that states none.
 inline constexpr uint64_t kNameBytesMaxByDefault = uint64_t{256} << 20;
+
+// The time of a row whose line had none. No line can state it.
+inline constexpr int64_t kUntimedNs = std::numeric_limits<int64_t>::min();
 
 // Of the whole plant. They travel with each batch, so that nodes with other settings judge alike.
 struct NameLimits {
@@ -48,7 +52,10 @@ class BatchWriter {
   // For any type but string.
   void add(SeriesRef series, int64_t time_ns, ValueType type, uint64_t bits);
   void add_text(SeriesRef series, int64_t time_ns, std::string_view text);
+  // Rows of kUntimedNs are to get the time of the batch's entry, rounded down to this unit.
+  void stamp_in(int64_t unit_ns) { stamp_unit_ns_ = unit_ns; }
 
+  std::optional<int64_t> stamp_unit_ns() const { return stamp_unit_ns_; }
   const NameLimits& limits() const { return limits_; }
   uint64_t row_count() const { return row_count_; }
   uint64_t row_bytes() const { return rows_size_; }
@@ -64,6 +71,7 @@ class BatchWriter {
 
   std::string db_;
   NameLimits limits_;
+  std::optional<int64_t> stamp_unit_ns_;
   absl::flat_hash_map<std::pair<std::string, std::string>, uint64_t> name_indexes_;
   absl::flat_hash_map<std::string, uint64_t> text_indexes_;
   std::string names_;

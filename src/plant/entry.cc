@@ -15,7 +15,8 @@ enum class Kind : uint8_t {
   sealed = 5,
   samples_with_limit = 6,
   packed_act = 7,
-  act = 8
+  act = 8,
+  untimed_samples = 9
 };
 
 template <class T>
@@ -33,7 +34,10 @@ Result<PlantEntry> as_entry(Result<T> decoded) {
 
 SharedBytes encode_entry(const BatchWriter& batch) {
   std::string payload = wire::encode(Kind::samples);
-  if (batch.name_count() > 0 && batch.limits().name_bytes_max != kNameBytesMaxByDefault) {
+  if (const std::optional<int64_t> unit_ns = batch.stamp_unit_ns()) {
+    payload = wire::encode(Kind::untimed_samples) + wire::encode(batch.limits().name_bytes_max) +
+              wire::encode(*unit_ns);
+  } else if (batch.name_count() > 0 && batch.limits().name_bytes_max != kNameBytesMaxByDefault) {
     payload = wire::encode(Kind::samples_with_limit) + wire::encode(batch.limits().name_bytes_max);
   }
   batch.append_to(payload);
@@ -49,7 +53,8 @@ SharedBytes encode_entry(const Sealed& sealed) { return encode_as(Kind::sealed, 
 
 bool holds_samples(std::string_view payload) {
   return payload.starts_with(static_cast<char>(Kind::samples)) ||
-         payload.starts_with(static_cast<char>(Kind::samples_with_limit));
+         payload.starts_with(static_cast<char>(Kind::samples_with_limit)) ||
+         payload.starts_with(static_cast<char>(Kind::untimed_samples));
 }
 
 bool holds_tick(std::string_view payload) {
@@ -75,10 +80,12 @@ Result<PlantEntry> decode_entry(std::string_view payload) {
       return as_entry(tagged::decode<Act>(rest));
     case Kind::sealed:
       return as_entry(wire::decode<Sealed>(rest));
-    case Kind::samples_with_limit: {
+    case Kind::samples_with_limit:
+    case Kind::untimed_samples: {
       ByteReader in(rest);
       const uint64_t name_bytes_max = in.varint();
-      return PlantEntry(Samples{in.rest(), name_bytes_max});
+      const int64_t unit_ns = kind == Kind::untimed_samples ? unzigzag(in.varint()) : 0;
+      return PlantEntry(Samples{in.rest(), name_bytes_max, unit_ns});
     }
   }
   return too_new("an entry of kind {}, which this release does not know", static_cast<int>(kind));

@@ -50,6 +50,7 @@ struct Sealed {
 struct Samples {
   std::string_view batch;
   uint64_t name_bytes_max = kNameBytesMaxByDefault;  // of the whole plant
+  int64_t stamp_unit_ns = 0;  // as BatchWriter::stamp_in; 0 if every row has its time
 };
 
 using PlantEntry = std::variant<Samples, Tick, Note, Act, Sealed>;

@@ -127,12 +127,12 @@ Result<int64_t> parse_precision(std::string_view text) {
   return invalid("unknown precision: use ns, us, ms, s, m or h");
 }
 
-LineReader::LineReader(std::string_view body, int64_t unit_ns, int64_t now_ns)
+LineReader::LineReader(std::string_view body, int64_t unit_ns, int64_t default_time_ns)
     : body_(body),
       at_(body.data()),
       end_(body.data() + body.size()),
       unit_ns_(unit_ns),
-      default_time_ns_(now_ns - now_ns % unit_ns) {}
+      default_time_ns_(default_time_ns) {}
 
 bool LineReader::next(Line& line) {
   if (!skip_to_content()) return false;

@@ -41,8 +41,8 @@ struct Line {
 
 class LineReader {
  public:
-  // Lines without a time get `now_ns`, rounded down to the unit.
-  LineReader(std::string_view body, int64_t unit_ns, int64_t now_ns);
+  // Lines without a time get `default_time_ns`.
+  LineReader(std::string_view body, int64_t unit_ns, int64_t default_time_ns);
 
   // Skips blank lines and comments. Returns false at the end of the body.
   bool next(Line& line);

@@ -35,6 +35,7 @@ Plant::Plant(std::unique_ptr<SiteClock> clock, Environment environment, PlantOpt
       disk_room_(environment, replica_->store(), options_.sender.budget, options_.replica.folder,
                  options_.headroom_bytes_max),
       rhythm_(options_.sender.budget.tick()),
+      time_(*clock_, *replica_, [this](auto done) { read_whole(std::move(done)); }),
       leader_known_at_(environment.runtime.now()),
       kept_most_at_(leader_known_at_) {}
 
@@ -301,6 +302,7 @@ void Plant::role_changed(LogRole role) {
   if (std::exchange(sending_, false)) sender_.follow();
   held_up_.rest();
   ticks_.reset();
+  if (role == LogRole::gated) clock_->forget_peers();
   // Both peers must be able to tell this run from a snapshot of an earlier one before it does work.
   if (std::exchange(is_gated_, role == LogRole::gated) && !is_gated_) send_report();
   if (role != LogRole::leader) return;
@@ -320,7 +322,7 @@ void Plant::register_changed(const std::string& name, const std::string& value) 
   } else if (name == kHeldUpRegister) {
     held_up_.restore(value);
   } else if (name == kPassedRegister) {
-    hear_passed(value);
+    time_.hear(value);
   } else if (name.starts_with(kPeerPrefix)) {
     addresses_.replaced(name.substr(kPeerPrefix.size()), replica_->registers().set_at(name), value);
     keep_registers();
@@ -355,7 +357,6 @@ void Plant::keep_house() {
   retry_overrides();
   audit_late();
   follow_witnesses();
-  doubt_passed();
   replica_->judge_fitness();
   replica_->heed_retention();
   replica_->seal_agreement().replace_overruled_files();

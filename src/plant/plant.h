@@ -15,6 +15,7 @@
 #include "plant/disk_room.h"
 #include "plant/held_up_clock.h"
 #include "plant/peer_addresses.h"
+#include "plant/plant_time.h"
 #include "plant/replica.h"
 #include "plant/site_clock.h"
 #include "plant/ticket.h"
@@ -26,8 +27,6 @@ namespace weir {
 
 // The register in which the sender keeps its cursors.
 inline constexpr const char* kCursorsRegister = "link";
-// The register with the time through which a recent query was complete.
-inline constexpr const char* kPassedRegister = "passed";
 
 struct PlantOptions {
   ReplicaOptions replica;  // when it seals is taken from the sender's budget
@@ -47,24 +46,9 @@ struct WriteCounters {
   std::atomic<uint64_t> deferred_writes = 0;  // with a 503, or for a stale ticket
 };
 
-// What kPassedRegister holds: a time that a query was given.
-struct Passed {
-  int64_t wall_ns = 0;
-  bool is_doubted = false;  // the plant's clocks have since been behind it
-
-  bool operator==(const Passed&) const = default;
-};
-
 class Plant final : private SenderHost {
  public:
   using RegisterListener = std::function<void(const std::string& name, const std::string& value)>;
-
-  struct Present {
-    SnapshotPtr snapshot;
-    int64_t complete_through_ns = 0;
-    std::optional<int64_t>
-        taken_back_ns;  // a later time that was given before a step of the clocks
-  };
 
   // What a read does about rows that every node has dropped ahead of the retention.
   enum class Lost : uint8_t { refuse, leave_out };
@@ -77,7 +61,7 @@ class Plant final : private SenderHost {
   // From any thread. Fills in the limits of `options`.
   Result<ParsedWrite> parse(std::string_view body, WriteOptions options);
   int64_t wall_ns() const { return clock_->wall_ns(); }
-  std::optional<int64_t> stamp_ns() const { return clock_->stamp_ns(); }
+  const PlantTime& time() const { return time_; }
   std::string ticket() const { return tickets_.issue(environment_.runtime.now()); }
   WriteCounters& counters() { return counters_; }
   const PlantOptions& options() const { return options_; }
@@ -93,7 +77,7 @@ class Plant final : private SenderHost {
   // and guarded by `guard_dropped`.
   void read_whole(Callback<Result<SnapshotPtr>> done, Lost lost = Lost::refuse);
   // The same for a query, with a time by which all that had been saved is in it.
-  void read_present(Callback<Result<Present>> done);
+  void pin(Callback<Result<PinnedSource>> done) { time_.pin(knows_registers(), std::move(done)); }
 
   // Each of these is audited. As Sender::resend, so `refused` unless this node leads.
   void resend(const std::string& actor, const std::string& code, std::optional<double> mbit,
@@ -168,15 +152,6 @@ class Plant final : private SenderHost {
   bool is_in_step() const;
   bool has_room_for(uint64_t entry_bytes) const;
 
-  // plant_reads.cc
-  void read_present(Callback<Result<Present>> done, bool is_first_try);
-  // Whether `passed_` still holds for clocks that show this time.
-  bool is_binding(int64_t now_ns) const;
-  bool needs_note(int64_t wall_ns) const;
-  void note_passed(int64_t wall_ns, Callback<Status> done);
-  void doubt_passed();
-  void hear_passed(std::string_view note);
-
   // plant_eviction.cc
   void time_hold_ups();
   bool may_be_evicting() const;
@@ -212,8 +187,7 @@ class Plant final : private SenderHost {
   DiskRoom disk_room_;
   HeldUpClock held_up_;
   WriteRhythm rhythm_;
-  std::optional<Passed> passed_;  // the latest time that has been noted
-  int64_t last_noted_ns_ = 0;     // what the register holds
+  PlantTime time_;
   std::optional<Duration> back_fill_held_at_;
   Status revocations_saved_;
   Spellings spellings_;

@@ -69,6 +69,7 @@ std::vector<Alarm> Plant::own_alarms() const {
         {"back_fill_held", "writes of old samples get 503, to keep room on the disks for live data",
          "Add disk space, or go on with the back-fill once the outage budget has passed."});
   }
+  if (std::optional<Alarm> alarm = time_.alarm()) alarms.push_back(*std::move(alarm));
   if (!revocations_saved_.ok()) {
     alarms.push_back({"access_unsaved", message_of(revocations_saved_),
                       "A restore could bring back a revoked token. Let this node write that "

@@ -49,16 +49,7 @@ uint64_t PlantService::confirm_sources(Callback<Status> done) {
 
 void PlantService::pin(const std::string& source, Callback<Result<PinnedSource>> done) {
   if (source != plant_->options().replica.source) return done(not_found("no such source here"));
-  plant_->read_present([wall_ns = plant_->wall_ns(),
-                        done = std::move(done)](const Result<Plant::Present>& present) mutable {
-    if (!present.ok()) return done(present.status());
-    done(PinnedSource{{.lag_s = 0,
-                       .newest = present->snapshot->position(),
-                       .complete_through_ns = present->complete_through_ns,
-                       .plant_wall_ns = wall_ns,
-                       .taken_back_ns = present->taken_back_ns},
-                      present->snapshot});
-  });
+  plant_->pin(std::move(done));
 }
 
 }  // namespace weir

@@ -49,85 +49,31 @@ TEST_F(ThreeClocks, ADeadPeerStillOutvotesAWrongClock) {
   EXPECT_NEAR(error_s(1), 0, 0.1);
 }
 
-TEST_F(ThreeClocks, OnePeerAloneDoesNotStampAnothersLines) {
+TEST_F(ThreeClocks, ButItDoesNotAgreeWithAnyone) {
   machines[2]->kill();
-  step_clock(1, 1h);
-  machines[0]->kill();
-  clocks[0] =
-      std::make_unique<SiteClock>(machines[0]->environment(), std::vector<NodeName>{"a", "b", "c"});
-  clocks[0]->start();
   scheduler.run_for(5s);
-  EXPECT_EQ(clocks[0]->stamp_ns(), machines[0]->wall_ns());
-}
-
-TEST_F(ThreeClocks, ANodeThatWakesFromASuspendStampsNoLineWithTheTimeAtWhichItStopped) {
-  network.isolate("a");
-  scheduler.run_for(10ms);
-  machines[0]->suspend_for(20s);
-  scheduler.run_for(20s);
-  const auto expect_right_or_none = [&] {
-    for (int moment = 0; moment < 200; ++moment, scheduler.run_for(10ms)) {
-      const int64_t true_ns = machines[1]->wall_ns();
-      ASSERT_EQ(clocks[0]->stamp_ns().value_or(true_ns), true_ns) << moment;
-    }
-  };
-  expect_right_or_none();
-  network.faults.cut.clear();
-  expect_right_or_none();
-  EXPECT_NE(clocks[0]->stamp_ns(), std::nullopt);
-}
-
-TEST_F(ThreeClocks, NorWithThatOfMessagesThatWaitedForIt) {
-  machines[0]->suspend_for(20s);
-  scheduler.run_for(20s - 1ms);
-  const auto is_wrong = [&] {
-    const int64_t true_ns = machines[1]->wall_ns();
-    return clocks[0]->stamp_ns().value_or(true_ns) != true_ns;
-  };
-  EXPECT_FALSE(scheduler.run_until(is_wrong, 1s));
-}
-
-TEST_F(ThreeClocks, OneWhoseClockLeapsSoonStampsByItsPeersEvenIfOneIsDead) {
-  machines[2]->kill();
-  step_clock(0, 1h);
-  scheduler.run_for(800ms);
-  EXPECT_NEAR(to_seconds(Duration(clocks[0]->stamp_ns().value() - machines[1]->wall_ns())), 0, 0.1);
-}
-
-TEST_F(ThreeClocks, OfOnlyTwoNeitherVouchesForTheFutureNorTurnsTheTimeBack) {
-  for (const auto& machine : machines) machine->kill();
-  scheduler.run_for(1s);  // or what is on its way would tell them of the third clock
-  for (const size_t node : {0, 1}) {
-    clocks[node] = std::make_unique<SiteClock>(machines[node]->environment(),
-                                               std::vector<NodeName>{"a", "b", "c"});
-    clocks[node]->start();
-  }
-  scheduler.run_for(1s);
-  std::array<int64_t, 2> before_ns{};
-  for (const Duration step : {0min, 10min, -20min, 10min}) {
+  EXPECT_TRUE(clocks[0]->read().value().is_agreed());
+  for (const Duration step : {1h, -2h}) {
     step_clock(0, step);
     scheduler.run_for(5s);
     for (const size_t node : {0, 1}) {
-      const int64_t passed_ns = clocks[node]->passed_ns().value();
-      EXPECT_LE(passed_ns, machines[1]->wall_ns());
-      EXPECT_GE(passed_ns, std::exchange(before_ns[node], passed_ns));
+      const ClockReading reading = clocks[node]->read().value();
+      EXPECT_NEAR(to_seconds(Duration(reading.latest_ns - reading.earliest_ns)), 3600, 0.1);
     }
   }
-  EXPECT_EQ(before_ns[0], machines[1]->wall_ns());
+  machines[1]->kill();
+  scheduler.run_for(5s);
+  EXPECT_FALSE(clocks[0]->read());
 }
 
-TEST_F(ThreeClocks, OfOnlyTwoATimeThatIsAheadOfBothSidesWithNeither) {
-  for (const auto& machine : machines) machine->kill();
-  scheduler.run_for(1s);
-  step_clock(0, 10min);
-  for (const size_t node : {0, 1}) {
-    clocks[node] = std::make_unique<SiteClock>(machines[node]->environment(),
-                                               std::vector<NodeName>{"a", "b", "c"});
-    clocks[node]->start();
+TEST_F(ThreeClocks, ThreeThatAllDifferGiveOnlyTheirRange) {
+  step_clock(0, -3s);
+  step_clock(2, 3s);
+  scheduler.run_for(5s);
+  for (const auto& clock : clocks) {
+    const ClockReading reading = clock->read().value();
+    EXPECT_NEAR(to_seconds(Duration(reading.latest_ns - reading.earliest_ns)), 6, 0.1);
   }
-  scheduler.run_for(1s);
-  clocks[0]->hear_passed(machines[1]->wall_ns() + Duration(1h).count());
-  EXPECT_LE(clocks[0]->passed_ns().value(), machines[1]->wall_ns());
 }
 
 TEST_F(ThreeClocks, AllThatAreSetTogetherAreFollowed) {

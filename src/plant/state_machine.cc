@@ -1,6 +1,7 @@
 #include "plant/state_machine.h"
 
 #include <algorithm>
+#include <span>
 
 namespace weir {
 namespace {
@@ -42,11 +43,16 @@ Result<std::optional<ClosedTick>> StateMachine::apply(const CommittedEntry& entr
   return closes ? std::optional(close(entry)) : std::nullopt;
 }
 
-Result<bool> StateMachine::take(const Samples& samples, const CommittedEntry& /*entry*/) {
+Result<bool> StateMachine::take(const Samples& samples, const CommittedEntry& entry) {
   SeriesId& series_count = open_.contents.header.series_after;
   const SeriesId first_new = series_count;
   WEIR_TRY(check_room(samples.batch, catalog_, series_count, name_bytes_, samples.name_bytes_max));
+  const size_t first_row = open_.rows.size();
   WEIR_TRY(apply_batch(samples.batch, catalog_, series_count, open_.rows));
+  if (samples.stamp_unit_ns > 0) {
+    std::ranges::replace(std::span(open_.rows.time_ns).subspan(first_row), kUntimedNs,
+                         entry.wall_ns - entry.wall_ns % samples.stamp_unit_ns);
+  }
   count_names_from(first_new);
   tick_bytes_ += samples.batch.size();
   return tick_bytes_ >= kTickBytesMax;

@@ -21,7 +21,7 @@ class RequestParser {
         parsed_{BatchWriter(options.db, {options.series_max, options.name_bytes_max})} {}
 
   Result<ParsedWrite> parse(std::string_view body) && {
-    for (LineReader lines(body, options_.unit_ns, options_.now_ns); lines.next(line_);) {
+    for (LineReader lines(body, options_.unit_ns, kUntimedNs); lines.next(line_);) {
       Status fits;
       if (line_.fault != nullptr) {
         refuse(line_.fault);
@@ -142,7 +142,13 @@ class RequestParser {
 
   void add_rows() {
     if (options_.names_only) return;
-    if (!is_live(line_.time_ns, options_.now_ns)) parsed_.old_rows += refs_.size();
+    if (!is_live(line_.time_ns, options_.now_ns)) {
+      if (line_.time_ns == kUntimedNs) {
+        parsed_.batch.stamp_in(options_.unit_ns);
+      } else {
+        parsed_.old_rows += refs_.size();
+      }
+    }
     for (size_t i = 0; i < refs_.size(); ++i) {
       const Line::Field& field = line_.fields[i];
       if (field.type != ValueType::string) {

@@ -182,10 +182,10 @@ TEST_F(Write, DatabasesKeepSeriesApart) {
   EXPECT_EQ(series_count, 2);
 }
 
-TEST_F(Write, ScalesTimesAndRoundsTheServersDown) {
+TEST_F(Write, ScalesTimesAndLeavesAMissingOneToTheLeader) {
   options.unit_ns = *parse_precision("s");
   EXPECT_THAT(write("# note\r\n\r\n  m v=1  2 \r\nm v=2\r\n"),
-              ElementsAre("|m|v 2000000000 float 1", "|m|v 7000000000 float 2"));
+              ElementsAre("|m|v 2000000000 float 1", fmt::format("|m|v {} float 2", kUntimedNs)));
   EXPECT_THAT(write("m v=1 1700000000000"), IsEmpty());
   EXPECT_THAT(refusals, HasSubstr("precision"));
   EXPECT_FALSE(parse_precision("d").ok());

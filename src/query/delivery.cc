@@ -13,13 +13,9 @@ constexpr Duration kClockLead = 5min;
 // An earlier answer may have called these times delivered, and this one cannot.
 Status check_undoubted(const Delivered& delivered, int64_t from_ns, int64_t to_ns) {
   if (delivered.complete_through_ns >= to_ns || delivered.taken_back_ns < from_ns) return ok();
-  const std::string doubt =
-      describe_delivery(delivered.complete_through_ns, delivered.taken_back_ns);
+  const std::string doubt = describe_delivery(delivered);
   if (delivered.as_of) return refused("at this mark, the source had delivered {}", doubt);
-  return unavailable(
-      "the source has delivered {}. Ask again once its new history has arrived, or its plant's "
-      "clock has been set right",
-      doubt);
+  return unavailable("the source has delivered {}. See the alarms in `weir status`", doubt);
 }
 
 // A period that is not in doubt is judged by the same later readings as before the ruling.
@@ -31,8 +27,13 @@ Status fit(const Delivered& delivered, NewestScan& scan, Selection& selection) {
   if (scan.present) {
     scan.instant_ns = delivered.now_ns.value_or(
         std::max(delivered.complete_through_ns, delivered.taken_back_ns).value_or(0));
-    selection.to_ns =
-        add_saturating(delivered.present_ns.value_or(scan.instant_ns), kClockLead.count());
+    const int64_t present_ns = delivered.present_ns.value_or(scan.instant_ns);
+    selection.to_ns = add_saturating(present_ns, kClockLead.count());
+    if (delivered.taken_back_ns > present_ns) {
+      scan.sure_until_ns = selection.to_ns;
+      scan.doubt = delivered.doubt.value_or(TimeDoubt::ruling);
+      selection.to_ns = add_saturating(*delivered.taken_back_ns, kClockLead.count());
+    }
   } else {
     WEIR_TRY(check_undoubted(delivered, scan.instant_ns, scan.instant_ns));
     scan.delivered = delivered.complete_through_ns >= scan.instant_ns;
@@ -57,8 +58,7 @@ Status fit(const Delivered& delivered, Scan& scan, Selection& /*selection*/) {
   if (delivered.complete_through_ns >= needed_ns) return ok();
   WEIR_TRY(check_undoubted(delivered, needed_ns, needed_ns));
   return refused("this period needs readings through {}, and the source has delivered {}",
-                 format_wall(needed_ns),
-                 describe_delivery(delivered.complete_through_ns, delivered.taken_back_ns));
+                 format_wall(needed_ns), describe_delivery(delivered));
 }
 
 template <class Scan>
@@ -77,7 +77,8 @@ Delivered delivered_now(const SourceStatus& status, int64_t here_ns) {
   return {.complete_through_ns = status.complete_through_ns,
           .taken_back_ns = status.withholds_time() ? status.taken_back_ns : std::nullopt,
           .now_ns = std::max(here_ns, there_ns),
-          .present_ns = std::max(status.office_wall_ns.value_or(there_ns), there_ns)};
+          .present_ns = std::max(status.office_wall_ns.value_or(there_ns), there_ns),
+          .doubt = status.doubt};
 }
 
 bool depends_on_delivery(const ScanKind& kind) {
@@ -92,16 +93,14 @@ Status fit_to_delivery(const Delivered& delivered, ScanKind& kind, Selection& se
   return std::visit(fit_any, kind);
 }
 
-std::string describe_delivery(std::optional<int64_t> complete_through_ns,
-                              std::optional<int64_t> taken_back_ns) {
-  if (complete_through_ns >= taken_back_ns) {
-    return complete_through_ns ? "through " + format_wall(*complete_through_ns) : "nothing";
-  }
-  return fmt::format(
-      "its old history through {}, but may lack what its new lineage, or its plant after a step "
-      "back of its clocks, saved {}",
-      format_wall(*taken_back_ns),
-      complete_through_ns ? "after " + format_wall(*complete_through_ns) : "before that");
+std::string describe_delivery(const Delivered& delivered) {
+  const std::optional<int64_t> sure_ns = delivered.complete_through_ns;
+  std::string sure = sure_ns ? "through " + format_wall(*sure_ns) : "nothing";
+  if (sure_ns >= delivered.taken_back_ns) return sure;
+  return fmt::format("{} for certain. The time until {} is in doubt, {}", sure,
+                     format_wall(*delivered.taken_back_ns),
+                     delivered.doubt ? fmt::format("since {}", describe(*delivered.doubt))
+                                     : "because of its new lineage or of the clocks");
 }
 
 }  // namespace weir

@@ -11,6 +11,7 @@
 #include "base/status.h"
 #include "base/transport.h"
 #include "query/sensor_edit.h"
+#include "query/time_doubt.h"
 #include "span/model.h"
 
 namespace weir {
@@ -48,12 +49,13 @@ struct SourceStatus {
   // A wall time such that the pinned history has everything saved before it
   // (office/lag/complete_through.h). Absent if nothing has been heard.
   std::optional<int64_t> complete_through_ns;
-  // The plant's own clock at that moment, which may be wrong. Absent at a plant.
+  // The plant's own clock at that moment, which may be wrong.
   std::optional<int64_t> plant_wall_ns;
   // The median of the replicas' clocks. Absent at a plant.
   std::optional<int64_t> office_wall_ns;
-  // A `complete_through_ns` that was given before a ruling, or a plant's clocks, lowered it.
+  // The source may be complete through this later time, or has been called so.
   std::optional<int64_t> taken_back_ns;
+  TimeDoubt doubt = TimeDoubt::ruling;  // why that is not known
 
   // Whether the one time would go back, and the other would overstate.
   bool withholds_time() const { return complete_through_ns < taken_back_ns; }

@@ -47,6 +47,7 @@ struct Tick {
   std::optional<Erasure> erasure;
   bool closes_seal = false;
   bool opens_epoch = false;
+  bool accepts_clock = false;
 };
 
 // A tick takes a second and three positions. A copy of a Chain, reseeded, is a cloned plant.
@@ -161,6 +162,7 @@ class Chain {
                         live.empty() ? Landmark() : last().landmark()});
       notes.epochs.push_back(epochs.back());
     }
+    if (tick.accepts_clock) notes.audit.push_back({position, now_ns(), "admin", "clock"});
     if (!tick.erasure) return;
     Deletion deletion{position, {}, tick.erasure->from_ns, tick.erasure->to_ns};
     for (const std::string& key : tick.erasure->keys) deletion.series.push_back(ids_.at(key));

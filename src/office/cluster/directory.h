@@ -72,6 +72,8 @@ struct BreakRecord {
 };
 
 struct SourceRecord {
+  static constexpr size_t kPackedFields = 11;
+
   std::vector<std::string> keys;  // public, in hex
   Placement placement;
   bool pinned = false;  // the settings chose the replicas, so they stay until a node is added
@@ -85,6 +87,7 @@ struct SourceRecord {
   NodeName lands_on;             // where its diode delivers; empty if that is not known
   uint64_t held_dropped_by = 0;  // the last ruling that gave up the spans held behind a gap
   std::optional<Descent> kept;   // the chain's own history, if the last ruling was a dismissal
+  ClockAcceptance clocks;
 };
 
 // The nodes among which a quorum is counted (quorum.h).

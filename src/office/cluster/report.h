@@ -14,6 +14,7 @@
 #include "link/format/manifest.h"
 #include "link/receive/wants.h"
 #include "office/lag/lag.h"
+#include "query/time_doubt.h"
 #include "store/common/descent.h"
 #include "store/common/holdings.h"
 #include "store/common/options.h"
@@ -122,6 +123,13 @@ struct EarlierFigures {
   std::optional<int64_t> complete_through_ns;
 };
 
+// A `complete_through` that a replica withholds.
+struct WithheldTime {
+  int64_t through_ns = 0;
+  TimeDoubt doubt{};
+  int64_t now_ns = 0;  // by the median of the replicas' clocks
+};
+
 struct ReplicaReport {
   ReplicaState state = ReplicaState::gated;
   uint64_t placement_version = 0;
@@ -150,6 +158,8 @@ struct ReplicaReport {
   Position agreed;                          // the furthest of its own that a read with it has shown
   std::optional<EarlierFigures> earlier_read;  // if its last read ended at an earlier point
   ChainReport chain;
+  std::optional<WithheldTime> withheld;
+  bool hears_nothing = false;  // for long, by its own count
 };
 
 // A replica that has just restarted may not have heard both histories, so this is the best

@@ -53,7 +53,7 @@ struct Confirm {
     std::optional<std::pair<Position, uint64_t>> stuck_at;
     DirectoryState directory;         // spares the statement's roll call a question
     std::vector<HiddenRows> expired;  // as RetentionControl::noted
-    std::optional<PlantClock> plant_clock;
+    SourceStatus status;              // with `open_at`
   };
 
   ChainRef chain;

@@ -76,7 +76,7 @@ TEST(StateFile, ACompleteThroughOfVersion1Opens) {
   EXPECT_EQ(saved.position, Position{9});
   EXPECT_EQ(saved.through_ns, 4);
   EXPECT_EQ(saved.last_file.value().wall_ns, 5);
-  EXPECT_EQ(saved.least_heard_ns, 6);
+  EXPECT_FALSE(saved.doubt);
 }
 
 TEST(StateFile, AddressesOfVersion1Open) {

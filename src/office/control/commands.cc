@@ -11,6 +11,7 @@
 #include "office/cluster/options.h"
 #include "office/cluster/quorum.h"
 #include "office/cluster/requests.h"
+#include "office/control/clock_command.h"
 #include "office/control/placement_planner.h"
 #include "office/control/ruling_replicas.h"
 #include "office/lineage/dismissal.h"
@@ -39,7 +40,8 @@ class Planner {
         {"add-key", &Planner::add_key},           {"revoke-key", &Planner::revoke_key},
         {"new-lineage", &Planner::new_lineage},   {"dismiss-fork", &Planner::dismiss_fork},
         {"token", &Planner::change_token},        {"override", &Planner::note_gate},
-        {"retention", &Planner::note_retention},  {"sensors", &Planner::edit_sensors}};
+        {"retention", &Planner::note_retention},  {"sensors", &Planner::edit_sensors},
+        {"clock", &Planner::accept_clock}};
     const auto verb = kVerbs.find(command_.verb);
     if (verb == kVerbs.end()) return not_found("the office has no command '{}'", command_.verb);
     for (const auto& [name, value] : command_.arguments) {
@@ -320,6 +322,11 @@ class Planner {
     return fmt::format("{} keeps its history{}: {}", argument("source"),
                        drops_held ? fmt::format(", accepting {}", kHeldData) : "",
                        argument("reason"));
+  }
+
+  Result<std::string> accept_clock() {
+    WEIR_ASSIGN(SourceRecord* const source, edit_source());
+    return accept_clocks(argument("source"), argument("reason"), roster_, *source);
   }
 
   Result<std::string> change_token() {

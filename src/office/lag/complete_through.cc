@@ -7,65 +7,110 @@
 namespace weir::office {
 namespace {
 
+// A replica saves its anchor every 5 s.
+constexpr Duration kAnchorAgeMax = 6s;
+
 // The latest wall time that this file allows for a moment of the plant's.
 int64_t allowed_by(const Instant& file, const Instant& moment) {
   return add_saturating(file.wall_ns, (moment.monotonic - file.monotonic).count());
 }
 
-// If both sides now say so of a time, both were fast when it was reached.
-bool is_yet_to_come(std::optional<int64_t> ns, int64_t now_ns) {
-  return ns > add_saturating(now_ns, CompleteThrough::kDisorderMax.count());
+bool is_well_after(std::optional<int64_t> ns, int64_t other_ns) {
+  return ns > add_saturating(other_ns, CompleteThrough::kDisorderMax.count());
 }
 
 }  // namespace
 
-CompleteThrough::CompleteThrough(const std::optional<Anchor>& anchor, Saved saved)
-    : rulings_heeded_(saved.rulings),
-      last_file_(saved.last_file),
-      least_heard_ns_(saved.least_heard_ns) {
-  if (anchor && !last_file_) {
-    const Duration on_its_way = anchor->transit + anchor->delay;
-    last_file_ = {anchor->sent.monotonic,
-                  add_saturating(anchor->arrived.wall_ns, -on_its_way.count())};
-  }
-  saved_files_.fill(last_file_);
+CompleteThrough::CompleteThrough(const std::optional<Anchor>& anchor, const Saved& saved)
+    : rulings_heeded_(saved.rulings), accepted_{saved.acceptances}, doubt_(saved.doubt) {
+  go_by(saved.last_file);
   if (saved.through_ns) ahead_ = {saved.position, *saved.through_ns};
+  if (!anchor || last_file_ || ahead_ || doubt_ || saved.acceptances > 0) return;
+  // Releases before 0.3.0 saved only the anchor.
+  const int64_t arrived_ns = anchor->arrived.wall_ns;
+  const Duration on_its_way = anchor->transit + anchor->delay;
+  go_by(Instant{anchor->sent.monotonic, add_saturating(arrived_ns, -on_its_way.count())});
+  doubt_ = {add_saturating(arrived_ns, kAnchorAgeMax.count()), TimeDoubt::unsaved};
+}
+
+void CompleteThrough::go_by(std::optional<Instant> file) {
+  last_file_ = file;
+  saved_files_.fill(file);
 }
 
 // An absent time is less than any other, and so leaves none.
 void CompleteThrough::lower_to(std::optional<int64_t> ns) {
-  for (std::optional<int64_t>* one : {&through_ns_, &unsaved_ns_, &saving_ns_})
+  for (std::optional<int64_t>* one : {&through_ns_, &unsaved_ns_, &saving_ns_, &reached_ns_})
     *one = std::min(*one, ns);
 }
 
-void CompleteThrough::follow(std::vector<Ruling> rulings) {
+bool CompleteThrough::follow(std::vector<Ruling> rulings, const ClockAcceptance& accepted) {
   rulings_ = std::move(rulings);
   // A restore can leave out the last breaks.
   if (rulings_heeded_ > rulings_.size()) ahead_.reset();
-  for (; rulings_heeded_ < rulings_.size(); ++rulings_heeded_) {
+  const bool is_news = std::exchange(accepted_, accepted).count < accepted.count;
+  if (is_news) {
+    heed_rulings(accepted.rulings_before);
+    lower_to(std::nullopt);
+    ahead_.reset();
+    // Unless this replica had doubts, its last file may be from before the clocks went back.
+    go_by(std::exchange(doubt_, std::nullopt) ? last_file_ : std::nullopt);
+  }
+  heed_rulings(rulings_.size());
+  rulings_heeded_ = rulings_.size();
+  return is_news;
+}
+
+void CompleteThrough::heed_rulings(size_t count) {
+  for (; rulings_heeded_ < std::min(count, rulings_.size()); ++rulings_heeded_) {
     const Ruling& ruling = rulings_[rulings_heeded_];
     lower_to(position_ > ruling.ended_at ? std::nullopt : ruling.began_ns);
     if (ahead_ && (ahead_->first > ruling.ended_at || !ruling.began_ns)) ahead_.reset();
-    if (ahead_ && ruling.began_ns) ahead_->second = std::min(ahead_->second, *ruling.began_ns);
-    least_heard_ns_.reset();
-    last_file_ = ruling.heard;
-    saved_files_.fill(last_file_);
+    if (ahead_) ahead_->second = std::min(ahead_->second, *ruling.began_ns);
+    go_by(ruling.heard);
   }
-  rulings_heeded_ = rulings_.size();
 }
 
-void CompleteThrough::stand_at(Position position) {
+auto CompleteThrough::rulings_since_acceptance() const -> std::span<const Ruling> {
+  return std::span(rulings_).subspan(std::min(accepted_.rulings_before, rulings_.size()));
+}
+
+void CompleteThrough::stand_at(Position position, uint64_t era) {
   if (std::exchange(position_, position) > position) lower_to(std::nullopt);
-  if (!ahead_ || position < ahead_->first) return;
-  vouch(ahead_->second);
-  ahead_.reset();
+  if (ahead_ && position >= ahead_->first) vouch(std::exchange(ahead_, std::nullopt)->second);
+  // A new era begins by repeating older boundaries, and a restored replica may have nothing else to
+  // go by than what the earlier ones gave.
+  std::optional<int64_t> inherited_ns;
+  for (const Ruling& ruling : rulings_since_acceptance()) {
+    if (ruling.era < era) inherited_ns = std::max(inherited_ns, ruling.given_ns);
+    inherited_ns = std::min(inherited_ns, ruling.began_ns);
+  }
+  vouch(inherited_ns);
 }
 
 void CompleteThrough::heard(Instant sent, int64_t arrived_wall_ns, Duration on_its_way) {
   last_file_ = {sent.monotonic, add_saturating(arrived_wall_ns, -on_its_way.count())};
   const int64_t now_ns = std::max(sent.wall_ns, arrived_wall_ns);
-  if (!rulings_.empty()) least_heard_ns_ = std::min(least_heard_ns_.value_or(now_ns), now_ns);
-  if (is_yet_to_come(std::max(through_ns_, unsaved_ns_), now_ns)) lower_to(std::nullopt);
+  if (is_well_after(reached_ns_, now_ns)) reached_ns_.reset();
+  const std::optional<int64_t> given_ns = std::max(through_ns_, unsaved_ns_);
+  if (is_well_after(given_ns, now_ns)) doubt_ = {*given_ns, TimeDoubt::clocks_went_back};
+}
+
+void CompleteThrough::doubt(int64_t given_ns) {
+  if (doubt_ || is_well_after(through_ns_, given_ns) || reached_ns_ > given_ns) return;
+  doubt_ = {given_ns, TimeDoubt::clocks_went_back};
+  // This replica has had no file since.
+  reached_ns_.reset();
+  go_by(std::nullopt);
+}
+
+// A time that is well past the doubted one is by clocks that have come there again.
+void CompleteThrough::vouch(std::optional<int64_t> through_ns) {
+  through_ns_ = std::max(through_ns_, through_ns);
+  if (doubt_ && (std::min(through_ns_, reached_ns_) > doubt_->given_ns ||
+                 is_well_after(through_ns_, doubt_->given_ns))) {
+    doubt_.reset();
+  }
 }
 
 void CompleteThrough::reach(Instant boundary, int64_t wall_now_ns) {
@@ -80,80 +125,60 @@ void CompleteThrough::reach(Instant boundary, int64_t wall_now_ns) {
 
 void CompleteThrough::reach_heartbeat(Instant moment, Duration margin, int64_t wall_now_ns) {
   if (!last_file_) return;
-  const int64_t ns = std::min({moment.wall_ns, wall_now_ns, allowed_by(*last_file_, moment)});
-  unsaved_ns_ = std::max(unsaved_ns_, std::optional(add_saturating(ns, -margin.count())));
+  const std::optional<int64_t> ns = add_saturating(
+      std::min({moment.wall_ns, wall_now_ns, allowed_by(*last_file_, moment)}), -margin.count());
+  unsaved_ns_ = std::max(unsaved_ns_, ns);
+  reached_ns_ = std::max(reached_ns_, ns);
 }
 
-CompleteThrough::Unchecked CompleteThrough::unchecked(uint64_t era, int64_t boundary_wall_ns,
-                                                      int64_t wall_now_ns, int64_t now_ns) const {
-  std::optional<int64_t> through_ns =
-      std::min(boundary_wall_ns, ahead_ ? ahead_->second : INT64_MAX);
-  for (const Ruling& ruling : rulings_) {
-    if (ruling.era >= era) through_ns = std::min(through_ns, ruling.began_ns);
-  }
-  if (!through_ns) return {};
-  // Cut off at the present, such a time would follow the clock though nothing arrives.
-  if (is_yet_to_come(through_ns, wall_now_ns) || came_from_fast_clocks(through_ns, now_ns)) {
-    return {set_right_ns(*through_ns), through_ns};
-  }
-  return {std::min(*through_ns, wall_now_ns)};
-}
-
-// A little before it really was, if later files show by how much the last ruling's clocks were
-// fast.
-std::optional<int64_t> CompleteThrough::set_right_ns(int64_t fast_ns) const {
-  const int64_t ruled_ns = last_ruled_ns();
-  if (rulings_.empty() || !is_yet_to_come(rulings_.back().heard.wall_ns, ruled_ns) ||
-      fast_ns > rulings_.back().heard.wall_ns) {
-    return std::nullopt;
-  }
-  const int64_t before_ruling_ns = rulings_.back().heard.wall_ns - fast_ns;
-  return add_saturating(ruled_ns, -add_saturating(before_ruling_ns, kDisorderMax.count()));
-}
-
-// Later files say when the last ruling really was, should all clocks have been fast then.
-int64_t CompleteThrough::last_ruled_ns() const {
-  if (rulings_.empty() || !last_file_ || last_file_->monotonic <= rulings_.back().heard.monotonic)
-    return INT64_MAX;
-  return allowed_by(*last_file_, rulings_.back().heard);
-}
-
-// Right clocks come to such a time in the end, and it then takes two signs. The first also follows
-// from clocks that were slow for a while, and the second from a file that was long on its way.
-bool CompleteThrough::came_from_fast_clocks(std::optional<int64_t> given_ns, int64_t now_ns) const {
-  return is_yet_to_come(given_ns, now_ns) ||
-         (is_yet_to_come(given_ns, least_heard_ns_.value_or(now_ns)) && given_ns > last_ruled_ns());
-}
-
-std::optional<int64_t> CompleteThrough::inherited_ns(uint64_t era, int64_t now_ns) const {
-  std::optional<int64_t> through_ns;
-  for (const Ruling& ruling : rulings_) {
-    if (ruling.era < era && ruling.given_ns <= last_ruled_ns() &&
-        !is_yet_to_come(ruling.given_ns, now_ns)) {
-      through_ns = std::max(through_ns, ruling.given_ns);
-    }
-    through_ns = std::min(through_ns, ruling.began_ns);
-  }
-  return through_ns;
-}
-
-std::optional<int64_t> CompleteThrough::taken_back_ns(int64_t now_ns) const {
+std::optional<int64_t> CompleteThrough::taken_back_ns() const {
   std::optional<int64_t> latest;
-  for (const Ruling& ruling : rulings_) {
-    if (position_ >= ruling.ended_at && ruling.began_ns < ruling.given_ns &&
-        !came_from_fast_clocks(ruling.given_ns, now_ns)) {
+  for (const Ruling& ruling : rulings_since_acceptance()) {
+    if (position_ >= ruling.ended_at && ruling.began_ns < ruling.given_ns) {
       latest = std::max(latest, ruling.given_ns);
     }
   }
   return latest;
 }
 
-CompleteThrough::Saved CompleteThrough::saved() const {
-  if (ahead_ && !through_ns_) {
-    return {rulings_heeded_, ahead_->first, ahead_->second, last_file_, least_heard_ns_};
+// Without a time of its own, a replica has only the plant's word. That is so if it stops at a gap
+// before a break, or was filled from exports or an old backup. The word counts for what had
+// passed when an operator accepted the clocks, or else when the last file came.
+auto CompleteThrough::caveat(const std::optional<std::pair<uint64_t, Boundary>>& last,
+                             int64_t wall_now_ns) const -> Caveat {
+  if (doubt_) return {reached_ns_, doubt_->given_ns, doubt_->cause};
+  if (!last) return {};
+  std::optional<int64_t> word_ns =
+      std::min(last->second.wall_ns, ahead_ ? ahead_->second : INT64_MAX);
+  for (const Ruling& ruling : rulings_) {
+    if (ruling.era >= last->first) word_ns = std::min(word_ns, ruling.began_ns);
   }
-  return {rulings_heeded_, position_, std::max(through_ns_, unsaved_ns_), last_file_,
-          least_heard_ns_};
+  if (!word_ns) return {};
+  if (accepted_.count > 0 || last_file_) {
+    const int64_t passed_ns = accepted_.count > 0 ? accepted_.wall_ns : last_file_->wall_ns;
+    if (!is_well_after(word_ns, passed_ns)) return {std::min(*word_ns, passed_ns)};
+  }
+  return {std::nullopt, std::max(*word_ns, wall_now_ns)};
+}
+
+void CompleteThrough::Caveat::apply_to(SourceStatus& status) const {
+  std::optional<int64_t>& through_ns = status.complete_through_ns;
+  if (through_ns && doubt == TimeDoubt::plant_unheard) return;
+  if (doubted_ns) {
+    status.taken_back_ns = std::max({status.taken_back_ns, through_ns, doubted_ns});
+    status.doubt = doubt;
+  }
+  through_ns = through_ns ? std::min(through_ns, sure_ns) : sure_ns;
+}
+
+CompleteThrough::Saved CompleteThrough::saved() const {
+  const bool is_ahead = ahead_ && !through_ns_;
+  return {.rulings = rulings_heeded_,
+          .position = is_ahead ? ahead_->first : position_,
+          .through_ns = is_ahead ? ahead_->second : std::max(through_ns_, unsaved_ns_),
+          .last_file = last_file_,
+          .acceptances = accepted_.count,
+          .doubt = doubt_};
 }
 
 CompleteThrough::Saved CompleteThrough::begin_saving() {

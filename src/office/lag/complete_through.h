@@ -1,13 +1,13 @@
-// The time up to which a replica has everything that its plant saved. All its rules are here.
+// The time up to which a replica has everything that its plant saved (docs/clocks.md).
 //
 // It is the plant's wall time at the newest moment that the replica holds, but never later than the
 // office's own clock allows: that moment was before the last file left, by at least the log time
-// between the two. So a plant whose clocks are fast cannot vouch for the future.
+// between the two. So it takes the clocks of both sides to vouch for a time.
 //
-// It is a maximum, so a plant whose clocks step back takes nothing away. Only a ruling lowers it,
-// to the time at which the history that is now followed may have begun to save writes of its own.
-// The time that was given before would then overstate, and the lower one would go back. So neither
-// is shown until the new history has made up the difference.
+// It is a maximum, and only an operator lowers it: by a ruling, or by accepting the clocks. Where a
+// time that was given may overstate, and a lower one would go back, neither is shown. That is so
+// after a ruling, until the new history has made up the difference, and after the clocks of both
+// sides have gone back, until they have.
 //
 // No restart lowers it either, so it is only ever a time that the disk can give again: one that was
 // saved, or one that follows from the store's last boundary and a saved file.
@@ -16,7 +16,9 @@
 #include <array>
 #include <vector>
 
+#include "base/wire.h"
 #include "office/lag/lag.h"
+#include "query/sources.h"
 #include "span/model.h"
 
 namespace weir::office {
@@ -35,52 +37,64 @@ class CompleteThrough {
     Instant heard;                    // the chosen plant's log time, by the office's wall time
   };
 
+  // A time that may have been given, and that none is shown below.
+  struct Doubt {
+    int64_t given_ns = 0;
+    TimeDoubt cause{};
+  };
+
   // Kept in a replica's store, and in its backups.
   struct Saved {
     static constexpr std::string_view kMagic = "WEIROTHR";
     static constexpr const char* kFileName = "complete-through";
+    static constexpr size_t kPackedFields = 5;
 
     uint64_t rulings = 0;
     Position position;  // shown
     std::optional<int64_t> through_ns;
     std::optional<Instant> last_file;
-    std::optional<int64_t> least_heard_ns;
+    wire::Retired<std::optional<int64_t>> least_heard_ns;
+    uint64_t acceptances = 0;
+    std::optional<Doubt> doubt;
   };
 
-  struct Unchecked {
-    std::optional<int64_t> through_ns;
-    std::optional<int64_t> taken_back_ns;  // the boundary's own time, if its clock was fast
+  // What a read shows in place of `ns`.
+  struct Caveat {
+    std::optional<int64_t> sure_ns;
+    std::optional<int64_t> doubted_ns;
+    TimeDoubt doubt = TimeDoubt::plant_unheard;
+
+    // `status` has the later `ns` of the read's replicas.
+    void apply_to(SourceStatus& status) const;
   };
 
   // `anchor` is a file that was heard before a restart.
-  CompleteThrough(const std::optional<Anchor>& anchor, Saved saved);
+  CompleteThrough(const std::optional<Anchor>& anchor, const Saved& saved);
 
-  // All so far, oldest first. Call it before anything else.
-  void follow(std::vector<Ruling> rulings);
-  // Where the store stands, as a shown position.
-  void stand_at(Position position);
+  // All so far, oldest first. Call it before anything else. Returns whether it has accepted clocks.
+  bool follow(std::vector<Ruling> rulings, const ClockAcceptance& accepted);
+  // Where the store stands, as a shown position, and the era that this lies in.
+  void stand_at(Position position, uint64_t era);
   // A file that is newer than all before it, and is known to have been `on_its_way` for so long.
   void heard(Instant sent, int64_t arrived_wall_ns, Duration on_its_way);
   // The store has come to this boundary. Without a file to check it by, that changes nothing, and
   // the peers must tell.
   void reach(Instant boundary, int64_t wall_now_ns);
+  // Whether it wants `reach` even for a boundary that it has had.
+  bool lacks_time() const { return !through_ns_ || !reached_ns_; }
   // The same for a heartbeat: the store has all that was saved until `margin` before it.
   void reach_heartbeat(Instant moment, Duration margin, int64_t wall_now_ns);
   // A time that has passed these checks already, on a peer that stood no further than this replica.
-  void vouch(std::optional<int64_t> through_ns) { through_ns_ = std::max(through_ns_, through_ns); }
+  void vouch(std::optional<int64_t> through_ns);
+  // A peer has seen the clocks of both sides behind that time.
+  void doubt(int64_t given_ns);
 
   std::optional<int64_t> ns() const { return through_ns_; }
-  // For a read whose replicas both lack a time: one that stops at a gap before a break, or of an
-  // office that was filled from exports or from an earlier release's backup. It then goes by the
-  // last boundary that is shown, which lies in `era`.
-  Unchecked unchecked(uint64_t era, int64_t boundary_wall_ns, int64_t wall_now_ns,
-                      int64_t now_ns) const;
-  // What the eras before `era` vouch for. A new era begins by repeating older boundaries, and a
-  // restored replica may have nothing else to go by.
-  std::optional<int64_t> inherited_ns(uint64_t era, int64_t now_ns) const;
-  // The latest time that a ruling has taken back, as SourceStatus::taken_back_ns. For all three,
-  // `now_ns` is by the later of the two sides' clocks.
-  std::optional<int64_t> taken_back_ns(int64_t now_ns) const;
+  // The latest time that a ruling has taken back, as SourceStatus::taken_back_ns.
+  std::optional<int64_t> taken_back_ns() const;
+  // `last` is the last boundary that is shown, and its era.
+  Caveat caveat(const std::optional<std::pair<uint64_t, Boundary>>& last,
+                int64_t wall_now_ns) const;
 
   Saved saved() const;
   // One save at a time.
@@ -88,21 +102,22 @@ class CompleteThrough {
   void end_saving(bool succeeded);
 
  private:
+  void heed_rulings(size_t count);
   void lower_to(std::optional<int64_t> ns);
-  int64_t last_ruled_ns() const;
-  std::optional<int64_t> set_right_ns(int64_t fast_ns) const;
-  bool came_from_fast_clocks(std::optional<int64_t> given_ns, int64_t now_ns) const;
+  void go_by(std::optional<Instant> file);
+  std::span<const Ruling> rulings_since_acceptance() const;
 
   std::vector<Ruling> rulings_;
   uint64_t rulings_heeded_;
+  ClockAcceptance accepted_;
   Position position_;
   std::optional<Instant> last_file_;  // its log time, and when it left by the office's clock
   std::array<std::optional<Instant>, 2> saved_files_;  // the disk has one of these
-  // The least that the later of the two sides' clocks has said at a file since the last ruling.
-  std::optional<int64_t> least_heard_ns_;
   std::optional<int64_t> through_ns_;
   std::optional<int64_t> unsaved_ns_;
   std::optional<int64_t> saving_ns_;
+  std::optional<int64_t> reached_ns_;  // by the clocks as they are now
+  std::optional<Doubt> doubt_;
   // A time that holds only once the store has come as far again, and that bounds any other so long.
   std::optional<std::pair<Position, int64_t>> ahead_;
 };

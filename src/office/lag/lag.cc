@@ -238,21 +238,20 @@ void LagEstimator::heard(uint64_t session, Instant sent, Instant arrived, Durati
 }
 
 // A peer that has listened for longer may have seen files cross sooner, or the clocks agree.
-Duration LagEstimator::suggest_clock(const PlantClock& clock, Duration now) {
-  if (!heard_ || clock.session != session_.id) return 0s;
+void LagEstimator::suggest_clock(const PlantClock& clock, Duration now) {
+  if (!heard_ || clock.session != session_.id) return;
   const Duration unseen = clock.suspended.length - session_.suspended.length;
-  if (unseen < -kTolerance) return 0s;
+  if (unseen < -kTolerance) return;
   if (unseen > kTolerance) allow_for(clock.suspended);
   const Baseline theirs{now - clock.log_time, clock.shift};
   std::optional<Baseline>& own = session_.baseline;
   if (!own) {
     if (!session_.peers || theirs.difference < session_.peers->difference) session_.peers = theirs;
   } else if (theirs.difference < own->difference - kTolerance) {
-    return std::exchange(*own, theirs).difference - theirs.difference;
+    own = theirs;
   } else if (!own->shift && agree(own->difference, theirs.difference)) {
     own->shift = plus(theirs.shift, own->difference - theirs.difference);
   }
-  return 0s;
 }
 
 std::optional<PlantClock> LagEstimator::plant_clock(Duration now) const {

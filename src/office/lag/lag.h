@@ -25,6 +25,13 @@ struct Instant {
   int64_t wall_ns = 0;
 };
 
+// An operator's word that the clocks of both sides are right, whatever time has been given.
+struct ClockAcceptance {
+  uint64_t count = 0;           // how often it has been given
+  uint64_t rulings_before = 0;  // the last time, of those that chose another history
+  int64_t wall_ns = 0;          // the office's, then
+};
+
 // What a lag rests on, from better to worse.
 enum class LagBasis : uint8_t {
   clocks,       // the two wall clocks have agreed with the baseline
@@ -80,8 +87,8 @@ class LagEstimator {
   // Another replica's `clock_offset`, for one that has lost its own.
   void suggest_offset(std::optional<Duration> offset) { offset_ = offset_ ? offset_ : offset; }
   // Another replica's `plant_clock`, which came at `now`. It can make the lag known, or larger,
-  // or tell of a suspend. Returns how much larger: this machine may have stood still for that long.
-  Duration suggest_clock(const PlantClock& clock, Duration now);
+  // or tell of a suspend.
+  void suggest_clock(const PlantClock& clock, Duration now);
   std::optional<PlantClock> plant_clock(Duration now) const;
 
   // After each file, with the moment that the data ends at. An outage since then is remembered,

@@ -17,7 +17,7 @@ constexpr Duration kHeartbeatMargin = 1s;
 }  // namespace
 
 ManifestTracker::ManifestTracker(Duration transit, ManifestMemory memory,
-                                 CompleteThrough::Saved saved)
+                                 const CompleteThrough::Saved& saved)
     : transit_(transit),
       estimator_(transit, memory.lag),
       sessions_(std::move(memory.sessions)),
@@ -76,6 +76,7 @@ void ManifestTracker::heard(const Manifest& manifest, uint64_t file_bytes, Insta
   }
   newest_ = manifest;
   heard_at_ = now;
+  is_contradicted_ = false;
   health_ = manifest.health;
   plant_has_quorum_ = true;
   const Instant sent{manifest.log_time, manifest.wall_ns};
@@ -84,10 +85,6 @@ void ManifestTracker::heard(const Manifest& manifest, uint64_t file_bytes, Insta
   if (awaited_.size() >= kAwaitedMax) awaited_.pop_back();
   awaited_.push_back(moment_at(manifest.head.position, sent, now));
   through_.heard(sent, arrived.wall_ns, transit_ + std::max(delay(), 0ns));
-  // It may have been applied with no file to check it by, and reads have then given its time.
-  if (!through_.ns() && applied.position > Position{}) {
-    through_.reach({applied.log_time, applied.wall_ns}, arrived.wall_ns);
-  }
   this->applied(applied, arrived.wall_ns);
   if (complete_) estimator_.still_held_at(complete_->plant);
 }
@@ -129,6 +126,8 @@ void ManifestTracker::applied(const Boundary& boundary, int64_t wall_now_ns) {
   if (boundary.position > (complete_ ? complete_->head : Position{})) {
     complete_ = moment_at(boundary.position, {boundary.log_time, boundary.wall_ns}, {});
     through_.reach(complete_->plant, wall_now_ns);
+  } else if (through_.lacks_time() && boundary.position > Position{}) {
+    through_.reach({boundary.log_time, boundary.wall_ns}, wall_now_ns);
   }
   for (; !awaited_.empty() && awaited_.front().head <= boundary.position; awaited_.pop_front()) {
     if (awaited_.front().head == boundary.position && newest_) {
@@ -152,18 +151,13 @@ std::optional<PlantClock> ManifestTracker::plant_clock(Duration now) const {
   return clock;
 }
 
-// A machine that was suspended has missed that much of a silence, but no more than its peer has
-// had. And a file that waited for it in the office crossed no later than the peer's last one did.
+// A file that waited for this replica in the office crossed no later than the peer's last one did.
 void ManifestTracker::suggest_clock(const PlantClock& clock, Duration now) {
-  const Duration missed = estimator_.suggest_clock(clock, now);
+  estimator_.suggest_clock(clock, now);
   if (!newest_ || !heard_at_ || clock.session != newest_->session) return;
   const Duration peer_heard_at = now - clock.silent_for;
   if (clock.counter >= newest_->counter && peer_heard_at < *heard_at_ - kLagTolerance) {
     heard_at_ = peer_heard_at;
-    ++corrections_;
-  } else if (missed > 0s) {
-    heard_at_ = std::clamp(peer_heard_at, *heard_at_ - missed, *heard_at_);
-    ++corrections_;
   }
 }
 
@@ -182,6 +176,7 @@ LagBasis ManifestTracker::lag_basis(Instant now) const {
 }
 
 Result<Duration> ManifestTracker::lag(Duration now) const {
+  if (is_contradicted_) return unavailable("the other replicas have long heard nothing");
   if (!complete_) {
     return unavailable("{}", newest_ ? "none of the history has arrived yet"
                                      : "nothing has been heard from the plant");

@@ -26,7 +26,8 @@ struct ManifestMemory {
 
 class ManifestTracker {
  public:
-  ManifestTracker(Duration transit, ManifestMemory memory, CompleteThrough::Saved saved = {});
+  ManifestTracker(Duration transit, ManifestMemory memory,
+                  const CompleteThrough::Saved& saved = {});
 
   // A manifest of the chain's own history. `applied` is where the store stands.
   void heard(const Manifest& manifest, uint64_t file_bytes, Instant arrived,
@@ -44,8 +45,10 @@ class ManifestTracker {
   // A peer's `plant_clock`, which came at `now`.
   void suggest_clock(const PlantClock& clock, Duration now);
   std::optional<PlantClock> plant_clock(Duration now) const;
-  // How often a peer has shown the lag or the silence to be longer than it seemed here.
-  uint64_t corrections() const { return corrections_; }
+  // Whether every other replica has long heard nothing, and would by now have had this one's last
+  // file. This machine may then have stood still, so it tells neither the silence nor the lag.
+  void set_contradicted(bool is_contradicted) { is_contradicted_ = is_contradicted; }
+  bool is_contradicted() const { return is_contradicted_; }
 
   // The newest manifest of the sending plant node, and when it came.
   const std::optional<Manifest>& newest() const { return newest_; }
@@ -102,7 +105,7 @@ class ManifestTracker {
   std::deque<Moment> awaited_;  // whose heads are not applied yet
   std::optional<Moment> complete_;
   CompleteThrough through_;
-  uint64_t corrections_ = 0;
+  bool is_contradicted_ = false;
 };
 
 }  // namespace weir::office

@@ -1,6 +1,4 @@
 // After a ruling, `complete_through` may be withheld. It neither goes back nor overstates.
-#include <gtest/gtest-spi.h>
-
 #include "office/test_world.h"
 #include "query/delivery.h"
 
@@ -25,6 +23,11 @@ void expect_withheld(World& world, int64_t before_ns) {
   EXPECT_EQ(shown_ns(world), std::nullopt);
   EXPECT_EQ(world.chain().report.complete_through_ns, std::nullopt);
   EXPECT_THAT(message_of(ask_value_at(world, before_ns)), HasSubstr("its new lineage"));
+}
+
+void accept_clocks(World& world) {
+  ASSERT_EQ(world.run("clock", kRuling).status(), ok());
+  world.run_for(2s);
 }
 
 // No read on the way gives an earlier time.
@@ -133,7 +136,7 @@ TEST(CompleteThrough, StillCoversWhatCameBeforeThePartingIfThatPlantFallsSilent)
   EXPECT_EQ(ask_value_at(world, backup.back()->header().last.wall_ns), ok());
 }
 
-TEST(CompleteThrough, IsNotWithheldForATimeThatOnlyWrongClocksHadReached) {
+TEST(CompleteThrough, AcceptingTheClocksEndsATimeThatOnlyWrongOnesHadReached) {
   World world({.nodes = 3});
   const auto step_office = [&](Duration step) {
     for (const NodeName& name : world.up()) world.machine(name).wall_origin_ns += step.count();
@@ -149,6 +152,8 @@ TEST(CompleteThrough, IsNotWithheldForATimeThatOnlyWrongClocksHadReached) {
   step_office(-1h);
   world.plant().machine().wall_origin_ns -= Duration(1h).count();
   world.run_for(10s);
+  EXPECT_EQ(shown_ns(world), std::nullopt);
+  accept_clocks(world);
   const int64_t true_ns = fake::kWallOriginNs + world.scheduler.now().count();
   EXPECT_GT(shown_ns(world), true_ns - Duration(3s).count());
   EXPECT_LE(shown_ns(world), true_ns);
@@ -160,7 +165,8 @@ TEST(CompleteThrough, IsNotWithheldForATimeThatOnlyWrongClocksHadReached) {
   EXPECT_LE(shown_ns(world), true_ns);
 }
 
-// All clocks are a minute fast at a ruling for a rebuilt plant, and are then set right.
+// All clocks are a minute fast at a ruling for a rebuilt plant, and are then set right and
+// accepted.
 void rule_under_fast_clocks(World& world) {
   const auto step_office = [&](Duration step) {
     for (const NodeName& name : world.up()) world.machine(name).wall_origin_ns += step.count();
@@ -175,6 +181,7 @@ void rule_under_fast_clocks(World& world) {
   world.run_for(3s);
   step_office(-1min);
   world.run_for(10s);
+  accept_clocks(world);
 }
 
 TEST(CompleteThrough, NorIsItWithheldWhenTheRightClocksComeToThatTime) {
@@ -222,7 +229,6 @@ TEST(CompleteThrough, DoesNotFollowTheClockWhileTheNewHistoryIsMissingAfterFastC
   world.run_for(3s);
   for (int second = 0; second < 150; second += 5, world.run_for(5s)) {
     ASSERT_LE(shown_ns(world), rebuilt_ns + Duration(1s).count()) << second;
-    ASSERT_EQ(ask_value_at(world, rebuilt_ns - Duration(1min).count()), ok()) << second;
     ASSERT_TRUE(absl::IsUnavailable(ask_value_at(world, rebuilt_ns - 1))) << second;
     ASSERT_NE(ask_value_at(world, rebuilt_ns + Duration(5s).count()), ok()) << second;
   }
@@ -248,7 +254,8 @@ TEST(CompleteThrough, StaysWithheldAfterAllClocksWereSlowForAWhile) {
   world.run_for(3s);
   step_office(-1h);
   step_office(1h);
-  expect_withheld(world, before_ns);
+  EXPECT_EQ(shown_ns(world), std::nullopt);
+  EXPECT_TRUE(absl::IsUnavailable(ask_value_at(world, before_ns)));
 }
 
 // As in an office that was filled from exports. The plant is `lead` fast, and is not heard again.
@@ -280,13 +287,28 @@ TEST(CompleteThrough, IsWithheldIfOnlyAPlantsFastClockTellsIt) {
   expect_comes_back(world, cut_ns - Duration(5s).count());
 }
 
-// The office then has just what a plant with a right clock would have given it a little later.
-TEST(CompleteThrough, KnownBugOnceTheOfficesClockHasReachedThatTimeItOverstates) {
+TEST(CompleteThrough, AndStaysSoOnceTheOfficesClockHasReachedThatTime) {
   World world({.nodes = 3});
   const int64_t cut_ns = lose_the_time(world, 1min);
+  EXPECT_THAT(message_of(world.run("clock", kRuling).status()), HasSubstr("plant's clocks"));
   world.run_for(1min);
-  const std::optional<int64_t> through_ns = shown_ns(world);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(through_ns, cut_ns), "through_ns");
+  EXPECT_EQ(shown_ns(world), std::nullopt);
+  EXPECT_THAT(message_of(ask_value_at(world, cut_ns)), HasSubstr("not heard the plant"));
+  EXPECT_THAT(world.alarm_codes(), testing::Contains("time_withheld"));
+}
+
+TEST(CompleteThrough, AnOperatorMayVouchForThePlantsClockInstead) {
+  World world({.nodes = 3});
+  const int64_t cut_ns = lose_the_time(world, 0s);
+  EXPECT_EQ(shown_ns(world), std::nullopt);
+  accept_clocks(world);
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_LE(shown_ns(world), cut_ns);
+    EXPECT_EQ(ask_value_at(world, cut_ns - Duration(1s).count()), ok());
+    for (const NodeName& name : world.replicas()) world.restart(name);
+    world.run_for(15s);
+  }
+  EXPECT_THAT(world.alarm_codes(), testing::Not(testing::Contains("time_withheld")));
 }
 
 // The replicas have lost the time, as in a restore from a backup that lacks a file.

@@ -4,6 +4,7 @@
 
 #include "link/format/resend_code.h"
 #include "office/replica/link_alarms.h"
+#include "query/time_doubt.h"
 
 namespace weir::office {
 namespace {
@@ -42,12 +43,8 @@ Gap with_lasting_gaps(Gap asked, const std::vector<Gap>& gaps, const Manifest& m
   return asked;
 }
 
-std::string to_the_second(int64_t wall_ns) {
-  return format_wall(wall_ns - wall_ns % 1'000'000'000);
-}
-
 std::string plant_time(const Boundary& boundary) {
-  if (boundary.wall_ns != 0) return to_the_second(boundary.wall_ns);
+  if (boundary.wall_ns != 0) return format_second(boundary.wall_ns);
   return boundary.position == Position{} ? "the start" : "unknown";  // where a lineage begins
 }
 
@@ -75,7 +72,7 @@ ChainAlarm resend_alarm(std::string code, std::string_view why, const Store& sto
           "disk. {1}",
           result.resend_code,
           result.resend_until_ns
-              ? fmt::format("It has the data until {}.", to_the_second(*result.resend_until_ns))
+              ? fmt::format("It has the data until {}.", format_second(*result.resend_until_ns))
               : "It keeps the data for as long as its disk allows.",
           mbit ? fmt::format(" --mbit {}", *mbit) : "")};
   return result;
@@ -97,7 +94,7 @@ ChainAlarm fork_alarm(const std::string& source, const Fork& fork) {
   return {
       {"forked",
        fmt::format("another history has claimed {} since {}: {}", source,
-                   to_the_second(fork.found_ns), fork.evidence),
+                   format_second(fork.found_ns), fork.evidence),
        fmt::format(
            "Find out whether the plant was rebuilt, restored or cloned, and leave one "
            "running. Then follow the new history with `weir source new-lineage {0} --reason ...`, "
@@ -117,7 +114,7 @@ ChainAlarm silence_alarm(const std::string& source, const ManifestTracker& heari
   if (!hearing.plant_has_quorum()) action += " The plant had no quorum when it was last heard.";
   return {{"silent",
            hearing.newest() ? fmt::format("nothing new from {} since plant time {}", source,
-                                          to_the_second(hearing.newest()->wall_ns))
+                                          format_second(hearing.newest()->wall_ns))
                             : fmt::format("nothing has been heard from {}", source),
            std::move(action)}};
 }
@@ -283,7 +280,7 @@ ChainReport Diagnosis::examine(const Facts& facts) {
   const Store& store = facts.store;
   const ManifestTracker& hearing = facts.hearing;
   const std::optional<Manifest>& manifest = hearing.newest();
-  const bool long_silent = is_long_silent(hearing, facts.now);
+  const bool long_silent = is_long_silent(hearing, facts.now) || hearing.is_contradicted();
   const std::vector<Gap> gaps = gaps_of(facts);
   track(gaps, facts, long_silent || !manifest);
 

@@ -84,6 +84,18 @@ TEST_F(EarlierRead, ThePledgeCoversAConfirmationThatWasLost) {
   EXPECT_GE(through_ns(world.read_on("o1").value()), through_ns(shown));
 }
 
+void expect_no_fast_time_without_o1(World& world) {
+  world.crash("o1");
+  world.run_for(2s);
+  EXPECT_EQ(world.read().value().status.shown_through_ns(), std::nullopt);
+  world.start("o1");
+  ASSERT_TRUE(world.eventually([&] { return world.run("clock", kRuling).ok(); }));
+  world.run_for(8s);
+  world.crash("o1");
+  world.run_for(2s);
+  EXPECT_LE(world.read().value().status.shown_through_ns().value(), world.machine("o3").wall_ns());
+}
+
 TEST_F(EarlierRead, ATimeThatWrongClocksGaveIsNotKept) {
   const auto step_all = [&](Duration step) {
     for (const NodeName& name : world.up()) world.machine(name).wall_origin_ns += step.count();
@@ -92,9 +104,7 @@ TEST_F(EarlierRead, ATimeThatWrongClocksGaveIsNotKept) {
   };
   step_all(1h);
   step_all(-1h);
-  world.crash("o1");
-  world.run_for(2s);
-  EXPECT_LE(through_ns(world.read().value()), world.machine("o3").wall_ns());
+  expect_no_fast_time_without_o1(world);
 }
 
 TEST_F(EarlierRead, NorIsItKeptInAPledge) {
@@ -108,9 +118,7 @@ TEST_F(EarlierRead, NorIsItKeptInAPledge) {
   ASSERT_TRUE(world.read_on("o3").ok());
   world.network.faults.cut.clear();
   step_all(-1h);
-  world.crash("o1");
-  world.run_for(2s);
-  EXPECT_LE(through_ns(world.read().value()), world.machine("o3").wall_ns());
+  expect_no_fast_time_without_o1(world);
 }
 
 TEST_F(EarlierRead, AQuietSpellBeforeThePointIsNoLag) {

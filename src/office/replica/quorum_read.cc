@@ -18,11 +18,20 @@ std::string_view obstacle_in(const Result<Confirm::Reply>& reply) {
   return reply->agrees ? "is ahead of it" : "holds another history";
 }
 
-PinnedSource with_a_time(PinnedSource source, const CompleteThrough::Unchecked& unchecked) {
-  SourceStatus& status = source.status;
-  if (status.complete_through_ns) return source;
-  status.complete_through_ns = unchecked.through_ns;
-  status.taken_back_ns = std::max(status.taken_back_ns, unchecked.taken_back_ns);
+// A witness that is no further may have heard heartbeats that the reader has missed.
+void take_lag(const SourceStatus& witness, SourceStatus& status) {
+  if (!witness.lag_s || witness.state != status.state) return;
+  if (status.lag_s &&
+      std::tie(status.lag_basis, status.lag_s) <= std::tie(witness.lag_basis, witness.lag_s)) {
+    return;
+  }
+  status.lag_s = witness.lag_s;
+  status.lag_basis = witness.lag_basis;
+  status.plant_wall_ns = witness.plant_wall_ns;
+}
+
+PinnedSource with_caveat(PinnedSource source, const CompleteThrough::Caveat& caveat) {
+  caveat.apply_to(source.status);
   return source;
 }
 
@@ -101,7 +110,7 @@ void QuorumRead::advance_read(uint64_t id) {
     return check_floor(id, pinned.source.snapshot);
   }
   const std::vector<NodeName> peers = reader_.peers();
-  if (peers.empty()) return finish(id, with_a_time(pinned.source, pinned.unchecked_through));
+  if (peers.empty()) return finish(id, with_caveat(pinned.source, pinned.caveat));
   const bool is_first_try = read.done && read.asking.empty() && read.obstacles.empty();
   const bool one_will_do =
       is_first_try && expects_quick_answer(peers, pinned.source.snapshot->position());
@@ -169,11 +178,8 @@ void QuorumRead::take_agreement(uint64_t id, const NodeName& peer, const Pin& pi
   reader_.vouch(point.complete_through_ns);
   shown_.agree(point, true);
   const bool hides_enough = take_expired(reads_.at(id), pinned, reply);
-  if (reply.plant_clock) reader_.suggest_clock(*reply.plant_clock);
   if (is_ahead && asking == Asking::first) return lower_floor(id, {peer, theirs});
-  if (!hides_enough || pinned.clock_corrections != reader_.clock_corrections()) {
-    return advance_read(id);
-  }
+  if (!hides_enough) return advance_read(id);
   if (pinned.is_short_of_pledge) return;
   quickest_ = peer;
   held_at_.reset();
@@ -182,8 +188,9 @@ void QuorumRead::take_agreement(uint64_t id, const NodeName& peer, const Pin& pi
   }
   PinnedSource confirmed = pinned.source;
   confirmed.status.complete_through_ns = point.complete_through_ns;
+  if (!is_ahead && asking != Asking::pledge) take_lag(reply.status, confirmed.status);
   confirmed.directories = {{reader_.self(), reader_.directory_state()}, {peer, reply.directory}};
-  finish(id, with_a_time(std::move(confirmed), pinned.unchecked_through));
+  finish(id, with_caveat(std::move(confirmed), pinned.caveat));
 }
 
 // By now a peer that could confirm the present would have done so.
@@ -196,6 +203,7 @@ void QuorumRead::go_back_if_stuck(uint64_t id) {
   read.asking_for_pledge = true;
   const Pin present = pin();
   auto rewound = [this, id, peer = read.stuck->peer, point, expired = present.expired,
+                  caveat = present.caveat,
                   version = read.placement_version](const Result<SnapshotPtr>& snapshot) {
     const auto found = reads_.find(id);
     if (found == reads_.end()) return;
@@ -205,9 +213,9 @@ void QuorumRead::go_back_if_stuck(uint64_t id) {
       return found->second.stuck.reset();
     }
     const SourceStatus status = reader_.status_at((*snapshot)->last(), *point.complete_through_ns);
-    const Pin earlier{.source = {status, *snapshot},
-                      .expired = expired,
-                      .clock_corrections = reader_.clock_corrections()};
+    // What is sure of the present need not be of that point.
+    const Pin earlier{
+        {status, *snapshot}, {std::nullopt, caveat.doubted_ns, caveat.doubt}, expired};
     ask(id, peer, earlier, Asking::pledge);
   };
   runtime_.offload(
@@ -285,7 +293,7 @@ void QuorumRead::advance() {
       std::exchange(position_, position) != position) {
     advanced_at_ = runtime_.now();
   }
-  shown_.heed_time(reader_.complete_through_ns(), reader_.credible_until_ns());
+  shown_.heed_time(reader_.complete_through_ns());
   redeem_pledge();
   answer_questions();
   std::vector<uint64_t> ids;

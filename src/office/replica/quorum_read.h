@@ -46,16 +46,10 @@ class QuorumRead {
     virtual PinnedSource pin_own() const = 0;
     // Its status, but for a snapshot that ends earlier.
     virtual SourceStatus status_at(const Boundary& last, int64_t complete_through_ns) const = 0;
-    // A later time can only have come from clocks that were all fast.
-    virtual int64_t credible_until_ns() const = 0;
     // That of `pin_own`, which `vouch` raises.
     virtual std::optional<int64_t> complete_through_ns() const = 0;
     virtual void vouch(std::optional<int64_t> complete_through_ns) = 0;
-    virtual CompleteThrough::Unchecked unchecked_through() const = 0;
-    // As ManifestTracker's. A reader that has just been woken learns the time from its witness.
-    virtual std::optional<PlantClock> plant_clock() const = 0;
-    virtual void suggest_clock(const PlantClock& clock) = 0;
-    virtual uint64_t clock_corrections() const = 0;
+    virtual CompleteThrough::Caveat caveat() const = 0;
     virtual DirectoryState directory_state() const = 0;
     virtual const NodeName& self() const = 0;
     // Whether it is through its gate, and may answer.
@@ -113,10 +107,9 @@ class QuorumRead {
   // All are of one moment, since the store may move on before a peer answers.
   struct Pin {
     PinnedSource source;
-    CompleteThrough::Unchecked unchecked_through;
+    CompleteThrough::Caveat caveat;
     std::vector<HiddenRows> expired;
     bool is_short_of_pledge = false;
-    uint64_t clock_corrections = 0;
   };
   struct Read {
     Callback<Result<PinnedSource>> done;  // empty for a trial
@@ -138,13 +131,14 @@ class QuorumRead {
     Calls::Respond<Confirm> respond;
     std::optional<ReadPoint> open_at;
     Duration deadline{};
+    SourceStatus status;  // with `open_at`
   };
 
   static ReadPoint point_of(const PinnedSource& pinned);
 
   Pin pin() const {
-    return {reader_.pin_own(), reader_.unchecked_through(), reader_.retention().hidden(),
-            shown_.pledged().has_value(), reader_.clock_corrections()};
+    return {reader_.pin_own(), reader_.caveat(), reader_.retention().hidden(),
+            shown_.pledged().has_value()};
   }
   void advance_read(uint64_t id);
   std::string why_unfinished(const Read& read) const;

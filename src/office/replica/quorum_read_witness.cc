@@ -12,7 +12,9 @@ void QuorumRead::witness(const NodeName& from, const Confirm& request,
   if (reader_.is_open()) {
     if (request.is_pledge) shown_.pledge(request.point);
     redeem_pledge();
-    question.open_at = point_of(reader_.pin_own());
+    const PinnedSource own = reader_.pin_own();
+    question.open_at = point_of(own);
+    question.status = own.status;
     if (shown_.pledged()) question.open_at = later_of(*question.open_at, *shown_.pledged());
   }
   if (!try_to_answer(question)) questions_.push_back(std::move(question));
@@ -60,7 +62,7 @@ Confirm::Reply QuorumRead::reply_to(const Question& question, bool agrees) const
           .open_at = question.open_at,
           .directory = reader_.directory_state(),
           .expired = reader_.retention().noted(),
-          .plant_clock = reader_.plant_clock()};
+          .status = question.status};
 }
 
 void QuorumRead::compare(Question question, SnapshotPtr snapshot) {

@@ -156,6 +156,7 @@ void Replica::close_gate() {
 }
 
 void Replica::doubt_disk() {
+  manifests_.start_over(true);  // its clock may have stood still
   close_gate();
   gated_since_ = now();
   for (const NodeName& peer : peers()) quorum_read_.forget_run_of(peer);
@@ -176,7 +177,7 @@ void Replica::store_changed() {
     manifests_.retract();
   }
   position_ = store_->position();
-  manifests_.through().stand_at(position_);
+  manifests_.through().stand_at(position_, store_->complete_through().era);
   recall_.heed_store(forked_);
   // Across a gap, or to an empty store, a rival passes for the chain's own.
   if (const std::optional<Manifest>& heard = manifests_.newest();
@@ -210,12 +211,13 @@ void Replica::tick(bool may_open, bool node_is_busy) {
   // A peer that is behind should get the plant's own files, and the disk has better things to do.
   installer_.receiver().hold_compaction(node_is_busy || is_catching_up() || third_copy_.exists());
   mend();
+  heed_peers_time();
   const Diagnosis::Facts facts = facts_for_diagnosis();
   chain_report_ = diagnosis_.examine(facts);
   chain_report_.successor = successor();
   earlier_gap_.examine(*store_, manifests_.newest(), facts.peer_is_ahead || !is_open(), now(),
                        chain_report_);
-  chain_report_.complete_through_ns = status().shown_through_ns();
+  report_time();
   if (now() - remembered_at_ >= kRememberEvery) remember();
   if (now() - through_remembered_at_ >= kRememberThroughEvery) remember_through();
 }

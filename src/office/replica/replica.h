@@ -116,15 +116,11 @@ class Replica final : QuorumRead::Reader {
   Position position() const override { return store_->position(); }
   PinnedSource pin_own() const override { return {status(), store_->snapshot()}; }
   SourceStatus status_at(const Boundary& last, int64_t through_ns) const override;
-  int64_t credible_until_ns() const override;
-  std::optional<PlantClock> plant_clock() const override { return manifests_.plant_clock(now()); }
-  void suggest_clock(const PlantClock& clock) override { manifests_.suggest_clock(clock, now()); }
-  uint64_t clock_corrections() const override { return manifests_.corrections(); }
   std::optional<int64_t> complete_through_ns() const override {
-    return with_inherited(manifests_.complete_through_ns());
+    return manifests_.complete_through_ns();
   }
   void vouch(std::optional<int64_t> through_ns) override { manifests_.through().vouch(through_ns); }
-  CompleteThrough::Unchecked unchecked_through() const override;
+  CompleteThrough::Caveat caveat() const override;
   bool is_open() const override { return state() == ReplicaState::open; }
   bool is_frozen() const override;
   RetentionControl& retention() const override { return store_->retention_control(); }
@@ -165,8 +161,8 @@ class Replica final : QuorumRead::Reader {
   void heed_retention();
   std::optional<Successor> successor() const;
   void follow_rulings();
-  int64_t later_wall_ns() const;
-  std::optional<int64_t> with_inherited(std::optional<int64_t> through_ns) const;
+  void heed_peers_time();
+  void report_time();
   SourceStatus status() const;
   std::optional<int64_t> given_ns() const;
   void remember();
@@ -215,6 +211,8 @@ class Replica final : QuorumRead::Reader {
   std::string remembered_;
   Duration through_remembered_at_{};
   std::string through_remembered_;
+  std::optional<WithheldTime> withheld_;
+  Duration time_shown_at_{};
   Lifetime lifetime_;
 };
 

@@ -119,7 +119,9 @@ ReplicaReport Replica::report() const {
           .given_ns = given_ns(),
           .agreed = std::min(quorum_read_.agreed().position, store_->position()),
           .earlier_read = earlier_read(),
-          .chain = chain_report_};
+          .chain = chain_report_,
+          .withheld = withheld_,
+          .hears_nothing = diagnosis_.is_long_silent(manifests_, now())};
 }
 
 void Replica::report(Metrics& metrics) const {

@@ -8,6 +8,17 @@ namespace {
 
 // What a quiet spell may add to the lag of an earlier read.
 constexpr Duration kQuietMax = 1s;
+// A replica that lacks a time gets one from its peers, with the next read.
+constexpr Duration kWithheldAlarmAfter = 10s;
+
+Alarm withheld_alarm(const std::string& source, TimeDoubt doubt) {
+  return {"time_withheld",
+          fmt::format("the complete_through of {} is withheld, since {}", source, describe(doubt)),
+          fmt::format("Check the clocks of both sides, and that the plant's files arrive. If the "
+                      "clocks are right, `weir clock accept {} --reason ...` at the office ends "
+                      "the wait.",
+                      source)};
+}
 
 }  // namespace
 
@@ -27,32 +38,49 @@ void Replica::follow_rulings() {
          record.given_ns,
          {std::max(record.facts.log_time, record.followed->head.log_time), record.facts.wall_ns}});
   }
-  manifests_.through().follow(std::move(rulings));
+  if (manifests_.through().follow(std::move(rulings), record_.clocks)) quorum_read_.start_over();
 }
 
-int64_t Replica::later_wall_ns() const {
-  return std::max(wall_ns(), manifests_.plant_wall_ns().value_or(INT64_MIN));
-}
-
-std::optional<int64_t> Replica::with_inherited(std::optional<int64_t> through_ns) const {
-  if (!through_ns) return std::nullopt;
-  const uint64_t era = store_->complete_through().era;
-  return std::max(through_ns, manifests_.through().inherited_ns(era, later_wall_ns()));
-}
-
-CompleteThrough::Unchecked Replica::unchecked_through() const {
-  const auto last = store_->last_shown();
-  if (!last) return {};
-  CompleteThrough::Unchecked unchecked =
-      manifests_.through().unchecked(last->first, last->second.wall_ns, wall_ns(), later_wall_ns());
-  unchecked.through_ns = with_inherited(unchecked.through_ns);
-  return unchecked;
+CompleteThrough::Caveat Replica::caveat() const {
+  const CompleteThrough& through = manifests_.through();
+  return through.caveat(through.ns() ? std::nullopt : store_->last_shown(), wall_ns());
 }
 
 std::optional<int64_t> Replica::given_ns() const {
-  const std::optional<int64_t> saved_ns = with_inherited(manifests_.through().saved().through_ns);
-  return manifests_.complete_through_ns() ? saved_ns
-                                          : std::max(saved_ns, unchecked_through().through_ns);
+  return std::max(manifests_.through().saved().through_ns, caveat().sure_ns);
+}
+
+// It takes two replicas to call a chain live, and one to doubt its time.
+void Replica::heed_peers_time() {
+  std::optional<bool> is_contradicted;
+  for (const NodeName& peer : peers()) {
+    const ReplicaReport* report = peers_.report_of(peer);
+    if (report == nullptr || report->state != ReplicaState::open) continue;
+    const Duration reported_at = now() - node_.roster.silent_for(peer);
+    is_contradicted = is_contradicted.value_or(true) && report->hears_nothing &&
+                      manifests_.heard_at() < reported_at - kLagTolerance;
+    if (report->withheld && report->withheld->doubt == TimeDoubt::clocks_went_back &&
+        report->placement_version == record_.placement.version) {
+      manifests_.through().doubt(report->withheld->through_ns);
+    }
+  }
+  manifests_.set_contradicted(is_contradicted.value_or(false) &&
+                              !diagnosis_.is_long_silent(manifests_, now()));
+}
+
+void Replica::report_time() {
+  SourceStatus shown = status();
+  caveat().apply_to(shown);
+  // The status takes the latest of the replicas' times, so each gives only one that it has checked.
+  chain_report_.complete_through_ns =
+      complete_through_ns() ? shown.shown_through_ns() : std::nullopt;
+  withheld_.reset();
+  if (shown.withholds_time()) withheld_ = {*shown.taken_back_ns, shown.doubt, wall_ns()};
+  if (!withheld_ || !is_open()) {
+    time_shown_at_ = now();
+  } else if (now() - time_shown_at_ >= kWithheldAlarmAfter) {
+    chain_report_.alarms.push_back({withheld_alarm(store_->source(), shown.doubt)});
+  }
 }
 
 SourceStatus Replica::status() const {
@@ -64,18 +92,12 @@ SourceStatus Replica::status() const {
                       .complete_through_ns = complete_through_ns(),
                       .plant_wall_ns = manifests_.plant_wall_ns(),
                       .office_wall_ns = wall_ns(),
-                      .taken_back_ns = manifests_.through().taken_back_ns(later_wall_ns())};
+                      .taken_back_ns = manifests_.through().taken_back_ns()};
   if (const Result<Duration> lag = manifests_.lag(now()); lag.ok()) {
     status.lag_s = to_seconds(*lag);
     status.lag_basis = name_of(manifests_.lag_basis({now(), wall_ns()}));
   }
   return status;
-}
-
-int64_t Replica::credible_until_ns() const {
-  const std::optional<Manifest>& newest = manifests_.newest();
-  return add_saturating(std::max(wall_ns(), newest ? newest->wall_ns : INT64_MIN),
-                        CompleteThrough::kDisorderMax.count());
 }
 
 SourceStatus Replica::status_at(const Boundary& last, int64_t through_ns) const {

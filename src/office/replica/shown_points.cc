@@ -23,10 +23,7 @@ std::optional<ReadPoint> ShownPoints::redeem(Position position) {
   return std::exchange(pledged_, std::nullopt);
 }
 
-void ShownPoints::heed_time(std::optional<int64_t> complete_through_ns, int64_t credible_until_ns) {
-  if (pledged_ && pledged_->complete_through_ns > credible_until_ns) {
-    pledged_->complete_through_ns.reset();
-  }
+void ShownPoints::heed_time(std::optional<int64_t> complete_through_ns) {
   if (agreed_.complete_through_ns <= complete_through_ns) return;
   agreed_.complete_through_ns.reset();
   is_complete_ = false;

@@ -21,9 +21,9 @@ class ShownPoints {
   // Gives a pledge once the replica has come to it.
   std::optional<ReadPoint> redeem(Position position);
 
-  // The replica's time is now this, and may have been lowered. No time is later than the second.
-  void heed_time(std::optional<int64_t> complete_through_ns, int64_t credible_until_ns);
-  // A ruling has set the times aside, a gate has closed, or an operator has overridden one.
+  // The replica's time is now this, and may have been lowered.
+  void heed_time(std::optional<int64_t> complete_through_ns);
+  // An operator has set the times aside or has overridden a gate, or a gate has closed.
   void start_over();
 
   const std::optional<ReadPoint>& pledged() const { return pledged_; }

@@ -25,13 +25,17 @@ auto standing_of(const ReplicaReport* report) {
 }
 
 // A replica that has just been woken calls the chain live by a clock that stood still, until it
-// hears a peer. No report that counts is older than Roster::kDownAfter, so this one is as good as
-// down.
+// hears a peer. So it takes a second one that has not long heard nothing, and none whose reckoning
+// of the plant's time is ahead by more than a report can be old.
 bool has_overslept(const ReplicaReport& report, const std::vector<const ReplicaReport*>& reports) {
+  if (report.state != ReplicaState::open || report.chain.state != ChainState::live) return false;
+  const auto hears_nothing = [](const ReplicaReport* peer) {
+    return peer->state == ReplicaState::open && peer->hears_nothing;
+  };
+  const size_t deaf = std::ranges::count_if(reports, hears_nothing);
+  if (deaf > 0 && deaf + 1 == reports.size()) return true;
   const std::optional<PlantClock>& own = report.chain.plant_clock;
-  if (!own || report.state != ReplicaState::open || report.chain.state != ChainState::live) {
-    return false;
-  }
+  if (!own) return false;
   return std::ranges::any_of(reports, [&](const ReplicaReport* peer) {
     const std::optional<PlantClock>& theirs = peer->chain.plant_clock;
     return peer->state == ReplicaState::open && theirs && theirs->session == own->session &&

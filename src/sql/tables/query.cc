@@ -17,9 +17,8 @@ void add_notices(const std::string& source, const PinReply& facts,
                  std::vector<std::string>& notices) {
   const SourceStatus& status = facts.status;
   if (status.state != "live" || status.withholds_time()) {
-    notices.push_back(
-        fmt::format("{} is {}: it has delivered {}", source, status.state,
-                    describe_delivery(status.complete_through_ns, status.taken_back_ns)));
+    notices.push_back(fmt::format("{} is {}: it has delivered {}", source, status.state,
+                                  describe_delivery(delivered_now(status, 0))));
   }
   if (!facts.breaks.empty()) {
     notices.push_back(fmt::format(
@@ -214,6 +213,11 @@ QueryOutcome Query::outcome() {
                                .state = facts.status.state,
                                .complete_through_ns = facts.status.shown_through_ns()};
     add_notices(source, facts, outcome.notices);
+  }
+  if (passed_over) {
+    outcome.notices.emplace_back(
+        "latest has passed over samples that are stamped ahead of the clocks: see its column "
+        "passed_over");
   }
   return outcome;
 }

@@ -82,7 +82,8 @@ class Query final : public duckdb::ClientContextState {
   DirectoryStates directories();
 
   bool has_one_scan = false;
-  int loose_utc_clocks = 0;  // of those that have been bound so far (utc_clocks.h)
+  std::atomic<bool> passed_over = false;  // a sample, in `latest`
+  int loose_utc_clocks = 0;               // of those that have been bound so far (utc_clocks.h)
   // A scan that was begun before DuckDB asked for it.
   duckdb::unique_ptr<duckdb::GlobalTableFunctionState> opened_scan;
 

@@ -101,6 +101,11 @@ void newest_columns(ScanUse& use) {
   use.columns.push_back({"age", Shape::interval, NewestScan::age_ns});
 }
 
+void latest_columns(ScanUse& use) {
+  newest_columns(use);
+  use.columns.push_back({"passed_over", Shape::timestamp, NewestScan::passed_over_ns});
+}
+
 void trend_columns(ScanUse& use) {
   using Cells = TrendScan;
   use.columns.insert(use.columns.end(), {{"mean", Shape::real, Cells::mean},
@@ -249,7 +254,7 @@ void register_scan_tables(ExtensionLoader& loader) {
   const auto sample_columns = [](ScanUse& use) { use.add_value_columns("", SampleScan::value); };
   add("read_series", {}, {}, {}, nullptr, nullptr);
   add("read_samples", {}, quality, SampleScan{}, sample_columns, read_samples);
-  add("read_latest", {}, quality, NewestScan{}, newest_columns, read_latest);
+  add("read_latest", {}, quality, NewestScan{}, latest_columns, read_latest);
   add("values_at", {any}, quality, NewestScan{}, newest_columns, values_at);
   add("trend", {any, any, any}, with(quality, {{"hold", any}, {"fillers", any}}), TrendScan{},
       trend_columns, trend);

@@ -47,8 +47,18 @@ bool gives_row_per_series(const ScanUse& use) {
          std::holds_alternative<EnergyTotalScan>(*use.kind);
 }
 
+bool is_latest(const ScanUse& use) {
+  const auto* newest = use.kind ? std::get_if<NewestScan>(&*use.kind) : nullptr;
+  return newest != nullptr && newest->present;
+}
+
+bool passes_over_a_sample(const Page& latest) {
+  return latest.size() > 0 && std::ranges::any_of(latest.cells[NewestScan::passed_over_ns].type,
+                                                  [](ValueType type) { return type != kNullType; });
+}
+
 uint32_t wanted_cells(const ScanUse& use, const std::vector<column_t>& column_ids) {
-  uint32_t wanted = 0;
+  uint32_t wanted = is_latest(use) ? 1U << NewestScan::passed_over_ns : 0;
   for (const column_t id : column_ids) {
     const ScanColumn& column = use.columns[id];
     if (column.cell == ScanColumn::kRowTime) continue;
@@ -207,6 +217,7 @@ bool next_page(Query& query, const ScanUse& use, SharedScan& shared, ThreadScan&
       const Result<std::optional<size_t>> first = thread.scan->next(thread.page);
       if (!first.ok()) query.fail_scan(first.status());
       thread.row = first->value_or(thread.page.size());
+      if (is_latest(use) && passes_over_a_sample(thread.page)) query.passed_over = true;
       if (first->has_value()) return true;
       thread.scan.reset();
     }

@@ -26,6 +26,7 @@ struct Seeker {
   bool found_now = false;  // in this search, and so later in write order than all that is left
   Sample sample;
   int64_t least_left_out_ns = kTimeMax;  // among the implausible rows that were met
+  int64_t passed_over_ns = kTimeMin;     // the latest of them
 
   void take(Sample later) {
     found_now = true;
@@ -52,11 +53,8 @@ class Search {
   Status run(std::span<Seeker* const> seekers) {
     WEIR_ASSIGN(deletions_, DeletionIndex::of_all(parts_, selection_, *slice_.progress));
     const PieceList& pieces = parts_.pieces;
-    // An open end says nothing of the present.
     const std::vector<int64_t> sure_until =
-        counted_ == Counted::plausible && slice_.to_ns != kTimeMax
-            ? surely_plausible_until(parts_, slice_.to_ns)
-            : std::vector<int64_t>();
+        counted_ == Counted::all ? std::vector<int64_t>() : surely_plausible_until(parts_);
     std::vector<int64_t> latest_through(pieces.size());  // in this piece or an older one
     for (size_t i = 0; i < pieces.size(); ++i) {
       latest_through[i] = std::max(i > 0 ? latest_through[i - 1] : kTimeMin,
@@ -68,7 +66,7 @@ class Search {
       if (i + 1 == pieces.size() || piece.era != pieces[i + 1].era) open_era(piece.era, seekers);
       const SpanHeader& header = piece.stored.header();
       if (!may_hold(header, slice_)) continue;
-      sure_until_ns_ = sure_until.empty() ? surely_plausible_until(header) : sure_until[i];
+      sure_until_ns_ = sure_until.empty() ? kTimeMax : sure_until[i];
       if (counted_ == Counted::implausible && header.max_time_ns <= sure_until_ns_) continue;
       if (unpruned_rows_ >= open_.size()) close_settled(piece, latest_through[i]);
       if (!open_.empty()) WEIR_TRY(read(piece));
@@ -166,6 +164,7 @@ class Search {
       WEIR_ASSIGN(const bool counts, plausible(piece, row));
       if (!counts) {
         seeker.least_left_out_ns = std::min(seeker.least_left_out_ns, rows_.time_ns[row]);
+        seeker.passed_over_ns = std::max(seeker.passed_over_ns, rows_.time_ns[row]);
         continue;
       }
       seeker.take({true, rows_.type[row], rows_.time_ns[row], rows_.bits[row]});
@@ -205,7 +204,7 @@ Status heed_corrections(const SnapshotParts& parts, std::vector<Seeker>& seekers
   for (Seeker& seeker : seekers) {
     if (!seeker.sample.found || seeker.least_left_out_ns > seeker.sample.time_ns) continue;
     by_time[seeker.sample.time_ns].push_back(&seeker);
-    seeker = {.series = seeker.series};
+    seeker = {.series = seeker.series, .passed_over_ns = seeker.passed_over_ns};
   }
   for (const auto& [time_ns, doubted] : by_time) {
     Selection instant{.from_ns = time_ns, .to_ns = time_ns};
@@ -223,6 +222,7 @@ void recall(const SnapshotParts& parts, std::vector<Seeker>& seekers) {
     if (entry.through > parts.last.position) continue;
     seeker.known_through = entry.through;
     seeker.sample = entry.sample;
+    seeker.passed_over_ns = entry.passed_over_ns;
   }
 }
 
@@ -234,16 +234,20 @@ void remember(const SnapshotParts& parts, const std::vector<Seeker>& seekers) {
   for (const Seeker& seeker : seekers) {
     if (seeker.series < entries.size() && entries[seeker.series].through < parts.last.position &&
         seeker.sample.text.size() <= kTextBytesMax) {
-      entries[seeker.series] = {parts.last.position, seeker.sample};
+      entries[seeker.series] = {parts.last.position, seeker.sample, seeker.passed_over_ns};
     }
   }
 }
 
-Rows rows_of(const std::vector<Seeker>& seekers) {
-  Rows rows;
+PlausibleRows rows_of(const std::vector<Seeker>& seekers) {
+  PlausibleRows found;
+  Rows& rows = found.rows;
   for (const Seeker& seeker : seekers) {
     const Sample& sample = seeker.sample;
     if (!sample.found) continue;
+    if (seeker.passed_over_ns > sample.time_ns) {
+      found.passed_over_ns[seeker.series] = seeker.passed_over_ns;
+    }
     if (sample.type == ValueType::string) {
       append_text_row(rows, seeker.series, sample.time_ns, sample.text, Position{});
     } else {
@@ -251,12 +255,13 @@ Rows rows_of(const std::vector<Seeker>& seekers) {
     }
   }
   rows.position.clear();
-  return rows;
+  return found;
 }
 
 }  // namespace
 
-Result<Rows> Snapshot::find_newest(const Selection& selection, bool plausible_first) const {
+Result<PlausibleRows> Snapshot::find_newest(const Selection& selection,
+                                            bool plausible_first) const {
   *parts_->was_read = true;
   std::vector<Seeker> seekers(selection.series.size());
   std::vector<Seeker*> wanted;
@@ -278,9 +283,9 @@ Result<Rows> Snapshot::find_newest(const Selection& selection, bool plausible_fi
     for (Seeker* seeker : wanted) seeker->known_through = {};
     WEIR_TRY(Search(*parts_, selection, Counted::implausible, progress_).run(wanted));
   }
-  Rows rows = rows_of(seekers);
-  if (parts_->guard) WEIR_TRY(parts_->guard->check_newest(selection, rows));
-  return rows;
+  PlausibleRows found = rows_of(seekers);
+  if (parts_->guard) WEIR_TRY(parts_->guard->check_newest(selection, found.rows));
+  return found;
 }
 
 }  // namespace weir

@@ -108,10 +108,12 @@ Result<SnapshotPtr> Snapshot::guarded(Status lack, std::string remedy, int64_t t
 }
 
 Result<Rows> Snapshot::newest(const Selection& selection) const {
-  return find_newest(selection, selection.to_ns == std::numeric_limits<int64_t>::max());
+  const bool is_open_ended = selection.to_ns == std::numeric_limits<int64_t>::max();
+  WEIR_ASSIGN(PlausibleRows found, find_newest(selection, is_open_ended));
+  return std::move(found.rows);
 }
 
-Result<Rows> Snapshot::newest_plausible(const Selection& selection) const {
+Result<PlausibleRows> Snapshot::newest_plausible(const Selection& selection) const {
   return find_newest(selection, true);
 }
 

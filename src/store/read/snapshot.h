@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <limits>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -79,6 +80,12 @@ struct MarkedErasure {
   bool is_of_this_site = false;     // of such a mark, by its user's word
 };
 
+struct PlausibleRows {
+  Rows rows;
+  // For each series that has later rows, which lead their writes by too much: the last one's time.
+  std::map<SeriesId, int64_t> passed_over_ns;
+};
+
 class Snapshot;
 using SnapshotPtr = std::shared_ptr<const Snapshot>;
 
@@ -146,8 +153,8 @@ class Snapshot {
   // `to_ns`. By series, without positions. If `to_ns` is left open, a row that leads its write by
   // more than kClockLeadMax counts only in a series that has no other.
   Result<Rows> newest(const Selection& selection) const;
-  // The same, with that rule whatever `to_ns` is, which stands for the present (write_times.h).
-  Result<Rows> newest_plausible(const Selection& selection) const;
+  // The same, with that rule whatever `to_ns` is (write_times.h).
+  Result<PlausibleRows> newest_plausible(const Selection& selection) const;
 
   // In order of position. Every deletion is there, and lists those of `series` (sorted) that it
   // hit.
@@ -166,7 +173,7 @@ class Snapshot {
   const storage::SnapshotParts& parts() const { return *parts_; }
 
  private:
-  Result<Rows> find_newest(const Selection& selection, bool plausible_first) const;
+  Result<PlausibleRows> find_newest(const Selection& selection, bool plausible_first) const;
 
   std::shared_ptr<const storage::SnapshotParts> parts_;
   Progress progress_;

@@ -100,6 +100,7 @@ struct NewestMemo {
   struct Entry {
     Position through;
     Sample sample;
+    int64_t passed_over_ns = INT64_MIN;  // the latest implausible row's time
   };
 
   std::mutex mutex;

@@ -200,8 +200,10 @@ TEST_F(SnapshotTest, AWrongClockLosesNothingAndDoesNotDriveTheNewestValue) {
   }
   EXPECT_EQ(newest(*snapshot, {.series = {0}, .to_ns = kStartNs + 10 * kYearNs}).at("a").bits, 1);
   EXPECT_EQ(must(snapshot->newest_plausible({.series = {0}, .to_ns = kStartNs + 10 * kYearNs}))
-                .bits.at(0),
+                .rows.bits.at(0),
             2);
+  EXPECT_EQ(must(snapshot->newest_plausible(everything(*snapshot))).passed_over_ns,
+            (std::map<SeriesId, int64_t>{{0, kStartNs + 9 * kYearNs}}));
 }
 
 TEST_F(SnapshotTest, TheNewestValueStaysCorrectedOnAReplicaThatWasAheadOfABreak) {
@@ -219,9 +221,19 @@ TEST_F(SnapshotTest, TheNewestValueStaysCorrectedOnAReplicaThatWasAheadOfABreak)
   }
 }
 
+TEST_F(SnapshotTest, AClockThatSteppedBackHidesNoNewestValueUntilItIsAccepted) {
+  chain.add({.writes = {integer("a", kStartNs, 1)}});
+  chain.clock_error_ns = -kYearNs;
+  chain.add({.writes = {integer("b", kStartNs - kYearNs, 0)}});
+  chain.add({.writes = {integer("a", kStartNs + kSecondNs, 2)}});
+  const SnapshotPtr snapshot = load();
+  EXPECT_EQ(newest(*snapshot, everything(*snapshot)).at("a").bits, 2);
+}
+
 TEST_F(SnapshotTest, ACorrectionUnderAClockThatSteppedBackIsStillTheNewestValue) {
   chain.add({.writes = {integer("a", kStartNs, 1)}});
   chain.clock_error_ns = -kYearNs;
+  chain.add({.accepts_clock = true});
   chain.add({.writes = {integer("a", kStartNs, 2), integer("a", kStartNs + kSecondNs, 3)}});
   const SnapshotPtr snapshot = load();
   for (int again = 0; again < 2; ++again) {

@@ -1,0 +1,57 @@
+// The time through which a plant's own queries are complete.
+//
+// A query gets a time while two clocks agree, and never one below the last that a query got. So
+// each such time is in the log first, to within a second. If the clocks fall behind it, either they
+// are wrong or it was. It is then neither repeated nor lowered, but withheld until they reach it
+// again, or until an operator accepts them.
+#pragma once
+
+#include "plant/replica.h"
+#include "plant/site_clock.h"
+#include "query/sources.h"
+
+namespace weir {
+
+// The register with the time through which a recent query was complete.
+inline constexpr const char* kPassedRegister = "passed";
+
+class PlantTime {
+ public:
+  // Gives a snapshot with all that was saved before the call.
+  using Read = std::function<void(Callback<Result<SnapshotPtr>>)>;
+
+  PlantTime(SiteClock& clock, Replica& replica, Read read)
+      : clock_(clock), replica_(replica), read_(std::move(read)) {}
+
+  // `is_current`: the node has applied all that was saved before it started.
+  void pin(bool is_current, Callback<Result<PinnedSource>> done);
+  // From any thread. `unavailable` unless two clocks agree.
+  Result<int64_t> agreed_ns() const;
+  // The act by which the time goes on from what the clocks now say.
+  Result<Act> acceptance(const std::string& actor, const std::string& reason) const;
+  // Takes each value of kPassedRegister.
+  void hear(std::string_view note);
+  std::optional<Alarm> alarm() const;
+
+ private:
+  struct Passed {
+    int64_t wall_ns = 0;
+    uint64_t acceptances = 0;  // a time that has seen more of them outranks any other
+
+    auto rank() const { return std::pair(acceptances, wall_ns); }
+  };
+
+  void try_to_pin(bool is_current, int tries_left, Callback<Result<PinnedSource>> done);
+  SourceStatus status_of(ClockReading began, ClockReading now, Passed known) const;
+  bool needs_note(int64_t wall_ns) const;
+  void note(int64_t wall_ns, Callback<Status> done);
+
+  SiteClock& clock_;
+  Replica& replica_;
+  Read read_;
+  Passed passed_;  // the highest that the register has held
+  Passed noted_;   // what it holds
+  Lifetime lifetime_;
+};
+
+}  // namespace weir
