@@ -6,8 +6,9 @@ import time
 import pytest
 from test_forks import at_most, rule, with_all_stopped
 
-from harness import BINARY, wait_until
+from harness import BINARY, wait_until, weir
 from harness.releases import FIRST, SECOND, THIRD
+from harness.sensor_site import MONTHS, NS, meters
 
 
 def upgrade(node):
@@ -63,6 +64,29 @@ def test_a_mark_of_release_0_3_0_holds_at_both_sites(start_cluster):
     with_all_stopped(cluster.office + plant.nodes, upgrade)
     cluster.wait_current(plant)
     assert [value_at(n, mark) for n in (office, plant.nodes[0]) for mark in marks] == [[[1]]] * 4
+
+
+def test_an_invoice_of_release_0_3_0_reproduces_once_its_mark_has_a_catalog(start_cluster):
+    cluster = start_cluster(binary=THIRD.program)
+    plant, office = cluster.substations[0], cluster.office[0]
+    solar = next(meter for meter in meters(0) if meter.kind == "solar")
+    plant.write(solar.lines())
+    cluster.wait_current(plant)
+
+    def bill(mark):
+        period = f"{MONTHS[0] * NS}, {MONTHS[1] * NS}, as_of := '{mark}'"
+        return verdict(office, f"SELECT total FROM energy_total({period}) WHERE field = 'v'")
+
+    mark = mark_at(office)
+    assert bill(mark) == [[solar.truths[0]]]
+    plant.write(f"{solar.key} v=0 {MONTHS[1] * NS}")
+    with_all_stopped(cluster.office, upgrade)
+    cluster.wait_current(plant)
+    draft = wait_until(lambda: weir("sensors", "suggest", *office.target)).stdout
+    wait_until(lambda: office.request("PUT", "/admin/sensors", draft).ok())
+    assert bill(mark) == [[None]]
+    [[paired]] = verdict(office, f"SELECT convert_mark('{mark}', sensors := 'current')")
+    assert bill(paired) == [[solar.truths[0]]]
 
 
 def test_after_a_fork_an_old_mark_holds_only_before_the_parting(start_cluster, tmp_path):

@@ -51,6 +51,7 @@ TEST(SensorDraft, OneLongStandstillSetsNoHabit) {
 
 TEST(SensorDraft, AMeasurementWithTwoSamplesOrOneCalmSilenceGetsNoHold) {
   std::vector<DraftSample> ramp;
+  ramp.reserve(200);
   for (int step = 0; step < 200; ++step) {
     ramp.push_back({(step + (step >= 100 ? 1000 : 0)) * kQuarterNs, 100.5 + step});
   }
