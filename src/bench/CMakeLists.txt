@@ -1,5 +1,5 @@
 add_executable(span_bench span_main.cc)
-target_link_libraries(span_bench weir_span weir_demo weir_plant)
+target_link_libraries(span_bench weir_span weir_demo weir_lines)
 
 add_executable(store_bench store_main.cc)
 target_link_libraries(store_bench weir_query weir_demo)

@@ -12,7 +12,7 @@
 #include <random>
 
 #include "demo/generator.h"
-#include "plant/line_protocol.h"
+#include "lines/line_protocol.h"
 #include "span/copy_check.h"
 #include "span/encode.h"
 #include "span/layout.h"

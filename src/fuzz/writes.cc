@@ -4,8 +4,8 @@
 
 #include "base/test_golden.h"
 #include "fuzz/target.h"
+#include "lines/plain_fields.h"
 #include "plant/entry.h"
-#include "plant/plain_fields.h"
 #include "plant/write_request.h"
 #include "span/encode.h"
 

@@ -1,10 +1,10 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
+#include "lines/line_protocol.h"
 #include "load/cell.h"
 #include "load/sample_counter.h"
 #include "load/source.h"
-#include "plant/line_protocol.h"
 
 namespace weir::load {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "lines/line_protocol.h"
 #include "load/repeats.h"
 #include "load/source.h"
-#include "plant/line_protocol.h"
 
 namespace weir::load {
 

@@ -4,7 +4,7 @@
 #include <charconv>
 
 #include "base/hash.h"
-#include "plant/line_protocol.h"
+#include "lines/line_protocol.h"
 
 namespace weir::load {
 namespace {

@@ -5,11 +5,11 @@
 #include <map>
 #include <set>
 
+#include "lines/line_protocol.h"
 #include "load/cell.h"
 #include "load/date_text.h"
 #include "load/stated_zones.h"
 #include "load/time_columns.h"
-#include "plant/line_protocol.h"
 
 namespace weir::load {
 namespace {

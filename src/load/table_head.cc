@@ -6,9 +6,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "lines/line_protocol.h"
 #include "load/cell.h"
 #include "load/time_reader.h"
-#include "plant/line_protocol.h"
 
 namespace weir::load {
 namespace {

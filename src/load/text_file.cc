@@ -7,8 +7,8 @@
 #include <cerrno>
 
 #include "base/hash.h"
+#include "lines/line_protocol.h"
 #include "load/stage.h"
-#include "plant/line_protocol.h"
 
 namespace weir::load {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <charconv>
 
-#include "plant/line_protocol.h"
+#include "lines/line_protocol.h"
 
 namespace weir::load {
 namespace {

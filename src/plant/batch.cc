@@ -1,7 +1,7 @@
 #include "plant/batch.h"
 
 #include "base/bytes.h"
-#include "plant/line_protocol.h"
+#include "lines/line_protocol.h"
 #include "span/rows.h"
 
 namespace weir {

@@ -7,11 +7,11 @@
 
 #include "base/await.h"
 #include "base/wall.h"
+#include "lines/line_protocol.h"
 #include "net/http_client.h"
 #include "plant/bucket.h"
 #include "plant/client_watch.h"
 #include "plant/deletion.h"
-#include "plant/line_protocol.h"
 #include "plant/routes.h"
 
 namespace weir {

@@ -5,11 +5,11 @@
 
 #include "base/await.h"
 #include "base/version.h"
+#include "lines/line_protocol.h"
 #include "node/tokens.h"
 #include "plant/bucket.h"
 #include "plant/client_watch.h"
 #include "plant/influx_query.h"
-#include "plant/line_protocol.h"
 #include "plant/routes.h"
 
 namespace weir {

@@ -2,7 +2,7 @@
 
 #include <boost/locale/encoding_utf.hpp>
 
-#include "plant/line_protocol.h"
+#include "lines/line_protocol.h"
 #include "span/series_key.h"
 
 namespace weir {

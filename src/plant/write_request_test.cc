@@ -5,7 +5,7 @@
 
 #include <random>
 
-#include "plant/line_protocol.h"
+#include "lines/line_protocol.h"
 #include "span/rows.h"
 
 namespace weir {

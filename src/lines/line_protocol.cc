@@ -1,4 +1,4 @@
-#include "plant/line_protocol.h"
+#include "lines/line_protocol.h"
 
 #include <absl/strings/ascii.h>
 #include <fast_float/fast_float.h>
@@ -10,7 +10,7 @@
 #include <cmath>
 #include <cstring>
 
-#include "plant/plain_fields.h"
+#include "lines/plain_fields.h"
 #include "span/series_key.h"
 
 namespace weir {

@@ -6,7 +6,7 @@
 // vector to be loaded, is left to LineReader, as is everything on a processor without AVX2.
 #pragma once
 
-#include "plant/line_protocol.h"
+#include "lines/line_protocol.h"
 
 namespace weir {
 

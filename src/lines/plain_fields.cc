@@ -1,4 +1,4 @@
-#include "plant/plain_fields.h"
+#include "lines/plain_fields.h"
 
 #include <immintrin.h>
 

@@ -1,6 +1,6 @@
 // The fast lane keeps away from the ends of a body. So a short line alone goes to the general
 // parser, and must give what it gives amid comments.
-#include "plant/plain_fields.h"
+#include "lines/plain_fields.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
