@@ -500,6 +500,9 @@ def test_a_name_means_the_column_that_it_does_in_postgresql(agree):
         "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 AS n FROM r WHERE n < 3) "
         'SELECT -n AS "N" FROM r ORDER BY n',
         f"SELECT w.n FROM {NUMBERS} JOIN (VALUES (9), (8)) w(n) ON v.n + w.n = 10 ORDER BY n",
+        f"SELECT (SELECT (SELECT n) AS n FROM (VALUES (1)) w(k)) FROM {NUMBERS} ORDER BY 1",
+        f"SELECT n FROM {NUMBERS} WHERE EXISTS (SELECT 7 AS n WHERE (SELECT n = 2))",
+        "SELECT b AS a FROM (VALUES ('x', 'z'), ('y', 'w')) v(a, b) ORDER BY a COLLATE \"C\"",
         'SELECT -g AS "G" FROM generate_series(1, 3) g ORDER BY g',
         f"SELECT * FROM {NUMBERS} JOIN (VALUES (2, 1)) w(n, m) USING (n) ORDER BY n",
         f"SELECT n, count(*) FROM {NUMBERS} NATURAL FULL JOIN (VALUES (7)) w(n) "
@@ -691,6 +694,7 @@ def test_times_are_written_and_binned(agree, zone):
             f"date_bin('{stride}', '{time}Z'::timestamptz, {origin})",
         ]
     forms += ["date_bin('1 hour', timestamp '1969-05-01 10:20', timestamp '2000-01-01 00:30')"]
+    forms += ["date_bin('1 day', date '2024-05-03', '2024-01-01 06:00')", "to_char(now(), '\"\"')"]
     forms += ["date_trunc('month', date '2024-05-07') AT TIME ZONE 'Asia/Tokyo'"]
     agree([f"SELECT {form}" for form in forms], zone, refusals=0.02)
 

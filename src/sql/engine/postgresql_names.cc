@@ -17,8 +17,9 @@ using namespace duckdb;
 using Parsed = unique_ptr<ParsedExpression>;
 using Column = Scope::Column;
 
-// `order` and `group` are for a name that is a whole key.
-enum class Clause : uint8_t { item, order, group, having, other };
+// `order` and `group` are for a name that is a whole key. DuckDB `prefers_items` of the select list
+// to columns in HAVING, and in a key with COLLATE.
+enum class Clause : uint8_t { item, order, group, prefers_items, other };
 
 struct Outputs {
   struct Output {
@@ -95,8 +96,14 @@ void bind_name(const Scope& scope, const Outputs& outputs, Clause clause, Parsed
   if (!meant) return;
   if (std::ranges::count(meant->table->columns, name.GetColumnName()) > 1) refuse(name);
   if (!is_same(meant, taken)) return qualify(scope, name, *meant);
-  if (name.IsQualified() || (is_local && clause != Clause::order && clause != Clause::having))
-    return;
+  if (name.IsQualified()) return;
+  const auto is_rival = [&](const std::string& item) {
+    return is_named(item, name.GetColumnName(), Spelling::any_case);
+  };
+  for (const Scope* inner = &scope; inner != meant->scope; inner = inner->outer) {
+    if (std::ranges::any_of(inner->items, is_rival)) return qualify(scope, name, *meant);
+  }
+  if (clause != Clause::order && clause != Clause::prefers_items) return;
   const std::optional<size_t> rival = outputs.last(name.GetColumnName(), Spelling::any_case);
   if (rival && !is_same(outputs.all[*rival].column, meant)) qualify(scope, name, *meant);
 }
@@ -232,20 +239,19 @@ class NameBinder {
   Relation visit_select(SelectNode& select, Scope& scope) {
     add_tables(*select.from_table, scope);
     const Outputs outputs = name_items(scope, select);
+    for (const Outputs::Output& output : outputs.all) scope.items.push_back(output.name);
     const auto each = [&](Parsed& expression, Clause clause) {
       if (expression) visit(expression, scope, outputs, clause);
     };
     for (Parsed& item : select.select_list) each(item, Clause::item);
     for (Parsed& key : select.groups.group_expressions) each(key, Clause::group);
     each(select.where_clause, Clause::other);
-    each(select.having, Clause::having);
+    each(select.having, Clause::prefers_items);
     each(select.qualify, Clause::other);
     order_nulls_as_postgresql(select);
     ParsedExpressionIterator::EnumerateQueryNodeModifiers(
         select, [&](Parsed& key) { each(key, Clause::order); });
-    Relation relation{.is_open = outputs.is_open};
-    for (const Outputs::Output& output : outputs.all) relation.columns.push_back(output.name);
-    return relation;
+    return {.columns = scope.items, .is_open = outputs.is_open};
   }
 
   void add_tables(TableRef& table, Scope& scope) {
@@ -331,8 +337,10 @@ class NameBinder {
     if (expression->GetExpressionClass() == ExpressionClass::COLUMN_REF) {
       return bind_name(scope, outputs, clause, expression);
     }
-    const Clause within =
-        clause == Clause::order || clause == Clause::group ? Clause::other : clause;
+    Clause within = clause == Clause::order || clause == Clause::group ? Clause::other : clause;
+    if (clause == Clause::order && expression->GetExpressionClass() == ExpressionClass::COLLATE) {
+      within = Clause::prefers_items;
+    }
     if (auto* lambda = dynamic_cast<LambdaExpression*>(expression.get())) {
       const Scope of_parameters{.outer = &scope, .tables = {{.is_open = true}}};
       return visit(lambda->expr, of_parameters, {}, Clause::other);

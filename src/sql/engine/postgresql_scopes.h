@@ -34,7 +34,8 @@ struct Scope {
   const Scope* outer = nullptr;
   std::deque<Relation> tables;
   std::deque<Relation> ctes;
-  std::set<std::string> merged;  // by USING or a natural join
+  std::vector<std::string> items;  // of the select list, which DuckDB lets subqueries name
+  std::set<std::string> merged;    // by USING or a natural join
 };
 
 // Of a view or a table function.

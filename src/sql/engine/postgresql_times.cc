@@ -26,7 +26,7 @@ T taken(Result<T> result) {
 }
 
 // Calls `convert` with the format, the first argument and the index of each row, unless
-// an argument is NULL. It gives nothing for NULL.
+// an argument is NULL. It gives nothing for NULL, as an empty format does.
 template <class Format, class Given, class Out, class Convert>
 void convert_rows(DataChunk& arguments, Vector& result, Convert convert) {
   const bool is_constant = arguments.AllConstant();
@@ -44,15 +44,14 @@ void convert_rows(DataChunk& arguments, Vector& result, Convert convert) {
         last.emplace(format, taken(Format::parse({format.GetData(), format.GetSize()})));
       out = convert(last->second, UnifiedVectorFormat::GetData<Given>(cells[0])[index[0]], row);
     }
+    if (out && last->first.Empty()) out.reset();
     FlatVector::SetNull(result, row, !out);
     if (out) FlatVector::GetData<Out>(result)[row] = *out;
   }
   if (is_constant) result.SetVectorType(VectorType::CONSTANT_VECTOR);
 }
 
-// An empty format gives NULL.
-std::optional<string_t> text_in(Vector& result, Result<std::string> text) {
-  if (text.ok() && text->empty()) return {};
+string_t text_in(Vector& result, Result<std::string> text) {
   return StringVector::AddString(result, taken(std::move(text)));
 }
 
@@ -175,6 +174,18 @@ timestamp_t bin_of(interval_t stride, timestamp_t time, timestamp_t origin) {
   return timestamp_t(static_cast<int64_t>(start));
 }
 
+void bin_times(DataChunk& given, ExpressionState&, Vector& result) {
+  TernaryExecutor::Execute<interval_t, timestamp_t, timestamp_t, timestamp_t>(
+      given.data[0], given.data[1], given.data[2], result, given.size(), bin_of);
+}
+
+// PostgreSQL takes dates for instants.
+BoundData bind_bins(ClientContext&, ScalarFunction& function, Operands&) {
+  if (function.return_type != LogicalType::DATE) return nullptr;
+  function.return_type = function.arguments[1] = function.arguments[2] = LogicalType::TIMESTAMP_TZ;
+  return nullptr;
+}
+
 void check_unit(const std::string& unit) {
   DatePartSpecifier part{};
   if (TryGetDatePartSpecifier(unit, part) &&
@@ -226,14 +237,9 @@ void mend_postgresql_times(ExtensionLoader& loader) {
       .functions.AddFunction(
           fallible({"to_timestamp", {text, text}, LogicalType::TIMESTAMP_TZ, read_instants}));
   ScalarFunctionSet bins("date_bin");
-  for (const LogicalTypeId time : {LogicalType::TIMESTAMP, LogicalType::TIMESTAMP_TZ}) {
-    bins.AddFunction(
-        fallible({{LogicalType::INTERVAL, time, time},
-                  time,
-                  [](DataChunk& given, ExpressionState&, Vector& result) {
-                    TernaryExecutor::Execute<interval_t, timestamp_t, timestamp_t, timestamp_t>(
-                        given.data[0], given.data[1], given.data[2], result, given.size(), bin_of);
-                  }}));
+  for (const LogicalTypeId time :
+       {LogicalType::TIMESTAMP, LogicalType::TIMESTAMP_TZ, LogicalType::DATE}) {
+    bins.AddFunction(fallible({{LogicalType::INTERVAL, time, time}, time, bin_times, bind_bins}));
   }
   loader.RegisterFunction(std::move(bins));
   for (const LogicalTypeId time :
