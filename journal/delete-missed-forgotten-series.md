@@ -11,7 +11,7 @@
 - **What failed:** At first every delete of the new history counted. An independent test showed two that hid rows which were written after them: one that was sent again from a gap, and one that waited while a rebuilt plant stood in.
   The pattern now has its log time, and counts only if that is after the ruling. No wall clock is compared.
   The test also had `--db scada/autogen` hide forgotten series of `scada`. That name is now refused if the plant has no matching series to tell by.
-- **Open:** So a delete between the restore and the ruling misses those series, and must be repeated. Only clocks could tell it from those two, and a wrong one would hide rows for good.
+- **Later:** A delete between the restore and the ruling still missed those series, until [the seam](two-histories-are-ordered-by-one-rule.md) gave every delete a rank.
   A second test showed the same if the ruling is repeated after the office is restored, or a further one comes first. So it is if an idle plant's log time resumes from its last entry, below the ruling's.
 - **Cost:** After a break, a scan that a delete reaches into splits the key of each selected series that the plant had forgotten. With 40,000 such series and 2,000 different deletes, queries took 0.5 to 2 s in place of under 0.1 s. A confirmed delete with a misspelt key leaves a row in `audit`.
 - **Tests:** `ForgottenSeriesTest.*`, `Machine.ADeletionCarriesItsPatternEvenIfNoSeriesMatches`, `test_forgotten_series.py`.

@@ -105,6 +105,18 @@ bool Ledger::may_yield(RequestId id, const Origin& origin) const {
   return keeps_epoch_ && std::ranges::none_of(requests_, ends_seam);
 }
 
+// A request that waited in a resumed plant's memory may outlast an election there, and so the seam.
+// It then counts as new, though the old history has it too.
+bool Ledger::may_come_again(const Cell& cell, const std::optional<std::string>& value,
+                            const Origin& origin) const {
+  return keeps_epoch_ && std::ranges::any_of(requests_, [&](const auto& entry) {
+           const auto& [id, request] = entry;
+           return request.doubted && request.submitted_at <= parted_at_ &&
+                  origin.base.requests.contains(id) && !origin.surely_by_seam.contains(id) &&
+                  request.effects.contains(cell) && request.effects.at(cell) == value;
+         });
+}
+
 Status Ledger::judge_step(const View& before, const View& after, const Origin& origin) const {
   if (!std::ranges::includes(after.requests, before.requests)) {
     return violation("P2: position {} lacks a request that {} has", after.position,
@@ -136,6 +148,7 @@ Status Ledger::judge_step(const View& before, const View& after, const Origin& o
         std::ranges::all_of(requests, [&](RequestId id) { return may_yield(id, origin); })) {
       continue;
     }
+    if (may_come_again(cell, value, origin)) continue;
     // A request may have come last unless it had its place before another was made.
     const auto explains = [&, &cell = cell](RequestId id) {
       const Request& request = requests_.at(id);

@@ -48,9 +48,10 @@ struct Origin {
   std::set<Cell> overruled;  // after a fork: what `base` changed after the parting
   // If known: all requests up to the end of the seam. No later one may rank below `base`.
   std::optional<std::set<RequestId>> within_seam;
-  bool ran_side_by_side = false;  // so any request of the seam may rank below `base`
-  bool lacks_some = false;        // `base` is past a lost stretch, which the new history may share
-  RequestId first = 0;            // earlier requests were not read
+  std::set<RequestId> surely_by_seam;  // some of those, which the new history had by then
+  bool ran_side_by_side = false;       // so any request of the seam may rank below `base`
+  bool lacks_some = false;  // `base` is past a lost stretch, which the new history may share
+  RequestId first = 0;      // earlier requests were not read
 };
 
 // A request takes its place in the history within this long, or never (docs/guarantees.md).
@@ -94,6 +95,8 @@ class Ledger {
   };
 
   bool may_yield(RequestId id, const Origin& origin) const;
+  bool may_come_again(const Cell& cell, const std::optional<std::string>& value,
+                      const Origin& origin) const;
   Status judge_step(const View& before, const View& after, const Origin& origin) const;
 
   std::map<RequestId, Request> requests_;

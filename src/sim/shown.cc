@@ -41,6 +41,9 @@ Status Shown::begin_lineage(const Snapshot& snapshot, const ShownBreak& shown) {
       .base = base,
       .skips = !is_fork || shown.facts.new_after > shown.facts.shared_through,
       .lacks_some = lacks_some};
+  log::debug(
+      "the break at {} ends the old history at {}, and the new one shares {}; its seam ends by {}",
+      shown.position, shown.facts.old_last, shown.facts.shared_through, shown.facts.stretch_end());
   if (!shown.facts.seam) return ok();
   const storage::EraView& parent = snapshot.parts().eras.at(shown.facts.shared_era);
   WEIR_ASSIGN(const SnapshotPtr then, snapshot.as_of(parent.shown(shown.facts.shared_through)));
@@ -54,6 +57,9 @@ Status Shown::begin_lineage(const Snapshot& snapshot, const ShownBreak& shown) {
   const Views& reads = plants_.back()->views();
   if (const auto read = reads.lower_bound(shown.facts.seam->through); read != reads.end()) {
     origin.within_seam = read->second.requests;
+  }
+  if (const auto read = reads.upper_bound(shown.facts.seam->through); read != reads.begin()) {
+    origin.surely_by_seam = std::prev(read)->second.requests;
   }
   return ok();
 }

@@ -97,6 +97,21 @@ TEST_F(Seam, AWriteAfterTheCopysElectionWins) {
   EXPECT_EQ(conflicts(), Conflicts{});
 }
 
+// The 5 waited in a snapshot's memory, or a client sent it after the restore.
+TEST_F(Seam, ARequestThatOutlastsThatElectionCountsAsNewAndIsListedAsACorrection) {
+  old.add(write(5));
+  old.add(write(6));
+  copy.add({.opens_epoch = true});
+  copy.add(write(5));
+  rule(SeamBounds{parted});
+  EXPECT_EQ(value(), 5);
+  const SnapshotPtr snapshot = a.store->snapshot();
+  Corrections corrections;
+  ASSERT_TRUE(must(snapshot->corrections(everything(*snapshot))->next(corrections)));
+  EXPECT_EQ(corrections.before.bits, (std::vector<uint64_t>{5, 6}));
+  EXPECT_EQ(corrections.after.bits, (std::vector<uint64_t>{6, 5}));
+}
+
 TEST_F(Seam, ARequestThatBothCarriedOutIsNoConflict) {
   for (Chain* chain : {&old, &copy}) chain->add(write(5));
   rule();
