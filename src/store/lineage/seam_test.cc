@@ -138,6 +138,15 @@ TEST_F(Seam, BeginsAtThePartingItselfAndEndsTenSecondsLater) {
   EXPECT_EQ(a.store->history().doubted(1).last, copy.last().position - 6);
 }
 
+TEST_F(Seam, KeepsNoFileFromBeingMergedIfTheOldHistoryEndedAtTheParting) {
+  a.offer(old.live);
+  copy.add_seals(20);
+  ASSERT_EQ(a.start_lineage(ruling({})), ok());
+  a.offer(copy.sealed);
+  world.scheduler.run_for(10min);
+  EXPECT_LT(a.span_files().size(), 12);
+}
+
 TEST_F(Seam, OfPlantsThatRanSideBySideLastsUntilTheRuling) {
   old.add(write(6));
   idle(copy, 60);

@@ -142,7 +142,9 @@ void SnapshotMaker::add_listing(SnapshotParts& parts) {
 }
 
 std::optional<Position> SnapshotMaker::end_of_seam(size_t era) const {
-  return seams_.contains(era) ? seams_.at(era)->known_end() : std::nullopt;
+  const auto seam = seams_.find(era);
+  if (seam == seams_.end()) return std::nullopt;
+  return seam->second ? seam->second->known_end() : Position{};
 }
 
 // Says of a series whether it has expired in that piece. Null if none can have.
@@ -175,6 +177,7 @@ void SnapshotMaker::add_stretch(SnapshotParts& parts, uint64_t& stages) {
   const std::shared_ptr<ResolvedSpans>& copies = history_.resolved(era);
   std::optional<Doubt> doubt = facts.seam ? find_seam(parts, facts) : find_doubt(parts, facts);
   if (!doubt) {
+    seams_[era] = nullptr;
     if (copies) stretch_work_.emplace_back([copies] { copies->keep_only({}); });
     return;
   }
@@ -183,7 +186,8 @@ void SnapshotMaker::add_stretch(SnapshotParts& parts, uint64_t& stages) {
   doubt->expired = rules_that_expired(first_piece_since(parts, *doubt), parts, stages);
   std::shared_ptr<SeamFinder> seam;
   if (facts.seam) {
-    seam = seams_.try_emplace(era, std::make_shared<SeamFinder>()).first->second;
+    if (!seams_[era]) seams_[era] = std::make_shared<SeamFinder>();
+    seam = seams_[era];
     const auto own = piece_at(parts, era, Position{});
     const Piece* newest_old = own == parts.pieces.begin() ? nullptr : &*std::prev(own);
     doubt->expired_at_break = rules_that_expired(newest_old, parts, stages);

@@ -63,7 +63,7 @@ class SnapshotMaker {
   Listing listing_;
   SnapshotPtr snapshot_;
   std::vector<std::function<void()>> stretch_work_;      // for `snapshot_`
-  std::map<size_t, std::shared_ptr<SeamFinder>> seams_;  // by era
+  std::map<size_t, std::shared_ptr<SeamFinder>> seams_;  // by era; null if it has none
   std::shared_ptr<NewestMemo> memo_;
   std::pair<uint64_t, uint64_t> memo_state_;  // the rewrites and the erasure that it is for
   std::shared_ptr<std::atomic<bool>> was_read_ = std::make_shared<std::atomic<bool>>(false);
