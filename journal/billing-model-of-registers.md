@@ -12,7 +12,7 @@ may have an outage, roll-overs or stray zeros. Faulty ones have a steady load an
 | 2,880 faulty meters, now | 0 | 0 | 2,880 |
 
 The seven are coarse registers that turn every few days, and rest on zero at a roll-over. The rules were adjusted with
-this model at hand, and it has no site that shuts down, which now [waits](frozen-register-billed-before-it-catches-up.md).
+this model at hand, and it has no site that shuts down, which now [waits](bugs/billing/frozen-register-billed-before-it-catches-up.md).
 
 The older model of [billing.md](billing.md) had no part in that, but for the rule on a history's last readings. With 25,000 seeds for each row:
 

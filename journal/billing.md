@@ -58,7 +58,7 @@ What the model changed:
 - Nearly all totals withheld at first were of meters that had not moved since a reset. Nothing tells those from a stuck
   value, so they stay withheld, got the flag `stuck`, and do not count as billable above.
 
-A verdict then depended a little on the period, since the peak did. [Fixed weeks](verdict-depends-on-the-period.md) ended that.
+A verdict then depended a little on the period, since the peak did. [Fixed weeks](bugs/billing/verdict-depends-on-the-period.md) ended that.
 
 ## Stale values in `trend`
 

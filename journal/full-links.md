@@ -114,7 +114,7 @@ A backlog of 40 GB has still not run on real processes.
 ## Left open
 
 - **The 126 s.** One path gave a second replica 21 MB/s, while two other peers kept up with the same sender. The third copy gave way all the same, since the rule blames the sender whenever the
-  second keeps up with everyone else. That other peers keep up should acquit the sender. It has [since been staged and mended](a-quick-replica-gave-way-to-a-slow-one.md).
+  second keeps up with everyone else. That other peers keep up should acquit the sender. It has [since been staged and mended](bugs/office/a-quick-replica-gave-way-to-a-slow-one.md).
 - **The large backlog** waits for the plant's turn of 151 s: a sixth for parity, and a twelfth for live copies of data that does not compress. The rest was one pair's path, at 30 to 130 MB/s.
 - **Heavy loss costs whole turns.** A stripe needs 27 of its 32 shards, and each turn sends the same ones. Fresh parity in each turn would need only as many packets as were lost.
 - **A lagging replica's time left** is two to five times too long early on. It goes by the rate at which shards come, and most of what was withheld is still unsolved then. It should go by the network's rate.

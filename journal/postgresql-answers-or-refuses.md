@@ -4,11 +4,11 @@
 another column, a cast without its operand's name, an amount that was a cent short. None gave an error, and a person who knows PostgreSQL has no reason to read such a list.
 
 **Choice.** Each listed difference is answered as PostgreSQL does, or refused. There is no setting, since a setting is found only by those who need it least. `/` of two integers
-keeps its fraction, for the reason in [sqlalchemy-floor-division.md](sqlalchemy-floor-division.md). Equality is promised for what the differential test covers, and no further.
+keeps its fraction, for the reason in [sqlalchemy-floor-division.md](bugs/postgresql/sqlalchemy-floor-division.md). Equality is promised for what the differential test covers, and no further.
 
 ## Names
 
-An [earlier entry](names-bind-as-in-duckdb.md) held that only DuckDB's binder knows enough. What it knows is the columns in scope, and those can be worked out from the parse tree,
+An [earlier entry](bugs/postgresql/names-bind-as-in-duckdb.md) held that only DuckDB's binder knows enough. What it knows is the columns in scope, and those can be worked out from the parse tree,
 if a view or table function is bound once on trial. Folding unquoted names in the parser tells which names were quoted.
 
 | Option | Why not |

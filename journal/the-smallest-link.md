@@ -28,7 +28,7 @@ A schedule only chooses how many such outages it survives.
 | The first flight of each sealed span. An office can cancel only bytes that it has, and a sealed span has other bytes than its live spans | + 1 |
 | Parity, labels, and room to make up for delays | + 0.9 |
 | The tenth of the link that `link.share` leaves free | + 0.4 |
-| A whole [ladder](second-outage-covered-the-last-pass.md) | 4.3 |
+| A whole [ladder](bugs/link/second-outage-covered-the-last-pass.md) | 4.3 |
 
 Half a ladder heals from 3.3 times, with T = 2 B. **So from 2 to 3.3 times, the fault is Weir's, and not the link's.** So it is for a second outage under 4.3 times and a third under 14, unless they come as closely as above.
 None of these simple changes closes the distance:
@@ -83,7 +83,7 @@ On real processes, with 20,000 samples a second, a budget of 40 s and 8 s, and a
 
 In the last four, every row was then the same on both sides. No run showed a row out of order, or too low a lag.
 
-Earlier such runs showed that [one halt could need many codes](one-halt-needed-many-codes.md), and that [failovers](a-backlog-outran-the-ladder.md) kept an outage from healing. A plant with `link_too_small` also still stated how soon outages of each length would heal.
+Earlier such runs showed that [one halt could need many codes](bugs/link/one-halt-needed-many-codes.md), and that [failovers](bugs/link/a-backlog-outran-the-ladder.md) kept an outage from healing. A plant with `link_too_small` also still stated how soon outages of each length would heal.
 And `weir plan` gave its count of permanent gaps without saying that it takes each outage to heal before the next. All four are mended.
 
 **Tests.** `SmallLink.*`. The four `LadderTest.KnownBug*` are expected to fail.

@@ -1,7 +1,7 @@
 # Where a series first showed
 
 **Problem.** After a lineage break a snapshot's series were a prefix of the catalog. So `series` could list a name from beyond a gap, and an answer as of a mark gained
-the empty rows of a series whose registration had been given up ([the earlier entry](series-listed-names-from-beyond-a-gap.md)).
+the empty rows of a series whose registration had been given up ([the earlier entry](bugs/forks/series-listed-names-from-beyond-a-gap.md)).
 
 **Choice.** A snapshot has a count and a list of absent ids. A series shows from its registration or, if that is lost, from its first row or deletion, which is the same on every replica.
 An era notes the span in which it first meets such a series, and the ledger keeps that. Only a mark that lies inside that span reads it, to find the tick.

@@ -1,0 +1,120 @@
+# The journal
+
+Each page here records a design decision: the problem, the options that were tried, and the choice. The pages under `bugs/` each record a fault and its cure.
+A page says what was true when it was written. [The manual](../README.md) describes Weir as it is now.
+
+## The whole
+
+- [The baseline](baseline.md)
+- [One loop for the logic, a thread for each connection](process-model.md)
+- [Tagged records](tagged-records.md)
+- [Reading the code against what it relies on](spec-check.md)
+- [Using it from the manual](first-use.md)
+
+## The plant
+
+- [The plant node: what goes in the log, and what its snapshot is](plant-node.md)
+- [Our own replicated log](replicated-log.md)
+- [One encoding of each sealed file](seal-agreement.md)
+- [Making a plant's limits hold](plant-limits.md)
+- [A write that got no answer expires](write-expiry.md)
+- [Fewer rounds, messages and checks at a plant](plant-rounds.md)
+- [What a paced plant spends on waking up](plant-wake-ups.md)
+- [Ingest per CPU-second: followers check instead of encoding](ingest-cost.md)
+- [Faster ingest: vectors, page faults and a Huffman code](ingest-speed.md)
+
+## The link
+
+- [Crossing blind: echoes for lost files, carousels for lost hours](redundancy.md)
+- [Carousels that are XORed over each other](overlay.md)
+- [The smallest link that can keep the promises](the-smallest-link.md)
+- [What each byte across the diode costs](byte-cost.md)
+- [The relay, and what its sending side may know](relay.md)
+- [Diodes as they really are](real-diodes.md)
+- [Pacing by what waits in the outbox](outbox-pacing.md)
+- [Passing a stalled upload](stalled-uploads.md)
+- [Lag over a one-way link](lag.md)
+- [The time left of a catch-up](time-left.md)
+- [A time is vouched for only while clocks agree, and goes back only on command](time-goes-back-only-on-command.md)
+
+## The office
+
+- [From the diode to the replicas](intake.md)
+- [Office replicas without a leader](office-replicas.md)
+- [Which nodes a query must ask, and what a restore may trust](office-quorum.md)
+- [A second reading of the replicas](replica-review.md)
+- [Copying between replicas](copying.md)
+- [Placing replicas where the diodes deliver](placement.md)
+- [When a replica has no room, or almost no network](no-room.md)
+- [Catching up when the links nearly fill the office's network](full-links.md)
+- [What the office spends on a sample](office-cost.md)
+
+## Forks
+
+- [Where two histories parted](partings.md)
+- [Resolving a doubted stretch once, and cheap snapshots](doubted-stretch.md)
+- [Two histories are ordered by one rule](two-histories-are-ordered-by-one-rule.md)
+
+## Storage
+
+- [The span codec](span-codec.md)
+- [The store](store.md)
+- [Compacting once](compaction.md)
+- [Nothing is erased by accident](erasing.md)
+- [Where a series first showed](where-a-series-first-showed.md)
+
+## Queries
+
+- [SQL: DuckDB in workers, scans at the replicas](sql.md)
+- [The data path of queries](scans.md)
+- [Small queries: one series over a range](small-queries.md)
+- [Halving what a small query costs the office](small-query-cost.md)
+- [Queries over awkward data](awkward-queries.md)
+- [PostgreSQL's protocol in front of DuckDB](postgresql.md)
+- [PostgreSQL's port answers as PostgreSQL does, or refuses](postgresql-answers-or-refuses.md)
+- [The console's answers and trends](console.md)
+- [Marks without a history](marks-without-a-history.md)
+
+## Sensors and bills
+
+- [The sensor catalog](sensor-catalog.md)
+- [A value lasts for its declared hold](declared-hold.md)
+- [Totals that are right or withheld, and values that go stale](billing.md)
+- [What the stricter billing rules cost](billing-model-of-registers.md)
+- [A standstill is vouched for by a declaration](declared-standstills.md)
+
+## Loading
+
+- [Loading files](loading.md)
+- [The loader asks, and a layout answers](load-by-layout.md)
+
+## Testing and measuring
+
+- [The simulator](simulator.md)
+- [The history checker](history-checker.md)
+- [Made-up load, and proving that a billion samples arrived](generator.md)
+- [140 chains through an outage](scale.md)
+- [What separate machines showed](separate-machines.md)
+- [Measurements of release 0.1](release-0.1-figures.md)
+- [Timing release 0.2](release-timing.md)
+- [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
+
+## Bugs
+
+| Folder | About |
+|---|---|
+| [backups](bugs/backups) | backups and restores |
+| [billing](bugs/billing) | `energy` and its totals |
+| [clocks](bugs/clocks) | clocks, lag and `complete_through` |
+| [forks](bugs/forks) | forks, rulings and marks |
+| [link](bugs/link) | the sender, diodes, repair and exports |
+| [loading](bugs/loading) | `weir load` |
+| [office](bugs/office) | the office and its replicas |
+| [operations](bugs/operations) | status, alarms and `weir check` |
+| [plant](bugs/plant) | the plant and its log |
+| [postgresql](bugs/postgresql) | PostgreSQL's port |
+| [retention](bugs/retention) | retention and deletes |
+| [security](bugs/security) | tokens, keys and hostile input |
+| [sql](bugs/sql) | other SQL |
+| [tests](bugs/tests) | tests, the simulator and the fuzzers |
+| [trends](bugs/trends) | `trend`, `latest` and the console |
