@@ -662,7 +662,7 @@ def test_texts_and_arrays(agree):
         for glue in ("','", "''", "NULL")
     ]
     document = """'{"a": {"b": [5, "x"], "c/d": 1}}'::json"""
-    forms += [f"{document} #>> '{path}'" for path in ("{a,b,1}", "{a,c/d}", "{z}")]
+    forms += [f"{document} #>> '{path}'" for path in ("{a,b,1}", "{a,c/d}", "{/a}")]
     forms += [f"1, j -> 'z' IS NULL, (j -> 'a' -> 'b' ->> 0 || 'x') FROM (SELECT {document}) v(j)"]
     agree([f"SELECT {form}" for form in forms])
 

@@ -92,6 +92,9 @@ def test_http_keeps_the_dialect_of_duckdb(shared_cluster, form, answer):
     [
         ("1 / 0", "division by zero"),
         ("1 / 3e15", "too small"),
+        ("1.602e-19::numeric", "has 18 decimals"),
+        ("5 * 1e-9 * 1e-9 * 1e-3", "too small"),
+        ("tags ->> '/a' FROM series", "begins with / or"),
         ("1714564800040000500 / 1", "18 digits before its point"),
         ("date_part('hour', now()) // 8", "takes integers"),
         ("'a'::char(3)", "would pad"),

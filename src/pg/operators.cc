@@ -55,7 +55,8 @@ std::string widen_types(const std::string& query) {
   });
 }
 
-// `#>> '{a,0}'` is `->> '/a/0'`. Anything else is left to fail.
+// `#>> '{a,0}'` is `->> '/a/0'`, with a cast that tells it from a key. Anything else is left to
+// fail.
 Replacement convert_path(const Word& arrow, const Word& path) {
   const Result<ArrayElements> steps = read_array_text(path.value());
   if (!is_string(path) || !steps.ok() || steps->empty()) return {};
@@ -64,7 +65,7 @@ Replacement convert_path(const Word& arrow, const Word& path) {
     if (!step || step->starts_with('-')) return {};
     pointer += "/" + absl::StrReplaceAll(*step, {{"~", "~0"}, {"/", "~1"}});
   }
-  return {2, fmt::format("-{} {}", arrow.text.substr(1), quote(pointer, '\''))};
+  return {2, fmt::format("-{} {}::VARCHAR", arrow.text.substr(1), quote(pointer, '\''))};
 }
 
 std::string convert_literals(const std::string& query) {

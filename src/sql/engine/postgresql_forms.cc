@@ -11,6 +11,7 @@
 
 #include "sql/engine/postgresql.h"
 #include "sql/engine/rounding.h"
+#include "sql/tables/literals.h"
 
 namespace weir {
 namespace {
@@ -55,8 +56,23 @@ Parsed rewrite_constant(const Value& value) {
   return units ? constant(Value::DECIMAL(*units, width, scale)) : nullptr;
 }
 
+// A bare `numeric` would round a literal that has more decimals.
+void check_fineness(const ParsedExpression& operand) {
+  if (const auto* cast = dynamic_cast<const CastExpression*>(&operand)) {
+    if (cast->cast_type.IsFloating()) check_fineness(*cast->child);
+    return;
+  }
+  const Value* value = value_in(operand);
+  if (value == nullptr || value->IsNull() || decimals_in(value->ToString()) <= kNumericScale)
+    return;
+  throw BinderException(operand,
+                        "a bare numeric has %d decimals here, and %s has more: cast it to float",
+                        int{kNumericScale}, value->ToString());
+}
+
 // pg/operators.h has made a name of `varchar(3)` or `char(3)`, since the parser drops the length.
 Parsed rewrite_cast(CastExpression& cast) {
+  if (cast.cast_type == LogicalType::DECIMAL(38, kNumericScale)) check_fineness(*cast.child);
   if (cast.cast_type.id() != LogicalTypeId::USER) return nullptr;
   const std::string type = UserType::GetTypeName(cast.cast_type);
   if (!type.starts_with("varchar(") && !type.starts_with("bpchar(")) return nullptr;
@@ -109,6 +125,13 @@ bool takes_lambda(const std::string& name) {
       });
 }
 
+// DuckDB would take it for a path.
+void check_key(const ParsedExpression& key) {
+  const Value* value = value_in(key);
+  if (value == nullptr || value->ToString().find_first_of("/$") != 0) return;
+  throw BinderException(key, "for a key that begins with / or $, or for a path, write #>> '{a,b}'");
+}
+
 Parsed rewrite_call(Parsed& expression, bool in_select_list) {
   // By the name, and the number of arguments.
   static const std::map<std::pair<std::string, size_t>, const char*> kRenamed{
@@ -139,6 +162,7 @@ Parsed rewrite_call(Parsed& expression, bool in_select_list) {
     throw BinderException(
         function, "on this port -> is JSON's operator: write a lambda as `lambda x: x + 1`");
   }
+  if (name == "/>" || name == "/>>") check_key(*arguments[1]);
   if (kTakeRegex.contains(name)) arguments[1] = call("postgresql_regex", std::move(arguments[1]));
   if (name == "regexp_replace" && arguments.size() > 2) {
     arguments[2] = call("postgresql_replacement", std::move(arguments[2]));

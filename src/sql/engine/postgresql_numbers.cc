@@ -61,6 +61,15 @@ struct Number {
       kDigitsMax - scale);
 }
 
+// Whether rounding to these units would leave too few digits.
+bool is_coarse(Units units) { return size_of(units) < kPowers[8]; }
+
+[[noreturn]] void refuse_smallness(int scale) {
+  throw OutOfRangeException(
+      "this result is too small for the %d decimals of an exact one: cast an operand to float",
+      scale);
+}
+
 // With halves away from zero.
 template <class Integer>
 Integer rounded(const Integer& dividend, const Integer& divisor) {
@@ -94,7 +103,6 @@ std::optional<Units> scaled(Units left, Units right, Units divisor, int shift) {
 // In units of 10^-scale.
 Units quotient_of(Number dividend, Number divisor, int scale) {
   constexpr int kSignificant = 16;
-  constexpr int kSignificantMin = 8;
   if (divisor.units == 0) throw OutOfRangeException("division by zero");
   dividend = dividend.trimmed();
   divisor = divisor.trimmed();
@@ -105,12 +113,9 @@ Units quotient_of(Number dividend, Number divisor, int scale) {
   const int shift = dividend.scale - divisor.scale - decimals;
   const std::optional<Units> units = scaled(dividend.units, 1, divisor.units, shift);
   if (!units || size_of(*units) >= kPowers[kDigitsMax - scale + decimals]) refuse_size(scale);
-  if (size_of(*units) < kPowers[kSignificantMin] && dividend.units != 0 &&
-      power(shift) * *units * divisor.units != power(-shift) * dividend.units) {
-    throw OutOfRangeException(
-        "this quotient is too small for the %d decimals of an exact one: cast an operand to float",
-        scale);
-  }
+  if (is_coarse(*units) && dividend.units != 0 &&
+      power(shift) * *units * divisor.units != power(-shift) * dividend.units)
+    refuse_smallness(scale);
   return *units * kPowers[scale - decimals];
 }
 
@@ -215,12 +220,18 @@ BoundData bind_product(BoundCall& call) {
     return factor->return_type.InternalType() == PhysicalType::INT128;
   };
   if (!is_cut && std::ranges::none_of(call.operands, is_wide)) return call.own();
+  // A row's value may be noise, which the statement is about to round away.
+  const bool is_literal = std::ranges::all_of(
+      call.operands, [](const ExpressionPtr& factor) { return factor->IsFoldable(); });
   take_exactly(call.function, "exact_product", call.operands,
                is_cut ? std::max({left, right, int{kNumericScale}}) : left + right,
-               [](Number one, Number other, int scale) {
-                 const auto units =
-                     scaled(one.units, other.units, 1, one.scale + other.scale - scale);
+               [is_literal](Number one, Number other, int scale) {
+                 const int shift = one.scale + other.scale - scale;
+                 const auto units = scaled(one.units, other.units, 1, shift);
                  if (!units) refuse_size(scale);
+                 if (is_literal && is_coarse(*units) &&
+                     power(shift) * *units != Wide(one.units) * other.units)
+                   refuse_smallness(scale);
                  return *units;
                });
   return nullptr;
