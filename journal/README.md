@@ -54,6 +54,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [Where two histories parted](partings.md)
 - [Resolving a doubted stretch once, and cheap snapshots](doubted-stretch.md)
 - [Two histories are ordered by one rule](two-histories-are-ordered-by-one-rule.md)
+- [Keeping every history](keeping-every-history.md)
 
 ## Storage
 

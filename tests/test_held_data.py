@@ -2,7 +2,6 @@
 
 import re
 import time
-from datetime import datetime
 
 import pytest
 from test_backup import SMALL_BUDGET
@@ -29,10 +28,7 @@ def outlast_the_repeats(plant):
 
 
 def halt_and_restore_the_plant(cluster, tmp_path, copy_after, meanwhile=lambda: None):
-    """2 is in the gap, 3 and 4 behind it. The plant loses all after `copy_after`, and saves 5.
-
-    Returns the time by which the old plant had sent its last.
-    """
+    """2 is in the gap, 3 and 4 behind it. The plant loses all after `copy_after`, and saves 5."""
     plant = cluster.substations[0]
 
     def save(value):
@@ -52,17 +48,14 @@ def halt_and_restore_the_plant(cluster, tmp_path, copy_after, meanwhile=lambda: 
     save(4)
     assert cluster.rows(VALUES) == [[1]] and all(map(span_files, cluster.replicas()))
     plant.faults(mode="blackhole")
-    stopped = time.time()
     meanwhile()
     with_all_stopped(plant.nodes, lambda node: node.restore(tmp_path / node.name))
     plant.write("m value=5 5")
     outlast_the_repeats(plant)
     plant.faults(mode="pass")
-    return stopped
 
 
-def follow_the_advice(cluster, stopped):
-    """Never accepts the loss of held data that may be the old history's."""
+def follow_the_advice(cluster):
     plant, resent = cluster.substations[0], set()
 
     def resend(code):
@@ -82,13 +75,8 @@ def follow_the_advice(cluster, stopped):
         said = rule() if chain["state"] == "forked" else ""
         if quoted := re.search(r"`weir resend (\S+)`", said):
             resend(quoted[1])
-        elif since := re.search(r"had stopped before (\S+Z)", said):
-            is_new = datetime.fromisoformat(since[1]).timestamp() > stopped
-            rule("--accept", "unseen-parting,held-data" if is_new else "old-gap,mixed-histories")
         elif "--accept old-gap" in said:
             rule("--accept", "old-gap")
-        elif "unseen-parting" in said:
-            rule("--accept", "unseen-parting")
         assert cluster.rows(VALUES) == [[1], [2], [3], [4], [5]], (said, chain)
         return chain["state"] == "live"
 
@@ -97,13 +85,13 @@ def follow_the_advice(cluster, stopped):
 
 def test_replicas_that_are_emptied_during_the_fork_lose_nothing(start_cluster, tmp_path):
     cluster = start_cluster(settings=SMALL_BUDGET)
-    stopped = halt_and_restore_the_plant(cluster, tmp_path, copy_after=3)
+    halt_and_restore_the_plant(cluster, tmp_path, copy_after=3)
     cluster.wait_for_state("s01", "forked")
     for node in cluster.replicas()[:2]:
         node.wipe()
         node.start()
         wait_until(lambda: node.replica_states() == ["open"] * 3, "its gate")
-    follow_the_advice(cluster, stopped)
+    follow_the_advice(cluster)
 
 
 @pytest.mark.parametrize("copy_after", [3, 2], ids=["behind_the_gap", "inside_it"])
@@ -118,5 +106,5 @@ def test_a_restored_office_keeps_what_it_holds(start_cluster, tmp_path, copy_aft
         for node in cluster.office:
             node.start()
 
-    stopped = halt_and_restore_the_plant(cluster, tmp_path, copy_after, restore_the_office)
-    follow_the_advice(cluster, stopped)
+    halt_and_restore_the_plant(cluster, tmp_path, copy_after, restore_the_office)
+    follow_the_advice(cluster)

@@ -36,6 +36,12 @@ class Request {
         "--accept", "The risks that a refusal has named, with commas between them");
     return *this;
   }
+  Request& keep() {
+    texts_["keep"] = arguments_.option<std::string>(
+        "--keep",
+        "The history to keep, as a refusal has named it; by default, the one heard first");
+    return *this;
+  }
   Request& lands_on() {
     texts_["lands_on"] = arguments_.option<std::string>(
         "--lands-on", "The office node that its diode delivers to; by default, learned");
@@ -112,9 +118,14 @@ const Command kNewLineage("source new-lineage",
 
 const Command kDismissFork("source dismiss-fork", "Go on with a forked chain's old history",
                            [](Arguments& arguments) {
-                             return Request(arguments).source().reason().accept().post(
+                             return Request(arguments).source().reason().keep().post(
                                  "dismiss-fork");
                            });
+
+const Command kDiscard("source discard", "Delete the spans that a chain keeps and does not show",
+                       [](Arguments& arguments) {
+                         return Request(arguments).source().reason().accept().post("discard");
+                       });
 
 }  // namespace
 }  // namespace weir

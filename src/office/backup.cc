@@ -100,8 +100,7 @@ void ChainBackup::prepare(Office& office, const std::string& source,
   office.read_through_quorum(
       source, [&office, done = std::move(done)](const Result<OfficeStore*>& store) mutable {
         if (!store.ok()) return done(store.status());
-        done(ChainBackup(**store, office.directory(),
-                         office.replica((*store)->source())->complete_through()));
+        done(ChainBackup(*office.replica((*store)->source()), office.directory()));
       });
 }
 
@@ -186,10 +185,12 @@ Result<std::string> ChainBackup::write(FileSystem& unfenced, const std::string& 
                          made.path());
     return made.chain(source_);
   };
-  const auto save_through = [&](const std::string& chain) {
+  const auto save_states = [&](const std::string& chain) {
+    WEIR_TRY(fs.make_folder(folder_of(PoolMemory::path_in(chain))));
+    WEIR_TRY(save_state(fs, PoolMemory::path_in(chain), heads_));
     return save_state(fs, chain + "/" + CompleteThrough::Saved::kFileName, through_);
   };
-  store_.on_draft(save_through);
+  store_.on_draft(save_states);
   const auto run = [&]() -> Result<BackupReport> {
     WEIR_TRY(fs.check());
     WEIR_TRY(save_directory(fs, folder));
@@ -197,7 +198,7 @@ Result<std::string> ChainBackup::write(FileSystem& unfenced, const std::string& 
     const std::string chain = folder.chain(source_);
     WEIR_ASSIGN(BackupReport report,
                 prune ? store_.write_and_prune(fs, chain) : store_.write(fs, chain, aside));
-    WEIR_TRY(save_through(chain));
+    WEIR_TRY(save_states(chain));
     const Status split = prune ? ok() : split_asides(fs, folder, aside);
     WEIR_TRY(folder.note_contents(source_, !prune));
     WEIR_TRY(prune ? fs.remove(folder.earlier(source_)) : split);

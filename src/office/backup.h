@@ -23,11 +23,12 @@ class ChainBackup {
       const std::function<void()>& on_step = [] {});
 
  private:
-  ChainBackup(OfficeStore& store, Directory directory, CompleteThrough::Saved through)
-      : source_(store.source()),
-        store_(store),
+  ChainBackup(Replica& replica, Directory directory)
+      : source_(replica.store().source()),
+        store_(replica.store(), replica.histories().left_out()),
         directory_(std::move(directory)),
-        through_(through) {}
+        through_(replica.complete_through()),
+        heads_(replica.histories().memory()) {}
 
   Status check_directory(FileSystem& fs, const BackupFolder& folder, const Directory& saved);
   Status save_directory(FileSystem& fs, const BackupFolder& folder);
@@ -38,6 +39,7 @@ class ChainBackup {
   Backup store_;
   Directory directory_;
   CompleteThrough::Saved through_;
+  PoolMemory heads_;
 };
 
 }  // namespace weir::office

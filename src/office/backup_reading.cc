@@ -91,6 +91,7 @@ bool take_breaks_of_chain(const std::vector<LineageBreak>& breaks, SourceRecord&
   source.breaks = std::move(records);
   source.pending_break.reset();
   source.retired_epochs.clear();
+  source.path = {};
   return true;
 }
 

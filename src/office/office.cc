@@ -192,8 +192,7 @@ void Office::send_report() {
                     .queued_bytes = intake_.forwarder().queued_bytes(),
                     .room = intake_.room(),
                     .replicas = replicas_.reports(),
-                    .failing_reads = replicas_.failing_reads(),
-                    .piled_heads = intake_.piled_heads()};
+                    .failing_reads = replicas_.failing_reads()};
   for (const std::vector<Alarm>& alarms :
        {environment_.transport.alarms(), intake_.alarms(), too_new_.alarms(), landing_.alarms(),
         directory_.alarms(), roll_call_.alarms(), replicas_.alarms(),

@@ -1,6 +1,7 @@
 #include "sim/census.h"
 
 #include "span/reader.h"
+#include "store/pool/pool_folder.h"
 #include "store/read/snapshot_parts.h"
 
 namespace weir::sim {
@@ -26,8 +27,14 @@ void Census::count(const OfficeNode& node, bool has_rot) {
   }
   holder.in_files.clear();
   for (const auto& [path, bytes] : node.machine.disk.image()) {
+    if (path.ends_with(".live")) {
+      for (const SpanPtr& span : storage::decode_run(bytes).value_or(std::vector<SpanPtr>())) {
+        if (span->header().source == source_)
+          holder.in_files.insert(span->header().last.landmark());
+      }
+    }
     // The spool's files only help to solve packets.
-    if (!path.ends_with(".span") || path.find("/spool/") != std::string::npos) continue;
+    if (!path.ends_with(".span") || path.find("/spool") != std::string::npos) continue;
     const std::vector<Landmark>& ticks = ticks_in(bytes);
     holder.in_files.insert(ticks.begin(), ticks.end());
   }

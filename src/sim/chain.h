@@ -107,9 +107,8 @@ class Chain {
   Boundary shown_last_;
   bool has_shown_rows_ = false;
   bool waited_too_long_ = false;  // for other chains to heal, with its own link still broken
-  bool dismissed_ = false;
-  std::string refusal_;    // of the last `new-lineage`
-  std::string last_code_;  // of a `gap_lost`
+  std::string refusal_;           // of the last `new-lineage`
+  std::string last_code_;         // of a `gap_lost`
   size_t advice_followed_ = 0;
   // How far the original's files have gone that reached a calm office while its clone ran, unless a
   // ruling has named their loss.

@@ -49,31 +49,24 @@ void Chain::rule(const office::ChainReport& report) {
   };
   const std::string risks = quoted("use --accept ", " ");
   const std::string code = quoted("`weir resend ", "`");
-  const bool advises_dismissal =
-      !risks.empty() && refusal.find("dismiss-fork") != std::string::npos;
-  const bool follows_advice =
-      (advises_dismissal || !code.empty()) && advice_followed_++ < kAdviceFollowedMax;
+  const bool follows_advice = !code.empty() && advice_followed_++ < kAdviceFollowedMax;
   office::OfficeCommand command{"dismiss-fork",
                                 {{"source", source_}, {"reason", "the plant was restored"}}};
   // One plant is left. If the office still hears its own history, it is on that plant's already.
-  if (report.successor && (report.successor->contested || report.successor->may_be_own)) {
-    // A dismissal has not helped, so some of what waits behind a gap is the other's.
-    if (std::exchange(dismissed_, true) && !report.gaps.empty())
-      command.arguments["accept"] = "held-data";
-  } else if (follows_advice && !code.empty()) {
+  if (const size_t sent = refusal.find(", and which is being sent"); sent != std::string::npos) {
+    const size_t name = refusal.rfind("--keep ", sent) + strlen("--keep ");
+    command.arguments["keep"] = refusal.substr(name, refusal.find(' ', name) - name);
+  } else if (follows_advice) {
+    run_.mark("advice of a ruling followed");
     fill_gap(code);
     return run_.run_for(kOperatorPatience);
-  } else if (!follows_advice) {
+  } else if (report.successor && !report.successor->contested) {
     command.verb = "new-lineage";
-    std::vector<std::string_view> taken{"held-data", "lost-start"};
-    if (run_.theme == Theme::forks) taken.insert(taken.end(), {"unseen-parting", "same-history"});
+    std::vector<std::string_view> taken{"old-gap", "needless-loss", "lost-start"};
+    if (run_.theme == Theme::forks) taken.emplace_back("unseen-parting");
     std::erase_if(taken, [&](auto risk) { return risks.find(risk) == std::string::npos; });
     command.arguments["accept"] = fmt::format("{}", fmt::join(taken, ","));
-    if (run_.theme == Theme::forks && refusal.find("gap with --accept old-gap") != refusal.npos) {
-      command.arguments["accept"] = "old-gap";
-    }
   }
-  if (follows_advice) run_.mark("advice of a ruling followed");
   if (!command.arguments["accept"].empty()) {
     run_.mark("accepted " + command.arguments["accept"]);
     original_heard_.reset();

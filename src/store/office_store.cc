@@ -13,10 +13,10 @@ namespace {
 
 constexpr size_t kHeldRunsMax = 64;
 
-void add_to_runs(Range range, std::vector<Range>& runs, size_t runs_max = kHeldRunsMax) {
+void add_to_runs(Range range, std::vector<Range>& runs) {
   if (!runs.empty() && runs.back().last == range.after) {
     runs.back().last = range.last;
-  } else if (runs.size() < runs_max) {
+  } else if (runs.size() < kHeldRunsMax) {
     runs.push_back(range);
   }
 }
@@ -29,29 +29,6 @@ std::optional<Position> first_held_seal_in(const Era& era) {
   return std::nullopt;
 }
 
-// The last end of a seal at or before `position` that a held span shows, or 0.
-Position held_seal_by(const Era& era, Position position) {
-  const Era::Entries& entries = era.entries();
-  Position seal;
-  for (auto next = entries.upper_bound(era.applied().position());
-       next != entries.end() && next->second.stored.range().after <= position; ++next) {
-    const Stored& stored = next->second.stored;
-    if (stored.file) seal = stored.range().after;
-    if (stored.header().closes_seal() && next->first <= position) seal = next->first;
-  }
-  return seal;
-}
-
-// Takes `history` on through the unbroken run of held spans that begins at its head.
-void follow_held_run(const Era& era, Descent& history) {
-  for (auto next = era.entries().upper_bound(history.head.position);
-       next != era.entries().end() && next->second.stored.range().after == history.head.position;
-       ++next) {
-    std::ranges::copy(next->second.notes.epochs, std::back_inserter(history.epochs));
-    history.head = next->second.stored.header().last;
-  }
-}
-
 }  // namespace
 
 Result<std::unique_ptr<OfficeStore>> OfficeStore::open(Environment environment,
@@ -62,13 +39,10 @@ Result<std::unique_ptr<OfficeStore>> OfficeStore::open(Environment environment,
 }
 
 bool OfficeStore::wants(Range range, SpanKind kind) const {
-  if (history().is_above_ceiling(range)) return false;
   const SpanIngester& taker =
       kind == SpanKind::live ? history().newest() : *history().taker_of(range);
   return taker.era().wants(range, kind);
 }
-
-void OfficeStore::set_ceiling(std::optional<Position> ceiling) { history().set_ceiling(ceiling); }
 
 void OfficeStore::offer(SharedBytes bytes, Callback<Result<Verdict>> done) {
   history().offer(std::move(bytes), std::move(done));
@@ -94,81 +68,17 @@ std::optional<Position> OfficeStore::first_held_span() const {
   return std::nullopt;
 }
 
-absl::AnyInvocable<Position()> OfficeStore::held_seal_shared_with(
-    std::vector<Landmark> landmarks) const {
-  struct Candidate {
-    Landmark landmark;
-    Stored stored;
-    Position seal;
-  };
-  const Era& era = history().newest().era();
-  std::vector<Candidate> candidates;
-  std::ranges::sort(landmarks, std::greater());
-  for (const Landmark& landmark : landmarks) {
-    const auto found = era.entries().lower_bound(landmark.position);
-    if (landmark.position <= era.reach() || found == era.entries().end()) continue;
-    const Stored& stored = found->second.stored;
-    if (stored.range().after > landmark.position) continue;
-    candidates.push_back({landmark, stored, held_seal_by(era, landmark.position)});
-  }
-  return [candidates = std::move(candidates)] {
-    for (const auto& [landmark, stored, seal] : candidates) {
-      const Result<std::vector<Boundary>> own = all_boundaries(stored);
-      if (own.ok() && std::ranges::count(*own, landmark, &Boundary::landmark) > 0) return seal;
-    }
-    return Position{};
-  };
-}
-
-bool OfficeStore::holds_span_ending_at(const Landmark& landmark) const {
+Position OfficeStore::last_end_among(std::span<const Landmark> landmarks) const {
   const Era::Entries& entries = history().newest().era().entries();
-  const auto found = entries.find(landmark.position);
-  return found != entries.end() && found->second.stored.header().last.landmark() == landmark;
-}
-
-std::optional<Descent> OfficeStore::held_history_unlike(const Descent& other) const {
-  const Era& era = history().newest().era();
-  if (other.epochs.empty() || other.lineage != era.lineage()) return std::nullopt;
-  const Era::Entries& entries = era.entries();
-  auto next = std::find_if(
-      entries.upper_bound(era.applied().position()), entries.end(), [&](const auto& entry) {
-        const std::vector<Epoch>& epochs = entry.second.notes.epochs;
-        const Position from =
-            std::max(entry.second.stored.range().after + 1, other.epochs.front().first);
-        const Position through = std::min(entry.first, other.head.position);
-        return lacks_an_epoch(epochs, other.epochs, from, through) ||
-               lacks_an_epoch(other.epochs, epochs, from, through);
-      });
-  if (next == entries.end()) return std::nullopt;
-
-  Descent held{.lineage = other.lineage, .head = next->second.stored.header().after};
-  // The epochs that began in a gap are known only from `other`, which may have parted by its last.
-  const auto is_earlier = [&](const Epoch& epoch) { return epoch.first <= held.head.position; };
-  if (!is_earlier(other.epochs.back()))
-    std::ranges::copy_if(other.epochs, std::back_inserter(held.epochs), is_earlier);
-  follow_held_run(era, held);
-  return held;
-}
-
-std::optional<Descent> OfficeStore::held_history_that_refused(Range range,
-                                                              const Descent& other) const {
-  const Era& era = history().newest().era();
-  const Position applied = era.applied().position();
-  const auto begins = [](const auto& entry) { return entry->second.stored.range().after; };
-  auto first = era.entries().lower_bound(std::max(range.after, applied + 1));
-  if (first == era.entries().end() || begins(first) > range.last) return std::nullopt;
-  while (first != era.entries().begin() && begins(first) > applied &&
-         std::prev(first)->first == begins(first)) {
-    --first;
+  Position last;
+  for (const Landmark& landmark : landmarks) {
+    if (landmark.position <= last || landmark.position > applied().position) continue;
+    const auto found = entries.find(landmark.position);
+    if (found != entries.end() && found->second.stored.header().last.hash == landmark.hash) {
+      last = landmark.position;
+    }
   }
-  if (begins(first) <= applied || other.lineage != era.lineage()) return std::nullopt;
-
-  Descent held{.lineage = other.lineage, .head = first->second.stored.header().after};
-  std::ranges::copy_if(other.epochs, std::back_inserter(held.epochs),
-                       [&](const Epoch& epoch) { return epoch.first < held.head.position; });
-  held.epochs.push_back({.first = held.head.position, .id = kUnseenEpoch});
-  follow_held_run(era, held);
-  return held;
+  return last;
 }
 
 void OfficeStore::set_resendable(Range range) { history().context().resendable = range; }
@@ -270,16 +180,6 @@ Holdings OfficeStore::holdings() const {
     if (next->second.stored.file) add_to_runs(range, holdings.held_files);
   }
   return holdings;
-}
-
-std::vector<Range> OfficeStore::held_runs() const {
-  const Era& era = history().ingesters()[history().working_era()]->era();
-  const Era::Entries& entries = era.entries();
-  std::vector<Range> runs;
-  for (auto next = entries.upper_bound(era.applied().position()); next != entries.end(); ++next) {
-    add_to_runs(next->second.stored.range(), runs, SIZE_MAX);
-  }
-  return runs;
 }
 
 EraPosition OfficeStore::complete_through() const {

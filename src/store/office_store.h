@@ -27,9 +27,6 @@ class OfficeStore final : public Store {
   // Whether a span of this range would add or repair anything. Lets a packet be dropped unread.
   bool wants(Range range, SpanKind kind) const;
 
-  // While it is set, no span that ends after it is wanted. Peers' spans are still taken.
-  void set_ceiling(std::optional<Position> ceiling);
-
   // Verifies untrusted `bytes` on a lane, judges them and stores them. After `apply`, `applied`
   // has passed the span; after `hold`, a sealed span is on disk. Errors are `corrupt`, `too_new`,
   // `invalid` (another source's), `no_space` and `io_error`. The caller bounds what is in flight.
@@ -45,16 +42,8 @@ class OfficeStore final : public Store {
   // The same for a span of either kind, after any that are next in line and only wait for names.
   std::optional<Position> first_held_span() const;
 
-  // For a lane: gives the last held end of a seal at or before one of `landmarks` that a held span
-  // has too, or 0. The history of those landmarks then has all that the store lacks up to there.
-  absl::AnyInvocable<Position()> held_seal_shared_with(std::vector<Landmark> landmarks) const;
-
-  bool holds_span_ending_at(const Landmark& landmark) const;
-  // The history of the held spans, if their epochs show that `other` is not it.
-  std::optional<Descent> held_history_unlike(const Descent& other) const;
-  // The history of the run of held spans that `range` touches, given that `other` has another span
-  // there. It is taken to be `other` until that run, and kUnseenEpoch from then on.
-  std::optional<Descent> held_history_that_refused(Range range, const Descent& other) const;
+  // The last of them at which an applied span ends, or 0.
+  Position last_end_among(std::span<const Landmark> landmarks) const;
 
   // Moves the newest lineage's chosen held spans, or else all, to the pool.
   void pool_held(const std::function<bool(const SpanHeader&)>& chosen = {});
@@ -86,8 +75,6 @@ class OfficeStore final : public Store {
   Holdings holdings() const;
   // Their `era` and `applied`, without that walk.
   EraPosition complete_through() const;
-  // Their `held`, and not only the first few.
-  std::vector<Range> held_runs() const;
   uint64_t hash_at_position() const;
   Position shown_in(size_t era, Position plant_position) const;
   // The last era that shows anything, and its last boundary.

@@ -26,7 +26,6 @@ SealFiles::SealFiles(OfficeStore& store, Listener listener) : store_(store) {
 SealFiles::~SealFiles() { store_.history().context().file_added = nullptr; }
 
 bool SealFiles::wants(Range range) const {
-  if (store_.history().is_above_ceiling(range)) return false;
   if (store_.wants(range, SpanKind::sealed)) return true;
   const Era& era = store_.history().newest().era();
   const auto last = era.entries().find(range.last);
@@ -41,8 +40,7 @@ bool SealFiles::seal_is_due() const {
 
 void SealFiles::offer(const std::string& path, Range range, By by, Callback<Result<Verdict>> done) {
   History& history = store_.history();
-  SpanIngester* const taker = history.taker_of(range);
-  SpanIngester& ingester = taker != nullptr ? *taker : history.newest();
+  SpanIngester& ingester = *history.taker_of(range);
   // Such a file is offered again and again, and should not be copied each time.
   if (const Status known = check_thinning_is_known(history, ingester, range); !known.ok()) {
     return history.context().runtime.post(

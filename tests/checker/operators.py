@@ -20,7 +20,7 @@ from checker.run import running
 from harness import Node, Substation, wait_until, weir
 
 COMMAND_TIMEOUT_S = 20
-RISKS_OF_A_RESTORE = {"held-data", "lost-start"}
+RISKS_OF_A_RESTORE = {"old-gap", "lost-start"}
 RETRY_S = 0.3
 FIRST_SPANS_S = 15
 Chore = Callable[[], None]

@@ -21,13 +21,12 @@ constexpr Duration kSealSilenceMax = 15s;
 constexpr uint64_t kUnsealedBytesMax = 128 << 20;
 constexpr int kCompactionHeldCatchUpsMax = 3;
 
-// Whether the store might take the same span later, since the error is not the span's own.
+}  // namespace
+
 bool may_pass(const Status& error) {
   return !absl::IsDataLoss(error) && !absl::IsInvalidArgument(error) &&
          !absl::IsFailedPrecondition(error) && !absl::IsNotFound(error);
 }
-
-}  // namespace
 
 PacketRun PacketRun::of(const std::vector<Packet>& packets) {
   PacketRun run;
@@ -39,6 +38,26 @@ PacketRun PacketRun::of(const std::vector<Packet>& packets) {
   run.buffer = share(std::move(bytes));
   run.bytes = *run.buffer;
   return run;
+}
+
+void PacketRun::for_each(
+    absl::FunctionRef<void(const PacketLabel&, std::string_view)> visit) const {
+  ByteReader in(bytes);
+  for (const PacketLabel& label : labels) {
+    const std::string_view own = in.raw(label.size_bytes());
+    if (!in.ok() || !label.well_formed()) return;
+    visit(label, own);
+  }
+}
+
+Callback<Status> JointOutcome::part_of(const std::shared_ptr<JointOutcome>& outcome) {
+  ++outcome->parts_;
+  return [outcome](const Status& kept) { outcome->settle(kept); };
+}
+
+void JointOutcome::settle(const Status& kept) {
+  if (!kept.ok()) kept_ = no_space("{}", message_of(kept));
+  if (--parts_ == 0) done_(kept_);
 }
 
 // Used on the lane alone.
@@ -130,25 +149,12 @@ void SpanReceiver::run(absl::AnyInvocable<void(Solver&)> work, Task done) {
 }
 
 void SpanReceiver::take(PacketRun packets, Callback<Status> done) {
-  struct Pending {
-    size_t count = 1;
-    Status kept;
-    Callback<Status> done;
-  };
-  const auto pending = std::make_shared<Pending>(Pending{.done = std::move(done)});
-  const auto settle = [pending](const Status& kept) {
-    if (!kept.ok()) pending->kept = no_space("{}", message_of(kept));
-    if (--pending->count == 0) pending->done(pending->kept);
-  };
+  if (paused_) return done(ok());
+  const auto outcome = std::make_shared<JointOutcome>(std::move(done));
   std::vector<SealedPacket> sealed;
-  ByteReader in(packets.bytes);
-  for (PacketLabel& label : packets.labels) {
-    const std::string_view bytes = in.raw(label.size_bytes());
-    if (paused_ || !in.ok() || !label.well_formed()) break;
+  packets.for_each([&](const PacketLabel& label, std::string_view bytes) {
     if (label.kind() == SpanKind::live) {
-      ++pending->count;
-      offer_live(label.terms.front(), bytes, nullptr, settle);
-      continue;
+      return offer_live(label.terms.front(), bytes, nullptr, JointOutcome::part_of(outcome));
     }
     bool wanted = wants_.wants(label);
     for (const Term& term : label.terms) {
@@ -156,13 +162,16 @@ void SpanReceiver::take(PacketRun packets, Callback<Status> done) {
       wanted = true;
       filled_at_[term.span.range] = environment_.runtime.now();
     }
-    if (!wanted) continue;
+    if (!wanted) return;
     taken_bytes_ += bytes.size();
     missing_shards_.note(label, [&](Range range) { return store_.wants(range, SpanKind::sealed); });
-    sealed.emplace_back(std::move(label), bytes);
+    sealed.emplace_back(label, bytes);
+  });
+  if (!sealed.empty()) {
+    solve(std::move(sealed), std::move(packets.buffer), packets.tags,
+          JointOutcome::part_of(outcome));
   }
-  if (sealed.empty()) return settle(ok());
-  solve(std::move(sealed), std::move(packets.buffer), packets.tags, settle);
+  outcome->settle(ok());
 }
 
 void SpanReceiver::solve(std::vector<SealedPacket> packets, SharedBytes buffer, uint64_t tags,
@@ -213,18 +222,21 @@ void SpanReceiver::take_live(const std::vector<Packet>& packets) {
         label.kind() != SpanKind::live || live_offered_bytes_ > kLiveOfferedBytesMax) {
       continue;
     }
-    offer_live(label.terms.front(), *bytes, label.is_whole_span() ? bytes : nullptr,
-               [](const Status&) {});
+    offer_live(label.terms.front(), *bytes, label.is_whole_span() ? bytes : nullptr, nullptr);
   }
 }
 
-// `whole` saves a copy, if the piece is all of its span.
+// `whole` saves a copy, if the piece is all of its span. `done` may be null.
 void SpanReceiver::offer_live(const Term& piece, std::string_view bytes, SharedBytes whole,
                               Callback<Status> done) {
   const SpanLabel& span = piece.span;
-  if (!store_.wants(span.range, SpanKind::live)) return done(ok());
-  if (!whole) whole = live_.add(piece, bytes);
-  if (!whole) return done(ok());
+  const bool is_wanted = sink_ != nullptr ? span.range.last > store_.applied().position
+                                          : store_.wants(span.range, SpanKind::live);
+  if (is_wanted && !whole) whole = live_.add(piece, bytes);
+  if (is_wanted && whole && sink_ != nullptr)
+    return sink_->keep_live(std::move(whole), std::move(done));
+  if (!done) done = [](const Status& /*kept*/) {};
+  if (!is_wanted || !whole) return done(ok());
   ++offers_;
   live_offered_bytes_ += span.size_bytes;
   store_.offer(
@@ -259,14 +271,19 @@ void SpanReceiver::offer_kept() {
   may_have_fresh_files_ = !std::ranges::all_of(kept_, is_done);
   for (auto& [last, kept] : kept_) {
     if (paused_ || file_offers_ >= kFileOffersMax) return;
+    if (kept.state == Kept::State::diverted && sink_ == nullptr) kept.state = Kept::State::fresh;
     const bool waits =
         kept.state != Kept::State::fresh || environment_.runtime.now() < kept.retry_at;
     // Those further on would find none either, and each offer reads the whole file.
-    if (waits && kept.found_no_room) return;
+    if (waits && kept.found_no_room && sink_ == nullptr) return;
     if (waits) continue;
     kept.found_no_room &= store_.wants(kept.file.range, SpanKind::sealed);
     if (!seal_files_.wants(kept.file.range)) {
       kept.state = Kept::State::done;
+      continue;
+    }
+    if (sink_ != nullptr) {
+      divert_kept(kept);
       continue;
     }
     kept.state = Kept::State::offering;
@@ -281,6 +298,20 @@ void SpanReceiver::offer_kept() {
                         offered(file, verdict);
                       });
   }
+}
+
+void SpanReceiver::divert_kept(Kept& kept) {
+  kept.state = Kept::State::diverted;
+  ++offers_;
+  sink_->keep_file(
+      kept.file.path, lifetime_.guard([this, last = kept.file.range.last](const Status& status) {
+        --offers_;
+        const auto found = kept_.find(last);
+        if (status.ok() || found == kept_.end() || found->second.state != Kept::State::diverted)
+          return;
+        found->second.state = Kept::State::fresh;
+        found->second.retry_at = environment_.runtime.now() + kOfferAgainAfter;
+      }));
 }
 
 void SpanReceiver::offered(const KeptFile& file, const Result<Verdict>& verdict) {

@@ -12,6 +12,7 @@
 #include "link/receive/live_assembler.h"
 #include "link/receive/missing_shards.h"
 #include "link/receive/solver.h"
+#include "link/receive/span_sink.h"
 #include "store/office_store.h"
 #include "store/seal_files.h"
 
@@ -25,7 +26,26 @@ struct PacketRun {
   uint64_t tags = 0;  // see `take_solved`
 
   static PacketRun of(const std::vector<Packet>& packets);
+  // Stops at one that is not well formed.
+  void for_each(absl::FunctionRef<void(const PacketLabel&, std::string_view)> visit) const;
 };
+
+// Whether all the packets of a run were kept. It has one part of its own, and any number more.
+class JointOutcome {
+ public:
+  explicit JointOutcome(Callback<Status> done) : done_(std::move(done)) {}
+
+  static Callback<Status> part_of(const std::shared_ptr<JointOutcome>& outcome);
+  void settle(const Status& kept);
+
+ private:
+  size_t parts_ = 1;
+  Status kept_;
+  Callback<Status> done_;
+};
+
+// Whether the store might take the same span later, since the error is not the span's own.
+bool may_pass(const Status& error);
 
 class SpanReceiver {
  public:
@@ -59,11 +79,15 @@ class SpanReceiver {
 
   // While paused, nothing more goes to the store.
   void pause(bool paused) { paused_ = paused; }
+  // While it is set, whole spans go there instead.
+  void divert(SpanSink* sink) { sink_ = sink; }
   void set_generation(uint64_t generation);
   // A hold lapses after a few catch-up times.
   void hold_compaction(bool held) { seal_files_.hold_compaction(held); }
 
   bool paused() const { return paused_; }
+  bool is_diverted() const { return sink_ != nullptr; }
+  SealFiles& seal_files() { return seal_files_; }
   const Wants& wants() const { return wants_; }
   // Whether no span is on its way into the store.
   bool at_rest() const { return offers_ == 0; }
@@ -83,7 +107,7 @@ class SpanReceiver {
   using SealedPacket = std::pair<PacketLabel, std::string_view>;
   struct Kept {
     KeptFile file;
-    enum class State : uint8_t { fresh, offering, done } state = State::fresh;
+    enum class State : uint8_t { fresh, offering, diverted, done } state = State::fresh;
     bool may_have_failed_a_sync = false;
     bool found_no_room = false;  // among the held spans, when it was last offered
     Duration retry_at{};
@@ -93,6 +117,7 @@ class SpanReceiver {
   void run(absl::AnyInvocable<void(Solver&)> work, Task done = {});
   void note_kept(const KeptFiles::Files& files);
   void offer_kept();
+  void divert_kept(Kept& kept);
   void offered(const KeptFile& file, const Result<Verdict>& verdict);
   void offer_live(const Term& piece, std::string_view bytes, SharedBytes whole,
                   Callback<Status> done);
@@ -119,6 +144,7 @@ class SpanReceiver {
   MissingShards missing_shards_;
   Wants wants_;
   bool paused_ = false;
+  SpanSink* sink_ = nullptr;
   bool may_have_fresh_files_ = false;  // among hundreds of kept ones, which a tick then skips
   bool solving_more_ = false;
   bool tidying_ = false;

@@ -64,7 +64,7 @@ void SpanReceiver::tidy(const Manifest* newest) {
 std::vector<Position> SpanReceiver::free_disk_for_gaps(const Manifest* newest) {
   const std::map<Range, uint64_t> lacking = std::exchange(short_of_disk_, {});
   std::vector<Position> evicted;
-  if (newest == nullptr || paused_) return evicted;
+  if (newest == nullptr || paused_ || sink_ != nullptr) return evicted;
   auto furthest = kept_.rbegin();
   for (const auto& [range, bytes] : lacking) {
     const Position beyond = std::max(range.last, newest->kept_after.position);

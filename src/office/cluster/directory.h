@@ -71,6 +71,7 @@ struct BreakRecord {
   std::optional<int64_t> given_ns;
 };
 
+// The chain record. `breaks` and `path` say which of the spans that it has received it shows.
 struct SourceRecord {
   static constexpr size_t kPackedFields = 11;
 
@@ -81,13 +82,16 @@ struct SourceRecord {
   uint64_t rulings = 0;
   std::set<uint64_t> retired_epochs;
   std::vector<BreakRecord> breaks;
-  // Replicas neither apply nor answer until they agree on where the old lineage ends.
+  // Replicas do not answer until they agree on where the old lineage ends. If another history is to
+  // follow, they first apply what their pools have of the old one, which `path` then names.
   std::optional<BreakRecord> pending_break;
-  bool awaited = false;          // it takes no file until its enrolment is settled (quorum.h)
-  NodeName lands_on;             // where its diode delivers; empty if that is not known
-  uint64_t held_dropped_by = 0;  // the last ruling that gave up the spans held behind a gap
-  std::optional<Descent> kept;   // the chain's own history, if the last ruling was a dismissal
+  bool awaited = false;  // it takes no file until its enrolment is settled (quorum.h)
+  NodeName lands_on;     // where its diode delivers; empty if that is not known
+  wire::Retired<uint64_t> held_dropped_by;
+  wire::Retired<std::optional<Descent>> kept;
   ClockAcceptance clocks;
+  Path path;
+  std::vector<Landmark> discarded;  // the ends of the last runs that an operator has had deleted
 };
 
 // The nodes among which a quorum is counted (quorum.h).

@@ -1,5 +1,6 @@
 #include "office/cluster/report.h"
 
+#include <algorithm>
 #include <array>
 
 namespace weir::office {
@@ -29,54 +30,50 @@ std::string_view name_of(LagBasis basis) {
   return name_in(std::to_array<std::string_view>({"clocks", "least_delay"}), basis);
 }
 
+std::string describe(const std::vector<LeftRun>& runs) {
+  Range whole{runs.front().after, {}};
+  uint64_t bytes = 0;
+  for (const LeftRun& run : runs) {
+    whole = {std::min(whole.after, run.after), std::max(whole.last, run.last.position)};
+    bytes += run.bytes;
+  }
+  return fmt::format("{} bytes between the plant's positions {} and {}", bytes, whole.after + 1,
+                     whole.last);
+}
+
 std::optional<Successor> successor_among(const std::vector<const ReplicaReport*>& reports) {
-  const auto knowledge = [](const Successor& successor) {
-    const uint64_t kept_by_skipping =
-        successor.past_gap ? UINT64_MAX - successor.past_gap->new_after.value : 0;
-    return std::tuple(successor.contested, !successor.may_be_own, successor.retired_epochs.size(),
-                      successor.facts.shared_through, !successor.resend_code.empty(),
-                      kept_by_skipping);
-  };
-  std::optional<Successor> best;
-  Position old_head;
+  std::vector<const Successor*> all;
   for (const ReplicaReport* report : reports) {
-    const std::optional<Successor>& successor = report->chain.successor;
-    if (report->state != ReplicaState::open || !successor) continue;
-    if (!best || knowledge(*successor) > knowledge(*best)) best = successor;
-    best->old_head = old_head = std::max(old_head, successor->old_head);
+    if (report->state == ReplicaState::open && report->chain.successor) {
+      all.push_back(&*report->chain.successor);
+    }
   }
-  // One that has not heard the rival since the last ruling has no `old_head` to give.
-  for (const ReplicaReport* report : reports) {
-    if (best && best->rival && best->rival->contradicts(report->own))
-      best->old_head = std::max(best->old_head, report->own.head.position);
-  }
-  // What waits beyond `old_head` may be either plant's: a head that was recalled from held spans
-  // ends at their next gap. With no `old_head`, the replicas have only forgotten it.
-  if (best && best->past_gap && best->past_gap->lineage == best->facts.lineage &&
-      best->old_head > Position{}) {
-    best->held_is_unheard_of = std::ranges::any_of(reports, [&](const ReplicaReport* report) {
-      return report->state == ReplicaState::open && report->holdings.applied >= best->old_head &&
-             best->past_gap->new_after >= best->old_head;
-    });
-  }
-  // One that has heard the rival for longer may know better when it began.
-  for (const ReplicaReport* report : reports) {
-    const std::optional<Successor>& other = report->chain.successor;
-    if (best && other && best->rival && other->rival && !best->rival->contradicts(*other->rival)) {
-      best->began_ns = std::max(best->began_ns, other->began_ns);
+  if (all.empty()) return std::nullopt;
+  // Replicas may differ on which history is the rival. It is the one that was heard last.
+  const Successor& latest = *std::ranges::min(all, {}, [](const Successor* one) {
+    return std::pair(!one->rival, one->silent_for.value_or(Duration::max()));
+  });
+  const size_t others = std::erase_if(all, [&](const Successor* one) {
+    return one->rival.has_value() != latest.rival.has_value() ||
+           one->silent_for.has_value() != latest.silent_for.has_value() ||
+           (one->rival && one->rival->contradicts(*latest.rival));
+  });
+  Successor best = *std::ranges::max(all, {}, [](const Successor* one) {
+    return std::tuple(one->old ? one->old->head.position : Position{}, !one->old_gaps,
+                      one->facts.shared_through, one->retired_epochs.size());
+  });
+  best.contested |= best.rival && others > 0 && !best.silent_for;
+  for (const Successor* other : all) {
+    best.contested |= other->contested;
+    // One that has heard the rival for longer may know better when it began.
+    best.began_ns = std::max(best.began_ns, other->began_ns);
+    best.set_aside.insert(other->set_aside.begin(), other->set_aside.end());
+    if (other->past_gap &&
+        (!best.past_gap || other->past_gap->new_after < best.past_gap->new_after)) {
+      best.past_gap = other->past_gap;
     }
   }
   return best;
-}
-
-std::optional<int64_t> earliest_gap_end_ns(const std::vector<const ReplicaReport*>& reports) {
-  std::optional<int64_t> earliest;
-  for (const ReplicaReport* report : reports) {
-    for (const GapReport& gap : report->chain.gaps) {
-      earliest = std::min(earliest.value_or(gap.to_ns), gap.to_ns);
-    }
-  }
-  return earliest;
 }
 
 }  // namespace weir::office

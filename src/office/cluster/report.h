@@ -11,6 +11,7 @@
 #include "base/alarm.h"
 #include "base/file_system.h"
 #include "base/transport.h"
+#include "base/wire.h"
 #include "link/format/manifest.h"
 #include "link/receive/wants.h"
 #include "office/lag/lag.h"
@@ -71,29 +72,58 @@ struct Fork {
   uint64_t rulings = 0;  // how many there had been
   int64_t found_ns = 0;
   std::string evidence;
-  std::vector<uint64_t> rival_epochs;
+  wire::Retired<std::vector<uint64_t>> rival_epochs;
 
   bool operator==(const Fork&) const = default;
 };
+
+// A boundary of a history, from after it parted from the one that is shown.
+struct Tip {
+  uint64_t epoch = 0;  // of the plant that was sending it
+  Landmark landmark;
+
+  auto operator<=>(const Tip&) const = default;
+};
+
+// Which way the last ruling on a fork has chosen through the tree of a chain's histories.
+struct Path {
+  Descent head;
+  std::set<Tip> set_aside;
+};
+
+// A history that a dismissal could keep.
+struct Choice {
+  Path path;
+  std::set<uint64_t> retired_epochs;
+  bool is_being_sent = false;
+};
+
+// Spans in a replica's pool that follow each other, and that the chain's path leaves out.
+struct LeftRun {
+  Position after;
+  Landmark last;
+  uint64_t bytes = 0;
+};
+std::string describe(const std::vector<LeftRun>& runs);
 
 // The history that a new lineage would follow.
 struct Successor {
   LineageBreak facts;                    // less the old lineage's end, and who ruled when and why
   std::optional<Descent> rival;          // if it is another history
   std::vector<uint64_t> retired_epochs;  // whose files are then mere replays
-  bool may_be_own = false;               // none of its manifests contradicts the chain
   bool parting_unseen = false;  // it may have parted in a range that has expired or was given up
   bool plant_has_gap = false;   // so that a resend would make the break needless
   bool contested = false;       // the old history is still being sent as well
   std::optional<uint64_t> splits_era;  // if it gives up a gap in this earlier era
-  // Two ways to keep what a forked chain holds behind a gap: the rival's code for that gap, if it
-  // has it, and the break that gives the gap up.
+  std::optional<int64_t> began_ns;     // as in BreakRecord
+  std::optional<Duration> silent_for;  // of the rival, if this replica has heard it
+  std::set<Tip> set_aside;
+  // The old history, if it goes beyond what is applied. Then the shown positions from its first gap
+  // to its last, the rival's code for those that it may have, and the break that skips the next.
+  std::optional<Descent> old;
+  std::optional<Range> old_gaps;
   std::string resend_code;
   std::optional<LineageBreak> past_gap;
-  std::optional<int64_t> began_ns;  // as in BreakRecord
-  Position old_head;  // the furthest plant position that has been heard of the chain's own history
-  // `past_gap` would go on beyond `old_head`, so with spans that may be the rival's own.
-  bool held_is_unheard_of = false;
 };
 
 // A chain as one replica sees it.
@@ -149,13 +179,14 @@ struct ReplicaReport {
   int64_t wall_ns = 0;  // its node's clock
   RetentionReport retention;
   std::optional<Fork> fork;
-  Descent own;            // while forked: the furthest plant that it takes for the chain's own
-  bool is_blank = false;  // as HistoryRecall::is_blank
-  std::vector<Landmark> foreign_landmarks;  // as ForkWatch::foreign_landmarks
-  Position fills_through;                   // as ForkWatch::shared_gap_end
-  std::vector<Alarm> alarms;                // about this copy, not the chain
-  std::optional<int64_t> given_ns;          // no read here has given a later `complete_through`
-  Position agreed;                          // the furthest of its own that a read with it has shown
+  bool takes_all = false;       // another history's positions mean other spans, so it wants all
+  uint64_t pool_digest = 0;     // changes with what its peers should copy; 0 if that is nothing
+  std::vector<Choice> choices;  // while forked, as ForkWatch::choices
+  Runs pooled;                  // while forked, of whichever history
+  std::vector<LeftRun> left_out;
+  std::vector<Alarm> alarms;        // about this copy, not the chain
+  std::optional<int64_t> given_ns;  // no read here has given a later `complete_through`
+  Position agreed;                  // the furthest of its own that a read with it has shown
   std::optional<EarlierFigures> earlier_read;  // if its last read ended at an earlier point
   ChainReport chain;
   std::optional<WithheldTime> withheld;
@@ -165,8 +196,6 @@ struct ReplicaReport {
 // A replica that has just restarted may not have heard both histories, so this is the best
 // informed of theirs.
 std::optional<Successor> successor_among(const std::vector<const ReplicaReport*>& reports);
-// The plant's wall time at which the oldest data begins that any of them holds behind a gap.
-std::optional<int64_t> earliest_gap_end_ns(const std::vector<const ReplicaReport*>& reports);
 
 // What a node's diodes leave of its network.
 struct Room {
@@ -197,8 +226,6 @@ struct NodeReport {
   std::map<std::string, ReplicaReport> replicas;     // by source
   std::set<NodeName> unheard;                        // the nodes that it takes to be down
   std::map<std::string, std::string> failing_reads;  // why, for the sources where that has lasted
-  // By source: the furthest head among the old history's files that wait here for a ruling.
-  std::map<std::string, Position> piled_heads;
 };
 
 }  // namespace weir::office

@@ -49,8 +49,6 @@ TEST(StateFile, ADirectoryOfVersion3Opens) {
   EXPECT_EQ(source.breaks.at(0).splits_era, 0);
   EXPECT_EQ(source.breaks.at(0).began_ns, 4);
   EXPECT_EQ(source.breaks.at(0).given_ns, 5);
-  EXPECT_EQ(source.held_dropped_by, 1);
-  EXPECT_EQ(source.kept.value().lineage, 8);
   EXPECT_EQ(source.placement.move.value().next_joining, "o3");
   EXPECT_EQ(directory.heirs.at("o1").boot, 5);
 }
@@ -89,7 +87,7 @@ TEST(StateFile, AddressesOfVersion1Open) {
 TEST(StateFile, AReplicasMemoryOfVersion1Opens) {
   const auto memory =
       load_state<ReplicaMemory>(posix_file_system(), golden_path("office-replica-1.bin")).value();
-  EXPECT_EQ(memory.forks.fork, (Fork{1, 2, "x", {3}}));
+  EXPECT_EQ(memory.forks.fork, (Fork{1, 2, "x"}));
   EXPECT_EQ(memory.forks.furthest, (Descent{7, {{{1}, 7}}, {{9}, 5}}));
   EXPECT_EQ(memory.hearing.lag.clock_offset, -1ns);
   EXPECT_EQ(memory.hearing.lag.anchor.value().delay, 6ns);

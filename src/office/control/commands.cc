@@ -14,8 +14,7 @@
 #include "office/control/clock_command.h"
 #include "office/control/placement_planner.h"
 #include "office/control/ruling_replicas.h"
-#include "office/lineage/dismissal.h"
-#include "office/lineage/risks.h"
+#include "office/control/rulings.h"
 
 namespace weir::office {
 namespace {
@@ -41,7 +40,7 @@ class Planner {
         {"new-lineage", &Planner::new_lineage},   {"dismiss-fork", &Planner::dismiss_fork},
         {"token", &Planner::change_token},        {"override", &Planner::note_gate},
         {"retention", &Planner::note_retention},  {"sensors", &Planner::edit_sensors},
-        {"clock", &Planner::accept_clock}};
+        {"clock", &Planner::accept_clock},        {"discard", &Planner::discard}};
     const auto verb = kVerbs.find(command_.verb);
     if (verb == kVerbs.end()) return not_found("the office has no command '{}'", command_.verb);
     for (const auto& [name, value] : command_.arguments) {
@@ -204,124 +203,22 @@ class Planner {
     return open;
   }
 
-  // From the first to the last shown position that any replica holds behind a gap, but for what a
-  // majority has `applied`.
-  std::optional<Range> held_in(const SourceRecord& source, const Successor& successor,
-                               Position applied) const {
-    std::optional<Range> held;
-    for (const NodeName& node : source.placement.replicas) {
-      const ReplicaReport* report = roster_.replica_on(node, argument("source"));
-      if (report == nullptr || report->holdings.era != source.breaks.size()) continue;
-      const uint64_t offset = report->position - report->holdings.applied;
-      for (const Range& run : report->holdings.held) {
-        if (run.last <= applied) continue;
-        // It only waits for the disk, or for names that nothing will bring.
-        if (run.after <= report->holdings.applied && !successor.past_gap) continue;
-        const Range shown{run.after + offset, run.last + offset};
-        held = {std::min(held.value_or(shown).after, shown.after),
-                std::max(held.value_or(shown).last, shown.last)};
-      }
-    }
-    return held;
-  }
-
-  // A node at which files of the old history wait that go beyond `applied`.
-  std::optional<NodeName> node_with_old_files(Position applied) const {
-    for (const NodeName& node : directory_.members()) {
-      const NodeReport* report = roster_.report_of(node);
-      if (report == nullptr) continue;
-      const auto head = report->piled_heads.find(argument("source"));
-      if (head != report->piled_heads.end() && head->second > applied) return node;
-    }
-    return std::nullopt;
-  }
-
   Result<std::string> new_lineage() {
     WEIR_ASSIGN(SourceRecord* const source, edit_source());
-    WEIR_ASSIGN(const std::vector<const ReplicaReport*> open, witnesses(*source));
-    const std::string name = argument("source");
-    std::optional<Successor> successor = successor_among(open);
-    if (!successor) {
-      const auto waits = [](const ReplicaReport* one) {
-        return one->chain.state >= ChainState::halted;
-      };
-      if (std::ranges::none_of(open, waits))
-        return refused("{} is neither halted nor forked", name);
-      return refused("no plant has been heard for {} to follow; try again when its files arrive",
-                     name);
-    }
-    if (successor->contested) {
-      return refused(
-          "the old history of {} is still being sent. Stop one of the two plants first; "
-          "to keep the old one, use dismiss-fork. If only one is running, use that too, and rule "
-          "again if the fork comes back",
-          name);
-    }
-    const Position applied = open.front()->holdings.applied;
-    const std::optional<Range> held =
-        successor->rival ? held_in(*source, *successor, applied) : std::nullopt;
-    const std::optional<NodeName> piled_on =
-        successor->rival ? node_with_old_files(applied) : std::nullopt;
-    const bool gap_first =
-        held && !piled_on && successor->past_gap && is_named(kOldGap, argument("accept"));
-    if (gap_first) {
-      successor = Successor{.facts = *successor->past_gap,
-                            .plant_has_gap = !successor->resend_code.empty(),
-                            .held_is_unheard_of = successor->held_is_unheard_of};
-    }
-    std::vector<Risk> risks = risks_of(*successor, name);
-    if (gap_first) {
-      risks.push_back({std::string(kOldGap)});
-    } else if (piled_on) {
-      risks.push_back(piled_files_risk(name, *piled_on));
-    } else if (held) {
-      risks.push_back(held_data_risk(*successor, name, *held, earliest_gap_end_ns(open)));
-    } else if (successor->old_head > applied) {
-      const Position shown = open.front()->position;
-      risks.push_back(old_end_risk(name, {shown, shown + (successor->old_head - applied)}));
-    }
-    if (successor->splits_era && open.size() < source->placement.replicas.size()) {
-      risks.push_back({"absent-replica", fmt::format("a replica of {} is not open, and may have "
-                                                     "the range that this gives up for good",
-                                                     name)});
-    }
-    WEIR_ASSIGN(const std::string accepted, accept(risks, argument("accept")));
-    source->retired_epochs.insert(successor->retired_epochs.begin(),
-                                  successor->retired_epochs.end());
-    LineageBreak facts = successor->facts;
-    facts.wall_ns = wall_ns_;
-    facts.actor = command_.actor;
-    facts.reason = argument("reason");
-    source->pending_break = BreakRecord{.facts = facts,
-                                        .followed = successor->rival,
-                                        .splits_era = successor->splits_era,
-                                        .began_ns = successor->began_ns};
-    source->kept.reset();
-    if (successor->rival) source->retired_epochs.erase(newest_epoch(*successor->rival));
-    ++source->placement.version;
-    return fmt::format("{} goes on with lineage {:016x} after its position {}{}: {}", name,
-                       facts.lineage, facts.new_after,
-                       accepted.empty() ? "" : ", accepting " + accepted, argument("reason"));
+    WEIR_ASSIGN(const Witnesses open, witnesses(*source));
+    return rule_new_lineage(command_, open, wall_ns_, *source);
   }
 
   Result<std::string> dismiss_fork() {
     WEIR_ASSIGN(SourceRecord* const source, edit_source());
-    WEIR_ASSIGN(const std::vector<const ReplicaReport*> open, witnesses(*source));
-    const std::optional<Dismissal> dismissal = dismissal_among(open);
-    if (!dismissal) return refused("{} is not forked", argument("source"));
-    if (dismissal->drops_held) {
-      WEIR_TRY(accept({strayed_replica_risk(argument("source"))}, argument("accept")).status());
-    }
-    source->retired_epochs.insert(dismissal->retired_epochs.begin(),
-                                  dismissal->retired_epochs.end());
-    source->kept = dismissal->kept;
-    ++source->rulings;
-    ++source->placement.version;
-    const bool drops_held = is_named(kHeldData, argument("accept"));
-    if (drops_held && !dismissal->is_disputed) source->held_dropped_by = source->rulings;
-    return fmt::format("{} keeps its history{}: {}", argument("source"),
-                       drops_held ? fmt::format(", accepting {}", kHeldData) : "",
-                       argument("reason"));
+    WEIR_ASSIGN(const Witnesses open, witnesses(*source));
+    return rule_dismissal(command_, open, *source);
+  }
+
+  Result<std::string> discard() {
+    WEIR_ASSIGN(SourceRecord* const source, edit_source());
+    WEIR_ASSIGN(const Witnesses open, witnesses(*source));
+    return rule_discard(command_, open, *source);
   }
 
   Result<std::string> accept_clock() {

@@ -6,7 +6,7 @@
 #include "office/cluster/disk_room.h"
 #include "office/cluster/quorum.h"
 #include "office/control/ruling_replicas.h"
-#include "office/lineage/earlier_gap.h"
+#include "office/control/rulings.h"
 
 namespace weir::office {
 namespace {
@@ -167,25 +167,18 @@ class PlacementPlanner {
     });
     if (open.size() < source.placement.majority() || !agreed) return std::nullopt;
 
-    SourceRecord next = source;
-    next.pending_break.reset();
-    BreakRecord record = *source.pending_break;
+    const BreakRecord& record = *source.pending_break;
     const Holdings& holdings = open.front()->holdings;
     if (holdings.era != record.splits_era.value_or(source.breaks.size()) ||
         (record.splits_era && holdings.applied >= record.facts.new_after)) {
+      SourceRecord next = source;
+      next.pending_break.reset();
       return change(name, std::move(next),
                     event("new-lineage dropped",
                           fmt::format("the gaps of {} have changed since the ruling", name)));
     }
-    ++next.rulings;
-    record.facts.old_last = holdings.applied;
-    record.facts.old_hash = open.front()->hash;
-    record.ended_at = open.front()->position;
-    for (const ReplicaReport* replica : open) {
-      record.given_ns = std::max(record.given_ns, replica->given_ns);
-    }
-    add_break(next, std::move(record));
-    return change(name, std::move(next));
+    std::optional<SourceRecord> next = after_next_break(source, open);
+    return next ? std::optional(change(name, *std::move(next))) : std::nullopt;
   }
 
   // With the furthest replica: that one and the leaving one may be all that have what was shown.

@@ -2,9 +2,6 @@
 
 #include <algorithm>
 
-#include "office/cluster/requests.h"
-#include "office/lineage/succession.h"
-
 namespace weir::office {
 
 bool Destination::wants_live(Range range) const {
@@ -25,50 +22,18 @@ Destinations Destinations::of(const std::string& source, const SourceRecord& rec
     if (report == nullptr || report->holdings.breaks != record.breaks.size()) continue;
     destination.holdings = report->holdings;
     destination.wants = report->wants;
-    destination.own = report->own;
+    destination.pooled = report->pooled;
     destination.takes_sealed =
         report->state != ReplicaState::leaving && report->state != ReplicaState::failed;
-    found.fills_through = std::max(found.fills_through, report->fills_through);
-    found.foreign_landmarks.insert(report->foreign_landmarks.begin(),
-                                   report->foreign_landmarks.end());
-    // A replica that lags may not see the fork itself.
-    if (!report->fork || report->fork->rulings < record.rulings) continue;
-    found.forked = true;
-    found.foreign_epochs.insert(report->fork->rival_epochs.begin(),
-                                report->fork->rival_epochs.end());
+    found.takes_all |= report->takes_all;
   }
-  // Replicas may differ on which history is the rival (lineage/dismissal.h).
-  for (const Destination& replica : found.up) {
-    if (!replica.own.epochs.empty() && replica.own.epochs.back().first > replica.holdings->applied)
-      found.foreign_epochs.erase(replica.own.epochs.back().id);
-  }
-  if (found.forked)
-    found.foreign_epochs.insert(record.retired_epochs.begin(), record.retired_epochs.end());
   return found;
 }
 
-bool Destinations::names_a_foreign_landmark(const Manifest& manifest) const {
-  const auto is_foreign = [this](const Landmark& landmark) {
-    return foreign_landmarks.contains(landmark);
-  };
-  return !foreign_landmarks.empty() && std::ranges::any_of(landmarks_in(manifest), is_foreign);
-}
-
-bool Destinations::may_continue_old_history(const Manifest& manifest) const {
-  const auto is_behind = [&](const Destination& replica) {
-    return replica.holdings && replica.holdings->applied < manifest.head.position &&
-           !replica.own.contradicts(descent_of(manifest));
-  };
-  return forked && manifest.standing == Standing::leading && std::ranges::any_of(up, is_behind) &&
-         !foreign_epochs.contains(newest_epoch(manifest)) && !names_a_foreign_landmark(manifest);
-}
-
 bool Destinations::wanted_by(const Destination& destination, const PacketLabel& packet) const {
-  const auto fills = [this](const Term& term) { return term.span.range.last <= fills_through; };
-  if (forked && (packet.kind() == SpanKind::live || std::ranges::none_of(packet.terms, fills))) {
-    return false;
+  if (packet.kind() == SpanKind::live) {
+    return takes_all || destination.wants_live(packet.terms[0].span.range);
   }
-  if (packet.kind() == SpanKind::live) return destination.wants_live(packet.terms[0].span.range);
   return destination.takes_sealed && destination.wants.wants(packet);
 }
 

@@ -11,7 +11,7 @@ struct Destination {
   std::optional<Holdings> holdings;  // empty if it has not said yet
   Wants wants;
   bool takes_sealed = true;
-  Descent own;  // as in ReplicaReport
+  Runs pooled;  // as in ReplicaReport
 
   bool wants_live(Range range) const;
 };
@@ -19,18 +19,11 @@ struct Destination {
 struct Destinations {
   std::vector<Destination> up;
   size_t majority = 1;
-  bool forked = false;  // then none takes any packet, but sealed ones up to `fills_through`
-  Position fills_through;
-  // What shows a file not to be of the chain's own history. The epochs are only of a forked chain.
-  std::set<uint64_t> foreign_epochs;
-  std::set<Landmark> foreign_landmarks;
+  bool takes_all = false;  // as in ReplicaReport, for any of them
 
   static Destinations of(const std::string& source, const SourceRecord& record,
                          const Roster& roster);
 
-  bool names_a_foreign_landmark(const Manifest& manifest) const;
-  // Whether a file that the fork keeps out may have some of the chain's own history that it lacks.
-  bool may_continue_old_history(const Manifest& manifest) const;
   bool wanted_by(const Destination& destination, const PacketLabel& packet) const;
   bool wanted_by_any(const PacketLabel& packet) const;
   // By each that takes sealed packets, and so missing from the office as a whole.

@@ -70,15 +70,6 @@ void Forwarder::locate(const std::string& source, Chain& chain) {
                            ? Destinations{}
                            : Destinations::of(source, record->second, roster_);
   if (record != directory_->sources.end()) chain.holders = record->second.placement.holders();
-  if (chain.destinations.forked) {
-    chain.forked_at = chain.forked_at.value_or(chain.numbered);
-  } else if (std::exchange(chain.forked_at, std::nullopt)) {
-    for (auto& [number, waiting] : chain.parcels) {
-      waiting.settled.clear();
-      waiting.outlasted_a_fork = true;
-    }
-    for (auto& [node, feed] : chain.feeds) feed.next = 0;
-  }
 }
 
 Forwarder::Waiting& Forwarder::begin_parcel(Chain& chain, Parcel parcel, Place place) const {
@@ -324,12 +315,6 @@ bool Forwarder::release(Chain& chain, Parcels::iterator parcel) {
                             ? holders.size()
                             : chain.destinations.majority;
   if (parcel->second.taken && served < needed) return false;
-  if (const Waiting& waiting = parcel->second;
-      parcel->first < chain.forked_at && !waiting.outlasted_a_fork) {
-    if (!waiting.outcome || !waiting.outcome->sender_waits) return false;
-    erase(chain, parcel, unavailable("its chain is forked"));
-    return true;
-  }
   found_no_room(chain, parcel->second) ? set_aside(chain, parcel) : erase(chain, parcel, ok());
   return true;
 }
@@ -388,7 +373,7 @@ void Forwarder::tick() {
     queue_solved(source, chain);
     if (chain.parcels.empty()) {
       for (auto& [node, feed] : chain.feeds) feed.taken_bytes = 0;
-      if (!chain.forked_at) continue;
+      continue;
     }
     locate(source, chain);
     for (const Destination& destination : chain.destinations.up) fed.insert(destination.node);

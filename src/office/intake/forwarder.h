@@ -69,7 +69,6 @@ class Forwarder {
     Duration since{};
     bool taken = false;  // by any replica
     bool was_set_aside = false;
-    bool outlasted_a_fork = false;            // and so may be the cause of the next
     std::set<NodeName> settled;               // have taken it, want none of it, or had no room
     std::map<NodeName, std::string> no_room;  // why not
     std::set<NodeName> in_flight;
@@ -103,8 +102,6 @@ class Forwarder {
     Duration alone_since{};  // with such parcels here, and no files on another replica's node
     // After a split, the replicas are heard again one by one.
     Duration awaits_all_until = Duration::min();
-    // While the chain is forked, the parcels before this number wait for the ruling.
-    std::optional<uint64_t> forked_at;
   };
   struct Peer {
     uint64_t in_flight_bytes = 0;

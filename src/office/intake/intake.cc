@@ -156,8 +156,6 @@ void Intake::route(const JobPtr& job) {
     diodes_.note(source, job->head.manifest, job->offer.upload_took, now);
   }
   job->destinations = Destinations::of(source, record, roster_);
-  job->is_set_aside =
-      !job->destinations.forked && job->destinations.names_a_foreign_landmark(job->head.manifest);
   job->backlogged = forwarder_.is_backlogged(source);
   job->cut_off = is_cut_off_from(source);
   if (job->cut_off) last_cut_off_ = {now, source};
@@ -170,27 +168,17 @@ void Intake::route(const JobPtr& job) {
     return turn_away(
         job, unavailable("no replica of {} is up, or can be reached from this node", source));
   }
-  if (job->destinations.forked && job->destinations.fills_through == Position{} &&
-      job->head.manifest.standing == Standing::exported) {
-    return finish(*job, unavailable("{} takes nothing until its fork has been ruled on", source));
-  }
   const bool retired = record.retired_epochs.contains(job->origin().epoch);
+  job->destinations.takes_all |= retired;
   if (job->head.manifest.standing == Standing::exported && (retired || !record.breaks.empty())) {
     return sort_export(job, retired);
   }
-  route_to_newest(job, record);
+  route_to_newest(job);
 }
 
-void Intake::route_to_newest(const JobPtr& job, const SourceRecord& record) {
+void Intake::route_to_newest(const JobPtr& job) {
   if (job->asks_if_stored()) return finish(*job, check_stored(*job));
-  job->awaits_ruling = job->patient() && awaits_ruling(*job, record);
-  if (!job->destinations.forked) deferred_.at(job->head.source).note(job->destinations);
-  const bool keeps =
-      !job->patient() && job->destinations.may_continue_old_history(job->head.manifest);
-  keeps ? keep_for_the_ruling(job) : pass_on(job);
-}
-
-void Intake::pass_on(const JobPtr& job) {
+  deferred_.at(job->head.source).note(job->destinations);
   unpack_then(job, false, [this, job](const std::vector<Packet>& live) {
     send_live(job, live);
     send_bulk(job);
@@ -240,9 +228,7 @@ void Intake::send_bulk(const JobPtr& job) {
     };
     Callback<Status> taken;
     if (job->patient()) {
-      taken = [this, job](const Status& fate) {
-        finish(*job, job->awaits_ruling ? unavailable("its chain is forked") : fate);
-      };
+      taken = [this, job](const Status& fate) { finish(*job, fate); };
     }
     forwarder_.send(job->origin(), std::move(packets), std::move(queued), std::move(taken));
   });

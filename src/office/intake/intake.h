@@ -64,7 +64,6 @@ class Intake {
   const std::map<std::string, uint64_t>& files() const { return files_; }
   // The sources whose live files have come to this node in the last moments.
   std::set<std::string> landing_sources() const;
-  std::map<std::string, Position> piled_heads() const;
   Room room() const { return diodes_.room(); }
   const Forwarder& forwarder() const { return forwarder_; }
   std::vector<Alarm> alarms() const;
@@ -73,12 +72,6 @@ class Intake {
  private:
   struct Job;
   using JobPtr = std::shared_ptr<Job>;
-  // A chain's files that wait in `deferred/` or in a landing folder.
-  struct Pile {
-    Duration seen_at{};
-    std::optional<uint64_t> forked_after;  // how many rulings there were when it met a fork
-    std::optional<Manifest> furthest;      // of those that may continue the old history
-  };
 
   bool is_cut_off_from(const std::string& source) const;
   bool knows_keys(const SourceRecord& record) const;
@@ -86,14 +79,11 @@ class Intake {
   void turn_away(const JobPtr& job, const Status& why);
   void verify(const JobPtr& job);
   void route(const JobPtr& job);
-  void route_to_newest(const JobPtr& job, const SourceRecord& record);
+  void route_to_newest(const JobPtr& job);
   void sort_export(const JobPtr& job, bool retired);
   void ask_earlier_eras(const JobPtr& job, std::vector<Packet> packets,
                         Callback<OldExport::Reply> then);
   static Status outcome_of(const OldExport::Reply& reply, const Job& job);
-  void pass_on(const JobPtr& job);
-  void keep_for_the_ruling(const JobPtr& job);
-  bool awaits_ruling(const Job& job, const SourceRecord& record);
   static Status check_stored(const Job& job);
   void unpack_then(const JobPtr& job, bool bulk, Callback<std::vector<Packet>> then);
   void send_live(const JobPtr& job, const std::vector<Packet>& packets);
@@ -105,7 +95,6 @@ class Intake {
   OwnReplicas* replicas_;
   ParkedFiles::Options deferral_;                    // with the folder of all chains
   std::map<std::string, DeferredUploads> deferred_;  // by source
-  std::map<std::string, Pile> piles_;                // by source
   Forwarder forwarder_;
   DiodeQueues diodes_;
   const Directory* directory_ = nullptr;

@@ -10,9 +10,7 @@ namespace weir::office {
 // the ended history from one of the present.
 void Intake::sort_export(const JobPtr& job, bool retired) {
   ask_earlier_eras(job, {}, [this, job, retired](const OldExport::Reply& reply) {
-    const auto record = directory_->sources.find(job->head.source);
-    if (!retired && !reply.is_ended && record != directory_->sources.end())
-      return route_to_newest(job, record->second);
+    if (!retired && !reply.is_ended) return route_to_newest(job);
     if (job->asks_if_stored() || !reply.has_gaps) return finish(*job, outcome_of(reply, *job));
     job->is_old_export = true;
     unpack_then(job, true, [this, job](std::vector<Packet> packets) {
@@ -62,13 +60,13 @@ Status Intake::check_stored(const Job& job) {
     const auto lacks = [&](const Destination& replica) {
       const bool counts_in_earlier_era =
           replica.holdings && replica.holdings->era != replica.holdings->breaks;
-      return !counts_in_earlier_era && replica.wants_live(range);
+      return !counts_in_earlier_era && replica.wants_live(range) && !replica.pooled.covers(range);
     };
     if (std::ranges::all_of(job.destinations.up, lacks)) {
       return unavailable(
           "no replica of {} has kept all that was imported. If the export is in several lots, "
           "begin with its "
-          "first files. Otherwise look for the alarms forked, packets_dropped and span_refused, "
+          "first files. Otherwise look for the alarms pool_full, packets_dropped and span_refused, "
           "and import it again",
           job.head.source);
     }

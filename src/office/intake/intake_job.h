@@ -18,9 +18,6 @@ struct Intake::Job {
   // in the queue, or gets the span from its peer.
   bool backlogged = false;
   bool cut_off = false;
-  bool awaits_ruling = false;
-  // Its packets could overtake the manifest, by which a replica would know them for what they are.
-  bool is_set_aside = false;
   bool is_old_export = false;
   std::optional<Rejection> damage;
   Status unread;
@@ -40,7 +37,7 @@ struct Intake::Job {
 
   bool wanted(const PacketLabel& packet, bool bulk) const {
     if (is_old_export) return true;
-    if (is_set_aside || bulk != (patient() || packet.kind() != SpanKind::live)) return false;
+    if (bulk != (patient() || packet.kind() != SpanKind::live)) return false;
     return bulk && backlogged ? destinations.wanted_by_all(packet)
                               : destinations.wanted_by_any(packet);
   }

@@ -45,13 +45,17 @@ TEST(NoRoom, AnImportThatNoReplicaCanKeepFailsAndSaysWhy) {
   EXPECT_THAT(message_of(imported), testing::HasSubstr("office.spool_max"));
 }
 
-TEST(NoRoom, AnImportIntoAForkedChainFails) {
+TEST(Import, AForkedChainKeepsItForTheRuling) {
   World world({});
   const SharedBytes gap = halt_and_export(world);
+  world.plant().stop();
   world.start_plant("s01");
   ASSERT_TRUE(world.reaches(ChainState::forked));
   world.run_for(1s);
-  EXPECT_THAT(message_of(import_file(world, gap)), testing::HasSubstr("fork"));
+  ASSERT_EQ(import_file(world, gap), ok());
+  ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  ASSERT_TRUE(world.catches_up());
+  EXPECT_EQ(world.read().value().snapshot->breaks().size(), 1);
 }
 
 TEST(Import, AnExportFromBeyondWhereARulingEndedItsHistoryIsRefused) {
@@ -61,7 +65,7 @@ TEST(Import, AnExportFromBeyondWhereARulingEndedItsHistoryIsRefused) {
   world.start_plant("s01");
   ASSERT_TRUE(world.reaches(ChainState::forked));
   std::map<std::string, std::string> ruling = kRuling;
-  ruling["accept"] = "held-data";
+  ruling["accept"] = "old-gap";
   ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", ruling).ok(); }, 60s));
   world.run_for(3s);
   EXPECT_THAT(message_of(import_file(world, gap)), testing::HasSubstr("takes nothing more"));

@@ -39,7 +39,7 @@ TEST(Pile, OfDeferredUploadsHealsItsOutagesLongAfterTheWindowHasMovedOn) {
   EXPECT_TRUE(world.catches_up());
 }
 
-TEST(Pile, InALandingFolderWaitsForTheRulingOnAFork) {
+TEST(Pile, InALandingFolderDuringAForkIsShownAfterTheRuling) {
   World world({.office = kWithLanding});
   world.run_for(3s);
   TestPlant& original = world.plant();
@@ -55,22 +55,18 @@ TEST(Pile, InALandingFolderWaitsForTheRulingOnAFork) {
   for (size_t file = first; file < world.link().sent.size(); ++file) {
     land(world, fmt::format("{:08}", file), *world.link().sent[file]);
   }
-  const size_t files = landed(world).size();
   const Position written = original.store().position();
-  world.run_for(4s);
-  EXPECT_EQ(landed(world).size(), files);
-
-  const std::map<std::string, std::string> ruling{
-      {"source", "s01"}, {"reason", "a clone"}, {"accept", "held-data"}};
-  ASSERT_EQ(world.run("dismiss-fork", ruling).status(), ok());
-  EXPECT_TRUE(world.eventually([&] { return landed(world).empty(); }));
-  EXPECT_GE(world.read().value().snapshot->position() + 10, written);
+  ASSERT_TRUE(world.eventually([&] { return landed(world).empty(); }));
+  ASSERT_EQ(world.run("dismiss-fork", kRuling).status(), ok());
+  EXPECT_TRUE(
+      world.eventually([&] { return world.read().value().snapshot->position() + 10 >= written; }));
 }
 
-TEST(Pile, WaitsAgainIfAnotherCopyForksTheChain) {
+TEST(Pile, SoIsTheNextIfAnotherCopyForksTheChain) {
   World world({.office = kWithLanding});
   world.run_for(3s);
-  const std::vector<SpanPtr> image = world.plant().history();
+  const TestPlant& original = world.plant();
+  const std::vector<SpanPtr> image = original.history();
   world.run_for(1s);
   for (int fork = 0; fork < 2; ++fork) {
     world.link().loss = 0;
@@ -84,16 +80,16 @@ TEST(Pile, WaitsAgainIfAnotherCopyForksTheChain) {
     for (size_t file = first; file < world.link().sent.size(); ++file) {
       land(world, fmt::format("{:08}", file), *world.link().sent[file]);
     }
-    const size_t files = landed(world).size();
-    world.run_for(4s);
-    ASSERT_EQ(landed(world).size(), files) << fork;
-    ASSERT_EQ(world.run("dismiss-fork", kRuling).status(), ok());
+    const Position written = original.store().position();
     ASSERT_TRUE(world.eventually([&] { return landed(world).empty(); }));
+    ASSERT_EQ(world.run("dismiss-fork", kRuling).status(), ok());
+    ASSERT_TRUE(world.eventually(
+        [&] { return world.read().value().snapshot->position() + 10 >= written; }));
   }
 }
 
-// A copy that was resumed with its memory has the chain's own epoch, so no ruling sets it aside.
-TEST(Pile, ThatForksItsChainAgainDoesSoOnlyOnce) {
+// A copy that was resumed with its memory has the chain's own epoch.
+TEST(Pile, ThatForksItsChainDoesSoOnlyOnce) {
   World world({.office = kWithLanding});
   world.run_for(3s);
   const std::vector<SpanPtr> image = world.plant().history();
@@ -110,19 +106,14 @@ TEST(Pile, ThatForksItsChainAgainDoesSoOnlyOnce) {
   }
   ASSERT_TRUE(world.reaches(ChainState::forked));
 
-  const std::map<std::string, std::string> ruling{
-      {"source", "s01"}, {"reason", "a clone"}, {"accept", "held-data"}};
-  for (int rulings = 0; rulings < 2 && world.chain().report.state == ChainState::forked;
-       ++rulings) {
-    world.run_for(5s);
-    ASSERT_EQ(world.run("dismiss-fork", ruling).status(), ok());
-    world.run_for(5s);
-  }
+  world.run_for(5s);
+  ASSERT_EQ(world.run("dismiss-fork", kRuling).status(), ok());
+  world.run_for(15s);
   EXPECT_NE(world.chain().report.state, ChainState::forked);
   EXPECT_EQ(landed(world).size(), 0);
 }
 
-TEST(Pile, OfTheOldHistoryIsNamedByARulingAndCanBeKept) {
+TEST(Pile, OfTheOldHistoryIsShownByARulingForTheNew) {
   World world({.office = kWithLanding});
   world.run_for(3s);
   const std::vector<SpanPtr> backup = world.plant().history();
@@ -142,10 +133,6 @@ TEST(Pile, OfTheOldHistoryIsNamedByARulingAndCanBeKept) {
     land(world, fmt::format("{:08}", file), *pile[file]);
   world.run_for(15s);
 
-  ASSERT_THAT(message_of(world.run("new-lineage", kRuling).status()),
-              testing::HasSubstr("still wait on o6"));
-  ASSERT_EQ(world.run("dismiss-fork", kRuling).status(), ok());
-  world.run_for(5s);
   ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }, 60s));
   world.run_for(2s);
   // Its last tick had yet to be sent.

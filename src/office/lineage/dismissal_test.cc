@@ -1,8 +1,6 @@
 // Two histories that part inside a gap, so that the store cannot tell which is the chain's own.
-#include <gtest/gtest-spi.h>
-
 #include "office/cluster/requests.h"
-#include "office/test_world.h"
+#include "office/lineage/test_pool.h"
 
 namespace weir::office {
 namespace {
@@ -59,9 +57,12 @@ class PartedInAGap : public testing::Test {
   }
 
   Status rule(const std::string& verb, const std::string& accept = "") {
-    std::map<std::string, std::string> arguments = kRuling;
-    arguments["accept"] = accept;
-    return world.run(verb, arguments).status();
+    return office::rule(world, verb, accept);
+  }
+
+  Status keep(const TestPlant* plant) {
+    const std::string name = fmt::format("{:016x}@0", plant->store().epochs().back().id);
+    return office::rule(world, "dismiss-fork", name, "keep");
   }
 
   void expect_goes_on_with(TestPlant* plant) {
@@ -82,47 +83,33 @@ class PartedInAGap : public testing::Test {
   TestPlant* clone = nullptr;
 };
 
-TEST_F(PartedInAGap, ADismissalKeepsWhatMostReplicasHeardFirstAndSetsOnlyTheOtherAside) {
+TEST_F(PartedInAGap, ADismissalMustNameTheHistoryIfTheReplicasDiffer) {
   hold_an_election(original);
   let_the_replicas_differ();
   clone->stop();
   world.run_for(1s);
-  EXPECT_THAT(message_of(rule("dismiss-fork")), HasSubstr("--accept held-data"));
-  EXPECT_THAT(message_of(rule("dismiss-fork")), HasSubstr("only copy"));
-  ASSERT_EQ(rule("dismiss-fork", "held-data"), ok());
-  EXPECT_TRUE(world.office("o2").replica("s01")->store().first_held_span());
+  EXPECT_THAT(message_of(rule("dismiss-fork")),
+              HasSubstr(fmt::format("--keep {:016x}@", original->store().epochs().back().id)));
+  const Landmarks had = ticks_on(world, "o1");
+  ASSERT_EQ(keep(original), ok());
   expect_goes_on_with(original);
+  const Landmark clones = clone->history().rbegin()[5]->header().last.landmark();
+  ASSERT_TRUE(had.contains(clones));
+  for (const NodeName& node : world.up()) EXPECT_TRUE(pooled_on(world, node).contains(clones));
 }
 
-TEST_F(PartedInAGap, AnEmptiedReplicaDoesNotSideWithThePeerThatItHearsFirst) {
+TEST_F(PartedInAGap, OneDismissalIsEnoughThoughAnEmptiedReplicaHasCopiedAStrayedPeer) {
   hold_an_election(original);
   let_the_replicas_differ();
   clone->stop();
   send(original, {"o1"});
   world.run_for(1s);
   empty_o3_while_o2_is_down();
-  ASSERT_EQ(rule("dismiss-fork", "held-data"), ok());
-  world.run_for(1s);
-  EXPECT_EQ(newest_epoch(world.any().directory().sources.at("s01").kept.value()),
-            original->store().epochs().back().id);
-}
-
-TEST_F(PartedInAGap, KnownBugAnEmptiedReplicaCopiesWhatAStrayedPeerHolds) {
-  hold_an_election(original);
-  let_the_replicas_differ();
-  clone->stop();
-  send(original, {"o1"});
-  world.run_for(1s);
-  empty_o3_while_o2_is_down();
-  ASSERT_EQ(rule("dismiss-fork", "held-data"), ok());
-  world.run_for(12s);
-  const ChainState state = world.chain().report.state;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, ChainState::forked), "forked");
-  ASSERT_EQ(rule("dismiss-fork", "held-data"), ok());
+  ASSERT_EQ(keep(original), ok());
   expect_goes_on_with(original);
 }
 
-TEST_F(PartedInAGap, IfTheDismissedHistoryFillsItARulingNamesAllThatWasHeardOfThat) {
+TEST_F(PartedInAGap, IfTheDismissedHistoryFillsItARulingKeepsAllThatCameOfThat) {
   const std::vector<SpanPtr> filling = original->history();
   const auto is_the_originals = [&](const SharedBytes& file) {
     return read_head_unverified(*file).manifest.health.node == original->machine().self();
@@ -139,9 +126,10 @@ TEST_F(PartedInAGap, IfTheDismissedHistoryFillsItARulingNamesAllThatWasHeardOfTh
   original->stop();
   world.deliver(delayed);
   world.run_for(1s);
-  ASSERT_EQ(rule("dismiss-fork", "held-data"), ok());
+  ASSERT_EQ(rule("dismiss-fork"), ok());
   world.run_for(1s);
 
+  const Landmarks had = ticks_on(world, "o1");
   for (const SpanPtr& span : filling) {
     for (const NodeName& node : world.up())
       world.office(node).replica("s01")->store().offer(*span->bytes(), [](const auto&) {});
@@ -149,7 +137,10 @@ TEST_F(PartedInAGap, IfTheDismissedHistoryFillsItARulingNamesAllThatWasHeardOfTh
   }
   send(clone, {"o1"});
   world.run_for(4s);
-  EXPECT_THAT(message_of(rule("new-lineage")), HasSubstr("went on through"));
+  ASSERT_TRUE(world.eventually([&] { return rule("new-lineage").ok(); }));
+  EXPECT_TRUE(world.eventually(
+      [&] { return world.read().ok() && !world.read()->snapshot->breaks().empty(); }));
+  EXPECT_THAT(ticks_on(world, "o1"), testing::IsSupersetOf(had));
 }
 
 TEST_F(PartedInAGap, LateFilesOfADismissedPlantAreIgnoredThoughItsEpochIsShared) {
@@ -212,7 +203,7 @@ TEST(Dismissal, ItDoesSoTooIfItWasDownAtTheRuling) {
   EXPECT_NE(world.chain().report.state, ChainState::forked);
 }
 
-TEST(Dismissal, ASpanThatItLeavesBehindIsCalledAForkAndNotAGap) {
+TEST(Dismissal, ItLeavesNoSpanOfTheOtherHistoryBehind) {
   World world({.nodes = 3});
   world.run_for(3s);
   TestPlant& original = world.plant();
@@ -228,12 +219,6 @@ TEST(Dismissal, ASpanThatItLeavesBehindIsCalledAForkAndNotAGap) {
                                                      [](const auto&) {});
   ASSERT_EQ(world.run("dismiss-fork", kRuling).status(), ok());
   world.run_for(15s);
-  ASSERT_EQ(world.chain().report.state, ChainState::forked);
-
-  std::map<std::string, std::string> forced = kRuling;
-  forced["accept"] = "held-data";
-  ASSERT_EQ(world.run("dismiss-fork", forced).status(), ok());
-  world.run_for(8s);
   EXPECT_EQ(world.chain().report.state, ChainState::live);
 }
 

@@ -99,7 +99,7 @@ class EarlierGapTest : public testing::Test {
     EXPECT_LE(pinned.status.complete_through_ns.value_or(0), pinned.snapshot->last().wall_ns);
   }
 
-  void expect_all_is_back_but(Range lost) {
+  void expect_all_is_back_but(Range lost, const std::vector<std::string>& alarms = {}) {
     ASSERT_TRUE(world.catches_up());
     ASSERT_TRUE(world.reaches(ChainState::live));
     for (const NodeName& node : world.up()) {
@@ -111,7 +111,7 @@ class EarlierGapTest : public testing::Test {
         ASSERT_EQ(now.at(sample), write);
       }
     }
-    EXPECT_THAT(world.alarm_codes(), IsEmpty());
+    EXPECT_EQ(world.alarm_codes(), alarms);
   }
 
   World world{{.nodes = 3}};
@@ -173,7 +173,7 @@ TEST_F(EarlierGapTest, AClonesExportDoesNotFillIt) {
   world.run_for(5s);
   EXPECT_LE(world.read().value().snapshot->position(), std::max(before, parted));
   EXPECT_EQ(import(exported), ok());
-  expect_all_is_back_but({});
+  expect_all_is_back_but({}, {"spans_left_out"});
 }
 
 TEST_F(EarlierGapTest, AWholeFirstEraCanBeGivenUp) {

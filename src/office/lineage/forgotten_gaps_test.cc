@@ -7,42 +7,29 @@ namespace {
 
 using testing::HasSubstr;
 
-// What the replicas recall of their history ends at the second gap.
 class ForgottenHistoryWithTwoGaps : public ForgottenHistory {
  protected:
   ForgottenHistoryWithTwoGaps() : ForgottenHistory(40s) {
     backup.resize(backup.size() / 8);
-    held_after = world.office("o1").replica("s01")->store().gaps().at(1).last.position;
-  }
-
-  void give_up_the_first_gap() {
-    ASSERT_THAT(refusal(), HasSubstr("first give up the gap with --accept old-gap"));
-    ASSERT_EQ(rule("new-lineage", "old-gap"), ok());
-    world.run_for(5s);
-  }
-
-  void expect_that_the_advice_keeps_the_rest() {
-    const std::string said = refusal();
-    ASSERT_FALSE(calls_it_the_new_plants(said)) << said;
-    ASSERT_THAT(said, HasSubstr("--accept old-gap"));
-    ASSERT_EQ(rule("new-lineage", "old-gap,mixed-histories"), ok());
-    expect_that_the_last_ruling_keeps_what_was_held();
+    const Gap second = world.office("o1").replica("s01")->store().gaps().at(1);
+    std::erase_if(saved, [&](const auto& row) {
+      return second.after.position < row.second.position &&
+             row.second.position <= second.last.position;
+    });
   }
 };
 
-TEST_F(ForgottenHistoryWithTwoGaps, ARestoredOfficeKeepsWhatIsBehindTheSecond) {
+TEST_F(ForgottenHistoryWithTwoGaps, ARestoredOfficeShowsWhatIsBehindBoth) {
   restore_the_office();
   world.start_plant("s01", backup);
-  give_up_the_first_gap();
-  expect_that_the_advice_keeps_the_rest();
+  expect_that_the_advice_keeps_what_is_held();
 }
 
 TEST_F(ForgottenHistoryWithTwoGaps, ItDoesSoTooIfThePlantHasPassedAllThatIsHeld) {
   restore_the_office();
   restore_the_plant();
   go_unheard_for(50s);
-  give_up_the_first_gap();
-  expect_that_the_advice_keeps_the_rest();
+  expect_that_the_advice_keeps_what_is_held();
 }
 
 TEST_F(ForgottenHistoryWithTwoGaps, SoDoReplicasThatAreAllEmptied) {
@@ -51,20 +38,15 @@ TEST_F(ForgottenHistoryWithTwoGaps, SoDoReplicasThatAreAllEmptied) {
     world.run_for(3s);
   }
   world.start_plant("s01", backup);
-  give_up_the_first_gap();
-  expect_that_the_advice_keeps_the_rest();
+  expect_that_the_advice_keeps_what_is_held();
 }
 
-TEST_F(ForgottenHistoryWithTwoGaps, SoDoReplicasThatRestartBetweenTheRulings) {
+TEST_F(ForgottenHistoryWithTwoGaps, SoDoReplicasThatRestartBeforeTheRuling) {
   restore_the_office();
   world.start_plant("s01", backup);
-  give_up_the_first_gap();
+  refusal();
   for (const NodeName& node : world.up()) world.restart(node);
-  const std::string said = refusal();
-  EXPECT_THAT(said, HasSubstr("cannot tell whose"));
-  EXPECT_THAT(said, HasSubstr("had stopped before 2"));
-  EXPECT_THAT(said, HasSubstr("keep it with --accept old-gap,mixed-histories"));
-  expect_that_the_advice_keeps_the_rest();
+  expect_that_the_advice_keeps_what_is_held();
 }
 
 // As in a backup that was made once the office had heard that plant.
@@ -86,15 +68,16 @@ TEST_F(ForgottenHistory, TheNewPlantsSpansAreNotShownThoughTheyWereHeldFromTheSt
     }
   }
   world.run_for(1s);
-  ASSERT_EQ(world.office("o1").replica("s01")->store().held_runs().size(), 2);
+  ASSERT_EQ(world.office("o1").replica("s01")->store().holdings().held.size(), 2);
 
   world.link().loss = 0;
   world.start_plant("s01", resting, TestPlant::Start::with_memory).idle = true;
-  ASSERT_THAT(refusal(), HasSubstr("first give up the gap"));
+  ASSERT_THAT(refusal(), HasSubstr("--accept old-gap"));
   ASSERT_EQ(rule("new-lineage", "old-gap"), ok());
-  world.run_for(5s);
-  EXPECT_TRUE(calls_it_the_new_plants(refusal()));
-  EXPECT_THAT(message_of(rule("new-lineage", "old-gap")), HasSubstr("mixed-histories"));
+  world.run_for(10s);
+  const Position old_end = world.read().value().snapshot->breaks().back().facts.old_last;
+  EXPECT_GT(old_end, held_after);
+  EXPECT_LT(old_end, later.rbegin()[20]->header().last.position);
 }
 
 class ForgottenHistoryWithManyGaps : public ForgottenHistory {
@@ -114,16 +97,16 @@ TEST_F(ForgottenHistoryWithManyGaps, ARestoredOfficeKeepsWhatIsBehindTheLast) {
     world.restart_from(node, image);
   }
   world.run_for(3s);
-  const auto runs_on = [&](const NodeName& node) {
-    return world.office(node).replica("s01")->store().held_runs();
-  };
-  ASSERT_GT(runs_on("o1").size(), 64);
-  const Range last = runs_on("o1").back();
+  ASSERT_GT(world.office("o1").replica("s01")->store().gaps().size(), 64);
 
   backup.resize(backup.size() / 8);
+  const Position last_gap_end =
+      world.office("o1").replica("s01")->store().gaps().back().last.position;
   world.start_plant("s01", backup);
   ASSERT_THAT(refusal(), HasSubstr("--accept old-gap"));
-  for (const NodeName& node : world.up()) EXPECT_EQ(runs_on(node).back(), last);
+  ASSERT_EQ(rule("new-lineage", "old-gap"), ok());
+  ASSERT_TRUE(world.eventually([&] { return world.read().ok(); }, 3min));
+  expect_shows_what_was_saved_after(last_gap_end);
 }
 
 }  // namespace

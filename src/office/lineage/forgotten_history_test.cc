@@ -1,6 +1,4 @@
 // How replicas that have forgotten a chain's history find it again, and keep what it holds.
-#include <gtest/gtest-spi.h>
-
 #include "office/cluster/requests.h"
 #include "office/lineage/test_forgotten_history.h"
 
@@ -36,8 +34,6 @@ TEST_F(ForgottenHistory, TheyDoSoTooIfTheyAreEmptiedBeforeTheForkIsFound) {
   for (const NodeName node : {"o2", "o3"}) world.restart_from(node, image_without_chains(node));
   world.run_for(3s);
   world.start("o1");
-  refusal();
-  ASSERT_EQ(rule("dismiss-fork"), ok());
   expect_that_the_advice_loses_nothing();
 }
 
@@ -52,7 +48,6 @@ TEST_F(ForgottenHistory, TheyKeepWhatTheyCopiedBeforeAnyPlantWasHeard) {
   expect_that_the_advice_loses_nothing();
 }
 
-// Cut off, it finds the fork by itself, and knows no more than that the held spans are another's.
 TEST_F(ForgottenHistory, AnEmptiedReplicaThatHasRefusedACloneAgreesWithPeersThatRemember) {
   empty("o1");
   world.run_for(3s);
@@ -61,7 +56,7 @@ TEST_F(ForgottenHistory, AnEmptiedReplicaThatHasRefusedACloneAgreesWithPeersThat
   world.network.isolate("o1");
   world.deliver(file, "o1");
   world.run_for(500ms);
-  ASSERT_TRUE(world.office("o1").replica("s01")->report().own.has_unseen_epoch());
+  ASSERT_TRUE(world.office("o1").replica("s01")->report().fork);
   world.network.faults.cut.clear();
   refusal();
   world.plant().stop();
@@ -70,6 +65,7 @@ TEST_F(ForgottenHistory, AnEmptiedReplicaThatHasRefusedACloneAgreesWithPeersThat
 }
 
 TEST_F(ForgottenHistory, PeersKeepWhatTheyHoldIfAnEmptiedReplicaAppliesARivalsSpans) {
+  const Landmarks had = ticks_on(world, "o2");
   empty("o1");
   world.run_for(3s);
   backup.resize(backup.size() / 8);
@@ -85,13 +81,8 @@ TEST_F(ForgottenHistory, PeersKeepWhatTheyHoldIfAnEmptiedReplicaAppliesARivalsSp
     world.office("o1").replica("s01")->store().offer(*span->bytes(), [](const auto&) {});
   }
   world.run_for(10s);
-  const auto is_first_held = [&](const auto& file) {
-    return file.first.find(fmt::format("/{:012}-", held_after.value)) != std::string::npos &&
-           file.first.find("/store/") != std::string::npos && !file.first.ends_with(".tmp");
-  };
-  for (const NodeName& node : world.up()) {
-    EXPECT_TRUE(std::ranges::any_of(world.machine(node).disk.image(), is_first_held)) << node;
-  }
+  for (const NodeName& node : world.up())
+    EXPECT_THAT(ticks_on(world, node), testing::IsSupersetOf(had));
 }
 
 TEST_F(ForgottenHistory, ARestoredOfficeKnowsItByWhatItHolds) {
@@ -142,11 +133,9 @@ TEST_F(ForgottenHistoryFromInsideTheGap, APlantThatFillsTheGapWithItsOwn) {
   expect_that_the_advice_keeps_what_is_held();
 }
 
-TEST_F(ForgottenHistoryFromInsideTheGap, APlantThatIsAskedToResendIt) {
+TEST_F(ForgottenHistoryFromInsideTheGap, APlantThatHasLongPassedIt) {
   restore_the_plant();
   go_unheard_for(100s);
-  ASSERT_TRUE(world.reaches(ChainState::halted));
-  world.resend_what_alarms_ask_for();
   expect_that_the_advice_keeps_what_is_held();
 }
 
@@ -172,57 +161,66 @@ TEST_F(ForgottenHistoryFromInsideTheGap, ReplicasThatAreAllEmptiedKnowItByWhatTh
   expect_that_the_advice_keeps_what_is_held();
 }
 
-// A file that was kept as the fork came back is offered again and again.
 TEST_F(ForgottenHistoryFromInsideTheGap, APlantThatWasDismissedIsHeardAgainAfterARestart) {
   world.start_plant("s01", backup);
   refusal();
   ASSERT_EQ(rule("dismiss-fork"), ok());
   world.run_for(5s);
-  const SharedBytes waiting = world.link().sent.back();
   refusal();
   for (const NodeName& node : world.up()) world.restart(node);
-  for (int second = 0; second < 15; ++second) {
-    world.deliver(waiting);
-    world.run_for(1s);
-  }
-  ASSERT_THAT(message_of(rule("new-lineage")), HasSubstr("old-gap"));
   expect_that_the_advice_keeps_what_is_held();
 }
 
-TEST_F(ForgottenHistoryFromInsideTheGap, KnownBugARestartTurnsAGuessIntoMemory) {
+TEST_F(ForgottenHistoryFromInsideTheGap, ARestartChangesNothingAboutWhichHistoryIsTheOld) {
   restore_the_plant();
   go_unheard_for(100s);
   world.run_for(10s);
   for (const NodeName& node : world.up()) world.restart(node);
-  ASSERT_TRUE(world.reaches(ChainState::halted));
-  world.resend_what_alarms_ask_for();
-  const std::string said = refusal();
-  ASSERT_THAT(said, HasSubstr("only copy"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(said, HasSubstr("old-gap")), "old-gap");
+  expect_that_the_advice_keeps_what_is_held();
 }
 
-TEST_F(ForgottenHistoryFromInsideTheGap, KnownBugWhatThePlantSavedInTheGapPassesForTheOldHistorys) {
+TEST_F(ForgottenHistoryFromInsideTheGap, WhatThePlantSavedInTheGapDoesNotPassForTheOldHistorys) {
   const Position parted = backup.back()->header().last.position;
   world.start_plant("s01", backup);
-  ASSERT_THAT(refusal(), HasSubstr("--accept old-gap"));
-  ASSERT_EQ(rule("new-lineage", "old-gap"), ok());
-  world.run_for(5s);
-  const Position resumed = world.read().value().snapshot->breaks().at(0).facts.new_after;
-  const Position ended = world.read().value().snapshot->breaks().at(0).facts.old_last;
+  expect_that_the_advice_keeps_what_is_held();
   // None of the old history between the parting and `held_after` ever came.
-  const bool is_mixed = ended > parted || resumed < held_after;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_mixed), "is_mixed");
+  const LineageBreak gap = world.read().value().snapshot->breaks().at(0).facts;
+  EXPECT_LE(gap.old_last, parted);
+  EXPECT_EQ(gap.new_after, held_after);
 }
 
-TEST_F(ForgottenHistoryFromInsideTheGap, WhatIsHeldCanStillBeGivenUp) {
+TEST_F(ForgottenHistoryFromInsideTheGap, WhatIsHeldCanBeLeftOutAndIsKept) {
+  const Landmarks had = ticks_on(world, "o1");
   world.start_plant("s01", backup);
-  ASSERT_THAT(refusal(), HasSubstr("only copy"));
-  ASSERT_EQ(rule("new-lineage", "held-data"), ok());
-  world.resend_what_alarms_ask_for();
+  refusal();
+  const std::string name = fmt::format("{:016x}@0", world.plant().store().epochs().back().id);
+  ASSERT_EQ(office::rule(world, "dismiss-fork", name, "keep"), ok());
   EXPECT_TRUE(world.catches_up());
+  EXPECT_THAT(world.read().value().snapshot->breaks(), testing::IsEmpty());
+  EXPECT_TRUE(world.eventually([&] { return has_alarm(world, "spans_left_out"); }));
+  EXPECT_THAT(ticks_on(world, "o1"), testing::IsSupersetOf(had));
 }
 
-// The held spans then have kUnseenEpoch, and the dismissal records that as the history to keep.
+// A backup of release 0.3.0 has no heads, so only a span or a boundary shows the other history.
+TEST_F(ForgottenHistoryFromInsideTheGap, WhatIsHeldWithoutAHeadStandsForItself) {
+  std::map<NodeName, fake::Disk::Image> images;
+  for (const NodeName& node : world.up()) {
+    images[node] = world.machine(node).disk.image();
+    std::erase_if(images[node],
+                  [](const auto& file) { return file.first.find("/pool/") != std::string::npos; });
+    world.crash(node);
+  }
+  for (const auto& [node, image] : images) {
+    world.machine(node).disk.restore(image);
+    world.start(node);
+  }
+  restore_the_plant();
+  // Nor can the office tell that the plant lacks the gap, until it has sent its own.
+  const std::vector<std::string> quoted = absl::StrSplit(refusal(), '`');
+  ASSERT_TRUE(world.plant().sender().resend(quoted.at(1).substr(strlen("weir resend "))).ok());
+  expect_that_the_advice_keeps_what_is_held();
+}
+
 class ForgottenHistoryAfterAClone : public ForgottenHistoryFromInsideTheGap {
  protected:
   void dismiss_a_clone() {
@@ -233,7 +231,6 @@ class ForgottenHistoryAfterAClone : public ForgottenHistoryFromInsideTheGap {
     world.run_for(1s);
     ASSERT_EQ(rule("dismiss-fork"), ok());
     world.run_for(1s);
-    ASSERT_EQ(newest_epoch(world.any().directory().sources.at("s01").kept.value()), kUnseenEpoch);
   }
 
   void expect_that_the_real_plant_is_followed() {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "link/format/resend_code.h"
 #include "office/cluster/requests.h"
+#include "office/lineage/choice.h"
 #include "office/lineage/succession.h"
 
 namespace weir::office {
@@ -12,15 +12,14 @@ namespace {
 // Two histories that were both heard within this are both being sent.
 constexpr Duration kContestedWithin = 2s;
 constexpr Duration kRetiredHeardFor = 10s;
-// A leader that cannot commit an entry gives up sooner.
-constexpr Duration kSavedWithin = 5s;
-constexpr size_t kRivalEpochsMax = 256;
-constexpr size_t kOthersMax = 16;
-constexpr size_t kOwnSinceForkMax = 512;
-
-std::string another_way(const Manifest& manifest) {
-  return fmt::format("it is at position {}, by another way", manifest.head.position);
-}
+constexpr Duration kCheckEvery = 500ms;
+// Time for the sender's next few files, or for a peer's word of a fork.
+constexpr Duration kManifestPatience = 2s;
+constexpr size_t kUnheardEpochsMax = 256;
+// Packets that have waited in a queue for some minutes still find their head.
+constexpr size_t kLandmarksRemembered = 4096;
+constexpr size_t kLandmarksSaved = 32;
+constexpr std::string_view kLane = "office-partings";
 
 // Whether that history had left this epoch by `position`.
 bool has_left(const Descent& history, uint64_t epoch, Position position) {
@@ -28,31 +27,144 @@ bool has_left(const Descent& history, uint64_t epoch, Position position) {
   return history.epochs.end() - found > 1 && std::next(found)->first <= position;
 }
 
+std::string evidence_against(const Head& head, uint64_t own_lineage) {
+  if (head.manifest.lineage != own_lineage) return "its plant has begun again from nothing";
+  return fmt::format("it is at position {}, by another way", head.tip().position);
+}
+
 }  // namespace
+
+void ForkWatch::start(ForkMemory memory, const std::vector<SignedHead>& heads) {
+  fork_ = std::move(memory.fork);
+  rulings_ = record_.rulings;
+  breaks_ = store_.breaks().size();
+  if (fork_ && fork_->rulings < rulings_) fork_.reset();
+  // Those releases made up an epoch 1 for spans whose head they had forgotten.
+  const std::vector<Epoch>& epochs = memory.furthest.epochs;
+  if (memory.rulings == rulings_ && std::ranges::count(epochs, 1, &Epoch::id) == 0) {
+    learn({head_of(memory.furthest)});
+  }
+  learn(heads);
+  Landmarks ends;
+  for (const auto& [last, span] : tree_.spans()) {
+    if (span.is_held && tree_.ends_a_run(last)) ends.insert(last);
+  }
+  vouch_for_held(ends);
+  heed_rulings();
+}
+
+// A held run that no head is known to lead to stands for itself.
+void ForkWatch::vouch_for_held(const Landmarks& ends) {
+  const Paths known = paths();
+  for (const auto& [last, span] : tree_.spans()) {
+    if (!span.is_held || !ends.contains(last)) continue;
+    if (known.followed.contains(last) || known.others.contains(last)) continue;
+    const SpanHeader& header = span.stored.header();
+    add(head_of(Descent{.lineage = header.lineage, .head = header.last}));
+  }
+}
+
+void ForkWatch::learn(const std::vector<SignedHead>& heads) {
+  for (const SignedHead& head : heads) {
+    if (head.manifest.head.position > Position{}) weigh(add(head));
+  }
+}
+
+Head& ForkWatch::add(SignedHead signed_head) {
+  if (breaks_ != store_.breaks().size()) heed_rulings();
+  const auto [closest, shared] = heads_.closest_to(signed_head.landmarks);
+  const bool goes_on = closest != nullptr && !closest->is_aside && !closest->may_be_ended &&
+                       shared.position > parted_by();
+  const bool is_new = shared != signed_head.manifest.head.landmark();
+  Head& head = heads_.add(std::move(signed_head));
+  if (is_new && !goes_on && !head.is_aside) head.may_be_ended = is_in_an_ended_era(head.epoch());
+  stand(head);
+  return head;
+}
 
 // An epoch that both histories share cannot be retired whole while the store lacks some of it.
 bool ForkWatch::is_retired(uint64_t epoch, Position head) const {
-  return record_.retired_epochs.contains(epoch) ||
-         (record_.kept && has_left(*record_.kept, epoch, head) && has_left(furthest_, epoch, head));
+  return record_.retired_epochs.contains(epoch) || has_left(record_.path.head, epoch, head);
 }
 
-// A stopped chain takes a rival's packets for a gap that the two share.
-bool ForkWatch::is_foreign(uint64_t epoch, const Landmark& head) const {
-  return is_retired(epoch, head.position) || set_aside_landmarks_.has(head) ||
-         (!fork_ && has_left(furthest_, epoch, head.position));
+// A plant that was resumed with its memory goes on in its old epoch, so no ruling can retire that.
+bool ForkWatch::is_in_an_ended_era(uint64_t epoch) const {
+  if (parted_by() == Position{}) return false;
+  const std::vector<LineageExtent> eras = store_.lineages();
+  for (size_t era = 0; era + 1 < eras.size(); ++era) {
+    if (std::ranges::count(eras[era].epochs, epoch, &Epoch::id) > 0) return true;
+  }
+  return false;
+}
+
+// Of the last ruling that followed another history.
+Position ForkWatch::parted_by() const {
+  Position parted;
+  for (const BreakRecord& record : record_.breaks) {
+    if (record.followed) parted = record.facts.doubted_through;
+  }
+  return parted;
+}
+
+void ForkWatch::stand(Head& head) {
+  const Boundary& applied = store_.applied();
+  const Manifest& manifest = head.manifest;
+  const Boundary& comparable = manifest.head.position > applied.position ? applied : manifest.head;
+  const Parting parting = head.parting.value_or(Parting{});
+  const bool parts_before_a_gap =
+      parting.apart && parting.era < store_.breaks().size() &&
+      parting.apart->position <= std::min(applied.position, store_.shared_with_newest(parting.era));
+  head.is_off =
+      has_ruled_breaks() && (parting.from_newest || parts_before_a_gap ||
+                             store_.contradicts(manifest.lineage, manifest.epochs, comparable));
+  head.own_from.reset();
+  const auto is_its_own_from = [&](Position position) {
+    head.own_from = std::min(head.own_from.value_or(position), position);
+  };
+  if (head.is_off && parting.apart) is_its_own_from(parting.apart->position);
+  // Another history may go on from the chosen head too, if the store has passed that.
+  const Landmark chosen = record_.path.head.head.landmark();
+  if (chosen.position > Position{} && head.landmarks.contains(chosen) &&
+      head.epoch() == newest_epoch(record_.path.head) &&
+      (!head.is_off || parting.shared.position < chosen.position)) {
+    head.is_aside = head.is_off && !is_choosing();
+    head.is_ended = head.may_be_ended = false;
+    return;
+  }
+  head.is_aside = head.is_ended || is_retired(head.epoch(), manifest.head.position);
+  if (head.is_ended && parting.shared.position > parted_by()) is_its_own_from(parted_by() + 1);
+  for (const Tip& tip : record_.path.set_aside) {
+    if (tip.epoch != head.epoch() || !head.landmarks.contains(tip.landmark)) continue;
+    head.is_aside = true;
+    is_its_own_from(tip.landmark.position);
+  }
+}
+
+void ForkWatch::weigh(const Head& head) {
+  const auto is_open = [](const Head& one) { return !one.is_aside && !one.may_be_ended; };
+  if (fork_ || record_.pending_break || !has_ruled_breaks() || !is_open(head)) return;
+  if (head.is_off) return declare(evidence_against(head, store_.lineage()));
+  for (const Head& other : heads_.all()) {
+    if (!is_open(other) || !other.contradicts(head)) continue;
+    const auto [first, second] =
+        head.place < other.place ? std::pair(&head, &other) : std::pair(&other, &head);
+    return declare(evidence_against(*second, first->manifest.lineage));
+  }
+}
+
+ForkWatch::Claim ForkWatch::claim_of(const Head& head) const {
+  if (head.is_aside || head.may_be_ended) return Claim::retired;
+  if (head.is_off) return Claim::rival;
+  if (!fork_ && !is_choosing()) return Claim::own;
+  const Head* first = own();
+  return first != nullptr && std::ranges::count(heads_.along(*first), &head) > 0 ? Claim::own
+                                                                                 : Claim::rival;
 }
 
 // If only the history that was set aside goes on, at the pace of a living plant, then the ruling
-// was a mistake. Replays come faster, or out of order. Files that have waited for the ruling are
-// taken in first.
+// was a mistake. Replays come faster, or out of order.
 bool ForkWatch::is_still_sent(const Manifest& retired) {
   const Duration now = runtime_.now();
-  if (retired.standing != Standing::leading) return false;
-  // A file that waits for the ruling is offered again and again.
-  if (fork_ && retired_since_ && retired_since_->session == retired.session &&
-      retired.log_time < retired_since_->log_time) {
-    return false;
-  }
   if (!retired_since_ || retired_since_->session != retired.session ||
       retired_since_->position != store_.position() ||
       abs((retired.log_time - retired_since_->log_time) - (now - retired_since_->at)) >
@@ -64,292 +176,317 @@ bool ForkWatch::is_still_sent(const Manifest& retired) {
          (!own_heard_at || now - *own_heard_at >= kRetiredHeardFor);
 }
 
-std::optional<std::string> ForkWatch::evidence_against(const Manifest& manifest) const {
-  if (manifest.lineage == 0) return std::nullopt;
-  if (!store_.contradicts(manifest.lineage, manifest.epochs, manifest.head) &&
-      !furthest_.contradicts(descent_of(manifest)) &&
-      !(rival_search_.continues(manifest) && rival_search_.finding()->parting.from_newest)) {
-    return std::nullopt;
-  }
-  const uint64_t own_lineage = store_.lineage() != 0 ? store_.lineage() : furthest_.lineage;
-  return manifest.lineage == own_lineage ? another_way(manifest)
-                                         : "its plant has begun again from nothing";
-}
-
-ForkWatch::Claim ForkWatch::judge(const Manifest& manifest, bool is_set_aside) {
-  const bool leading = manifest.standing == Standing::leading;
-  if (is_set_aside) {
-    set_aside_landmarks_.add(manifest, record_.breaks.back().facts.doubted_through + 1);
-  }
-  // A history that has had an election since it was set aside forks the chain anew.
-  is_set_aside |= is_own(newest_epoch(manifest)) && set_aside_landmarks_.follow(manifest);
-  if (is_set_aside) set_aside_heard_at_ = runtime_.now();
-  if (is_set_aside || is_retired(newest_epoch(manifest), manifest.head.position)) {
-    if (!is_still_sent(manifest)) return Claim::retired;
+ForkWatch::Claim ForkWatch::judge(const Manifest& manifest) {
+  if (manifest.head.position == Position{}) return fork_ ? Claim::rival : Claim::own;
+  Head& head = add(head_of(manifest));
+  weigh(head);
+  Claim claim = claim_of(head);
+  const bool is_its_newest =
+      manifest.standing == Standing::leading && manifest.head.landmark() == head.tip();
+  if (claim != Claim::own) other_heard_at_ = runtime_.now();
+  if (is_its_newest && head.is_aside && !record_.pending_break && is_still_sent(manifest)) {
     declare("the history that was set aside is the only one being sent");
-  } else if (std::optional<std::string> evidence = evidence_against(manifest)) {
-    declare(*std::move(evidence));
-    rival_landmarks_.follow(manifest);
-  } else if (fork_ && rival_landmarks_.follow(manifest)) {
-    // The search may have gone on to another of its files.
-  } else {
-    if (manifest.head.position > furthest_.head.position) furthest_ = descent_of(manifest);
-    if (leading) own_ = manifest;
-    if (leading && fork_) own_since_fork_.try_emplace(manifest.head.landmark(), manifest);
-    if (own_since_fork_.size() > kOwnSinceForkMax) own_since_fork_.erase(own_since_fork_.begin());
-    return Claim::own;
+    claim = Claim::rival;
   }
-  if (leading) note_rival(manifest);
-  return Claim::rival;
+  if (is_its_newest && claim != Claim::retired) {
+    head.heard_at = runtime_.now();
+    last_heard_ = head.id;
+  }
+  if (claim == Claim::rival && !head.rival_since) head.rival_since = runtime_.now();
+  if (is_its_newest && claim == Claim::own && fork_) note_rivals_beside(head);
+  if (head.may_be_ended) check();
+  return claim;
 }
 
-// Across a gap, or to an empty store, a rival passes for the chain's own, and the chain's own for a
-// rival. The two change places once the store has come far enough to tell.
-bool ForkWatch::follow_store() {
-  if (!store_.contradicts(furthest_.lineage, furthest_.epochs, furthest_.head)) return false;
-  furthest_ = {};
-  if (!rival_ || record_.retired_epochs.contains(newest_epoch(*rival_)) ||
-      evidence_against(*rival_))
-    return true;
-  furthest_ = descent_of(*rival_);
-  own_ = std::exchange(rival_, std::nullopt);
-  rival_search_.forget();
-  own_since_fork_.clear();
-  beginning_.reset();
-  if (fork_) std::erase_if(fork_->rival_epochs, [this](uint64_t epoch) { return is_own(epoch); });
-  return true;
+// The old plant's last files may come late, so what counts is when they were written.
+void ForkWatch::note_rivals_beside(const Head& own) {
+  const Duration now = runtime_.now();
+  const Result<Duration> age = manifests_.lag_of(own.manifest.head, now);
+  for (Head& other : heads_.all()) {
+    other.ran_beside |= age.ok() && other.rival_since && other.contradicts(own) &&
+                        now - *age > *other.rival_since + kContestedWithin;
+  }
 }
 
-// The plant would have saved that position by now. It can never fill the gap before such a span.
-void ForkWatch::look_for_stray_spans() {
-  const std::optional<Manifest>& newest = manifests_.newest();
-  if (fork_ || !record_.kept || !newest) return;
-  for (const Gap& gap : store_.gaps()) {
-    if (gap.last.position > newest->head.position &&
-        gap.last.log_time + kSavedWithin < newest->log_time) {
-      return declare(fmt::format("a span of it waits after position {}", gap.last.position));
+std::optional<ForkWatch::Claim> ForkWatch::judge(const Origin& origin,
+                                                 const std::vector<PacketLabel>& packets) {
+  Head* head = heads_.with(origin.head);
+  if (head == nullptr && is_retired(origin.epoch, origin.head.position)) return Claim::retired;
+  // A file's packets may overtake its manifest. Its epoch tells, if only one history has that.
+  const auto doubts = [&](const Head& one) {
+    return one.epoch() == origin.epoch && claim_of(one) != Claim::own;
+  };
+  const auto has_it = [&](const Head& one) {
+    return std::ranges::count(one.manifest.epochs, origin.epoch, &Epoch::id) > 0;
+  };
+  const bool is_shared =
+      is_in_an_ended_era(origin.epoch) || std::ranges::any_of(heads_.all(), doubts);
+  const bool is_known = origin.epoch == 0 || std::ranges::any_of(heads_.all(), has_it) ||
+                        std::ranges::count(store_.epochs(), origin.epoch, &Epoch::id) > 0;
+  if (head != nullptr ? head->may_be_ended : is_shared || !is_known) {
+    if (unheard_epochs_.size() >= kUnheardEpochsMax) unheard_epochs_.clear();
+    const Duration since = unheard_epochs_.try_emplace(origin.epoch, runtime_.now()).first->second;
+    if (runtime_.now() - since < kManifestPatience) return std::nullopt;
+    return is_shared || fork_ ? Claim::retired : Claim::own;
+  }
+  unheard_epochs_.erase(origin.epoch);
+  for (Head& later : heads_.all()) {
+    const bool may_follow = later.epoch() == origin.epoch && later.tip() >= origin.head;
+    if (head == nullptr && may_follow) head = &later;
+  }
+  if (head == nullptr) return Claim::own;
+  for (const PacketLabel& packet : packets) {
+    for (const Term& term : packet.terms) {
+      head->landmarks.insert({term.span.range.last, term.span.last_hash});
     }
   }
+  return claim_of(*head);
 }
 
-bool ForkWatch::tick() {
-  const bool strayed = follow_store();
-  if (!strayed && store_.complete_through().era == store_.breaks().size()) {
-    look_for_stray_spans();
-    look_for_partings();
+void ForkWatch::look() {
+  if (breaks_ != store_.breaks().size()) heed_rulings();
+  heads_.join(tree_);
+  for (Head& head : heads_.all()) stand(head);
+  tidy();
+  if (runtime_.now() >= next_check_at_ || (is_choosing() && !is_settled())) check();
+}
+
+// The store itself stands for a head that it has passed.
+void ForkWatch::tidy() {
+  heads_.all().remove_if([this](const Head& head) {
+    const bool is_passed = head.parting && head.checked->first == head.tip() &&
+                           (head.parting->shared == head.tip() ||
+                            (!head.is_off && !head.is_aside && !needs_a_check(head) &&
+                             head.tip().position <= store_.applied().position));
+    return is_passed && head.id != last_heard_ && !record_.pending_break &&
+           head.tip() != store_.applied().landmark();
+  });
+  for (Head& head : heads_.all()) {
+    if (head.landmarks.size() < 2 * kLandmarksRemembered) continue;
+    head.landmarks = heads_.thinned(head, tree_, named_by_the_record(), kLandmarksRemembered);
   }
-  return strayed;
 }
 
-void ForkWatch::look_for_partings() {
-  if (rival_) rival_search_.look(*rival_, [this] { note_parting(*rival_search_.finding()); });
-  if (!own_) return;
-  own_search_.look(*own_, [this] {
-    if (!own_search_.finding()->parting.from_newest) return;
-    const Manifest manifest = own_search_.finding()->manifest;
-    declare(another_way(manifest));
-    if (newest_epoch(furthest_) == newest_epoch(manifest)) furthest_ = {};
-    note_parting(*own_search_.finding());
-    own_.reset();
-    rival_.reset();
-    note_rival(manifest);
-    rival_search_.take_over(own_search_);
+Landmarks ForkWatch::named_by_the_record() const {
+  Landmarks named{record_.path.head.head.landmark()};
+  if (is_choosing()) named.insert(record_.pending_break->followed->head.landmark());
+  for (const Tip& tip : record_.path.set_aside) named.insert(tip.landmark);
+  return named;
+}
+
+std::vector<SignedHead> ForkWatch::signed_heads() const {
+  std::vector<const Head*> ordered;
+  for (const Head& head : heads_.all()) ordered.push_back(&head);
+  std::ranges::sort(ordered, {}, &Head::place);
+  const Landmarks named = named_by_the_record();
+  std::vector<SignedHead> heads;
+  heads.reserve(ordered.size());
+  for (const Head* head : ordered) {
+    heads.push_back({head->manifest, heads_.thinned(*head, tree_, named, kLandmarksSaved),
+                     head->lacks, head->ran_beside});
+  }
+  return heads;
+}
+
+bool ForkWatch::needs_a_check(const Head& head) const {
+  if (!head.checked) return true;
+  if (head.checked->second == store_.position()) return false;
+  return fork_ || is_choosing() ||
+         (!head.is_aside && head.tip().position <= store_.applied().position &&
+          store_.shown(head.tip().position) > head.checked->second);
+}
+
+bool ForkWatch::is_settled() const {
+  return std::ranges::none_of(heads_.all(), [this](const Head& head) {
+    return !head.is_aside && needs_a_check(head) && head.id != last_heard_;
   });
 }
 
-void ForkWatch::note_parting(const PartingSearch::Finding& found) {
-  const Descent rival = descent_of(found.manifest);
-  if (!beginning_ || beginning_->rival.contradicts(rival) ||
-      rival.head.position < beginning_->rival.head.position) {
-    beginning_ = {rival, beginning_of(found.manifest, found.parting, runtime_.wall_ns())};
+void ForkWatch::check() {
+  if (checking_ || !has_ruled_breaks()) return;
+  struct Check {
+    uint64_t id = 0;
+    Landmark tip;
+    absl::AnyInvocable<Result<HeadFinding>()> work;
+    Result<HeadFinding> finding = unavailable("it has not been checked");
+  };
+  const auto checks = std::make_shared<std::vector<Check>>();
+  for (const Head& head : heads_.all()) {
+    const bool has_news = head.id == last_heard_ || (fork_ && !head.is_aside);
+    if (!has_news && !needs_a_check(head) && head.checked->first == head.tip()) continue;
+    std::vector<const Head*> unopposed;
+    for (const Head& other : heads_.all()) {
+      if (!other.is_aside && !other.contradicts(head)) unopposed.push_back(&other);
+    }
+    const Landmarks claimed = tree_.proved_by(landmarks_of(unopposed));
+    const auto in_doubt = [&](const TreeSpan& span) {
+      return (span.is_held && !fork_ && !head.is_aside) || claimed.contains(span.last) ||
+             (fork_ && !span.is_held && span.file && span.file->kind == SpanKind::sealed &&
+              tree_.ends_a_run(span.last));
+    };
+    checks->push_back({head.id, head.tip(), check_head(head, store_, tree_, in_doubt)});
   }
-  if (!found.parting.from_newest) return;
-  rival_landmarks_.add(found.manifest, found.parting.apart->position);
-  std::erase_if(own_since_fork_,
-                [this](const auto& own) { return rival_landmarks_.follow(own.second); });
-  if (rival_landmarks_.has(furthest_.head.landmark())) furthest_ = {};
-  if (!own_since_fork_.empty() &&
-      furthest_.head.position < own_since_fork_.rbegin()->first.position) {
-    furthest_ = descent_of(own_since_fork_.rbegin()->second);
-  }
+  if (checks->empty()) return;
+  checking_ = true;
+  runtime_.offload(
+      kLane,
+      [checks] {
+        for (Check& one : *checks) one.finding = std::exchange(one.work, nullptr)();
+        return ok();
+      },
+      lifetime_.guard([this, checks, position = store_.position()](const Status& /*ran*/) {
+        checking_ = false;
+        next_check_at_ = runtime_.now() + kCheckEvery;
+        for (Check& one : *checks) {
+          const auto head = std::ranges::find(heads_.all(), one.id, &Head::id);
+          if (head == heads_.all().end() || !one.finding.ok()) continue;  // the store mends a file
+          head->checked = {one.tip, position};
+          note(*head, *std::move(one.finding));
+        }
+      }));
 }
 
-void ForkWatch::note_other(Descent other) {
-  const auto same = std::ranges::find_if(
-      others_, [&](const Descent& known) { return !known.contradicts(other); });
-  if (same == others_.end()) {
-    if (others_.size() < kOthersMax) others_.push_back(std::move(other));
-  } else if (same->head.position < other.head.position) {
-    *same = std::move(other);
+void ForkWatch::note(Head& head, HeadFinding finding) {
+  const Parting& parting = finding.parting;
+  const bool shares_an_earlier_era =
+      parting.era < store_.breaks().size() &&
+      parting.shared.position > store_.shared_with_newest(parting.era);
+  head.is_ended = shares_an_earlier_era && is_in_an_ended_era(head.epoch()) &&
+                  (parting.shared == head.tip() || parting.shared.position > parted_by());
+  head.may_be_ended &= !head.is_ended && head.checked->first != head.tip();
+  // Reads stop at a gap in an earlier era, so they say nothing of the newest.
+  if (store_.complete_through().era == store_.breaks().size()) head.parting = parting;
+  head.landmarks.merge(finding.has);
+  stand(head);
+  const uint64_t id = head.id;
+  if (!finding.lacks.empty()) vouch_for_held({*finding.lacks.rbegin()});
+  const auto still_here = std::ranges::find(heads_.all(), id, &Head::id);
+  if (still_here == heads_.all().end()) return;
+  for (Head& other : heads_.all()) {
+    if (finding.lacks.empty() || &other == &head || other.contradicts(head)) continue;
+    const Landmarks theirs = tree_.proved_by(other.landmarks);
+    const auto lacked = std::ranges::find_if(
+        finding.lacks, [&](const Landmark& landmark) { return theirs.contains(landmark); });
+    if (lacked == finding.lacks.end()) continue;
+    other.landmarks.insert(*lacked);
+    head.lacks.insert(*lacked);
   }
+  weigh(head);
+  if (head.parting && (fork_ || is_choosing()) && &head == rival()) note_beginning(head);
 }
 
-void ForkWatch::note_rival(const Manifest& manifest) {
-  note_other(descent_of(manifest));
-  if (rival_ && manifest.session == rival_->session && manifest.counter <= rival_->counter) return;
-  rival_ = manifest;
-  rival_heard_at_ = runtime_.now();
-  if (!fork_ || fork_->rival_epochs.size() >= kRivalEpochsMax) return;
-  for (const uint64_t epoch : foreign_epochs(store_, manifest)) {
-    // The store lacks the epochs that began in a gap, or after it.
-    if (is_own(epoch) || std::ranges::count(fork_->rival_epochs, epoch) > 0) continue;
-    fork_->rival_epochs.push_back(epoch);
+void ForkWatch::note_beginning(const Head& rival) {
+  const Descent history = descent_of(rival.manifest);
+  if (!beginning_ || beginning_->rival.contradicts(history) ||
+      history.head.position < beginning_->rival.head.position) {
+    beginning_ = {history, beginning_of(rival.manifest, *rival.parting, runtime_.wall_ns())};
   }
-  // The rival goes on in an epoch that the chain's own history has left. The store has all of that
-  // epoch that is its own, so it needs no more files from then.
-  const uint64_t newest = newest_epoch(manifest);
-  if (std::ranges::count(store_.epochs(), newest, &Epoch::id) > 0 &&
-      std::ranges::count(fork_->rival_epochs, newest) == 0) {
-    fork_->rival_epochs.push_back(newest);
-  }
-  heed_store();
 }
 
 void ForkWatch::declare(std::string evidence) {
-  if (!fork_) fork_ = Fork{record_.rulings, runtime_.wall_ns(), std::move(evidence)};
+  if (fork_) return;
+  fork_ = Fork{record_.rulings, runtime_.wall_ns(), std::move(evidence)};
+  next_check_at_ = Duration::min();
 }
 
 void ForkWatch::adopt(const std::optional<Fork>& peers_fork) {
   if (!fork_ && peers_fork && peers_fork->rulings >= record_.rulings) fork_ = peers_fork;
 }
 
-bool ForkWatch::take_for_own(const Descent& history) {
-  const bool strayed = furthest_.contradicts(history);
-  if (strayed || history.head.position > furthest_.head.position) furthest_ = history;
-  if (!strayed) return false;
-  own_.reset();
-  rival_.reset();
-  own_search_.forget();
-  rival_search_.forget();
-  own_since_fork_.clear();
-  beginning_.reset();
-  if (fork_) std::erase_if(fork_->rival_epochs, [this](uint64_t epoch) { return is_own(epoch); });
-  return true;
-}
-
-bool ForkWatch::adopt_kept() {
-  const std::optional<Descent>& kept = record_.kept;
-  if (!kept || store_.contradicts(kept->lineage, kept->epochs, kept->head)) return false;
-  // No plant has that epoch, and a new replica lacks the spans that would show whose it is.
-  if (furthest_.epochs.empty() && kept->has_unseen_epoch()) return false;
-  const bool strayed = furthest_.contradicts(*kept);
-  if (strayed) note_other(furthest_);
-  if (strayed || furthest_.epochs.empty()) furthest_ = *kept;
-  return strayed;
-}
-
-bool ForkWatch::heed_rulings() {
+void ForkWatch::heed_rulings() {
   if (fork_ && fork_->rulings < record_.rulings) fork_.reset();
-  // A dismissal keeps the history that has been heard, and with it what shows the rival for one.
-  const bool dismissed = std::exchange(breaks_, record_.breaks.size()) == record_.breaks.size();
-  if (rulings_ >= record_.rulings) return false;
-  const bool gave_up_a_gap = !record_.breaks.empty() && !record_.breaks.back().followed;
-  // Until the store has the history that was chosen, only this tells it from a third. Past a gap,
-  // only this knows the epochs from before it.
-  if (!dismissed && !record_.breaks.empty() &&
-      (!gave_up_a_gap || rulings_ + 1 != record_.rulings)) {
-    furthest_ = record_.breaks.back().followed.value_or(Descent());
+  if (std::exchange(rulings_, record_.rulings) != record_.rulings) retired_since_.reset();
+  if (std::exchange(breaks_, store_.breaks().size()) != store_.breaks().size()) {
+    lifetime_.renew();
+    checking_ = false;
+    if (!is_choosing()) beginning_.reset();
+    for (Head& head : heads_.all()) {
+      head.parting.reset();
+      head.checked.reset();
+      head.may_be_ended = is_in_an_ended_era(head.epoch());
+      head.ran_beside &= is_choosing();
+      head.rival_since.reset();
+    }
   }
-  if (dismissed) {
-    set_aside_landmarks_.add(rival_landmarks_);
-    set_aside_heard_at_ = runtime_.now();
-  } else {
-    set_aside_landmarks_ = {};
-    others_.clear();
+  for (Head& head : heads_.all()) stand(head);
+  // Until the store has the history that was chosen, only its head tells it from a third.
+  std::vector<SignedHead> chosen{head_of(record_.path.head)};
+  if (is_choosing()) chosen.push_back(head_of(*record_.pending_break->followed));
+  learn(chosen);
+  for (const Head& head : heads_.all()) weigh(head);
+}
+
+bool ForkWatch::hears_another() const {
+  return other_heard_at_ && runtime_.now() - *other_heard_at_ < kRetiredHeardFor;
+}
+
+bool ForkWatch::is_astray() const {
+  const Head* chosen = heads_.with(record_.path.head.head.landmark());
+  return chosen != nullptr && chosen->is_off && chosen->is_aside && !record_.pending_break;
+}
+
+const Head* ForkWatch::own() const {
+  if (is_choosing()) return heads_.with(record_.path.head.head.landmark());
+  const std::vector<const Head*> found = heads_.candidates(store_.applied().position);
+  return found.empty() ? nullptr : found.front();
+}
+
+const Head* ForkWatch::rival() const {
+  if (is_choosing()) return heads_.with(record_.pending_break->followed->head.landmark());
+  const Head* first = own();
+  const Head* latest = nullptr;
+  const auto recency = [](const Head& head) { return std::pair(head.heard_at, head.place); };
+  for (const Head& head : heads_.all()) {
+    const bool claims = !head.is_aside || (retired_since_ && head.heard_at > retired_since_->at);
+    const bool differs =
+        head.is_off || head.is_aside || (first != nullptr && first->contradicts(head));
+    if (!claims || !differs || head.epoch() == 0) continue;
+    if (latest == nullptr || recency(head) > recency(*latest)) latest = &head;
   }
-  rival_landmarks_ = {};
-  own_since_fork_.clear();
-  if (!dismissed) beginning_.reset();
-  rulings_ = record_.rulings;
-  own_.reset();
-  rival_.reset();
-  own_search_.forget();
-  rival_search_.forget();
-  retired_since_.reset();
-  return adopt_kept();
+  return latest;
 }
 
-void ForkWatch::heed_store() {
-  if (fork_ && !store_.epochs().empty()) std::erase(fork_->rival_epochs, store_.epochs().back().id);
-}
-
-bool ForkWatch::is_own(uint64_t epoch) const {
-  const auto has_it = [epoch](const std::vector<Epoch>& epochs) {
-    return std::ranges::count(epochs, epoch, &Epoch::id) > 0;
-  };
-  return has_it(furthest_.epochs) || has_it(store_.epochs());
-}
-
-std::vector<Landmark> ForkWatch::foreign_landmarks() const {
-  if (!fork_ && runtime_.now() - set_aside_heard_at_ > kRetiredHeardFor) return {};
-  std::vector<Landmark> landmarks = rival_landmarks_.sample();
-  std::ranges::copy(set_aside_landmarks_.sample(), std::back_inserter(landmarks));
-  return landmarks;
-}
-
-std::optional<Position> ForkWatch::shared_gap_end() const {
-  const std::optional<PartingSearch::Finding>& found = rival_search_.finding();
-  const Position applied = store_.applied().position;
-  if (!fork_ || !rival_ || !found || found->held_seal <= applied || found->parting.apart) {
-    return std::nullopt;
+ForkWatch::Paths ForkWatch::paths() const {
+  std::vector<const Head*> followed;
+  std::vector<const Head*> others;
+  const bool is_disputed = fork_ || is_choosing();
+  if (const Head* first = is_disputed ? own() : nullptr) followed = heads_.along(*first);
+  for (const Head& head : heads_.all()) {
+    if (!is_disputed && claim_of(head) == Claim::own) {
+      followed.push_back(&head);
+    } else if (!head.may_be_ended && std::ranges::count(followed, &head) == 0) {
+      others.push_back(&head);
+    }
   }
-  // Past that seal it is expected to differ from what is held.
-  const Boundary& head = rival_->head.position > found->held_seal ? store_.applied() : rival_->head;
-  if (store_.contradicts(rival_->lineage, rival_->epochs, head)) return std::nullopt;
-  // Then the held span is the rival's own.
-  const auto parts_earlier = [&](const Epoch& epoch) {
-    return epoch.first > applied && epoch.first <= found->held_seal && !is_own(epoch.id);
-  };
-  if (std::ranges::any_of(found->manifest.epochs, parts_earlier)) return std::nullopt;
-  return found->held_seal;
-}
-
-// Whoever sends in an epoch has the same history up to where that began.
-bool ForkWatch::shares_gap(uint64_t epoch, Position end) const {
-  if (shared_gap_end() != end) return false;
-  const std::vector<Epoch>& epochs = rival_search_.finding()->manifest.epochs;
-  const auto found = std::ranges::find(epochs, epoch, &Epoch::id);
-  // If it missed an election of the chain's own history, the held span is the rival's own.
-  return found != epochs.end() && found->first > end &&
-         !lacks_an_epoch(epochs, furthest_.epochs, epochs.front().first, end);
+  return {tree_.proved_by(landmarks_of(followed)), tree_.proved_by(landmarks_of(others))};
 }
 
 std::optional<Successor> ForkWatch::successor() const {
-  // A rival that parted just before a gap passes for the chain's own, until a span shows it.
-  const std::optional<PartingSearch::Finding>& found =
-      (rival_ ? rival_search_ : own_search_).finding();
-  if (!fork_ || !found) return std::nullopt;
-  std::vector<Epoch> old_epochs;
-  if (rival_) old_epochs = manifests_.newest() ? manifests_.newest()->epochs : furthest_.epochs;
-  Successor successor = successor_of_fork(store_, found->manifest, found->parting, old_epochs);
-  successor.began_ns = rival_ && beginning_
+  const Head* next = fork_ || is_choosing() ? rival() : nullptr;
+  if (next == nullptr || !next->parting || !has_ruled_breaks() || needs_a_check(*next)) {
+    return std::nullopt;
+  }
+  Successor successor = successor_of_head(store_, heads_, tree_, own(), *next);
+  const bool has_beginning = beginning_ && !beginning_->rival.contradicts(*successor.rival);
+  successor.began_ns = has_beginning
                            ? beginning_->wall_ns
-                           : beginning_of(found->manifest, found->parting, runtime_.wall_ns());
-  if (!rival_) {
-    successor.may_be_own =
-        knows_epoch_of(store_, found->manifest) ||
-        (record_.kept && newest_epoch(*record_.kept) == newest_epoch(found->manifest));
-    return successor;
-  }
-  if (const std::optional<Position> end = shared_gap_end();
-      end && rival_->kept_after.position <= store_.applied().position) {
-    Range missing{store_.applied().position, store_.applied().position};
-    for (const Gap& gap : store_.gaps()) {
-      if (gap.last.position <= *end) missing.last = gap.last.position;
-    }
-    successor.resend_code = resend_code(store_.source(), rival_->lineage, missing);
-  }
-  successor.old_head = furthest_.head.position;
-  // What was held behind a gap may have made another history the chain's own after all.
-  for (const Descent& other : others_) {
-    if (other.contradicts(descent_of(*rival_)) &&
-        !store_.contradicts(other.lineage, other.epochs, other.head)) {
-      successor.old_head = std::max(successor.old_head, other.head.position);
-    }
-  }
+                           : beginning_of(next->manifest, *next->parting, runtime_.wall_ns());
   const std::optional<Duration> own_heard_at = manifests_.heard_at();
-  successor.contested = own_heard_at && *own_heard_at > rival_heard_at_ - kContestedWithin;
+  if (next->heard_at) successor.silent_for = runtime_.now() - *next->heard_at;
+  successor.contested =
+      own_heard_at && (!next->heard_at || *own_heard_at > *next->heard_at - kContestedWithin);
   return successor;
+}
+
+std::vector<Choice> ForkWatch::choices() const {
+  std::vector<Choice> choices;
+  if (!fork_ || !is_settled()) return choices;
+  for (const Head* head : heads_.candidates(store_.applied().position)) {
+    choices.push_back(choice_of(store_, heads_, head));
+    choices.back().is_being_sent = head->heard_at > runtime_.now() - kRetiredHeardFor;
+  }
+  if (choices.empty()) choices.push_back(choice_of(store_, heads_, nullptr));
+  return choices;
 }
 
 }  // namespace weir::office

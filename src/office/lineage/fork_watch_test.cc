@@ -71,8 +71,7 @@ TEST(Fork, AStrayCloneCanBeDismissed) {
   EXPECT_TRUE(snapshot->breaks().empty());
 }
 
-// The operator who repeats a ruling whose answer was lost must not be told that it is done.
-TEST(Fork, ARulingThatHasNoPlantToFollowSaysSo) {
+TEST(Fork, ARulingFollowsAPlantThatWasLastHeardBeforeARestart) {
   World world({});
   world.run_for(3s);
   const auto refusal = [&] { return message_of(world.run("new-lineage", kRuling).status()); };
@@ -85,7 +84,9 @@ TEST(Fork, ARulingThatHasNoPlantToFollowSaysSo) {
   for (const NodeName& node : world.up()) world.restart(node);
   ASSERT_TRUE(world.eventually([&] { return world.open_replicas() == 3; }));
   world.run_for(3s);
-  EXPECT_THAT(refusal(), testing::StartsWith("no plant has been heard"));
+  EXPECT_EQ(refusal(), "");
+  ASSERT_TRUE(world.eventually([&] { return world.read().ok(); }));
+  EXPECT_EQ(world.read().value().snapshot->breaks().at(0).facts.lineage, rebuilt.store().lineage());
 }
 
 // Leaves o1 cut off, with a history that o2 and o3 do not have.

@@ -1,8 +1,7 @@
-// What waits behind a gap may be the only copy, so no ruling deletes it unasked.
+// What waits behind a gap may be the only copy, so a ruling shows it or keeps it.
 #include <absl/strings/str_split.h>
-#include <gtest/gtest-spi.h>
 
-#include "office/test_world.h"
+#include "office/lineage/test_pool.h"
 #include "store/test_node.h"
 
 namespace weir::office {
@@ -39,9 +38,7 @@ class HeldData : public testing::Test {
   }
 
   Status rule(const std::string& verb, const std::string& accept = "") {
-    std::map<std::string, std::string> arguments = kRuling;
-    arguments["accept"] = accept;
-    return world.run(verb, arguments).status();
+    return office::rule(world, verb, accept);
   }
 
   std::string refusal() {
@@ -64,7 +61,7 @@ class HeldData : public testing::Test {
 
   void resend_and_rule() {
     const std::string said = refusal();
-    ASSERT_THAT(said, HasSubstr("--accept held-data"));
+    ASSERT_THAT(said, HasSubstr("--accept needless-loss,old-gap"));
     const std::vector<std::string> quoted = absl::StrSplit(said, '`');
     ASSERT_EQ(quoted.size(), 3) << said;
     ASSERT_TRUE(world.plant().sender().resend(quoted[1].substr(strlen("weir resend "))).ok());
@@ -120,17 +117,25 @@ TEST_F(HeldData, SoDoesOneThatStandsWhereAHeldSpanEnds) {
 }
 
 // None of its landmarks lies in what is held between the two gaps.
-TEST_F(HeldData, KnownBugAPlantFromInsideASecondGapIsNotAskedForTheFirst) {
+TEST_F(HeldData, APlantFromInsideASecondGapIsAskedForTheFirst) {
   halt_at_a_gap();
   outlast_the_repeats();
   const std::vector<SpanPtr> backup = world.plant().history();
   outlast_the_repeats();
   world.run_for(10s);
-  replace_plant(backup);
+  const test_store::Table saved = replace_plant(backup);
   for (int minutes = 0; minutes < 4; ++minutes) outlast_the_repeats();
   const std::string said = refusal();
-  ASSERT_THAT(said, HasSubstr("only copy"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(said, HasSubstr("weir resend")), "weir resend");
+  const std::vector<std::string> quoted = absl::StrSplit(said, '`');
+  ASSERT_EQ(quoted.size(), 3) << said;
+  ASSERT_TRUE(world.plant().sender().resend(quoted[1].substr(strlen("weir resend "))).ok());
+  ASSERT_TRUE(world.eventually([&] { return rule("new-lineage", "old-gap").ok(); }));
+  world.run_for(5s);
+  const SnapshotPtr shown = world.read().value().snapshot;
+  EXPECT_GT(shown->breaks().at(0).facts.old_last, after_gap);
+  const test_store::Table rows = test_store::table_of(shown);
+  for (const auto& [sample, write] : saved)
+    ASSERT_TRUE(write.position > after_gap || rows.contains(sample));
 }
 
 TEST_F(HeldData, SoDoesOneThatWasDismissedByMistake) {
@@ -146,14 +151,12 @@ TEST_F(HeldData, SoDoesOneThatWasDismissedByMistake) {
   expect_shows(saved, {});
 }
 
-TEST_F(HeldData, KnownBugADismissedPlantThatKeptItsMemoryCannotFillTheGap) {
+TEST_F(HeldData, SoDoesADismissedPlantThatKeptItsMemory) {
   halt_at_a_gap();
-  const std::string code = world.chain().report.alarms.at(0).resend_code;
-  const Position shown = world.read().value().snapshot->position();
   world.run_for(60s);
   const std::vector<SpanPtr> snapshot = world.plant().history();
   world.run_for(5s);
-  replace_plant(world.plant().history());
+  const test_store::Table saved = replace_plant(world.plant().history());
   outlast_the_repeats();
   world.run_for(2s);
   world.plant().stop();
@@ -163,10 +166,11 @@ TEST_F(HeldData, KnownBugADismissedPlantThatKeptItsMemoryCannotFillTheGap) {
   ASSERT_EQ(rule("dismiss-fork"), ok());
   world.run_for(15s);
   ASSERT_THAT(refusal(), HasSubstr("weir resend"));
-  ASSERT_TRUE(world.plant().sender().resend(code).ok());
-  world.run_for(30s);
-  const Position reached = world.office("o1").replica("s01")->store().position();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(reached, shown), "reached");
+  const std::vector<std::string> quoted = absl::StrSplit(refusal(), '`');
+  ASSERT_TRUE(world.plant().sender().resend(quoted.at(1).substr(strlen("weir resend "))).ok());
+  ASSERT_TRUE(world.eventually([&] { return rule("new-lineage", "old-gap").ok(); }));
+  world.run_for(5s);
+  expect_shows(saved, {});
 }
 
 TEST_F(HeldData, ADismissedCloneDoesNotFillAGapThatAnotherRivalShares) {
@@ -177,7 +181,7 @@ TEST_F(HeldData, ADismissedCloneDoesNotFillAGapThatAnotherRivalShares) {
   const Position shown = world.read().value().snapshot->position();
   std::vector<SpanPtr> copy = backup;
   std::erase_if(copy, [&](const SpanPtr& span) { return span->header().last.position > shown; });
-  replace_plant(copy);
+  const test_store::Table saved = replace_plant(copy);
   outlast_the_repeats();
   refusal();
   std::vector<SharedBytes> late;
@@ -197,15 +201,15 @@ TEST_F(HeldData, ADismissedCloneDoesNotFillAGapThatAnotherRivalShares) {
   }
   world.run_for(5s);
   EXPECT_EQ(world.read().value().snapshot->position(), shown);
+  resend_and_rule();
+  expect_shows(saved, {});
 }
 
-TEST_F(HeldData, ItOutlastsARebuiltPlantIfTheGapIsGivenUpFirst) {
+TEST_F(HeldData, ItOutlastsARebuiltPlant) {
   halt_at_a_gap();
   const test_store::Table saved = replace_plant({});
   ASSERT_THAT(refusal(), HasSubstr("--accept old-gap"));
   ASSERT_EQ(rule("new-lineage", "old-gap"), ok());
-  world.run_for(2s);
-  ASSERT_EQ(refusal(), "");
   catch_up_by_the_runbook();
   expect_shows(saved, after_gap);
 }
@@ -215,8 +219,6 @@ TEST_F(HeldData, ItOutlastsAPlantThatWasRestoredFromBeforeTheGap) {
   const test_store::Table saved = replace_plant(early);
   ASSERT_THAT(refusal(), HasSubstr("--accept old-gap"));
   ASSERT_EQ(rule("new-lineage", "old-gap"), ok());
-  world.run_for(2s);
-  ASSERT_EQ(refusal(), "");
   catch_up_by_the_runbook();
   expect_shows(saved, after_gap);
 }
@@ -233,10 +235,7 @@ TEST_F(HeldData, SoDoesTheLastUnsealedStretchBehindAGap) {
   world.run_for(100ms);
   const test_store::Table saved = replace_plant({});
   ASSERT_THAT(refusal(), HasSubstr("--accept old-gap"));
-  for (int gap = 0; gap < 30 && !rule("new-lineage").ok(); ++gap) {
-    ASSERT_EQ(rule("new-lineage", "old-gap"), ok());
-    world.run_for(4s);
-  }
+  ASSERT_EQ(rule("new-lineage", "old-gap"), ok());
   catch_up_by_the_runbook();
   expect_shows(saved, after_gap);
   for (const NodeName& node : world.up()) world.restart(node);
@@ -270,9 +269,11 @@ TEST(LostStart, ARulingNamesWhatTheNewPlantHasAlreadyDropped) {
   World world({.nodes = 3, .plant_retention = 10s});
   world.run_for(3s);
   world.plant().stop();
+  world.link().loss = 1;
   world.start_plant("s01");
   ASSERT_TRUE(
       world.eventually([&] { return world.plant().store().floor().position > Position{}; }, 2min));
+  world.link().loss = 0;
   world.run_for(2s);
   std::map<std::string, std::string> ruling = kRuling;
   EXPECT_THAT(message_of(world.run("new-lineage", ruling).status()),
@@ -281,32 +282,34 @@ TEST(LostStart, ARulingNamesWhatTheNewPlantHasAlreadyDropped) {
   EXPECT_EQ(world.run("new-lineage", ruling).status(), ok());
 }
 
-TEST_F(HeldData, ItGoesIfTheRiskIsAccepted) {
-  halt_at_a_gap();
-  replace_plant({});
-  ASSERT_THAT(refusal(), HasSubstr("--accept held-data"));
-  ASSERT_EQ(rule("new-lineage", "held-data"), ok());
-  catch_up_by_the_runbook();
-  EXPECT_THAT(world.any().office_audit().back().detail, HasSubstr("accepting held-data"));
+TEST(LostStart, NothingIsLostIfThePoolHasThat) {
+  World world({.nodes = 3, .plant_retention = 10s});
+  world.run_for(3s);
+  world.plant().stop();
+  world.start_plant("s01");
+  world.run_for(5s);
+  const test_store::Table first = test_store::table_of(world.plant().store().snapshot());
+  ASSERT_TRUE(
+      world.eventually([&] { return world.plant().store().floor().position > Position{}; }, 2min));
+  world.run_for(2s);
+  ASSERT_EQ(rule(world, "new-lineage"), ok());
+  ASSERT_TRUE(world.catches_up());
+  const test_store::Table shown = test_store::table_of(world.read().value().snapshot);
+  for (const auto& [sample, write] : first) ASSERT_EQ(shown.at(sample).bits, write.bits);
 }
 
-TEST_F(HeldData, ADismissalKeepsItUnlessToldOtherwise) {
+TEST_F(HeldData, ADismissalKeepsIt) {
   halt_at_a_gap();
-  const std::vector<SpanPtr> original = world.plant().history();
   const std::optional<Position> held = first_held_on("o1");
   ASSERT_TRUE(held);
-  for (const char* accept : {"", "held-data"}) {
-    replace_plant(early);
-    ASSERT_TRUE(world.reaches(ChainState::forked));
-    world.run_for(1s);
-    world.plant().stop();
-    world.run_for(1s);
-    ASSERT_EQ(rule("dismiss-fork", accept), ok());
-    world.run_for(3s);
-    EXPECT_EQ(first_held_on("o1"), *accept == 0 ? held : std::nullopt);
-    world.start_plant("s01", original).idle = true;
-    world.run_for(3s);
-  }
+  replace_plant(early);
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  world.run_for(1s);
+  world.plant().stop();
+  world.run_for(1s);
+  ASSERT_EQ(rule("dismiss-fork"), ok());
+  world.run_for(3s);
+  EXPECT_EQ(first_held_on("o1"), held);
 }
 
 TEST_F(HeldData, ADismissalSparesTheEpochThatTheRealPlantBeganInTheGap) {
@@ -323,7 +326,7 @@ TEST_F(HeldData, ADismissalSparesTheEpochThatTheRealPlantBeganInTheGap) {
   world.run_for(15s);
   ASSERT_NE(world.chain().report.state, ChainState::forked);
   for (const ChainAlarm& alarm : world.chain().report.alarms) {
-    ASSERT_TRUE(original.sender().resend(alarm.resend_code).ok());
+    ASSERT_TRUE(alarm.resend_code.empty() || original.sender().resend(alarm.resend_code).ok());
   }
   EXPECT_TRUE(world.reaches(ChainState::live));
 }
@@ -352,14 +355,6 @@ TEST_F(HeldData, AReplicaThatStrayedOntoAClonesHistoryCostsItsPeersNothing) {
   EXPECT_EQ(first_held_on("o2"), held);
 }
 
-TEST(HeldFromTheStart, IsNotTakenForARebuiltPlants) {
-  const Successor successor{.facts = {.lineage = 2},
-                            .rival = Descent{.lineage = 2},
-                            .past_gap = LineageBreak{.lineage = 1, .new_after = {20}}};
-  const ReplicaReport restored{.state = ReplicaState::open, .chain = {.successor = successor}};
-  EXPECT_FALSE(successor_among({&restored}).value().held_is_unheard_of);
-}
-
 class RivalsSpans : public HeldData {
  protected:
   // The chain follows a copy of the plant that writes little. The plant itself goes on unheard.
@@ -371,17 +366,14 @@ class RivalsSpans : public HeldData {
     world.run_for(2s);
     ASSERT_NE(world.chain().report.state, ChainState::forked);
     world.plant().stop();
-    clone_stopped_ns = world.plant().store().applied().wall_ns;
     world.run_for(1s);
     world.link() = {.loss = 1};
     world.start_plant("s01", shared);
     world.run_for(60s);
   }
-
-  int64_t clone_stopped_ns = 0;
 };
 
-TEST_F(RivalsSpans, AReplicaThatTookThemForItsOwnDropsThemOnceItsStoreCanTell) {
+TEST_F(RivalsSpans, AReplicaThatTookThemForItsOwnDoesNotShowThemAsTheOldHistorys) {
   world.network.isolate("o1");
   world.link().divert = [this](const SharedBytes& file) { world.deliver(file, "o2"); };
   follow_a_clone();
@@ -393,13 +385,12 @@ TEST_F(RivalsSpans, AReplicaThatTookThemForItsOwnDropsThemOnceItsStoreCanTell) {
   world.run_for(2s);
   world.link() = {};
   world.run_for(1s);
-  ASSERT_TRUE(world.office("o1").replica("s01")->store().first_held_span());
   world.network.tap = {};
   world.run_for(5s);
   EXPECT_EQ(refusal(), "");
 }
 
-TEST_F(RivalsSpans, NoRefusalAdvisesToShowThemOnTopOfTheOldHistory) {
+TEST_F(RivalsSpans, NoRulingShowsThemOnTopOfTheOldHistory) {
   follow_a_clone();
   std::vector<SpanPtr> strays = world.plant().history();
   strays.erase(strays.begin(), strays.begin() + std::ssize(strays) / 2);
@@ -410,16 +401,11 @@ TEST_F(RivalsSpans, NoRefusalAdvisesToShowThemOnTopOfTheOldHistory) {
       world.office(node).replica("s01")->store().offer(*span->bytes(), [](const auto&) {});
     }
   }
-  const std::string said = refusal();
-  EXPECT_THAT(said, HasSubstr("the new plant's own"));
-  EXPECT_THAT(said, testing::Not(testing::ContainsRegex("give up the gap|resend")));
-  EXPECT_THAT(said, testing::Not(testing::ContainsRegex("old-gap([^,]|,[^m])")));
-  const int64_t held_since_ns = strays.front()->header().after.wall_ns;
-  ASSERT_GT(held_since_ns, clone_stopped_ns);
-  EXPECT_THAT(said, HasSubstr("had stopped before " + format_wall(held_since_ns)));
-  EXPECT_THAT(message_of(rule("new-lineage", "old-gap")), HasSubstr("mixed-histories"));
-  ASSERT_EQ(rule("new-lineage", "held-data"), ok());
+  const Position shown = world.read().value().snapshot->position();
+  ASSERT_EQ(refusal(), "");
   catch_up_by_the_runbook();
+  ASSERT_EQ(world.read().value().snapshot->breaks().size(), 1);
+  EXPECT_EQ(world.read().value().snapshot->breaks().at(0).facts.old_last, shown);
 }
 
 }  // namespace

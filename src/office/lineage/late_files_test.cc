@@ -6,8 +6,6 @@
 namespace weir::office {
 namespace {
 
-using testing::HasSubstr;
-
 enum class Way : uint8_t { upload, landing, landing_with_the_rivals };
 
 class LateFiles : public testing::TestWithParam<std::tuple<Way, TestPlant::Start>> {
@@ -44,19 +42,9 @@ class LateFiles : public testing::TestWithParam<std::tuple<Way, TestPlant::Start
     ASSERT_EQ(world.chain().report.state, ChainState::forked);
   }
 
-  void follow_the_advice(const std::string& refusal) {
-    ASSERT_THAT(refusal, HasSubstr("--accept held-data"));
-    ASSERT_THAT(refusal, HasSubstr("dismiss-fork"));
-    ASSERT_EQ(world.run("dismiss-fork", kRuling).status(), ok());
-    world.run_for(2s);
-    ASSERT_TRUE(world.reaches(ChainState::forked));
-    world.run_for(3s);
-    ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
-  }
-
-  void expect_the_advice_keeps_them() {
-    const Status ruled = world.run("new-lineage", kRuling).status();
-    if (!ruled.ok()) follow_the_advice(message_of(ruled));
+  void expect_a_ruling_shows_them() {
+    ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }))
+        << world.run("new-lineage", kRuling).status();
     world.run_for(5s);
     for (const ChainAlarm& alarm : world.chain().report.alarms) {
       if (!alarm.resend_code.empty())
@@ -78,12 +66,12 @@ class LateFiles : public testing::TestWithParam<std::tuple<Way, TestPlant::Start
 
 TEST_P(LateFiles, AFewAreKeptByAnOperatorWhoAcceptsNoRisk) {
   restore_with_files_on_their_way(3s);
-  expect_the_advice_keeps_them();
+  expect_a_ruling_shows_them();
 }
 
 TEST_P(LateFiles, SoAreMany) {
   restore_with_files_on_their_way(40s);
-  expect_the_advice_keeps_them();
+  expect_a_ruling_shows_them();
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -91,7 +79,7 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Combine(testing::Values(Way::upload, Way::landing, Way::landing_with_the_rivals),
                      testing::Values(TestPlant::Start::from_disk, TestPlant::Start::with_memory)));
 
-TEST(LateFilesOnDisk, OutlastARestartOfTheWholeOfficeAndAreNamedWhileTheirNodeIsDown) {
+TEST(LateFilesOnDisk, OutlastARestartOfTheWholeOfficeAndTheLossOfTheNodeThatTookThem) {
   World world({});
   world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o6"); };
   world.run_for(3s);
@@ -108,12 +96,6 @@ TEST(LateFilesOnDisk, OutlastARestartOfTheWholeOfficeAndAreNamedWhileTheirNodeIs
   world.run_for(5s);
   world.crash("o6");
   world.run_for(5s);
-  EXPECT_THAT(message_of(world.run("new-lineage", kRuling).status()),
-              HasSubstr("node that is down"));
-
-  world.start("o6");
-  world.run_for(3s);
-  ASSERT_EQ(world.run("dismiss-fork", kRuling).status(), ok());
   ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
   world.run_for(2s);
   EXPECT_EQ(world.read().value().snapshot->breaks().at(0).facts.old_last,

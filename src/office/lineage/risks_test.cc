@@ -8,24 +8,24 @@ namespace {
 using testing::AllOf;
 using testing::HasSubstr;
 
-const std::vector<Risk> kTwo = risks_of({.may_be_own = true, .parting_unseen = true}, "s01");
+const std::vector<Risk> kTwo =
+    risks_of({.parting_unseen = true, .old_gaps = Range{{4}, {8}}}, "s01");
 
 TEST(Risks, ARefusalShowsEveryOneThatApplies) {
   EXPECT_THAT(message_of(accept(kTwo, "").status()),
-              AllOf(HasSubstr("dismiss-fork"), HasSubstr("may undo later corrections"),
-                    HasSubstr("--accept same-history,unseen-parting")));
+              AllOf(HasSubstr("positions 5 to 8"), HasSubstr("may undo later corrections"),
+                    HasSubstr("--accept unseen-parting,old-gap")));
 }
 
 TEST(Risks, AcceptingOneWaivesNoOther) {
-  EXPECT_THAT(message_of(accept(kTwo, "same-history,needless-loss").status()),
+  EXPECT_THAT(message_of(accept(kTwo, "old-gap,needless-loss").status()),
               HasSubstr("may undo later corrections"));
-  EXPECT_FALSE(accept(risks_of({.plant_has_gap = true}, "s01"), "same-history").ok());
+  EXPECT_FALSE(accept(risks_of({.plant_has_gap = true}, "s01"), "old-gap").ok());
 }
 
 TEST(Risks, OnlyThoseThatWereTakenGoOnRecord) {
-  EXPECT_EQ(accept(kTwo, "unseen-parting,needless-loss,same-history").value(),
-            "same-history,unseen-parting");
-  EXPECT_EQ(accept({}, "same-history").value(), "");
+  EXPECT_EQ(accept(kTwo, "unseen-parting,needless-loss,old-gap").value(), "unseen-parting,old-gap");
+  EXPECT_EQ(accept({}, "old-gap").value(), "");
 }
 
 }  // namespace

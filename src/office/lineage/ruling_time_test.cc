@@ -7,6 +7,10 @@ namespace {
 
 using testing::HasSubstr;
 
+// It has no room in its pools, so a new history comes only by the diode, after the ruling.
+const World::Options kWithoutPools{.nodes = 3,
+                                   .office = {.chain = {.store = {.held_bytes_max = 0}}}};
+
 std::optional<int64_t> shown_ns(World& world) {
   return world.read().value().status.shown_through_ns();
 }
@@ -68,7 +72,7 @@ TEST(CompleteThrough, IsWithheldUntilTheNewHistoryShowsThatItNeedNotGoBack) {
 }
 
 TEST(CompleteThrough, StaysWithheldIfThatHistoryDoesNotCome) {
-  World world({.nodes = 3});
+  World world(kWithoutPools);
   const int64_t before_ns = restore_with_two_elections(world);
   world.run_for(1min);
   expect_withheld(world, before_ns);
@@ -81,7 +85,7 @@ TEST(CompleteThrough, StaysWithheldIfThatHistoryDoesNotCome) {
 }
 
 TEST(CompleteThrough, StaysWithheldThroughAFurtherRuling) {
-  World world({.nodes = 3});
+  World world(kWithoutPools);
   const int64_t before_ns = restore_with_two_elections(world);
   world.plant().stop();
   world.run_for(5s);
@@ -91,7 +95,7 @@ TEST(CompleteThrough, StaysWithheldThroughAFurtherRuling) {
   world.run_for(3s);
   world.link().loss = 1;
   auto ruling = kRuling;
-  ruling["accept"] = "held-data";
+  ruling["accept"] = "old-gap";
   ASSERT_EQ(world.run("new-lineage", ruling).status(), ok());
   world.run_for(3s);
   expect_withheld(world, before_ns);
@@ -313,7 +317,7 @@ TEST(CompleteThrough, AnOperatorMayVouchForThePlantsClockInstead) {
 
 // The replicas have lost the time, as in a restore from a backup that lacks a file.
 TEST(CompleteThrough, DoesNotGoBackWhileANewLineageRepeatsOlderBoundaries) {
-  World world({.nodes = 3});
+  World world(kWithoutPools);
   world.run_for(13s);
   const std::vector<SpanPtr> backup = world.plant().history();
   world.run_for(20s);

@@ -4,7 +4,8 @@
 
 #include <absl/strings/str_split.h>
 
-#include "office/test_world.h"
+#include "office/lineage/test_pool.h"
+#include "store/lineage/history.h"
 #include "store/test_node.h"
 
 namespace weir::office {
@@ -22,7 +23,6 @@ class ForgottenHistory : public testing::Test {
     world.plant().idle = true;
     world.run_for(3s);
     saved = test_store::table_of(world.plant().store().snapshot());
-    stopped_ns = world.plant().store().applied().wall_ns;
     world.plant().stop();
     world.run_for(1s);
     held_after = world.office("o1").replica("s01")->store().first_held_seal().value();
@@ -46,7 +46,7 @@ class ForgottenHistory : public testing::Test {
     const auto is_held_seal = [&](const SpanPtr& span) {
       const Boundary& last = span->header().last;
       return last.position > held_after && span->header().closes_seal() &&
-             store.holds_span_ending_at(last.landmark());
+             store.history().newest().era().entries().contains(last.position);
     };
     const Position end =
         (*std::ranges::find_if(world.plant().history(), is_held_seal))->header().last.position;
@@ -62,7 +62,7 @@ class ForgottenHistory : public testing::Test {
     return newest;
   }
 
-  // As a restore leaves it: with its spans, but not what it had heard.
+  // As a restore leaves it: with its spans and heads, but not what it had found.
   fake::Disk::Image image_without_memory(const NodeName& node) {
     fake::Disk::Image image = world.machine(node).disk.image();
     EXPECT_EQ(image.erase("/data/chains/s01/replica"), 1);
@@ -97,9 +97,7 @@ class ForgottenHistory : public testing::Test {
   }
 
   Status rule(const std::string& verb, const std::string& accept = "") {
-    std::map<std::string, std::string> arguments = kRuling;
-    arguments["accept"] = accept;
-    return world.run(verb, arguments).status();
+    return office::rule(world, verb, accept);
   }
 
   std::string refusal() {
@@ -114,23 +112,11 @@ class ForgottenHistory : public testing::Test {
       ASSERT_TRUE(write.position <= after || shown.contains(sample)) << write;
   }
 
-  // Times of this form sort as text.
-  bool calls_it_the_new_plants(const std::string& said) const {
-    const std::vector<std::string> parts = absl::StrSplit(said, "had stopped before ");
-    return parts.size() == 2 && parts[1] > format_wall(stopped_ns + Duration(1s).count());
-  }
-
   // For a plant that lacks the end of the gap.
   void expect_that_the_advice_keeps_what_is_held() {
-    ASSERT_THAT(refusal(), testing::HasSubstr("first give up the gap with --accept old-gap"));
+    const std::string said = refusal();
+    ASSERT_THAT(said, testing::EndsWith("use --accept old-gap"));
     ASSERT_EQ(rule("new-lineage", "old-gap"), ok());
-    expect_that_the_last_ruling_keeps_what_was_held();
-  }
-
-  void expect_that_the_last_ruling_keeps_what_was_held() {
-    world.run_for(5s);
-    const bool deletes = calls_it_the_new_plants(refusal());
-    ASSERT_EQ(rule("new-lineage", deletes ? "unseen-parting,held-data" : "unseen-parting"), ok());
     world.resend_what_alarms_ask_for();
     ASSERT_TRUE(world.catches_up());
     expect_shows_what_was_saved_after(held_after);
@@ -140,7 +126,6 @@ class ForgottenHistory : public testing::Test {
   std::vector<SpanPtr> backup;
   test_store::Table saved;
   Position held_after;
-  int64_t stopped_ns = 0;
 };
 
 }  // namespace weir::office

@@ -18,7 +18,6 @@ constexpr Duration kAwaitedPatience = 1s;
 constexpr Duration kCatchUpPatience = 5s;
 constexpr Duration kRememberEvery = 5s;
 constexpr Duration kRememberThroughEvery = 1s;
-constexpr uint64_t kUnappliedBytesMax = 64 << 20;
 
 }  // namespace
 
@@ -40,10 +39,12 @@ Result<Replica::Disk> Replica::load(Environment environment, const std::string& 
   WEIR_ASSIGN(disk.memory, std::move(memory));
   WEIR_TRY(storage::adopt_inserted_breaks(environment.fs, store_options.folder, facts_of(breaks)));
   WEIR_ASSIGN(disk.store, OfficeStore::open(environment, store_options));
+  WEIR_ASSIGN(disk.pool, Histories::load(environment.fs, *disk.store));
   return disk;
 }
 
-Replica::Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord record)
+Replica::Replica(Node node, Calls& transfers, Disk disk, const ChainOptions& options,
+                 SourceRecord record)
     : node_(node),
       folder_(std::move(disk.folder)),
       options_(options),
@@ -52,9 +53,7 @@ Replica::Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord
       installer_(node.environment, *store_,
                  {folder_ + "/spool", options.spool_bytes_max, record.rulings},
                  [this](Range range) {
-                   if (!forked_) recall_history(recall_.from_refusal(range, forks_.furthest()));
-                   forks_.declare(fmt::format("a span of positions {} to {} does not continue it",
-                                              range.after + 1, range.last));
+                   histories_.note_refusal(range);
                    heed_peers();
                  }),
       repair_(node.environment.runtime, node.exchange, *store_),
@@ -64,15 +63,20 @@ Replica::Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord
       dissent_(peers_, quorum_read_, repair_),
       lone_damage_(*store_, peers_),
       manifests_(options.transit, std::move(disk.memory.hearing), disk.through),
-      forks_(node.environment.runtime, *store_, record_, manifests_, std::move(disk.memory.forks)),
-      recall_(*store_, !forks_.furthest().epochs.empty(), node.environment.runtime.wall_ns()),
-      replays_(node.environment.runtime, *store_, record_),
+      histories_({node.environment, transfers, *store_, installer_.receiver().seal_files(), record_,
+                  manifests_},
+                 std::move(disk.pool), folder_, options.spool_bytes_max),
+      forks_(histories_.forks()),
       old_ends_(node.environment.runtime, *store_, record_, [this] { store_changed(); }),
       old_import_(node.environment, *store_, folder_ + "/spool/import", options.spool_bytes_max),
       diagnosis_(options.silence, now()),
       gated_since_(now()) {
   store_->on_change([this] { store_changed(); });
   store_->start();
+  // The heads stand by the rulings, and the first `adopt` by having had no placement.
+  record_ = record;
+  record_.placement = {};
+  histories_.start(std::move(disk.memory.forks));
   adopt(std::move(record));
   store_changed();
 }
@@ -120,34 +124,21 @@ void Replica::adopt(SourceRecord record) {
     close_gate();
     gated_since_ = now();
   }
-  if (record.rulings != record_.rulings) {
-    const std::optional<Descent>& kept = record.kept;
-    has_dismissed_history_ = kept && record.breaks.size() == store_->breaks().size() &&
-                             store_->contradicts(kept->lineage, kept->epochs, kept->head);
-  }
   // What was heard before a ruling may be of the history that it set aside.
   if (record.rulings != record_.rulings && !record_.placement.replicas.empty()) {
     manifests_.start_over(false);
-    recall_.heed_ruling();
-    if (record.held_dropped_by > record_.rulings) store_->pool_held();
   }
-  if (record.breaks.size() != record_.breaks.size()) {
-    unapplied_.clear();
-    quorum_read_.start_over();
-  }
+  if (record.breaks.size() != record_.breaks.size()) quorum_read_.start_over();
   record_ = std::move(record);
   installer_.receiver().set_generation(record_.rulings);
   follow_rulings();
   clocks_.forget_all_but(peers());
-  if (forks_.heed_rulings()) give_up_strayed_spans({});
+  histories_.heed_rulings();
   // Detaching ends a pull, which a stopped replica must not go on with.
   if (state() == ReplicaState::leaving) node_.exchange.detach(store_->source());
   node_.exchange.attach(*store_, peers_.holders());
   heed_peers();
   start_next_lineage();
-  if (forked_) return;
-  unapplied_bytes_ = 0;
-  for (LiveDelivery& delivery : std::exchange(unapplied_, {})) take(std::move(delivery));
 }
 
 void Replica::close_gate() {
@@ -164,11 +155,8 @@ void Replica::doubt_disk() {
 }
 
 void Replica::update_pause() {
-  fills_through_ = is_between_lineages() ? std::nullopt : forks_.shared_gap_end();
-  store_->set_ceiling(fills_through_);
-  installer_.receiver().pause((forked_ && !fills_through_) || record_.awaited ||
-                              is_between_lineages() || wrong_era() ||
-                              state() == ReplicaState::leaving);
+  installer_.receiver().divert(is_stopped() ? &histories_.sink() : nullptr);
+  installer_.receiver().pause(is_closed() || (record_.pending_break && !is_stopped()));
 }
 
 void Replica::store_changed() {
@@ -178,7 +166,6 @@ void Replica::store_changed() {
   }
   position_ = store_->position();
   manifests_.through().stand_at(position_, store_->complete_through().era);
-  recall_.heed_store(forked_);
   // Across a gap, or to an empty store, a rival passes for the chain's own.
   if (const std::optional<Manifest>& heard = manifests_.newest();
       heard && store_->contradicts(heard->lineage, heard->epochs, heard->head)) {
@@ -200,7 +187,7 @@ void Replica::tick(bool may_open, bool node_is_busy) {
   dissent_.tick(now());
   lone_damage_.tick(now(), forked_);
   heed_retention();
-  if (!is_between_lineages() && forks_.tick()) give_up_strayed_spans(recall_.held_at_opening());
+  tend_pool();
   heed_peers();
   start_next_lineage();
   if (node_.roster.queued_bytes(store_->source(), self()) > 0) {
@@ -217,6 +204,9 @@ void Replica::tick(bool may_open, bool node_is_busy) {
   chain_report_.successor = successor();
   earlier_gap_.examine(*store_, manifests_.newest(), facts.peer_is_ahead || !is_open(), now(),
                        chain_report_);
+  if (const std::optional<Alarm> alarm = histories_.left_out_alarm()) {
+    chain_report_.alarms.push_back({*alarm});
+  }
   report_time();
   if (now() - remembered_at_ >= kRememberEvery) remember();
   if (now() - through_remembered_at_ >= kRememberThroughEvery) remember_through();
@@ -254,20 +244,20 @@ void Replica::mend() {
 }
 
 // Whether the file is of this chain's history.
-bool Replica::hear(const Manifest& manifest, uint64_t file_bytes, bool is_set_aside) {
-  const bool leaderless = manifest.standing == Standing::no_quorum;
-  if (!leaderless && !is_set_aside && recall_.is_blank()) recall_history_against(manifest);
-  if (!leaderless && !is_set_aside && !record_.retired_epochs.contains(newest_epoch(manifest)) &&
-      recall_.is_borne_out(manifest, forks_.furthest())) {
-    forks_.take_for_own(descent_of(manifest));
-  }
+bool Replica::hear(const Manifest& manifest, uint64_t file_bytes) {
   const ForkWatch::Claim claim =
-      leaderless ? ForkWatch::Claim::rival : forks_.judge(manifest, is_set_aside);
+      manifest.standing == Standing::no_quorum ? ForkWatch::Claim::rival : forks_.judge(manifest);
+  if (is_between_lineages()) return claim == ForkWatch::Claim::own;
   if (claim == ForkWatch::Claim::rival && manifest.standing != Standing::exported) {
     manifests_.overheard(manifest, now());
   }
   if (claim != ForkWatch::Claim::own) return false;
-  for (const SealSum& seal : manifest.seals) store_->check_seal(seal.range, seal.row_checksum);
+  // A plant that was resumed with its memory may close a seal of the same range, with other rows.
+  const Position shared =
+      manifest.seals.empty() ? Position{} : store_->last_end_among(landmarks_in(manifest));
+  for (const SealSum& seal : manifest.seals) {
+    if (seal.range.last <= shared) store_->check_seal(seal.range, seal.row_checksum);
+  }
   if (manifest.standing == Standing::leading) {
     manifests_.heard(manifest, file_bytes, {now(), wall_ns()}, newest_shown());
   }
@@ -276,54 +266,31 @@ bool Replica::hear(const Manifest& manifest, uint64_t file_bytes, bool is_set_as
 
 void Replica::take(LiveDelivery delivery) {
   if (delivery.waited) installer_.receiver().expect_late_packets();
-  if (is_between_lineages() || replays_.is_behind()) return;
-  const Origin origin = delivery.origin;
-  const std::optional<Landmark> telling = replays_.telling_landmark(delivery.manifest);
-  replays_.check(
-      origin.epoch, origin.head, telling,
-      [this, delivery = std::move(delivery)](const Result<ReplaySieve::Kind>& kind) mutable {
-        if (!kind.ok() || *kind == ReplaySieve::Kind::replay || is_between_lineages()) return;
-        const bool own =
-            hear(delivery.manifest, delivery.file_bytes, *kind == ReplaySieve::Kind::late);
-        heed_peers();
-        if (own) take_live(std::move(delivery));
-      });
-}
-
-void Replica::take_live(LiveDelivery delivery) {
-  if (!forked_) return installer_.receiver().take_live(delivery.packets);
-  if (delivery.packets.empty() || unapplied_bytes_ > kUnappliedBytesMax) return;
-  unapplied_bytes_ += tagged::encode(delivery).size();
-  unapplied_.push_back(std::move(delivery));
+  const bool own = hear(delivery.manifest, delivery.file_bytes);
+  heed_peers();
+  if (own && !installer_.receiver().paused())
+    return installer_.receiver().take_live(delivery.packets);
+  if (!record_.awaited) histories_.keep_live(delivery.packets);
 }
 
 void Replica::take(const Origin& origin, PacketRun packets, Callback<Status> done) {
-  replays_.check(origin.epoch, origin.head, std::nullopt,
-                 [this, origin, packets = std::move(packets),
-                  done = std::move(done)](const Result<ReplaySieve::Kind>& kind) mutable {
-                   if (!kind.ok()) return done(kind.status());
-                   if (*kind != ReplaySieve::Kind::other) return done(ok());
-                   const bool fills =
-                       fills_through_ && forks_.shares_gap(origin.epoch, *fills_through_);
-                   if (!fills && forks_.is_foreign(origin.epoch, origin.head)) return done(ok());
-                   if (installer_.receiver().paused()) {
-                     return done(refused("{} is stopped, and takes no spans", store_->source()));
-                   }
-                   if (!forked_ && awaits_manifest_of(origin.epoch)) {
-                     return done(unavailable("the sender of these spans has not been heard yet"));
-                   }
-                   last_origin_ = origin;
-                   installer_.receiver().take(std::move(packets), std::move(done));
-                 });
+  if (installer_.receiver().paused()) {
+    return done(refused("{} is stopped, and takes no spans", store_->source()));
+  }
+  const std::optional<ForkWatch::Claim> claim = forks_.judge(origin, packets.labels);
+  if (!claim) return done(unavailable("the sender of these spans has not been heard yet"));
+  if (claim != ForkWatch::Claim::own) {
+    return histories_.keep(origin.epoch, std::move(packets), std::move(done));
+  }
+  last_origin_ = origin;
+  installer_.receiver().take(std::move(packets), std::move(done));
 }
 
 // And acts on a fork, whoever found it.
 void Replica::heed_peers() {
-  std::vector<const ReplicaReport*> reports;
   for (const NodeName& peer : peers_.holders()) {
     if (const ReplicaReport* report = peers_.report_of(peer)) {
       forks_.adopt(report->fork);
-      reports.push_back(report);
       if (record_.placement.is_replica(peer) && report->state != ReplicaState::failed) {
         clocks_.hear(peer, report->wall_ns, now() - node_.roster.silent_for(peer));
       }
@@ -333,16 +300,6 @@ void Replica::heed_peers() {
       }
     }
   }
-  // The first peer to be heard may be the one that has strayed.
-  const auto is_heard = [this](const NodeName& peer) { return peers_.report_of(peer) != nullptr; };
-  if (recall_.is_blank() && !is_between_lineages() &&
-      (is_open() || std::ranges::all_of(peers(), is_heard))) {
-    recall_history(recall_.from_peers(reports, record_.rulings));
-  }
-  if (forks_.furthest().has_unseen_epoch() && !is_between_lineages()) {
-    recall_history(recall_.from_witness(reports));
-  }
-  forks_.heed_store();
   if (std::exchange(forked_, forks_.fork().has_value()) != forks_.fork().has_value()) remember();
   update_pause();
 }
@@ -365,7 +322,9 @@ void Replica::heed_retention() {
 
 std::optional<Successor> Replica::successor() const {
   const std::optional<Manifest>& newest = manifests_.newest();
-  if (chain_report_.state != ChainState::halted || !newest) return forks_.successor();
+  if (is_stopped() || chain_report_.state != ChainState::halted || !newest) {
+    return histories_.successor();
+  }
   return successor_of_gap(*store_, *newest);
 }
 

@@ -9,11 +9,9 @@
 #include "office/cluster/roster.h"
 #include "office/intake/deliveries.h"
 #include "office/lineage/earlier_gap.h"
-#include "office/lineage/fork_watch.h"
-#include "office/lineage/history_recall.h"
+#include "office/lineage/histories.h"
 #include "office/lineage/old_ends.h"
 #include "office/lineage/old_import.h"
-#include "office/lineage/replay_sieve.h"
 #include "office/replica/diagnosis.h"
 #include "office/replica/dissent.h"
 #include "office/replica/gate.h"
@@ -52,6 +50,7 @@ class Replica final : QuorumRead::Reader {
     std::unique_ptr<OfficeStore> store;
     ReplicaMemory memory;
     CompleteThrough::Saved through;
+    Histories::Disk pool;
   };
 
   static constexpr std::string_view kDiskLane = "office-disk";
@@ -61,8 +60,9 @@ class Replica final : QuorumRead::Reader {
                            const std::string& folder, const ChainOptions& options,
                            const std::vector<BreakRecord>& breaks);
 
-  // `record` must name this node as a holder, here and in `adopt`.
-  Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord record);
+  // `record` must name this node as a holder, here and in `adopt`. Large messages go by
+  // `transfers`.
+  Replica(Node node, Calls& transfers, Disk disk, const ChainOptions& options, SourceRecord record);
   ~Replica() override;
 
   void adopt(SourceRecord record);
@@ -95,11 +95,12 @@ class Replica final : QuorumRead::Reader {
   // Between any two tasks:
   // - its node is one of the chain's holders, and it is open only as one of its replicas;
   // - it shows no less than it has stored as files, and has applied nothing beyond a gap;
-  // - it takes no span while its chain is stopped by a fork, but for a gap that the rival shares.
+  // - its store takes no span from the diode while its chain is stopped by a fork.
   void check_invariants() const;
   ReplicaReport report() const;
   void report(Metrics& metrics) const;
   CompleteThrough::Saved complete_through() const { return manifests_.through().saved(); }
+  Histories& histories() { return histories_; }
   OfficeStore& store() { return *store_; }
   SpanReceiver& receiver() { return installer_.receiver(); }
   // Of the last sealed packets that it took as its own history's.
@@ -143,20 +144,18 @@ class Replica final : QuorumRead::Reader {
   bool has_ruled_breaks() const;
   bool is_between_lineages() const;
   void start_next_lineage();
-  void give_up_strayed_spans(Position from);
-  void recall_history_against(const Manifest& manifest);
-  void recall_history(const std::optional<Descent>& history);
+  bool is_stopped() const;
+  bool is_closed() const;
+  void tend_pool();
   Boundary newest_shown() const;
   std::optional<size_t> wrong_era() const;
   std::vector<const ReplicaReport*> peers_with_these_breaks() const;
   bool has_peer_with(size_t era) const;
   bool old_ends_are_disputed() const;
   std::optional<Alarm> lineage_alarm() const;
-  bool awaits_manifest_of(uint64_t epoch);
   Diagnosis::Facts facts_for_diagnosis() const;
   void mend();
-  bool hear(const Manifest& manifest, uint64_t file_bytes, bool is_set_aside);
-  void take_live(LiveDelivery delivery);
+  bool hear(const Manifest& manifest, uint64_t file_bytes);
   void heed_peers();
   void heed_retention();
   std::optional<Successor> successor() const;
@@ -187,9 +186,8 @@ class Replica final : QuorumRead::Reader {
   LoneDamage lone_damage_;
   PeerClocks clocks_;
   ManifestTracker manifests_;
-  ForkWatch forks_;
-  HistoryRecall recall_;
-  ReplaySieve replays_;
+  Histories histories_;
+  ForkWatch& forks_;
   OldEnds old_ends_;
   OldImport old_import_;
   Diagnosis diagnosis_;
@@ -201,12 +199,6 @@ class Replica final : QuorumRead::Reader {
   Duration gated_since_;
   bool starting_lineage_ = false;
   bool forked_ = false;
-  bool has_dismissed_history_ = false;  // as found at the last ruling, or on opening
-  std::optional<Position> fills_through_;
-  std::map<uint64_t, Duration> unheard_epochs_;  // since when their packets have been coming
-  // Of its own history, from nodes that had yet to learn of the fork, and so kept no copy.
-  std::vector<LiveDelivery> unapplied_;
-  uint64_t unapplied_bytes_ = 0;
   Duration remembered_at_{};
   std::string remembered_;
   Duration through_remembered_at_{};

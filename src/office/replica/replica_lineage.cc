@@ -9,10 +9,6 @@
 namespace weir::office {
 namespace {
 
-// Time for the sender's next few files, or for a peer's word of a fork.
-constexpr Duration kManifestPatience = 2s;
-constexpr size_t kUnheardEpochsMax = 256;
-
 bool begins_with(const std::vector<BreakRecord>& ruled, const std::vector<LineageBreak>& stored) {
   return std::ranges::mismatch(ruled, stored, {}, &BreakRecord::facts).in2 == stored.end();
 }
@@ -34,8 +30,10 @@ void Replica::start_next_lineage() {
   const BreakRecord& next = record_.breaks[made];
   store_->start_lineage(made, next.facts, lifetime_.guard([this](const Status& started) {
     starting_lineage_ = false;
-    if (started.ok()) return update_pause();
-    log::warning("new lineage of {}: {}", store_->source(), message_of(started));
+    if (!started.ok())
+      return log::warning("new lineage of {}: {}", store_->source(), message_of(started));
+    histories_.heed_rulings();
+    update_pause();
   }));
 }
 
@@ -45,47 +43,31 @@ void Replica::take(OldExport file, OldImport::Done done) {
   old_import_.take(std::move(file), std::move(done));
 }
 
-// They would be applied once the gap is filled, here and on the peers that fetch them.
-void Replica::give_up_strayed_spans(Position from) {
-  store_->pool_held([from](const SpanHeader& held) { return held.after.position >= from; });
-  unapplied_.clear();
+// Whether it waits for a ruling on a fork, or for the break that one has asked for.
+bool Replica::is_stopped() const {
+  return forked_ || (record_.pending_break && record_.pending_break->followed);
 }
 
-void Replica::recall_history_against(const Manifest& manifest) {
-  const Descent heard = descent_of(manifest);
-  std::optional<Descent> held = recall_.from_held_spans(heard);
-  // That has this plant's epochs in the gap, which may be a clone's. The real plant could never
-  // take its place, as it can that of a history with kUnseenEpoch.
-  if (const std::optional<Descent>& kept = record_.kept;
-      held && kept && kept->has_unseen_epoch() &&
-      store_->holds_span_ending_at(kept->head.landmark())) {
-    held = kept;
-  }
-  recall_history(held);
-  if (forked_ || forks_.furthest().contradicts(heard) ||
-      !store_->contradicts(heard.lineage, {}, heard.head)) {
-    return;
-  }
-  recall_history(recall_.from_refusal({heard.head.position, heard.head.position}, heard));
+// Whether its store can take no span at all.
+bool Replica::is_closed() const {
+  return record_.awaited || !has_ruled_breaks() || wrong_era() || state() == ReplicaState::leaving;
 }
 
-void Replica::recall_history(const std::optional<Descent>& history) {
-  if (!history || !forks_.take_for_own(*history)) return;
-  manifests_.start_over(true);
-  give_up_strayed_spans(recall_.held_at_opening());
+void Replica::tend_pool() {
+  std::map<NodeName, uint64_t> digests;
+  for (const NodeName& peer : peers_.holders()) {
+    if (const ReplicaReport* report = peers_.report_of(peer)) digests[peer] = report->pool_digest;
+  }
+  histories_.tick(installer_.receiver().paused(), digests);
+  const std::optional<Manifest>& newest = manifests_.newest();
+  const bool is_heard = newest && !is_stopped() && !diagnosis_.is_long_silent(manifests_, now());
+  store_->set_resendable(is_heard ? Range{newest->kept_after.position, newest->head.position}
+                                  : Range{});
 }
 
 // Reads stop at a gap in an earlier era, and then show nothing of the newest.
 Boundary Replica::newest_shown() const {
   return store_->complete_through().era == store_->breaks().size() ? store_->applied() : Boundary{};
-}
-
-// A file's packets may overtake its manifest. Across a gap, only the manifest shows a rival for
-// what it is, and a rival's spans must not mix with those that a dismissal keeps.
-bool Replica::awaits_manifest_of(uint64_t epoch) {
-  if (epoch == 0 || forks_.is_own(epoch)) return false;
-  if (unheard_epochs_.size() >= kUnheardEpochsMax) unheard_epochs_.clear();
-  return now() - unheard_epochs_.try_emplace(epoch, now()).first->second < kManifestPatience;
 }
 
 std::vector<const ReplicaReport*> Replica::peers_with_these_breaks() const {
@@ -128,7 +110,7 @@ bool Replica::old_ends_are_disputed() const {
 
 std::vector<std::string> Replica::wrong_folders() const {
   // One that is only joining has shown nothing, and no read would ever find it out.
-  if (has_dismissed_history_ && !record_.placement.is_replica(self())) return {folder_};
+  if (forks_.is_astray() && !record_.placement.is_replica(self())) return {folder_};
   if (const std::optional<size_t> era = wrong_era()) {
     return has_peer_with(*era) ? store_->folders_made_from(*era) : std::vector<std::string>();
   }

@@ -80,7 +80,7 @@ void Replica::check_invariants() const {
   WEIR_CHECK(store_->floor().position <= store_->sealed().position &&
              store_->sealed().position <= applied);
   for (const Gap& gap : store_->gaps()) WEIR_CHECK(gap.after.position >= applied);
-  WEIR_CHECK(!forked_ || fills_through_ || installer_.receiver().paused());
+  WEIR_CHECK(!forked_ || installer_.receiver().is_diverted());
 }
 
 std::optional<EarlierFigures> Replica::earlier_read() const {
@@ -93,35 +93,33 @@ std::optional<EarlierFigures> Replica::earlier_read() const {
 
 ReplicaReport Replica::report() const {
   const StoreStats stats = store_->stats();
-  return {.state = state(),
-          .placement_version = record_.placement.version,
-          .position = store_->position(),
-          .hash = store_->hash_at_position(),
-          .old_ends = old_ends_.hashes(),
-          .holdings = store_->holdings(),
-          .shared_damage = store_->shared_damage(),
-          .wants = installer_.receiver().wants(),
-          .copies_later = third_copy_.is_this(),
-          .leans_on_peers = repair_.has_pulled_lately(),
-          .at_rest = installer_.receiver().at_rest() && !node_.exchange.pulling(store_->source()),
-          .passed_gate = gate_.is_open(),
-          .dissenters = dissent_.dissenters(),
-          .lineage = store_->lineage(),
-          .stored_bytes = stats.file_bytes + stats.held_bytes + stats.live_bytes,
-          .wall_ns = node_.environment.runtime.wall_ns(),
-          .retention = store_->retention_control().report(),
-          .fork = forks_.fork(),
-          .own = forked_ ? forks_.furthest() : Descent(),
-          .is_blank = recall_.is_blank(),
-          .foreign_landmarks = forks_.foreign_landmarks(),
-          .fills_through = fills_through_.value_or(Position{}),
-          .alarms = alarms(),
-          .given_ns = given_ns(),
-          .agreed = std::min(quorum_read_.agreed().position, store_->position()),
-          .earlier_read = earlier_read(),
-          .chain = chain_report_,
-          .withheld = withheld_,
-          .hears_nothing = diagnosis_.is_long_silent(manifests_, now())};
+  ReplicaReport report{.state = state(),
+                       .placement_version = record_.placement.version,
+                       .position = store_->position(),
+                       .hash = store_->hash_at_position(),
+                       .old_ends = old_ends_.hashes(),
+                       .holdings = store_->holdings(),
+                       .shared_damage = store_->shared_damage(),
+                       .wants = installer_.receiver().wants(),
+                       .copies_later = third_copy_.is_this(),
+                       .leans_on_peers = repair_.has_pulled_lately(),
+                       .at_rest = installer_.receiver().at_rest() && histories_.at_rest() &&
+                                  !node_.exchange.pulling(store_->source()),
+                       .passed_gate = gate_.is_open(),
+                       .dissenters = dissent_.dissenters(),
+                       .lineage = store_->lineage(),
+                       .stored_bytes = stats.file_bytes + stats.held_bytes + stats.live_bytes,
+                       .wall_ns = node_.environment.runtime.wall_ns(),
+                       .retention = store_->retention_control().report(),
+                       .alarms = alarms(),
+                       .given_ns = given_ns(),
+                       .agreed = std::min(quorum_read_.agreed().position, store_->position()),
+                       .earlier_read = earlier_read(),
+                       .chain = chain_report_,
+                       .withheld = withheld_,
+                       .hears_nothing = diagnosis_.is_long_silent(manifests_, now())};
+  histories_.add_to(report);
+  return report;
 }
 
 void Replica::report(Metrics& metrics) const {

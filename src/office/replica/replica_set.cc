@@ -55,6 +55,15 @@ void ReplicaSet::serve() {
     if (replica == nullptr) return respond(not_here(file.source));
     replica->take(std::move(file), std::move(respond));
   });
+  imports_.serve<PoolSurvey>([this](const NodeName&, const PoolSurvey& survey, auto respond) {
+    Replica* replica = find(survey.source);
+    respond(replica != nullptr ? replica->histories().answer(survey) : not_here(survey.source));
+  });
+  imports_.serve<PoolChunk>([this](const NodeName&, const PoolChunk& chunk, auto respond) {
+    Replica* replica = find(chunk.source);
+    if (replica == nullptr) return respond(not_here(chunk.source));
+    replica->histories().answer(chunk, std::move(respond));
+  });
   node_.environment.transport.listen(kBulkChannel, std::bind_front(&ReplicaSet::take_bulk, this));
   node_.environment.transport.listen(
       kLiveChannel, [this](const NodeName&, const std::string& bytes) {
@@ -218,8 +227,8 @@ void ReplicaSet::open(const std::string& source, Slot& slot) {
         if (!disk.ok()) slot.failed_since = failed_since;
         const auto record = directory_.sources.find(source);
         if (!disk.ok() || record == directory_.sources.end() || !holds(record->second)) return;
-        slot.replica =
-            std::make_unique<Replica>(node_, *std::move(disk), options_for(source), record->second);
+        slot.replica = std::make_unique<Replica>(node_, imports_, *std::move(disk),
+                                                 options_for(source), record->second);
       });
 }
 

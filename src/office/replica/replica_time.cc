@@ -135,7 +135,7 @@ void Replica::save(std::string path, State state, std::string& saved) {
 
 void Replica::remember() {
   remembered_at_ = now();
-  save(memory_path(folder_), ReplicaMemory{forks_.memory(), manifests_.memory()}, remembered_);
+  save(memory_path(folder_), ReplicaMemory{{forks_.fork()}, manifests_.memory()}, remembered_);
 }
 
 // A slow disk must not gather a queue of these, so the next is due a while after the last has

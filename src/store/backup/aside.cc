@@ -10,6 +10,11 @@ namespace {
 
 // A second name takes no room, but not every volume gives one.
 Status add_file(const Stored& stored, SegmentFolder& to) {
+  if (!stored.file) {
+    WEIR_ASSIGN(const SharedBytes bytes, stored.span->bytes());
+    return to.make_file(stored.range(), 0, [&](File& file) { return file.write(0, *bytes); })
+        .status();
+  }
   Result<Draft> linked = to.link_draft(stored.file->path());
   if (!linked.ok()) return copy_span_file(stored, to);
   linked->thinned = stored.file->name().thinned;
@@ -35,8 +40,9 @@ Result<std::string> copy_run(FileSystem& fs, const Backup::NewFolder& aside,
     Present copy(fs, era_folder_in(draft, breaks, breaks.size()));
     std::vector<SpanPtr> live;
     for (const Stored& stored : run) {
-      if (stored.file) WEIR_TRY(add_file(stored, copy.folder));
-      if (!stored.file) live.push_back(stored.span);
+      const bool is_live = stored.header().kind == SpanKind::live;
+      if (is_live) live.push_back(stored.span);
+      if (!is_live) WEIR_TRY(add_file(stored, copy.folder));
     }
     WEIR_TRY(copy.journal.write(live));
   }

@@ -351,6 +351,7 @@ struct Backup::State {
     }
     PoolFolder pooled(*fs, folder);
     WEIR_TRY(copy_pool(*pool, pooled, *fs, eras, !aside, report));
+    if (aside) WEIR_TRY(set_runs_aside(pooled, *fs, left_out, aside, report));
     const EraPosition noted = noted_extent().value_or(Extent{}).whole;
     return write_extent(*fs, folder, {is_before(noted, extent) ? extent : noted, held});
   }
@@ -360,6 +361,7 @@ struct Backup::State {
   std::vector<LineageBreak> breaks;
   std::vector<EraCopy> eras;
   std::shared_ptr<const PoolFolder> pool;
+  std::vector<PoolName> left_out;
   std::optional<EraPosition> unthinned;
   std::vector<RetentionSetting> thinned_by;
   Position expired_through;
@@ -380,7 +382,7 @@ struct Backup::State {
   BackupReport report;
 };
 
-Backup::Backup(OfficeStore& store)
+Backup::Backup(OfficeStore& store, std::vector<PoolName> left_out)
     : state_(new State{.position = store.position(), .breaks = store.breaks()}) {
   for (const auto& ingester : store.history().ingesters()) {
     const Era& era = ingester->era();
@@ -404,6 +406,7 @@ Backup::Backup(OfficeStore& store)
   state_->thinned_by = store.retention_control().settings_so_far();
   state_->expired_through = store.retention_control().expired_through();
   state_->pool = store.history().context().pool;
+  state_->left_out = std::move(left_out);
   state_->unthinned = first_to_thin(store);
   state_->extent = {working, state_->eras[working].applied.position()};
 }

@@ -4,10 +4,11 @@
 // A backup keeps the rows that retention has since erased from the store. Sometimes those cannot
 // stay in one history with the newer ones, because the store erased what lay between, corrections
 // included, before any backup had it. They are then *set aside* in a folder that is a backup of its
-// own. So are files that waited behind a gap, if a ruling has dropped them from the store.
+// own. So are files that waited behind a gap, if a ruling has left them out.
 #pragma once
 
 #include "store/office_store.h"
+#include "store/pool/pool_folder.h"
 
 namespace weir {
 
@@ -29,8 +30,8 @@ class Backup {
   // Gives a path that is not there yet, in a folder that is, on the backup's volume.
   using NewFolder = std::function<Result<std::string>()>;
 
-  // On the loop, and quick.
-  explicit Backup(OfficeStore& store);
+  // On the loop, and quick. The pool's files that are `left_out` of the chain are also set aside.
+  explicit Backup(OfficeStore& store, std::vector<storage::PoolName> left_out = {});
   Backup(Backup&&) noexcept;
   ~Backup();
 

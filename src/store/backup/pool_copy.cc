@@ -1,7 +1,10 @@
 #include "store/backup/pool_copy.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 
+#include "store/backup/aside.h"
 #include "store/backup/files.h"
 
 namespace weir::storage {
@@ -26,7 +29,50 @@ bool have_all_of(std::span<const EraCopy> eras, const Result<std::vector<SpanPtr
          });
 }
 
+// Each span is in one run. Where two histories part, the later one's run begins.
+std::vector<std::vector<Stored>> runs_by_hash(std::vector<Stored> spans) {
+  std::ranges::sort(spans, [](const Stored& a, const Stored& b) {
+    return std::pair(a.range().after, b.range().last) < std::pair(b.range().after, a.range().last);
+  });
+  std::vector<std::vector<Stored>> runs;
+  std::map<Landmark, size_t> by_end;
+  std::set<Landmark> taken;
+  for (Stored& stored : spans) {
+    const Landmark last = stored.header().last.landmark();
+    if (!taken.insert(last).second) continue;
+    const auto before = by_end.extract(stored.header().after.landmark());
+    if (!before) runs.emplace_back();
+    by_end[last] = before ? before.mapped() : runs.size() - 1;
+    runs[by_end[last]].push_back(std::move(stored));
+  }
+  return runs;
+}
+
 }  // namespace
+
+Status set_runs_aside(const PoolFolder& pool, FileSystem& fs, std::span<const PoolName> left_out,
+                      const Backup::NewFolder& aside, BackupReport& report) {
+  if (left_out.empty()) return ok();
+  const std::string path = fmt::format("{}/{}", pool.path(), kSetAsideFileName);
+  Result<std::string> noted = read_file(fs, path);
+  if (absl::IsNotFound(noted.status())) noted = "";
+  WEIR_TRY(noted.status());
+  const std::set<std::string> done = absl::StrSplit(*noted, '\n');
+  std::vector<Stored> spans;
+  for (const PoolName& name : left_out) {
+    if (done.contains(name.text())) continue;
+    const Result<std::vector<SpanPtr>> opened = pool.open(name);
+    if (absl::IsNotFound(opened.status())) continue;
+    WEIR_TRY(opened.status());
+    for (const SpanPtr& span : *opened) spans.push_back({.span = span});
+    *noted += name.text() + "\n";
+  }
+  if (spans.empty()) return ok();
+  for (const std::vector<Stored>& run : runs_by_hash(std::move(spans))) {
+    WEIR_ASSIGN(report.set_aside.emplace_back(), copy_held_run(fs, aside, run));
+  }
+  return publish_file(fs, path, *noted);
+}
 
 Status copy_pool(const PoolFolder& from, PoolFolder& to, FileSystem& fs,
                  std::span<const EraCopy> eras, bool prunes, BackupReport& report) {

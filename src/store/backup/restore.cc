@@ -3,6 +3,7 @@
 #include "base/damage.h"
 #include "store/backup/backup.h"
 #include "store/backup/files.h"
+#include "store/backup/pool_copy.h"
 #include "store/disk/ledger.h"
 #include "store/lineage/history.h"
 #include "store/pool/pool_folder.h"
@@ -24,7 +25,8 @@ Result<std::vector<std::string>> list_store(FileSystem& fs, const std::string& f
       WEIR_ASSIGN(const auto inside, list_store(fs, fmt::format("{}/{}", folder, name),
                                                 fmt::format("{}{}/", within, name)));
       paths.insert(paths.end(), inside.begin(), inside.end());
-    } else if (!name.ends_with(kTemporarySuffix) && name != kExtentFileName) {
+    } else if (!name.ends_with(kTemporarySuffix) && name != kExtentFileName &&
+               name != kSetAsideFileName) {
       paths.push_back(within + name);
     }
   }

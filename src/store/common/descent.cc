@@ -12,15 +12,9 @@ bool lacks_an_epoch(std::span<const Epoch> other, std::span<const Epoch> epochs,
   });
 }
 
-bool Descent::has_unseen_epoch() const {
-  return std::ranges::count(epochs, kUnseenEpoch, &Epoch::id) > 0;
-}
-
 bool Descent::contradicts(const Descent& other) const {
   if (epochs.empty() || other.epochs.empty()) return false;
   if (lineage != other.lineage) return true;
-  // Both stand for the history of held spans, though perhaps from different gaps on.
-  if (has_unseen_epoch() && other.has_unseen_epoch()) return false;
   const Position from = std::max(epochs.front().first, other.epochs.front().first);
   return lacks_an_epoch(epochs, other.epochs, from, head.position) ||
          lacks_an_epoch(other.epochs, epochs, from, other.head.position);

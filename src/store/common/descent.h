@@ -8,16 +8,12 @@
 
 namespace weir {
 
-// Stands for an epoch whose beginning lies in a gap. Real ids are drawn at random.
-inline constexpr uint64_t kUnseenEpoch = 1;
-
 // How a history came to `head`.
 struct Descent {
   uint64_t lineage = 0;       // 0 before the first span
   std::vector<Epoch> epochs;  // the last few, oldest first
   Boundary head;
 
-  bool has_unseen_epoch() const;
   // Whether neither can be a prefix of the other.
   bool contradicts(const Descent& other) const;
   bool operator==(const Descent&) const = default;

@@ -194,7 +194,6 @@ Position History::shared_with_newest(size_t era) const {
 }
 
 SpanIngester* History::taker_of(Range range) const {
-  if (is_above_ceiling(range)) return nullptr;
   const bool newest_wants = newest().era().wants(range, SpanKind::sealed);
   for (size_t index = 0; index < breaks_.size() && index <= working_era(); ++index) {
     const Era& era = ingesters_[index]->era();

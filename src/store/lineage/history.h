@@ -52,11 +52,8 @@ class History {
   // Up to here, the history that the newest era follows is known to be that of `era` as well.
   Position shared_with_newest(size_t era) const;
   // The era that takes the plant's sealed span of this range: the newest, unless it fills a gap or
-  // mends a file in an earlier one, as far as they share that history. Null beyond the ceiling.
+  // mends a file in an earlier one, as far as they share that history.
   SpanIngester* taker_of(Range range) const;
-  // While it is set, no span from the plant that ends after it is wanted.
-  void set_ceiling(std::optional<Position> ceiling) { ceiling_ = ceiling; }
-  bool is_above_ceiling(Range range) const { return range.last > ceiling_.value_or(range.last); }
 
   // To the newest era. A span that would lead it back into the history that it left is a fork.
   // One that might is not taken while that history is incomplete, damaged or unreadable.
@@ -92,7 +89,6 @@ class History {
   std::vector<std::shared_ptr<ResolvedSpans>> resolved_;
   std::vector<uint64_t> offsets_;  // by era, from plant positions to shown ones
   bool breaking_ = false;
-  std::optional<Position> ceiling_;
   std::vector<std::function<void()>> listeners_;
   bool announcing_ = false;
   mutable SnapshotMaker snapshots_{*this};

@@ -21,6 +21,8 @@ bool continues(const Stored& live, const Stored& next) {
   return next.header().kind == SpanKind::live && next.header().after == live.header().last;
 }
 
+}  // namespace
+
 Result<std::vector<SpanPtr>> decode_run(std::string_view bytes) {
   ByteReader in(bytes);
   if (in.raw(kRunMark.size()) != kRunMark) return corrupt("it is no run of live spans");
@@ -32,8 +34,6 @@ Result<std::vector<SpanPtr>> decode_run(std::string_view bytes) {
   }
   return spans;
 }
-
-}  // namespace
 
 std::string PoolName::text() const {
   return fmt::format("{:012}-{:016x}-{:012}-{:016x}.{}", after.position.value, after.hash,

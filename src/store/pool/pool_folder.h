@@ -71,6 +71,9 @@ class PoolFolder {
   std::atomic<uint64_t> version_ = 0;
 };
 
+// The contents of a file of live spans.
+Result<std::vector<SpanPtr>> decode_run(std::string_view bytes);
+
 // Removes a store's folder, or one inside it, while the store is closed. The pool stays, and takes
 // the spans.
 Status remove_into_pool(FileSystem& fs, const std::string& store_folder, const std::string& path);

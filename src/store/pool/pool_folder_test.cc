@@ -65,6 +65,21 @@ TEST_F(PoolTest, ItKeepsWhatABreakLeavesOutAndSoDoesABackup) {
   EXPECT_EQ(pooled(), prints({chain.sealed[2], chain.sealed[3]}));
 }
 
+TEST_F(PoolTest, ARunThatIsLeftOutIsSetAsideOnceAndOpensOnASpareNode) {
+  node.offer(chain.sealed);
+  node.offer(part(rival.sealed, 1, 4));
+  fake::Disk& disk = node.machine.disk;
+  const std::vector<PoolName> names = must(PoolFolder(disk, node.options.folder).list());
+  const auto set_aside = [&] {
+    return must(Backup(node.office(), names).write(disk, "backup", [] { return "spare"; }))
+        .set_aside;
+  };
+  ASSERT_EQ(set_aside().size(), 1);
+  EXPECT_TRUE(set_aside().empty());
+  restore("spare");
+  EXPECT_EQ(node.table().size(), 12);
+}
+
 TEST_F(PoolTest, ItKeepsTheSpansOfAStoreThatIsRemoved) {
   chain.add_seals(1);
   const std::vector<SpanPtr> spans{chain.sealed[0], chain.live[chain.live.size() / 5]};

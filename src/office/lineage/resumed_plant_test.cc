@@ -1,14 +1,12 @@
 // A plant that was resumed with its memory shares its epoch with the history that it left.
-#include <gtest/gtest-spi.h>
-
-#include "office/test_world.h"
+#include "office/lineage/test_pool.h"
 
 namespace weir::office {
 namespace {
 
 constexpr auto kWithMemory = TestPlant::Start::with_memory;
 
-TEST(ReplaySieve, FilesOfTheOldHistoryThatComeOnlyAfterTheRulingChangeNothing) {
+TEST(ResumedPlant, FilesOfTheOldHistoryThatComeOnlyAfterTheRulingChangeNothing) {
   World world({});
   world.run_for(8s);
   const std::vector<SpanPtr> snapshot = world.plant().history();
@@ -31,7 +29,7 @@ TEST(ReplaySieve, FilesOfTheOldHistoryThatComeOnlyAfterTheRulingChangeNothing) {
   EXPECT_TRUE(world.catches_up());
 }
 
-TEST(ReplaySieve, IfOnlyTheOldHistoryGoesOnTheForkComesBack) {
+TEST(ResumedPlant, IfOnlyTheOldHistoryGoesOnTheForkComesBack) {
   World world({});
   world.run_for(8s);
   const std::vector<SpanPtr> snapshot = world.plant().history();
@@ -50,7 +48,7 @@ TEST(ReplaySieve, IfOnlyTheOldHistoryGoesOnTheForkComesBack) {
 
 // The office has followed the restored plant unawares, so here it is the original that is
 // dismissed.
-TEST(ReplaySieve, ADismissedHistoryThatStayedInASharedEpochForksTheChainOnlyOnce) {
+TEST(ResumedPlant, ADismissedHistoryThatStayedInASharedEpochForksTheChainOnlyOnce) {
   World world({.nodes = 3});
   world.run_for(3s);
   const std::vector<SpanPtr> backup = world.plant().history();
@@ -74,14 +72,14 @@ TEST(ReplaySieve, ADismissedHistoryThatStayedInASharedEpochForksTheChainOnlyOnce
   EXPECT_TRUE(world.catches_up());
 }
 
-TEST(ReplaySieve, KnownBugAResumedPlantThatWritesNothingIsNotSeenToHaveForked) {
+TEST(ResumedPlant, OneThatWritesNothingLeavesTheChainSilent) {
   World world({.nodes = 3});
   world.run_for(8s);
   world.plant().idle = true;
   world.run_for(2s);
   std::vector<SharedBytes> heartbeats;
-  world.link().divert = [&](const SharedBytes& file) { heartbeats.push_back(file); };
-  world.run_for(10s);
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(heartbeats.emplace_back(file)); };
+  world.run_for(30s);
   world.link().divert = nullptr;
   world.plant().idle = false;
   world.run_for(10s);
@@ -90,10 +88,48 @@ TEST(ReplaySieve, KnownBugAResumedPlantThatWritesNothingIsNotSeenToHaveForked) {
   // A copy from the idle time sends just what the original did then.
   for (const SharedBytes& file : heartbeats) {
     world.deliver(file);
-    world.run_for(10s / static_cast<int64_t>(heartbeats.size()));
+    world.run_for(Duration(30s) / static_cast<int64_t>(heartbeats.size()));
   }
-  const ChainState state = world.chain().report.state;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, ChainState::forked), "");
+  EXPECT_EQ(world.chain().report.state, ChainState::silent);
+}
+
+// Nothing tells its files from those that the plant itself would send for the gap.
+TEST(ResumedPlant, OneThatFillsAGapIsShownAsOneHistoryAndTheOtherIsKept) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  world.link().loss = 1;
+  world.run_for(2s);
+  const std::vector<SpanPtr> snapshot = world.plant().history();
+  world.run_for(40s);
+  world.link().loss = 0;
+  world.run_for(10s);
+  world.plant().stop();
+  world.run_for(3s);
+  const Landmarks had = ticks_on(world, "o1");
+  world.start_plant("s01", snapshot, kWithMemory);
+  ASSERT_TRUE(world.eventually([&] { return world.chain().report.state == ChainState::forked; }, 1min));
+  world.run_for(5s);
+  const Boundary shown = world.read().value().snapshot->last();
+  EXPECT_TRUE(std::ranges::any_of(world.plant().history(),
+                                  [&](const SpanPtr& span) { return span->header().last == shown; }));
+  for (const NodeName& node : world.up()) EXPECT_THAT(ticks_on(world, node), testing::IsSupersetOf(had));
+}
+
+TEST(ResumedPlant, ItsWordOnASealOfTheSameRangeCondemnsNoFile) {
+  World world({.nodes = 3});
+  world.run_for(8s);
+  const std::vector<SpanPtr> snapshot = world.plant().history();
+  world.run_for(4s);
+  world.plant().stop();
+  world.run_for(3s);
+  const Landmarks had = ticks_on(world, "o1");
+  world.link().loss = 1;
+  world.start_plant("s01", snapshot, kWithMemory);
+  world.run_for(3s);
+  world.link().loss = 0;
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  EXPECT_FALSE(has_alarm(world, "seal_mismatch"));
+  EXPECT_THAT(ticks_on(world, "o1"), testing::IsSupersetOf(had));
 }
 
 }  // namespace

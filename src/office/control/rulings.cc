@@ -1,0 +1,215 @@
+#include "office/control/rulings.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "office/cluster/requests.h"
+#include "office/lineage/earlier_gap.h"
+#include "office/lineage/risks.h"
+
+namespace weir::office {
+namespace {
+
+constexpr size_t kDiscardsRemembered = 1024;
+
+std::string argument(const OfficeCommand& command, const std::string& name) {
+  const auto found = command.arguments.find(name);
+  return found == command.arguments.end() ? "" : found->second;
+}
+
+std::string name_of(const Choice& choice) {
+  return fmt::format("{:016x}@{}", newest_epoch(choice.path.head), choice.path.head.head.position);
+}
+
+bool sets_aside(const Choice& choice, const Descent& history) {
+  return choice.path.set_aside.contains({newest_epoch(history), history.head.landmark()});
+}
+
+bool differ(const Choice& one, const Choice& other) {
+  return one.path.head.contradicts(other.path.head) || sets_aside(one, other.path.head) ||
+         sets_aside(other, one.path.head);
+}
+
+// A history that is still being sent has moved on since a refusal named it.
+const Choice* choice_named(const std::string& name, const std::vector<const Choice*>& choices) {
+  const std::pair<std::string, std::string> parts = absl::StrSplit(name, '@');
+  uint64_t epoch = 0;
+  Position position;
+  if (!absl::SimpleHexAtoi(parts.first, &epoch) ||
+      !absl::SimpleAtoi(parts.second, &position.value)) {
+    return nullptr;
+  }
+  const Choice* found = nullptr;
+  for (const Choice* choice : choices) {
+    const Descent& history = choice->path.head;
+    if (newest_epoch(history) != epoch || history.head.position < position) continue;
+    if (found == nullptr || history.head.position < found->path.head.head.position) found = choice;
+  }
+  return found;
+}
+
+std::string list_of(const std::vector<const Choice*>& choices) {
+  std::vector<const Choice*> listed;
+  std::vector<std::string> lines;
+  for (const Choice* choice : choices) {
+    if (std::ranges::any_of(listed, [&](const Choice* one) { return !differ(*one, *choice); }))
+      continue;
+    listed.push_back(choice);
+    const Descent& history = choice->path.head;
+    lines.push_back(fmt::format("--keep {} for the one whose last write was at {}{}",
+                                name_of(*choice), format_wall(history.head.wall_ns),
+                                choice->is_being_sent ? ", and which is being sent" : ""));
+  }
+  return fmt::format("{}", fmt::join(lines, "; or "));
+}
+
+void retire(const auto& epochs, const Descent& chosen, SourceRecord& source) {
+  source.retired_epochs.insert(epochs.begin(), epochs.end());
+  source.retired_epochs.erase(newest_epoch(chosen));
+}
+
+}  // namespace
+
+Result<std::string> rule_new_lineage(const OfficeCommand& command, const Witnesses& witnesses,
+                                     int64_t wall_ns, SourceRecord& source) {
+  const std::string name = argument(command, "source");
+  const std::optional<Successor> successor = successor_among(witnesses);
+  if (!successor) {
+    const auto waits = [](const ReplicaReport* one) {
+      return one->chain.state >= ChainState::halted;
+    };
+    if (std::ranges::none_of(witnesses, waits))
+      return refused("{} is neither halted nor forked", name);
+    return refused("no plant has been heard for {} to follow; try again when its files arrive",
+                   name);
+  }
+  if (successor->contested) {
+    return refused(
+        "the old history of {} is still being sent. Stop one of the two plants first; to keep the "
+        "old one, use dismiss-fork",
+        name);
+  }
+  std::vector<Risk> risks = risks_of(*successor, name);
+  if (successor->splits_era && witnesses.size() < source.placement.replicas.size()) {
+    risks.push_back({"absent-replica", fmt::format("a replica of {} is not open, and may have the "
+                                                   "range that this gives up for good",
+                                                   name)});
+  }
+  WEIR_ASSIGN(const std::string accepted, accept(risks, argument(command, "accept")));
+  LineageBreak facts = successor->facts;
+  facts.wall_ns = wall_ns;
+  facts.actor = command.actor;
+  facts.reason = argument(command, "reason");
+  source.pending_break = BreakRecord{
+      .facts = facts, .followed = successor->rival, .splits_era = successor->splits_era};
+  // Until the break is made, the replicas apply what they have of the old history.
+  if (successor->rival) source.path.head = successor->old.value_or(Descent());
+  ++source.placement.version;
+  return fmt::format("{} goes on with lineage {:016x}{}{}: {}", name, facts.lineage,
+                     successor->rival ? "" : fmt::format(" after its position {}", facts.new_after),
+                     accepted.empty() ? "" : ", accepting " + accepted, facts.reason);
+}
+
+std::optional<SourceRecord> after_next_break(SourceRecord source, const Witnesses& witnesses) {
+  const ReplicaReport& first = *witnesses.front();
+  BreakRecord record;
+  if (!source.pending_break->followed) {
+    record = *source.pending_break;
+    source.pending_break.reset();
+  } else {
+    const std::optional<Successor> successor = successor_among(witnesses);
+    if (!successor || !successor->rival) return std::nullopt;
+    const LineageBreak& ruled = source.pending_break->facts;
+    record.facts = successor->past_gap.value_or(successor->facts);
+    record.facts.wall_ns = ruled.wall_ns;
+    record.facts.actor = ruled.actor;
+    record.facts.reason = ruled.reason;
+    if (!successor->past_gap) {
+      record.followed = successor->rival;
+      record.began_ns = successor->began_ns;
+      source.pending_break.reset();
+      source.path = {*successor->rival, successor->set_aside};
+      for (const Epoch& epoch : successor->rival->epochs) source.retired_epochs.erase(epoch.id);
+      retire(successor->retired_epochs, *successor->rival, source);
+    }
+  }
+  ++source.rulings;
+  record.facts.old_last = first.holdings.applied;
+  record.facts.old_hash = first.hash;
+  record.ended_at = first.position;
+  for (const ReplicaReport* replica : witnesses) {
+    record.given_ns = std::max(record.given_ns, replica->given_ns);
+  }
+  add_break(source, std::move(record));
+  return source;
+}
+
+Result<std::string> rule_dismissal(const OfficeCommand& command, const Witnesses& witnesses,
+                                   SourceRecord& source) {
+  const std::string name = argument(command, "source");
+  std::vector<const Choice*> all;
+  std::vector<const Choice*> firsts;
+  for (const ReplicaReport* report : witnesses) {
+    if (!report->fork) continue;
+    if (report->choices.empty()) return unavailable("the histories of {} are being compared", name);
+    firsts.push_back(&report->choices.front());
+    for (const Choice& choice : report->choices) all.push_back(&choice);
+  }
+  if (all.empty()) return refused("{} is not forked", name);
+  const auto how_far = [](const Choice* choice) { return choice->path.head.head.position; };
+  const std::string wanted = argument(command, "keep");
+  const Choice* kept =
+      wanted.empty() ? std::ranges::max(firsts, {}, how_far) : choice_named(wanted, all);
+  if (kept == nullptr) {
+    return refused("{} cannot go on with a history '{}'. Use {}", name, wanted, list_of(all));
+  }
+  const auto differs = [&](const Choice* other) { return differ(*kept, *other); };
+  if (wanted.empty() && std::ranges::any_of(firsts, differs)) {
+    return refused(
+        "the histories of {} parted beyond what it shows, and its replicas differ on which came "
+        "first. Use {}",
+        name, list_of(all));
+  }
+  source.path = {kept->path.head};
+  std::set<uint64_t> retired;
+  for (const Choice* choice : all) {
+    if (differs(choice)) continue;
+    source.path.set_aside.insert(choice->path.set_aside.begin(), choice->path.set_aside.end());
+    retired.insert(choice->retired_epochs.begin(), choice->retired_epochs.end());
+  }
+  for (const Epoch& epoch : kept->path.head.epochs) retired.erase(epoch.id);
+  retire(retired, kept->path.head, source);
+  ++source.rulings;
+  ++source.placement.version;
+  return fmt::format("{} keeps its history {}: {}", name, name_of(*kept),
+                     argument(command, "reason"));
+}
+
+Result<std::string> rule_discard(const OfficeCommand& command, const Witnesses& witnesses,
+                                 SourceRecord& source) {
+  const std::string name = argument(command, "source");
+  std::set<Landmark> ends;
+  std::vector<LeftRun> runs;
+  for (const ReplicaReport* report : witnesses) {
+    if (report->fork) return refused("{} is forked. Choose a history first", name);
+    for (const LeftRun& run : report->left_out) ends.insert(run.last);
+    if (report->left_out.size() > runs.size()) runs = report->left_out;
+  }
+  if (ends.empty()) return refused("{} keeps nothing that it does not show", name);
+  const Risk deletion{"deletion",
+                      fmt::format("this deletes {} of {}, which may be the only copy. A "
+                                  "backup would keep it",
+                                  describe(runs), name)};
+  WEIR_TRY(accept({deletion}, argument(command, "accept")).status());
+  std::vector<Landmark>& discarded = source.discarded;
+  discarded.insert(discarded.end(), ends.begin(), ends.end());
+  if (discarded.size() > kDiscardsRemembered) {
+    discarded.erase(discarded.begin(), discarded.end() - kDiscardsRemembered);
+  }
+  ++source.placement.version;
+  return fmt::format("{} deletes {}: {}", name, describe(runs), argument(command, "reason"));
+}
+
+}  // namespace weir::office

@@ -1,0 +1,26 @@
+// An operator's rulings on a chain. Each only chooses the path that the chain shows, and edits the
+// chain's record. Only `discard` deletes anything.
+#pragma once
+
+#include "office/cluster/directory.h"
+#include "office/control/commands.h"
+
+namespace weir::office {
+
+// The reports of the replicas that a ruling goes by (ruling_replicas.h), which agree on a position.
+using Witnesses = std::vector<const ReplicaReport*>;
+
+// Each says what it did, for the audit trail.
+Result<std::string> rule_new_lineage(const OfficeCommand& command, const Witnesses& witnesses,
+                                     int64_t wall_ns, SourceRecord& source);
+Result<std::string> rule_dismissal(const OfficeCommand& command, const Witnesses& witnesses,
+                                   SourceRecord& source);
+Result<std::string> rule_discard(const OfficeCommand& command, const Witnesses& witnesses,
+                                 SourceRecord& source);
+
+// The record after the pending break's next step, for witnesses that are at rest. Before it follows
+// another history, it passes each gap of the old one with a break of its own. Empty if the
+// witnesses cannot tell that step yet.
+std::optional<SourceRecord> after_next_break(SourceRecord source, const Witnesses& witnesses);
+
+}  // namespace weir::office

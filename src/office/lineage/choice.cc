@@ -1,0 +1,107 @@
+#include "office/lineage/choice.h"
+
+#include <algorithm>
+
+#include "link/format/resend_code.h"
+#include "office/lineage/succession.h"
+
+namespace weir::office {
+namespace {
+
+Descent applied_history(const OfficeStore& store) {
+  const std::span<const Epoch> all = store.epochs();
+  const std::span<const Epoch> listed = all.last(std::min(all.size(), kEpochsListed));
+  return {store.lineage(), {listed.begin(), listed.end()}, store.applied()};
+}
+
+// What a history lacks between `after` and `last`, if it has these runs.
+std::vector<Range> gaps_in(const std::vector<Range>& runs, Position after, Position last) {
+  std::vector<Range> gaps;
+  for (const Range& run : runs) {
+    if (run.after > after && after < last) gaps.push_back({after, std::min(run.after, last)});
+    after = std::max(after, run.last);
+  }
+  if (after < last) gaps.push_back({after, last});
+  return gaps;
+}
+
+// Only a hash proves that, so this may be wrong until the plant has sent the gap's end.
+bool may_fill(const Head& rival, const std::vector<Range>& sent, const Head& old, Range gap) {
+  const auto through_the_gap = [&](const Head& head) {
+    return Descent{head.manifest.lineage, head.manifest.epochs, {.position = gap.last}};
+  };
+  const auto has_its_end = [&](Range run) { return run.covers({gap.last - 1, gap.last}); };
+  return !rival.is_off && rival.manifest.lineage == old.manifest.lineage &&
+         rival.manifest.kept_after.position <= gap.after && rival.tip().position > gap.last &&
+         gap.last < old.tip().position &&
+         !through_the_gap(rival).contradicts(through_the_gap(old)) &&
+         std::ranges::none_of(sent, has_its_end);
+}
+
+}  // namespace
+
+Choice choice_of(const OfficeStore& store, const Heads& heads, const Head* chosen) {
+  Choice choice{{chosen != nullptr ? descent_of(chosen->manifest) : applied_history(store)}};
+  const std::vector<const Head*> along =
+      chosen != nullptr ? heads.along(*chosen) : std::vector<const Head*>();
+  std::vector<Epoch> own =
+      chosen != nullptr && chosen->is_off ? std::vector<Epoch>() : store.epochs();
+  for (const Head* head : along) std::ranges::copy(head->manifest.epochs, std::back_inserter(own));
+  for (const Head& head : heads.all()) {
+    const bool is_shared = head.parting && head.parting->shared == head.tip() && !head.is_aside &&
+                           (chosen == nullptr || !chosen->contradicts(head));
+    if (is_shared || std::ranges::count(along, &head) > 0) continue;
+    if (chosen != nullptr && chosen->landmarks.contains(head.tip())) continue;
+    choice.path.set_aside.insert({head.epoch(), head.tip()});
+    if (head.is_off && head.parting && head.parting->apart &&
+        (chosen == nullptr || !chosen->is_off)) {
+      choice.path.set_aside.insert({head.epoch(), *head.parting->apart});
+    }
+    for (const Epoch& epoch : head.manifest.epochs) {
+      // A head without epochs says nothing of whose an epoch is that began before it.
+      const bool may_be_own =
+          chosen != nullptr && chosen->epoch() == 0 && &epoch != &head.manifest.epochs.back();
+      const bool is_forgotten =
+          !own.empty() && epoch.first < std::ranges::min(own, {}, &Epoch::first).first;
+      if (std::ranges::count(own, epoch) == 0 && !may_be_own && !is_forgotten) {
+        choice.retired_epochs.insert(epoch.id);
+      }
+    }
+  }
+  return choice;
+}
+
+Successor successor_of_head(const OfficeStore& store, const Heads& heads, const SpanTree& tree,
+                            const Head* old, const Head& rival) {
+  const std::vector<Range> sent = tree.ranges_of(tree.proved_by(landmarks_of(heads.along(rival))));
+  // The pool may have what the plant no longer does.
+  Manifest manifest = rival.manifest;
+  for (const Range& run : sent) {
+    const Position kept_after = manifest.kept_after.position;
+    if (run.after < kept_after && kept_after <= run.last) manifest.kept_after = {run.after};
+  }
+  Successor successor = successor_of_fork(
+      store, manifest, *rival.parting, old != nullptr ? old->manifest.epochs : std::vector<Epoch>(),
+      rival.ran_beside);
+  Choice choice = choice_of(store, heads, &rival);
+  successor.set_aside = std::move(choice.path.set_aside);
+  std::ranges::copy(choice.retired_epochs, std::back_inserter(successor.retired_epochs));
+  if (old == nullptr) return successor;
+
+  successor.old = descent_of(old->manifest);
+  const std::vector<const Head*> along = heads.along(*old);
+  const std::vector<Range> gaps =
+      gaps_in(tree.ranges_of(tree.proved_by(landmarks_of(along))), store.applied().position,
+              std::ranges::max(along, {}, &Head::tip)->tip().position);
+  if (gaps.empty()) return successor;
+  successor.old_gaps = {store.shown(gaps.front().after), store.shown(gaps.back().last)};
+  std::optional<Range> fillable;
+  for (const Range& gap : gaps) {
+    if (may_fill(rival, sent, *old, gap)) fillable = {fillable.value_or(gap).after, gap.last};
+  }
+  if (fillable) successor.resend_code = resend_code(store.source(), manifest.lineage, *fillable);
+  successor.plant_has_gap = fillable.has_value();
+  return successor;
+}
+
+}  // namespace weir::office

@@ -1,0 +1,257 @@
+#include "office/lineage/histories.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "office/cluster/state_file.h"
+#include "store/lineage/history.h"
+
+namespace weir::office {
+
+using namespace storage;
+
+namespace {
+
+constexpr Duration kSortEvery = 500ms;
+constexpr Duration kSortForARulingEvery = 200ms;
+constexpr Duration kSaveEvery = 5s;
+constexpr Duration kSaveBesideSpansEvery = 1s;
+// Longer than an echo takes to fill a gap.
+constexpr Duration kSharedAfter = 1s;
+constexpr Duration kLeftOutAfter = 10s;
+constexpr Duration kFullShownFor = 1min;
+constexpr size_t kLeftRunsMax = 256;
+
+}  // namespace
+
+std::string PoolMemory::path_in(const std::string& store_folder) {
+  return fmt::format("{}/{}/heads", store_folder, PoolFolder::kName);
+}
+
+Result<Histories::Disk> Histories::load(FileSystem& fs, const OfficeStore& store) {
+  const StoreContext& context = store.history().context();
+  WEIR_TRY(context.pool->remove_drafts());
+  WEIR_ASSIGN(Pool::Files files, Pool::read(*context.pool));
+  // The peers have the heads too.
+  return Disk{std::move(files),
+              load_state<PoolMemory>(fs, PoolMemory::path_in(context.options.folder))
+                  .value_or(PoolMemory{})};
+}
+
+Histories::Histories(Parts parts, Disk disk, const std::string& folder, uint64_t spool_bytes_max)
+    : environment_(parts.environment),
+      store_(parts.store),
+      record_(parts.record),
+      memory_(std::move(disk.memory)),
+      pool_(environment_.runtime, store_, std::move(disk.files),
+            store_.history().context().options.held_bytes_max),
+      forks_(environment_.runtime, store_, record_, parts.hearing, pool_.tree()),
+      drain_(environment_.runtime, store_, parts.seal_files, pool_,
+             std::bind_front(&Histories::note_refusal, this)),
+      copier_(environment_, parts.calls, pool_, std::bind_front(&ForkWatch::learn, &forks_)),
+      side_(environment_, pool_, folder + "/spool-aside", spool_bytes_max) {}
+
+void Histories::start(ForkMemory memory) {
+  discarded_ = record_.discarded;
+  forks_.start(std::move(memory), std::exchange(memory_.heads, {}));
+}
+
+void Histories::keep(uint64_t epoch, PacketRun packets, Callback<Status> done) {
+  if (!pool_.is_full_for_others()) return side_.take(epoch, std::move(packets), std::move(done));
+  full_at_ = environment_.runtime.now();
+  // They would otherwise fill the queues in which the chain's own packets wait.
+  done(ok());
+}
+
+void Histories::keep_live(const std::vector<Packet>& packets) {
+  if (!pool_.is_full_for_others()) return side_.take_live(packets);
+  if (!packets.empty()) full_at_ = environment_.runtime.now();
+}
+
+// A peer may have passed on a held span that a ruling has since set aside.
+void Histories::note_refusal(Range range) {
+  pool_.refresh();
+  if (record_.pending_break || (!forks_.fork() && drain_.clear_store(forks_.paths(), false)))
+    return;
+  forks_.declare(fmt::format("a span of positions {} to {} does not continue it", range.after + 1,
+                             range.last));
+}
+
+void Histories::heed_rulings() {
+  if (std::exchange(discarded_, record_.discarded) != record_.discarded) side_.start_over();
+  forks_.heed_rulings();
+  drain_.start_over();
+  successor_.reset();
+  choices_.clear();
+  sorted_at_position_.reset();
+  next_sort_at_ = Duration::min();
+  saved_at_.reset();
+  // Before the diode or a peer closes the gap in front of them.
+  if (!forks_.fork() && !record_.pending_break && store_.breaks().size() == record_.breaks.size()) {
+    pool_.refresh();
+    drain_.clear_store(forks_.paths(), false);
+  }
+}
+
+void Histories::tick(bool is_closed, const std::map<NodeName, uint64_t>& digests) {
+  const Duration now = environment_.runtime.now();
+  if (is_closed || (forks_.fork() && !is_choosing())) drain_.stop();
+  if (now >= next_sort_at_ || (forks_.fork() && !successor_ && choices_.empty())) sort(is_closed);
+  copier_.tick({store_.source(), record_.placement.version}, digests);
+  side_.tick();
+  if (!saved_at_ || now - *saved_at_ >= (digest_ != 0 ? kSaveBesideSpansEvery : kSaveEvery)) save();
+}
+
+void Histories::sort(bool is_closed) {
+  const Duration now = environment_.runtime.now();
+  const bool awaits_ruling = forks_.fork() || is_choosing();
+  next_sort_at_ = now + (awaits_ruling ? kSortForARulingEvery : kSortEvery);
+  pool_.refresh();
+  forks_.look();
+  successor_ = forks_.successor();
+  choices_ = forks_.choices();
+
+  const bool has_unapplied = !pool_.tree().spans().empty();
+  unapplied_since_ = has_unapplied ? unapplied_since_.value_or(now) : std::optional<Duration>();
+  const ForkWatch::Paths paths = has_unapplied ? forks_.paths() : ForkWatch::Paths{};
+  sorted_at_position_.reset();
+  if (!is_closed && (is_choosing() ? forks_.is_settled() : !forks_.fork())) {
+    if (!drain_.clear_store(paths, is_choosing())) {
+      drain_.drain(paths.followed);
+      if (drain_.is_done()) sorted_at_position_ = store_.position();
+    }
+  }
+  if (!awaits_ruling) note_left_out(paths);
+
+  if (std::exchange(digest_, 0) == 0 && awaits_ruling) saved_at_.reset();
+  if (awaits_ruling || (unapplied_since_ && now - *unapplied_since_ >= kSharedAfter)) {
+    const auto ends_a_run = [this](const auto& span) {
+      return pool_.tree().ends_a_run(span.first);
+    };
+    const size_t runs = std::ranges::count_if(pool_.tree().spans(), ends_a_run);
+    digest_ = checksum(tagged::encode(PoolSurvey::Reply{.names = shared_names()}),
+                       runs * 1000 + forks_.heads().all().size()) |
+              1;
+  }
+}
+
+void Histories::note_left_out(const ForkWatch::Paths& paths) {
+  std::vector<PoolName> left = drain_.left_out(paths.followed);
+  if (std::exchange(memory_.left_count, left.size()) < left.size()) {
+    memory_.left_at = store_.position();
+  }
+  // They expire with what was shown when the last of them came.
+  const Boundary& floor = store_.floor();
+  const bool have_expired = floor.hash != 0 && store_.shown(floor.position) > memory_.left_at;
+  const Landmarks discarded =
+      pool_.tree().proved_by({record_.discarded.begin(), record_.discarded.end()});
+  const auto doomed = std::ranges::stable_partition(
+      left, [&](const PoolName& name) { return !have_expired && !discarded.contains(name.last); });
+  pool_.remove({doomed.begin(), doomed.end()});
+  left.erase(doomed.begin(), doomed.end());
+
+  std::map<Landmark, LeftRun> runs;  // by their last boundary
+  for (const PoolName& name : left) {
+    const auto earlier = runs.extract(name.after);
+    LeftRun& run = runs[name.last];
+    run = {earlier ? earlier.mapped().after : name.after.position, name.last,
+           run.bytes + (earlier ? earlier.mapped().bytes : 0) + pool_.files().at(name).size_bytes};
+  }
+  left_.clear();
+  for (const auto& [last, run] : runs) {
+    if (left_.size() < kLeftRunsMax) left_.push_back(run);
+  }
+  left_since_ =
+      left_.empty() ? std::optional<Duration>() : left_since_.value_or(environment_.runtime.now());
+}
+
+bool Histories::at_rest() const {
+  if (!is_choosing()) return !drain_.is_offering();
+  return sorted_at_position_ == store_.position() && drain_.is_done() && !copier_.lags();
+}
+
+std::vector<PoolName> Histories::shared_names() const {
+  std::vector<PoolName> names;
+  for (const auto& [name, file] : pool_.files()) {
+    if (forks_.fork() || !pool_.tree().is_held(name.last)) names.push_back(name);
+  }
+  return names;
+}
+
+Result<PoolSurvey::Reply> Histories::answer(const PoolSurvey& survey) const {
+  if (survey.placement_version != record_.placement.version) {
+    return unavailable("it has another placement of {}", store_.source());
+  }
+  return PoolSurvey::Reply{forks_.signed_heads(), shared_names()};
+}
+
+PoolMemory Histories::memory() const {
+  return {forks_.signed_heads(), memory_.left_count, memory_.left_at};
+}
+
+void Histories::save() {
+  saved_at_ = environment_.runtime.now();
+  PoolMemory state = memory();
+  std::string bytes = tagged::encode(state);
+  if (bytes == saved_ || std::exchange(saving_, true)) return;
+  environment_.runtime.offload(
+      "office-heads",
+      [&fs = environment_.fs, state = std::move(state),
+       path = PoolMemory::path_in(store_.history().context().options.folder)] {
+        if (!fs.list(folder_of(path)).ok()) WEIR_TRY(fs.make_folder(folder_of(path)));
+        return save_state(fs, path, state);
+      },
+      lifetime_.guard([this, bytes = std::move(bytes)](const Status& status) mutable {
+        saving_ = false;
+        saved_ = status.ok() ? std::move(bytes) : "";
+      }));
+}
+
+bool Histories::has_left_out() const {
+  return !forks_.fork() && !is_choosing() && left_since_ &&
+         environment_.runtime.now() - *left_since_ >= kLeftOutAfter;
+}
+
+std::vector<PoolName> Histories::left_out() const {
+  return has_left_out() ? drain_.left_out(forks_.paths().followed) : std::vector<PoolName>();
+}
+
+std::optional<Alarm> Histories::left_out_alarm() const {
+  if (!has_left_out()) return std::nullopt;
+  return Alarm{
+      "spans_left_out",
+      fmt::format("{} keeps {} from a history that it does not show", store_.source(),
+                  describe(left_)),
+      fmt::format("To see those samples, back up the office, and restore what that puts in "
+                  "earlier/ on a spare node. If nobody needs them, run `weir source discard "
+                  "{} --reason ...`.",
+                  store_.source())};
+}
+
+void Histories::add_to(ReplicaReport& report) const {
+  const Duration now = environment_.runtime.now();
+  const std::string& source = store_.source();
+  report.fork = forks_.fork();
+  report.takes_all = forks_.fork() || is_choosing() || forks_.hears_another();
+  if (report.takes_all) report.wants = {};
+  report.pool_digest = digest_;
+  report.choices = choices_;
+  if (forks_.fork()) {
+    std::vector<Range> ranges;
+    for (const auto& [name, file] : pool_.files())
+      ranges.push_back({name.after.position, name.last.position});
+    for (const Range& run : joined(std::move(ranges))) report.pooled.append(run);
+  } else if (has_left_out()) {
+    report.left_out = left_;
+  }
+  if (full_at_ && now - *full_at_ < kFullShownFor) {
+    report.alarms.push_back(
+        {"pool_full",
+         fmt::format("spans of another history of {} find no room, and are not kept", source),
+         "Stop the plant that should not be sending, and rule on the fork. A plant that is "
+         "followed "
+         "sends its spans again. To keep more, free some disk or raise office.held_max."});
+  }
+}
+
+}  // namespace weir::office

@@ -1,0 +1,110 @@
+// All that a replica has received beyond what it shows: the heads, the pool, and the way between
+// the pool and the store (docs/internals/office.md).
+#pragma once
+
+#include "link/receive/side_receiver.h"
+#include "office/lineage/fork_watch.h"
+#include "office/lineage/pool_copier.h"
+#include "office/lineage/pool_drain.h"
+
+namespace weir::office {
+
+// It lies in the pool's folder, and so outlasts a replica that begins again, and is backed up.
+struct PoolMemory {
+  static constexpr std::string_view kMagic = "WEIRHEAD";
+  static std::string path_in(const std::string& store_folder);
+
+  std::vector<SignedHead> heads;
+  // How many files were left out, and the shown position at which that last rose.
+  uint64_t left_count = 0;
+  Position left_at;
+};
+
+// Lives on the loop, and may be destroyed at any time.
+class Histories {
+ public:
+  struct Disk {
+    Pool::Files files;
+    PoolMemory memory;
+  };
+  // The references are the replica's own members.
+  struct Parts {
+    Environment environment;
+    Calls& calls;
+    OfficeStore& store;
+    SealFiles& seal_files;
+    const SourceRecord& record;
+    const ManifestTracker& hearing;
+  };
+
+  // Blocks.
+  static Result<Disk> load(FileSystem& fs, const OfficeStore& store);
+  Histories(Parts parts, Disk disk, const std::string& folder, uint64_t spool_bytes_max);
+
+  // Call it once the record is there.
+  void start(ForkMemory memory);
+  ForkWatch& forks() { return forks_; }
+  const ForkWatch& forks() const { return forks_; }
+  SpanSink& sink() { return pool_; }
+  // For the packets of other histories than the chain's own.
+  void keep(uint64_t epoch, PacketRun packets, Callback<Status> done);
+  void keep_live(const std::vector<Packet>& packets);
+  // The store has refused a span as a fork.
+  void note_refusal(Range range);
+
+  // Call it when the record has changed.
+  void heed_rulings();
+  // The store takes spans from the pool unless it `is_closed`, or the chain is forked. `digests`
+  // are as for PoolCopier.
+  void tick(bool is_closed, const std::map<NodeName, uint64_t>& digests);
+  // Whether no span is on its way into the store, or will be before the next ruling.
+  bool at_rest() const;
+  // As ForkWatch's, and as of a moment ago.
+  const std::optional<Successor>& successor() const { return successor_; }
+
+  // The pool's files that the chain's path has left out for a while.
+  std::vector<storage::PoolName> left_out() const;
+  std::optional<Alarm> left_out_alarm() const;
+  void add_to(ReplicaReport& report) const;
+  PoolMemory memory() const;
+  Result<PoolSurvey::Reply> answer(const PoolSurvey& survey) const;
+  void answer(const PoolChunk& chunk, Calls::Respond<PoolChunk> respond) {
+    copier_.answer(chunk, std::move(respond));
+  }
+
+ private:
+  bool is_choosing() const { return record_.pending_break && record_.pending_break->followed; }
+  void sort(bool is_closed);
+  void note_left_out(const ForkWatch::Paths& paths);
+  std::vector<storage::PoolName> shared_names() const;
+  bool has_left_out() const;
+  void save();
+
+  Environment environment_;
+  OfficeStore& store_;
+  const SourceRecord& record_;
+  PoolMemory memory_;
+  Pool pool_;
+  ForkWatch forks_;
+  PoolDrain drain_;
+  PoolCopier copier_;
+  SideReceiver side_;
+
+  std::optional<Successor> successor_;
+  std::vector<Choice> choices_;
+  std::vector<LeftRun> left_;
+  std::optional<Duration> left_since_;
+  std::optional<Duration> unapplied_since_;
+  std::optional<Duration> full_at_;
+  uint64_t digest_ = 0;
+  std::vector<Landmark> discarded_;
+  // At which the last sorting found nothing to move.
+  std::optional<Position> sorted_at_position_;
+  Duration next_sort_at_ = Duration::min();
+  std::optional<Duration> saved_at_;
+  bool saving_ = false;
+  std::string saved_;
+  Lifetime lifetime_;
+};
+
+}  // namespace weir::office

@@ -1,0 +1,255 @@
+#include "office/lineage/pool.h"
+
+#include <algorithm>
+
+#include "base/damage.h"
+#include "base/log.h"
+#include "link/receive/spool.h"
+#include "store/lineage/history.h"
+
+namespace weir::office {
+
+using namespace storage;
+
+namespace {
+
+constexpr Duration kUpkeepEvery = 1s;
+constexpr size_t kCoversReadMax = 256;
+
+TreeSpan span_of(const Stored& stored, bool is_held) {
+  const SpanHeader& header = stored.header();
+  return {header.after.landmark(), header.last.landmark(), std::nullopt, stored, is_held};
+}
+
+Range range_of(const PoolName& name) { return {name.after.position, name.last.position}; }
+
+}  // namespace
+
+Result<Pool::Files> Pool::read(PoolFolder& folder, Files known) {
+  WEIR_ASSIGN(const std::vector<PoolName> names, folder.list());
+  Files files;
+  for (const PoolName& name : names) {
+    if (files.insert(known.extract(name)).inserted) continue;
+    const Result<std::vector<SpanPtr>> spans = folder.open(name);
+    if (absl::IsDataLoss(spans.status())) folder.mark_damaged(name).IgnoreError();
+    if (!spans.ok()) {
+      log::warning("{} is unreadable: {}", folder.path_of(name), message_of(spans.status()));
+      continue;
+    }
+    File& file = files[name];
+    for (const SpanPtr& span : *spans) {
+      file.size_bytes += span->size_bytes();
+      file.spans.emplace_back(span->header().after.landmark(), span->header().last.landmark());
+      file.is_thinned |= span->header().expired_checksum != 0;
+    }
+  }
+  return files;
+}
+
+Pool::Pool(Runtime& runtime, OfficeStore& store, Files files, uint64_t bytes_max)
+    : runtime_(runtime),
+      store_(store),
+      folder_(store.history().context().pool),
+      bytes_max_(bytes_max),
+      files_(std::move(files)),
+      read_version_(folder_->version()) {
+  build_tree();
+}
+
+bool Pool::has_disk() const { return !is_nearly_full(store_.stats().disk); }
+
+void Pool::keep_live(SharedBytes bytes, Callback<Status> done) {
+  const Result<SpanPtr> span = Span::open(std::move(bytes));
+  const bool is_sound = span.ok() && (*span)->header().source == store_.source() &&
+                        (*span)->header().kind == SpanKind::live;
+  const Landmark last = is_sound ? (*span)->header().last.landmark() : Landmark{};
+  const auto [begin, end] = tree_.spans().equal_range(last);
+  const bool is_here = std::any_of(begin, end, [](const auto& one) { return one.second.file; });
+  Status refusal;
+  if (is_sound && !is_here && is_full()) refusal = no_space("the pool is full");
+  if (!is_sound || is_here || !refusal.ok()) return done ? done(refusal) : void();
+  unsaved_.try_emplace(last, Stored{.span = *span});
+  if (!done) return;
+  waiting_.push_back(std::move(done));
+  runtime_.post(lifetime_.guard([this] { flush(); }));
+}
+
+void Pool::flush() {
+  if (flushing_ || (unsaved_.empty() && waiting_.empty())) return;
+  flushing_ = true;
+  // Each history's spans come together, so that its runs are not cut up by another's.
+  std::multimap<Landmark, Stored> by_start;
+  for (const auto& [last, stored] : unsaved_) {
+    by_start.emplace(stored.header().after.landmark(), stored);
+  }
+  std::vector<Stored> spans;
+  for (auto next = by_start.begin(); next != by_start.end();) {
+    spans.push_back(by_start.extract(next).mapped());
+    next = by_start.find(spans.back().header().last.landmark());
+    if (next == by_start.end()) next = by_start.begin();
+  }
+  runtime_.offload(
+      lane(), [folder = folder_, spans] { return folder->keep(spans); },
+      lifetime_.guard([this, spans, waiting = std::exchange(waiting_, {})](Status kept) mutable {
+        flushing_ = false;
+        for (const Stored& stored : spans) unsaved_.erase(stored.header().last.landmark());
+        read_again();
+        for (Callback<Status>& done : waiting) done(kept);
+        if (!waiting_.empty()) flush();
+      }));
+}
+
+void Pool::keep_file(std::string path, Callback<Status> done) {
+  if (is_full()) return done(no_space("the pool is full"));
+  ++writes_;
+  runtime_.offload(
+      lane(), [folder = folder_, path = std::move(path)] { return folder->keep_file(path); },
+      lifetime_.guard([this, done = std::move(done)](const Status& kept) mutable {
+        --writes_;
+        read_again();
+        done(kept);
+      }));
+}
+
+bool Pool::is_current() const {
+  return writes_ == 0 && !flushing_ && !reading_ && read_version_ == folder_->version();
+}
+
+void Pool::read_again() {
+  const uint64_t version = folder_->version();
+  if (reading_ || version == read_version_) return;
+  reading_ = true;
+  runtime_.offload(
+      lane(),
+      [folder = folder_, known = files_]() mutable { return read(*folder, std::move(known)); },
+      lifetime_.guard([this, version](Result<Files> files) {
+        reading_ = false;
+        if (!files.ok()) return;
+        files_ = *std::move(files);
+        read_version_ = version;
+        build_tree();
+      }));
+}
+
+void Pool::build_tree() {
+  tree_ = {};
+  bytes_ = 0;
+  for (const auto& [name, file] : files_) {
+    bytes_ += file.size_bytes;
+    for (const auto& [after, last] : file.spans) tree_.add({after, last, name});
+  }
+  for (const auto& [last, stored] : unsaved_) tree_.add(span_of(stored, false));
+  const Era& era = store_.history().newest().era();
+  for (auto next = era.entries().upper_bound(era.applied().position()); next != era.entries().end();
+       ++next) {
+    tree_.add(span_of(next->second.stored, true));
+  }
+}
+
+void Pool::refresh() {
+  build_tree();
+  read_again();
+  if (runtime_.now() - kept_up_at_ < kUpkeepEvery) return;
+  kept_up_at_ = runtime_.now();
+  save_held_live();
+  flush();
+  remove_covered();
+}
+
+// Most are applied within a moment, when an echo fills the gap before them.
+void Pool::save_held_live() {
+  const Landmarks before = std::exchange(held_live_, {});
+  for (const auto& [last, span] : tree_.spans()) {
+    if (!span.is_held || span.stored.file) continue;
+    held_live_.insert(last);
+    if (before.contains(last)) keep_live(*span.stored.span->bytes(), nullptr);
+  }
+}
+
+bool Pool::has(const PoolName& name) const {
+  for (Landmark next = name.last; next.position > name.after.position;) {
+    const auto span = tree_.spans().find(next);
+    if (span == tree_.spans().end()) return false;
+    next = span->second.after;
+  }
+  return true;
+}
+
+// The spans that would make the file needless, if they have its last boundary.
+std::vector<TreeSpan> Pool::covers_of(const PoolName& name) const {
+  const Range range = range_of(name);
+  std::vector<TreeSpan> covers;
+  for (const auto& ingester : store_.history().ingesters()) {
+    const Era& era = ingester->era();
+    const auto found = era.entries().lower_bound(range.last);
+    if (found == era.entries().end() || found->second.damaged) continue;
+    const Stored& stored = found->second.stored;
+    const bool is_read =
+        Range{era.origin(), era.read_through()}.covers(range) && stored.range().after < range.last;
+    const bool is_held = stored.file && !era.end() && stored.range().covers(range);
+    if (is_read || is_held) covers.push_back(span_of(stored, false));
+  }
+  for (auto next = tree_.spans().lower_bound({range.last, 0});
+       name.kind == SpanKind::live && next != tree_.spans().end() && covers.size() < 8; ++next) {
+    const TreeSpan& span = next->second;
+    if (!span.file || span.file->kind != SpanKind::sealed) continue;
+    if (span.range().covers(range)) covers.push_back(span);
+    if (!covers.empty() && span.after.position > range.last) break;
+  }
+  std::erase_if(
+      covers, [&](const TreeSpan& cover) { return uncovered_.contains({name.last, cover.last}); });
+  return covers;
+}
+
+void Pool::find_lacked(std::vector<PoolName> names, Callback<std::set<PoolName>> then) {
+  using Trial = std::pair<PoolName, TreeSpan>;
+  std::vector<Trial> trials;
+  for (const PoolName& name : names) {
+    for (TreeSpan& cover : covers_of(name)) trials.emplace_back(name, std::move(cover));
+  }
+  runtime_.offload(
+      lane(),
+      [trials, folder = folder_]() -> Result<std::vector<std::optional<bool>>> {
+        std::vector<std::optional<bool>> outcomes;
+        std::map<Landmark, Result<std::vector<Boundary>>> read;
+        for (const auto& [name, cover] : trials) {
+          if (read.size() > kCoversReadMax) read.clear();
+          if (!read.contains(cover.last)) read.emplace(cover.last, cover.boundaries(*folder));
+          const Result<std::vector<Boundary>>& own = read.at(cover.last);
+          outcomes.emplace_back();
+          if (own.ok())
+            outcomes.back() = std::ranges::count(*own, name.last, &Boundary::landmark) > 0;
+        }
+        return outcomes;
+      },
+      lifetime_.guard([this, trials, lacked = std::set(names.begin(), names.end()),
+                       then = std::move(then)](const auto& outcomes) mutable {
+        for (size_t index = 0; index < trials.size(); ++index) {
+          const auto& [name, cover] = trials[index];
+          if ((*outcomes)[index] == true) lacked.erase(name);
+          if ((*outcomes)[index] == false) uncovered_.emplace(name.last, cover.last);
+        }
+        then(std::move(lacked));
+      }));
+}
+
+void Pool::remove_covered() {
+  if (files_.empty()) uncovered_.clear();
+  if (files_.empty() || std::exchange(removing_, true)) return;
+  std::vector<PoolName> names;
+  for (const auto& [name, file] : files_) names.push_back(name);
+  find_lacked(names, [this, names](const std::set<PoolName>& lacked) mutable {
+    removing_ = false;
+    std::erase_if(names, [&](const PoolName& name) { return lacked.contains(name); });
+    remove(std::move(names));
+  });
+}
+
+void Pool::remove(std::vector<PoolName> names) {
+  if (names.empty()) return;
+  runtime_.offload(
+      lane(), [folder = folder_, names = std::move(names)] { return folder->remove(names); },
+      lifetime_.guard([this](const Status& /*tried again*/) { read_again(); }));
+}
+
+}  // namespace weir::office

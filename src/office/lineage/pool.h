@@ -1,0 +1,82 @@
+// A replica's pool: the spans that it has received and that its store has no place for, of
+// whichever history (docs/internals/office.md). A span leaves it only once the store has it, by
+// retention, or by an operator's `discard`.
+#pragma once
+
+#include "link/receive/span_sink.h"
+#include "link/receive/wants.h"
+#include "office/cluster/report.h"
+#include "office/lineage/span_tree.h"
+#include "store/office_store.h"
+
+namespace weir::office {
+
+// Lives on the loop, and may be destroyed at any time. The store must outlive it.
+class Pool final : public SpanSink {
+ public:
+  struct File {
+    uint64_t size_bytes = 0;
+    std::vector<std::pair<Landmark, Landmark>> spans;  // each one's first and last boundary
+    bool is_thinned = false;
+  };
+  using Files = std::map<storage::PoolName, File>;
+
+  // Reads the folder, beyond what is `known`. Blocks.
+  static Result<Files> read(storage::PoolFolder& folder, Files known = {});
+
+  Pool(Runtime& runtime, OfficeStore& store, Files files, uint64_t bytes_max);
+
+  void keep_live(SharedBytes span, Callback<Status> done) override;
+  void keep_file(std::string path, Callback<Status> done) override;
+
+  // The pool's spans, and those that the store holds, as of the last `refresh`.
+  const SpanTree& tree() const { return tree_; }
+  const Files& files() const { return files_; }
+  const std::shared_ptr<storage::PoolFolder>& folder() const { return folder_; }
+  // Also makes live spans durable that have been held for a while, and removes what the store has.
+  void refresh();
+  // Whether the tree has all that has come.
+  bool is_current() const;
+  // Another history's spans find no room sooner than the chain's own, which no plant may have.
+  bool is_full_for_others() const { return bytes_ >= bytes_max_ || !has_disk(); }
+  bool is_full() const { return bytes_ / 2 >= bytes_max_ || !has_disk(); }
+
+  // Whether spans here, or held ones, lead through all that the file has.
+  bool has(const storage::PoolName& name) const;
+  // Gives those of `names` that neither the store nor a sealed span here is found to cover.
+  void find_lacked(std::vector<storage::PoolName> names,
+                   Callback<std::set<storage::PoolName>> then);
+  void remove(std::vector<storage::PoolName> names);
+
+ private:
+  Lane lane() const { return {"office-pool", Priority::bulk}; }
+  bool has_disk() const;
+  void flush();
+  void build_tree();
+  void read_again();
+  void save_held_live();
+  void remove_covered();
+  std::vector<TreeSpan> covers_of(const storage::PoolName& name) const;
+
+  Runtime& runtime_;
+  OfficeStore& store_;
+  std::shared_ptr<storage::PoolFolder> folder_;
+  uint64_t bytes_max_;
+  Files files_;
+  uint64_t bytes_ = 0;
+  uint64_t read_version_ = 0;
+  SpanTree tree_;
+  std::map<Landmark, storage::Stored> unsaved_;  // live spans, by their last boundary
+  std::vector<Callback<Status>> waiting_;        // for those
+  Landmarks held_live_;                          // at the last round of upkeep
+  // A file's last boundary, and that of a span around it which has turned out not to have it.
+  std::set<std::pair<Landmark, Landmark>> uncovered_;
+  Duration kept_up_at_{};
+  size_t writes_ = 0;
+  bool flushing_ = false;
+  bool reading_ = false;
+  bool removing_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace weir::office

@@ -1,0 +1,80 @@
+// A chain's replicas keep the union of their heads and pools, so that no one disk has the only
+// copy.
+#pragma once
+
+#include "office/cluster/calls.h"
+#include "office/lineage/heads.h"
+#include "office/lineage/pool.h"
+
+namespace weir::office {
+
+struct PoolSurvey {
+  static constexpr uint8_t kId = 2;
+  struct Reply {
+    std::vector<SignedHead> heads;
+    std::vector<storage::PoolName> names;  // but for those that its store holds, and passes on
+  };
+
+  std::string source;
+  uint64_t placement_version = 0;  // so that a peer which has missed a `discard` undoes nothing
+};
+
+struct PoolChunk {
+  static constexpr uint8_t kId = 3;
+  struct Reply {
+    std::string bytes;
+    uint64_t file_bytes = 0;
+  };
+
+  std::string source;
+  storage::PoolName name;
+  uint64_t offset = 0;
+};
+
+// Lives on the loop, and may be destroyed at any time.
+class PoolCopier {
+ public:
+  using Learn = std::function<void(const std::vector<SignedHead>&)>;
+
+  PoolCopier(Environment environment, Calls& calls, Pool& pool, Learn learn)
+      : environment_(environment), calls_(calls), pool_(pool), learn_(std::move(learn)) {}
+
+  // `digests` are those of the peers that are up, as ReplicaReport::pool_digest.
+  void tick(const PoolSurvey& survey, const std::map<NodeName, uint64_t>& digests);
+  // Whether a peer that has something to report has yet to be asked, or files are on their way.
+  bool lags() const { return is_fetching_ || has_new_peer_; }
+
+  void answer(const PoolChunk& request, Calls::Respond<PoolChunk> respond);
+
+ private:
+  struct Peer {
+    std::optional<uint64_t> copied;  // its digest then
+    std::optional<Duration> asked_at;
+    bool was_surveyed = false;
+  };
+  struct Job {
+    NodeName peer;
+    uint64_t digest = 0;
+    std::string source;
+    std::set<storage::PoolName> names;
+    std::string draft;
+    bool is_whole = true;
+  };
+  using JobPtr = std::shared_ptr<Job>;
+
+  void copy_next(const JobPtr& job);
+  void fetch(const JobPtr& job, uint64_t offset);
+  void skip(const JobPtr& job, bool is_copied);
+
+  Environment environment_;
+  Calls& calls_;
+  Pool& pool_;
+  Learn learn_;
+  std::map<NodeName, Peer> peers_;
+  bool busy_ = false;
+  bool is_fetching_ = false;
+  bool has_new_peer_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace weir::office

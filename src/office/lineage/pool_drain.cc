@@ -1,0 +1,125 @@
+#include "office/lineage/pool_drain.h"
+
+#include <algorithm>
+
+#include "link/receive/span_receiver.h"
+#include "store/lineage/history.h"
+
+namespace weir::office {
+
+using namespace storage;
+
+namespace {
+
+constexpr Duration kOfferAgainAfter = 2s;
+
+}  // namespace
+
+bool PoolDrain::clear_store(const ForkWatch::Paths& paths, bool strictly) {
+  const auto is_stray = [&](const Landmark& last) {
+    return !paths.followed.contains(last) && (strictly || paths.others.contains(last));
+  };
+  const Position reach = store_.history().newest().era().reach();
+  Landmarks strays;
+  for (const auto& [last, span] : pool_.tree().spans()) {
+    if (span.is_held && last.position > reach && is_stray(last)) strays.insert(last);
+  }
+  if (strays.empty()) return false;
+  store_.pool_held([&](const SpanHeader& held) { return strays.contains(held.last.landmark()); });
+  return true;
+}
+
+// A file that retention has thinned comes only from a peer's store, with all that goes with it.
+bool PoolDrain::is_wanted(const PoolName& name, const Pool::File& file,
+                          const Landmarks& followed) const {
+  return !file.is_thinned && std::ranges::any_of(file.spans, [&](const auto& span) {
+    const Range range{span.first.position, span.second.position};
+    return followed.contains(span.second) && range.last > store_.applied().position &&
+           store_.wants(range, name.kind);
+  });
+}
+
+std::vector<PoolName> PoolDrain::left_out(const Landmarks& followed) const {
+  std::vector<PoolName> names;
+  for (const auto& [name, file] : pool_.files()) {
+    const bool is_ahead =
+        followed.contains(name.last) && name.last.position > store_.applied().position;
+    if (!pool_.tree().is_held(name.last) && (!is_ahead || unfit_.contains(name)))
+      names.push_back(name);
+  }
+  return names;
+}
+
+void PoolDrain::drain(const Landmarks& followed) {
+  if (offering_) return;
+  const Duration now = runtime_.now();
+  std::erase_if(retry_at_, [&](const auto& retry) { return now >= retry.second; });
+  queue_.clear();
+  has_more_ = false;
+  for (const auto& [name, file] : pool_.files()) {
+    if (unfit_.contains(name) || !is_wanted(name, file, followed)) continue;
+    if (!retry_at_.contains(name)) queue_.push_back(name);
+    // One beyond a gap may have to wait until the gap has been passed.
+    has_more_ |= !queue_.empty() || name.after.position <= store_.applied().position;
+  }
+  if (has_more_) followed_ = followed;
+  offer_next();
+}
+
+void PoolDrain::offer_next() {
+  const auto is_needless = [this](const PoolName& name) {
+    const auto file = pool_.files().find(name);
+    return file == pool_.files().end() || !is_wanted(name, file->second, followed_);
+  };
+  while (!queue_.empty() && is_needless(queue_.front())) queue_.pop_front();
+  offering_ = !queue_.empty();
+  if (!offering_) return;
+  const PoolName name = queue_.front();
+  queue_.pop_front();
+  auto done =
+      lifetime_.guard([this, name](const Result<Verdict>& verdict) { offered(name, verdict); });
+  if (name.kind == SpanKind::live) return offer_live(name, std::move(done));
+  files_.offer(pool_.folder()->path_of(name), {name.after.position, name.last.position},
+               SealFiles::By::link, std::move(done));
+}
+
+void PoolDrain::offer_live(const PoolName& name, Callback<Result<Verdict>> done) {
+  runtime_.offload(
+      store_.history().context().lanes.live,
+      [folder = pool_.folder(), name] { return folder->open(name); },
+      lifetime_.guard([this, done = std::move(done)](Result<std::vector<SpanPtr>> spans) mutable {
+        if (!spans.ok()) return done(spans.status());
+        std::erase_if(*spans, [this](const SpanPtr& span) {
+          return !followed_.contains(span->header().last.landmark()) ||
+                 !store_.wants(range_of(span->header()), SpanKind::live);
+        });
+        if (spans->empty()) return done(Verdict::hold);
+        // The last one's outcome stands for all.
+        for (const SpanPtr& span : std::span(*spans).first(spans->size() - 1)) {
+          store_.offer(*span->bytes(), [](const Result<Verdict>& /*verdict*/) {});
+        }
+        store_.offer(*spans->back()->bytes(), std::move(done));
+      }));
+}
+
+void PoolDrain::offered(const PoolName& name, const Result<Verdict>& verdict) {
+  const auto file = pool_.files().find(name);
+  if (file != pool_.files().end() && is_wanted(name, file->second, followed_)) {
+    retry_at_[name] = runtime_.now() + kOfferAgainAfter;
+    // Those further on would find no room either, and each offer reads a whole file.
+    if (verdict.ok() && *verdict == Verdict::discard) {
+      for (const PoolName& further : std::exchange(queue_, {}))
+        retry_at_[further] = retry_at_[name];
+    }
+  }
+  if (absl::IsDataLoss(verdict.status())) {
+    runtime_.on_lane(store_.history().context().lanes.files,
+                     [folder = pool_.folder(), name] { folder->mark_damaged(name).IgnoreError(); });
+  }
+  const bool is_fork = verdict.ok() && *verdict == Verdict::fork;
+  if (is_fork || (!verdict.ok() && !may_pass(verdict.status()))) unfit_.insert(name);
+  if (is_fork) refused_({name.after.position, name.last.position});
+  offer_next();
+}
+
+}  // namespace weir::office

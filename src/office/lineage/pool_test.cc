@@ -1,0 +1,142 @@
+// A ruling only chooses a path. All else that has come stays in the pool until it is discarded.
+#include "office/lineage/test_pool.h"
+#include "store/test_node.h"
+
+namespace weir::office {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::IsSupersetOf;
+
+Landmarks ticks_of(std::span<const SpanPtr> spans) {
+  Landmarks ticks;
+  for (const SpanPtr& span : spans) ticks.insert(span->header().last.landmark());
+  return ticks;
+}
+
+class DismissedClone : public testing::Test {
+ protected:
+  explicit DismissedClone(World::Options options = {.nodes = 3}) : world(std::move(options)) {}
+
+  void dismiss_a_clone() {
+    world.run_for(3s);
+    const std::vector<SpanPtr> image = world.plant().history();
+    world.run_for(1s);
+    clone = &world.start_plant("s01", image);
+    world.run_for(8s);
+    clone->idle = true;
+    world.run_for(3s);
+    clone->stop();
+    clones_own = ticks_of(std::span(clone->history()).subspan(image.size()));
+    world.run_for(1s);
+    ASSERT_EQ(rule(world, "dismiss-fork"), ok());
+    ASSERT_TRUE(world.reaches(ChainState::live));
+  }
+
+  World world;
+  TestPlant* clone = nullptr;
+  Landmarks clones_own;
+};
+
+TEST_F(DismissedClone, AllThatItSentIsKeptByEveryReplicaAndNothingElse) {
+  dismiss_a_clone();
+  ASSERT_TRUE(world.eventually([&] { return has_alarm(world, "spans_left_out"); }));
+  for (const NodeName& node : world.up()) {
+    EXPECT_THAT(pooled_on(world, node), IsSupersetOf(clones_own));
+    EXPECT_THAT(ticks_of(clone->history()), IsSupersetOf(pooled_on(world, node)));
+  }
+}
+
+TEST_F(DismissedClone, ItOutlastsTheLossOfEachDiskInTurn) {
+  dismiss_a_clone();
+  for (const NodeName& node : world.up()) {
+    world.restart_from(node, {});
+    world.run_for(8s);
+  }
+  EXPECT_EQ(world.chain().report.state, ChainState::live);
+  for (const NodeName& node : world.up())
+    EXPECT_THAT(pooled_on(world, node), IsSupersetOf(clones_own));
+}
+
+TEST_F(DismissedClone, OnlyAnAuditedDiscardDeletesItAlsoFromANodeThatWasDown) {
+  dismiss_a_clone();
+  ASSERT_TRUE(world.eventually([&] { return has_alarm(world, "spans_left_out"); }));
+  EXPECT_THAT(message_of(rule(world, "discard")), HasSubstr("--accept deletion"));
+  world.crash("o3");
+  world.run_for(5s);
+  ASSERT_EQ(rule(world, "discard", "deletion"), ok());
+  world.run_for(3s);
+  world.start("o3");
+  world.run_for(15s);
+  for (const NodeName& node : world.up()) EXPECT_THAT(pooled_on(world, node), IsEmpty());
+  EXPECT_THAT(world.alarm_codes(), IsEmpty());
+  EXPECT_EQ(world.any().office_audit().back().action, "discard");
+  EXPECT_THAT(message_of(rule(world, "discard")), HasSubstr("keeps nothing"));
+}
+
+class DismissedCloneAndRetention : public DismissedClone {
+ protected:
+  DismissedCloneAndRetention()
+      : DismissedClone({.nodes = 3, .office = {.chain = {.store = {.retention = 40s}}}}) {}
+};
+
+TEST_F(DismissedCloneAndRetention, ItExpiresWithWhatWasShownAtTheTime) {
+  dismiss_a_clone();
+  world.run_for(30s);
+  EXPECT_THAT(pooled_on(world, "o1"), IsSupersetOf(clones_own));
+  EXPECT_TRUE(world.eventually([&] { return pooled_on(world, "o1").empty(); }, 3min));
+}
+
+TEST(Pool, LiveSpansBehindAGapOutlastARestartOfTheWholeOffice) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  world.link().loss = 1;
+  world.run_for(40s);
+  const uint64_t seals = world.plant().store().seal_count();
+  ASSERT_TRUE(world.eventually([&] { return world.plant().store().seal_count() > seals; }));
+  world.link().loss = 0;
+  const size_t first = world.plant().history().size();
+  world.run_for(500ms);
+  world.plant().stop();
+  const std::span<const SpanPtr> heard = std::span(world.plant().history()).subspan(first);
+  const Range range{heard.front()->header().after.position,
+                    heard.rbegin()[1]->header().last.position};
+  world.run_for(3s);
+  for (const NodeName& node : world.up()) world.restart(node);
+  world.run_for(3s);
+  const std::vector<Range> held = world.office("o1").replica("s01")->store().holdings().held;
+  EXPECT_TRUE(std::ranges::any_of(held, [&](Range run) { return run.covers(range); }));
+}
+
+TEST(Pool, ARulingShowsWhatTheNewPlantSentDuringTheForkThoughThatIsGone) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(3s);
+  world.plant().stop();
+  world.start_plant("s01", backup);
+  world.run_for(30s);
+  world.plant().idle = true;
+  world.run_for(5s);
+  world.plant().stop();
+  for (const NodeName& node : world.up()) world.restart(node);
+  ASSERT_TRUE(world.eventually([&] { return rule(world, "new-lineage").ok(); }));
+  EXPECT_TRUE(world.catches_up());
+  world.run_for(3s);
+  EXPECT_THAT(pooled_on(world, "o1"), IsEmpty());
+}
+
+TEST(Pool, AFullOneTurnsAnotherHistoryAwayAndThePlantSendsItAgain) {
+  World world({.nodes = 3, .office = {.chain = {.store = {.held_bytes_max = 20'000}}}});
+  world.run_for(3s);
+  world.plant().stop();
+  world.start_plant("s01");
+  ASSERT_TRUE(world.eventually([&] { return has_alarm(world, "pool_full"); }));
+  ASSERT_EQ(rule(world, "new-lineage"), ok());
+  world.resend_what_alarms_ask_for();
+  EXPECT_TRUE(world.catches_up());
+}
+
+}  // namespace
+}  // namespace weir::office
