@@ -44,7 +44,9 @@ def run(page, statement, outcome):
 
 def download(page, folder):
     page.find("#download").click()
-    wait_until((folder / "weir.csv").exists, "the download")
+    # Chromium reserves the name with an empty file, and then renames the whole one over it.
+    file = folder / "weir.csv"
+    wait_until(lambda: file.exists() and file.stat().st_size > 0, "the download")
     with open(folder / "weir.csv", encoding="utf-8-sig", newline="") as saved:
         rows = list(csv.reader(saved))
     (folder / "weir.csv").unlink()
@@ -136,8 +138,8 @@ def show(shared_cluster, page):
     """show(lines) plots them, and show(lines, hold="1h") first declares that for every sensor."""
     plant, db = shared_cluster.substations[0], f"db{time.time_ns()}"
 
-    def declare_and_plot(lines, hold=None, **options):
-        catalog = "source,pattern,hold\n" + (f",*,{hold}\n" if hold else "")
+    def declare_and_plot(lines, hold="", fillers="", **options):
+        catalog = "pattern,hold,fillers\n" + (f"*,{hold},{fillers}\n" if hold else "")
         shared_cluster.office[0].request("PUT", "/admin/sensors", catalog).ok()
         plot(page, plant, shared_cluster, db, lines, **options)
 
@@ -258,6 +260,13 @@ def test_a_polled_breaker_is_not_drawn_through_a_text(show, page, failed_polls):
     )
     inked = [not 4 <= tenth < 4 + failed_polls for tenth in range(10)]
     assert page.driver.execute_script(INKED_TENTHS) == inked
+
+
+def test_a_filler_is_a_hole_and_does_not_set_the_axis(show, page):
+    values = [-9999 if 40 < at < 70 else 230 + at % 3 for at in range(101)]
+    show(each_second("bus volts", values), hold="3s", fillers="65535 -9999")
+    assert page.driver.execute_script(INKED_TENTHS) == [True] * 4 + [False] * 3 + [True] * 3
+    assert not any("-" in text for text, _ in drawn(page, "labels")[0])
 
 
 @pytest.mark.parametrize("comes_back", [False, True])

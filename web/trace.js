@@ -40,6 +40,16 @@ function cornersOf(column) {
                      arg_max(${column}, time_ns)]::VARCHAR[]}`;
 }
 
+/**
+ * A statement for the values that are declared to be no readings, also as 32-bit floats.
+ * @param {string[]} sensor
+ */
+function fillersOf(sensor) {
+  return `SELECT unnest([filler, coalesce(TRY_CAST(filler AS FLOAT)::DOUBLE, filler)])
+          FROM (SELECT unnest(string_split(fillers, '; '))::DOUBLE AS filler
+                FROM sensors ${whereClause(sensor)})`;
+}
+
 /** @param {Period} period */
 function stepOf(period) {
   return Math.ceil((period.to_us - period.from_us + 1) / BUCKETS);
@@ -54,7 +64,8 @@ async function fetchBuckets(sensor, period, signal) {
   const { rows, notices } = await sql(
     `SELECT (epoch_us(time) - ${period.from_us}) // ${stepOf(period)}, count(*),
             if(bool_and(type <> 'float'), ${cornersOf("int_value")}, ${cornersOf("value")})
-     FROM samples ${whereClause(sensor, period)} AND isfinite(value) GROUP BY 1`,
+     FROM samples ${whereClause(sensor, period)} AND isfinite(value)
+       AND value NOT IN (${fillersOf(sensor)}) GROUP BY 1`,
     signal,
   );
   const typed = /** @type {[number, number, {seconds: number[], texts: string[]}][]} */ (rows);

@@ -55,6 +55,27 @@ TEST(EnergyDeclared, AStandstillThatNoReadingShowsAtTheEdgeNeedsRestsToo) {
   EXPECT_EQ(Meter(tick).total(0, kDay, resting(10h)).amount, 40'000);
 }
 
+// Frozen for 100 readings, and then made up for evenly in `steps`.
+int64_t catches_up(int at, int steps) {
+  if (at <= 100) return steady(std::min(at, 0));
+  return steady(at) - 50'000 * std::max(100 + steps - at, 0) / steps;
+}
+
+TEST(EnergyDeclared, AnEdgeWaitsForTheEndOfALongCatchUp) {
+  for (const int steps : {100, 350}) {
+    const Meter meter(readings(900, [&](int at) { return catches_up(at, steps); }));
+    EXPECT_EQ(meter.total(-9, 99 + steps).flags, "stuck");
+    EXPECT_EQ(meter.total(-9, 100 + steps).amount, steady(100 + steps) - steady(-9));
+  }
+}
+
+// Its readings are just those of a site that rested, and then took a fifth more.
+TEST(EnergyDeclared, AnEdgeInAGentleCatchUpHasItsReadingAndTheNextPeriodHasTheRest) {
+  const Meter meter(readings(900, [](int at) { return catches_up(at, 500); }));
+  EXPECT_EQ(meter.total(-9, 200).amount, catches_up(200, 500) - steady(-9));
+  EXPECT_EQ(meter.total(200, 700).amount, steady(700) - catches_up(200, 500));
+}
+
 TEST(EnergyDeclared, AWideToleranceExcusesNoFreeze) {
   const Meter meter(readings(200, [](int at) { return steady(at == kDay ? at - 1 : at); }));
   EXPECT_EQ(meter.total(0, kDay, {.tolerance_ns = 60 * kMinuteNs}).flags, "stuck");

@@ -4,10 +4,11 @@ namespace weir {
 namespace {
 
 // A register may be catching up while it runs this much faster than it did in the steps before its
-// standstill, for up to so many readings.
+// standstill. At that pace it makes up for the standstill in four times its length. The load may
+// have been higher meanwhile, so the doubt can also last for a number of readings.
 constexpr double kCatchUpRatio = 1.25;
 constexpr size_t kStepsBefore = 8;
-constexpr size_t kCatchUpReadingsMax = 64;
+constexpr size_t kCatchUpReadings = 64;
 
 class Finder {
  public:
@@ -60,8 +61,11 @@ class Finder {
   // It is the step after a reading that shows whether the register had caught up with it.
   size_t end_of_catch_up(size_t first, size_t last) const {
     const double load_max = kCatchUpRatio * load_to(first, kStepsBefore);
+    const double catch_up_ns =
+        elapsed_ns(at(std::max<size_t>(first, 1) - 1), at(last)) / (kCatchUpRatio - 1);
     size_t next = last + 1;
-    while (next < readings_.size() && next - last <= kCatchUpReadingsMax &&
+    while (next < readings_.size() &&
+           (next - last <= kCatchUpReadings || elapsed_ns(at(last), at(next)) <= catch_up_ns) &&
            !has_flag(next, kExchange | kReset) &&
            (next + 1 == readings_.size() || load_to(next + 1, 1) > load_max)) {
       ++next;

@@ -57,7 +57,7 @@ struct SiblingFields {
 };
 
 // The fields that give a key's quality if the query names none.
-inline constexpr std::array<std::string_view, 2> kQualityFields{"Quality", "quality"};
+inline constexpr std::array<std::string_view, 3> kQualityFields{"Quality", "quality", "QUALITY"};
 
 std::optional<SeriesId> sibling_of(const Snapshot& snapshot, SeriesId series,
                                    std::string_view field);
