@@ -150,7 +150,7 @@ void read_instants(DataChunk& arguments, ExpressionState& state, Vector& result)
   Vector clocks(LogicalType::TIMESTAMP, arguments.size());
   convert_rows<TimeFormat, string_t, timestamp_t>(
       arguments, clocks, [&](const TimeFormat& format, const string_t& text, idx_t row) {
-        const ClockReading clock = taken(format.read({text.GetData(), text.GetSize()}));
+        const LocalClock clock = taken(format.read({text.GetData(), text.GetSize()}));
         if (clock.east_s)
           with_offset.emplace_back(
               row, timestamp_t(clock.micros - *clock.east_s * Interval::MICROS_PER_SEC));

@@ -296,7 +296,7 @@ bool can_be_read(const Part& part) {
 }
 
 // Nothing if there is no such time.
-std::optional<ClockReading> clock_of(const Reader& reader) {
+std::optional<LocalClock> clock_of(const Reader& reader) {
   const std::map<Field, int64_t>& fields = reader.fields();
   const auto get = [&](Field field, int64_t otherwise = 0) {
     return fields.contains(field) ? fields.at(field) : otherwise;
@@ -314,7 +314,7 @@ std::optional<ClockReading> clock_of(const Reader& reader) {
   const std::array<int64_t, 6> valid{time.year(), time.month(),  time.day(),
                                      time.hour(), time.minute(), time.second()};
   if (given != valid || time.year() < kReadYearMin) return {};
-  ClockReading clock{(time - kEpoch) * kSecond + get(Field::fraction)};
+  LocalClock clock{(time - kEpoch) * kSecond + get(Field::fraction)};
   if (!fields.contains(Field::offset_hours) && !fields.contains(Field::offset_minutes))
     return clock;
   if (get(Field::offset_hours, 16) > 15 || get(Field::offset_minutes) > 59) return {};
@@ -354,7 +354,7 @@ Result<TimeFormat> TimeFormat::parse(std::string_view format) {
   return parsed;
 }
 
-Result<std::string> TimeFormat::write(const ClockReading& clock) const {
+Result<std::string> TimeFormat::write(const LocalClock& clock) const {
   constexpr int64_t kDay = 86'400 * kSecond;
   const int64_t of_day = (clock.micros % kDay + kDay) % kDay;
   const absl::CivilDay day =
@@ -395,7 +395,7 @@ Result<std::string> TimeFormat::write(int32_t months, int32_t days, int64_t micr
   return text;
 }
 
-Result<ClockReading> TimeFormat::read(std::string_view text) const {
+Result<LocalClock> TimeFormat::read(std::string_view text) const {
   if (const auto part = std::ranges::find_if_not(parts_, can_be_read); part != parts_.end()) {
     return invalid("the pattern {} is not supported for reading a time", part->text);
   }
@@ -406,7 +406,7 @@ Result<ClockReading> TimeFormat::read(std::string_view text) const {
     fits = reader.read(parts_[at], next != Field::literal && next != Field::offset_hours &&
                                        names_of(next).empty());
   }
-  const std::optional<ClockReading> clock =
+  const std::optional<LocalClock> clock =
       fits && reader.is_finished() ? clock_of(reader) : std::nullopt;
   if (!clock)
     return invalid("'{}' is no time, with a year from {}, that plainly fits its format",

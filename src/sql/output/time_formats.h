@@ -13,7 +13,7 @@
 namespace weir {
 
 // A reading of a clock, in microseconds since its 1970.
-struct ClockReading {
+struct LocalClock {
   int64_t micros = 0;
   std::optional<int> east_s;  // of UTC
 };
@@ -22,10 +22,10 @@ class TimeFormat {
  public:
   static Result<TimeFormat> parse(std::string_view format);
 
-  Result<std::string> write(const ClockReading& clock) const;
+  Result<std::string> write(const LocalClock& clock) const;
   // Of an interval, or of a time of day.
   Result<std::string> write(int32_t months, int32_t days, int64_t micros) const;
-  Result<ClockReading> read(std::string_view text) const;
+  Result<LocalClock> read(std::string_view text) const;
 
   // Its text can change only as the local clock passes a multiple of this, or its offset changes.
   Duration grain() const;
