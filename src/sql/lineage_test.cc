@@ -53,5 +53,38 @@ TEST_F(LineageTest, AMarkMeansTheSameSeriesOnEveryReplica) {
   }
 }
 
+TEST_F(DatabaseTest, ASeriesWhoseRegistrationWasGivenUpShowsFromItsNextSample) {
+  test_store::World world;
+  test_store::Node node(world, "a");
+  Chain chain(1);
+  const auto seal = [&](const std::string& key) {
+    chain.add({.writes = {whole(key, 1, 1)}, .closes_seal = true});
+    return chain.sealed.back();
+  };
+  node.offer(seal("a"));
+  const Position before = chain.last().position;
+  seal("q");
+  ASSERT_EQ(node.start_lineage({before, chain.lineage(), chain.last().position}), ok());
+  node.offer(seal("b"));
+  const SpanPtr first_missing = seal("c");
+  const SpanPtr second_missing = seal("a");
+  node.offer(seal("q"));
+  node.offer(first_missing);
+
+  const auto serve = [&] { addresses = {other_replica.emplace(node.store->snapshot()).address()}; };
+  const std::string keys = "SELECT string_agg(DISTINCT key, '' ORDER BY key) FROM ";
+  serve();
+  EXPECT_THAT(run(keys + "series"), testing::HasSubstr(R"("abc")"));
+  EXPECT_THAT(run("SELECT max(series) FROM chains"), testing::HasSubstr("[3]"));
+  const std::string row = run("SELECT mark()");
+
+  node.offer(second_missing);
+  serve();
+  EXPECT_THAT(run(keys + "series"), testing::HasSubstr(R"("abcq")"));
+  EXPECT_THAT(run(keys + "trend('1970-01-01', '1970-01-02', '1 day', as_of := $1)",
+                  {{row.substr(2, row.rfind('"') - 2)}}),
+              testing::HasSubstr(R"("abc")"));
+}
+
 }  // namespace
 }  // namespace weir::test_query
