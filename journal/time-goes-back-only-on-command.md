@@ -28,7 +28,8 @@ so each new cause only sets its two ends. A person ends the wait with `weir cloc
 
 **Wrong guesses.** Deleting the correction of write times outright would have hidden every sample from a spell of slow clocks. What went is the present as a witness: the time of a write
 now follows the same rule as any other, and goes back only at an audited `clock`. And entries that a leader appends together shared one reading of its clock, so two requests without times would have overwritten each other.
-They are now a nanosecond apart. After an upgrade from 0.2.0 it seemed enough to wait for the plant's first file, but that brought back the time of the last write for a second, or until a gap was filled. The last file that the old release noted now bounds the doubt.
+An independent test then showed stamps going back, at an election between clocks 2 s apart and after a step of all of them, so `latest` kept an old state for good. It had seemed too costly to refuse writes for a clock. Now an entry's time rises through any step back of up to 10 s, and a stamp counts as a time given, so a larger step makes such lines wait.
+The same test showed that the office must not wait for a file to see that its clocks went back: with a dead diode it vouched for the next hour. After an upgrade from 0.2.0 it seemed enough to wait for the plant's first file, but that brought back the time of the last write for a second, or until a gap was filled. The last file that the old release noted now bounds the doubt.
 
 **A machine that has stood still** counts as restarted, since a peer that was cut off cannot tell a suspend from a revert. Dropping the condition about being out of touch was not enough:
 stamps that waited in a socket show a standstill 50 ms at a time, and none reached the limit of a second. The pieces are now summed, less a tenth of the time that passes, which is more than a time daemon slews.

@@ -52,6 +52,7 @@ void EntryLog::commit(Position position) {
 }
 
 void EntryLog::append(Entry entry) {
+  last_wall_ns_ = entry.head.wall_ns;
   WEIR_CHECK(entry.position() == last().position + 1);
   const uint64_t end = offset_after(last().position) + sizeof(Slot) + entry.head.payload_bytes;
   slots_.push_back({std::move(entry), end});

@@ -15,6 +15,8 @@ class EntryLog {
 
   const Point& base() const { return base_; }
   const Point& last() const { return point(base_.position + slots_.size()); }
+  // Of the entry that was appended last, even if that is gone.
+  int64_t last_wall_ns() const { return last_wall_ns_; }
   // `position` is in [base, last].
   const Point& point(Position position) const;
   bool holds(LogMark mark) const;
@@ -56,6 +58,7 @@ class EntryLog {
   Point base_;
   uint64_t base_offset_ = 0;
   std::deque<Slot> slots_;
+  int64_t last_wall_ns_ = 0;
   Position committed_;
   Position synced_;
   Position writing_;

@@ -2,6 +2,8 @@
 
 #include <functional>
 
+#include "base/wall.h"
+
 namespace weir::raft {
 namespace {
 
@@ -249,8 +251,9 @@ void Leadership::append(Clocks clocks, EntryHead head, SharedBytes payload) {
   head.point.position = log_.last().position + 1;
   head.point.term = opening_.term;
   head.point.log_time = clocks.now + *log_time_offset_;
-  same_wall_ = std::exchange(wall_ns_, clocks.wall_ns) == clocks.wall_ns ? same_wall_ + 1 : 0;
-  head.wall_ns = clocks.wall_ns + same_wall_;
+  const int64_t next_ns = add_saturating(log_.last_wall_ns(), 1);
+  const bool is_near = next_ns <= add_saturating(clocks.wall_ns, kWallStepMax.count());
+  head.wall_ns = is_near ? std::max(clocks.wall_ns, next_ns) : clocks.wall_ns;
   head.payload_bytes = payload->size();
   head.point.hash = running_hash(log_.last().hash, head, *payload);
   log_.append({head, std::move(payload)});

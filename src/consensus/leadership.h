@@ -127,8 +127,6 @@ class Leadership {
   EntryLog& log_;
   Outbox& outbox_;
   std::optional<Duration> log_time_offset_;  // from the monotonic clock; set by the opening
-  int64_t wall_ns_ = 0;                      // the clock's last reading
-  int64_t same_wall_ = 0;                    // how many earlier entries had that reading
   Duration advanced_at_{};
   bool disk_well_ = true;
   std::deque<Position> committed_at_ticks_;  // of the last few, newest first

@@ -22,12 +22,14 @@ struct LogMark {
   bool operator==(const LogMark&) const = default;
 };
 
+inline constexpr Duration kWallStepMax = 10s;
+
 // Identical on every node.
 struct CommittedEntry {
   Position position;
   uint64_t hash = 0;
   Duration log_time{};  // monotonic time, summed over all leaders; never falls
-  int64_t wall_ns = 0;  // the leader's; entries that share a reading are a nanosecond apart
+  int64_t wall_ns = 0;  // the leader's clock; rises, unless that has gone back by over kWallStepMax
   // Set on the entry that opens a leadership, as the entry at position 1 does. Random, never 0.
   std::optional<uint64_t> epoch;
   // What was proposed. Never null; empty on the log's own entries (openings and membership).

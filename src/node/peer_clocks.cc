@@ -58,7 +58,7 @@ int64_t PeerClocks::median_ns(int64_t own_ns, Duration now, OfTwo of_two) const 
   return median_of(all, own_ns, of_two);
 }
 
-std::optional<ClockReading> PeerClocks::read(int64_t own_ns, Duration now) const {
+std::optional<TimeRange> PeerClocks::read(int64_t own_ns, Duration now) const {
   Readings all{own_ns};
   for (const auto& [peer, clock] : clocks_) {
     if (now - clock.heard_at < kFreshFor) all.push_back(clock.at(now));
@@ -66,10 +66,10 @@ std::optional<ClockReading> PeerClocks::read(int64_t own_ns, Duration now) const
   if (all.size() == 1) return std::nullopt;
   std::ranges::sort(all);
   if (std::ranges::adjacent_find(all, std::bind_front(are_within, kApartMax)) == all.end()) {
-    return ClockReading{all.front(), all.back()};
+    return TimeRange{all.front(), all.back()};
   }
   const int64_t agreed_ns = median_of(all, own_ns, OfTwo::earlier);
-  return ClockReading{agreed_ns, agreed_ns};
+  return TimeRange{agreed_ns, agreed_ns};
 }
 
 }  // namespace weir

@@ -13,7 +13,7 @@
 namespace weir {
 
 // What the clocks say of the present. If two agree, the two ends are the same.
-struct ClockReading {
+struct TimeRange {
   int64_t earliest_ns = 0;
   int64_t latest_ns = 0;
 
@@ -34,7 +34,7 @@ class PeerClocks {
   // Of these and the node's own clock. That one stands if it is within a second of the median.
   int64_t median_ns(int64_t own_ns, Duration now, OfTwo of_two) const;
   // By the node's own clock and those that it has just heard. Empty if it has heard none.
-  std::optional<ClockReading> read(int64_t own_ns, Duration now) const;
+  std::optional<TimeRange> read(int64_t own_ns, Duration now) const;
 
  private:
   struct Clock {

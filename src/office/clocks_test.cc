@@ -75,6 +75,42 @@ TEST(CompleteThrough, AndDoesNotComeBackWithTheClocksAloneOnAnyDisk) {
   expect_gone_back(world, before_ns, cut_ns);
 }
 
+TEST(CompleteThrough, IsWithheldIfTheOfficesClocksAreSetRightWhileNoFileComes) {
+  for (const size_t nodes : {1, 3}) {
+    World world({.nodes = nodes});
+    step_both_sides(world, 1h);
+    world.run_for(5s);
+    const int64_t before_ns = through_ns(world.read());
+    world.link().loss = 1;
+    const int64_t cut_ns = true_ns(world) + Duration(10ms).count();
+    world.run_for(20s);
+    step_both_sides(world, -1h);
+    world.run_for(5s);
+    expect_gone_back(world, before_ns, cut_ns);
+    EXPECT_GE(through_ns(world.read()), cut_ns - Duration(2s).count());
+    ASSERT_EQ(world.run("clock", kRuling).status(), ok());
+    world.run_for(5s);
+    EXPECT_LE(world.read().value().status.shown_through_ns().value(), cut_ns);
+  }
+}
+
+TEST(CompleteThrough, IsNotWithheldForOneReplicaThatStartsWithASlowClock) {
+  World world({.nodes = 3});
+  world.run_for(5s);
+  world.link().loss = 1;
+  world.run_for(2s);
+  const int64_t before_ns = through_ns(world.read());
+  world.machine("o1").wall_origin_ns -= Duration(1h).count();
+  world.network.isolate("o1");
+  world.restart("o1");
+  world.run_for(5s);
+  world.network.faults.cut.clear();
+  world.run_for(5s);
+  for (const NodeName& name : world.replicas()) {
+    EXPECT_GE(world.read_on(name).value().status.shown_through_ns(), before_ns);
+  }
+}
+
 TEST(CompleteThrough, GoesBackOnCommandEvenAtAReplicaThatWasDown) {
   World world({.nodes = 3});
   EXPECT_TRUE(world.catches_up());

@@ -23,6 +23,12 @@ inline constexpr uint64_t kNameBytesMaxByDefault = uint64_t{256} << 20;
 // The time of a row whose line had none. No line can state it.
 inline constexpr int64_t kUntimedNs = std::numeric_limits<int64_t>::min();
 
+// How such rows get the time of their entry.
+struct Stamping {
+  int64_t unit_ns = 1;   // to which it is rounded down
+  int64_t about_ns = 0;  // by the node that took them; if the leader's clock differs, none is saved
+};
+
 // Of the whole plant. They travel with each batch, so that nodes with other settings judge alike.
 struct NameLimits {
   uint64_t series_max = std::numeric_limits<SeriesId>::max();
@@ -52,10 +58,9 @@ class BatchWriter {
   // For any type but string.
   void add(SeriesRef series, int64_t time_ns, ValueType type, uint64_t bits);
   void add_text(SeriesRef series, int64_t time_ns, std::string_view text);
-  // Rows of kUntimedNs are to get the time of the batch's entry, rounded down to this unit.
-  void stamp_in(int64_t unit_ns) { stamp_unit_ns_ = unit_ns; }
+  void stamp(Stamping stamping) { stamping_ = stamping; }
 
-  std::optional<int64_t> stamp_unit_ns() const { return stamp_unit_ns_; }
+  const std::optional<Stamping>& stamping() const { return stamping_; }
   const NameLimits& limits() const { return limits_; }
   uint64_t row_count() const { return row_count_; }
   uint64_t row_bytes() const { return rows_size_; }
@@ -71,7 +76,7 @@ class BatchWriter {
 
   std::string db_;
   NameLimits limits_;
-  std::optional<int64_t> stamp_unit_ns_;
+  std::optional<Stamping> stamping_;
   absl::flat_hash_map<std::pair<std::string, std::string>, uint64_t> name_indexes_;
   absl::flat_hash_map<std::string, uint64_t> text_indexes_;
   std::string names_;

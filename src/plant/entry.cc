@@ -34,9 +34,9 @@ Result<PlantEntry> as_entry(Result<T> decoded) {
 
 SharedBytes encode_entry(const BatchWriter& batch) {
   std::string payload = wire::encode(Kind::samples);
-  if (const std::optional<int64_t> unit_ns = batch.stamp_unit_ns()) {
+  if (batch.stamping()) {
     payload = wire::encode(Kind::untimed_samples) + wire::encode(batch.limits().name_bytes_max) +
-              wire::encode(*unit_ns);
+              wire::encode(*batch.stamping());
   } else if (batch.name_count() > 0 && batch.limits().name_bytes_max != kNameBytesMaxByDefault) {
     payload = wire::encode(Kind::samples_with_limit) + wire::encode(batch.limits().name_bytes_max);
   }
@@ -54,7 +54,11 @@ SharedBytes encode_entry(const Sealed& sealed) { return encode_as(Kind::sealed, 
 bool holds_samples(std::string_view payload) {
   return payload.starts_with(static_cast<char>(Kind::samples)) ||
          payload.starts_with(static_cast<char>(Kind::samples_with_limit)) ||
-         payload.starts_with(static_cast<char>(Kind::untimed_samples));
+         holds_untimed_samples(payload);
+}
+
+bool holds_untimed_samples(std::string_view payload) {
+  return payload.starts_with(static_cast<char>(Kind::untimed_samples));
 }
 
 bool holds_tick(std::string_view payload) {
@@ -84,8 +88,10 @@ Result<PlantEntry> decode_entry(std::string_view payload) {
     case Kind::untimed_samples: {
       ByteReader in(rest);
       const uint64_t name_bytes_max = in.varint();
-      const int64_t unit_ns = kind == Kind::untimed_samples ? unzigzag(in.varint()) : 0;
-      return PlantEntry(Samples{in.rest(), name_bytes_max, unit_ns});
+      std::optional<Stamping> stamping;
+      if (kind == Kind::untimed_samples) wire::read(in, stamping.emplace());
+      if (stamping && stamping->unit_ns <= 0) return corrupt("samples with no unit of time");
+      return PlantEntry(Samples{in.rest(), name_bytes_max, stamping});
     }
   }
   return too_new("an entry of kind {}, which this release does not know", static_cast<int>(kind));

@@ -50,7 +50,7 @@ struct Sealed {
 struct Samples {
   std::string_view batch;
   uint64_t name_bytes_max = kNameBytesMaxByDefault;  // of the whole plant
-  int64_t stamp_unit_ns = 0;  // as BatchWriter::stamp_in; 0 if every row has its time
+  std::optional<Stamping> stamping;                  // unless every row has its time
 };
 
 using PlantEntry = std::variant<Samples, Tick, Note, Act, Sealed>;
@@ -62,6 +62,7 @@ SharedBytes encode_entry(const Act& act);
 SharedBytes encode_entry(const Sealed& sealed);
 
 bool holds_samples(std::string_view payload);
+bool holds_untimed_samples(std::string_view payload);
 bool holds_tick(std::string_view payload);
 // `too_new` for a kind that a later release has added. The result points into `payload`.
 Result<PlantEntry> decode_entry(std::string_view payload);

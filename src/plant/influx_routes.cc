@@ -1,7 +1,6 @@
 #include <absl/strings/str_replace.h>
 
 #include <mutex>
-#include <thread>
 
 #include "base/await.h"
 #include "base/version.h"
@@ -20,8 +19,6 @@ constexpr size_t kBodyBytesMax = size_t{32} << 20;
 constexpr size_t kLargeBodyBytes = size_t{4} << 20;
 // Two MiB are left for the names' lengths.
 static_assert(kBatchBytesMax + (2 << 20) <= ReplicatedLog::kPayloadBytesMax);
-constexpr Duration kClockWaitMax = 1s;
-constexpr Duration kClockPoll = 20ms;
 // The last release of InfluxDB 1 that also takes version 2's writes. Clients compare with this.
 constexpr const char* kInfluxVersion = "1.8.10";
 
@@ -114,16 +111,6 @@ class WriteHandler {
     });
   }
 
-  // A sample keeps its time for good. A node that has just started hears its peers' clocks soon.
-  Status await_agreed_clocks() {
-    Status agreed = plant_.time().agreed_ns().status();
-    for (Duration waited{}; !agreed.ok() && waited < kClockWaitMax; waited += kClockPoll) {
-      std::this_thread::sleep_for(kClockPoll);
-      agreed = plant_.time().agreed_ns().status();
-    }
-    return at("nothing was saved, since a line has no time", agreed);
-  }
-
   Result<Prepared> prepare(HttpRequest& request) {
     // Such a request has no body by HTTP's rules, but its sender thinks that it has.
     if (!request.headers.contains("content-length") &&
@@ -133,10 +120,8 @@ class WriteHandler {
     const std::string body = std::move(request.body);
     WEIR_ASSIGN(const int64_t unit_ns, parse_precision(request.parameter("precision")));
     const std::string db = database_of(request);
-    const WriteOptions options{.db = db,
-                               .unit_ns = unit_ns,
-                               .now_ns = plant_.wall_ns(),
-                               .cannot_split = drops_large_batches(request)};
+    const WriteOptions options{
+        .db = db, .unit_ns = unit_ns, .cannot_split = drops_large_batches(request)};
     Result<ParsedWrite> parsed = plant_.parse(body, options);
     while (options.cannot_split && absl::IsOutOfRange(parsed.status())) {
       WEIR_ASSIGN(const bool registered, register_new_series(body, options, request));
@@ -144,7 +129,6 @@ class WriteHandler {
       parsed = plant_.parse(body, options);
     }
     WEIR_TRY(parsed.status());
-    if (parsed->batch.stamp_unit_ns()) WEIR_TRY(await_agreed_clocks());
     return Prepared{encode_entry(parsed->batch), parsed->batch.row_count(), parsed->refused_lines,
                     std::move(parsed->refusals), parsed->is_back_fill()};
   }

@@ -54,6 +54,7 @@ void Plant::start(RegisterListener listener) {
 // ---- Clients ----
 
 Result<ParsedWrite> Plant::parse(std::string_view body, WriteOptions options) {
+  options.now_ns = wall_ns();
   options.series_max = options_.series_max;
   options.name_bytes_max = options_.name_bytes_max;
   options.census = &names_;
@@ -67,7 +68,17 @@ void Plant::write(SharedBytes entry, Callback<Status> done, Asker asker) {
       done(unavailable("the disk is full of data that the link still needs; nothing was saved"));
     }));
   }
-  replica_->submit(std::move(entry), std::move(done), std::move(asker));
+  if (!holds_untimed_samples(*entry)) {
+    return replica_->submit(std::move(entry), std::move(done), std::move(asker));
+  }
+  asker.asked_at = asker.asked_at.value_or(environment_.runtime.now());
+  time_.vouch_for_stamp(knows_registers(),
+                        [this, entry = std::move(entry), done = std::move(done),
+                         asker = std::move(asker)](const Status& vouched) mutable {
+                          if (!vouched.ok())
+                            return done(at("nothing was saved, since a line has no time", vouched));
+                          replica_->submit(std::move(entry), std::move(done), std::move(asker));
+                        });
 }
 
 // This node must have room, since only it knows what it has just let in. So must one peer, for a
@@ -357,6 +368,7 @@ void Plant::keep_house() {
   retry_overrides();
   audit_late();
   follow_witnesses();
+  time_.watch();
   replica_->judge_fitness();
   replica_->heed_retention();
   replica_->seal_agreement().replace_overruled_files();

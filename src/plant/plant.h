@@ -58,7 +58,7 @@ class Plant final : private SenderHost {
   // `listener` hears of the registers that the plant itself has no use for.
   void start(RegisterListener listener = {});
 
-  // From any thread. Fills in the limits of `options`.
+  // From any thread. Fills in the time and the limits of `options`.
   Result<ParsedWrite> parse(std::string_view body, WriteOptions options);
   int64_t wall_ns() const { return clock_->wall_ns(); }
   const PlantTime& time() const { return time_; }

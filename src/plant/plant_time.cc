@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kNoteEvery = 1s;
 constexpr Duration kJitterMax = 100ms;
+// The last stamp may be a note's worth past the time noted, and both it and the next are by a
+// leader's clock, which may differ from this node's.
+constexpr Duration kStampMargin = kNoteEvery + 2 * PeerClocks::kApartMax;
 // Peers tell their clocks four times a second.
 constexpr int kTriesMax = 8;
 constexpr Duration kTryAgainAfter = 100ms;
@@ -27,7 +30,7 @@ void PlantTime::pin(bool is_current, Callback<Result<PinnedSource>> done) {
 
 // The read returns all that was saved before it began, however old its last boundary is.
 void PlantTime::try_to_pin(bool is_current, int tries_left, Callback<Result<PinnedSource>> done) {
-  const std::optional<ClockReading> began = clock_.read();
+  const std::optional<TimeRange> began = clock_.read();
   // The note shares the read's sync, since slow disks leave a query no time for a second.
   if (is_current && began && began->is_agreed() && needs_note(began->earliest_ns)) {
     note(began->earliest_ns, [](const Status&) {});
@@ -35,7 +38,7 @@ void PlantTime::try_to_pin(bool is_current, int tries_left, Callback<Result<Pinn
   read_([this, tries_left, began, began_at = clock_.now(), known = passed_,
          done = std::move(done)](const Result<SnapshotPtr>& snapshot) mutable {
     if (!snapshot.ok()) return done(snapshot.status());
-    const std::optional<ClockReading> now = clock_.read();
+    const std::optional<TimeRange> now = clock_.read();
     // This node may have learned meanwhile that its time was behind.
     if (!began || !now ||
         leads(now->earliest_ns, began->earliest_ns, clock_.now() - began_at + kJitterMax)) {
@@ -56,8 +59,34 @@ void PlantTime::try_to_pin(bool is_current, int tries_left, Callback<Result<Pinn
   });
 }
 
+void PlantTime::vouch_for_stamp(bool is_current, Callback<Status> done) {
+  if (is_current) return try_to_vouch(kTriesMax, std::move(done));
+  replica_.submit(encode_entry(Tick{}),
+                  [this, done = std::move(done)](const Status& saved) mutable {
+                    saved.ok() ? try_to_vouch(kTriesMax, std::move(done)) : done(saved);
+                  });
+}
+
+void PlantTime::try_to_vouch(int tries_left, Callback<Status> done) {
+  if (!clock_.read() && tries_left > 1) {
+    return clock_.after(kTryAgainAfter,
+                        lifetime_.guard([this, tries_left, done = std::move(done)]() mutable {
+                          try_to_vouch(tries_left - 1, std::move(done));
+                        }));
+  }
+  const Result<int64_t> now_ns = agreed_ns();
+  if (!now_ns.ok()) return done(now_ns.status());
+  watch();
+  if (std::pair(passed_.acceptances, *now_ns) < stamps_from_.rank()) {
+    return done(unavailable("the plant's clocks have gone back behind {}. See its alarms",
+                            format_second(passed_.wall_ns)));
+  }
+  if (needs_note(*now_ns)) note(*now_ns, [](const Status&) {});
+  done(ok());
+}
+
 // `known` was given before the read began, so the read is complete through that too.
-SourceStatus PlantTime::status_of(ClockReading began, ClockReading now, Passed known) const {
+SourceStatus PlantTime::status_of(TimeRange began, TimeRange now, Passed known) const {
   const int64_t through_ns = std::min(began.earliest_ns, now.earliest_ns);
   SourceStatus status{.lag_s = 0, .complete_through_ns = through_ns, .plant_wall_ns = through_ns};
   if (!began.is_agreed() || !now.is_agreed()) {
@@ -89,7 +118,7 @@ void PlantTime::hear(std::string_view note) {
 }
 
 Result<int64_t> PlantTime::agreed_ns() const {
-  const std::optional<ClockReading> now = clock_.read();
+  const std::optional<TimeRange> now = clock_.read();
   if (!now) return no_clock_heard();
   if (now->is_agreed()) return now->earliest_ns;
   return unavailable("no two of the plant's clocks agree: they say from {} to {}",
@@ -104,8 +133,14 @@ Result<Act> PlantTime::acceptance(const std::string& actor, const std::string& r
              .note = Note{kPassedRegister, wire::encode(Passed{now_ns, passed_.acceptances + 1})}};
 }
 
+void PlantTime::watch() {
+  const std::optional<TimeRange> now = clock_.read();
+  if (!now || !leads(passed_.wall_ns, now->latest_ns)) return;
+  stamps_from_ = {add_saturating(passed_.wall_ns, kStampMargin.count()), passed_.acceptances};
+}
+
 std::optional<Alarm> PlantTime::alarm() const {
-  const std::optional<ClockReading> now = clock_.read();
+  const std::optional<TimeRange> now = clock_.read();
   if (now && !now->is_agreed()) {
     return Alarm{"clocks_disagree",
                  "no two of the plant's clocks agree, so queries here of recent times and lines "
@@ -114,7 +149,7 @@ std::optional<Alarm> PlantTime::alarm() const {
   }
   if (!now || !leads(passed_.wall_ns, now->earliest_ns)) return std::nullopt;
   return Alarm{"time_withheld",
-               fmt::format("the plant's clocks have gone back behind {}, which a query was given",
+               fmt::format("the plant's clocks have gone back behind {}, which it has given",
                            format_second(passed_.wall_ns)),
                fmt::format("If they are slow now, set them right. If they were fast before, run "
                            "`weir clock accept {} --reason ...` at the plant.",

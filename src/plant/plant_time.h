@@ -1,6 +1,6 @@
-// The time through which a plant's own queries are complete.
+// The time that a plant gives to its own queries, and to lines that have none.
 //
-// A query gets a time while two clocks agree, and never one below the last that a query got. So
+// It gives one while two clocks agree, and never one below the last that it gave. So
 // each such time is in the log first, to within a second. If the clocks fall behind it, either they
 // are wrong or it was. It is then neither repeated nor lowered, but withheld until they reach it
 // again, or until an operator accepts them.
@@ -12,7 +12,7 @@
 
 namespace weir {
 
-// The register with the time through which a recent query was complete.
+// The register with the time that was last given.
 inline constexpr const char* kPassedRegister = "passed";
 
 class PlantTime {
@@ -25,12 +25,16 @@ class PlantTime {
 
   // `is_current`: the node has applied all that was saved before it started.
   void pin(bool is_current, Callback<Result<PinnedSource>> done);
-  // From any thread. `unavailable` unless two clocks agree.
+  // Succeeds if an entry that is submitted in `done` may be stamped. `done` may run at once.
+  void vouch_for_stamp(bool is_current, Callback<Status> done);
+  // `unavailable` unless two clocks agree.
   Result<int64_t> agreed_ns() const;
   // The act by which the time goes on from what the clocks now say.
   Result<Act> acceptance(const std::string& actor, const std::string& reason) const;
   // Takes each value of kPassedRegister.
   void hear(std::string_view note);
+  // Call twice a second.
+  void watch();
   std::optional<Alarm> alarm() const;
 
  private:
@@ -42,15 +46,17 @@ class PlantTime {
   };
 
   void try_to_pin(bool is_current, int tries_left, Callback<Result<PinnedSource>> done);
-  SourceStatus status_of(ClockReading began, ClockReading now, Passed known) const;
+  void try_to_vouch(int tries_left, Callback<Status> done);
+  SourceStatus status_of(TimeRange began, TimeRange now, Passed known) const;
   bool needs_note(int64_t wall_ns) const;
   void note(int64_t wall_ns, Callback<Status> done);
 
   SiteClock& clock_;
   Replica& replica_;
   Read read_;
-  Passed passed_;  // the highest that the register has held
-  Passed noted_;   // what it holds
+  Passed passed_;       // the highest that the register has held
+  Passed noted_;        // what it holds
+  Passed stamps_from_;  // set while the clocks are behind `passed_`
   Lifetime lifetime_;
 };
 

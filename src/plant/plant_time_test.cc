@@ -1,4 +1,6 @@
 // A plant's `complete_through`, and its stamps on lines without a time, while clocks are wrong.
+#include <ranges>
+
 #include "plant/test_substation.h"
 
 namespace weir::test_substation {
@@ -264,6 +266,46 @@ TEST_F(CompleteThrough, NorOnceItGoesOnWithoutANodeThatWasVotedOut) {
     EXPECT_FALSE(node->plant->time().agreed_ns().ok());
     EXPECT_NEAR(to_seconds(Duration(node->plant->wall_ns() - true_ns())), 0, 0.1);
   }
+}
+
+TEST_F(CompleteThrough, NoStampIsEarlierThanTheLastWhateverTheClocksDo) {
+  int lines = 0;
+  const auto write_on = [&](Duration length) {
+    for (const Duration end = scheduler.now() + length; scheduler.now() < end; ++lines) {
+      Node& node = nodes[lines % 3];
+      if (node.plant) write_untimed(node, fmt::format("m v={}", lines));
+      scheduler.run_for(node.plant && node.plant->knows_registers() ? 20ms : 5s);
+    }
+  };
+  Node& first = leader();
+  first.machine.wall_origin_ns += Duration(900ms).count();
+  write_on(2s);
+  stop(first);
+  scheduler.run_for(600ms);
+  write_untimed(leader(), fmt::format("m v={}", lines++));
+  scheduler.run_for(100ms);
+  start(first);
+  write_on(10s);
+  for (const Duration step : {-1500ms, -8'000ms, -20'000ms}) {
+    for (Node& node : nodes) node.machine.wall_origin_ns += step.count();
+    write_on(10s - step);
+  }
+  const std::map<double, int64_t> stamps = stamps_ns(leader());
+  EXPECT_TRUE(std::ranges::is_sorted(std::views::values(stamps)));
+  EXPECT_EQ(stamps.rbegin()->first, lines - 1);
+}
+
+TEST_F(CompleteThrough, LinesAreStampedAgainOnceTheClocksAreAccepted) {
+  step_all(1h);
+  write_untimed(right(), "m v=0");
+  scheduler.run_for(1s);
+  step_all(-1h);
+  restart({&nodes[0], &nodes[1], &nodes[2]}, 0s);
+  write_untimed(wrong(), "m v=1");
+  scheduler.run_for(5s);
+  ASSERT_EQ(accept_clocks(right()), ok());
+  write_untimed(right(), "m v=2");
+  EXPECT_THAT(stamps_ns(right()), testing::ElementsAre(testing::Key(0), testing::Key(2)));
 }
 
 TEST_F(CompleteThrough, TheLeaderStampsLinesInTheirOrderAndNoTwoRequestsAlike) {

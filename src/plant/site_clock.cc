@@ -31,10 +31,10 @@ int64_t SiteClock::wall_ns() const {
   return clocks_.median_ns(own_.wall_ns(), own_.now(), PeerClocks::OfTwo::later);
 }
 
-std::optional<ClockReading> SiteClock::read() const {
+std::optional<TimeRange> SiteClock::read() const {
   const std::lock_guard lock(mutex_);
   const int64_t own_ns = own_.wall_ns();
-  return peers_.empty() ? ClockReading{own_ns, own_ns} : clocks_.read(own_ns, own_.now());
+  return peers_.empty() ? TimeRange{own_ns, own_ns} : clocks_.read(own_ns, own_.now());
 }
 
 void SiteClock::forget_peers() {

@@ -22,7 +22,7 @@ class SiteClock final : public Runtime {
 
   int64_t wall_ns() const override;
   // As PeerClocks::read. A plant of one node agrees with itself.
-  std::optional<ClockReading> read() const;
+  std::optional<TimeRange> read() const;
   // This machine may have stood still, and with it its readings of its peers' clocks.
   void forget_peers();
 

@@ -57,7 +57,7 @@ TEST_F(ThreeClocks, ButItDoesNotAgreeWithAnyone) {
     step_clock(0, step);
     scheduler.run_for(5s);
     for (const size_t node : {0, 1}) {
-      const ClockReading reading = clocks[node]->read().value();
+      const TimeRange reading = clocks[node]->read().value();
       EXPECT_NEAR(to_seconds(Duration(reading.latest_ns - reading.earliest_ns)), 3600, 0.1);
     }
   }
@@ -71,7 +71,7 @@ TEST_F(ThreeClocks, ThreeThatAllDifferGiveOnlyTheirRange) {
   step_clock(2, 3s);
   scheduler.run_for(5s);
   for (const auto& clock : clocks) {
-    const ClockReading reading = clock->read().value();
+    const TimeRange reading = clock->read().value();
     EXPECT_NEAR(to_seconds(Duration(reading.latest_ns - reading.earliest_ns)), 6, 0.1);
   }
 }

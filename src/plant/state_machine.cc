@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <span>
 
+#include "base/wall.h"
+
 namespace weir {
 namespace {
 
@@ -15,6 +17,14 @@ void reserve_like(Rows& rows, const Rows& previous) {
   rows.time_ns.reserve(size);
   rows.type.reserve(size);
   rows.bits.reserve(size);
+}
+
+// The node that took the lines has checked its clock against a peer's, and against the last time
+// given. The leader has not.
+Status check_stamp(int64_t stamp_ns, int64_t about_ns) {
+  const auto [earlier_ns, later_ns] = std::minmax(stamp_ns, about_ns);
+  if (later_ns <= add_saturating(earlier_ns, kWallStepMax.count())) return ok();
+  return unavailable("nothing was saved, since a line has no time and the leader's clock differs");
 }
 
 }  // namespace
@@ -46,12 +56,13 @@ Result<std::optional<ClosedTick>> StateMachine::apply(const CommittedEntry& entr
 Result<bool> StateMachine::take(const Samples& samples, const CommittedEntry& entry) {
   SeriesId& series_count = open_.contents.header.series_after;
   const SeriesId first_new = series_count;
+  if (samples.stamping) WEIR_TRY(check_stamp(entry.wall_ns, samples.stamping->about_ns));
   WEIR_TRY(check_room(samples.batch, catalog_, series_count, name_bytes_, samples.name_bytes_max));
   const size_t first_row = open_.rows.size();
   WEIR_TRY(apply_batch(samples.batch, catalog_, series_count, open_.rows));
-  if (samples.stamp_unit_ns > 0) {
+  if (samples.stamping) {
     std::ranges::replace(std::span(open_.rows.time_ns).subspan(first_row), kUntimedNs,
-                         entry.wall_ns - entry.wall_ns % samples.stamp_unit_ns);
+                         entry.wall_ns - entry.wall_ns % samples.stamping->unit_ns);
   }
   count_names_from(first_new);
   tick_bytes_ += samples.batch.size();

@@ -144,7 +144,7 @@ class RequestParser {
     if (options_.names_only) return;
     if (!is_live(line_.time_ns, options_.now_ns)) {
       if (line_.time_ns == kUntimedNs) {
-        parsed_.batch.stamp_in(options_.unit_ns);
+        parsed_.batch.stamp({options_.unit_ns, options_.now_ns});
       } else {
         parsed_.old_rows += refs_.size();
       }

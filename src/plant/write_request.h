@@ -15,7 +15,7 @@ namespace weir {
 struct WriteOptions {
   std::string_view db;
   int64_t unit_ns = 1;
-  int64_t now_ns = 0;  // only tells a back-fill from live data
+  int64_t now_ns = 0;
   // Lines that would take the plant past these are refused. Requests that are in flight together
   // do not see each other's new series, so the log checks again.
   uint64_t series_max = 1'000'000;

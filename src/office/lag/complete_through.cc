@@ -88,20 +88,21 @@ void CompleteThrough::stand_at(Position position, uint64_t era) {
   vouch(inherited_ns);
 }
 
-void CompleteThrough::heard(Instant sent, int64_t arrived_wall_ns, Duration on_its_way) {
-  last_file_ = {sent.monotonic, add_saturating(arrived_wall_ns, -on_its_way.count())};
-  const int64_t now_ns = std::max(sent.wall_ns, arrived_wall_ns);
-  if (is_well_after(reached_ns_, now_ns)) reached_ns_.reset();
+void CompleteThrough::heed_clocks(int64_t wall_now_ns, std::optional<Instant> file) {
   const std::optional<int64_t> given_ns = std::max(through_ns_, unsaved_ns_);
-  if (is_well_after(given_ns, now_ns)) doubt_ = {*given_ns, TimeDoubt::clocks_went_back};
+  if (!is_well_after(given_ns, wall_now_ns)) return;
+  if (!doubt_ || is_well_after(reached_ns_, wall_now_ns)) {
+    reached_ns_.reset();
+    go_by(file);
+  }
+  doubt_ = {*given_ns, TimeDoubt::clocks_went_back};
 }
 
-void CompleteThrough::doubt(int64_t given_ns) {
+void CompleteThrough::doubt(int64_t given_ns, std::optional<Instant> file) {
   if (doubt_ || is_well_after(through_ns_, given_ns) || reached_ns_ > given_ns) return;
   doubt_ = {given_ns, TimeDoubt::clocks_went_back};
-  // This replica has had no file since.
   reached_ns_.reset();
-  go_by(std::nullopt);
+  go_by(file);
 }
 
 // A time that is well past the doubted one is by clocks that have come there again.

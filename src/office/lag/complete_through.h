@@ -6,8 +6,8 @@
 //
 // It is a maximum, and only an operator lowers it: by a ruling, or by accepting the clocks. Where a
 // time that was given may overstate, and a lower one would go back, neither is shown. That is so
-// after a ruling, until the new history has made up the difference, and after the clocks of both
-// sides have gone back, until they have.
+// after a ruling, until the new history has made up the difference, and after the office's
+// clocks have gone back, until they have.
 //
 // No restart lowers it either, so it is only ever a time that the disk can give again: one that was
 // saved, or one that follows from the store's last boundary and a saved file.
@@ -75,8 +75,8 @@ class CompleteThrough {
   bool follow(std::vector<Ruling> rulings, const ClockAcceptance& accepted);
   // Where the store stands, as a shown position, and the era that this lies in.
   void stand_at(Position position, uint64_t era);
-  // A file that is newer than all before it, and is known to have been `on_its_way` for so long.
-  void heard(Instant sent, int64_t arrived_wall_ns, Duration on_its_way);
+  // A file that is newer than all before it: its log time, and when it left by the office's clock.
+  void heard(Instant file) { last_file_ = file; }
   // The store has come to this boundary. Without a file to check it by, that changes nothing, and
   // the peers must tell.
   void reach(Instant boundary, int64_t wall_now_ns);
@@ -86,8 +86,11 @@ class CompleteThrough {
   void reach_heartbeat(Instant moment, Duration margin, int64_t wall_now_ns);
   // A time that has passed these checks already, on a peer that stood no further than this replica.
   void vouch(std::optional<int64_t> through_ns);
-  // A peer has seen the clocks of both sides behind that time.
-  void doubt(int64_t given_ns);
+  // No clock that the office trusts says more than `wall_now_ns`. In these two, `file` is the last
+  // one, if this process has heard it, and when it left by those clocks as they are now.
+  void heed_clocks(int64_t wall_now_ns, std::optional<Instant> file);
+  // A peer has seen the clocks behind that time.
+  void doubt(int64_t given_ns, std::optional<Instant> file);
 
   std::optional<int64_t> ns() const { return through_ns_; }
   // The latest time that a ruling has taken back, as SourceStatus::taken_back_ns.

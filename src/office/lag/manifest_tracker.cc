@@ -84,9 +84,15 @@ void ManifestTracker::heard(const Manifest& manifest, uint64_t file_bytes, Insta
   if (!manifest.epochs.empty()) estimator_.leads_since(manifest.epochs.back().log_time);
   if (awaited_.size() >= kAwaitedMax) awaited_.pop_back();
   awaited_.push_back(moment_at(manifest.head.position, sent, now));
-  through_.heard(sent, arrived.wall_ns, transit_ + std::max(delay(), 0ns));
+  through_.heard(*last_file(arrived));
   this->applied(applied, arrived.wall_ns);
   if (complete_) estimator_.still_held_at(complete_->plant);
+}
+
+std::optional<Instant> ManifestTracker::last_file(Instant now) const {
+  if (!newest_ || !heard_at_) return std::nullopt;
+  const Duration age = now.monotonic - *heard_at_ + transit_ + std::max(delay(), 0ns);
+  return Instant{newest_->log_time, add_saturating(now.wall_ns, -age.count())};
 }
 
 // A new leader's log time goes on from the last entry, which its predecessor's heartbeats may have

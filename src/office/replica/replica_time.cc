@@ -52,6 +52,10 @@ std::optional<int64_t> Replica::given_ns() const {
 
 // It takes two replicas to call a chain live, and one to doubt its time.
 void Replica::heed_peers_time() {
+  const std::optional<Instant> file = manifests_.last_file({now(), wall_ns()});
+  const int64_t own_ns = node_.environment.runtime.wall_ns();
+  const auto present = peers().empty() ? TimeRange{own_ns, own_ns} : clocks_.read(own_ns, now());
+  if (present) manifests_.through().heed_clocks(present->latest_ns, file);
   std::optional<bool> is_contradicted;
   for (const NodeName& peer : peers()) {
     const ReplicaReport* report = peers_.report_of(peer);
@@ -61,7 +65,7 @@ void Replica::heed_peers_time() {
                       manifests_.heard_at() < reported_at - kLagTolerance;
     if (report->withheld && report->withheld->doubt == TimeDoubt::clocks_went_back &&
         report->placement_version == record_.placement.version) {
-      manifests_.through().doubt(report->withheld->through_ns);
+      manifests_.through().doubt(report->withheld->through_ns, file);
     }
   }
   manifests_.set_contradicted(is_contradicted.value_or(false) &&
