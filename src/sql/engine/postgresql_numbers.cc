@@ -300,7 +300,7 @@ BoundData bind_cut(BoundCall& call) {
 bool cast_shorter(Vector& numbers, Vector& result, idx_t count, CastParameters& parameters) {
   const int scale = scale_of(result.GetType());
   const Units power = kPowers[scale_of(numbers.GetType()) - scale];
-  Vector shorter(decimal(scale), count);
+  Vector shorter(result.GetType().IsIntegral() ? LogicalType::HUGEINT : decimal(scale), count);
   UnaryExecutor::Execute<hugeint_t, hugeint_t>(numbers, shorter, count, [&](hugeint_t units) {
     return stored(rounded(units_in(units), power));
   });
