@@ -302,14 +302,15 @@ void Chain::require_convergence() {
   // The plant has since shown positions that the office showed first.
   run_.require(at(source_, shown_.judge_again()));
   count_spans();
-  if (census_) run_.require_no_loss(at(source_, census_->require_all_kept()));
+  if (census_) run_.require(at(source_, census_->require_all_kept()));
 }
 
 // An office that is full may drop what the only plant that it knows of can send again.
 void Chain::count_spans() {
   if (!census_) return;
   office_.count(*census_);
-  const bool may_evict = run_.scale == Scale::cramped && !office_.has_seen_a_fork(source_);
+  const bool may_evict = (run_.scale == Scale::cramped || office_.site().has_full_disk()) &&
+                         !office_.has_seen_a_fork(source_);
   census_->close_round(run_.now(), may_evict);
 }
 

@@ -43,10 +43,10 @@ void Run::run_for(Duration length) {
   for (const auto& branch : trunk_.branches_) branch->catch_up();
 }
 
-void Run::record(const Status& kept, std::string& first_failure) {
-  if (kept.ok() || !first_failure.empty()) return;
-  first_failure = fmt::format("at {:.4f} s: {}", to_seconds(now()), message_of(kept));
-  log::error("{}", first_failure);
+void Run::require(const Status& kept) {
+  if (kept.ok() || failed()) return;
+  trunk_.outcome_.violation = fmt::format("at {:.4f} s: {}", to_seconds(now()), message_of(kept));
+  log::error("{}", outcome().violation);
 }
 
 }  // namespace weir::sim

@@ -18,7 +18,6 @@ struct Outcome {
   std::string violation;  // the first broken promise; empty if none
   Marks marks;
   uint64_t digest = 0;  // of all that was noted: equal in two runs of one seed
-  std::string loss;     // of a span that the office had received (census.h)
 };
 
 enum class Theme : uint8_t {
@@ -58,8 +57,7 @@ class Run : public fake::Scheduler {
     log::info("[{:.4f}] {}", to_seconds(now()), text);
   }
 
-  void require(const Status& kept) { record(kept, trunk_.outcome_.violation); }
-  void require_no_loss(const Status& kept) { record(kept, trunk_.outcome_.loss); }
+  void require(const Status& kept);
 
   bool failed() const { return !outcome().violation.empty(); }
   const Outcome& outcome() const { return trunk_.outcome_; }
@@ -87,7 +85,6 @@ class Run : public fake::Scheduler {
  private:
   Run(uint64_t seed, Run& trunk);
 
-  void record(const Status& kept, std::string& first_failure);
   void keep_pace();
   void catch_up() { Scheduler::run_for(trunk_.now() - now()); }
 

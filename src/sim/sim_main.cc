@@ -62,9 +62,9 @@ class Farm {
         wire::decode<Outcome>({mailbox->bytes.data(), mailbox->size})
             .value_or(Outcome{fmt::format("ended by signal {}", WTERMSIG(status))});
     for (const auto& [name, count] : outcome.marks) marks_[name] += count;
-    if (outcome.violation.empty() && outcome.loss.empty()) return;
+    if (outcome.violation.empty()) return;
     ++failures_;
-    fmt::print("seed {}: {}\n", seed, outcome.violation.empty() ? outcome.loss : outcome.violation);
+    fmt::print("seed {}: {}\n", seed, outcome.violation);
     static_cast<void>(std::fflush(stdout));
   }
 
@@ -92,8 +92,7 @@ int run(int argc, char** argv) {
 
   if (trace) {
     log::start(log::Level::debug, "sim", false);
-    const Outcome outcome = simulate(first, theme);
-    return outcome.violation.empty() && outcome.loss.empty() ? 0 : 1;
+    return simulate(first, theme).violation.empty() ? 0 : 1;
   }
   Farm farm(jobs, theme);
   for (uint64_t i = 0; i < count; ++i) farm.start(first + i);

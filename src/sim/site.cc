@@ -75,6 +75,7 @@ void Site::tend() {
 void Site::mend() {
   run_.note("{} and its peers: partitions and disks mend", servers_.front()->name());
   network_.faults.cut.clear();
+  disk_is_full_ = false;
   for (Server* server : servers_) server->machine.disk.faults = {};
 }
 
@@ -195,9 +196,11 @@ void Site::step_clock(Server& server) {
 void Site::fail_syncs(Server& server) { server.machine.disk.faults.sync_failure = 0.2; }
 
 void Site::fill_disk(Server& server) {
-  disk_filled_ = true;
+  disk_filled_ = disk_is_full_ = disk_was_full_ = true;
   server.machine.disk.faults.capacity_bytes = server.machine.disk.used_bytes() + run_.below(2000);
 }
+
+bool Site::has_full_disk() { return std::exchange(disk_was_full_, disk_is_full_); }
 
 void Site::cramp_disks() {
   if (rotten_) return;  // its peers would evict the only sound copies

@@ -67,6 +67,8 @@ class Site {
   bool has_lost_disk() const { return amnesiac_ != nullptr; }
   bool has_wrong_clock() const { return clock_stepped_; }
   bool has_filled_disk() const { return disk_filled_; }
+  // Or had one at the last call.
+  bool has_full_disk();
   bool has_had_rot() const { return rotten_; }
   // By rot, by a power cut that tore unsynced writes, or as `note_damaged_files` was told.
   bool may_have_damaged_files() const { return rotten_ || files_damaged_; }
@@ -111,6 +113,8 @@ class Site {
   bool raging_ = false;
   bool clock_stepped_ = false;
   bool disk_filled_ = false;
+  bool disk_is_full_ = false;
+  bool disk_was_full_ = false;
   bool files_damaged_ = false;
   bool losing_disks_ = false;
   Server* amnesiac_ = nullptr;
