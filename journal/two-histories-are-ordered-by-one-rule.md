@@ -32,7 +32,7 @@ No one list can order a history that returns after another stood in: it is later
 ## What remains
 
 The simulator resumes a plant with its memory by running a twin on the same random numbers. In 3 of 1,200 such worlds of forks, a request waited in the snapshot through the plant's first election, and undid a later write of the old history.
-In one, the nodes had only just started when the snapshot was taken, so even the plant could not have told it from a request after a restore from disks. It counts as new, and shows in `corrections`.
+In one, the nodes had only just started when the snapshot was taken, so even the plant could not have told it from a request after a restore from disks. It counts as new, and shows in `corrections` unless it brings a deleted sample back with the same value.
 
 ## Cost
 
