@@ -11,7 +11,7 @@ from harness import ROOT, wait_until, weir
 from harness.examples import Examples
 from harness.sensor_site import judge, made_up_site, meters
 
-HEADING = "source,pattern,hold,rests,modulus,energy_max,fillers,unit,description\n"
+HEADING = "source,pattern,hold,rests,modulus,energy_max,fillers,unit,description,quality,good\n"
 DECLARED = "SELECT source, key, hold, rests, unit FROM {} WHERE field = 'wh' ORDER BY ALL"
 
 
@@ -77,7 +77,7 @@ def test_the_list_imports_as_the_same_version(site, tmp_path):
     version = declare(node, 'pattern;fillers;description\n"a,b=ö *";-1 6553,5;"=A1, ""B"";\nC"\n')
     file = tmp_path / "listed.csv"
     file.write_text(listed(node))
-    assert file.read_text() == HEADING + ',"a,b=ö *",,,,,"\'-1; 6553.5",,"\'=A1, ""B"";\nC"\n'
+    assert file.read_text() == HEADING + ',"a,b=ö *",,,,,"\'-1; 6553.5",,"\'=A1, ""B"";\nC",,\n'
     assert declare(node, HEADING) == "0" * 16 and listed(node) == HEADING
     assert version in weir("sensors", "import", file, *node.target).stdout
 
@@ -89,9 +89,9 @@ def test_an_import_replaces_the_catalog_unless_it_merges_or_is_a_dry_run(site):
     dry = declare(node, "pattern,hold\na *,3h\n", dry_run="true")
     assert listed(node) == before
     declare(node, "pattern,hold\na *,3h\n", merge="true")
-    assert listed(node) == HEADING + ",a *,3h,,,,,V,\n,b *,2h,,,,,A,\n"
+    assert listed(node) == HEADING + ",a *,3h,,,,,V,,,\n,b *,2h,,,,,A,,,\n"
     assert declare(node, "pattern,hold\na *,3h\n") == dry
-    assert listed(node) == HEADING + ",a *,3h,,,,,,\n"
+    assert listed(node) == HEADING + ",a *,3h,,,,,,,,\n"
 
 
 def test_a_faulty_file_or_a_reader_changes_nothing(site, tmp_path):
@@ -122,7 +122,7 @@ def test_a_mark_names_its_catalog_and_can_be_paired_with_another(site):
     [[mark]] = site.rows("SELECT mark()")
     second = declare(node, "pattern,hold\n*,2h\n")
     assert first in mark and hold_at(mark) == [["1h"]]
-    assert listed(node, "--version", first) == HEADING + ",*,1h,,,,,,\n"
+    assert listed(node, "--version", first) == HEADING + ",*,1h,,,,,,,,\n"
     assert paired(mark, "current") == paired(mark, second)
     assert hold_at(paired(mark, second)) == [["2h"]]
     assert "no version 0123456789abcdef" in hold_at(paired(mark, "0123456789abcdef"))
@@ -166,7 +166,7 @@ def test_every_version_outlives_restarts_an_empty_disk_and_a_restore(cluster, tm
     node, backup = cluster.office[0], tmp_path / "backup"
     cluster.substations[0].write("meter,id=1 wh=1i 1")
     cluster.wait_current(cluster.substations[0])
-    texts = [HEADING + f',"meter,id={n} wh",{n}h,,,,,,\n' for n in (1, 2)]
+    texts = [HEADING + f',"meter,id={n} wh",{n}h,,,,,,,,\n' for n in (1, 2)]
     versions = [declare(node, text) for text in texts]
 
     def check():
@@ -236,5 +236,5 @@ def test_suggest_keeps_what_is_declared_and_gives_like_series_one_rule(site):
     draft = weir("sensors", "suggest", "--source", "s02", *node.target).stdout
     declare(node, draft)
     rules = [rule for rule in listed(node).splitlines() if re.search("bus|lone| g,|^s01", rule)]
-    assert rules == [",* g,1h,,,,,,", 's02,"bus,* hz",3s,,,,,,', "s02,lone f,3s,,,,,V,"]
+    assert rules == [",* g,1h,,,,,,,,", 's02,"bus,* hz",3s,,,,,,,,', "s02,lone f,3s,,,,,V,,,"]
     assert node.get("/sensors/suggest?source=s09").status == 404

@@ -8,6 +8,8 @@ namespace weir {
 struct QualityFilter {
   std::string field;
   std::string good;  // with * and ?
+
+  bool operator==(const QualityFilter&) const = default;
 };
 
 }  // namespace weir

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "query/quality_filter.h"
 
 namespace weir {
 
@@ -22,6 +23,7 @@ struct Sensor {
   std::vector<double> fillers;           // values that stand for "no reading"; sorted
   std::string unit;
   std::string description;
+  std::optional<QualityFilter> quality;
 
   bool operator==(const Sensor&) const = default;
 };

@@ -62,6 +62,7 @@ void fill_in(Sensor& sensor, const Sensor& from) {
   if (sensor.fillers.empty()) sensor.fillers = from.fillers;
   if (sensor.unit.empty()) sensor.unit = from.unit;
   if (sensor.description.empty()) sensor.description = from.description;
+  if (!sensor.quality) sensor.quality = from.quality;
 }
 
 std::vector<SensorRule> merged(std::vector<SensorRule> rules, const std::vector<SensorRule>& more) {

@@ -14,7 +14,18 @@
 namespace weir {
 namespace {
 
-enum Column : uint8_t { source, pattern, hold, rests, modulus, energy_max, fillers, unit };
+enum Column : uint8_t {
+  source,
+  pattern,
+  hold,
+  rests,
+  modulus,
+  energy_max,
+  fillers,
+  unit,
+  description,
+  quality
+};
 
 using Millionths = Sensor::Millionths;
 constexpr int kDecimals = 6;
@@ -218,7 +229,9 @@ SensorCells cells_of(const SensorRule& rule) {
                     sensor.energy_max ? spell_amount(*sensor.energy_max) : "",
                     fmt::format("{}", fmt::join(sensor.fillers, "; ")),
                     sensor.unit,
-                    sensor.description};
+                    sensor.description,
+                    sensor.quality ? sensor.quality->field : "",
+                    sensor.quality ? sensor.quality->good : ""};
   while (cells.size() > kSensorKeyColumns && cells.back().empty()) cells.pop_back();
   return cells;
 }
@@ -249,8 +262,12 @@ Status read_cell(size_t column, const std::string& text, bool may_have_decimal_c
     case unit:
       sensor.unit = text;
       return ok();
-    default:
+    case description:
       sensor.description = text;
+      return ok();
+    default:
+      if (!sensor.quality) sensor.quality.emplace();
+      (column == quality ? sensor.quality->field : sensor.quality->good) = text;
       return ok();
   }
 }

@@ -184,6 +184,10 @@ class RuleReader {
       }
     }
     if (rule.pattern.empty()) return invalid("the pattern is empty. For every series, write *");
+    if (const auto& quality = rule.sensor.quality;
+        quality && (quality->field.empty() || quality->good.empty())) {
+      return invalid("quality and good go together");
+    }
     return rule;
   }
 

@@ -81,6 +81,14 @@ TEST(SensorCsv, ASpaceThatDoesNotBreakIsAPlainOneUnlessTheKeyHasIt) {
             1h);
 }
 
+TEST(SensorCsv, QualityAndGoodAreDeclaredTogether) {
+  const auto rules = read_sensor_csv("good,pattern,quality\n*(0x0),*,Status\nok,a *,q\n").value();
+  const SensorCatalog catalog(read_sensor_csv(write_sensor_csv(rules)).value());
+  EXPECT_EQ(catalog.find("s01", {"", "a", "v"}).quality, (QualityFilter{"q", "ok"}));
+  EXPECT_EQ(catalog.find("s01", {"", "b", "v"}).quality, (QualityFilter{"Status", "*(0x0)"}));
+  EXPECT_THAT(error_of("pattern,good\n*,ok\n"), HasSubstr("line 2: quality and good go together"));
+}
+
 TEST(SensorCsv, NamesTheLineAndTheCause) {
   EXPECT_THAT(error_of(""), HasSubstr("no line names the columns"));
   EXPECT_THAT(error_of("pattern,hlod\n"), HasSubstr("line 1: there is no column 'hlod'"));

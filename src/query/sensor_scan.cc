@@ -122,7 +122,7 @@ Status add_row(SeriesId series, const Draft& row, PageBuilder& out) {
   using enum SensorScan::Cells;
   WEIR_TRY(out.begin_row(series, 0));
   out.end_row({cell(hold), cell(rests), cell(modulus), cell(energy_max), cell(fillers), cell(unit),
-               cell(description), cell(note)});
+               cell(description), cell(quality), cell(good), cell(note)});
   return ok();
 }
 

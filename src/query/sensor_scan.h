@@ -9,7 +9,18 @@ namespace weir {
 // A row for each series, with texts as in the catalog's CSV: what is declared about it, or else
 // what its samples suggest for the columns that are not.
 struct SensorScan {
-  enum Cells : uint8_t { hold, rests, modulus, energy_max, fillers, unit, description, note };
+  enum Cells : uint8_t {
+    hold,
+    rests,
+    modulus,
+    energy_max,
+    fillers,
+    unit,
+    description,
+    quality,
+    good,
+    note
+  };
   bool drafts = false;
 };
 
