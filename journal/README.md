@@ -32,6 +32,8 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [The relay, and what its sending side may know](relay.md)
 - [Diodes as they really are](real-diodes.md)
 - [Pacing by what waits in the outbox](outbox-pacing.md)
+- [Telling a limit on files from a limit on bytes](files-or-bytes.md)
+- [Tickets that give a request an age](tickets.md)
 - [Passing a stalled upload](stalled-uploads.md)
 - [Lag over a one-way link](lag.md)
 - [The time left of a catch-up](time-left.md)

@@ -1,5 +1,7 @@
 # Pacing by what waits in the outbox
 
+The rules for the rate that this page describes have since [been replaced](files-or-bytes.md).
+
 The outbox is a queue with one lane. Every byte of carousel that waits in it delays the next live
 span, and the configured link rate may be wrong. The sender has one signal: which files are still
 there. Three different things make files wait, and each wants a different answer.

@@ -206,6 +206,25 @@ def test_a_diode_that_loses_large_files_alarms_with_a_size_that_mends_it(start_c
     load.check(cluster)
 
 
+def test_a_diode_that_takes_too_few_files_keeps_its_rate_and_heals_an_outage(
+    start_cluster, start_load
+):
+    settings = {"budget.outage": "30s", "budget.catch_up": "4s", "link.mbit": 100}
+    cluster = start_cluster(settings=settings)
+    plant = cluster.substations[0]
+    cluster.wait_current(plant)
+    plant.faults(mbit=100, files_per_s=12, mode="blackhole")
+    load = start_load(plant, rate=25_000, incompressible=True)
+    lost = plant.stats()["files_lost"]
+    wait_until(lambda: plant.stats()["files_lost"] > lost + 150, "an outage")
+    plant.faults(mode="pass")
+    cluster.wait_current(plant)
+    found = "weir_sender_link_bytes_per_second"
+    wait_until(lambda: plant.leader().metrics()[found] > 0.85 * 100e6 / 8, "the link's rate")
+    load.stop()
+    load.check(cluster)
+
+
 def test_a_slow_diode_that_never_deletes_is_waited_for(start_cluster, start_load):
     cluster = start_cluster(settings={"link.remove_after": "5s", "link.mbit": 20})
     plant = cluster.substations[0]

@@ -15,3 +15,6 @@ target_link_libraries(exchange_bench weir_store weir_net)
 
 add_executable(link_overlay overlay_main.cc plain_main.cc)
 target_link_libraries(link_overlay weir_link)
+
+add_executable(link_pacing pacing_main.cc plain_main.cc)
+target_link_libraries(link_pacing weir_link weir_fake)

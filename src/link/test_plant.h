@@ -75,8 +75,9 @@ class Plant final : public SenderHost {
     note_ = Sender::note_of_all_sent(store->applied());
   }
 
-  void start_sender() {
-    sender = std::make_unique<Sender>(machine_, *store, *this, options);
+  void start_sender() { start_sender(machine_); }
+  void start_sender(Runtime& runtime) {
+    sender = std::make_unique<Sender>(runtime, *store, *this, options);
     if (!note_.empty()) sender->restore(note_);
     sender->start();
     sender->lead();

@@ -44,7 +44,6 @@ void PickUpMeter::observe(const TakenFiles& taken, Duration wait, bool emptied, 
     run.ended = now;
   };
   if (candidate_) extend(*candidate_);
-  if (candidate_ && taken.files > 1) last_run_ = *candidate_;
   const bool visited = candidate_ && is_visit(*candidate_);
   if (visited) {
     note_visit(*std::exchange(candidate_, std::nullopt));
@@ -57,11 +56,6 @@ void PickUpMeter::observe(const TakenFiles& taken, Duration wait, bool emptied, 
   visit_goes_on_ &= !emptied;
   const bool after_pause = candidate_ && candidate_->pause >= kLongPause / 2;
   if (on_trial_ && !visited && !after_pause && now - wait >= visit_->began) on_trial_ = false;
-}
-
-bool PickUpMeter::repeats_a_pause(Duration now) const {
-  return quiet_since_ && last_run_.pause <= kPickUpMax + tick_ &&
-         now - last_run_.began < 3 * last_run_.pause;
 }
 
 // One file crossed before the run began, or after it ended.
@@ -107,7 +101,9 @@ void PickUpMeter::judge(Duration now) {
 double PickUpMeter::visit_bytes_per_s() const {
   const std::optional<Run>& run = visits_.size() >= 2 ? visit_before_ : visit_;
   if (!run) return 0;
-  return bytes_per_s(*run);
+  // Its length is off by up to a tick either way, which `bytes_per_s` takes at its worst.
+  const double length_s = to_seconds(run->ended - run->began);
+  return bytes_per_s(*run) * (length_s + to_seconds(tick_)) / (length_s + to_seconds(tick_) / 2);
 }
 
 // The first visit came at some point of the diode's round, and says little of its length.

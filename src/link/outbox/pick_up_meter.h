@@ -44,8 +44,6 @@ class PickUpMeter {
   double visit_bytes_per_s() const;
   // For how long files have waited while none was taken.
   Duration quiet_for(Duration now) const { return now - quiet_since_.value_or(now); }
-  // Whether this pause closely follows one after which several files left at once.
-  bool repeats_a_pause(Duration now) const;
 
  private:
   // Files that leave after a pause.
@@ -72,7 +70,6 @@ class PickUpMeter {
   Duration waited_at_{};  // when a file was last seen to wait for a good part of a round
   uint64_t last_largest_bytes_ = 0;
   std::optional<Run> candidate_;  // until it is as long as its pause
-  Run last_run_;                  // in which several files left at once, visit or not
   std::optional<Run> visit_;      // the newest
   std::optional<Run> visit_before_;
   bool visit_goes_on_ = false;

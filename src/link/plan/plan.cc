@@ -143,6 +143,7 @@ Plan::Plan(const Budget& asked)
   live_shard_bytes_max = std::clamp<uint64_t>(std::min(tick_bytes, room / 4), 16 << 10, 1 << 20);
   // Small enough for a carousel to fill its part of each file evenly.
   sealed_shard_bytes_max = std::clamp<uint64_t>(tick_bytes / 32, 1 << 10, 256 << 10);
+  file_room_bytes = room;
   file_bytes_max = std::min(room, 2 * (tick_bytes + live_shard_bytes_max));
 
   const Duration catch_up = budget.catch_up;

@@ -44,7 +44,10 @@ struct Plan {
   Budget budget;
   Duration tick;
   Duration replan_interval;
-  uint64_t file_bytes_max;  // packets and their labels
+  // Of a file's packets and their labels: the most that the diode takes, and the most for each
+  // tick.
+  uint64_t file_room_bytes;
+  uint64_t file_bytes_max;
   uint32_t sealed_shard_bytes_max;
   uint32_t live_shard_bytes_max;
 

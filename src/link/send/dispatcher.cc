@@ -71,12 +71,12 @@ bool Dispatcher::holds_back(const Connection& connection) const {
   return failing_since_ || runtime_.now() - connection.upload->began < 2 * usual_upload_;
 }
 
-void Dispatcher::survey() {
+void Dispatcher::survey(Task then) {
   resting_ = false;
-  list();
+  list(std::move(then));
 }
 
-void Dispatcher::list() {
+void Dispatcher::list(Task then) {
   if (surveying_ || runtime_.now() < retry_at_) return;
   surveying_ = true;
   const auto connection = next_connection();
@@ -85,14 +85,15 @@ void Dispatcher::list() {
       [outbox = connection->outbox, lasted = gauge_.reads_have_lasted()] {
         return list_files(*outbox, lasted);
       },
-      lifetime_.guard([this, connection](const Result<Listing>& waiting) {
+      lifetime_.guard([this, connection,
+                       then = std::move(then)](const Result<Listing>& waiting) mutable {
         surveying_ = false;
         if (!waiting.ok()) {
           gauge_.lose_sight();
           unlisted_ = {unlisted_ ? unlisted_->since : runtime_.now(), waiting.status()};
           if (resting_ && remove_after_ == Duration{}) return;
           // For all that is known, the files that have been written since are still there.
-          if (!resting_ && !full_since_ && gauge_.full()) full_since_ = runtime_.now();
+          if (!resting_ && !full_since_ && gauge_.is_blocked()) full_since_ = runtime_.now();
           return failed(waiting.status());
         }
         unlisted_.reset();
@@ -105,12 +106,13 @@ void Dispatcher::list() {
             outbox->remove(name).IgnoreError();
           });
         }
-        if (resting_ || !gauge_.full()) {
+        if (resting_ || !gauge_.is_blocked()) {
           full_since_.reset();
           probed_at_.reset();
         } else if (!full_since_) {
           full_since_ = runtime_.now();
         }
+        then();
       }));
 }
 
@@ -118,7 +120,7 @@ void Dispatcher::rest() {
   resting_ = true;
   full_since_.reset();
   returned_.clear();
-  if (!gauge_.full()) unlisted_.reset();
+  if (!gauge_.is_blocked()) unlisted_.reset();
   if (!broken_at_) failing_since_.reset();
   if ((remove_after_ == Duration{} && !unlisted_) || runtime_.now() < tidy_at_) return;
   tidy_at_ = runtime_.now() + kCheckInterval;
@@ -144,7 +146,7 @@ bool Dispatcher::ready() const {
     return false;
   }
   const bool idle = std::ranges::any_of(connections_, [](const auto& one) { return !one.upload; });
-  return idle && !full_since_ && runtime_.now() >= retry_at_;
+  return idle && !full_since_ && !gauge_.is_busy() && runtime_.now() >= retry_at_;
 }
 
 bool Dispatcher::flowing() const { return stalled_for() == Duration{}; }

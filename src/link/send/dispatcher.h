@@ -25,8 +25,9 @@ class Dispatcher {
  public:
   Dispatcher(Runtime& runtime, const Plan& plan, std::string source, const SenderOptions& options);
 
-  // Once a tick while sending: looks at what waits, and removes what is stale.
-  void survey();
+  // Once a tick while sending: looks at what waits, and removes what is stale. `then` runs if a
+  // listing comes of it, since that may make room for a file.
+  void survey(Task then = [] {});
   // Once a tick while another node sends: a stall is no longer this one's to report, but what it
   // has left in an outbox is still its own to remove.
   void rest();
@@ -46,13 +47,12 @@ class Dispatcher {
   void send(Cargo cargo, Task done);
 
   // Not if only a listing could make room, and none succeeds.
-  bool writable() const { return !broken_at_ && !(unlisted_ && gauge_.full()); }
+  bool writable() const { return !broken_at_ && !(unlisted_ && gauge_.is_blocked()); }
   // Whether writing has failed for a while, for a reason that another node may not have.
   bool wants_relief() const;
 
   // Holds the link below this rate, or lets go of it.
   void limit(std::optional<double> bytes_per_s) { gauge_.limit(bytes_per_s); }
-  void note_ample(double bytes_per_s) { gauge_.note_ample(bytes_per_s); }
   const OutboxGauge& gauge() const { return gauge_; }
   uint64_t files() const { return files_; }
   uint64_t bytes() const { return bytes_; }
@@ -88,7 +88,7 @@ class Dispatcher {
   bool awaits_upload() const;
   // Whether the next file must wait for the connection's upload, and not pass it.
   bool holds_back(const Connection& connection) const;
-  void list();
+  void list(Task then = [] {});
   uint64_t next_counter(uint64_t session) const;
   void sent(Connections::iterator connection, std::string name, const Written& file, Cargo cargo);
   void failed(const Status& error, bool in_test = false);

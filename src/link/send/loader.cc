@@ -33,6 +33,7 @@ Loader::Loader(Runtime& runtime, Store& store, const Plan& plan, Cursors cursors
       loaded_at_(runtime.now() - plan.tick) {}
 
 void Loader::advance(Duration log_time, const Dispatcher& dispatcher) {
+  interval_ = dispatcher.gauge().interval();
   schedule_.take_new_spans();
   schedule_.advance(
       log_time, dispatcher.flowing(),
@@ -55,28 +56,32 @@ Cargo Loader::load(const OutboxGauge& gauge) {
     cargo.sealed.push_back(std::move(ready_.front()));
     ready_.pop_front();
   }
-  schedule_.earn_next_file(elapsed);
+  schedule_.earn_next_file(elapsed, gauge.interval(),
+                           without_heads(gauge.allowance_bytes_per_s(), head_bytes_per_s()));
   prefetch();
   return cargo;
 }
 
 void Loader::earn(const OutboxGauge& gauge, Duration elapsed) {
-  link_.rate.earn(without_heads(gauge.rate_max_bytes_per_s(), head_bytes_per_s()), elapsed,
-                  std::max(plan_.tick * 3 / 2, std::min<Duration>(elapsed, 1s)));
+  link_.rate.earn(
+      without_heads(gauge.rate_max_bytes_per_s(), head_bytes_per_s()), elapsed,
+      std::max(plan_.tick * 3 / 2, std::min(elapsed, std::max<Duration>(2 * interval_, 1s))));
   const double allowance = gauge.allowance_bytes_per_s();
   const double share = without_heads(allowance, head_bytes_per_s()) / allowance;
   gauge.grant(link_.allowance, elapsed, share);
   link_.allowance.forgive_beyond(
-      std::min<double>(plan_.file_bytes_max, allowance * to_seconds(kDebtMax)));
+      std::min<double>(gauge.file_bytes_max(), allowance * to_seconds(kDebtMax)));
   gauge.grant(reserved_, elapsed, schedule_.office_waits() ? kReservedShare * share : 0);
-  const double file_bytes = allowance * to_seconds(std::max(elapsed, plan_.tick));
+  const double file_bytes = allowance * to_seconds(interval_);
   ready_bytes_max_ =
-      static_cast<uint64_t>(std::min<double>(kFilesReady * file_bytes + 1, plan_.file_bytes_max));
+      static_cast<uint64_t>(std::min<double>(kFilesReady * file_bytes + 1, gauge.file_bytes_max()));
 }
 
 void Loader::prefetch() {
   if (prefetching_ || ready_bytes_ >= ready_bytes_max_) return;
-  std::vector<PacketOrder> orders = schedule_.order_sealed(ready_bytes_max_ - ready_bytes_);
+  // A large file is cut in parts, so that the next to leave need not wait for the whole.
+  std::vector<PacketOrder> orders =
+      schedule_.order_sealed(std::min(ready_bytes_max_ - ready_bytes_, plan_.file_bytes_max / 4));
   if (orders.empty()) return;
   prefetching_ = true;
   runtime_.offload(

@@ -19,14 +19,12 @@ class Loader {
   void note_head(uint64_t bytes) { head_bytes_ = bytes; }
   // What live spans and the heads take of the link.
   double live_bytes_per_s() const { return schedule_.live_bytes_per_s() + head_bytes_per_s(); }
-  // A rate that also has room for the echoes and the hiccup carousel.
-  double ample_bytes_per_s() const { return 8 * schedule_.live_bytes_per_s() + head_bytes_per_s(); }
 
   Schedule& schedule() { return schedule_; }
   const Schedule& schedule() const { return schedule_; }
 
  private:
-  double head_bytes_per_s() const { return head_bytes_ / to_seconds(plan_.tick); }
+  double head_bytes_per_s() const { return head_bytes_ / to_seconds(interval_); }
   void earn(const OutboxGauge& gauge, Duration elapsed);
   void prefetch();
   void prefetched(CutPackets made);
@@ -41,6 +39,7 @@ class Loader {
   bool prefetching_ = false;
   uint64_t ready_bytes_max_ = plan_.file_bytes_max;
   uint64_t head_bytes_ = kUsualHeadBytes;
+  Duration interval_ = plan_.tick;  // between files
   LinkCredit link_;
   Credit reserved_;  // what a backlog or a resend may send beyond the allowance
   Duration loaded_at_;

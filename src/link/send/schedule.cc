@@ -20,6 +20,11 @@ constexpr double kHeldLiveBytesMax = 128 << 20;
 // A live span counts only once its whole file has crossed, so files must be even. After a delay,
 // each makes up for this part of what is left of it.
 constexpr int kInstalments = 16;
+// The repeats are short of capacity if they fill this much of it. They then offer a little more
+// than the allowance, since not all that is planned comes about.
+constexpr double kShortAbove = 0.95;
+constexpr double kSurplus = 1.1;
+constexpr double kHasteMax = 8;
 
 // No carousel stands behind a resend, so it is made twice, and slowly enough for a small one to
 // spread over many files.
@@ -140,17 +145,25 @@ void Schedule::advance(Duration log_time, bool flowing, double capacity_bytes_pe
   if (backlog_) backlog_->earn(now_ - before);
 }
 
-void Schedule::earn_next_file(Duration since_last) {
-  unearned_ += std::min(since_last, plan_.arrears_max());
-  const Duration earned = std::min(unearned_, plan_.tick + (unearned_ - plan_.tick) / kInstalments);
+void Schedule::earn_next_file(Duration since_last, Duration interval,
+                              double allowance_bytes_per_s) {
+  unearned_ += std::min(since_last, std::max(plan_.arrears_max(), 2 * interval));
+  const Duration earned = std::min(unearned_, interval + (unearned_ - interval) / kInstalments);
   unearned_ -= earned;
-  if (resend_) resend_->earn(earned);
+  // A higher rate is found only by sending at it, which the next plan would be too late for.
+  const auto hastened = [&](double by) {
+    return from_seconds(std::clamp(by, 1.0, kHasteMax) * to_seconds(earned));
+  };
+  if (resend_) resend_->earn(hastened(allowance_bytes_per_s / capacity_bytes_per_s_));
   if (backlog_) {
     const size_t echoes = std::min(shares_.echoes, kEchoesInBacklog);
     return live_.earn({.echoes = echoes, .echo = shares_.echo}, earned);
   }
   live_.earn(shares_, earned);
-  overlay_.logic().earn(earned);
+  const double planned = plan_.repeatable(capacity_bytes_per_s_);
+  const bool is_short = !resend_ && shares_.total > kShortAbove * planned;
+  const double spare = plan_.repeatable(kSurplus * allowance_bytes_per_s) - planned;
+  overlay_.logic().earn(is_short ? hastened(1 + spare / shares_.sealed) : earned);
   ladder_.earn(earned);
 }
 
@@ -211,6 +224,7 @@ void Schedule::replan(double capacity_bytes_per_s) {
        std::max(kResendShareMin * capacity_bytes_per_s, kResendLiveMultiple * live_bytes_per_s_)});
   const double repeatable = plan_.repeatable(capacity_bytes_per_s - resend_min);
   shares_ = share_out(plan_, demand, repeatable);
+  capacity_bytes_per_s_ = capacity_bytes_per_s;
   if (resend_) {
     const double taken = backlog_ ? 0 : shares_.total;
     resend_->set_rate(

@@ -20,8 +20,9 @@ class Schedule {
   // Once a tick. `flowing` is whether the outbox takes files, and `capacity` how many bytes a
   // second it has lately been able to.
   void advance(Duration log_time, bool flowing, double capacity_bytes_per_s);
-  // Once a file is loaded: gives the repeats their share of the next one.
-  void earn_next_file(Duration since_last);
+  // Once a file is loaded: gives the repeats their share of the next one. Files leave every
+  // `interval`. If the repeats are short of capacity, they take up an `allowance` that is above it.
+  void earn_next_file(Duration since_last, Duration interval, double allowance_bytes_per_s);
 
   // The live packets of the next file.
   std::vector<ShardOrder> fill_live(FileRoom& room, LinkCredit& link) {
@@ -93,6 +94,7 @@ class Schedule {
   double live_bytes_per_s_;
   double hiccup_bytes_ = 0;  // the mean of late
   Shares shares_;
+  double capacity_bytes_per_s_ = 1;  // that the shares are of
   // Fading sums of the overlay's packets: those that its pace asked for, and those that it sent.
   double packets_due_ = 0;
   double packets_sent_ = 0;

@@ -127,9 +127,8 @@ Task Sender::State::tick_leading() {
   const Duration now = runtime.now();
   span_awaited = false;
   send_owed_file();  // the last tick's, if its span is late
-  dispatcher.survey();
+  dispatcher.survey([this] { send_owed_file(); });
   loader->advance(host.log_time(), dispatcher);
-  dispatcher.note_ample(loader->ample_bytes_per_s());
   const auto track = [now](std::optional<Duration>& since, bool holds) {
     since = holds ? since.value_or(now) : std::optional<Duration>();
   };

@@ -1,0 +1,76 @@
+// How much the real sender gets out of a diode that has limits on files, on bytes or on both.
+#include <gtest/gtest.h>
+
+#include "link/test_limits.h"
+
+namespace weir::test_link {
+namespace {
+
+// Rates are a hundredth of the real ones, so 10 Mbit/s is the configured gigabit.
+class LimitedDiode : public testing::TestWithParam<Way> {
+ protected:
+  // The same demand as kHungry's, from a history that is quicker to build.
+  static constexpr Budget kBudget{.outage = 4h,
+                                  .catch_up = 30s,
+                                  .link_mbit = kHungry.link_mbit,
+                                  .file_bytes_max = kHungry.file_bytes_max};
+
+  void expect_full_use(const Limits& limits, Duration lag_max) {
+    SCOPED_TRACE(fmt::format("{} Mbit/s, {} files/s, {} a file", limits.mbit, limits.files_per_s,
+                             format_duration(limits.per_file)));
+    LimitedLink link(1, kBudget, kHungryLiveBytesPerS, GetParam(), limits);
+    link.run_for(30s);
+    const LimitedLink::Figures got = link.run_for(40s);
+    EXPECT_GT(got.mbit, 0.85 * mbit_max(limits, kBudget));
+    EXPECT_NEAR(got.stated_mbit, got.mbit, 0.2 * got.mbit);
+    EXPECT_LT(got.lag_p50, lag_max);
+  }
+
+  // How long after 20 s of `spell` the link carries 80% of what it can again.
+  Duration regained_after(const Limits& limits, const Limits& spell) {
+    LimitedLink link(1, kBudget, kHungryLiveBytesPerS, GetParam(), limits);
+    link.run_for(10s);
+    link.limits = spell;
+    link.run_for(20s);
+    link.limits = limits;
+    Duration took = 1s;
+    while (link.run_for(1s).mbit < 0.8 * mbit_max(limits, kBudget) && took < 1min) took += 1s;
+    return took;
+  }
+};
+
+TEST_P(LimitedDiode, OneThatIsShortOfFilesGetsFewerAndLargerOnes) {
+  expect_full_use({.mbit = 10, .files_per_s = 12}, 400ms);
+  expect_full_use({.mbit = 10, .files_per_s = 3}, 1500ms);
+}
+
+TEST_P(LimitedDiode, OneThatIsShortOfBytesGetsSmallOnes) { expect_full_use({.mbit = 4}, 400ms); }
+
+TEST_P(LimitedDiode, OneThatIsShortOfBothIsFilled) {
+  expect_full_use({.mbit = 2, .files_per_s = 5}, 1500ms);
+}
+
+TEST_P(LimitedDiode, SoIsOneForWhichEachFileCostsAFixedTime) {
+  expect_full_use({.mbit = 4, .per_file = 30ms}, 3s);
+}
+
+TEST_P(LimitedDiode, TheRateIsBackWithinSecondsOfASlowSpell) {
+  EXPECT_LT(regained_after({.mbit = 10}, {.mbit = 0.5}), 10s);
+  EXPECT_LT(regained_after({.mbit = 10}, {.mbit = 10, .files_per_s = 1}), 10s);
+  EXPECT_LT(regained_after({.mbit = 10, .files_per_s = 12}, {.mbit = 0.5}), 15s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Ways, LimitedDiode,
+                         testing::Values(Way::folder, Way::slow_delete, Way::http, Way::ftp));
+
+TEST(LimitedPoller, OneThatIsShortOfFilesIsFilledToo) {
+  const Limits limits{.mbit = 10, .files_per_s = 8, .scan = 10s};
+  LimitedLink link(1, kHungry, kHungryLiveBytesPerS, Way::folder, limits);
+  link.run_for(160s);
+  const LimitedLink::Figures got = link.run_for(1min);
+  EXPECT_GT(got.mbit, 0.85 * limits.mbit);
+  EXPECT_LT(got.lag_p99, 11s);
+}
+
+}  // namespace
+}  // namespace weir::test_link
