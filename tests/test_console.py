@@ -182,6 +182,19 @@ def test_a_zoom_ends_when_another_period_is_picked(show, page, tmp_path):
     assert not page.find("#download").is_enabled()
 
 
+def test_raw_samples_cannot_be_saved_once_the_charts_show_others(show, page):
+    show(each_second("feeder amps", range(1000)))
+    page.find("#trend-sql").click()
+    page.wait_for("#sql-note", "1,000 rows")
+    page.point_at(PLOT, 0.25).click_and_hold().move_by_offset(50, 0).release().perform()
+    page.wait_for("#sql-note", "The charts have changed")
+    assert not page.find("#download").is_enabled()
+    run(page, "SELECT 'my own' AS a", "1 row")
+    page.find("#zoom-out").click()
+    page.wait_for("#trend-note", "1,000 samples")
+    assert page.find("#download").is_enabled()
+
+
 def test_numbers_keep_every_digit(show, page, tmp_path):
     show(each_second("meter wh", (f"{2**60 + i}i" for i in range(1, 10))))
     page.point_at(PLOT, 0.5).perform()

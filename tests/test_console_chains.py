@@ -1,7 +1,9 @@
 """What the console and `weir status` say of the chains, and of a node that is away."""
 
+import re
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -114,7 +116,7 @@ def test_nothing_stale_stays_once_the_node_is_back(cluster, page):
     node.kill()
     page.wait_for("#unreachable", "does not answer")
     page.type("#search", "volts")
-    page.wait_for("#search-note.problem", "fetch")
+    page.wait_for("#search-note.problem", "does not answer")
     assert "amps" not in page.text("#sensors")
     node.start()
     page.wait_for("#sensors", "volts")
@@ -154,3 +156,61 @@ def test_a_chain_shows_no_figures_that_contradict_its_state(shared_cluster, page
     page.driver.execute_script(CHANGE_STATUS, change)
     page.wait_for("#headline.bad", "s02 replicas down")
     assert "46 ms" not in page.text("#chain-rows tr") + page.text("#detail-top")
+
+
+def test_the_data_page_says_that_its_node_is_away_and_then_recovers(cluster, page):
+    node, plant = cluster.office[0], cluster.substations[0]
+    plant.write("feeder amps=1")
+    cluster.wait_current(plant)
+    open_data(page, node)
+    page.type("#search", "amps")
+    page.wait_for("#search-note", "1 found")
+    page.find("#sensors input").click()
+    page.wait_for("#trend-note", "1 samples")
+    node.kill()
+    for button, note in (("#trend-refresh", "#trend-note"), ("#run", "#sql-note")):
+        page.find(button).click()
+        page.wait_for(note, "This node does not answer")
+    node.start()
+    page.wait_for("#sql-note", "The node answers again")
+    wait_until(lambda: "does not answer" not in page.text("#trend-note"), "another try")
+
+
+def test_a_dead_plant_is_not_shown_as_up(cluster, page):
+    node = cluster.office[0]
+    page.driver.get(f"{node.http}/#token={node.token}")
+    page.wait_for("#chain-rows", "3 up")
+    for dead in cluster.substations[0].nodes:
+        dead.kill()
+    page.wait_for("#detail", "Check that the plant is running")
+    assert "3 up" not in page.text("#chains") + status(node)[1]
+
+
+def test_a_node_that_has_just_started_calls_no_healthy_peer_down(cluster, page):
+    node = cluster.office[0]
+    for peer in cluster.office[1:]:
+        peer.pause()
+    node.restart()
+    first = node.status()["nodes"]
+    for peer in cluster.office[1:]:
+        peer.resume()
+    assert all(peer["up"] or peer["awaited"] for peer in first)
+    wait_until(lambda: not any(peer["awaited"] for peer in node.status()["nodes"]), "its peers")
+
+    page.driver.get(f"{node.http}/#token={node.token}")
+    page.wait_for("#nodes", "office2")
+    page.driver.execute_script(
+        CHANGE_STATUS.replace("status.chains[1]", "status.nodes[1]"), {"up": False, "awaited": True}
+    )
+    page.wait_for("#unreachable", "has just started")
+    assert "office2 down" not in page.text("#nodes")
+
+
+def test_the_manuals_search_finds_sensors_in_the_demo(start_cluster, page):
+    manual = (Path(__file__).parent.parent / "docs/console.md").read_text()
+    cluster = start_cluster(rate=1000)
+    cluster.wait_for_rows("SELECT count(*) > 200 FROM series", [[True]])
+    page.driver.get(f"{cluster.office[0].http}/#token={cluster.token}")
+    page.find("a[href='#data']").click()
+    page.type("#search", re.search(r"from its name, such as `(.*?)`", manual)[1])
+    page.wait_for("#search-note", "3 found")

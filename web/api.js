@@ -2,6 +2,12 @@
 
 /** @typedef {{columns: string[], rows: unknown[][], notices?: string[], error?: string}} Answer */
 
+export class NoAnswer extends Error {
+  constructor() {
+    super("This node does not answer. Wait for it, or open another.");
+  }
+}
+
 export class Refusal extends Error {
   /**
    * @param {number} status
@@ -32,7 +38,9 @@ async function call(path, options) {
   // The browser would refuse to send it, which looks like a node that does not answer.
   if (/[^ -~]/.test(token)) throw new Refusal(401, "no token has such letters");
   const headers = { Authorization: `Token ${token}` };
-  const response = await fetch(path, { ...options, headers });
+  const response = await fetch(path, { ...options, headers }).catch((error) => {
+    throw error instanceof TypeError ? new NoAnswer() : error;
+  });
   if (!response.ok) throw new Refusal(response.status, (await response.json()).error);
   return response;
 }

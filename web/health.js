@@ -96,7 +96,9 @@ export function plantSummary(chain) {
   if (!plant.quorum) return el("span.toned.bad", "no quorum");
   if (plant.nodes_down.length > 0)
     return el("span.toned.warn", `${plant.nodes_down.join(", ")} down`);
-  return el("span", `${plant.nodes} up`);
+  // A plant whose nodes have all died was last heard with all of them up.
+  const isSilent = chain.state === "silent" || chain.alarms.some(({ code }) => code === "silent");
+  return isSilent ? el("span.toned.bad", "not heard") : el("span", `${plant.nodes} up`);
 }
 
 /** @param {Alarm} alarm */

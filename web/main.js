@@ -4,7 +4,9 @@ import { hasToken, Refusal, setToken, status } from "./api.js";
 import { byId } from "./dom.js";
 import { moment } from "./format.js";
 import { showOverview } from "./overview.js";
+import { resumeQuery } from "./query.js";
 import { followChains, search } from "./sensors.js";
+import { resumeTrend } from "./trend.js";
 
 let lastHeard = "";
 
@@ -51,8 +53,13 @@ async function poll() {
     const now = await status();
     lastHeard = now.time;
     byId("whoami").textContent = `${now.node} · version ${now.version} · ${moment(now.time)}`;
+    if (now.nodes.some((node) => node.awaited)) {
+      return showReachability("This node has just started, and is waiting to hear the others.");
+    }
     showOverview(now);
     followChains(now.chains);
+    resumeTrend();
+    resumeQuery();
     showReachability("");
   } catch (error) {
     if (error instanceof Refusal && [401, 403].includes(error.status)) {

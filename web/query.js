@@ -1,6 +1,6 @@
 // Runs SQL, shows the first rows, and saves all of them as CSV.
 
-import { present } from "./answers.js";
+import { present, wasUnanswered } from "./answers.js";
 import { signalLane, startSql } from "./api.js";
 import { byId, el } from "./dom.js";
 import { bytes, count, duration } from "./format.js";
@@ -113,6 +113,19 @@ export async function runStatement(statement) {
   byId("cancel").hidden = true;
   // Hangs up on an answer that was left half read.
   nextSignal();
+}
+
+/**
+ * Takes away the answer to this statement, if it is still the one in the box.
+ * @param {string} statement
+ * @param {string} note
+ */
+export function withdraw(statement, note) {
+  if (byId("sql").value === statement) clear(note);
+}
+
+export function resumeQuery() {
+  if (wasUnanswered("sql")) clear("The node answers again. Run the statement once more.");
 }
 
 byId("run").onclick = () => runStatement(byId("sql").value);

@@ -64,6 +64,6 @@ interface Status {
   version: string;
   time: string;
   alarms: Alarm[];
-  nodes: { name: string; up: boolean; state: string }[];
+  nodes: { name: string; up: boolean; awaited: boolean; state: string }[];
   chains: Chain[];
 }

@@ -1,11 +1,11 @@
 // Plots sensors, one below the other, each on an axis of its own and all over one period.
 
-import { present } from "./answers.js";
-import { literal, signalLane, sql } from "./api.js";
+import { present, wasUnanswered } from "./answers.js";
+import { literal, NoAnswer, signalLane, sql } from "./api.js";
 import { timeChart } from "./chart.js";
 import { byId, el } from "./dom.js";
 import { count, moment } from "./format.js";
-import { runStatement } from "./query.js";
+import { runStatement, withdraw } from "./query.js";
 import { fetchTrace, whereClause } from "./trace.js";
 
 /** @typedef {import('./trace.js').Period} Period */
@@ -21,6 +21,8 @@ let charts = [];
 let zoom;
 /** @type {Period|undefined} what the charts show */
 let shown;
+/** @type {string|undefined} the statement for the samples that the charts show, once asked for */
+let rawSamples;
 
 /**
  * @param {number} from_us
@@ -89,6 +91,8 @@ export function plot(chosen) {
   const signal = nextSignal();
   sensors = chosen;
   shown = undefined;
+  if (rawSamples) withdraw(rawSamples, "The charts have changed. Press Raw samples as SQL again.");
+  rawSamples = undefined;
   for (const chart of charts) chart.destroy();
   charts = [];
   byId("trend-chart").replaceChildren();
@@ -102,6 +106,9 @@ export function plot(chosen) {
       chosen.map((sensor) => fetchTrace(sensor, period, signal)),
     );
     signal.throwIfAborted();
+    if (fetched.some((trace) => trace.status === "rejected" && trace.reason instanceof NoAnswer)) {
+      throw new NoAnswer();
+    }
     const traces = fetched.flatMap((trace) => (trace.status === "fulfilled" ? trace.value : []));
     const lengths = traces.map(({ heights, format }) => format(Math.round(heights[0] ?? 0)).length);
     const digits = Math.max(LABEL_DIGITS_MIN, ...lengths);
@@ -119,6 +126,10 @@ export function plot(chosen) {
   });
 }
 
+export function resumeTrend() {
+  if (wasUnanswered("trend")) plot(sensors);
+}
+
 function zoomOut() {
   zoom = undefined;
   plot(sensors);
@@ -132,5 +143,6 @@ byId("trend-sql").onclick = () => {
   const parts = sensors.map(
     (sensor) => `SELECT ${columns} FROM samples\n${whereClause(sensor, shown)}`,
   );
-  runStatement(`${parts.join("\nUNION ALL ")}\nORDER BY time_ns`);
+  rawSamples = `${parts.join("\nUNION ALL ")}\nORDER BY time_ns`;
+  runStatement(rawSamples);
 };

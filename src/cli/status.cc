@@ -47,7 +47,13 @@ std::string plant_summary(const json::value& chain) {
   }
   if (!plant.at("quorum").as_bool()) return "no quorum";
   const json::array& down = plant.at("nodes_down").as_array();
+  if (down.empty() && chain.at("state") == "silent") return "not heard";
   return down.empty() ? text(plant.at("nodes")) + " up" : text(down.front()) + " down";
+}
+
+bool is_awaited(const json::value& node) {
+  const json::value* awaited = node.as_object().if_contains("awaited");
+  return awaited != nullptr && awaited->as_bool();
 }
 
 std::string gaps_summary(const json::array& gaps) {
@@ -87,7 +93,9 @@ void print_nodes(const json::array& nodes) {
   fmt::print("\nOffice:");
   for (const json::value& node : nodes) {
     fmt::print("  {} {}", text(node.at("name")),
-               node.at("up").as_bool() ? text(node.at("state")) : "DOWN");
+               node.at("up").as_bool() ? text(node.at("state"))
+               : is_awaited(node)      ? "not heard yet"
+                                       : "DOWN");
   }
   fmt::print("\n");
 }

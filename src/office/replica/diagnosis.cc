@@ -110,7 +110,8 @@ ChainAlarm silence_alarm(const std::string& source, const ManifestTracker& heari
              "Bring the plant's other nodes back. Its diode works."}};
   }
   std::string action =
-      "Check the diode, the plant's outbox, and this office's counts of rejected files.";
+      "Check that the plant is running. Then check the diode, the plant's outbox, and this "
+      "office's counts of rejected files.";
   if (!hearing.plant_has_quorum()) action += " The plant had no quorum when it was last heard.";
   return {{"silent",
            hearing.newest() ? fmt::format("nothing new from {} since plant time {}", source,

@@ -51,6 +51,7 @@ struct NodeView {
   size_t chains = 0;
   std::optional<NodeHealth> report;  // empty if down
   std::optional<Alarm> down_alarm;
+  bool is_awaited = false;  // this node has only just started, and has not heard that one yet
 };
 
 struct Overview {

@@ -162,6 +162,7 @@ object node_json(const NodeView& node) {
   return {{"name", node.name},
           {"http", node.http},
           {"up", node.report.has_value()},
+          {"awaited", node.is_awaited},
           {"state", node.state},
           {"version", text_or_null(report.version)},
           {"chains", node.chains},
