@@ -36,10 +36,8 @@ and its `energy_max` is its highest true quarter hour and a tenth more.
 | Doubt a standstill's first reading only if the step to it fell short | Not run. It needs two more constants, and misses a value that froze late in that step | every reading of a standstill is doubted |
 | Doubt a fixed number of readings after a standstill | Not run. Eight would miss the catch-ups of 12 and 20 polls that 0.3.0 saw, and 64 would withhold two months of a daily meter | the doubt lasts while the register runs faster than before |
 | Let a good `quality` vouch for a standstill | A frozen collector may repeat its quality too, and a quality that is sent on change lasts for ever. Queries that give `quality` today would have got wrong totals where they got NULL | dropped; give `rests := 'forever'` with a quality that can be trusted |
-| Count every repeat as a standstill | A meter that is polled each second, or refreshed each minute, would never be billed undeclared | a standstill of up to a minute is ignored |
-
-The last choice lets a freeze of under a minute pass, which 0.3.0 often saw. Its error is that of a reading a minute from the edge,
-which counts anyway. A narrower `tolerance` sees it again.
+| Count every repeat as a standstill | A meter that is polled each second, or refreshed each minute, would never be billed undeclared | dropped |
+| Ignore every repeat of up to a minute, since a reading that far from an edge counts anyway | Of 312 meters that were modelled apart from the census, most of them faulty, over 30 got a wrong total where 0.3.0 gave NULL | dropped; a brief repeat must also be of the meter's usual length, or end with its least rise |
 
 A standstill that begins or ends with a fall or a leap is never vouched for. In the model of `energy_total_test.cc`, that withholds 18 of 344
 billable totals at sites with one trouble, where 0.3.0 withheld 3. They are resting meters that were reset or exchanged without a serial number, or whose newest

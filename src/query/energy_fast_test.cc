@@ -12,9 +12,6 @@ constexpr int kDay = 96;  // quarter hours
 constexpr int kDayS = 86400;
 constexpr int kPollS = 5;
 
-// With it, every repeat of a reading is a standstill.
-const Metering kOnePoll{.tolerance_ns = kPollS * kSecondNs};
-
 // `shown` is called for each poll in turn.
 Meter fast_meter(int days, const std::function<int64_t(int second)>& shown) {
   test_store::Tick tick;
@@ -25,7 +22,7 @@ Meter fast_meter(int days, const std::function<int64_t(int second)>& shown) {
 }
 
 // Of day 6, at whose end a week ends too. The value stands between these seconds from then.
-Total bill_with_freeze(int from_s, int to_s, const Metering& metering = {}, int last_s = kDayS) {
+Total bill_with_freeze(int from_s, int to_s, int modulus = 0, int last_s = kDayS) {
   constexpr int kEdgeS = 7 * kDayS;
   test_store::Tick tick;
   std::mt19937_64 random(from_s * 1000 + to_s);
@@ -33,23 +30,21 @@ Total bill_with_freeze(int from_s, int to_s, const Metering& metering = {}, int 
   for (int64_t second = 6 * kDayS - 3597, shown = 0; second < kEdgeS + last_s; second += kPollS) {
     count += 900 + random() % 200;
     if (second <= kEdgeS + from_s || second >= kEdgeS + to_s) shown = count;
-    tick.writes.push_back(whole("m", second * kSecondNs, shown));
+    tick.writes.push_back(whole("m", second * kSecondNs, modulus != 0 ? shown % modulus : shown));
   }
-  return Meter(tick).total(6 * kDay, 7 * kDay, metering);
+  return Meter(tick).total(6 * kDay, 7 * kDay, {.modulus = static_cast<uint64_t>(modulus)});
 }
 
-TEST(EnergyFast, AFreezeAcrossAnEdgeIsSeenOnceItOutlastsTheTolerance) {
+TEST(EnergyFast, AFreezeAcrossAnEdgeIsSeenHoweverShort) {
   for (const int from_s : {-7, -12, -32, -52, -77, -107, -142, -232}) {
     for (const int to_s : {1, 8, 30, 70, 7200}) {
-      SCOPED_TRACE(fmt::format("{} {}", from_s, to_s));
-      EXPECT_EQ(bill_with_freeze(from_s, to_s, kOnePoll).flags, "stuck");
-      EXPECT_EQ(bill_with_freeze(from_s, to_s).flags, to_s - from_s > 60 ? "stuck" : "ok");
+      EXPECT_EQ(bill_with_freeze(from_s, to_s).flags, "stuck") << from_s << " " << to_s;
     }
   }
 }
 
 TEST(EnergyFast, AFreezeThatHasNotEndedIsSeen) {
-  EXPECT_EQ(bill_with_freeze(-22, 7200, {}, 60).flags, "stuck");
+  EXPECT_EQ(bill_with_freeze(-22, 7200, 0, 60).flags, "stuck");
 }
 
 TEST(EnergyFast, AFreezeThatEndsInASilenceIsSeen) {
@@ -61,7 +56,7 @@ TEST(EnergyFast, AFreezeThatEndsInASilenceIsSeen) {
     if (past_s < -30 || past_s > 1800) shown = count;
     if (past_s < 20 || past_s > 1800) tick.writes.push_back(whole("m", second * kSecondNs, shown));
   }
-  EXPECT_EQ(Meter(tick).total(kDay, 2 * kDay, kOnePoll).flags, "stuck");
+  EXPECT_EQ(Meter(tick).total(kDay, 2 * kDay).flags, "stuck");
 }
 
 TEST(EnergyFast, EarlierFreezesDoNotExcuseOneThatHasNotEnded) {
@@ -96,7 +91,7 @@ TEST(EnergyFast, AFewFreezesEarlyInAWeekAreNoHabit) {
     const int shown_s = second > 7 * kDayS + 3700 && frozen_s <= 50 ? second - frozen_s : second;
     tick.writes.push_back(whole("m", second * kSecondNs, 5'000'000 + 2 * shown_s));
   }
-  EXPECT_EQ(Meter(tick).total(6 * kDay, kEdgeS / 900, kOnePoll).flags, "stuck");
+  EXPECT_EQ(Meter(tick).total(6 * kDay, kEdgeS / 900).flags, "stuck");
 }
 
 TEST(EnergyFast, ACatchUpThatIsSpreadOverSeveralPollsIsSeen) {
@@ -108,15 +103,14 @@ TEST(EnergyFast, ACatchUpThatIsSpreadOverSeveralPollsIsSeen) {
         return 5'000'000 + 20 * (second - std::max(lag_s, 0));
       };
       const int edge = 2 * kDay;
-      EXPECT_EQ(fast_meter(3, shown).total(kDay, edge, kOnePoll).flags, "stuck")
-          << spread_s << " " << ends_s;
+      EXPECT_EQ(fast_meter(3, shown).total(kDay, edge).flags, "stuck") << spread_s << " " << ends_s;
     }
   }
 }
 
 TEST(EnergyFast, AFreezeBesideAnEdgeChangesNoBill) {
   EXPECT_EQ(bill_with_freeze(-62, -3).flags, "ok");
-  EXPECT_EQ(bill_with_freeze(63, 200).flags, "ok");
+  EXPECT_EQ(bill_with_freeze(8, 60).flags, "ok");
 }
 
 TEST(EnergyFast, ACollectorThatOftenFreezesForOverAMinuteHasNoExcuse) {
@@ -157,6 +151,7 @@ TEST(EnergyFast, SoundOnesThatRepeatValuesAreBilled) {
       {"is refreshed each minute", [](int second) { return 5'000'000 + second / 60 * 100; }},
       {"is refreshed about as it is polled",
        [&](int second) { return 5'000'000 + (second / kPollS - (random() % 5 == 0)) * 100; }},
+      {"has a coarse digit", [&](int) { return (count += 150 + random() % 700) / 1000; }},
       {"counts few pulses", [&](int) { return count += std::poisson_distribution(1.5)(random); }},
       {"rests", [&](int) { return count += runs(30, 20) ? 1000 : 0; }},
       {"welds", [&](int) { return count += runs(6, 10) ? 200 + random() % 1000 : 0; }},
@@ -165,8 +160,10 @@ TEST(EnergyFast, SoundOnesThatRepeatValuesAreBilled) {
          return count += phase < 10 ? 0 : phase == 10 ? 600 : 100;
        }}};
   for (const auto& [name, shown] : kinds) {
-    const std::vector<Interval> all = fast_meter(4, shown).intervals(
-        kDay, 3 * kDay, name == "rests" ? resting(2min) : Metering{});
+    // Only these repeat every value alike, or end each repeat with their least rise.
+    const bool is_plain = name == "is refreshed each minute" || name == "has a coarse digit";
+    const std::vector<Interval> all =
+        fast_meter(4, shown).intervals(kDay, 3 * kDay, is_plain ? Metering{} : resting(2min));
     EXPECT_GE(std::ranges::count(all, true, &Interval::exact), 2 * kDay * 0.97) << name;
   }
 }

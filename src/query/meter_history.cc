@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "query/fillers.h"
+#include "query/meter_hitches.h"
 #include "query/sibling_fields.h"
 #include "span/rows.h"
 
@@ -89,6 +90,8 @@ class ReadingFold final : public SeriesFold {
         scan_.sensors.find(scan_.snapshot.source(), scan_.snapshot.catalog().name(series));
     history_.rules = rules_of(metering_, sensor, scan_.fraction, scan_.steps_ns);
     history_.stops.clear();
+    history_.hitches.clear();
+    hitches_.emplace(history_.rules, history_.hitches);
     history_.readings.clear();
     history_.beside_edges.clear();
     history_.left_out.assign(edges_.size() + 1, 0);
@@ -117,10 +120,14 @@ class ReadingFold final : public SeriesFold {
     return check_size(history_);
   }
 
-  Status end() override { return visit_(history_); }
+  Status end() override {
+    hitches_->finish();
+    return visit_(history_);
+  }
 
  private:
   void append(Reading reading) {
+    hitches_->note(reading);
     std::vector<Reading>& readings = history_.readings;
     if (const int64_t week = week_of(reading.time_ns); std::exchange(week_, week) != week) {
       week_first_ = readings.size();
@@ -177,6 +184,7 @@ class ReadingFold final : public SeriesFold {
   SiblingCursor quality_;
   size_t slot_ = 0;  // the first edge that is not before the last sample
   Pace pace_;
+  std::optional<HitchFinder> hitches_;
   int64_t week_ = 0;
   size_t week_first_ = 0;  // its first reading
   // Of the newest reading, and the step to it:
@@ -222,7 +230,7 @@ Status read_meters(const MeterScan& scan, const Selection& selection,
 }
 
 Status check_size(const MeterHistory& history) {
-  if (history.readings.size() <= kReadingsMax) return ok();
+  if (history.readings.size() + history.hitches.size() <= kReadingsMax) return ok();
   return too_large("a series has over {} readings to check: shorten the period, or leave it out",
                    kReadingsMax);
 }

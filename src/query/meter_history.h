@@ -90,7 +90,8 @@ struct MeterHistory {
   // Those next to an edge of the period that were thinned out. Each counts from the last of
   // `readings` before it.
   std::vector<Reading> beside_edges;
-  std::vector<Stop> stops;  // those that make a reading lag, some more than once
+  std::vector<Stop> hitches;  // see meter_hitches.h
+  std::vector<Stop> stops;    // those that make a reading lag, some more than once
   // kUnreadable, kBadQuality and kFiller, for samples that gave no reading. Entry i is for the
   // times up to and including edge i, and the last is for those after the period.
   std::vector<uint16_t> left_out;

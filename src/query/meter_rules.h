@@ -14,7 +14,7 @@ struct MeterRules {
   Amount modulus = 0;  // zero if it has none
   EnergyLimit limit;
   std::optional<int64_t> rests_ns;
-  int64_t brief_ns = 0;  // a standstill that is over within this time does not count
+  int64_t brief_ns = 0;  // a repeat that is over within this time may be no standstill
   std::vector<double> fillers;
 };
 

@@ -3,12 +3,7 @@
 namespace weir {
 namespace {
 
-// A register may be catching up while it runs this much faster than it did in the steps before its
-// standstill. At that pace it makes up for the standstill in four times its length. The load may
-// have been higher meanwhile, so the doubt can also last for a number of readings.
-constexpr double kCatchUpRatio = 1.25;
 constexpr size_t kStepsBefore = 8;
-constexpr size_t kCatchUpReadings = 64;
 
 class Finder {
  public:
@@ -34,9 +29,9 @@ class Finder {
   }
   bool is_abrupt_to(size_t to) const { return has_flag(to, kReset | kJump | kSuspect); }
 
-  // A reading that is as old as this value may be would count at an edge too.
+  // Those are judged before thinning (meter_hitches.h), unless stray readings hide them there.
   bool is_brief(size_t first, size_t last) const {
-    if (first == 0) return false;
+    if (first == 0 || readings_[last] != readings_[first] + (last - first)) return false;
     const int64_t moved_ns = at(first).count > 1 ? at(first).other_ns : at(first - 1).time_ns;
     return Amount{at(last).time_ns} - moved_ns <= rules_.brief_ns;
   }

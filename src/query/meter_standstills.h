@@ -12,6 +12,12 @@
 
 namespace weir {
 
+// A register may be catching up while it runs this much faster than it did in the steps before its
+// standstill. At that pace it makes up for the standstill in four times its length. The load may
+// have been higher meanwhile, so the doubt can also last for a number of readings.
+inline constexpr double kCatchUpRatio = 1.25;
+inline constexpr size_t kCatchUpReadings = 64;
+
 // Readings `first` to `last` are equal, and nothing vouches for them.
 struct Standstill {
   size_t first = 0;

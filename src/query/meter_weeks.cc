@@ -112,6 +112,7 @@ class Judge {
     readings_.erase(readings_.begin(), readings_.begin() + index_of(first));
     doubt_seams();
     restore_edges();
+    doubt_hitches();
     return ok();
   }
 
@@ -166,6 +167,8 @@ class Judge {
   Status read(const Selection& more, size_t at) {
     const auto insert = [&](const MeterHistory& part) {
       readings_.insert(readings_.begin() + at, part.readings.begin(), part.readings.end());
+      std::vector<Stop>& hitches = history_.hitches;
+      hitches.insert(hitches.end(), part.hitches.begin(), part.hitches.end());
       return check_size(history_);
     };
     WEIR_TRY(read_meters(inquiry_, more, insert));
@@ -277,6 +280,17 @@ class Judge {
       all.emplace_back(to).count -= counted;
     }
     readings_ = std::move(all);
+  }
+
+  void doubt_hitches() {
+    for (const Stop& hitch : history_.hitches) {
+      const auto first = std::ranges::lower_bound(readings_, hitch.first_ns, {}, &Reading::time_ns);
+      auto reading = first;
+      for (; reading != readings_.end() && reading->time_ns <= hitch.lags_through_ns; ++reading) {
+        reading->may_lag = true;
+      }
+      if (reading != first) history_.stops.push_back(hitch);
+    }
   }
 
   const Inquiry& inquiry_;
