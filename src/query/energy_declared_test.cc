@@ -155,11 +155,15 @@ TEST(EnergyDeclared, AnEdgeWhoseQualityDoesNotSayGoodIsWithheldUntilThatIsDeclar
     tick.writes.push_back(whole("m Quality", at * kQuarterNs, code));
   }
   const Meter meter(tick);
-  EXPECT_THAT(meter.total(0, kDay).reason, HasSubstr("give quality and good"));
+  EXPECT_THAT(meter.total(0, kDay).reason, HasSubstr("declare quality and good"));
   EXPECT_EQ(meter.intervals(0, 1).at(0).line(), "? unknown_quality");
   const Metering declared{.quality = QualityFilter{"Quality", "192"}};
   EXPECT_EQ(meter.total(0, kDay, declared).flags, "gap,bad_quality");
   EXPECT_EQ(meter.total(0, kDay + 1, declared).amount, 48'500);
+  const Meter listed(tick, {.quality = declared.quality});
+  EXPECT_EQ(listed.total(0, kDay).flags, "gap,bad_quality");
+  EXPECT_EQ(listed.total(0, kDay + 1).amount, 48'500);
+  EXPECT_EQ(listed.total(0, kDay, {.quality = QualityFilter{"Quality", "*"}}).amount, 48'000);
 }
 
 // A collector that has frozen may repeat its last quality too.

@@ -156,10 +156,11 @@ class Bill {
       withhold(kStuck, explain(std::ranges::min(stops_, {}, distance_ns), edge, rules_));
     }
     if (edge.is_unvouched && (flags_ & kUnknownQuality) == 0) {
-      withhold(kUnknownQuality,
-               fmt::format("the quality field of the reading {} does not say that it is good: give "
-                           "quality and good",
-                           spell(edge)));
+      withhold(
+          kUnknownQuality,
+          fmt::format("the quality field of the reading {} does not say that it is good: declare "
+                      "quality and good",
+                      spell(edge)));
     }
   }
 

@@ -28,15 +28,20 @@ Status widen(const MeterScan& scan, SeriesId sibling, std::vector<ConflictTimes:
 Result<MeterConflicts> read_conflicts(const MeterScan& scan, const std::vector<SeriesId>& meters) {
   MeterConflicts conflicts;
   if (scan.snapshot.has_plant_ids()) return conflicts;
-  std::vector<std::string_view> fields{scan.metering.serial_field};
-  if (scan.metering.quality) {
-    fields.push_back(scan.metering.quality->field);
-  } else {
-    fields.insert(fields.end(), kQualityFields.begin(), kQualityFields.end());
-  }
   std::map<SeriesId, std::vector<SeriesId>> meters_of;
   for (const SeriesId meter : meters) {
     meters_of[meter].push_back(meter);
+    std::vector<std::string_view> fields{scan.metering.serial_field};
+    const auto quality =
+        scan.metering.quality
+            ? scan.metering.quality
+            : scan.sensors.find(scan.snapshot.source(), scan.snapshot.catalog().name(meter))
+                  .quality;
+    if (quality) {
+      fields.push_back(quality->field);
+    } else {
+      fields.insert(fields.end(), kQualityFields.begin(), kQualityFields.end());
+    }
     for (const std::string_view field : fields) {
       if (const auto id = sibling_of(scan.snapshot, meter, field)) meters_of[*id].push_back(meter);
     }

@@ -77,10 +77,11 @@ class ReadingFold final : public SeriesFold {
       : scan_(scan), metering_(scan.metering), edges_(metering_.edges_ns), visit_(visit) {}
 
   Status run(const Selection& range) {
-    WEIR_ASSIGN(qualities_,
-                metering_.quality
-                    ? read_quality(scan_.snapshot, range, {}, *metering_.quality, scan_.out)
-                    : read_undeclared_quality(scan_.snapshot, range, scan_.out));
+    WEIR_TRY(
+        declared_.read(scan_.snapshot, range, {}, metering_.quality, scan_.sensors, scan_.out));
+    Selection others = range;
+    std::erase_if(others.series, [&](SeriesId series) { return declared_.of(series).has_value(); });
+    WEIR_ASSIGN(undeclared_, read_undeclared_quality(scan_.snapshot, others, scan_.out));
     return fold_series(scan_.snapshot, range, {}, *this, scan_.out);
   }
 
@@ -95,7 +96,8 @@ class ReadingFold final : public SeriesFold {
     history_.readings.clear();
     history_.beside_edges.clear();
     history_.left_out.assign(edges_.size() + 1, 0);
-    quality_ = qualities_.of(series);
+    is_filtered_ = declared_.of(series).has_value();
+    quality_ = declared_.of(series).value_or(undeclared_.of(series));
     slot_ = last_slot_ = 0;
     week_ = INT64_MIN;
   }
@@ -106,7 +108,7 @@ class ReadingFold final : public SeriesFold {
       while (slot_ < edges_.size() && time_ns > edges_[slot_]) ++slot_;
       const SiblingState quality = quality_.state_at(time_ns);
       const ValueType type = rows.type[row];
-      if (metering_.quality && quality != kGoodQuality) {
+      if (is_filtered_ && quality != kGoodQuality) {
         history_.left_out[slot_] |= kBadQuality;
       } else if (is_filler(history_.rules.fillers, type, rows.bits[row])) {
         history_.left_out[slot_] |= kFiller;
@@ -178,11 +180,13 @@ class ReadingFold final : public SeriesFold {
   const Metering& metering_;
   const std::vector<int64_t>& edges_;
   const Visit visit_;
-  SiblingFields qualities_;
+  DeclaredQualities declared_;
+  SiblingFields undeclared_;
 
   MeterHistory history_;
   SiblingCursor quality_;
-  size_t slot_ = 0;  // the first edge that is not before the last sample
+  bool is_filtered_ = false;  // by that quality
+  size_t slot_ = 0;           // the first edge that is not before the last sample
   Pace pace_;
   std::optional<HitchFinder> hitches_;
   int64_t week_ = 0;

@@ -141,6 +141,33 @@ Result<SiblingFields> read_quality(const Snapshot& snapshot, const Selection& se
   return read_siblings(snapshot, selection, neighbours, filter.field, judge, {}, out);
 }
 
+Status DeclaredQualities::read(const Snapshot& snapshot, const Selection& selection,
+                               const Neighbours& neighbours,
+                               const std::optional<QualityFilter>& given,
+                               const SensorCatalog& sensors, PageBuilder& out) {
+  if (!given && sensors.rules().empty()) return ok();
+  std::map<std::pair<std::string, std::string>, std::vector<SeriesId>> groups;
+  for (const SeriesId series : selection.series) {
+    const auto filter =
+        given ? given : sensors.find(snapshot.source(), snapshot.catalog().name(series)).quality;
+    if (filter) groups[{filter->field, filter->good}].push_back(series);
+  }
+  for (auto& [filter, series] : groups) {
+    for (const SeriesId one : series) filter_of_[one] = by_filter_.size();
+    const Selection group{std::move(series), selection.from_ns, selection.to_ns};
+    WEIR_ASSIGN(SiblingFields fields,
+                read_quality(snapshot, group, neighbours, {filter.first, filter.second}, out));
+    by_filter_.push_back(std::move(fields));
+  }
+  return ok();
+}
+
+std::optional<SiblingCursor> DeclaredQualities::of(SeriesId series) const {
+  const auto filter = filter_of_.find(series);
+  if (filter == filter_of_.end()) return {};
+  return by_filter_[filter->second].of(series);
+}
+
 Result<SiblingFields> read_undeclared_quality(const Snapshot& snapshot, const Selection& selection,
                                               PageBuilder& out) {
   // The last is how Telegraf ends OPC UA's status Good.

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "query/fold.h"
+#include "query/sensor_catalog.h"
 
 namespace weir {
 
@@ -74,5 +75,19 @@ Result<SiblingFields> read_undeclared_quality(const Snapshot& snapshot, const Se
 Result<SiblingFields> read_identity(const Snapshot& snapshot, const Selection& selection,
                                     const Neighbours& neighbours, const std::string& field,
                                     int64_t look_until_ns, PageBuilder& out);
+
+// The quality of each series that has a filter: the query's, or else the sensor catalog's.
+class DeclaredQualities {
+ public:
+  Status read(const Snapshot& snapshot, const Selection& selection, const Neighbours& neighbours,
+              const std::optional<QualityFilter>& given, const SensorCatalog& sensors,
+              PageBuilder& out);
+  // Empty for a series without a filter.
+  std::optional<SiblingCursor> of(SeriesId series) const;
+
+ private:
+  std::vector<SiblingFields> by_filter_;
+  absl::flat_hash_map<SeriesId, size_t> filter_of_;
+};
 
 }  // namespace weir

@@ -59,7 +59,7 @@ std::string explain_doubt(int64_t sample_ns) {
 class TrendFold final : public SeriesFold {
  public:
   TrendFold(const Snapshot& snapshot, const TrendScan& kind, const SensorCatalog& sensors,
-            const SiblingFields* qualities, PageBuilder& out)
+            const DeclaredQualities& qualities, PageBuilder& out)
       : snapshot_(snapshot),
         kind_(kind),
         edges_(kind.edges_ns),
@@ -77,7 +77,7 @@ class TrendFold final : public SeriesFold {
     hold_ns_ = kind_.hold_ns;
     if (!hold_ns_ && sensor.hold) hold_ns_ = sensor.hold->count();
     fillers_ = kind_.fillers.value_or(std::move(sensor.fillers));
-    if (qualities_ != nullptr) quality_ = qualities_->of(series);
+    quality_ = qualities_.of(series);
   }
 
   // An undeclared series' rows wait until there are enough to tell its first polling period.
@@ -111,7 +111,7 @@ class TrendFold final : public SeriesFold {
 
   Status fold(const Rows& rows, size_t row, size_t end) {
     for (; row < end; ++row) {
-      if (qualities_ == nullptr) row = add_within_bucket(rows, row, end);
+      if (!quality_) row = add_within_bucket(rows, row, end);
       if (row == end) break;
       const int64_t time_ns = rows.time_ns[row];
       const ValueType type = rows.type[row];
@@ -162,11 +162,11 @@ class TrendFold final : public SeriesFold {
 
   // Whether a sample at `time_ns` is good. A quality that turns bad ends the value in force.
   Result<bool> follow_quality(int64_t time_ns) {
-    if (qualities_ == nullptr) return true;
-    while (const SiblingChange* change = quality_.step(time_ns)) {
+    if (!quality_) return true;
+    while (const SiblingChange* change = quality_->step(time_ns)) {
       if (change->state != kGoodQuality) WEIR_TRY(release(change->time_ns));
     }
-    return quality_.state_at(time_ns) == kGoodQuality;
+    return quality_->state_at(time_ns) == kGoodQuality;
   }
 
   // Ends the held value if it does not last until `time_ns`. Without a declared hold, nothing
@@ -254,7 +254,7 @@ class TrendFold final : public SeriesFold {
   const TrendScan& kind_;
   const std::vector<int64_t>& edges_;
   const SensorCatalog& sensors_;
-  const SiblingFields* qualities_;
+  const DeclaredQualities& qualities_;
   PageBuilder& out_;
   std::optional<int64_t> explained_ns_;
   std::string reason_;  // for the silence after that time
@@ -269,7 +269,7 @@ class TrendFold final : public SeriesFold {
   PollingPeriod period_;  // up to the held sample
   std::optional<int64_t> first_hold_ns_;
   Rows first_;  // that wait for it
-  SiblingCursor quality_;
+  std::optional<SiblingCursor> quality_;
 };
 
 }  // namespace
@@ -282,10 +282,8 @@ Status scan(const Snapshot& snapshot, Selection selection, const TrendScan& kind
   selection.to_ns = kind.edges_ns.back() - 1;
   WEIR_ASSIGN(Neighbours neighbours, neighbours_of(snapshot, selection, kind.horizon_ns, out));
   if (kind.hold_ns.value_or(0) < 0) return invalid("a value cannot be held for a negative time");
-  std::optional<SiblingFields> qualities;
-  if (kind.quality) {
-    WEIR_ASSIGN(qualities, read_quality(snapshot, selection, neighbours, *kind.quality, out));
-  }
+  DeclaredQualities qualities;
+  WEIR_TRY(qualities.read(snapshot, selection, neighbours, kind.quality, sensors, out));
   // The older rows only tell the polling period, so their quality does not matter.
   if (!kind.hold_ns) {
     const auto is_undeclared = [&](SeriesId series) {
@@ -293,7 +291,7 @@ Status scan(const Snapshot& snapshot, Selection selection, const TrendScan& kind
     };
     WEIR_ASSIGN(neighbours.before, with_last_gaps(snapshot, neighbours.before, is_undeclared, out));
   }
-  TrendFold fold(snapshot, kind, sensors, qualities ? &*qualities : nullptr, out);
+  TrendFold fold(snapshot, kind, sensors, qualities, out);
   return fold_series(snapshot, selection, std::move(neighbours), fold, out);
 }
 

@@ -295,6 +295,22 @@ TEST(Trend, ATextOrAFillerEndsAValueBeyondDoubt) {
   EXPECT_EQ(rows_of(holding_of(tick), 0, 1000, 1).at(0), ended);
 }
 
+TEST(Trend, EachSeriesHasTheQualityThatTheCatalogGivesIt) {
+  test_store::Tick tick;
+  for (const char* name : {"m a", "m b", "m c"}) tick.writes.push_back(real(name, 0, 1));
+  for (const int second : {0, 4}) tick.writes.push_back(whole("m q", second * kSecondNs, second));
+  const SensorCatalog sensors({{"", "m a", {.quality = QualityFilter{"q", "0"}}},
+                               {"", "m b", {.quality = QualityFilter{"q", "4"}}}});
+  const TrendScan scan{
+      .edges_ns = {0, 8 * kSecondNs}, .horizon_ns = INT64_MAX, .hold_ns = INT64_MAX};
+  CollectedPages pages;
+  ASSERT_EQ(run_scan(*holding_of(tick).snapshot(), {.series = {0, 1, 2}}, scan, pages, sensors),
+            ok());
+  const auto bits = [](double share) { return std::bit_cast<uint64_t>(share); };
+  EXPECT_THAT(pages.all.at(0).cells[TrendScan::coverage].bits,
+              testing::ElementsAre(bits(0.5), bits(0), bits(1)));
+}
+
 TEST(Trend, AnArgumentOutranksTheCatalog) {
   const TrendScan scan{
       .horizon_ns = INT64_MAX, .hold_ns = 7 * kSecondNs, .fillers = std::vector<double>{}};
