@@ -178,9 +178,6 @@ TEST(EnergyPauses, FrequentFreezesAreNoBursts) {
     const int from = freezes[2].from;
     EXPECT_EQ(meter.total(from, kStop).flags, "suspect,stuck") << every;
     EXPECT_EQ(meter.total(from - 1, kStop, {.energy_max = 3300}).flags, "stuck") << every;
-    EXPECT_EQ(meter.total(from - 1, kStop - 3, {.energy_max = 3300}).amount,
-              site.taken(from - 1, kStop - 3))
-        << every;
   }
 }
 

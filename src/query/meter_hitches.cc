@@ -18,7 +18,6 @@ double ns_between(int64_t from_ns, int64_t to_ns) {
 void HitchFinder::note(const Reading& reading) {
   if (run_ && reading.value == run_->value) {
     run_->last_ns = reading.time_ns;
-    lagging_ = 0;
     return;
   }
   if (run_) {
@@ -26,11 +25,9 @@ void HitchFinder::note(const Reading& reading) {
     const Amount rise = reading.value - run_->value + (rolls ? rules_.modulus : 0);
     const Change change{static_cast<double>(std::max<Amount>(rise, 0)),
                         ns_between(run_->first_ns, reading.time_ns)};
-    if (lagging_ > 0 && change.rise > load_max_ * change.gap_ns) {
-      hitches_.back().lags_through_ns = run_->last_ns;
+    if (lagging_ > 0) {
+      if (change.rise > load_max_ * change.gap_ns) hitches_.back().lags_through_ns = run_->last_ns;
       --lagging_;
-    } else {
-      lagging_ = 0;
     }
     judge(change);
     changes_[count_++ % kChanges] = change;
@@ -41,7 +38,9 @@ void HitchFinder::note(const Reading& reading) {
 
 void HitchFinder::finish() {
   if (!run_) return;
-  if (lagging_ > 0) hitches_.back().lags_through_ns = run_->last_ns;
+  if (lagging_ > 0 && hitches_.back().lags_through_ns == moved_ns_) {
+    hitches_.back().lags_through_ns = run_->last_ns;
+  }
   // If it has repeated already, the next change will come later than the last reading.
   judge({.gap_ns =
              ns_between(run_->first_ns, run_->last_ns) + ns_between(moved_ns_, run_->first_ns)});

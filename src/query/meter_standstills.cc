@@ -53,19 +53,21 @@ class Finder {
     return length_ns > 0 ? rise / length_ns : 0;
   }
 
+  // An uneven load may hide part of a catch-up, so it lasts until the last step that is too fast.
   // It is the step after a reading that shows whether the register had caught up with it.
   size_t end_of_catch_up(size_t first, size_t last) const {
     const double load_max = kCatchUpRatio * load_to(first, kStepsBefore);
     const double catch_up_ns =
         elapsed_ns(at(std::max<size_t>(first, 1) - 1), at(last)) / (kCatchUpRatio - 1);
-    size_t next = last + 1;
-    while (next < readings_.size() &&
-           (next - last <= kCatchUpReadings || elapsed_ns(at(last), at(next)) <= catch_up_ns) &&
-           !has_flag(next, kExchange | kReset) &&
-           (next + 1 == readings_.size() || load_to(next + 1, 1) > load_max)) {
-      ++next;
+    size_t lagging = last;
+    for (size_t next = last + 1; next < readings_.size() && !has_flag(next, kExchange | kReset);
+         ++next) {
+      if (next - last > kCatchUpReadings && elapsed_ns(at(last), at(next)) > catch_up_ns) break;
+      if (next + 1 < readings_.size() ? load_to(next + 1, 1) > load_max : lagging + 1 == next) {
+        lagging = next;
+      }
     }
-    return next - 1;
+    return lagging;
   }
 
   const Readings& readings_;
