@@ -8,8 +8,10 @@ from test_backup import SMALL_BUDGET
 from test_forks import VALUES, with_all_stopped
 from test_office import command
 from test_store import span_files
+from test_upgrade import upgrade
 
 from harness import wait_until, weir
+from harness.releases import THIRD
 
 
 def write_until(plant, is_done, what):
@@ -108,3 +110,53 @@ def test_a_restored_office_keeps_what_it_holds(start_cluster, tmp_path, copy_aft
 
     halt_and_restore_the_plant(cluster, tmp_path, copy_after, restore_the_office)
     follow_the_advice(cluster)
+
+
+def test_what_release_0_3_0_held_behind_a_gap_is_shown_after_a_ruling(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SMALL_BUDGET, binary=THIRD.program)
+    halt_and_restore_the_plant(cluster, tmp_path, 2, lambda: upgrade(cluster.office))
+    follow_the_advice(cluster)
+
+
+def test_a_dismissed_history_opens_on_a_spare_office_and_goes_by_discard(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SMALL_BUDGET)
+    plant = cluster.substations[0]
+
+    def copy(name):
+        with_all_stopped(plant.nodes, lambda node: node.back_up(tmp_path / name / node.name))
+
+    def put_back(name):
+        with_all_stopped(plant.nodes, lambda node: node.restore(tmp_path / name / node.name))
+
+    def is_left_out():
+        return "spans_left_out" in [alarm["code"] for alarm in cluster.chain()["alarms"]]
+
+    plant.write("m value=1 1")
+    copy("clone")
+    plant.write("m value=2 2")
+    cluster.wait_current(plant)
+    copy("real")
+    put_back("clone")
+    plant.write("m value=99 3")
+    outlast_the_repeats(plant)
+    put_back("real")
+    wait_until(lambda: command(cluster, "source", "dismiss-fork", "s01", "--reason", "a clone"))
+    wait_until(is_left_out, "the alarm")
+    assert cluster.rows(VALUES) == [[1], [2]]
+
+    assert "earlier/s01/1" in command(cluster, "backup", tmp_path / "backup").stdout
+    weir("verify-backup", tmp_path / "backup")
+    discard = ("source", "discard", "s01", "--reason", "test data")
+    assert "--accept deletion" in command(cluster, *discard, check=False).stderr
+    command(cluster, *discard, "--accept", "deletion")
+    wait_until(lambda: not is_left_out(), "the alarm's end")
+    assert cluster.rows("SELECT count(*) FROM audit WHERE action = 'discard'") == [[1]]
+
+    plant.faults(mode="blackhole")
+    for node in cluster.office:
+        node.wipe()
+        run = tmp_path / "backup/earlier/s01/1"
+        weir("restore", run, "--confirm", "--config", node.folder / "weir.toml")
+    for node in cluster.office:
+        node.start()
+    wait_until(lambda: [99] in cluster.rows(VALUES), "the clone's sample")

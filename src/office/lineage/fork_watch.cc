@@ -186,6 +186,7 @@ ForkWatch::Claim ForkWatch::judge(const Manifest& manifest) {
   if (claim != Claim::own) other_heard_at_ = runtime_.now();
   if (is_its_newest && head.is_aside && !record_.pending_break && is_still_sent(manifest)) {
     declare("the history that was set aside is the only one being sent");
+    head.has_returned = true;
     claim = Claim::rival;
   }
   if (is_its_newest && claim != Claim::retired) {
@@ -395,7 +396,10 @@ void ForkWatch::adopt(const std::optional<Fork>& peers_fork) {
 
 void ForkWatch::heed_rulings() {
   if (fork_ && fork_->rulings < record_.rulings) fork_.reset();
-  if (std::exchange(rulings_, record_.rulings) != record_.rulings) retired_since_.reset();
+  if (std::exchange(rulings_, record_.rulings) != record_.rulings && !is_choosing()) {
+    retired_since_.reset();
+    for (Head& head : heads_.all()) head.has_returned = false;
+  }
   if (std::exchange(breaks_, store_.breaks().size()) != store_.breaks().size()) {
     lifetime_.renew();
     checking_ = false;
@@ -437,7 +441,7 @@ const Head* ForkWatch::rival() const {
   const Head* latest = nullptr;
   const auto recency = [](const Head& head) { return std::pair(head.heard_at, head.place); };
   for (const Head& head : heads_.all()) {
-    const bool claims = !head.is_aside || (retired_since_ && head.heard_at > retired_since_->at);
+    const bool claims = !head.is_aside || head.has_returned;
     const bool differs =
         head.is_off || head.is_aside || (first != nullptr && first->contradicts(head));
     if (!claims || !differs || head.epoch() == 0) continue;

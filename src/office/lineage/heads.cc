@@ -31,6 +31,16 @@ bool may_be_of(const Head& head, const Head& rival) {
          head.tip().position <= rival.tip().position && !head.contradicts(rival);
 }
 
+// Whether `head` has a boundary from after `parted` left the store's history.
+bool has_parted_with(const Head& head, const Head& parted) {
+  if (!parted.is_off || !parted.parting || !parted.parting->apart || head.is_off) return false;
+  const auto is_shared = [&](const Landmark& landmark) {
+    return landmark.position >= parted.parting->apart->position &&
+           parted.landmarks.contains(landmark);
+  };
+  return head.epoch() == parted.epoch() && std::ranges::any_of(head.landmarks, is_shared);
+}
+
 }  // namespace
 
 SignedHead head_of(const Manifest& manifest) {
@@ -143,6 +153,7 @@ void Heads::absorb(Head& head, const Head& earlier) const {
   head.landmarks.insert(earlier.landmarks.begin(), earlier.landmarks.end());
   head.lacks.insert(earlier.lacks.begin(), earlier.lacks.end());
   head.ran_beside |= earlier.ran_beside;
+  head.has_returned |= earlier.has_returned;
   if (earlier.rival_since) head.rival_since = earlier.rival_since;
   head.heard_at = std::max(head.heard_at, earlier.heard_at);
 }
@@ -154,6 +165,12 @@ void Heads::join(const SpanTree& tree) {
     if (absorbed.contains(head.id)) continue;
     const Landmarks proved = tree.proved_by(head.landmarks);
     for (const Head& earlier : heads_) {
+      if (!absorbed.contains(earlier.id) && has_parted_with(earlier, head)) {
+        if (earlier.tip() > head.tip()) head.manifest = earlier.manifest;
+        absorb(head, earlier);
+        absorbed.insert(earlier.id);
+        continue;
+      }
       if (&earlier == &head || !proved.contains(earlier.tip())) continue;
       // A history that is set aside must not take a part of the chain's own with it.
       const bool goes =
@@ -196,7 +213,7 @@ std::vector<const Head*> Heads::candidates(Position applied) const {
   std::vector<const Head*> left;
   for (const Head& head : heads_) {
     const auto may_own_it = [&](const Head& rival) {
-      return rival.is_off && !rival.is_aside && may_be_of(head, rival);
+      return ((rival.is_off && !rival.is_aside) || rival.has_returned) && may_be_of(head, rival);
     };
     if (head.is_off || head.is_aside || head.may_be_ended) continue;
     if (head.tip().position <= applied || std::ranges::none_of(heads_, may_own_it)) {
@@ -222,13 +239,16 @@ std::vector<const Head*> Heads::candidates(Position applied) const {
 std::vector<const Head*> Heads::along(const Head& chosen) const {
   std::vector<const Head*> rivals;
   for (const Head& head : heads_) {
-    if (head.contradicts(chosen) || head.is_off != chosen.is_off) rivals.push_back(&head);
+    if (head.contradicts(chosen) || head.is_off != chosen.is_off ||
+        (head.has_returned && !chosen.has_returned))
+      rivals.push_back(&head);
   }
   std::vector<const Head*> found{&chosen};
   for (const Head& head : heads_) {
     const auto may_own_it = [&](const Head* rival) {
-      return rival == &head || (!rival->is_aside && may_be_of(head, *rival) &&
-                                (head.epoch() == 0 || head.epoch() == chosen.epoch()));
+      return rival == &head ||
+             ((!rival->is_aside || rival->has_returned) && may_be_of(head, *rival) &&
+              (head.epoch() == 0 || head.epoch() == chosen.epoch()));
     };
     if (&head != &chosen && head.is_aside == chosen.is_aside &&
         std::ranges::none_of(rivals, may_own_it)) {

@@ -41,6 +41,7 @@ struct Head : SignedHead {
   // Whether a ruling has chosen against it, and from where on it is known to be no other history.
   bool is_aside = false;
   std::optional<Position> own_from;
+  bool has_returned = false;  // it was set aside, and has since been the only one to be sent
 };
 
 class Heads {

@@ -78,7 +78,9 @@ TEST(ResumedPlant, OneThatWritesNothingLeavesTheChainSilent) {
   world.plant().idle = true;
   world.run_for(2s);
   std::vector<SharedBytes> heartbeats;
-  world.link().divert = [&](const SharedBytes& file) { world.deliver(heartbeats.emplace_back(file)); };
+  world.link().divert = [&](const SharedBytes& file) {
+    world.deliver(heartbeats.emplace_back(file));
+  };
   world.run_for(30s);
   world.link().divert = nullptr;
   world.plant().idle = false;
@@ -107,12 +109,14 @@ TEST(ResumedPlant, OneThatFillsAGapIsShownAsOneHistoryAndTheOtherIsKept) {
   world.run_for(3s);
   const Landmarks had = ticks_on(world, "o1");
   world.start_plant("s01", snapshot, kWithMemory);
-  ASSERT_TRUE(world.eventually([&] { return world.chain().report.state == ChainState::forked; }, 1min));
+  ASSERT_TRUE(
+      world.eventually([&] { return world.chain().report.state == ChainState::forked; }, 1min));
   world.run_for(5s);
   const Boundary shown = world.read().value().snapshot->last();
-  EXPECT_TRUE(std::ranges::any_of(world.plant().history(),
-                                  [&](const SpanPtr& span) { return span->header().last == shown; }));
-  for (const NodeName& node : world.up()) EXPECT_THAT(ticks_on(world, node), testing::IsSupersetOf(had));
+  EXPECT_TRUE(std::ranges::any_of(
+      world.plant().history(), [&](const SpanPtr& span) { return span->header().last == shown; }));
+  for (const NodeName& node : world.up())
+    EXPECT_THAT(ticks_on(world, node), testing::IsSupersetOf(had));
 }
 
 TEST(ResumedPlant, ItsWordOnASealOfTheSameRangeCondemnsNoFile) {
