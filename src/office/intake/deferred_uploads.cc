@@ -125,23 +125,9 @@ void DeferredUploads::note_dropped(Owner owner) {
 }
 
 void DeferredUploads::keep(SharedBytes file, Owner owner, Task done) {
-  keep_read([file = std::move(file)] { return file; }, owner, std::move(done));
-}
-
-void DeferredUploads::keep(std::shared_ptr<const File> file, Owner owner, Task done) {
-  auto read = [file = std::move(file)]() -> Result<SharedBytes> {
-    WEIR_ASSIGN(const uint64_t size, file->size());
-    WEIR_ASSIGN(std::string bytes, file->read(0, std::min(size, kFileBytesMax)));
-    return share(std::move(bytes));
-  };
-  keep_read(std::move(read), owner, std::move(done));
-}
-
-void DeferredUploads::keep_read(std::function<Result<SharedBytes>()> read, Owner owner, Task done) {
   std::shared_ptr<Sieve>& sieve = sieves_[owner];
   if (!sieve) sieve = std::make_shared<Sieve>(at_replicas_);
-  auto sift = [sieve, read = std::move(read), owner]() -> Result<ParkedFiles::Contents> {
-    WEIR_ASSIGN(const SharedBytes file, read());
+  auto sift = [sieve, file = std::move(file), owner]() -> Result<ParkedFiles::Contents> {
     return sieve->sift(*file, owner);
   };
   files_.keep(std::move(sift), [this, owner, done = std::move(done)](const Status& kept) mutable {

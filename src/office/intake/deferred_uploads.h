@@ -1,5 +1,5 @@
-// One chain's uploads that this node could not pass on, because it was out of touch, no replica
-// was up, or a fork awaits its ruling. They wait on its disk, and are then taken in as if they had
+// One chain's uploads that this node could not pass on, because it was out of touch or no replica
+// was up. They wait on its disk, and are then taken in as if they had
 // just come, so the keys in force at that time decide.
 //
 // Most of what a link carries is repeats. A kept file has its signed head and the packets that
@@ -29,8 +29,6 @@ class DeferredUploads {
   // What these replicas have now need not be kept later.
   void note(const Destinations& destinations);
   void keep(SharedBytes file, Owner owner, Task done);
-  // The same for a file in a folder.
-  void keep(std::shared_ptr<const File> file, Owner owner, Task done);
   void set_offering(bool offering) { files_.set_offering(offering); }
 
   const ParkedFiles& files() const { return files_; }
@@ -41,7 +39,6 @@ class DeferredUploads {
   class Sieve;
 
   void note_dropped(Owner owner);
-  void keep_read(std::function<Result<SharedBytes>()> read, Owner owner, Task done);
 
   ParkedFiles files_;
   std::vector<Runs> at_replicas_;  // the plant's files that each had, when last heard

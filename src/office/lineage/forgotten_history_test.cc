@@ -5,8 +5,6 @@
 namespace weir::office {
 namespace {
 
-using testing::HasSubstr;
-
 TEST_F(ForgottenHistory, ReplicasThatAreEmptiedDuringTheForkLearnItFromTheirPeer) {
   restore_the_plant();
   ASSERT_TRUE(world.reaches(ChainState::forked));

@@ -298,6 +298,32 @@ TEST(LostStart, NothingIsLostIfThePoolHasThat) {
   for (const auto& [sample, write] : first) ASSERT_EQ(shown.at(sample).bits, write.bits);
 }
 
+TEST(HeldByAResumedPlant, ItsOwnSpansAreNotShownAsTheOldHistorysThoughItWasDismissed) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  const std::vector<SpanPtr> snapshot = world.plant().history();
+  world.run_for(1s);
+  world.plant().stop();
+  world.run_for(1s);
+  const Position old_end = world.read().value().snapshot->position();
+  world.start_plant("s01", snapshot, TestPlant::Start::with_memory);
+  for (const Duration outage : {100s, 60s, 60s}) {
+    world.link().loss = 1;
+    world.run_for(outage);
+    world.link().loss = 0;
+    world.run_for(3s);
+  }
+  world.resend_what_alarms_ask_for();
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  ASSERT_TRUE(world.eventually([&] { return rule(world, "dismiss-fork").ok(); }));
+  world.run_for(2s);
+  ASSERT_TRUE(world.eventually([&] { return rule(world, "new-lineage", "old-gap").ok(); }));
+  ASSERT_TRUE(world.eventually([&] { return world.read().ok(); }));
+  const auto breaks = world.read().value().snapshot->breaks();
+  ASSERT_EQ(breaks.size(), 1);
+  EXPECT_EQ(breaks.front().facts.old_last, old_end);
+}
+
 TEST_F(HeldData, ADismissalKeepsIt) {
   halt_at_a_gap();
   const std::optional<Position> held = first_held_on("o1");

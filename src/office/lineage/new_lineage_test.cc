@@ -7,7 +7,6 @@ namespace weir::office {
 namespace {
 
 using testing::Contains;
-using testing::HasSubstr;
 
 void expect_follows_after_new_lineage(World& world) {
   ASSERT_TRUE(world.reaches(ChainState::forked));

@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kUpkeepEvery = 1s;
 constexpr size_t kCoversReadMax = 256;
+constexpr size_t kSealsTriedMax = 8;
 
 TreeSpan span_of(const Stored& stored, bool is_held) {
   const SpanHeader& header = stored.header();
@@ -90,13 +91,14 @@ void Pool::flush() {
   }
   runtime_.offload(
       lane(), [folder = folder_, spans] { return folder->keep(spans); },
-      lifetime_.guard([this, spans, waiting = std::exchange(waiting_, {})](Status kept) mutable {
-        flushing_ = false;
-        for (const Stored& stored : spans) unsaved_.erase(stored.header().last.landmark());
-        read_again();
-        for (Callback<Status>& done : waiting) done(kept);
-        if (!waiting_.empty()) flush();
-      }));
+      lifetime_.guard(
+          [this, spans, waiting = std::exchange(waiting_, {})](const Status& kept) mutable {
+            flushing_ = false;
+            for (const Stored& stored : spans) unsaved_.erase(stored.header().last.landmark());
+            read_again();
+            for (Callback<Status>& done : waiting) done(kept);
+            if (!waiting_.empty()) flush();
+          }));
 }
 
 void Pool::keep_file(std::string path, Callback<Status> done) {
@@ -189,12 +191,14 @@ std::vector<TreeSpan> Pool::covers_of(const PoolName& name) const {
     const bool is_held = stored.file && !era.end() && stored.range().covers(range);
     if (is_read || is_held) covers.push_back(span_of(stored, false));
   }
+  // Each history has one sealed span around it, among the first that end there or later.
+  size_t tried = name.kind == SpanKind::live ? 0 : kSealsTriedMax;
   for (auto next = tree_.spans().lower_bound({range.last, 0});
-       name.kind == SpanKind::live && next != tree_.spans().end() && covers.size() < 8; ++next) {
+       next != tree_.spans().end() && tried < kSealsTriedMax; ++next) {
     const TreeSpan& span = next->second;
     if (!span.file || span.file->kind != SpanKind::sealed) continue;
+    ++tried;
     if (span.range().covers(range)) covers.push_back(span);
-    if (!covers.empty() && span.after.position > range.last) break;
   }
   std::erase_if(
       covers, [&](const TreeSpan& cover) { return uncovered_.contains({name.last, cover.last}); });

@@ -8,14 +8,6 @@
 namespace weir::office {
 namespace {
 
-bool has(const std::vector<Epoch>& epochs, const Epoch& epoch) {
-  return std::ranges::count(epochs, epoch) > 0;
-}
-
-bool has(const std::vector<LineageExtent>& lineages, const Epoch& epoch) {
-  return std::ranges::any_of(lineages, [&](const auto& one) { return has(one.epochs, epoch); });
-}
-
 // A merged file does not say where its seals end, but the rival's files are never merged. So each
 // of its landmarks up to its last seal is such an end.
 Position last_shared_seal(const Manifest& rival, const Parting& parting) {
@@ -42,18 +34,6 @@ std::vector<Landmark> landmarks_in(const Manifest& manifest) {
   landmarks.push_back(manifest.head.landmark());
   for (const Epoch& epoch : manifest.epochs) landmarks.push_back(epoch.follows);
   return landmarks;
-}
-
-std::vector<uint64_t> foreign_epochs(const OfficeStore& store, const Manifest& manifest) {
-  std::vector<uint64_t> ids;
-  for (const Epoch& epoch : manifest.epochs) {
-    if (!has(store.epochs(), epoch)) ids.push_back(epoch.id);
-  }
-  return ids;
-}
-
-bool knows_epoch_of(const OfficeStore& store, const Manifest& manifest) {
-  return !manifest.epochs.empty() && has(store.lineages(), manifest.epochs.back());
 }
 
 Successor successor_of_fork(const OfficeStore& store, const Manifest& rival, const Parting& parting,

@@ -13,11 +13,6 @@ Descent descent_of(const Manifest& manifest);
 // Every boundary that it names.
 std::vector<Landmark> landmarks_in(const Manifest& manifest);
 
-// The ids of `manifest`'s epochs that the store's history does not have.
-std::vector<uint64_t> foreign_epochs(const OfficeStore& store, const Manifest& manifest);
-// Whether some history in the store has the epoch that the plant is in.
-bool knows_epoch_of(const OfficeStore& store, const Manifest& manifest);
-
 // For a plant with another history, given what its landmarks show. `old_epochs` are those
 // that have been heard of the store's own. `side_by_side` is as for `place_seam`.
 Successor successor_of_fork(const OfficeStore& store, const Manifest& rival, const Parting& parting,

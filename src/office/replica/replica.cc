@@ -264,7 +264,7 @@ bool Replica::hear(const Manifest& manifest, uint64_t file_bytes) {
   return true;
 }
 
-void Replica::take(LiveDelivery delivery) {
+void Replica::take(const LiveDelivery& delivery) {
   if (delivery.waited) installer_.receiver().expect_late_packets();
   const bool own = hear(delivery.manifest, delivery.file_bytes);
   heed_peers();

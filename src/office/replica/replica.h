@@ -72,7 +72,7 @@ class Replica final : QuorumRead::Reader {
   // Whether it is filling a gap that a majority waits for.
   bool is_catching_up() const;
 
-  void take(LiveDelivery delivery);
+  void take(const LiveDelivery& delivery);
   void take(const Origin& origin, PacketRun packets, Callback<Status> done);
   void take(OldExport file, OldImport::Done done);
   void read(Callback<Result<PinnedSource>> done) { quorum_read_.read(std::move(done)); }

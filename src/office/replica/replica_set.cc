@@ -69,7 +69,7 @@ void ReplicaSet::serve() {
       kLiveChannel, [this](const NodeName&, const std::string& bytes) {
         Result<LiveDelivery> delivery = tagged::decode<LiveDelivery>(bytes);
         if (!delivery.ok()) return;
-        if (Replica* replica = find(delivery->origin.source)) replica->take(*std::move(delivery));
+        if (Replica* replica = find(delivery->origin.source)) replica->take(*delivery);
       });
 }
 

@@ -139,7 +139,8 @@ Status PoolFolder::keep_era(const std::string& era_folder) {
   WEIR_ASSIGN(const std::vector<std::string> names, fs_.list(era_folder));
   for (const std::string& name : names) {
     if (!SpanFileName::parse(name)) continue;
-    if (Status kept = keep_file(era_folder + "/" + name); !is_damage(kept)) WEIR_TRY(kept);
+    if (Status kept = keep_file(fmt::format("{}/{}", era_folder, name)); !is_damage(kept))
+      WEIR_TRY(kept);
   }
   WEIR_ASSIGN(const std::vector<SpanPtr> journal,
               Journal(fs_, era_folder + "/journal", true).recover({}));

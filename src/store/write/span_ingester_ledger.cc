@@ -73,6 +73,7 @@ void SpanIngester::adopt_ledger(std::string bytes, Callback<Status> done) {
           return done(refused("the peer holds another history of {}", context_.options.source));
         }
         const Range passed{era_.floor().position(), ledger->floor.position()};
+        const Mark floor = ledger->floor;
         auto write = [this, ledger = std::move(ledger),
                       done = std::move(done)](const Status& status) mutable {
           if (!status.ok()) return done(status);
@@ -80,6 +81,12 @@ void SpanIngester::adopt_ledger(std::string bytes, Callback<Status> done) {
                        std::move(done));
         };
         if (rival) return pool_held(std::move(write));
+        if (context_.pool) {
+          return pool_held(std::move(write), [&floor](const SpanHeader& held) {
+            return held.after.position <= floor.position() &&
+                   floor.position() < held.last.position && start_of(held) != floor;
+          });
+        }
         context_.keep_stranded ? context_.keep_stranded(passed, std::move(write)) : write(ok());
       }));
 }
