@@ -69,8 +69,8 @@ def leave_uploads_that_cannot_be_overwritten(plant):
         (plant.nodes[0].folder / f"outbox/.{node.name}.part").symlink_to("nowhere/part")
 
 
-def ssh_key(path, kind="ed25519"):
-    subprocess.run(["ssh-keygen", "-q", "-t", kind, "-N", "", "-f", path], check=True)
+def ssh_key(path, kind="ed25519", passphrase=""):
+    subprocess.run(["ssh-keygen", "-q", "-t", kind, "-N", passphrase, "-f", path], check=True)
     return path.with_suffix(".pub").read_text()
 
 
@@ -125,6 +125,55 @@ def test_sftp_logs_in_with_an_rsa_key(start_cluster, tmp_path):
         point_at(plant, outbox=url, known_hosts=known_hosts, ssh_key_file=tmp_path / "user")
         wait_until(lambda: is_refused() or has_sent(), "an outcome")
         expect(has_sent(), "the server refused the key")
+
+
+def sftp_alarm(plant, folder, first="", path=None, retired=None, **settings):
+    """Points the plant at a server with Ed25519 keys. Gives its alarms, or None if it sends."""
+    port, outbox = free_port(), plant.nodes[0].folder / "outbox"
+    keys = [ssh_key(folder / "retired", retired)] if retired else []
+    keys.append(ssh_key(folder / "host"))
+    (folder / "known_hosts").write_text("".join(f"[127.0.0.1]:{port} {key}" for key in keys))
+    url = f"sftp://{getpass.getuser()}@127.0.0.1:{port}{path or outbox}"
+
+    def outcome():
+        if any(node.metrics()["weir_sender_files_total"] for node in plant.nodes):
+            return [None]
+        alarms = str(plant.leader().status()["alarms"])
+        return not retired and "outbox_unwritable" in alarms and [alarms]
+
+    with sftp_server(folder, port, f"{first}ForceCommand internal-sftp -d {outbox.parent}\n"):
+        known = folder / "known_hosts"
+        point_at(plant, outbox=url, known_hosts=known, ssh_key_file=folder / "user", **settings)
+        return wait_until(outcome, "files or an alarm")[0]
+
+
+@pytest.mark.skipif(not SSHD.exists(), reason="needs openssh-server")
+@pytest.mark.parametrize("set_up", [{"path": "/~/outbox"}, {"retired": "ecdsa"}])
+def test_sftp_finds_a_home_folder_and_passes_over_a_retired_key(start_cluster, tmp_path, set_up):
+    ssh_key(tmp_path / "user")
+    assert sftp_alarm(start_cluster(settings=SMALL).substations[0], tmp_path, **set_up) is None
+
+
+@pytest.mark.skipif(not SSHD.exists(), reason="needs openssh-server")
+@pytest.mark.parametrize("given", ["three plain words", "another"])
+def test_sftp_unlocks_its_key_or_asks_for_the_passphrase(start_cluster, tmp_path, given):
+    plant, secret = start_cluster(settings=SMALL).substations[0], tmp_path / "passphrase"
+    ssh_key(tmp_path / "user", passphrase="three plain words")
+    secret.write_text(given + "\n")
+    alarm = sftp_alarm(plant, tmp_path, outbox_token_file=secret)
+    assert "Its passphrase" in alarm if given == "another" else alarm is None
+
+
+@pytest.mark.skipif(not SSHD.exists(), reason="needs openssh-server")
+@known_bug("libssh2 1.10 has no encrypt-then-MAC, GCM or ChaCha20")
+@pytest.mark.parametrize(
+    "only", ["MACs hmac-sha2-256-etm@openssh.com", "Ciphers aes256-gcm@openssh.com"]
+)
+def test_sftp_agrees_with_a_hardened_server(start_cluster, tmp_path, only):
+    ssh_key(tmp_path / "user")
+    alarm = sftp_alarm(start_cluster(settings=SMALL).substations[0], tmp_path, only + "\n")
+    assert alarm is None or "must allow an AES-CTR cipher and a MAC" in alarm
+    expect(alarm is None, "the key exchange failed")
 
 
 @pytest.mark.skipif(not SSHD.exists(), reason="needs openssh-server")

@@ -2,6 +2,9 @@
 
 import gzip
 import random
+import re
+import tomllib
+from pathlib import Path
 
 import pytest
 
@@ -54,3 +57,22 @@ def test_a_refused_line_is_not_quoted_in_words_that_make_telegraf_repeat_it(shar
     answer = flush(node, "echo", [f'log text="database not found{"." * 70_000}" 1'])
     assert answer.status == 400
     assert "database not found" not in answer.json()["error"]
+
+
+def test_the_manual_s_batches_carry_a_busy_collector_while_a_node_is_down(start_cluster):
+    """A model of `influxdb_v2`: it draws a URL for each batch, and a failure ends the flush."""
+    manual = (Path(__file__).parent.parent / "docs/install.md").read_text()
+    agent = tomllib.loads(re.search(r"```toml\n(\[agent\].*?)```", manual, re.S)[1])["agent"]
+    each_flush = 10_000 * int(agent["flush_interval"].removesuffix("s"))
+    plant = start_cluster().substations[0]
+    dead = plant.followers()[0]
+    dead.kill()
+    dice, sent = random.Random(1), 0
+    for flushes in range(1, 21):
+        while sent < flushes * each_flush and (node := dice.choice(plant.nodes)) is not dead:
+            count = min(agent.get("metric_batch_size", 1000), flushes * each_flush - sent)
+            lines = [f"m,s={n % 1000} v={n}i {n}" for n in range(sent, sent + count)]
+            assert flush(node, "busy", lines).status == 204
+            sent += count
+    assert sent >= 15 * each_flush
+    assert plant.leader().sql("SELECT count(*) FROM samples WHERE db = 'busy'")["rows"] == [[sent]]

@@ -208,6 +208,7 @@ class FileServerOutbox final : public Outbox {
     if (!options_.authority.empty()) curl_easy_setopt(curl_.get(), CURLOPT_CAPATH, nullptr);
     if (sftp_) set(CURLOPT_SSH_KNOWNHOSTS, known_hosts_.path());
     set(CURLOPT_SSH_PRIVATE_KEYFILE, options_.ssh_key);
+    if (!options_.ssh_key.empty()) set(CURLOPT_KEYPASSWD, options_.secret);
     // Some servers take a password only as the answer to a prompt.
     constexpr long kByPassword = CURLSSH_AUTH_PASSWORD | CURLSSH_AUTH_KEYBOARD;
     curl_easy_setopt(curl_.get(), CURLOPT_SSH_AUTH_TYPES,
@@ -286,10 +287,18 @@ class FileServerOutbox final : public Outbox {
     }
     needs_tls_1_3_ = false;
     tickets_missed_ = 0;
-    const bool may_be_rsa = sftp_ && (absl::StrContains(why, "exchange encryption keys") ||
-                                      (outcome == CURLE_LOGIN_DENIED && !options_.ssh_key.empty()));
-    return unavailable("{}: {}{}", options_.url, why,
-                       may_be_rsa ? ". Most servers need an Ed25519 or ECDSA key, not RSA" : "");
+    const char* advice = "";
+    if (sftp_ && absl::StrContains(why, "exchange encryption keys")) {
+      known_hosts_.prefer_next();
+      advice =
+          ". The server must allow an AES-CTR cipher and a MAC without -etm, such as "
+          "hmac-sha2-256, and link.known_hosts must have its Ed25519 or ECDSA key";
+    } else if (sftp_ && outcome == CURLE_LOGIN_DENIED && !options_.ssh_key.empty()) {
+      advice =
+          ". The server must know the login key, which must be Ed25519 or ECDSA, not RSA. Its "
+          "passphrase, if it has one, belongs in link.outbox_token_file";
+    }
+    return unavailable("{}: {}{}", options_.url, why, advice);
   }
 
   UrlOutboxOptions options_;
@@ -314,6 +323,8 @@ class FileServerOutbox final : public Outbox {
 Result<std::unique_ptr<Outbox>> file_server_outbox(UrlOutboxOptions options) {
   WEIR_CHECK(curl_global_init(CURL_GLOBAL_DEFAULT) == CURLE_OK);
   WEIR_ASSIGN(std::string folder, url_part(options.url, CURLUPART_PATH));
+  // libcurl takes this for the home folder in a URL, but not in a quoted command.
+  if (folder.starts_with("/~/")) folder.replace(0, 2, ".");
   if (url_part(options.url, CURLUPART_PASSWORD).ok()) {
     return invalid("a password belongs in the file that link.outbox_token_file names");
   }

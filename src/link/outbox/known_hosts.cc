@@ -108,7 +108,11 @@ KnownHosts::~KnownHosts() { ::close(copy_); }
 std::string KnownHosts::path() const {
   const Result<std::string> text = read_file(posix_file_system(), path_);
   if (!text.ok()) return path_;
-  const std::string plain = plain_known_hosts(*text, host_, port_);
+  std::string plain = plain_known_hosts(*text, host_, port_);
+  const size_t keys = std::max<size_t>(std::ranges::count(plain, '\n'), 1);
+  for (size_t turns = first_ % keys; turns > 0; --turns) {
+    std::ranges::rotate(plain, std::ranges::find(plain, '\n') + 1);
+  }
   const bool copied = ::ftruncate(copy_, 0) == 0 &&
                       ::pwrite(copy_, plain.data(), plain.size(), 0) == std::ssize(plain);
   return copied ? fmt::format("/proc/self/fd/{}", copy_) : path_;

@@ -23,12 +23,15 @@ class KnownHosts {
 
   // Of the copy, made anew, or of the original if that fails.
   std::string path() const;
+  // Puts another key first from now on, for a server that has none of the first one's kind.
+  void prefer_next() { ++first_; }
 
  private:
   std::string path_;
   std::string host_;
   std::string port_;
   int copy_;
+  size_t first_ = 0;
 };
 
 }  // namespace weir

@@ -16,7 +16,9 @@ const Text kOutbox{"link.outbox", "",
 const Text kStaging{"link.staging", "",
                     "Where files are written before they are renamed into an outbox folder: on the "
                     "same volume. By default a hidden folder inside it."};
-const Text kTokenFile{"link.outbox_token_file", "", "The outbox server's token or password."};
+const Text kTokenFile{
+    "link.outbox_token_file", "",
+    "The outbox server's token or password, or the passphrase of link.ssh_key_file."};
 const Text kAuthority{"link.outbox_authority", "", "Who signed the outbox server's certificate."};
 const Text kKnownHosts{"link.known_hosts", "", "A known_hosts file with the SFTP server's key."};
 const Text kSshKeyFile{"link.ssh_key_file", "", "The private key to log in to SFTP with."};
