@@ -131,3 +131,13 @@ def test_a_first_release_mark_is_refused_for_an_erased_forecast(start_cluster):
     answer = verdict(cluster.office[0], query)
     assert answer.status == 409 and "0.1.0 did not note" in answer.text, answer.text
     assert cluster.rows(query + " AND key = 'meter'") == [[2]]
+
+
+def test_accepting_revived_rows_is_audited_and_is_for_the_office_alone(cluster):
+    plant, words = cluster.substations[0], ("retention", "s01", "--accept")
+    cluster.wait_current(plant)
+    assert "revived-rows" in weir(*words, "all", *cluster.office[0].target, check=False).stderr
+    assert "office" in weir(*words, "revived-rows", *plant.leader().target, check=False).stderr
+    assert "for a day" in wait_until(lambda: admin(cluster.office[0], *words, "revived-rows"))
+    audited = "SELECT count(*) > 0 FROM audit WHERE detail LIKE '%takes resent files%'"
+    cluster.wait_for_rows(audited, [[True]])
