@@ -214,7 +214,7 @@ Fault read_one(const Field& field, T& value) {
 template <class T>
 Fault read_member(const Field& field, T& value) {
   if constexpr (kIs<T, std::optional>) {
-    return read_one(field, value.emplace());
+    return read_one(field, value.emplace(typename T::value_type{}));
   } else if constexpr (!List<T>) {
     return read_one(field, value);
   } else if constexpr (requires { typename T::mapped_type; }) {

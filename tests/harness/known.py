@@ -1,4 +1,4 @@
-"""Tests of the bugs in the README's known issues."""
+"""Tests of the bugs in docs/known-issues.md."""
 
 import pytest
 
