@@ -27,6 +27,8 @@ None of the rejected options was built.
 - A boundary that an earlier lineage lacked was taken to show a fork after a gap was given up. It also matched the followed plant while that was still behind the old history's end. It now counts only up to what is applied.
 - A ruling once gave up a gap that the pool could fill, because the store had turned the span down for a moment. The ruling now waits while a pooled span is next in line.
 - A plant's row checksum was compared with any applied seal of the same range. A resumed plant can close such a seal with other rows, and so condemned the only sound copy. The plant must now name a boundary of the store's at or after that seal.
+- A sealed span left the pool as soon as the store held it. It could then be evicted, or be lost as it was moved back. It now stays until it is applied.
+- A dismissal kept every head that did not contradict the chosen one, though two of those could contradict each other. The fork then came back for ever.
 
 ## Cost
 

@@ -57,6 +57,14 @@ def halt_and_restore_the_plant(cluster, tmp_path, copy_after, meanwhile=lambda: 
     plant.faults(mode="pass")
 
 
+def restore_the_office(cluster, backup):
+    for node in cluster.office:
+        node.wipe()
+        weir("restore", backup, "--confirm", "--config", node.folder / "weir.toml")
+    for node in cluster.office:
+        node.start()
+
+
 def follow_the_advice(cluster):
     plant, resent = cluster.substations[0], set()
 
@@ -100,15 +108,11 @@ def test_replicas_that_are_emptied_during_the_fork_lose_nothing(start_cluster, t
 def test_a_restored_office_keeps_what_it_holds(start_cluster, tmp_path, copy_after):
     cluster = start_cluster(settings=SMALL_BUDGET)
 
-    def restore_the_office():
+    def meanwhile():
         command(cluster, "backup", tmp_path / "office")
-        for node in cluster.office:
-            node.wipe()
-            weir("restore", tmp_path / "office", "--confirm", "--config", node.folder / "weir.toml")
-        for node in cluster.office:
-            node.start()
+        restore_the_office(cluster, tmp_path / "office")
 
-    halt_and_restore_the_plant(cluster, tmp_path, copy_after, restore_the_office)
+    halt_and_restore_the_plant(cluster, tmp_path, copy_after, meanwhile)
     follow_the_advice(cluster)
 
 
@@ -146,6 +150,8 @@ def test_a_dismissed_history_opens_on_a_spare_office_and_goes_by_discard(start_c
 
     assert "earlier/s01/1" in command(cluster, "backup", tmp_path / "backup").stdout
     weir("verify-backup", tmp_path / "backup")
+    restore_the_office(cluster, tmp_path / "backup")
+    wait_until(is_left_out, "the alarm after a restore")
     discard = ("source", "discard", "s01", "--reason", "test data")
     assert "--accept deletion" in command(cluster, *discard, check=False).stderr
     command(cluster, *discard, "--accept", "deletion")
@@ -153,10 +159,5 @@ def test_a_dismissed_history_opens_on_a_spare_office_and_goes_by_discard(start_c
     assert cluster.rows("SELECT count(*) FROM audit WHERE action = 'discard'") == [[1]]
 
     plant.faults(mode="blackhole")
-    for node in cluster.office:
-        node.wipe()
-        run = tmp_path / "backup/earlier/s01/1"
-        weir("restore", run, "--confirm", "--config", node.folder / "weir.toml")
-    for node in cluster.office:
-        node.start()
+    restore_the_office(cluster, tmp_path / "backup/earlier/s01/1")
     wait_until(lambda: [99] in cluster.rows(VALUES), "the clone's sample")

@@ -181,6 +181,7 @@ struct ReplicaReport {
   std::optional<Fork> fork;
   bool takes_all = false;       // another history's positions mean other spans, so it wants all
   uint64_t pool_digest = 0;     // changes with what its peers should copy; 0 if that is nothing
+  bool lacks_pools = false;     // it has yet to copy a peer's for the first time
   std::vector<Choice> choices;  // while forked, as ForkWatch::choices
   Runs pooled;                  // while forked, of whichever history
   std::vector<LeftRun> left_out;

@@ -189,8 +189,9 @@ class PlacementPlanner {
       if (!roster_.is_open(node, name)) continue;
       furthest = std::max(furthest, std::optional(roster_.replica_on(node, name)->position));
     }
-    return furthest && (joining.position >= furthest ||
-                        (joining.chain.lag && *joining.chain.lag <= kNearlyCurrent));
+    return furthest && !joining.lacks_pools &&
+           (joining.position >= furthest ||
+            (joining.chain.lag && *joining.chain.lag <= kNearlyCurrent));
   }
 
   std::optional<NodeName> destination(const std::string& name, const SourceRecord& source) const {

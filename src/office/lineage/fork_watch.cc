@@ -12,6 +12,8 @@ namespace {
 // Two histories that were both heard within this are both being sent.
 constexpr Duration kContestedWithin = 2s;
 constexpr Duration kRetiredHeardFor = 10s;
+// A leader that cannot commit an entry gives up sooner.
+constexpr Duration kSavedWithin = 5s;
 constexpr Duration kCheckEvery = 500ms;
 // Time for the sender's next few files, or for a peer's word of a fork.
 constexpr Duration kManifestPatience = 2s;
@@ -248,8 +250,32 @@ void ForkWatch::look() {
   if (breaks_ != store_.breaks().size()) heed_rulings();
   heads_.join(tree_);
   for (Head& head : heads_.all()) stand(head);
+  look_for_overdue_spans();
   tidy();
   if (runtime_.now() >= next_check_at_ || (is_choosing() && !is_settled())) check();
+}
+
+// A leader would long have saved a span that it wrote itself. So if it has yet to come that far, it
+// is another history, though no boundary of the two may ever meet.
+void ForkWatch::look_for_overdue_spans() {
+  const auto head = std::ranges::find(heads_.all(), last_heard_, &Head::id);
+  if (head == heads_.all().end() || head->is_aside || head->is_off) return;
+  const auto beyond = std::ranges::find_if(tree_.spans().lower_bound({head->tip().position + 1, 0}),
+                                           tree_.spans().end(),
+                                           [](const auto& span) { return span.second.is_held; });
+  if (beyond == tree_.spans().end() ||
+      beyond->second.stored.header().last.log_time + kSavedWithin > head->manifest.log_time) {
+    return;
+  }
+  for (Head& other : heads_.all()) {
+    if (other.epoch() != head->epoch() || other.contradicts(*head) ||
+        !tree_.proved_by(other.landmarks).contains(beyond->first) || &other == &*head) {
+      continue;
+    }
+    other.landmarks.insert(beyond->first);
+    head->lacks.insert(beyond->first);
+  }
+  weigh(*head);
 }
 
 // The store itself stands for a head that it has passed.

@@ -93,6 +93,7 @@ class ForkWatch {
   void check();
   void note(Head& head, HeadFinding finding);
   void note_beginning(const Head& rival);
+  void look_for_overdue_spans();
   void tidy();
   Landmarks named_by_the_record() const;
   const Head* own() const;

@@ -226,7 +226,7 @@ std::vector<const Head*> Heads::candidates(Position applied) const {
     // The first may be a part of several histories. Each later one that fits says more of which.
     const Head* furthest = left.front();
     for (const Head* head : left) {
-      if (head->tip() > furthest->tip() && std::ranges::count(along(*furthest), head) > 0) {
+      if (head->tip() > furthest->tip() && std::ranges::count(fitting(*furthest), head) > 0) {
         furthest = head;
       }
     }
@@ -236,7 +236,7 @@ std::vector<const Head*> Heads::candidates(Position applied) const {
   return found;
 }
 
-std::vector<const Head*> Heads::along(const Head& chosen) const {
+std::vector<const Head*> Heads::fitting(const Head& chosen) const {
   std::vector<const Head*> rivals;
   for (const Head& head : heads_) {
     if (head.contradicts(chosen) || head.is_off != chosen.is_off ||
@@ -255,6 +255,16 @@ std::vector<const Head*> Heads::along(const Head& chosen) const {
       found.push_back(&head);
     }
   }
+  return found;
+}
+
+std::vector<const Head*> Heads::along(const Head& chosen) const {
+  std::vector<const Head*> found = fitting(chosen);
+  // Of two that contradict each other, nothing says which is the chosen history's.
+  std::erase_if(found, [&, all = found](const Head* head) {
+    return head != &chosen &&
+           std::ranges::any_of(all, [&](const Head* other) { return other->contradicts(*head); });
+  });
   return found;
 }
 

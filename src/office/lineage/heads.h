@@ -69,6 +69,8 @@ class Heads {
   std::vector<const Head*> along(const Head& chosen) const;
 
  private:
+  // Those that nothing rules out, though they may contradict each other.
+  std::vector<const Head*> fitting(const Head& chosen) const;
   void absorb(Head& head, const Head& earlier) const;
 
   std::list<Head> heads_;

@@ -124,7 +124,8 @@ void Histories::sort(bool is_closed) {
   if (!awaits_ruling) note_left_out(paths);
 
   if (std::exchange(digest_, 0) == 0 && awaits_ruling) saved_at_.reset();
-  if (awaits_ruling || (unapplied_since_ && now - *unapplied_since_ >= kSharedAfter)) {
+  if (awaits_ruling || !left_.empty() ||
+      (unapplied_since_ && now - *unapplied_since_ >= kSharedAfter)) {
     const auto ends_a_run = [this](const auto& span) {
       return pool_.tree().ends_a_run(span.first);
     };
@@ -213,7 +214,15 @@ bool Histories::has_left_out() const {
 }
 
 std::vector<PoolName> Histories::left_out() const {
-  return has_left_out() ? drain_.left_out(forks_.paths().followed) : std::vector<PoolName>();
+  if (forks_.fork() || is_choosing()) return {};
+  const ForkWatch::Paths paths = forks_.paths();
+  std::vector<PoolName> names = drain_.left_out(paths.followed);
+  // The others may only have been applied a moment ago.
+  std::erase_if(names, [&](const PoolName& name) {
+    return !has_left_out() &&
+           (paths.followed.contains(name.last) || !paths.others.contains(name.last));
+  });
+  return names;
 }
 
 std::optional<Alarm> Histories::left_out_alarm() const {
@@ -235,6 +244,7 @@ void Histories::add_to(ReplicaReport& report) const {
   report.takes_all = forks_.fork() || is_choosing() || forks_.hears_another();
   if (report.takes_all) report.wants = {};
   report.pool_digest = digest_;
+  report.lacks_pools = copier_.lacks_a_copy();
   report.choices = choices_;
   if (forks_.fork()) {
     std::vector<Range> ranges;

@@ -62,7 +62,7 @@ class Histories {
   // As ForkWatch's, and as of a moment ago.
   const std::optional<Successor>& successor() const { return successor_; }
 
-  // The pool's files that the chain's path has left out for a while.
+  // The pool's files that the chain's path leaves out.
   std::vector<storage::PoolName> left_out() const;
   std::optional<Alarm> left_out_alarm() const;
   void add_to(ReplicaReport& report) const;

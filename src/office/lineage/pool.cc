@@ -188,7 +188,9 @@ std::vector<TreeSpan> Pool::covers_of(const PoolName& name) const {
     const Stored& stored = found->second.stored;
     const bool is_read =
         Range{era.origin(), era.read_through()}.covers(range) && stored.range().after < range.last;
-    const bool is_held = stored.file && !era.end() && stored.range().covers(range);
+    // A held span may yet be evicted or come back here, so a sealed one stays until it is applied.
+    const bool is_held =
+        name.kind == SpanKind::live && stored.file && !era.end() && stored.range().covers(range);
     if (is_read || is_held) covers.push_back(span_of(stored, false));
   }
   // Each history has one sealed span around it, among the first that end there or later.

@@ -32,7 +32,7 @@ void PoolCopier::tick(const PoolSurvey& survey, const std::map<NodeName, uint64_
     const auto job = std::make_shared<Job>(Job{name, digest, survey.source});
     calls_.call(
         name, survey, kTimeout, lifetime_.guard([this, job](Result<PoolSurvey::Reply> reply) {
-          job->is_whole = reply.ok();
+          job->is_whole = job->was_answered = reply.ok();
           if (!reply.ok()) return copy_next(job);
           learn_(reply->heads);
           std::erase_if(reply->names, [this](const PoolName& file) { return pool_.has(file); });
@@ -45,6 +45,11 @@ void PoolCopier::tick(const PoolSurvey& survey, const std::map<NodeName, uint64_
   }
 }
 
+bool PoolCopier::lacks_a_copy() const {
+  return std::ranges::any_of(peers_,
+                             [](const auto& peer) { return !peer.second.was_gone_through; });
+}
+
 void PoolCopier::copy_next(const JobPtr& job) {
   while (!job->names.empty() && pool_.has(*job->names.begin()))
     job->names.erase(job->names.begin());
@@ -55,6 +60,7 @@ void PoolCopier::copy_next(const JobPtr& job) {
   Peer& peer = peers_[job->peer];
   peer.asked_at = environment_.runtime.now();
   peer.was_surveyed = true;
+  peer.was_gone_through |= job->was_answered;
   if (job->is_whole && job->names.empty()) peer.copied = job->digest;
 }
 
@@ -82,7 +88,10 @@ void PoolCopier::fetch(const JobPtr& job, uint64_t offset) {
   calls_.call(job->peer, PoolChunk{job->source, name, offset}, kTimeout,
               lifetime_.guard([this, job, offset, write](Result<PoolChunk::Reply> chunk) {
                 // A peer that does not answer is asked again later, for all that is left.
-                if (absl::IsUnavailable(chunk.status())) job->names = {*job->names.begin()};
+                if (absl::IsUnavailable(chunk.status())) {
+                  job->was_answered = false;
+                  job->names = {*job->names.begin()};
+                }
                 environment_.runtime.offload(
                     kLane,
                     [job, write, chunk = std::move(chunk), &fs = environment_.fs] {

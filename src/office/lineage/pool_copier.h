@@ -44,6 +44,9 @@ class PoolCopier {
   // Whether a peer that has something to report has yet to be asked, or files are on their way.
   bool lags() const { return is_fetching_ || has_new_peer_; }
 
+  // Whether there is a peer from which it has yet to copy all that it can.
+  bool lacks_a_copy() const;
+
   void answer(const PoolChunk& request, Calls::Respond<PoolChunk> respond);
 
  private:
@@ -51,6 +54,7 @@ class PoolCopier {
     std::optional<uint64_t> copied;  // its digest then
     std::optional<Duration> asked_at;
     bool was_surveyed = false;
+    bool was_gone_through = false;
   };
   struct Job {
     NodeName peer;
@@ -59,6 +63,7 @@ class PoolCopier {
     std::set<storage::PoolName> names;
     std::string draft;
     bool is_whole = true;
+    bool was_answered = true;
   };
   using JobPtr = std::shared_ptr<Job>;
 

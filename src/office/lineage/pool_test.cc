@@ -59,6 +59,26 @@ TEST_F(DismissedClone, ItOutlastsTheLossOfEachDiskInTurn) {
     EXPECT_THAT(pooled_on(world, node), IsSupersetOf(clones_own));
 }
 
+class DismissedCloneAndMoves : public DismissedClone {
+ protected:
+  DismissedCloneAndMoves() : DismissedClone({.nodes = 6}) {}
+};
+
+TEST_F(DismissedCloneAndMoves, NoMoveEndsBeforeTheNewReplicaHasIt) {
+  dismiss_a_clone();
+  const std::vector<NodeName> former = world.replicas();
+  for (const NodeName& node : world.up()) world.machine(node).lane_delay_max = 30ms;
+  for (const NodeName& node : former) {
+    ASSERT_TRUE(world.eventually([&] { return world.run("drain-node", {{"node", node}}).ok(); }));
+  }
+  const auto have_left = [&] {
+    return std::ranges::find_first_of(former, world.replicas()) == former.end();
+  };
+  ASSERT_TRUE(world.eventually(have_left, 2min));
+  for (const NodeName& node : world.replicas())
+    EXPECT_THAT(pooled_on(world, node), IsSupersetOf(clones_own));
+}
+
 TEST_F(DismissedClone, OnlyAnAuditedDiscardDeletesItAlsoFromANodeThatWasDown) {
   dismiss_a_clone();
   ASSERT_TRUE(world.eventually([&] { return has_alarm(world, "spans_left_out"); }));

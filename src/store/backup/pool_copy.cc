@@ -69,6 +69,8 @@ Status set_runs_aside(const PoolFolder& pool, FileSystem& fs, std::span<const Po
   }
   if (spans.empty()) return ok();
   for (const std::vector<Stored>& run : runs_by_hash(std::move(spans))) {
+    const auto has_rows = [](const Stored& stored) { return stored.header().row_count > 0; };
+    if (std::ranges::none_of(run, has_rows)) continue;
     WEIR_ASSIGN(report.set_aside.emplace_back(), copy_held_run(fs, aside, run));
   }
   return publish_file(fs, path, *noted);
