@@ -17,6 +17,8 @@ std::string_view describe(TimeDoubt doubt) {
       return "the office has not heard the plant, and so cannot check its clocks";
     case TimeDoubt::unsaved:
       return "the office may have given a later time than it had saved, as before an upgrade";
+    case TimeDoubt::second_plant:
+      return "a copy of the plant, which lacks some of its writes, has vouched for that time";
     default:
       return "its new lineage may have saved writes in that time";
   }

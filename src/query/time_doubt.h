@@ -13,7 +13,8 @@ enum class TimeDoubt : uint8_t {
   clocks_disagree,
   clocks_went_back,
   plant_unheard,
-  unsaved
+  unsaved,
+  second_plant
 };
 
 // A clause that goes after "since".

@@ -98,9 +98,9 @@ void CompleteThrough::heed_clocks(int64_t wall_now_ns, std::optional<Instant> fi
   doubt_ = {*given_ns, TimeDoubt::clocks_went_back};
 }
 
-void CompleteThrough::doubt(int64_t given_ns, std::optional<Instant> file) {
-  if (doubt_ || is_well_after(through_ns_, given_ns) || reached_ns_ > given_ns) return;
-  doubt_ = {given_ns, TimeDoubt::clocks_went_back};
+void CompleteThrough::doubt(Doubt doubt, std::optional<Instant> file) {
+  if (doubt_ || is_well_after(through_ns_, doubt.given_ns) || reached_ns_ > doubt.given_ns) return;
+  doubt_ = doubt;
   reached_ns_.reset();
   go_by(file);
 }

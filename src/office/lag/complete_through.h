@@ -41,6 +41,11 @@ class CompleteThrough {
   struct Doubt {
     int64_t given_ns = 0;
     TimeDoubt cause{};
+
+    // Whether it holds for the time itself, and so for each replica that has taken that over.
+    bool spreads() const {
+      return cause == TimeDoubt::clocks_went_back || cause == TimeDoubt::second_plant;
+    }
   };
 
   // Kept in a replica's store, and in its backups.
@@ -89,8 +94,8 @@ class CompleteThrough {
   // No clock that the office trusts says more than `wall_now_ns`. In these two, `file` is the last
   // one, if this process has heard it, and when it left by those clocks as they are now.
   void heed_clocks(int64_t wall_now_ns, std::optional<Instant> file);
-  // A peer has seen the clocks behind that time.
-  void doubt(int64_t given_ns, std::optional<Instant> file);
+  // This replica or a peer has found that the time may overstate.
+  void doubt(Doubt doubt, std::optional<Instant> file);
 
   std::optional<int64_t> ns() const { return through_ns_; }
   // The latest time that a ruling has taken back, as SourceStatus::taken_back_ns.

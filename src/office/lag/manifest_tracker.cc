@@ -84,6 +84,7 @@ void ManifestTracker::heard(const Manifest& manifest, uint64_t file_bytes, Insta
   if (!manifest.epochs.empty()) estimator_.leads_since(manifest.epochs.back().log_time);
   if (awaited_.size() >= kAwaitedMax) awaited_.pop_back();
   awaited_.push_back(moment_at(manifest.head.position, sent, now));
+  awaited_.back().hash = manifest.head.hash;
   through_.heard(*last_file(arrived));
   this->applied(applied, arrived.wall_ns);
   if (complete_) estimator_.still_held_at(complete_->plant);
@@ -130,13 +131,22 @@ ManifestTracker::Moment ManifestTracker::moment_at(Position head, Instant plant,
 
 void ManifestTracker::applied(const Boundary& boundary, int64_t wall_now_ns) {
   if (boundary.position > (complete_ ? complete_->head : Position{})) {
+    // A plant that was resumed from a snapshot has called the history complete without this.
+    const std::optional<int64_t> given_ns = through_.saved().through_ns;
+    if (complete_ && boundary.log_time < complete_->plant.monotonic - kHeartbeatMargin &&
+        boundary.wall_ns < given_ns) {
+      through_.doubt({*given_ns, TimeDoubt::second_plant}, through_.saved().last_file);
+    }
     complete_ = moment_at(boundary.position, {boundary.log_time, boundary.wall_ns}, {});
     through_.reach(complete_->plant, wall_now_ns);
   } else if (through_.lacks_time() && boundary.position > Position{}) {
     through_.reach({boundary.log_time, boundary.wall_ns}, wall_now_ns);
   }
   for (; !awaited_.empty() && awaited_.front().head <= boundary.position; awaited_.pop_front()) {
-    if (awaited_.front().head == boundary.position && newest_) {
+    // Across a gap, a copy of the plant passes for the chain's own. Where a lineage begins, the
+    // store has no hash.
+    const bool is_same = awaited_.front().hash == boundary.hash || boundary.hash == 0;
+    if (awaited_.front().head == boundary.position && is_same && newest_) {
       complete_ = awaited_.front();
       through_.reach_heartbeat(complete_->plant, kHeartbeatMargin + newest_->budget.tick,
                                wall_now_ns);

@@ -85,6 +85,7 @@ class ManifestTracker {
     std::optional<int64_t> office_wall_ns;
     LagBasis basis{};
     Duration heard_at{};
+    uint64_t hash = 0;  // at `head`, while it is awaited
   };
 
   enum class Novelty : uint8_t { replay, known_session, new_session };

@@ -57,6 +57,45 @@ TEST(FirstFile, VouchesForABoundaryThatWasAppliedBeforeIt) {
   EXPECT_EQ(manifests.complete_through_ns(), applied.wall_ns);
 }
 
+// A plant that was resumed from a snapshot says at 130 s that its history ends at position 6.
+class CopyOfThePlant : public testing::Test {
+ protected:
+  static Boundary boundary(uint64_t position, uint64_t hash) {
+    const Duration log_time = std::chrono::seconds(position);
+    return {{position}, hash, log_time, (100s + log_time).count()};
+  }
+  void hear_it(const Boundary& applied) {
+    const Manifest heartbeat{
+        .counter = 1, .log_time = 30s, .wall_ns = kNowNs, .head = boundary(6, 1)};
+    manifests.heard(heartbeat, 1000, {0s, kNowNs}, applied);
+  }
+  SourceStatus status_at(const Boundary& applied) {
+    manifests.applied(applied, kNowNs);
+    manifests.through().begin_saving();
+    manifests.through().end_saving(true);
+    SourceStatus status{.complete_through_ns = manifests.complete_through_ns()};
+    manifests.through().caveat({}, kNowNs).apply_to(status);
+    return status;
+  }
+
+  static constexpr int64_t kNowNs = Duration(130s).count();
+  ManifestTracker manifests{0s, {}};
+};
+
+TEST_F(CopyOfThePlant, VouchesForNoOtherHistoryThatComesToTheSamePosition) {
+  hear_it(boundary(3, 1));
+  EXPECT_EQ(status_at(boundary(6, 2)).shown_through_ns(), boundary(6, 2).wall_ns);
+}
+
+TEST_F(CopyOfThePlant, ItsTimeIsWithheldOnceWritesArriveThatItLacks) {
+  hear_it(boundary(6, 1));
+  const int64_t given_ns = status_at(boundary(6, 1)).shown_through_ns().value();
+  const SourceStatus status = status_at(boundary(9, 2));
+  EXPECT_EQ(status.shown_through_ns(), std::nullopt);
+  EXPECT_EQ(status.complete_through_ns, boundary(9, 2).wall_ns);
+  EXPECT_EQ(status.taken_back_ns, given_ns);
+}
+
 // The plant's clocks agree until it stands still, which log time omits.
 struct Outages : testing::Test {
   void hear(Duration clock_behind = 0s) {

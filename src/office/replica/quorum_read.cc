@@ -174,7 +174,8 @@ void QuorumRead::take_agreement(uint64_t id, const NodeName& peer, const Pin& pi
   const ReadPoint& theirs = *reply.open_at;
   const bool is_ahead = theirs.position > point.position;
   // A pledge compares no hashes, so it says nothing for the peer's time.
-  if (!is_ahead && asking != Asking::pledge) point = later_of(theirs, point);
+  const bool is_no_further = !is_ahead && asking != Asking::pledge;
+  if (is_no_further) point = later_of(theirs, point);
   reader_.vouch(point.complete_through_ns);
   shown_.agree(point, true);
   const bool hides_enough = take_expired(reads_.at(id), pinned, reply);
@@ -188,8 +189,14 @@ void QuorumRead::take_agreement(uint64_t id, const NodeName& peer, const Pin& pi
   }
   PinnedSource confirmed = pinned.source;
   confirmed.status.complete_through_ns = point.complete_through_ns;
-  if (!is_ahead && asking != Asking::pledge) take_lag(reply.status, confirmed.status);
+  if (is_no_further) take_lag(reply.status, confirmed.status);
   confirmed.directories = {{reader_.self(), reader_.directory_state()}, {peer, reply.directory}};
+  const SourceStatus& witness = reply.status;
+  if (CompleteThrough::Doubt{.cause = witness.doubt}.spreads()) {
+    CompleteThrough::Caveat{is_no_further ? witness.complete_through_ns : std::nullopt,
+                            witness.taken_back_ns, witness.doubt}
+        .apply_to(confirmed.status);
+  }
   finish(id, with_caveat(std::move(confirmed), pinned.caveat));
 }
 

@@ -15,6 +15,7 @@ void QuorumRead::witness(const NodeName& from, const Confirm& request,
     const PinnedSource own = reader_.pin_own();
     question.open_at = point_of(own);
     question.status = own.status;
+    reader_.caveat().apply_to(question.status);
     if (shown_.pledged()) question.open_at = later_of(*question.open_at, *shown_.pledged());
   }
   if (!try_to_answer(question)) questions_.push_back(std::move(question));

@@ -63,10 +63,9 @@ void Replica::heed_peers_time() {
     const Duration reported_at = now() - node_.roster.silent_for(peer);
     is_contradicted = is_contradicted.value_or(true) && report->hears_nothing &&
                       manifests_.heard_at() < reported_at - kLagTolerance;
-    if (report->withheld && report->withheld->doubt == TimeDoubt::clocks_went_back &&
-        report->placement_version == record_.placement.version) {
-      manifests_.through().doubt(report->withheld->through_ns, file);
-    }
+    if (!report->withheld || report->placement_version != record_.placement.version) continue;
+    const CompleteThrough::Doubt doubt{report->withheld->through_ns, report->withheld->doubt};
+    if (doubt.spreads()) manifests_.through().doubt(doubt, file);
   }
   manifests_.set_contradicted(is_contradicted.value_or(false) &&
                               !diagnosis_.is_long_silent(manifests_, now()));
