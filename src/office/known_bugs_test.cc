@@ -6,6 +6,55 @@
 namespace weir::office {
 namespace {
 
+// The other two replicas could answer at once.
+TEST(KnownBug, OneSlowDiskSlowsTheReadsOfItsChain) {
+  World world({});
+  world.run_for(5s);
+  const auto first_choice = [&] { return world.any().locate().at(0).replicas.at(0).node; };
+  const auto mean_wait = [&] {
+    constexpr int kReads = 100;
+    Duration waited{};
+    for (int read = 0; read < kReads; ++read, world.run_for(130ms)) {
+      const Duration began = world.scheduler.now();
+      world.read_on(first_choice()).IgnoreError();  // a query then asks the next replica
+      waited += world.scheduler.now() - began;
+    }
+    return waited / kReads;
+  };
+  ASSERT_LT(mean_wait(), 20ms);
+  world.machine(first_choice()).lane_delay_max = 300ms;
+  world.run_for(20s);
+  const Duration wait = mean_wait();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(wait, 20ms), "wait");
+}
+
+// The diode goes to another node once one says that it is cut off. This one's reports still pass.
+TEST(KnownBug, ALandingNodeThatCannotPassFilesOnStallsItsChain) {
+  World world({});
+  ASSERT_TRUE(world.catches_up());
+  const std::vector<NodeName> replicas = world.replicas();
+  std::vector<NodeName> others = world.up();
+  std::erase_if(others,
+                [&](const NodeName& node) { return std::ranges::count(replicas, node) > 0; });
+  bool has_failed_over = false;
+  world.network.tap = [&](std::string_view channel, std::string& message) {
+    if (!has_failed_over && (channel == kLiveChannel || channel == kBulkChannel)) message.clear();
+  };
+  world.link().divert = [&](const SharedBytes& file) {
+    if (has_failed_over) return world.deliver(file, others[1]);
+    world.office(others[0]).take_file(file, [&](const Result<Receipt>& receipt) {
+      has_failed_over |= !receipt.ok() || receipt->cut_off;
+    });
+  };
+  world.run_for(1s);
+  const Position saved = world.plant().store().applied().position;
+  const auto shows_it = [&] { return world.read().value().snapshot->position() >= saved; };
+  const bool has_arrived = world.eventually(shows_it, 15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_arrived), "has_arrived");
+  has_failed_over = true;
+  EXPECT_TRUE(world.eventually(shows_it));
+}
+
 TEST(KnownBug, ADeathBesideAStuckReplicaStopsReadsIfTheThirdHasJustRestarted) {
   World world({});
   world.run_for(2s);

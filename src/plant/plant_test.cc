@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "link/format/resend_code.h"
 #include "plant/deletion.h"
 #include "plant/test_substation.h"
@@ -26,6 +28,22 @@ TEST_F(Substation, ALeaderThatCannotWriteItsOutboxHandsOver) {
   scheduler.run_for(20s);
   EXPECT_NE(&leader(), &first);
   EXPECT_GT(leader().files, 0);
+}
+
+// Its peers' outboxes work all along.
+TEST_F(Substation, KnownBugALeaderWhoseOutboxHangsHandsOverToo) {
+  const auto files_leave_within = [&](Duration limit) {
+    const auto sum = [&] { return nodes[0].files + nodes[1].files + nodes[2].files; };
+    return scheduler.run_until([&, before = sum()] { return sum() > before; }, limit);
+  };
+  Node& first = leader();
+  ASSERT_TRUE(files_leave_within(5s));
+  first.machine.block("outbox", 1h);
+  scheduler.run_for(1s);
+  const bool files_leave = files_leave_within(60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(files_leave), "files_leave");
+  stop(first);
+  EXPECT_TRUE(files_leave_within(5s));
 }
 
 TEST_F(Substation, TheLeaderKnowsOfItsPeersRefusalsAndDeaths) {

@@ -112,7 +112,12 @@ void PlantTime::note(int64_t wall_ns, Callback<Status> done) {
   replica_.submit(encode_entry(Note{kPassedRegister, wire::encode(passed)}), std::move(done));
 }
 
-void PlantTime::hear(std::string_view note) {
+void PlantTime::hear(std::string_view name, std::string_view note) {
+  if (name == kStampsRegister) {
+    const Passed from = wire::decode<Passed>(note).value_or(Passed{});
+    stamps_from_ = std::ranges::max(stamps_from_, from, {}, &Passed::rank);
+    return;
+  }
   noted_ = wire::decode<Passed>(note).value_or(noted_);
   passed_ = std::ranges::max(passed_, noted_, {}, &Passed::rank);
 }
@@ -136,7 +141,10 @@ Result<Act> PlantTime::acceptance(const std::string& actor, const std::string& r
 void PlantTime::watch() {
   const std::optional<TimeRange> now = clock_.read();
   if (!now || !leads(passed_.wall_ns, now->latest_ns)) return;
-  stamps_from_ = {add_saturating(passed_.wall_ns, kStampMargin.count()), passed_.acceptances};
+  const Passed from{add_saturating(passed_.wall_ns, kStampMargin.count()), passed_.acceptances};
+  if (from.rank() <= stamps_from_.rank()) return;
+  stamps_from_ = from;
+  replica_.submit(encode_entry(Note{kStampsRegister, wire::encode(from)}), [](const Status&) {});
 }
 
 std::optional<Alarm> PlantTime::alarm() const {

@@ -14,6 +14,8 @@ namespace weir {
 
 // The register with the time that was last given.
 inline constexpr const char* kPassedRegister = "passed";
+// The register with the time from which lines are stamped again, after the clocks went back.
+inline constexpr const char* kStampsRegister = "stamps-from";
 
 class PlantTime {
  public:
@@ -31,8 +33,8 @@ class PlantTime {
   Result<int64_t> agreed_ns() const;
   // The act by which the time goes on from what the clocks now say.
   Result<Act> acceptance(const std::string& actor, const std::string& reason) const;
-  // Takes each value of kPassedRegister.
-  void hear(std::string_view note);
+  // Takes each value of those two registers.
+  void hear(std::string_view name, std::string_view note);
   // Call twice a second.
   void watch();
   std::optional<Alarm> alarm() const;
@@ -54,9 +56,9 @@ class PlantTime {
   SiteClock& clock_;
   Replica& replica_;
   Read read_;
-  Passed passed_;       // the highest that the register has held
-  Passed noted_;        // what it holds
-  Passed stamps_from_;  // set while the clocks are behind `passed_`
+  Passed passed_;  // the highest that the register has held
+  Passed noted_;   // what it holds
+  Passed stamps_from_;
   Lifetime lifetime_;
 };
 

@@ -295,6 +295,23 @@ TEST_F(CompleteThrough, NoStampIsEarlierThanTheLastWhateverTheClocksDo) {
   EXPECT_EQ(stamps.rbegin()->first, lines - 1);
 }
 
+TEST_F(CompleteThrough, NorAtANodeThatStartsJustBeforeTheClocksAreBackThere) {
+  scheduler.run_for(2s);
+  write_untimed(right(), "m v=0");
+  scheduler.run_for(100ms);
+  step_all(-20s);
+  Node& late = follower();
+  stop(late);
+  scheduler.run_for(13s);
+  start(late);
+  for (int line = 1; line < 100; ++line, scheduler.run_for(100ms)) {
+    write_untimed(late, fmt::format("m v={}", line));
+  }
+  const std::map<double, int64_t> stamps = stamps_ns(late);
+  EXPECT_TRUE(std::ranges::is_sorted(std::views::values(stamps)));
+  EXPECT_TRUE(stamps.contains(99));
+}
+
 TEST_F(CompleteThrough, LinesAreStampedAgainOnceTheClocksAreAccepted) {
   step_all(1h);
   write_untimed(right(), "m v=0");
