@@ -45,9 +45,11 @@ On real processes (`bench/few_files.py`, on a busy machine), the office was curr
 | Files a second | Release 0.3.0 | Now |
 |---|---|---|
 | 30 | 5.8 | 5.8 |
-| 12 | over 150 | 7.2 |
+| 12 | over 150, three times | 7.2, 7.2, 7.0 |
 | 8 | 78 | 7.3 |
 | 2 | not run | 6.6 |
+
+A plant with 15,000 samples/s and 8 hours of history had once been seen to send 0.88 Mbit/s on a link of 5. That did not happen again: release 0.3.0 sent 4.4, and the new gauge 4.5.
 
 ## What it costs
 
