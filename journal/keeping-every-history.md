@@ -29,6 +29,7 @@ None of the rejected options was built.
 - A plant's row checksum was compared with any applied seal of the same range. A resumed plant can close such a seal with other rows, and so condemned the only sound copy. The plant must now name a boundary of the store's at or after that seal.
 - A sealed span left the pool as soon as the store held it. It could then be evicted, or be lost as it was moved back. It now stays until it is applied.
 - A dismissal kept every head that did not contradict the chosen one, though two of those could contradict each other. The fork then came back for ever.
+- A head once took over boundaries that were only likely to be its own: those of a packet whose manifest was lost, and all those of a head that had parted at the same place. It could then hold two histories, and a break skipped saved writes. A head now has only what a hash or its own signature proves.
 
 ## Cost
 

@@ -158,9 +158,9 @@ ForkWatch::Claim ForkWatch::claim_of(const Head& head) const {
   if (head.is_aside || head.may_be_ended) return Claim::retired;
   if (head.is_off) return Claim::rival;
   if (!fork_ && !is_choosing()) return Claim::own;
-  const Head* first = own();
-  return first != nullptr && std::ranges::count(heads_.along(*first), &head) > 0 ? Claim::own
-                                                                                 : Claim::rival;
+  const Head* first = head.is_own ? nullptr : own();
+  return head.is_own.value_or(first != nullptr && !first->contradicts(head)) ? Claim::own
+                                                                             : Claim::rival;
 }
 
 // If only the history that was set aside goes on, at the pace of a living plant, then the ruling
@@ -233,10 +233,6 @@ std::optional<ForkWatch::Claim> ForkWatch::judge(const Origin& origin,
     return is_shared || fork_ ? Claim::retired : Claim::own;
   }
   unheard_epochs_.erase(origin.epoch);
-  for (Head& later : heads_.all()) {
-    const bool may_follow = later.epoch() == origin.epoch && later.tip() >= origin.head;
-    if (head == nullptr && may_follow) head = &later;
-  }
   if (head == nullptr) return Claim::own;
   for (const PacketLabel& packet : packets) {
     for (const Term& term : packet.terms) {
@@ -252,6 +248,13 @@ void ForkWatch::look() {
   for (Head& head : heads_.all()) stand(head);
   look_for_overdue_spans();
   tidy();
+  const Head* first = fork_ || is_choosing() ? own() : nullptr;
+  const std::vector<const Head*> along =
+      first != nullptr ? heads_.along(*first) : std::vector<const Head*>();
+  for (Head& head : heads_.all()) {
+    head.is_own.reset();
+    if (fork_ || is_choosing()) head.is_own = std::ranges::count(along, &head) > 0;
+  }
   if (runtime_.now() >= next_check_at_ || (is_choosing() && !is_settled())) check();
 }
 
@@ -280,6 +283,7 @@ void ForkWatch::look_for_overdue_spans() {
 
 // The store itself stands for a head that it has passed.
 void ForkWatch::tidy() {
+  if (!record_.pending_break) heads_.drop_those_without_spans(tree_);
   heads_.all().remove_if([this](const Head& head) {
     const bool is_passed = head.parting && head.checked->first == head.tip() &&
                            (head.parting->shared == head.tip() ||
@@ -341,15 +345,19 @@ void ForkWatch::check() {
   for (const Head& head : heads_.all()) {
     const bool has_news = head.id == last_heard_ || (fork_ && !head.is_aside);
     if (!has_news && !needs_a_check(head) && head.checked->first == head.tip()) continue;
-    std::vector<const Head*> unopposed;
-    for (const Head& other : heads_.all()) {
-      if (!other.is_aside && !other.contradicts(head)) unopposed.push_back(&other);
-    }
-    const Landmarks claimed = tree_.proved_by(landmarks_of(unopposed));
+    std::optional<Landmarks> claimed;
+    const auto is_claimed = [&](const TreeSpan& span) {
+      if (!claimed) {
+        std::vector<const Head*> unopposed;
+        for (const Head& other : heads_.all()) {
+          if (!other.is_aside && !other.contradicts(head)) unopposed.push_back(&other);
+        }
+        claimed = tree_.proved_by(landmarks_of(unopposed));
+      }
+      return claimed->contains(span.last);
+    };
     const auto in_doubt = [&](const TreeSpan& span) {
-      return (span.is_held && !fork_ && !head.is_aside) || claimed.contains(span.last) ||
-             (fork_ && !span.is_held && span.file && span.file->kind == SpanKind::sealed &&
-              tree_.ends_a_run(span.last));
+      return (span.is_held && !fork_ && !head.is_aside) || is_claimed(span);
     };
     checks->push_back({head.id, head.tip(), check_head(head, store_, tree_, in_doubt)});
   }
@@ -438,7 +446,10 @@ void ForkWatch::heed_rulings() {
       head.rival_since.reset();
     }
   }
-  for (Head& head : heads_.all()) stand(head);
+  for (Head& head : heads_.all()) {
+    head.is_own.reset();
+    stand(head);
+  }
   // Until the store has the history that was chosen, only its head tells it from a third.
   std::vector<SignedHead> chosen{head_of(record_.path.head)};
   if (is_choosing()) chosen.push_back(head_of(*record_.pending_break->followed));

@@ -8,6 +8,7 @@ namespace weir::office {
 namespace {
 
 constexpr size_t kHeadsMax = 256;
+constexpr size_t kHeadsKeptAnyway = 16;
 
 // Whether `head` rules out a boundary that `other` has.
 bool rules_out(const Head& head, const Head& other) {
@@ -31,14 +32,21 @@ bool may_be_of(const Head& head, const Head& rival) {
          head.tip().position <= rival.tip().position && !head.contradicts(rival);
 }
 
-// Whether `head` has a boundary from after `parted` left the store's history.
-bool has_parted_with(const Head& head, const Head& parted) {
-  if (!parted.is_off || !parted.parting || !parted.parting->apart || head.is_off) return false;
-  const auto is_shared = [&](const Landmark& landmark) {
-    return landmark.position >= parted.parting->apart->position &&
-           parted.landmarks.contains(landmark);
-  };
-  return head.epoch() == parted.epoch() && std::ranges::any_of(head.landmarks, is_shared);
+// The last boundary that the two share, if it is from after `parted` left the store's history.
+std::optional<Landmark> shared_since_parting(const Head& head, const Head& parted) {
+  if (!parted.is_off || !parted.parting || !parted.parting->apart || head.is_off ||
+      head.epoch() != parted.epoch()) {
+    return std::nullopt;
+  }
+  for (auto next = head.landmarks.rbegin();
+       next != head.landmarks.rend() && next->position >= parted.parting->apart->position; ++next) {
+    if (parted.landmarks.contains(*next)) return *next;
+  }
+  return std::nullopt;
+}
+
+void cut_after(const Landmark& last, SignedHead& head) {
+  head.landmarks.erase(head.landmarks.upper_bound(last), head.landmarks.end());
 }
 
 }  // namespace
@@ -125,6 +133,8 @@ Head& Heads::add(SignedHead signed_head) {
       return &other != closest && other.contradicts(added) && !other.contradicts(*closest);
     };
     if (is_newer && std::ranges::any_of(heads_, is_new_rival)) closest->place = ++added_;
+    // Beyond what they share, only a hash could show that the two are one history.
+    if (!is_earlier && shared != closest->tip()) cut_after(shared, is_newer ? *closest : added);
     if (is_newer) closest->manifest = std::move(added.manifest);
     closest->landmarks.merge(added.landmarks);
     closest->lacks.merge(added.lacks);
@@ -163,12 +173,16 @@ void Heads::join(const SpanTree& tree) {
   std::set<uint64_t> absorbed;
   for (Head& head : heads_) {
     if (absorbed.contains(head.id)) continue;
-    const Landmarks proved = tree.proved_by(head.landmarks);
-    for (const Head& earlier : heads_) {
-      if (!absorbed.contains(earlier.id) && has_parted_with(earlier, head)) {
-        if (earlier.tip() > head.tip()) head.manifest = earlier.manifest;
+    Landmarks proved = tree.proved_by(head.landmarks);
+    for (Head& earlier : heads_) {
+      if (const auto shared = shared_since_parting(earlier, head);
+          shared && !absorbed.contains(earlier.id)) {
+        const bool is_further = earlier.tip() > head.tip();
+        cut_after(*shared, is_further ? head : earlier);
+        if (is_further) head.manifest = earlier.manifest;
         absorb(head, earlier);
         absorbed.insert(earlier.id);
+        proved = tree.proved_by(head.landmarks);
         continue;
       }
       if (&earlier == &head || !proved.contains(earlier.tip())) continue;
@@ -181,6 +195,31 @@ void Heads::join(const SpanTree& tree) {
     }
   }
   heads_.remove_if([&](const Head& head) { return absorbed.contains(head.id); });
+}
+
+// A lossy link leaves many, and comparing them takes time.
+void Heads::drop_those_without_spans(const SpanTree& tree) {
+  if (heads_.size() <= kHeadsKeptAnyway) return;
+  const auto adds_nothing = [&](const Head& head) {
+    const auto stands_for_it = [&](const Head& later) {
+      return later.tip() > head.tip() && later.epoch() == head.epoch() &&
+             later.is_off == head.is_off && later.is_aside == head.is_aside &&
+             !later.contradicts(head);
+    };
+    const auto ends_a_span = [&](const Landmark& landmark) {
+      return tree.spans().contains(landmark) &&
+             std::ranges::none_of(heads_, [&](const Head& other) {
+               return other.id < head.id && other.epoch() == head.epoch() &&
+                      other.landmarks.contains(landmark);
+             });
+    };
+    return head.lacks.empty() && head.checked && std::ranges::any_of(heads_, stands_for_it) &&
+           std::ranges::none_of(head.landmarks, ends_a_span);
+  };
+  // The first few stay, since they are nearest to any parting, and say which history came first.
+  for (auto next = std::next(heads_.begin(), kHeadsKeptAnyway); next != heads_.end();) {
+    next = adds_nothing(*next) && !next->is_aside ? heads_.erase(next) : std::next(next);
+  }
 }
 
 Landmarks Heads::thinned(const Head& head, const SpanTree& tree, const Landmarks& needed,
@@ -226,17 +265,23 @@ std::vector<const Head*> Heads::candidates(Position applied) const {
     // The first may be a part of several histories. Each later one that fits says more of which.
     const Head* furthest = left.front();
     for (const Head* head : left) {
-      if (head->tip() > furthest->tip() && std::ranges::count(fitting(*furthest), head) > 0) {
+      const auto may_own_it = [&](const Head* rival) {
+        return (head->epoch() == 0 || head->epoch() == furthest->epoch()) &&
+               may_be_of(*head, *rival) && rival->contradicts(*furthest);
+      };
+      if (head->tip() > furthest->tip() && !head->contradicts(*furthest) &&
+          std::ranges::none_of(left, may_own_it)) {
         furthest = head;
       }
     }
     found.push_back(furthest);
-    std::erase_if(left, [&](const Head* head) { return !head->contradicts(*furthest); });
+    std::erase_if(
+        left, [&](const Head* head) { return head == furthest || !head->contradicts(*furthest); });
   }
   return found;
 }
 
-std::vector<const Head*> Heads::fitting(const Head& chosen) const {
+std::vector<const Head*> Heads::along(const Head& chosen) const {
   std::vector<const Head*> rivals;
   for (const Head& head : heads_) {
     if (head.contradicts(chosen) || head.is_off != chosen.is_off ||
@@ -255,11 +300,6 @@ std::vector<const Head*> Heads::fitting(const Head& chosen) const {
       found.push_back(&head);
     }
   }
-  return found;
-}
-
-std::vector<const Head*> Heads::along(const Head& chosen) const {
-  std::vector<const Head*> found = fitting(chosen);
   // Of two that contradict each other, nothing says which is the chosen history's.
   std::erase_if(found, [&, all = found](const Head* head) {
     return head != &chosen &&

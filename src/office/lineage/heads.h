@@ -41,7 +41,8 @@ struct Head : SignedHead {
   // Whether a ruling has chosen against it, and from where on it is known to be no other history.
   bool is_aside = false;
   std::optional<Position> own_from;
-  bool has_returned = false;  // it was set aside, and has since been the only one to be sent
+  std::optional<bool> is_own;  // during a fork; empty until the next look
+  bool has_returned = false;   // it was set aside, and has since been the only one to be sent
 };
 
 class Heads {
@@ -58,6 +59,7 @@ class Heads {
   Head& add(SignedHead head);
   // Joins the heads that the tree's spans now link.
   void join(const SpanTree& tree);
+  void drop_those_without_spans(const SpanTree& tree);
   // Forgets the landmarks that prove nothing. It keeps the `newest` few, and the `needed`.
   Landmarks thinned(const Head& head, const SpanTree& tree, const Landmarks& needed,
                     size_t newest) const;
@@ -69,8 +71,6 @@ class Heads {
   std::vector<const Head*> along(const Head& chosen) const;
 
  private:
-  // Those that nothing rules out, though they may contradict each other.
-  std::vector<const Head*> fitting(const Head& chosen) const;
   void absorb(Head& head, const Head& earlier) const;
 
   std::list<Head> heads_;

@@ -155,6 +155,7 @@ void Replica::doubt_disk() {
 }
 
 void Replica::update_pause() {
+  if (is_stopped()) store_->set_resendable({});
   installer_.receiver().divert(is_stopped() ? &histories_.sink() : nullptr);
   installer_.receiver().pause(is_closed() || (record_.pending_break && !is_stopped()));
 }
