@@ -29,10 +29,12 @@ bool have_all_of(std::span<const EraCopy> eras, const Result<std::vector<SpanPtr
          });
 }
 
-// Each span is in one run. Where two histories part, the later one's run begins.
+// Each span is in one run. Where two histories part, the later one's run begins. So does a sealed
+// span's after live ones, which may lack names and would then hold it up.
 std::vector<std::vector<Stored>> runs_by_hash(std::vector<Stored> spans) {
   std::ranges::sort(spans, [](const Stored& a, const Stored& b) {
-    return std::pair(a.range().after, b.range().last) < std::pair(b.range().after, a.range().last);
+    return std::tuple(a.range().after, b.range().last, b.header().kind) <
+           std::tuple(b.range().after, a.range().last, a.header().kind);
   });
   std::vector<std::vector<Stored>> runs;
   std::map<Landmark, size_t> by_end;
@@ -40,7 +42,15 @@ std::vector<std::vector<Stored>> runs_by_hash(std::vector<Stored> spans) {
   for (Stored& stored : spans) {
     const Landmark last = stored.header().last.landmark();
     if (!taken.insert(last).second) continue;
-    const auto before = by_end.extract(stored.header().after.landmark());
+    for (const Boundary& inner :
+         stored.span->inner_boundaries().value_or(std::vector<Boundary>())) {
+      taken.insert(inner.landmark());
+    }
+    auto before = by_end.extract(stored.header().after.landmark());
+    if (before && stored.header().kind == SpanKind::sealed &&
+        runs[before.mapped()].back().header().kind == SpanKind::live) {
+      before = {};
+    }
     if (!before) runs.emplace_back();
     by_end[last] = before ? before.mapped() : runs.size() - 1;
     runs[by_end[last]].push_back(std::move(stored));
