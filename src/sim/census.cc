@@ -46,7 +46,8 @@ void Census::count(const OfficeNode& node, bool has_rot) {
   }
 }
 
-void Census::close_round(Duration now, bool may_evict) {
+void Census::close_round(Duration now, bool evicts_now) {
+  const bool may_evict = std::exchange(evicted_before_, evicts_now) || evicts_now;
   Ticks stored;
   for (const auto& [name, holder] : holders_) {
     stored.insert(holder.in_files.begin(), holder.in_files.end());

@@ -12,8 +12,9 @@ class Census {
 
   // A round counts every node. It draws no chance, so it leaves a seed's course as it is.
   void count(const OfficeNode& node, bool has_rot);
-  // A tick that has gone since the last round is missing, unless a fault of a disk explains that.
-  void close_round(Duration now, bool may_evict);
+  // A tick that has gone since the last round is missing, unless a fault of a disk explains that,
+  // or the office was free to evict at either end of the round.
+  void close_round(Duration now, bool evicts_now);
 
   // A violation if a missing tick has not come back.
   Status require_all_kept() const;
@@ -34,6 +35,7 @@ class Census {
   std::map<uint64_t, std::vector<Landmark>> by_file_checksum_;
   Ticks stored_;   // in the last round
   Ticks excused_;  // those of them that were on a disk which has had a fault since
+  bool evicted_before_ = false;
   std::map<Landmark, Duration> missing_since_;
 };
 
