@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "office/test_world.h"
+#include "store/write/store_context.h"
 
 namespace weir::office {
 namespace {
@@ -26,6 +27,30 @@ TEST(KnownBug, OneSlowDiskSlowsTheReadsOfItsChain) {
   world.run_for(20s);
   const Duration wait = mean_wait();
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(wait, 20ms), "wait");
+}
+
+// The spans have crossed the diode, but only a repeat brings them again.
+TEST(KnownBug, LiveSpansThatComeWhileMergesAreFarBehindAreDropped) {
+  World world({.nodes = 3, .adjust = [](const NodeName&, OfficeOptions& options) {
+                 options.chain.store.held_live_bytes_max = 1000;
+               }});
+  ASSERT_TRUE(world.catches_up());
+  for (const NodeName& node : world.up()) {
+    const storage::Lanes lanes("s01", Priority::bulk);
+    for (const Lane& lane : {lanes.seal, lanes.overdue_seal}) world.machine(node).block(lane, 10s);
+  }
+  const auto is_refused = [&] {
+    return std::ranges::count(world.alarm_codes(), "span_refused") > 0 &&
+           world.chain().applied < world.plant().store().applied().position - 4;
+  };
+  ASSERT_TRUE(world.eventually(is_refused, 9s));
+  const Position crossed = world.plant().store().applied().position - 2;
+  world.link().loss = 1;
+  const auto shows_it = [&] { return world.read().value().snapshot->position() >= crossed; };
+  const bool is_kept = world.eventually(shows_it, 15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
+  world.link().loss = 0;
+  EXPECT_TRUE(world.eventually(shows_it));
 }
 
 // The diode goes to another node once one says that it is cut off. This one's reports still pass.

@@ -96,6 +96,11 @@ TEST_P(WorldsOfForks, KeepEveryPromiseAndEverySpan) {
 INSTANTIATE_TEST_SUITE_P(FromSeed, WorldsOfForks,
                          ::testing::Range<uint64_t>(0, 2 * kSeedsPerTest, kSeedsPerTest));
 
+// The seed once showed a replica take the time of a peer that stood on the other history.
+TEST(Forks, AGateTakesNoTimeFromTheOtherHistory) {
+  EXPECT_EQ(simulate(5385, Theme::forks).violation.find("complete through"), std::string::npos);
+}
+
 TEST(Replay, ASeedTakesTheSameCourseEveryTime) {
   for (uint64_t seed = 1000; seed < 1010; ++seed) {
     EXPECT_EQ(simulate(seed).digest, simulate(seed).digest) << "seed " << seed;

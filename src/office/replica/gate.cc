@@ -87,13 +87,15 @@ void Gate::advance() {
   }
 }
 
-std::optional<int64_t> Gate::take_through_ns(uint64_t placement_version) {
+std::optional<int64_t> Gate::take_through_ns(uint64_t placement_version, bool is_forked) {
   std::optional<int64_t> latest;
   if (!is_open() || !peers_) return latest;
   for (auto& [name, peer] : *peers_) {
     if (!peer.answer || !peer.answer->complete_through_ns) continue;
     const std::optional<int64_t> ns = std::exchange(peer.answer->complete_through_ns, std::nullopt);
-    if (peer.placement_version == placement_version && !dissents(peer) &&
+    const bool may_be_rivals =
+        is_forked && store_.position() > peer.answer->position && ns > store_.applied().wall_ns;
+    if (peer.placement_version == placement_version && !dissents(peer) && !may_be_rivals &&
         store_.position() >= peer.answer->position) {
       latest = std::max(latest, ns);
     }

@@ -31,8 +31,9 @@ class Gate {
   // Earlier reads may have shown that much.
   const std::optional<Landmark>& opened_at() const { return opened_at_; }
   // Once it has opened: the latest time that a peer was complete through, which only that peer may
-  // have saved. A ruling changes the placement's version, and may have lowered it.
-  std::optional<int64_t> take_through_ns(uint64_t placement_version);
+  // have saved. A ruling changes the placement's version, and may have lowered it. In a fork, a
+  // peer that is behind may be on the other history, which nothing in its answer need show.
+  std::optional<int64_t> take_through_ns(uint64_t placement_version, bool is_forked);
   std::vector<NodeName> silent_peers() const;
   // Those that hold another history. No override passes them.
   std::vector<NodeName> dissenting_peers() const;

@@ -176,7 +176,7 @@ void Replica::store_changed() {
   // Also while a further break is pending, since that one waits for open gates.
   if (has_ruled_breaks()) old_ends_.look();
   if (old_ends_.are_right()) gate_.advance();
-  vouch(gate_.take_through_ns(record_.placement.version));
+  vouch(gate_.take_through_ns(record_.placement.version, forked_));
   quorum_read_.advance();
 }
 
