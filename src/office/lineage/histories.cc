@@ -53,6 +53,7 @@ Histories::Histories(Parts parts, Disk disk, const std::string& folder, uint64_t
 
 void Histories::start(ForkMemory memory) {
   discarded_ = record_.discarded;
+  dismissals_ = dismissals();
   forks_.start(std::move(memory), std::exchange(memory_.heads, {}));
 }
 
@@ -86,10 +87,11 @@ void Histories::heed_rulings() {
   sorted_at_position_.reset();
   next_sort_at_ = Duration::min();
   saved_at_.reset();
+  const bool was_dismissed = std::exchange(dismissals_, dismissals()) != dismissals();
   // Before the diode or a peer closes the gap in front of them.
   if (!forks_.fork() && !record_.pending_break && store_.breaks().size() == record_.breaks.size()) {
     pool_.refresh();
-    drain_.clear_store(forks_.paths(), false);
+    drain_.clear_store(forks_.paths(), was_dismissed);
   }
 }
 

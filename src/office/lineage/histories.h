@@ -74,6 +74,7 @@ class Histories {
 
  private:
   bool is_choosing() const { return record_.pending_break && record_.pending_break->followed; }
+  uint64_t dismissals() const { return record_.rulings - record_.breaks.size(); }
   void sort(bool is_closed);
   void note_left_out(const ForkWatch::Paths& paths);
   std::vector<storage::PoolName> shared_names() const;
@@ -97,6 +98,7 @@ class Histories {
   std::optional<Duration> unapplied_since_;
   std::optional<Duration> full_at_;
   uint64_t digest_ = 0;
+  uint64_t dismissals_ = 0;
   std::vector<Landmark> discarded_;
   // At which the last sorting found nothing to move.
   std::optional<Position> sorted_at_position_;
