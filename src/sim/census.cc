@@ -42,7 +42,12 @@ void Census::count(const OfficeNode& node, bool has_rot) {
   if (!snapshot) return;
   holder.applied.clear();
   for (const storage::Piece& piece : snapshot->parts().pieces) {
-    if (!piece.stored.file) holder.applied.insert(piece.stored.header().last.landmark());
+    if (piece.stored.file) continue;
+    // Live spans may have been bundled.
+    const std::vector<Boundary> boundaries = storage::all_boundaries(piece.stored).value();
+    for (const Boundary& last : std::span(boundaries).subspan(1)) {
+      holder.applied.insert(last.landmark());
+    }
   }
 }
 
