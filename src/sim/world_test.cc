@@ -67,13 +67,13 @@ TEST(CatchUps, EachRarePathIsTaken) {
 // The seed once showed a run of lost files that took nearly all of one span's shards.
 TEST(CatchUps, OneWholeTurnLeavesNoGap) { EXPECT_EQ(simulate(14005949).violation, ""); }
 
-// KnownBug: about one world of forks in 200 still ends in one of these ways.
+// KnownBug: about one world of forks in 300 still ends in one of these ways.
 bool is_known(const Outcome& outcome) {
   const auto says = [&](const char* text) {
     return outcome.violation.find(text) != std::string::npos;
   };
   return (outcome.marks.contains("plant resumed with its memory") &&
-          (says("cannot resolve the fork") || says("is called complete through"))) ||
+          says("cannot resolve the fork")) ||
          (outcome.marks.contains("cramped office") && says("ticks that it had received"));
 }
 
