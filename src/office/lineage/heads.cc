@@ -26,9 +26,9 @@ bool rules_out(const Head& head, const Head& other) {
 }
 
 // A plant that is resumed with its memory keeps its epoch, so an earlier head in that epoch may be
-// its own until a hash says otherwise.
+// its own until a hash says otherwise. That outlasts its next election.
 bool may_be_of(const Head& head, const Head& rival) {
-  return (head.epoch() == 0 || head.epoch() == rival.epoch()) &&
+  return (head.epoch() == 0 || head.epoch() == rival.epoch() || rival.is_off) &&
          head.tip().position <= rival.tip().position && !head.contradicts(rival);
 }
 
