@@ -23,3 +23,27 @@ def test_a_node_whose_disk_hangs_is_reported_by_any_other_and_can_be_drained(clu
         assert notice["subject"] == sick.name
     plant.write("m v=2 2")
     cluster.wait_for_rows("SELECT value FROM samples ORDER BY time", [[1], [2]])
+
+
+def test_a_node_whose_disk_hangs_while_data_arrives_can_be_drained(cluster, start_load, tmp_path):
+    plant, sick = cluster.substations[0], cluster.replicas()[-1]
+    other = next(node for node in cluster.office if node not in cluster.replicas())
+    library = preloadable(ROOT / "tests/harness/bad_disk.c", tmp_path)
+    sick.kill()
+    sick.start(env={"LD_PRELOAD": str(library), "BAD_DISK": str(tmp_path)})
+    load = start_load(plant, rate=1000)
+    cluster.wait_current(plant)
+    wait_until(lambda: other.replica_states() == ["open"] * 3, "three replicas")
+
+    def trails():
+        replicas = other.status()["chains"][0]["replica_details"]
+        applied = [replica["applied"] for replica in replicas]
+        return max(applied) - min(applied) > 100
+
+    (tmp_path / "hung").touch()
+    wait_until(trails, "a replica that is behind")
+    wait_until(lambda: weir("node", "drain", sick.name, *other.target), "the command")
+    wait_until(lambda: sick not in cluster.replicas(), "the move", timeout=120)
+    sick.kill()
+    load.stop()
+    load.check(cluster)

@@ -56,6 +56,8 @@ bool Replica::is_closed() const {
 void Replica::tend_pool() {
   std::map<NodeName, uint64_t> digests;
   for (const NodeName& peer : peers_.holders()) {
+    // A hung disk would hold up a move for good, so it counts as a lost one.
+    if (node_.roster.is_stuck(peer)) continue;
     if (const ReplicaReport* report = peers_.report_of(peer)) digests[peer] = report->pool_digest;
   }
   histories_.tick(installer_.receiver().paused(), digests);
