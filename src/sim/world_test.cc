@@ -1,5 +1,6 @@
 #include "sim/world.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -95,6 +96,17 @@ TEST_P(WorldsOfForks, KeepEveryPromiseAndEverySpan) {
 
 INSTANTIATE_TEST_SUITE_P(FromSeed, WorldsOfForks,
                          ::testing::Range<uint64_t>(0, 2 * kSeedsPerTest, kSeedsPerTest));
+
+// These rest on their seeds' courses. If one changes, `weir_sim --forks` finds another seed.
+TEST(Forks, KnownBugAFullOfficeDropsTheLastCopyOfSomeTicks) {
+  const std::string violation = simulate(6421, Theme::forks).violation;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "ticks that it had received");
+}
+
+TEST(Forks, KnownBugARulingStaysPending) {
+  const std::string violation = simulate(201279, Theme::forks).violation;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "cannot resolve the fork");
+}
 
 // The seed once showed a replica take the time of a peer that stood on the other history.
 TEST(Forks, AGateTakesNoTimeFromTheOtherHistory) {
