@@ -68,22 +68,25 @@ class LaggingReplicas : public OfficeWideOutage {
  protected:
   LaggingReplicas() : OfficeWideOutage({.queue_memory_bytes = 0}) {}
 
-  // Summed over the chains, by the replica that is `steps` after the node on which each lands.
-  uint64_t taken_bytes(size_t steps) {
-    uint64_t bytes = 0;
-    for (size_t chain = 0; chain < kSources.size(); ++chain) {
-      const NodeName node = fmt::format("o{}", (chain + steps) % kSources.size() + 1);
-      bytes += world_.office(node).replica(kSources[chain])->receiver().taken_bytes();
-    }
-    return bytes;
+  // How many fewer bytes a peer has taken than the replica on the node where the chain lands.
+  int64_t spared_bytes(size_t chain) {
+    const auto taken = [&](size_t place) {
+      const NodeName node = fmt::format("o{}", place % kSources.size() + 1);
+      return world_.office(node).replica(kSources[chain])->receiver().taken_bytes();
+    };
+    return static_cast<int64_t>(taken(chain) - taken(chain + 1));
   }
 };
 
 TEST_P(LaggingReplicas, HealAsSoonFromSolvedShardsAndTakeFewerBytes) {
-  const uint64_t own = taken_bytes(0);
-  const uint64_t peers = taken_bytes(1);
+  const std::array before{spared_bytes(0), spared_bytes(1), spared_bytes(2)};
   expect_all_whole_within(kSmallBudget.catch_up + 1s);
-  EXPECT_LT(taken_bytes(1) - peers, taken_bytes(0) - own);
+  // Two replicas can differ by one packet either way, as they finish at different moments.
+  constexpr int64_t kPacketBytesMax = 1100;
+  const std::array spared{spared_bytes(0) - before[0], spared_bytes(1) - before[1],
+                          spared_bytes(2) - before[2]};
+  EXPECT_THAT(spared, testing::Each(testing::Ge(-kPacketBytesMax)));
+  EXPECT_GT(spared[0] + spared[1] + spared[2], 0);
   Metrics metrics;
   world_.office("o1").report(metrics);
   EXPECT_THAT(metrics.prometheus_text(), testing::ContainsRegex("sent_solved_bytes_total [1-9]"));
