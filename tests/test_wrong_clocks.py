@@ -4,9 +4,10 @@ import time
 
 import pytest
 
-from harness import wait_until, weir
+from harness import BINARY, wait_until, weir
 from harness.clocks import Clocks
 from harness.lone_plant import LonePlant
+from harness.releases import THIRD
 
 HOUR_NS = 3600 * 10**9
 LATEST = "SELECT value FROM latest WHERE key = 'breaker'"
@@ -242,3 +243,25 @@ def test_one_slow_office_clock_hides_nothing_from_latest_of_a_slow_plant(cluster
     third.kill()  # only so that the read's second replica is certain
     for node in (peer, slow):
         assert wait_until(lambda: node.sql(LATEST))["rows"] == [[0]], node
+
+
+def test_a_fast_time_that_the_last_release_had_given_up_stays_so_after_an_upgrade(tmp_path):
+    with LonePlant(tmp_path / "plant", binary=THIRD.program) as plant:
+        plant.start()
+        clocks = Clocks(plant.nodes, tmp_path)
+        plant.write("breaker closed=1 1")
+
+        def lead_s():
+            [[through_ns]] = plant.leader().sql("SELECT complete_through_ns FROM chains")["rows"]
+            return (int(through_ns or 0) - time.time_ns()) / 10**9
+
+        clocks.set(plant.nodes, 2 * 86400)
+        wait_until(lambda: lead_s() > 86400, "a fast time")
+        clocks.set(plant.nodes, 0)
+        wait_until(lambda: abs(lead_s()) < 60, "the right time")
+        for node in plant.nodes:
+            node.kill()
+            node.command[0] = str(BINARY)
+        plant.start()
+        wait_until(lambda: abs(lead_s()) < 60, "the right time after the upgrade")
+        plant.write("breaker closed=0")

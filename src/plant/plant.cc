@@ -332,7 +332,7 @@ void Plant::register_changed(const std::string& name, const std::string& value) 
     sender_.restore(value);
   } else if (name == kHeldUpRegister) {
     held_up_.restore(value);
-  } else if (name == kPassedRegister || name == kStampsRegister) {
+  } else if (name == kPassedRegister || name == kFormerPassedRegister || name == kStampsRegister) {
     time_.hear(name, value);
   } else if (name.starts_with(kPeerPrefix)) {
     addresses_.replaced(name.substr(kPeerPrefix.size()), replica_->registers().set_at(name), value);

@@ -118,6 +118,12 @@ void PlantTime::hear(std::string_view name, std::string_view note) {
     stamps_from_ = std::ranges::max(stamps_from_, from, {}, &Passed::rank);
     return;
   }
+  if (name == kFormerPassedRegister) {
+    // Its last value holds until this release has noted one.
+    const auto former = wire::decode<std::pair<int64_t, bool>>(note);
+    if (former.ok() && noted_.wall_ns == 0) passed_ = {former->first};
+    return;
+  }
   noted_ = wire::decode<Passed>(note).value_or(noted_);
   passed_ = std::ranges::max(passed_, noted_, {}, &Passed::rank);
 }

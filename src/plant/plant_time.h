@@ -13,7 +13,9 @@
 namespace weir {
 
 // The register with the time that was last given.
-inline constexpr const char* kPassedRegister = "passed";
+inline constexpr const char* kPassedRegister = "stated";
+// The same of release 0.3.0, which lowered it with no command.
+inline constexpr const char* kFormerPassedRegister = "passed";
 // The register with the time from which lines are stamped again, after the clocks went back.
 inline constexpr const char* kStampsRegister = "stamps-from";
 
@@ -33,7 +35,7 @@ class PlantTime {
   Result<int64_t> agreed_ns() const;
   // The act by which the time goes on from what the clocks now say.
   Result<Act> acceptance(const std::string& actor, const std::string& reason) const;
-  // Takes each value of those two registers.
+  // Takes each value of those registers.
   void hear(std::string_view name, std::string_view note);
   // Call twice a second.
   void watch();

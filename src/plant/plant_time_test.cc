@@ -185,7 +185,8 @@ TEST_F(CompleteThrough, GoesBackOnlyOnCommandHoweverFarTheClocksHave) {
 TEST_F(CompleteThrough, ALateNoteOfTheFastTimeDoesNotUndoThatCommand) {
   step_all(1h);
   present(right());
-  const Note late{kPassedRegister, right().plant->replica().registers().values.at("passed").bytes};
+  const Note late{kPassedRegister,
+                  right().plant->replica().registers().values.at(kPassedRegister).bytes};
   step_all(-1h);
   ASSERT_EQ(accept_clocks(right()), ok());
   ASSERT_EQ(outcome_of<Status>(
