@@ -105,7 +105,8 @@ void Pool::keep_file(std::string path, Callback<Status> done) {
   if (is_full()) return done(no_space("the pool is full"));
   ++writes_;
   runtime_.offload(
-      lane(), [folder = folder_, path = std::move(path)] { return folder->keep_file(path); },
+      lane(),
+      [folder = folder_, path = std::move(path)] { return folder->check_and_keep_file(path); },
       lifetime_.guard([this, done = std::move(done)](const Status& kept) mutable {
         --writes_;
         read_again();

@@ -1,4 +1,6 @@
 // A ruling only chooses a path. All else that has come stays in the pool until it is discarded.
+#include "office/lineage/pool.h"
+
 #include "office/lineage/test_pool.h"
 #include "store/test_node.h"
 
@@ -145,6 +147,39 @@ TEST(Pool, ARulingShowsWhatTheNewPlantSentDuringTheForkThoughThatIsGone) {
   EXPECT_TRUE(world.catches_up());
   world.run_for(3s);
   EXPECT_THAT(pooled_on(world, "o1"), IsEmpty());
+}
+
+TEST(Pool, AFileThatHasRottedInTheSpoolTakesThePlaceOfNoSoundCopy) {
+  test_store::World world;
+  test_store::Node node(world, "a");
+  test_store::Chain chain(1);
+  chain.add_seals(1);
+  fake::Disk& disk = node.machine.disk;
+  Pool pool(node.machine.environment().runtime, node.office(), {}, 1 << 20);
+  const auto settle = [&] {
+    for (int round = 0; round < 5; ++round) {
+      pool.refresh();
+      world.scheduler.run_for(1s);
+    }
+  };
+  const auto keep = [&](const std::string& path) {
+    ASSERT_EQ(world.wait<Status>([&](const auto& done) { pool.keep_file(path, done); }), ok());
+    settle();
+  };
+  for (const char* path : {"data/rotten", "data/sound"})
+    ASSERT_EQ(publish_file(disk, path, **chain.sealed[0]->bytes()), ok());
+  disk.flip_bit("data/rotten", 8 * 10);  // in its rows, so that it still opens
+
+  pool.keep_live(*chain.live[0]->bytes(), nullptr);
+  settle();
+  keep("data/rotten");
+  ASSERT_EQ(pool.files().size(), 1);
+  EXPECT_EQ(pool.files().begin()->first.kind, SpanKind::live);
+
+  keep("data/sound");
+  ASSERT_EQ(pool.files().size(), 1);
+  const storage::PoolName name = pool.files().begin()->first;
+  EXPECT_EQ(disk.image().at(pool.folder()->path_of(name)), **chain.sealed[0]->bytes());
 }
 
 TEST(Pool, AFullOneTurnsAnotherHistoryAwayAndThePlantSendsItAgain) {

@@ -12,6 +12,7 @@ namespace weir::storage {
 namespace {
 
 constexpr std::string_view kRunMark = "WEIRRUN1";
+constexpr const char* kDamagedSuffix = ".damaged";
 
 PoolName name_of(const SpanHeader& first, const SpanHeader& last) {
   return {first.after.landmark(), last.last.landmark(), first.kind};
@@ -135,6 +136,20 @@ Status PoolFolder::keep_file(const std::string& path) {
   return finish();
 }
 
+Status PoolFolder::check_and_keep_file(const std::string& path) {
+  WEIR_ASSIGN(const auto file, fs_.open(path, OpenMode::read));
+  WEIR_ASSIGN(const SpanPtr span, Span::open(file));
+  const PoolName name = name_of(span->header(), span->header());
+  if (has(name)) return ok();
+  const Status checked = verify_bytes(*span);
+  if (!is_damage(checked)) return checked.ok() ? keep_file(path) : checked;
+  const std::string aside = path_of(name) + kDamagedSuffix;
+  if (fs_.open(aside, OpenMode::read).ok()) return ok();
+  WEIR_TRY(fs_.make_folder(folder_));
+  WEIR_TRY(fs_.link(path, aside));
+  return finish();
+}
+
 Status PoolFolder::keep_era(const std::string& era_folder) {
   WEIR_ASSIGN(const std::vector<std::string> names, fs_.list(era_folder));
   for (const std::string& name : names) {
@@ -186,7 +201,7 @@ Status PoolFolder::remove(std::span<const PoolName> names) {
 }
 
 Status PoolFolder::mark_damaged(const PoolName& name) {
-  WEIR_TRY(fs_.rename(path_of(name), path_of(name) + ".damaged"));
+  WEIR_TRY(fs_.rename(path_of(name), path_of(name) + kDamagedSuffix));
   return finish();
 }
 

@@ -45,6 +45,9 @@ class PoolFolder {
   Status keep(std::span<const Stored> spans);
   // Gives a finished sealed span's file a second name.
   Status keep_file(const std::string& path);
+  // The same for one that no store has checked. A damaged one is kept as by `mark_damaged`, or it
+  // would stand in for sound copies of its ticks.
+  Status check_and_keep_file(const std::string& path);
   // Takes what can be read of an era that is about to be removed, while its store is closed.
   Status keep_era(const std::string& era_folder);
 
