@@ -73,9 +73,7 @@ bool is_known(const Outcome& outcome) {
   const auto says = [&](const char* text) {
     return outcome.violation.find(text) != std::string::npos;
   };
-  return (outcome.marks.contains("plant resumed with its memory") &&
-          says("cannot resolve the fork")) ||
-         (outcome.marks.contains("cramped office") && says("ticks that it had received"));
+  return outcome.marks.contains("plant resumed with its memory") && says("cannot resolve the fork");
 }
 
 class WorldsOfForks : public ::testing::TestWithParam<uint64_t> {};

@@ -102,5 +102,32 @@ TEST_F(PoolTest, OnlyWhatThePlantCanSendAgainGivesWayToANearerSpan) {
   EXPECT_EQ(node.offer(chain.sealed[2]), Verdict::hold);
 }
 
+class EvictedFile : public PoolTest {
+ protected:
+  EvictedFile() {
+    node.options.held_bytes_max = chain.sealed[3]->size_bytes() + chain.sealed[2]->size_bytes() - 1;
+    node.power_cycle();
+    node.offer(chain.sealed[3]);
+    node.offer(chain.sealed[2]);
+    EXPECT_EQ(node.span_files().size(), 2);
+  }
+
+  void await_removal() {
+    ASSERT_TRUE(world.scheduler.run_until([&] { return node.span_files().size() == 1; }, 1min));
+    node.power_cycle();
+  }
+};
+
+TEST_F(EvictedFile, ItIsDeletedIfThePlantStillHasIt) {
+  await_removal();
+  EXPECT_EQ(pooled(), prints({}));
+}
+
+TEST_F(EvictedFile, ItIsPooledIfAForkIsFoundBeforeItIsDeleted) {
+  node.office().set_resendable({});
+  await_removal();
+  EXPECT_EQ(pooled(), prints({chain.sealed[3]}));
+}
+
 }  // namespace
 }  // namespace weir::test_store

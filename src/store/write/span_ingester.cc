@@ -272,13 +272,14 @@ bool SpanIngester::make_room(bool for_file, Position last, uint64_t bytes, uint6
   for (auto next = era_.entries().rbegin(); freed < excess; ++next) {
     if (next == era_.entries().rend() || next->first <= kept) return false;
     if ((next->second.stored.file != nullptr) != for_file) continue;
-    // The positions of an era that has ended are not the plant's.
-    if (for_file && (era_.end() || !context_.resendable.covers(next->second.stored.range())))
-      continue;
+    if (for_file && !sweeper_.may_evict(era_, next->second.stored.range())) continue;
     victims.push_back(next->first);
     freed += next->second.stored.span->size_bytes();
   }
-  for (const Position victim : victims) era_.drop_held(victim);
+  for (const Position victim : victims) {
+    if (for_file) sweeper_.note_evicted(era_.entries().at(victim).stored);
+    era_.drop_held(victim);
+  }
   context_.evicted_held_spans += victims.size();
   return true;
 }
