@@ -95,12 +95,13 @@ TEST_P(WorldsOfForks, KeepEveryPromiseAndEverySpan) {
 INSTANTIATE_TEST_SUITE_P(FromSeed, WorldsOfForks,
                          ::testing::Range<uint64_t>(0, 2 * kSeedsPerTest, kSeedsPerTest));
 
-// These rest on their seeds' courses. If one changes, `weir_sim --forks` finds another seed.
-TEST(Forks, KnownBugAFullOfficeDropsTheLastCopyOfSomeTicks) {
-  const std::string violation = simulate(6421, Theme::forks).violation;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "ticks that it had received");
+// The first seed once had a rotten file pooled. The others had one evicted just before the fork.
+TEST(Forks, AFullOfficeKeepsTheLastCopyOfEachTick) {
+  for (const uint64_t seed : {6421, 201447, 750037})
+    EXPECT_EQ(simulate(seed, Theme::forks).violation, "") << "seed " << seed;
 }
 
+// This rests on its seed's course. If that changes, `weir_sim --forks` finds another seed.
 TEST(Forks, KnownBugARulingStaysPending) {
   const std::string violation = simulate(201279, Theme::forks).violation;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "cannot resolve the fork");
