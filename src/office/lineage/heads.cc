@@ -25,11 +25,27 @@ bool rules_out(const Head& head, const Head& other) {
       head.lacks, [&](const Landmark& lacked) { return other.landmarks.contains(lacked); });
 }
 
+bool may_lead_to(const Head& head, const Head& later) {
+  return head.tip().position <= later.tip().position && !head.contradicts(later);
+}
+
 // A plant that is resumed with its memory keeps its epoch, so an earlier head in that epoch may be
 // its own until a hash says otherwise. That outlasts its next election.
 bool may_be_of(const Head& head, const Head& rival) {
   return (head.epoch() == 0 || head.epoch() == rival.epoch() || rival.is_off) &&
-         head.tip().position <= rival.tip().position && !head.contradicts(rival);
+         may_lead_to(head, rival);
+}
+
+// Whether `head` may be `rival`'s rather than `chosen`'s. If the epochs of those two agree, they
+// have parted inside one, and the rival's later elections say nothing of where.
+bool is_in_dispute(const Head& head, const Head& chosen, const Head& rival) {
+  const bool parted_unmarked =
+      rival.epoch() != 0 && !descent_of(rival.manifest).contradicts(descent_of(chosen.manifest));
+  const bool has_its_epoch = head.epoch() == 0 || head.epoch() == chosen.epoch();
+  if (parted_unmarked && (has_its_epoch || head.tip() > chosen.tip())) {
+    return may_lead_to(head, rival);
+  }
+  return has_its_epoch && may_be_of(head, rival);
 }
 
 // The last boundary that the two share, if it is from after `parted` left the store's history.
@@ -266,8 +282,7 @@ std::vector<const Head*> Heads::candidates(Position applied) const {
     const Head* furthest = left.front();
     for (const Head* head : left) {
       const auto may_own_it = [&](const Head* rival) {
-        return (head->epoch() == 0 || head->epoch() == furthest->epoch()) &&
-               may_be_of(*head, *rival) && rival->contradicts(*furthest);
+        return rival->contradicts(*furthest) && is_in_dispute(*head, *furthest, *rival);
       };
       if (head->tip() > furthest->tip() && !head->contradicts(*furthest) &&
           std::ranges::none_of(left, may_own_it)) {
@@ -292,8 +307,7 @@ std::vector<const Head*> Heads::along(const Head& chosen) const {
   for (const Head& head : heads_) {
     const auto may_own_it = [&](const Head* rival) {
       return rival == &head ||
-             ((!rival->is_aside || rival->has_returned) && may_be_of(head, *rival) &&
-              (head.epoch() == 0 || head.epoch() == chosen.epoch()));
+             ((!rival->is_aside || rival->has_returned) && is_in_dispute(head, chosen, *rival));
     };
     if (&head != &chosen && head.is_aside == chosen.is_aside &&
         std::ranges::none_of(rivals, may_own_it)) {
