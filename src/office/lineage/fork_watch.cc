@@ -507,12 +507,15 @@ std::optional<Successor> ForkWatch::successor() const {
   if (next == nullptr || !next->parting || !has_ruled_breaks() || needs_a_check(*next)) {
     return std::nullopt;
   }
-  Successor successor = successor_of_head(store_, heads_, tree_, own(), *next);
+  const Head* old = own();
+  Successor successor = successor_of_head(store_, heads_, tree_, old, *next);
   const bool has_beginning = beginning_ && !beginning_->rival.contradicts(*successor.rival);
   successor.began_ns = has_beginning
                            ? beginning_->wall_ns
                            : beginning_of(next->manifest, *next->parting, runtime_.wall_ns());
-  const std::optional<Duration> own_heard_at = manifests_.heard_at();
+  // The tracker heeds no sender that is behind the last one, which may have been of the rival.
+  const std::optional<Duration> own_heard_at =
+      std::max(manifests_.heard_at(), old != nullptr ? old->heard_at : std::nullopt);
   if (next->heard_at) successor.silent_for = runtime_.now() - *next->heard_at;
   successor.contested =
       own_heard_at && (!next->heard_at || *own_heard_at > *next->heard_at - kContestedWithin);

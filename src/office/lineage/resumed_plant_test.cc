@@ -119,6 +119,39 @@ TEST(ResumedPlant, OneThatFillsAGapIsShownAsOneHistoryAndTheOtherIsKept) {
     EXPECT_THAT(ticks_on(world, node), testing::IsSupersetOf(had));
 }
 
+// The office has followed the resumed plant, and has last heard the dead one at a later position.
+TEST(ResumedPlant, OneThatIsShownAndStillSendsIsNotGivenUpForTheDeadOne) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  world.link().loss = 1;
+  world.run_for(2s);
+  const std::vector<SpanPtr> snapshot = world.plant().history();
+  world.run_for(60s);
+  world.plant().idle = true;
+  world.run_for(60s);  // until its files repeat no span
+  world.plant().stop();
+  const SharedBytes last_file = world.link().sent.back();
+  world.deliver(last_file);
+  world.run_for(3s);
+  world.link().loss = 0;
+  world.start_plant("s01", snapshot, kWithMemory);
+  world.run_for(25s);
+  world.link().loss = 1;  // while it passes a boundary that the last file names
+  world.run_for(12s);
+  world.link().loss = 0;
+  world.run_for(10s);
+  ASSERT_TRUE(world.eventually([&] {
+    world.deliver(last_file);
+    return world.chain().report.state == ChainState::forked;
+  }));
+  world.run_for(5s);
+
+  EXPECT_THAT(message_of(rule(world, "new-lineage", "old-gap,needless-loss")),
+              testing::HasSubstr("still being sent"));
+  ASSERT_TRUE(world.eventually([&] { return rule(world, "dismiss-fork").ok(); }));
+  EXPECT_TRUE(world.catches_up());
+}
+
 TEST(ResumedPlant, OneThatRestsInsideAGapIsFoundByItsTime) {
   World world({.nodes = 3});
   world.run_for(3s);
