@@ -102,9 +102,14 @@ TEST(Forks, AFullOfficeKeepsTheLastCopyOfEachTick) {
 }
 
 // This rests on its seed's course. If that changes, `weir_sim --forks` finds another seed.
-TEST(Forks, KnownBugARulingStaysPending) {
-  const std::string violation = simulate(201279, Theme::forks).violation;
+TEST(Forks, KnownBugTooFewReplicasOpenForARuling) {
+  const std::string violation = simulate(200172, Theme::forks).violation;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "cannot resolve the fork");
+}
+
+// The ruling once waited for a pooled tick that found no room until the next gap was given up.
+TEST(Forks, ARulingWaitsForNoSpanBeyondAGap) {
+  EXPECT_EQ(simulate(201279, Theme::forks).violation, "");
 }
 
 // The seed once showed a replica take the time of a peer that stood on the other history.

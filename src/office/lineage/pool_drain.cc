@@ -30,13 +30,16 @@ bool PoolDrain::clear_store(const ForkWatch::Paths& paths, bool strictly) {
 }
 
 // A file that retention has thinned comes only from a peer's store, with all that goes with it.
-bool PoolDrain::is_wanted(const PoolName& name, const Pool::File& file,
-                          const Landmarks& followed) const {
-  return !file.is_thinned && std::ranges::any_of(file.spans, [&](const auto& span) {
-    const Range range{span.first.position, span.second.position};
-    return followed.contains(span.second) && range.last > store_.applied().position &&
-           store_.wants(range, name.kind);
-  });
+std::optional<Position> PoolDrain::wanted_after(const PoolName& name, const Pool::File& file,
+                                                const Landmarks& followed) const {
+  if (file.is_thinned) return std::nullopt;
+  for (const auto& [after, last] : file.spans) {
+    if (followed.contains(last) && last.position > store_.applied().position &&
+        store_.wants({after.position, last.position}, name.kind)) {
+      return after.position;
+    }
+  }
+  return std::nullopt;
 }
 
 std::vector<PoolName> PoolDrain::left_out(const Landmarks& followed) const {
@@ -57,10 +60,11 @@ void PoolDrain::drain(const Landmarks& followed) {
   queue_.clear();
   has_more_ = false;
   for (const auto& [name, file] : pool_.files()) {
-    if (unfit_.contains(name) || !is_wanted(name, file, followed)) continue;
+    const std::optional<Position> after = wanted_after(name, file, followed);
+    if (unfit_.contains(name) || !after) continue;
     if (!retry_at_.contains(name)) queue_.push_back(name);
-    // One beyond a gap may have to wait until the gap has been passed.
-    has_more_ |= !queue_.empty() || name.after.position <= store_.applied().position;
+    // A span beyond a gap may have to wait until the gap has been passed, wherever its file begins.
+    has_more_ |= !queue_.empty() || *after <= store_.applied().position;
   }
   if (has_more_) followed_ = followed;
   offer_next();
@@ -69,7 +73,7 @@ void PoolDrain::drain(const Landmarks& followed) {
 void PoolDrain::offer_next() {
   const auto is_needless = [this](const PoolName& name) {
     const auto file = pool_.files().find(name);
-    return file == pool_.files().end() || !is_wanted(name, file->second, followed_);
+    return file == pool_.files().end() || !wanted_after(name, file->second, followed_);
   };
   while (!queue_.empty() && is_needless(queue_.front())) queue_.pop_front();
   offering_ = !queue_.empty();
@@ -104,7 +108,7 @@ void PoolDrain::offer_live(const PoolName& name, Callback<Result<Verdict>> done)
 
 void PoolDrain::offered(const PoolName& name, const Result<Verdict>& verdict) {
   const auto file = pool_.files().find(name);
-  if (file != pool_.files().end() && is_wanted(name, file->second, followed_)) {
+  if (file != pool_.files().end() && wanted_after(name, file->second, followed_)) {
     retry_at_[name] = runtime_.now() + kOfferAgainAfter;
     // Those further on would find no room either, and each offer reads a whole file.
     if (verdict.ok() && *verdict == Verdict::discard) {

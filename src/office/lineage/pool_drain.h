@@ -41,8 +41,9 @@ class PoolDrain {
   std::vector<storage::PoolName> left_out(const Landmarks& followed) const;
 
  private:
-  bool is_wanted(const storage::PoolName& name, const Pool::File& file,
-                 const Landmarks& followed) const;
+  // Where the first of its spans that the store wants begins.
+  std::optional<Position> wanted_after(const storage::PoolName& name, const Pool::File& file,
+                                       const Landmarks& followed) const;
   void offer_next();
   void offer_live(const storage::PoolName& name, Callback<Result<Verdict>> done);
   void offered(const storage::PoolName& name, const Result<Verdict>& verdict);
