@@ -1,0 +1,25 @@
+# Running the stages of CI side by side
+
+## The problem
+
+CI took 31 minutes on 32 cores: lint, the sanitized build and `make test`, one after another. The tests on real processes had 4 workers, and left most cores idle.
+A third released program now has to be built as well.
+
+| Work | Size |
+|---|---|
+| clang-tidy | about 155 CPU-minutes, from a sample of 15 of 793 files |
+| One build of `weir` | 41 to 45 CPU-minutes, and there are four |
+| The tests on real processes | 3,717 s in sum, nearly all of it waiting |
+
+## Options
+
+| Option | Result |
+|---|---|
+| 12 workers, with pytest's default sharing | 628 s, where the sum allows 310. Workers take runs of consecutive tests, and one was left with all the upgrades |
+| 12 workers, a file to each, the long files first | 427 s for more tests, on a busy machine. Chosen. A file's shared cluster also starts only once |
+| Handing out two tests at a time | Not built. Every worker would start every file's cluster, and it needs a private method of pytest-xdist |
+| All builds and lint first, and then the tests alone | Not run. By the sums above it takes about 21 minutes |
+| Lint and the sanitized build beside `make test`, at idle priority | Chosen. A node that wakes takes a core from them at once, so no test's limit had to change |
+
+The price of idle priority is that those two stages crawl on a machine that has other work. Beside other builds, the sanitized stage once took 43 minutes.
+The whole run has not been timed from a cold cache on a quiet machine.
