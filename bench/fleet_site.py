@@ -41,7 +41,7 @@ def write_sites(
     for number, plant in enumerate(plants, 1):
         name, (hosts, relay_host) = f"s{number:02}", plant.split("@")
         [relay] = with_ports(relay_host)
-        # The diodes of one node fall back on different ones, as docs/catching-up.md advises.
+        # The diodes of one node fall back on different ones (docs/operate/catching-up.md).
         fallback = 1 + (number - 1) // len(office_addresses)
         init(
             *("relay", f"{name}-relay", [relay]),

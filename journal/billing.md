@@ -48,7 +48,7 @@ could read it off the edges. With 25,000 seeds for each row (the suite runs 500)
 
 The six are in the last two intervals before the history stops, where two bad readings fit each other. The two
 withheld without any trouble read exactly zero at a roll-over on an edge. The model keeps its wild values and new
-registers further from the truth than the load could explain; docs/billing.md lists the faults that leave no trace.
+registers further from the truth than the load could explain; docs/use/billing.md lists the faults that leave no trace.
 Registers made from the two OpenSTEF substations' real loads gave 360 daily totals, none withheld.
 
 What the model changed:

@@ -9,7 +9,7 @@ could explain a verdict to a customer.
 
 ## The measure
 
-`EnergyCensus` in `src/query/energy_sites_test.cc` bills a month for 7 kinds of register, 13 kinds of load and 12 events. The
+`EnergyCensus` in `src/query/billing/energy_sites_test.cc` bills a month for 7 kinds of register, 13 kinds of load and 12 events. The
 figures are of four seeds for every register; the test itself runs one for those that are read each minute. That makes 1,456
 sound sites, and 2,912 whose collector freezes or whose meter dies. A site's declared `rests` is its longest true standstill,
 and its `energy_max` is its highest true quarter hour and a tenth more.

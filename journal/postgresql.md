@@ -41,7 +41,7 @@ where an operand ends needs a parser. So `~` is now replaced by another operator
 in the worker. `LIKE` and `SIMILAR TO` have no such twin, and still need the end of their pattern.
 
 About 170 expressions were then run on a real PostgreSQL and on Weir. Those that silently lost rows or digits were
-mended, and docs/postgresql.md lists what remains. `/` stays true division: `sum` of a BIGINT is a `numeric` in PostgreSQL
+mended, and docs/use/postgresql.md lists what remains. `/` stays true division: `sum` of a BIGINT is a `numeric` in PostgreSQL
 and an integer in DuckDB, so integer division would have cut `sum(energy) / 1000` where PostgreSQL does not. The same run
 showed DuckDB taking `BST` for Bangladesh and `01/02/24` for the year 1, which every port now refuses.
 

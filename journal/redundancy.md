@@ -2,7 +2,7 @@
 
 The plant never learns what arrived. Whatever can be lost must therefore be sent again on a schedule
 that assumes the worst, and the only questions are what to repeat, how often and in what form.
-Current figures are in docs/performance.md; those here were taken when each choice was made. The
+Current figures are in docs/reference/performance.md; those here were taken when each choice was made. The
 reboot and outage carousels have since become one overlay, with one echo fewer and one parity shard
 more (overlay.md).
 

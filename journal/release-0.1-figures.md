@@ -1,6 +1,6 @@
 # Measurements of release 0.1
 
-The full record of release 0.1 (fe9868f) and the commits before it. [Performance](../docs/performance.md) has the current figures.
+The full record of release 0.1 (fe9868f) and the commits before it. [Performance](../docs/reference/performance.md) has the current figures.
 
 Figures are from 32-core AMD EPYC VMs, unless a section says otherwise. A *quiet* one ran nothing else, and a
 *busy* one ran compilers and tests too. Each section names its commit and its command, which follows `make test`.
@@ -488,7 +488,7 @@ nodes share four cores of a busy machine, at 735eee6. Every answer was 204 or 50
 | `series`: the same 250,000 series | 317 |
 | `noise`: 8 MB of random strings; three runs | 466 to 483 |
 
-The catalog comes on top of that. It grows with the series and their names, up to [their limits](../docs/writing.md#limits).
+The catalog comes on top of that. It grows with the series and their names, up to [their limits](../docs/use/writing.md#limits).
 
 Beside 150,000 samples/s, on a link of 1 Gbit/s that loses 0.2% of files, with `weir generate` and the probe of
 `tests/test_floods.py`. One run on eight cores; afterwards the office had every sample, bit for bit.

@@ -1,7 +1,7 @@
 # Timing release 0.2
 
 Each pair of builds ran alternately, three times, with no warm-up, on a fresh 32-core AMD EPYC VM that ran nothing else. Both
-used the newer build's scripts, with `WEIR_BINARY`. The figures are in [performance](../docs/performance.md).
+used the newer build's scripts, with `WEIR_BINARY`. The figures are in [performance](../docs/reference/performance.md).
 
 | Builds | Cores | Script |
 |---|---|---|

@@ -57,5 +57,5 @@ The old detector judged each sample by the 32 before it, since later ones could 
 | Judge each standstill alone | One lost update each night hides in an uneven load. Their sum shows it |
 | Draft `rests`, and only note a freeze that it covers | Rejected: a blind import would bill that freeze. Such a meter gets no `rests` |
 
-[The figures](../docs/performance.md#sensors-that-get-an-answer) show what each kind of sensor gets. What stays wrong is a deadband sensor in the first day after its death,
+[The figures](../docs/reference/performance.md#sensors-that-get-an-answer) show what each kind of sensor gets. What stays wrong is a deadband sensor in the first day after its death,
 since its `hold` must span its nights.

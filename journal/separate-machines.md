@@ -1,7 +1,7 @@
 # What separate machines showed
 
 On one machine every copy shares a disk and a scheduler, and the network is free. `bench/fleet.py` runs the same
-job over many. Current figures are in docs/performance.md.
+job over many. Current figures are in docs/reference/performance.md.
 
 **Catch-up was as planned.** 14 one-node plants came back from 8 hours in 537 to 545 s, where the planner says 540. The
 link is the bound, and the office kept up: installing files costs it little. Three of those chains went unchecked, since

@@ -199,7 +199,7 @@ Seeds 3,000,000 to 3,019,999 ran at 4592474. They saved 2.5 million requests and
 storms during a catch-up, 4,406 short hearings of the link, and 2,507 starts with unsolved packets on the disk.
 
 One failed. In 3010445 a plant was down for about 11 s while its link was dead, and its next leader's clock had been set back by 9.8 s.
-The halted chain showed a lag of 14 s where 25 s was right. That is the second of the cases that `docs/lag.md` says no lag can show.
+The halted chain showed a lag of 14 s where 25 s was right. That is the second of the cases that `docs/reference/lag.md` says no lag can show.
 The model was left as strict as it is.
 
 All 31 planted bugs are found: 29 within 250 seeds, a commit of an old term by the log's 985th, and a forwarder that never retries by

@@ -28,7 +28,7 @@ otherwise, each fix has a test.
   it finds at start, and the log rewrites a tail whose sync may have failed. This was read, not run.
 - 66 awkward lines went to InfluxDB 1.6 and to Weir. Six differed. One is fixed above, and one
   (a field whose name ends in `\\`) InfluxDB refuses and Weir keeps. The other four are listed in
-  docs/writing.md: `time` as a name, and `\=` or `\"` in a measurement. InfluxDB's queries unescape
+  docs/use/writing.md: `time` as a name, and `\=` or `\"` in a measurement. InfluxDB's queries unescape
   those two, but its reference lists neither.
 - About 80 statements (collations, outer, as-of and recursive joins, lambdas, repeated searches) and
   27 groupings in three time zones gave the same rows pushed down as over a copy, on samples within a
@@ -100,7 +100,7 @@ DuckDB's source and the rules for reading a chain. Each fix has a test.
 - `sync_file_range` only starts and paces the writing. A wait consumes a write error, which is why it fails the
   write; span files and backups still end with a full sync. Read, not run.
 
-A wrong guess: the model first counted no correction for a write over a deleted sample. docs/billing.md says
+A wrong guess: the model first counted no correction for a write over a deleted sample. docs/use/billing.md says
 that it is one.
 
 ### The failover tests with rows that do not pack

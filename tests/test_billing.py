@@ -1,4 +1,4 @@
-"""Each example of docs/billing.md, against what the meters really consumed."""
+"""Each example of docs/use/billing.md, against what the meters really consumed."""
 
 import itertools
 import json

@@ -207,7 +207,7 @@ def test_a_node_that_has_just_started_calls_no_healthy_peer_down(cluster, page):
 
 
 def test_the_manuals_search_finds_sensors_in_the_demo(start_cluster, page):
-    manual = (Path(__file__).parent.parent / "docs/console.md").read_text()
+    manual = (Path(__file__).parent.parent / "docs/use/console.md").read_text()
     cluster = start_cluster(rate=1000)
     cluster.wait_for_rows("SELECT count(*) > 200 FROM series", [[True]])
     page.driver.get(f"{cluster.office[0].http}/#token={cluster.token}")

@@ -1,4 +1,4 @@
-"""Each format, spelling and option of docs/loading.md, through `weir load` into a real plant."""
+"""Each format, spelling and option of docs/use/loading.md, through `weir load` into a plant."""
 
 import random
 

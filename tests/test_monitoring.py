@@ -82,7 +82,9 @@ def test_every_alarm_has_a_runbook_entry():
             r"alert: (Weir(?!Alarm|NodeAlarm)\w+)", (ROOT / "monitoring/alerts.yml").read_text()
         )
     )
-    headings = re.findall(r"^### (.*)", (ROOT / "docs/runbook.md").read_text(), re.MULTILINE)
+    headings = re.findall(
+        r"^### (.*)", (ROOT / "docs/operate/runbook.md").read_text(), re.MULTILINE
+    )
     assert {"silent", "log_no_leader", "WeirBehind"} <= codes
     assert codes <= set(re.findall(r"\w+", " ".join(headings)))
 

@@ -56,7 +56,7 @@ def test_the_examples_of_the_manual(site):
     node, examples = site.office[0], Examples("sensors.md")
     [[mark]] = site.rows("SELECT mark()")
     version = declare(
-        node, re.findall(r"```csv\n(.*?)```", (ROOT / "docs/sensors.md").read_text(), re.S)[0]
+        node, re.findall(r"```csv\n(.*?)```", (ROOT / "docs/use/sensors.md").read_text(), re.S)[0]
     )
     assert examples.rows(node, "What is declared")[0] == [
         "s01",

@@ -1,4 +1,4 @@
-"""Each example of docs/sql.md, against a computation in exact fractions."""
+"""Each example of docs/use/sql.md, against a computation in exact fractions."""
 
 import random
 import time

@@ -21,7 +21,7 @@ each_release = pytest.mark.parametrize("released", RELEASES, ids=repr)
 
 
 def upgrade(nodes):
-    """As docs/upgrading.md says: all nodes of a site stop, and then all start."""
+    """As docs/operate/upgrading.md says: all nodes of a site stop, and then all start."""
     for node in nodes:
         node.kill()
     for node in nodes:

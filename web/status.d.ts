@@ -1,4 +1,4 @@
-// GET /status at the office, as docs/status.md describes it.
+// GET /status at the office, as docs/reference/status.md describes it.
 
 interface Alarm {
   code: string;

@@ -4,7 +4,7 @@
 
 namespace weir {
 
-// Something that needs a person. docs/runbook.md has an entry for each code.
+// Something that needs a person. docs/operate/runbook.md has an entry for each code.
 struct Alarm {
   std::string code;     // stable, such as "gap_overdue"
   std::string message;  // what is wrong, with names and numbers

@@ -15,7 +15,7 @@
 #include "base/thread_runtime.h"
 #include "base/wire.h"
 #include "demo/generator.h"
-#include "query/scans.h"
+#include "query/scan/scans.h"
 #include "span/encode.h"
 #include "store/office_store.h"
 #include "store/plant_store.h"

@@ -4,7 +4,7 @@
 
 #include "base/printable.h"
 #include "cli/command.h"
-#include "query/sensor_csv.h"
+#include "query/sensors/sensor_csv.h"
 
 namespace weir {
 namespace {

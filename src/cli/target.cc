@@ -1,6 +1,6 @@
 #include "cli/target.h"
 
-#include "plant/ticket.h"
+#include "plant/api/ticket.h"
 
 namespace weir {
 

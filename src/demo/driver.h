@@ -35,7 +35,7 @@ class Driver {
 
   // Waits for the end. An error means that the ledger may not be all that the plant holds.
   Status join();
-  // After `join`. docs/demo.md lists the keys.
+  // After `join`. docs/start/demo.md lists the keys.
   boost::json::object report() const;
 
  private:

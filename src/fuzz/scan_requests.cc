@@ -2,8 +2,8 @@
 // answers over a loopback port. Whatever was asked, a worker must be able to read the answer.
 
 #include "fuzz/target.h"
-#include "query/numbering.h"
-#include "query/replica_links.h"
+#include "query/names/numbering.h"
+#include "query/remote/replica_links.h"
 #include "query/test_replica.h"
 
 namespace weir::fuzz {

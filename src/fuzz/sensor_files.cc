@@ -1,8 +1,8 @@
 // A file that `weir sensors import` is given.
 
 #include "fuzz/target.h"
-#include "query/sensor_csv.h"
-#include "query/sensor_history.h"
+#include "query/sensors/sensor_csv.h"
+#include "query/sensors/sensor_history.h"
 
 namespace weir::fuzz {
 namespace {

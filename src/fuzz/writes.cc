@@ -5,8 +5,8 @@
 #include "base/test_golden.h"
 #include "fuzz/target.h"
 #include "lines/plain_fields.h"
-#include "plant/entry.h"
-#include "plant/write_request.h"
+#include "plant/api/write_request.h"
+#include "plant/log/entry.h"
 #include "span/encode.h"
 
 namespace weir::fuzz {

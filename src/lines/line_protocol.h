@@ -1,4 +1,4 @@
-// InfluxDB's line protocol, versions 1 and 2 (docs/writing.md).
+// InfluxDB's line protocol, versions 1 and 2 (docs/use/writing.md).
 #pragma once
 
 #include <optional>

@@ -43,7 +43,7 @@ struct DateText {
 // 20240301T120000Z and their kin. It does not check that the day exists.
 std::optional<DateText> parse_date_text(std::string_view text);
 
-// By a format such as `%d.%m.%Y %H:%M`, which has passed the check (docs/loading.md). With no
+// By a format such as `%d.%m.%Y %H:%M`, which has passed the check (docs/use/loading.md). With no
 // format, as above.
 std::optional<DateText> parse_date_text(std::string_view text, std::string_view format);
 Status check_time_format(std::string_view format);

@@ -7,8 +7,8 @@
 #include "load/sample_counter.h"
 #include "load/source.h"
 #include "load/uploader.h"
-#include "plant/bucket.h"
-#include "plant/ticket.h"
+#include "plant/api/bucket.h"
+#include "plant/api/ticket.h"
 
 namespace weir::load {
 namespace {

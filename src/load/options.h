@@ -1,5 +1,5 @@
 // What the user has said about the files to load, on the command line or in a layout file
-// (docs/loading.md). Empty means not said: the file itself must then leave one reading.
+// (docs/use/loading.md). Empty means not said: the file itself must then leave one reading.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// One office node (docs/office.md). It runs whole on a simulated machine:
+// One office node (docs/operate/office.md). It runs whole on a simulated machine:
 //
 //     OfficeOptions options{.data_folder = "/data", .seed = seed_directory(nodes, sources)};
 //     WEIR_ASSIGN(auto office, Office::open(machine.environment(), options));
@@ -22,7 +22,7 @@
 #include "office/intake/too_new_files.h"
 #include "office/replica/replica_set.h"
 #include "office/status/overview.h"
-#include "query/sensor_history.h"
+#include "query/sensors/sensor_history.h"
 
 namespace weir::office {
 

@@ -3,7 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/await.h"
-#include "query/sensor_csv.h"
+#include "query/sensors/sensor_csv.h"
 
 namespace weir::office {
 namespace {

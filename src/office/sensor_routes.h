@@ -1,4 +1,4 @@
-// Reading and replacing the sensor catalog over HTTP (docs/sensors.md).
+// Reading and replacing the sensor catalog over HTTP (docs/use/sensors.md).
 #pragma once
 
 #include "node/host.h"

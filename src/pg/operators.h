@@ -6,7 +6,7 @@ namespace weir::pg {
 
 // Gives `float`, `numeric`, `varchar(n)`, `bytea`, `#>`, `~`, LIKE and SIMILAR TO the meanings that
 // they have in PostgreSQL, where DuckDB's would lose digits or rows. It uses the functions of
-// sql/engine/postgresql.h.
+// sql/postgresql/postgresql.h.
 std::string translate_operators(const std::string& query);
 
 }  // namespace weir::pg

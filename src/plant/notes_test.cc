@@ -2,8 +2,8 @@
 
 #include "base/test_golden.h"
 #include "fake/machine.h"
-#include "plant/held_up_clock.h"
 #include "plant/peer_addresses.h"
+#include "plant/time/held_up_clock.h"
 #include "plant/unaudited.h"
 
 namespace weir {

@@ -6,7 +6,7 @@
 
 #include "base/environment.h"
 #include "consensus/stamp.h"
-#include "plant/registers.h"
+#include "plant/log/registers.h"
 #include "span/header.h"
 #include "store/common/options.h"
 

@@ -12,16 +12,16 @@
 
 #include "base/metronome.h"
 #include "link/send/sender.h"
-#include "plant/disk_room.h"
-#include "plant/held_up_clock.h"
+#include "plant/api/ticket.h"
+#include "plant/api/write_request.h"
 #include "plant/peer_addresses.h"
-#include "plant/plant_time.h"
-#include "plant/replica.h"
-#include "plant/site_clock.h"
-#include "plant/ticket.h"
+#include "plant/replica/replica.h"
+#include "plant/replica/write_rhythm.h"
+#include "plant/room/disk_room.h"
+#include "plant/time/held_up_clock.h"
+#include "plant/time/plant_time.h"
+#include "plant/time/site_clock.h"
 #include "plant/unaudited.h"
-#include "plant/write_request.h"
-#include "plant/write_rhythm.h"
 
 namespace weir {
 

@@ -1,7 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "link/format/resend_code.h"
-#include "plant/deletion.h"
+#include "plant/log/deletion.h"
 #include "plant/test_substation.h"
 #include "store/disk/span_file.h"
 

@@ -6,7 +6,7 @@
 #include <ranges>
 
 #include "base/file_system.h"
-#include "plant/replica.h"
+#include "plant/replica/replica.h"
 #include "plant/token_keeper.h"
 
 namespace weir {

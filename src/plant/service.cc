@@ -2,8 +2,8 @@
 
 #include <ranges>
 
+#include "plant/api/routes.h"
 #include "plant/config.h"
-#include "plant/routes.h"
 
 namespace weir {
 

@@ -9,7 +9,7 @@
 #include "base/tagged.h"
 #include "base/wire.h"
 #include "node/token_routes.h"
-#include "plant/routes.h"
+#include "plant/api/routes.h"
 
 namespace weir {
 namespace {

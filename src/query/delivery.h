@@ -2,7 +2,7 @@
 // value past that time. The worker fits its scans with this, and a replica fits an early scan.
 #pragma once
 
-#include "query/scans.h"
+#include "query/scan/scans.h"
 #include "query/sources.h"
 
 namespace weir {

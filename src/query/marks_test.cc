@@ -1,8 +1,8 @@
 // A scan as of a mark repeats its answer, or is refused if it reaches into what has been erased.
 #include <gtest/gtest.h>
 
-#include "query/meter_history.h"
-#include "query/scans.h"
+#include "query/billing/meter_history.h"
+#include "query/scan/scans.h"
 #include "query/test_pages.h"
 #include "store/lineage/hidden_rows.h"
 #include "store/read/erasure_stamp.h"

@@ -4,7 +4,7 @@
 
 #include "base/all_equal.h"
 #include "base/wire.h"
-#include "query/packing.h"
+#include "query/remote/packing.h"
 
 namespace weir {
 namespace {

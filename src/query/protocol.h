@@ -3,7 +3,7 @@
 
 #include <variant>
 
-#include "query/scans.h"
+#include "query/scan/scans.h"
 #include "query/sources.h"
 
 namespace weir {

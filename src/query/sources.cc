@@ -1,6 +1,6 @@
 #include "query/sources.h"
 
-#include "query/sensor_history.h"
+#include "query/sensors/sensor_history.h"
 
 namespace weir {
 

@@ -10,7 +10,7 @@
 #include "base/runtime.h"
 #include "base/status.h"
 #include "base/transport.h"
-#include "query/sensor_edit.h"
+#include "query/sensors/sensor_edit.h"
 #include "query/time_doubt.h"
 #include "span/model.h"
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/thread_runtime.h"
-#include "query/scan_service.h"
+#include "query/remote/scan_service.h"
 #include "store/test_node.h"
 
 namespace weir::test_query {

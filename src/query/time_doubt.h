@@ -1,4 +1,5 @@
-// Why a source's `complete_through` is withheld, in the words that users get (docs/clocks.md).
+// Why a source's `complete_through` is withheld, in the words that users get
+// (docs/reference/clocks.md).
 #pragma once
 
 #include <cstdint>

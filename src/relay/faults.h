@@ -1,4 +1,4 @@
-// How a stand-in diode misbehaves. docs/demo.md explains each key.
+// How a stand-in diode misbehaves. docs/start/demo.md explains each key.
 #pragma once
 
 #include <boost/json/object.hpp>

@@ -54,7 +54,8 @@ struct Origin {
   RequestId first = 0;      // earlier requests were not read
 };
 
-// A request takes its place in the history within this long, or never (docs/guarantees.md).
+// A request takes its place in the history within this long, or never
+// (docs/reference/guarantees.md).
 inline constexpr Duration kRequestLife = 4s;
 
 class Ledger {

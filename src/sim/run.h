@@ -95,7 +95,8 @@ class Run : public fake::Scheduler {
   uint64_t ids_ = 0;
 };
 
-// A broken promise. The message begins with its number in docs/guarantees.md, where it has one.
+// A broken promise. The message begins with its number in docs/reference/guarantees.md, where it
+// has one.
 inline constexpr ErrorMaker<absl::StatusCode::kInternal> violation;
 
 }  // namespace weir::sim

@@ -4,8 +4,8 @@
 #include "link/format/packet_hash.h"
 #include "office/cluster/peer_copies.h"
 #include "office/intake/deliveries.h"
-#include "plant/entry.h"
-#include "plant/span_maker.h"
+#include "plant/log/entry.h"
+#include "plant/replica/span_maker.h"
 #include "span/reader.h"
 
 namespace weir::sim {

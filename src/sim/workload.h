@@ -1,7 +1,7 @@
 // What the simulated clients ask of a plant, and how a snapshot is read back as a View.
 #pragma once
 
-#include "plant/entry.h"
+#include "plant/log/entry.h"
 #include "sim/ledger.h"
 #include "sim/run.h"
 #include "store/read/snapshot.h"

@@ -1,6 +1,6 @@
 weir_module(sql weir_query weir_node duckdb)
 # DuckDB has no public way to replace a cast that one of its extensions has registered.
-set_source_files_properties(engine/casts.cc PROPERTIES COMPILE_OPTIONS -fno-access-control)
+set_source_files_properties(duckdb_repairs/casts.cc PROPERTIES COMPILE_OPTIONS -fno-access-control)
 # The options of a regular expression are in a header of the RE2 that DuckDB has built in.
-set_source_files_properties(engine/postgresql_texts.cc PROPERTIES
+set_source_files_properties(postgresql/postgresql_texts.cc PROPERTIES
   COMPILE_OPTIONS "-isystem;${duckdb_source}/third_party/re2")

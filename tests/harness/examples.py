@@ -1,4 +1,4 @@
-"""The SQL examples of a page in docs/, run through `weir query`."""
+"""The SQL examples of a page in docs/use/, run through `weir query`."""
 
 import json
 import re
@@ -20,7 +20,7 @@ class Examples:
     """Each is a block of SQL whose first line is a comment with its title."""
 
     def __init__(self, page: str, time_zone: str = "UTC"):
-        text = (ROOT / "docs" / page).read_text()
+        text = (ROOT / "docs/use" / page).read_text()
         self.by_title = dict(re.findall(r"```sql\n-- (.*?)\n(.*?)```", text, re.DOTALL))
         assert len(self.by_title) == text.count("```sql"), "an example has no title of its own"
         self.time_zone = time_zone

@@ -1,4 +1,4 @@
-"""Tests of the bugs in docs/known-issues.md."""
+"""Tests of the bugs in docs/reference/known-issues.md."""
 
 import pytest
 

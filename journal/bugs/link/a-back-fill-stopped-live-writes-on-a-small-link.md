@@ -4,7 +4,7 @@
 
 **Cause:** A back-fill was held when the files of the last outage budget took two thirds of the disk. But a small link holds each file for three times as long, and the last third did not last.
 
-**Fix:** All files count that the link still needs. A back-fill is also held if the live data that will come before it may go would not fit (`plant/held_files.h`).
+**Fix:** All files count that the link still needs. A back-fill is also held if the live data that will come before it may go would not fit (`plant/room/held_files.h`).
 Each node counts the live samples of every tick. The live rate is that of the last seal interval, or the most that the held files kept up for a quarter of their time. The mean over all that time sank in a pause, and an independent test filled the room meanwhile. The window comes from the same forecast as `weir plan` prints.
 
 The rate was at first inferred from the files that had no old sample. Independent tests broke that four times: with a short trial that held back-fills for hours, with one sample of 1970 in every file,

@@ -4,7 +4,7 @@ Found by two independent tests of clients. `trunc(value::numeric, 2)` of 1234567
 
 **Cause.** DuckDB multiplies or divides by a power of ten, which rounds twice. An earlier repair covered only a cast that stood directly on one constant.
 
-**Fix.** Both casts go through the digits (`sql/engine/casts.cc`). PostgreSQL's clients get that server's 15 digits, and others the fewest that read back the same.
+**Fix.** Both casts go through the digits (`sql/duckdb_repairs/casts.cc`). PostgreSQL's clients get that server's 15 digits, and others the fewest that read back the same.
 Replacing the casts was not enough for `ANY`, whose cast DuckDB binds apart from the session: it is bound again.
 
 **Cost.** Such a cast takes some hundred nanoseconds a value, not a few.

@@ -6,7 +6,7 @@ Found by an independent test of the clients. A collector wrote to the bucket `sc
 **Cause.** The bucket is the db `scada`. The two commands passed the name on as InfluxDB 1's `db`, which is taken as it
 stands.
 
-**Fix.** Both read `--db` as a bucket (`plant/bucket.h`). The write API is unchanged, so a db may really be called
+**Fix.** Both read `--db` as a bucket (`plant/api/bucket.h`). The write API is unchanged, so a db may really be called
 `scada/autogen`. A delete takes that one if it exists, so that an old command never removes another db's samples.
 
 **Cost.** A load into a db that really has such a name needs a slash after it.

@@ -6,7 +6,7 @@ Found by an independent test of clients. The mean gap of 500,000 samples that we
 **Cause.** All are DuckDB's. Its mean adds the remainder of the division to the quotient. It orders intervals by months, then days, then microseconds, and borrows nothing for a part with the other sign.
 Its parser truncates the count, and Weir's check saw only constants.
 
-**Fix.** `sql/engine/intervals.cc` has a mean of its own, and gives an interval one sign wherever DuckDB compares, sorts or groups it, and in the functions that order their arguments.
+**Fix.** `sql/duckdb_repairs/intervals.cc` has a mean of its own, and gives an interval one sign wherever DuckDB compares, sorts or groups it, and in the functions that order their arguments.
 Giving it one sign where it is made would be simpler, but `'1 month -1 day'` must keep its meaning in a calendar. The count is checked in each row, and a fraction is refused.
 
 **What failed.** At first `min`, `max` and their kin got their arguments with one sign too. A test of the fix found that they then gave `29 days` back for `'1 month -1 day'`. Those four are now Weir's own.

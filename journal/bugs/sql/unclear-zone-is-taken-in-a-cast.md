@@ -6,7 +6,7 @@ Found by independent tests of SQL and of clients. `values_at(TIMESTAMPTZ '... BS
 **Cause.** The checks looked at literals in the bound plan. A table function's arguments are values by then, and texts from rows were never seen.
 DuckDB's cast keeps one calendar for a whole vector, and does not set its zone back.
 
-**Fix.** The casts themselves check each text (`sql/engine/casts.cc`), and so do the functions that take a zone. Texts that may name a zone are cast one at a time.
+**Fix.** The casts themselves check each text (`sql/duckdb_repairs/casts.cc`), and so do the functions that take a zone. Texts that may name a zone are cast one at a time.
 DuckDB has no public way to replace a cast that an extension has registered, so that one file is compiled without access control.
 
 **Found on the way.** `AT TIME ZONE 'UTC+10'` meant UTC+1, and is refused. For `time IN (SELECT ...)` and `= ANY(...)`, DuckDB binds its cast apart from the session,

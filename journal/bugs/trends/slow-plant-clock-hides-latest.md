@@ -8,7 +8,7 @@ a sample that was saved then never became the newest.
 **Cause.** The leader's own clock stamped the log and the manifests. `latest` left out what was stamped over 5 minutes after
 `complete_through`, which followed that clock back, and over 26 hours after its write.
 
-**Fix.** A plant goes by the median of its three clocks (`plant/site_clock.h`), also for lines without a time. And `latest` cuts at the
+**Fix.** A plant goes by the median of its three clocks (`plant/time/site_clock.h`), also for lines without a time. And `latest` cuts at the
 present by the plant's clock or the office's, whichever is later, so that a whole plant that is slow hides nothing at the office either. That was at first the asked node's
 clock, and an independent test of the fix showed a fast one making a forecast the newest. The earlier of the clocks of the read's two replicas then let one slow clock hide a slow plant's samples
 on every node. It is now the median of the three replicas' clocks, by the plant's own code (`node/peer_clocks.h`), and that also bounds `complete_through`.

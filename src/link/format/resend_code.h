@@ -1,6 +1,6 @@
 // How a missing range gets back to the plant with no byte crossing: a person reads out a few groups
-// of decimal digits (docs/link.md). The check digits also cover the source and the lineage, so a
-// code works only at the plant that it is meant for.
+// of decimal digits (docs/operate/link.md). The check digits also cover the source and the lineage,
+// so a code works only at the plant that it is meant for.
 #pragma once
 
 #include <string>

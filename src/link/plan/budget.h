@@ -1,4 +1,4 @@
-// What the operator asks of the link: the settings `budget.*` and `link.*` (docs/link.md).
+// What the operator asks of the link: the settings `budget.*` and `link.*` (docs/operate/link.md).
 #pragma once
 
 #include "base/settings.h"

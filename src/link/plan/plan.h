@@ -1,4 +1,4 @@
-// Turns a budget into what the sender does (docs/link.md). `weir plan` uses the same sums.
+// Turns a budget into what the sender does (docs/operate/link.md). `weir plan` uses the same sums.
 #pragma once
 
 #include <algorithm>

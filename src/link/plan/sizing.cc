@@ -12,7 +12,8 @@ constexpr double kDiskHeadroom = 1.2;
 // Of a turn's bytes, the most that waits unsolved (journal/overlay.md).
 constexpr double kUnsolvedShare = 0.45;
 
-// Measured (docs/performance.md), and rounded up. A replica is reckoned at this rate or more.
+// Measured (docs/reference/performance.md), and rounded up. A replica is reckoned at this rate or
+// more.
 constexpr double kUsualSamplesPerS = 150'000;
 constexpr double kLineProtocolBytesPerSample = 25;
 constexpr double kLogBytesPerSample = 10;

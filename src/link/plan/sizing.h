@@ -1,4 +1,4 @@
-// What each machine needs for a workload: the second half of `weir plan` (docs/sizing.md).
+// What each machine needs for a workload: the second half of `weir plan` (docs/start/sizing.md).
 #pragma once
 
 #include "link/plan/forecast.h"

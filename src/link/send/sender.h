@@ -1,6 +1,6 @@
-// A plant node's end of the link (docs/link.md). Every node has one for as long as it runs. The
-// leader's writes a file each tick; the others keep its cursors, ready to go on.
-// Nothing here ever delays a write.
+// A plant node's end of the link (docs/operate/link.md). Every node has one for as long as it runs.
+// The leader's writes a file each tick; the others keep its cursors, ready to go on. Nothing here
+// ever delays a write.
 //
 //     WEIR_ASSIGN(SenderOptions options, SenderOptions::from(settings, fs, node_name));
 //     Sender sender(runtime, store, host, options);

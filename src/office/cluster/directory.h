@@ -15,7 +15,7 @@
 #include "node/tokens.h"
 #include "office/cluster/access.h"
 #include "office/cluster/report.h"
-#include "query/sensor_edit.h"
+#include "query/sensors/sensor_edit.h"
 #include "store/common/descent.h"
 #include "store/common/holdings.h"
 

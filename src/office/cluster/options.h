@@ -1,4 +1,4 @@
-// How an office node is set up: the settings `office.*` and `sources.*` (docs/office.md).
+// How an office node is set up: the settings `office.*` and `sources.*` (docs/operate/office.md).
 #pragma once
 
 #include "base/settings.h"

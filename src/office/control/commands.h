@@ -10,7 +10,7 @@ struct OfficeCommand {
   static constexpr uint8_t kId = 5;
   using Reply = std::string;  // what was done, as in the audit trail
 
-  std::string verb;  // such as "add-node"; docs/office.md lists them
+  std::string verb;  // such as "add-node"; docs/operate/office.md lists them
   std::map<std::string, std::string> arguments;
   std::optional<TokenRecord> token;
   std::string actor;

@@ -1,4 +1,4 @@
-// The time up to which a replica has everything that its plant saved (docs/clocks.md).
+// The time up to which a replica has everything that its plant saved (docs/reference/clocks.md).
 //
 // It is the plant's wall time at the newest moment that the replica holds, but never later than the
 // office's own clock allows: that moment was before the last file left, by at least the log time

@@ -1,4 +1,4 @@
-// The answer to GET /status (docs/status.md).
+// The answer to GET /status (docs/reference/status.md).
 #pragma once
 
 #include <boost/json/value.hpp>

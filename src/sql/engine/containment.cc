@@ -11,13 +11,13 @@
 #include <duckdb/planner/operator/logical_get.hpp>
 #include <set>
 
-#include "sql/engine/aggregates.h"
-#include "sql/engine/arrows.h"
-#include "sql/engine/clock_casts.h"
-#include "sql/engine/null_lists.h"
-#include "sql/engine/postgresql.h"
-#include "sql/engine/postgresql_names.h"
-#include "sql/engine/whole_rows.h"
+#include "sql/duckdb_repairs/aggregates.h"
+#include "sql/duckdb_repairs/arrows.h"
+#include "sql/duckdb_repairs/clock_casts.h"
+#include "sql/duckdb_repairs/null_lists.h"
+#include "sql/duckdb_repairs/whole_rows.h"
+#include "sql/postgresql/postgresql.h"
+#include "sql/postgresql/postgresql_names.h"
 #include "sql/tables/nanoseconds.h"
 #include "sql/tables/parse_tree.h"
 #include "sql/tables/tables.h"

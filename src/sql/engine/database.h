@@ -1,7 +1,7 @@
 // DuckDB with Weir's tables, locked down. It runs in a worker process, one request at a time.
 #pragma once
 
-#include "query/frames.h"
+#include "query/remote/frames.h"
 #include "sql/protocol/worker_protocol.h"
 
 namespace weir {

@@ -6,8 +6,8 @@
 #include <duckdb/parser/expression/parameter_expression.hpp>
 #include <duckdb/planner/planner.hpp>
 
+#include "sql/duckdb_repairs/fractions.h"
 #include "sql/engine/containment.h"
-#include "sql/engine/fractions.h"
 #include "sql/tables/conversion.h"
 #include "sql/tables/parse_tree.h"
 

@@ -10,7 +10,7 @@
 #include <duckdb/planner/planner.hpp>
 #include <set>
 
-#include "sql/engine/comparisons.h"
+#include "sql/duckdb_repairs/comparisons.h"
 #include "sql/tables/query.h"
 #include "sql/tables/scan_use.h"
 #include "sql/tables/volatility.h"

@@ -7,7 +7,7 @@
 
 #include "base/priority.h"
 #include "net/socket.h"
-#include "query/frames.h"
+#include "query/remote/frames.h"
 #include "sql/engine/database.h"
 
 namespace weir {

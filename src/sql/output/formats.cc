@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <boost/json.hpp>
 
-#include "query/frames.h"
+#include "query/remote/frames.h"
 #include "sql/output/spelling.h"
 
 namespace weir {

@@ -1,4 +1,4 @@
-// What a node says to its SQL workers, in frames (query/frames.h). Both ends are one binary.
+// What a node says to its SQL workers, in frames (query/remote/frames.h). Both ends are one binary.
 #pragma once
 
 #include <span>

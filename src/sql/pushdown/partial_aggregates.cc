@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "query/spread.h"
+#include "query/scan/spread.h"
 
 namespace weir {
 namespace {

@@ -1,4 +1,4 @@
-// Aggregates whose inputs are the cells of partial results (query/scans.h).
+// Aggregates whose inputs are the cells of partial results (query/scan/scans.h).
 #pragma once
 
 #include <duckdb.hpp>

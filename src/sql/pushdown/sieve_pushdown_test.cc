@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "query/sieve.h"
+#include "query/scan/sieve.h"
 #include "sql/test_database.h"
 
 namespace weir::test_query {

@@ -8,7 +8,7 @@
 #include <duckdb/planner/logical_operator_visitor.hpp>
 #include <random>
 
-#include "sql/engine/calendar.h"
+#include "sql/duckdb_repairs/calendar.h"
 #include "sql/test_database.h"
 
 namespace weir::test_query {

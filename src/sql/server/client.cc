@@ -1,6 +1,6 @@
 #include "sql/server/client.h"
 
-#include "query/frames.h"
+#include "query/remote/frames.h"
 
 namespace weir {
 namespace {

@@ -1,4 +1,4 @@
-// POST /sql (docs/sql.md).
+// POST /sql (docs/use/sql.md).
 #pragma once
 
 #include "net/http_server.h"

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "query/hurry.h"
-#include "query/scan_service.h"
+#include "query/remote/hurry.h"
+#include "query/remote/scan_service.h"
 #include "sql/server/http_route.h"
 #include "sql/server/pooled_session.h"
 #include "sql/server/suggest_route.h"

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "query/sensor_csv.h"
-#include "query/sensor_history.h"
+#include "query/sensors/sensor_csv.h"
+#include "query/sensors/sensor_history.h"
 
 namespace weir {
 namespace {

@@ -11,7 +11,7 @@
 #include <thread>
 
 #include "net/socket.h"
-#include "query/frames.h"
+#include "query/remote/frames.h"
 #include "sql/protocol/worker_protocol.h"
 
 namespace weir {

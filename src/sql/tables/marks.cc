@@ -13,7 +13,7 @@
 #include <duckdb/common/crypto/md5.hpp>
 #include <duckdb/main/extension/extension_loader.hpp>
 
-#include "query/sensor_history.h"
+#include "query/sensors/sensor_history.h"
 #include "sql/tables/query.h"
 #include "sql/tables/tables.h"
 

@@ -1,8 +1,8 @@
-// A mark's text, and what it stands for (docs/marks.md).
+// A mark's text, and what it stands for (docs/use/marks.md).
 #pragma once
 
 #include "query/delivery.h"
-#include "query/sensor_edit.h"
+#include "query/sensors/sensor_edit.h"
 
 namespace duckdb {
 class ExtensionLoader;

@@ -9,7 +9,7 @@
 #include <mutex>
 #include <span>
 
-#include "query/numbering.h"
+#include "query/names/numbering.h"
 #include "query/protocol.h"
 
 namespace weir {

@@ -6,7 +6,7 @@
 #include <duckdb/function/table_function.hpp>
 #include <duckdb/main/client_context_state.hpp>
 
-#include "query/remote_snapshot.h"
+#include "query/remote/remote_snapshot.h"
 #include "sql/protocol/worker_protocol.h"
 #include "sql/tables/name_cache.h"
 

@@ -2,8 +2,8 @@
 #include <duckdb/main/extension/extension_loader.hpp>
 #include <ranges>
 
-#include "query/fold.h"
-#include "query/sensor_cells.h"
+#include "query/scan/fold.h"
+#include "query/sensors/sensor_cells.h"
 #include "sql/tables/arguments.h"
 #include "sql/tables/query.h"
 #include "sql/tables/scan_use.h"

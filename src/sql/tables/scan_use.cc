@@ -7,7 +7,7 @@
 #include <duckdb/transaction/meta_transaction.hpp>
 #include <ranges>
 
-#include "query/parts.h"
+#include "query/scan/parts.h"
 #include "sql/tables/cells.h"
 #include "sql/tables/query.h"
 

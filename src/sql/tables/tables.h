@@ -1,4 +1,4 @@
-// Weir's tables as DuckDB table functions (docs/sql.md).
+// Weir's tables as DuckDB table functions (docs/use/sql.md).
 #pragma once
 
 #include <duckdb.hpp>

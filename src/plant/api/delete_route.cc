@@ -1,0 +1,187 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <charconv>
+#include <ranges>
+
+#include "base/await.h"
+#include "base/wall.h"
+#include "lines/line_protocol.h"
+#include "net/http_client.h"
+#include "plant/api/bucket.h"
+#include "plant/api/client_watch.h"
+#include "plant/api/routes.h"
+#include "plant/log/deletion.h"
+
+namespace weir {
+namespace {
+
+namespace json = boost::json;
+
+constexpr size_t kExamplesMax = 10;
+constexpr const char* kCountPath = "/plant/count";
+
+// RFC 3339, or nanoseconds.
+Result<int64_t> time_in(const HttpRequest& request, const std::string& name) {
+  const std::string text = request.parameter(name);
+  int64_t time_ns = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), time_ns);
+  if (error == std::errc() && end == text.data() + text.size()) return time_ns;
+  Result<int64_t> parsed = parse_wall(text);
+  if (parsed.ok()) return parsed;
+  return invalid("`{}` must be a time such as 2027-01-05T12:00:00Z, or nanoseconds", name);
+}
+
+// A misspelt parameter would widen the delete, or turn a dry run into a real one.
+Status check_parameters(const HttpRequest& request) {
+  const std::set<std::string> known = {"db", "key", "field", "from", "until", "confirm", "u", "p"};
+  if (!request.body.empty()) return invalid("a delete takes its parameters in the URL, not a body");
+  for (const auto& [name, value] : request.query) {
+    if (!is_utf8(name) || !is_utf8(value)) return invalid("a parameter is not UTF-8");
+    if (!known.contains(name)) return invalid("there is no parameter `{}`", name);
+  }
+  return ok();
+}
+
+Result<DeleteRequest> read_request(const HttpRequest& request) {
+  WEIR_TRY(check_parameters(request));
+  WEIR_ASSIGN(const std::string key, canonical_key(request.parameter("key")));
+  WEIR_ASSIGN(const int64_t from_ns, time_in(request, "from"));
+  // Such a mistake in `until` makes a range that is refused or empty, but here it takes in all
+  // history.
+  if (looks_like_another_unit(from_ns) &&
+      std::ranges::all_of(request.parameter("from"), absl::ascii_isdigit)) {
+    return invalid("as nanoseconds, `from` is {}: write a time such as 2027-01-05T12:00:00Z",
+                   format_wall(from_ns));
+  }
+  WEIR_ASSIGN(const int64_t until_ns, time_in(request, "until"));
+  return DeleteRequest{
+      {request.parameter("db"), key, request.parameter("field")}, from_ns, until_ns};
+}
+
+// A collector's bucket `scada/autogen` is the db `scada`, but a db may really have that name.
+std::string db_meant(const std::string& name, const Snapshot& snapshot) {
+  std::string db = db_of_bucket(name);
+  for (SeriesId id = 0; db != name && id < snapshot.series_count(); ++id) {
+    if (snapshot.catalog().name(id).db == name) return name;
+  }
+  return db;
+}
+
+struct Planned {
+  DeleteRequest request;
+  SeriesId series_count = 0;
+  DeletePlan plan;
+  json::array examples;
+};
+
+// On this node's own rows. It is as `Plant::read_whole` if `whole`.
+Result<Planned> plan_here(Runtime& runtime, Plant& plant, const HttpRequest& http, bool whole) {
+  WEIR_ASSIGN(DeleteRequest request, read_request(http));
+  WEIR_ASSIGN(const SnapshotPtr snapshot,
+              await<Result<SnapshotPtr>>(runtime, kOutcomeTimeout, [&plant, whole](auto reply) {
+                whole ? plant.read_whole(std::move(reply), Plant::Lost::leave_out)
+                      : plant.read(std::move(reply));
+              }));
+  request.pattern.db = db_meant(request.pattern.db, *snapshot);
+  WEIR_ASSIGN(DeletePlan plan, plan_deletion(*snapshot, request));
+  json::array examples;
+  for (const SeriesId id : plan.deletion.series | std::views::take(kExamplesMax)) {
+    const SeriesView name = snapshot->catalog().name(id);
+    examples.emplace_back(fmt::format("{} {}", name.key, name.field));
+  }
+  return Planned{std::move(request), snapshot->series_count(), std::move(plan),
+                 std::move(examples)};
+}
+
+struct Keeper {
+  NodeName name;
+  std::string url;  // of its peer port
+};
+
+// The peer that keeps most, or nothing if this node keeps as much.
+Result<std::optional<Keeper>> keeper_of(Runtime& runtime, Plant& plant) {
+  return ask(runtime, [&plant]() -> std::optional<Keeper> {
+    const std::vector<NodeName> peers = plant.peers_that_keep_more();
+    if (peers.empty()) return std::nullopt;
+    return Keeper{peers.front(), plant.url_of(peers.front())};
+  });
+}
+
+// A count may take minutes, so it goes on for as long as that peer is heard.
+Result<uint64_t> count_at(Host& host, Plant& plant, const Keeper& keeper, const HttpRequest& http) {
+  std::string url = keeper.url + kCountPath + "?";
+  for (const char* name : {"db", "key", "field", "from", "until"}) {
+    url += fmt::format("{}{}={}", url.ends_with('?') ? "" : "&", name,
+                       url_escape(http.parameter(name)));
+  }
+  const auto is_in_vain = [&] {
+    const auto is_heard = [&plant, name = keeper.name] {
+      return plant.replica().reports().fresh(name) != nullptr;
+    };
+    return !ask(host.environment().runtime, is_heard).value_or(false) ||
+           !http.check_still_wanted().ok();
+  };
+  const Result<std::string> text =
+      HttpClient(host.peer_credentials())
+          .fetch({.method = "POST", .url = url, .timeout = 0s, .cancelled = is_in_vain});
+  uint64_t count = 0;
+  if (text.ok() && absl::SimpleAtoi(*text, &count)) return count;
+  return unavailable("{} keeps most, and could not count the samples: {}", keeper.name,
+                     message_of(text.status()));
+}
+
+// The delete hides rows on every node, so they are counted where a query would find them.
+Result<json::object> delete_range(Host& host, Plant& plant, const HttpRequest& http) {
+  Runtime& runtime = host.environment().runtime;
+  WEIR_ASSIGN(const std::optional<Keeper> keeper, keeper_of(runtime, plant));
+  WEIR_ASSIGN(Planned planned, plan_here(runtime, plant, http, !keeper));
+  auto& [request, series_count, plan, examples] = planned;
+  if (keeper) {
+    WEIR_ASSIGN(plan.sample_count, count_at(host, plant, *keeper, http));
+  }
+  // Even if no series matches here: the office may have some that this plant has forgotten.
+  const bool deletes = http.parameter("confirm") == "true";
+  // Only the plant's own series show which db was meant, and the office may have both.
+  if (const std::string named = http.parameter("db");
+      deletes && plan.deletion.series.empty() && named == request.pattern.db + "/autogen") {
+    return invalid(
+        "nothing was deleted: the plant has no such series. For those that only the office has, "
+        "give the db as {}, or as {}/ if it really has that name",
+        request.pattern.db, named);
+  }
+  if (deletes) {
+    const ClientWatch client(http);
+    WEIR_TRY(http.check_still_wanted());
+    WEIR_ASSIGN(Asker asker, client.asker(runtime.now()));
+    WEIR_TRY(save_act(runtime, plant,
+                      {.actor = http.principal,
+                       .action = "delete",
+                       .detail = describe(request, plan),
+                       .deletion = plan.deletion,
+                       .later_series = LaterSeries{request.pattern, series_count}},
+                      std::move(asker)));
+  }
+  return json::object{{"deleted", deletes},
+                      {"samples", plan.sample_count},
+                      {"series", plan.deletion.series.size()},
+                      {"examples", examples}};
+}
+
+}  // namespace
+
+void mount_delete_route(Host& host, Plant& plant) {
+  host.http().route("POST", "/delete", Role::admin, [&host, &plant](const HttpRequest& request) {
+    const Result<json::object> answer = delete_range(host, plant, request);
+    return answer.ok() ? json_response(*answer) : error_response(answer.status());
+  });
+  host.peer_http().route(
+      "POST", kCountPath, Role::admin, [&host, &plant](const HttpRequest& request) {
+        const Result<Planned> planned = plan_here(host.environment().runtime, plant, request, true);
+        return planned.ok() ? HttpResponse{.body = std::to_string(planned->plan.sample_count)}
+                            : error_response(planned.status());
+      });
+}
+
+}  // namespace weir

@@ -1,0 +1,30 @@
+// A plant node's HTTP API (docs/use/writing.md). Call each once, before `host.run()`.
+#pragma once
+
+#include "node/host.h"
+#include "plant/plant.h"
+
+namespace weir {
+
+// The log gives up after 4 s, which is before Telegraf does.
+inline constexpr Duration kOutcomeTimeout = 4500ms;
+
+// What InfluxDB's clients use: /write, /api/v2/write, /ping, /health and /query.
+void mount_influx_routes(Host& host, Plant& plant);
+
+// /status, /metrics, alarms, and the routes behind the operator's commands.
+void mount_admin_routes(Host& host, Plant& plant);
+
+// /delete.
+void mount_delete_route(Host& host, Plant& plant);
+
+// /admin/retention.
+void mount_retention_route(Host& host, Plant& plant);
+
+// Blocks. Where the leader has its peer port.
+Result<std::string> leader_url(Host& host, Plant& plant);
+
+// Blocks until `act` is saved, or has expired.
+Status save_act(Runtime& runtime, Plant& plant, const Act& act, Asker asker = {});
+
+}  // namespace weir

@@ -1,0 +1,242 @@
+#include "query/billing/meter_history.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <utility>
+
+#include "query/billing/fillers.h"
+#include "query/billing/meter_hitches.h"
+#include "query/scan/sibling_fields.h"
+#include "span/rows.h"
+
+namespace weir {
+namespace {
+
+// From this scale on, a float is rounded: what is left is finer than any meter measures.
+constexpr uint64_t kRoundingScale = 1000;
+constexpr int64_t kThinningNs = Duration(1min).count();
+// 200 MB, and four years of a fast meter. Only a series that keeps falling thins out less.
+constexpr size_t kReadingsMax = size_t{4} << 20;
+
+// Once such a series has had this many readings in a day, it keeps only a few of each minute.
+constexpr size_t kCrowdedDayReadings = 16384;
+constexpr size_t kCrowdedMinuteReadings = 12;
+
+std::optional<Amount> amount_of_float(uint64_t bits, uint64_t scale, uint64_t fraction) {
+  const double scaled = std::bit_cast<double>(bits) * static_cast<double>(scale);
+  if (!(std::abs(scaled) < 0x1p53)) return {};
+  const double whole = std::round(scaled);
+  const Amount amount = Amount{static_cast<int64_t>(whole)} * fraction;
+  if (scale >= kRoundingScale) return amount;
+  if (fraction > 1) return amount + std::llround((scaled - whole) * static_cast<double>(fraction));
+  // The rounding of a float32 register, or of two operations on a double.
+  const double slack = 1e-6 + std::abs(scaled) * (is_narrow(bits) ? 0x1p-24 : 0x1p-51);
+  return std::abs(scaled - whole) <= slack ? std::optional(amount) : std::nullopt;
+}
+
+std::optional<Amount> amount_of(ValueType type, uint64_t bits, uint64_t scale, uint64_t fraction) {
+  if (type == ValueType::float64) return amount_of_float(bits, scale, fraction);
+  if (type != ValueType::integer && type != ValueType::unsigned_integer) return {};
+  Amount value = value_as_integer(type, bits);
+  if (__builtin_mul_overflow(value, Amount{scale}, &value)) return {};
+  if (value < INT64_MIN || value > UINT64_MAX) return {};
+  return value * fraction;
+}
+
+// Tells a leap from a meter's ordinary steps before its load is known. A glitch departs by several
+// minutes' load, so a step that is no more than one minute's rise is not into or out of one.
+class Pace {
+ public:
+  // Whether the step to this reading is a leap. Readings must come in time order.
+  bool leaps_to(const Reading& reading) {
+    const int64_t minute = reading.time_ns / kThinningNs;
+    if (std::exchange(minute_, minute) != minute) {
+      rises_ = {rises_[1], last_ - minute_start_};
+      minute_start_ = last_;
+    }
+    // The lesser of two minutes, since one may have had a leap itself, or this minute so far.
+    const Amount usual =
+        std::max({std::min(rises_[0], rises_[1]), last_ - minute_start_, Amount{0}});
+    return reading.value - std::exchange(last_, reading.value) > usual;
+  }
+
+ private:
+  int64_t minute_ = INT64_MIN;
+  Amount last_ = 0;
+  Amount minute_start_ = 0;
+  std::array<Amount, 2> rises_{};
+};
+
+// Turns the samples of one range of time into readings, a series at a time.
+class ReadingFold final : public SeriesFold {
+ public:
+  using Visit = absl::FunctionRef<Status(MeterHistory&)>;
+
+  ReadingFold(const MeterScan& scan, Visit visit)
+      : scan_(scan), metering_(scan.metering), edges_(metering_.edges_ns), visit_(visit) {}
+
+  Status run(const Selection& range) {
+    WEIR_TRY(
+        declared_.read(scan_.snapshot, range, {}, metering_.quality, scan_.sensors, scan_.out));
+    Selection others = range;
+    std::erase_if(others.series, [&](SeriesId series) { return declared_.of(series).has_value(); });
+    WEIR_ASSIGN(undeclared_, read_undeclared_quality(scan_.snapshot, others, scan_.out));
+    return fold_series(scan_.snapshot, range, {}, *this, scan_.out);
+  }
+
+  void begin(SeriesId series) override {
+    history_.series = series;
+    const Sensor sensor =
+        scan_.sensors.find(scan_.snapshot.source(), scan_.snapshot.catalog().name(series));
+    history_.rules = rules_of(metering_, sensor, scan_.fraction, scan_.steps_ns);
+    history_.stops.clear();
+    history_.hitches.clear();
+    hitches_.emplace(history_.rules, history_.hitches);
+    history_.readings.clear();
+    history_.beside_edges.clear();
+    history_.left_out.assign(edges_.size() + 1, 0);
+    is_filtered_ = declared_.of(series).has_value();
+    quality_ = declared_.of(series).value_or(undeclared_.of(series));
+    slot_ = last_slot_ = 0;
+    week_ = INT64_MIN;
+  }
+
+  Status add(const Rows& rows, size_t row, size_t end) override {
+    for (; row < end; ++row) {
+      const int64_t time_ns = rows.time_ns[row];
+      while (slot_ < edges_.size() && time_ns > edges_[slot_]) ++slot_;
+      const SiblingState quality = quality_.state_at(time_ns);
+      const ValueType type = rows.type[row];
+      if (is_filtered_ && quality != kGoodQuality) {
+        history_.left_out[slot_] |= kBadQuality;
+      } else if (is_filler(history_.rules.fillers, type, rows.bits[row])) {
+        history_.left_out[slot_] |= kFiller;
+      } else if (const auto value =
+                     amount_of(type, rows.bits[row], metering_.scale, scan_.fraction)) {
+        append({.value = *value, .time_ns = time_ns, .is_unvouched = quality == kPoorQuality});
+      } else {
+        history_.left_out[slot_] |= kUnreadable;
+      }
+    }
+    return check_size(history_);
+  }
+
+  Status end() override {
+    hitches_->finish();
+    return visit_(history_);
+  }
+
+ private:
+  void append(Reading reading) {
+    hitches_->note(reading);
+    std::vector<Reading>& readings = history_.readings;
+    if (const int64_t week = week_of(reading.time_ns); std::exchange(week_, week) != week) {
+      week_first_ = readings.size();
+      pace_ = {};
+    } else if (Reading& before = readings.back(); before.value == reading.value) {
+      reading.other_ns = before.other_ns;
+      reading.repeats = before.repeats = true;
+    } else {
+      reading.other_ns = before.time_ns;
+    }
+    const bool leaps = pace_.leaps_to(reading);
+    const bool beside_leap = std::exchange(leapt_, leaps) || leaps;
+    const bool passes_edge = std::exchange(last_slot_, slot_) != slot_;
+    const bool beside_edge = std::exchange(passed_edge_, passes_edge) || passes_edge;
+    if (readings.size() < week_first_ + 2 || !adds_nothing(reading, beside_leap)) {
+      readings.push_back(reading);
+      return;
+    }
+    if (beside_edge) history_.beside_edges.push_back(readings.back());
+    reading.count += readings.back().count;
+    readings.back() = reading;
+  }
+
+  // Whether the newest reading may give way to `last`.
+  bool adds_nothing(const Reading& last, bool beside_leap) const {
+    const Reading& first = history_.readings.end()[-2];
+    const Reading& middle = history_.readings.back();
+    if (first.value == middle.value && middle.value == last.value) return true;
+    if (!is_within(2, last, kThinningNs)) return false;
+    const bool ends_standstill = middle.repeats && middle.value != last.value &&
+                                 Amount{middle.time_ns} - middle.other_ns > history_.rules.brief_ns;
+    if (first.value <= middle.value && middle.value <= last.value && !beside_leap &&
+        !ends_standstill) {
+      return true;
+    }
+    return is_within(kCrowdedMinuteReadings, last, kThinningNs) &&
+           is_within(kCrowdedDayReadings, last, kWeekNs / 7);
+  }
+
+  // Whether the newest `count` readings are all of the same minute or day as `last`.
+  bool is_within(size_t count, const Reading& last, int64_t length_ns) const {
+    const std::vector<Reading>& readings = history_.readings;
+    return readings.size() >= week_first_ + count &&
+           readings[readings.size() - count].time_ns / length_ns == last.time_ns / length_ns;
+  }
+
+  const MeterScan& scan_;
+  const Metering& metering_;
+  const std::vector<int64_t>& edges_;
+  const Visit visit_;
+  DeclaredQualities declared_;
+  SiblingFields undeclared_;
+
+  MeterHistory history_;
+  SiblingCursor quality_;
+  bool is_filtered_ = false;  // by that quality
+  size_t slot_ = 0;           // the first edge that is not before the last sample
+  Pace pace_;
+  std::optional<HitchFinder> hitches_;
+  int64_t week_ = 0;
+  size_t week_first_ = 0;  // its first reading
+  // Of the newest reading, and the step to it:
+  size_t last_slot_ = 0;
+  bool leapt_ = false;
+  bool passed_edge_ = false;
+};
+
+}  // namespace
+
+std::string spell_flags(uint16_t flags) {
+  static constexpr std::array kNames{
+      "missing", "gap",     "rollover",        "stray_zero", "reset",       "exchange",
+      "jump",    "suspect", "unreadable",      "glitch",     "bad_quality", "stuck",
+      "turn",    "filler",  "unknown_quality", "conflict"};
+  if (flags == 0) return "ok";
+  std::string text;
+  for (size_t bit = 0; bit < kNames.size(); ++bit) {
+    if ((flags >> bit & 1) != 0) (text += text.empty() ? "" : ",") += kNames[bit];
+  }
+  return text;
+}
+
+void ConflictTimes::add(std::span<const Stretch> more) {
+  std::vector<Stretch> all = std::exchange(stretches_, {});
+  all.insert(all.end(), more.begin(), more.end());
+  std::ranges::sort(all);
+  for (const Stretch& next : all) {
+    if (stretches_.empty() || stretches_.back().second < next.first) stretches_.push_back(next);
+    stretches_.back().second = std::max(stretches_.back().second, next.second);
+  }
+}
+
+std::optional<int64_t> ConflictTimes::first_in(int64_t from_ns, int64_t to_ns) const {
+  const auto first = std::ranges::lower_bound(stretches_, from_ns, {}, &Stretch::second);
+  if (first == stretches_.end() || first->first > to_ns) return std::nullopt;
+  return std::max(first->first, from_ns);
+}
+
+Status read_meters(const MeterScan& scan, const Selection& selection,
+                   absl::FunctionRef<Status(MeterHistory&)> visit) {
+  return ReadingFold(scan, visit).run(selection);
+}
+
+Status check_size(const MeterHistory& history) {
+  if (history.readings.size() + history.hitches.size() <= kReadingsMax) return ok();
+  return too_large("a series has over {} readings to check: shorten the period, or leave it out",
+                   kReadingsMax);
+}
+
+}  // namespace weir

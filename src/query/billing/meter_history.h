@@ -1,0 +1,119 @@
+// Turns the samples of a register into readings, and thins them out.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <algorithm>
+
+#include "query/billing/meter_rules.h"
+
+namespace weir {
+
+// What happened to a meter. The names are those of docs/use/billing.md.
+enum MeterFlag : uint16_t {
+  kMissing = 1 << 0,
+  kGap = 1 << 1,
+  kRollover = 1 << 2,
+  kStrayZero = 1 << 3,
+  kReset = 1 << 4,
+  kExchange = 1 << 5,
+  kJump = 1 << 6,
+  kSuspect = 1 << 7,
+  kUnreadable = 1 << 8,
+  kGlitch = 1 << 9,
+  kBadQuality = 1 << 10,
+  kStuck = 1 << 11,
+  kTurn = 1 << 12,
+  kFiller = 1 << 13,
+  kUnknownQuality = 1 << 14,
+  kConflict = 1 << 15,
+};
+inline constexpr uint16_t kStray = kStrayZero | kGlitch;  // a reading with one of these is ignored
+inline constexpr uint16_t kRiseUnknown = kReset | kExchange | kJump | kSuspect | kTurn;
+
+// "ok", or the names with commas between.
+std::string spell_flags(uint16_t flags);
+
+// Weeks are numbered from the one that starts at time zero.
+inline constexpr int64_t kWeekNs = Duration(7 * 24h).count();
+inline int64_t week_of(int64_t time_ns) { return time_ns / kWeekNs - (time_ns % kWeekNs < 0); }
+inline int64_t start_of_week(int64_t week) {
+  return static_cast<int64_t>(std::clamp<Amount>(Amount{week} * kWeekNs, INT64_MIN, INT64_MAX));
+}
+
+struct Reading {
+  Amount value = 0;
+  int64_t time_ns = 0;
+  uint64_t count = 1;            // with the readings just before it that were thinned out
+  int64_t other_ns = INT64_MIN;  // of the last sample before it in its week with another value
+  bool repeats = false;          // a sample beside it in its week has the same value
+  bool is_unvouched = false;     // its key has a quality field, which does not say that it is good
+  // The verdict:
+  uint16_t flags = 0;    // of the reading, and of the step that leads to it
+  bool may_lag = false;  // perhaps frozen, so no period may start or end with it
+};
+
+// From one reading to the next that is not stray, unless that has a flag of kRiseUnknown.
+inline Amount rise_between(const Reading& from, const Reading& to, Amount modulus) {
+  return to.value - from.value + ((to.flags & kRollover) != 0 ? modulus : 0);
+}
+
+// A standstill that nothing vouches for, as far as it was read (meter_standstills.h).
+struct Stop {
+  Amount value = 0;
+  int64_t first_ns = 0;
+  int64_t last_ns = 0;
+  int64_t lags_through_ns = 0;
+  bool is_abrupt = false;
+};
+
+// When a meter's samples are in conflict (meter_conflicts.h).
+class ConflictTimes {
+ public:
+  using Stretch = std::pair<int64_t, int64_t>;  // its first and last time
+
+  void add(std::span<const Stretch> more);
+  // The first such time in this range.
+  std::optional<int64_t> first_in(int64_t from_ns, int64_t to_ns) const;
+
+ private:
+  std::vector<Stretch> stretches_;  // in order, and apart
+};
+
+// A fast meter is thinned to about two readings a minute, and an idle one to the ends of its
+// standstill. Both sides of every fall and leap stay. What stays of a week depends on the samples
+// of that week alone.
+struct MeterHistory {
+  SeriesId series = 0;
+  MeterRules rules;
+  std::vector<Reading> readings;  // in time order
+  // Those next to an edge of the period that were thinned out. Each counts from the last of
+  // `readings` before it.
+  std::vector<Reading> beside_edges;
+  std::vector<Stop> hitches;  // see meter_hitches.h
+  std::vector<Stop> stops;    // those that make a reading lag, some more than once
+  // kUnreadable, kBadQuality and kFiller, for samples that gave no reading. Entry i is for the
+  // times up to and including edge i, and the last is for those after the period.
+  std::vector<uint16_t> left_out;
+  ConflictTimes conflicts;
+};
+
+// What the meters of a scan share. Amounts are `fraction` times the scaled register; if that is 1,
+// a sample that is not whole after scaling is unreadable.
+struct MeterScan {
+  const Snapshot& snapshot;
+  const Metering& metering;
+  const SensorCatalog& sensors;
+  uint64_t fraction;
+  std::span<const int64_t> steps_ns;  // see `rules_of`
+  PageBuilder& out;
+};
+
+// Visits each selected series in turn.
+Status read_meters(const MeterScan& scan, const Selection& selection,
+                   absl::FunctionRef<Status(MeterHistory&)> visit);
+
+// Refuses a history that would take too much memory.
+Status check_size(const MeterHistory& history);
+
+}  // namespace weir

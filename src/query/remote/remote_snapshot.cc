@@ -1,0 +1,243 @@
+#include "query/remote/remote_snapshot.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <numeric>
+#include <thread>
+
+#include "query/names/name_transfer.h"
+
+namespace weir {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// How long a replica may be silent at first. It doubles with each failure, so that a replica that
+// is merely slow gets to finish.
+constexpr Duration kPatience = 1s;
+constexpr int kScanFailuresMax = 6;
+// Long enough for an election at a plant; short enough that a client hears 503 before it gives up.
+constexpr Duration kPinEffort = 2s;
+
+// Whether another replica might do better.
+bool is_the_replicas_fault(const Status& error) {
+  return !absl::IsInvalidArgument(error) && !absl::IsOutOfRange(error) &&
+         !absl::IsFailedPrecondition(error);
+}
+
+std::pair<SeriesId, int64_t> place_of(const Page& page, size_t row) {
+  return {page.series[row], page.time_ns[row]};
+}
+
+}  // namespace
+
+RemoteSnapshot::RemoteSnapshot(ReplicaLinks& links, SourceLocation location, PinRequest request)
+    : links_(links), location_(std::move(location)), request_(std::move(request)) {}
+
+RemoteSnapshot::~RemoteSnapshot() {
+  if (holder_) links_.release(url_of(*holder_), holder_->lease);
+}
+
+Result<std::unique_ptr<RemoteSnapshot>> RemoteSnapshot::pin(ReplicaLinks& links,
+                                                            SourceLocation location,
+                                                            PinRequest request) {
+  std::unique_ptr<RemoteSnapshot> snapshot(
+      new RemoteSnapshot(links, std::move(location), std::move(request)));
+  WEIR_ASSIGN(snapshot->facts_, snapshot->pin_somewhere({}));
+  snapshot->request_.as_of = snapshot->facts_.position;
+  snapshot->request_.names.reset();
+  snapshot->request_.early_scan.reset();
+  snapshot->request_.is_only_scan = false;
+  return snapshot;
+}
+
+Result<PinReply> RemoteSnapshot::pin_at(size_t replica, Duration patience) {
+  const std::string& url = location_.replicas[replica].url;
+  WEIR_ASSIGN(auto tether, links_.tether_to(url, patience));
+  request_.tether = tether->id;
+  WEIR_ASSIGN(ReplicaLinks::Call call, links_.call(url, request_, patience));
+  Frame frame;
+  WEIR_TRY(call.next(frame));
+  if (frame.kind != FrameKind::head) return corrupt("a pin without a reply");
+  absl::Cleanup abandon = [&] { links_.drop_tether(url); };
+  WEIR_ASSIGN(PinReply reply, tagged::decode<PinReply>(frame.body));
+  WEIR_TRY(receive_names(call, reply.names));
+  const Result<ScanRequest> scan = early_scan_of(request_, reply);
+  if (scan.ok()) {
+    early_.emplace(tagged::encode(*scan), Holder{replica, reply.lease, reply.catalog_id},
+                   std::move(call));
+  } else {
+    WEIR_TRY(call.next(frame));
+  }
+  std::move(abandon).Cancel();
+  tethers_.push_back(std::move(tether));
+  return reply;
+}
+
+Result<PinReply> RemoteSnapshot::pin_somewhere(std::optional<size_t> try_last) {
+  const std::vector<ReplicaAddress>& replicas = location_.replicas;
+  std::vector<size_t> order(replicas.size());
+  std::iota(order.begin(), order.end(), 0);
+  const auto give_up = Clock::now() + kPinEffort;
+  for (Duration pause = 5ms, patience = kPatience;; pause *= 2, patience = 2 * kPatience) {
+    std::ranges::stable_partition(order, [&](size_t replica) {
+      return replica != try_last && !links_.failed_lately(replicas[replica].url);
+    });
+    std::string reasons;
+    for (const size_t replica : order) {
+      auto reply = pin_at(replica, patience);
+      // The rows read so far and the rest would come from two different histories.
+      if (reply.ok() && holder_ && reply->erasure != facts_.erasure) {
+        links_.release(replicas[replica].url, reply->lease);
+        reply = unavailable("it has not erased the same rows as when the query began");
+      }
+      if (reply.ok()) {
+        holder_ = {replica, reply->lease, reply->catalog_id};
+        return reply;
+      }
+      reasons += fmt::format("; {}: {}", replicas[replica].node, message_of(reply.status()));
+    }
+    // Even a slow first round is followed by a second.
+    if (patience > kPatience && Clock::now() + pause > give_up) {
+      return unavailable("no replica can answer for {}{}", source(), reasons);
+    }
+    std::this_thread::sleep_for(pause);
+  }
+}
+
+const std::string& RemoteSnapshot::url_of(const Holder& holder) const {
+  return location_.replicas[holder.replica].url;
+}
+
+RemoteSnapshot::Holder RemoteSnapshot::holder() {
+  const std::scoped_lock lock(mutex_);
+  return *holder_;
+}
+
+Status RemoteSnapshot::move_from(const Holder& failed) {
+  const std::scoped_lock lock(mutex_);
+  if (holder_->lease != failed.lease) return ok();
+  WEIR_TRY(pin_somewhere(failed.replica).status());
+  links_.release(url_of(failed), failed.lease);
+  return ok();
+}
+
+template <class Reply>
+Result<Reply> RemoteSnapshot::ask_holder(const std::function<Result<Reply>(const Holder&)>& ask) {
+  const Holder first = holder();
+  if (auto reply = ask(first); reply.ok()) return reply;
+  WEIR_TRY(move_from(first));
+  return ask(holder());
+}
+
+Result<Names> RemoteSnapshot::names(const NamesWanted& wanted) {
+  return ask_holder<Names>([&](const Holder& at) -> Result<Names> {
+    WEIR_ASSIGN(ReplicaLinks::Call call,
+                links_.call(url_of(at), NamesRequest{at.lease, wanted}, kPatience));
+    Frame frame;
+    WEIR_TRY(call.next(frame));
+    if (frame.kind != FrameKind::head) return corrupt("series names are missing");
+    WEIR_ASSIGN(Names names, tagged::decode<Names>(frame.body));
+    WEIR_TRY(receive_names(call, names));
+    WEIR_TRY(call.next(frame));
+    return names;
+  });
+}
+
+Result<std::vector<AuditEvent>> RemoteSnapshot::audit() {
+  return ask_holder<std::vector<AuditEvent>>([&](const Holder& at) {
+    return links_.ask<std::vector<AuditEvent>>(url_of(at), AuditRequest{at.lease}, kPatience);
+  });
+}
+
+bool RemoteSnapshot::has_begun(const ScanRequest& request, uint64_t catalog_id) {
+  const std::scoped_lock lock(mutex_);
+  return early_ && early_->holder.catalog_id == catalog_id &&
+         early_->request == tagged::encode(request);
+}
+
+auto RemoteSnapshot::take_early_scan(const ScanRequest& request, uint64_t catalog_id)
+    -> std::optional<EarlyScan> {
+  if (!has_begun(request, catalog_id)) return {};
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(early_, std::nullopt);
+}
+
+Status RemoteScan::begin() {
+  if (auto early = snapshot_.take_early_scan(request_, numbering_.catalog_id)) {
+    holder_ = early->holder;
+    request_.lease = holder_.lease;
+    call_ = std::move(early->call);
+    return ok();
+  }
+  // A scan resumes at the start of the series that it was in; `next` drops the repeats.
+  std::vector<SeriesId>& series = request_.selection.series;
+  if (last_) series.erase(series.begin(), std::ranges::lower_bound(series, last_->first));
+  repeats_left_ = rows_at_last_;
+  holder_ = snapshot_.holder();
+  request_.lease = holder_.lease;
+  request_.names.reset();
+  if (holder_.catalog_id != numbering_.catalog_id) {
+    std::string& names = request_.names.emplace();
+    for (const SeriesId id : series) append_name(names, numbering_.name(id));
+  }
+  WEIR_ASSIGN(call_, snapshot_.links_.call(snapshot_.url_of(holder_), request_,
+                                           kPatience * (1 << failures_)));
+  return ok();
+}
+
+Result<bool> RemoteScan::read(Page& page) {
+  // Another scan may have waited for that replica in vain since.
+  if (std::exchange(asked_ahead_, false) && snapshot_.holder().lease != holder_.lease)
+    call_.reset();
+  if (!call_) WEIR_TRY(begin());
+  WEIR_TRY(call_->next(frame_));
+  if (frame_.kind == FrameKind::end) return false;
+  WEIR_TRY(decode_page(frame_.body, request_.wanted_cells, page));
+  const std::vector<SeriesId>& asked = request_.selection.series;
+  const auto unknown = [&](SeriesId id) { return asked.empty() || id > asked.back(); };
+  if (std::ranges::any_of(page.series, unknown)) return corrupt("a row of an unknown series");
+  return true;
+}
+
+size_t RemoteScan::skip_repeats(const Page& page) {
+  size_t row = 0;
+  for (; row < page.size() && repeats_left_ > 0; ++row) {
+    if (place_of(page, row) > last_) break;
+    if (place_of(page, row) == last_) --repeats_left_;
+  }
+  return row;
+}
+
+void RemoteScan::note_given(const Page& page, size_t first_row) {
+  const auto last = place_of(page, page.size() - 1);
+  if (std::exchange(last_, last) != last) rows_at_last_ = 0;
+  for (size_t row = page.size(); row > first_row && place_of(page, row - 1) == last; --row) {
+    ++rows_at_last_;
+  }
+  repeats_left_ = 0;
+}
+
+Result<std::optional<size_t>> RemoteScan::next(Page& page) {
+  while (true) {
+    const Result<bool> more = read(page);
+    if (!more.ok()) {
+      call_.reset();
+      if (!is_the_replicas_fault(more.status())) return at(snapshot_.source(), more.status());
+      if (++failures_ > kScanFailuresMax) {
+        return unavailable("{}: {}", snapshot_.source(), message_of(more.status()));
+      }
+      WEIR_TRY(snapshot_.move_from(holder_));
+      continue;
+    }
+    if (!*more) return std::nullopt;
+    const size_t row = skip_repeats(page);
+    if (row == page.size()) continue;
+    note_given(page, row);
+    failures_ = 0;
+    return row;
+  }
+}
+
+}  // namespace weir

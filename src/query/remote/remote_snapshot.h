@@ -1,0 +1,106 @@
+// One source as one query sees it: a snapshot pinned on a replica, which moves to another replica,
+// at the same position and with the same rows erased, if that one fails.
+#pragma once
+
+#include <mutex>
+
+#include "query/names/numbering.h"
+#include "query/remote/replica_links.h"
+
+namespace weir {
+
+// Thread-safe. Destroying it releases the pin.
+class RemoteSnapshot {
+ public:
+  // Tries the replicas in turn for a few seconds, then gives `unavailable`.
+  static Result<std::unique_ptr<RemoteSnapshot>> pin(ReplicaLinks& links, SourceLocation location,
+                                                     PinRequest request);
+  ~RemoteSnapshot();
+
+  const std::string& source() const { return location_.source; }
+  // Of the first pin, which a move never changes.
+  const PinReply& facts() const { return facts_; }
+
+  // The names that came with the pin, once.
+  Names take_names() { return std::move(facts_.names); }
+
+  // After a move, they may be of another catalog than that of `facts`.
+  Result<Names> names(const NamesWanted& wanted);
+  Result<std::vector<AuditEvent>> audit();
+
+  // Whether the answer to `request` is on its way already, for the first RemoteScan that asks.
+  bool has_begun(const ScanRequest& request, uint64_t catalog_id);
+
+ private:
+  friend class RemoteScan;
+
+  struct Holder {
+    size_t replica = 0;
+    LeaseId lease = 0;
+    uint64_t catalog_id = 0;
+  };
+
+  struct EarlyScan {
+    std::string request;  // encoded, without a lease
+    Holder holder;
+    ReplicaLinks::Call call;
+  };
+
+  RemoteSnapshot(ReplicaLinks& links, SourceLocation location, PinRequest request);
+
+  const std::string& url_of(const Holder& holder) const;
+  Holder holder();
+  // Does nothing if another thread has moved on from `failed` already.
+  Status move_from(const Holder& failed);
+  Result<PinReply> pin_somewhere(std::optional<size_t> try_last);
+  Result<PinReply> pin_at(size_t replica, Duration patience);
+  std::optional<EarlyScan> take_early_scan(const ScanRequest& request, uint64_t catalog_id);
+  // Tries a second replica if the first fails.
+  template <class Reply>
+  Result<Reply> ask_holder(const std::function<Result<Reply>(const Holder&)>& ask);
+
+  ReplicaLinks& links_;
+  SourceLocation location_;
+  PinRequest request_;
+  PinReply facts_;
+  std::mutex mutex_;
+  std::vector<std::shared_ptr<const ReplicaLinks::Tether>> tethers_;  // of each pin
+  std::optional<Holder> holder_;
+  std::optional<EarlyScan> early_;
+};
+
+// Gives each row of a scan exactly once, or an error, whatever happens to the replicas.
+class RemoteScan {
+ public:
+  // The request's lease and names are filled in here. Its series, and those of the pages, are in
+  // `numbering`.
+  RemoteScan(RemoteSnapshot& snapshot, ScanRequest request, Numbering numbering)
+      : snapshot_(snapshot), request_(std::move(request)), numbering_(std::move(numbering)) {}
+
+  // Has the replica start before `next` is called. If that fails, `next` tries again.
+  bool ask_ahead() { return asked_ahead_ = begin().ok(); }
+
+  // The index in `page` of the first new row; nothing at the end.
+  Result<std::optional<size_t>> next(Page& page);
+
+ private:
+  Status begin();
+  Result<bool> read(Page& page);
+  size_t skip_repeats(const Page& page);
+  void note_given(const Page& page, size_t first_row);
+
+  RemoteSnapshot& snapshot_;
+  ScanRequest request_;
+  Numbering numbering_;
+  RemoteSnapshot::Holder holder_;
+  std::optional<ReplicaLinks::Call> call_;
+  bool asked_ahead_ = false;
+  Frame frame_;
+  // Of the last row given. Corrections and deletions may have any number of rows in one place.
+  std::optional<std::pair<SeriesId, int64_t>> last_;
+  uint64_t rows_at_last_ = 0;
+  uint64_t repeats_left_ = 0;  // of those, in the answer being read
+  int failures_ = 0;           // since that row
+};
+
+}  // namespace weir

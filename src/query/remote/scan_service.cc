@@ -1,0 +1,335 @@
+#include "query/remote/scan_service.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/await.h"
+#include "base/hash.h"
+#include "base/tagged.h"
+#include "base/wall.h"
+#include "base/wire.h"
+#include "query/delivery.h"
+#include "query/names/name_transfer.h"
+#include "query/names/numbering.h"
+#include "query/remote/pinning.h"
+#include "query/sensors/sensor_history.h"
+
+namespace weir {
+namespace {
+
+constexpr Duration kAnswerWithoutLeaseMax = 1min;
+constexpr Duration kSensorsWaitMax = 500ms;  // half of a worker's patience
+// A worker takes about 50 ms to fetch and split this many names, which later statements repay.
+constexpr size_t kNamesWorthKeepingMax = 100'000;
+
+std::vector<SeriesId> series_to_scan_early(const PinRequest& request, const PinReply& reply) {
+  if (!request.early_scan || !request.names) return {};
+  const std::vector<SeriesId>& listed = request.early_scan->selection.series;
+  if (listed.empty()) {
+    const auto& matches = reply.names.matches;
+    return matches && matches->size() <= PinRequest::kEarlySeriesMax ? *matches : listed;
+  }
+  const bool knows_all =
+      request.names->catalog_id == reply.catalog_id && request.names->known == reply.series_count;
+  return knows_all ? listed : std::vector<SeriesId>();
+}
+
+bool needs_status_first(const PinRequest& request) {
+  return request.early_scan && depends_on_delivery(request.early_scan->kind);
+}
+
+bool needs_lease(const PinRequest& request, const PinReply& reply) {
+  const bool matches_nothing = reply.names.matches && reply.names.matches->empty();
+  return !request.is_only_scan || (reply.scanned.empty() && !matches_nothing);
+}
+
+// The log's hash covers one lineage, and each break says what is read of those before it.
+uint64_t history_of(const Snapshot& snapshot) {
+  uint64_t sum = checksum(wire::encode(snapshot.last().landmark()));
+  for (const ShownBreak& shown : snapshot.breaks()) {
+    const LineageBreak& facts = shown.facts;
+    sum = checksum(wire::encode(std::pair(Range{facts.old_last, facts.new_after}, facts.wall_ns)),
+                   sum);
+  }
+  return sum / 2;  // positive as a BIGINT
+}
+
+// Marks of release 0.2.0 or earlier do not name their history. But a plant that is restored holds
+// an election before it uses a position again, and no mark covers a leader of later than its time.
+Status check_age_of_mark(const Snapshot& snapshot, int64_t marked_ns) {
+  constexpr Duration kSlack = 1s;  // the office took up to a file interval off that time
+  const std::optional<int64_t> elected_ns = snapshot.elected_ns();
+  if (!elected_ns || *elected_ns <= add_saturating(marked_ns, kSlack.count())) return ok();
+  return refused(
+      "the mark is of {}, but what this site has at position {} was written after {}. So the plant "
+      "may have been restored since. {}",
+      format_wall(marked_ns), snapshot.position(), format_wall(*elected_ns), kConvertMarkAdvice);
+}
+
+Result<SensorHistory::CatalogPtr> sensors_for(const ScanRequest& request, const Sources& sources) {
+  Result<SensorHistory::CatalogPtr> sensors = sources.sensors().catalog(request.sensors);
+  // The worker's node may have been the first to hear of an import.
+  for (const Duration until = monotonic_now() + kSensorsWaitMax;
+       absl::IsNotFound(sensors.status()) && !request.sensors_are_past &&
+       monotonic_now() < until;) {
+    std::this_thread::sleep_for(5ms);
+    sensors = sources.sensors().catalog(request.sensors);
+  }
+  if (!absl::IsNotFound(sensors.status())) return sensors;
+  if (!request.sensors_are_past) return unavailable("it has yet to copy the sensor catalog");
+  return refused(
+      "{}, which the mark names. Import that version at the office and ask there, or pair the mark "
+      "with another by convert_mark()",
+      message_of(sensors.status()));
+}
+
+Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request,
+                 const Sources& sources) {
+  WEIR_ASSIGN(const SensorHistory::CatalogPtr sensors, sensors_for(request, sources));
+  if (request.as_of) {
+    WEIR_ASSIGN(snapshot, request.registered
+                              ? snapshot->rewound(*request.as_of, *request.registered)
+                              : snapshot->as_of(*request.as_of));
+  }
+  if (request.history && *request.history != history_of(*snapshot)) {
+    return refused(
+        "the mark is of another history than this site has at position {}, or that has expired. "
+        "After a restore, a mark holds only where it was taken, and only if that site still has "
+        "what it marked",
+        snapshot->position());
+  }
+  if (request.marked_ns) WEIR_TRY(check_age_of_mark(*snapshot, *request.marked_ns));
+  WEIR_ASSIGN(snapshot, snapshot->for_query(request.erasure));
+  std::vector<SeriesId>& series = request.selection.series;
+  if (std::ranges::adjacent_find(series, std::greater_equal()) != series.end()) {
+    return invalid("a scan's series must be sorted");
+  }
+  const auto scan = [&](std::vector<SeriesId> own, PageSink& pages) {
+    std::erase_if(own, [&](SeriesId id) { return !snapshot->has_series(id); });
+    const Selection selection{std::move(own), request.selection.from_ns, request.selection.to_ns};
+    return run_scan(*snapshot, selection, request.kind, pages, *sensors);
+  };
+  if (!request.names) return scan(std::move(series), sink);
+  return scan_by_name(snapshot->catalog(), series, *request.names, scan, sink);
+}
+
+}  // namespace
+
+ScanService::ScanService(Runtime& runtime, Sources& sources, HttpServer& peer_http)
+    : runtime_(runtime), sources_(sources) {
+  peer_http.route("GET", kScanPath, Role::admin, [this](HttpRequest& request) {
+    const WorkerId worker = request.parameter("worker");
+    return HttpResponse{.upgrade = [this, worker](Socket& socket) { serve(socket, worker); }};
+  });
+  runtime_.post([this] { expire_leases(); });
+}
+
+void ScanService::serve(Socket& socket, const WorkerId& worker) {
+  Connection connection(socket, worker);
+  {
+    const std::scoped_lock lock(mutex_);
+    connections_.insert(&connection);
+  }
+  const absl::Cleanup forget = [&] {
+    const std::scoped_lock lock(mutex_);
+    connections_.erase(&connection);
+  };
+  // A worker reads as slowly as its client does, so only the deadline limits a write.
+  socket.set_timeout(0s);
+  for (Status served; served.ok();) {
+    connection.writer.run([&] {
+      Frame frame;
+      do {
+        served = serve_next(connection, frame);
+      } while (served.ok() && !connection.writer.is_worth_replacing());
+    });
+  }
+}
+
+Status ScanService::serve_next(Connection& connection, Frame& frame) {
+  WEIR_TRY(read_frame(connection.socket, frame));
+  WEIR_ASSIGN(ReplicaRequest request, tagged::decode<ReplicaRequest>(frame.body));
+  const auto handle = [&]<class Request>(Request& message) {
+    if constexpr (std::is_same_v<Request, ReleaseRequest>) {
+      release(message.lease);
+      return ok();
+    } else {
+      connection.deadline = runtime_.now() + kAnswerWithoutLeaseMax;
+      connection.writer.begin();
+      return connection.writer.finish(answer(message, connection));
+    }
+  };
+  WEIR_TRY(std::visit(handle, request));
+  connection.deadline = Duration::max();
+  return ok();
+}
+
+// A lineage assigns the ids. After a break, no two catalogs are known to agree.
+uint64_t ScanService::catalog_id_of(const Snapshot& snapshot) {
+  if (snapshot.has_plant_ids()) return snapshot.lineage();
+  const std::scoped_lock lock(mutex_);
+  const auto [entry, added] = catalog_ids_.try_emplace(snapshot.shared_catalog());
+  if (added) {
+    entry->second = runtime_.random();
+    std::erase_if(catalog_ids_, [](const auto& other) { return other.first.expired(); });
+  }
+  return entry->second;
+}
+
+Names ScanService::names_of(const std::string& source, const Snapshot& snapshot,
+                            const NamesWanted& wanted) {
+  std::unique_lock lock(mutex_);
+  NameIndex& index = indexes_[source];
+  lock.unlock();
+  Names names{.catalog_id = catalog_id_of(snapshot)};
+  const SeriesId known = wanted.catalog_id == names.catalog_id ? wanted.known : 0;
+  const size_t lacked = snapshot.series_count() - std::min(known, snapshot.series_count());
+  names.matches = index.find(snapshot, wanted.match,
+                             lacked > kNamesWorthKeepingMax ? lacked / 2 : NameMatch::kSeriesMax);
+  if (!names.matches) names.first = known;
+  names.absent.assign(snapshot.absent().begin(), snapshot.absent().end());
+  return names;
+}
+
+PinReply ScanService::describe(const Snapshot& snapshot, const PinRequest& request) {
+  PinReply reply{.position = snapshot.position(),
+                 .breaks = snapshot.breaks(),
+                 .series_count = snapshot.series_count(),
+                 .registered = snapshot.registered(),
+                 .erasure = snapshot.erasure(),
+                 .catalog_id = catalog_id_of(snapshot),
+                 .history = history_of(snapshot)};
+  reply.absent_count = snapshot.absent().size();
+  if (request.names) reply.names = names_of(request.source, snapshot, *request.names);
+  reply.scanned = series_to_scan_early(request, reply);
+  return reply;
+}
+
+std::optional<Status> ScanService::answer_from(const SnapshotPtr& expected, Pinning& pinning,
+                                               const PinRequest& request, Connection& connection) {
+  AnswerWriter& writer = connection.writer;
+  Result<SnapshotPtr> snapshot = expected;
+  if (request.as_of && *request.as_of != expected->position()) {
+    snapshot = expected->as_of(*request.as_of);
+  }
+  if (!snapshot.ok()) return snapshot.status();
+  if (request.names && !request.names->match.key_prefix.empty()) writer.expect_long();
+  PinReply reply = describe(**snapshot, request);
+  if (needs_status_first(request)) reply.status = pinning.outcome()->status;
+  Result<ScanRequest> scan = early_scan_of(request, reply);
+  if (!scan.ok()) reply.scanned.clear();
+  bool superseded = false;
+  const auto send_reply = [&] {
+    const Result<PinnedSource>& pinned = pinning.outcome();
+    WEIR_TRY(pinned.status());
+    superseded = pinned->snapshot != expected;
+    if (superseded) return unavailable("a later snapshot was pinned");
+    reply.status = pinned->status;
+    reply.directories = pinned->directories;
+    if (needs_lease(request, reply)) {
+      WEIR_ASSIGN(reply.lease, grant(request, *snapshot, connection));
+    }
+    if (!request.names) return writer.head(tagged::encode(reply));
+    return send_names(**snapshot, reply.names, [&] { return tagged::encode(reply); }, writer);
+  };
+  HeldSink sink(pinning, send_reply, writer);
+  Status scanned;
+  if (scan.ok()) {
+    writer.want_cells(scan->wanted_cells);
+    scanned = scan_into(sink, *snapshot, *scan, sources_);
+  }
+  const Status released = sink.release();
+  if (superseded) return std::nullopt;
+  return released.ok() ? scanned : released;
+}
+
+Result<std::string> ScanService::answer(const PinRequest& request, Connection& connection) {
+  connection.deadline = runtime_.now() + std::clamp<Duration>(request.lease, 0s, 24h);
+  const bool scans_while_confirming =
+      request.early_scan && !request.as_of && !needs_status_first(request);
+  Pinning pinning(runtime_, sources_, request.source, scans_while_confirming);
+  std::optional<Status> answered;
+  if (const SnapshotPtr guess = pinning.guess()) {
+    answered = answer_from(guess, pinning, request, connection);
+  }
+  if (!answered) {
+    WEIR_TRY(pinning.outcome().status());
+    answered = answer_from(pinning.outcome()->snapshot, pinning, request, connection);
+  }
+  WEIR_TRY(answered.value());
+  return "";
+}
+
+Result<std::string> ScanService::answer(ScanRequest& request, Connection& connection) {
+  WEIR_ASSIGN(const Lease lease, leased(request.lease, connection));
+  if (request.selection.series.size() > PinRequest::kEarlySeriesMax)
+    connection.writer.expect_long();
+  connection.writer.want_cells(request.wanted_cells);
+  WEIR_TRY(scan_into(connection.writer, lease.snapshot, request, sources_));
+  return "";
+}
+
+Result<std::string> ScanService::answer(const NamesRequest& request, Connection& connection) {
+  WEIR_ASSIGN(const Lease lease, leased(request.lease, connection));
+  connection.writer.expect_long();
+  Names names = names_of(lease.source, *lease.snapshot, request.wanted);
+  WEIR_TRY(
+      send_names(*lease.snapshot, names, [&] { return tagged::encode(names); }, connection.writer));
+  return "";
+}
+
+Result<std::string> ScanService::answer(const AuditRequest& request, Connection& connection) {
+  if (request.lease) {
+    WEIR_ASSIGN(const Lease lease, leased(*request.lease, connection));
+    return tagged::encode(lease.snapshot->audit());
+  }
+  WEIR_ASSIGN(const std::vector<AuditEvent> events,
+              await<Result<std::vector<AuditEvent>>>(runtime_, 5s, [this](auto reply) {
+                sources_.read_office_audit(std::move(reply));
+              }));
+  return tagged::encode(events);
+}
+
+Result<LeaseId> ScanService::grant(const PinRequest& request, SnapshotPtr snapshot,
+                                   const Connection& connection) {
+  const std::scoped_lock lock(mutex_);
+  if (leases_.size() >= kLeasesMax) return unavailable("{} snapshots are pinned", kLeasesMax);
+  // Random, so that a restarted node honours no lease of its former life.
+  const LeaseId lease = runtime_.random();
+  leases_[lease] = {request.source, std::move(snapshot), connection.deadline, request.tether};
+  return lease;
+}
+
+Result<ScanService::Lease> ScanService::leased(LeaseId lease, Connection& connection) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = leases_.find(lease);
+  if (found == leases_.end()) return unavailable("the snapshot is no longer pinned");
+  connection.deadline = found->second.until;
+  return found->second;
+}
+
+void ScanService::release(LeaseId lease) {
+  const std::scoped_lock lock(mutex_);
+  leases_.erase(lease);
+}
+
+// Those of workers that were killed, or whose node is paused and so cannot kill them.
+void ScanService::expire_leases() {
+  const Duration now = runtime_.now();
+  runtime_.on_lane("leases", [this, now] {
+    const std::scoped_lock lock(mutex_);
+    std::set<std::string_view> workers;
+    for (Connection* connection : connections_) {
+      workers.insert(connection->worker);
+      if (connection->deadline.load() < now) connection->socket.shut_down();
+    }
+    std::erase_if(leases_, [&](const auto& lease) {
+      return lease.second.until < now || !workers.contains(lease.second.worker);
+    });
+  });
+  runtime_.after(5s, [this] { expire_leases(); });
+}
+
+}  // namespace weir

@@ -1,0 +1,72 @@
+// A replica's side of SQL: leases pinned snapshots to workers, and runs their scans.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "net/http_server.h"
+#include "query/names/name_index.h"
+#include "query/remote/answer_writer.h"
+
+namespace weir {
+
+class Pinning;
+
+// Each connection is served by its own threads (answer_writer.h), and never on the loop.
+class ScanService {
+ public:
+  static constexpr size_t kLeasesMax = 16384;
+
+  // Adds its route to `peer_http`, which must stop first.
+  ScanService(Runtime& runtime, Sources& sources, HttpServer& peer_http);
+
+ private:
+  struct Lease {
+    std::string source;
+    SnapshotPtr snapshot;
+    Duration until;
+    WorkerId worker;
+  };
+
+  struct Connection {
+    Connection(Socket& own, WorkerId id) : socket(own), worker(std::move(id)), writer(own) {}
+
+    Socket& socket;
+    const WorkerId worker;
+    AnswerWriter writer;
+    // It is cut if the answer in progress has not ended by then.
+    std::atomic<Duration> deadline = Duration::max();
+  };
+
+  void serve(Socket& socket, const WorkerId& worker);
+  Status serve_next(Connection& connection, Frame& frame);
+  Result<std::string> answer(const PinRequest& request, Connection& connection);
+  Result<std::string> answer(ScanRequest& request, Connection& connection);
+  Result<std::string> answer(const AuditRequest& request, Connection& connection);
+  Result<std::string> answer(const NamesRequest& request, Connection& connection);
+  // Nothing, with nothing sent, if the pin settles on another snapshot than `expected`.
+  std::optional<Status> answer_from(const SnapshotPtr& expected, Pinning& pinning,
+                                    const PinRequest& request, Connection& connection);
+  PinReply describe(const Snapshot& snapshot, const PinRequest& request);
+  uint64_t catalog_id_of(const Snapshot& snapshot);
+  Names names_of(const std::string& source, const Snapshot& snapshot, const NamesWanted& wanted);
+
+  Result<LeaseId> grant(const PinRequest& request, SnapshotPtr snapshot,
+                        const Connection& connection);
+  // The connection's answer must then end with the lease.
+  Result<Lease> leased(LeaseId lease, Connection& connection);
+  void release(LeaseId lease);
+  void expire_leases();
+
+  Runtime& runtime_;
+  Sources& sources_;
+  std::mutex mutex_;
+  std::map<LeaseId, Lease> leases_;
+  std::set<Connection*> connections_;
+  std::map<std::string, NameIndex> indexes_;  // by source
+  std::map<std::weak_ptr<const Catalog>, uint64_t, std::owner_less<>> catalog_ids_;
+};
+
+}  // namespace weir

@@ -1,0 +1,43 @@
+// Feeds a computation one series at a time, with the neighbours of its time range.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "query/scan/scans.h"
+
+namespace weir {
+
+class SeriesFold {
+ public:
+  virtual ~SeriesFold() = default;
+
+  // For every selected series, even one without rows: `begin`, its rows in time order, `end`.
+  virtual void begin(SeriesId series) = 0;
+  virtual Status add(const Rows& rows, size_t begin, size_t end) = 0;
+  virtual Status end() = 0;
+};
+
+// Rows from outside a time range, in order of series and time.
+struct Neighbours {
+  Rows before;
+  Rows after;
+};
+
+// The row in force just before the range, and the first one after it that is no later than
+// `look_until_ns`.
+Result<Neighbours> neighbours_of(const Snapshot& snapshot, const Selection& selection,
+                                 std::optional<int64_t> look_until_ns, PageBuilder& out);
+
+// For each series, the wanted row outside the range that is nearest to it, on the side of
+// `until_ns` and no further.
+Result<Rows> nearest_outside(const Snapshot& snapshot, Selection range, int64_t until_ns,
+                             absl::FunctionRef<bool(const Rows&, size_t row)> wanted,
+                             PageBuilder& out);
+
+Status fold_series(const Snapshot& snapshot, const Selection& selection, Neighbours neighbours,
+                   SeriesFold& fold, PageBuilder& out);
+
+// Whether there are at least two, and each is later than the one before.
+Status check_edges(const std::vector<int64_t>& edges_ns);
+
+}  // namespace weir

@@ -1,0 +1,87 @@
+#include "query/scan/newest.h"
+
+#include "query/scan/sibling_fields.h"
+#include "span/rows.h"
+
+namespace weir {
+namespace {
+
+// `newest` holds all its rows at once.
+constexpr size_t kSeriesAtOnce = 8192;
+
+// The store remembers each series' very newest row, which is nearly always the one wanted now.
+Result<PlausibleRows> newest_of_present(const Snapshot& snapshot, const Selection& selection) {
+  WEIR_ASSIGN(PlausibleRows newest, snapshot.newest_plausible({.series = selection.series}));
+  const Rows& rows = newest.rows;
+  Selection ahead{.to_ns = selection.to_ns};
+  for (size_t row = 0; row < rows.size(); ++row) {
+    if (rows.time_ns[row] <= selection.to_ns) continue;
+    ahead.series.push_back(rows.series[row]);
+    newest.passed_over_ns.try_emplace(rows.series[row], rows.time_ns[row]);
+  }
+  if (ahead.series.empty()) return newest;
+  WEIR_ASSIGN(PlausibleRows earlier, snapshot.newest_plausible(ahead));
+  for (size_t row = 0; row < rows.size(); ++row) {
+    if (rows.time_ns[row] <= selection.to_ns) append_rows(earlier.rows, rows, row, row + 1);
+  }
+  sort_rows(earlier.rows);
+  return PlausibleRows{std::move(earlier.rows), std::move(newest.passed_over_ns)};
+}
+
+// Takes the series before `end` out of `passed_over`.
+Status add_valueless_rows(std::map<SeriesId, int64_t>& passed_over, SeriesId end,
+                          PageBuilder& out) {
+  for (auto next = passed_over.begin(); next != passed_over.end() && next->first < end;
+       next = passed_over.erase(next)) {
+    WEIR_TRY(out.add_row(next->first, next->second, {Cell{}, Cell{}, Cell::of(next->second)}));
+  }
+  return ok();
+}
+
+bool stays_good(SiblingCursor quality, int64_t from_ns, int64_t to_ns) {
+  return quality.state_at(from_ns) == kGoodQuality && quality.step(to_ns) == nullptr;
+}
+
+}  // namespace
+
+Status scan(const Snapshot& snapshot, const Selection& selection, const NewestScan& kind,
+            PageBuilder& out) {
+  for (Selection& part : split(selection, selection.series.size() / kSeriesAtOnce + 1)) {
+    Neighbours in_force;
+    std::map<SeriesId, int64_t> passed_over;
+    if (kind.present) {
+      WEIR_ASSIGN(PlausibleRows newest, newest_of_present(snapshot, part));
+      in_force.before = std::move(newest.rows);
+      passed_over = std::move(newest.passed_over_ns);
+    } else {
+      WEIR_ASSIGN(in_force.before, snapshot.newest(part));
+    }
+    SiblingFields qualities;
+    if (kind.quality) {
+      part.from_ns = part.to_ns;
+      WEIR_ASSIGN(qualities, read_quality(snapshot, part, in_force, *kind.quality, out));
+    }
+    const Rows& rows = in_force.before;
+    for (size_t row = 0; row < rows.size(); ++row) {
+      if (rows.time_ns[row] > kind.sure_until_ns.value_or(INT64_MAX)) {
+        return unavailable("a sample of {} may be the newest or be yet to come, since {}",
+                           format_second(rows.time_ns[row]), describe(kind.doubt));
+      }
+      const auto later = passed_over.extract(rows.series[row]);
+      WEIR_TRY(add_valueless_rows(passed_over, rows.series[row], out));
+      const bool good = !kind.quality ||
+                        stays_good(qualities.of(rows.series[row]), rows.time_ns[row], part.to_ns);
+      int64_t age_ns = 0;
+      const bool overflowed = __builtin_sub_overflow(kind.instant_ns, rows.time_ns[row], &age_ns);
+      WEIR_TRY(out.begin_row(rows.series[row], rows.time_ns[row]));
+      out.end_row({kind.delivered && good ? out.value(rows, row) : Cell{},
+                   Cell::when(kind.delivered && !overflowed, age_ns),
+                   later ? Cell::of(later.mapped()) : Cell{}});
+    }
+    WEIR_TRY(add_valueless_rows(passed_over, std::numeric_limits<SeriesId>::max(), out));
+    WEIR_TRY(out.pulse());
+  }
+  return ok();
+}
+
+}  // namespace weir

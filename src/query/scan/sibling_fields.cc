@@ -1,0 +1,196 @@
+#include "query/scan/sibling_fields.h"
+
+#include <absl/functional/function_ref.h>
+#include <absl/strings/match.h>
+#include <fnmatch.h>
+
+#include <algorithm>
+#include <bit>
+#include <map>
+#include <utility>
+
+#include "base/hash.h"
+
+namespace weir {
+namespace {
+
+constexpr size_t kChangesMax = size_t{4} << 20;  // 96 MiB
+
+using StateOfText = absl::FunctionRef<SiblingState(const std::string&)>;
+
+std::string spell(const Rows& rows, size_t row) {
+  const uint64_t bits = rows.bits[row];
+  switch (rows.type[row]) {
+    case ValueType::string:
+      return rows.texts[bits];
+    case ValueType::boolean:
+      return bits != 0 ? "true" : "false";
+    case ValueType::float64:
+      return fmt::to_string(std::bit_cast<double>(bits));
+    case ValueType::integer:
+      return fmt::to_string(static_cast<int64_t>(bits));
+    default:
+      return fmt::to_string(bits);
+  }
+}
+
+class ChangeFold final : public SeriesFold {
+ public:
+  ChangeFold(SiblingFields& siblings, StateOfText state_of)
+      : siblings_(siblings), state_of_(state_of) {}
+
+  void begin(SeriesId series) override {
+    changes_ = &siblings_.changes[series];
+    last_ns_ = SiblingChange::kNone;
+  }
+  Status end() override { return ok(); }
+
+  Status add(const Rows& rows, size_t begin, size_t end) override {
+    for (size_t row = begin; row < end; ++row) {
+      const int64_t previous_ns = std::exchange(last_ns_, rows.time_ns[row]);
+      if (row > begin && rows.type[row] == rows.type[row - 1] &&
+          rows.bits[row] == rows.bits[row - 1]) {
+        continue;
+      }
+      const SiblingState state = state_of_(spell(rows, row));
+      if (!changes_->empty() && changes_->back().state == state) continue;
+      if (++count_ > kChangesMax) {
+        return too_large("a quality or serial field changes more than {} times: narrow the query",
+                         kChangesMax);
+      }
+      changes_->push_back({rows.time_ns[row], state, previous_ns});
+    }
+    return ok();
+  }
+
+ private:
+  SiblingFields& siblings_;
+  StateOfText state_of_;
+  std::vector<SiblingChange>* changes_ = nullptr;
+  int64_t last_ns_ = SiblingChange::kNone;
+  size_t count_ = 0;
+};
+
+// A scan has one time range, and a silent series may have a neighbour years away. So siblings
+// share a scan only with those that reach about as far, within a factor of eight.
+std::map<int, Selection> plan_reads(const SiblingFields& siblings, const Selection& selection,
+                                    const Neighbours& neighbours) {
+  std::map<SeriesId, std::pair<int64_t, int64_t>> reach;
+  for (const auto& [series, sibling] : siblings.sibling_of) {
+    reach[sibling] = {selection.from_ns, selection.to_ns};
+  }
+  for (const Rows* rows : {&neighbours.before, &neighbours.after}) {
+    for (size_t row = 0; row < rows->size(); ++row) {
+      const auto sibling = siblings.sibling_of.find(rows->series[row]);
+      if (sibling == siblings.sibling_of.end()) continue;
+      auto& [from_ns, to_ns] = reach[sibling->second];
+      from_ns = std::min(from_ns, rows->time_ns[row]);
+      to_ns = std::max(to_ns, rows->time_ns[row]);
+    }
+  }
+  std::map<int, Selection> reads;
+  for (const auto& [sibling, range] : reach) {
+    const auto [from_ns, to_ns] = range;
+    const int size = std::bit_width(static_cast<uint64_t>(to_ns) - from_ns) / 3;
+    Selection& read = reads.try_emplace(size, Selection{{}, from_ns, to_ns}).first->second;
+    read.series.push_back(sibling);
+    read.from_ns = std::min(read.from_ns, from_ns);
+    read.to_ns = std::max(read.to_ns, to_ns);
+  }
+  return reads;
+}
+
+Result<SiblingFields> read_siblings(const Snapshot& snapshot, const Selection& selection,
+                                    const Neighbours& neighbours, std::string_view field,
+                                    StateOfText state_of, std::optional<int64_t> look_until_ns,
+                                    PageBuilder& out) {
+  SiblingFields siblings;
+  for (const SeriesId series : selection.series) {
+    if (const auto id = sibling_of(snapshot, series, field)) siblings.sibling_of[series] = *id;
+  }
+  ChangeFold fold(siblings, state_of);
+  for (const auto& [size, read] : plan_reads(siblings, selection, neighbours)) {
+    WEIR_ASSIGN(Neighbours in_force, neighbours_of(snapshot, read, look_until_ns, out));
+    WEIR_TRY(fold_series(snapshot, read, std::move(in_force), fold, out));
+  }
+  return siblings;
+}
+
+}  // namespace
+
+std::optional<SeriesId> sibling_of(const Snapshot& snapshot, SeriesId series,
+                                   std::string_view field) {
+  SeriesView name = snapshot.catalog().name(series);
+  name.field = field;
+  const std::optional<SeriesId> sibling = snapshot.catalog().find(name);
+  return sibling && *sibling < snapshot.series_count() ? sibling : std::nullopt;
+}
+
+SiblingCursor SiblingFields::of(SeriesId series) const {
+  const auto sibling = sibling_of.find(series);
+  if (sibling == sibling_of.end()) return {};
+  return SiblingCursor(changes.at(sibling->second));
+}
+
+Result<SiblingFields> read_quality(const Snapshot& snapshot, const Selection& selection,
+                                   const Neighbours& neighbours, const QualityFilter& filter,
+                                   PageBuilder& out) {
+  const auto judge = [&](const std::string& text) {
+    return fnmatch(filter.good.c_str(), text.c_str(), 0) == 0 ? kGoodQuality : kPoorQuality;
+  };
+  return read_siblings(snapshot, selection, neighbours, filter.field, judge, {}, out);
+}
+
+Status DeclaredQualities::read(const Snapshot& snapshot, const Selection& selection,
+                               const Neighbours& neighbours,
+                               const std::optional<QualityFilter>& given,
+                               const SensorCatalog& sensors, PageBuilder& out) {
+  if (!given && sensors.rules().empty()) return ok();
+  std::map<std::pair<std::string, std::string>, std::vector<SeriesId>> groups;
+  for (const SeriesId series : selection.series) {
+    const auto filter =
+        given ? given : sensors.find(snapshot.source(), snapshot.catalog().name(series)).quality;
+    if (filter) groups[{filter->field, filter->good}].push_back(series);
+  }
+  for (auto& [filter, series] : groups) {
+    for (const SeriesId one : series) filter_of_[one] = by_filter_.size();
+    const Selection group{std::move(series), selection.from_ns, selection.to_ns};
+    WEIR_ASSIGN(SiblingFields fields,
+                read_quality(snapshot, group, neighbours, {filter.first, filter.second}, out));
+    by_filter_.push_back(std::move(fields));
+  }
+  return ok();
+}
+
+std::optional<SiblingCursor> DeclaredQualities::of(SeriesId series) const {
+  const auto filter = filter_of_.find(series);
+  if (filter == filter_of_.end()) return {};
+  return by_filter_[filter->second].of(series);
+}
+
+Result<SiblingFields> read_undeclared_quality(const Snapshot& snapshot, const Selection& selection,
+                                              PageBuilder& out) {
+  // The last is how Telegraf ends OPC UA's status Good.
+  const auto judge = [](const std::string& text) {
+    return absl::EqualsIgnoreCase(text, "good") || absl::EqualsIgnoreCase(text, "ok") ||
+                   text.ends_with("(0x0)")
+               ? kGoodQuality
+               : kPoorQuality;
+  };
+  SiblingFields all;
+  for (const std::string_view field : kQualityFields) {
+    WEIR_ASSIGN(SiblingFields more, read_siblings(snapshot, selection, {}, field, judge, {}, out));
+    all.sibling_of.merge(more.sibling_of);
+    all.changes.merge(more.changes);
+  }
+  return all;
+}
+
+Result<SiblingFields> read_identity(const Snapshot& snapshot, const Selection& selection,
+                                    const Neighbours& neighbours, const std::string& field,
+                                    int64_t look_until_ns, PageBuilder& out) {
+  const auto identify = [](const std::string& text) { return checksum(text) | 1; };
+  return read_siblings(snapshot, selection, neighbours, field, identify, look_until_ns, out);
+}
+
+}  // namespace weir

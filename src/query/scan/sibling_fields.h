@@ -1,0 +1,93 @@
+// A sibling is another field of a series' key that says something about its samples: their quality,
+// or the serial number of the meter that took them. It has samples of its own, at any times.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <span>
+
+#include "query/scan/fold.h"
+#include "query/sensors/sensor_catalog.h"
+
+namespace weir {
+
+// A sibling's value, boiled down to a number. Zero means that it has had none.
+using SiblingState = uint64_t;
+inline constexpr SiblingState kGoodQuality = 1;
+inline constexpr SiblingState kPoorQuality = 2;
+
+struct SiblingChange {
+  static constexpr int64_t kNone = INT64_MIN;
+
+  int64_t time_ns = 0;
+  SiblingState state = 0;
+  int64_t previous_ns = kNone;  // of the sample before, if that was read
+};
+
+// Walks one sibling forward in time.
+class SiblingCursor {
+ public:
+  SiblingCursor() = default;
+  explicit SiblingCursor(std::span<const SiblingChange> changes) : rest_(changes) {}
+
+  // Passes the next change at or before `time_ns`, if there is one.
+  const SiblingChange* step(int64_t time_ns) {
+    if (rest_.empty() || rest_.front().time_ns > time_ns) return nullptr;
+    const SiblingChange* change = rest_.data();
+    state_ = change->state;
+    rest_ = rest_.subspan(1);
+    return change;
+  }
+  SiblingState state_at(int64_t time_ns) {
+    while (step(time_ns) != nullptr) {
+    }
+    return state_;
+  }
+
+ private:
+  std::span<const SiblingChange> rest_;
+  SiblingState state_ = 0;
+};
+
+struct SiblingFields {
+  absl::flat_hash_map<SeriesId, SeriesId> sibling_of;
+  absl::flat_hash_map<SeriesId, std::vector<SiblingChange>> changes;  // by sibling
+
+  SiblingCursor of(SeriesId series) const;
+};
+
+// The fields that give a key's quality if the query names none.
+inline constexpr std::array<std::string_view, 3> kQualityFields{"Quality", "quality", "QUALITY"};
+
+std::optional<SeriesId> sibling_of(const Snapshot& snapshot, SeriesId series,
+                                   std::string_view field);
+
+// Each reads the selected series' siblings over the selection's time range, and as far beyond it
+// as a series' `neighbours` lie, with the values in force at the start.
+Result<SiblingFields> read_quality(const Snapshot& snapshot, const Selection& selection,
+                                   const Neighbours& neighbours, const QualityFilter& filter,
+                                   PageBuilder& out);
+// Of a field `Quality` or `quality` that the query does not name. Only words that say so are good.
+Result<SiblingFields> read_undeclared_quality(const Snapshot& snapshot, const Selection& selection,
+                                              PageBuilder& out);
+// States differ where values do. This also reads the next sample, if it comes by `look_until_ns`.
+Result<SiblingFields> read_identity(const Snapshot& snapshot, const Selection& selection,
+                                    const Neighbours& neighbours, const std::string& field,
+                                    int64_t look_until_ns, PageBuilder& out);
+
+// The quality of each series that has a filter: the query's, or else the sensor catalog's.
+class DeclaredQualities {
+ public:
+  Status read(const Snapshot& snapshot, const Selection& selection, const Neighbours& neighbours,
+              const std::optional<QualityFilter>& given, const SensorCatalog& sensors,
+              PageBuilder& out);
+  // Empty for a series without a filter.
+  std::optional<SiblingCursor> of(SeriesId series) const;
+
+ private:
+  std::vector<SiblingFields> by_filter_;
+  absl::flat_hash_map<SeriesId, size_t> filter_of_;
+};
+
+}  // namespace weir

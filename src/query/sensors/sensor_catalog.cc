@@ -1,0 +1,148 @@
+#include "query/sensors/sensor_catalog.h"
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "store/common/retention_pattern.h"
+
+namespace weir {
+namespace {
+
+// Long enough to hold a meter's number and some of what is beside it.
+constexpr size_t kPieceBytesMax = 12;
+
+// Debian's Abseil has a string_view of its own.
+absl::string_view absl_view(std::string_view text) { return {text.data(), text.size()}; }
+
+bool is_exact(const std::string& pattern) { return pattern.find_first_of("*?[") == pattern.npos; }
+
+void for_each_piece(std::string_view text, size_t size, const auto& visit) {
+  for (size_t at = 0; at + size <= text.size(); ++at) visit(absl_view(text.substr(at, size)));
+}
+
+void for_each_piece_in_pattern(const std::string& pattern, const auto& visit) {
+  for (const std::string& run : literal_runs(pattern)) {
+    for_each_piece(run, std::min(run.size(), kPieceBytesMax), visit);
+  }
+}
+
+int64_t characters_spelled_out(const std::string& pattern) {
+  int64_t count = 0;
+  for (const std::string& run : is_exact(pattern) ? std::vector{pattern} : literal_runs(pattern)) {
+    count += std::ranges::count_if(run, [](char byte) { return (byte & 0xC0) != 0x80; });
+  }
+  return count;
+}
+
+std::vector<SensorRule> most_particular_first(std::vector<SensorRule> rules) {
+  std::vector<std::tuple<bool, int64_t, bool, std::string_view, std::string_view, size_t>> order;
+  order.reserve(rules.size());
+  for (const SensorRule& rule : rules) {
+    order.emplace_back(rule.source.empty(), -characters_spelled_out(rule.pattern),
+                       rule.pattern.find_first_of("*?") != std::string::npos, rule.pattern,
+                       rule.source, order.size());
+  }
+  std::ranges::sort(order);
+  std::vector<SensorRule> sorted;
+  sorted.reserve(rules.size());
+  for (const auto& place : order) sorted.push_back(std::move(rules[std::get<size_t>(place)]));
+  return sorted;
+}
+
+}  // namespace
+
+void fill_in(Sensor& sensor, const Sensor& from) {
+  if (!sensor.hold) sensor.hold = from.hold;
+  if (!sensor.rests) sensor.rests = from.rests;
+  if (!sensor.modulus) sensor.modulus = from.modulus;
+  if (!sensor.energy_max) sensor.energy_max = from.energy_max;
+  if (sensor.fillers.empty()) sensor.fillers = from.fillers;
+  if (sensor.unit.empty()) sensor.unit = from.unit;
+  if (sensor.description.empty()) sensor.description = from.description;
+  if (!sensor.quality) sensor.quality = from.quality;
+}
+
+std::vector<SensorRule> merged(std::vector<SensorRule> rules, const std::vector<SensorRule>& more) {
+  absl::flat_hash_map<std::pair<std::string, std::string>, size_t> places;
+  for (const SensorRule& rule : rules)
+    places.try_emplace({rule.source, rule.pattern}, places.size());
+  for (const SensorRule& rule : more) {
+    const auto [place, is_new] = places.try_emplace({rule.source, rule.pattern}, rules.size());
+    if (is_new) rules.push_back(rule);
+    fill_in(rules[place->second].sensor, rule.sensor);
+  }
+  return rules;
+}
+
+std::string pattern_for(std::string_view key, std::string_view field) {
+  std::string pattern =
+      absl::StrReplaceAll(absl::StrCat(absl_view(key), " ", absl_view(field)),
+                          {{"*", "[*]"}, {"?", "[?]"}, {"[", "[[]"}, {"\u00a0", "[\u00a0]"}});
+  if (pattern.ends_with(' ')) pattern.replace(pattern.size() - 1, 1, "[ ]");  // a cell is trimmed
+  return pattern;
+}
+
+SensorCatalog::SensorCatalog(std::vector<SensorRule> rules)
+    : rules_(most_particular_first(std::move(rules))) {
+  absl::flat_hash_map<std::string, uint32_t> uses;
+  for (const SensorRule& rule : rules_) {
+    if (is_exact(rule.pattern)) continue;
+    for_each_piece_in_pattern(rule.pattern, [&](absl::string_view piece) { ++uses[piece]; });
+  }
+  for (uint32_t rank = 0; rank < rules_.size(); ++rank) {
+    const std::string& pattern = rules_[rank].pattern;
+    Index& index = indexes_[rules_[rank].source];
+    if (is_exact(pattern)) {
+      index.exact.emplace(pattern, rank);
+      continue;
+    }
+    std::string rarest;  // a pattern of wildcards alone has only the empty piece
+    std::pair<uint32_t, size_t> least{UINT32_MAX, 0};
+    for_each_piece_in_pattern(pattern, [&](absl::string_view piece) {
+      const std::pair commonness{uses.at(piece), kPieceBytesMax - piece.size()};
+      if (commonness >= least) return;
+      least = commonness;
+      rarest = std::string(piece);
+    });
+    index.by_piece[rarest].push_back(rank);
+    if (std::ranges::count(index.piece_sizes, rarest.size()) == 0) {
+      index.piece_sizes.push_back(rarest.size());
+    }
+  }
+}
+
+void SensorCatalog::add_matches(std::string_view source, const std::string& name,
+                                Ranks& ranks) const {
+  const auto found = indexes_.find(absl_view(source));
+  if (found == indexes_.end()) return;
+  const Index& index = found->second;
+  if (const auto exact = index.exact.find(name); exact != index.exact.end()) {
+    ranks.push_back(exact->second);
+  }
+  for (const size_t size : index.piece_sizes) {
+    for_each_piece(size == 0 ? "" : std::string_view(name), size, [&](absl::string_view piece) {
+      const auto filed = index.by_piece.find(piece);
+      if (filed == index.by_piece.end()) return;
+      for (const uint32_t rank : filed->second) {
+        if (pattern_matches(rules_[rank].pattern, name)) ranks.push_back(rank);
+      }
+    });
+  }
+}
+
+Sensor SensorCatalog::find(std::string_view source, const SeriesView& series) const {
+  Sensor sensor;
+  if (rules_.empty()) return sensor;
+  const std::string name = absl::StrCat(absl_view(series.key), " ", absl_view(series.field));
+  Ranks ranks;
+  add_matches(source, name, ranks);
+  add_matches("", name, ranks);
+  std::ranges::sort(ranks);
+  for (const uint32_t rank : ranks) fill_in(sensor, rules_[rank].sensor);
+  return sensor;
+}
+
+}  // namespace weir

@@ -1,0 +1,101 @@
+#include "sql/duckdb_repairs/fractions.h"
+
+#include <duckdb/function/cast/cast_function_set.hpp>
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/planner.hpp>
+
+#include "sql/engine/containment.h"
+#include "sql/tables/conversion.h"
+#include "sql/tables/expressions.h"
+#include "sql/tables/literals.h"
+
+namespace weir {
+namespace {
+
+using namespace duckdb;
+
+bool is_untyped(const Parameter& parameter) {
+  return parameter.type == SqlType::unknown || parameter.type == SqlType::text;
+}
+
+bool could_be_rounded(const Parameter& parameter) {
+  return is_untyped(parameter) && parameter.text && decimals_in(*parameter.text) > 0;
+}
+
+// Binds the statement on trial, and shows each cast of a parameter that is `wanted`. A parameter is
+// bound as a plain constant, so each of those gets a value by which to know it again.
+void visit_casts_of_parameters(ClientContext& context, const WorkerRequest& request,
+                               bool (*wanted)(const Parameter&),
+                               const std::function<void(size_t index, const Expression&)>& visit) {
+  if (std::ranges::none_of(request.parameters, wanted)) return;
+  std::map<std::string, size_t> index_of_probe;
+  Planner planner(context);
+  for (size_t index = 0; Parameter parameter : request.parameters) {
+    if (wanted(parameter)) {
+      parameter.text = fmt::format("0.5{:05}", index);
+      index_of_probe[*parameter.text] = index;
+    }
+    planner.parameter_data[std::to_string(++index)] =
+        BoundParameterData(parameter_value(context, parameter));
+  }
+  // Caught in here, a failure does not abort the transaction that the statement itself needs.
+  context.RunFunctionInTransaction([&] {
+    try {
+      planner.CreatePlan(parse_query(context, request.statement));
+    } catch (const Exception&) {
+      planner.plan.reset();  // running it gives the error, with the true values in it
+    }
+  });
+  if (!planner.plan) return;
+  visit_all(*planner.plan, [&](const Expression& cast) {
+    if (cast.GetExpressionClass() != ExpressionClass::BOUND_CAST) return;
+    const Value* constant = constant_of(*cast.Cast<BoundCastExpression>().child);
+    if (constant == nullptr || constant->type() != LogicalType::VARCHAR) return;
+    const auto probe = index_of_probe.find(constant->ToString());
+    if (probe != index_of_probe.end()) visit(probe->second, cast);
+  });
+}
+
+}  // namespace
+
+WorkerRequest with_exact_parameters(ClientContext& context, WorkerRequest request) {
+  std::set<size_t> numbers;
+  visit_casts_of_parameters(context, request, could_be_rounded,
+                            [&](size_t index, const Expression& cast) {
+                              const LogicalType& type = cast.return_type;
+                              if (type.IsIntegral() || type.id() == LogicalTypeId::DECIMAL)
+                                numbers.insert(index);
+                            });
+  for (const size_t index : numbers) request.parameters[index].type = SqlType::numeric;
+  return request;
+}
+
+std::map<size_t, LogicalType> types_met(ClientContext& context, const WorkerRequest& request) {
+  std::map<size_t, LogicalType> types;
+  visit_casts_of_parameters(
+      context, request, [](const Parameter& each) { return each.type == SqlType::unknown; },
+      [&](size_t index, const Expression& cast) {
+        LogicalType& type = types.emplace(index, cast.return_type).first->second;
+        if (type == cast.return_type) return;
+        const bool are_numbers = type.IsNumeric() && cast.return_type.IsNumeric();
+        type = are_numbers ? LogicalType::HUGEINT : LogicalType::INVALID;
+      });
+  std::erase_if(types, [](const auto& each) { return each.second == LogicalType::INVALID; });
+  return types;
+}
+
+void add_fraction_rules(DBConfig& config) {
+  // A function then takes both operands as DOUBLE, and FLOAT only if it has no other form.
+  constexpr int64_t kLastResort = 10'000;
+  using Id = LogicalTypeId;
+  for (const Id exact :
+       {Id::INTEGER, Id::UINTEGER, Id::BIGINT, Id::UBIGINT, Id::HUGEINT, Id::DECIMAL}) {
+    config.GetCastFunctions().RegisterCastFunction(
+        exact, LogicalType::FLOAT, DefaultCasts::GetDefaultCastFunction, kLastResort);
+  }
+  // So that `value * $1` multiplies by a number. A text costs 20 as any other type.
+  config.GetCastFunctions().RegisterCastFunction(Id::STRING_LITERAL, LogicalType::INTERVAL,
+                                                 DefaultCasts::GetDefaultCastFunction, 21);
+}
+
+}  // namespace weir
