@@ -71,6 +71,10 @@ struct LogStatus {
   bool saves = false;  // as far as this node can tell, a proposal made here would succeed
   std::vector<VoterHealth> voters;  // this node too; empty while no leader is known
   std::vector<Alarm> alarms;
+
+  bool is_in_step() const {
+    return (role == LogRole::leader || role == LogRole::follower) && !leader.empty();
+  }
 };
 
 }  // namespace weir

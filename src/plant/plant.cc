@@ -1,13 +1,6 @@
 #include "plant/plant.h"
 
-#include "base/log.h"
-
 namespace weir {
-namespace {
-
-constexpr Duration kQuorumPatience = 3s;
-
-}  // namespace
 
 Result<std::unique_ptr<Plant>> Plant::open(Environment environment, PlantOptions options) {
   const Budget& budget = options.sender.budget;
@@ -27,23 +20,22 @@ Plant::Plant(std::unique_ptr<SiteClock> clock, Environment environment, PlantOpt
       environment_(environment),
       options_(std::move(options)),
       replica_(std::move(replica)),
-      addresses_(environment, options_.replica.folder + "/addresses", options_.peer_urls),
-      unaudited_(environment, options_.replica.folder + "/unaudited"),
+      commands_(environment, *replica_, options_.replica.folder, options_.peer_urls),
+      register_saver_(environment.runtime, *replica_),
       sender_(environment.runtime, replica_->store(), *this, options_.sender),
       catalog_(replica_->store().catalog()),
       names_(catalog_),
       disk_room_(environment, replica_->store(), options_.sender.budget, options_.replica.folder,
                  options_.headroom_bytes_max),
-      rhythm_(options_.sender.budget.tick()),
+      evictor_(environment.runtime, *replica_, sender_, disk_room_, options_.sender.budget),
       time_(*clock_, *replica_, [this](auto done) { read_whole(std::move(done)); }),
-      leader_known_at_(environment.runtime.now()),
-      kept_most_at_(leader_known_at_) {}
+      lead_(environment.runtime, *replica_, sender_, options_.sender.budget.tick()) {}
 
 void Plant::start(RegisterListener listener) {
   register_listener_ = std::move(listener);
   clock_->start();
   replica_->start({.role_changed = [this](LogRole role) { role_changed(role); },
-                   .write_came = [this] { write_came(); },
+                   .write_came = [this] { lead_.write_came(); },
                    .write_saved = [this](uint64_t bytes) { disk_room_.note_saved(bytes); },
                    .tick_closed = [this](const ClosedTick& tick) { disk_room_.note_tick(tick); },
                    .register_changed = std::bind_front(&Plant::register_changed, this)});
@@ -107,13 +99,15 @@ void Plant::read(Callback<Result<SnapshotPtr>> done) {
   replica_->read(std::move(done));
 }
 
-bool Plant::is_in_step() const {
-  const bool has_role = role() == LogRole::leader || role() == LogRole::follower;
-  return has_role && !replica_->log().status().leader.empty();
+void Plant::read_whole(Callback<Result<SnapshotPtr>> done, Lost lost) {
+  if (const Status whole = dropped().check_keeps_most(); !whole.ok()) return done(whole);
+  read([this, lost, done = std::move(done)](const Result<SnapshotPtr>& own) mutable {
+    done(own.ok() ? dropped().guard(*own, lost) : own);
+  });
 }
 
 Status Plant::takes_writes() const {
-  if (!is_in_step()) return unavailable("no quorum");
+  if (!replica_->log().status().is_in_step()) return unavailable("no quorum");
   if (!has_room_for(0)) return unavailable("the disk is full");
   if (!replica_->failure().ok() || !replica_->log().status().saves) {
     return unavailable("this node cannot save writes; see its alarms");
@@ -123,7 +117,7 @@ Status Plant::takes_writes() const {
 
 bool Plant::knows_registers() const {
   const LogStatus log = replica_->log().status();
-  return is_in_step() && !log.catching_up && log.applied >= log.floor;
+  return log.is_in_step() && !log.catching_up && log.applied >= log.floor;
 }
 
 bool Plant::hears_leader() const {
@@ -141,135 +135,11 @@ void Plant::resend(const std::string& actor, const std::string& code, std::optio
                    Callback<Result<Range>> done) {
   const Result<Range> range = sender_.resend(code, mbit);
   if (!range.ok()) return done(range);
-  // A code leaves out the gaps that are being resent.
-  office_waits_after_ = range->after;
-  for (const Range& other : sender_.stats().resending) {
-    office_waits_after_ = std::min(*office_waits_after_, other.after);
-  }
+  evictor_.note_resend(*range);
   act({actor, "resend", fmt::format("positions {} to {}", range->after + 1, range->last)},
       [range, done = std::move(done)](const Status& saved) mutable {
         saved.ok() ? done(range) : done(saved);
       });
-}
-
-// A revocation is on two nodes, so on this one or on any peer.
-Result<bool> Plant::is_vouched_for(const std::string& actor) const {
-  const PeerReports& reports = replica_->reports();
-  const std::string token = std::string(kTokenPrefix) + actor;
-  bool vouched_for = reports.peers().empty();
-  for (const NodeName& peer : reports.peers()) {
-    const NodeReport* report = reports.fresh(peer);
-    if (report == nullptr) continue;
-    if (report->registers.set_at(token) > replica_->registers().set_at(token)) {
-      return forbidden("{} knows that the token '{}' has been revoked or replaced", peer, actor);
-    }
-    vouched_for = vouched_for || reports.current(peer) != nullptr;
-  }
-  return vouched_for;
-}
-
-// An override can do nothing until a peer is heard, and so loses no time by waiting for its word.
-Result<bool> Plant::override_gate(const std::string& actor) {
-  WEIR_TRY(replica_->log().check_override());
-  WEIR_ASSIGN(const bool vouched_for, is_vouched_for(actor));
-  if (!vouched_for) {
-    overriders_.insert(actor);
-    return false;
-  }
-  const std::vector<NodeName> silent = replica_->log().status().waiting_for;
-  WEIR_TRY(replica_->log().override_gate());
-  unaudited_.add({actor, "override", silent.empty() ? "a peer" : silent.front()}, [] {});
-  overriders_.clear();
-  return true;
-}
-
-void Plant::retry_overrides() {
-  for (const std::string& actor : std::exchange(overriders_, {})) {
-    const Result<bool> done = override_gate(actor);
-    if (done.value_or(false)) return;
-    if (!done.ok()) log::warning("an override has lapsed: {}", message_of(done.status()));
-  }
-}
-
-void Plant::replace(const std::string& actor, const NodeName& node, const std::string& url,
-                    Callback<Status> done) {
-  const std::vector<NodeName>& voters = options_.replica.log.voters;
-  if (std::ranges::find(voters, node) == voters.end()) {
-    return done(not_found("this plant has no node of that name"));
-  }
-  if (node == environment_.transport.self()) {
-    return done(refused("{} is running here; give the command to another node", node));
-  }
-  if (const Status gone = replica_->reports().check_only_at(node, url); !gone.ok())
-    return done(gone);
-  const Result<bool> vouched_for = is_vouched_for(actor);
-  if (!vouched_for.ok()) return done(vouched_for.status());
-  if (!*vouched_for) {
-    return done(unavailable("this node cannot tell whether your token has been revoked"));
-  }
-  const Note address{std::string(kPeerPrefix) + node, url};
-  const Act replacement{actor, "replace", fmt::format("{} is now at {}", node, url), std::nullopt,
-                        address};
-  if (!is_in_step()) {
-    replica_->presume(address);
-    return unaudited_.add({actor, "replace", node, url}, [this, done = std::move(done)]() mutable {
-      replica_->save_registers(std::move(done));
-    });
-  }
-  act(replacement, [this, done = std::move(done)](const Status& saved) mutable {
-    saved.ok() ? replica_->save_registers(std::move(done)) : done(saved);
-  });
-}
-
-// Only the audit waits for the log. An address that waited there could undo its correction.
-void Plant::audit_late() {
-  const Unaudited::Command* command = unaudited_.oldest();
-  if (command == nullptr || is_auditing_ || !is_in_step()) return;
-  const auto& [actor, action, node, url] = *command;
-  const std::string now_at = url_of(node);
-  const std::string detail =
-      action == "override"
-          ? fmt::format("{} went on without {}", environment_.transport.self(), node)
-          : fmt::format("{} is now at {}{}", node, now_at,
-                        now_at == url ? "" : ", in place of " + url);
-  is_auditing_ = true;
-  act({actor, action, detail}, lifetime_.guard([this](const Status& saved) {
-    is_auditing_ = false;
-    if (saved.ok()) unaudited_.drop_oldest();
-  }));
-}
-
-// An emptied node cannot tell whether its config is later than a replacement. The third node can.
-void Plant::follow_witnesses() {
-  const PeerReports& reports = replica_->reports();
-  for (const NodeName& peer : reports.peers()) {
-    const std::string address = std::string(kPeerPrefix) + peer;
-    for (const NodeName& witness : reports.peers()) {
-      const NodeReport* report = witness == peer ? nullptr : reports.current(witness);
-      if (report == nullptr ||
-          report->registers.set_at(address) != replica_->registers().set_at(address))
-        continue;
-      if (report->addresses.contains(peer)) addresses_.confirmed(peer, report->addresses.at(peer));
-    }
-  }
-}
-
-// A starting node applies nothing until it has heard its peers, so neither their addresses nor a
-// token's revocation can wait in the log.
-void Plant::keep_registers() {
-  registers_are_unsaved_ = true;
-  if (!std::exchange(is_saving_registers_, true)) save_registers();
-}
-
-// One at a time, since each checkpoint has all the registers.
-void Plant::save_registers() {
-  is_saving_registers_ = std::exchange(registers_are_unsaved_, false);
-  if (!is_saving_registers_) return;
-  replica_->save_registers([this](const Status& saved) {
-    if (saved.ok()) return save_registers();
-    registers_are_unsaved_ = true;
-    environment_.runtime.after(1s, lifetime_.guard([this] { save_registers(); }));
-  });
 }
 
 // ---- The sender's host ----
@@ -278,69 +148,31 @@ void Plant::note(std::string cursors) {
   replica_->submit(encode_entry(Note{kCursorsRegister, std::move(cursors)}), [](const Status&) {});
 }
 
-void Plant::hand_over() {
-  for (const NodeName& peer : replica_->reports().peers()) {
-    const NodeReport* report = replica_->reports().fresh(peer);
-    if (report != nullptr && report->outbox_writable && replica_->log().hand_over(peer).ok()) {
-      return log::warning("handing over to {}, which can write its outbox", peer);
-    }
-  }
-}
-
-bool Plant::has_quorum() const {
-  return environment_.runtime.now() - leader_known_at_ < kQuorumPatience;
-}
-
 // ---- Events ----
 
-void Plant::begin_ticks() {
-  ticks_.emplace(environment_.runtime, options_.sender.budget.tick(), [this] { tick(); });
-}
-
-// Whatever becomes of the link, ticks and seals close, and so the log is trimmed.
-void Plant::tick() {
-  Task stored = sender_.tick();
-  if (role() == LogRole::leader) replica_->close_tick(std::move(stored));
-}
-
-void Plant::write_came() {
-  if (!ticks_ || !rhythm_.is_last_before(ticks_->next_beat(), environment_.runtime.now())) return;
-  replica_->submit(encode_entry(Tick{}), [](const Status&) {});
-}
-
 void Plant::role_changed(LogRole role) {
-  leadership_.renew();
-  if (std::exchange(sending_, false)) sender_.follow();
-  held_up_.rest();
-  ticks_.reset();
+  const bool was_gated = lead_.state() == Lead::State::gated;
   if (role == LogRole::gated) clock_->forget_peers();
   // Both peers must be able to tell this run from a snapshot of an earlier one before it does work.
-  if (std::exchange(is_gated_, role == LogRole::gated) && !is_gated_) send_report();
-  if (role != LogRole::leader) return;
-  leader_known_at_ = environment_.runtime.now();
-  begin_ticks();
-  // The manifest names the sender's epoch, which the store learns from a span.
-  replica_->when_stored(leadership_.guard([this] {
-    sending_ = true;
-    sender_.lead();
-    begin_ticks();  // afresh, so that the first file leaves at once
-  }));
+  if (was_gated && role != LogRole::gated) send_report();
+  evictor_.rest();
+  lead_.role_changed(role);
 }
 
 void Plant::register_changed(const std::string& name, const std::string& value) {
   if (name == kCursorsRegister) {
     sender_.restore(value);
   } else if (name == kHeldUpRegister) {
-    held_up_.restore(value);
+    evictor_.restore_hold_ups(value);
   } else if (name == kPassedRegister || name == kFormerPassedRegister || name == kStampsRegister) {
     time_.hear(name, value);
   } else if (name.starts_with(kPeerPrefix)) {
-    addresses_.replaced(name.substr(kPeerPrefix.size()), replica_->registers().set_at(name), value);
-    keep_registers();
+    commands_.address_changed(name, value);
+    register_saver_.note_change();
   } else if (register_listener_) {
-    if (name.starts_with(kTokenPrefix)) overriders_.erase(name.substr(kTokenPrefix.size()));
+    if (name.starts_with(kTokenPrefix)) commands_.token_changed(name.substr(kTokenPrefix.size()));
     register_listener_(name, value);
-    keep_registers();
+    register_saver_.note_change();
   }
 }
 
@@ -359,15 +191,9 @@ void Plant::renew_tickets() {
 }
 
 void Plant::keep_house() {
-  const Duration now = environment_.runtime.now();
-  // A winner of an election calls itself the leader, but sends nothing until it has committed.
-  const bool is_led = role() != LogRole::candidate && !replica_->log().status().leader.empty();
-  if (is_led) leader_known_at_ = now;
-  if (!ticks_) sender_.tick();
+  lead_.keep_house();
   renew_tickets();
-  retry_overrides();
-  audit_late();
-  follow_witnesses();
+  commands_.tick();
   time_.watch();
   replica_->judge_fitness();
   replica_->heed_retention();
@@ -375,11 +201,8 @@ void Plant::keep_house() {
   names_.count_some();
   disk_room_.measure(log_time(), sender_.stats().sending_after);
   replica_->hold_catch_up(!disk_room_.fits_write(0));
-  time_hold_ups();
-  count_evicted();
-  evict_if_full();
-  evict_if_beyond_repair();
-  yield_if_evicted();
+  evictor_.tick(lead_.state() == Lead::State::sending);
+  lead_.yield_if_evicted();
   send_report();
   environment_.runtime.after(PeerReports::kInterval, lifetime_.guard([this] { keep_house(); }));
 }

@@ -8,20 +8,18 @@
 #pragma once
 
 #include <atomic>
-#include <set>
 
-#include "base/metronome.h"
 #include "link/send/sender.h"
 #include "plant/api/ticket.h"
 #include "plant/api/write_request.h"
-#include "plant/peer_addresses.h"
+#include "plant/lead.h"
+#include "plant/peer_commands.h"
+#include "plant/replica/register_saver.h"
 #include "plant/replica/replica.h"
-#include "plant/replica/write_rhythm.h"
 #include "plant/room/disk_room.h"
-#include "plant/time/held_up_clock.h"
+#include "plant/room/evictor.h"
 #include "plant/time/plant_time.h"
 #include "plant/time/site_clock.h"
-#include "plant/unaudited.h"
 
 namespace weir {
 
@@ -50,8 +48,7 @@ class Plant final : private SenderHost {
  public:
   using RegisterListener = std::function<void(const std::string& name, const std::string& value)>;
 
-  // What a read does about rows that every node has dropped ahead of the retention.
-  enum class Lost : uint8_t { refuse, leave_out };
+  using Lost = DroppedRows::Lost;
 
   // Blocks on the disk, so call it before the loop starts.
   static Result<std::unique_ptr<Plant>> open(Environment environment, PlantOptions options);
@@ -73,36 +70,19 @@ class Plant final : private SenderHost {
   void act(const Act& act, Callback<Status> done) { write(encode_entry(act), std::move(done)); }
   // As Replica::read.
   void read(Callback<Result<SnapshotPtr>> done);
-  // The same for a user, who must get all that any node keeps: it is checked by `check_keeps_most`,
-  // and guarded by `guard_dropped`.
+  // The same for a user, who must get all that any node keeps (dropped_rows.h).
   void read_whole(Callback<Result<SnapshotPtr>> done, Lost lost = Lost::refuse);
   // The same for a query, with a time by which all that had been saved is in it.
   void pin(Callback<Result<PinnedSource>> done) { time_.pin(knows_registers(), std::move(done)); }
 
-  // Each of these is audited. As Sender::resend, so `refused` unless this node leads.
+  // It is audited. As Sender::resend, so `refused` unless this node leads.
   void resend(const std::string& actor, const std::string& code, std::optional<double> mbit,
               Callback<Result<Range>> done);
-  // As ReplicatedLog::override_gate. The audit event follows once there is a leader. `forbidden`
-  // if a peer knows that the actor's token is revoked. False if no peer is heard: the override then
-  // takes effect, or lapses, when one is.
-  Result<bool> override_gate(const std::string& actor);
-  // Tells every node that the dead `node` will come back, empty, with its peer port at `url`.
-  // `then` runs once the commands so far would be audited even after a restart.
-  void when_noted(Task then) { unaudited_.save(std::move(then)); }
-  // Without a leader the news goes by the nodes' reports, and is audited once there is one.
-  void replace(const std::string& actor, const NodeName& node, const std::string& url,
-               Callback<Status> done);
+  PeerCommands& commands() { return commands_; }
 
   // Where `node` has its peer port now.
-  std::string url_of(const NodeName& node) const { return addresses_.url_of(node); }
-  // The peers that are in step, and have files that this node has dropped ahead of the retention.
-  // The one that keeps most comes first.
-  std::vector<NodeName> peers_that_keep_more() const;
-  // `unavailable` if there is such a peer, or may be.
-  Status check_keeps_most() const;
-  // A read of the result fails if it may need rows that this node has dropped: as `unavailable` if
-  // a peer that cannot answer may have them, and otherwise as `refused`.
-  Result<SnapshotPtr> guard_dropped(SnapshotPtr snapshot, Lost lost = Lost::refuse) const;
+  std::string url_of(const NodeName& node) const { return commands_.addresses().url_of(node); }
+  DroppedRows dropped() const { return DroppedRows(*replica_); }
   Replica& replica() const { return *replica_; }
   const Sender& sender() const { return sender_; }
   LogRole role() const { return replica_->log().role(); }
@@ -120,8 +100,7 @@ class Plant final : private SenderHost {
   void note_revocations_saved(Status saved) { revocations_saved_ = std::move(saved); }
   // Of this node.
   std::vector<Alarm> alarms() const;
-  // The end of a damaged last copy that the office has asked for, if there is one.
-  std::optional<Boundary> lost_through() const override;
+  std::optional<Boundary> lost_through() const override { return evictor_.lost_through(); }
   void report(Metrics& metrics) const;
   // Stops the process unless this node's parts agree. The simulator calls it between tasks.
   void check_invariants() const;
@@ -131,41 +110,16 @@ class Plant final : private SenderHost {
         std::unique_ptr<Replica> replica);
 
   void note(std::string cursors) override;
-  void hand_over() override;
+  void hand_over() override { lead_.hand_over_for_outbox(); }
   Duration log_time() const override { return replica_->log().log_time(); }
-  bool has_quorum() const override;
+  bool has_quorum() const override { return lead_.has_quorum(); }
 
-  void begin_ticks();
-  void tick();
-  void write_came();
   void role_changed(LogRole role);
   void register_changed(const std::string& name, const std::string& value);
-  Result<bool> is_vouched_for(const std::string& actor) const;
-  void retry_overrides();
-  void audit_late();
-  void follow_witnesses();
-  void keep_registers();
-  void save_registers();
   void send_report();
   void renew_tickets();
   void keep_house();
-  bool is_in_step() const;
   bool has_room_for(uint64_t entry_bytes) const;
-
-  // plant_eviction.cc
-  void time_hold_ups();
-  bool may_be_evicting() const;
-  std::vector<SpanPtr> oldest_files(size_t count_max) const;
-  void evict(std::span<const SpanPtr> files, std::string_view why);
-  void count_evicted();
-  std::vector<SpanPtr> files_that_may_go(uint64_t wanted_bytes, Position carried) const;
-  bool keeps_more_without_stranded() const;
-  uint64_t stranded_bytes_to_drop(uint64_t wanted_bytes, Position carried) const;
-  void evict_if_full();
-  std::vector<Range> damage_beyond_repair() const;
-  void evict_if_beyond_repair();
-  bool has_evicted() const;
-  void yield_if_evicted();
 
   // plant_health.cc
   std::vector<Alarm> own_alarms() const;
@@ -176,17 +130,13 @@ class Plant final : private SenderHost {
   Environment environment_;  // with `clock_` as its runtime
   PlantOptions options_;
   std::unique_ptr<Replica> replica_;
-  PeerAddresses addresses_;
-  Unaudited unaudited_;
-  bool is_auditing_ = false;
-  bool registers_are_unsaved_ = false;
-  bool is_saving_registers_ = false;
+  PeerCommands commands_;
+  RegisterSaver register_saver_;
   Sender sender_;
   const Catalog& catalog_;
   mutable NameCensus names_;  // an alarm may finish its count
   DiskRoom disk_room_;
-  HeldUpClock held_up_;
-  WriteRhythm rhythm_;
+  Evictor evictor_;
   PlantTime time_;
   std::optional<Duration> back_fill_held_at_;
   Status revocations_saved_;
@@ -194,19 +144,7 @@ class Plant final : private SenderHost {
   WriteCounters counters_;
   TicketIssuer tickets_;
   RegisterListener register_listener_;
-  Duration leader_known_at_;
-  Duration kept_most_at_;  // when no peer last kept more
-  std::optional<Duration> evicted_at_;
-  Duration yield_at_ = Duration::min();
-  std::deque<Range> evicting_needed_;    // what the link still needs, of the last files to go
-  std::optional<Range> evicted_needed_;  // what the link still needed, of all evicted so far
-  uint64_t evicted_spans_ = 0;
-  std::optional<Position> office_waits_after_;  // by the last resend code
-  std::set<std::string> overriders_;            // whose overrides await a peer's word
-  bool is_gated_ = true;
-  bool sending_ = false;
-  std::optional<Metronome> ticks_;  // while it leads
-  Lifetime leadership_;
+  Lead lead_;
   Lifetime lifetime_;
 };
 

@@ -8,7 +8,6 @@ namespace weir {
 namespace {
 
 constexpr Duration kDownAfter = 5s;
-constexpr Duration kEvictionAlarmFor = 24h;
 constexpr Duration kBackFillAlarmFor = 1min;
 
 }  // namespace
@@ -31,14 +30,7 @@ std::vector<Alarm> Plant::own_alarms() const {
         "machine, run `weir replace {0} {2}` here.",
         peer, url_of(peer), report->url);
   }
-  if (evicted_needed_ && environment_.runtime.now() - *evicted_at_ < kEvictionAlarmFor) {
-    alarms.push_back({"spans_evicted",
-                      fmt::format("positions {} to {} were dropped, for a full disk or for damage, "
-                                  "although the link still needed them",
-                                  evicted_needed_->after + 1, evicted_needed_->last),
-                      "Restart the diode. If the office lacks the range and no other node has "
-                      "it, start a new lineage there."});
-  }
+  if (std::optional<Alarm> alarm = evictor_.alarm()) alarms.push_back(*std::move(alarm));
   if (catalog_.size() >= options_.series_max / 10 * 9) {
     alarms.push_back({"series_limit",
                       fmt::format("the plant has {} series; new ones are refused at {}",
@@ -89,7 +81,7 @@ NodeReport Plant::own_report() const {
   return {.version = std::string(version()),
           .url = options_.peer_urls.contains(self) ? options_.peer_urls.at(self) : "",
           .sightings = replica_->reports().sightings(),
-          .addresses = addresses_.in_use(),
+          .addresses = commands_.addresses().in_use(),
           .lineage = replica_->store().lineage(),
           .role = role(),
           .reads = replica_->log().status().saves,
@@ -106,7 +98,7 @@ NodeReport Plant::own_report() const {
           .has_room_for_back_fill = disk_room_.fits_back_fill(0),
           .refused_writes = counters_.refused_writes,
           .refused_lines = counters_.refused_lines,
-          .evicted_spans = evicted_spans_,
+          .evicted_spans = evictor_.evicted_spans(),
           .alarms = own_alarms()};
 }
 
@@ -119,7 +111,7 @@ PlantHealth Plant::health() const {
                      .disk_total_bytes = disk.total_bytes,
                      .refused_writes = counters_.refused_writes,
                      .refused_lines = counters_.refused_lines,
-                     .evicted_spans = evicted_spans_,
+                     .evicted_spans = evictor_.evicted_spans(),
                      .retention = replica_->store().retention().keep,
                      .alarms = own_alarms()};
   for (const NodeName& peer : replica_->reports().peers()) {
@@ -142,7 +134,7 @@ PlantHealth Plant::health() const {
 
 void Plant::check_invariants() const {
   replica_->check_invariants();
-  if (!sending_ || role() != LogRole::leader) return;
+  if (lead_.state() != Lead::State::sending || role() != LogRole::leader) return;
   // Only committed history leaves the plant.
   WEIR_CHECK(replica_->store().applied().position <= replica_->log().status().committed);
 }
@@ -160,7 +152,7 @@ void Plant::report(Metrics& metrics) const {
   count("weir_plant_deferred_writes_total", "Write requests that got a 503.",
         counters_.deferred_writes);
   count("weir_plant_evicted_spans_total", "Spans dropped for space while the link needed them.",
-        evicted_spans_);
+        evictor_.evicted_spans());
   count("weir_plant_copied_spans_total", "Spans taken from a peer, checked, instead of encoded.",
         replica_->copied_spans());
   metrics.gauge("weir_plant_series", "Series that the plant knows.", catalog_.size());

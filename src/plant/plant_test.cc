@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "link/format/resend_code.h"
 #include "plant/log/deletion.h"
@@ -31,7 +30,7 @@ TEST_F(Substation, ALeaderThatCannotWriteItsOutboxHandsOver) {
 }
 
 // Its peers' outboxes work all along.
-TEST_F(Substation, KnownBugALeaderWhoseOutboxHangsHandsOverToo) {
+TEST_F(Substation, ALeaderWhoseOutboxHangsHandsOverToo) {
   const auto files_leave_within = [&](Duration limit) {
     const auto sum = [&] { return nodes[0].files + nodes[1].files + nodes[2].files; };
     return scheduler.run_until([&, before = sum()] { return sum() > before; }, limit);
@@ -40,8 +39,9 @@ TEST_F(Substation, KnownBugALeaderWhoseOutboxHangsHandsOverToo) {
   ASSERT_TRUE(files_leave_within(5s));
   first.machine.block("outbox", 1h);
   scheduler.run_for(1s);
-  const bool files_leave = files_leave_within(60s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(files_leave), "files_leave");
+  EXPECT_TRUE(files_leave_within(6s));
+  EXPECT_THAT(first.plant->alarms(),
+              testing::Contains(testing::Field(&Alarm::code, "outbox_unwritable")));
   stop(first);
   EXPECT_TRUE(files_leave_within(5s));
 }
@@ -76,7 +76,8 @@ TEST_F(Substation, ANodeThatHasJustStartedDoesNotTakeItsPeersForDead) {
   stop(node);
   start(node);
   const Status replaced = outcome_of<Status>([&](auto done) {
-    node.plant->replace("admin", leader().machine.self(), "http://elsewhere", std::move(done));
+    node.plant->commands().replace("admin", leader().machine.self(), "http://elsewhere",
+                                   std::move(done));
   });
   EXPECT_THAT(message_of(replaced), testing::HasSubstr("running"));
 }
@@ -85,7 +86,7 @@ TEST_F(Substation, AnHeirThatHasStartedIsNotTakenForTheNodeThatItReplaces) {
   Node& node = follower();
   const auto replace = [&](const std::string& url) {
     return outcome_of<Status>([&](auto done) {
-      leader().plant->replace("admin", node.machine.self(), url, std::move(done));
+      leader().plant->commands().replace("admin", node.machine.self(), url, std::move(done));
     });
   };
   scheduler.run_for(4s);
@@ -106,7 +107,7 @@ TEST_F(Substation, ANewAddressOutlivesABlackoutAndIsKnownBehindTheGate) {
   Node& asked = leader();
   Node& other = follower();
   const Status replaced = outcome_of<Status>([&](auto done) {
-    asked.plant->replace("admin", dead.machine.self(), "http://new", std::move(done));
+    asked.plant->commands().replace("admin", dead.machine.self(), "http://new", std::move(done));
   });
   ASSERT_EQ(replaced, ok());
   for (Node* node : {&asked, &other}) stop(*node);

@@ -49,7 +49,7 @@ TEST_P(Suspended, AMachineErasesNothingByTheOldRetention) {
   }
   scheduler.run_for(4s);
   for (Node& node : nodes) {
-    if (&node != &sleeper) node.plant->override_gate("ann").IgnoreError();
+    if (&node != &sleeper) node.plant->commands().override_gate("ann").IgnoreError();
   }
   ASSERT_EQ(write(leader(), "kept", 1, 1), ok());
   write_for(20s);

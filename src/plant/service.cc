@@ -29,7 +29,7 @@ std::vector<SourceLocation> PlantService::locate() const {
     location.replicas.push_back({peer, plant_->url_of(peer)});
   }
   // A query goes where the history is longest.
-  const std::vector<NodeName> keepers = plant_->peers_that_keep_more();
+  const std::vector<NodeName> keepers = plant_->dropped().peers_that_keep_more();
   for (const NodeName& peer : keepers | std::views::reverse) {
     std::ranges::stable_partition(location.replicas,
                                   [&](const ReplicaAddress& one) { return one.node == peer; });

@@ -10,7 +10,7 @@ class Strangers : public Substation {
  protected:
   Status replace(Node& asked, const Node& dead, const std::string& url = "http://new") {
     return outcome_of<Status>([&](auto done) {
-      asked.plant->replace("admin", dead.machine.self(), url, std::move(done));
+      asked.plant->commands().replace("admin", dead.machine.self(), url, std::move(done));
     });
   }
   Node& third(const Node& one, const Node& other) {
@@ -173,7 +173,7 @@ TEST_F(Strangers, CommandsThatEndAWaitAreAuditedThoughTheirNodeRestartsFirst) {
   start(nodes[1]);
   scheduler.run_for(5s);
   ASSERT_EQ(replace(nodes[0], nodes[2]), ok());
-  ASSERT_EQ(nodes[0].plant->override_gate("ann"), Result<bool>(true));
+  ASSERT_EQ(nodes[0].plant->commands().override_gate("ann"), Result<bool>(true));
   scheduler.run_for(1s);
   nodes[2].url = "http://new";
   for (int restarts = 0; restarts < 2; ++restarts) {
@@ -217,22 +217,22 @@ TEST_F(Strangers, AnOverrideByATokenWhoseRevocationTheNodeMissedDoesNothing) {
   for (Node& node : nodes) stop(node);
   start(lone);
   scheduler.run_for(1s);
-  EXPECT_EQ(lone.plant->override_gate("eve"), Result<bool>(false));
+  EXPECT_EQ(lone.plant->commands().override_gate("eve"), Result<bool>(false));
 
   start(witness);
   scheduler.run_for(5s);
   EXPECT_THAT(lone.plant->replica().log().status().waiting_for, testing::SizeIs(1));
-  EXPECT_TRUE(absl::IsPermissionDenied(lone.plant->override_gate("eve").status()));
+  EXPECT_TRUE(absl::IsPermissionDenied(lone.plant->commands().override_gate("eve").status()));
 }
 
 TEST_F(Strangers, AnOverrideOnANodeThatHearsNobodyTakesEffectOnceItHearsOne) {
   for (Node& node : nodes) stop(node);
   start(nodes[0]);
   scheduler.run_for(1s);
-  EXPECT_EQ(nodes[0].plant->override_gate("ann"), Result<bool>(false));
+  EXPECT_EQ(nodes[0].plant->commands().override_gate("ann"), Result<bool>(false));
   start(nodes[1]);
   scheduler.run_for(2s);
-  EXPECT_EQ(nodes[1].plant->override_gate("ann"), Result<bool>(true));
+  EXPECT_EQ(nodes[1].plant->commands().override_gate("ann"), Result<bool>(true));
   EXPECT_EQ(write(leader(), "m", 1, 1), ok());
 }
 

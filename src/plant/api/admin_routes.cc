@@ -178,8 +178,8 @@ class Admin {
   HttpResponse override_gate(const HttpRequest& request) {
     const auto done = await<Result<bool>>(
         runtime_, kOutcomeTimeout, [&plant = plant_, actor = request.principal](auto reply) {
-          const Result<bool> done = plant.override_gate(actor);
-          plant.when_noted([reply = std::move(reply), done]() mutable { reply(done); });
+          const Result<bool> done = plant.commands().override_gate(actor);
+          plant.commands().when_noted([reply = std::move(reply), done]() mutable { reply(done); });
         });
     if (!done.ok()) return error_response(done.status());
     return json_response(*done ? json::object() : json::object{{"awaits_peer", true}});
@@ -191,10 +191,10 @@ class Admin {
     if (!url.starts_with(scheme) || !parse_address(url).ok()) {
       return error_response(invalid("the new node's peer URL must be {}HOST:PORT", scheme));
     }
-    return respond(
-        await<Status>(runtime_, kOutcomeTimeout,
-                      [&plant = plant_, actor = request.principal, node = request.parameter("node"),
-                       url](auto reply) { plant.replace(actor, node, url, std::move(reply)); }));
+    return respond(await<Status>(
+        runtime_, kOutcomeTimeout,
+        [&plant = plant_, actor = request.principal, node = request.parameter("node"),
+         url](auto reply) { plant.commands().replace(actor, node, url, std::move(reply)); }));
   }
 
  private:

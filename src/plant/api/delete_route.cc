@@ -103,7 +103,7 @@ struct Keeper {
 // The peer that keeps most, or nothing if this node keeps as much.
 Result<std::optional<Keeper>> keeper_of(Runtime& runtime, Plant& plant) {
   return ask(runtime, [&plant]() -> std::optional<Keeper> {
-    const std::vector<NodeName> peers = plant.peers_that_keep_more();
+    const std::vector<NodeName> peers = plant.dropped().peers_that_keep_more();
     if (peers.empty()) return std::nullopt;
     return Keeper{peers.front(), plant.url_of(peers.front())};
   });

@@ -263,7 +263,7 @@ TEST_F(Substation, ANodeThatReturnsWithAnAbandonedHistoryStopsAndPassesOnNoRegis
   }
   scheduler.run_for(2s);
   for (size_t i = 0; i < backups.size(); ++i)
-    ASSERT_EQ(nodes[i].plant->override_gate("ann").status(), ok());
+    ASSERT_EQ(nodes[i].plant->commands().override_gate("ann").status(), ok());
   const Position restored = snapshot(leader())->position();
   write_for(3s);
   start(nodes[2]);

@@ -175,8 +175,8 @@ TEST_F(FullDisk, TheLeadGoesToTheNodeThatKeepsMostThoughAllHaveDroppedSomething)
   for (Node& node : nodes) store_of(node).evict_oldest(&node == &first ? 5 : 1);
   scheduler.run_for(10s);
   EXPECT_LT(floor_of(leader()), floor_of(first));
-  EXPECT_THAT(first.plant->peers_that_keep_more(), testing::SizeIs(2));
-  EXPECT_THAT(leader().plant->peers_that_keep_more(), testing::IsEmpty());
+  EXPECT_THAT(first.plant->dropped().peers_that_keep_more(), testing::SizeIs(2));
+  EXPECT_THAT(leader().plant->dropped().peers_that_keep_more(), testing::IsEmpty());
 }
 
 TEST_F(FullDisk, NoRangeIsCalledDroppedWhileItIsStillThere) {

@@ -13,7 +13,8 @@ TEST_F(FullDisk, ANodeThatHasDroppedFilesAnswersAtNoMomentOfARestart) {
   scheduler.run_for(2s);
   for (Node& each : nodes) stop(each);
   for (Node& each : nodes) start(each);
-  EXPECT_FALSE(scheduler.run_until([&] { return node.plant->check_keeps_most().ok(); }, 10s));
+  EXPECT_FALSE(
+      scheduler.run_until([&] { return node.plant->dropped().check_keeps_most().ok(); }, 10s));
 }
 
 // A node does not fetch again what it has dropped.

@@ -24,7 +24,7 @@ class FullDisk : public Substation {
 
   // How a query's read of the series from `first`, and the times from `from_ns`, ends.
   Status read_guarded(Node& node, int64_t from_ns = 0, SeriesId first = 0) {
-    const SnapshotPtr history = node.plant->guard_dropped(snapshot(node)).value();
+    const SnapshotPtr history = node.plant->dropped().guard(snapshot(node)).value();
     Selection selection = everything(*history);
     selection.from_ns = from_ns;
     std::erase_if(selection.series, [&](SeriesId id) { return id < first; });
