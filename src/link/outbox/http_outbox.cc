@@ -10,8 +10,15 @@ class HttpOutbox final : public Outbox {
       : options_(std::move(options)),
         client_({.token = options_.secret, .tls = {.authority = options_.authority}}) {}
 
-  // Any answer shows that the server is there.
-  Status prepare() override { return client_.call({.url = options_.url, .timeout = 5s}).status(); }
+  // Any answer shows that the server is there, and that a packet of full size reaches it.
+  Status prepare() override {
+    constexpr size_t kPaddingBytes = 1600;
+    return client_
+        .call({.url = options_.url,
+               .headers = {{"X-Padding", std::string(kPaddingBytes, 'x')}},
+               .timeout = 5s})
+        .status();
+  }
 
   Status put(const std::string& name, const std::vector<SharedBytes>& pieces) override {
     const Result<HttpResponse> response = client_.call(

@@ -12,6 +12,8 @@ constexpr Duration kProbeAgainMin = 30s;
 // A diode that loses large files would otherwise leave the office with nothing to diagnose it by.
 constexpr int kLargeFilesInARowMax = 100;
 constexpr Duration kReliefAfter = 2s;
+// Half of the lag that is promised, and more than four lost packets in a row cost.
+constexpr Duration kHungAfter = 5s;
 // A small test write may succeed where files fail, so their failure is remembered for this long.
 constexpr Duration kBrokenMemory = 30s;
 constexpr Duration kStallAlarmAfter = 30s;
@@ -128,13 +130,13 @@ void Dispatcher::rest() {
 }
 
 void Dispatcher::check() {
-  if (checking_ || runtime_.now() < check_at_) return;
-  checking_ = true;
+  if (checking_since_ || runtime_.now() < check_at_) return;
+  checking_since_ = runtime_.now();
   const auto connection = next_connection();
   runtime_.offload(
       connection->lane, [outbox = connection->outbox] { return outbox->prepare(); },
       lifetime_.guard([this](const Status& prepared) {
-        checking_ = false;
+        checking_since_.reset();
         check_at_ = runtime_.now() + kCheckInterval;
         if (!prepared.ok()) return failed(prepared, true);
         if (doubted_until_ < runtime_.now()) broken_at_.reset();
@@ -163,7 +165,16 @@ bool Dispatcher::wants_probe() const {
 }
 
 bool Dispatcher::wants_relief() const {
-  return failing_since_ && broken_at_ && *broken_at_ - *failing_since_ >= kReliefAfter;
+  return hangs() || (failing_since_ && broken_at_ && *broken_at_ - *failing_since_ >= kReliefAfter);
+}
+
+// As on a dead share, or a path that loses large packets. Neither gives an error for long.
+bool Dispatcher::hangs() const {
+  const Duration began_by = runtime_.now() - kHungAfter - 2 * usual_upload_;
+  if (resting_ && checking_since_ && *checking_since_ <= began_by) return true;
+  return std::ranges::any_of(connections_, [&](const Connection& one) {
+    return one.upload && !one.upload->passed && one.upload->began <= began_by;
+  });
 }
 
 Duration Dispatcher::stalled_for() const {
@@ -275,6 +286,11 @@ void Dispatcher::failed(const Status& error, bool in_test) {
 }
 
 std::optional<Alarm> Dispatcher::alarm() const {
+  if (hangs() && !broken_at_) {
+    return Alarm{"outbox_unwritable", "cannot write the outbox: a write to it does not end",
+                 "Check this node's way to the folder or server that link.outbox names, and that "
+                 "large packets pass."};
+  }
   if (wants_relief()) {
     return Alarm{"outbox_unwritable",
                  fmt::format("cannot write the outbox: {}", message_of(error_)),

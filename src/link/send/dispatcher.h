@@ -47,8 +47,8 @@ class Dispatcher {
   void send(Cargo cargo, Task done);
 
   // Not if only a listing could make room, and none succeeds.
-  bool writable() const { return !broken_at_ && !(unlisted_ && gauge_.is_blocked()); }
-  // Whether writing has failed for a while, for a reason that another node may not have.
+  bool writable() const { return !broken_at_ && !hangs() && !(unlisted_ && gauge_.is_blocked()); }
+  // Whether writing has failed or hung for a while, for a reason that another node may not have.
   bool wants_relief() const;
 
   // Holds the link below this rate, or lets go of it.
@@ -93,6 +93,7 @@ class Dispatcher {
   void sent(Connections::iterator connection, std::string name, const Written& file, Cargo cargo);
   void failed(const Status& error, bool in_test = false);
   Duration stalled_for() const;
+  bool hangs() const;
 
   Runtime& runtime_;
   const Plan& plan_;
@@ -116,7 +117,7 @@ class Dispatcher {
   bool resting_ = true;
   Duration tidy_at_{};
   bool surveying_ = false;
-  bool checking_ = false;
+  std::optional<Duration> checking_since_;
   std::optional<Duration> probed_at_;  // during this stall
   int large_files_in_a_row_ = 0;
   std::deque<Cargo> returned_;
