@@ -5,6 +5,7 @@
 
 #include "query/scan/scans.h"
 #include "query/sources.h"
+#include "store/read/changes.h"
 
 namespace weir {
 
@@ -134,12 +135,25 @@ struct AuditRequest {
   std::optional<LeaseId> lease;  // without one, the office's own
 };
 
+// Answered by an `end` with a StrideReply.
+struct StrideRequest {
+  LeaseId lease = 0;
+  ChangesScan from;
+  uint64_t rows = 0;
+};
+
+struct StrideReply {
+  Stride stride;
+  uint64_t history = 0;  // as in PinReply, at its end
+  int64_t wall_ns = 0;   // when that was written
+};
+
 // Not answered.
 struct ReleaseRequest {
   LeaseId lease = 0;
 };
 
-using ReplicaRequest =
-    std::variant<PinRequest, ScanRequest, AuditRequest, ReleaseRequest, NamesRequest>;
+using ReplicaRequest = std::variant<PinRequest, ScanRequest, AuditRequest, ReleaseRequest,
+                                    NamesRequest, StrideRequest>;
 
 }  // namespace weir

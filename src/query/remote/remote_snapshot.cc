@@ -151,6 +151,12 @@ Result<std::vector<AuditEvent>> RemoteSnapshot::audit() {
   });
 }
 
+Result<StrideReply> RemoteSnapshot::stride(const ChangesScan& from, uint64_t rows) {
+  return ask_holder<StrideReply>([&](const Holder& at) {
+    return links_.ask<StrideReply>(url_of(at), StrideRequest{at.lease, from, rows}, kPatience);
+  });
+}
+
 bool RemoteSnapshot::has_begun(const ScanRequest& request, uint64_t catalog_id) {
   const std::scoped_lock lock(mutex_);
   return early_ && early_->holder.catalog_id == catalog_id &&

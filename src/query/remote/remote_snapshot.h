@@ -27,6 +27,7 @@ class RemoteSnapshot {
   // After a move, they may be of another catalog than that of `facts`.
   Result<Names> names(const NamesWanted& wanted);
   Result<std::vector<AuditEvent>> audit();
+  Result<StrideReply> stride(const ChangesScan& from, uint64_t rows);
 
   // Whether the answer to `request` is on its way already, for the first RemoteScan that asks.
   bool has_begun(const ScanRequest& request, uint64_t catalog_id);

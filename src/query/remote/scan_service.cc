@@ -45,17 +45,6 @@ bool needs_lease(const PinRequest& request, const PinReply& reply) {
   return !request.is_only_scan || (reply.scanned.empty() && !matches_nothing);
 }
 
-// The log's hash covers one lineage, and each break says what is read of those before it.
-uint64_t history_of(const Snapshot& snapshot) {
-  uint64_t sum = checksum(wire::encode(snapshot.last().landmark()));
-  for (const ShownBreak& shown : snapshot.breaks()) {
-    const LineageBreak& facts = shown.facts;
-    sum = checksum(wire::encode(std::pair(Range{facts.old_last, facts.new_after}, facts.wall_ns)),
-                   sum);
-  }
-  return sum / 2;  // positive as a BIGINT
-}
-
 // Marks of release 0.2.0 or earlier do not name their history. But a plant that is restored holds
 // an election before it uses a position again, and no mark covers a leader of later than its time.
 Status check_age_of_mark(const Snapshot& snapshot, int64_t marked_ns) {
@@ -290,6 +279,14 @@ Result<std::string> ScanService::answer(const AuditRequest& request, Connection&
                 sources_.read_office_audit(std::move(reply));
               }));
   return tagged::encode(events);
+}
+
+Result<std::string> ScanService::answer(const StrideRequest& request, Connection& connection) {
+  WEIR_ASSIGN(const Lease lease, leased(request.lease, connection));
+  WEIR_ASSIGN(const Stride stride, stride_from(*lease.snapshot, request.from.since, request.rows));
+  WEIR_TRY(check_continues(*lease.snapshot, request.from));
+  WEIR_ASSIGN(const SnapshotPtr end, lease.snapshot->as_of(stride.position));
+  return tagged::encode(StrideReply{stride, history_of(*end), end->last().wall_ns});
 }
 
 Result<LeaseId> ScanService::grant(const PinRequest& request, SnapshotPtr snapshot,

@@ -135,7 +135,9 @@ Status run_scan(const Snapshot& pinned, const Selection& selection, const ScanKi
   }
   PageBuilder out(sink);
   const auto run = [&](const auto& how) {
-    if constexpr (requires { scan(snapshot, selection, how, sensors, out); }) {
+    if constexpr (requires { send_changes(snapshot, selection, how, sink); }) {
+      return send_changes(snapshot, selection, how, sink);
+    } else if constexpr (requires { scan(snapshot, selection, how, sensors, out); }) {
       return scan(snapshot, selection, how, sensors, out);
     } else {
       return scan(snapshot, selection, how, out);

@@ -11,6 +11,7 @@
 #include "base/wall.h"
 #include "query/billing/energy.h"
 #include "query/page.h"
+#include "query/scan/changes_scan.h"
 #include "query/scan/newest.h"
 #include "query/scan/sieve.h"
 #include "query/scan/trend.h"
@@ -71,7 +72,7 @@ struct ConflictsScan {
 
 using ScanKind =
     std::variant<SampleScan, PartialScan, NewestScan, TrendScan, EnergyScan, CorrectionsScan,
-                 DeletionsScan, EnergyTotalScan, SensorScan, ConflictsScan>;
+                 DeletionsScan, EnergyTotalScan, SensorScan, ConflictsScan, ChangesScan>;
 
 bool heeds_sensors(const ScanKind& kind);
 

@@ -45,6 +45,11 @@ class AnswerReader {
 }  // namespace
 
 Result<QueryOutcome> run_remote(const RemoteStatement& statement) {
+  HttpClient client(statement.credentials);
+  return run_remote(statement, client);
+}
+
+Result<QueryOutcome> run_remote(const RemoteStatement& statement, HttpClient& client) {
   std::string url = statement.url + "/sql?format=batches";
   if (!statement.time_zone.empty()) url += "&time_zone=" + url_escape(statement.time_zone);
   for (size_t index = 0; index < statement.parameters.size(); ++index) {
@@ -55,8 +60,9 @@ Result<QueryOutcome> run_remote(const RemoteStatement& statement) {
                       .url = url,
                       .body = statement.text,
                       .timeout = 0s,
-                      .sink = [&](std::string_view piece) { return reader.take(piece); }};
-  WEIR_TRY(HttpClient(statement.credentials).fetch(call).status());
+                      .sink = [&](std::string_view piece) { return reader.take(piece); },
+                      .cancelled = statement.cancelled};
+  WEIR_TRY(client.fetch(call).status());
   return reader.outcome;
 }
 

@@ -14,9 +14,12 @@ struct RemoteStatement {
 
   std::function<Status(const std::vector<ColumnInfo>&)> on_columns;
   std::function<Status(const Batch&)> on_batch;
+  std::function<bool()> cancelled;  // as in HttpCall
 };
 
 // After an error, the batches so far are not the whole answer.
 Result<QueryOutcome> run_remote(const RemoteStatement& statement);
+// The same with a client's own credentials, and on a connection that it has kept.
+Result<QueryOutcome> run_remote(const RemoteStatement& statement, HttpClient& client);
 
 }  // namespace weir

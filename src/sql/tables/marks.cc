@@ -110,10 +110,51 @@ Result<Mark> convert(Query& query, const std::string& text, const Value& sensors
   return mark;
 }
 
+// The sources that are furthest behind go first. Each may use all the rows, since a step through
+// part of a file reads the whole of it.
+Result<Mark> next_after(Query& query, const Value& text, const Value& rows_max) {
+  if (text.IsNull() || rows_max.IsNull()) return invalid("an argument is NULL");
+  if (rows_max.GetValue<int64_t>() < 1) return invalid("rows must be at least 1");
+  const auto rows = rows_max.GetValue<uint64_t>();
+  WEIR_ASSIGN(const Mark since, parse_since(text.ToString()));
+  for (const auto& [source, entry] : since.entries) WEIR_TRY(query.location_of(source).status());
+  Mark mark = take_mark(query);
+  const std::vector<SourceView*> views = query.pin(query.source_names());
+  std::vector<std::pair<StrideReply, std::string>> steps(views.size());
+  query.side_by_side(views.size(), [&](size_t index) {
+    RemoteSnapshot& snapshot = *views[index]->snapshot;
+    const auto reply = snapshot.stride(changes_since(since, snapshot.source()), rows);
+    if (reply.ok()) steps[index] = {*reply, snapshot.source()};
+    return at(snapshot.source(), reply.status());
+  });
+  std::ranges::sort(steps, {}, [](const auto& step) { return step.first.wall_ns; });
+  for (uint64_t taken = 0; const auto& [step, source] : steps) {
+    const auto before = since.entries.find(source);
+    Delivered& reached = mark.entries.at(source).delivered;
+    if (taken >= rows) {
+      if (before == since.entries.end()) {
+        mark.entries.erase(source);
+      } else {
+        mark.entries[source] = before->second;
+      }
+      continue;
+    }
+    taken += step.stride.rows;
+    if (step.stride.position == reached.as_of) continue;
+    Delivered midway = before == since.entries.end() ? Delivered() : before->second.delivered;
+    midway.as_of = step.stride.position;
+    midway.registered = step.stride.registered;
+    midway.erasure = reached.erasure;
+    midway.history = step.history;
+    reached = midway;
+  }
+  return mark;
+}
+
 struct MarkUse final : TableUse {
   explicit MarkUse(vector<Value> given) : TableUse(Filters(0, false)), inputs(std::move(given)) {}
 
-  vector<Value> inputs;  // none, or a mark and a version
+  vector<Value> inputs;  // none, or a mark and a version, or a mark and a count of rows
 };
 
 struct MarkScan final : GlobalTableFunctionState {
@@ -130,8 +171,10 @@ unique_ptr<FunctionData> bind(ClientContext&, TableFunctionBindInput& input,
 unique_ptr<GlobalTableFunctionState> start(ClientContext& context, TableFunctionInitInput& input) {
   const vector<Value>& given = input.bind_data->Cast<MarkUse>().inputs;
   Query& query = Query::of(context);
-  const Mark mark =
-      given.empty() ? take_mark(query) : query.take(convert(query, given[0].ToString(), given[1]));
+  const Mark mark = given.empty() ? take_mark(query)
+                    : given[1].type() == LogicalType::BIGINT
+                        ? query.take(next_after(query, given[0], given[1]))
+                        : query.take(convert(query, given[0].ToString(), given[1]));
   auto scan = make_uniq<MarkScan>();
   scan->text = mark.entries.empty() ? Value(LogicalType::VARCHAR) : Value(spell(mark));
   return scan;
@@ -161,6 +204,25 @@ Result<Mark> parse_mark(const std::string& text) {
   return mark;
 }
 
+Result<Mark> parse_since(const std::string& text) {
+  if (text == "start") return Mark();
+  Result<Mark> mark = parse_mark(text);
+  if (!mark.ok()) {
+    return invalid("changes begin at 'start', or at a text that mark() gave, whole and unchanged");
+  }
+  for (const auto& [source, entry] : mark->entries) {
+    if (entry.origin != Origin::old) continue;
+    return refused("the mark is from release 0.2.0 or earlier. {}", kConvertMarkAdvice);
+  }
+  return mark;
+}
+
+ChangesScan changes_since(const Mark& since, const std::string& source) {
+  const auto entry = since.entries.find(source);
+  if (entry == since.entries.end()) return {};
+  return {*entry->second.delivered.as_of, entry->second.delivered.history};
+}
+
 Status aim_at(const MarkEntry& entry, const SourceLocation& location, const PinReply& facts,
               ScanRequest& request) {
   const Delivered& delivered = entry.delivered;
@@ -181,13 +243,14 @@ Status aim_at(const MarkEntry& entry, const SourceLocation& location, const PinR
 }
 
 void register_mark_table(ExtensionLoader& loader) {
-  TableFunctionSet both("weir_mark");
-  for (const size_t count : {0, 2}) {
-    TableFunction function(vector<LogicalType>(count, LogicalType::VARCHAR), read_row, bind, start);
+  const auto add = [&](const char* name, const vector<LogicalType>& arguments) {
+    TableFunction function(name, arguments, read_row, bind, start);
     adopt(function);
-    both.AddFunction(std::move(function));
-  }
-  loader.RegisterFunction(std::move(both));
+    loader.RegisterFunction(std::move(function));
+  };
+  add("weir_mark", {});
+  add("weir_converted_mark", {LogicalType::VARCHAR, LogicalType::VARCHAR});
+  add("weir_next_mark", {LogicalType::VARCHAR, LogicalType::BIGINT});
 }
 
 }  // namespace weir

@@ -25,6 +25,10 @@ struct Mark {
 };
 
 Result<Mark> parse_mark(const std::string& text);
+// Also takes "start", which names no source.
+Result<Mark> parse_since(const std::string& text);
+// A source that the mark does not name is read from its start.
+ChangesScan changes_since(const Mark& since, const std::string& source);
 
 struct PinReply;
 struct ScanRequest;
@@ -34,7 +38,7 @@ struct ScanRequest;
 Status aim_at(const MarkEntry& entry, const SourceLocation& location, const PinReply& facts,
               ScanRequest& request);
 
-// The table behind mark() and convert_mark().
+// The tables behind mark(), next_mark() and convert_mark().
 void register_mark_table(duckdb::ExtensionLoader& loader);
 
 }  // namespace weir

@@ -114,7 +114,9 @@ void Query::side_by_side(size_t count, const std::function<Status(size_t)>& task
   };
   const size_t helpers = std::clamp<size_t>(count, 1, kPinsAtOnce) - 1;
   std::latch finished(static_cast<ptrdiff_t>(helpers));
-  if (helpers > 0 && !world_.helpers) world_.helpers.emplace(kPinsAtOnce - 1);
+  if (helpers > 0) {
+    std::call_once(world_.helpers_made, [&] { world_.helpers.emplace(kPinsAtOnce - 1); });
+  }
   for (size_t helper = 0; helper < helpers; ++helper) {
     boost::asio::post(*world_.helpers, [&] {
       work();

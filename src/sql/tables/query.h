@@ -21,6 +21,7 @@ struct World {
   ReplicaLinks links;
   NameCache names;
   std::optional<boost::asio::thread_pool> helpers;  // to pin several sources at once
+  std::once_flag helpers_made;
 };
 
 struct SourceView {
@@ -65,6 +66,8 @@ class Query final : public duckdb::ClientContextState {
   std::vector<SourceView*> pin(const std::vector<std::string>& sources);
   std::vector<NamedView> open(const std::vector<std::string>& sources, const Needs& needs);
   std::vector<AuditEvent> office_audit();
+  // Runs `task` for each index below `count`, and fails if one of them does.
+  void side_by_side(size_t count, const std::function<Status(size_t)>& task);
   size_t threads() const { return world_.setup.threads; }
 
   [[noreturn]] void fail(const Status& error);
@@ -90,8 +93,6 @@ class Query final : public duckdb::ClientContextState {
  private:
   Status pin_one(PinRequest request, SourceView& view);
   Result<NamedView> open_one(PinRequest request, SourceView& view);
-  // Runs `task` for each index below `count`, and fails if one of them does.
-  void side_by_side(size_t count, const std::function<Status(size_t)>& task);
 
   World& world_;
   const std::vector<SourceLocation>& sources_;

@@ -28,6 +28,18 @@ Status read_samples(const CallArguments& given, ScanUse& use) {
   return ok();
 }
 
+Status changes(const CallArguments& given, ScanUse& use) {
+  const auto since = given.text("since");
+  if (!since) return invalid("give since := MARK, or since := 'start'");
+  WEIR_ASSIGN(use.since, parse_since(*since));
+  if (const auto until = given.text("until")) {
+    const Result<Mark> mark = parse_mark(*until);
+    if (!mark.ok()) return invalid("until takes a text that mark() gave, whole and unchanged");
+    use.mark = *mark;
+  }
+  return ok();
+}
+
 Status read_latest(const CallArguments& given, ScanUse& use) {
   WEIR_ASSIGN(const auto quality, quality_of(given));
   use.kind = NewestScan{.present = true, .quality = quality};
@@ -94,6 +106,12 @@ Status energy_total(const CallArguments& given, ScanUse& use) {
   metering.step_ns = kQuarterHour.count();
   WEIR_TRY(check_edges(metering.edges_ns));
   return read_metering<EnergyTotalScan>(given, stop_ns - start_ns, use);
+}
+
+void change_columns(ScanUse& use) {
+  use.add_value_columns("", ChangesScan::value);
+  use.columns.insert(use.columns.end(), {{"op", Shape::text, ChangesScan::op},
+                                         {"sequence", Shape::bigint, ChangesScan::sequence}});
 }
 
 void newest_columns(ScanUse& use) {
@@ -202,6 +220,7 @@ unique_ptr<FunctionData> bind(ClientContext& context, TableFunctionBindInput& in
   // The other kinds need samples from outside the times of the rows that they give.
   auto use =
       make_uniq<ScanUse>(table.kind && (std::holds_alternative<SampleScan>(*table.kind) ||
+                                        std::holds_alternative<ChangesScan>(*table.kind) ||
                                         std::holds_alternative<CorrectionsScan>(*table.kind) ||
                                         std::holds_alternative<ConflictsScan>(*table.kind)));
   use->kind = table.kind;
@@ -233,7 +252,7 @@ void register_scan_tables(ExtensionLoader& loader) {
     TableFunction function(name, arguments, nullptr, bind);
     make_scan_function(function);
     function.named_parameters = named;
-    if (table->kind) function.named_parameters["as_of"] = LogicalType::VARCHAR;
+    if (table->kind && read != changes) function.named_parameters["as_of"] = LogicalType::VARCHAR;
     function.function_info = std::move(table);
     loader.RegisterFunction(std::move(function));
   };
@@ -254,6 +273,7 @@ void register_scan_tables(ExtensionLoader& loader) {
   const auto sample_columns = [](ScanUse& use) { use.add_value_columns("", SampleScan::value); };
   add("read_series", {}, {}, {}, nullptr, nullptr);
   add("read_samples", {}, quality, SampleScan{}, sample_columns, read_samples);
+  add("changes", {}, {{"since", text}, {"until", text}}, ChangesScan{}, change_columns, changes);
   add("read_latest", {}, quality, NewestScan{}, latest_columns, read_latest);
   add("values_at", {any}, quality, NewestScan{}, newest_columns, values_at);
   add("trend", {any, any, any}, with(quality, {{"hold", any}, {"fillers", any}}), TrendScan{},

@@ -93,6 +93,7 @@ Result<ScanRequest> plan_source(ClientContext& context, const ScanUse& use, cons
   if (marked != nullptr) {
     WEIR_TRY(aim_at(*marked, *query.take(query.location_of(source)), facts, request));
   }
+  if (use.since) request.kind = changes_since(*use.since, source);
   if (!use.kind) {  // a replica leaves them out of a scan
     std::erase_if(request.selection.series,
                   [&](SeriesId id) { return std::ranges::binary_search(view.absent, id); });
@@ -109,7 +110,7 @@ Result<ScanRequest> plan_source(ClientContext& context, const ScanUse& use, cons
 std::optional<ScanRequest> foresee(ClientContext& context, const ScanUse& use,
                                    const Filters& filters, NameTable* known) {
   const std::optional<Selection> range = filters.time_range();
-  if (!use.kind || use.mark || !range) return {};
+  if (!use.kind || use.mark || use.since || !range) return {};
   ScanRequest request = request_for(Query::of(context), use, *range);
   const NameMatch match = filters.name_match();
   if (match.is_indexed() && filters.match_is_exact()) return request;
@@ -141,11 +142,17 @@ void ask_ahead_if_small(SharedScan& shared, size_t threads) {
 std::vector<std::string> sources_to_read(ClientContext& context, const ScanUse& use,
                                          const Filters& filters) {
   Query& query = Query::of(context);
-  if (!use.mark) return filters.select_sources(context, query.source_names());
-  const auto names = std::views::keys(use.mark->entries);
-  std::vector<std::string> marked = filters.select_sources(context, {names.begin(), names.end()});
-  for (const std::string& source : marked) query.take(query.location_of(source));
-  return marked;
+  const auto named_by = [&](const Mark& mark) {
+    const auto names = std::views::keys(mark.entries);
+    std::vector<std::string> marked = filters.select_sources(context, {names.begin(), names.end()});
+    for (const std::string& source : marked) query.take(query.location_of(source));
+    return marked;
+  };
+  for (const std::string& source : named_by(use.since.value_or(Mark()))) {
+    if (!use.mark || use.mark->entries.contains(source)) continue;
+    query.fail(invalid("changes: since names {}, and until does not", source));
+  }
+  return use.mark ? named_by(*use.mark) : filters.select_sources(context, query.source_names());
 }
 
 // A mark and a bill can be refused for what a source has not delivered. A join must not spare a
@@ -153,8 +160,9 @@ std::vector<std::string> sources_to_read(ClientContext& context, const ScanUse& 
 // statement itself lists that side's rows.
 bool checks_each_source(const ScanUse& use) {
   if (use.joins_only_constants) return false;
-  return use.mark || (use.kind && (std::holds_alternative<EnergyScan>(*use.kind) ||
-                                   std::holds_alternative<EnergyTotalScan>(*use.kind)));
+  return use.mark || use.since ||
+         (use.kind && (std::holds_alternative<EnergyScan>(*use.kind) ||
+                       std::holds_alternative<EnergyTotalScan>(*use.kind)));
 }
 
 size_t threads_for(const ScanUse& use, size_t threads) {
@@ -197,7 +205,7 @@ unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
     const Selection whole = std::exchange(request->selection, {});
     if (whole.series.empty()) {
       // The mark's history may have had the series, and only a replica can tell if this is it.
-      if (request->history) shared->parts.push_back({view, *std::move(request)});
+      if (request->history || use.since) shared->parts.push_back({view, *std::move(request)});
       continue;
     }
     const size_t threads = (shared->threads_max - 1) / sources.size() + 1;

@@ -44,6 +44,7 @@ struct ScanUse final : TableUse {
   std::vector<ScanColumn> columns;
   std::optional<ScanKind> kind;  // absent for the series themselves
   std::optional<Mark> mark;
+  std::optional<Mark> since;  // for changes
   // A statement is described with NULL for its parameters, so a bad argument fails only on running.
   Status argument_error;
   bool joins_only_constants = false;  // no join above it has a table on its other side

@@ -30,7 +30,8 @@ CREATE VIEW lineage_breaks AS FROM read_lineage_breaks();
 CREATE VIEW audit AS FROM read_audit();
 
 CREATE MACRO mark() AS (FROM weir_mark());
-CREATE MACRO convert_mark(given, sensors := '') AS (FROM weir_mark(given, sensors));
+CREATE MACRO convert_mark(given, sensors := '') AS (FROM weir_converted_mark(given, sensors));
+CREATE MACRO next_mark(since, "rows") AS (FROM weir_next_mark(since, "rows"::BIGINT));
 )sql";
 
 void adopt(TableFunction& function) {

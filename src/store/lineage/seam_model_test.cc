@@ -1,6 +1,7 @@
 // Random histories with deletions, gaps, repeated forks and retention, against a plain model: one
 // list of ticks in the order in which they count.
 #include "store/lineage/test_conflicts.h"
+#include "store/read/test_changes.h"
 #include "store/test_node.h"
 
 namespace weir::test_store {
@@ -45,6 +46,7 @@ class Forks {
     for (const auto& [position, table] : seen_) {
       ASSERT_EQ(table_of(must(node_.store->snapshot()->as_of(position))), table) << position.value;
     }
+    check_changes();
     if (ages_) age();
   }
 
@@ -212,6 +214,23 @@ class Forks {
     const Conflicts conflicts = conflicts_of(node_.store->snapshot(), last_break_);
     ASSERT_EQ(conflicts, conflicts_in_the_model());
     conflicts_seen_ += conflicts.size();
+  }
+
+  // Across all rulings at once, and in steps that end anywhere.
+  void check_changes() {
+    const SnapshotPtr whole = node_.store->snapshot();
+    for (auto [position, table] : seen_) {
+      must(apply_changes(*whole, position, table));
+      ASSERT_EQ(table, table_of(whole)) << position.value;
+    }
+    Table table;
+    for (Position since; since < whole->position();) {
+      const Stride stride = must(stride_from(*whole, since, since.value % 2 == 0 ? 1 : 12));
+      const SnapshotPtr until = must(whole->rewound(stride.position, stride.registered));
+      ASSERT_GT(until->position(), since);
+      must(apply_changes(*until, std::exchange(since, until->position()), table));
+      ASSERT_EQ(table, table_of(must(whole->as_of(since)))) << since.value;
+    }
   }
 
   // Samples and conflicts only ever go, and none before its time.

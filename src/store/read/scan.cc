@@ -230,6 +230,7 @@ std::unique_ptr<RefusedScan> refusal_of(const SnapshotParts& parts, const Select
 }  // namespace
 
 std::unique_ptr<Scan> Snapshot::scan(const Selection& selection, ScanOptions options) const {
+  if (is_overlaid()) return overlay_->scan(selection);
   if (auto refusal = refusal_of(*parts_, selection)) return refusal;
   Result<DeletionIndex> deletions = DeletionIndex::of_all(*parts_, selection, progress_);
   if (!deletions.ok()) return std::make_unique<RefusedScan>(deletions.status());

@@ -107,7 +107,14 @@ Result<SnapshotPtr> Snapshot::guarded(Status lack, std::string remedy, int64_t t
   return with_guard(*parts_, std::move(guard));
 }
 
+Snapshot Snapshot::overlaid(const RowOverlay& overlay) const {
+  Snapshot copy = *this;
+  copy.overlay_ = &overlay;
+  return copy;
+}
+
 Result<Rows> Snapshot::newest(const Selection& selection) const {
+  if (is_overlaid()) return overlay_->newest(selection);
   const bool is_open_ended = selection.to_ns == std::numeric_limits<int64_t>::max();
   WEIR_ASSIGN(PlausibleRows found, find_newest(selection, is_open_ended));
   return std::move(found.rows);

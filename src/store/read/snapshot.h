@@ -89,6 +89,15 @@ struct PlausibleRows {
 class Snapshot;
 using SnapshotPtr = std::shared_ptr<const Snapshot>;
 
+// Gives some series other rows than their stored ones, as for a sensor that was renamed.
+class RowOverlay {
+ public:
+  virtual ~RowOverlay() = default;
+  // As those of Snapshot, but never with positions or summaries.
+  virtual std::unique_ptr<Scan> scan(const Selection& selection) const = 0;
+  virtual Result<Rows> newest(const Selection& selection) const = 0;
+};
+
 namespace storage {
 struct SnapshotParts;
 }
@@ -105,6 +114,11 @@ class Snapshot {
 
   // The same snapshot, for a reader that must show that it is alive, or may want to give up.
   Snapshot reporting_to(Progress progress) const { return Snapshot(parts_, std::move(progress)); }
+  const Progress& progress() const { return progress_; }
+  // The same snapshot, but `scan` and `newest` ask `overlay`, which must outlive it. Nothing else
+  // here knows of its rows.
+  Snapshot overlaid(const RowOverlay& overlay) const;
+  bool is_overlaid() const { return overlay_ != nullptr; }
 
   const std::string& source() const;
   uint64_t lineage() const;
@@ -177,6 +191,7 @@ class Snapshot {
 
   std::shared_ptr<const storage::SnapshotParts> parts_;
   Progress progress_;
+  const RowOverlay* overlay_ = nullptr;
 };
 
 // Up to `count` selections of consecutive series that together equal `selection`, for threads.

@@ -44,13 +44,16 @@ std::span<const Deletion> deletions_in(const EraView& era) {
   return {first, std::ranges::upper_bound(first, all.end(), era.limit, {}, &Deletion::position)};
 }
 
-std::vector<Deletion> deletions_of(const SnapshotParts& parts,
-                                   const std::vector<SeriesId>& series) {
+std::vector<Deletion> deletions_of(const SnapshotParts& parts, const std::vector<SeriesId>& series,
+                                   Position after) {
   std::vector<Deletion> found;
   for (size_t index = 0; index < parts.eras.size(); ++index) {
     const EraView& era = parts.eras[index];
+    const std::span<const Deletion> all = deletions_in(era);
+    const auto is_earlier = [&](const Deletion& one) { return era.shown(one.position) <= after; };
+    const std::span own(std::ranges::partition_point(all, is_earlier), all.end());
+    if (own.empty()) continue;
     const std::vector<SeriesId> selected = lineage_ids_of(era, series);
-    const std::span<const Deletion> own = deletions_in(era);
     for (const Deletion& deletion : own) {
       found.push_back({era.shown(deletion.position),
                        store_ids_in_both(era, deletion.series, selected), deletion.from_ns,
@@ -59,6 +62,7 @@ std::vector<Deletion> deletions_of(const SnapshotParts& parts,
     const std::span<Deletion> shown = std::span(found).last(own.size());
     for (const ForgottenSeries& forgotten : forgotten_series(parts, index, {series})) {
       for (const Deletion* deletion : forgotten.deletions) {
+        if (deletion < own.data()) continue;
         std::vector<SeriesId>& covered = shown[deletion - own.data()].series;
         const std::vector<SeriesId> listed = std::exchange(covered, {});
         std::ranges::set_union(listed, forgotten.store_ids, std::back_inserter(covered));

@@ -141,7 +141,8 @@ struct SnapshotParts {
 // Those that the snapshot reads from this era, in its plant positions and lineage ids.
 std::span<const Deletion> deletions_in(const EraView& era);
 // In shown positions and store ids. Each lists those of `series` (sorted) that it covers.
-std::vector<Deletion> deletions_of(const SnapshotParts& parts, const std::vector<SeriesId>& series);
+std::vector<Deletion> deletions_of(const SnapshotParts& parts, const std::vector<SeriesId>& series,
+                                   Position after = {});
 
 // These take and give sorted ids.
 std::vector<SeriesId> lineage_ids_of(const EraView& era, std::span<const SeriesId> store_ids);

@@ -1,0 +1,1 @@
+weir_module(feed weir_sql)

@@ -1,0 +1,49 @@
+#include "feed/any_node.h"
+
+#include <boost/json.hpp>
+
+namespace weir {
+
+AnyNode::AnyNode(std::vector<std::string> urls, Credentials credentials)
+    : urls_(std::move(urls)), client_(std::move(credentials)) {}
+
+void AnyNode::learn_nodes() {
+  const Result<std::string> text = client_.fetch({.url = urls_[0] + "/status", .timeout = 3s});
+  const Result<boost::json::object> status = parse_json_object(text.value_or(""));
+  knows_nodes_ = status.ok();
+  if (!knows_nodes_ || !status->contains("chains")) return;
+  for (const boost::json::value& node : status->at("nodes").as_array()) {
+    const std::string url(node.at("http").as_string());
+    // The token must not go out in clear because of what a node says.
+    const bool is_as_safe = url.starts_with("https://") || urls_[0].starts_with("http://");
+    if (is_as_safe && !url.empty() && std::ranges::count(urls_, url) == 0) urls_.push_back(url);
+  }
+}
+
+Result<QueryOutcome> AnyNode::run(RemoteStatement statement) {
+  Duration heard_at = monotonic_now();
+  if (heard_at - last_silence_at_ > 10 * patience_) patience_ = kFirstPatience;
+  bool fell_silent = false;
+  statement.url = urls_[0];
+  statement.cancelled = [&] { return fell_silent = monotonic_now() - heard_at > patience_; };
+  statement.on_batch = [&, take = std::move(statement.on_batch)](const Batch& batch) {
+    Status taken = take(batch);
+    heard_at = monotonic_now();
+    return taken;
+  };
+  Result<QueryOutcome> outcome = run_remote(statement, client_);
+  if (fell_silent) {
+    outcome = unavailable("{} has been silent for {:.0f} s", urls_[0], to_seconds(patience_));
+    patience_ = std::min<Duration>(2 * patience_, 10min);
+    last_silence_at_ = monotonic_now();
+  }
+  if (absl::IsUnavailable(outcome.status())) {
+    std::ranges::rotate(urls_, urls_.begin() + 1);
+    knows_nodes_ = false;
+  } else if (outcome.ok() && !knows_nodes_) {
+    learn_nodes();
+  }
+  return outcome;
+}
+
+}  // namespace weir

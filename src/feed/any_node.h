@@ -1,0 +1,29 @@
+// Runs statements on a site's nodes, and turns to the next when one fails or falls silent.
+#pragma once
+
+#include "sql/server/client.h"
+
+namespace weir {
+
+class AnyNode {
+ public:
+  // It learns of the office's other nodes from the first that answers.
+  AnyNode(std::vector<std::string> urls, Credentials credentials);
+
+  // One attempt. After `unavailable`, the next goes to another node.
+  Result<QueryOutcome> run(RemoteStatement statement);
+
+ private:
+  static constexpr Duration kFirstPatience = 4s;
+
+  void learn_nodes();
+
+  std::vector<std::string> urls_;  // the one in use first
+  HttpClient client_;
+  bool knows_nodes_ = false;
+  // It doubles with each silence, so that a statement that is merely slow gets to finish.
+  Duration patience_ = kFirstPatience;
+  Duration last_silence_at_{};
+};
+
+}  // namespace weir

@@ -1,0 +1,80 @@
+#include "feed/change_lines.h"
+
+namespace weir {
+
+ChangeLines::ChangeLines(const std::vector<ColumnInfo>& columns, Sink sink)
+    : sink_(std::move(sink)),
+      name_(std::ranges::find(columns, "time", &ColumnInfo::name) - columns.begin()) {
+  for (const ColumnInfo& column : columns) {
+    spellers_.emplace_back(column, append_json_string);
+    labels_.push_back(fmt::format(R"({}"{}":)", labels_.empty() ? '{' : ',', column.name));
+  }
+}
+
+bool ChangeLines::continues_series(const Batch& batch, size_t row) const {
+  for (size_t index = name_.size(); index-- > 0;) {
+    if (batch.columns[index].text(row) != name_[index]) return false;
+  }
+  return true;
+}
+
+void ChangeLines::begin_series(const Batch& batch, size_t row) {
+  line_start_.clear();
+  TextOut out(line_start_);
+  for (size_t index = 0; index < name_.size(); ++index) {
+    name_[index] = batch.columns[index].text(row);
+    spellers_[index].append_json(batch.columns[index], row, out += labels_[index]);
+  }
+}
+
+// They came in order of time, which differs only after a late write or a delete.
+void ChangeLines::sort_series() {
+  if (!std::ranges::is_sorted(lines_, {}, &Line::sequence)) {
+    const size_t first = lines_.front().begin;
+    const std::string unsorted = text_.substr(first, lines_.back().end - first);
+    std::ranges::stable_sort(lines_, {}, &Line::sequence);
+    for (char* at = text_.data() + first; const Line& line : lines_) {
+      at += unsorted.copy(at, line.end - line.begin, line.begin - first);
+    }
+  }
+  lines_.clear();
+}
+
+Status ChangeLines::add(const Batch& batch) {
+  std::vector<const Speller::Prepared*> prepared(spellers_.size());
+  for (size_t index = name_.size(); index < spellers_.size(); ++index) {
+    prepared[index] = spellers_[index].prepare(batch, index, true);
+  }
+  for (auto [row, out] = std::pair<size_t, TextOut>(0, text_); row < batch.rows; ++row) {
+    if (!continues_series(batch, row)) {
+      sort_series();
+      begin_series(batch, row);
+    }
+    const size_t begin = out.size();
+    out += line_start_;
+    for (size_t index = name_.size(); index < spellers_.size(); ++index) {
+      out += labels_[index];
+      if (const Speller::Prepared* cells = prepared[index]; cells && cells[row].size > 0) {
+        out += std::string_view(cells[row].text.data(), cells[row].size);
+      } else {
+        spellers_[index].append_json(batch.columns[index], row, out);
+      }
+    }
+    out += "}\n";
+    lines_.push_back({batch.columns.back().at<int64_t>(row), begin, out.size()});
+  }
+  const size_t whole = lines_.empty() ? 0 : lines_.front().begin;
+  series_bytes_max_ = std::max(series_bytes_max_, text_.size() - whole);
+  if (whole == 0) return ok();
+  WEIR_TRY(sink_(std::string_view(text_).substr(0, whole)));
+  text_.erase(0, whole);
+  for (Line& line : lines_) line = {line.sequence, line.begin - whole, line.end - whole};
+  return ok();
+}
+
+Status ChangeLines::finish() {
+  sort_series();
+  return text_.empty() ? ok() : sink_(std::exchange(text_, {}));
+}
+
+}  // namespace weir

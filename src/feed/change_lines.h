@@ -1,0 +1,44 @@
+// Turns the rows of changes() into JSON lines, and puts those of each series in order of writing.
+#pragma once
+
+#include <functional>
+
+#include "sql/output/spelling.h"
+
+namespace weir {
+
+// For one answer. Its first columns name the series, `time` follows them, and `sequence` is last.
+class ChangeLines {
+ public:
+  using Sink = std::function<Status(std::string_view whole_lines)>;
+
+  ChangeLines(const std::vector<ColumnInfo>& columns, Sink sink);
+
+  Status add(const Batch& batch);
+  Status finish();
+
+  // A series' lines are held until its last one has come. This is the most that any has taken.
+  size_t series_bytes_max() const { return series_bytes_max_; }
+
+ private:
+  struct Line {
+    int64_t sequence = 0;
+    size_t begin = 0;
+    size_t end = 0;
+  };
+
+  bool continues_series(const Batch& batch, size_t row) const;
+  void begin_series(const Batch& batch, size_t row);
+  void sort_series();
+
+  Sink sink_;
+  std::vector<Speller> spellers_;
+  std::vector<std::string> labels_;  // such as ,"value":
+  std::vector<std::string> name_;    // of the last series
+  std::string line_start_;           // that name as JSON
+  std::string text_;
+  std::vector<Line> lines_;  // of that series, which end `text_`
+  size_t series_bytes_max_ = 0;
+};
+
+}  // namespace weir

@@ -1,0 +1,183 @@
+#include "feed/follower.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <cstring>
+#include <thread>
+
+#include "base/file_system.h"
+#include "feed/any_node.h"
+#include "feed/change_lines.h"
+#include "feed/line_output.h"
+
+namespace weir {
+namespace {
+
+constexpr Duration kPollEvery = 200ms;
+// A wrong address should show at once, and a scheduled job should end.
+constexpr Duration kFirstAnswerWaitMax = 10s;
+constexpr Duration kOnceWaitMax = 1min;
+
+// A step is repeated if it fails, and must end within the time limit of a statement. But one that
+// covers only part of a file reads all of it, so steps grow while they are quick.
+constexpr uint64_t kStepRowsMin = 1000;
+constexpr uint64_t kFirstStepRows = 500'000;
+constexpr uint64_t kStepRowsMax = 2'000'000'000;
+constexpr Duration kQuickStep = 15s;
+constexpr Duration kSlowStep = 90s;
+constexpr size_t kSeriesBytesMax = size_t{1} << 30;
+
+std::string sql_text(const std::string& text) {
+  return "'" + absl::StrReplaceAll(text, {{"'", "''"}}) + "'";
+}
+
+// Until the process ends. Two followers with one cursor would each skip what the other printed.
+Status lock_cursor(const std::string& path) {
+  const int lock = ::open((path + ".lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644);
+  if (lock < 0) return io_error("cannot create {}.lock: {}", path, strerror(errno));
+  if (::flock(lock, LOCK_EX | LOCK_NB) == 0) return ok();
+  return refused("another `weir follow` is using {}", path);
+}
+
+Result<std::string> first_mark(const FollowOptions& options) {
+  if (options.cursor_path.empty()) return options.since;
+  WEIR_TRY(lock_cursor(options.cursor_path));
+  Result<std::string> mark = read_file(posix_file_system(), options.cursor_path);
+  if (absl::IsNotFound(mark.status())) return options.since;
+  if (mark.ok()) absl::StripAsciiWhitespace(&*mark);
+  return mark;
+}
+
+class Follower {
+ public:
+  Follower(const FollowOptions& options, std::string mark)
+      : options_(options), site_(options.urls, options.credentials), mark_(std::move(mark)) {}
+
+  Status run() {
+    Duration give_up_at = monotonic_now() + kFirstAnswerWaitMax;
+    for (size_t failures = 0;;) {
+      const Duration began_at = monotonic_now();
+      const Result<bool> is_current = step();
+      if (std::exchange(has_answered_, false) && failures == 0) {
+        give_up_at = options_.once ? monotonic_now() + kOnceWaitMax : Duration::max();
+      }
+      if (is_current.ok()) {
+        failures = 0;
+        if (!*is_current) continue;
+        if (options_.once) return ok();
+      } else if (absl::IsOutOfRange(is_current.status()) && step_rows_ > kStepRowsMin) {
+        step_rows_ = step_rows_max_ = std::max(step_rows_ / 4, kStepRowsMin);
+      } else if (!absl::IsUnavailable(is_current.status()) || monotonic_now() > give_up_at) {
+        return is_current.status();
+      } else if (std::has_single_bit(++failures)) {
+        fmt::print(stderr, "trying again: {}\n", message_of(is_current.status()));
+      }
+      std::this_thread::sleep_for(began_at + kPollEvery - monotonic_now());
+    }
+  }
+
+ private:
+  struct Goal {
+    std::string mark;  // empty while the site has no source
+    bool is_current = true;
+  };
+
+  // Whether it has reached the site's newest rows.
+  Result<bool> step() {
+    WEIR_ASSIGN(const Goal goal, next_goal());
+    if (goal.mark.empty()) {
+      if (mark_ == "now") WEIR_TRY(advance_to("start"));
+      return true;
+    }
+    if (mark_ != "now" && mark_ != goal.mark) WEIR_TRY(print_changes(goal));
+    WEIR_TRY(advance_to(goal.mark));
+    if (goal.is_current) step_rows_max_ = kStepRowsMax;
+    return goal.is_current;
+  }
+
+  Result<Goal> next_goal() {
+    const std::string next =
+        mark_ == "now" ? "mark()" : fmt::format("next_mark({}, {})", sql_text(mark_), step_rows_);
+    Goal goal;
+    const auto take = [&](const Batch& batch) {
+      if (batch.columns[0].is_null(0)) return ok();
+      goal = {std::string(batch.columns[0].text(0)), batch.columns[1].at<uint8_t>(0) != 0};
+      return ok();
+    };
+    WEIR_ASSIGN(
+        const QueryOutcome outcome,
+        site_.run({.text = fmt::format("SELECT goal, goal = mark() FROM (SELECT {} AS goal)", next),
+                   .on_columns = [](const auto&) { return ok(); },
+                   .on_batch = take}));
+    has_answered_ = true;
+    for (const std::string& notice : outcome.notices) {
+      if (std::ranges::count(notices_, notice) == 0) fmt::print(stderr, "notice: {}\n", notice);
+    }
+    notices_ = outcome.notices;
+    return goal;
+  }
+
+  Status print_changes(const Goal& goal) {
+    const Duration began_at = monotonic_now();
+    std::optional<ChangeLines> lines;
+    RemoteStatement statement{
+        .text = fmt::format(
+            "SELECT source, db, key, {}field, time, time_ns, type, value, int_value, text_value, "
+            "op, sequence FROM changes(since := {}, until := {})\nWHERE ({}\n)",
+            options_.with_tags ? "measurement, tags, " : "", sql_text(mark_), sql_text(goal.mark),
+            options_.condition.empty() ? "true" : options_.condition)};
+    statement.on_columns = [&](const std::vector<ColumnInfo>& columns) {
+      lines.emplace(columns, write_lines);
+      return ok();
+    };
+    statement.on_batch = [&](const Batch& batch) {
+      if (lines->series_bytes_max() > kSeriesBytesMax && step_rows_ > kStepRowsMin) {
+        return too_large("one series has too many changes for a step");
+      }
+      return lines->add(batch);
+    };
+    WEIR_TRY(site_.run(std::move(statement)).status());
+    WEIR_TRY(lines->finish());
+    const Duration took = monotonic_now() - began_at;
+    if (took > kSlowStep) {
+      step_rows_ = std::max(step_rows_ / 2, kStepRowsMin);
+    } else if (took < kQuickStep && !goal.is_current &&
+               lines->series_bytes_max() < kSeriesBytesMax / 8) {
+      step_rows_ = std::min(step_rows_ * 2, step_rows_max_);
+    }
+    return ok();
+  }
+
+  Status advance_to(const std::string& mark) {
+    if (std::exchange(has_cursor_, true) && mark == mark_) return ok();
+    mark_ = mark;
+    if (options_.with_marks) {
+      WEIR_TRY(write_lines(fmt::format(R"({{"op":"mark","mark":"{}"}}{})", mark, '\n')));
+    }
+    WEIR_TRY(settle_lines());
+    if (options_.cursor_path.empty()) return ok();
+    return publish_file(posix_file_system(), options_.cursor_path, mark + '\n');
+  }
+
+  const FollowOptions& options_;
+  AnyNode site_;
+  std::string mark_;  // all before it has been printed
+  bool has_cursor_ = false;
+  bool has_answered_ = false;
+  uint64_t step_rows_ = kFirstStepRows;
+  uint64_t step_rows_max_ = kStepRowsMax;  // is lowered by a failure, until it has caught up
+  std::vector<std::string> notices_;
+};
+
+}  // namespace
+
+Status follow(const FollowOptions& options) {
+  WEIR_ASSIGN(std::string mark, first_mark(options));
+  WEIR_TRY(begin_line_output());
+  return Follower(options, std::move(mark)).run();
+}
+
+}  // namespace weir

@@ -1,0 +1,83 @@
+#include "feed/line_output.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+#include <cstring>
+
+#include "base/file_system.h"
+
+namespace weir {
+namespace {
+
+constexpr int kPipeBytes = 1 << 20;
+constexpr uint64_t kLineBytesMax = 1 << 20;
+
+std::atomic<bool> is_writing = false;
+std::atomic<bool> must_stop = false;
+mode_t kind_of_output = 0;
+bool is_settled = true;
+
+void stop(int /*signal*/) {
+  if (!is_writing || must_stop.exchange(true)) _exit(0);
+  alarm(2);
+}
+
+Status output_error() { return io_error("cannot write the changes: {}", strerror(errno)); }
+
+Status remove_half_line(uint64_t size) {
+  // A service may be handed a file that it is not allowed to read.
+  const auto file = posix_file_system().open("/proc/self/fd/1", OpenMode::read);
+  if (!file.ok()) return ok();
+  const uint64_t from = size - std::min(size, kLineBytesMax);
+  WEIR_ASSIGN(const std::string tail, (*file)->read(from, size - from));
+  const size_t whole = tail.rfind('\n') + 1;
+  if (whole == tail.size()) return ok();
+  if (tail[whole] != '{') return write_lines("\n");
+  return ::ftruncate(STDOUT_FILENO, static_cast<off_t>(from + whole)) == 0 &&
+                 ::lseek(STDOUT_FILENO, 0, SEEK_END) >= 0
+             ? ok()
+             : output_error();
+}
+
+}  // namespace
+
+Status begin_line_output() {
+  for (const int number : {SIGINT, SIGTERM, SIGALRM}) std::signal(number, stop);
+  struct stat facts{};
+  if (::fstat(STDOUT_FILENO, &facts) != 0) return output_error();
+  kind_of_output = facts.st_mode;
+  if (S_ISFIFO(kind_of_output)) ::fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kPipeBytes);
+  return S_ISREG(kind_of_output) ? remove_half_line(facts.st_size) : ok();
+}
+
+Status write_lines(std::string_view lines) {
+  is_settled = false;
+  is_writing = true;
+  while (!lines.empty()) {
+    const ssize_t written = TEMP_FAILURE_RETRY(::write(STDOUT_FILENO, lines.data(), lines.size()));
+    if (written < 0) return output_error();
+    lines.remove_prefix(written);
+  }
+  is_writing = false;
+  if (must_stop) _exit(0);
+  return ok();
+}
+
+Status settle_lines() {
+  if (std::exchange(is_settled, true)) return ok();
+  if (S_ISREG(kind_of_output)) return ::fdatasync(STDOUT_FILENO) == 0 ? ok() : output_error();
+  int unread = 0;
+  while (S_ISFIFO(kind_of_output) && ::ioctl(STDOUT_FILENO, FIONREAD, &unread) == 0 && unread > 0) {
+    pollfd reader{.fd = STDOUT_FILENO};
+    if (::poll(&reader, 1, 1) > 0) return io_error("the program that read the changes has ended");
+  }
+  return ok();
+}
+
+}  // namespace weir

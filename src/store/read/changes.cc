@@ -1,0 +1,247 @@
+#include "store/read/changes.h"
+
+#include <algorithm>
+
+#include "span/rows.h"
+#include "span/thinned.h"
+#include "store/read/deleted_samples.h"
+#include "store/read/erased_rows.h"
+#include "store/read/versions.h"
+
+namespace weir {
+
+using namespace storage;
+
+namespace {
+
+constexpr size_t kBatchRows = 8192;
+constexpr uint64_t kLastWritePlace = kPlacesInTick - 2;
+
+PieceList::Iterator first_piece_after(const SnapshotParts& parts, Position since) {
+  return std::ranges::partition_point(parts.pieces, [&](const Piece& piece) {
+    const EraView& era = parts.eras[piece.era];
+    return era.shown(std::min(piece.stored.range().last, era.limit)) <= since;
+  });
+}
+
+std::shared_ptr<const SnapshotParts> parts_after(const SnapshotParts& whole, Position since) {
+  auto parts = std::make_shared<SnapshotParts>(whole);
+  parts->pieces = {std::make_shared<std::vector<Piece>>(),
+                   {first_piece_after(whole, since), whole.pieces.end()}};
+  return parts;
+}
+
+class WriteScan final : public Scan {
+ public:
+  WriteScan(const Snapshot& snapshot, Position since, const Selection& selection, bool values)
+      : since_(since),
+        versions_(parts_after(snapshot.parts(), since), selection,
+                  {.positions = true, .values = values},
+                  DeletionIndex::of_expired(snapshot.parts(), selection), snapshot.progress()) {}
+
+  Result<bool> next(Rows& rows) override {
+    clear_rows(rows);
+    while (rows.size() == 0) {
+      if (versions_.finished()) return false;
+      WEIR_TRY(versions_.fill(rows, no_summaries_));
+      earlier_.clear();
+      for (size_t row = 0; row < rows.size(); ++row) {
+        if (rows.position[row] <= since_) earlier_.push_back(row);
+      }
+      earlier_.size() == rows.size() ? clear_rows(rows) : drop_rows(rows, earlier_);
+    }
+    return true;
+  }
+
+  const std::vector<RunSummary>& summaries() const override { return no_summaries_; }
+
+ private:
+  const Position since_;
+  Versions versions_;
+  std::vector<size_t> earlier_;
+  std::vector<RunSummary> no_summaries_;
+};
+
+// Gives writes their sequence numbers.
+class NumberedWrites {
+ public:
+  explicit NumberedWrites(std::unique_ptr<Scan> writes) : writes_(std::move(writes)) {}
+
+  // `changes` is empty only at the end.
+  Status next(Changes& changes) {
+    for (bool more = true; more;) {
+      WEIR_ASSIGN(more, writes_->next(changes.rows));
+      if (held_.size() > 0) {
+        append_rows(held_, changes.rows, 0, changes.rows.size());
+        changes.rows = std::exchange(held_, {});
+      }
+      number(changes, more);
+      if (changes.rows.size() > 0) break;
+    }
+    return ok();
+  }
+
+ private:
+  void number(Changes& changes, bool more_may_come) {
+    Rows& rows = changes.rows;
+    changes.sequence.clear();
+    std::vector<size_t> crowded_out;
+    for (size_t row = 0; row < rows.size(); ++row) {
+      const std::tuple tick(rows.series[row], rows.time_ns[row], rows.position[row]);
+      place_ = std::exchange(last_, tick) == tick ? place_ + 1 : 0;
+      if (place_ > kLastWritePlace && row > 0) {
+        crowded_out.push_back(row - 1);
+        continue;
+      }
+      changes.sequence.push_back(rows.position[row].value * kPlacesInTick +
+                                 std::min(place_, kLastWritePlace));
+    }
+    if (more_may_come && place_ >= kLastWritePlace) {
+      append_rows(held_, rows, rows.size() - 1, rows.size());
+      crowded_out.push_back(rows.size() - 1);
+      changes.sequence.pop_back();
+    }
+    drop_rows(rows, crowded_out);
+  }
+
+  std::unique_ptr<Scan> writes_;
+  std::tuple<SeriesId, int64_t, Position> last_;
+  uint64_t place_ = 0;
+  Rows held_;  // a write in the last place, which the next may take from it
+};
+
+class MergedFeed final : public ChangeFeed {
+ public:
+  MergedFeed(const Snapshot& snapshot, Position since, const Selection& selection)
+      : writes_(writes_after(snapshot, since, selection)), deleted_(snapshot, since, selection) {}
+
+  Result<bool> next(Changes& changes) override {
+    WEIR_ASSIGN(const DeletedSample* deleted, deleted_.peek());
+    if (deleted == nullptr && row_ == waiting_.rows.size()) {
+      WEIR_TRY(writes_.next(changes));
+      return changes.rows.size() > 0;
+    }
+    clear_rows(changes.rows);
+    changes.sequence.clear();
+    if (row_ == waiting_.rows.size()) {
+      WEIR_TRY(writes_.next(waiting_));
+      row_ = 0;
+    }
+    while (changes.rows.size() < kBatchRows) {
+      take_writes_before(deleted, changes);
+      const bool needs_writes = row_ > 0 && row_ == waiting_.rows.size();
+      if (deleted == nullptr || needs_writes) break;
+      append_row(changes.rows, deleted->series, deleted->time_ns, {}, 0, deleted->position);
+      changes.sequence.push_back((deleted->position.value + 1) * kPlacesInTick - 1);
+      deleted_.pop();
+      WEIR_ASSIGN(deleted, deleted_.peek());
+    }
+    return changes.rows.size() > 0;
+  }
+
+ private:
+  void take_writes_before(const DeletedSample* deleted, Changes& changes) {
+    const Rows& rows = waiting_.rows;
+    const size_t begin = row_;
+    while (row_ < rows.size() &&
+           (deleted == nullptr || DeletedSample{rows.series[row_], rows.time_ns[row_],
+                                                rows.position[row_]} <= *deleted)) {
+      changes.sequence.push_back(waiting_.sequence[row_++]);
+    }
+    append_rows(changes.rows, rows, begin, row_);
+  }
+
+  NumberedWrites writes_;
+  DeletedSamples deleted_;
+  Changes waiting_;
+  size_t row_ = 0;  // the first of those that has not been given
+};
+
+// A selected series of which a rule has hidden or erased rows that were written after `since`.
+Result<std::optional<SeriesName>> find_expired(const SnapshotParts& parts, Position since,
+                                               const Selection& selection) {
+  for (const Lapse& lapse : parts.lapses) {
+    if (lapse.through <= since) continue;
+    for (const SeriesId series : selection.series) {
+      if (const SeriesView name = parts.catalog->name(series); lapse.expired(name)) {
+        return name.copy();
+      }
+    }
+  }
+  const auto is_selected = [&](const SeriesName& name) {
+    const std::optional<SeriesId> id = parts.catalog->find(SeriesView::of(name));
+    return id && std::ranges::binary_search(selection.series, *id);
+  };
+  LostSeries search;
+  for (auto piece = first_piece_after(parts, since); piece != parts.pieces.end(); ++piece) {
+    if (piece->stored.header().expired_checksum == 0) continue;
+    const Status read = search.look_at(piece->stored.span, is_selected);
+    if (!read.ok()) return piece->stored.blame(read);
+    if (!search.lost().empty()) return *search.lost().begin();
+  }
+  return std::nullopt;
+}
+
+Status has_expired(const std::string& what) {
+  return refused(
+      "{} since that mark have expired. Take a new mark, copy the samples as of it, and go on from "
+      "there",
+      what);
+}
+
+Status check_floors(const SnapshotParts& parts, Position since) {
+  for (size_t index = 0; const EraView& era : parts.eras) {
+    const Position origin = index > 0 ? parts.breaks[index - 1].position : Position{};
+    if (era.shown(era.floor.position) > std::max(since, origin)) return has_expired("some changes");
+    ++index;
+  }
+  return ok();
+}
+
+}  // namespace
+
+std::unique_ptr<Scan> writes_after(const Snapshot& snapshot, Position since,
+                                   const Selection& selection, bool values) {
+  return std::make_unique<WriteScan>(snapshot, since, selection, values);
+}
+
+Result<std::unique_ptr<ChangeFeed>> ChangeFeed::open(const Snapshot& snapshot, Position since,
+                                                     const Selection& selection) {
+  const SnapshotParts& parts = snapshot.parts();
+  WEIR_TRY(check_floors(parts, since));
+  if (parts.guard) WEIR_TRY(parts.guard->check(selection));
+  WEIR_ASSIGN(const std::optional<SeriesName> expired, find_expired(parts, since, selection));
+  if (expired) return has_expired(fmt::format("changes of '{} {}'", expired->key, expired->field));
+  return std::make_unique<MergedFeed>(snapshot, since, selection);
+}
+
+Result<Stride> stride_from(const Snapshot& snapshot, Position since, uint64_t rows) {
+  const SnapshotParts& parts = snapshot.parts();
+  WEIR_TRY(check_floors(parts, since));
+  double taken = 0;
+  for (auto piece = first_piece_after(parts, since); piece != parts.pieces.end(); ++piece) {
+    const EraView& era = parts.eras[piece->era];
+    const SpanHeader& header = piece->stored.header();
+    const Range range = piece->stored.range();
+    const double density =
+        static_cast<double>(header.row_count) / static_cast<double>(range.last - range.after);
+    const Position from = std::max(since, era.shown(range.after));
+    const auto rows_to = [&](Position position) {
+      return taken + density * static_cast<double>(era.shown(position) - from);
+    };
+    Position end = std::min(range.last, era.limit);
+    if (rows_to(end) <= static_cast<double>(rows)) {
+      taken = rows_to(end);
+      continue;
+    }
+    // A span that is cut is read twice, so it is cut only if it is much too long.
+    if (rows_to(end) > 2 * static_cast<double>(rows)) {
+      const auto positions = static_cast<uint64_t>((static_cast<double>(rows) - taken) / density);
+      WEIR_ASSIGN(end, end_of_tick(piece->stored, from - era.offset + positions + 1));
+    }
+    return Stride{era.shown(end), header.series_after, static_cast<uint64_t>(rows_to(end))};
+  }
+  return Stride{snapshot.position(), snapshot.registered(), static_cast<uint64_t>(taken)};
+}
+
+}  // namespace weir

@@ -1,0 +1,154 @@
+#include <gmock/gmock.h>
+
+#include "store/read/test_changes.h"
+#include "store/test_node.h"
+
+namespace weir::test_store {
+namespace {
+
+Write integer(const char* key, int64_t time_ns, uint64_t value) {
+  return {key, time_ns, ValueType::integer, value};
+}
+
+size_t writes_in(const Chain& chain, Range range) {
+  size_t count = 0;
+  for (size_t tick = range.after.value / 3; tick < range.last.value / 3; ++tick) {
+    count += chain.ticks()[tick].writes.size();
+  }
+  return count;
+}
+
+TEST(ChangesModel, LeadFromAnyMarkToAnyLaterOneThroughSealingAndCompaction) {
+  size_t deletes = 0;
+  for (uint64_t seed = 0; seed < 12 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    World world(seed);
+    Node node(world, "a");
+    Chain chain(seed);
+    for (uint64_t tick = 1; tick <= 120; ++tick) {
+      chain.add_random(1, seed == 0 && tick % 30 == 0 ? 20'000 : 12);
+      node.offer(chain.live.back());
+      if (tick % 10 == 0) world.scheduler.run_for(1s);
+      if (seed == 0 && tick % 10 != 0) continue;
+      const Position until{3 * world.scheduler.below(tick + 1)};
+      const Position since{3 * world.scheduler.below(until.value / 3 + 1)};
+      Table table = chain.table_at(since);
+      const Applied applied =
+          must(apply_changes(*must(node.store->snapshot()->as_of(until)), since, table));
+      ASSERT_EQ(table, chain.table_at(until));
+      ASSERT_EQ(applied.writes, writes_in(chain, {since, until}));
+      ASSERT_EQ(applied.idle_deletes, 0);
+      deletes += applied.deletes;
+    }
+    EXPECT_LT(node.store->stats().file_count, chain.sealed.size());
+  }
+  EXPECT_GT(deletes, 500);
+}
+
+class ChangesTest : public testing::Test {
+ protected:
+  SnapshotPtr load() {
+    node.offer(chain.live);
+    world.scheduler.run_for(5s);
+    return node.store->snapshot();
+  }
+
+  World world;
+  Chain chain{1};
+  Node node{world, "a"};
+  Table table;
+};
+
+TEST_F(ChangesTest, StridesOfAnySizeCoverTheHistory) {
+  chain.add_random(200);
+  const SnapshotPtr snapshot = load();
+  for (const uint64_t rows : {1, 40, 100'000}) {
+    table.clear();
+    for (Position since; since < snapshot->position();) {
+      const Stride stride = must(stride_from(*snapshot, since, rows));
+      ASSERT_GT(stride.position, since);
+      const SnapshotPtr until = must(snapshot->rewound(stride.position, stride.registered));
+      EXPECT_LE(must(apply_changes(*until, since, table)).writes, 3 * rows + 24);
+      ASSERT_EQ(table, chain.table_at(since = stride.position));
+    }
+  }
+}
+
+TEST_F(ChangesTest, CostFollowsTheChangesAndNotTheHistory) {
+  chain.add_seals(100);
+  const Position since = chain.last().position;
+  chain.add({.writes = {integer("a", kStartNs + 50 * kSecondNs, 7)}});
+  size_t visits = 0;
+  const Snapshot counted = load()->reporting_to([&] {
+    ++visits;
+    return ok();
+  });
+  EXPECT_EQ(must(apply_changes(counted, since, table)).writes, 1);
+  EXPECT_LE(visits, 2);
+}
+
+TEST_F(ChangesTest, ADeleteOfManySamplesListsEachOnce) {
+  Tick many;
+  for (int64_t time_ns = 0; time_ns < 30'000; ++time_ns) {
+    many.writes.push_back(integer(time_ns % 2 == 0 ? "a" : "b", time_ns, 1));
+  }
+  chain.add(many);
+  chain.add({.erasure = Erasure{{"a", "b"}, 10, 25'009}});
+  chain.add({.writes = {integer("a", 20, 2)}, .erasure = Erasure{{"a"}, 0, 99}});
+  const SnapshotPtr snapshot = load();
+  for (const Position since : {Position{0}, Position{3}}) {
+    table = chain.table_at(since);
+    const Applied applied = must(apply_changes(*snapshot, since, table));
+    EXPECT_EQ(applied.deletes, 25'000 + 6);
+    EXPECT_EQ(applied.idle_deletes, 0);
+    EXPECT_EQ(table, node.table());
+  }
+}
+
+TEST_F(ChangesTest, TheLastOfVeryManyWritesOfOneSampleInOneTickComesLast) {
+  for (const uint64_t count : {kPlacesInTick - 1, kPlacesInTick, 2 * kPlacesInTick}) {
+    Tick tick{.writes = {integer("b", 1, count)}};
+    for (uint64_t value = 0; value < count; ++value) {
+      tick.writes.push_back(integer("a", static_cast<int64_t>(count), value));
+    }
+    chain.add(tick);
+  }
+  EXPECT_EQ(must(apply_changes(*load(), {}, table)).writes, 3 * kPlacesInTick);
+  EXPECT_EQ(table, node.table());
+}
+
+class ExpiringChanges : public ChangesTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(ExpiringChanges, AreWholeOrRefused) {
+  GetParam() ? node.options.retention_rules.push_back({"a *", 40s})
+             : void(node.options.retention = 40s);
+  node.start();
+  size_t refusals = 0;
+  for (int seal = 0; seal < 60; ++seal) {
+    chain.add_seals(1);
+    node.offer(chain.sealed.back());
+    world.scheduler.run_for(seal % 7 == 0 ? 5s : 0s);
+    node.answer();
+    const SnapshotPtr snapshot = node.store->snapshot();
+    const Selection only_b{{*snapshot->catalog().find({"", "b", "v"})}};
+    for (Position since; since <= snapshot->position(); since = since + 3) {
+      const size_t written = writes_in(chain, {since, snapshot->position()});
+      const Result<Applied> applied = apply_changes(*snapshot, since, table);
+      if (applied.ok()) {
+        ASSERT_EQ(applied->writes, written);
+      } else {
+        ASSERT_THAT(message_of(applied.status()), testing::HasSubstr("have expired"));
+        ASSERT_GE(written, 2 * 40);
+        ++refusals;
+      }
+      if (!GetParam()) continue;
+      ASSERT_EQ(must(apply_changes(*snapshot, since, table, only_b)).writes, written / 2);
+    }
+  }
+  EXPECT_GT(refusals, 100);
+}
+
+INSTANTIATE_TEST_SUITE_P(ByRule, ExpiringChanges, testing::Bool());
+
+}  // namespace
+}  // namespace weir::test_store

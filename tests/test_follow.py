@@ -1,0 +1,199 @@
+"""changes() and `weir follow`."""
+
+import contextlib
+import json
+import random
+import subprocess
+
+from test_forks import rule, with_all_stopped
+
+from harness import BINARY, wait_until, weir
+from harness.examples import Examples
+
+STATE = "SELECT source, key, field, time_ns, value, text_value FROM samples WHERE db = '{}'"
+
+
+def mark_of(site):
+    return site.rows("SELECT mark()")[0][0]
+
+
+def delete(plant, key, start, stop, db=""):
+    times = ("--from", start, "--until", stop)
+    weir("delete", key, "--db", db, *times, "--confirm", *plant.leader().target)
+
+
+def replay(lines):
+    """In the order in which they came, as the plainest consumer would."""
+    state = {}
+    for change in map(json.loads, lines):
+        sample = tuple(change[name] for name in ("source", "key", "field", "time_ns"))
+        if change["op"] == "write":
+            state[sample] = (change["value"], change["text_value"])
+        else:
+            state.pop(sample, None)
+    return state
+
+
+def state_of(site, db):
+    return {tuple(row[:4]): tuple(row[4:]) for row in site.rows(STATE.format(db))}
+
+
+def follow_once(node, *options):
+    return weir("follow", "--once", *options, *node.target).stdout.splitlines()
+
+
+@contextlib.contextmanager
+def following(node, folder, db):
+    command = [BINARY, "follow", "--cursor", folder / "cursor", "--where", f"db = '{db}'"]
+    with (folder / "lines").open("ab") as out:
+        with subprocess.Popen([*command, *node.target], stdout=out) as process:
+            try:
+                yield process
+            finally:
+                process.kill()
+
+
+def test_the_examples_of_the_manual(shared_cluster):
+    site, examples = shared_cluster, Examples("changes.md")
+    plant = site.substations[0]
+    plant.write("meter v=1 10\nmeter v=2 20")
+    site.wait_current(plant)
+    since = mark_of(site)
+    plant.write("meter v=3 5\nmeter v=4 20\nmeter v=5 20")
+    delete(plant, "meter", 8, 30)
+    plant.write("meter v=6 10")
+    site.wait_current(plant)
+    [[until]] = examples.rows(site.office[1], "The mark for the next million rows", since)
+    plant.write("meter v=7 40")
+    site.wait_current(plant)
+    assert examples.rows(site.office[2], "What has changed between two marks", since, until) == [
+        ["meter", 5, "write", 3],
+        ["meter", 10, "delete", None],
+        ["meter", 10, "write", 6],
+        ["meter", 20, "write", 4],
+        ["meter", 20, "write", 5],
+        ["meter", 20, "delete", None],
+    ]
+    assert site.rows(f"SELECT value FROM changes(since := '{until}') WHERE db = ''") == [[7]]
+    narrowed = f"SELECT op FROM changes(since := '{since}') WHERE time_ns = 10"
+    assert site.rows(narrowed) == [["delete"], ["write"]]
+    swapped = site.office[0].post("/sql", f"FROM changes(since := '{until}', until := '{since}')")
+    assert swapped.status == 409 and "after their end" in swapped.text
+    assert site.office[0].post("/sql", f"FROM changes(since := '{since[1:]}')").status == 400
+    assert examples.unused_in("tests/test_follow.py") == []
+
+
+def test_each_series_comes_in_the_order_of_its_plant(shared_cluster, tmp_path):
+    site, dice = shared_cluster, random.Random(1)
+    options = ("--cursor", tmp_path / "cursor", "--where", "db = 'order'", "--tags")
+    lines = []
+    for _ in range(3):
+        for step in range(24):
+            plant, key = dice.choice(site.substations), f"m,bay={dice.randrange(3)}"
+            start = dice.randrange(20)
+            plant.write(f'{key} v={step},note="å \\"{step}" {start}', db="order")
+            if step % 6 == 0:
+                delete(plant, key, start - 3, start + 3, db="order")
+        for plant in site.substations:
+            site.wait_current(plant)
+        lines += follow_once(dice.choice(site.office), *options)
+        assert replay(lines) == state_of(site, "order")
+    sequences = {}
+    for change in map(json.loads, lines):
+        series = (change["source"], change["tags"]["bay"], change["field"])
+        sequences.setdefault(series, []).append(change["sequence"])
+    assert all(numbers == sorted(numbers) for numbers in sequences.values())
+    assert sum('"op":"write"' in line for line in lines) == 3 * 24 * 2
+    assert follow_once(site.office[0], *options) == []
+    [now] = follow_once(site.office[0], "--since", "now", "--marks")
+    assert json.loads(now)["mark"].startswith("s01:")
+
+
+def test_small_steps_list_each_change_once(shared_cluster):
+    site = shared_cluster
+    mark = mark_of(site)
+    for request in range(6):
+        for plant in site.substations:
+            plant.write("\n".join(f"m v=1 {100 * request + n}" for n in range(100)), db="steps")
+            site.wait_current(plant)
+    counts = []
+    while sum(counts) < 1200:
+        since, [[mark]] = mark, site.rows(f"SELECT next_mark('{mark}', 150)")
+        table = f"changes(since := '{since}', until := '{mark}')"
+        counts += site.rows(f"SELECT count(*) FROM {table} WHERE db = 'steps'")[0]
+        assert len(counts) < 100
+    assert sum(counts) == 1200 and max(counts) < 1200
+
+
+def test_a_follower_misses_nothing_while_it_and_its_nodes_die(cluster, start_load, tmp_path):
+    plant, lines = cluster.substations[0], tmp_path / "lines"
+    load = start_load(plant, rate=1000, series=100)
+
+    def goes_on():
+        reached = cluster.chain()["applied"]
+        wait_until(lambda: int((tmp_path / "cursor").read_text().split(":")[1]) > reached)
+
+    with following(cluster.office[0], tmp_path, "load"):
+        goes_on()
+        twin = weir("follow", "--cursor", tmp_path / "cursor", *plant.nodes[0].target, check=False)
+        assert "another `weir follow`" in twin.stderr
+        cluster.office[0].kill()
+        goes_on()
+        cluster.office[0].start()
+    with lines.open("a") as out:
+        out.write('{"source":"s0')
+    wait_until(lambda: set(cluster.office[0].replica_states()) == {"open"})
+    with following(cluster.office[1], tmp_path, "load") as follower:
+        goes_on()
+        cluster.office[1].pause()
+        goes_on()
+        cluster.office[1].resume()
+        load.stop()
+        cluster.wait_current(plant)
+        goes_on()
+        follower.terminate()
+        assert follower.wait() == 0
+    assert replay(lines.read_text().splitlines()) == state_of(cluster, "load")
+
+
+def test_the_feed_crosses_a_ruling_and_a_restored_plant_refuses_its_old_cursor(cluster, tmp_path):
+    plant = cluster.substations[0]
+    at_office, at_plant = (("--cursor", tmp_path / n, "--where", "db = ''") for n in "op")
+    plant.write("m v=1 1\nm v=1 2")
+    cluster.wait_current(plant)
+    with_all_stopped(plant.nodes, lambda node: node.back_up(tmp_path / node.name))
+    plant.write("m v=2 1\nm v=2 3")
+    cluster.wait_current(plant)
+    lines = follow_once(cluster.office[0], *at_office)
+    assert follow_once(plant.nodes[0], *at_plant) == lines
+
+    with_all_stopped(plant.nodes, lambda node: node.restore(tmp_path / node.name))
+    plant.write("m v=3 1")
+    delete(plant, "m", 2, 3)
+    rule(cluster)
+    marked = int((tmp_path / "p").read_text().split(":")[1])
+    while plant.nodes[0].sql("SELECT position FROM chains")["rows"][0][0] <= marked:
+        plant.write("filler v=1", db="filler")
+    cluster.wait_current(plant)
+    lines += follow_once(cluster.office[0], *at_office)
+    assert replay(lines) == state_of(cluster, "") and len(lines) == 6
+    refused = weir("follow", *at_plant, *plant.nodes[0].target, check=False)
+    assert refused.returncode == 1 and "another history" in refused.stderr
+
+
+def test_an_expired_cursor_is_refused_with_what_to_do(start_cluster, tmp_path):
+    budget = {"budget.outage": "3s", "budget.catch_up": "2s"}
+    cluster = start_cluster(settings=budget | {"office.retention": "3s"})
+    plant, cursor = cluster.substations[0], tmp_path / "cursor"
+    cursor.write_text(mark := mark_of(cluster))
+    plant.write("m v=1 1")
+    cluster.wait_current(plant)
+
+    def has_expired():
+        plant.write("clock v=1")
+        return not cluster.rows("SELECT value FROM samples WHERE key = 'm'")
+
+    wait_until(has_expired, "expiry")
+    refused = weir("follow", "--cursor", cursor, *cluster.office[0].target, check=False)
+    assert "have expired. Take a new mark" in refused.stderr
+    assert (refused.returncode, refused.stdout, cursor.read_text()) == (1, "", mark)
