@@ -6,7 +6,7 @@
 
 namespace weir {
 
-// The real Runtime: an EventLoop, and a thread for each lane, started on first use.
+// The real Runtime: an EventLoop and a LanePool.
 class ThreadRuntime final : public Runtime {
  public:
   // The loop runs nothing before `start`, so the creating thread may set the logic up first.

@@ -1,0 +1,67 @@
+// Runs lanes on borrowed threads, so that a node's threads follow its work and not its chains.
+//
+// A lane has a thread only while it has work. If none is idle, it takes the next that comes free,
+// or a new one after a moment. So lanes that hang, as on a dead disk, delay no other for longer.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <list>
+#include <map>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "base/runtime.h"
+
+namespace weir {
+
+// Every method may be called from any thread.
+class LanePool {
+ public:
+  // A thread ends once it has had no work for `idle_life`.
+  explicit LanePool(Duration idle_life = 20s);
+  ~LanePool() { stop(); }
+
+  void run(const Lane& lane, Task work);
+  // Waits for running tasks; pending ones never run.
+  void stop();
+  size_t threads() const;
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+  using Lanes = std::map<Lane, std::deque<Task>>;
+
+  struct Worker {
+    std::optional<Lanes::iterator> lane;
+    std::condition_variable woken;
+    std::thread thread;
+  };
+  struct Waiting {
+    Lanes::iterator lane;
+    Duration since{};
+  };
+  // A thread cannot raise its priority again, so each priority has threads of its own.
+  struct Crew {
+    std::vector<std::shared_ptr<Worker>> idle;  // the last used is at the back, and is used next
+    std::deque<Waiting> waiting;
+  };
+
+  void manage();
+  void start_worker(Lanes::iterator lane, Lock& lock);
+  void work(const std::shared_ptr<Worker>& worker, Priority priority);
+  void drain(Lanes::iterator lane, Lock& lock);
+
+  const Duration idle_life_;
+  mutable std::mutex mutex_;
+  Lanes lanes_;  // those with work
+  std::map<Priority, Crew> crews_;
+  std::list<std::shared_ptr<Worker>> workers_;
+  std::vector<std::shared_ptr<Worker>> retired_;  // to be joined
+  std::condition_variable manager_woken_;
+  bool stopped_ = false;
+  // Starts the threads, since they would inherit the priority of whoever brought the work.
+  std::thread manager_;
+};
+
+}  // namespace weir
