@@ -18,3 +18,6 @@ target_link_libraries(link_overlay weir_link)
 
 add_executable(link_pacing pacing_main.cc plain_main.cc)
 target_link_libraries(link_pacing weir_link weir_fake)
+
+add_executable(weir_plants plants_main.cc plain_main.cc)
+target_link_libraries(weir_plants weir_plant weir_demo)

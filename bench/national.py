@@ -1,0 +1,223 @@
+#!/usr/bin/python3
+"""Many uneven sites into one office on one machine: what a chain costs, and a query over all.
+
+The plants have one node each, and share a process (src/bench/plants_main.cc). The chains that land
+on one office node share a relay. All links have TLS, lose 0.2% of their files, and start on a
+history that fills the budget. Fails unless the office ends with exactly what each plant saved.
+WEIR_BINARY names another build, and --plants its weir_plants.
+"""
+
+import argparse
+import collections
+import concurrent.futures
+import contextlib
+import random
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import NamedTuple
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+
+from fleet_site import FIRST_PORT, nodes_of  # noqa: E402
+from harness import BINARY, Node, wait_until, weir  # noqa: E402
+from trial import Meter  # noqa: E402
+
+
+class Kind(NamedTuple):
+    in_a_hundred: int
+    rate: int
+    series: int
+    mbit: int
+
+
+SMALL = Kind(70, 1_000, 2_000, 2)
+FLEET = [
+    Kind(1, 1_000_000, 10_000, 1_000),
+    Kind(1, 50_000, 500_000, 100),
+    Kind(6, 150_000, 40_000, 1_000),
+    Kind(22, 15_000, 4_000, 30),
+    SMALL,
+]
+NEWEST = (
+    "SELECT source, max(time_ns) FROM samples WHERE db = 'load' AND key = '{}' AND field = '{}'"
+)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--chains", type=int, default=1000)
+    parser.add_argument("--office", type=int, default=24, help="nodes")
+    parser.add_argument("--cut", type=int, default=1000, help="divides the larger sites' sizes")
+    parser.add_argument("--batch", default="1s", help="the time in one write")
+    parser.add_argument("--outage", type=int, default=960, help="the budget, in seconds")
+    parser.add_argument("--seconds", type=int, default=30, help="to measure for")
+    parser.add_argument("--plants", type=Path, default=BINARY.with_name("weir_plants"))
+    parser.add_argument("--hold", action="store_true", help="wait for a line before measuring")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--dir", help="where to make the run's folder, which is then removed")
+    return parser.parse_args()
+
+
+def kind_of(number: int, cut: int) -> Kind:
+    """Each hundred sites have the fleet's mix. None is cut to less than a small one."""
+    kind = [kind for kind in FLEET for _ in range(kind.in_a_hundred)][number * 37 % 100]
+    return Kind(0, *(max(size // cut, least) for size, least in zip(kind[1:], SMALL[1:])))
+
+
+class Fleet:
+    def __init__(self, options: argparse.Namespace, folder: Path):
+        self.options, self.folder = options, folder
+        # A loopback address of its own keeps this run off the ports of any other.
+        self.host = "127.{}.{}.1".format(*random.SystemRandom().sample(range(1, 250), 2))
+        self.names = [f"s{number:04}" for number in range(1, options.chains + 1)]
+        self.relays = [self.make_relay(node) for node in range(options.office)]
+        with concurrent.futures.ThreadPoolExecutor(6) as pool:
+            self.plants = list(pool.map(self.make_plant, range(options.chains)))
+        sources = [f"--source={folder / name / name}.pub" for name in self.names]
+        self.office = self.init("office", "office", range(options.office), *sources)
+
+    def address(self, place: int) -> str:
+        return f"{self.host}:{FIRST_PORT + 3 * place}"
+
+    def init(self, role: str, name: str, places: range, *options: str) -> list[Node]:
+        site, hosts = self.folder / name, list(map(self.address, places))
+        outage = self.options.outage
+        settings = [f"budget.outage={outage}s", f"budget.catch_up={outage // 48}s"]
+        weir(
+            *("init", role, f"--dir={site}", f"--data={site}-data", f"--hosts={','.join(hosts)}"),
+            *(*options, *(f"--set={setting}" for setting in settings + self.options.set)),
+        )
+        (site / "addresses").write_text(" ".join(hosts))
+        return nodes_of(site, role)
+
+    def make_relay(self, node: int) -> Node:
+        count = self.options.office
+        targets = ",".join(f"https://{self.address((node + i) % count)}" for i in range(2))
+        return self.init(
+            *("relay", f"relay{node}"),
+            range(count + node, count + node + 1),
+            f"--set=relay.deliver={targets}",
+            f"--set=relay.deliver_token_file={self.folder}/office/write.token",
+            f"--set=relay.deliver_authority={self.folder}/office/authority.crt",
+        )[0]
+
+    def make_plant(self, number: int) -> str:
+        """Gives its argument to weir_plants."""
+        name, kind = self.names[number], kind_of(number, self.options.cut)
+        relay, place = self.relays[number % len(self.relays)], 2 * len(self.relays)
+        [node] = self.init(
+            *("plant", name),
+            range(place, place + 1),
+            *(f"--source={name}", f"--outbox={relay.http}/files/", f"--set=link.mbit={kind.mbit}"),
+            f"--set=link.outbox_token_file={relay.folder.parent}/write.token",
+            f"--set=link.outbox_authority={relay.authority}",
+        )
+        weir(
+            *("history", node.data, f"--source={name}", f"--config={node.folder}/weir.toml"),
+            *(f"--length={self.options.outage}s", f"--rate={kind.rate}", f"--series={kind.series}"),
+        )
+        return f"{node.folder}/weir.toml,{kind.rate},{kind.series}"
+
+    def states(self) -> collections.Counter[str]:
+        return collections.Counter(chain["state"] for chain in self.office[0].status()["chains"])
+
+
+def measure_cost(fleet: Fleet, seconds: int) -> None:
+    def link(key: str) -> int:
+        return sum(relay.get("/stats").json()[key] for relay in fleet.relays)
+
+    files, size, meter = link("files_out"), link("bytes_out"), Meter(fleet.office)
+    began = time.monotonic()
+    time.sleep(seconds)
+    meter.look()
+    chains = len(fleet.names)
+    share = 1 / (time.monotonic() - began) / chains
+    threads = sum(len(list(Path(f"/proc/{node.pid}/task").iterdir())) for node in fleet.office)
+    lags = [chain["lag_s"] or 0 for chain in fleet.office[0].status()["chains"]]
+    print(f"{dict(fleet.states())}; lag {statistics.median(lags):.2f} s, at most {max(lags):.2f}")
+    print(
+        f"a chain brings {(link('files_out') - files) * share:.1f} files and "
+        f"{(link('bytes_out') - size) * 8e-6 * share:.2f} Mbit a second, and costs the office "
+        f"{sum(map(meter.used_s, fleet.office)) * share:.4f} cores, "
+        f"{sum(meter.own_peak_bytes.values()) / chains / 1e6:.1f} MB, {threads / chains:.1f} threads"
+    )
+
+
+def time_calls(what: str, call: Callable[[], object], count: int) -> None:
+    waits_ms = []
+    for _ in range(count):
+        began = time.monotonic()
+        call()
+        waits_ms.append((time.monotonic() - began) * 1e3)
+        time.sleep(0.05)
+    low, median, high = min(waits_ms), statistics.median(waits_ms), max(waits_ms)
+    print(f"{what}: {median:.1f} ms ({low:.1f} to {high:.1f})")
+
+
+def measure_reads(fleet: Fleet) -> None:
+    node, http = fleet.office[0], fleet.office[0].connect()
+    busiest = f"""SELECT key, field FROM samples WHERE source = '{fleet.names[0]}' AND db = 'load'
+        GROUP BY ALL HAVING count(*) > 1 ORDER BY min(tags['device']), key, field LIMIT 1"""
+    [series] = node.sql(busiest)["rows"]
+    statement = NEWEST.format(*series) + " GROUP BY source"
+    answers: list[bytes] = []
+    time_calls(
+        "one series of each chain",
+        lambda: answers.append(http.request("POST", "/sql", statement).ok().body),
+        40,
+    )
+    assert all(answer.count(b'["s') > len(fleet.names) for answer in answers), answers[-1][:500]
+    absent = NEWEST.format("absent", "value") + " GROUP BY source"
+    time_calls("a series of none", lambda: http.request("POST", "/sql", absent).ok(), 40)
+    for path in ("/status", "/metrics"):
+        time_calls(path, lambda: http.request("GET", path).ok(), 5)
+
+
+def check(fleet: Fleet, plants: subprocess.Popen[str]) -> None:
+    assert plants.stdin and plants.stdout
+    print(file=plants.stdin, flush=True)
+    by_series = plants.stdout.readline()
+    saved = [list(map(int, plants.stdout.readline().split())) for _ in fleet.names]
+    for name, expected in zip(fleet.names, saved):
+        series = by_series.replace("{where}", f"source = '{name}' AND db = 'load'")
+        total = f"SELECT sum(n), bit_xor(x) FROM ({series}) AS each(key, field, type, n, x)"
+        wait_until(lambda: fleet.office[0].sql(total)["rows"] == [expected], f"rows of {name}")
+    print(f"{sum(count for count, _ in saved):,} samples, all checked")
+
+
+def run(options: argparse.Namespace, fleet: Fleet, stack: contextlib.ExitStack) -> None:
+    for node in fleet.office + fleet.relays:
+        node.pid = None
+        stack.callback(node.kill)
+        node.start()
+    for relay in fleet.relays:
+        relay.post("/faults", '{"drop": 0.002}').ok()
+    command = [str(options.plants), options.batch, *fleet.plants]
+    plants = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    stack.enter_context(plants)
+    stack.callback(plants.kill)
+    began = time.monotonic()
+    wait_until(lambda: time.sleep(1) or set(fleet.states()) == {"live"}, "live chains", 300)
+    print(f"all were live after {time.monotonic() - began:.0f} s", flush=True)
+    if options.hold:
+        input(f"{fleet.office[0].http} in {fleet.folder}\n")
+    time.sleep(options.seconds / 2)  # the office compacts the history that it has just been sent
+    measure_cost(fleet, options.seconds)
+    measure_reads(fleet)
+    check(fleet, plants)
+
+
+def main() -> None:
+    options = parse_arguments()
+    with contextlib.ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.dir)))
+        run(options, Fleet(options, folder), stack)
+
+
+if __name__ == "__main__":
+    main()
