@@ -52,6 +52,7 @@ class Office final : public Sources {
     roll_call_.confirm(voices, std::move(done));
   }
   void pin(const std::string& source, Callback<Result<PinnedSource>> done) override;
+  void together(absl::FunctionRef<void()> act) override { calls_.together(act); }
   void hurry_pin(const std::string& source) override;
   SnapshotPtr peek(const std::string& source) const override;
   const SensorHistory& sensors() const override { return sensors_; }

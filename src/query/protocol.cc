@@ -4,6 +4,14 @@
 
 namespace weir {
 
+void PinsRequest::aim(PinRequest& request, const Source& source) const {
+  request.source = source.name;
+  if (!common.early_scan) request.early_scan = source.early_scan;
+  if (!request.names) return;
+  request.names->catalog_id = source.catalog_id;
+  request.names->known = source.known;
+}
+
 Result<ScanRequest> early_scan_of(const PinRequest& request, const PinReply& reply) {
   if (!request.early_scan || reply.scanned.empty()) return not_found("there is no early scan");
   ScanRequest scan = *request.early_scan;

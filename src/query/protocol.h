@@ -117,6 +117,34 @@ struct PinReply {
   SeriesId absent_count = 0;      // of the ids below `series_count`
 };
 
+// Several pins at one node. Answered by an `end` with a PinsReply.
+struct PinsRequest {
+  struct Source {
+    std::string name;
+    uint64_t catalog_id = 0;  // these two as in NamesWanted
+    SeriesId known = 0;
+    std::optional<ScanRequest> early_scan;  // counts unless `common` has one
+  };
+
+  // Turns `common`, or what this has made of it before, into the request for that source.
+  void aim(PinRequest& request, const Source& source) const;
+
+  PinRequest common;
+  std::vector<Source> sources;
+};
+
+struct PinsReply {
+  struct Pin {
+    uint32_t source = 0;             // its index in the request
+    PinReply reply;                  // without `directories`
+    bool has_names = false;          // if they are many, they must be asked for
+    std::vector<std::string> pages;  // all of the early scan, which is left out unless it is short
+  };
+
+  std::vector<Pin> pins;  // those that succeeded
+  DirectoryStates directories;
+};
+
 inline constexpr const char* kConvertMarkAdvice =
     "If you know that it was taken at this site, of the history that is here now, give it to "
     "convert_mark(), and use the result";
@@ -150,10 +178,10 @@ struct StrideReply {
 
 // Not answered.
 struct ReleaseRequest {
-  LeaseId lease = 0;
+  std::vector<LeaseId> leases;
 };
 
 using ReplicaRequest = std::variant<PinRequest, ScanRequest, AuditRequest, ReleaseRequest,
-                                    NamesRequest, StrideRequest>;
+                                    NamesRequest, StrideRequest, PinsRequest>;
 
 }  // namespace weir

@@ -1,6 +1,8 @@
 // What a plant or an office node offers to SQL.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <memory>
 #include <optional>
@@ -104,6 +106,9 @@ class Sources {
   // at the office by a confirmed majority read, at a plant by waiting for a new boundary. Gives
   // `unavailable` at once if this node cannot, so that the query can try another replica.
   virtual void pin(const std::string& source, Callback<Result<PinnedSource>> done) = 0;
+
+  // Runs `act`, and lets the pins that it begins or hurries share their messages.
+  virtual void together(absl::FunctionRef<void()> act) { act(); }
 
   // Whoever waits for `confirm_sources` or `pin` calls these each kHurryEvery, at most kHurriesMax
   // times. The node then asks more peers, which it would otherwise do only at its next tick.

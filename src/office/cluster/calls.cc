@@ -6,6 +6,8 @@ namespace {
 // A message is one of these or a request's id, then the nonce, then the body.
 constexpr uint8_t kSuccess = 0xff;
 constexpr uint8_t kFailure = 0xfe;
+// Or it is this, and then such messages, each after its length.
+constexpr uint8_t kBundle = 0xfd;
 
 std::string envelope(uint8_t id, uint64_t nonce) {
   std::string message;
@@ -13,6 +15,14 @@ std::string envelope(uint8_t id, uint64_t nonce) {
   out.fixed(id);
   out.fixed(nonce);
   return message;
+}
+
+std::string bundle_of(const std::vector<std::string>& messages) {
+  std::string bundle;
+  ByteWriter out(bundle);
+  out.fixed(kBundle);
+  for (const std::string& message : messages) out.sized(message);
+  return bundle;
 }
 
 Status read_failure(ByteReader& in) {
@@ -76,10 +86,34 @@ void Calls::respond(const NodeName& to, uint64_t nonce, const Result<std::string
     message += static_cast<char>(reply.status().code());
     message += message_of(reply.status());
   }
+  send(to, std::move(message));
+}
+
+void Calls::send(const NodeName& to, std::string message) {
+  if (held_) return (*held_)[to].push_back(std::move(message));
   environment_.transport.send(to, channel_, std::move(message));
 }
 
+void Calls::together(absl::FunctionRef<void()> act) {
+  if (held_) return act();
+  auto& held = held_.emplace();
+  act();
+  auto leaving = std::move(held);
+  held_.reset();
+  for (auto& [to, messages] : leaving) {
+    send(to, messages.size() == 1 ? std::move(messages.front()) : bundle_of(messages));
+  }
+}
+
 void Calls::receive(const NodeName& from, std::string_view message) {
+  ByteReader in(message);
+  if (in.fixed<uint8_t>() != kBundle) return handle(from, message);
+  together([&] {
+    while (in.ok() && !in.rest().empty()) handle(from, in.sized());
+  });
+}
+
+void Calls::handle(const NodeName& from, std::string_view message) {
   ByteReader in(message);
   const auto id = in.fixed<uint8_t>();
   const auto nonce = in.fixed<uint64_t>();

@@ -1,6 +1,8 @@
 // Requests and replies between office nodes, over a Transport that may lose either.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <map>
 #include <set>
@@ -29,8 +31,12 @@ class Calls {
                                   done(tagged::decode<typename Request::Reply>(*reply));
                                 });
     tagged::append(message, request);
-    environment_.transport.send(to, channel_, std::move(message));
+    send(to, std::move(message));
   }
+
+  // Runs `act`. The calls and replies that it makes to one node then leave as one message, which
+  // costs about as much as one of them.
+  void together(absl::FunctionRef<void()> act);
 
   // `handler` may respond later, or never.
   template <class Request>
@@ -59,12 +65,15 @@ class Calls {
   void expire();
   void finish(uint64_t nonce, Result<std::string_view> reply);
   void respond(const NodeName& to, uint64_t nonce, const Result<std::string>& reply);
+  void send(const NodeName& to, std::string message);
   void receive(const NodeName& from, std::string_view message);
+  void handle(const NodeName& from, std::string_view message);
 
   Environment environment_;
   std::string channel_;
   std::map<uint64_t, Call> waiting_;  // by nonce
   std::set<Duration> timers_;
+  std::optional<std::map<NodeName, std::vector<std::string>>> held_;  // during `together`
   std::map<uint8_t, std::function<void(const NodeName&, uint64_t, std::string_view)>> handlers_;
 };
 

@@ -14,6 +14,10 @@ namespace weir {
 Status send_names(const Snapshot& snapshot, Names& names,
                   absl::FunctionRef<std::string()> encode_head, AnswerWriter& writer);
 
+// Puts all of them into `names`, and takes their size off `bytes_left`. False, with nothing done,
+// if they are many or no bytes are left.
+bool add_few_names(const Snapshot& snapshot, Names& names, size_t& bytes_left);
+
 // Completes the `names` that came in a head.
 Status receive_names(ReplicaLinks::Call& call, Names& names);
 

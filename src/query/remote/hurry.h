@@ -8,13 +8,13 @@
 
 namespace weir {
 
-// As `outcome_of`, and meanwhile posts `hurry` as Sources describes.
+// As `outcome_of`, and meanwhile posts `hurry` as Sources describes, each time `slack` later.
 template <class Outcome, class Hurry>
 Outcome hurried_outcome_of(std::future<Outcome>& future,
                            std::chrono::steady_clock::time_point asked_at, Duration timeout,
-                           Runtime& runtime, const Hurry& hurry) {
+                           Runtime& runtime, const Hurry& hurry, Duration slack = {}) {
   for (int count = 0; count < Sources::kHurriesMax; ++count) {
-    if (future.wait_for(Sources::kHurryEvery) == std::future_status::ready) break;
+    if (future.wait_for(Sources::kHurryEvery + slack) == std::future_status::ready) break;
     runtime.post(hurry);
   }
   return outcome_of(future, asked_at, timeout);

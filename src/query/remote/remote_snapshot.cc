@@ -41,14 +41,33 @@ RemoteSnapshot::~RemoteSnapshot() {
 
 Result<std::unique_ptr<RemoteSnapshot>> RemoteSnapshot::pin(ReplicaLinks& links,
                                                             SourceLocation location,
-                                                            PinRequest request) {
+                                                            PinRequest request,
+                                                            std::optional<size_t> try_last) {
   std::unique_ptr<RemoteSnapshot> snapshot(
       new RemoteSnapshot(links, std::move(location), std::move(request)));
-  WEIR_ASSIGN(snapshot->facts_, snapshot->pin_somewhere({}));
+  WEIR_ASSIGN(snapshot->facts_, snapshot->pin_somewhere(try_last));
+  snapshot->has_names_ = snapshot->request_.names.has_value();
   snapshot->request_.as_of = snapshot->facts_.position;
   snapshot->request_.names.reset();
   snapshot->request_.early_scan.reset();
   snapshot->request_.is_only_scan = false;
+  return snapshot;
+}
+
+std::unique_ptr<RemoteSnapshot> RemoteSnapshot::adopt(ReplicaLinks& links, SourceLocation location,
+                                                      const PinRequest& request, GroupPin pin) {
+  auto& [source, reply, has_names, pages] = pin.pinned.value();
+  std::unique_ptr<RemoteSnapshot> snapshot(new RemoteSnapshot(
+      links, std::move(location),
+      {.source = request.source, .as_of = reply.position, .lease = request.lease}));
+  const Holder holder{pin.replica.value(), reply.lease, reply.catalog_id};
+  if (const Result<ScanRequest> scan = early_scan_of(request, reply); scan.ok()) {
+    snapshot->early_.emplace(tagged::encode(*scan), holder, std::nullopt, std::move(pages));
+  }
+  snapshot->holder_ = holder;
+  snapshot->tethers_.push_back(std::move(pin.tether));
+  snapshot->has_names_ = has_names;
+  snapshot->facts_ = std::move(reply);
   return snapshot;
 }
 
@@ -80,7 +99,8 @@ Result<PinReply> RemoteSnapshot::pin_somewhere(std::optional<size_t> try_last) {
   std::vector<size_t> order(replicas.size());
   std::iota(order.begin(), order.end(), 0);
   const auto give_up = Clock::now() + kPinEffort;
-  for (Duration pause = 5ms, patience = kPatience;; pause *= 2, patience = 2 * kPatience) {
+  for (Duration pause = 5ms, patience = ReplicaLinks::kFirstPatience;;
+       pause *= 2, patience = 2 * kPatience) {
     std::ranges::stable_partition(order, [&](size_t replica) {
       return replica != try_last && !links_.failed_lately(replicas[replica].url);
     });
@@ -131,6 +151,11 @@ Result<Reply> RemoteSnapshot::ask_holder(const std::function<Result<Reply>(const
   return ask(holder());
 }
 
+std::optional<Names> RemoteSnapshot::take_names() {
+  if (!has_names_.exchange(false)) return {};
+  return std::move(facts_.names);
+}
+
 Result<Names> RemoteSnapshot::names(const NamesWanted& wanted) {
   return ask_holder<Names>([&](const Holder& at) -> Result<Names> {
     WEIR_ASSIGN(ReplicaLinks::Call call,
@@ -163,6 +188,11 @@ bool RemoteSnapshot::has_begun(const ScanRequest& request, uint64_t catalog_id) 
          early_->request == tagged::encode(request);
 }
 
+bool RemoteSnapshot::has_pages_at_hand() {
+  const std::scoped_lock lock(mutex_);
+  return early_ && !early_->call;
+}
+
 auto RemoteSnapshot::take_early_scan(const ScanRequest& request, uint64_t catalog_id)
     -> std::optional<EarlyScan> {
   if (!has_begun(request, catalog_id)) return {};
@@ -175,6 +205,7 @@ Status RemoteScan::begin() {
     holder_ = early->holder;
     request_.lease = holder_.lease;
     call_ = std::move(early->call);
+    if (!call_) std::ranges::reverse(at_hand_.emplace(std::move(early->pages)));
     return ok();
   }
   // A scan resumes at the start of the series that it was in; `next` drops the repeats.
@@ -193,13 +224,25 @@ Status RemoteScan::begin() {
   return ok();
 }
 
-Result<bool> RemoteScan::read(Page& page) {
+// Puts the next page into `frame_`. False at the end.
+Result<bool> RemoteScan::receive() {
   // Another scan may have waited for that replica in vain since.
   if (std::exchange(asked_ahead_, false) && snapshot_.holder().lease != holder_.lease)
     call_.reset();
-  if (!call_) WEIR_TRY(begin());
+  if (!call_ && !at_hand_) WEIR_TRY(begin());
+  if (at_hand_) {
+    if (at_hand_->empty()) return false;
+    frame_.body = std::move(at_hand_->back());
+    at_hand_->pop_back();
+    return true;
+  }
   WEIR_TRY(call_->next(frame_));
-  if (frame_.kind == FrameKind::end) return false;
+  return frame_.kind != FrameKind::end;
+}
+
+Result<bool> RemoteScan::read(Page& page) {
+  WEIR_ASSIGN(const bool more, receive());
+  if (!more) return false;
   WEIR_TRY(decode_page(frame_.body, request_.wanted_cells, page));
   const std::vector<SeriesId>& asked = request_.selection.series;
   const auto unknown = [&](SeriesId id) { return asked.empty() || id > asked.back(); };
@@ -230,6 +273,7 @@ Result<std::optional<size_t>> RemoteScan::next(Page& page) {
     const Result<bool> more = read(page);
     if (!more.ok()) {
       call_.reset();
+      at_hand_.reset();
       if (!is_the_replicas_fault(more.status())) return at(snapshot_.source(), more.status());
       if (++failures_ > kScanFailuresMax) {
         return unavailable("{}: {}", snapshot_.source(), message_of(more.status()));

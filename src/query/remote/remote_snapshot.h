@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "query/names/numbering.h"
-#include "query/remote/replica_links.h"
+#include "query/remote/group_pin.h"
 
 namespace weir {
 
@@ -14,15 +14,19 @@ class RemoteSnapshot {
  public:
   // Tries the replicas in turn for a few seconds, then gives `unavailable`.
   static Result<std::unique_ptr<RemoteSnapshot>> pin(ReplicaLinks& links, SourceLocation location,
-                                                     PinRequest request);
+                                                     PinRequest request,
+                                                     std::optional<size_t> try_last = {});
+  // Of a source that `pin_in_groups` has pinned by `request`.
+  static std::unique_ptr<RemoteSnapshot> adopt(ReplicaLinks& links, SourceLocation location,
+                                               const PinRequest& request, GroupPin pin);
   ~RemoteSnapshot();
 
   const std::string& source() const { return location_.source; }
   // Of the first pin, which a move never changes.
   const PinReply& facts() const { return facts_; }
 
-  // The names that came with the pin, once.
-  Names take_names() { return std::move(facts_.names); }
+  // The names that came with the pin, once, if any did.
+  std::optional<Names> take_names();
 
   // After a move, they may be of another catalog than that of `facts`.
   Result<Names> names(const NamesWanted& wanted);
@@ -31,6 +35,8 @@ class RemoteSnapshot {
 
   // Whether the answer to `request` is on its way already, for the first RemoteScan that asks.
   bool has_begun(const ScanRequest& request, uint64_t catalog_id);
+  // Whether that answer has come whole, so that reading it waits for nothing.
+  bool has_pages_at_hand();
 
  private:
   friend class RemoteScan;
@@ -44,7 +50,8 @@ class RemoteSnapshot {
   struct EarlyScan {
     std::string request;  // encoded, without a lease
     Holder holder;
-    ReplicaLinks::Call call;
+    std::optional<ReplicaLinks::Call> call;
+    std::vector<std::string> pages;  // all of them, if there is no call
   };
 
   RemoteSnapshot(ReplicaLinks& links, SourceLocation location, PinRequest request);
@@ -64,6 +71,7 @@ class RemoteSnapshot {
   SourceLocation location_;
   PinRequest request_;
   PinReply facts_;
+  std::atomic<bool> has_names_ = false;  // in `facts_`
   std::mutex mutex_;
   std::vector<std::shared_ptr<const ReplicaLinks::Tether>> tethers_;  // of each pin
   std::optional<Holder> holder_;
@@ -86,6 +94,7 @@ class RemoteScan {
 
  private:
   Status begin();
+  Result<bool> receive();
   Result<bool> read(Page& page);
   size_t skip_repeats(const Page& page);
   void note_given(const Page& page, size_t first_row);
@@ -95,6 +104,7 @@ class RemoteScan {
   Numbering numbering_;
   RemoteSnapshot::Holder holder_;
   std::optional<ReplicaLinks::Call> call_;
+  std::optional<std::vector<std::string>> at_hand_;  // instead; the next page is the last
   bool asked_ahead_ = false;
   Frame frame_;
   // Of the last row given. Corrections and deletions may have any number of rows in one place.

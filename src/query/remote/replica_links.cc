@@ -70,14 +70,38 @@ Result<ReplicaLinks::Call> ReplicaLinks::call(const std::string& url, const Repl
 
 void ReplicaLinks::release(const std::string& url, LeaseId lease) {
   if (lease == kNoLease) return;
+  std::unique_lock lock(mutex_);
+  if (held_releases_) return (*held_releases_)[url].leases.push_back(lease);
+  lock.unlock();
+  send_release(url, {{lease}});
+}
+
+void ReplicaLinks::release_together(absl::FunctionRef<void()> act) {
+  std::unique_lock lock(mutex_);
+  auto& held = held_releases_.emplace();
+  lock.unlock();
+  act();
+  lock.lock();
+  auto requests = std::move(held);
+  held_releases_.reset();
+  lock.unlock();
+  for (auto& [url, request] : requests) send_release(url, std::move(request));
+}
+
+void ReplicaLinks::send_release(const std::string& url, ReleaseRequest request) {
   if (failed_lately(url)) return drop_tether(url);
-  Result<Call> sent = call(url, ReleaseRequest{lease}, kReleasePatience);
+  Result<Call> sent = call(url, std::move(request), kReleasePatience);
   if (sent.ok()) keep(url, std::move(sent->socket_));
 }
 
-bool ReplicaLinks::failed_lately(const std::string& url) {
+std::set<std::string> ReplicaLinks::suspects() {
+  const auto now = std::chrono::steady_clock::now();
+  std::set<std::string> urls;
   const std::scoped_lock lock(mutex_);
-  return std::chrono::steady_clock::now() < nodes_[url].suspect_until;
+  for (const auto& [url, node] : nodes_) {
+    if (now < node.suspect_until) urls.insert(url);
+  }
+  return urls;
 }
 
 std::unique_ptr<Socket> ReplicaLinks::take_idle(const std::string& url) {

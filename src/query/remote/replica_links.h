@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "net/http_client.h"
 #include "net/socket.h"
@@ -15,6 +16,9 @@ namespace weir {
 // Keeps connections open between queries, and remembers which nodes failed lately. Thread-safe.
 class ReplicaLinks {
  public:
+  // How long a node may be silent before a pin turns to another. A busy one sends pulses.
+  static constexpr Duration kFirstPatience = 500ms;
+
   // One request and its answer. The connection is kept only if the answer was read to its end.
   class Call {
    public:
@@ -59,8 +63,11 @@ class ReplicaLinks {
 
   // On a node that has failed lately, the lease is left to end with its tether.
   void release(const std::string& url, LeaseId lease);
+  // Runs `act`, and then sends its releases, in one request to each node.
+  void release_together(absl::FunctionRef<void()> act);
 
-  bool failed_lately(const std::string& url);
+  bool failed_lately(const std::string& url) { return suspects().contains(url); }
+  std::set<std::string> suspects();
 
  private:
   struct Node {
@@ -71,6 +78,7 @@ class ReplicaLinks {
 
   Result<std::unique_ptr<Socket>> connect(const std::string& url, const WorkerId& id,
                                           Duration patience);
+  void send_release(const std::string& url, ReleaseRequest request);
   std::unique_ptr<Socket> take_idle(const std::string& url);
   void keep(const std::string& url, std::unique_ptr<Socket> socket);
   Status note_failure(const std::string& url, const Status& error);
@@ -78,6 +86,7 @@ class ReplicaLinks {
   Credentials credentials_;
   std::mutex mutex_;
   std::map<std::string, Node> nodes_;
+  std::optional<std::map<std::string, ReleaseRequest>> held_releases_;
 };
 
 }  // namespace weir

@@ -23,6 +23,8 @@ constexpr Duration kAnswerWithoutLeaseMax = 1min;
 constexpr Duration kSensorsWaitMax = 500ms;  // half of a worker's patience
 // A worker takes about 50 ms to fetch and split this many names, which later statements repay.
 constexpr size_t kNamesWorthKeepingMax = 100'000;
+// Of the names and pages in an answer to several pins, which both ends hold whole.
+constexpr size_t kGroupBytesMax = size_t{1} << 20;
 
 std::vector<SeriesId> series_to_scan_early(const PinRequest& request, const PinReply& reply) {
   if (!request.early_scan || !request.names) return {};
@@ -142,7 +144,7 @@ Status ScanService::serve_next(Connection& connection, Frame& frame) {
   WEIR_ASSIGN(ReplicaRequest request, tagged::decode<ReplicaRequest>(frame.body));
   const auto handle = [&]<class Request>(Request& message) {
     if constexpr (std::is_same_v<Request, ReleaseRequest>) {
-      release(message.lease);
+      release(message.leases);
       return ok();
     } else {
       connection.deadline = runtime_.now() + kAnswerWithoutLeaseMax;
@@ -238,7 +240,7 @@ Result<std::string> ScanService::answer(const PinRequest& request, Connection& c
   connection.deadline = runtime_.now() + std::clamp<Duration>(request.lease, 0s, 24h);
   const bool scans_while_confirming =
       request.early_scan && !request.as_of && !needs_status_first(request);
-  Pinning pinning(runtime_, sources_, request.source, scans_while_confirming);
+  Pinning pinning(runtime_, pins_, request.source, scans_while_confirming);
   std::optional<Status> answered;
   if (const SnapshotPtr guess = pinning.guess()) {
     answered = answer_from(guess, pinning, request, connection);
@@ -249,6 +251,51 @@ Result<std::string> ScanService::answer(const PinRequest& request, Connection& c
   }
   WEIR_TRY(answered.value());
   return "";
+}
+
+Result<PinsReply::Pin> ScanService::answer_in_group(const PinRequest& request,
+                                                    const PinnedSource& pinned, size_t& bytes_left,
+                                                    Connection& connection) {
+  PinsReply::Pin pin{.reply = describe(*pinned.snapshot, request)};
+  PinReply& reply = pin.reply;
+  reply.status = pinned.status;
+  pin.has_names = request.names && add_few_names(*pinned.snapshot, reply.names, bytes_left);
+  Result<ScanRequest> scan = early_scan_of(request, reply);
+  ShortScanSink sink(scan.ok() ? scan->wanted_cells : 0, bytes_left, connection.writer);
+  if (scan.ok() && pin.has_names && bytes_left > 0 &&
+      scan_into(sink, pinned.snapshot, *scan, sources_).ok()) {
+    pin.pages = sink.take_pages();
+  } else {
+    reply.scanned.clear();  // the worker asks for it, and so hears of any error
+  }
+  if (needs_lease(request, reply)) {
+    WEIR_ASSIGN(reply.lease, grant(request, pinned.snapshot, connection));
+  }
+  return pin;
+}
+
+Result<std::string> ScanService::answer(const PinsRequest& request, Connection& connection) {
+  PinRequest one = request.common;
+  if (one.as_of) return invalid("several sources have no position in common");
+  connection.deadline = runtime_.now() + std::clamp<Duration>(one.lease, 0s, 24h);
+  std::vector<std::string> sources;
+  std::ranges::transform(request.sources, std::back_inserter(sources), &PinsRequest::Source::name);
+  std::vector<std::optional<PinnedSource>> all = pin_each(runtime_, pins_, std::move(sources));
+  PinsReply reply;
+  reply.pins.reserve(all.size());
+  size_t bytes_left = kGroupBytesMax;
+  for (uint32_t index = 0; index < all.size(); ++index) {
+    std::optional<PinnedSource>& pinned = all[index];
+    if (!pinned) continue;
+    WEIR_TRY(connection.writer.pulse());
+    request.aim(one, request.sources[index]);
+    Result<PinsReply::Pin> pin = answer_in_group(one, *pinned, bytes_left, connection);
+    if (!pin.ok()) continue;
+    pin->source = index;
+    reply.pins.push_back(*std::move(pin));
+    reply.directories.merge(pinned->directories);
+  }
+  return tagged::encode(reply);
 }
 
 Result<std::string> ScanService::answer(ScanRequest& request, Connection& connection) {
@@ -307,9 +354,9 @@ Result<ScanService::Lease> ScanService::leased(LeaseId lease, Connection& connec
   return found->second;
 }
 
-void ScanService::release(LeaseId lease) {
+void ScanService::release(const std::vector<LeaseId>& leases) {
   const std::scoped_lock lock(mutex_);
-  leases_.erase(lease);
+  for (const LeaseId lease : leases) leases_.erase(lease);
 }
 
 // Those of workers that were killed, or whose node is paused and so cannot kill them.

@@ -9,6 +9,7 @@
 #include "net/http_server.h"
 #include "query/names/name_index.h"
 #include "query/remote/answer_writer.h"
+#include "query/remote/shared_pins.h"
 
 namespace weir {
 
@@ -17,7 +18,7 @@ class Pinning;
 // Each connection is served by its own threads (answer_writer.h), and never on the loop.
 class ScanService {
  public:
-  static constexpr size_t kLeasesMax = 16384;
+  static constexpr size_t kLeasesMax = 262144;
 
   // Adds its route to `peer_http`, which must stop first.
   ScanService(Runtime& runtime, Sources& sources, HttpServer& peer_http);
@@ -43,6 +44,7 @@ class ScanService {
   void serve(Socket& socket, const WorkerId& worker);
   Status serve_next(Connection& connection, Frame& frame);
   Result<std::string> answer(const PinRequest& request, Connection& connection);
+  Result<std::string> answer(const PinsRequest& request, Connection& connection);
   Result<std::string> answer(ScanRequest& request, Connection& connection);
   Result<std::string> answer(const AuditRequest& request, Connection& connection);
   Result<std::string> answer(const NamesRequest& request, Connection& connection);
@@ -50,6 +52,9 @@ class ScanService {
   // Nothing, with nothing sent, if the pin settles on another snapshot than `expected`.
   std::optional<Status> answer_from(const SnapshotPtr& expected, Pinning& pinning,
                                     const PinRequest& request, Connection& connection);
+  // Takes the bytes of its names and pages off `bytes_left`.
+  Result<PinsReply::Pin> answer_in_group(const PinRequest& request, const PinnedSource& pinned,
+                                         size_t& bytes_left, Connection& connection);
   PinReply describe(const Snapshot& snapshot, const PinRequest& request);
   uint64_t catalog_id_of(const Snapshot& snapshot);
   Names names_of(const std::string& source, const Snapshot& snapshot, const NamesWanted& wanted);
@@ -58,11 +63,12 @@ class ScanService {
                         const Connection& connection);
   // The connection's answer must then end with the lease.
   Result<Lease> leased(LeaseId lease, Connection& connection);
-  void release(LeaseId lease);
+  void release(const std::vector<LeaseId>& leases);
   void expire_leases();
 
   Runtime& runtime_;
   Sources& sources_;
+  SharedPins pins_{sources_};
   std::mutex mutex_;
   std::map<LeaseId, Lease> leases_;
   std::set<Connection*> connections_;

@@ -180,11 +180,14 @@ Status Database::State::execute(const WorkerRequest& request, const Send& send, 
   check_size(columns);
   DataChunk* chunk = runner->fetch();
   sent = true;
-  std::vector<std::string> notices = query->outcome().notices;
+  size_t version = query->notices_version();
+  std::vector<std::string> notices = query->notices();
   WEIR_TRY(
       send(FrameKind::head, tagged::encode(AnswerHead{columns, query->directories(), notices})));
   for (ChunkEncoder encoder(runner->context()); chunk != nullptr; chunk = runner->fetch()) {
-    if (const QueryOutcome so_far = query->outcome(); so_far.notices != notices) {
+    if (const size_t now = query->notices_version();
+        std::exchange(version, now) != now && query->notices() != notices) {
+      const QueryOutcome so_far = query->outcome();
       notices = so_far.notices;
       WEIR_TRY(send(FrameKind::pulse, tagged::encode(so_far)));
     }

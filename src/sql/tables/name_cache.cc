@@ -4,8 +4,8 @@ namespace weir {
 
 std::shared_ptr<NameTable> NameCache::find(const std::string& source) {
   const std::scoped_lock lock(mutex_);
-  const auto found = std::ranges::find(tables_, source, &Entry::first);
-  return found == tables_.end() ? nullptr : found->second;
+  const auto found = by_source_.find(source);
+  return found == by_source_.end() ? nullptr : found->second->second;
 }
 
 Result<std::shared_ptr<NameTable>> NameCache::add(const std::string& source, Names names) {
@@ -16,8 +16,8 @@ Result<std::shared_ptr<NameTable>> NameCache::add(const std::string& source, Nam
   const Status extended = table->extend(std::move(names));
   if (whole) {
     const std::scoped_lock lock(mutex_);
-    tables_.remove_if([&](const Entry& entry) { return entry.first == source; });
-    if (extended.ok()) tables_.emplace_front(source, table);
+    if (const auto old = by_source_.extract(source)) tables_.erase(old.mapped());
+    if (extended.ok()) by_source_[source] = tables_.emplace(tables_.begin(), source, table);
   }
   WEIR_TRY(extended);
   return table;
@@ -26,8 +26,11 @@ Result<std::shared_ptr<NameTable>> NameCache::add(const std::string& source, Nam
 void NameCache::trim() {
   const std::scoped_lock lock(mutex_);
   size_t bytes = 0;
-  tables_.remove_if(
-      [&](const Entry& entry) { return (bytes += entry.second->memory_bytes()) > bytes_max_; });
+  tables_.remove_if([&](const Entry& entry) {
+    bytes += entry.second->memory_bytes();
+    if (bytes > bytes_max_) by_source_.erase(entry.first);
+    return bytes > bytes_max_;
+  });
 }
 
 }  // namespace weir

@@ -25,6 +25,7 @@ class NameCache {
   const size_t bytes_max_;
   std::mutex mutex_;
   std::list<Entry> tables_;  // the last used first
+  std::map<std::string, std::list<Entry>::iterator> by_source_;
 };
 
 }  // namespace weir

@@ -51,6 +51,10 @@ Query& Query::of(duckdb::ClientContext& context) {
 Query::Query(World& world, const std::vector<SourceLocation>& sources)
     : world_(world), sources_(sources) {}
 
+Query::~Query() {
+  world_.links.release_together([&] { views_.clear(); });
+}
+
 std::vector<std::string> Query::source_names() const {
   std::vector<std::string> names;
   names.reserve(sources_.size());
@@ -75,22 +79,41 @@ Result<uint64_t> Query::history_at(const SourceLocation& location, Position posi
   return snapshot->facts().history;
 }
 
-Status Query::pin_one(PinRequest request, SourceView& view) {
-  request.lease = world_.setup.time_limit;
-  const auto location = std::ranges::find(sources_, request.source, &SourceLocation::source);
-  WEIR_ASSIGN(view.snapshot, RemoteSnapshot::pin(world_.links, *location, std::move(request)));
-  return ok();
+// A single source has its connection to itself, so its early scan may be of any length.
+void Query::pin_all(PinsRequest wanted) {
+  wanted.common.lease = world_.setup.time_limit;
+  std::vector<const SourceLocation*> locations;
+  std::vector<SourceView*> views;
+  for (const PinsRequest::Source& source : wanted.sources) {
+    locations.push_back(take(location_of(source.name)));
+    views.push_back(&views_[source.name]);
+  }
+  std::vector<GroupPin> pins = views.size() > 1 ? pin_in_groups(world_.links, locations, wanted)
+                                                : std::vector<GroupPin>(views.size());
+  std::vector<size_t> left;
+  PinRequest request = wanted.common;
+  for (size_t index = 0; index < pins.size(); ++index) {
+    if (!pins[index].pinned) {
+      left.push_back(index);
+      continue;
+    }
+    wanted.aim(request, wanted.sources[index]);
+    views[index]->snapshot =
+        RemoteSnapshot::adopt(world_.links, *locations[index], request, std::move(pins[index]));
+  }
+  side_by_side(left.size(), [&](size_t task) {
+    const size_t index = left[task];
+    PinRequest own = wanted.common;
+    wanted.aim(own, wanted.sources[index]);
+    WEIR_ASSIGN(views[index]->snapshot, RemoteSnapshot::pin(world_.links, *locations[index],
+                                                            std::move(own), pins[index].replica));
+    return ok();
+  });
+  pinned_ += views.size();
 }
 
-Result<NamedView> Query::open_one(PinRequest request, SourceView& view) {
-  const std::string source = request.source;
-  Names names;
-  if (view.snapshot) {
-    WEIR_ASSIGN(names, view.snapshot->names(*request.names));
-  } else {
-    WEIR_TRY(pin_one(std::move(request), view));
-    names = view.snapshot->take_names();
-  }
+Result<NamedView> Query::open_one(Names names, SourceView& view) {
+  const std::string& source = view.snapshot->source();
   std::vector<SeriesId> absent = std::move(names.absent);
   WEIR_ASSIGN(auto table, world_.names.add(source, std::move(names)));
   NamedView named{view.snapshot.get(), std::move(table), std::move(absent)};
@@ -133,40 +156,54 @@ void Query::side_by_side(size_t count, const std::function<Status(size_t)>& task
 std::vector<SourceView*> Query::pin(const std::vector<std::string>& sources) {
   const std::scoped_lock lock(pin_mutex_);
   std::vector<SourceView*> views;
-  std::vector<size_t> unpinned;
+  PinsRequest unpinned;
   for (const std::string& source : sources) {
     views.push_back(&views_[source]);
-    if (!views.back()->snapshot) unpinned.push_back(views.size() - 1);
+    if (!views.back()->snapshot) unpinned.sources.push_back({source});
   }
-  side_by_side(unpinned.size(), [&](size_t task) {
-    return pin_one({.source = sources[unpinned[task]]}, *views[unpinned[task]]);
-  });
+  pin_all(std::move(unpinned));
   return views;
 }
 
 std::vector<NamedView> Query::open(const std::vector<std::string>& sources, const Needs& needs) {
   const std::scoped_lock lock(pin_mutex_);
-  std::vector<NamedView> opened;
-  std::vector<std::pair<size_t, PinRequest>> requests;
+  PinsRequest unpinned{.common = {.names = NamesWanted{needs.match},
+                                  .early_scan = needs.early_scan(nullptr),
+                                  .now_ns = needs.now_ns,
+                                  .is_only_scan = has_one_scan}};
+  unpinned.sources.reserve(sources.size());
+  std::vector<SourceView*> views;
   for (const std::string& source : sources) {
-    const SourceView& view = views_[source];
-    opened.push_back({view.snapshot.get(), view.all_names, view.absent});
-    if (view.all_names) continue;
+    if (views.emplace_back(&views_[source])->snapshot) continue;
+    PinsRequest::Source& wanted = unpinned.sources.emplace_back(PinsRequest::Source{source});
     const std::shared_ptr<NameTable> known = world_.names.find(source);
-    PinRequest request{.source = source,
-                       .names = NamesWanted{needs.match},
-                       .now_ns = needs.now_ns,
-                       .is_only_scan = has_one_scan};
-    if (known) request.names = {needs.match, known->catalog_id(), known->size()};
-    // Each early scan holds a connection until it is read.
-    if (!view.snapshot && sources.size() <= kPinsAtOnce) {
-      request.early_scan = needs.early_scan(known.get());
-    }
-    requests.emplace_back(opened.size() - 1, std::move(request));
+    if (!known) continue;
+    wanted.catalog_id = known->catalog_id();
+    wanted.known = known->size();
+    if (!unpinned.common.early_scan) wanted.early_scan = needs.early_scan(known.get());
   }
-  side_by_side(requests.size(), [&](size_t task) {
-    auto& [index, request] = requests[task];
-    WEIR_ASSIGN(opened[index], open_one(std::move(request), views_.at(sources[index])));
+  pin_all(std::move(unpinned));
+
+  std::vector<NamedView> opened(sources.size());
+  std::vector<size_t> nameless;
+  for (size_t index = 0; index < sources.size(); ++index) {
+    SourceView& view = *views[index];
+    if (view.all_names) {
+      opened[index] = {view.snapshot.get(), view.all_names, view.absent};
+    } else if (std::optional<Names> names = view.snapshot->take_names()) {
+      opened[index] = take(open_one(*std::move(names), view));
+    } else {
+      nameless.push_back(index);
+    }
+  }
+  side_by_side(nameless.size(), [&](size_t task) {
+    const size_t index = nameless[task];
+    NamesWanted wanted{needs.match};
+    if (const std::shared_ptr<NameTable> known = world_.names.find(sources[index])) {
+      wanted = {needs.match, known->catalog_id(), known->size()};
+    }
+    WEIR_ASSIGN(Names names, views[index]->snapshot->names(wanted));
+    WEIR_ASSIGN(opened[index], open_one(std::move(names), *views[index]));
     return ok();
   });
   return opened;
@@ -205,8 +242,8 @@ DirectoryStates Query::directories() {
 }
 
 QueryOutcome Query::outcome() {
+  QueryOutcome outcome{.notices = notices()};
   const std::scoped_lock lock(pin_mutex_);
-  QueryOutcome outcome;
   for (const auto& [source, view] : views_) {
     if (!view.snapshot) continue;
     const PinReply& facts = view.snapshot->facts();
@@ -214,14 +251,22 @@ QueryOutcome Query::outcome() {
                                .lineage = static_cast<uint32_t>(facts.breaks.size() + 1),
                                .state = facts.status.state,
                                .complete_through_ns = facts.status.shown_through_ns()};
-    add_notices(source, facts, outcome.notices);
+  }
+  return outcome;
+}
+
+std::vector<std::string> Query::notices() {
+  const std::scoped_lock lock(pin_mutex_);
+  std::vector<std::string> notices;
+  for (const auto& [source, view] : views_) {
+    if (view.snapshot) add_notices(source, view.snapshot->facts(), notices);
   }
   if (passed_over) {
-    outcome.notices.emplace_back(
+    notices.emplace_back(
         "latest has passed over samples that are stamped ahead of the clocks: see its column "
         "passed_over");
   }
-  return outcome;
+  return notices;
 }
 
 }  // namespace weir

@@ -55,6 +55,7 @@ class Query final : public duckdb::ClientContextState {
   static void end(duckdb::ClientContext& context);
   static Query& of(duckdb::ClientContext& context);
   Query(World& world, const std::vector<SourceLocation>& sources);
+  ~Query() override;
 
   std::vector<std::string> source_names() const;
   SensorsVersion sensors() const;
@@ -81,6 +82,10 @@ class Query final : public duckdb::ClientContextState {
   Status failure();
   bool lost_a_scan() const { return lost_a_scan_; }
   QueryOutcome outcome();
+  // Those of `outcome`.
+  std::vector<std::string> notices();
+  // They stay the same for as long as this does.
+  size_t notices_version() const { return pinned_ + (passed_over ? 1 : 0); }
   // From the pins so far.
   DirectoryStates directories();
 
@@ -91,13 +96,14 @@ class Query final : public duckdb::ClientContextState {
   duckdb::unique_ptr<duckdb::GlobalTableFunctionState> opened_scan;
 
  private:
-  Status pin_one(PinRequest request, SourceView& view);
-  Result<NamedView> open_one(PinRequest request, SourceView& view);
+  void pin_all(PinsRequest wanted);
+  Result<NamedView> open_one(Names names, SourceView& view);
 
   World& world_;
   const std::vector<SourceLocation>& sources_;
   std::mutex pin_mutex_;
   std::map<std::string, SourceView> views_;
+  std::atomic<size_t> pinned_ = 0;
   std::mutex failure_mutex_;
   Status failure_;
   std::atomic<bool> lost_a_scan_ = false;

@@ -24,12 +24,13 @@ struct Part {
 
 struct SharedScan final : GlobalTableFunctionState {
   idx_t MaxThreads() const override {
-    return ahead.empty() ? std::clamp<idx_t>(parts.size(), 1, threads_max) : 1;
+    return ahead.empty() ? std::clamp<idx_t>(parts.size() - parts_at_hand, 1, threads_max) : 1;
   }
 
   size_t threads_max = 1;
   std::vector<column_t> column_ids;
   std::vector<Part> parts;
+  size_t parts_at_hand = 0;  // their few rows came with the pin, and are worth no thread
   std::vector<std::unique_ptr<RemoteScan>> ahead;  // one for each part, or none
   std::atomic<size_t> next_part = 0;
 };
@@ -199,6 +200,7 @@ unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
     if (filters.select_sources(context, {view.snapshot->source()}).empty()) continue;
     request->wanted_cells = cells;
     if (view.snapshot->has_begun(*request, view.names->catalog_id())) {
+      shared->parts_at_hand += view.snapshot->has_pages_at_hand() ? 1 : 0;
       shared->parts.push_back({view, *std::move(request)});
       continue;
     }

@@ -1,0 +1,36 @@
+// Lets the statements that wait for a source share one pin of it.
+//
+// A pin serves only those that were waiting before it began, so each gets what a pin of its own
+// could have given. One that comes during a pin waits for the next.
+#pragma once
+
+#include "query/sources.h"
+
+namespace weir {
+
+// On the loop.
+class SharedPins {
+ public:
+  explicit SharedPins(Sources& sources) : sources_(sources) {}
+
+  Sources& sources() const { return sources_; }
+  void pin(const std::string& source, Callback<Result<PinnedSource>> done);
+  // As Sources::hurry_pin. Nobody waits any longer for an earlier pin to end.
+  void hurry(const std::string& source);
+
+ private:
+  using Waiters = std::vector<Callback<Result<PinnedSource>>>;
+  struct Queue {
+    uint64_t round = 0;  // the last to begin
+    Waiters waiting;
+  };
+
+  void begin_round(const std::string& source, Queue& queue);
+  void end_round(const std::string& source, uint64_t round);
+
+  Sources& sources_;
+  uint64_t rounds_ = 0;
+  std::map<std::string, Queue> queues_;  // of the sources that are being pinned
+};
+
+}  // namespace weir
