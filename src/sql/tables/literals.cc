@@ -18,7 +18,7 @@ namespace {
 using namespace duckdb;
 using Id = LogicalTypeId;
 
-const LogicalType& element_of(const LogicalType& type) {
+LogicalType element_of(const LogicalType& type) {
   return type.id() == Id::LIST ? ListType::GetChildType(type) : type;
 }
 
