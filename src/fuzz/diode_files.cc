@@ -43,7 +43,7 @@ void solve(const std::vector<Packet>& packets) {
   Solver solver(disk, "/spool", 1 << 20);
   WEIR_CHECK(solver.recover().ok());
   LiveAssembler live;
-  for (const auto& [label, bytes] : packets) {
+  for (const auto& [label, bytes, digests] : packets) {
     // The simulated disk has no sparse files.
     const auto is_large = [](const Term& term) {
       return term.span.size_bytes > 1 << 20 || term.span.stripe_bytes() > 1 << 20;

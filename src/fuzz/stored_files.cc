@@ -162,7 +162,7 @@ fake::Disk::Image make_spool() {
   Solver solver(machine.disk, "/spool", 1 << 20);
   WEIR_CHECK(solver.recover().ok());
   // The first span is whole, the second has two shards, and the last packets wait.
-  for (size_t count = 0; const auto& [label, bytes] : packets()) {
+  for (size_t count = 0; const auto& [label, bytes, digests] : packets()) {
     if (label.terms.size() != 2 || ++count <= 2) solver.add(label, *bytes).IgnoreError();
   }
   office::PacketQueue queue(machine.environment(), "s", "/queue", 1 << 20, [](const auto&) {});
@@ -205,7 +205,7 @@ const Target kSpoolFile("spool_file", spool_files, [](std::string_view input) {
   Solver solver(machine.disk, "/spool", 1 << 20);
   WEIR_CHECK(solver.recover().ok());
   solver.solve(UINT64_MAX);
-  for (const auto& [label, bytes] : packets()) solver.add(label, *bytes).IgnoreError();
+  for (const auto& [label, bytes, digests] : packets()) solver.add(label, *bytes).IgnoreError();
   solver.solve(UINT64_MAX);
   solver.tidy({.stored = {{{{}, {UINT64_MAX}}}}}, {UINT64_MAX});
   WEIR_CHECK(solver.stats().unsolved_bytes == 0);

@@ -86,6 +86,7 @@ Status CutSpan::check(CutBuffers& buffers) {
   WEIR_ASSIGN(const SpanPtr copy, copied ? Span::open(SharedBytes(buffer)) : span_);
   if (copy->fingerprint() != shape_.fingerprint) return corrupt("the span's file has changed");
   WEIR_TRY(verify_bytes(*copy));
+  digest_ = packet_hash(bytes);
   for (uint64_t index = 0; index < shape_.stripes() * shape_.data_shards; ++index) {
     checksums_.push_back(checksum(piece_of(bytes, index, shape_.shard_bytes)));
   }
@@ -134,6 +135,13 @@ Result<std::string_view> CutSpan::read_data(uint64_t first, uint32_t count,
   return bytes;
 }
 
+uint64_t ShardOrder::cost_bytes() const {
+  const SpanLabel& shape = span->shape();
+  const bool has_proof = shape.kind == SpanKind::live && span->carries_proof(stripe, shard);
+  const uint64_t proof_bytes = shape.stripes() == 1 ? kSignatureBytes : kProofBytes;
+  return shape.shard_bytes + kLabelBytes + (has_proof ? proof_bytes : 0);
+}
+
 uint64_t cost_bytes(const PacketOrder& order) {
   return std::ranges::max(order, {}, &ShardOrder::cost_bytes).cost_bytes() +
          (order.size() - 1) * kTermBytes;
@@ -149,17 +157,19 @@ CutPackets cut(const std::vector<PacketOrder>& orders, CutBuffers& buffers) {
     std::string sum;
     sum.reserve(size_bytes);
     PacketLabel label;
+    std::vector<SpanDigest> digests;
     for (const auto& [span, stripe, shard, out_of_turn] : order) {
       if (const Status added = span->add_shard(stripe, shard, sum, buffers, out_of_turn);
           added.ok()) {
         label.terms.push_back({span->shape(), stripe, shard});
+        if (span->carries_proof(stripe, shard)) digests.push_back(span->digest());
       } else if (std::ranges::count(made.failures | std::views::keys, span->span()) == 0) {
         made.failures.emplace_back(span->span(), added);
       }
     }
     if (label.terms.empty()) continue;
-    label.hash = packet_hash(sum);
-    made.packets.push_back({std::move(label), share(std::move(sum))});
+    label.hash = label.is_whole_span() ? std::exchange(digests, {}).at(0).digest : packet_hash(sum);
+    made.packets.push_back({std::move(label), share(std::move(sum)), std::move(digests)});
   }
   return made;
 }
@@ -180,11 +190,13 @@ std::vector<SharedBytes> pack(const std::string& source, Manifest manifest,
                               const std::vector<Packet>& packets,
                               std::span<const SigningKey> keys) {
   std::vector<SharedBytes> pieces(1);
+  std::vector<SpanDigest> digests;
   for (const Packet& packet : packets) {
     manifest.packets.push_back(packet.label);
     pieces.push_back(packet.bytes);
+    digests.insert(digests.end(), packet.digests.begin(), packet.digests.end());
   }
-  pieces.front() = share(write_head(source, manifest, keys));
+  pieces.front() = share(write_head(source, manifest, keys, kDiodeFileVersion, std::move(digests)));
   return pieces;
 }
 

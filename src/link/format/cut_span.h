@@ -13,6 +13,9 @@ namespace weir {
 // What a packet with one term adds to its file besides its bytes, at most, and each further term.
 inline constexpr uint32_t kLabelBytes = 89;
 inline constexpr uint32_t kTermBytes = 56;
+// What a span's proof adds under one key. A whole span's label has all of that but the signature.
+inline constexpr uint32_t kSignatureBytes = sizeof(Signature);
+inline constexpr uint32_t kProofBytes = kSignatureBytes + 80;
 
 // How a span of `size_bytes` is cut. Only the size and the cut are filled in. A live span is
 // repeated rather than coded, so each of its pieces is a stripe of its own.
@@ -44,6 +47,13 @@ class CutSpan {
                    bool out_of_turn = false);
   bool failed() const { return failed_; }
 
+  // Any shards that give the span include one that carries its proof.
+  bool carries_proof(uint32_t stripe, uint32_t shard) const {
+    return stripe == 0 && shard <= parity_shards_;
+  }
+  // Known once a shard has been added.
+  SpanDigest digest() const { return {id_of(shape_), digest_}; }
+
   // A stripe's parity is made all at once. Each shard of it stays in memory until it is asked for,
   // or for as long as this is set.
   void keep_parity(bool keep) { keeps_parity_ = keep; }
@@ -60,6 +70,7 @@ class CutSpan {
   const SpanLabel shape_;
   const uint32_t parity_shards_;
   Status failure_;
+  Digest digest_{};
   std::atomic<bool> failed_ = false;
   std::atomic<bool> keeps_parity_ = false;
   std::vector<uint64_t> checksums_;  // of each data shard, without its padding
@@ -73,7 +84,8 @@ struct ShardOrder {
   uint32_t shard = 0;
   bool out_of_turn = false;  // see CutSpan::add_shard
 
-  uint64_t cost_bytes() const { return span->shape().shard_bytes + kLabelBytes; }
+  // The same for all shards of a sealed span. The few proofs among those count once they are cut.
+  uint64_t cost_bytes() const;
 };
 
 // A packet that is yet to be made: the XOR of one to kTermsMax different shards.

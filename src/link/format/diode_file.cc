@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kSourceBytesMax = 255;
 constexpr size_t kChecksumBytes = sizeof(uint64_t);
+constexpr size_t kLengthBytes = sizeof(uint32_t);
 
 // The parts of a head that stay the same in every version.
 struct Envelope {
@@ -21,6 +22,29 @@ struct Envelope {
   std::string_view manifest;
   std::vector<std::pair<KeyId, Signature>> signatures;
 };
+
+// What only a gateway needs. It follows the head, after its length.
+struct Contents {
+  std::vector<PacketLabel> packets;
+  std::vector<SpanDigest> digests;
+  std::string signatures;  // for each of `proved()`, one under each of the head's keys
+
+  // A whole span's label has its digest already.
+  std::vector<SpanDigest> proved() const {
+    std::vector<SpanDigest> all;
+    for (const PacketLabel& label : packets) {
+      if (label.is_whole_span()) all.push_back({id_of(label.terms.front().span), label.hash});
+    }
+    all.insert(all.end(), digests.begin(), digests.end());
+    return all;
+  }
+};
+
+uint64_t signed_size(std::string_view start) {
+  if (start.size() < kPreambleBytes || !start.starts_with(kDiodeFileMagic)) return kPreambleBytes;
+  const auto size = ByteReader(start.substr(kPreambleBytes - kLengthBytes)).fixed<uint32_t>();
+  return size < kPreambleBytes || size > kHeadBytesMax ? kPreambleBytes : size;
+}
 
 template <class... Args>
 bool reject(FileHead& head, Rejection cause, fmt::format_string<Args...> text, Args&&... args) {
@@ -33,7 +57,7 @@ bool open_envelope(std::string_view start, FileHead& head, Envelope& envelope) {
   if (!kDiodeFileMagic.starts_with(start.substr(0, kDiodeFileMagic.size()))) {
     return reject(head, Rejection::corrupt, "not a diode file");
   }
-  head.head_bytes = head_size(start);
+  head.head_bytes = head.signed_bytes = signed_size(start);
   if (start.size() < head.head_bytes) {
     return reject(head, Rejection::truncated, "it ends after {} bytes, in its head", start.size());
   }
@@ -104,12 +128,47 @@ bool decode_manifest(const Envelope& envelope, FileHead& head) {
   }
   if (!manifest.ok() || manifest->standing > Standing::exported ||
       !std::isfinite(manifest->budget.loss) || !std::isfinite(manifest->budget.burst) ||
-      manifest->landmarks.size() > kLandmarksMax || manifest->epochs.size() > kEpochsListed ||
-      !std::ranges::all_of(manifest->packets, &PacketLabel::well_formed)) {
+      manifest->landmarks.size() > kLandmarksMax || manifest->epochs.size() > kEpochsListed) {
     return reject(head, Rejection::corrupt, "its manifest is malformed");
   }
   head.manifest = *std::move(manifest);
   drop_what_is_not_utf8(head.manifest.health);
+  return true;
+}
+
+bool decode_contents(std::string_view start, FileHead& head) {
+  head.head_bytes = head_size(start);
+  if (start.size() < head.head_bytes) {
+    return reject(head, Rejection::truncated, "it ends after {} bytes, in its head", start.size());
+  }
+  ByteReader in(start.substr(head.signed_bytes, head.head_bytes - head.signed_bytes));
+  const std::string_view bytes = in.raw(in.fixed<uint32_t>());
+  if (!in.finished() || sha256(bytes) != head.manifest.contents_hash) {
+    return reject(head, Rejection::corrupt, "its contents do not match their hash");
+  }
+  Result<Contents> contents = tagged::decode<Contents>(bytes);
+  if (absl::IsUnimplemented(contents.status())) {
+    return reject(head, Rejection::too_new, "its contents need a later release");
+  }
+  if (!contents.ok()) return reject(head, Rejection::corrupt, "its contents are malformed");
+  ByteReader signatures(contents->signatures);
+  for (const auto& [span, digest] : contents->proved()) {
+    SpanProof proof{span, origin_of(head.manifest), digest};
+    for (const KeyId key : head.signed_with) {
+      proof.signatures.emplace_back(key, signatures.fixed<Signature>());
+    }
+    if (!signatures.ok()) return reject(head, Rejection::corrupt, "a span lacks its signature");
+    head.proofs.push_back(std::move(proof));
+  }
+  head.manifest.packets = std::move(contents->packets);
+  return true;
+}
+
+bool list_packets(std::string_view start, FileHead& head) {
+  if (head.version == kDiodeFileVersion && !decode_contents(start, head)) return false;
+  if (!std::ranges::all_of(head.manifest.packets, &PacketLabel::well_formed)) {
+    return reject(head, Rejection::corrupt, "its manifest is malformed");
+  }
   head.file_bytes = head.head_bytes;
   for (const PacketLabel& label : head.manifest.packets) head.file_bytes += label.size_bytes();
   return head.file_bytes <= kFileBytesMax ||
@@ -121,7 +180,9 @@ template <class Read>
 Unpacked unpack_with(const FileHead& head, uint64_t size, const PacketFilter& wanted, Read read) {
   Unpacked unpacked;
   if (size < head.file_bytes) unpacked.damage = Rejection::truncated;
-  const auto hash = head.version == 1 ? sha256 : packet_hash;
+  const auto hash = [&](std::string_view bytes) {
+    return head.version == 1 ? sha256(bytes) : packet_hash(bytes);
+  };
   uint64_t end = head.head_bytes;
   for (const PacketLabel& label : head.manifest.packets) {
     end += label.size_bytes();
@@ -139,6 +200,22 @@ Unpacked unpack_with(const FileHead& head, uint64_t size, const PacketFilter& wa
   return unpacked;
 }
 
+// Takes the labels out of `manifest`.
+std::string write_contents(const std::string& source, Manifest& manifest,
+                           std::vector<SpanDigest> digests, std::span<const SigningKey> keys) {
+  std::ranges::sort(digests);
+  digests.erase(std::ranges::unique(digests).begin(), digests.end());
+  Contents contents{std::exchange(manifest.packets, {}), std::move(digests)};
+  ByteWriter signatures(contents.signatures);
+  for (const SpanDigest& span : contents.proved()) {
+    const SpanProof proof = SpanProof::sign(source, span, origin_of(manifest), keys);
+    for (const auto& [key, signature] : proof.signatures) signatures.fixed(signature);
+  }
+  std::string bytes = tagged::encode(contents);
+  manifest.contents_hash = sha256(bytes);
+  return bytes;
+}
+
 }  // namespace
 
 std::string_view name_of(Rejection cause) {
@@ -148,12 +225,26 @@ std::string_view name_of(Rejection cause) {
 }
 
 uint64_t head_size(std::string_view start) {
-  if (start.size() < kPreambleBytes || !start.starts_with(kDiodeFileMagic)) return kPreambleBytes;
-  const auto size = ByteReader(start.substr(kPreambleBytes - sizeof(uint32_t))).fixed<uint32_t>();
-  return size < kPreambleBytes || size > kHeadBytesMax ? kPreambleBytes : size;
+  const uint64_t signed_bytes = signed_size(start);
+  if (signed_bytes == kPreambleBytes ||
+      ByteReader(start.substr(kDiodeFileMagic.size())).fixed<uint16_t>() != kDiodeFileVersion) {
+    return signed_bytes;
+  }
+  uint64_t size = signed_bytes + kLengthBytes;
+  if (start.size() >= size) size += ByteReader(start.substr(signed_bytes)).fixed<uint32_t>();
+  return std::min(size, kHeadBytesMax);
 }
 
-FileHead read_head(std::string_view start, const Keyring& keyring) {
+Result<std::string> read_start(const File& file) {
+  WEIR_ASSIGN(const uint64_t size, file.size());
+  std::string start;
+  while (start.size() < std::min(size, head_size(start))) {
+    WEIR_ASSIGN(start, file.read(0, std::min(size, head_size(start))));
+  }
+  return start;
+}
+
+FileHead read_signed_head(std::string_view start, const Keyring& keyring) {
   FileHead head;
   Envelope envelope;
   // The version counts only once the signature holds, so that damage cannot pose as a new format.
@@ -163,10 +254,18 @@ FileHead read_head(std::string_view start, const Keyring& keyring) {
   return head;
 }
 
+FileHead read_head(std::string_view start, const Keyring& keyring) {
+  FileHead head = read_signed_head(start, keyring);
+  if (!head.rejection) list_packets(start, head);
+  return head;
+}
+
 FileHead read_head_unverified(std::string_view start) {
   FileHead head;
   Envelope envelope;
-  if (open_envelope(start, head, envelope)) decode_manifest(envelope, head);
+  if (open_envelope(start, head, envelope) && decode_manifest(envelope, head)) {
+    list_packets(start, head);
+  }
   return head;
 }
 
@@ -184,11 +283,15 @@ Unpacked unpack(const FileHead& head, const File& file, const PacketFilter& want
 }
 
 std::string write_head(const std::string& source, const Manifest& manifest,
-                       std::span<const SigningKey> keys, uint16_t version) {
-  const std::string encoded = tagged::encode(manifest);
+                       std::span<const SigningKey> keys, uint16_t version,
+                       std::vector<SpanDigest> digests) {
+  Manifest unlabelled = manifest;
+  const std::string contents = write_contents(source, unlabelled, std::move(digests), keys);
+  const std::string encoded = tagged::encode(unlabelled);
   const size_t size = kPreambleBytes + source.size() + sizeof(uint32_t) + encoded.size() +
                       keys.size() * (sizeof(KeyId) + sizeof(Signature)) + kChecksumBytes;
-  WEIR_CHECK(source.size() <= kSourceBytesMax && size <= kHeadBytesMax);
+  WEIR_CHECK(source.size() <= kSourceBytesMax &&
+             size + kLengthBytes + contents.size() <= kHeadBytesMax);
   std::string head;
   ByteWriter out(head);
   out.raw(kDiodeFileMagic);
@@ -206,6 +309,8 @@ std::string write_head(const std::string& source, const Manifest& manifest,
     out.fixed(signature);
   }
   out.fixed(checksum(head));
+  out.fixed(static_cast<uint32_t>(contents.size()));
+  out.raw(contents);
   return head;
 }
 

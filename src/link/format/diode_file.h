@@ -1,5 +1,6 @@
 // The one kind of file that crosses the diode (docs/internals/formats/diode-file.md): a signed
-// head, then packets. Everything here is a pure function, safe on any thread and with any bytes.
+// head, a list of contents, then packets. Everything here is a pure function, safe on any thread
+// and with any bytes.
 //
 //     FileHead head = read_head(bytes, keyring);       // or only the file's first bytes
 //     if (head.rejection) return count(*head.rejection);
@@ -12,8 +13,7 @@
 #include <span>
 
 #include "base/bytes.h"
-#include "link/format/keys.h"
-#include "link/format/manifest.h"
+#include "link/format/span_proof.h"
 
 namespace weir {
 
@@ -40,6 +40,7 @@ using Keyring = std::map<std::string, std::vector<PublicKey>>;
 struct Packet {
   PacketLabel label;
   SharedBytes bytes;
+  std::vector<SpanDigest> digests;  // at the plant: the spans whose proofs must go with it
 };
 
 struct FileHead {
@@ -52,18 +53,24 @@ struct FileHead {
   std::vector<KeyId> signed_with;
   KeyId key_id = 0;  // the one that verified
   Manifest manifest;
-  uint64_t head_bytes = 0;
-  uint64_t file_bytes = 0;  // of the whole file; fewer means truncated, or still growing
+  std::vector<SpanProof> proofs;  // the head vouches for them; none before version 3
+  uint64_t signed_bytes = 0;      // what `read_signed_head` needs
+  uint64_t head_bytes = 0;        // with the contents, so the packets begin here
+  uint64_t file_bytes = 0;        // of the whole file; fewer means truncated, or still growing
 };
 
-// How much of a file `read_head` needs, given at least its first kPreambleBytes. Never more than
-// kHeadBytesMax; kPreambleBytes if these are not the start of a diode file.
+// How much of a file `read_head` needs, as far as `start` shows: ask again until it has that much.
+// Never more than kHeadBytesMax; kPreambleBytes if this is not the start of a diode file.
 uint64_t head_size(std::string_view start);
+// Reads as much of `file` as `read_head` needs, or as there is.
+Result<std::string> read_start(const File& file);
 
-// Verifies and decodes the head. `start` is the file, or its first `head_size` bytes.
+// Verifies and decodes the head and the contents. `start` is the file, or its first bytes.
 FileHead read_head(std::string_view start, const Keyring& keyring);
 // The same with no check of source or signature, for `weir inspect`.
 FileHead read_head_unverified(std::string_view start);
+// Verifies and decodes the head alone, as a gateway passes it on.
+FileHead read_signed_head(std::string_view start, const Keyring& keyring);
 
 using PacketFilter = std::function<bool(const PacketLabel&)>;
 
@@ -77,8 +84,10 @@ struct Unpacked {
 Unpacked unpack(const FileHead& head, std::string_view file, const PacketFilter& wanted);
 Unpacked unpack(const FileHead& head, const File& file, const PacketFilter& wanted);
 
-// The head of a new file, signed with each of `keys`. The packets' bytes follow it, in order.
+// The head and contents of a new file, signed with each of `keys`. The packets' bytes follow, in
+// order. It has a proof for each packet that is a whole span, and for each of `digests`.
 std::string write_head(const std::string& source, const Manifest& manifest,
-                       std::span<const SigningKey> keys, uint16_t version = kDiodeFileVersion);
+                       std::span<const SigningKey> keys, uint16_t version = kDiodeFileVersion,
+                       std::vector<SpanDigest> digests = {});
 
 }  // namespace weir

@@ -40,7 +40,7 @@ std::string contents(const std::string& file) {
 
 TEST(DiodeFile, HeadIsReadFromTheFirstBytesAlone) {
   const std::string file = make_file();
-  const FileHead head = read_head(file.substr(0, head_size(file.substr(0, 16))), kKeyring);
+  const FileHead head = read_head(file.substr(0, head_size(file)), kKeyring);
   ASSERT_FALSE(head.rejection) << head.detail;
   EXPECT_EQ(head.manifest.counter, 9);
   EXPECT_EQ(head.file_bytes, file.size());
@@ -69,12 +69,13 @@ TEST(DiodeFile, TruncatedFileYieldsItsWholePackets) {
 
 TEST(DiodeFile, NoFlippedBitGoesUnnoticedOrPosesAsAnotherCause) {
   const std::string file = make_file();
+  const size_t signed_bytes = read_head(file, kKeyring).signed_bytes;
   for (size_t bit = 0; bit < file.size() * 8; ++bit) {
     std::string damaged = file;
     damaged[bit / 8] ^= static_cast<char>(1 << bit % 8);
     const std::string found = contents(damaged);
-    const bool in_head_size = bit / 8 >= 12 && bit / 8 < 16;
-    EXPECT_TRUE(found.ends_with("corrupt") || (in_head_size && found == "truncated")) << bit;
+    const bool in_a_length = bit / 8 - 12 < 4 || bit / 8 - signed_bytes < 4;
+    EXPECT_TRUE(found.ends_with("corrupt") || (in_a_length && found == "truncated")) << bit;
   }
 }
 
@@ -90,7 +91,7 @@ TEST(DiodeFile, EachWrongSenderHasItsCause) {
 TEST(DiodeFile, AlteredManifestWithAMendedChecksumIsUnsigned) {
   std::string head = write_head("s01", {.counter = 9}, {&kKey, 1});
   head[head.find('\x09', kPreambleBytes)] = 10;
-  head.resize(head.size() - sizeof(uint64_t));
+  head.resize(read_head_unverified(head).signed_bytes - sizeof(uint64_t));
   ByteWriter(head).fixed(checksum(head));
   EXPECT_EQ(contents(head), "unsigned");
 }

@@ -65,6 +65,10 @@ class Inspector {
     health(head.manifest.health);
     line("outbox", "{} bytes in earlier files, remove_after {}", head.manifest.outbox.bytes_before,
          format_duration(head.manifest.outbox.remove_after));
+    for (const SpanProof& proof : head.proofs) {
+      line("proof", "{} {}, digest {:02x}", name_of(proof.span.kind), text_of(proof.span.range),
+           fmt::join(proof.digest, ""));
+    }
     WEIR_TRY(packets(head, file));
     if (size > head.file_bytes) {
       return corrupt("{} bytes follow the last packet", size - head.file_bytes);
@@ -132,6 +136,7 @@ class Inspector {
     line("written by", "{}", name_of(manifest.standing));
     line("file", "{} of session {:016x}, at {}, log time {}", manifest.counter, manifest.session,
          format_wall(manifest.wall_ns), format_duration(manifest.log_time));
+    line("diode", "{}", manifest.link + 1);
     line("lineage", "{:016x}", manifest.lineage);
     for (const Epoch& epoch : manifest.epochs) {
       line("epoch", "{:016x} from {}", epoch.id, epoch.first);

@@ -143,6 +143,8 @@ struct OutboxFacts {
 };
 
 struct Manifest {
+  static constexpr size_t kPackedFields = 17;
+
   Standing standing = Standing::leading;
   uint64_t lineage = 0;       // 0 before the first span
   std::vector<Epoch> epochs;  // the last few up to `head`, oldest first
@@ -167,6 +169,10 @@ struct Manifest {
   PlantHealth health;
   OutboxFacts outbox;
   std::vector<PacketLabel> packets;  // live ones first; a file with none is a heartbeat
+  uint32_t link = 0;                 // which of the plant's diodes the file was written for, from 0
+  uint32_t links = 0;                // how many it has; 0 means one
+  // From version 3 on, `packets` is written in the file's contents, which follow the signed head.
+  Digest contents_hash{};
 
   // Whether all of `gap` will cross again without anyone's help.
   bool still_sends(Range gap) const;

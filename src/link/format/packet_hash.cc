@@ -48,23 +48,47 @@ void hash_side_by_side(IMB_MGR* manager, std::span<const std::string_view> parts
   WEIR_CHECK(hashed == parts.size());
 }
 
-}  // namespace
+size_t part_bytes_for(uint64_t size) {
+  const uint64_t blocks = (size + kLanes * kBlockBytes - 1) / (kLanes * kBlockBytes);
+  return std::min(blocks * kBlockBytes, kPartBytesMax);
+}
 
-Digest packet_hash(std::string_view bytes) {
-  const size_t blocks = (bytes.size() + kLanes * kBlockBytes - 1) / (kLanes * kBlockBytes);
-  const size_t part_bytes = std::min(blocks * kBlockBytes, kPartBytesMax);
+void append_digests(std::string_view bytes, size_t part_bytes, std::vector<Digest>& digests) {
   std::vector<std::string_view> parts;
   for (size_t offset = 0; offset < bytes.size(); offset += part_bytes) {
     parts.push_back(bytes.substr(offset, part_bytes));
   }
-  std::vector<Digest> digests(parts.size());
+  digests.resize(digests.size() + parts.size());
+  Digest* const added = std::span(digests).last(parts.size()).data();
   thread_local const Manager manager = make_manager();
   if (manager) {
-    hash_side_by_side(manager.get(), parts, digests.data());
+    hash_side_by_side(manager.get(), parts, added);
   } else {
-    std::ranges::transform(parts, digests.begin(), sha256);
+    std::ranges::transform(parts, added, sha256);
   }
+}
+
+Digest hash_of(const std::vector<Digest>& digests) {
   return sha256({reinterpret_cast<const char*>(digests.data()), digests.size() * sizeof(Digest)});
+}
+
+}  // namespace
+
+Digest packet_hash(std::string_view bytes) {
+  std::vector<Digest> digests;
+  append_digests(bytes, part_bytes_for(bytes.size()), digests);
+  return hash_of(digests);
+}
+
+Result<Digest> packet_hash(const File& file, uint64_t size) {
+  std::vector<Digest> digests;
+  std::string buffer;
+  for (uint64_t offset = 0; offset < size; offset += buffer.size()) {
+    buffer.resize(std::min<uint64_t>(size - offset, kLanes * kPartBytesMax));
+    WEIR_TRY(file.read_into(offset, buffer.data(), buffer.size()));
+    append_digests(buffer, part_bytes_for(size), digests);
+  }
+  return hash_of(digests);
 }
 
 }  // namespace weir

@@ -13,7 +13,7 @@ constexpr int kTurnsMax = 50;
 struct Stream {
   Stream(const Plan& plan, const Workload& workload)
       : bytes_per_s(workload.bytes_per_s()),
-        live_bytes_per_s(bytes_per_s + kLabelBytes / to_seconds(plan.tick)),
+        live_bytes_per_s(bytes_per_s + (kLabelBytes + kSignatureBytes) / to_seconds(plan.tick)),
         span_bytes(std::clamp<double>(bytes_per_s * to_seconds(plan.budget.seal_interval()), 1,
                                       Budget::seal_bytes_max)),
         spans_per_s(bytes_per_s / span_bytes) {}

@@ -84,7 +84,7 @@ void SideReceiver::tick() {
 
 void SideReceiver::take_live(const std::vector<Packet>& packets) {
   used_at_ = runtime_.now();
-  for (const auto& [label, bytes] : packets) {
+  for (const auto& [label, bytes, digests] : packets) {
     if (!label.well_formed() || bytes->size() != label.size_bytes() ||
         label.kind() != SpanKind::live) {
       continue;

@@ -217,7 +217,7 @@ void SpanReceiver::read_solved(std::vector<PacketLabel> packets,
 }
 
 void SpanReceiver::take_live(const std::vector<Packet>& packets) {
-  for (const auto& [label, bytes] : packets) {
+  for (const auto& [label, bytes, digests] : packets) {
     if (paused_ || !label.well_formed() || bytes->size() != label.size_bytes() ||
         label.kind() != SpanKind::live || live_offered_bytes_ > kLiveOfferedBytesMax) {
       continue;

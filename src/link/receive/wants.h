@@ -5,19 +5,9 @@
 #include <vector>
 
 #include "link/format/manifest.h"
+#include "store/common/runs.h"
 
 namespace weir {
-
-// Disjoint ranges in order. Beyond kRunsMax the furthest are left out, which only wants too much.
-struct Runs {
-  static constexpr size_t kRunsMax = 256;
-
-  std::vector<Range> runs;
-
-  // `range` must not begin before the last one ends.
-  void append(Range range);
-  bool covers(Range range) const;
-};
 
 // The default wants everything.
 struct Wants {

@@ -20,7 +20,8 @@ double without_heads(double bytes, double head_bytes) {
 }
 
 uint64_t cost_bytes(const Packet& packet) {
-  return packet.bytes->size() + kLabelBytes + (packet.label.terms.size() - 1) * kTermBytes;
+  return packet.bytes->size() + kLabelBytes + (packet.label.terms.size() - 1) * kTermBytes +
+         packet.digests.size() * kProofBytes + (packet.label.is_whole_span() ? kSignatureBytes : 0);
 }
 
 }  // namespace

@@ -98,7 +98,8 @@ Schedule::Schedule(const Store& store, const Plan& plan, Cursors cursors, Durati
 void Schedule::take_new_spans() {
   for (const SpanPtr& span : store_.spans_after(counted_)) {
     counted_ = span->header().last.position;
-    if (span->header().kind == SpanKind::live) new_live_bytes_ += span->size_bytes() + kLabelBytes;
+    if (span->header().kind == SpanKind::live)
+      new_live_bytes_ += span->size_bytes() + kLabelBytes + kSignatureBytes;
   }
   if (live_.unsent_bytes() > kUnsentLiveBytesMax) return;
   for (SpanPtr& span : store_.spans_after(taken_)) {

@@ -98,13 +98,15 @@ TEST(DeferredUploads, RepeatsTakeNoRoom) {
   ASSERT_GT(kept, 0);
   const std::vector<SharedBytes> sent = world.link().sent;
   uint64_t sent_bytes = 0;
+  uint64_t head_bytes = 0;
   for (size_t file = first; file + 100 < sent.size(); ++file) {
     sent_bytes += sent[file]->size();
+    head_bytes += read_head_unverified(*sent[file]).head_bytes;
     world.deliver(sent[file], "o6");
     world.run_for(5ms);
   }
   EXPECT_EQ(deferred_bytes(world, "o6"), kept);
-  EXPECT_LT(kept, sent_bytes / 2);
+  EXPECT_LT(kept, head_bytes + (sent_bytes - head_bytes) / 2);
 }
 
 TEST(DeferredUploads, UnderAKeyRevokedMeanwhileChangeNothing) {

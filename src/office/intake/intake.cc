@@ -36,13 +36,6 @@ Lane bulk_lane(uint64_t number) {
 
 }  // namespace
 
-Result<std::string> read_start(const File& file) {
-  WEIR_ASSIGN(const uint64_t size, file.size());
-  WEIR_ASSIGN(std::string preamble, file.read(0, std::min<uint64_t>(size, kPreambleBytes)));
-  if (size < kPreambleBytes) return preamble;
-  return file.read(0, std::min(size, head_size(preamble)));
-}
-
 Intake::Intake(Environment environment, const Roster& roster, Forwarder::Options options)
     : environment_(environment),
       roster_(roster),

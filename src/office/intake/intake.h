@@ -13,9 +13,6 @@ namespace weir::office {
 // A file as uploaded, or as it lies in a folder. Of the second, only what is wanted is read.
 using FileBytes = std::variant<SharedBytes, std::shared_ptr<const File>>;
 
-// Reads as much of `file` as `read_head` needs, or as there is.
-Result<std::string> read_start(const File& file);
-
 struct Receipt {
   std::optional<Rejection> rejection;  // of the whole file, or of some of its packets
   std::string source;                  // as claimed

@@ -30,7 +30,7 @@ struct OldImport::Worker {
       solver = std::move(fresh);
       exporter = head;
     }
-    for (const auto& [label, bytes] : file.packets) WEIR_TRY(solver->add(label, *bytes));
+    for (const auto& [label, bytes, digests] : file.packets) WEIR_TRY(solver->add(label, *bytes));
     return ok();
   }
 

@@ -1,0 +1,67 @@
+// A plant's signed word on one span (docs/internals/formats/diode-file.md). With it, whoever has
+// put the span together can pass it on, and need not be trusted. All is safe on any thread.
+#pragma once
+
+#include <span>
+
+#include "link/format/keys.h"
+#include "link/format/manifest.h"
+#include "span/span.h"
+
+namespace weir {
+
+// One span's bytes, of whichever history. These structs are tagged records.
+struct SpanId {
+  Range range;
+  SpanKind kind = SpanKind::live;
+  uint64_t last_hash = 0;  // of the boundary at `range.last`
+  uint64_t size_bytes = 0;
+  uint64_t fingerprint = 0;  // Span::fingerprint, or another hash from a plant of release 0.1
+
+  Landmark last() const { return {range.last, last_hash}; }
+  auto operator<=>(const SpanId&) const = default;
+};
+
+SpanId id_of(const Span& span);
+SpanId id_of(const SpanLabel& label);
+
+// Which history was sending a span.
+struct SpanOrigin {
+  uint64_t epoch = 0;  // the id of the sender's newest
+  Landmark head;       // how far the sender had come
+
+  auto operator<=>(const SpanOrigin&) const = default;
+};
+
+SpanOrigin origin_of(const Manifest& manifest);
+
+struct SpanDigest {
+  SpanId span;
+  Digest digest{};  // the packet_hash of all its bytes
+
+  auto operator<=>(const SpanDigest&) const = default;
+};
+
+// About 190 bytes as a tagged record.
+struct SpanProof {
+  SpanId span;
+  SpanOrigin origin;
+  Digest digest{};
+  std::vector<std::pair<KeyId, Signature>> signatures;
+
+  static SpanProof sign(const std::string& source, const SpanDigest& span, const SpanOrigin& origin,
+                        std::span<const SigningKey> keys);
+  // Plants up to release 0.3 sign only packets. This stands for a span that has been put together
+  // from packets which `key` signed. It proves nothing to anyone else.
+  static SpanProof by_packets(const SpanId& span, const SpanOrigin& origin, KeyId key);
+  bool is_by_packets() const { return digest == Digest{}; }
+
+  bool is_signed_by(const std::string& source, std::span<const PublicKey> keys) const;
+  // `forbidden` unless these are the bytes that the proof names. A file may also fail to be read.
+  Status check_bytes(std::string_view bytes) const;
+  Status check_bytes(const File& file) const;
+
+  bool operator==(const SpanProof&) const = default;
+};
+
+}  // namespace weir
