@@ -44,6 +44,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 
 - [From the diode to the replicas](intake.md)
 - [Office replicas without a leader](office-replicas.md)
+- [Moves that go by what they cost](moves-by-weight.md)
 - [Which nodes a query must ask, and what a restore may trust](office-quorum.md)
 - [A second reading of the replicas](replica-review.md)
 - [Copying between replicas](copying.md)
@@ -64,6 +65,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [The span codec](span-codec.md)
 - [The store](store.md)
 - [Compacting once](compaction.md)
+- [A start that reads one file](manifest.md)
 - [Nothing is erased by accident](erasing.md)
 - [Where a series first showed](where-a-series-first-showed.md)
 

@@ -21,3 +21,6 @@ target_link_libraries(link_pacing weir_link weir_fake)
 
 add_executable(weir_plants plants_main.cc plain_main.cc)
 target_link_libraries(weir_plants weir_plant weir_demo)
+
+add_executable(aged_store aged_main.cc)
+target_link_libraries(aged_store weir_store)

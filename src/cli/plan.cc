@@ -77,8 +77,8 @@ void print_sizing(const Sizing& sizing, const Fleet& fleet) {
              amount(plant.to_diode * 86'400));
   fmt::print("Each of {:g} office nodes, with up to {:g} diodes and {:g} replicas, keeping {:g}y\n",
              fleet.office_nodes, office.diodes, office.replicas, fleet.office_years);
-  fmt::print("  disk          {}, of which {} for the link\n", amount(office.disk),
-             amount(office.disk_for_link));
+  fmt::print("  disk          {}, of which {} for the link and {} for a lost node's chains\n",
+             amount(office.disk), amount(office.disk_for_link), amount(office.disk_to_heal));
   fmt::print("  memory        {}, with {:g} cores\n", amount(office.memory), office.cores);
   fmt::print("  network       {} from diodes, all day\n", mbit(office.from_diodes));
   fmt::print("  catching up   {} in and {} out; up to {}/s written; {} more memory saves reads\n",

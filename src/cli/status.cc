@@ -77,6 +77,12 @@ void print_chains(const json::array& chains) {
     for (const json::value& replica : chain.at("replica_details").as_array()) {
       if (newer(replica, "copies_later") == true)
         gaps += "; third copy follows on " + text(replica.at("node"));
+      if (const json::value copy = newer(replica, "copy"); !copy.is_null()) {
+        gaps += fmt::format(
+            "; {} has copied {:.1f} of {:.1f} GB, time left {}", text(replica.at("node")),
+            copy.at("copied_bytes").to_number<double>() / 1e9,
+            copy.at("total_bytes").to_number<double>() / 1e9, length(copy.at("left_s")));
+      }
     }
     const json::value& budget = chain.at("budget");
     fmt::print(kRow, text(chain.at("source")), text(chain.at("state")), lag_summary(chain),

@@ -112,18 +112,6 @@ Result<std::string_view> read_extent(const Span& span, Extent extent, std::strin
   return bytes;
 }
 
-PageInfo describe_page(std::span<const BlockInfo> blocks) {
-  PageInfo page{.first_series = blocks.front().first_series,
-                .last_series = blocks.back().last_series,
-                .min_time_ns = blocks.front().min_time_ns,
-                .max_time_ns = blocks.front().max_time_ns};
-  for (const BlockInfo& block : blocks) {
-    page.min_time_ns = std::min(page.min_time_ns, block.min_time_ns);
-    page.max_time_ns = std::max(page.max_time_ns, block.max_time_ns);
-  }
-  return page;
-}
-
 std::string encode_page(std::vector<BlockInfo> blocks) {
   uint64_t end = 0;
   uint64_t min_time_ns = 0;

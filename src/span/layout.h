@@ -42,6 +42,15 @@ struct SpanLayout {
   std::vector<PageInfo> pages;
 };
 
+// All that stays in memory of an open span, and all that it takes to open it again unread.
+struct SpanOutline {
+  uint64_t size_bytes = 0;
+  uint64_t fingerprint = 0;
+  uint32_t version = 0;
+  SpanLayout layout;               // without its pages, if there are chapters
+  std::vector<PageInfo> chapters;  // see chapters.h
+};
+
 namespace codec {
 
 // Everything in a span but its header and rows.
@@ -79,7 +88,19 @@ Status read_name_section(const Span& span, NameVisitor visit);
 inline Extent extent_of(const BlockInfo& block) {
   return {block.offset, block.size, block.checksum};
 }
-PageInfo describe_page(std::span<const BlockInfo> blocks);
+// The series and times of some blocks, or of some pages. They are in order, and not none.
+template <class Parts>
+PageInfo describe_page(const Parts& parts) {
+  PageInfo page{.first_series = parts.front().first_series,
+                .last_series = parts.back().last_series,
+                .min_time_ns = parts.front().min_time_ns,
+                .max_time_ns = parts.front().max_time_ns};
+  for (const auto& part : parts) {
+    page.min_time_ns = std::min(page.min_time_ns, part.min_time_ns);
+    page.max_time_ns = std::max(page.max_time_ns, part.max_time_ns);
+  }
+  return page;
+}
 
 }  // namespace codec
 }  // namespace weir

@@ -3,19 +3,33 @@
 #include <optional>
 
 #include "span/block.h"
-#include "span/layout.h"
+#include "span/chapters.h"
 #include "span/rows.h"
 
 namespace weir {
 namespace {
 
-// For a block or a page.
+// For a block, a page or a chapter.
 template <class Part>
 bool may_match(const Part& part, const BlockFilter& filter) {
   if (part.max_time_ns < filter.from_ns || part.min_time_ns > filter.to_ns) return false;
   if (filter.series.empty()) return true;
   const auto wanted = std::ranges::lower_bound(filter.series, part.first_series);
   return wanted != filter.series.end() && *wanted <= part.last_series;
+}
+
+// Takes the first page or chapter that may match off `rest`, with all before it. Null at the end.
+const PageInfo* take_match(std::span<const PageInfo>& rest, const BlockFilter& filter) {
+  const SeriesId first = filter.series.empty() ? 0 : filter.series.front();
+  for (auto next = std::ranges::lower_bound(rest, first, {}, &PageInfo::last_series);
+       next != rest.end(); ++next) {
+    if (!filter.series.empty() && next->first_series > filter.series.back()) break;
+    if (!may_match(*next, filter)) continue;
+    rest = {next + 1, rest.end()};
+    return &*next;
+  }
+  rest = {};
+  return nullptr;
 }
 
 }  // namespace
@@ -26,8 +40,11 @@ struct SpanReader::State {
   SpanPtr span;
   codec::TimingDecoder timing;
   BlockFilter filter;
-  size_t next_page = 0;
-  std::vector<BlockInfo> blocks;  // of the page before that
+  // These two are what is left to look at.
+  std::span<const PageInfo> chapters = span->outline().chapters;
+  std::span<const PageInfo> pages = span->layout().pages;
+  std::shared_ptr<const codec::Pages> chapter;  // owns `pages`, unless the span does
+  std::vector<BlockInfo> blocks;                // of the last page
   size_t next_block = 0;
   std::optional<codec::TickTable> table;
   std::string buffer;
@@ -41,32 +58,33 @@ SpanReader::~SpanReader() = default;
 const Span& SpanReader::span() const { return *state_->span; }
 
 void SpanReader::seek(const BlockFilter& filter) {
-  const auto& pages = span().layout().pages;
-  const SeriesId first = filter.series.empty() ? 0 : filter.series.front();
   state_->filter = filter;
-  state_->next_page =
-      std::ranges::lower_bound(pages, first, {}, &PageInfo::last_series) - pages.begin();
+  state_->chapters = span().outline().chapters;
+  state_->pages = span().layout().pages;
   state_->blocks.clear();
 }
 
+// A page or chapter is passed only once it has been read, so a call after a failure skips nothing.
 Result<const BlockInfo*> SpanReader::next_block() {
   State& state = *state_;
-  const auto& pages = span().layout().pages;
   while (true) {
     while (state.next_block < state.blocks.size()) {
       const BlockInfo& block = state.blocks[state.next_block++];
       if (may_match(block, state.filter)) return &block;
     }
-    if (state.next_page == pages.size()) return nullptr;
-    const PageInfo& page = pages[state.next_page];
-    if (!state.filter.series.empty() && page.first_series > state.filter.series.back()) {
-      return nullptr;
-    }
-    if (may_match(page, state.filter)) {
-      WEIR_ASSIGN(state.blocks, codec::read_page(span(), page));
+    std::span rest = state.pages;
+    if (const PageInfo* page = take_match(rest, state.filter)) {
+      WEIR_ASSIGN(state.blocks, codec::read_page(span(), *page));
       state.next_block = 0;
+      state.pages = rest;
+      continue;
     }
-    ++state.next_page;
+    rest = state.chapters;
+    const PageInfo* chapter = take_match(rest, state.filter);
+    if (chapter == nullptr) return nullptr;
+    WEIR_ASSIGN(state.chapter, codec::read_chapter(span(), *chapter));
+    state.pages = *state.chapter;
+    state.chapters = rest;
   }
 }
 

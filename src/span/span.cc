@@ -1,65 +1,82 @@
 #include "span/span.h"
 
+#include <atomic>
+
 #include "base/wire.h"
 #include "span/audit.h"
-#include "span/layout.h"
+#include "span/chapters.h"
 
 namespace weir {
 
-Span::Span() = default;
+Span::Span(std::shared_ptr<const File> file)
+    : file_(std::move(file)), outline_(std::make_unique<SpanOutline>()) {
+  static std::atomic<uint64_t> instances = 0;
+  if (file_) instance_ = ++instances;
+}
+
 Span::~Span() = default;
 
 Result<SpanPtr> Span::open(SharedBytes bytes) {
-  std::shared_ptr<Span> span(new Span);
-  span->size_bytes_ = bytes->size();
+  std::shared_ptr<Span> span(new Span(nullptr));
   span->bytes_ = std::move(bytes);
-  WEIR_TRY(span->load_trailer());
+  WEIR_TRY(span->load_trailer(span->bytes_->size()));
   return span;
 }
 
 Result<SpanPtr> Span::open(std::shared_ptr<const File> file) {
-  std::shared_ptr<Span> span(new Span);
-  WEIR_ASSIGN(span->size_bytes_, file->size());
-  span->file_ = std::move(file);
-  WEIR_TRY(span->load_trailer());
+  WEIR_ASSIGN(const uint64_t size_bytes, file->size());
+  std::shared_ptr<Span> span(new Span(std::move(file)));
+  WEIR_TRY(span->load_trailer(size_bytes));
   return span;
 }
 
-Status Span::load_trailer() {
+SpanPtr Span::open(std::shared_ptr<const File> file, SpanOutline outline) {
+  std::shared_ptr<Span> span(new Span(std::move(file)));
+  *span->outline_ = std::move(outline);
+  return span;
+}
+
+Status Span::load_trailer(uint64_t size_bytes) {
   // Enough for the index of 10^11 rows; a damaged size must not claim a whole file's worth.
   constexpr uint64_t kTrailerBytesMax = 16 << 20;
   constexpr uint64_t kFrameBytes = kSpanPrefixBytes + kSpanSuffixBytes;
-  if (size_bytes_ < kFrameBytes) return corrupt("{} bytes are too few for a span", size_bytes_);
+  outline_->size_bytes = size_bytes;
+  if (size_bytes < kFrameBytes) return corrupt("{} bytes are too few for a span", size_bytes);
   WEIR_ASSIGN(const std::string prefix, read(0, kSpanPrefixBytes));
   ByteReader front(prefix);
   if (front.raw(kSpanMagic.size()) != kSpanMagic) return corrupt("this is not a span");
 
-  WEIR_ASSIGN(const std::string suffix, read(size_bytes_ - kSpanSuffixBytes, kSpanSuffixBytes));
-  fingerprint_ = ByteReader(std::string_view(suffix).substr(sizeof(uint32_t))).fixed<uint64_t>();
+  WEIR_ASSIGN(const std::string suffix, read(size_bytes - kSpanSuffixBytes, kSpanSuffixBytes));
   ByteReader back(suffix);
   const auto trailer_size = back.fixed<uint32_t>();
-  if (trailer_size > std::min(size_bytes_ - kFrameBytes, kTrailerBytesMax)) {
+  if (trailer_size > std::min(size_bytes - kFrameBytes, kTrailerBytesMax)) {
     return corrupt("the span is truncated or damaged");
   }
   WEIR_ASSIGN(const std::string trailer,
-              read(size_bytes_ - kSpanSuffixBytes - trailer_size, trailer_size));
+              read(size_bytes - kSpanSuffixBytes - trailer_size, trailer_size));
   // Every version keeps this frame, so that damage is never mistaken for a later format.
-  if (codec::trailer_checksum(prefix, trailer) != back.fixed<uint64_t>()) {
+  const auto fingerprint = back.fixed<uint64_t>();
+  if (codec::trailer_checksum(prefix, trailer) != fingerprint) {
     return corrupt("the span's trailer fails its checksum");
   }
-  version_ = front.fixed<uint32_t>();
-  if (version_ == 0) return corrupt("the span has no format version");
-  if (version_ > kSpanVersion) {
-    return too_new("the span has format version {}, and this release reads up to {}", version_,
+  const auto version = front.fixed<uint32_t>();
+  if (version == 0) return corrupt("the span has no format version");
+  if (version > kSpanVersion) {
+    return too_new("the span has format version {}, and this release reads up to {}", version,
                    kSpanVersion);
   }
   WEIR_ASSIGN(SpanLayout layout, wire::decode<SpanLayout>(trailer));
   WEIR_TRY(codec::as_corrupt(codec::audit_header(layout.header)));
-  layout_ = std::make_unique<SpanLayout>(std::move(layout));
+  *outline_ = {size_bytes, fingerprint, version, std::move(layout)};
+  if (file_) codec::fold_into_chapters(*outline_, trailer);
   return ok();
 }
 
-const SpanHeader& Span::header() const { return layout_->header; }
+const SpanHeader& Span::header() const { return outline_->layout.header; }
+const SpanLayout& Span::layout() const { return outline_->layout; }
+uint32_t Span::version() const { return outline_->version; }
+uint64_t Span::fingerprint() const { return outline_->fingerprint; }
+uint64_t Span::size_bytes() const { return outline_->size_bytes; }
 
 Result<SpanNotes> Span::notes() const {
   WEIR_ASSIGN(codec::NoteSection section, codec::read_note_section(*this));
@@ -81,8 +98,8 @@ Status Span::for_each_name(NameVisitor visit) const {
 }
 
 Result<std::string_view> Span::view(uint64_t offset, size_t size, std::string& buffer) const {
-  if (offset > size_bytes_ || size > size_bytes_ - offset) {
-    return corrupt("{} bytes at offset {} lie outside a span of {}", size, offset, size_bytes_);
+  if (offset > size_bytes() || size > size_bytes() - offset) {
+    return corrupt("{} bytes at offset {} lie outside a span of {}", size, offset, size_bytes());
   }
   if (bytes_) return std::string_view(*bytes_).substr(offset, size);
   buffer.resize(size);
@@ -99,7 +116,7 @@ Result<std::string> Span::read(uint64_t offset, size_t size) const {
 
 Result<SharedBytes> Span::bytes() const {
   if (bytes_) return bytes_;
-  WEIR_ASSIGN(std::string all, read(0, size_bytes_));
+  WEIR_ASSIGN(std::string all, read(0, size_bytes()));
   return share(std::move(all));
 }
 

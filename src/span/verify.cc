@@ -1,4 +1,5 @@
 #include "span/audit.h"
+#include "span/chapters.h"
 
 namespace weir {
 namespace {
@@ -11,8 +12,8 @@ class Verifier {
   Verifier(const Span& span, const codec::TickTable& table, codec::RewriteListener on_rewrite)
       : span_(span), table_(table), audit_(table, std::move(on_rewrite)) {}
 
-  Status run() {
-    for (const PageInfo& page : span_.layout().pages) WEIR_TRY(check_page(page));
+  Status run(const codec::Pages& pages) {
+    for (const PageInfo& page : pages) WEIR_TRY(check_page(page));
     if (before_.continues_time) return corrupt("the span's last block claims a successor");
     WEIR_TRY(span_.inner_boundaries().status());
     WEIR_ASSIGN(const SpanNotes notes, span_.notes());
@@ -76,7 +77,7 @@ class Verifier {
 };
 
 // Leaves out the blocks' checksums for a caller that will read each block anyway.
-Status check_bytes(const Span& span, bool with_blocks) {
+Status check_bytes(const Span& span, const SpanLayout& layout, bool with_blocks) {
   // The parts must follow each other without a gap, so that no byte goes unchecked.
   uint64_t offset = kSpanPrefixBytes;
   std::string buffer;
@@ -86,7 +87,6 @@ Status check_bytes(const Span& span, bool with_blocks) {
     offset += extent.size;
     return read ? read_extent(span, extent, buffer).status() : ok();
   };
-  const SpanLayout& layout = span.layout();
   for (const PageInfo& page : layout.pages) {
     WEIR_ASSIGN(const auto blocks, codec::read_page(span, page));
     for (const BlockInfo& block : blocks) WEIR_TRY(check(codec::extent_of(block), with_blocks));
@@ -109,15 +109,19 @@ Status check_bytes(const Span& span, bool with_blocks) {
 
 }  // namespace
 
-Status verify_bytes(const Span& span) { return check_bytes(span, true); }
+Status verify_bytes(const Span& span) {
+  WEIR_ASSIGN(const SpanLayout layout, codec::read_whole_layout(span));
+  return check_bytes(span, layout, true);
+}
 
 Status verify(const Span& span) { return codec::verify_rows(span, {}); }
 
 Status codec::verify_rows(const Span& span, RewriteListener on_rewrite) {
-  WEIR_TRY(check_bytes(span, false));
+  WEIR_ASSIGN(const SpanLayout layout, read_whole_layout(span));
+  WEIR_TRY(check_bytes(span, layout, false));
   WEIR_ASSIGN(auto ticks, codec::read_tick_section(span));
   const codec::TickTable table(std::move(ticks));
-  return codec::as_corrupt(Verifier(span, table, std::move(on_rewrite)).run());
+  return codec::as_corrupt(Verifier(span, table, std::move(on_rewrite)).run(layout.pages));
 }
 
 }  // namespace weir

@@ -106,9 +106,13 @@ std::vector<Range> Store::proved_damage() const {
 }
 
 StoreStats Store::stats() const {
-  StoreStats stats{.evicted_held_spans = state_->history->context().evicted_held_spans,
-                   .disk_days_left = state_->upkeep.disk_days_left(),
-                   .disk = state_->upkeep.disk()};
+  const StoreContext& context = state_->history->context();
+  StoreStats stats{
+      .evicted_held_spans = context.evicted_held_spans,
+      .disk_days_left = state_->upkeep.disk_days_left(),
+      .disk = state_->upkeep.disk(),
+      .rows_per_second = state_->upkeep.rows_per_second(),
+      .copied_bytes_per_second = context.copied.bytes_per_second(context.runtime.now())};
   for (const auto& ingester : state_->history->ingesters()) {
     const Era& era = ingester->era();
     stats.damaged_spans += ingester->lost().size() + era.damaged_count();

@@ -29,8 +29,10 @@ struct StoreStats {
   uint64_t damaged_spans = 0;   // that wait for repair
   std::vector<Range> unopened;  // those of them that could not be opened at the start
   uint64_t outdated_spans = 0;  // those of them that are sound, but less thinned than a peer's
-  std::optional<double> disk_days_left;  // if the disk has been filling for an hour or more
-  DiskSpace disk;                        // as of a moment ago
+  std::optional<double> disk_days_left;   // if the disk has been filling for an hour or more
+  DiskSpace disk;                         // as of a moment ago
+  std::optional<double> rows_per_second;  // at the office: over the plant's last week
+  double copied_bytes_per_second = 0;     // from peers, lately
 };
 
 class RetentionControl;

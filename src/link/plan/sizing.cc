@@ -41,7 +41,13 @@ Sizing::OfficeNode size_office(const Workload& workload, const Forecast& made, c
   const double turn_bytes = made.shares.sealed * to_seconds(made.shares.turn);
   const double kept = workload.bytes_per_s() * fleet.office_years * kSecondsPerYear;
   node.disk_for_link = node.replicas * (made.window_bytes + kUnsolvedShare * turn_bytes);
-  node.disk = node.replicas * kept * kDiskHeadroom + node.disk_for_link;
+  const double each = kept * kDiskHeadroom + node.disk_for_link / node.replicas;
+  const double survivors = fleet.office_nodes - 1;
+  if (survivors >= kCopies) {
+    node.disk_to_heal =
+        (std::ceil(workload.substations * kCopies / survivors) - node.replicas) * each;
+  }
+  node.disk = node.replicas * each + node.disk_to_heal;
 
   const double load = node.replicas * std::max(1.0, workload.samples_per_s / kUsualSamplesPerS);
   node.memory = kQueryMemory + load * kReplicaMemory;

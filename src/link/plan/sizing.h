@@ -26,6 +26,7 @@ struct Sizing {
     double replicas = 0;
     double disk = 0;
     double disk_for_link = 0;  // the part of `disk` for the window as sent, and unsolved packets
+    double disk_to_heal = 0;   // the part for its share of the chains of a node that is lost
     double memory = 0;
     double page_cache = 0;  // spares a catch-up from reading the disk
     double cores = 0;

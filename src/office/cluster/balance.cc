@@ -1,12 +1,26 @@
 #include "office/cluster/balance.h"
 
 #include <algorithm>
+#include <cmath>
 #include <deque>
 
 namespace weir::office {
 namespace {
 
 constexpr size_t kFedReplicas = 2;
+// A chain moves only between nodes that differ by this many of its weight. At 1 it would gain
+// nothing.
+constexpr double kDifferenceMin = 1.5;
+// Nodes that differ by less than this part of a node's share are even.
+constexpr double kTolerance = 0.05;
+// A chain goes to its landing node up to this part of that node's share, and stays up to all of it.
+constexpr double kLandingShare = 0.99;
+
+// How many chains of this weight a load is worth.
+double in_units(Weight load, Weight unit) {
+  return (load.disk * unit.disk + load.work * unit.work) /
+         (unit.disk * unit.disk + unit.work * unit.work);
+}
 
 bool contains(const std::vector<NodeName>& nodes, const NodeName& node) {
   return std::ranges::count(nodes, node) > 0;
@@ -30,35 +44,65 @@ std::vector<NodeName> movable(const SourceRecord& source) {
 
 }  // namespace
 
-Balance::Balance(const Directory& directory, std::vector<NodeName> nodes)
-    : directory_(directory), nodes_(std::move(nodes)) {
+Balance::Balance(const Directory& directory, std::vector<NodeName> nodes, Weights weights)
+    : directory_(directory),
+      nodes_(std::move(nodes)),
+      weights_(std::move(weights)),
+      share_(static_cast<double>(kReplicasPerChain * directory.sources.size()) /
+             std::max<double>(nodes_.size(), 1)) {
   for (const auto& [name, record] : directory.nodes) loads_[name];
-  for (const auto& [name, source] : directory.sources) {
-    const std::vector<NodeName> replicas = feeding_order(source);
-    for (size_t index = 0; index < replicas.size(); ++index) {
-      ++loads_[replicas[index]].stored;
-      if (index < kFedReplicas) ++loads_[replicas[index]].received;
-    }
-    if (source.lands_on.empty()) continue;
-    Load& landing = loads_[source.lands_on];
-    ++(contains(replicas, source.lands_on) ? landing.landed : landing.received);
+  for (const auto& [name, source] : directory.sources) count(source, weight_of(name), 1);
+}
+
+Weight Balance::weight_of(const std::string& name) const {
+  const auto known = weights_.find(name);
+  return known == weights_.end() ? Weight{} : known->second;
+}
+
+void Balance::count(const SourceRecord& source, Weight weight, int sign) {
+  const auto add_to = [&](Weight& sum) {
+    sum = {sum.disk + sign * weight.disk, sum.work + sign * weight.work};
+  };
+  const std::vector<NodeName> replicas = feeding_order(source);
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    Load& load = loads_[replicas[index]];
+    add_to(load.stored);
+    if (index < kFedReplicas) load.received += sign * weight.work;
+    for (const NodeName& other : replicas) load.shared[other] += sign;
   }
-  const size_t count = std::max<size_t>(nodes_.size(), 1);
-  share_ = (kReplicasPerChain * directory.sources.size() + count - 1) / count;
+  if (contains(replicas, source.lands_on)) {
+    add_to(loads_[source.lands_on].landed);
+  } else if (!source.lands_on.empty()) {
+    loads_[source.lands_on].received += sign * weight.work;
+  }
+}
+
+void Balance::place(SourceRecord& source, std::vector<NodeName> replicas) {
+  count(source, {}, -1);
+  source.placement.replicas = std::move(replicas);
+  count(source, {}, 1);
 }
 
 // Many diodes may deliver to one node. Its disk is no larger for that.
-bool Balance::has_room_to_land(const NodeName& node) const {
-  return contains(nodes_, node) && loads_.at(node).landed < std::max<size_t>(share_, 1);
+bool Balance::has_room_to_land(const NodeName& node, Weight weight) const {
+  return contains(nodes_, node) && in_units(loads_.at(node).landed, weight) <
+                                       kLandingShare * in_units({share_, share_}, weight);
 }
 
-std::optional<NodeName> Balance::destination(
-    const SourceRecord& source, const std::function<bool(const NodeName&)>& usable) const {
+std::optional<NodeName> Balance::best_for(const SourceRecord& source, Weight weight,
+                                          const Usable& usable) const {
   const auto rank = [&](const NodeName& node) {
-    const bool lands = node == source.lands_on && has_room_to_land(node);
+    const Load& load = loads_.at(node);
+    const bool lands = node == source.lands_on && has_room_to_land(node, weight);
+    // Two nodes that are down stop every chain that they share.
+    int shared = 0;
+    for (const NodeName& replica : source.placement.replicas) {
+      const auto chains = load.shared.find(replica);
+      if (chains != load.shared.end()) shared += chains->second * chains->second;
+    }
     // Among equals, the next by name, counting round from the landing node.
-    return std::tuple(!lands, loads_.at(node).stored, loads_.at(node).received,
-                      node < source.lands_on);
+    return std::tuple(!lands, std::round(in_units(load.stored, weight)), shared,
+                      std::round(load.received / weight.work), node < source.lands_on);
   };
   std::optional<NodeName> best;
   for (const NodeName& node : nodes_) {
@@ -68,30 +112,51 @@ std::optional<NodeName> Balance::destination(
   return best;
 }
 
+std::optional<NodeName> Balance::destination(const std::string& name, const Usable& usable) const {
+  return best_for(directory_.sources.at(name), weight_of(name), usable);
+}
+
 std::vector<NodeName> Balance::fill(const SourceRecord& source) const {
   SourceRecord filled = source;
   while (filled.placement.replicas.size() < kReplicasPerChain) {
-    const std::optional<NodeName> node = destination(filled, [](const NodeName&) { return true; });
+    const std::optional<NodeName> node = best_for(filled, {}, [](const NodeName&) { return true; });
     if (!node) break;
     filled.placement.replicas.push_back(*node);
   }
   return filled.placement.replicas;
 }
 
+bool Balance::receives_more(const NodeName& busy, const NodeName& other, double work) const {
+  return loads_.at(busy).received - loads_.at(other).received >=
+         std::max(kDifferenceMin * work, kTolerance * share_);
+}
+
 // A chain can pass a stream from a replica that is fed to its third. This finds the shortest row
-// of such chains that ends at a node with at least two streams fewer.
+// of such chains that ends at a node which receives clearly less.
 Balance::Orders Balance::relieve(const NodeName& busy, const Filter& may_change) const {
-  std::map<NodeName, Orders> reached{{busy, {}}};
+  struct Row {
+    Orders orders;
+    double passed = 0;  // the stream that its last node gains
+    double growth = 0;  // of the squares of what the nodes before that one receive
+  };
+  std::map<NodeName, Row> reached{{busy, {}}};
   for (std::deque<NodeName> queue{busy}; !queue.empty(); queue.pop_front()) {
     const NodeName& node = queue.front();
-    if (loads_.at(node).received + 2 <= loads_.at(busy).received) return reached.at(node);
+    const Row& row = reached.at(node);
+    const auto growth_if_it_passes = [&](double stream) {
+      const double change = row.passed - stream;
+      return row.growth + change * (2 * loads_.at(node).received + change);
+    };
+    if (receives_more(busy, node, row.passed) && growth_if_it_passes(0) <= -row.passed * row.passed)
+      return row.orders;
     for (const auto& [name, source] : directory_.sources) {
       if (!source.placement.is_replica(node) || node == source.lands_on) continue;
       std::vector<NodeName> order = feeding_order(source);
       const NodeName third = order.back();
       if (order.size() <= kFedReplicas || reached.contains(third) || !may_change(name)) continue;
       std::iter_swap(std::ranges::find(order, node), order.end() - 1);
-      (reached[third] = reached.at(node))[name] = order;
+      const double stream = weight_of(name).work;
+      (reached[third] = {row.orders, stream, growth_if_it_passes(stream)}).orders[name] = order;
       queue.push_back(third);
     }
   }
@@ -99,47 +164,71 @@ Balance::Orders Balance::relieve(const NodeName& busy, const Filter& may_change)
 }
 
 Balance::Orders Balance::reordering(const Filter& may_change) const {
-  size_t least = SIZE_MAX;
-  for (const NodeName& node : nodes_) least = std::min(least, loads_.at(node).received);
+  const auto idlest = std::ranges::min_element(
+      nodes_, {}, [this](const NodeName& node) { return loads_.at(node).received; });
+  double lightest = 1;
+  for (const auto& [name, weight] : weights_) lightest = std::min(lightest, weight.work);
   for (const NodeName& node : nodes_) {
-    if (loads_.at(node).received < least + 2) continue;
+    if (!receives_more(node, *idlest, lightest)) continue;
     if (Orders orders = relieve(node, may_change); !orders.empty()) return orders;
   }
   return {};
 }
 
-std::optional<Move> Balance::move_to_landing(const SourceRecord& source) const {
-  if (source.placement.is_replica(source.lands_on) || !has_room_to_land(source.lands_on)) {
+std::optional<Move> Balance::move_to_landing(const std::string& name) const {
+  const SourceRecord& source = directory_.sources.at(name);
+  const Weight weight = weight_of(name);
+  if (source.placement.is_replica(source.lands_on) || !has_room_to_land(source.lands_on, weight)) {
     return std::nullopt;
   }
   return Move{source.lands_on, std::ranges::max(movable(source), {}, [&](const NodeName& node) {
-                return loads_.at(node).stored;
+                return in_units(loads_.at(node).stored, weight);
               })};
 }
 
-std::optional<Move> Balance::move_for_disk(const SourceRecord& source) const {
-  const auto stored = [&](const NodeName& node) { return loads_.at(node).stored; };
+std::optional<Move> Balance::move_to_lighter(const std::string& name, const Usable& usable) const {
+  const SourceRecord& source = directory_.sources.at(name);
+  const Weight weight = weight_of(name);
+  const double share = in_units({share_, share_}, weight);
+  const auto stored = [&](const NodeName& node) {
+    return in_units(loads_.at(node).stored, weight);
+  };
   std::vector<NodeName> replicas = feeding_order(source);
-  if (loads_.contains(source.lands_on) && loads_.at(source.lands_on).landed <= share_) {
+  if (loads_.contains(source.lands_on) &&
+      in_units(loads_.at(source.lands_on).landed, weight) - 1 < share) {
     std::erase(replicas, source.lands_on);
   }
   if (replicas.empty()) return std::nullopt;
   const NodeName fullest = std::ranges::max(replicas, {}, stored);
+  const double stored_max = stored(fullest) - std::max(kDifferenceMin, kTolerance * share);
   const std::optional<NodeName> joining = destination(
-      source, [&](const NodeName& node) { return stored(node) + 2 <= stored(fullest); });
+      name, [&](const NodeName& node) { return stored(node) <= stored_max && usable(node); });
   return joining ? std::optional(Move{*joining, fullest}) : std::nullopt;
 }
 
+std::optional<Move> Balance::move_back(const std::string& name) const {
+  const NodeName& lost = directory_.sources.at(name).placement.lost;
+  if (lost.empty()) return std::nullopt;
+  return move_to_lighter(name, [&](const NodeName& node) { return node == lost; });
+}
+
+std::optional<Move> Balance::move_for_disk(const std::string& name) const {
+  return move_to_lighter(name, [](const NodeName&) { return true; });
+}
+
 // For when no reordering helps. It never makes the disks less even.
-std::optional<Move> Balance::move_for_network(const SourceRecord& source) const {
+std::optional<Move> Balance::move_for_network(const std::string& name) const {
+  const SourceRecord& source = directory_.sources.at(name);
+  const Weight weight = weight_of(name);
+  const auto stored = [&](const NodeName& node) {
+    return in_units(loads_.at(node).stored, weight);
+  };
   const std::vector<NodeName> order = feeding_order(source);
   for (const NodeName& leaving : movable(source)) {
     if (leaving == order.back()) continue;
-    const Load& busy = loads_.at(leaving);
-    const std::optional<NodeName> joining = destination(source, [&](const NodeName& node) {
-      const Load& load = loads_.at(node);
-      return node != source.lands_on && load.stored < busy.stored &&
-             load.received + 2 <= busy.received;
+    const std::optional<NodeName> joining = destination(name, [&](const NodeName& node) {
+      return node != source.lands_on && stored(node) + 1 <= stored(leaving) &&
+             receives_more(leaving, node, weight.work);
     });
     if (joining) return Move{*joining, leaving};
   }
@@ -147,27 +236,23 @@ std::optional<Move> Balance::move_for_network(const SourceRecord& source) const 
 }
 
 void place_all(Directory& directory) {
-  const std::vector<NodeName> nodes = directory.members();
+  Balance balance(directory, directory.members());
   // The landing nodes first, so that the other replicas can make up for them.
   for (auto& [name, source] : directory.sources) {
     if (source.pinned || source.lands_on.empty()) continue;
-    if (Balance(directory, nodes).fill(source).front() != source.lands_on) continue;
-    source.placement.replicas = {source.lands_on};
+    if (balance.fill(source).front() == source.lands_on) balance.place(source, {source.lands_on});
   }
-  for (auto& [name, source] : directory.sources) {
-    source.placement.replicas = Balance(directory, nodes).fill(source);
-  }
+  for (auto& [name, source] : directory.sources) balance.place(source, balance.fill(source));
   const auto improve = [&] {
-    const Balance balance(directory, nodes);
     const Balance::Orders orders = balance.reordering(
         [&](const std::string& source) { return !directory.sources.at(source).pinned; });
-    for (const auto& [name, order] : orders) directory.sources.at(name).placement.replicas = order;
+    for (const auto& [name, order] : orders) balance.place(directory.sources.at(name), order);
     if (!orders.empty()) return true;
     for (const auto step : {&Balance::move_for_disk, &Balance::move_for_network}) {
       for (auto& [name, source] : directory.sources) {
-        const std::optional<Move> move = source.pinned ? std::nullopt : (balance.*step)(source);
+        const std::optional<Move> move = source.pinned ? std::nullopt : (balance.*step)(name);
         if (!move) continue;
-        source.placement = after_move(source.placement, *move);
+        balance.place(source, after_move(source.placement, *move).replicas);
         return true;
       }
     }

@@ -9,6 +9,7 @@ namespace weir::office {
 namespace {
 
 using Landings = std::function<size_t(size_t chain)>;
+using Chains = std::map<std::string, ReplicaReport>;  // with their sizes
 
 NodeName node_name(size_t index) { return fmt::format("o{:02}", index); }
 std::string source_name(size_t index) { return fmt::format("s{:03}", index); }
@@ -25,18 +26,20 @@ Directory office_of(size_t chains, size_t nodes, const Landings& landing) {
 }
 
 // Runs the real planner against replicas that are always ready. Returns how many moved.
-size_t settle(Directory& directory) {
+size_t settle(Directory& directory, const Chains& chains = {}) {
   size_t moves = 0;
   for (int step = 0; step < 5000; ++step) {
     Roster roster(0s);
     std::map<NodeName, NodeReport> reports;
     for (const auto& [name, source] : directory.sources) {
       for (const NodeName& node : source.placement.replicas) {
+        if (chains.contains(name)) reports[node].replicas[name] = chains.at(name);
         reports[node].replicas[name].state = ReplicaState::open;
       }
     }
     for (const auto& [node, record] : directory.nodes) {
       reports[node].sequence = 1;
+      reports[node].disk.free_bytes = uint64_t{1} << 60;
       reports[node].directory_version = directory.version;
       roster.record(node, std::move(reports[node]));
     }
@@ -138,6 +141,91 @@ TEST(Balance, ThePlannerComesToRestWhereverDiodesDeliver) {
     for (auto& [name, source] : directory.sources) source.lands_on = node_name(random() % gateways);
     settle(directory);
     EXPECT_LE(worst_of(directory).stored, (3 * chains + nodes - 1) / nodes + 1) << round;
+  }
+}
+
+ReplicaReport chain_of(double rows_per_second, double days) {
+  return {.stored_bytes = static_cast<uint64_t>(2.2 * rows_per_second * days * 86'400),
+          .rows_per_second = rows_per_second};
+}
+
+// The busiest node's part, over the mean.
+double skew(const Directory& directory, const Chains& chains,
+            const std::function<double(const ReplicaReport&)>& measure) {
+  std::map<NodeName, double> loads;
+  double most = 0;
+  double total = 0;
+  for (const auto& [name, source] : directory.sources) {
+    for (const NodeName& node : source.placement.replicas) {
+      total += measure(chains.at(name));
+      most = std::max(most, loads[node] += measure(chains.at(name)));
+    }
+  }
+  return most * static_cast<double>(directory.nodes.size()) / total;
+}
+
+TEST(Balance, UnevenChainsAreSharedByTheirBytesAndRates) {
+  std::vector<double> rates;
+  for (const auto& [count, rate] :
+       {std::pair(3, 1e6), {3, 5e4}, {18, 15e4}, {66, 15e3}, {210, 1e3}}) {
+    rates.insert(rates.end(), count, rate);
+  }
+  std::ranges::shuffle(rates, std::mt19937(1));
+  Chains chains;
+  for (size_t chain = 0; chain < rates.size(); ++chain) {
+    chains[source_name(chain)] = chain_of(rates[chain], 30);
+  }
+  Directory directory = office_of(rates.size(), 8, {});
+  const auto work = [](const ReplicaReport& one) { return std::max(*one.rows_per_second, 15e3); };
+  EXPECT_GT(skew(directory, chains, &ReplicaReport::stored_bytes), 1.3);
+  const size_t moves = settle(directory, chains);
+  EXPECT_LT(skew(directory, chains, &ReplicaReport::stored_bytes), 1.12);
+  EXPECT_LT(skew(directory, chains, work), 1.1);
+  EXPECT_LT(moves, rates.size());
+}
+
+TEST(Balance, SizesThatWaverMoveNothing) {
+  Directory directory = office_of(14, 6, [](size_t chain) { return chain % 6; });
+  std::mt19937 random(1);
+  std::uniform_real_distribution<double> waver(0.95, 1.05);
+  for (int round = 0; round < 50; ++round) {
+    Chains chains;
+    for (const auto& [name, source] : directory.sources) {
+      chains[name] = chain_of(150'000 * waver(random), 365);
+    }
+    EXPECT_EQ(settle(directory, chains), 0);
+  }
+}
+
+TEST(Balance, ThePlannerComesToRestWhateverTheChainsWeigh) {
+  std::mt19937 random(1);
+  std::lognormal_distribution<double> spread(0, 1.5);
+  for (int round = 0; round < 200; ++round) {
+    const size_t nodes = 3 + random() % 8;
+    const size_t gateways = 1 + random() % nodes;
+    Directory directory = office_of(1 + random() % 20, nodes, {});
+    Chains chains;
+    for (auto& [name, source] : directory.sources) {
+      source.lands_on = node_name(random() % gateways);
+      const double rate = 50'000 * spread(random);
+      chains[name] = chain_of(rate, 100 * spread(random));
+    }
+    EXPECT_LE(settle(directory, chains), 5 * chains.size()) << round;
+  }
+}
+
+TEST(Balance, NoTwoNodesShareMostOfTheirChains) {
+  for (const Size& size : kSizes) {
+    std::map<std::pair<NodeName, NodeName>, size_t> shared;
+    size_t most = 0;
+    for (const auto& [name, source] : office_of(size.chains, size.nodes, {}).sources) {
+      for (const NodeName& one : source.placement.replicas) {
+        for (const NodeName& other : source.placement.replicas) {
+          if (one < other) most = std::max(most, ++shared[{one, other}]);
+        }
+      }
+    }
+    EXPECT_LE(most, 4) << size.chains << " on " << size.nodes;
   }
 }
 

@@ -109,6 +109,7 @@ bool apply_entry(const DirectoryEntry& entry, Directory& directory) {
 Placement after_move(Placement placement, const Move& move) {
   std::ranges::replace(placement.replicas, move.leaving, move.joining);
   if (!placement.is_replica(move.joining)) placement.replicas.push_back(move.joining);
+  placement.lost = move.is_forced ? move.leaving : NodeName();
   placement.move =
       move.next_joining.empty() ? std::nullopt : std::optional(Move{move.next_joining});
   return placement;

@@ -40,6 +40,9 @@ struct Move {
   bool stopped = false;  // whether `leaving` must stop now
   // Beside a lone replica, the third copies too. So the chain has two only for a moment.
   NodeName next_joining;
+  bool is_forced = false;  // `leaving` was down, failed or draining, so its return ends the move
+
+  static constexpr size_t kPackedFields = 4;
 };
 
 // Its version rises with each change, and goes with every request between replicas.
@@ -47,6 +50,9 @@ struct Placement {
   uint64_t version = 1;
   std::vector<NodeName> replicas;  // balance.h explains their order
   std::optional<Move> move;
+  NodeName lost;  // was forced out by the last move, and may come back with its copy
+
+  static constexpr size_t kPackedFields = 3;
 
   bool is_replica(const NodeName& node) const;
   // The replicas and the nodes that are joining them.

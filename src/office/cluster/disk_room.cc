@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "office/cluster/weights.h"
+
 namespace weir::office {
 namespace {
 
@@ -25,11 +27,7 @@ bool has_room_for(const std::string& source, const NodeName& node, const Directo
     const bool joins = record.placement.move && record.placement.move->joining == node;
     if (name == source) has_begun = joins;
     if (name != source && !joins) continue;
-    uint64_t whole_bytes = here_bytes;
-    for (const NodeName& replica : record.placement.replicas) {
-      whole_bytes = std::max(whole_bytes, stored_on(replica, name, roster));
-    }
-    coming_bytes += whole_bytes - here_bytes;
+    coming_bytes += std::max(here_bytes, bytes_of(name, record.placement, roster)) - here_bytes;
   }
   return report->disk.free_bytes >=
          coming_bytes + (stored_bytes + coming_bytes) / (has_begun ? 20 : 10);

@@ -191,7 +191,9 @@ struct ReplicaReport {
   std::optional<EarlierFigures> earlier_read;  // if its last read ended at an earlier point
   ChainReport chain;
   std::optional<WithheldTime> withheld;
-  bool hears_nothing = false;  // for long, by its own count
+  bool hears_nothing = false;             // for long, by its own count
+  std::optional<double> rows_per_second;  // these two as in StoreStats
+  double copied_bytes_per_second = 0;
 };
 
 // A replica that has just restarted may not have heard both histories, so this is the best

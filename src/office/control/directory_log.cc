@@ -10,6 +10,8 @@
 namespace weir::office {
 namespace {
 
+// Between two searches for a more even load.
+constexpr Duration kRestPerChain = 1ms;
 constexpr size_t kCommandsMax = 256;
 constexpr Duration kCommandWaitMax = 3s;
 constexpr Duration kSpreadWaitMax = 1s;
@@ -206,7 +208,9 @@ void DirectoryLog::work() {
   if (proposing_) return;
   std::optional<Patch> patch = enrolment_from_settings();
   if (!patch) patch = landings_.news(adopted_, roster_);
-  if (!patch) patch = next_chore(adopted_, roster_, options_.replace_after);
+  const bool evens_out = runtime_.now() >= even_out_at_;
+  if (!patch) patch = next_chore(adopted_, roster_, options_.replace_after, evens_out);
+  if (evens_out) even_out_at_ = runtime_.now() + std::ssize(adopted_.sources) * kRestPerChain;
   if (!patch) return;
   if (patch->event) patch->event->wall_ns = runtime_.wall_ns();
   for (const auto& [seat, holder] : patch->seats) {

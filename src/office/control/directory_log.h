@@ -104,6 +104,7 @@ class DirectoryLog final : ReplicatedLog::Application {
   std::deque<Waiting> commands_;
   std::vector<Spreading> spreading_;
   LandingWatch landings_;
+  Duration even_out_at_ = Duration::min();
   bool proposing_ = false;
   Lifetime lifetime_;
 };

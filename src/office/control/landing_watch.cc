@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "office/cluster/weights.h"
+
 namespace weir::office {
 namespace {
 
@@ -10,15 +12,6 @@ constexpr Duration kPatienceMin = 2min;
 constexpr Duration kPatienceMax = 72h;  // a diode that has failed over on a Friday night
 // So that a diode that keeps changing its mind costs at most this much copying.
 constexpr uint64_t kMovedBytesPerSecond = 1'000'000;
-
-uint64_t stored_bytes(const std::string& name, const SourceRecord& source, const Roster& roster) {
-  uint64_t bytes = 0;
-  for (const NodeName& node : source.placement.replicas) {
-    const ReplicaReport* replica = roster.replica_on(node, name);
-    if (replica != nullptr) bytes = std::max(bytes, replica->stored_bytes);
-  }
-  return bytes;
-}
 
 }  // namespace
 
@@ -49,7 +42,7 @@ std::optional<Patch> LandingWatch::news(const Directory& directory, const Roster
     if (run == runs_.end() || run->second.node == source.lands_on) continue;
     const Duration patience = source.lands_on.empty() && all_up
                                   ? kFirstPatience
-                                  : patience_for(stored_bytes(name, source, roster));
+                                  : patience_for(bytes_of(name, source.placement, roster));
     if (run->second.length >= patience) (patch.sources[name] = source).lands_on = run->second.node;
   }
   return patch.sources.empty() ? std::nullopt : std::optional(patch);

@@ -16,6 +16,11 @@ constexpr size_t kJoinsPerNodeMax = 2;
 constexpr Duration kNearlyCurrent = 2s;
 // A chain that lacks this much is catching up, and not merely waiting for a lost file.
 constexpr Duration kCatchUpMin = 1min;
+// A lost replica is awaited for about as long as the fastest copy of it would take. So waiting at
+// most doubles the time without a third copy, and a repair of some hours sets off no days of
+// copying.
+constexpr uint64_t kCopiedBytesPerSecond = 1'000'000'000;
+constexpr Duration kPatienceMax = 24h;
 
 AuditEvent event(std::string action, std::string detail) {
   return {.actor = "office", .action = std::move(action), .detail = std::move(detail)};
@@ -28,12 +33,9 @@ bool is_working(const Roster& roster, const NodeName& node) {
 class PlacementPlanner {
  public:
   PlacementPlanner(const Directory& directory, const Roster& roster, Duration replace_after)
-      : directory_(directory),
-        roster_(roster),
-        replace_after_(replace_after),
-        balance_(directory, available_nodes(directory, roster)) {}
+      : directory_(directory), roster_(roster), replace_after_(replace_after) {}
 
-  std::optional<Patch> next() const {
+  std::optional<Patch> next(bool evens_out) const {
     if ((!directory_.earlier.empty() || directory_.sensors_awaited) && is_settled()) {
       return Patch{
           .based_on = directory_.version, .settles_electorate = true, .settles_sensors = true};
@@ -49,10 +51,18 @@ class PlacementPlanner {
       }
     }
     if (std::optional<Patch> patch = move_seat()) return patch;
-    return even_out();
+    return evens_out ? even_out() : std::nullopt;
   }
 
  private:
+  const Balance& balance() const {
+    if (!balance_) {
+      balance_.emplace(directory_, available_nodes(directory_, roster_),
+                       weigh_chains(directory_, roster_));
+    }
+    return *balance_;
+  }
+
   // A starting node hears half the office, so it is then at most one change behind. Its peers in
   // each chain tell it of that one. A node that is stuck counts as one that is cut off.
   bool all_have_this_version() const {
@@ -69,9 +79,16 @@ class PlacementPlanner {
 
   bool is_settled() const { return check_settled(directory_.version, directory_, roster_).ok(); }
 
-  bool must_go(const NodeName& node) const {
-    return directory_.nodes.at(node).draining || roster_.silent_for(node) >= replace_after_ ||
-           (roster_.is_stuck(node) && roster_.stuck_for(node) >= replace_after_);
+  bool must_go(const NodeName& node, Duration patience = {}) const {
+    patience = std::max(patience, replace_after_);
+    return directory_.nodes.at(node).draining || roster_.silent_for(node) >= patience ||
+           (roster_.is_stuck(node) && roster_.stuck_for(node) >= patience);
+  }
+
+  bool must_leave(const NodeName& node, const std::string& name, const Placement& placement) const {
+    if (!must_go(node)) return has_failed(node, name);
+    const std::chrono::seconds copying(bytes_of(name, placement, roster_) / kCopiedBytesPerSecond);
+    return has_failed(node, name) || must_go(node, std::min<Duration>(copying, kPatienceMax));
   }
 
   bool has_failed(const NodeName& node, const std::string& name) const {
@@ -103,6 +120,11 @@ class PlacementPlanner {
     if (move.stopped) return is_disputed(name, placement);
     return !(placement.is_replica(move.leaving) && is_lost(move.leaving)) &&
            std::ranges::any_of(placement.replicas, is_lost);
+  }
+
+  bool is_needless(const std::string& name, const Move& move) const {
+    return move.is_forced && is_working(roster_, move.leaving) && !must_go(move.leaving) &&
+           roster_.is_open(move.leaving, name);
   }
 
   // Whether the node has a sound copy that it can hand over.
@@ -196,7 +218,7 @@ class PlacementPlanner {
 
   std::optional<NodeName> destination(const std::string& name, const SourceRecord& source) const {
     const std::optional<Move>& move = source.placement.move;
-    return balance_.destination(source, [&](const NodeName& node) {
+    return balance().destination(name, [&](const NodeName& node) {
       return can_take(node, name) && !(move && move->joining == node);
     });
   }
@@ -232,7 +254,7 @@ class PlacementPlanner {
     if (!source.placement.move || source.pending_break) return std::nullopt;
     const Move& move = *source.placement.move;
     SourceRecord next = source;
-    if (is_hopeless(name, source.placement, move)) {
+    if (is_needless(name, move) || is_hopeless(name, source.placement, move)) {
       next.placement.move.reset();
       return change(name, std::move(next));
     }
@@ -294,13 +316,15 @@ class PlacementPlanner {
                                const NodeName& leaving) const {
     if (!others_open(name, source.placement, leaving)) return std::nullopt;
     const std::optional<NodeName> joining = destination(name, source);
-    return joining ? begin_move(name, source, {*joining, leaving}) : std::nullopt;
+    if (!joining) return std::nullopt;
+    return begin_move(name, source,
+                      {.joining = *joining, .leaving = leaving, .is_forced = !leaving.empty()});
   }
 
   std::optional<Patch> mend(const std::string& name, const SourceRecord& source) const {
     if (source.placement.move || source.pending_break) return std::nullopt;
     for (const NodeName& node : source.placement.replicas) {
-      if (!must_go(node) && !has_failed(node, name)) continue;
+      if (!must_leave(node, name, source.placement)) continue;
       if (std::optional<Patch> patch = replace(name, source, node)) return patch;
     }
     if (source.placement.replicas.size() < kReplicasPerChain) return replace(name, source, {});
@@ -330,17 +354,17 @@ class PlacementPlanner {
     // The replicas stay the same, so requests between them need no new version.
     Patch reordered{.based_on = directory_.version};
     for (const auto& [name, order] :
-         balance_.reordering(std::bind_front(&PlacementPlanner::is_free_to_change, this))) {
+         balance().reordering(std::bind_front(&PlacementPlanner::is_free_to_change, this))) {
       (reordered.sources[name] = directory_.sources.at(name)).placement.replicas = order;
     }
     if (!reordered.sources.empty()) return reordered;
 
-    for (const auto step :
-         {&Balance::move_to_landing, &Balance::move_for_disk, &Balance::move_for_network}) {
+    for (const auto step : {&Balance::move_to_landing, &Balance::move_back, &Balance::move_for_disk,
+                            &Balance::move_for_network}) {
       bool waiting = false;
       for (const auto& [name, source] : directory_.sources) {
         const std::optional<Move> move =
-            is_free_to_change(name) ? (balance_.*step)(source) : std::nullopt;
+            is_free_to_change(name) ? (balance().*step)(name) : std::nullopt;
         if (!move || !can_take(move->joining, name)) continue;
         if (std::optional<Patch> patch = begin_move(name, source, *move)) return patch;
         waiting = true;
@@ -374,14 +398,14 @@ class PlacementPlanner {
   const Directory& directory_;
   const Roster& roster_;
   Duration replace_after_;
-  Balance balance_;
+  mutable std::optional<Balance> balance_;
 };
 
 }  // namespace
 
 std::optional<Patch> next_chore(const Directory& directory, const Roster& roster,
-                                Duration replace_after) {
-  return PlacementPlanner(directory, roster, replace_after).next();
+                                Duration replace_after, bool evens_out) {
+  return PlacementPlanner(directory, roster, replace_after).next(evens_out);
 }
 
 std::vector<NodeName> available_nodes(const Directory& directory, const Roster& roster) {

@@ -7,10 +7,12 @@
 
 namespace weir::office {
 
-// A node that is silent or stuck for `replace_after` loses its chains and its seat. The patch's
-// event, if it has one, lacks only its time.
+// A node that is silent or stuck for `replace_after` loses its seat, and its chains unless they are
+// large. The patch's event, if it has one, lacks only its time.
+//
+// Looking for a more even load goes through all chains and nodes, so the caller may leave it out.
 std::optional<Patch> next_chore(const Directory& directory, const Roster& roster,
-                                Duration replace_after);
+                                Duration replace_after, bool evens_out = true);
 
 // Active nodes that are up, and so may be given a chain or a seat.
 std::vector<NodeName> available_nodes(const Directory& directory, const Roster& roster);

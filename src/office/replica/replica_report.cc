@@ -118,6 +118,8 @@ ReplicaReport Replica::report() const {
                        .chain = chain_report_,
                        .withheld = withheld_,
                        .hears_nothing = diagnosis_.is_long_silent(manifests_, now())};
+  report.rows_per_second = stats.rows_per_second;
+  report.copied_bytes_per_second = stats.copied_bytes_per_second;
   histories_.add_to(report);
   return report;
 }

@@ -20,6 +20,7 @@ constexpr Duration kCutAfter = 10s;
 constexpr Duration kFailingAfter = 5s;
 // One file may prove, and so install, all that came before it.
 constexpr Duration kImportTimeout = 30s;
+constexpr size_t kOpenLanes = 4;
 
 Status not_here(const std::string& source) {
   return unavailable("this node has no open copy of {}", source);
@@ -210,8 +211,11 @@ void ReplicaSet::open(const std::string& source, Slot& slot) {
         return node_.roster.is_open(peer, source) ||
                (has_waited && report != nullptr && report->state == ReplicaState::gated);
       });
+  // A copy that was open before may still have writes on the replicas' lane.
+  const std::string lane = slot.closed_at ? std::string(Replica::kDiskLane)
+                                          : fmt::format("office-open{}", opened_++ % kOpenLanes);
   node_.environment.runtime.offload(
-      Replica::kDiskLane,
+      lane,
       [environment = node_.environment, source, folder = folder_for(source), options,
        breaks = directory_.sources.at(source).breaks,
        wrong = slot.wrong_folders]() -> Result<Replica::Disk> {

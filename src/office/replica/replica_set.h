@@ -59,6 +59,7 @@ class ReplicaSet final : public OwnReplicas {
   const OfficeOptions& options_;
   const Directory& directory_;
   StrayRetentions strays_;
+  size_t opened_ = 0;
   Calls imports_;  // on a channel of their own, since no read may wait behind a file
   std::map<std::string, Slot> slots_;
   std::map<std::string, Duration> failing_since_;  // of reads, by source

@@ -221,6 +221,7 @@ ChainView chain_view(const std::string& source, const SourceRecord& record,
       replica.state = report->state;
       replica.position = report->position;
       replica.copies_later = report->copies_later;
+      replica.copy = copy_progress(*report, source, record.placement, roster);
       if (roster.silent_for(node) >= kReportLate) lateness[report] = roster.silent_for(node);
       if (!roster.is_stuck_in_fork(node, source, record.rulings)) reports.push_back(report);
     }
@@ -350,6 +351,12 @@ void report_chain(const ChainView& chain, Metrics& metrics) {
   }
   gauge("weir_chain_copies_following", "Replicas that are behind as a third copy.",
         std::ranges::count(chain.replicas, true, &ReplicaView::copies_later));
+  for (const ReplicaView& replica : chain.replicas) {
+    if (!replica.copy) continue;
+    metrics.gauge("weir_chain_copy_left_bytes", "What a new replica has yet to copy.",
+                  static_cast<double>(replica.copy->total_bytes - replica.copy->copied_bytes),
+                  {{"source", chain.source}, {"node", replica.node}});
+  }
   gauge("weir_chain_loss_ratio", "The share of recent files lost.", report.link.loss);
   gauge("weir_chain_link_bytes_per_second", "What arrives.", report.link.bytes_per_second);
   gauge("weir_chain_open_replicas", "Replicas that answer reads.",

@@ -6,6 +6,7 @@
 #include "base/metrics.h"
 #include "office/cluster/directory.h"
 #include "office/cluster/roster.h"
+#include "office/status/copy_progress.h"
 
 namespace weir::office {
 
@@ -19,6 +20,7 @@ struct ReplicaView {
   std::optional<ReplicaState> state;  // empty if down
   Position position;
   bool copies_later = false;  // it is the third copy (replica/third_copy.h)
+  std::optional<CopyProgress> copy;
 };
 
 struct ChainView {

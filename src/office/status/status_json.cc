@@ -107,11 +107,19 @@ object break_json(const BreakRecord& record) {
           {"ended_at", record.ended_at.value}};
 }
 
+value copy_json(const std::optional<CopyProgress>& copy) {
+  if (!copy) return {};
+  return object{{"copied_bytes", copy->copied_bytes},
+                {"total_bytes", copy->total_bytes},
+                {"left_s", seconds(copy->left)}};
+}
+
 object replica_json(const ReplicaView& replica) {
   return {{"node", replica.node},
           {"state", replica.state ? name_of(*replica.state) : "down"},
           {"applied", replica.state ? value(replica.position.value) : value()},
-          {"copies_later", replica.copies_later}};
+          {"copies_later", replica.copies_later},
+          {"copy", copy_json(replica.copy)}};
 }
 
 object history_json(const std::deque<LagHistory::Step>& steps) {

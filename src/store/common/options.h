@@ -119,6 +119,10 @@ struct StoreOptions {
 
   // Each stored byte is read and checked this often; zero never.
   Duration scrub_period = 168h;
+
+  // A start opens the files that the manifest lacks, at two seeks each. Beyond this many, the
+  // manifest is written anew.
+  size_t unlisted_files_max = 64;
 };
 
 }  // namespace weir

@@ -4,6 +4,7 @@
 
 #include "base/damage.h"
 #include "base/log.h"
+#include "store/disk/manifest.h"
 #include "store/disk/spare_files.h"
 
 namespace weir::storage {
@@ -14,17 +15,72 @@ constexpr const char* kReserveName = "/reserve";
 
 }  // namespace
 
-// The first name that any file has given each id, so that later files need not hold theirs.
-struct SegmentFolder::NamesSeen {
-  Catalog catalog;
-  IdMap ids;
-  KnownNames known{catalog, ids};
+// Gives what an era must know of each file, from the manifest if it can. Takes the files in order.
+class SegmentFolder::FileReader {
+ public:
+  FileReader(SegmentFolder& folder, const std::optional<Ledger>& ledger) : folder_(folder) {
+    const std::string path = folder.folder_ + "/" + kManifestFileName;
+    const Result<std::string> bytes = read_file(folder.fs_, path);
+    Result<std::vector<ListedFile>> files = bytes.ok() ? decode_manifest(*bytes) : bytes.status();
+    if (files.ok()) {
+      listed_ = *std::move(files);
+    } else if (!absl::IsNotFound(files.status())) {
+      log::warning("{} is not used: {}", path, message_of(files.status()));
+    }
+    if (!listed_.empty()) reach_ = listed_.front().name.range.after;
+    if (!ledger) return;
+    reach_ = ledger->floor.position();
+    note(ledger->names);
+  }
+
+  const KnownNames* known() const { return folder_.partial_ ? &known_ : nullptr; }
+
+  uint64_t last_serial() const {
+    uint64_t serial = 0;
+    for (const ListedFile& file : listed_) serial = std::max(serial, file.name.serial);
+    return serial;
+  }
+
+  Result<Arrival> read(const SpanFileName& name, const Stored* open = nullptr) {
+    Result<Arrival> arrival = find_or_read(name, open);
+    if (!arrival.ok()) return arrival;
+    note(arrival->names);
+    if (name.range.after <= reach_) reach_ = name.range.last;
+    return arrival;
+  }
+
+ private:
+  Result<Arrival> find_or_read(const SpanFileName& name, const Stored* open) {
+    const auto entry = std::ranges::lower_bound(
+        listed_, name.range, {}, [](const ListedFile& file) { return file.name.range; });
+    const bool lacks_names = folder_.partial_ && name.range.after > reach_;
+    if (entry == listed_.end() || entry->name != name || lacks_names) {
+      WEIR_ASSIGN(Stored stored, open ? Result<Stored>(*open) : folder_.open_span(name));
+      return read_arrival(std::move(stored), known());
+    }
+    if (open) return Arrival{*open, std::move(entry->notes), std::move(entry->names)};
+    const auto file = std::make_shared<const SpanFile>(folder_.fs_, folder_.folder_, name);
+    file->is_listed = true;
+    entry->outline.chapters.shrink_to_fit();
+    return Arrival{{Span::open(file, std::move(entry->outline)), file},
+                   std::move(entry->notes),
+                   std::move(entry->names)};
+  }
 
   void note(const std::vector<NamedSeries>& names) {
+    if (!folder_.partial_) return;
     for (const auto& [id, name] : names) {
-      if (!ids.to_store(id)) ids.add(id, catalog.add(SeriesView::of(name)));
+      if (!ids_.to_store(id)) ids_.add(id, catalog_.add(SeriesView::of(name)));
     }
   }
+
+  SegmentFolder& folder_;
+  std::vector<ListedFile> listed_;
+  Position reach_;  // of the unbroken run of files so far
+  // The first name that any file has given each id, so that later files need not hold theirs.
+  Catalog catalog_;
+  IdMap ids_;
+  KnownNames known_{catalog_, ids_};
 };
 
 Result<Recovered> SegmentFolder::recover(Journal* journal, bool partial) {
@@ -33,7 +89,7 @@ Result<Recovered> SegmentFolder::recover(Journal* journal, bool partial) {
   WEIR_TRY(fs_.sync_folder(folder_));
 
   Recovered recovered;
-  const std::unique_ptr<NamesSeen> seen = partial ? std::make_unique<NamesSeen>() : nullptr;
+  partial_ = partial;
   Result<Ledger> ledger = read_ledger();
   const bool ledger_lost = is_damage(ledger.status());
   if (ledger.ok()) {
@@ -43,8 +99,10 @@ Result<Recovered> SegmentFolder::recover(Journal* journal, bool partial) {
   } else if (!absl::IsNotFound(ledger.status())) {
     return at(folder_ + kLedgerName, ledger.status());
   }
-  if (seen && recovered.ledger) seen->note(recovered.ledger->names);
-  WEIR_TRY(recover_files(recovered, seen.get()));
+  FileReader reader(*this, recovered.ledger);
+  // A file that is gone must not lend its entry to a new one.
+  serial_ = std::max(serial_.load(), reader.last_serial());
+  WEIR_TRY(recover_files(recovered, reader));
   if (!journal) return recovered;
 
   const Position floor = recovered.ledger ? recovered.ledger->floor.position() : Position{};
@@ -52,8 +110,7 @@ Result<Recovered> SegmentFolder::recover(Journal* journal, bool partial) {
   // The journal may still hold what has expired, and only the ledger says how much. Without its
   // first span the rest are merely held.
   for (const SpanPtr& span : std::span(live).subspan(ledger_lost && !live.empty() ? 1 : 0)) {
-    WEIR_ASSIGN(recovered.spans.emplace_back(),
-                read_arrival({.span = span}, seen ? &seen->known : nullptr));
+    WEIR_ASSIGN(recovered.spans.emplace_back(), read_arrival({.span = span}, reader.known()));
   }
   return recovered;
 }
@@ -81,7 +138,7 @@ Result<Ledger> SegmentFolder::read_ledger() {
   return decode_ledger(bytes);
 }
 
-Status SegmentFolder::recover_files(Recovered& recovered, NamesSeen* seen) {
+Status SegmentFolder::recover_files(Recovered& recovered, FileReader& reader) {
   WEIR_ASSIGN(const std::vector<SpanFileName> names, list_spans());
   Position covered = recovered.ledger ? recovered.ledger->floor.position() : Position{};
   for (const SpanFileName& name : names) {
@@ -90,16 +147,13 @@ Status SegmentFolder::recover_files(Recovered& recovered, NamesSeen* seen) {
       fs_.remove(path).IgnoreError();
       continue;
     }
-    const Result<Stored> stored = open_span(name);
-    Result<Arrival> arrival =
-        stored.ok() ? read_arrival(*stored, seen ? &seen->known : nullptr) : stored.status();
+    Result<Arrival> arrival = reader.read(name);
     if (is_damage(arrival.status())) {
       log::warning("{} is unreadable: {}", path, message_of(arrival.status()));
       recovered.lost.push_back({path, name.range, is_bad_sector(arrival.status()), name.thinned});
       continue;
     }
     if (!arrival.ok()) return at(path, arrival.status());
-    if (seen) seen->note(arrival->names);
     recovered.spans.push_back(*std::move(arrival));
     covered = name.range.last;
   }
@@ -180,6 +234,22 @@ Status SegmentFolder::remove(const std::vector<std::string>& paths) {
   if (abandoned) return unavailable("the store is closed");
   for (const std::string& path : paths) WEIR_TRY(fs_.remove(path));
   return fs_.sync_folder(folder_);
+}
+
+Status SegmentFolder::write_manifest(const std::vector<Stored>& files) {
+  Result<Ledger> ledger = partial_ ? read_ledger() : not_found("no names are needed");
+  FileReader reader(*this, ledger.ok() ? std::optional(*std::move(ledger)) : std::nullopt);
+  std::vector<ListedFile> listed;
+  for (const Stored& stored : files) {
+    if (abandoned) return unavailable("the store is closed");
+    Result<Arrival> arrival = reader.read(stored.file->name(), &stored);
+    if (!arrival.ok()) continue;  // the next start then finds out for itself
+    listed.push_back({stored.file->name(), stored.span->outline(), std::move(arrival->notes),
+                      std::move(arrival->names)});
+  }
+  WEIR_TRY(publish_file(fs_, folder_ + "/" + kManifestFileName, encode_manifest(listed)));
+  for (const Stored& stored : files) stored.file->is_listed = true;
+  return ok();
 }
 
 Status SegmentFolder::write_ledger(std::string_view bytes) {

@@ -53,6 +53,9 @@ class SegmentFolder {
   // Durably.
   Status remove(const std::vector<std::string>& paths);
 
+  // Makes the next start quick. `files` are all the applied ones, in order.
+  Status write_manifest(const std::vector<Stored>& files);
+
   Status write_ledger(std::string_view bytes);
   // Keeps this much of the disk free for the ledger, since on a full disk expiry must write first.
   Status reserve(uint64_t bytes);
@@ -66,15 +69,16 @@ class SegmentFolder {
   std::atomic<bool> abandoned = false;
 
  private:
-  struct NamesSeen;
+  class FileReader;
 
   Result<std::vector<SpanFileName>> list_spans();
   Result<Ledger> read_ledger();
   Result<Stored> open_span(const SpanFileName& name);
-  Status recover_files(Recovered& recovered, NamesSeen* seen);
+  Status recover_files(Recovered& recovered, FileReader& reader);
 
   FileSystem& fs_;
   std::string folder_;
+  bool partial_ = false;
   std::atomic<uint64_t> serial_ = 0;
 };
 

@@ -1,52 +1,17 @@
 #include "store/disk/span_file.h"
 
-#include <absl/container/flat_hash_map.h>
-
-#include <array>
 #include <charconv>
-#include <list>
-#include <mutex>
+
+#include "base/lru_cache.h"
 
 namespace weir::storage {
 namespace {
 
-// The open files, most recently used first. A reader keeps an evicted one open until it is done.
-class OpenFiles {
- public:
-  static OpenFiles& of_process() {
-    static auto* const instance = new OpenFiles;  // never destroyed: files may outlive main
-    return *instance;
-  }
-
-  std::shared_ptr<File> find(const SpanFile* owner) {
-    const std::lock_guard lock(mutex_);
-    const auto place = places_.find(owner);
-    if (place == places_.end()) return nullptr;
-    by_use_.splice(by_use_.begin(), by_use_, place->second);
-    return place->second->second;
-  }
-
-  void keep(const SpanFile* owner, std::shared_ptr<File> file) {
-    const std::lock_guard lock(mutex_);
-    if (places_.contains(owner)) return;
-    places_[owner] = by_use_.emplace(by_use_.begin(), owner, std::move(file));
-    if (by_use_.size() <= SpanFile::kOpenMax) return;
-    places_.erase(by_use_.back().first);
-    by_use_.pop_back();
-  }
-
-  void close(const SpanFile* owner) {
-    const std::lock_guard lock(mutex_);
-    if (const auto place = places_.extract(owner)) by_use_.erase(place.mapped());
-  }
-
- private:
-  using List = std::list<std::pair<const SpanFile*, std::shared_ptr<File>>>;
-
-  std::mutex mutex_;
-  List by_use_;
-  absl::flat_hash_map<const SpanFile*, List::iterator> places_;
-};
+LruCache<const SpanFile*, File>& open_files() {
+  // Never destroyed: files may outlive main.
+  static auto* const files = new LruCache<const SpanFile*, File>(SpanFile::kOpenMax);
+  return *files;
+}
 
 std::atomic<uint64_t> suspicion_count = 0;
 
@@ -72,7 +37,7 @@ std::string SpanFileName::text() const {
 SpanFile::SpanFile(FileSystem& fs, const std::string& folder, const SpanFileName& name)
     : fs_(fs), name_(name), path_(folder + "/" + name.text()) {}
 
-SpanFile::~SpanFile() { OpenFiles::of_process().close(this); }
+SpanFile::~SpanFile() { open_files().forget(this); }
 
 void SpanFile::suspect() const {
   suspected_ = true;
@@ -99,9 +64,9 @@ Status SpanFile::write(uint64_t /*offset*/, std::string_view /*bytes*/) {
 Status SpanFile::truncate(uint64_t /*size*/) { return refused("{} is immutable", path_); }
 
 Result<std::shared_ptr<File>> SpanFile::opened() const {
-  if (std::shared_ptr<File> file = OpenFiles::of_process().find(this)) return file;
+  if (std::shared_ptr<File> file = open_files().find(this)) return file;
   WEIR_ASSIGN(std::shared_ptr<File> file, fs_.open(path_, OpenMode::read));
-  OpenFiles::of_process().keep(this, file);
+  open_files().keep(this, file, 1);
   return file;
 }
 

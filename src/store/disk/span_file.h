@@ -16,6 +16,7 @@ struct SpanFileName {
 
   static std::optional<SpanFileName> parse(const std::string& text);
   std::string text() const;
+  bool operator==(const SpanFileName&) const = default;
 };
 
 // A published span file. It opens itself when read, and a process keeps at most kOpenMax of them
@@ -45,6 +46,9 @@ class SpanFile final : public File {
 
   // For a file that passes its own checksums but is known to be wrong: every read now fails.
   void condemn() const { condemned_ = true; }
+
+  // Whether the manifest has it.
+  mutable std::atomic<bool> is_listed = false;
 
  private:
   Result<std::shared_ptr<File>> opened() const;

@@ -3,6 +3,7 @@
 
 #include "store/upkeep/disk_trend.h"
 #include "store/upkeep/expiry.h"
+#include "store/upkeep/manifest_keeper.h"
 #include "store/upkeep/merger.h"
 #include "store/upkeep/scrub.h"
 
@@ -26,21 +27,27 @@ class Upkeep {
 
   const DiskSpace& disk() const { return disk_; }
   std::optional<double> disk_days_left() const { return trend_.days_left(); }
+  // Over the last week of log time. Empty until the files cover five minutes.
+  std::optional<double> rows_per_second() const { return rows_per_second_; }
 
  private:
   void tick();
   void measure_disk();
+  void measure_rate();
   void resolve_stretches();
 
   History& history_;
   StoreContext& context_;
   DiskSpace disk_;
   DiskTrend trend_;
+  std::optional<double> rows_per_second_;
+  Position rate_measured_at_;
   bool measuring_ = false;
   bool resolving_ = false;
   Expiry expiry_;
   Merger merger_;
   Scrub scrub_;
+  ManifestKeeper manifests_{history_};
   Lifetime lifetime_;
 };
 

@@ -4,6 +4,7 @@
 #include "base/hash.h"
 #include "base/runtime.h"
 #include "store/common/catalog.h"
+#include "store/common/copy_meter.h"
 #include "store/common/options.h"
 #include "store/disk/stored.h"
 
@@ -56,6 +57,7 @@ struct StoreContext {
   Duration compaction_delay_max = 30min;
   Duration copied_at = Duration::min();  // when a file last went to or came from a peer
   bool has_copied_thinned = false;       // a peer's file, since RetentionControl last looked
+  CopyMeter copied;
   uint64_t evicted_held_spans = 0;
   bool disk_is_low = false;  // as of a moment ago
   Status disk_failure;       // of the latest write
