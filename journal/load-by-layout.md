@@ -33,6 +33,8 @@ milliseconds without zeros, days that end under their own date, and one date wit
 `Time,SP,Output` must load, and `Time,Obj,U` has the same bytes. So the tests of leaps and periods went, and with them the refusal of sensors that report at
 random times or one after the other. Two exact signs stay: numbers that take turns in every row, and a number that changes just where the times start again.
 More than eight that come round at an even pace are let through, since a sawtooth has those bytes, and always loaded.
+That merged twenty meters which one poller reads in turn, though 0.3.0 had asked. So they are doubted after all if the reading beside them moves three times as far from row to row as from round to round.
+Sensors of one level, such as twenty voltages, still pass for a sawtooth. Refusing every sawtooth would end that, and would stop files with a sequence number.
 No value is lost in the rest, since the number is stored beside each reading, and two rows at one time still stop the load.
 
 ## Decimal marks: a wrong guess

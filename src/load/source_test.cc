@@ -214,6 +214,8 @@ TEST(Csv, NumbersThatTakeTurnsOrRestartTheTimesAreDoubtedWhateverTheirColumnIsCa
            {"take turns", [](int i) { return Row{i * 1.0, i % 8 * 1.0, i * 1.0}; }},
            {"take turns",
             [](int i) { return Row{i + 60 * std::floor(i / 20.0), i % 20 * 1.0, 1}; }},
+           {"take turns",
+            [](int i) { return Row{i * 3.0, 100.0 + i % 20, i % 20 * 1000 + i / 7.0}; }},
            {"start again",
             [](int i) { return Row{i % 100 * 60 + i / 100.0, i < 100 ? 7.0 : 8.0, i * 1.0}; }},
        }) {
@@ -241,6 +243,7 @@ TEST(Csv, WholeNumbersThatBehaveLikeReadingsAreNotDoubted) {
            [&](int i) { return Row{i * 1.0, 5.0 + i / 30 % 3, i / 30 % 3 * 150 + below(9)}; },
            [&](int i) { return Row{i * 1.0, std::floor(i / 10.0), below(99)}; },
            [&](int i) { return Row{i * 1.0, i % 10 * 1.0, below(99)}; },
+           [&](int i) { return Row{i * 1.0, i % 10 * 1.0, i % 10 * 2.5}; },
        }) {
     EXPECT_THAT(read(numbered_table(row)), testing::StartsWith("m Obj="));
   }
