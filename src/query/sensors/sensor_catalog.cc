@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <tuple>
 
-#include "store/common/retention_pattern.h"
+#include "base/series_pattern.h"
 
 namespace weir {
 namespace {

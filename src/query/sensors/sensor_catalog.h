@@ -12,7 +12,7 @@ namespace weir {
 
 struct SensorRule {
   std::string source;   // empty for every source
-  std::string pattern;  // as in retention_pattern.h
+  std::string pattern;  // as in base/series_pattern.h
   Sensor sensor;
 
   bool operator==(const SensorRule&) const = default;

@@ -5,7 +5,7 @@
 
 #include <random>
 
-#include "store/common/retention_pattern.h"
+#include "base/series_pattern.h"
 
 namespace weir {
 namespace {

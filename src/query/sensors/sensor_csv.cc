@@ -10,7 +10,7 @@
 #include <algorithm>
 #include <map>
 
-#include "store/common/retention_pattern.h"
+#include "base/series_pattern.h"
 
 namespace weir {
 namespace {

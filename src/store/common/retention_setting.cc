@@ -3,7 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 
-#include "store/common/retention_pattern.h"
+#include "base/series_pattern.h"
 
 namespace weir {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "base/record_file.h"
-#include "store/common/retention_pattern.h"
+#include "base/series_pattern.h"
 #include "store/disk/spare_files.h"
 #include "store/write/merge_plan.h"
 

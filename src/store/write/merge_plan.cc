@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "base/series_pattern.h"
 #include "base/wire.h"
-#include "store/common/retention_pattern.h"
 
 namespace weir::storage {
 namespace {

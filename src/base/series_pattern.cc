@@ -1,4 +1,4 @@
-#include "store/common/retention_pattern.h"
+#include "base/series_pattern.h"
 
 #include <absl/strings/ascii.h>
 #include <fnmatch.h>
