@@ -1,6 +1,5 @@
-#include <absl/strings/str_split.h>
-
 #include "cli/command.h"
+#include "feed/any_node.h"
 #include "feed/follower.h"
 
 namespace weir {
@@ -18,13 +17,7 @@ const Command kFollow(
       auto once = arguments.flag("--once", "Stop when it has caught up");
       auto target = arguments.target();
       return [=] {
-        std::vector<std::string> urls =
-            absl::StrSplit(target->url, absl::ByAnyChar(", "), absl::SkipEmpty());
-        for (std::string& url : urls) {
-          if (url.ends_with('/')) url.pop_back();
-          if (url.find("://") == url.npos)
-            return invalid("{} must begin with https:// or http://", url);
-        }
+        WEIR_ASSIGN(const std::vector<std::string> urls, split_urls(target->url));
         return follow(
             {urls, target->credentials, *cursor, *since, *condition, *tags, *marks, *once});
       };

@@ -1,3 +1,4 @@
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
 #include "cli/command.h"
@@ -19,16 +20,27 @@ Status print_values(const Target& target, const Target::Call& call, bool with_ke
   return ok();
 }
 
-const Command kAdd("token add", "Make a token, and print its secret once",
-                   [](Arguments& arguments) {
-                     auto name = arguments.required<std::string>("name", "Who or what will use it");
-                     auto role = arguments.required<std::string>("--role", "read, write or admin");
-                     auto target = arguments.target();
-                     return [=] {
-                       return print_values(
-                           *target, {"POST", kPath, {{"name", *name}, {"role", *role}}}, false);
-                     };
-                   });
+const Command kAdd(
+    "token add", "Make a token, and print its secret once", [](Arguments& arguments) {
+      auto name = arguments.required<std::string>("name", "Who or what will use it");
+      auto role = arguments.required<std::string>("--role", "read, write or admin");
+      using Texts = std::vector<std::string>;
+      const std::map<std::string, std::shared_ptr<Texts>> limits{
+          {"source",
+           arguments.option<Texts>("--source", "A substation that it may read; by default all")},
+          {"match", arguments.option<Texts>(
+                        "--match", "A pattern for the \"KEY FIELD\" of series that it may read")},
+          {"expires",
+           arguments.option<Texts>("--expires", "A length such as 30d, a date or a time")}};
+      auto target = arguments.target();
+      return [=] {
+        Target::Call call{"POST", kPath, {{"name", *name}, {"role", *role}}};
+        for (const auto& [limit, given] : limits) {
+          if (!given->empty()) call.parameters.emplace_back(limit, absl::StrJoin(*given, "\n"));
+        }
+        return print_values(*target, call, false);
+      };
+    });
 
 const Command kRevoke("token revoke", "Revoke a token on every node", [](Arguments& arguments) {
   auto name = arguments.required<std::string>("name", "The token's name");
@@ -59,7 +71,7 @@ const Command kKeep("token keep",
                       return [=] { return keep(settings(), *names); };
                     });
 
-const Command kList("token list", "List the tokens' names and roles", [](Arguments& arguments) {
+const Command kList("token list", "List the tokens' names and rights", [](Arguments& arguments) {
   auto target = arguments.target();
   return [=] { return print_values(*target, {"GET", kPath}, true); };
 });

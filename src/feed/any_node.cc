@@ -1,24 +1,35 @@
 #include "feed/any_node.h"
 
+#include <absl/strings/str_split.h>
+
 #include <boost/json.hpp>
 
 namespace weir {
 
-AnyNode::AnyNode(std::vector<std::string> urls, Credentials credentials)
-    : urls_(std::move(urls)), client_(std::move(credentials)) {}
+Result<std::vector<std::string>> split_urls(const std::string& text) {
+  std::vector<std::string> urls = absl::StrSplit(text, absl::ByAnyChar(", "), absl::SkipEmpty());
+  for (std::string& url : urls) {
+    if (url.ends_with('/')) url.pop_back();
+    if (url.find("://") == url.npos) return invalid("{} must begin with https:// or http://", url);
+  }
+  return urls;
+}
 
-void AnyNode::learn_nodes() {
-  const Result<std::string> text = client_.fetch({.url = urls_[0] + "/status", .timeout = 3s});
+bool add_office_nodes(HttpClient& client, std::vector<std::string>& urls) {
+  const Result<std::string> text = client.fetch({.url = urls[0] + "/status", .timeout = 3s});
   const Result<boost::json::object> status = parse_json_object(text.value_or(""));
-  knows_nodes_ = status.ok();
-  if (!knows_nodes_ || !status->contains("chains")) return;
+  if (!status.ok() || !status->contains("chains")) return !absl::IsUnavailable(text.status());
   for (const boost::json::value& node : status->at("nodes").as_array()) {
     const std::string url(node.at("http").as_string());
     // The token must not go out in clear because of what a node says.
-    const bool is_as_safe = url.starts_with("https://") || urls_[0].starts_with("http://");
-    if (is_as_safe && !url.empty() && std::ranges::count(urls_, url) == 0) urls_.push_back(url);
+    const bool is_as_safe = url.starts_with("https://") || urls[0].starts_with("http://");
+    if (is_as_safe && !url.empty() && std::ranges::count(urls, url) == 0) urls.push_back(url);
   }
+  return true;
 }
+
+AnyNode::AnyNode(std::vector<std::string> urls, Credentials credentials)
+    : urls_(std::move(urls)), client_(std::move(credentials)) {}
 
 Result<QueryOutcome> AnyNode::run(RemoteStatement statement) {
   Duration heard_at = monotonic_now();
@@ -41,7 +52,7 @@ Result<QueryOutcome> AnyNode::run(RemoteStatement statement) {
     std::ranges::rotate(urls_, urls_.begin() + 1);
     knows_nodes_ = false;
   } else if (outcome.ok() && !knows_nodes_) {
-    learn_nodes();
+    knows_nodes_ = add_office_nodes(client_, urls_);
   }
   return outcome;
 }

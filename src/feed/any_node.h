@@ -5,6 +5,11 @@
 
 namespace weir {
 
+// Of a --url that may list several.
+Result<std::vector<std::string>> split_urls(const std::string& text);
+// Adds the other nodes, if the first is an office's. False if it does not answer.
+bool add_office_nodes(HttpClient& client, std::vector<std::string>& urls);
+
 class AnyNode {
  public:
   // It learns of the office's other nodes from the first that answers.
@@ -15,8 +20,6 @@ class AnyNode {
 
  private:
   static constexpr Duration kFirstPatience = 4s;
-
-  void learn_nodes();
 
   std::vector<std::string> urls_;  // the one in use first
   HttpClient client_;

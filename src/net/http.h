@@ -9,11 +9,14 @@
 
 #include "base/status.h"
 #include "base/time.h"
+#include "net/caller.h"
 
 namespace weir {
 
 // What a route needs, or a token grants. `admin` may do everything.
-enum class Role : uint8_t { anyone, read, write, admin };
+// No token has `read_in_scope`. It is for a route that heeds the caller's scope, and a token with a
+// scope may use no other.
+enum class Role : uint8_t { anyone, read, write, admin, read_in_scope = 255 };
 
 class Socket;
 
@@ -37,6 +40,10 @@ struct HttpRequest {
   Duration upload_took{};  // from its head to the end of its body
   // It is its connection's first, and the connection was made just before it was read.
   bool came_at_once = false;
+  std::string address;  // of the caller's machine
+  TokenScope scope;     // of its token
+
+  Caller caller() const { return {.token = principal, .address = address, .scope = scope}; }
 
   // Fails if the caller has given up, and so may have gone on to ask for something else. Call it
   // just before changing anything. A caller that connects, sends and leaves has not given up.

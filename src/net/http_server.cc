@@ -24,6 +24,7 @@ struct Route {
   Role role;
   HttpServer::Handler handler;
   size_t body_bytes_max;
+  bool heeds_scope;
 
   bool covers(const std::string& target) const {
     return path.ends_with("/*") ? target.starts_with(path.substr(0, path.size() - 1))
@@ -94,6 +95,7 @@ struct HttpServer::State {
   std::atomic<size_t> readers_held_bytes;
   std::vector<Route> routes;
   std::function<void(const HttpRequest&)> observe_refusal;
+  std::function<void(const HttpRequest&, const Status&)> observe_attempt = [](auto&&...) {};
   std::function<bool()> knows_all_tokens;
   std::function<Status(const HttpRequest&)> confirm_admin;
   std::map<std::string, std::function<std::string()>> added_headers;
@@ -118,9 +120,17 @@ struct HttpServer::State {
       return absl::UnauthenticatedError(
           "authorization failed: send `Authorization: Token ...` with a valid token");
     request.principal = caller->name;
+    request.scope = std::move(caller->scope);
+    if (caller->has_expired) {
+      return absl::UnauthenticatedError(fmt::format("the token '{}' has expired", caller->name));
+    }
     if (route == routes.end())
       return not_found("there is no {} {} on this kind of node", request.method,
                        absl::CHexEscape(request.path));
+    if (!request.scope.is_whole() && !route->heeds_scope) {
+      return forbidden("the token '{}' sees only some series, and cannot use {} {}", caller->name,
+                       method, route->path);
+    }
     if (caller->role == Role::admin || caller->role == route->role) return &*route;
     return forbidden("the token '{}' lacks the role for {} {}", caller->name, method, route->path);
   }
@@ -130,7 +140,8 @@ struct HttpServer::State {
     return error_response(why);
   }
 
-  HttpResponse answer(Socket& socket, HttpConnection& connection, HttpRequest& request) {
+  HttpResponse answer(Socket& socket, HttpConnection& connection, HttpRequest& request,
+                      std::string& logged_in) {
     const Result<const Route*> route = admit(request);
     if (!request.principal.empty() && socket.is_stranger()) {
       socket.set_stranger(false);
@@ -139,6 +150,8 @@ struct HttpServer::State {
     if (!route.ok()) return refuse(request, route.status());
     // No route for strangers takes a body, so they hold no memory.
     if ((*route)->role == Role::anyone) return handle(**route, request);
+    if (std::exchange(logged_in, request.principal) != request.principal)
+      observe_attempt(request, ok());
     const bool reads = (*route)->role == Role::read;
     Holding holding(reads ? readers_held_bytes : held_bytes, held_bytes_max);
     if (const Status read = read_body(connection, **route, holding, request); !read.ok()) {
@@ -180,6 +193,8 @@ struct HttpServer::State {
       return log::debug("{}", message_of(secured));
     }
     HttpConnection connection(socket, tls ? monotonic_now() - greeted_at : Duration{});
+    const std::string address = socket.peer_address();
+    std::string logged_in;
     for (bool more = true; more;) {
       Result<HttpRequest> request = connection.read_head();
       if (absl::IsUnavailable(request.status())) return;
@@ -190,7 +205,11 @@ struct HttpServer::State {
         connection.respond(std::move(refusal));
         return;
       }
-      HttpResponse response = answer(socket, connection, *request);
+      request->address = address;
+      HttpResponse response = answer(socket, connection, *request, logged_in);
+      if (response.status == 401 || response.status == 403) {
+        observe_attempt(*request, status_of(response));
+      }
       for (const auto& [name, value] : added_headers) response.headers[name] = value();
       more = connection.respond(std::move(response));
     }
@@ -205,11 +224,17 @@ HttpServer::~HttpServer() { state_->listener.reset(); }
 void HttpServer::route(const std::string& method, const std::string& path, Role role,
                        Handler handler, size_t body_bytes_max) {
   WEIR_CHECK(!state_->listener);
-  state_->routes.push_back({method, path, role, std::move(handler), body_bytes_max});
+  const bool heeds_scope = role == Role::read_in_scope;
+  state_->routes.push_back({method, path, heeds_scope ? Role::read : role, std::move(handler),
+                            body_bytes_max, heeds_scope});
 }
 
 void HttpServer::on_refusal(std::function<void(const HttpRequest&)> observe) {
   state_->observe_refusal = std::move(observe);
+}
+
+void HttpServer::on_attempt(std::function<void(const HttpRequest&, const Status&)> observe) {
+  state_->observe_attempt = std::move(observe);
 }
 
 void HttpServer::doubt_writers_unless(std::function<bool()> knows_all_tokens) {

@@ -11,6 +11,8 @@ namespace weir {
 struct Principal {
   std::string name;
   Role role = Role::anyone;
+  TokenScope scope;
+  bool has_expired = false;
 };
 
 // Who holds this secret, if anyone. Called from many threads.
@@ -36,6 +38,10 @@ class HttpServer {
 
   // Before `serve`. `observe` hears of each request that gets a 4xx without reaching its handler.
   void on_refusal(std::function<void(const HttpRequest&)> observe);
+
+  // Before `serve`. `observe` hears, with ok, of a token's first request on each connection. It
+  // also hears of each 401 and 403, with its cause.
+  void on_attempt(std::function<void(const HttpRequest&, const Status&)> observe);
 
   // Before `serve`. While `knows_all_tokens` says no, an unknown token on a route for writers gets
   // 503, not 401, on which Telegraf would drop its batch. It is called from many threads.

@@ -245,6 +245,17 @@ Socket::Activity Socket::last_activity() const {
           .sent_at = now - info.tcpi_last_data_sent * 1ms};
 }
 
+std::string Socket::peer_address() const {
+  sockaddr_storage storage{};
+  auto* address = reinterpret_cast<sockaddr*>(&storage);
+  socklen_t length = sizeof storage;
+  std::array<char, NI_MAXHOST> host{};
+  if (::getpeername(descriptor_, address, &length) == 0) {
+    ::getnameinfo(address, length, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+  }
+  return host.data();
+}
+
 bool Socket::peer_hung_up() const {
   pollfd watch{.fd = descriptor_, .events = POLLRDHUP};
   return ::poll(&watch, 1, 0) > 0;

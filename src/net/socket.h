@@ -76,6 +76,8 @@ class Socket {
   bool is_stranger() const { return stranger_; }
 
   bool peer_hung_up() const;
+  // Its IP address, or empty.
+  std::string peer_address() const;
   // Wakes a thread that is blocked on this socket.
   void shut_down();
 

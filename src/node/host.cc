@@ -1,5 +1,7 @@
 #include "node/host.h"
 
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <sodium.h>
 
 #include <thread>
@@ -7,6 +9,7 @@
 #include "base/await.h"
 #include "base/thread_runtime.h"
 #include "net/tcp_transport.h"
+#include "node/access_log.h"
 #include "node/alarm_watch.h"
 #include "node/process.h"
 #include "node/tokens.h"
@@ -15,6 +18,38 @@ namespace weir {
 namespace {
 
 constexpr uint64_t kReleaseMemoryEverySeconds = 20;
+
+const Setting<ByteSize> kAccessLogSize{
+    "auth.log_size", "256MiB",
+    "The disk that the log of logins, refusals and statements may take. 0 keeps none."};
+
+// Those lines of a scrape that are about the scope's sources.
+std::string within(const TokenScope& scope, const std::string& scrape) {
+  std::string kept;
+  std::string comments;
+  for (const std::string& line : std::vector<std::string>(absl::StrSplit(scrape, '\n'))) {
+    if (line.starts_with("# HELP")) comments.clear();
+    if (line.starts_with('#')) comments += line + '\n';
+    const auto is_about = [&](const std::string& source) {
+      return absl::StrContains(line, "source=\"" + source + '"') ||
+             absl::StrContains(line, "subject=\"" + source + '"');
+    };
+    if (std::ranges::any_of(scope.sources, is_about)) {
+      kept += std::exchange(comments, "") + line + '\n';
+    }
+  }
+  return kept;
+}
+
+HttpResponse send_access_log(AccessLog& log, const HttpRequest& request) {
+  const Result<int64_t> since_ns =
+      request.query.contains("since") ? parse_wall(request.parameter("since")) : 0;
+  if (!since_ns.ok()) return error_response(since_ns.status());
+  std::optional<std::string> name;
+  if (request.query.contains("name")) name = request.parameter("name");
+  return {.content_type = "application/x-ndjson",
+          .stream = std::bind_front(&AccessLog::read, &log, name, *since_ns)};
+}
 
 Authenticator cluster_members_only(const std::string& secret) {
   return [expected = sha256(secret)](const std::string& token) -> std::optional<Principal> {
@@ -48,6 +83,8 @@ struct Host::State {
   const Credentials peer_credentials{config.cluster_secret, config.tls};
   ThreadRuntime runtime;
   TokenTable tokens;
+  AccessLog access_log{posix_file_system(), config.data_folder + "/access-log", config.name,
+                       settings.get(kAccessLogSize).bytes};
   HttpServer http{[this](const std::string& token) { return tokens.authenticate(token); },
                   held_bytes_max};
   HttpServer peer_http{cluster_members_only(config.cluster_secret)};
@@ -58,16 +95,19 @@ struct Host::State {
   std::vector<std::function<Status()>> starters;
   std::string tokens_text;  // of the file, as `tokens` has it
 
-  HttpResponse scrape() {
+  HttpResponse scrape(const TokenScope& scope) {
     const Result<std::string> text = ask(runtime, [this] {
       Metrics metrics;
       collect_process_metrics(metrics);
       alarms.collect(metrics);
+      metrics.counter("weir_access_log_lost_total", "Lines that the access log could not write.",
+                      static_cast<double>(access_log.lost_lines()));
       for (const auto& collect : collectors) collect(metrics);
       return metrics.prometheus_text();
     });
     if (!text.ok()) return error_response(text.status());
-    return {.content_type = "text/plain; version=0.0.4", .body = *text};
+    return {.content_type = "text/plain; version=0.0.4",
+            .body = scope.sources.empty() ? *text : within(scope, *text)};
   }
 
   Status read_tokens() {
@@ -98,8 +138,15 @@ Result<std::unique_ptr<Host>> Host::create(Settings settings, size_t held_bytes_
 
   std::unique_ptr<State> state(new State{std::move(settings), std::move(config), held_bytes_max});
   for (const Peer& peer : state->config.peers) state->transport.locate(peer.name, peer.url);
-  state->http.route("GET", "/metrics", Role::read,
-                    [state = state.get()](const HttpRequest&) { return state->scrape(); });
+  state->http.route(
+      "GET", "/metrics", Role::read_in_scope,
+      [state = state.get()](const HttpRequest& request) { return state->scrape(request.scope); });
+  state->http.route("GET", "/admin/access-log", Role::admin,
+                    std::bind_front(send_access_log, std::ref(state->access_log)));
+  state->http.on_attempt(
+      [&log = state->access_log](const HttpRequest& request, const Status& outcome) {
+        log.add_attempt(request.caller(), request.method + ' ' + request.path, outcome);
+      });
   return std::unique_ptr<Host>(new Host(std::move(state)));
 }
 
@@ -117,6 +164,7 @@ const std::vector<Peer>& Host::peers() const { return state_->config.peers; }
 HttpServer& Host::http() { return state_->http; }
 HttpServer& Host::peer_http() { return state_->peer_http; }
 const Credentials& Host::peer_credentials() const { return state_->peer_credentials; }
+AccessLog& Host::access_log() { return state_->access_log; }
 TokenTable& Host::tokens() { return state_->tokens; }
 
 void Host::add_metrics(std::function<void(Metrics&)> collect) {

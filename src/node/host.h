@@ -15,6 +15,7 @@
 
 namespace weir {
 
+class AccessLog;
 class TokenTable;
 
 // Create it, build the logic and add routes on this thread, then `run`. Nothing runs on the loop
@@ -42,6 +43,7 @@ class Host {
   HttpServer& peer_http();
   const Credentials& peer_credentials() const;
   TokenTable& tokens();
+  AccessLog& access_log();
 
   // These run on the loop: `collect` for each GET /metrics, `current` also once a second. Alarms
   // are logged as they come and go, exported as weir_alarm and posted to the webhook. `current`

@@ -14,6 +14,7 @@ using CommitToken = std::function<Status(const std::string& actor, const std::st
 // Refuses a second token of one name, and the revocation of none or of the last admin.
 Status check_token_change(const TokenTable& tokens, const std::string& name,
                           const std::optional<TokenRecord>& record);
+// Those that never expire.
 std::vector<std::string> admins_besides(const TokenTable& tokens, const std::string& name);
 
 // The admin routes behind `weir token add|revoke|list`.

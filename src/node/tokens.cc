@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
+#include <absl/time/clock.h>
+#include <fmt/ranges.h>
 #include <openssl/evp.h>
 
 #include <algorithm>
@@ -43,6 +45,19 @@ Result<TokenRecord> parse_token_line(const std::string& line) {
 }  // namespace
 
 std::string hash_of(const TokenRecord& record) { return to_hex(view_of(record.secret_hash)); }
+
+bool TokenRecord::has_expired() const {
+  return expires_ns.value != 0 && absl::GetCurrentTimeNanos() >= expires_ns.value;
+}
+
+std::string describe_rights(const TokenRecord& record) {
+  const auto& [sources, patterns] = record.scope.value;
+  std::string text(name_of(record.role));
+  if (!sources.empty()) text += fmt::format(" of {}", fmt::join(sources, ", "));
+  if (!patterns.empty()) text += fmt::format(" matching '{}'", fmt::join(patterns, "' or '"));
+  if (record.expires_ns.value != 0) text += " until " + format_wall(record.expires_ns.value);
+  return text;
+}
 
 Result<NewToken> make_token(const std::string& name, Role role) {
   const auto allowed = [](char c) {
@@ -151,8 +166,9 @@ void TokenTable::combine() {
   by_hash_.clear();
   for (const auto& [name, record] : all) {
     if (!record || barred_.contains(hash_of(*record))) continue;
-    by_name_[name] = *record;
-    by_hash_[record->secret_hash] = {name, record->role};
+    TokenRecord& kept = by_name_[name] = *record;
+    kept.name = name;
+    by_hash_[record->secret_hash] = &kept;
   }
 }
 
@@ -160,7 +176,9 @@ std::optional<Principal> TokenTable::authenticate(const std::string& secret) con
   const Digest hash = sha256(secret);
   const std::lock_guard lock(mutex_);
   const auto found = by_hash_.find(hash);
-  return found != by_hash_.end() ? std::optional(found->second) : std::nullopt;
+  if (found == by_hash_.end()) return std::nullopt;
+  const TokenRecord& record = *found->second;
+  return Principal{record.name, record.role, record.scope.value, record.has_expired()};
 }
 
 std::optional<TokenRecord> TokenTable::find(const std::string& name) const {

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/hash.h"
+#include "base/tagged.h"
 #include "net/http_server.h"
 
 namespace weir {
@@ -25,16 +26,25 @@ struct ScramVerifier {
 };
 
 struct TokenRecord {
+  static constexpr size_t kPackedFields = 4;
+
   std::string name;
   Role role = Role::anyone;
   Digest secret_hash{};  // a secret has 192 random bits, so a slow hash would add nothing
   ScramVerifier scram;
+  tagged::Vital<TokenScope> scope;
+  tagged::Vital<int64_t> expires_ns;  // 0 for never
 
+  // By this machine's clock.
+  bool has_expired() const;
   bool operator==(const TokenRecord&) const = default;
 };
 
 // Of its secret, in hex.
 std::string hash_of(const TokenRecord& record);
+
+// Its role, and any scope and expiry, in words.
+std::string describe_rights(const TokenRecord& record);
 
 struct NewToken {
   std::string secret;  // safe in a URL and a shell
@@ -86,7 +96,7 @@ class TokenTable {
   std::function<Status(const std::set<std::string>&)> save_barred_;
   Status barred_saved_;
   std::map<std::string, TokenRecord> by_name_;
-  std::map<Digest, Principal> by_hash_;
+  std::map<Digest, const TokenRecord*> by_hash_;
 };
 
 // The secret in a file such as `cluster.secret_file`, without white space around it.

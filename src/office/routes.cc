@@ -9,6 +9,7 @@
 #include "office/backup.h"
 #include "office/backup_watch.h"
 #include "office/sensor_routes.h"
+#include "office/status/scoped_overview.h"
 #include "office/status/status_json.h"
 #include "store/retention_review.h"
 
@@ -44,12 +45,13 @@ HttpResponse take_file(Runtime& runtime, Office& office, HttpRequest& request) {
 }
 
 HttpResponse status(Runtime& runtime, const Office& office, const HttpRequest& request) {
-  const auto state = ask(runtime, [&office, source = request.parameter("source"),
-                                   with_history = request.parameter("history") == "1"] {
+  auto state = ask(runtime, [&office, source = request.parameter("source"),
+                             with_history = request.parameter("history") == "1"] {
     return std::pair(office.overview(source),
                      with_history ? office.lag_history().steps() : LagHistory::Steps{});
   });
   if (!state.ok()) return error_response(state.status());
+  narrow_to(request.scope, state->first);
   return json_response(status_json(state->first, state->second));
 }
 
@@ -180,7 +182,7 @@ void mount_office(Host& host, Office& office) {
   };
   host.http().confirm_admins_with(bound(confirm_admin));
   host.http().route("PUT", "/files/*", Role::write, bound(take_file), kFileBytesMax);
-  host.http().route("GET", "/status", Role::read, bound(status));
+  host.http().route("GET", "/status", Role::read_in_scope, bound(status));
   host.http().route("POST", std::string(kCommandPath) + "*", Role::admin, bound(command));
   host.http().route("POST", kOverridePath, Role::admin, bound(override_gate));
   host.http().route("POST", "/admin/clock", Role::admin, [&](const HttpRequest& request) {

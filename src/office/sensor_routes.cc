@@ -22,12 +22,19 @@ Result<SensorsVersion> version_in_force(Runtime& runtime, Office& office) {
 }
 
 Result<HttpResponse> list(Runtime& runtime, Office& office, const HttpRequest& request) {
+  if (!request.scope.patterns.empty()) {
+    return forbidden(
+        "the rules may name series that this token does not see. Use the table sensors");
+  }
   WEIR_ASSIGN(SensorsVersion version, version_in_force(runtime, office));
   if (request.query.contains("version")) {
     WEIR_ASSIGN(version, read_version(request.parameter("version")));
   }
   WEIR_ASSIGN(const auto catalog, office.sensors().catalog(version));
   std::vector<SensorRule> rules = catalog->rules();
+  std::erase_if(rules, [&](const SensorRule& rule) {
+    return !rule.source.empty() && !request.scope.has_source(rule.source);
+  });
   std::ranges::sort(rules, {},
                     [](const SensorRule& rule) { return std::tie(rule.source, rule.pattern); });
   return HttpResponse{.content_type = "text/csv; charset=utf-8",
@@ -80,7 +87,7 @@ void mount_sensor_routes(Host& host, Office& office) {
       return response.ok() ? *std::move(response) : error_response(response.status());
     };
   };
-  host.http().route("GET", "/sensors", Role::read, bound(list));
+  host.http().route("GET", "/sensors", Role::read_in_scope, bound(list));
   host.http().route("PUT", "/admin/sensors", Role::admin, bound(import), kSensorFileBytesMax);
 }
 

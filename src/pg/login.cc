@@ -119,6 +119,7 @@ Result<TokenRecord> log_in(Socket& socket, Channel& channel, const TokenTable& t
   if (!token || (token->role != Role::read && token->role != Role::admin)) {
     return forbidden("the token '{}' lacks the read role", user);
   }
+  if (token->has_expired()) return forbidden("the token '{}' has expired", user);
   send_authentication(channel, kSaslFinal, server_final);
   send_authentication(channel, kAccepted, "");
   return *token;

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "node/access_log.h"
 #include "pg/conversation.h"
 #include "pg/login.h"
 
@@ -14,7 +15,8 @@ constexpr Duration kStallTimeout = 2min;
 
 class Server {
  public:
-  Server(const TokenTable& tokens, SqlEngine& engine) : tokens_(tokens), engine_(engine) {}
+  Server(Host& host, SqlEngine& engine)
+      : tokens_(host.tokens()), log_(host.access_log()), engine_(engine) {}
 
   Status open(const ListenOptions& options) {
     tls_ = options.tls;
@@ -39,12 +41,19 @@ class Server {
     WEIR_ASSIGN(Startup startup, read_startup(socket, channel, tls_));
     if (startup.cancel_key) return cancel(*startup.cancel_key);
     if (busy) return no_space("too many connections");
-    WEIR_ASSIGN(const TokenRecord token,
-                log_in(socket, channel, tokens_, startup.parameters["user"]));
+    Caller caller{.address = socket.peer_address(), .protocol = "postgresql"};
+    const std::string user = startup.parameters["user"];
+    const Result<TokenRecord> login = log_in(socket, channel, tokens_, user);
+    if (login.ok())
+      std::tie(caller.token, caller.scope) = std::tie(login->name, login->scope.value);
+    // psql hangs up once, to ask its user for the password.
+    if (!absl::IsUnavailable(login.status()))
+      log_.add_attempt(caller, "user " + user, login.status());
+    WEIR_ASSIGN(const TokenRecord token, login);
     socket.set_stranger(false);
     socket.set_timeout(std::max(kStallTimeout, engine_.time_limit()));
 
-    const std::unique_ptr<Session> session = engine_.open_session();
+    const std::unique_ptr<Session> session = engine_.open_session(caller);
     Variables variables(token.name);
     for (const auto& [name, value] : startup.parameters) {
       // Any database name will do: there is one.
@@ -53,7 +62,11 @@ class Server {
     variables.keep_as_defaults();
 
     const auto still_allowed = [&] {
-      return tokens_.find(token.name) == token ? ok() : forbidden("this token was revoked");
+      if (tokens_.find(token.name) == token && !token.has_expired()) return ok();
+      Status refusal =
+          forbidden("this token {}", token.has_expired() ? "has expired" : "was revoked");
+      log_.add_attempt(caller, "user " + user, refusal);
+      return refusal;
     };
     Executor executor(
         channel, *session, variables, [&] { return socket.peer_hung_up(); }, still_allowed);
@@ -82,6 +95,7 @@ class Server {
   }
 
   const TokenTable& tokens_;
+  AccessLog& log_;
   SqlEngine& engine_;
   TlsContext tls_;
   std::mutex mutex_;
@@ -98,7 +112,7 @@ void mount_postgresql(Host& host, SqlEngine& engine) {
   ListenOptions options = host.config().clients;
   options.address = host.config().pg_address;
   if (options.address.empty()) return;
-  host.on_run([options, server = std::make_shared<pg::Server>(host.tokens(), engine)] {
+  host.on_run([options, server = std::make_shared<pg::Server>(host, engine)] {
     return server->open(options);
   });
 }

@@ -135,7 +135,7 @@ Status TokenKeeper::commit_as_leader(const Change& change) {
   WEIR_TRY(save(encode_entry(Act{
       .actor = actor,
       .action = record ? "token add" : "token revoke",
-      .detail = record ? fmt::format("{} ({})", name, name_of(record->role)) : name,
+      .detail = record ? fmt::format("{} ({})", name, describe_rights(*record)) : name,
       .note = Note{std::string(kTokenPrefix) + name, kTokenVersion + tagged::encode(record)}})));
   // For a node that never sees the token. The revocation stands without it.
   if (revoked)

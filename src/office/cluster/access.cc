@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
-#include "base/wire.h"
+#include "base/tagged.h"
 #include "link/format/keys.h"
 
 namespace weir::office {
@@ -12,7 +12,7 @@ namespace {
 // Equal counts can differ after a restore. The shorter value grants less.
 template <class Value>
 auto rank_of(const Counted<Value>& entry) {
-  std::string bytes = wire::encode(entry.value);
+  std::string bytes = tagged::encode(entry.value);
   return std::tuple(entry.changes, -std::ssize(bytes), bytes);
 }
 
@@ -89,6 +89,6 @@ Access Access::revocations_since(const Access& earlier) const {
   return changes;
 }
 
-uint64_t Access::digest() const { return checksum(wire::encode(*this)); }
+uint64_t Access::digest() const { return checksum(tagged::encode(*this)); }
 
 }  // namespace weir::office

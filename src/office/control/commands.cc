@@ -233,6 +233,11 @@ class Planner {
     if (command_.token && tokens.contains(name) && tokens.at(name)) {
       return refused("there is already a token named '{}'", name);
     }
+    const TokenScope scope = command_.token ? command_.token->scope.value : TokenScope();
+    for (const std::string& source : scope.sources) {
+      if (!directory_.sources.contains(source))
+        return not_found("no source {} is enrolled", source);
+    }
     const std::vector<std::string> admins =
         absl::StrSplit(argument("other_admins"), ' ', absl::SkipEmpty());
     const auto is_revoked = [&](const std::string& admin) {
@@ -243,7 +248,7 @@ class Planner {
     }
     patch_.access.tokens[name] = next_entry(directory_.access.tokens, name, command_.token);
     if (!command_.token) return fmt::format("revoked {}", name);
-    return fmt::format("added {} with the role {}", name, name_of(command_.token->role));
+    return fmt::format("added {} with the role {}", name, describe_rights(*command_.token));
   }
 
   Result<std::string> edit_sensors() {

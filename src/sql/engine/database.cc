@@ -200,7 +200,7 @@ Result<std::string> Database::State::attempt(const WorkerRequest& request, const
                                              bool& sent) {
   if (query) finish();
   if (!request.same_sources) sources = request.sources;
-  query = Query::begin(runner->context(), world, sources);
+  query = Query::begin(runner->context(), world, sources, request.scope);
   try {
     apply_session(request);
     if (request.verb == WorkerRequest::Verb::check_zone) return "";

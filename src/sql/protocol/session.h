@@ -11,6 +11,7 @@
 #include "base/ordinal.h"
 #include "base/status.h"
 #include "base/time.h"
+#include "net/caller.h"
 #include "sql/protocol/allowance.h"
 #include "sql/protocol/batch.h"
 
@@ -107,8 +108,8 @@ class SqlEngine {
  public:
   virtual ~SqlEngine() = default;
 
-  // From any thread.
-  virtual std::unique_ptr<Session> open_session() = 0;
+  // From any thread. The session sees only the caller's scope, and logs its statements.
+  virtual std::unique_ptr<Session> open_session(Caller caller) = 0;
   virtual Duration time_limit() const = 0;
 };
 

@@ -37,6 +37,7 @@ struct WorkerRequest {
   std::string time_zone = "UTC";
   std::vector<SourceLocation> sources;
   bool same_sources = false;  // as in the last request, and so left out
+  TokenScope scope;           // `sources` has only those within it
 };
 
 struct AnswerHead {

@@ -74,7 +74,7 @@ Status check_spelling_of_zone(const HttpRequest& request) {
 
 Result<HttpResponse> respond(SqlEngine& engine, const HttpRequest& request) {
   WEIR_TRY(check_spelling_of_zone(request));
-  auto answer = std::make_shared<Answer>(Answer{.session = engine.open_session()});
+  auto answer = std::make_shared<Answer>(Answer{.session = engine.open_session(request.caller())});
   WEIR_ASSIGN(answer->format, format_of(request));
   answer->session->watch(
       [abandoned = request.abandoned] {
@@ -102,7 +102,7 @@ void mount_sql_route(HttpServer& http, SqlEngine& engine) {
     Result<HttpResponse> response = respond(engine, request);
     return response.ok() ? *std::move(response) : error_response(response.status());
   };
-  http.route("POST", "/sql", Role::read, handle, kStatementBytesMax);
+  http.route("POST", "/sql", Role::read_in_scope, handle, kStatementBytesMax);
 }
 
 }  // namespace weir

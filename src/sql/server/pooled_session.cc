@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "sql/server/logged_cursor.h"
+
 namespace weir {
 namespace {
 
@@ -12,12 +14,15 @@ constexpr size_t kReadAheadBytesMax = size_t{64} << 10;
 
 class PooledSession final : public Session {
  public:
-  PooledSession(WorkerPool& pool, CommonAllowance& common, LocateSources locate)
+  PooledSession(WorkerPool& pool, CommonAllowance& common, LocateSources locate, Caller caller,
+                AccessLog& log)
       : pool_(pool),
         common_(common),
         allowance_(common),
         rows_allowance_(common),
-        locate_(std::move(locate)) {}
+        locate_(std::move(locate)),
+        caller_(std::move(caller)),
+        log_(log) {}
 
   Status set_time_zone(const std::string& name) override;
   void watch(std::function<Status()> may_go_on, std::function<void()> hang_up) override {
@@ -34,12 +39,16 @@ class PooledSession final : public Session {
 
   WorkerRequest for_worker(WorkerRequest::Verb verb, SqlRequest request) const;
   Result<std::string> ask_worker(WorkerRequest request);
+  Locations within_scope(const Locations& all) const;
+  Result<std::unique_ptr<Cursor>> open_cursor(SqlRequest asked);
 
   WorkerPool& pool_;
   CommonAllowance& common_;
   Allowance allowance_;
   Allowance rows_allowance_;  // apart, so that a cursor's rows leave room to close it
   LocateSources locate_;
+  const Caller caller_;
+  AccessLog& log_;
   std::string time_zone_ = "UTC";
   std::function<Status()> may_go_on_ = [] { return ok(); };
   std::function<void()> hang_up_ = [] {};
@@ -54,7 +63,7 @@ class Exchange {
 
   Status begin(WorkerRequest request, const Locations& sources = {}) {
     WEIR_ASSIGN(worker_, session_.pool_.acquire(session_.may_go_on_));
-    return worker_->send(std::move(request), sources);
+    return worker_->send(std::move(request), session_.within_scope(sources));
   }
 
   // Only until an `end` or an error.
@@ -176,7 +185,17 @@ WorkerRequest PooledSession::for_worker(WorkerRequest::Verb verb, SqlRequest req
           .statement = std::move(request.statement),
           .parameters = std::move(request.parameters),
           .postgresql = std::move(request.postgresql),
-          .time_zone = time_zone_};
+          .time_zone = time_zone_,
+          .scope = caller_.scope};
+}
+
+Locations PooledSession::within_scope(const Locations& all) const {
+  if (all == nullptr || caller_.scope.sources.empty()) return all;
+  auto some = std::make_shared<std::vector<SourceLocation>>();
+  std::ranges::copy_if(*all, std::back_inserter(*some), [&](const SourceLocation& location) {
+    return caller_.scope.has_source(location.source);
+  });
+  return some;
 }
 
 Result<std::string> PooledSession::ask_worker(WorkerRequest request) {
@@ -201,6 +220,11 @@ Result<Description> PooledSession::describe(SqlRequest request) {
 }
 
 Result<std::unique_ptr<Cursor>> PooledSession::execute(SqlRequest asked) {
+  return open_logged(log_, caller_, std::move(asked),
+                     [this](SqlRequest request) { return open_cursor(std::move(request)); });
+}
+
+Result<std::unique_ptr<Cursor>> PooledSession::open_cursor(SqlRequest asked) {
   WorkerRequest request = for_worker(WorkerRequest::Verb::execute, std::move(asked));
   WEIR_ASSIGN(Located located, locate_());
   auto cursor = std::make_unique<WorkerCursor>(*this);
@@ -226,8 +250,8 @@ CommonAllowance common_allowance(size_t workers) {
 }
 
 std::unique_ptr<Session> open_pooled_session(WorkerPool& pool, CommonAllowance& common,
-                                             LocateSources locate) {
-  return std::make_unique<PooledSession>(pool, common, std::move(locate));
+                                             LocateSources locate, Caller caller, AccessLog& log) {
+  return std::make_unique<PooledSession>(pool, common, std::move(locate), std::move(caller), log);
 }
 
 }  // namespace weir

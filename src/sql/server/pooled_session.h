@@ -5,6 +5,8 @@
 
 namespace weir {
 
+class AccessLog;
+
 // The sources that a statement begins with, while the node has that list confirmed.
 struct Located {
   Locations presumed;
@@ -18,6 +20,6 @@ CommonAllowance common_allowance(size_t workers);
 
 // `pool` and `common` must outlive the session.
 std::unique_ptr<Session> open_pooled_session(WorkerPool& pool, CommonAllowance& common,
-                                             LocateSources locate);
+                                             LocateSources locate, Caller caller, AccessLog& log);
 
 }  // namespace weir

@@ -33,14 +33,16 @@ class Service final : public SqlEngine {
   Service(Host& host, Sources& sources)
       : runtime_(host.environment().runtime),
         sources_(sources),
+        access_log_(host.access_log()),
         scans_(runtime_, sources, host.peer_http()),
         pool_(worker_setup(host), host.settings().get(kWorkers)),
         common_(common_allowance(host.settings().get(kWorkers))) {}
 
   Status start() { return pool_.start(); }
 
-  std::unique_ptr<Session> open_session() override {
-    return open_pooled_session(pool_, common_, [this] { return begin_locating(); });
+  std::unique_ptr<Session> open_session(Caller caller) override {
+    return open_pooled_session(
+        pool_, common_, [this] { return begin_locating(); }, std::move(caller), access_log_);
   }
 
   Duration time_limit() const override { return pool_.time_limit(); }
@@ -72,6 +74,7 @@ class Service final : public SqlEngine {
 
   Runtime& runtime_;
   Sources& sources_;
+  AccessLog& access_log_;
   ScanService scans_;
   WorkerPool pool_;
   CommonAllowance common_;

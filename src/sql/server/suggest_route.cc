@@ -83,7 +83,7 @@ Status draft_source(Session& session, const std::string& source, std::vector<Dra
 
 Result<HttpResponse> suggest(SqlEngine& engine, const SensorHistory& history,
                              const HttpRequest& request) {
-  const std::unique_ptr<Session> session = engine.open_session();
+  const std::unique_ptr<Session> session = engine.open_session(request.caller());
   session->watch([&] { return request.check_still_wanted(); }, request.hang_up);
   const std::string only = request.parameter("source");
   Texts sources;

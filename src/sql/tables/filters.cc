@@ -245,7 +245,7 @@ Selection Filters::select(ClientContext& context, NameTable& names, SeriesId cou
   series.assign(names.matches()->begin(), std::ranges::lower_bound(*names.matches(), count));
   std::vector<Condition> others;
   for (NameMatch applied; const Condition& condition : on_series_) {
-    if (!add_to_match(*condition, applied)) others.push_back(condition);
+    if (!names.was_matched() || !add_to_match(*condition, applied)) others.push_back(condition);
   }
   keep_passing_all(context, std::move(others), names, series);
   return *std::move(selection);

@@ -37,16 +37,19 @@ Value timestamp(std::optional<int64_t> time_ns) {
 
 Value number(uint64_t value) { return Value::BIGINT(static_cast<int64_t>(value)); }
 
-void add_chain(Query&, RemoteSnapshot& snapshot, std::vector<Row>& rows) {
+void add_chain(Query& query, RemoteSnapshot& snapshot, std::vector<Row>& rows) {
   const PinReply& facts = snapshot.facts();
   const SourceStatus& status = facts.status;
   const std::optional<int64_t> through_ns = status.shown_through_ns();
+  const auto count = [&](SeriesId series) {
+    return query.scope().patterns.empty() ? number(series) : Value();
+  };
   rows.push_back({snapshot.source(), status.state, number(facts.position.value),
                   number(std::max(status.newest, facts.position).value), timestamp(through_ns),
                   through_ns ? Value::BIGINT(*through_ns) : Value(),
                   status.lag_s ? Value::DOUBLE(*status.lag_s) : Value(),
                   status.lag_basis.empty() ? Value() : Value(status.lag_basis),
-                  number(facts.series_count - facts.absent_count), number(facts.registered),
+                  count(facts.series_count - facts.absent_count), count(facts.registered),
                   number(facts.breaks.size()), number(facts.erasure), number(facts.history)});
 }
 
@@ -66,6 +69,7 @@ void add_events(const std::string& source, const std::vector<AuditEvent>& events
 }
 
 void add_audit(Query& query, RemoteSnapshot& snapshot, std::vector<Row>& rows) {
+  if (!query.scope().patterns.empty()) return;  // an act's detail may name any series
   add_events(snapshot.source(), query.take(snapshot.audit()), rows);
 }
 

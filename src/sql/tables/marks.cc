@@ -116,7 +116,8 @@ Result<Mark> next_after(Query& query, const Value& text, const Value& rows_max) 
   if (text.IsNull() || rows_max.IsNull()) return invalid("an argument is NULL");
   if (rows_max.GetValue<int64_t>() < 1) return invalid("rows must be at least 1");
   const auto rows = rows_max.GetValue<uint64_t>();
-  WEIR_ASSIGN(const Mark since, parse_since(text.ToString()));
+  WEIR_ASSIGN(const Mark given, parse_since(text.ToString()));
+  const Mark since = given.within(query.scope());
   for (const auto& [source, entry] : since.entries) WEIR_TRY(query.location_of(source).status());
   Mark mark = take_mark(query);
   const std::vector<SourceView*> views = query.pin(query.source_names());
@@ -187,6 +188,12 @@ void read_row(ClientContext&, TableFunctionInput& input, DataChunk& output) {
 }
 
 }  // namespace
+
+Mark Mark::within(const TokenScope& scope) const {
+  Mark mark = *this;
+  std::erase_if(mark.entries, [&](const auto& entry) { return !scope.has_source(entry.first); });
+  return mark;
+}
 
 Result<Mark> parse_mark(const std::string& text) {
   const std::string body = text.substr(0, text.rfind('/'));

@@ -1,6 +1,7 @@
 // A mark's text, and what it stands for (docs/use/marks.md).
 #pragma once
 
+#include "net/caller.h"
 #include "query/delivery.h"
 #include "query/sensors/sensor_edit.h"
 
@@ -22,6 +23,9 @@ struct MarkEntry {
 struct Mark {
   std::map<std::string, MarkEntry> entries;  // by source
   SensorsVersion sensors = kNoSensors;
+
+  // A token may be given a mark that was taken with a wider one.
+  Mark within(const TokenScope& scope) const;
 };
 
 Result<Mark> parse_mark(const std::string& text);

@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "base/hash.h"
+#include "base/series_pattern.h"
 #include "span/series_key.h"
 #include "sql/tables/volatility.h"
 #include "store/common/gallop.h"
@@ -57,11 +58,14 @@ size_t NameTable::memory_bytes() const {
   // Three names; then a measurement, a list entry, and a name and a value for some four tags.
   constexpr size_t kNameBytes = 3 * sizeof(string_t);
   constexpr size_t kSplitBytes = 10 * sizeof(string_t) + sizeof(uint64_t);
-  return text_bytes_ + keys_.capacity() * kNameBytes + tags_capacity_ * kSplitBytes;
+  size_t bytes = text_bytes_ + keys_.capacity() * kNameBytes + tags_capacity_ * kSplitBytes;
+  for (const auto& [patterns, table] : by_patterns_) bytes += table->memory_bytes();
+  return bytes;
 }
 
 Status NameTable::extend(Names names) {
   matches_ = std::move(names.matches);
+  if (!names.bytes.empty()) by_patterns_.clear();
   text_bytes_ += names.bytes.size();
   ByteReader in(names.bytes.empty() ? std::string_view()
                                     : storage_.emplace_back(std::move(names.bytes)));
@@ -73,6 +77,25 @@ Status NameTable::extend(Names names) {
     fields_.push_back(text_of(name.field));
   }
   return matches_ && matches_->size() != size() ? corrupt("series names are missing") : ok();
+}
+
+std::shared_ptr<NameTable> NameTable::within(const std::vector<std::string>& patterns) {
+  const std::scoped_lock lock(mutex_);
+  std::shared_ptr<NameTable>& table = by_patterns_[patterns];
+  if (table) return table;
+  Names names{.matches = std::vector<SeriesId>()};
+  for (SeriesId row = 0; row < size(); ++row) {
+    const SeriesView name{view_of(dbs_[row]), view_of(keys_[row]), view_of(fields_[row])};
+    const std::string text = fmt::format("{} {}", name.key, name.field);
+    const auto fits = [&](const std::string& pattern) { return pattern_matches(pattern, text); };
+    if (std::ranges::none_of(patterns, fits)) continue;
+    names.matches->push_back(matches_ ? (*matches_)[row] : row);
+    append_name(names.bytes, name);
+  }
+  table = std::make_shared<NameTable>(source_.ToString(), catalog_id_);
+  table->was_matched_ = was_matched();
+  WEIR_CHECK(table->extend(std::move(names)).ok());
+  return table;
 }
 
 Numbering NameTable::numbering() const {

@@ -47,6 +47,11 @@ class NameTable {
   // The series that it holds, unless it holds all.
   const std::optional<std::vector<SeriesId>>& matches() const { return matches_; }
 
+  // Whether a replica chose those, by the scan's NameMatch.
+  bool was_matched() const { return matches_ && was_matched_; }
+  // A table of those of its series that one of the patterns matches.
+  std::shared_ptr<NameTable> within(const std::vector<std::string>& patterns);
+
   // Matches go into a table of their own.
   Status extend(Names names);
 
@@ -75,6 +80,7 @@ class NameTable {
   const duckdb::Value source_;
   const uint64_t catalog_id_;
   std::optional<std::vector<SeriesId>> matches_;
+  bool was_matched_ = true;
   size_t text_bytes_ = 0;
   std::deque<std::string> storage_;
   Texts dbs_;
@@ -83,6 +89,7 @@ class NameTable {
 
   std::mutex mutex_;
   std::deque<SeriesSearch> searches_;
+  std::map<std::vector<std::string>, std::shared_ptr<NameTable>> by_patterns_;
   Texts measurements_;
   std::vector<uint64_t> tag_signs_;  // for each series, a few bits for each of its tags' values
   duckdb::unique_ptr<duckdb::Vector> tags_;

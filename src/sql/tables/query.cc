@@ -36,8 +36,9 @@ SeriesId NamedView::series_count() const {
 }
 
 duckdb::shared_ptr<Query> Query::begin(duckdb::ClientContext& context, World& world,
-                                       const std::vector<SourceLocation>& sources) {
-  return context.registered_state->GetOrCreate<Query>(kStateName, world, sources);
+                                       const std::vector<SourceLocation>& sources,
+                                       const TokenScope& scope) {
+  return context.registered_state->GetOrCreate<Query>(kStateName, world, sources, scope);
 }
 
 void Query::end(duckdb::ClientContext& context) { context.registered_state->Remove(kStateName); }
@@ -48,8 +49,8 @@ Query& Query::of(duckdb::ClientContext& context) {
   return *query;
 }
 
-Query::Query(World& world, const std::vector<SourceLocation>& sources)
-    : world_(world), sources_(sources) {}
+Query::Query(World& world, const std::vector<SourceLocation>& sources, TokenScope scope)
+    : world_(world), sources_(sources), scope_(std::move(scope)) {}
 
 Query::~Query() {
   world_.links.release_together([&] { views_.clear(); });
@@ -166,6 +167,16 @@ std::vector<SourceView*> Query::pin(const std::vector<std::string>& sources) {
 }
 
 std::vector<NamedView> Query::open(const std::vector<std::string>& sources, const Needs& needs) {
+  if (scope_.patterns.empty()) return open_whole(sources, needs);
+  // To foresee a scan is to try its conditions on all names, and an error would quote one.
+  const auto no_early_scan = [](NameTable*) { return std::nullopt; };
+  std::vector<NamedView> views = open_whole(sources, {needs.match, no_early_scan, needs.now_ns});
+  for (NamedView& view : views) view.names = view.names->within(scope_.patterns);
+  return views;
+}
+
+std::vector<NamedView> Query::open_whole(const std::vector<std::string>& sources,
+                                         const Needs& needs) {
   const std::scoped_lock lock(pin_mutex_);
   PinsRequest unpinned{.common = {.names = NamesWanted{needs.match},
                                   .early_scan = needs.early_scan(nullptr),
@@ -210,6 +221,7 @@ std::vector<NamedView> Query::open(const std::vector<std::string>& sources, cons
 }
 
 std::vector<AuditEvent> Query::office_audit() {
+  if (!scope_.is_whole()) return {};
   return take(world_.links.ask<std::vector<AuditEvent>>(world_.setup.own_url, AuditRequest{},
                                                         kAuditPatience));
 }

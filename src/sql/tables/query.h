@@ -51,13 +51,15 @@ struct NamedView {
 class Query final : public duckdb::ClientContextState {
  public:
   static duckdb::shared_ptr<Query> begin(duckdb::ClientContext& context, World& world,
-                                         const std::vector<SourceLocation>& sources);
+                                         const std::vector<SourceLocation>& sources,
+                                         const TokenScope& scope);
   static void end(duckdb::ClientContext& context);
   static Query& of(duckdb::ClientContext& context);
-  Query(World& world, const std::vector<SourceLocation>& sources);
+  Query(World& world, const std::vector<SourceLocation>& sources, TokenScope scope);
   ~Query() override;
 
   std::vector<std::string> source_names() const;
+  const TokenScope& scope() const { return scope_; }
   SensorsVersion sensors() const;
   // For a source that a mark names.
   Result<const SourceLocation*> location_of(const std::string& source) const;
@@ -65,6 +67,7 @@ class Query final : public duckdb::ClientContextState {
   Result<uint64_t> history_at(const SourceLocation& location, Position position);
   // Pins, side by side, those that the statement has not read yet.
   std::vector<SourceView*> pin(const std::vector<std::string>& sources);
+  // The only way to a source's series. The views have no name outside the scope.
   std::vector<NamedView> open(const std::vector<std::string>& sources, const Needs& needs);
   std::vector<AuditEvent> office_audit();
   // Runs `task` for each index below `count`, and fails if one of them does.
@@ -96,11 +99,13 @@ class Query final : public duckdb::ClientContextState {
   duckdb::unique_ptr<duckdb::GlobalTableFunctionState> opened_scan;
 
  private:
+  std::vector<NamedView> open_whole(const std::vector<std::string>& sources, const Needs& needs);
   void pin_all(PinsRequest wanted);
   Result<NamedView> open_one(Names names, SourceView& view);
 
   World& world_;
   const std::vector<SourceLocation>& sources_;
+  const TokenScope scope_;
   std::mutex pin_mutex_;
   std::map<std::string, SourceView> views_;
   std::atomic<size_t> pinned_ = 0;

@@ -143,7 +143,8 @@ void ask_ahead_if_small(SharedScan& shared, size_t threads) {
 std::vector<std::string> sources_to_read(ClientContext& context, const ScanUse& use,
                                          const Filters& filters) {
   Query& query = Query::of(context);
-  const auto named_by = [&](const Mark& mark) {
+  const auto named_by = [&](const Mark& given) {
+    const Mark mark = given.within(query.scope());
     const auto names = std::views::keys(mark.entries);
     std::vector<std::string> marked = filters.select_sources(context, {names.begin(), names.end()});
     for (const std::string& source : marked) query.take(query.location_of(source));
