@@ -61,6 +61,7 @@ std::vector<std::string> requests() {
                                  .lease = 1min,
                                  .names = names,
                                  .early_scan = ScanRequest{.kind = kind, .wanted_cells = 1}});
+    made.emplace_back(PinsRequest{std::get<PinRequest>(made.back()), {{"s01"}, {"s02"}}});
   }
   ScanRequest by_name{.as_of = Position{5}, .selection = {{0}}, .names = ""};
   append_name(*by_name.names, site().snapshot->catalog().name(1));
@@ -96,6 +97,8 @@ const Target kScanRequest("scan_request", requests, [](std::string_view input) {
         // A short lease would only cut the connection.
         if constexpr (std::is_same_v<Request, PinRequest>) {
           each.lease = 1h;
+        } else if constexpr (std::is_same_v<Request, PinsRequest>) {
+          each.common.lease = 1min;  // nothing releases these
         } else {
           each.lease = kLease;
         }
