@@ -4,7 +4,7 @@ PYTHON = /usr/bin/python3
 PYTEST = $(PYTHON) -m pytest -q --dist loadfile -n $$(( (3 * $(JOBS) + 7) / 8 ))
 QUICK_TESTS = main_job plant_writes sql_examples billing load_manual postgresql status_command
 
-.PHONY: build demo package quick test lint format sanitize clean
+.PHONY: build demo package unit quick test lint format sanitize clean
 
 build:
 	@tools/install build
@@ -18,19 +18,18 @@ package: build
 	@tools/install package
 	tools/package build/release/weir dist
 
-quick:
+unit:
 	@tools/install build test
 	@cmake --preset release >/dev/null
 	@cmake --build build/release -j $(JOBS)
 	ctest --test-dir build/release -j $(JOBS) --output-on-failure
+
+quick: unit
 	$(PYTEST) $(QUICK_TESTS:%=tests/test_%.py)
 
-test:
-	@tools/install build test package
-	@cmake --preset release >/dev/null
-	@cmake --build build/release -j $(JOBS)
+test: unit
+	@tools/install package
 	JOBS=$(JOBS) tools/build-released
-	ctest --test-dir build/release -j $(JOBS) --output-on-failure
 	$(PYTEST) --durations 15
 
 lint:
