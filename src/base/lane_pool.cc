@@ -2,19 +2,24 @@
 
 #include <pthread.h>
 
+#include "base/log.h"
+
 namespace weir {
 namespace {
 
 // A tick that gives hundreds of lanes a few microseconds of work each then starts no thread.
 constexpr Duration kWaitMax = 500us;
+// With this many threads, more mostly mean that each waits longer for a processor.
+constexpr size_t kCrowdThreads = 256;
+constexpr Duration kWaitInCrowdMax = 50ms;
 
 // So that a profile shows which lane took the time.
 void name_own_thread(const std::string& name) {
   constexpr size_t kThreadNameMax = 15;
   thread_local std::string own;
-  if (own == name) return;
-  own = name;
-  pthread_setname_np(pthread_self(), name.substr(0, kThreadNameMax).c_str());
+  if (name.compare(0, kThreadNameMax, own) == 0) return;
+  own = name.substr(0, kThreadNameMax);
+  pthread_setname_np(pthread_self(), own.c_str());
 }
 
 }  // namespace
@@ -65,6 +70,7 @@ void LanePool::manage() {
         longest = &crew.waiting;
       }
     }
+    const Duration wait_max = workers_.size() < kCrowdThreads ? kWaitMax : kWaitInCrowdMax;
     if (!retired_.empty()) {
       const std::shared_ptr<Worker> worker = std::move(retired_.back());
       retired_.pop_back();
@@ -75,8 +81,8 @@ void LanePool::manage() {
     } else if (longest == nullptr) {
       manager_woken_.wait(lock);
     } else if (const Duration waited = monotonic_now() - longest->front().since;
-               waited < kWaitMax) {
-      manager_woken_.wait_for(lock, kWaitMax - waited);
+               waited < wait_max) {
+      manager_woken_.wait_for(lock, wait_max - waited);
     } else {
       const auto lane = longest->front().lane;
       longest->pop_front();
@@ -90,8 +96,16 @@ void LanePool::start_worker(Lanes::iterator lane, Lock& lock) {
   worker->lane = lane;
   const Priority priority = lane->first.priority;
   lock.unlock();
-  worker->thread = std::thread(&LanePool::work, this, worker, priority);
-  lock.lock();
+  try {
+    worker->thread = std::thread(&LanePool::work, this, worker, priority);
+    lock.lock();
+  } catch (const std::system_error& error) {
+    log::warning("cannot start a thread: {}", error.what());
+    std::this_thread::sleep_for(1s);
+    lock.lock();
+    workers_.remove(worker);
+    crews_[priority].waiting.push_front({lane, monotonic_now()});
+  }
 }
 
 void LanePool::work(const std::shared_ptr<Worker>& worker, Priority priority) {

@@ -36,7 +36,7 @@ std::vector<std::string> http_requests() {
 
 HttpResponse answer(HttpConnection& connection, const HttpRequest& request) {
   const auto may_grow_to = [](size_t size) { return size < 1 << 20 ? ok() : too_large("a body"); };
-  if (!request.header("upgrade").empty()) return {.upgrade = [](Socket&) {}};
+  if (!request.header("upgrade").empty()) return {.upgrade = [](Socket&) { return OnInput(); }};
   const Result<std::string> body = connection.read_body(may_grow_to);
   if (!body.ok()) return error_response(body.status());
   gunzip(*body, may_grow_to).IgnoreError();

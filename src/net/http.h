@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "base/time.h"
 #include "net/caller.h"
+#include "net/on_input.h"
 
 namespace weir {
 
@@ -66,7 +67,7 @@ struct HttpResponse {
   // closing chunk, so that no client mistakes a part for the whole.
   std::function<Status(const BodySink&)> stream;
   // If set, the status is 101 and this takes the connection over.
-  std::function<void(Socket&)> upgrade;
+  std::function<OnInput(Socket&)> upgrade;
   std::string reason;  // in the status line, if not the usual words
 };
 

@@ -106,6 +106,7 @@ struct HttpConnection::State {
     return socket.write("0\r\n\r\n");
   }
 
+  OnInput upgraded;
   bool body_consumed = false;
   bool answered_before = false;
   Duration head_arrived_at{};
@@ -154,6 +155,9 @@ Result<HttpRequest> HttpConnection::read_head() {
   return request;
 }
 
+const OnInput& HttpConnection::upgraded() const { return state_->upgraded; }
+bool HttpConnection::has_read_ahead() const { return state_->unparsed.size() > 0; }
+
 Duration HttpConnection::arrival_of_body() const {
   return state_->head_arrived_at + state_->socket.take_peers_time();
 }
@@ -180,7 +184,7 @@ bool HttpConnection::respond(HttpResponse response) {
     response.status = 101;
     response.headers = {{"Connection", "Upgrade"}, {"Upgrade", std::string(kPeerProtocol)}};
     // The client waits for this answer, so nothing of the next protocol is in `unparsed`.
-    if (socket.write(head_of(response, "", true)).ok()) response.upgrade(socket);
+    if (socket.write(head_of(response, "", true)).ok()) state_->upgraded = response.upgrade(socket);
     return false;
   }
 

@@ -22,6 +22,10 @@ class HttpConnection {
   Duration arrival_of_body() const;
   // Returns whether another request may follow.
   bool respond(HttpResponse response);
+  // What the response's `upgrade` has given, if it had one.
+  const OnInput& upgraded() const;
+  // Whether some of the next request has been taken from the socket.
+  bool has_read_ahead() const;
 
  private:
   struct State;

@@ -185,34 +185,50 @@ struct HttpServer::State {
     }
   }
 
-  void converse(Socket& socket, bool busy) {
+  // What lasts from one request of a connection to the next.
+  struct Visit {
+    bool busy = false;
+    std::string address;
+    std::string logged_in;
+  };
+
+  // Returns whether another request may follow.
+  bool serve_request(Socket& socket, HttpConnection& connection, Visit& visit) {
+    auto& [busy, address, logged_in] = visit;
+    Result<HttpRequest> request = connection.read_head();
+    if (absl::IsUnavailable(request.status())) return false;
+    if (!request.ok() || busy) {
+      HttpResponse refusal =
+          error_response(busy ? unavailable("too many connections") : request.status());
+      refusal.headers["Connection"] = "close";
+      connection.respond(std::move(refusal));
+      return false;
+    }
+    request->address = address;
+    HttpResponse response = answer(socket, connection, *request, logged_in);
+    if (response.status == 401 || response.status == 403) {
+      observe_attempt(*request, status_of(response));
+    }
+    for (const auto& [name, value] : added_headers) response.headers[name] = value();
+    return connection.respond(std::move(response));
+  }
+
+  OnInput greet(Socket& socket, bool busy) {
     socket.set_timeout(kStrangerTimeout);
-    socket.set_stranger(true);
     const Duration greeted_at = socket.last_activity().received_at;
     if (const Status secured = tls ? socket.accept_tls(tls) : ok(); !secured.ok()) {
-      return log::debug("{}", message_of(secured));
+      log::debug("{}", message_of(secured));
+      return {};
     }
-    HttpConnection connection(socket, tls ? monotonic_now() - greeted_at : Duration{});
-    const std::string address = socket.peer_address();
-    std::string logged_in;
-    for (bool more = true; more;) {
-      Result<HttpRequest> request = connection.read_head();
-      if (absl::IsUnavailable(request.status())) return;
-      if (!request.ok() || busy) {
-        HttpResponse refusal =
-            error_response(busy ? unavailable("too many connections") : request.status());
-        refusal.headers["Connection"] = "close";
-        connection.respond(std::move(refusal));
-        return;
+    const auto connection =
+        std::make_shared<HttpConnection>(socket, tls ? monotonic_now() - greeted_at : Duration{});
+    return [this, &socket, connection, visit = Visit{busy, socket.peer_address()}]() mutable {
+      if (connection->upgraded()) return connection->upgraded()();
+      while (serve_request(socket, *connection, visit)) {
+        if (!connection->has_read_ahead()) return true;
       }
-      request->address = address;
-      HttpResponse response = answer(socket, connection, *request, logged_in);
-      if (response.status == 401 || response.status == 403) {
-        observe_attempt(*request, status_of(response));
-      }
-      for (const auto& [name, value] : added_headers) response.headers[name] = value();
-      more = connection.respond(std::move(response));
-    }
+      return connection->upgraded() != nullptr;
+    };
   }
 };
 
@@ -254,8 +270,8 @@ Result<uint16_t> HttpServer::serve(const ListenOptions& options) {
   state->tls = options.tls;
   WEIR_ASSIGN(state->listener,
               Listener::open(
-                  options, [state](Socket& socket) { state->converse(socket, false); },
-                  [state](Socket& socket) { state->converse(socket, true); }));
+                  options, [state](Socket& socket) { return state->greet(socket, false); },
+                  [state](Socket& socket) { return state->greet(socket, true); }));
   return state->listener->port();
 }
 

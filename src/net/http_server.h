@@ -18,7 +18,7 @@ struct Principal {
 // Who holds this secret, if anyone. Called from many threads.
 using Authenticator = std::function<std::optional<Principal>(const std::string& token)>;
 
-// Each connection has a thread, so a handler may block, and must be thread-safe. The token comes
+// Each request has a thread, so a handler may block, and must be thread-safe. The token comes
 // from `Authorization: Token`, `Bearer` or `Basic` (the password), or from the parameter `p`.
 class HttpServer {
  public:

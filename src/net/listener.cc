@@ -1,15 +1,19 @@
 #include "net/listener.h"
 
+#include <fcntl.h>
 #include <netdb.h>
 #include <pthread.h>
+#include <sys/epoll.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <condition_variable>
+#include <array>
 #include <list>
 #include <mutex>
+#include <span>
 #include <thread>
 
+#include "base/lane_pool.h"
 #include "base/log.h"
 #include "net/address.h"
 
@@ -17,6 +21,10 @@ namespace weir {
 namespace {
 
 constexpr size_t kRefusalsMax = 16;
+constexpr size_t kAcceptsAtOnce = 256;
+constexpr size_t kLingeringMax = 64;
+constexpr Duration kLinger = 250ms;
+constexpr Duration kSweepEvery = 1s;
 
 }  // namespace
 
@@ -37,37 +45,60 @@ Result<int> listen_on(const std::string& host_and_port) {
 }
 
 struct Listener::State {
+  struct Connection {
+    // A thread's name ends before the number.
+    explicit Connection(int accepted)
+        : descriptor(accepted),
+          socket(accepted),
+          lane(fmt::format("{:15}{}", "connection", accepted)) {}
+
+    const int descriptor;
+    Socket socket;
+    const Lane lane;
+    std::list<Connection>::iterator place;
+    OnInput on_input;
+    bool has_place = true;  // one of the `connections_max`
+    bool is_watched = false;
+    std::atomic<Duration> idle_until = Duration::max();
+  };
+
   int descriptor;
   size_t connections_max;
   Handler serve;
   Handler refuse;
-  std::thread acceptor;
+  const int poller = epoll_create1(EPOLL_CLOEXEC);
+  std::thread watcher;
   std::mutex mutex;
-  std::condition_variable one_closed;
-  struct Connection {
-    explicit Connection(int descriptor) : socket(descriptor) {}
-    Socket socket;
-    bool has_place = true;  // one of the `connections_max`
-  };
   std::list<Connection> connections;  // oldest first
+  size_t places_taken = 0;
+  std::atomic<size_t> attended = 0;  // those that have a thread, or wait for one
+  std::atomic<bool> closing = false;
+  LanePool threads;
 
-  void accept_until_shut_down() {
-    while (true) {
-      const int accepted = ::accept4(descriptor, nullptr, nullptr, SOCK_CLOEXEC);
-      if (accepted >= 0) {
-        admit(accepted);
-      } else if (errno == EINVAL) {
-        return;
-      } else {
-        std::this_thread::sleep_for(10ms);  // out of descriptors, perhaps
+  void watch() {
+    pthread_setname_np(pthread_self(), "listener");
+    std::array<epoll_event, 256> events{{{.events = EPOLLIN}}};
+    epoll_ctl(poller, EPOLL_CTL_ADD, descriptor, events.data());
+    for (Duration swept_at{};;) {
+      const int count = epoll_wait(poller, events.data(), events.size(), kSweepEvery / 1ms);
+      for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+        auto* connection = static_cast<Connection*>(event.data.ptr);
+        connection == nullptr ? accept() : attend(*connection, nullptr);
       }
+      if (!closing && monotonic_now() - swept_at < kSweepEvery) continue;
+      swept_at = monotonic_now();
+      const std::lock_guard lock(mutex);
+      for (Connection& connection : connections) {
+        if (closing || connection.idle_until.load() < swept_at) connection.socket.shut_down();
+      }
+      if (closing && connections.empty()) return;
     }
   }
 
   // If all places are taken, the oldest stranger loses its own.
   bool find_place() {
-    if (std::cmp_less(std::ranges::count_if(connections, &Connection::has_place),
-                      connections_max)) {
+    if (places_taken < connections_max) {
+      ++places_taken;
       return true;
     }
     const auto stranger = std::ranges::find_if(connections, [](const Connection& connection) {
@@ -79,56 +110,100 @@ struct Listener::State {
     return true;
   }
 
+  void accept() {
+    for (size_t count = 0; count < kAcceptsAtOnce; ++count) {
+      const int accepted = ::accept4(descriptor, nullptr, nullptr, SOCK_CLOEXEC);
+      // Out of descriptors, perhaps, or closing.
+      if (accepted < 0) return std::this_thread::sleep_for(errno == EAGAIN ? 0ms : 1ms);
+      admit(accepted);
+    }
+  }
+
   void admit(int accepted) {
     const std::lock_guard lock(mutex);
     const bool has_place = find_place();
     const auto connection = connections.emplace(connections.end(), accepted);
+    connection->place = connection;
     connection->has_place = has_place;
+    connection->socket.set_stranger(true);
     if (!has_place && connections.size() > connections_max + kRefusalsMax) {
       return connections.pop_back();
     }
-    const Handler& handler = has_place ? serve : refuse;
+    attend(*connection, has_place ? &serve : &refuse);
+  }
+
+  // `handler` is given for a new connection.
+  void attend(Connection& connection, const Handler* handler) {
+    connection.idle_until.exchange(Duration::max());  // reads what the last thread has left
+    ++attended;
+    threads.run(connection.lane, [this, &connection, handler] {
+      const bool stays_open = converse(connection, handler);
+      --attended;
+      if (!stays_open || !park(connection)) close(connection);
+    });
+  }
+
+  bool converse(Connection& connection, const Handler* handler) const {
     try {
-      std::thread([this, connection, &handler] { attend(connection, handler); }).detach();
-    } catch (const std::system_error& error) {
-      log::warning("cannot start a thread for a connection: {}", error.what());
-      connections.pop_back();
+      if (handler != nullptr) connection.on_input = (*handler)(connection.socket);
+      if (!connection.on_input) return false;
+      for (bool has_input = handler == nullptr; has_input || sends_more_soon(connection.socket);
+           has_input = false) {
+        if (!connection.on_input()) return false;
+      }
+      return true;
+    } catch (const std::exception& error) {
+      log::error("closing a connection: {}", error.what());
+      return false;
     }
   }
 
-  void attend(std::list<Connection>::iterator connection, const Handler& handler) {
-    pthread_setname_np(pthread_self(), "connection");
-    try {
-      handler(connection->socket);
-    } catch (const std::exception& error) {
-      log::error("closing a connection: {}", error.what());
-    }
+  // A busy client keeps its thread, which saves a wake-up for each request. A crowd takes turns.
+  bool sends_more_soon(const Socket& socket) const {
+    return attended <= kLingeringMax ? socket.has_input_within(kLinger)
+                                     : socket.has_buffered_input();
+  }
+
+  // Another thread may have the connection before this returns.
+  bool park(Connection& connection) const {
+    const int change = std::exchange(connection.is_watched, true) ? EPOLL_CTL_MOD : EPOLL_CTL_ADD;
+    const int watched = connection.descriptor;
+    const Duration timeout = connection.socket.timeout();
+    connection.idle_until = timeout > 0s ? monotonic_now() + timeout : Duration::max();
+    epoll_event event{.events = EPOLLIN | EPOLLONESHOT, .data = {.ptr = &connection}};
+    return epoll_ctl(poller, change, watched, &event) == 0;
+  }
+
+  void close(Connection& connection) {
+    connection.on_input = nullptr;
+    // A SQL worker that is starting has a copy of the descriptor, which would keep it in the
+    // poller.
+    if (connection.is_watched) epoll_ctl(poller, EPOLL_CTL_DEL, connection.descriptor, nullptr);
     const std::lock_guard lock(mutex);
-    connections.erase(connection);
-    one_closed.notify_all();
+    places_taken -= connection.has_place ? 1 : 0;
+    connections.erase(connection.place);
   }
 };
 
 Result<std::unique_ptr<Listener>> Listener::open(const ListenOptions& options, Handler serve,
                                                  Handler refuse) {
-  auto state = std::make_unique<State>();
-  WEIR_ASSIGN(state->descriptor, listen_on(options.address));
-  state->connections_max = options.connections_max;
-  state->serve = std::move(serve);
-  state->refuse = std::move(refuse);
-  state->acceptor = std::thread(&State::accept_until_shut_down, state.get());
+  WEIR_ASSIGN(const int descriptor, listen_on(options.address));
+  ::fcntl(descriptor, F_SETFL, O_NONBLOCK);
+  std::unique_ptr<State> state(
+      new State{descriptor, options.connections_max, std::move(serve), std::move(refuse)});
+  WEIR_CHECK(state->poller >= 0);
+  state->watcher = std::thread(&State::watch, state.get());
   return std::unique_ptr<Listener>(new Listener(std::move(state)));
 }
 
 Listener::Listener(std::unique_ptr<State> state) : state_(std::move(state)) {}
 
 Listener::~Listener() {
+  state_->closing = true;
   ::shutdown(state_->descriptor, SHUT_RDWR);
-  state_->acceptor.join();
-  ::close(state_->descriptor);
-  std::unique_lock lock(state_->mutex);
-  for (State::Connection& connection : state_->connections) connection.socket.shut_down();
-  state_->one_closed.wait(lock, [&] { return state_->connections.empty(); });
+  state_->watcher.join();
+  state_->threads.stop();
+  for (const int descriptor : {state_->descriptor, state_->poller}) ::close(descriptor);
 }
 
 uint16_t Listener::port() const {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "net/on_input.h"
 #include "net/socket.h"
 
 namespace weir {
@@ -17,10 +18,12 @@ struct ListenOptions {
   size_t connections_max = 1024;
 };
 
-// Accepts connections, and gives each a thread. Destroying it closes them and waits for those.
+// Accepts connections. Each has a thread only while it is being served, and for a moment after.
+// Destroying it closes them and waits for those.
 class Listener {
  public:
-  using Handler = std::function<void(Socket&)>;
+  // Gives what to do when the peer sends more. One that is silent for the socket's timeout is cut.
+  using Handler = std::function<OnInput(Socket&)>;
 
   // Past `connections_max`, a new connection takes the place of the oldest stranger. If there is
   // none, the next few go to `refuse`, which should say why and return soon. Any more are closed.

@@ -35,6 +35,7 @@ class Socket {
 
   // How long one read or write may make no progress. Zero waits for ever.
   void set_timeout(Duration timeout);
+  Duration timeout() const { return timeout_; }
 
   // Returns once there is something to read, and takes nothing.
   Status await_input();

@@ -28,7 +28,10 @@ TcpTransport::TcpTransport(NodeName self, Runtime& runtime, HttpServer& server,
     if (request.parameter("to") != self_) return error_response(refused("this is {}", self_));
     const Caller caller{request.parameter("from"), request.parameter("process"),
                         request.parameter("channel"), request.parameter("paced") == "true"};
-    return HttpResponse{.upgrade = [this, caller](Socket& socket) { receive(socket, caller); }};
+    return HttpResponse{.upgrade = [this, caller](Socket& socket) {
+      receive(socket, caller);
+      return OnInput();
+    }};
   });
   server.route("GET", "/process", Role::admin, [this](const HttpRequest& request) {
     if (request.parameter("to") != self_) return error_response(refused("this is {}", self_));

@@ -132,6 +132,7 @@ TEST(TcpTransport, APeerOfTheFirstReleaseRaisesAnAlarmAndIsSentNothing) {
     for (char next = 0; !head.ends_with("\r\n\r\n") && socket.read(&next, 1).ok();) head += next;
     socket.write("HTTP/1.1 101 Switching Protocols\r\nUpgrade: weir/1\r\n\r\n").IgnoreError();
     if (read_peer_message(socket).ok()) got_a_message = true;
+    return OnInput();
   };
   auto old = Listener::open({.address = "127.0.0.1:0"}, serve, serve).value();
   Station a("a");

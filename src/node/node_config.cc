@@ -15,7 +15,7 @@ const Text kData{"node.data", "", "The folder for this node's data."};
 const Text kListen{"node.listen", "", "HOST:PORT for clients."};
 const Text kPeerListen{"node.peer_listen", "", "HOST:PORT for the other nodes of this cluster."};
 const Text kPgListen{"node.pg_listen", "", "HOST:PORT for PostgreSQL clients. Empty for none."};
-const Setting<uint64_t> kConnectionsMax{"node.connections_max", "1024",
+const Setting<uint64_t> kConnectionsMax{"node.connections_max", "4096",
                                         "Connections on each client port. More are refused."};
 const Text kPeerUrl{"peers.*.url", "", "The URL of a node's peer port."};
 const Text kPeerHttp{"peers.*.http", "", "The URL of a node's client port."};

@@ -21,22 +21,22 @@ class Server {
   Status open(const ListenOptions& options) {
     tls_ = options.tls;
     WEIR_ASSIGN(listener_, Listener::open(
-                               options, [this](Socket& socket) { attend(socket, false); },
-                               [this](Socket& socket) { attend(socket, true); }));
+                               options, [this](Socket& socket) { return attend(socket, false); },
+                               [this](Socket& socket) { return attend(socket, true); }));
     return ok();
   }
 
  private:
-  void attend(Socket& socket, bool busy) {
+  OnInput attend(Socket& socket, bool busy) {
     Channel channel(socket);
     if (const Status ended = serve(socket, channel, busy); !ended.ok()) {
       channel.send_error(ended, "FATAL");
       if (channel.flush().ok()) socket.linger(1s);
     }
+    return {};
   }
 
   Status serve(Socket& socket, Channel& channel, bool busy) {
-    socket.set_stranger(true);
     socket.set_timeout(kLoginTimeout);
     WEIR_ASSIGN(Startup startup, read_startup(socket, channel, tls_));
     if (startup.cancel_key) return cancel(*startup.cancel_key);

@@ -1,7 +1,5 @@
 #include "query/remote/scan_service.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 #include <thread>
 
@@ -19,6 +17,7 @@
 namespace weir {
 namespace {
 
+constexpr Duration kIdleAfter = 3s;  // a connection then gives up its threads
 constexpr Duration kAnswerWithoutLeaseMax = 1min;
 constexpr Duration kSensorsWaitMax = 500ms;  // half of a worker's patience
 // A worker takes about 50 ms to fetch and split this many names, which later statements repay.
@@ -112,31 +111,35 @@ ScanService::ScanService(Runtime& runtime, Sources& sources, HttpServer& peer_ht
     : runtime_(runtime), sources_(sources) {
   peer_http.route("GET", kScanPath, Role::admin, [this](HttpRequest& request) {
     const WorkerId worker = request.parameter("worker");
-    return HttpResponse{.upgrade = [this, worker](Socket& socket) { serve(socket, worker); }};
+    return HttpResponse{
+        .upgrade = [this, worker](Socket& socket) { return adopt(socket, worker); }};
   });
   runtime_.post([this] { expire_leases(); });
 }
 
-void ScanService::serve(Socket& socket, const WorkerId& worker) {
-  Connection connection(socket, worker);
-  {
+OnInput ScanService::adopt(Socket& socket, const WorkerId& worker) {
+  const std::shared_ptr<Connection> connection(new Connection(socket, worker), [this](auto* ended) {
     const std::scoped_lock lock(mutex_);
-    connections_.insert(&connection);
-  }
-  const absl::Cleanup forget = [&] {
-    const std::scoped_lock lock(mutex_);
-    connections_.erase(&connection);
-  };
+    connections_.erase(ended);
+    delete ended;
+  });
   // A worker reads as slowly as its client does, so only the deadline limits a write.
   socket.set_timeout(0s);
-  for (Status served; served.ok();) {
-    connection.writer.run([&] {
-      Frame frame;
-      do {
-        served = serve_next(connection, frame);
-      } while (served.ok() && !connection.writer.is_worth_replacing());
-    });
-  }
+  const std::scoped_lock lock(mutex_);
+  connections_.insert(connection.get());
+  return [this, connection] { return serve_while_busy(*connection).ok(); };
+}
+
+Status ScanService::serve_while_busy(Connection& connection) {
+  Status served;
+  connection.writer.run([&] {
+    Frame frame;
+    do {
+      served = serve_next(connection, frame);
+    } while (served.ok() && !connection.writer.is_worth_replacing() &&
+             connection.socket.has_input_within(kIdleAfter));
+  });
+  return served;
 }
 
 Status ScanService::serve_next(Connection& connection, Frame& frame) {

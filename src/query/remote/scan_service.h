@@ -41,7 +41,8 @@ class ScanService {
     std::atomic<Duration> deadline = Duration::max();
   };
 
-  void serve(Socket& socket, const WorkerId& worker);
+  OnInput adopt(Socket& socket, const WorkerId& worker);
+  Status serve_while_busy(Connection& connection);
   Status serve_next(Connection& connection, Frame& frame);
   Result<std::string> answer(const PinRequest& request, Connection& connection);
   Result<std::string> answer(const PinsRequest& request, Connection& connection);

@@ -1,0 +1,37 @@
+-- For wrk, in users.py. The arguments are the token, and a file of requests: on each line a path, a
+-- body, and the rows of its answer, with tabs between. A # in a body becomes a new number.
+local threads = {}
+
+function setup(thread)
+  table.insert(threads, thread)
+  thread:set("number", #threads)
+end
+
+function init(arguments)
+  headers, requests, answers, sent, wrong = { Authorization = "Token " .. arguments[1] }, {}, {}, 0, 0
+  for line in io.lines(arguments[2]) do
+    local path, body, answer = line:match("(.*)\t(.*)\t(.*)")
+    table.insert(requests, { path, body })
+    answers[answer] = true
+  end
+end
+
+function request()
+  sent = sent + 1
+  local path, body = unpack(requests[(sent + number * 97) % #requests + 1])
+  return wrk.format("POST", path, headers, (body:gsub("#", string.format("%d%09d", number, sent))))
+end
+
+function response(status, _, body)
+  if status >= 300 or not answers[body:match('"rows":(.*),"sources"') or ""] then
+    wrong = wrong + 1
+  end
+end
+
+function done(summary, latency)
+  local failed = summary.errors.connect + summary.errors.read + summary.errors.timeout
+  for _, thread in ipairs(threads) do
+    failed = failed + thread:get("wrong")
+  end
+  print(summary.requests, failed, latency:percentile(50), latency:percentile(99), latency.max)
+end

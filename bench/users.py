@@ -1,0 +1,130 @@
+#!/usr/bin/python3
+"""A crowd that never pauses: short queries over all substations, and writes of one line.
+
+The clients (Debian's wrk) and all nodes share --cores. A few series are asked for far more often
+than the rest. Each answer must be the right one to one of the queries, and the office must end with
+each write that was acknowledged. WEIR_BINARY chooses the program.
+"""
+
+import argparse
+import json
+import os
+import random
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+
+from harness import Cluster, Node  # noqa: E402
+from racing import CORES, send  # noqa: E402
+from trial import Meter  # noqa: E402
+
+SERIES, SECONDS = 2000, 20
+START_S = int(time.time()) - 3600
+Request = tuple[str, str, str]  # as users.lua reads it
+
+
+def value_of(plant: int, device: int, second: int) -> int:
+    return (plant * SERIES + device) * 1000 + second * second
+
+
+def fill(cluster: Cluster) -> None:
+    for number, plant in enumerate(cluster.substations):
+        lines = (
+            f"volts,device=d{d},site=p{number} v={value_of(number, d, s)}i {START_S + s}000000000\n"
+            for d in range(SERIES)
+            for s in range(SECONDS)
+        )
+        send(["".join(lines).encode()], [(plant.leader().http, cluster.token)])
+    for plant in cluster.substations:
+        cluster.wait_current(plant)
+
+
+def query(rng: random.Random, plants: int) -> Request:
+    plant, device = rng.randrange(plants), int(SERIES * rng.random() ** 4)
+    where = f"key = 'volts,device=d{device},site=p{plant}' AND time >= to_timestamp({START_S})"
+    rows = [[value_of(plant, device, second)] for second in range(SECONDS)]
+    statement = f"SELECT int_value FROM samples WHERE {where} ORDER BY time"
+    return "/sql", statement, json.dumps(rows, separators=(",", ":"))
+
+
+def crowd(
+    cluster: Cluster, targets: list[Node], users: int, requests: list[Request], seconds: int
+) -> int:
+    """Prints how it went, and gives the count of answers."""
+    with tempfile.NamedTemporaryFile("w") as listed:
+        listed.writelines("\t".join(request) + "\n" for request in requests)
+        listed.flush()
+        script = Path(__file__).with_suffix(".lua")
+        wrk = [
+            "wrk",
+            "-t1",
+            f"-c{users // len(targets)}",
+            f"-d{seconds}",
+            "--timeout=20",
+            f"-s{script}",
+        ]
+        meter = Meter(cluster.nodes())
+        runs = [
+            subprocess.Popen([*wrk, node.http, cluster.token, listed.name], stdout=subprocess.PIPE)
+            for node in targets
+        ]
+        figures = [map(float, run.communicate()[0].splitlines()[-1].split()) for run in runs]
+    meter.look()
+    counts, failures, *waits_us = zip(*figures)
+    count, (p50, p99, worst) = int(sum(counts)), (max(us) / 1e3 for us in waits_us)
+    print(
+        f"{users} users: {count / seconds:.0f} a second, p50 {p50:.0f} ms, p99 {p99:.0f} ms, worst "
+        f"{worst:.0f} ms; {sum(map(meter.used_s, meter.nodes)) / count * 1e6:.0f} CPU-us each; "
+        f"{threads_of(targets[0])} threads on a node",
+        flush=True,
+    )
+    assert sum(failures) == 0, f"{sum(failures)} failed, or were wrong"
+    return count
+
+
+def threads_of(node: Node) -> int:
+    return len(list(Path(f"/proc/{node.pid}/task").iterdir()))
+
+
+def run_queries(cluster: Cluster, options: argparse.Namespace) -> None:
+    fill(cluster)
+    rng = random.Random(1)
+    queries = [query(rng, options.substations) for _ in range(5000)]
+    # The first starts the workers.
+    for users, seconds in ((96, 3), (48, options.seconds), (504, options.seconds)):
+        crowd(cluster, cluster.office, users, queries, seconds)
+
+
+def run_writes(cluster: Cluster, options: argparse.Namespace) -> None:
+    plant = cluster.substations[0]
+    writes = [("/write", f"volts,device=d{device} v=1.5 #", "") for device in range(SERIES)]
+    print("writing", flush=True)
+    acknowledged = crowd(cluster, [plant.leader()], 2000, writes, options.seconds)
+    cluster.wait_current(plant)
+    [[count]] = cluster.rows("SELECT count(*) FROM samples")
+    assert acknowledged <= count <= acknowledged + 2000, (acknowledged, count)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("kind", choices=("queries", "writes"))
+    parser.add_argument("--substations", type=int, default=14, help="for queries")
+    parser.add_argument("--cores", type=int, default=5)
+    parser.add_argument("--seconds", type=int, default=10)
+    parser.add_argument("--dir", help="where to make the run's folder, which is then removed")
+    options = parser.parse_args()
+    os.sched_setaffinity(0, CORES[-options.cores :])
+    run, plants = (
+        (run_writes, 1) if options.kind == "writes" else (run_queries, options.substations)
+    )
+    with tempfile.TemporaryDirectory(dir=options.dir) as folder:
+        with Cluster(Path(folder), plants, settings={"node.connections_max": 4096}) as cluster:
+            run(cluster, options)
+
+
+if __name__ == "__main__":
+    main()
