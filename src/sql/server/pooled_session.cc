@@ -1,5 +1,6 @@
 #include "sql/server/pooled_session.h"
 
+#include <list>
 #include <thread>
 
 #include "sql/server/logged_cursor.h"
@@ -11,6 +12,8 @@ namespace {
 constexpr size_t kBytesPerWeight = 8;
 constexpr Duration kMemoryWaitMax = 10s;
 constexpr size_t kReadAheadBytesMax = size_t{64} << 10;
+constexpr Duration kTrialMax = 250ms;
+constexpr size_t kTrialBytesMax = size_t{256} << 10;
 
 class PooledSession final : public Session {
  public:
@@ -38,7 +41,7 @@ class PooledSession final : public Session {
   friend class WorkerCursor;
 
   WorkerRequest for_worker(WorkerRequest::Verb verb, SqlRequest request) const;
-  Result<std::string> ask_worker(WorkerRequest request);
+  Result<std::string> ask_worker(const WorkerRequest& request);
   Locations within_scope(const Locations& all) const;
   Result<std::unique_ptr<Cursor>> open_cursor(SqlRequest asked);
 
@@ -61,20 +64,25 @@ class Exchange {
   Exchange(const Exchange&) = delete;
   ~Exchange() { give_back(false); }
 
-  Status begin(WorkerRequest request, const Locations& sources = {}) {
-    WEIR_ASSIGN(worker_, session_.pool_.acquire(session_.may_go_on_));
-    return worker_->send(std::move(request), session_.within_scope(sources));
+  // `locate` runs once a worker is free, so that a queue costs the node nothing.
+  Status begin(const WorkerRequest& request, absl::FunctionRef<Result<Locations>()> locate) {
+    for (WorkerPool::Turn turn;; give_back(false)) {
+      WEIR_ASSIGN(worker_, session_.pool_.acquire(turn, session_.may_go_on_));
+      const Result<Locations> sources = locate();
+      if (!sources.ok()) give_back(true);
+      WEIR_TRY(sources.status());
+      const Locations allowed = session_.within_scope(*sources);
+      if (!turn.is_on_trial) return worker_->send(request, allowed);
+      if (take_short_answer(request, allowed).ok()) return ok();
+    }
   }
 
   // Only until an `end` or an error.
   Status receive(Frame& frame) {
-    const Status received = worker_->receive(frame, session_.may_go_on_);
-    const Status outcome =
-        received.ok() && frame.kind == FrameKind::error ? decode_error(frame.body) : received;
-    // After an internal error the worker is about to end, and the next statement would go with it.
-    const bool is_broken = absl::IsInternal(outcome);
-    if (!outcome.ok() || frame.kind == FrameKind::end) give_back(received.ok() && !is_broken);
-    return is_broken ? absl::UnavailableError(outcome.message()) : outcome;
+    if (at_hand_.empty()) return receive_from_worker(frame, session_.may_go_on_);
+    WEIR_ASSIGN(frame, std::move(at_hand_.front()));
+    at_hand_.pop_front();
+    return ok();
   }
 
   bool has_more_at_hand() const { return worker_ != nullptr && worker_->has_sent_more(); }
@@ -85,8 +93,43 @@ class Exchange {
   }
 
  private:
+  Status receive_from_worker(Frame& frame, const std::function<Status()>& may_go_on) {
+    const Status received = worker_->receive(frame, may_go_on);
+    const Status outcome =
+        received.ok() && frame.kind == FrameKind::error ? decode_error(frame.body) : received;
+    // After an internal error the worker is about to end, and the next statement would go with it.
+    const bool is_broken = absl::IsInternal(outcome);
+    if (!outcome.ok() || frame.kind == FrameKind::end) give_back(received.ok() && !is_broken);
+    return is_broken ? absl::UnavailableError(outcome.message()) : outcome;
+  }
+
+  // Takes the whole answer, which may end in an error. Fails, and keeps nothing, if that is long.
+  Status take_short_answer(const WorkerRequest& request, const Locations& sources) {
+    Frame frame;
+    // The worker may have yet to start, and that time is not the statement's.
+    WEIR_TRY(worker_->send({.verb = WorkerRequest::Verb::check_zone}, {}));
+    WEIR_TRY(worker_->receive(frame, session_.may_go_on_));
+    WEIR_TRY(worker_->send(request, sources));
+    size_t bytes = 0;
+    const auto is_short = [&, deadline = monotonic_now() + kTrialMax] {
+      if (monotonic_now() < deadline && bytes <= kTrialBytesMax) return ok();
+      return absl::DeadlineExceededError("the trial is over");
+    };
+    std::list<Result<Frame>> answer;
+    while (worker_ != nullptr) {
+      WEIR_TRY(is_short());
+      const Status received = receive_from_worker(frame, is_short);
+      if (absl::IsDeadlineExceeded(received)) return received;
+      bytes += frame.body.size();
+      answer.push_back(received.ok() ? Result<Frame>(frame) : received);
+    }
+    at_hand_ = std::move(answer);
+    return ok();
+  }
+
   PooledSession& session_;
   std::shared_ptr<WorkerProcess> worker_;
+  std::list<Result<Frame>> at_hand_;  // from a trial
 };
 
 class WorkerCursor final : public Cursor {
@@ -97,8 +140,8 @@ class WorkerCursor final : public Cursor {
         exchange_(session),
         charge_(session.rows_allowance_) {}
 
-  Status open(WorkerRequest request, const Locations& sources) {
-    WEIR_TRY(exchange_.begin(std::move(request), sources));
+  Status open(const WorkerRequest& request, absl::FunctionRef<Result<Locations>()> locate) {
+    WEIR_TRY(exchange_.begin(request, locate));
     began_at_ = WorkerProcess::Clock::now();
     loan_.emplace(session_.common_, monotonic_now() + pool_.time_limit(), session_.hang_up_);
     WEIR_TRY(exchange_.receive(frame_));
@@ -198,9 +241,9 @@ Locations PooledSession::within_scope(const Locations& all) const {
   return some;
 }
 
-Result<std::string> PooledSession::ask_worker(WorkerRequest request) {
+Result<std::string> PooledSession::ask_worker(const WorkerRequest& request) {
   Exchange exchange(*this);
-  WEIR_TRY(exchange.begin(std::move(request)));
+  WEIR_TRY(exchange.begin(request, [] { return Locations(); }));
   Frame frame;
   WEIR_TRY(exchange.receive(frame));
   return std::move(frame.body);
@@ -225,17 +268,22 @@ Result<std::unique_ptr<Cursor>> PooledSession::execute(SqlRequest asked) {
 }
 
 Result<std::unique_ptr<Cursor>> PooledSession::open_cursor(SqlRequest asked) {
-  WorkerRequest request = for_worker(WorkerRequest::Verb::execute, std::move(asked));
-  WEIR_ASSIGN(Located located, locate_());
+  const WorkerRequest request = for_worker(WorkerRequest::Verb::execute, std::move(asked));
+  Located located;
   auto cursor = std::make_unique<WorkerCursor>(*this);
-  Status opened = cursor->open(request, located.presumed);
-  if (absl::IsCancelled(opened)) return opened;
+  Status opened = cursor->open(request, [&]() -> Result<Locations> {
+    if (located.presumed == nullptr) {
+      WEIR_ASSIGN(located, locate_());
+    }
+    return located.presumed;
+  });
+  if (located.presumed == nullptr || absl::IsCancelled(opened)) return opened;
   WEIR_ASSIGN(const Locations sources, located.confirmed(cursor->directories()));
   // Sources are only ever added.
   if (sources->size() != located.presumed->size() ||
       (!sources->empty() && sources->front().sensors != located.presumed->front().sensors)) {
     cursor = std::make_unique<WorkerCursor>(*this);
-    opened = cursor->open(std::move(request), sources);
+    opened = cursor->open(request, [&] { return sources; });
   }
   WEIR_TRY(opened);
   return cursor;

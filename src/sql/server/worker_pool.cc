@@ -20,6 +20,9 @@ constexpr Duration kWatchInterval = 10ms;  // a process touches at most some 50 
 constexpr Duration kIdleLife = 2min;
 constexpr size_t kIdleKept = 2;
 constexpr Duration kClientPollInterval = 50ms;
+constexpr Duration kQueuePollInterval = 250ms;
+constexpr Duration kTrialsAfter = 50ms;  // for which no worker has come free
+constexpr size_t kWorkersPerTrial = 8;
 
 Result<pid_t> spawn_worker(int descriptor) {
   posix_spawn_file_actions_t actions;
@@ -145,21 +148,58 @@ Status WorkerPool::add_worker() {
 }
 
 Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire(
-    const std::function<Status()>& may_go_on) {
-  const auto deadline = WorkerProcess::Clock::now() + kQueueWaitMax;
+    Turn& turn, const std::function<Status()>& may_go_on) {
+  Waiter waiter{turn};
   std::unique_lock lock(mutex_);
-  while (!freed_.wait_for(lock, kClientPollInterval, [&] { return busy_.size() < workers_max_; })) {
-    WEIR_TRY(may_go_on());
-    if (WorkerProcess::Clock::now() > deadline) {
-      return unavailable("all {} SQL workers are busy (sql.workers)", workers_max_);
+  const auto place = waiters_.emplace(turn.came_at, &waiter);
+  call_waiters();
+  while (!waiter.called.wait_for(lock, kQueuePollInterval,
+                                 [&] { return waiter.worker.has_value(); })) {
+    Status goes_on = may_go_on();
+    if (WorkerProcess::Clock::now() - turn.came_at > kQueueWaitMax) {
+      goes_on.Update(unavailable("all {} SQL workers are busy (sql.workers)", workers_max_));
+    }
+    if (goes_on.ok()) continue;
+    waiters_.erase(place);
+    return goes_on;
+  }
+  return std::move(waiter.worker).value();
+}
+
+void WorkerPool::call_waiters() {
+  while (!waiters_.empty() && busy_.size() - on_trial_.size() < workers_max_) {
+    queue_moved_at_ = WorkerProcess::Clock::now();
+    call(waiters_.begin(), false);
+  }
+  if (waiters_.empty() || WorkerProcess::Clock::now() - queue_moved_at_ < kTrialsAfter) return;
+  // The newest first, so that a short statement does not wait for the trials of a burst of long
+  // ones.
+  for (auto after = waiters_.end();
+       after != waiters_.begin() && on_trial_.size() < workers_max_ / kWorkersPerTrial;) {
+    const auto waiter = std::prev(after);
+    if (waiter->second->turn.is_on_trial) {
+      after = waiter;
+    } else {
+      call(waiter, true);
     }
   }
+}
+
+void WorkerPool::call(Waiters::iterator waiter, bool on_trial) {
+  waiter->second->turn.is_on_trial = on_trial;
+  waiter->second->worker = take_worker(on_trial);
+  waiter->second->called.notify_one();
+  waiters_.erase(waiter);
+}
+
+Result<std::shared_ptr<WorkerProcess>> WorkerPool::take_worker(bool on_trial) {
   while (!idle_.empty() && !idle_.back()->is_alive()) idle_.pop_back();
   if (idle_.empty()) WEIR_TRY(add_worker());
   std::shared_ptr<WorkerProcess> worker = std::move(idle_.back());
   idle_.pop_back();
   worker->since = WorkerProcess::Clock::now();
   busy_.insert(worker);
+  if (on_trial) on_trial_.insert(worker);
   // A spare that cannot start now is tried again when it is needed.
   if (idle_.empty() && busy_.size() < workers_max_) add_worker().IgnoreError();
   if (busy_.size() == 1) wake_supervisor_every(kWatchInterval);
@@ -174,11 +214,12 @@ void WorkerPool::release(std::shared_ptr<WorkerProcess> worker, bool finished) {
   if (!reusable) worker->kill(absl::CancelledError("the query was abandoned"));
   const std::scoped_lock lock(mutex_);
   busy_.erase(worker);
+  on_trial_.erase(worker);
   if (busy_.empty()) wake_supervisor_every(kIdleLife / 4);
   worker->since = now;
   if (reusable) idle_.push_back(std::move(worker));
   end_unused_workers();
-  freed_.notify_one();
+  call_waiters();
 }
 
 void WorkerPool::supervise() {
@@ -186,10 +227,10 @@ void WorkerPool::supervise() {
     const std::scoped_lock lock(mutex_);
     if (stopping_) return;
     for (const auto& worker : busy_) enforce_limits(*worker);
-    if (std::erase_if(busy_, [](const auto& worker) { return !worker->fate().ok(); }) > 0) {
-      if (busy_.empty()) wake_supervisor_every(kIdleLife / 4);
-      freed_.notify_all();
-    }
+    const auto was_killed = [](const auto& worker) { return !worker->fate().ok(); };
+    if (std::erase_if(busy_, was_killed) > 0 && busy_.empty()) wake_supervisor_every(kIdleLife / 4);
+    std::erase_if(on_trial_, [&](const auto& worker) { return !busy_.contains(worker); });
+    call_waiters();
     end_unused_workers();
   }
 }

@@ -6,6 +6,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <map>
 #include <mutex>
 #include <set>
 #include <thread>
@@ -52,9 +53,18 @@ class WorkerProcess {
   Status fate_;
 };
 
-// Thread-safe.
+// Thread-safe. Statements get workers in the order of their coming.
+//
+// Nothing tells beforehand whether a statement is short. So while long ones hold all workers, a few
+// more workers give each waiting statement one trial. Its holder must end that within a moment.
 class WorkerPool {
  public:
+  // A statement's place in the queue, which it keeps through a trial.
+  struct Turn {
+    const WorkerProcess::Clock::time_point came_at = WorkerProcess::Clock::now();
+    bool is_on_trial = false;  // with the worker that it got last
+  };
+
   WorkerPool(WorkerSetup setup, size_t workers_max);
   ~WorkerPool();
 
@@ -63,7 +73,8 @@ class WorkerPool {
 
   // Waits a few seconds for a free worker, while `may_go_on`. Its time limit runs from now. A
   // worker that is killed at a limit frees its place at once, whether or not it has been released.
-  Result<std::shared_ptr<WorkerProcess>> acquire(const std::function<Status()>& may_go_on);
+  Result<std::shared_ptr<WorkerProcess>> acquire(Turn& turn,
+                                                 const std::function<Status()>& may_go_on);
   // A worker that has not finished its answer is ended.
   void release(std::shared_ptr<WorkerProcess> worker, bool finished);
   // Fails if a statement that began then is past its time limit.
@@ -71,6 +82,16 @@ class WorkerPool {
   Duration time_limit() const { return setup_.time_limit; }
 
  private:
+  struct Waiter {
+    Turn& turn;
+    std::condition_variable called;
+    std::optional<Result<std::shared_ptr<WorkerProcess>>> worker;
+  };
+  using Waiters = std::multimap<WorkerProcess::Clock::time_point, Waiter*>;
+
+  void call_waiters();
+  void call(Waiters::iterator waiter, bool on_trial);
+  Result<std::shared_ptr<WorkerProcess>> take_worker(bool on_trial);
   Status add_worker();
   void wake_supervisor_every(Duration interval) const;
   void supervise();
@@ -80,10 +101,12 @@ class WorkerPool {
   const WorkerSetup setup_;
   const size_t workers_max_;
   std::mutex mutex_;
-  std::condition_variable freed_;
+  Waiters waiters_;
+  WorkerProcess::Clock::time_point queue_moved_at_;
   // The last used is at the back, and is used next: it has the series names cached.
   std::deque<std::shared_ptr<WorkerProcess>> idle_;
   std::set<std::shared_ptr<WorkerProcess>> busy_;
+  std::set<std::shared_ptr<WorkerProcess>> on_trial_;  // of those
   // Wakes the supervisor. A statement that ends before it fires has then woken nobody.
   const int timer_;
   bool stopping_ = false;
