@@ -1,6 +1,8 @@
 #include "query/scan/sieve.h"
 
 #include <algorithm>
+#include <cmath>
+#include <queue>
 
 #include "query/scan/scans.h"
 #include "span/rows.h"
@@ -82,6 +84,36 @@ Status narrow_times(const Snapshot& snapshot, const Sieve& sieve, Selection& sel
   return ok();
 }
 
+// The extreme of each block is the value of one of its samples. So the last of the most extreme of
+// those bounds all that are wanted, and few blocks need be decoded. Empty if all may be wanted.
+Result<std::vector<ValueRange>> range_of_extremes(const Snapshot& snapshot,
+                                                  const Selection& selection, const Sieve& sieve) {
+  const double sign = sieve.highest ? -1 : 1;
+  std::priority_queue<double> best;  // times `sign`, with the least extreme on top
+  bool has_strings = false;
+  const auto note = [&](ValueType type, uint64_t bits) {
+    has_strings |= type == ValueType::string;
+    const double value = type == ValueType::string ? NAN : sign * value_as_double(type, bits);
+    if (std::isnan(value) || (best.size() == sieve.extremes && value >= best.top())) return;
+    best.push(value);
+    if (best.size() > sieve.extremes) best.pop();
+  };
+  const auto samples =
+      snapshot.scan(selection, {.summarizes = [](const RunSummary&) { return true; }});
+  for (Rows rows; !has_strings || !sieve.strings_first;) {
+    WEIR_ASSIGN(const bool more, samples->next(rows));
+    if (!more && best.size() < sieve.extremes) break;
+    if (!more)
+      return std::vector{sieve.highest ? ValueRange{.min = -best.top()}
+                                       : ValueRange{.max = best.top()}};
+    for (size_t row = 0; row < rows.size(); ++row) note(rows.type[row], rows.bits[row]);
+    for (const RunSummary& run : samples->summaries()) {
+      note(run.values.type, sieve.highest ? run.values.max_bits : run.values.min_bits);
+    }
+  }
+  return std::vector<ValueRange>();
+}
+
 // A NaN passes, since SQL has its own rules for that.
 bool overlaps(const std::vector<ValueRange>& ranges, double min, double max) {
   return std::ranges::any_of(
@@ -117,10 +149,14 @@ void keep_values(const std::vector<ValueRange>& ranges, Rows& rows) {
 Status send_samples(const Snapshot& snapshot, Selection selection, const Sieve& sieve,
                     PageSink& sink) {
   if (sieve.count > 0) WEIR_TRY(narrow_times(snapshot, sieve, selection));
+  std::vector<ValueRange> values = sieve.values;
+  if (sieve.extremes > 0) {
+    WEIR_ASSIGN(values, range_of_extremes(snapshot, selection, sieve));
+  }
   ScanOptions options;
-  if (!sieve.values.empty()) {
+  if (!values.empty()) {
     // A block that comes as a summary is not decoded.
-    options.summarizes = [&](const RunSummary& run) { return !may_hold(sieve.values, run.values); };
+    options.summarizes = [&](const RunSummary& run) { return !may_hold(values, run.values); };
   }
   const auto samples = snapshot.scan(selection, std::move(options));
   Rows rows;
@@ -135,7 +171,7 @@ Status send_samples(const Snapshot& snapshot, Selection selection, const Sieve& 
   while (true) {
     WEIR_ASSIGN(const bool more, samples->next(rows));
     if (!more) return ok();
-    if (!sieve.values.empty()) keep_values(sieve.values, rows);
+    if (!values.empty()) keep_values(values, rows);
     trade();
     WEIR_TRY(page.size() == 0 ? sink.pulse() : sink.send(page));
     trade();

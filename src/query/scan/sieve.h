@@ -21,6 +21,11 @@ struct Sieve {
   // with any others of the same microsecond. Not together with `values`.
   uint64_t count = 0;
   bool latest = false;
+  // If not zero, only the samples with this many of the lowest or the highest values are wanted,
+  // with any others of those values. Not together with the above.
+  uint64_t extremes = 0;
+  bool highest = false;
+  bool strings_first = false;  // they have no value, which may count as beyond all
 };
 
 // Sends pages with one cell, the value.

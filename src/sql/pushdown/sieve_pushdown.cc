@@ -134,6 +134,11 @@ void push_down_count(LogicalTopN& top) {
   if (sieve == nullptr || top.limit > kCountMax || top.offset > kCountMax) return;
   const ExpressionPtr over_samples = over_table(*key, below->Cast<LogicalGet>());
   const std::optional<size_t> column = over_samples ? column_of(*over_samples) : std::nullopt;
+  if (column == kValueColumn) {
+    sieve->extremes = top.limit + top.offset;
+    sieve->highest = top.orders[0].type == OrderType::DESCENDING;
+    sieve->strings_first = top.orders[0].null_order != OrderByNullType::NULLS_LAST;
+  }
   if (column != kTimeColumn && column != kTimeNsColumn) return;
   sieve->count = top.limit + top.offset;
   sieve->latest = top.orders[0].type == OrderType::DESCENDING;

@@ -49,6 +49,20 @@ TEST_F(SieveTest, ALimitOnTheEarliestOrLatestChangesNoAnswer) {
   }
 }
 
+TEST_F(SieveTest, ALimitOnTheHighestOrLowestChangesNoAnswer) {
+  for (const char* where : {"true", "key = 'long,bay=1'", "key = 'none'", "value < 90"}) {
+    for (const char* order :
+         {"value", "value DESC", "value DESC NULLS FIRST", "value NULLS FIRST"}) {
+      for (const char* limit : {"1", "7 OFFSET 500", "60000"}) {
+        expect_same_as_plain(
+            fmt::format("SELECT source, key, time_ns, value FROM samples WHERE {} ORDER BY {}, 1, "
+                        "2, 3 LIMIT {}",
+                        where, order, limit));
+      }
+    }
+  }
+}
+
 TEST_F(SieveTest, SamplesOfOneMicrosecondTieInTheColumnTime) {
   Chain chain(1);
   chain.add({.writes = {whole("a", 1100, 2), whole("a", 1900, 1)}});
@@ -59,8 +73,9 @@ TEST_F(SieveTest, SamplesOfOneMicrosecondTieInTheColumnTime) {
 }
 
 TEST_F(SieveTest, MostRowsStayAtTheReplica) {
-  for (const char* rest : {"WHERE value NOT BETWEEN 1 AND 97", "WHERE key = 'm1' AND value > 3",
-                           "WHERE key = 'm1' ORDER BY time DESC LIMIT 10"}) {
+  for (const char* rest :
+       {"WHERE value NOT BETWEEN 1 AND 97", "WHERE key = 'm1' AND value > 3",
+        "WHERE key = 'm1' ORDER BY time DESC LIMIT 10", "ORDER BY value DESC LIMIT 10"}) {
     EXPECT_THAT(run(fmt::format("EXPLAIN SELECT time, value FROM samples {}", rest)),
                 testing::HasSubstr("Sifts"))
         << rest;
@@ -76,7 +91,8 @@ TEST_F(SieveTest, MostRowsStayAtTheReplica) {
   const SnapshotPtr snapshot = holding.snapshot();
   const SeriesId series = snapshot->catalog().find({"", "long,bay=1", "v"}).value();
   for (const Sieve& sieve :
-       {Sieve{.values = {{.min = 98}}}, Sieve{.count = 10}, Sieve{.count = 10, .latest = true}}) {
+       {Sieve{.values = {{.min = 98}}}, Sieve{.count = 10}, Sieve{.count = 10, .latest = true},
+        Sieve{.extremes = 1, .highest = true}}) {
     Counter sent;
     ASSERT_EQ(send_samples(*snapshot, {{series}}, sieve, sent), ok());
     EXPECT_GE(sent.rows, 10);

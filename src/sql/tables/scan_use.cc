@@ -296,6 +296,7 @@ InsertionOrderPreservingMap<std::string> explain(TableFunctionToStringInput& inp
     lines["Aggregates"] = "at replicas";
   if (const auto* samples = use.kind ? std::get_if<SampleScan>(&*use.kind) : nullptr) {
     if (!samples->sieve.values.empty()) lines["Sifts"] = "by value";
+    if (samples->sieve.extremes > 0) lines["Sifts"] = "by rank";
     if (samples->sieve.count > 0) lines["Sifts"] = "by time";
   }
   return lines;
