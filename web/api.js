@@ -46,8 +46,9 @@ async function call(path, options) {
 }
 
 /** @returns {Promise<Status>} */
-export async function status() {
-  return (await call("status?history=1", { signal: AbortSignal.timeout(4000) })).json();
+export async function status(/** @type {string[]} */ historyOf) {
+  const path = `status?history_of=${encodeURIComponent(historyOf.join())}`;
+  return (await call(path, { signal: AbortSignal.timeout(4000) })).json();
 }
 
 /**

@@ -3,12 +3,16 @@
 import { hasToken, Refusal, setToken, status } from "./api.js";
 import { byId } from "./dom.js";
 import { moment } from "./format.js";
-import { showOverview } from "./overview.js";
+import { listedSources, showOverview } from "./overview.js";
 import { resumeQuery } from "./query.js";
 import { followChains, search } from "./sensors.js";
 import { resumeTrend } from "./trend.js";
 
+/** A large office is asked less often, so that a page fetches this many chains a second. */
+const CHAINS_PER_SECOND = 250;
+
 let lastHeard = "";
+let pause_ms = 1000;
 
 /** Loading the page again is the one way to be sure that nothing of the last user's stays. */
 function startAfresh() {
@@ -50,7 +54,8 @@ function showReachability(problem) {
 async function poll() {
   if (!hasToken()) return;
   try {
-    const now = await status();
+    const now = await status(listedSources(lastHeard ? undefined : await status([])));
+    pause_ms = 1000 * Math.max(1, now.chains.length / CHAINS_PER_SECOND);
     lastHeard = now.time;
     byId("whoami").textContent = `${now.node} · version ${now.version} · ${moment(now.time)}`;
     if (now.nodes.some((node) => node.awaited)) {
@@ -88,5 +93,5 @@ sessionStorage.removeItem("why-signed-out");
 showView();
 for (;;) {
   await poll();
-  await new Promise((wake) => setTimeout(wake, hasToken() ? 1000 : 100));
+  await new Promise((wake) => setTimeout(wake, hasToken() ? pause_ms : 100));
 }

@@ -17,6 +17,7 @@ import {
 } from "./health.js";
 
 const HISTORY_S = 3600;
+const LISTED_MAX = 50;
 
 /** @type {Status|undefined} */
 let latest;
@@ -95,16 +96,36 @@ function chainRow(chain, selected) {
   return picking(row, chain);
 }
 
+/**
+ * The sickest of the chains whose names have the text that the user has typed.
+ * @param {Chain[]} chains
+ */
+function listed(chains) {
+  const text = byId("chain-filter").value.trim().toLowerCase();
+  const matching = chains.filter((chain) => chain.source.toLowerCase().includes(text));
+  return sickestFirst(matching).slice(0, LISTED_MAX);
+}
+
+export function listedSources(status = latest) {
+  return listed(status?.chains ?? []).map((chain) => chain.source);
+}
+
 /** @param {Status} status */
 export function showOverview(status) {
   latest = status;
-  const chains = sickestFirst(status.chains);
+  const chains = listed(status.chains);
+  const isLarge = status.chains.length > LISTED_MAX;
+  byId("chain-finder").hidden = !isLarge;
+  byId("chains-listed").textContent =
+    `${chains.length} of ${status.chains.length} chains, the sickest first`;
   const shown = chains.find((chain) => chain.source === picked) ?? chains[0];
   showHeadline(status);
   fill("office-alarms", status.alarms.map(alarmCard));
   fill(
     "tiles",
-    status.chains.map((chain) => picking(el(`button.tile.${toneOf(chain)}`, chain.source), chain)),
+    (isLarge ? chains : status.chains).map((chain) =>
+      picking(el(`button.tile.${toneOf(chain)}`, chain.source), chain),
+    ),
   );
   fill("nodes", [
     el("span.dim", "Office"),
@@ -120,6 +141,8 @@ export function showOverview(status) {
   byId("detail").hidden = !shown;
   if (shown) showDetail(shown, status.time);
 }
+
+byId("chain-filter").oninput = () => latest && showOverview(latest);
 
 // Rows are redrawn every second, which could swallow a click between press and release.
 for (const type of ["pointerdown", "click"]) {

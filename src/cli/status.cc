@@ -11,6 +11,10 @@ namespace json = boost::json;
 // The exit codes of a Nagios plugin.
 enum Health { kWell = 0, kRepairing = 1, kAlarmed = 2, kUnknown = 3 };
 
+// Beyond this many lines of a kind, the rest are only counted.
+constexpr size_t kListedMax = 50;
+constexpr size_t kAlarmsOfOneCodeMax = 5;  // once there are that many chains
+
 std::string text(const json::value& value) {
   if (value.is_double()) return fmt::to_string(value.get_double());
   return value.is_string() ? printable(value.get_string()) : json::serialize(value);
@@ -148,30 +152,68 @@ void print_values(const json::object& values, const std::string& prefix) {
   }
 }
 
-void print_status(const json::object& status) {
+json::array sickest_first(json::array chains) {
+  static constexpr std::array kStates{"forked", "halted", "silent", "repairing", "live"};
+  std::ranges::stable_sort(chains, {}, [](const json::value& chain) {
+    return std::pair(chain.at("alarms").as_array().empty(),
+                     std::ranges::find(kStates, text(chain.at("state"))));
+  });
+  return chains;
+}
+
+void print_sickest_chains(const json::array& chains, size_t count_max) {
+  json::array listed = sickest_first(chains);
+  listed.resize(std::min(listed.size(), count_max));
+  print_chains(listed);
+  if (listed.size() == chains.size()) return;
+  std::map<std::string, size_t> counts;
+  for (const json::value& chain : chains) ++counts[text(chain.at("state"))];
+  fmt::print("\nThese are the sickest {} of {} chains", listed.size(), chains.size());
+  for (const char* lead = ":"; const auto& [state, count] : counts) {
+    fmt::print("{} {} {}", std::exchange(lead, ","), count, state);
+  }
+  fmt::print(". --all lists each.\n");
+}
+
+void print_alarms(const json::object& status, size_t of_one_code_max) {
+  std::map<std::string, size_t> counts;
+  for (const auto& [subject, alarm] : alarms_in(status)) {
+    if (++counts[text(alarm.at("code"))] > of_one_code_max) continue;
+    fmt::print("\nALARM {}{}: {}\n  Next: {}\n", text(alarm.at("code")), subject,
+               text(alarm.at("message")), text(alarm.at("action")));
+  }
+  for (const auto& [code, count] : counts) {
+    if (count <= of_one_code_max) continue;
+    fmt::print("\n{} more alarms are {}. --all lists each.\n", count - of_one_code_max, code);
+  }
+}
+
+void print_status(const json::object& status, bool all) {
+  const bool is_brief =
+      !all && status.contains("chains") && status.at("chains").as_array().size() > kListedMax;
+  const size_t listed_max = is_brief ? kListedMax : SIZE_MAX;
   if (status.contains("chains")) {
-    print_chains(status.at("chains").as_array());
+    print_sickest_chains(status.at("chains").as_array(), listed_max);
     print_nodes(status.at("nodes").as_array());
   } else {
     print_values(status, "");
   }
   if (const std::vector<std::string> unready = unready_in(status); !unready.empty()) {
-    fmt::print("\nNOT READY, so stop no other node yet:\n  {}\n", fmt::join(unready, "\n  "));
+    fmt::print("\nNOT READY, so stop no other node yet:\n  {}\n",
+               fmt::join(std::span(unready).first(std::min(unready.size(), listed_max)), "\n  "));
+    if (unready.size() > listed_max) fmt::print("  and {} more\n", unready.size() - listed_max);
   }
-  for (const auto& [subject, alarm] : alarms_in(status)) {
-    fmt::print("\nALARM {}{}: {}\n  Next: {}\n", text(alarm.at("code")), subject,
-               text(alarm.at("message")), text(alarm.at("action")));
-  }
+  print_alarms(status, is_brief ? kAlarmsOfOneCodeMax : SIZE_MAX);
 }
 
-Result<Health> report(const Target& target, bool as_json) {
+Result<Health> report(const Target& target, bool as_json, bool all) {
   WEIR_ASSIGN(const std::string body, target.fetch({.path = "/status", .timeout = 10s}));
   WEIR_ASSIGN(const json::object status, parse_json_object(body));
   if (!status.contains("alarms")) return invalid("{} is not a plant or office node", target.url);
   if (as_json) {
     fmt::print("{}", body);
   } else {
-    print_status(status);
+    print_status(status, all);
   }
   if (!alarms_in(status).empty()) return kAlarmed;
   if (!unready_in(status).empty()) return kRepairing;
@@ -185,8 +227,10 @@ const Command kStatus("status", "Show health; exit 0 well, 1 repairing, 2 alarm,
                       [](Arguments& arguments) {
                         auto target = arguments.target();
                         auto as_json = arguments.flag("--json", "Print the node's answer as it is");
+                        auto all =
+                            arguments.flag("--all", "List each chain and alarm of a large office");
                         return [=]() -> Status {
-                          const Result<Health> health = report(*target, *as_json);
+                          const Result<Health> health = report(*target, *as_json, *all);
                           if (!health.ok())
                             fmt::print(stderr, "weir: {}\n", message_of(health.status()));
                           std::exit(health.value_or(kUnknown));

@@ -1,5 +1,6 @@
 #include "office/routes.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include <mutex>
@@ -46,9 +47,15 @@ HttpResponse take_file(Runtime& runtime, Office& office, HttpRequest& request) {
 
 HttpResponse status(Runtime& runtime, const Office& office, const HttpRequest& request) {
   auto state = ask(runtime, [&office, source = request.parameter("source"),
-                             with_history = request.parameter("history") == "1"] {
-    return std::pair(office.overview(source),
-                     with_history ? office.lag_history().steps() : LagHistory::Steps{});
+                                   with_history = request.parameter("history") == "1",
+                                   history_of = request.parameter("history_of")] {
+    const std::set<std::string> listed = absl::StrSplit(history_of, ',');
+    LagHistory::Steps history;
+    for (const auto& [name, steps] : office.lag_history().steps()) {
+      const bool is_shown = source.empty() || source == name;
+      if ((with_history && is_shown) || listed.contains(name)) history.emplace(name, steps);
+    }
+    return std::pair(office.overview(source), std::move(history));
   });
   if (!state.ok()) return error_response(state.status());
   narrow_to(request.scope, state->first);
