@@ -47,8 +47,8 @@ HttpResponse take_file(Runtime& runtime, Office& office, HttpRequest& request) {
 
 HttpResponse status(Runtime& runtime, const Office& office, const HttpRequest& request) {
   auto state = ask(runtime, [&office, source = request.parameter("source"),
-                                   with_history = request.parameter("history") == "1",
-                                   history_of = request.parameter("history_of")] {
+                             with_history = request.parameter("history") == "1",
+                             history_of = request.parameter("history_of")] {
     const std::set<std::string> listed = absl::StrSplit(history_of, ',');
     LagHistory::Steps history;
     for (const auto& [name, steps] : office.lag_history().steps()) {

@@ -171,7 +171,7 @@ Status status_of_exception(const std::exception& exception) {
   const ErrorData error(exception);
   if (error.Type() == ExceptionType::OUT_OF_MEMORY) {
     // DuckDB's own advice is to change settings that are locked.
-    return too_large("the query was stopped at its memory limit (sql.memory): {}",
+    return too_large("the query was stopped at its memory limit (sql.memory and sql.spill): {}",
                      error.RawMessage().substr(0, error.RawMessage().find('\n')));
   }
   return {code_of(error.Type()), error.RawMessage()};

@@ -19,6 +19,8 @@ struct WorkerSetup {
   uint64_t memory_bytes = 0;
   uint64_t threads = 1;
   Duration time_limit{};
+  std::string spill_folder;
+  uint64_t spill_bytes = 0;
 };
 
 struct WorkerRequest {

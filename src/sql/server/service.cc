@@ -14,6 +14,8 @@ namespace {
 const Setting<uint64_t> kWorkers{"sql.workers", "16", "How many queries may run at once."};
 const Setting<uint64_t> kThreads{"sql.threads", "8", "The most threads that one query uses."};
 const Setting<ByteSize> kMemory{"sql.memory", "2GiB", "A query that takes more memory is killed."};
+const Setting<uint64_t> kSpill{"sql.spill", "4",
+                               "How many times sql.memory a query may put on the disk."};
 const Setting<Duration> kTimeLimit{"sql.time_limit", "5m",
                                    "A query that takes longer, sending included, is killed."};
 
@@ -25,7 +27,10 @@ WorkerSetup worker_setup(Host& host) {
           .own_url = self == host.peers().end() ? "" : self->url,
           .memory_bytes = settings.get(kMemory).bytes,
           .threads = std::clamp<uint64_t>(settings.get(kThreads), 1, cores),
-          .time_limit = settings.get(kTimeLimit)};
+          .time_limit = settings.get(kTimeLimit),
+          .spill_folder = host.data_folder(),
+          .spill_bytes =
+              std::min<uint64_t>(settings.get(kSpill), 1 << 16) * settings.get(kMemory).bytes};
 }
 
 class Service final : public SqlEngine {
