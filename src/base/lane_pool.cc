@@ -9,9 +9,11 @@ namespace {
 
 // A tick that gives hundreds of lanes a few microseconds of work each then starts no thread.
 constexpr Duration kWaitMax = 500us;
+// Eight lanes that begin within this time follow each other quickly.
+constexpr Duration kBrisk = 300us;
 // With this many threads, more mostly mean that each waits longer for a processor.
 constexpr size_t kCrowdThreads = 256;
-constexpr Duration kWaitInCrowdMax = 50ms;
+constexpr Duration kWaitInCrowdMax = 100ms;
 
 // So that a profile shows which lane took the time.
 void name_own_thread(const std::string& name) {
@@ -33,14 +35,33 @@ void LanePool::run(const Lane& lane, Task work) {
   found->second.push_back(std::move(work));
   if (!was_idle) return;
   Crew& crew = crews_[lane.priority];
-  if (crew.idle.empty()) {
-    crew.waiting.push_back({found, monotonic_now()});
-    if (crew.waiting.size() == 1) manager_woken_.notify_one();
-    return;
+  const Duration now = monotonic_now();
+  if (crew.waiting.empty() && !crew.idle.empty() && now >= crew.brisk_until()) {
+    crew.note_begin(now);
+    return wake_worker(crew, found, lock);
   }
+  crew.waiting.push_back({found, now});
+  if (next_due(crew) < manager_wakes_at_) {
+    manager_wakes_at_ = Duration::min();
+    manager_woken_.notify_one();
+  }
+}
+
+Duration LanePool::Crew::brisk_until() const { return began_at[begun % began_at.size()] + kBrisk; }
+
+// When its first waiting lane should get a thread.
+Duration LanePool::next_due(const Crew& crew) const {
+  if (crew.waiting.empty()) return Duration::max();
+  const bool is_crowded = workers_.size() - crew.idle.size() >= kCrowdThreads;
+  const Duration wait = is_crowded ? kWaitInCrowdMax : crew.idle.empty() ? kWaitMax : 0s;
+  return std::max(crew.waiting.front().since + wait, crew.brisk_until());
+}
+
+// Releases the lock.
+void LanePool::wake_worker(Crew& crew, Lanes::iterator lane, Lock& lock) {
   const std::shared_ptr<Worker> worker = std::move(crew.idle.back());
   crew.idle.pop_back();
-  worker->lane = found;
+  worker->lane = lane;
   lock.unlock();
   worker->woken.notify_one();
 }
@@ -63,14 +84,14 @@ size_t LanePool::threads() const {
 void LanePool::manage() {
   name_own_thread("lanes");
   for (Lock lock(mutex_); !stopped_;) {
-    std::deque<Waiting>* longest = nullptr;
+    Crew* first = nullptr;
+    manager_wakes_at_ = Duration::max();
     for (auto& [priority, crew] : crews_) {
-      if (crew.waiting.empty()) continue;
-      if (longest == nullptr || crew.waiting.front().since < longest->front().since) {
-        longest = &crew.waiting;
-      }
+      if (next_due(crew) >= manager_wakes_at_) continue;
+      first = &crew;
+      manager_wakes_at_ = next_due(crew);
     }
-    const Duration wait_max = workers_.size() < kCrowdThreads ? kWaitMax : kWaitInCrowdMax;
+    const Duration now = monotonic_now();
     if (!retired_.empty()) {
       const std::shared_ptr<Worker> worker = std::move(retired_.back());
       retired_.pop_back();
@@ -78,17 +99,24 @@ void LanePool::manage() {
       lock.unlock();
       worker->thread.join();
       lock.lock();
-    } else if (longest == nullptr) {
+    } else if (first == nullptr) {
       manager_woken_.wait(lock);
-    } else if (const Duration waited = monotonic_now() - longest->front().since;
-               waited < wait_max) {
-      manager_woken_.wait_for(lock, wait_max - waited);
+    } else if (now < manager_wakes_at_) {
+      manager_woken_.wait_for(lock, manager_wakes_at_ - now);
+    } else if (first->idle.empty()) {
+      start_worker(first->take_next(now), lock);
     } else {
-      const auto lane = longest->front().lane;
-      longest->pop_front();
-      start_worker(lane, lock);
+      wake_worker(*first, first->take_next(now), lock);
+      lock.lock();
     }
   }
+}
+
+auto LanePool::Crew::take_next(Duration now) -> Lanes::iterator {
+  const auto lane = waiting.front().lane;
+  waiting.pop_front();
+  note_begin(now);
+  return lane;
 }
 
 void LanePool::start_worker(Lanes::iterator lane, Lock& lock) {
@@ -118,8 +146,7 @@ void LanePool::work(const std::shared_ptr<Worker>& worker, Priority priority) {
     if (crew.waiting.empty()) {
       crew.idle.push_back(worker);
     } else {
-      worker->lane = crew.waiting.front().lane;
-      crew.waiting.pop_front();
+      worker->lane = crew.take_next(monotonic_now());
     }
   }
   std::erase(crew.idle, worker);

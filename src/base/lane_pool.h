@@ -1,9 +1,11 @@
 // Runs lanes on borrowed threads, so that a node's threads follow its work and not its chains.
 //
-// A lane has a thread only while it has work. If none is idle, it takes the next that comes free,
-// or a new one after a moment. So lanes that hang, as on a dead disk, delay no other for longer.
+// A lane has a thread only while it has work. While lanes follow each other quickly, it waits for
+// the next thread that comes free, which saves waking one. Otherwise it gets an idle thread, or a
+// new one after a moment. So lanes that hang, as on a dead disk, stop no other.
 #pragma once
 
+#include <array>
 #include <condition_variable>
 #include <deque>
 #include <list>
@@ -45,8 +47,16 @@ class LanePool {
   struct Crew {
     std::vector<std::shared_ptr<Worker>> idle;  // the last used is at the back, and is used next
     std::deque<Waiting> waiting;
+    std::array<Duration, 8> began_at{};  // when the last lanes got their threads, as a ring
+    size_t begun = 0;
+
+    void note_begin(Duration now) { began_at[begun++ % began_at.size()] = now; }
+    Duration brisk_until() const;
+    Lanes::iterator take_next(Duration now);
   };
 
+  static void wake_worker(Crew& crew, Lanes::iterator lane, Lock& lock);
+  Duration next_due(const Crew& crew) const;
   void manage();
   void start_worker(Lanes::iterator lane, Lock& lock);
   void work(const std::shared_ptr<Worker>& worker, Priority priority);
@@ -59,6 +69,7 @@ class LanePool {
   std::list<std::shared_ptr<Worker>> workers_;
   std::vector<std::shared_ptr<Worker>> retired_;  // to be joined
   std::condition_variable manager_woken_;
+  Duration manager_wakes_at_ = Duration::max();
   bool stopped_ = false;
   // Starts the threads, since they would inherit the priority of whoever brought the work.
   std::thread manager_;

@@ -69,6 +69,9 @@ struct HttpResponse {
   // If set, the status is 101 and this takes the connection over.
   std::function<OnInput(Socket&)> upgrade;
   std::string reason;  // in the status line, if not the usual words
+  // If set, the real response is what this gives to `finish`, once and from any thread. Until then
+  // the request stays valid, and takes no thread.
+  std::function<void(std::function<void(HttpResponse)> finish)> deferred;
 };
 
 std::string percent_decoded(const std::string& text);

@@ -190,27 +190,47 @@ struct HttpServer::State {
     bool busy = false;
     std::string address;
     std::string logged_in;
+    Result<HttpRequest> request = absl::CancelledError();
+    std::optional<HttpResponse> response;  // to that, until it is sent
   };
 
-  // Returns whether another request may follow.
-  bool serve_request(Socket& socket, HttpConnection& connection, Visit& visit) {
-    auto& [busy, address, logged_in] = visit;
-    Result<HttpRequest> request = connection.read_head();
+  // False if the connection is over. Otherwise the visit has a response.
+  bool take_request(Socket& socket, HttpConnection& connection, Visit& visit) {
+    Result<HttpRequest>& request = visit.request = connection.read_head();
     if (absl::IsUnavailable(request.status())) return false;
-    if (!request.ok() || busy) {
+    if (!request.ok() || visit.busy) {
       HttpResponse refusal =
-          error_response(busy ? unavailable("too many connections") : request.status());
+          error_response(visit.busy ? unavailable("too many connections") : request.status());
       refusal.headers["Connection"] = "close";
       connection.respond(std::move(refusal));
       return false;
     }
-    request->address = address;
-    HttpResponse response = answer(socket, connection, *request, logged_in);
-    if (response.status == 401 || response.status == 403) {
-      observe_attempt(*request, status_of(response));
-    }
-    for (const auto& [name, value] : added_headers) response.headers[name] = value();
-    return connection.respond(std::move(response));
+    request->address = visit.address;
+    visit.response = answer(socket, connection, *request, visit.logged_in);
+    return true;
+  }
+
+  Served serve_requests(Socket& socket, HttpConnection& connection, Visit& visit) {
+    do {
+      if (!visit.response && !take_request(socket, connection, visit)) return {};
+      HttpResponse response = std::exchange(visit.response, std::nullopt).value();
+      if (response.deferred) {
+        return {.await = [&visit, deferred = std::move(response.deferred)](auto resume) {
+          deferred([&visit, resume](HttpResponse real) {
+            visit.response = std::move(real);
+            resume();
+          });
+        }};
+      }
+      if (response.status == 401 || response.status == 403) {
+        observe_attempt(*visit.request, status_of(response));
+      }
+      for (const auto& [name, value] : added_headers) response.headers[name] = value();
+      const bool goes_on = connection.respond(std::move(response));
+      visit.request = absl::CancelledError();  // frees its body
+      if (!goes_on) return {.stays_open = connection.upgraded() != nullptr};
+    } while (connection.has_read_ahead());
+    return {.stays_open = true};
   }
 
   OnInput greet(Socket& socket, bool busy) {
@@ -223,11 +243,8 @@ struct HttpServer::State {
     const auto connection =
         std::make_shared<HttpConnection>(socket, tls ? monotonic_now() - greeted_at : Duration{});
     return [this, &socket, connection, visit = Visit{busy, socket.peer_address()}]() mutable {
-      if (connection->upgraded()) return connection->upgraded()();
-      while (serve_request(socket, *connection, visit)) {
-        if (!connection->has_read_ahead()) return true;
-      }
-      return connection->upgraded() != nullptr;
+      const OnInput& upgraded = connection->upgraded();
+      return upgraded ? upgraded() : serve_requests(socket, *connection, visit);
     };
   }
 };

@@ -71,7 +71,7 @@ struct Listener::State {
   std::mutex mutex;
   std::list<Connection> connections;  // oldest first
   size_t places_taken = 0;
-  std::atomic<size_t> attended = 0;  // those that have a thread, or wait for one
+  std::atomic<size_t> attended = 0;  // those that are not parked
   std::atomic<bool> closing = false;
   LanePool threads;
 
@@ -83,6 +83,7 @@ struct Listener::State {
       const int count = epoll_wait(poller, events.data(), events.size(), kSweepEvery / 1ms);
       for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
         auto* connection = static_cast<Connection*>(event.data.ptr);
+        attended += connection == nullptr ? 0 : 1;
         connection == nullptr ? accept() : attend(*connection, nullptr);
       }
       if (!closing && monotonic_now() - swept_at < kSweepEvery) continue;
@@ -129,32 +130,34 @@ struct Listener::State {
     if (!has_place && connections.size() > connections_max + kRefusalsMax) {
       return connections.pop_back();
     }
+    ++attended;
     attend(*connection, has_place ? &serve : &refuse);
   }
 
   // `handler` is given for a new connection.
   void attend(Connection& connection, const Handler* handler) {
     connection.idle_until.exchange(Duration::max());  // reads what the last thread has left
-    ++attended;
     threads.run(connection.lane, [this, &connection, handler] {
-      const bool stays_open = converse(connection, handler);
+      const Served served = converse(connection, handler);
+      if (served.await) return served.await([this, &connection] { attend(connection, nullptr); });
       --attended;
-      if (!stays_open || !park(connection)) close(connection);
+      if (!served.stays_open || !park(connection)) close(connection);
     });
   }
 
-  bool converse(Connection& connection, const Handler* handler) const {
+  Served converse(Connection& connection, const Handler* handler) const {
     try {
       if (handler != nullptr) connection.on_input = (*handler)(connection.socket);
-      if (!connection.on_input) return false;
+      if (!connection.on_input) return {};
       for (bool has_input = handler == nullptr; has_input || sends_more_soon(connection.socket);
            has_input = false) {
-        if (!connection.on_input()) return false;
+        if (Served served = connection.on_input(); !served.stays_open || served.await)
+          return served;
       }
-      return true;
+      return {.stays_open = true};
     } catch (const std::exception& error) {
       log::error("closing a connection: {}", error.what());
-      return false;
+      return {};
     }
   }
 

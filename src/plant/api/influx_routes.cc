@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "base/await.h"
+#include "base/timer.h"
 #include "base/version.h"
 #include "lines/line_protocol.h"
 #include "node/tokens.h"
@@ -17,6 +18,9 @@ namespace {
 constexpr size_t kBodyBytesMax = size_t{32} << 20;
 // A write takes several times its body's size until it is applied, so large ones take turns.
 constexpr size_t kLargeBodyBytes = size_t{4} << 20;
+// A write up to this size waits without a thread. Its memory then counts against no limit but that
+// on connections.
+constexpr size_t kSmallBodyBytes = size_t{4} << 10;
 // Two MiB are left for the names' lengths.
 static_assert(kBatchBytesMax + (2 << 20) <= ReplicatedLog::kPayloadBytesMax);
 // The last release of InfluxDB 1 that also takes version 2's writes. Clients compare with this.
@@ -46,12 +50,18 @@ class WriteHandler {
       : runtime_(runtime), plant_(plant), tokens_(tokens) {}
 
   HttpResponse handle(HttpRequest& request) {
-    const Status outcome = write(request);
-    if (outcome.ok()) return as_influx({.status = 204});
-    HttpResponse response = error_response(outcome);
-    ++(response.status == 503 || absl::IsAborted(outcome) ? plant_.counters().deferred_writes
-                                                          : plant_.counters().refused_writes);
-    return as_influx(std::move(response));
+    const size_t body_bytes = request.body.size();
+    std::unique_lock turn(large_turn_, std::defer_lock);
+    if (body_bytes > kLargeBodyBytes && !turn.try_lock_for(2s)) {
+      return respond(unavailable("too many large writes at once"));
+    }
+    Result<Prepared> prepared = prepare(request);
+    if (!prepared.ok()) return respond(prepared.status());
+    if (prepared->row_count == 0) return respond(conclude(*prepared, ok()));
+    if (body_bytes > kSmallBodyBytes) return respond(conclude(*prepared, save(*prepared, request)));
+    return {.deferred = [this, &request, prepared = *std::move(prepared)](auto finish) {
+      save_then(prepared, request, std::move(finish));
+    }};
   }
 
  private:
@@ -63,15 +73,36 @@ class WriteHandler {
     bool is_back_fill = false;
   };
 
-  Status write(HttpRequest& request) {
-    std::unique_lock turn(large_turn_, std::defer_lock);
-    if (request.body.size() > kLargeBodyBytes && !turn.try_lock_for(2s)) {
-      return unavailable("too many large writes at once");
+  // A write whose request waits without a thread. It is answered once, at the latest as this ends.
+  struct Deferred {
+    Deferred(Runtime& runtime, const HttpRequest& request, Callback<Status> given)
+        : client(request), timeout(runtime), answer(std::move(given)) {}
+    ~Deferred() {
+      if (answer) end(unavailable("the request was abandoned"));
     }
-    WEIR_ASSIGN(const Prepared prepared, prepare(request));
+
+    void end(const Status& outcome) {
+      client.reset();
+      if (answer) std::exchange(answer, nullptr)(outcome);
+    }
+
+    std::optional<ClientWatch> client;
+    Timer timeout;
+    Callback<Status> answer;
+  };
+
+  HttpResponse respond(const Status& outcome) {
+    if (outcome.ok()) return as_influx({.status = 204});
+    HttpResponse response = error_response(outcome);
+    ++(response.status == 503 || absl::IsAborted(outcome) ? plant_.counters().deferred_writes
+                                                          : plant_.counters().refused_writes);
+    return as_influx(std::move(response));
+  }
+
+  Status conclude(const Prepared& prepared, const Status& saved) {
+    WEIR_TRY(saved);
     WriteCounters& counters = plant_.counters();
     if (prepared.row_count > 0) {
-      WEIR_TRY(save(prepared, request));
       ++counters.saved_writes;
       counters.saved_samples += prepared.row_count;
     }
@@ -84,20 +115,42 @@ class WriteHandler {
                    prepared.refused_lines);
   }
 
-  Status save(const Prepared& prepared, const HttpRequest& request) {
-    const ClientWatch client(request);
+  // What the loop must do to save it.
+  using Saving = Callback<Callback<Status>>;
+  Result<Saving> saving_of(const Prepared& prepared, const HttpRequest& request,
+                           const ClientWatch& client) {
     WEIR_TRY(request.check_still_wanted());
     WEIR_ASSIGN(Asker asker, client.asker(request.arrived_at));
-    return await<Status, &Runtime::dispatch>(
-        runtime_, kOutcomeTimeout,
-        [this, entry = prepared.entry, is_back_fill = prepared.is_back_fill,
-         writer = request.principal, asker = std::move(asker)](auto reply) {
-          check_not_revoked(writer, [=, this, reply = std::move(reply)](Status admitted) mutable {
-            if (admitted.ok() && is_back_fill) admitted = plant_.admit_back_fill(entry->size());
-            if (!admitted.ok()) return reply(admitted);
-            plant_.write(entry, std::move(reply), std::move(asker));
-          });
+    return Saving([this, entry = prepared.entry, is_back_fill = prepared.is_back_fill,
+                   writer = request.principal, asker = std::move(asker)](Callback<Status> reply) {
+      check_not_revoked(writer, [=, this, reply = std::move(reply)](Status admitted) mutable {
+        if (admitted.ok() && is_back_fill) admitted = plant_.admit_back_fill(entry->size());
+        if (!admitted.ok()) return reply(admitted);
+        plant_.write(entry, std::move(reply), asker);
+      });
+    });
+  }
+
+  Status save(const Prepared& prepared, const HttpRequest& request) {
+    const ClientWatch client(request);
+    WEIR_ASSIGN(Saving saving, saving_of(prepared, request, client));
+    return await<Status, &Runtime::dispatch>(runtime_, kOutcomeTimeout, std::move(saving));
+  }
+
+  void save_then(const Prepared& prepared, const HttpRequest& request,
+                 std::function<void(HttpResponse)> finish) {
+    auto write = std::make_shared<Deferred>(
+        runtime_, request, [this, prepared, finish = std::move(finish)](const Status& saved) {
+          finish(respond(conclude(prepared, saved)));
         });
+    Result<Saving> saving = saving_of(prepared, request, write->client.value());
+    if (!saving.ok()) return write->end(saving.status());
+    runtime_.dispatch([write = std::move(write), saving = *std::move(saving)]() mutable {
+      write->timeout.set(kOutcomeTimeout, [&late = *write] {
+        late.end(unavailable("no outcome within {}", format_duration(kOutcomeTimeout)));
+      });
+      saving([write](const Status& saved) { write->end(saved); });
+    });
   }
 
   // On the loop. A node that is cut off may have missed a revocation, and the write would be saved

@@ -127,7 +127,7 @@ OnInput ScanService::adopt(Socket& socket, const WorkerId& worker) {
   socket.set_timeout(0s);
   const std::scoped_lock lock(mutex_);
   connections_.insert(connection.get());
-  return [this, connection] { return serve_while_busy(*connection).ok(); };
+  return [this, connection] { return Served{serve_while_busy(*connection).ok()}; };
 }
 
 Status ScanService::serve_while_busy(Connection& connection) {
