@@ -15,6 +15,9 @@ namespace {
 
 constexpr size_t kPieceBytes = 512 << 10;
 
+// All of `bytes` if they are UTF-8, and otherwise nothing. iconv takes ten times as long to tell.
+std::string_view sound_utf8(std::string_view bytes) { return is_utf8(bytes) ? bytes : ""; }
+
 }  // namespace
 
 size_t count_newlines(std::string_view text) {
@@ -74,9 +77,14 @@ Status TextFile::convert(const std::function<Result<bool>(std::string&)>& hand_o
     size_t in_left = size;
     size_t out_left = converted.size();
     // A character that the piece's end has cut is read again with the next piece.
-    const bool failed = iconv(converter, &in, &in_left, &out, &out_left) == SIZE_MAX &&
-                        (errno == EILSEQ || in_left == size);
-    std::string_view text(converted.data(), out);
+    std::string_view text = encoding_ == "UTF-8" ? sound_utf8({raw.data(), size}) : "";
+    in_left -= text.size();
+    bool failed = false;
+    if (text.empty()) {
+      failed = iconv(converter, &in, &in_left, &out, &out_left) == SIZE_MAX &&
+               (errno == EILSEQ || in_left == size);
+      text = {converted.data(), out};
+    }
     line += count_newlines(text);
     if (failed && has_mark_) {
       return invalid(
