@@ -30,6 +30,7 @@
 #include "sql/engine/description.h"
 #include "sql/engine/runner.h"
 #include "sql/engine/spill_files.h"
+#include "sql/engine/thrifty_allocator.h"
 #include "sql/postgresql/postgresql.h"
 #include "sql/pushdown/planning.h"
 #include "sql/tables/conversion.h"
@@ -99,9 +100,8 @@ void run_script(Connection& connection, const std::string& script) {
 void configure(DBConfig& config, const WorkerSetup& setup) {
   config.options.maximum_threads = setup.threads;
   // DuckDB counts only its buffers. The rest is for series names, and for what it does not count.
-  config.options.maximum_memory = setup.memory_bytes / 4 * (setup.spill_bytes > 0 ? 2 : 3);
-  config.options.allocator_flush_threshold = setup.memory_bytes / 64;
-  config.options.allocator_bulk_deallocation_flush_threshold = setup.memory_bytes / 32;
+  config.options.maximum_memory = setup.memory_bytes / 8 * (setup.spill_bytes > 0 ? 5 : 6);
+  config.allocator = make_thrifty_allocator(setup.memory_bytes);
   configure_spilling(config, setup);
   config.options.autoload_known_extensions = false;
   config.options.autoinstall_known_extensions = false;
