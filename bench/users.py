@@ -92,6 +92,7 @@ def threads_of(node: Node) -> int:
 
 def run_queries(cluster: Cluster, options: argparse.Namespace) -> None:
     fill(cluster)
+    print("asking", flush=True)
     rng = random.Random(1)
     queries = [query(rng, options.substations) for _ in range(5000)]
     # The first starts the workers.

@@ -57,7 +57,7 @@ bool Pinning::is_decided() const {
 const Result<PinnedSource>& Pinning::outcome() {
   if (!outcome_) {
     outcome_ = hurried_outcome_of(pending_, asked_at_, kPinWaitMax, runtime_,
-                                  [&pins = pins_, source = source_] { pins.hurry(source); });
+                                  [&pins = pins_, source = source_] { pins.hurry(source); }, pins_.slack());
   }
   return *outcome_;
 }
@@ -82,7 +82,7 @@ std::vector<std::optional<PinnedSource>> pin_each(Runtime& runtime, SharedPins& 
   hurried_outcome_of(
       ended, std::chrono::steady_clock::now(), kPinWaitMax, runtime,
       for_each_pending([&pins, all](size_t index) { pins.hurry(all->sources[index]); }),
-      kEachPinTakesMax * all->sources.size())
+      pins.slack() + kEachPinTakesMax * std::ssize(all->sources))
       .IgnoreError();
   const std::scoped_lock lock(all->mutex);
   return std::exchange(all->pinned, {});

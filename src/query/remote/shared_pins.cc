@@ -1,6 +1,15 @@
 #include "query/remote/shared_pins.h"
 
 namespace weir {
+namespace {
+
+constexpr Duration kSlackMax = 50ms;
+constexpr int kRoundsRemembered = 32;
+
+}  // namespace
+
+// One may wait for a round to end, and then for its own.
+Duration SharedPins::slack() const { return std::min(4 * usual_length_.load(), kSlackMax); }
 
 void SharedPins::pin(const std::string& source, Callback<Result<PinnedSource>> done) {
   const auto [queue, was_idle] = queues_.try_emplace(source);
@@ -16,8 +25,10 @@ void SharedPins::hurry(const std::string& source) {
 
 void SharedPins::begin_round(const std::string& source, Queue& queue) {
   queue.round = ++rounds_;
-  sources_.pin(source, [this, source, round = rounds_, served = std::exchange(queue.waiting, {})](
+  sources_.pin(source, [this, source, round = rounds_, began = monotonic_now(), served = std::exchange(queue.waiting, {})](
                            const Result<PinnedSource>& pinned) mutable {
+    const Duration usual = usual_length_;
+    usual_length_ = usual + (std::min(monotonic_now() - began, kSlackMax) - usual) / kRoundsRemembered;
     for (auto& done : served) done(pinned);
     end_round(source, round);
   });

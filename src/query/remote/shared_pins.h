@@ -4,6 +4,8 @@
 // could have given. One that comes during a pin waits for the next.
 #pragma once
 
+#include <atomic>
+
 #include "query/sources.h"
 
 namespace weir {
@@ -17,6 +19,9 @@ class SharedPins {
   void pin(const std::string& source, Callback<Result<PinnedSource>> done);
   // As Sources::hurry_pin. Nobody waits any longer for an earlier pin to end.
   void hurry(const std::string& source);
+  // From any thread: how much later than usual to hurry. Where all pins are slow, as on a node that
+  // is overloaded, hurrying each would only add to the load.
+  Duration slack() const;
 
  private:
   using Waiters = std::vector<Callback<Result<PinnedSource>>>;
@@ -29,6 +34,7 @@ class SharedPins {
   void end_round(const std::string& source, uint64_t round);
 
   Sources& sources_;
+  std::atomic<Duration> usual_length_{};  // of a round
   uint64_t rounds_ = 0;
   std::map<std::string, Queue> queues_;  // of the sources that are being pinned
 };
