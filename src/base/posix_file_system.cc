@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "base/damage.h"
+#include "base/disk_delays.h"
 #include "base/file_system.h"
 
 namespace weir {
@@ -35,6 +36,10 @@ bool disk_works(const std::string& folder) {
   return works;
 }
 
+DelayMeter* meter_for(const std::string& path, DelayMeter DataDisk::* kind) {
+  return data_disk().holds(path) ? &(data_disk().*kind) : nullptr;
+}
+
 class PosixFile : public File {
  public:
   PosixFile(int descriptor, std::string path) : descriptor_(descriptor), path_(std::move(path)) {}
@@ -42,6 +47,7 @@ class PosixFile : public File {
   ~PosixFile() override { ::close(descriptor_); }
 
   Status read_into(uint64_t offset, char* out, size_t size) const override {
+    const DelayMeter::Timed timed(meter_for(path_, &DataDisk::reads));
     for (size_t done = 0; done < size;) {
       const ssize_t got =
           TEMP_FAILURE_RETRY(::pread(descriptor_, out + done, size - done, offset + done));
@@ -60,6 +66,7 @@ class PosixFile : public File {
   }
 
   Status write(uint64_t offset, std::string_view bytes) override {
+    const DelayMeter::Timed timed(meter_for(path_, &DataDisk::syncs), false);
     for (size_t done = 0; done < bytes.size();) {
       const ssize_t put = TEMP_FAILURE_RETRY(
           ::pwrite(descriptor_, bytes.data() + done, bytes.size() - done, offset + done));
@@ -73,7 +80,10 @@ class PosixFile : public File {
     return ::ftruncate(descriptor_, size) == 0 ? ok() : failure("truncate", path_);
   }
 
-  Status sync() override { return ::fdatasync(descriptor_) == 0 ? ok() : failure("sync", path_); }
+  Status sync() override {
+    const DelayMeter::Timed timed(meter_for(path_, &DataDisk::syncs));
+    return ::fdatasync(descriptor_) == 0 ? ok() : failure("sync", path_);
+  }
 
   Result<uint64_t> size() const override {
     struct stat facts{};
@@ -117,6 +127,7 @@ class StreamedFile final : public PosixFile {
 class PosixFileSystem final : public FileSystem {
  public:
   Result<std::shared_ptr<File>> open(const std::string& path, OpenMode mode) override {
+    const DelayMeter::Timed timed(meter_for(path, &DataDisk::reads), false);
     // O_NONBLOCK does nothing to a regular file, but a pipe in a landing folder must not hang us.
     int flags = O_CLOEXEC | O_NONBLOCK | (mode == OpenMode::read ? O_RDONLY : O_RDWR | O_CREAT);
     if (mode == OpenMode::replace || mode == OpenMode::stream) flags |= O_TRUNC;
@@ -170,6 +181,7 @@ class PosixFileSystem final : public FileSystem {
     const int descriptor = ::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
     if (descriptor < 0) return failure("open", folder);
     const PosixFile closer(descriptor, folder);
+    const DelayMeter::Timed timed(meter_for(folder, &DataDisk::syncs));
     return ::fsync(descriptor) == 0 ? ok() : failure("sync", folder);
   }
 

@@ -11,6 +11,8 @@ void Network::isolate(const NodeName& node) {
 void Network::carry(const NodeName& from, const NodeName& to, const std::string& channel,
                     std::string message, Duration spread) {
   if (faults.cut.contains({from, to}) || scheduler_.chance(faults.loss)) return;
+  const bool is_narrow = faults.narrow.contains(from) != faults.narrow.contains(to);
+  if (is_narrow && message.size() > faults.narrow_bytes) return;
   if (scheduler_.chance(faults.duplication)) carry(from, to, channel, message, spread);
   Duration& last = last_arrival_[{from, to, channel}];
   last = std::max(last, scheduler_.now() + scheduler_.between(faults.delay_min, faults.delay_max));

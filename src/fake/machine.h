@@ -34,6 +34,9 @@ class Network {
     std::set<std::pair<NodeName, NodeName>> cut;  // from, to
     // Each bulk message takes up to this much longer, whatever those before it took.
     Duration bulk_spread{};
+    // Messages to and from these nodes are lost if they are larger than `narrow_bytes`.
+    std::set<NodeName> narrow;
+    size_t narrow_bytes = 1400;
   };
   // Sees each message as it is sent, also one to the sender itself, and may change it.
   using Tap = std::function<void(std::string_view channel, std::string& message)>;

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/await.h"
+#include "base/disk_delays.h"
 #include "base/thread_runtime.h"
 #include "net/tcp_transport.h"
 #include "node/access_log.h"
@@ -133,6 +134,7 @@ Result<std::unique_ptr<Host>> Host::create(Settings settings, size_t held_bytes_
   WEIR_ASSIGN(NodeConfig config, read_node_config(settings));
   log::start(config.log_level, config.name, config.log_json);
   prepare_process();
+  data_disk().folder = config.data_folder + "/";
   WEIR_TRY(posix_file_system().make_folder(config.data_folder));
   WEIR_TRY(lock_folder(config.data_folder));
 

@@ -7,28 +7,6 @@
 namespace weir::office {
 namespace {
 
-// The other two replicas could answer at once.
-TEST(KnownBug, OneSlowDiskSlowsTheReadsOfItsChain) {
-  World world({});
-  world.run_for(5s);
-  const auto first_choice = [&] { return world.any().locate().at(0).replicas.at(0).node; };
-  const auto mean_wait = [&] {
-    constexpr int kReads = 100;
-    Duration waited{};
-    for (int read = 0; read < kReads; ++read, world.run_for(130ms)) {
-      const Duration began = world.scheduler.now();
-      world.read_on(first_choice()).IgnoreError();  // a query then asks the next replica
-      waited += world.scheduler.now() - began;
-    }
-    return waited / kReads;
-  };
-  ASSERT_LT(mean_wait(), 20ms);
-  world.machine(first_choice()).lane_delay_max = 300ms;
-  world.run_for(20s);
-  const Duration wait = mean_wait();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(wait, 20ms), "wait");
-}
-
 // The spans have crossed the diode, but only a repeat brings them again.
 TEST(KnownBug, LiveSpansThatComeWhileMergesAreFarBehindAreDropped) {
   World world({.nodes = 3, .adjust = [](const NodeName&, OfficeOptions& options) {

@@ -63,7 +63,11 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
       room_(environment.fs, options_.data_folder + "/reserve"),
       seat_(self(), boot_, calls_, directory_.get(), std::bind_front(&Office::make_log, this)),
       roll_call_(environment, calls_, directory_, roster_),
-      replicas_({environment, calls_, exchange_, roster_, roll_call_}, options_, directory_.get()),
+      witness_(environment, calls_, directory_.get(), roster_),
+      attester_(environment, calls_, directory_.get()),
+      paths_(environment, directory_.get()),
+      replicas_({environment, calls_, exchange_, roster_, roll_call_, attester_}, options_,
+                directory_.get()),
       intake_(environment, roster_,
               {options_.data_folder + "/queue", options_.chain.spool_bytes_max,
                options_.queue_memory_bytes, &replicas_}),
@@ -95,6 +99,9 @@ void Office::tick() {
   roster_.note_laggards(directory().version);
   // Settings know of no ruling, so what a replica stored under them might be of the wrong history.
   if (directory().version > 0) replicas_.tick(directory_.is_current());
+  witness_.tick();
+  paths_.tick();
+  disk_judge_.tick(now, data_disk_delays());
   intake_.tick();
   send_report();
   publish_readers(false);
@@ -124,6 +131,8 @@ void Office::directory_changed() {
   if (directory().version > 0) readers_.adopt(directory(), nodes_);
   publish_readers(true);
   intake_.adopt(directory());
+  witness_.adopt();
+  attester_.adopt();
   replicas_.adopt();
   if (directory_listener_) directory_listener_(directory());
   roll_call_.advance();
@@ -133,6 +142,7 @@ void Office::directory_changed() {
 // latter may have been passed before a snapshot.
 void Office::close_gates(const NodeName& witness, bool may_have_restarted) {
   DirectoryLog* log = seat_.log();
+  witness_.forget();
   if (!may_have_restarted) {
     log::warning("{} shows that this machine was reverted or suspended, so its gates close",
                  witness);
@@ -149,7 +159,8 @@ void Office::close_gates(const NodeName& witness, bool may_have_restarted) {
 }
 
 void Office::publish_readers(bool directory_is_new) {
-  if (readers_.rank(roster_, pace_.interval_max(directory_.intended())) || directory_is_new) {
+  if (readers_.rank(roster_, paths_, pace_.interval_max(directory_.intended())) ||
+      directory_is_new) {
     published_ = std::make_shared<const std::vector<SourceLocation>>(readers_.ranked());
   }
 }
@@ -193,9 +204,11 @@ void Office::send_report() {
                     .room = intake_.room(),
                     .replicas = replicas_.reports(),
                     .failing_reads = replicas_.failing_reads()};
+  report.disk_is_slow = disk_judge_.is_slow();
+  if (std::optional<Alarm> alarm = disk_judge_.alarm()) report.alarms.push_back(*std::move(alarm));
   for (const std::vector<Alarm>& alarms :
        {environment_.transport.alarms(), intake_.alarms(), too_new_.alarms(), landing_.alarms(),
-        directory_.alarms(), roll_call_.alarms(), replicas_.alarms(),
+        directory_.alarms(), roll_call_.alarms(), paths_.alarms(), replicas_.alarms(),
         log != nullptr ? log->alarms() : std::vector<Alarm>{}}) {
     std::ranges::copy(alarms, std::back_inserter(report.alarms));
   }
@@ -263,20 +276,26 @@ void Office::take_file(SharedBytes bytes, Callback<Result<Receipt>> done, Durati
 }
 
 void Office::pin(const std::string& source, Callback<Result<PinnedSource>> done) {
+  read(source, true, std::move(done));
+}
+
+void Office::read(const std::string& source, bool may_give_way,
+                  Callback<Result<PinnedSource>> done) {
   Replica* replica = replicas_.find(source);
   if (replica == nullptr) return done(unavailable("{} has no open copy of {}", self(), source));
-  replica->read(std::move(done));
+  replica->read(std::move(done), may_give_way);
 }
 
 void Office::read_through_quorum(const std::string& source, Callback<Result<OfficeStore*>> done) {
-  pin(source, [this, source, done = std::move(done)](const Result<PinnedSource>& pinned) mutable {
-    if (!pinned.ok()) return done(pinned.status());
-    Replica* replica = replicas_.find(source);
-    if (replica == nullptr || replica->store().position() < pinned->snapshot->position()) {
-      return done(unavailable("{} has no open copy of {}", self(), source));
-    }
-    done(&replica->store());
-  });
+  read(source, false,
+       [this, source, done = std::move(done)](const Result<PinnedSource>& pinned) mutable {
+         if (!pinned.ok()) return done(pinned.status());
+         Replica* replica = replicas_.find(source);
+         if (replica == nullptr || replica->store().position() < pinned->snapshot->position()) {
+           return done(unavailable("{} has no open copy of {}", self(), source));
+         }
+         done(&replica->store());
+       });
 }
 
 void Office::hurry_pin(const std::string& source) {

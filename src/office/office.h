@@ -10,6 +10,7 @@
 
 #include <atomic>
 
+#include "base/disk_delays.h"
 #include "office/cluster/addresses.h"
 #include "office/cluster/directory_copy.h"
 #include "office/cluster/disk_watch.h"
@@ -21,6 +22,7 @@
 #include "office/intake/landing.h"
 #include "office/intake/too_new_files.h"
 #include "office/replica/replica_set.h"
+#include "office/replica/witness.h"
 #include "office/status/overview.h"
 #include "query/sensors/sensor_history.h"
 
@@ -91,6 +93,7 @@ class Office final : public Sources {
   void tick();
   void directory_changed();
   void close_gates(const NodeName& witness, bool may_have_restarted);
+  void read(const std::string& source, bool may_give_way, Callback<Result<PinnedSource>> done);
   void publish_readers(bool directory_is_new);
   void take(Intake::Offer offer);
   std::unique_ptr<DirectoryLog> make_log(const NodeName& seat);
@@ -123,11 +126,15 @@ class Office final : public Sources {
   ReservedRoom room_;
   Seat seat_;
   RollCall roll_call_;
+  Witness witness_;
+  Attester attester_;
+  PathWatch paths_;
   ReplicaSet replicas_;
   Intake intake_;
   TooNewFiles too_new_;
   Landing landing_;
   DiskWatch disk_;
+  DiskJudge disk_judge_;
   LagHistory lag_history_;
   std::map<NodeName, int64_t> deaf_for_ticks_;
   std::map<NodeName, Duration> unproven_at_;  // when such a report last came

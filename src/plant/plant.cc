@@ -195,7 +195,8 @@ void Plant::keep_house() {
   renew_tickets();
   commands_.tick();
   time_.watch();
-  replica_->judge_fitness();
+  disk_judge_.tick(environment_.runtime.now(), data_disk_delays());
+  replica_->judge_fitness(disk_judge_.reads_hang());
   replica_->heed_retention();
   replica_->seal_agreement().replace_overruled_files();
   names_.count_some();

@@ -9,6 +9,7 @@
 
 #include <atomic>
 
+#include "base/disk_delays.h"
 #include "link/send/sender.h"
 #include "plant/api/ticket.h"
 #include "plant/api/write_request.h"
@@ -137,6 +138,7 @@ class Plant final : private SenderHost {
   mutable NameCensus names_;  // an alarm may finish its count
   DiskRoom disk_room_;
   Evictor evictor_;
+  DiskJudge disk_judge_;
   PlantTime time_;
   std::optional<Duration> back_fill_held_at_;
   Status revocations_saved_;

@@ -5,14 +5,16 @@
 namespace weir::office {
 namespace {
 
-// Least for a replica that can answer soonest: open, lately heard from, and without a gap.
-auto handicap(const Roster& roster, const NodeName& node, const std::string& source,
-              Duration late) {
+// Least for a replica that can answer soonest: open, lately heard from, without a gap, and quick.
+auto handicap(const Roster& roster, const PathWatch& paths, const NodeName& node,
+              const std::string& source, Duration late) {
   const ReplicaReport* report = roster.replica_on(node, source);
   return std::tuple(report == nullptr || report->state != ReplicaState::open,
                     roster.silent_for(node) >= late,
                     report == nullptr || report->chain.state != ChainState::live,
-                    report == nullptr || report->copies_later);
+                    report == nullptr || report->copies_later,
+                    report == nullptr || roster.report_of(node)->disk_is_slow,
+                    report == nullptr || report->trails, paths.is_slow(node));
 }
 
 // Gives each chain one of its replicas to be read at, and no node more than an equal share.
@@ -88,15 +90,16 @@ void Readers::adopt(const Directory& directory, const std::map<NodeName, NodeRec
   ranked_ = preferred_;
 }
 
-bool Readers::rank(const Roster& roster, Duration report_interval) {
+bool Readers::rank(const Roster& roster, const PathWatch& paths, Duration report_interval) {
   const Duration late = report_interval + 2 * Roster::kReportEvery;
   bool changed = false;
-  std::vector<std::pair<decltype(handicap(roster, {}, {}, late)), const ReplicaAddress*>> order;
+  std::vector<std::pair<decltype(handicap(roster, paths, {}, {}, late)), const ReplicaAddress*>>
+      order;
   for (size_t chain = 0; chain < preferred_.size(); ++chain) {
     const SourceLocation& preferred = preferred_[chain];
     order.clear();
     for (const ReplicaAddress& replica : preferred.replicas) {
-      order.emplace_back(handicap(roster, replica.node, preferred.source, late), &replica);
+      order.emplace_back(handicap(roster, paths, replica.node, preferred.source, late), &replica);
     }
     std::ranges::sort(order);  // equal handicaps keep their order, which is that of the pointers
     for (size_t place = 0; place < order.size(); ++place) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "office/cluster/directory.h"
+#include "office/cluster/path_watch.h"
 #include "office/cluster/roster.h"
 #include "query/sources.h"
 
@@ -15,7 +16,7 @@ class Readers {
   void adopt(const Directory& directory, const std::map<NodeName, NodeRecord>& nodes);
   // Puts each chain's replicas in order, and says whether that has changed. A sound node reports
   // at least every `report_interval`.
-  bool rank(const Roster& roster, Duration report_interval);
+  bool rank(const Roster& roster, const PathWatch& paths, Duration report_interval);
 
   // Every source with its replicas, best first.
   const std::vector<SourceLocation>& ranked() const { return ranked_; }

@@ -42,5 +42,56 @@ TEST(Readers, ANodeWithClientsTurnsFromAFrozenReplicaWithinHalfASecond) {
   EXPECT_TRUE(world.eventually([&] { return first_at(asked) != first; }, 500ms));
 }
 
+TEST(Readers, OneSlowDiskDoesNotSlowTheReadsOfItsChain) {
+  World world({});
+  world.run_for(5s);
+  const auto first_choice = [&] { return world.any().locate().at(0).replicas.at(0).node; };
+  const auto mean_wait = [&] {
+    constexpr int kReads = 100;
+    Duration waited{};
+    for (int read = 0; read < kReads; ++read, world.run_for(130ms)) {
+      const Duration began = world.scheduler.now();
+      world.read_on(first_choice()).IgnoreError();  // a query then asks the next replica
+      waited += world.scheduler.now() - began;
+    }
+    return waited / kReads;
+  };
+  ASSERT_LT(mean_wait(), 20ms);
+  world.machine(first_choice()).lane_delay_max = 300ms;
+  world.run_for(20s);
+  EXPECT_LT(mean_wait(), 20ms);
+}
+
+TEST(Readers, AReplicaThatIsBehindBothOthersSendsAQueryOnAtOnce) {
+  World world({});
+  world.run_for(5s);
+  const NodeName first = world.any().locate().front().replicas.front().node;
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o6"); };
+  world.machine(first).lane_delay_max = 1h;
+  world.run_for(500ms);
+  const Duration began = world.scheduler.now();
+  EXPECT_TRUE(absl::IsUnavailable(world.read_on(first).status()));
+  EXPECT_LT(world.scheduler.now() - began, 350ms);
+}
+
+TEST(Readers, APortThatLosesLargePacketsIsNamedAndAvoided) {
+  World world({});
+  world.run_for(5s);
+  const auto first = [&] { return world.office("o6").locate().front().replicas.front().node; };
+  const auto alarm = [&] {
+    for (const auto& [subject, raised] : world.office("o6").own_alarms()) {
+      if (subject.empty() && raised.code == "office_path_bad") return raised.message;
+    }
+    return std::string();
+  };
+  const NodeName sick = first();
+  world.network.faults.narrow = {sick};
+  world.run_for(10s);
+  EXPECT_THAT(alarm(), testing::HasSubstr("reach " + sick + " and come back, but large ones"));
+  EXPECT_NE(first(), sick);
+  world.network.faults.narrow.clear();
+  EXPECT_TRUE(world.eventually([&] { return alarm().empty(); }, 4s));
+}
+
 }  // namespace
 }  // namespace weir::office

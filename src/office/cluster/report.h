@@ -194,6 +194,7 @@ struct ReplicaReport {
   bool hears_nothing = false;             // for long, by its own count
   std::optional<double> rows_per_second;  // these two as in StoreStats
   double copied_bytes_per_second = 0;
+  bool trails = false;         // see replica/trail_watch.h
 };
 
 // A replica that has just restarted may not have heard both histories, so this is the best
@@ -229,6 +230,7 @@ struct NodeReport {
   std::map<std::string, ReplicaReport> replicas;     // by source
   std::set<NodeName> unheard;                        // the nodes that it takes to be down
   std::map<std::string, std::string> failing_reads;  // why, for the sources where that has lasted
+  bool disk_is_slow = false;
 };
 
 }  // namespace weir::office

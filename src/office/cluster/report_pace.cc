@@ -32,7 +32,7 @@ std::string gist_of(const NodeReport& report, const Directory& directory, const 
   const auto note = [&](const auto&... facts) { (out.sized(tagged::encode(facts)), ...); };
   note(report.directory_version, report.access_digest, report.directory_unsaved, report.votes,
        report.leads, report.has_clients, report.landing, report.unheard, report.failing_reads,
-       report.room);
+       report.room, report.disk_is_slow);
   for (const Alarm& alarm : report.alarms) note(alarm.code);
   for (const auto& [source, replica] : report.replicas) {
     note(source, replica.placement_version, replica.retention.setting, replica.retention.in_force,

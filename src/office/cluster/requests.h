@@ -40,6 +40,8 @@ struct ReadPoint {
   uint64_t hash = 0;
   SeriesId registered = 0;  // as Snapshot::registered
   std::optional<int64_t> complete_through_ns;
+
+  bool operator==(const ReadPoint&) const = default;
 };
 
 // From a replica that has pinned `point`: answer once your disk has it too.
@@ -61,6 +63,40 @@ struct Confirm {
   std::vector<HiddenRows> expired;  // what the read leaves out
   // Two disks have the point already. Answer at once, and take part in no read that shows less.
   bool is_pledge = false;
+  bool will_attest = false;  // the reader knows that the office has witnesses
+};
+
+// To a witness (replica/witness.h): two replicas have agreed on `point`, and a read is to show it.
+struct Attest {
+  static constexpr uint8_t kId = 30;
+  struct Reply {
+    uint64_t round = 0;  // the witness's. It has noted the point only if that is the request's
+  };
+
+  ChainRef chain;
+  ReadPoint point;
+  uint64_t directory_version = 0;  // the later of the two replicas'
+  uint64_t round = 0;              // as the reader knew it before the read began
+};
+
+// To a witness, from a replica at its gate: what is the most that you have let a read show?
+struct Testify {
+  static constexpr uint8_t kId = 31;
+  using Reply = ReadPoint;
+
+  ChainRef chain;
+  std::vector<NodeName> members;
+};
+
+// To a replica, from a witness that knows nothing yet: read the chain.
+struct ReadForWitness {
+  static constexpr uint8_t kId = 32;
+  struct Reply {
+    ReadPoint point;
+    uint64_t directory_version = 0;  // the earlier of the two replicas'
+  };
+
+  ChainRef chain;
 };
 
 struct OpenGate {

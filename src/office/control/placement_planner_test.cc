@@ -144,6 +144,7 @@ TEST(PlacementPlanner, ADeadReplicaIsNotReplacedWhileASecondIsGated) {
   world.run_for(3s);
   world.crash("o4");
   world.restart("o5");
+  world.restart("o3");  // a witness, which so forgets what was shown
   world.run_for(20s);
   EXPECT_THAT(world.replicas("s02"), Contains("o4"));
 

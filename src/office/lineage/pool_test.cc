@@ -145,8 +145,7 @@ TEST(Pool, ARulingShowsWhatTheNewPlantSentDuringTheForkThoughThatIsGone) {
   for (const NodeName& node : world.up()) world.restart(node);
   ASSERT_TRUE(world.eventually([&] { return rule(world, "new-lineage").ok(); }));
   EXPECT_TRUE(world.catches_up());
-  world.run_for(3s);
-  EXPECT_THAT(pooled_on(world, "o1"), IsEmpty());
+  EXPECT_TRUE(world.eventually([&] { return pooled_on(world, "o1").empty(); }, 10s));
 }
 
 TEST(Pool, AFileThatHasRottedInTheSpoolTakesThePlaceOfNoSoundCopy) {

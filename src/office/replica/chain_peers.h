@@ -20,6 +20,13 @@ struct ChainPeers {
   const ReplicaReport* report_of(const NodeName& peer) const {
     return roster.replica_on(peer, source);
   }
+  Position furthest_open() const {
+    Position furthest;
+    for (const NodeName& peer : placement.replicas) {
+      if (roster.is_open(peer, source)) furthest = std::max(furthest, report_of(peer)->position);
+    }
+    return furthest;
+  }
 
   std::vector<NodeName> without_self(std::vector<NodeName> nodes) const {
     std::erase(nodes, self);

@@ -32,6 +32,7 @@ void Gate::probe(const ChainRef& chain, const std::vector<NodeName>& peers) {
     if (std::exchange(state.asking, true)) continue;
     auto answered = [this, &state, version = chain.placement_version](Result<Probe::Reply> reply) {
       state.asking = false;
+      state.has_failed = !reply.ok();
       // Any answer since the boot will do. A later one is lower only if the peer has lost its
       // disk, and then the earlier one might never be reached. A dissenter may come round.
       if (reply.ok() &&
@@ -43,6 +44,16 @@ void Gate::probe(const ChainRef& chain, const std::vector<NodeName>& peers) {
     };
     calls_.call(peer, Probe{chain, forced_}, kProbeTimeout, lifetime_.guard(std::move(answered)));
   }
+}
+
+void Gate::ask_witnesses(const ChainRef& chain, const std::vector<NodeName>& members,
+                         const NodeName& self) {
+  const std::vector<NodeName> silent = is_open() ? std::vector<NodeName>() : silent_peers();
+  if (silent.size() != 1 || !peers_->at(silent.front()).has_failed) return;
+  std::vector<NodeName> witnesses = members;
+  std::erase(witnesses, self);
+  std::erase(witnesses, silent.front());
+  testimony_.gather({chain, members}, witnesses);
 }
 
 bool Gate::dissents(const PeerState& peer) const {
@@ -75,11 +86,14 @@ void Gate::advance() {
   if (is_open() || !peers_ || (!forced_ && store_.stops_at_unread_file())) return;
   const auto is_reached = [&](const auto& entry) {
     const PeerState& peer = entry.second;
-    return peer.answer ? store_.position() >= peer.answer->position && !dissents(peer) : forced_;
+    return peer.answer ? store_.position() >= peer.answer->position && !dissents(peer)
+                       : forced_ || testimony_.is_met();
   };
   const auto is_passed = [&](const auto& entry) {
     return is_reached(entry) || is_outranked(entry.second);
   };
+  // The witnesses vouch for what was shown, and not for what follows it.
+  if (!forced_ && !silent_peers().empty() && !dissenting_peers().empty()) return;
   // Two that differ from it might agree with each other.
   if (std::ranges::all_of(*peers_, is_passed) &&
       (peers_->empty() || std::ranges::any_of(*peers_, is_reached))) {
@@ -90,6 +104,8 @@ void Gate::advance() {
 std::optional<int64_t> Gate::take_through_ns(uint64_t placement_version, bool is_forked) {
   std::optional<int64_t> latest;
   if (!is_open() || !peers_) return latest;
+  latest = testimony_.through_ns(placement_version);
+  testimony_.clear();
   for (auto& [name, peer] : *peers_) {
     if (!peer.answer || !peer.answer->complete_through_ns) continue;
     const std::optional<int64_t> ns = std::exchange(peer.answer->complete_through_ns, std::nullopt);
@@ -112,6 +128,7 @@ void Gate::force() {
 void Gate::close() {
   lifetime_.renew();
   peers_.reset();
+  testimony_.clear();
   forced_ = false;
   opened_at_.reset();
 }

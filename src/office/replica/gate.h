@@ -2,11 +2,14 @@
 // have come, and answers no read until it has come as far as either, by the same way. If the peers
 // hold different histories, it cannot know which of them it once served. It then waits, unless the
 // one that differs from it has been open, and has shown only what both have.
+//
+// If one peer is silent, the witnesses speak in its place (witness.h).
 #pragma once
 
 #include <map>
 
 #include "office/cluster/requests.h"
+#include "office/replica/testimony.h"
 #include "store/office_store.h"
 
 namespace weir::office {
@@ -14,12 +17,15 @@ namespace weir::office {
 class Gate {
  public:
   Gate(Runtime& runtime, Calls& calls, const OfficeStore& store)
-      : runtime_(runtime), calls_(calls), store_(store) {}
+      : runtime_(runtime), calls_(calls), store_(store), testimony_(runtime, calls, store) {}
 
   static Probe::Reply answer_for(const OfficeStore& store);
 
   // Call it now and then until the gate is open. Other peers than before start it over.
   void probe(const ChainRef& chain, const std::vector<NodeName>& peers);
+  // Call it after `probe`, on a node that is one of three replicas. `members` is Attester::members.
+  void ask_witnesses(const ChainRef& chain, const std::vector<NodeName>& members,
+                     const NodeName& self);
   // Call it when the store has advanced.
   void advance();
 
@@ -35,6 +41,7 @@ class Gate {
   // peer that is behind may be on the other history, which nothing in its answer need show.
   std::optional<int64_t> take_through_ns(uint64_t placement_version, bool is_forked);
   std::vector<NodeName> silent_peers() const;
+  std::vector<NodeName> silent_witnesses() const { return testimony_.silent_witnesses(); }
   // Those that hold another history. No override passes them.
   std::vector<NodeName> dissenting_peers() const;
 
@@ -43,6 +50,7 @@ class Gate {
     std::optional<Probe::Reply> answer;
     uint64_t placement_version = 0;  // of that answer
     bool asking = false;
+    bool has_failed = false;         // to answer a probe
     std::optional<Landmark> shared;  // the last `shown` of the peer that this store has too
   };
 
@@ -57,6 +65,7 @@ class Gate {
   Calls& calls_;
   const OfficeStore& store_;
   std::optional<std::map<NodeName, PeerState>> peers_;  // empty before the first probe
+  Testimony testimony_;
   bool forced_ = false;
   std::optional<Landmark> opened_at_;
   Lifetime lifetime_;

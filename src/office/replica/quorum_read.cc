@@ -7,6 +7,8 @@ namespace {
 
 // For this long after the reader has synced a span, either peer may still be syncing it.
 constexpr Duration kPeersMayTrailFor = 15ms;
+// Longer than a sound replica trails its peers.
+constexpr Duration kGiveWayAfter = 200ms;
 constexpr uint64_t kNoRead = 0;
 
 // What keeps an answer from completing a read, if the read fails.
@@ -52,11 +54,27 @@ QuorumRead::~QuorumRead() {
   }
 }
 
-void QuorumRead::read(Callback<Result<PinnedSource>> done) {
+void QuorumRead::read(Callback<Result<PinnedSource>> done, bool may_give_way) {
   const uint64_t id = ++reads_begun_;
   reads_[id] = {
       .done = std::move(done), .began = runtime_.now(), .expired = reader_.retention().noted()};
+  reads_[id].may_give_way = may_give_way;
+  reads_[id].moment = attester_.moment();
   advance_read(id);
+}
+
+void QuorumRead::read_for_witness(Calls::Respond<ReadForWitness> respond) {
+  read([this, version = reader_.chain().placement_version,
+        respond = std::move(respond)](const Result<PinnedSource>& pinned) mutable {
+    if (!pinned.ok()) return respond(pinned.status());
+    if (version != reader_.chain().placement_version)
+      return respond(unavailable("the placement has changed"));
+    ReadForWitness::Reply reply{finished_at_, reader_.directory_state().version};
+    for (const auto& [node, directory] : pinned->directories) {
+      reply.directory_version = std::min(reply.directory_version, directory.version);
+    }
+    respond(reply);
+  });
 }
 
 void QuorumRead::finish(uint64_t id, Result<PinnedSource> outcome) {
@@ -89,8 +107,20 @@ void QuorumRead::advance_read(uint64_t id) {
   const std::string source = reader_.chain().source;
   if (!reader_.is_open()) return finish(id, unavailable("this copy of {} is not open", source));
   if (runtime_.now() - read.began >= kReadTimeout) {
+    if (read.lacked_witness) {
+      return finish(
+          id, unavailable("two replicas of {} agree, but no third node answers to witness that",
+                          source));
+    }
     return finish(id, unavailable("no second replica of {} confirms this one, since {}", source,
                                   why_unfinished(read)));
+  }
+  if (read.attestation != 0) return;
+  if (read.may_give_way && read.ahead.size() > 1 && read.floor &&
+      reader_.position() < read.floor->point.position &&
+      runtime_.now() - read.began >= kGiveWayAfter) {
+    return reads_.extract(id).mapped().done(
+        unavailable("its copy of {} is behind both others", source));
   }
   if (reader_.is_frozen() || !reader_.retention().may_answer() ||
       !reader_.retention().hide(read.expired))
@@ -132,6 +162,7 @@ bool QuorumRead::expects_quick_answer(const std::vector<NodeName>& peers, Positi
 
 void QuorumRead::hurry() {
   for (auto& [id, read] : reads_) {
+    if (read.attestation != 0) attester_.hurry(read.attestation);
     if (!read.held_back || runtime_.now() - read.began < Sources::kHurryEvery) continue;
     ask(id, read.held_back->first, read.held_back->second, Asking::first);
     read.held_back.reset();
@@ -162,10 +193,11 @@ void QuorumRead::ask(uint64_t id, const NodeName& peer, const Pin& pinned, Askin
     if (!reply->agrees || !reply->open_at || start != starts_[peer]) return;
     take_agreement(id, peer, pinned, asking, *reply);
   };
-  calls_.call(peer,
-              Confirm{reader_.chain(), point_of(pinned.source),
-                      reader_.retention().for_witness(pinned.expired), is_pledge},
-              kConfirmTimeout, lifetime_.guard(std::move(answered)));
+  calls_.call(
+      peer,
+      Confirm{reader_.chain(), point_of(pinned.source),
+              reader_.retention().for_witness(pinned.expired), is_pledge, attester_.is_needed()},
+      kConfirmTimeout, lifetime_.guard(std::move(answered)));
 }
 
 void QuorumRead::take_agreement(uint64_t id, const NodeName& peer, const Pin& pinned, Asking asking,
@@ -179,6 +211,7 @@ void QuorumRead::take_agreement(uint64_t id, const NodeName& peer, const Pin& pi
   reader_.vouch(point.complete_through_ns);
   shown_.agree(point, true);
   const bool hides_enough = take_expired(reads_.at(id), pinned, reply);
+  if (is_ahead) reads_.at(id).ahead.insert(peer);
   if (is_ahead && asking == Asking::first) return lower_floor(id, {peer, theirs});
   if (!hides_enough) return advance_read(id);
   if (pinned.is_short_of_pledge) return;
@@ -197,7 +230,46 @@ void QuorumRead::take_agreement(uint64_t id, const NodeName& peer, const Pin& pi
                             witness.taken_back_ns, witness.doubt}
         .apply_to(confirmed.status);
   }
-  finish(id, with_caveat(std::move(confirmed), pinned.caveat));
+  attest(id, peer, point, with_caveat(std::move(confirmed), pinned.caveat));
+}
+
+void QuorumRead::attest(uint64_t id, const NodeName& peer, const ReadPoint& point,
+                        PinnedSource confirmed) {
+  const ChainRef chain = reader_.chain();
+  const std::pair fact(chain.placement_version, point);
+  if (!attester_.is_needed() || attested_ == fact) {
+    finished_at_ = point;
+    return finish(id, std::move(confirmed));
+  }
+  const uint64_t directory_version =
+      std::max(confirmed.directories.at(peer).version, reader_.directory_state().version);
+  Attester::Read read{reads_.at(id).moment, peer, {chain, point, directory_version}};
+  id = renumber(id);
+  auto heard = [this, id, fact,
+                confirmed = std::move(confirmed)](Attester::Outcome outcome) mutable {
+    if (!reads_.contains(id)) return;
+    reads_.at(id).lacked_witness = outcome == Attester::Outcome::unheard;
+    if (outcome == Attester::Outcome::noted && fact.first == reader_.chain().placement_version) {
+      attested_ = fact;
+      finished_at_ = fact.second;
+      return finish(id, std::move(confirmed));
+    }
+    const uint64_t again = renumber(id);
+    if (outcome != Attester::Outcome::unheard) advance_read(again);
+  };
+  reads_.at(id).attestation = attester_.attest(std::move(read), lifetime_.guard(std::move(heard)));
+}
+
+// The read forgets all that its peers have said, and answers that are on their way find none.
+uint64_t QuorumRead::renumber(uint64_t id) {
+  Read old = std::move(reads_.extract(id).mapped());
+  reads_[++reads_begun_] = {.done = std::move(old.done),
+                            .began = old.began,
+                            .expired = std::move(old.expired),
+                            .may_give_way = old.may_give_way,
+                            .moment = attester_.moment(),
+                            .lacked_witness = old.lacked_witness};
+  return reads_begun_;
 }
 
 // By now a peer that could confirm the present would have done so.

@@ -1,4 +1,4 @@
-// One replica's part in reading a chain through a majority, as the reader and as a witness.
+// One replica's part in reading a chain through a majority, as the reader and as its peer.
 //
 // The reader pins its own synced position p, and only then asks both peers to confirm p and its
 // hash on their disks. An open peer that stood at or below p when asked completes the read. If it
@@ -20,6 +20,8 @@
 //
 // One answer is nearly always enough, so the question to the second peer is held back until
 // `hurry` or the next tick, and mostly never sent. To the rules above, that is only a slow message.
+//
+// Last, a third node notes the point, unless one has already (witness.h).
 #pragma once
 
 #include <list>
@@ -27,6 +29,7 @@
 
 #include "office/cluster/requests.h"
 #include "office/lag/complete_through.h"
+#include "office/replica/attester.h"
 #include "office/replica/shown_points.h"
 #include "query/sources.h"
 #include "store/read/snapshot.h"
@@ -61,14 +64,16 @@ class QuorumRead {
 
   static constexpr Duration kReadTimeout = 3s;
 
-  QuorumRead(Runtime& runtime, Calls& calls, Reader& reader)
-      : runtime_(runtime), calls_(calls), reader_(reader) {}
+  QuorumRead(Runtime& runtime, Calls& calls, Attester& attester, Reader& reader)
+      : runtime_(runtime), calls_(calls), attester_(attester), reader_(reader) {}
   // Reads in progress end with `unavailable`.
   ~QuorumRead();
 
-  void read(Callback<Result<PinnedSource>> done);
+  // A read that `may_give_way` fails early if both peers could answer sooner.
+  void read(Callback<Result<PinnedSource>> done, bool may_give_way = false);
+  void read_for_witness(Calls::Respond<ReadForWitness> respond);
   // The request's placement version is this replica's.
-  void witness(const NodeName& from, const Confirm& request, Calls::Respond<Confirm> respond);
+  void answer(const NodeName& from, const Confirm& request, Calls::Respond<Confirm> respond);
   // Asks the second peer too, for the reads that have waited Sources::kHurryEvery.
   void hurry();
   // Call it when the store has advanced, and every tick.
@@ -124,6 +129,11 @@ class QuorumRead {
     std::set<NodeName> asking;
     std::optional<std::pair<NodeName, Pin>> held_back;  // one of `asking`
     std::map<NodeName, std::string_view> obstacles;     // what each peer's last answer lacked
+    std::set<NodeName> ahead;                           // the peers that were
+    bool may_give_way = false;
+    uint64_t moment = 0;       // at which it began, for the witnesses
+    uint64_t attestation = 0;  // once it waits for one
+    bool lacked_witness = false;
   };
   struct Question {
     NodeName from;
@@ -145,6 +155,8 @@ class QuorumRead {
   void ask(uint64_t id, const NodeName& peer, const Pin& pinned, Asking asking);
   void take_agreement(uint64_t id, const NodeName& peer, const Pin& pinned, Asking asking,
                       const Confirm::Reply& reply);
+  void attest(uint64_t id, const NodeName& peer, const ReadPoint& point, PinnedSource confirmed);
+  uint64_t renumber(uint64_t id);
   void go_back_if_stuck(uint64_t id);
   bool take_expired(Read& read, const Pin& pinned, const Confirm::Reply& open);
   bool expects_quick_answer(const std::vector<NodeName>& peers, Position position) const;
@@ -162,9 +174,12 @@ class QuorumRead {
 
   Runtime& runtime_;
   Calls& calls_;
+  Attester& attester_;
   Reader& reader_;
   ShownPoints shown_;
   std::map<NodeName, uint64_t> starts_;
+  std::pair<uint64_t, ReadPoint> attested_;  // last, and under which placement
+  ReadPoint finished_at_;                    // of the read whose `done` is running
   uint64_t reads_begun_ = 0;
   std::map<uint64_t, Read> reads_;
   std::list<Question> questions_;

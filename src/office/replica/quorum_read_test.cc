@@ -187,7 +187,7 @@ TEST(Gate, AnOldDiskDoesNotJoinAStaleReplicaInAMajority) {
 }
 
 TEST(Gate, AGatedReplicaTakesFilesAndAnOverrideOpensIt) {
-  World world({});
+  World world({.nodes = 4});  // too few for witnesses
   world.run_for(2s);
   world.crash("o1");
   world.restart("o2");
@@ -197,7 +197,7 @@ TEST(Gate, AGatedReplicaTakesFilesAndAnOverrideOpensIt) {
             world.plant().store().position());
 
   const auto opened = world.outcome_of<Result<std::string>>(
-      [&](const auto& done) { world.office("o6").open_gate("s01", "ada", done); });
+      [&](const auto& done) { world.office("o4").open_gate("s01", "ada", done); });
   EXPECT_EQ(opened.value(), "s01 no longer waits on o2");
   EXPECT_TRUE(world.catches_up());
 

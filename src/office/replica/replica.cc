@@ -59,7 +59,7 @@ Replica::Replica(Node node, Calls& transfers, Disk disk, const ChainOptions& opt
       repair_(node.environment.runtime, node.exchange, *store_),
       third_copy_(peers_),
       gate_(node.environment.runtime, node.calls, *store_),
-      quorum_read_(node.environment.runtime, node.calls, *this),
+      quorum_read_(node.environment.runtime, node.calls, node.attester, *this),
       dissent_(peers_, quorum_read_, repair_),
       lone_damage_(*store_, peers_),
       manifests_(options.transit, std::move(disk.memory.hearing), disk.through),
@@ -166,6 +166,7 @@ void Replica::store_changed() {
     manifests_.retract();
   }
   position_ = store_->position();
+  trail_.stand_at(position_, now());
   manifests_.through().stand_at(position_, store_->complete_through().era);
   // Across a gap, or to an empty store, a rival passes for the chain's own.
   if (const std::optional<Manifest>& heard = manifests_.newest();
@@ -183,7 +184,12 @@ void Replica::store_changed() {
 void Replica::tick(bool may_open, bool node_is_busy) {
   if (may_open && (record_.placement.is_replica(self()) || is_joining_by_the_gate())) {
     gate_.probe(chain(), gate_peers());
+    if (record_.placement.is_replica(self()) &&
+        record_.placement.replicas.size() == kReplicasPerChain) {
+      gate_.ask_witnesses(chain(), node_.attester.members(), self());
+    }
   }
+  trail_.hear_peers_at(peers_.furthest_open(), now());
   store_changed();
   dissent_.tick(now());
   lone_damage_.tick(now(), forked_);
@@ -362,7 +368,12 @@ void Replica::answer(const NodeName& from, const Confirm& confirm,
   if (const Status checked = check(from, confirm.chain); !checked.ok()) return respond(checked);
   if (is_frozen()) return respond(unavailable("{} is starting a new lineage", store_->source()));
   if (!retention().may_answer()) return respond(unavailable("its retention is not settled"));
-  quorum_read_.witness(from, confirm, std::move(respond));
+  quorum_read_.answer(from, confirm, std::move(respond));
+}
+
+void Replica::answer(const ReadForWitness& request, Calls::Respond<ReadForWitness> respond) {
+  if (const Status checked = check(self(), request.chain); !checked.ok()) return respond(checked);
+  quorum_read_.read_for_witness(std::move(respond));
 }
 
 Status Replica::force_gate() {

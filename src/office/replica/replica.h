@@ -20,6 +20,7 @@
 #include "office/replica/peer_repair.h"
 #include "office/replica/quorum_read.h"
 #include "office/replica/third_copy.h"
+#include "office/replica/trail_watch.h"
 #include "store/office_store.h"
 #include "store/upkeep/retention_control.h"
 
@@ -43,6 +44,7 @@ class Replica final : QuorumRead::Reader {
     SpanExchange& exchange;
     const Roster& roster;
     const RollCall& roll_call;
+    Attester& attester;
   };
 
   struct Disk {
@@ -75,12 +77,15 @@ class Replica final : QuorumRead::Reader {
   void take(const LiveDelivery& delivery);
   void take(const Origin& origin, PacketRun packets, Callback<Status> done);
   void take(OldExport file, OldImport::Done done);
-  void read(Callback<Result<PinnedSource>> done) { quorum_read_.read(std::move(done)); }
+  void read(Callback<Result<PinnedSource>> done, bool may_give_way) {
+    quorum_read_.read(std::move(done), may_give_way);
+  }
   void hurry_reads() { quorum_read_.hurry(); }
   // Why the last read here failed, or empty. There is one every few seconds at least.
   const std::string& read_failure() const { return quorum_read_.failure(); }
   Result<Probe::Reply> answer(const NodeName& from, const Probe& probe);
   void answer(const NodeName& from, const Confirm& confirm, Calls::Respond<Confirm> respond);
+  void answer(const ReadForWitness& request, Calls::Respond<ReadForWitness> respond);
   Status force_gate();
   // Its disk may be old after all. Reads in progress fail, and it passes its gate again.
   void doubt_disk();
@@ -182,6 +187,7 @@ class Replica final : QuorumRead::Reader {
   ThirdCopy third_copy_;
   Gate gate_;
   QuorumRead quorum_read_;
+  TrailWatch trail_;
   Dissent dissent_;
   LoneDamage lone_damage_;
   PeerClocks clocks_;

@@ -10,13 +10,18 @@ namespace {
 constexpr Duration kGateAlarmAfter = 5s;
 
 Alarm gate_alarm(const std::string& source, const NodeName& self, const Gate& gate) {
-  return {"replica_gated",
-          fmt::format("{} does not answer for {} until it has heard from {}", self, source,
-                      fmt::join(gate.silent_peers(), " and ")),
-          fmt::format("Bring {} back. If that cannot be done, run `weir override {}`: should "
-                      "{}'s disk be old or empty, queries may then lack what they once showed, "
-                      "until it arrives again.",
-                      fmt::join(gate.silent_peers(), " and "), source, self)};
+  const std::vector<NodeName> witnesses = gate.silent_witnesses();
+  return {
+      "replica_gated",
+      fmt::format("{} does not answer for {} until it has heard from {}{}", self, source,
+                  fmt::join(gate.silent_peers(), " and "),
+                  witnesses.empty() ? ""
+                                    : fmt::format(", since {} cannot say what queries have shown",
+                                                  fmt::join(witnesses, " and "))),
+      fmt::format("Bring {} back. If that cannot be done, run `weir override {}`: should "
+                  "{}'s disk be old or empty, queries may then lack what they once showed, "
+                  "until it arrives again.",
+                  fmt::join(gate.silent_peers(), " and "), source, self)};
 }
 
 }  // namespace
@@ -120,6 +125,7 @@ ReplicaReport Replica::report() const {
                        .hears_nothing = diagnosis_.is_long_silent(manifests_, now())};
   report.rows_per_second = stats.rows_per_second;
   report.copied_bytes_per_second = stats.copied_bytes_per_second;
+  report.trails = trail_.trails(now());
   histories_.add_to(report);
   return report;
 }

@@ -46,6 +46,12 @@ void ReplicaSet::serve() {
     if (replica == nullptr) return respond(not_here(confirm.chain.source));
     replica->answer(from, confirm, std::move(respond));
   });
+  node_.calls.serve<ReadForWitness>(
+      [this](const NodeName&, const ReadForWitness& request, auto respond) {
+        Replica* replica = find(request.chain.source);
+        if (replica == nullptr) return respond(not_here(request.chain.source));
+        replica->answer(request, std::move(respond));
+      });
   node_.calls.serve<OpenGate>([this](const NodeName&, const OpenGate& request, auto respond) {
     Replica* replica = find(request.source);
     const Status forced = replica != nullptr ? replica->force_gate() : not_here(request.source);

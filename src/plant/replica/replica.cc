@@ -338,12 +338,13 @@ void Replica::note_disagreement(const Status& difference) {
 
 // ---- Health ----
 
-void Replica::judge_fitness() {
+void Replica::judge_fitness(bool reads_hang) {
   const bool merging = store_->sealed().position < spans_.last_seal();
   const auto stops_sealing = [&](const Alarm& alarm) {
     return alarm.code == "store_write_failed" || (merging && alarm.code == "merge_wrong");
   };
-  log_.set_ailing(!failure().ok() || std::ranges::any_of(store_->alarms(), stops_sealing));
+  log_.set_ailing(reads_hang || !failure().ok() ||
+                  std::ranges::any_of(store_->alarms(), stops_sealing));
 }
 
 void Replica::check_invariants() const {

@@ -88,7 +88,7 @@ class Replica final : private ReplicatedLog::Application {
   // While held, a catch-up fetches no files: dropping old ones to make room needs a little too.
   void hold_catch_up(bool held);
   // Tells the log whether this node can store what a leader must send. Call it now and then.
-  void judge_fitness();
+  void judge_fitness(bool reads_hang);
   // Why this node has stopped applying for good, if it has.
   Status failure() const;
   // Has the store follow the retention that most nodes report.

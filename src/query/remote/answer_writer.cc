@@ -3,13 +3,15 @@
 #include <ctime>
 #include <thread>
 
+#include "base/disk_delays.h"
 #include "base/priority.h"
 
 namespace weir {
 namespace {
 
-constexpr Duration kPulseInterval = 200ms;
+constexpr Duration kPulseInterval = 100ms;
 constexpr int kPulsesWithoutProgressMax = 20s / kPulseInterval;
+constexpr Duration kReadOverdueAfter = 250ms;
 constexpr Duration kShortAnswerMax = 2ms;
 // A new thread costs about as much as it saves on a few pins.
 constexpr int kShortAnswersToRise = 4;
@@ -18,6 +20,13 @@ Duration thread_cpu_time() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
+// A worker that hears nothing turns to another replica, and is more patient if it must come back.
+bool may_be_at_work(int pulses_without_progress) {
+  return pulses_without_progress == 0 ||
+         (pulses_without_progress < kPulsesWithoutProgressMax &&
+          data_disk().reads.read().oldest_under_way < kReadOverdueAfter);
 }
 
 }  // namespace
@@ -98,7 +107,7 @@ void AnswerWriter::send_pulses() {
     if (!answering_) {
       asleep_ = true;
       changed_.wait(lock, [&] { return stopping_ || !asleep_; });
-    } else if (pulses_without_progress_ < kPulsesWithoutProgressMax) {
+    } else if (may_be_at_work(pulses_without_progress_)) {
       ++pulses_without_progress_;
       if (!writer_.write(FrameKind::pulse).ok()) worker_has_left_ = true;
     }

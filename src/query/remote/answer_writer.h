@@ -14,7 +14,7 @@
 namespace weir {
 
 // While a request is being served, a second thread sends pulses, so that the worker can tell slow
-// work from a paused node. They stop if the work makes no progress for long, as on a hung disk.
+// work from a paused node. They stop if the work makes no progress for long, or while a read hangs.
 //
 // The thread that answers has the node's priority at first, which lets it run the loop for a pin.
 // Once an answer has taken 2 ms of CPU, it yields to replication. A thread cannot rise again, so it

@@ -3,8 +3,8 @@
 
 namespace weir::office {
 
-void QuorumRead::witness(const NodeName& from, const Confirm& request,
-                         Calls::Respond<Confirm> respond) {
+void QuorumRead::answer(const NodeName& from, const Confirm& request,
+                        Calls::Respond<Confirm> respond) {
   Question question{.from = from,
                     .request = request,
                     .respond = std::move(respond),

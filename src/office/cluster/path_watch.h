@@ -1,0 +1,41 @@
+// Tries the way to each other node with a packet of full size, since reports may still pass where
+// real work does not: over a port with the wrong MTU, or one that has fallen back to a low speed.
+#pragma once
+
+#include "office/cluster/calls.h"
+#include "office/cluster/directory.h"
+
+namespace weir::office {
+
+class PathWatch {
+ public:
+  // `directory` is the node's copy, which outlives this.
+  PathWatch(Environment environment, const Directory& directory);
+
+  void tick();
+
+  // Whether the last large packets to that node and back took long, or were lost.
+  bool is_slow(const NodeName& node) const;
+  std::vector<Alarm> alarms() const;
+
+ private:
+  struct Path {
+    bool is_trying = false;
+    int slow_tries = 0;  // in a row, as are the others
+    int late_answers = 0;
+    int only_small_passed = 0;
+  };
+
+  void try_path(const NodeName& node);
+  std::vector<NodeName> nodes_with(int Path::* count, int at_least) const;
+
+  Environment environment_;
+  const Directory& directory_;
+  Calls large_;
+  Calls small_;  // a lost packet holds up all that follows it on its channel
+  std::map<NodeName, Path> paths_;
+  NodeName last_tried_;
+  Duration try_at_ = Duration::min();
+};
+
+}  // namespace weir::office

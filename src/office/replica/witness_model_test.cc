@@ -1,0 +1,197 @@
+// The rules of witness.h, with no code of the office's: every order of events in a small world.
+// Three replicas and a fourth node, one new span, some restarts, and one slow read
+// beside any number that take no time.
+#include <absl/container/flat_hash_set.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <vector>
+
+namespace weir::office {
+namespace {
+
+constexpr uint8_t kReplicas = 3;
+constexpr uint8_t kNodes = 4;
+constexpr uint8_t kEveryone = (1U << kNodes) - 1;
+constexpr uint8_t kUnknown = 0xff;
+
+enum class Shortcut : uint8_t {
+  none,
+  witness_needs_no_gate,
+  testimony_keeps_the_round,
+  restart_keeps_the_round,
+  gate_hears_any_witness,
+};
+
+constexpr uint8_t bit(unsigned node) { return static_cast<uint8_t>(1U << node); }
+
+struct Copy {
+  uint8_t position = 0;
+  bool is_open = true;
+  bool is_old = false;
+  uint8_t peers_heard = 0;
+  uint8_t witnesses_heard = 0;
+  uint8_t floor = 0;
+};
+
+struct Read {
+  enum class Stage : uint8_t { none, pinned, confirmed } stage = Stage::none;
+  uint8_t reader = 0;
+  uint8_t peer = 0;
+  uint8_t position = 0;
+  uint8_t in_same_round = 0;  // the witnesses that have begun no round since it began
+};
+
+struct State {
+  std::array<Copy, kReplicas> copies{};
+  std::array<uint8_t, kNodes> witnessed{};
+  Read read;
+  uint8_t shown = 0;
+  uint8_t restarts = 0;
+};
+
+class Model {
+ public:
+  Model(Shortcut shortcut, int restarts_max) : shortcut_(shortcut), restarts_max_(restarts_max) {}
+
+  // Whether two open replicas can ever both lack what was shown.
+  bool can_go_back() {
+    visit({});
+    while (!pending_.empty()) {
+      const State state = pending_.back();
+      pending_.pop_back();
+      const auto lacks = [&](const Copy& one) { return one.is_open && one.position < state.shown; };
+      if (std::ranges::count_if(state.copies, lacks) >= 2) return true;
+      for (uint8_t node = 0; node < kNodes; ++node) restart(state, node);
+      for (uint8_t node = 0; node < kReplicas; ++node) {
+        step(state, [&](State& next) { next.copies[node].position = 1; });
+        state.copies[node].is_open ? pin(state, node) : work_gate(state, node);
+      }
+      go_on(state);
+    }
+    return false;
+  }
+  size_t states() const { return seen_.size(); }
+  size_t openings_by_witnesses() const { return openings_by_witnesses_; }
+
+ private:
+  using Key = std::array<uint8_t, sizeof(State)>;
+
+  void visit(const State& state) {
+    if (seen_.insert(std::bit_cast<Key>(state)).second) pending_.push_back(state);
+  }
+  void step(State state, const auto& change) {
+    change(state);
+    visit(state);
+  }
+  static void begin_round(State& state, uint8_t witness) {
+    state.read.in_same_round &= kEveryone ^ bit(witness);
+  }
+
+  void restart(State state, uint8_t node) {
+    if (state.restarts++ == restarts_max_) return;
+    state.witnessed[node] = shortcut_ == Shortcut::witness_needs_no_gate ? 0 : kUnknown;
+    if (shortcut_ != Shortcut::restart_keeps_the_round) begin_round(state, node);
+    if (node >= kReplicas) return visit(state);
+    if (state.read.reader == node) state.read = {};
+    Copy& copy = state.copies[node];
+    copy = {.position = copy.position, .is_open = false, .is_old = copy.is_old};
+    visit(state);
+    if (!copy.is_old && std::ranges::any_of(state.copies, &Copy::is_old)) return;
+    copy = {.is_open = false, .is_old = true};
+    visit(state);
+  }
+
+  void pin(const State& state, uint8_t reader) {
+    for (uint8_t peer = 0; peer < kReplicas; ++peer) {
+      if (peer == reader || !state.copies[peer].is_open) continue;
+      const uint8_t position = std::max(state.copies[reader].position, state.copies[peer].position);
+      const Read read{Read::Stage::pinned, reader, peer, position,
+                      static_cast<uint8_t>(kEveryone ^ bit(reader) ^ bit(peer))};
+      // The replicas are alike, so the slow read may as well be by the first two.
+      if (reader == 0 && peer == 1 && state.read.stage == Read::Stage::none) {
+ step(state, [&](State& next) { next.read = read; }); }
+      if (state.copies[reader].position == state.copies[peer].position) attest(state, read);
+    }
+  }
+
+  void go_on(const State& state) {
+    const Read& read = state.read;
+    const auto has_it = [&](uint8_t node) {
+      return state.copies[node].is_open && state.copies[node].position >= read.position;
+    };
+    if (read.stage == Read::Stage::pinned && has_it(read.reader) && has_it(read.peer)) {
+      step(state, [&](State& next) { next.read.stage = Read::Stage::confirmed; });
+    }
+    if (read.stage == Read::Stage::confirmed) attest(state, read);
+  }
+
+  void attest(const State& state, const Read& read) {
+    for (uint8_t witness = 0; witness < kNodes; ++witness) {
+      if ((read.in_same_round & bit(witness)) == 0) continue;
+      step(state, [&](State& next) {
+        uint8_t& known = next.witnessed[witness];
+        known = known == kUnknown ? read.position : std::max(known, read.position);
+        next.shown = std::max(next.shown, read.position);
+      });
+    }
+  }
+
+  void work_gate(const State& state, uint8_t node) {
+    const Copy& copy = state.copies[node];
+    for (uint8_t other = 0; other < kNodes; ++other) {
+      if (other == node) continue;
+      if (other < kReplicas && (copy.peers_heard & bit(other)) == 0) {
+        step(state, [&](State& next) {
+          next.copies[node].peers_heard |= bit(other);
+          next.copies[node].floor = std::max(copy.floor, state.copies[other].position);
+        });
+      }
+      if (state.witnessed[other] == kUnknown || (copy.witnesses_heard & bit(other)) != 0) continue;
+      step(state, [&](State& next) {
+        next.copies[node].witnesses_heard |= bit(other);
+        next.copies[node].floor = std::max(copy.floor, state.witnessed[other]);
+        if (shortcut_ != Shortcut::testimony_keeps_the_round) begin_round(next, other);
+      });
+    }
+    if (copy.position < copy.floor) return;
+    if (std::popcount(copy.peers_heard) < 2) {
+      if (!witnesses_suffice(copy, node)) return;
+      ++openings_by_witnesses_;
+    }
+    step(state, [&](State& next) { next.copies[node] = {.position = copy.position}; });
+  }
+
+  bool witnesses_suffice(const Copy& copy, uint8_t node) const {
+    if (copy.peers_heard == 0) return false;
+    if (shortcut_ == Shortcut::gate_hears_any_witness) return copy.witnesses_heard != 0;
+    const unsigned silent = (bit(kReplicas) - 1U) ^ bit(node) ^ copy.peers_heard;
+    return (copy.witnesses_heard | silent | bit(node)) == kEveryone;
+  }
+
+  Shortcut shortcut_;
+  int restarts_max_;
+  absl::flat_hash_set<Key> seen_;
+  std::vector<State> pending_;
+  size_t openings_by_witnesses_ = 0;
+};
+
+TEST(WitnessModel, NoOrderOfEventsLetsAReadGoBack) {
+  Model model(Shortcut::none, 2);
+  EXPECT_FALSE(model.can_go_back());
+  EXPECT_GT(model.openings_by_witnesses(), 0);
+  RecordProperty("states", std::to_string(model.states()));
+}
+
+TEST(WitnessModel, EachShortcutLetsAReadGoBack) {
+  for (const Shortcut shortcut :
+       {Shortcut::witness_needs_no_gate, Shortcut::testimony_keeps_the_round,
+        Shortcut::restart_keeps_the_round, Shortcut::gate_hears_any_witness}) {
+    EXPECT_TRUE(Model(shortcut, 2).can_go_back()) << static_cast<int>(shortcut);
+  }
+}
+
+}  // namespace
+}  // namespace weir::office

@@ -1,0 +1,89 @@
+// One node is dead, and another restarts. The replicas of s01 are o1, o2 and o3.
+#include "office/test_world.h"
+
+namespace weir::office {
+namespace {
+
+bool answers_within(World& world, Duration limit, const std::string& source = "s01") {
+  return world.eventually([&] { return world.read(source).ok(); }, limit);
+}
+
+// Only o1 and o2 get the last files, and a read shows them. Returns o2's disk from before that.
+fake::Disk::Image show_more_than_o3_has(World& world) {
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o1"); };
+  world.run_for(5s);
+  fake::Disk::Image old = world.machine("o2").disk.image();
+  world.network.isolate("o3");
+  world.run_for(2s);
+  EXPECT_TRUE(world.read_on("o1").ok());
+  world.link().loss = 1;
+  world.run_for(10ms);
+  world.crash("o1");
+  return old;
+}
+
+TEST(Witness, ReadsResumeSoonAfterARestartAtAnyMomentAfterADeath) {
+  for (const Duration wait : {0ms, 100ms, 1000ms, 20'000ms}) {
+    for (const bool is_wiped : {false, true}) {
+      World world({.nodes = is_wiped ? 5U : 6U});
+      world.run_for(5s);
+      const auto through_ns = world.read().value().status.complete_through_ns;
+      world.crash("o1");
+      world.run_for(wait);
+      is_wiped ? world.restart_from("o2", {}) : world.restart("o2");
+      ASSERT_TRUE(answers_within(world, 5s)) << wait.count() << is_wiped;
+      EXPECT_GE(world.read().value().status.complete_through_ns, through_ns);
+    }
+  }
+}
+
+TEST(Witness, EveryOtherNodeMayRestartInTurnWhileOneIsDead) {
+  const std::vector<std::string> sources{"s01", "s02", "s03"};
+  World world({.sources = sources});
+  world.run_for(5s);
+  world.crash("o1");
+  for (const char* node : {"o6", "o2", "o5", "o3", "o4", "o2"}) {
+    world.restart(node);
+    world.run_for(4s);
+    for (const std::string& source : sources) EXPECT_EQ(world.read(source).status(), ok()) << node;
+  }
+}
+
+TEST(Witness, TheRestartedReplicaMayBeTheOnlyOneWithAllThatWasShown) {
+  World world({});
+  show_more_than_o3_has(world);
+  world.restart("o2");
+  world.network.faults.cut.clear();
+  EXPECT_TRUE(answers_within(world, 5s));
+}
+
+TEST(Witness, NothingIsReadWhileOnlyTheDeadNodeHasWhatWasShown) {
+  for (const bool witnesses_restart : {false, true}) {
+    World world({});
+    world.restart_from("o2", show_more_than_o3_has(world));
+    if (witnesses_restart) {
+      for (const char* node : {"o4", "o5", "o6"}) world.restart(node);
+    }
+    world.network.faults.cut.clear();
+    EXPECT_FALSE(answers_within(world, 20s));
+    world.start("o1");
+    EXPECT_TRUE(answers_within(world, 10s));
+  }
+}
+
+TEST(Witness, TwoReplicasShowNothingNewWithoutAThirdNode) {
+  World world({});
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o1"); };
+  world.run_for(5s);
+  for (const char* node : {"o3", "o4", "o5"}) world.crash(node);
+  world.run_for(1s);
+  const Duration began = world.scheduler.now();
+  EXPECT_TRUE(world.read_on("o1").ok());
+  EXPECT_LT(world.scheduler.now() - began, 500ms);
+  world.crash("o6");
+  world.run_for(1s);
+  EXPECT_THAT(message_of(world.read_on("o1").status()), testing::HasSubstr("no third node"));
+}
+
+}  // namespace
+}  // namespace weir::office
