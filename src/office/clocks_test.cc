@@ -201,7 +201,8 @@ TEST(CompleteThrough, DoesNotGoBackAtARulingForARestoredPlant) {
     const Duration unheard_from = world.scheduler.now();
     ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
     // It rises only once the pool has given up what the new plant sent.
-    for (int64_t last_ns = before_ns; world.scheduler.now() < unheard_from + 10s; world.run_for(100ms)) {
+    for (int64_t last_ns = before_ns; world.scheduler.now() < unheard_from + 10s;
+         world.run_for(100ms)) {
       const Result<PinnedSource> read = world.read();
       EXPECT_GE(through_ns(read), std::exchange(last_ns, through_ns(read)));
       EXPECT_LE(last_ns, std::max(before_ns, read->snapshot->last().wall_ns));

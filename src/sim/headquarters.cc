@@ -25,6 +25,10 @@ Headquarters::Headquarters(Run& run, const std::vector<std::string>& sources, bo
     : run_(run), site_(run), by_folder_(run.chance(0.3)), to_fixed_nodes_(run.chance(0.5)) {
   site_.network().tap = office_wiretap(run, site_);
   std::vector<Peer> peers(moving || run.chance(0.2) ? 4 : 3);
+  if (run.chance(0.25)) {
+    run.mark("office with witnesses");
+    peers.resize(office::kMembersForWitnessesMin);
+  }
   for (size_t i = 0; i < peers.size(); ++i) {
     peers[i].name = fmt::format("o{}", i + 1);
     peers[i].url = peers[i].http = url_of(peers[i].name);

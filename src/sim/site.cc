@@ -31,6 +31,9 @@ void Site::choose_weather(bool losing_disks) {
       Fault{"clock step", &Site::step_clock},
       Fault{"failing syncs", &Site::fail_syncs},
       Fault{"full disk", &Site::fill_disk},
+      Fault{"slow or hung disk", &Site::slow_disk},
+      Fault{"large packets lost", &Site::narrow_port},
+      Fault{"restore beside a death", &Site::die_and_forget},
       Fault{"leaders toppled", &Site::topple_leaders},
       Fault{"wipe", &Site::wipe},
       Fault{"restore", &Site::restore},
@@ -75,6 +78,7 @@ void Site::tend() {
 void Site::mend() {
   run_.note("{} and its peers: partitions and disks mend", servers_.front()->name());
   network_.faults.cut.clear();
+  network_.faults.narrow.clear();
   disk_is_full_ = false;
   for (Server* server : servers_) server->machine.disk.faults = {};
 }
@@ -198,6 +202,27 @@ void Site::fail_syncs(Server& server) { server.machine.disk.faults.sync_failure 
 void Site::fill_disk(Server& server) {
   disk_filled_ = disk_is_full_ = disk_was_full_ = true;
   server.machine.disk.faults.capacity_bytes = server.machine.disk.used_bytes() + run_.below(2000);
+}
+
+void Site::slow_disk(Server& server) {
+  Duration& delay = server.machine.lane_delay_max;
+  if (delay >= 300ms) return;
+  const Duration usual = std::exchange(delay, run_.chance(0.7) ? 300ms : 2s);
+  run_.at(run_.now() + (delay == 2s ? 200ms : run_.between(0s, 2s)),
+          [&delay, usual] { delay = std::min(delay, usual); });
+}
+
+// Entries are tiny here, so the limit may be as low as a heartbeat's size.
+void Site::narrow_port(Server& server) {
+  network_.faults.narrow = {server.name()};
+  network_.faults.narrow_bytes = run_.chance(0.5) ? 1400 : 200 + run_.below(200);
+}
+
+void Site::die_and_forget(Server& server) {
+  long_dead_ = run_.pick(servers_);
+  crash(*long_dead_, true);
+  restore(server);
+  start(server);
 }
 
 bool Site::has_full_disk() { return std::exchange(disk_was_full_, disk_is_full_); }

@@ -98,6 +98,9 @@ class Site {
   void step_clock(Server& server);
   void fail_syncs(Server& server);
   void fill_disk(Server& server);
+  void slow_disk(Server& server);
+  void narrow_port(Server& server);
+  void die_and_forget(Server& server);
   void wipe(Server& server);
   void restore(Server& server);
   void rot(Server& server);

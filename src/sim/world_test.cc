@@ -56,7 +56,10 @@ TEST(CatchUps, EachRarePathIsTaken) {
                                "start with deferred uploads",
                                "peers held back for a diode",
                                "plain repeat of the window's oldest span",
-                               "wrong span refused"};
+                               "wrong span refused",
+                               "office with witnesses",
+                               "slow or hung disk",
+                               "large packets lost"};
   for (uint64_t seed = 2000; seed < 2500 && !unseen.empty(); ++seed) {
     const Outcome outcome = simulate(seed);
     EXPECT_EQ(outcome.violation, "") << "seed " << seed;

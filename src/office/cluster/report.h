@@ -194,7 +194,7 @@ struct ReplicaReport {
   bool hears_nothing = false;             // for long, by its own count
   std::optional<double> rows_per_second;  // these two as in StoreStats
   double copied_bytes_per_second = 0;
-  bool trails = false;         // see replica/trail_watch.h
+  bool trails = false;  // see replica/trail_watch.h
 };
 
 // A replica that has just restarted may not have heard both histories, so this is the best

@@ -112,7 +112,8 @@ class Model {
                       static_cast<uint8_t>(kEveryone ^ bit(reader) ^ bit(peer))};
       // The replicas are alike, so the slow read may as well be by the first two.
       if (reader == 0 && peer == 1 && state.read.stage == Read::Stage::none) {
- step(state, [&](State& next) { next.read = read; }); }
+        step(state, [&](State& next) { next.read = read; });
+      }
       if (state.copies[reader].position == state.copies[peer].position) attest(state, read);
     }
   }
