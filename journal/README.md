@@ -42,6 +42,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 
 ## The office
 
+- [Witnesses for a dead replica](witnesses.md)
 - [From the diode to the replicas](intake.md)
 - [Office replicas without a leader](office-replicas.md)
 - [Moves that go by what they cost](moves-by-weight.md)
