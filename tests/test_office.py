@@ -105,13 +105,28 @@ def test_status_and_metrics_are_alike_on_every_node(shared_cluster):
         assert node.request("PUT", "/files/x", b"x" * 99).status == 400
 
 
-def test_a_survivor_that_restarts_waits_for_the_override(cluster):
+def test_a_survivor_that_restarts_answers_again_without_the_dead_node(cluster):
     plant = cluster.substations[0]
     plant.write("m value=1 1")
     cluster.wait_current(plant)
     dead, restarted, _ = cluster.replicas()
     dead.kill()
+    wait_until(lambda: "office_node_down" in alarm_codes(restarted.status()), "the alarm")
     restarted.restart()
+    query = "SELECT value FROM samples WHERE db = ''"
+    assert wait_until(lambda: restarted.sql(query), "answer")["rows"] == [[1]]
+
+
+def test_a_survivor_that_restarts_without_a_witness_waits_for_the_override(cluster):
+    plant = cluster.substations[0]
+    plant.write("m value=1 1")
+    cluster.wait_current(plant)
+    dead, restarted, _ = cluster.replicas()
+    witness = next(node for node in cluster.office if node not in cluster.replicas())
+    for node in (dead, restarted, witness):
+        node.kill()
+    for node in (restarted, witness):
+        node.start()
     wait_until(lambda: "replica_gated" in alarm_codes(cluster.chain()), "the gate's alarm")
     assert restarted.post("/sql", "SELECT count(*) FROM samples").status == 503
 

@@ -1,6 +1,5 @@
 #include "sim/world.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -102,12 +101,6 @@ INSTANTIATE_TEST_SUITE_P(FromSeed, WorldsOfForks,
 TEST(Forks, AFullOfficeKeepsTheLastCopyOfEachTick) {
   for (const uint64_t seed : {6421, 201447, 750037})
     EXPECT_EQ(simulate(seed, Theme::forks).violation, "") << "seed " << seed;
-}
-
-// This rests on its seed's course. If that changes, `weir_sim --forks` finds another seed.
-TEST(Forks, KnownBugTooFewReplicasOpenForARuling) {
-  const std::string violation = simulate(200172, Theme::forks).violation;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "cannot resolve the fork");
 }
 
 // The ruling once waited for a pooled tick that found no room until the next gap was given up.
