@@ -71,7 +71,7 @@ def node(shared_cluster):
 
 
 def test_every_example_is_tested():
-    assert EXAMPLES.unused_in("tests/test_billing.py") == []
+    assert EXAMPLES.unused_in("tests/test_billing.py", "tests/test_amendments.py") == []
 
 
 def test_quarter_hours_are_exact_or_flagged(node):

@@ -69,7 +69,7 @@ def test_the_examples_of_the_manual(site):
     assert version in examples.rows(node, "Who changed the catalog")[-1][2]
     [[paired]] = Examples("marks.md").rows(node, "Pair a mark with the catalog in force", mark)
     assert paired.split("/")[:2] == [mark.split("/")[0], version]
-    assert examples.unused_in("tests/test_sensors.py") == []
+    assert examples.unused_in("tests/test_sensors.py", "tests/test_aliases.py") == []
 
 
 def test_the_list_imports_as_the_same_version(site, tmp_path):

@@ -67,6 +67,34 @@ const Command kImport(
       };
     });
 
+Action declare_copy(Arguments& arguments) {
+  auto url = arguments.required<std::string>("--to", "A node of the other office");
+  auto token = arguments.option<std::string>(
+      "--to-token", "An admin's token there; by default WEIR_TO_TOKEN, or yours");
+  auto authority = arguments.option<std::string>("--to-ca", "Its authority, if that differs");
+  auto replace = arguments.flag("--replace", "Even if it has rules or amendments of its own");
+  auto target = arguments.target();
+  return [=]() -> Status {
+    if (url->find("://") == url->npos) return invalid("--to must begin with https:// or http://");
+    Target other{url->substr(0, url->find_last_not_of('/') + 1), target->credentials};
+    if (const char* given = std::getenv("WEIR_TO_TOKEN")) other.credentials.token = given;
+    if (!token->empty()) other.credentials.token = *token;
+    if (!authority->empty()) other.credentials.tls.authority = *authority;
+    Target::Call call{.path = "/admin/sensors/history", .timeout = 5min};
+    WEIR_ASSIGN(const std::string history, target->fetch(call));
+    call.method = "PUT";
+    call.parameters = {{"replace", fmt::to_string(*replace)}};
+    call.body = history;
+    const Result<boost::json::object> answer = other.fetch_json(call);
+    WEIR_TRY(at(other.url, answer.status()));
+    fmt::print("{}\n", std::string_view(answer->at("done").as_string()));
+    return ok();
+  };
+}
+
+const Command kCopy("sensors copy", "Give another office this one's catalog and amendments",
+                    declare_copy);
+
 const Command kList("sensors list", "Print the sensor catalog as CSV", [](Arguments& arguments) {
   auto version = arguments.filter("--version", "An earlier version, as in a mark or in `audit`");
   auto target = arguments.target();

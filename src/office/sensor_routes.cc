@@ -2,35 +2,24 @@
 
 #include <fmt/ranges.h>
 
-#include "base/await.h"
+#include "office/catalog_desk.h"
 #include "query/sensors/sensor_csv.h"
 
 namespace weir::office {
 namespace {
 
-constexpr Duration kCommandTimeout = 10s;
+constexpr const char* kHistoryPath = "/admin/sensors/history";
 
-// As for a statement: no older than any import that has succeeded, or that a read has seen.
-Result<SensorsVersion> version_in_force(Runtime& runtime, Office& office) {
-  return await<Result<SensorsVersion>>(runtime, kCommandTimeout, [&office](auto reply) {
-    office.confirm_tokens(RollCall::Voices::vouched_for,
-                          [&office, reply = std::move(reply)](const Status& confirmed) mutable {
-                            if (!confirmed.ok()) return reply(confirmed);
-                            reply(newest_version(office.directory().sensors.value));
-                          });
-  });
-}
-
-Result<HttpResponse> list(Runtime& runtime, Office& office, const HttpRequest& request) {
+Result<HttpResponse> list(const CatalogDesk& desk, const HttpRequest& request) {
   if (!request.scope.patterns.empty()) {
     return forbidden(
         "the rules may name series that this token does not see. Use the table sensors");
   }
-  WEIR_ASSIGN(SensorsVersion version, version_in_force(runtime, office));
+  WEIR_ASSIGN(SensorsVersion version, desk.version_in_force());
   if (request.query.contains("version")) {
     WEIR_ASSIGN(version, read_version(request.parameter("version")));
   }
-  WEIR_ASSIGN(const auto catalog, office.sensors().catalog(version));
+  WEIR_ASSIGN(const auto catalog, desk.office.sensors().catalog(version));
   std::vector<SensorRule> rules = catalog->rules();
   std::erase_if(rules, [&](const SensorRule& rule) {
     return !rule.source.empty() && !request.scope.has_source(rule.source);
@@ -45,32 +34,27 @@ Result<HttpResponse> list(Runtime& runtime, Office& office, const HttpRequest& r
 // They are kept, since a catalog may come before its substation. But they may be typos.
 std::set<std::string> unknown_sources(const Office& office, const std::vector<SensorRule>& rules) {
   std::set<std::string> unknown;
-  for (const SensorRule& rule : rules) unknown.insert(rule.source);
+  for (const SensorRule& rule : rules) {
+    unknown.insert(rule.source);
+    if (rule.sensor.alias) unknown.insert(rule.sensor.alias->source);
+  }
   unknown.erase("");
   const Locations known = office.published();
   for (const SourceLocation& location : *known) unknown.erase(location.source);
   return unknown;
 }
 
-Result<HttpResponse> import(Runtime& runtime, Office& office, const HttpRequest& request) {
+Result<HttpResponse> import(const CatalogDesk& desk, const HttpRequest& request) {
   const std::string encoding = request.parameter("encoding");
   WEIR_ASSIGN(std::vector<SensorRule> rules,
               read_sensor_csv(request.body, encoding.empty() ? "UTF-8" : encoding));
-  const std::set<std::string> unknown = unknown_sources(office, rules);
-  WEIR_ASSIGN(const auto before, office.sensors().catalog(office.sensors().newest()));
+  const std::set<std::string> unknown = unknown_sources(desk.office, rules);
+  WEIR_ASSIGN(const auto before, desk.office.sensors().catalog(desk.office.sensors().newest()));
   if (request.parameter("merge") == "true") rules = merged(std::move(rules), before->rules());
-  const SensorChange change = change_between(before->rules(), rules);
+  const SensorChange change = change_between(before->contents(), {rules, before->amendments()});
   std::string done = change.summary;
   if (request.parameter("dry_run") != "true") {
-    WEIR_TRY(request.check_still_wanted());
-    const OfficeCommand command{.verb = "sensors",
-                                .arguments = {{"summary", change.summary}},
-                                .actor = request.principal,
-                                .sensors = change.edit};
-    WEIR_ASSIGN(
-        done, await<Result<std::string>>(runtime, kCommandTimeout, [&office, command](auto reply) {
-          office.run(command, std::move(reply));
-        }));
+    WEIR_ASSIGN(done, desk.commit(request, "sensors", change.summary, {change.edit}));
   }
   return json_response(
       boost::json::object{{"done", done},
@@ -78,17 +62,37 @@ Result<HttpResponse> import(Runtime& runtime, Office& office, const HttpRequest&
                           {"unknown_sources", boost::json::array(unknown.begin(), unknown.end())}});
 }
 
+Result<HttpResponse> send_history(const CatalogDesk& desk, const HttpRequest& /*request*/) {
+  WEIR_TRY(desk.version_in_force().status());
+  return HttpResponse{.content_type = "application/octet-stream",
+                      .body = tagged::encode(desk.office.sensors().edits())};
+}
+
+Result<HttpResponse> take_history(const CatalogDesk& desk, const HttpRequest& request) {
+  const Result<SensorEdits> theirs = tagged::decode<SensorEdits>(request.body);
+  if (!theirs.ok()) return invalid("the catalog's history: {}", message_of(theirs.status()));
+  WEIR_TRY(desk.version_in_force().status());
+  WEIR_ASSIGN(SensorEdits edits, edits_to_follow(desk.office.sensors().edits(), *theirs,
+                                                 request.parameter("replace") == "true"));
+  const std::string version = spell_version(newest_version(*theirs));
+  std::string done = fmt::format("version {} is in force already", version);
+  if (!edits.empty()) {
+    done = fmt::format("version {} is in force, after {} changes from another office", version,
+                       edits.size());
+    WEIR_ASSIGN(done, desk.commit(request, "sensors", done, std::move(edits)));
+  }
+  return json_response(boost::json::object{{"done", done}});
+}
+
 }  // namespace
 
 void mount_sensor_routes(Host& host, Office& office) {
-  const auto bound = [&](auto handler) {
-    return [&runtime = host.environment().runtime, &office, handler](const HttpRequest& request) {
-      Result<HttpResponse> response = handler(runtime, office, request);
-      return response.ok() ? *std::move(response) : error_response(response.status());
-    };
-  };
-  host.http().route("GET", "/sensors", Role::read_in_scope, bound(list));
-  host.http().route("PUT", "/admin/sensors", Role::admin, bound(import), kSensorFileBytesMax);
+  const CatalogDesk desk{host.environment().runtime, office};
+  HttpServer& http = host.http();
+  http.route("GET", "/sensors", Role::read_in_scope, desk.serve(list));
+  http.route("PUT", "/admin/sensors", Role::admin, desk.serve(import), kSensorFileBytesMax);
+  http.route("GET", kHistoryPath, Role::admin, desk.serve(send_history));
+  http.route("PUT", kHistoryPath, Role::admin, desk.serve(take_history), kSensorFileBytesMax);
 }
 
 }  // namespace weir::office

@@ -9,7 +9,8 @@ using testing::HasSubstr;
 OfficeCommand import_after(const std::vector<SensorRule>& before, Duration hold) {
   return {.verb = "sensors",
           .actor = "ada",
-          .sensors = change_between(before, {{"", "*", {.hold = hold}}}).edit};
+          .sensors = {
+              change_between({before}, {std::vector<SensorRule>{{"", "*", {.hold = hold}}}}).edit}};
 }
 
 Status run(World& world, const NodeName& node, const OfficeCommand& command) {
@@ -56,15 +57,15 @@ TEST(Sensors, ACatalogThatOneQuorumLacksIsShownByNoOther) {
   world.network.faults.cut.clear();
   world.run_for(3s);
   for (const NodeName& node : world.up()) {
-    EXPECT_EQ(version_at(world, node).value(), command.sensors->after) << node;
+    EXPECT_EQ(version_at(world, node).value(), command.sensors[0].after) << node;
   }
   // Once it is settled, the two answer by themselves again.
   cut_off(world, side);
   world.run_for(5s);
-  EXPECT_EQ(version_at(world, side[0]).value(), command.sensors->after);
+  EXPECT_EQ(version_at(world, side[0]).value(), command.sensors[0].after);
   EXPECT_THAT(message_of(run(world, side[0], import_after({{"", "*", {.hold = 1h}}}, 2h))),
               HasSubstr("too few office nodes can learn of it"));
-  EXPECT_EQ(version_at(world, side[0]).value(), command.sensors->after);
+  EXPECT_EQ(version_at(world, side[0]).value(), command.sensors[0].after);
 }
 
 TEST(Sensors, ANodeThatMissedAnImportDoesNotAnswerByTheOldCatalog) {
@@ -75,7 +76,7 @@ TEST(Sensors, ANodeThatMissedAnImportDoesNotAnswerByTheOldCatalog) {
   ASSERT_EQ(run(world, "o1", command), ok());
   EXPECT_FALSE(version_at(world, "o6").ok());
   world.network.faults.cut.clear();
-  EXPECT_EQ(version_at(world, "o6").value(), command.sensors->after);
+  EXPECT_EQ(version_at(world, "o6").value(), command.sensors[0].after);
 }
 
 TEST(Sensors, AnEditOfAnEarlierVersionIsRefused) {

@@ -20,6 +20,16 @@ using WorkerId = std::string;
 using LeaseId = uint64_t;
 inline constexpr LeaseId kNoLease = 0;
 
+// A source that an alias names, as the statement sees it. The members are as in ScanRequest.
+struct OtherSource {
+  SourceLocation location;
+  std::optional<Position> as_of;
+  std::optional<SeriesId> registered;
+  std::optional<MarkedErasure> erasure;
+  std::optional<uint64_t> history;
+  bool has_breaks = false;
+};
+
 // Answered by a `data` frame for each page, and an empty `end`.
 struct ScanRequest {
   LeaseId lease = 0;
@@ -40,6 +50,7 @@ struct ScanRequest {
   SensorsVersion sensors = kNoSensors;
   // It is a mark's, and no longer in force. So a replica that lacks it is not merely behind.
   bool sensors_are_past = false;
+  std::vector<OtherSource> others;
 };
 
 // The series whose db, key, field, measurement and tags are each in their list, where there is one.
@@ -176,12 +187,19 @@ struct StrideReply {
   int64_t wall_ns = 0;   // when that was written
 };
 
+// Answered by an `end` with SourceLinks, as SensorCatalog::linked_sources gives them.
+struct LinksRequest {
+  SensorsVersion sensors = kNoSensors;
+  bool sensors_are_past = false;
+};
+using SourceLinks = std::set<std::pair<std::string, std::string>>;
+
 // Not answered.
 struct ReleaseRequest {
   std::vector<LeaseId> leases;
 };
 
 using ReplicaRequest = std::variant<PinRequest, ScanRequest, AuditRequest, ReleaseRequest,
-                                    NamesRequest, StrideRequest, PinsRequest>;
+                                    NamesRequest, StrideRequest, PinsRequest, LinksRequest>;
 
 }  // namespace weir

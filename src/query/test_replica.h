@@ -94,7 +94,7 @@ class Replica final : public Sources {
   std::unique_ptr<HttpServer> http_ = std::make_unique<HttpServer>([](const std::string& token) {
     return token == kSecret ? std::optional(Principal{"peer", Role::admin}) : std::nullopt;
   });
-  ScanService service_{runtime_, *this, *http_};
+  ScanService service_{runtime_, *this, *http_, {kSecret}};
   std::string url_;
 };
 

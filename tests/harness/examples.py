@@ -31,6 +31,6 @@ class Examples:
         printed = weir("query", self.by_title[title], "--format=json", *options).stdout
         return json.loads(printed)["rows"]
 
-    def unused_in(self, test_file: str) -> list[str]:
-        tests = (ROOT / test_file).read_text()
+    def unused_in(self, *test_files: str) -> list[str]:
+        tests = "".join((ROOT / name).read_text() for name in test_files)
         return [title for title in self.by_title if f'"{title}"' not in tests]

@@ -84,8 +84,8 @@ bool apply(const Patch& patch, Directory& directory) {
   for (const auto& [seat, holder] : patch.seats) directory.seated_at[seat] = directory.version;
   overwrite(patch.sources, directory.sources);
   directory.merge_access(patch.access);
-  if (const std::optional<SensorEdit>& edit = patch.sensors.value) {
-    directory.sensors.value.push_back(*edit);
+  for (const SensorEdit& edit : patch.sensors.value) {
+    directory.sensors.value.push_back(edit);
     directory.sensors_awaited = true;
   }
   if (patch.settles_sensors) directory.sensors_awaited = false;

@@ -157,7 +157,7 @@ struct Patch {
   bool settles_electorate = false;  // no quorum can go by an earlier one any more
   std::optional<AuditEvent> event;
   std::map<NodeName, Heir> heirs;  // for those in `seats`
-  tagged::Vital<std::optional<SensorEdit>> sensors = {std::nullopt};
+  tagged::Vital<SensorEdits> sensors = {SensorEdits()};
   bool settles_sensors = false;
 
   static constexpr size_t kPackedFields = 8;

@@ -33,14 +33,21 @@ class Planner {
 
   Result<Patch> plan() {
     using Verb = Result<std::string> (Planner::*)();
-    static const std::map<std::string, Verb> kVerbs = {
-        {"add-node", &Planner::add_node},         {"drain-node", &Planner::drain_node},
-        {"replace-node", &Planner::replace_node}, {"enrol", &Planner::enrol},
-        {"add-key", &Planner::add_key},           {"revoke-key", &Planner::revoke_key},
-        {"new-lineage", &Planner::new_lineage},   {"dismiss-fork", &Planner::dismiss_fork},
-        {"token", &Planner::change_token},        {"override", &Planner::note_gate},
-        {"retention", &Planner::note_retention},  {"sensors", &Planner::edit_sensors},
-        {"clock", &Planner::accept_clock},        {"discard", &Planner::discard}};
+    static const std::map<std::string, Verb> kVerbs = {{"add-node", &Planner::add_node},
+                                                       {"drain-node", &Planner::drain_node},
+                                                       {"replace-node", &Planner::replace_node},
+                                                       {"enrol", &Planner::enrol},
+                                                       {"add-key", &Planner::add_key},
+                                                       {"revoke-key", &Planner::revoke_key},
+                                                       {"new-lineage", &Planner::new_lineage},
+                                                       {"dismiss-fork", &Planner::dismiss_fork},
+                                                       {"token", &Planner::change_token},
+                                                       {"override", &Planner::note_gate},
+                                                       {"retention", &Planner::note_retention},
+                                                       {"sensors", &Planner::edit_sensors},
+                                                       {"amend", &Planner::edit_sensors},
+                                                       {"clock", &Planner::accept_clock},
+                                                       {"discard", &Planner::discard}};
     const auto verb = kVerbs.find(command_.verb);
     if (verb == kVerbs.end()) return not_found("the office has no command '{}'", command_.verb);
     for (const auto& [name, value] : command_.arguments) {
@@ -252,12 +259,13 @@ class Planner {
   }
 
   Result<std::string> edit_sensors() {
-    if (!command_.sensors) return invalid("a sensor catalog is imported at /admin/sensors");
+    if (command_.sensors.empty()) return invalid("a sensor catalog is imported at /admin/sensors");
     const SensorEdits& edits = directory_.sensors.value;
-    if (command_.sensors->before != newest_version(edits)) {
-      return unavailable("another sensor catalog has just been imported");
+    if (command_.sensors.front().before != newest_version(edits)) {
+      return unavailable("{}", kCatalogHasChanged);
     }
-    size_t bytes = command_.sensors->packed->size();
+    size_t bytes = 0;
+    for (const SensorEdit& edit : command_.sensors) bytes += edit.packed->size();
     for (const SensorEdit& edit : edits) bytes += edit.packed->size();
     if (bytes > kSensorEditsBytesMax) {
       return too_large(

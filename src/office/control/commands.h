@@ -14,7 +14,7 @@ struct OfficeCommand {
   std::map<std::string, std::string> arguments;
   std::optional<TokenRecord> token;
   std::string actor;
-  std::optional<SensorEdit> sensors;
+  SensorEdits sensors;
 
   bool revokes_key() const { return verb == "revoke-key"; }
   bool revokes() const { return revokes_key() || (verb == "token" && !token); }

@@ -34,7 +34,8 @@ ReplicatedLog::Options log_options(const OfficeOptions& office, const Directory&
 // Nodes that lack the change would refuse the token or the files, or bill by another catalog. The
 // other commands but for revocations may be what brings missing nodes back, so they cannot wait.
 bool needs_settling(const OfficeCommand& command) {
-  return command.sensors || command.verb == "add-key" || (command.verb == "token" && command.token);
+  return !command.sensors.empty() || command.verb == "add-key" ||
+         (command.verb == "token" && command.token);
 }
 
 }  // namespace

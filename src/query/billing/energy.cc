@@ -9,16 +9,17 @@ namespace weir {
 namespace {
 
 // With only these, an interval's energy is still exactly its own.
-constexpr uint16_t kHandled = kRollover | kStray | kBadQuality | kFiller;
+constexpr uint32_t kHandled = kRollover | kStray | kBadQuality | kFiller | kAmended;
 // With one of these, an interval has no energy.
-constexpr uint16_t kUnknown = kMissing | kRiseUnknown | kStuck | kUnknownQuality | kConflict;
+constexpr uint32_t kUnknown =
+    kMissing | kRiseUnknown | kStuck | kUnknownQuality | kConflict | kRenamed;
 
 // Edge i of the period, and the interval that ends there. Slot 0 takes all that came before.
 struct Slot {
   Amount energy = 0;
   const Reading* last = nullptr;  // of those booked here
   uint64_t readings = 0;
-  uint16_t flags = 0;
+  uint32_t flags = 0;
 };
 
 class Ledger {
@@ -26,7 +27,7 @@ class Ledger {
   Ledger(const Metering& metering, const MeterRules& rules)
       : metering_(metering), rules_(rules), edges_(metering.edges_ns) {}
 
-  void book(const MeterHistory& history) {
+  void book(const MeterHistory& history, const MeterNotes& notes) {
     slots_.assign(edges_.size() + 1, {});
     for (size_t index = 0; index < slots_.size(); ++index) {
       slots_[index].flags = history.left_out[index];
@@ -48,7 +49,7 @@ class Ledger {
       slot.readings += reading.count;
       slot.last = last = &reading;
     }
-    note_conflicts(history.conflicts);
+    flag_by_time(history, notes);
   }
 
   Status emit(SeriesId series, PageBuilder& out) const {
@@ -59,7 +60,7 @@ class Ledger {
     for (size_t index = 1; index < edges_.size(); ++index) {
       const Slot& slot = slots_[index];
       const Reading* end = slot.last != nullptr ? slot.last : start;
-      const uint16_t flags = flags_of(index, start);
+      const uint32_t flags = flags_of(index, start);
       WEIR_TRY(out.begin_row(series, edges_[index - 1]));
       out.end_row({Cell::when((flags & kUnknown) == 0, int64_t(slot.energy)),
                    Cell::of((flags & ~kHandled) == 0), out.text(spell_flags(flags)),
@@ -71,14 +72,15 @@ class Ledger {
 
  private:
   // An interval depends on all from the reading that it starts with to its end.
-  void note_conflicts(const ConflictTimes& conflicts) {
+  void flag_by_time(const MeterHistory& history, const MeterNotes& notes) {
     const Reading* start = slots_[0].last;
     for (size_t index = 1; index < edges_.size(); ++index) {
       int64_t from_ns = add_saturating(edges_[index - 1], -metering_.tolerance_ns);
       if (start != nullptr) from_ns = std::min(from_ns, start->time_ns);
-      if (conflicts.first_in(from_ns, add_saturating(edges_[index], metering_.tolerance_ns))) {
-        slots_[index].flags |= kConflict;
-      }
+      const int64_t to_ns = add_saturating(edges_[index], metering_.tolerance_ns);
+      if (history.conflicts.first_in(from_ns, to_ns)) slots_[index].flags |= kConflict;
+      if (notes.hands_on(edges_[index - 1])) slots_[index].flags |= kRenamed;
+      slots_[index].flags |= amendment_flags(notes.amendments, from_ns, to_ns);
       if (slots_[index].last != nullptr) start = slots_[index].last;
     }
   }
@@ -94,10 +96,10 @@ class Ledger {
     return last != nullptr && Amount{edges_[edge]} - last->time_ns <= metering_.tolerance_ns;
   }
 
-  uint16_t flags_of(size_t index, const Reading* start) const {
+  uint32_t flags_of(size_t index, const Reading* start) const {
     const Slot& slot = slots_[index];
     if (slot.last == nullptr) return slot.flags | kMissing;
-    uint16_t flags = slot.flags;
+    uint32_t flags = slot.flags;
     if (!is_read_at(index - 1) || !is_read_at(index)) flags |= kGap;
     const bool may_lag = slot.last->may_lag || (start != nullptr && start->may_lag);
     if (may_lag && (flags & kRiseUnknown) == 0) flags |= kStuck;
@@ -122,14 +124,16 @@ class Ledger {
 }  // namespace
 
 Status scan(const Snapshot& snapshot, const Selection& selection, const EnergyScan& kind,
-            const SensorCatalog& sensors, PageBuilder& out) {
+            const SensorCatalog& sensors, PageBuilder& out, const MeterNotes& notes) {
   const auto bill = [&](MeterHistory& history) {
     Ledger ledger(kind.metering, history.rules);
-    ledger.book(history);
+    history.conflicts.add(notes.conflicts);
+    ledger.book(history, notes);
     return ledger.emit(history.series, out);
   };
-  return judge_meters({snapshot, kind.metering, sensors, 1, kind.metering.edges_ns, out}, selection,
-                      bill);
+  return judge_meters(
+      {snapshot, kind.metering, sensors, 1, kind.metering.edges_ns, out, notes.amendments},
+      selection, bill);
 }
 
 }  // namespace weir

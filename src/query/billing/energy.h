@@ -58,9 +58,19 @@ struct EnergyTotalScan {
   Metering metering;
 };
 
+// What the catalog adds to the samples of the one meter of a scan.
+struct MeterNotes {
+  std::vector<Amendment> amendments;   // under all its names, by time and number
+  std::optional<LaterName> successor;  // which is billed for the time before it took over
+  std::vector<std::pair<int64_t, int64_t>>
+      conflicts;  // under former names: the first and last time
+
+  bool hands_on(int64_t start_ns) const { return successor && start_ns < successor->since_ns; }
+};
+
 Status scan(const Snapshot&, const Selection&, const EnergyScan&, const SensorCatalog&,
-            PageBuilder&);
+            PageBuilder&, const MeterNotes& = {});
 Status scan(const Snapshot&, const Selection&, const EnergyTotalScan&, const SensorCatalog&,
-            PageBuilder&);
+            PageBuilder&, const MeterNotes& = {});
 
 }  // namespace weir

@@ -23,7 +23,7 @@ std::string spell(const Reading& reading) {
   return fmt::format("{} at {}", spell_amount(reading.value), format_wall(reading.time_ns));
 }
 
-std::string explain(uint16_t flag, const Reading& from, const Reading& to) {
+std::string explain(uint32_t flag, const Reading& from, const Reading& to) {
   const std::string step = fmt::format("from {} to {}", spell(from), spell(to));
   switch (flag) {
     case kExchange:
@@ -65,12 +65,20 @@ std::string explain(const Stop& stop, const Reading& edge, const MeterRules& rul
 
 class Bill {
  public:
-  Bill(MeterHistory& history, const Metering& metering)
+  Bill(MeterHistory& history, const Metering& metering, const MeterNotes& notes)
       : metering_(metering),
         rules_(history.rules),
         limit_(rules_.limit),
         stops_(history.stops),
+        amendments_(notes.amendments),
         readings_(history.readings) {
+    if (notes.hands_on(start_ns())) {
+      const auto& [source, series] = notes.successor->name;
+      withhold(kRenamed,
+               fmt::format("these readings are billed under the meter's later name, '{} {}' of {}",
+                           series.key, series.field, source));
+      return;
+    }
     for (size_t slot = 1; slot < metering.edges_ns.size(); ++slot) flags_ |= history.left_out[slot];
     for (const Reading& reading : readings_) {
       if (reading.time_ns >= start_ns() && reading.time_ns <= stop_ns()) {
@@ -83,8 +91,11 @@ class Bill {
     if (first_ != nullptr && last_ != nullptr) add_up();
     if (first_ != nullptr) check_edge(*first_);
     if (last_ != nullptr) check_edge(*last_);
+    if (first_ != nullptr) from_ns_ = std::min(from_ns_, first_->time_ns);
+    if (last_ != nullptr) to_ns_ = std::max(to_ns_, last_->time_ns);
     check_conflicts(history.conflicts);
     if (reason_.empty() && limit_.is_stated()) check_limit();
+    flags_ |= amendment_flags(amendments_, from_ns_, to_ns_);
   }
 
   Status emit(SeriesId series, PageBuilder& out) const {
@@ -107,7 +118,7 @@ class Bill {
   int64_t start_ns() const { return metering_.edges_ns.front(); }
   int64_t stop_ns() const { return metering_.edges_ns.back(); }
 
-  void withhold(uint16_t flag, const std::string& reason) {
+  void withhold(uint32_t flag, const std::string& reason) {
     (reason_ += reason_.empty() ? "" : "; ") += reason;
     flags_ |= flag;
   }
@@ -125,6 +136,7 @@ class Bill {
     }
     if (before != nullptr && after != nullptr && before->value == after->value &&
         after->flags == 0) {
+      flags_ |= amendment_flags(amendments_, before->time_ns, after->time_ns);
       return after->is_unvouched ? after : before;
     }
     withhold(kGap, fmt::format("no good reading at the period's {}: {}, and {}", edge,
@@ -165,11 +177,7 @@ class Bill {
   }
 
   void check_conflicts(const ConflictTimes& conflicts) {
-    const int64_t from_ns = add_saturating(start_ns(), -metering_.tolerance_ns);
-    const int64_t to_ns = add_saturating(stop_ns(), metering_.tolerance_ns);
-    const std::optional<int64_t> time_ns =
-        conflicts.first_in(first_ != nullptr ? std::min(from_ns, first_->time_ns) : from_ns,
-                           last_ != nullptr ? std::max(to_ns, last_->time_ns) : to_ns);
+    const std::optional<int64_t> time_ns = conflicts.first_in(from_ns_, to_ns_);
     if (!time_ns) return;
     withhold(kConflict, fmt::format("two histories of the plant differ on this meter at {}: see "
                                     "the table conflicts, and write or delete those samples again",
@@ -205,22 +213,28 @@ class Bill {
   const MeterRules& rules_;
   const EnergyLimit& limit_;
   const std::vector<Stop>& stops_;
+  const std::span<const Amendment> amendments_;
   std::vector<Reading>& readings_;
+  // The times that the total depends on.
+  int64_t from_ns_ = add_saturating(start_ns(), -metering_.tolerance_ns);
+  int64_t to_ns_ = add_saturating(stop_ns(), metering_.tolerance_ns);
   const Reading* first_ = nullptr;
   const Reading* last_ = nullptr;
   Amount total_ = 0;
-  uint16_t flags_ = 0;
+  uint32_t flags_ = 0;
   std::string reason_;  // empty if the total is right
 };
 
 }  // namespace
 
 Status scan(const Snapshot& snapshot, const Selection& selection, const EnergyTotalScan& kind,
-            const SensorCatalog& sensors, PageBuilder& out) {
+            const SensorCatalog& sensors, PageBuilder& out, const MeterNotes& notes) {
   const auto bill = [&](MeterHistory& history) {
-    return Bill(history, kind.metering).emit(history.series, out);
+    history.conflicts.add(notes.conflicts);
+    return Bill(history, kind.metering, notes).emit(history.series, out);
   };
-  return judge_meters({snapshot, kind.metering, sensors, kFraction, {}, out}, selection, bill);
+  return judge_meters({snapshot, kind.metering, sensors, kFraction, {}, out, notes.amendments},
+                      selection, bill);
 }
 
 }  // namespace weir

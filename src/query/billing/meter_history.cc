@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <ranges>
 #include <utility>
 
 #include "query/billing/fillers.h"
@@ -106,7 +107,7 @@ class ReadingFold final : public SeriesFold {
     for (; row < end; ++row) {
       const int64_t time_ns = rows.time_ns[row];
       while (slot_ < edges_.size() && time_ns > edges_[slot_]) ++slot_;
-      const SiblingState quality = quality_.state_at(time_ns);
+      const SiblingState quality = is_amended(time_ns) ? kGoodQuality : quality_.state_at(time_ns);
       const ValueType type = rows.type[row];
       if (is_filtered_ && quality != kGoodQuality) {
         history_.left_out[slot_] |= kBadQuality;
@@ -128,6 +129,13 @@ class ReadingFold final : public SeriesFold {
   }
 
  private:
+  bool is_amended(int64_t time_ns) const {
+    if (scan_.amendments.empty()) return false;
+    return std::ranges::any_of(
+        std::ranges::equal_range(scan_.amendments, time_ns, {}, &Amendment::from_ns),
+        [](const Amendment& one) { return one.is_reading() && !one.withdrawn; });
+  }
+
   void append(Reading reading) {
     hitches_->note(reading);
     std::vector<Reading>& readings = history_.readings;
@@ -199,17 +207,28 @@ class ReadingFold final : public SeriesFold {
 
 }  // namespace
 
-std::string spell_flags(uint16_t flags) {
+std::string spell_flags(uint32_t flags) {
   static constexpr std::array kNames{
-      "missing", "gap",     "rollover",        "stray_zero", "reset",       "exchange",
-      "jump",    "suspect", "unreadable",      "glitch",     "bad_quality", "stuck",
-      "turn",    "filler",  "unknown_quality", "conflict"};
+      "missing",         "gap",        "rollover", "stray_zero",  "reset",  "exchange", "jump",
+      "suspect",         "unreadable", "glitch",   "bad_quality", "stuck",  "turn",     "filler",
+      "unknown_quality", "conflict",   "amended",  "estimated",   "renamed"};
   if (flags == 0) return "ok";
   std::string text;
   for (size_t bit = 0; bit < kNames.size(); ++bit) {
     if ((flags >> bit & 1) != 0) (text += text.empty() ? "" : ",") += kNames[bit];
   }
   return text;
+}
+
+uint32_t amendment_flags(std::span<const Amendment> amendments, int64_t from_ns, int64_t to_ns) {
+  uint32_t flags = 0;
+  std::optional<int64_t> read_ns;  // of several readings at one time, the last counts
+  for (const Amendment& one : amendments | std::views::reverse) {
+    if (!one.reaches(from_ns, to_ns)) continue;
+    const bool counts = one.is_reading() && std::exchange(read_ns, one.from_ns) != one.from_ns;
+    flags |= counts && one.kind == Amendment::Kind::estimated ? kAmended | kEstimated : kAmended;
+  }
+  return flags;
 }
 
 void ConflictTimes::add(std::span<const Stretch> more) {

@@ -10,7 +10,7 @@
 namespace weir {
 
 // What happened to a meter. The names are those of docs/use/billing.md.
-enum MeterFlag : uint16_t {
+enum MeterFlag : uint32_t {
   kMissing = 1 << 0,
   kGap = 1 << 1,
   kRollover = 1 << 2,
@@ -27,12 +27,18 @@ enum MeterFlag : uint16_t {
   kFiller = 1 << 13,
   kUnknownQuality = 1 << 14,
   kConflict = 1 << 15,
+  kAmended = 1 << 16,
+  kEstimated = 1 << 17,
+  kRenamed = 1 << 18,
 };
-inline constexpr uint16_t kStray = kStrayZero | kGlitch;  // a reading with one of these is ignored
-inline constexpr uint16_t kRiseUnknown = kReset | kExchange | kJump | kSuspect | kTurn;
+inline constexpr uint32_t kStray = kStrayZero | kGlitch;  // a reading with one of these is ignored
+inline constexpr uint32_t kRiseUnknown = kReset | kExchange | kJump | kSuspect | kTurn;
 
 // "ok", or the names with commas between.
-std::string spell_flags(uint16_t flags);
+std::string spell_flags(uint32_t flags);
+
+// For the amendments that reach into these times.
+uint32_t amendment_flags(std::span<const Amendment> amendments, int64_t from_ns, int64_t to_ns);
 
 // Weeks are numbered from the one that starts at time zero.
 inline constexpr int64_t kWeekNs = Duration(7 * 24h).count();
@@ -49,7 +55,7 @@ struct Reading {
   bool repeats = false;          // a sample beside it in its week has the same value
   bool is_unvouched = false;     // its key has a quality field, which does not say that it is good
   // The verdict:
-  uint16_t flags = 0;    // of the reading, and of the step that leads to it
+  uint32_t flags = 0;    // of the reading, and of the step that leads to it
   bool may_lag = false;  // perhaps frozen, so no period may start or end with it
 };
 
@@ -94,7 +100,7 @@ struct MeterHistory {
   std::vector<Stop> stops;    // those that make a reading lag, some more than once
   // kUnreadable, kBadQuality and kFiller, for samples that gave no reading. Entry i is for the
   // times up to and including edge i, and the last is for those after the period.
-  std::vector<uint16_t> left_out;
+  std::vector<uint32_t> left_out;
   ConflictTimes conflicts;
 };
 
@@ -107,6 +113,7 @@ struct MeterScan {
   uint64_t fraction;
   std::span<const int64_t> steps_ns;  // see `rules_of`
   PageBuilder& out;
+  std::span<const Amendment> amendments;  // as in MeterNotes
 };
 
 // Visits each selected series in turn.

@@ -24,7 +24,7 @@ class Finder {
 
  private:
   const Reading& at(size_t index) const { return *readings_[index]; }
-  bool has_flag(size_t to, uint16_t flags) const {
+  bool has_flag(size_t to, uint32_t flags) const {
     return to > 0 && to < readings_.size() && (at(to).flags & flags) != 0;
   }
   bool is_abrupt_to(size_t to) const { return has_flag(to, kReset | kJump | kSuspect); }

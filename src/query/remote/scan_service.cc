@@ -11,6 +11,7 @@
 #include "query/delivery.h"
 #include "query/names/name_transfer.h"
 #include "query/names/numbering.h"
+#include "query/remote/other_sources.h"
 #include "query/remote/pinning.h"
 #include "query/sensors/sensor_history.h"
 
@@ -58,7 +59,7 @@ Status check_age_of_mark(const Snapshot& snapshot, int64_t marked_ns) {
       format_wall(marked_ns), snapshot.position(), format_wall(*elected_ns), kConvertMarkAdvice);
 }
 
-Result<SensorHistory::CatalogPtr> sensors_for(const ScanRequest& request, const Sources& sources) {
+Result<SensorHistory::CatalogPtr> sensors_for(const auto& request, const Sources& sources) {
   Result<SensorHistory::CatalogPtr> sensors = sources.sensors().catalog(request.sensors);
   // The worker's node may have been the first to hear of an import.
   for (const Duration until = monotonic_now() + kSensorsWaitMax;
@@ -70,13 +71,13 @@ Result<SensorHistory::CatalogPtr> sensors_for(const ScanRequest& request, const 
   if (!absl::IsNotFound(sensors.status())) return sensors;
   if (!request.sensors_are_past) return unavailable("it has yet to copy the sensor catalog");
   return refused(
-      "{}, which the mark names. Import that version at the office and ask there, or pair the mark "
-      "with another by convert_mark()",
+      "{}, which the mark names. Ask the office that gave the mark, or bring that version here "
+      "with `weir sensors copy`, or pair the mark with another by convert_mark()",
       message_of(sensors.status()));
 }
 
-Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request,
-                 const Sources& sources) {
+Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request, const Sources& sources,
+                 ReplicaLinks& links) {
   WEIR_ASSIGN(const SensorHistory::CatalogPtr sensors, sensors_for(request, sources));
   if (request.as_of) {
     WEIR_ASSIGN(snapshot, request.registered
@@ -96,10 +97,11 @@ Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request,
   if (std::ranges::adjacent_find(series, std::greater_equal()) != series.end()) {
     return invalid("a scan's series must be sorted");
   }
+  const OtherSamples others = reach_others(links, request.others);
   const auto scan = [&](std::vector<SeriesId> own, PageSink& pages) {
     std::erase_if(own, [&](SeriesId id) { return !snapshot->has_series(id); });
     const Selection selection{std::move(own), request.selection.from_ns, request.selection.to_ns};
-    return run_scan(*snapshot, selection, request.kind, pages, *sensors);
+    return run_scan(*snapshot, selection, request.kind, pages, *sensors, others);
   };
   if (!request.names) return scan(std::move(series), sink);
   return scan_by_name(snapshot->catalog(), series, *request.names, scan, sink);
@@ -107,8 +109,9 @@ Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request,
 
 }  // namespace
 
-ScanService::ScanService(Runtime& runtime, Sources& sources, HttpServer& peer_http)
-    : runtime_(runtime), sources_(sources) {
+ScanService::ScanService(Runtime& runtime, Sources& sources, HttpServer& peer_http,
+                         Credentials peer_credentials)
+    : runtime_(runtime), sources_(sources), links_(std::move(peer_credentials)) {
   peer_http.route("GET", kScanPath, Role::admin, [this](HttpRequest& request) {
     const WorkerId worker = request.parameter("worker");
     return HttpResponse{
@@ -232,7 +235,7 @@ std::optional<Status> ScanService::answer_from(const SnapshotPtr& expected, Pinn
   Status scanned;
   if (scan.ok()) {
     writer.want_cells(scan->wanted_cells);
-    scanned = scan_into(sink, *snapshot, *scan, sources_);
+    scanned = scan_into(sink, *snapshot, *scan, sources_, links_);
   }
   const Status released = sink.release();
   if (superseded) return std::nullopt;
@@ -266,7 +269,7 @@ Result<PinsReply::Pin> ScanService::answer_in_group(const PinRequest& request,
   Result<ScanRequest> scan = early_scan_of(request, reply);
   ShortScanSink sink(scan.ok() ? scan->wanted_cells : 0, bytes_left, connection.writer);
   if (scan.ok() && pin.has_names && bytes_left > 0 &&
-      scan_into(sink, pinned.snapshot, *scan, sources_).ok()) {
+      scan_into(sink, pinned.snapshot, *scan, sources_, links_).ok()) {
     pin.pages = sink.take_pages();
   } else {
     reply.scanned.clear();  // the worker asks for it, and so hears of any error
@@ -306,7 +309,7 @@ Result<std::string> ScanService::answer(ScanRequest& request, Connection& connec
   if (request.selection.series.size() > PinRequest::kEarlySeriesMax)
     connection.writer.expect_long();
   connection.writer.want_cells(request.wanted_cells);
-  WEIR_TRY(scan_into(connection.writer, lease.snapshot, request, sources_));
+  WEIR_TRY(scan_into(connection.writer, lease.snapshot, request, sources_, links_));
   return "";
 }
 
@@ -329,6 +332,12 @@ Result<std::string> ScanService::answer(const AuditRequest& request, Connection&
                 sources_.read_office_audit(std::move(reply));
               }));
   return tagged::encode(events);
+}
+
+Result<std::string> ScanService::answer(const LinksRequest& request, Connection& connection) {
+  connection.writer.expect_long();
+  WEIR_ASSIGN(const SensorHistory::CatalogPtr sensors, sensors_for(request, sources_));
+  return tagged::encode(sensors->linked_sources());
 }
 
 Result<std::string> ScanService::answer(const StrideRequest& request, Connection& connection) {

@@ -9,6 +9,7 @@
 #include "net/http_server.h"
 #include "query/names/name_index.h"
 #include "query/remote/answer_writer.h"
+#include "query/remote/replica_links.h"
 #include "query/remote/shared_pins.h"
 
 namespace weir {
@@ -21,7 +22,8 @@ class ScanService {
   static constexpr size_t kLeasesMax = 262144;
 
   // Adds its route to `peer_http`, which must stop first.
-  ScanService(Runtime& runtime, Sources& sources, HttpServer& peer_http);
+  ScanService(Runtime& runtime, Sources& sources, HttpServer& peer_http,
+              Credentials peer_credentials);
 
  private:
   struct Lease {
@@ -49,6 +51,7 @@ class ScanService {
   Result<std::string> answer(ScanRequest& request, Connection& connection);
   Result<std::string> answer(const AuditRequest& request, Connection& connection);
   Result<std::string> answer(const NamesRequest& request, Connection& connection);
+  Result<std::string> answer(const LinksRequest& request, Connection& connection);
   Result<std::string> answer(const StrideRequest& request, Connection& connection);
   // Nothing, with nothing sent, if the pin settles on another snapshot than `expected`.
   std::optional<Status> answer_from(const SnapshotPtr& expected, Pinning& pinning,
@@ -69,6 +72,7 @@ class ScanService {
 
   Runtime& runtime_;
   Sources& sources_;
+  ReplicaLinks links_;  // for aliases that name other sources
   SharedPins pins_{sources_};
   std::mutex mutex_;
   std::map<LeaseId, Lease> leases_;

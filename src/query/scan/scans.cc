@@ -7,6 +7,7 @@
 #include <map>
 #include <tuple>
 
+#include "query/scan/joined_scan.h"
 #include "query/scan/sibling_fields.h"
 #include "span/rows.h"
 #include "store/lineage/conflicts.h"
@@ -110,8 +111,8 @@ Status scan(const Snapshot& snapshot, const Selection& selection, const Conflict
 }  // namespace
 
 bool heeds_sensors(const ScanKind& kind) {
-  return std::holds_alternative<TrendScan>(kind) || std::holds_alternative<EnergyScan>(kind) ||
-         std::holds_alternative<EnergyTotalScan>(kind) || std::holds_alternative<SensorScan>(kind);
+  return follows_aliases(kind) || std::holds_alternative<SensorScan>(kind) ||
+         std::holds_alternative<AmendmentScan>(kind);
 }
 
 size_t bucket_edges_of(const ScanKind& kind) {
@@ -121,7 +122,7 @@ size_t bucket_edges_of(const ScanKind& kind) {
 }
 
 Status run_scan(const Snapshot& pinned, const Selection& selection, const ScanKind& kind,
-                PageSink& sink, const SensorCatalog& sensors) {
+                PageSink& sink, const SensorCatalog& sensors, const OtherSamples& others) {
   const size_t edges = bucket_edges_of(kind);
   const absl::Cleanup give_back = [edges] { edges_in_use -= edges; };
   const size_t all_edges = edges_in_use += edges;
@@ -143,7 +144,10 @@ Status run_scan(const Snapshot& pinned, const Selection& selection, const ScanKi
       return scan(snapshot, selection, how, out);
     }
   };
-  WEIR_TRY(std::visit(run, kind));
+  const bool may_join =
+      follows_aliases(kind) && (sensors.has_aliases() || !sensors.amendments().empty());
+  WEIR_TRY(may_join ? scan_joined(snapshot, selection, kind, sensors, others, out)
+                    : std::visit(run, kind));
   return out.flush();
 }
 

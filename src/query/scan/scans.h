@@ -15,6 +15,8 @@
 #include "query/scan/newest.h"
 #include "query/scan/sieve.h"
 #include "query/scan/trend.h"
+#include "query/sensors/amendment_scan.h"
+#include "query/sensors/named_samples.h"
 #include "query/sensors/sensor_scan.h"
 #include "store/read/snapshot.h"
 
@@ -70,9 +72,9 @@ struct ConflictsScan {
   enum Cells : uint8_t { shown_value, lost_value, loser, position };
 };
 
-using ScanKind =
-    std::variant<SampleScan, PartialScan, NewestScan, TrendScan, EnergyScan, CorrectionsScan,
-                 DeletionsScan, EnergyTotalScan, SensorScan, ConflictsScan, ChangesScan>;
+using ScanKind = std::variant<SampleScan, PartialScan, NewestScan, TrendScan, EnergyScan,
+                              CorrectionsScan, DeletionsScan, EnergyTotalScan, SensorScan,
+                              ConflictsScan, ChangesScan, AmendmentScan>;
 
 bool heeds_sensors(const ScanKind& kind);
 
@@ -84,7 +86,7 @@ inline constexpr size_t kBucketEdgesAtOnce = size_t{1} << 20;
 
 // Trends and energy take their time range from their edges, which must rise.
 Status run_scan(const Snapshot& pinned, const Selection& selection, const ScanKind& kind,
-                PageSink& sink, const SensorCatalog& sensors = {});
+                PageSink& sink, const SensorCatalog& sensors = {}, const OtherSamples& others = {});
 
 // The part of `run_scan` that is in partials.cc.
 Status scan(const Snapshot&, const Selection&, const PartialScan&, PageBuilder&);

@@ -7,6 +7,7 @@
 
 #include "base/time.h"
 #include "query/scan/quality_filter.h"
+#include "query/sensors/alias.h"
 
 namespace weir {
 
@@ -24,6 +25,7 @@ struct Sensor {
   std::string unit;
   std::string description;
   std::optional<QualityFilter> quality;
+  std::optional<Alias> alias;
 
   bool operator==(const Sensor&) const = default;
 };

@@ -52,6 +52,16 @@ std::vector<SensorRule> most_particular_first(std::vector<SensorRule> rules) {
   return sorted;
 }
 
+std::string text_of(const SeriesView& series) {
+  return absl::StrCat(absl_view(series.key), " ", absl_view(series.field));
+}
+
+Alias alias_by(const SensorRule& rule, const std::string& name) {
+  Alias alias = *rule.sensor.alias;
+  alias.name = alias.name.empty() ? name : carried_over(name, rule.pattern, alias.name);
+  return alias;
+}
+
 }  // namespace
 
 void fill_in(Sensor& sensor, const Sensor& from) {
@@ -63,6 +73,7 @@ void fill_in(Sensor& sensor, const Sensor& from) {
   if (sensor.unit.empty()) sensor.unit = from.unit;
   if (sensor.description.empty()) sensor.description = from.description;
   if (!sensor.quality) sensor.quality = from.quality;
+  if (!sensor.alias) sensor.alias = from.alias;
 }
 
 std::vector<SensorRule> merged(std::vector<SensorRule> rules, const std::vector<SensorRule>& more) {
@@ -85,8 +96,36 @@ std::string pattern_for(std::string_view key, std::string_view field) {
   return pattern;
 }
 
-SensorCatalog::SensorCatalog(std::vector<SensorRule> rules)
-    : rules_(most_particular_first(std::move(rules))) {
+SourcedName SourcedName::under(const Alias& alias) const {
+  size_t end = 0;
+  while (end < alias.name.size() && alias.name[end] != ' ') end += alias.name[end] == '\\' ? 2 : 1;
+  return {alias.source.empty() ? source : alias.source,
+          {alias.db.value_or(series.db), alias.name.substr(0, end),
+           alias.name.substr(std::min(end + 1, alias.name.size()))}};
+}
+
+SensorCatalog::SensorCatalog(std::vector<SensorRule> rules, std::vector<Amendment> amendments)
+    : amendments_(std::move(amendments)) {
+  std::ranges::sort(amendments_, {}, [](const Amendment& one) {
+    return std::tie(one.source, one.series, one.from_ns, one.number);
+  });
+  take_rules(std::move(rules));
+  std::vector<SensorRule> reversed;
+  for (const auto& [source, pattern, sensor] : rules_) {
+    if (!sensor.alias) continue;
+    const Alias& alias = *sensor.alias;
+    const Alias back{alias.name.empty() ? "" : pattern, source, alias.db};
+    reversed.push_back({alias.source.empty() ? source : alias.source,
+                        alias.name.empty() ? pattern : alias.name,
+                        {.alias = back}});
+  }
+  if (reversed.empty()) return;
+  reversed_ = std::make_shared<SensorCatalog>();
+  reversed_->take_rules(std::move(reversed));
+}
+
+void SensorCatalog::take_rules(std::vector<SensorRule> rules) {
+  rules_ = most_particular_first(std::move(rules));
   absl::flat_hash_map<std::string, uint32_t> uses;
   for (const SensorRule& rule : rules_) {
     if (is_exact(rule.pattern)) continue;
@@ -96,7 +135,7 @@ SensorCatalog::SensorCatalog(std::vector<SensorRule> rules)
     const std::string& pattern = rules_[rank].pattern;
     Index& index = indexes_[rules_[rank].source];
     if (is_exact(pattern)) {
-      index.exact.emplace(pattern, rank);
+      index.exact[pattern].push_back(rank);
       continue;
     }
     std::string rarest;  // a pattern of wildcards alone has only the empty piece
@@ -120,7 +159,7 @@ void SensorCatalog::add_matches(std::string_view source, const std::string& name
   if (found == indexes_.end()) return;
   const Index& index = found->second;
   if (const auto exact = index.exact.find(name); exact != index.exact.end()) {
-    ranks.push_back(exact->second);
+    ranks.insert(ranks.end(), exact->second.begin(), exact->second.end());
   }
   for (const size_t size : index.piece_sizes) {
     for_each_piece(size == 0 ? "" : std::string_view(name), size, [&](absl::string_view piece) {
@@ -133,16 +172,62 @@ void SensorCatalog::add_matches(std::string_view source, const std::string& name
   }
 }
 
-Sensor SensorCatalog::find(std::string_view source, const SeriesView& series) const {
-  Sensor sensor;
-  if (rules_.empty()) return sensor;
-  const std::string name = absl::StrCat(absl_view(series.key), " ", absl_view(series.field));
+auto SensorCatalog::matches(std::string_view source, const std::string& name) const -> Ranks {
   Ranks ranks;
   add_matches(source, name, ranks);
   add_matches("", name, ranks);
   std::ranges::sort(ranks);
-  for (const uint32_t rank : ranks) fill_in(sensor, rules_[rank].sensor);
+  return ranks;
+}
+
+Sensor SensorCatalog::find(std::string_view source, const SeriesView& series) const {
+  Sensor sensor;
+  if (rules_.empty()) return sensor;
+  const std::string name = text_of(series);
+  for (const uint32_t rank : matches(source, name)) {
+    if (!sensor.alias && rules_[rank].sensor.alias) sensor.alias = alias_by(rules_[rank], name);
+    fill_in(sensor, rules_[rank].sensor);
+  }
+  if (!sensor.alias) return sensor;
+  const SourcedName own{std::string(source), series.copy()};
+  if (own.under(*sensor.alias) == own) sensor.alias.reset();
   return sensor;
+}
+
+std::vector<LaterName> SensorCatalog::successors_of(const SourcedName& name) const {
+  std::vector<LaterName> found;
+  if (!has_aliases()) return found;
+  const std::string text = text_of(SeriesView::of(name.series));
+  for (const uint32_t rank : reversed_->matches(name.source, text)) {
+    const Alias back = alias_by(reversed_->rules_[rank], text);
+    const SourcedName next = name.under(back);
+    // A more particular rule may give that name another alias. Rules match in every db.
+    const std::string db = back.db ? *back.db + " or another" : next.series.db;
+    const std::optional<Alias> alias =
+        find(next.source, {db, next.series.key, next.series.field}).alias;
+    if (!alias || alias->db != back.db || next.under(*alias) != name) continue;
+    found.push_back({next, back.db.has_value(), alias->until_ns.value_or(INT64_MAX)});
+    if (back.db && next != name) found.push_back({next, false, found.back().since_ns});
+  }
+  return found;
+}
+
+std::set<std::pair<std::string, std::string>> SensorCatalog::linked_sources() const {
+  std::set<std::pair<std::string, std::string>> links;
+  for (const auto& [source, pattern, sensor] : rules_) {
+    if (!sensor.alias || sensor.alias->source.empty() || sensor.alias->source == source) continue;
+    links.emplace(source, sensor.alias->source);
+  }
+  return links;
+}
+
+std::span<const Amendment> SensorCatalog::amendments_of(std::string_view source,
+                                                        const SeriesView& series) const {
+  using Name = std::array<std::string_view, 4>;
+  return std::ranges::equal_range(
+      amendments_, Name{source, series.db, series.key, series.field}, {}, [](const Amendment& one) {
+        return Name{one.source, one.series.db, one.series.key, one.series.field};
+      });
 }
 
 }  // namespace weir

@@ -24,8 +24,15 @@ enum Column : uint8_t {
   fillers,
   unit,
   description,
-  quality
+  quality,
+  good,
+  alias,
+  alias_source,
+  alias_db
 };
+
+// An empty cell declares nothing.
+constexpr const char* kEmptyDb = "(none)";
 
 using Millionths = Sensor::Millionths;
 constexpr int kDecimals = 6;
@@ -202,6 +209,23 @@ Status set(T& member, Result<Value> value) {
   return ok();
 }
 
+Status read_alias(size_t column, const std::string& text, Alias& former) {
+  switch (column) {
+    case alias:
+      former.name = text;
+      return ok();
+    case alias_source:
+      former.source = text;
+      return check_name(text);
+    case alias_db:
+      former.db = text == kEmptyDb ? "" : text;
+      return ok();
+    default:
+      WEIR_TRY(set(former.until_ns, parse_wall(text)));
+      return former.until_ns > 0 ? ok() : invalid("it must be after 1970 began");
+  }
+}
+
 }  // namespace
 
 std::string spell_length(Duration length) {
@@ -232,6 +256,11 @@ SensorCells cells_of(const SensorRule& rule) {
                     sensor.description,
                     sensor.quality ? sensor.quality->field : "",
                     sensor.quality ? sensor.quality->good : ""};
+  if (const std::optional<Alias>& former = sensor.alias) {
+    cells.insert(cells.end(), {former->name, former->source,
+                               former->db == "" ? kEmptyDb : former->db.value_or(""),
+                               former->until_ns ? format_wall(*former->until_ns) : ""});
+  }
   while (cells.size() > kSensorKeyColumns && cells.back().empty()) cells.pop_back();
   return cells;
 }
@@ -265,10 +294,14 @@ Status read_cell(size_t column, const std::string& text, bool may_have_decimal_c
     case description:
       sensor.description = text;
       return ok();
-    default:
+    case quality:
+    case good:
       if (!sensor.quality) sensor.quality.emplace();
       (column == quality ? sensor.quality->field : sensor.quality->good) = text;
       return ok();
+    default:
+      if (!sensor.alias) sensor.alias.emplace();
+      return read_alias(column, text, *sensor.alias);
   }
 }
 

@@ -8,9 +8,9 @@
 namespace weir {
 
 // Stored rows and the catalog's version go by this order, so a new column belongs at the end.
-inline constexpr auto kSensorColumns =
-    std::to_array<std::string_view>({"source", "pattern", "hold", "rests", "modulus", "energy_max",
-                                     "fillers", "unit", "description", "quality", "good"});
+inline constexpr auto kSensorColumns = std::to_array<std::string_view>(
+    {"source", "pattern", "hold", "rests", "modulus", "energy_max", "fillers", "unit",
+     "description", "quality", "good", "alias", "alias_source", "alias_db", "alias_until"});
 inline constexpr size_t kSensorKeyColumns = 2;  // these say which series, and the rest declare
 
 // One cell for each column, up to the last that is not empty.

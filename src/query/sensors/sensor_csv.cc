@@ -188,11 +188,13 @@ class RuleReader {
         quality && (quality->field.empty() || quality->good.empty())) {
       return invalid("quality and good go together");
     }
+    if (rule.sensor.alias) WEIR_TRY(check_alias(rule.source, rule.pattern, *rule.sensor.alias));
     return rule;
   }
 
   // Rows for the same series add up, if they do not contradict each other.
   Status add(SensorRule rule, size_t line) {
+    WEIR_TRY(check_alias_is_free(rule, line));
     const auto [first, is_new] =
         firsts_.try_emplace({rule.source, rule.pattern}, First{rules_.size(), line});
     if (is_new) {
@@ -208,6 +210,22 @@ class RuleReader {
                    first->second.line);
   }
 
+  // Or the same readings would be billed twice.
+  Status check_alias_is_free(const SensorRule& rule, size_t line) {
+    if (!rule.sensor.alias) return ok();
+    const auto& [name, source, db, until_ns] = *rule.sensor.alias;
+    const std::tuple former(source.empty() ? rule.source : source,
+                            name.empty() ? rule.pattern : name, db, until_ns);
+    const std::pair sensor(rule.source, rule.pattern);
+    const auto& [owner, owner_line] = aliases_.try_emplace(former, sensor, line).first->second;
+    return owner == sensor ? ok()
+                           : invalid("line {} gives the same alias to another sensor", owner_line);
+  }
+
+  using Named = std::pair<std::string, std::string>;  // a source and a pattern
+  using Former =
+      std::tuple<std::string, std::string, std::optional<std::string>, std::optional<int64_t>>;
+
   struct First {
     size_t index = 0;
     size_t line = 0;
@@ -216,7 +234,8 @@ class RuleReader {
   Heading heading_;
   std::vector<size_t> columns_;  // as `column_named` gives them
   std::vector<SensorRule> rules_;
-  absl::flat_hash_map<std::pair<std::string, std::string>, First> firsts_;
+  absl::flat_hash_map<Named, First> firsts_;
+  std::map<Former, std::pair<Named, size_t>> aliases_;  // with the line
 };
 
 void append_row(const std::vector<std::string>& cells, std::string& out) {
@@ -250,12 +269,15 @@ Result<std::vector<SensorRule>> read_sensor_csv(std::string_view bytes,
 std::string write_sensor_csv(const std::vector<SensorRule>& rules,
                              const std::vector<std::string>& notes) {
   std::string out;
-  std::vector<std::string> cells(kSensorColumns.begin(), kSensorColumns.end());
+  const bool has_aliases = std::ranges::any_of(
+      rules, [](const SensorRule& rule) { return rule.sensor.alias.has_value(); });
+  const size_t width = has_aliases ? kSensorColumns.size() : column_named("alias");
+  std::vector<std::string> cells(kSensorColumns.begin(), kSensorColumns.begin() + width);
   if (!notes.empty()) cells.emplace_back(kNoteColumns[0]);
   append_row(cells, out);
   for (size_t index = 0; index < rules.size(); ++index) {
     cells = cells_of(rules[index]);
-    cells.resize(kSensorColumns.size());
+    cells.resize(width);
     if (!notes.empty()) cells.push_back(notes[index]);
     append_row(cells, out);
   }

@@ -122,11 +122,11 @@ TEST(SensorCsv, WhatIsWrittenReadsBackWithOrWithoutNotes) {
 // Invoices keep these numbers in their marks.
 TEST(SensorHistory, AVersionDependsOnTheRulesAloneAndNeverChanges) {
   std::vector<SensorRule> rules = every_column();
-  EXPECT_EQ(spell_version(change_between({}, rules).edit.after), "d945b347faf5b00e");
+  EXPECT_EQ(spell_version(change_between({}, {rules}).edit.after), "d945b347faf5b00e");
   std::ranges::reverse(rules);
-  EXPECT_EQ(change_between({{"", "x *", {1h}}}, rules).edit.after,
-            change_between({}, every_column()).edit.after);
-  EXPECT_EQ(change_between(rules, {}).edit.after, kNoSensors);
+  EXPECT_EQ(change_between({std::vector<SensorRule>{{"", "x *", {1h}}}}, {rules}).edit.after,
+            change_between({}, {every_column()}).edit.after);
+  EXPECT_EQ(change_between({rules}, {}).edit.after, kNoSensors);
 }
 
 TEST(SensorHistory, RebuildsEachVersionFromEditsThatHoldOnlyWhatChanged) {
@@ -141,7 +141,7 @@ TEST(SensorHistory, RebuildsEachVersionFromEditsThatHoldOnlyWhatChanged) {
   }
   SensorEdits edits;
   for (size_t at = 1; at < versions.size(); ++at) {
-    edits.push_back(change_between(versions[at - 1], versions[at]).edit);
+    edits.push_back(change_between({versions[at - 1]}, {versions[at]}).edit);
     EXPECT_LT(edits.back().packed->size(), at == 1 ? 20'000 : 100);
   }
   SensorHistory history;

@@ -21,6 +21,10 @@ struct SensorEdit {
 
 using SensorEdits = std::vector<SensorEdit>;
 
+// Why an edit that does not begin with the newest version was not made.
+inline constexpr std::string_view kCatalogHasChanged =
+    "another sensor catalog has just been imported";
+
 inline SensorsVersion newest_version(const SensorEdits& edits) {
   return edits.empty() ? kNoSensors : edits.back().after;
 }

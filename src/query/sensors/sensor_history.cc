@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <charconv>
+#include <ranges>
 
 #include "base/hash.h"
+#include "base/tagged.h"
 #include "query/sensors/sensor_cells.h"
 #include "span/compress.h"
 
@@ -13,15 +15,23 @@ namespace weir {
 namespace {
 
 constexpr size_t kVersionDigits = 16;
+constexpr size_t kEditBytesMax = size_t{512} << 20;
 // The one in force, and a few for old invoices.
 constexpr size_t kCatalogsKept = 4;
 
 // By source and pattern.
 using Table = absl::btree_map<std::pair<std::string, std::string>, SensorCells>;
 
-Table table_of(const std::vector<SensorRule>& rules) {
+// An amendment's row has this for its source, its number for a pattern, and then its record.
+constexpr const char* kAmendmentRow = "#";
+
+Table table_of(CatalogContents contents) {
   Table table;
-  for (const SensorRule& rule : rules) table[{rule.source, rule.pattern}] = cells_of(rule);
+  for (const SensorRule& rule : contents.rules) table[{rule.source, rule.pattern}] = cells_of(rule);
+  for (const Amendment& amendment : contents.amendments) {
+    const std::string number = std::to_string(amendment.number);
+    table[{kAmendmentRow, number}] = {kAmendmentRow, number, tagged::encode(amendment)};
+  }
   return table;
 }
 
@@ -42,6 +52,7 @@ SensorsVersion version_of(const Table& table) {
 Status apply(const SensorEdit& edit, Table& table) {
   std::string bytes = *edit.packed;
   if (bytes.size() != edit.unpacked_bytes) {
+    if (edit.unpacked_bytes > kEditBytesMax) return corrupt("an edit is too large");
     bytes.resize(edit.unpacked_bytes);
     if (!expand_frame(*edit.packed, bytes)) return corrupt("an edit cannot be unpacked");
   }
@@ -59,20 +70,25 @@ Status apply(const SensorEdit& edit, Table& table) {
   return ok();
 }
 
-Result<std::vector<SensorRule>> rebuild(const SensorEdits& edits) {
+Result<SensorHistory::CatalogPtr> rebuild(const SensorEdits& edits) {
   Table table;
   for (const SensorEdit& edit : edits) WEIR_TRY(apply(edit, table));
   if (version_of(table) != newest_version(edits)) return corrupt("its edits give another version");
   std::vector<SensorRule> rules;
   rules.reserve(table.size());
+  std::vector<Amendment> amendments;
   for (const auto& [key, cells] : table) {
+    if (key.first == kAmendmentRow) {
+      WEIR_ASSIGN(amendments.emplace_back(), tagged::decode<Amendment>(cells.back()));
+      continue;
+    }
     if (cells.size() > kSensorColumns.size()) return too_new("it has a later release's columns");
     SensorRule& rule = rules.emplace_back();
     for (size_t column = 0; column < cells.size(); ++column) {
       WEIR_TRY(read_cell(column, cells[column], false, rule));
     }
   }
-  return rules;
+  return std::make_shared<const SensorCatalog>(std::move(rules), std::move(amendments));
 }
 
 }  // namespace
@@ -88,8 +104,7 @@ Result<SensorsVersion> read_version(const std::string& text) {
   return invalid("a version of the sensor catalog has 16 hexadecimal digits, as in `audit`");
 }
 
-SensorChange change_between(const std::vector<SensorRule>& before,
-                            const std::vector<SensorRule>& after) {
+SensorChange change_between(CatalogContents before, CatalogContents after) {
   const Table old_table = table_of(before);
   const Table new_table = table_of(after);
   std::string bytes;
@@ -112,8 +127,45 @@ SensorChange change_between(const std::vector<SensorRule>& before,
                         .after = version_of(new_table),
                         .unpacked_bytes = bytes.size(),
                         .packed = share(frame.size() < bytes.size() ? std::string(frame) : bytes)};
-  return {edit, fmt::format("version {} has {} rules: {} added, {} changed and {} removed",
-                            spell_version(edit.after), new_table.size(), added, changed, removed)};
+  return {edit,
+          fmt::format("version {} has {} rules: {} added, {} changed and {} removed",
+                      spell_version(edit.after), after.rules.size(), added, changed, removed)};
+}
+
+Result<SensorEdits> edits_to_follow(const SensorEdits& own, const SensorEdits& theirs,
+                                    bool may_replace) {
+  for (SensorsVersion last = kNoSensors; const SensorEdit& edit : theirs) {
+    if (std::exchange(last, edit.after) != edit.before) return invalid("the edits do not join");
+  }
+  if (const Status sound = rebuild(theirs).status(); !sound.ok())
+    return invalid("{}", message_of(sound));
+  const SensorsVersion present = newest_version(own);
+  const auto joint =
+      std::ranges::find(theirs | std::views::reverse, present, &SensorEdit::after).base();
+  const bool is_theirs = joint != theirs.begin() || present == kNoSensors;
+  if (!is_theirs && !may_replace) {
+    return refused(
+        "the office to copy to has rules or amendments of its own, in version {}. Copy the other "
+        "way, or add --replace to take them out of force",
+        spell_version(present));
+  }
+  std::set<SensorsVersion> known;
+  for (const SensorEdit& edit : own) known.insert(edit.after);
+  auto first =
+      std::ranges::find_if(theirs, [&](const auto& edit) { return !known.contains(edit.after); });
+  if (is_theirs) first = std::min(first, joint);
+  SensorEdits edits(first, theirs.end());
+  const SensorEdits skipped(theirs.begin(), first);
+  if (newest_version(skipped) == present) return edits;
+  WEIR_ASSIGN(const auto from, rebuild(own));
+  WEIR_ASSIGN(const auto to, rebuild(skipped));
+  edits.insert(edits.begin(), change_between(from->contents(), to->contents()).edit);
+  return edits;
+}
+
+SensorEdits SensorHistory::edits() const {
+  const std::scoped_lock lock(mutex_);
+  return edits_;
 }
 
 void SensorHistory::adopt(const SensorEdits& edits) {
@@ -145,17 +197,17 @@ Result<SensorHistory::CatalogPtr> SensorHistory::catalog(SensorsVersion version)
   std::unique_lock lock(mutex_);
   const auto last = std::ranges::find(edits_, version, &SensorEdit::after);
   if (last == edits_.end()) {
-    return not_found("this site has no version {} of the sensor catalog", spell_version(version));
+    return not_found("this site has no version {} of the sensor catalog and its amendments",
+                     spell_version(version));
   }
   const SensorEdits edits(edits_.begin(), last + 1);
   lock.unlock();
-  Result<std::vector<SensorRule>> rules = rebuild(edits);
-  if (!rules.ok()) return at("sensor catalog " + spell_version(version), rules.status());
-  CatalogPtr built = std::make_shared<const SensorCatalog>(*std::move(rules));
+  Result<CatalogPtr> built = rebuild(edits);
+  if (!built.ok()) return at("sensor catalog " + spell_version(version), built.status());
 
   CatalogPtr dropped;  // is freed after the lock
   const std::scoped_lock keeping(mutex_);
-  recent_.emplace_front(version, built);
+  recent_.emplace_front(version, *built);
   if (recent_.size() > kCatalogsKept) {
     dropped = std::move(recent_.back().second);
     recent_.pop_back();

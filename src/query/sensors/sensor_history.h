@@ -21,8 +21,12 @@ struct SensorChange {
 };
 
 // What turns one catalog into the other. Neither may have two rules with one source and pattern.
-SensorChange change_between(const std::vector<SensorRule>& before,
-                            const std::vector<SensorRule>& after);
+SensorChange change_between(CatalogContents before, CatalogContents after);
+
+// The edits that give `own` every version of `theirs`, and end with their newest. Unless it
+// `may_replace`, refused if that would take out of force a version that they do not have.
+Result<SensorEdits> edits_to_follow(const SensorEdits& own, const SensorEdits& theirs,
+                                    bool may_replace);
 
 // Thread-safe.
 class SensorHistory {
@@ -32,6 +36,7 @@ class SensorHistory {
   // Cheap, so the loop may call it.
   void adopt(const SensorEdits& edits);
   SensorsVersion newest() const;
+  SensorEdits edits() const;
 
   // `not_found` if no edit has led to that version. One that has not been used lately is rebuilt
   // from the edits, which blocks.

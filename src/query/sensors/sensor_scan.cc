@@ -111,10 +111,14 @@ Result<std::map<SeriesId, Draft>> draft_all(const Snapshot& snapshot, Selection 
   return std::move(drafter.drafts);
 }
 
-Status add_row(SeriesId series, const Draft& row, PageBuilder& out) {
-  SensorCells cells = cells_of({.sensor = row.sensor});
+SensorCells cells_of(const Draft& draft) {
+  SensorCells cells = weir::cells_of({.sensor = draft.sensor});
   cells.resize(kSensorColumns.size());
-  cells.push_back(fmt::format("{}", fmt::join(row.notes, " ")));
+  cells.push_back(fmt::format("{}", fmt::join(draft.notes, " ")));
+  return cells;
+}
+
+Status add_row(SeriesId series, const SensorCells& cells, PageBuilder& out) {
   const auto cell = [&](SensorScan::Cells column) {
     const std::string& text = cells[kSensorKeyColumns + column];
     return text.empty() ? Cell{} : out.text(text);
@@ -122,7 +126,8 @@ Status add_row(SeriesId series, const Draft& row, PageBuilder& out) {
   using enum SensorScan::Cells;
   WEIR_TRY(out.begin_row(series, 0));
   out.end_row({cell(hold), cell(rests), cell(modulus), cell(energy_max), cell(fillers), cell(unit),
-               cell(description), cell(quality), cell(good), cell(note)});
+               cell(description), cell(quality), cell(good), cell(alias), cell(alias_source),
+               cell(alias_db), cell(alias_until), cell(note)});
   return ok();
 }
 
@@ -132,12 +137,18 @@ Status scan(const Snapshot& snapshot, const Selection& selection, const SensorSc
             const SensorCatalog& sensors, PageBuilder& out) {
   if (kind.drafts) {
     WEIR_ASSIGN(const auto drafts, draft_all(snapshot, {selection.series}, sensors, out));
-    for (const auto& [series, draft] : drafts) WEIR_TRY(add_row(series, draft, out));
+    for (const auto& [series, draft] : drafts) WEIR_TRY(add_row(series, cells_of(draft), out));
     return ok();
   }
+  Draft last;
+  SensorCells cells = cells_of(last);
   for (const SeriesId series : selection.series) {
-    WEIR_TRY(
-        add_row(series, {sensors.find(snapshot.source(), snapshot.catalog().name(series))}, out));
+    Sensor sensor = sensors.find(snapshot.source(), snapshot.catalog().name(series));
+    if (sensor != last.sensor) {
+      last.sensor = std::move(sensor);
+      cells = cells_of(last);
+    }
+    WEIR_TRY(add_row(series, cells, out));
   }
   return ok();
 }

@@ -19,6 +19,10 @@ struct SensorScan {
     description,
     quality,
     good,
+    alias,
+    alias_source,
+    alias_db,
+    alias_until,
     note
   };
   bool drafts = false;

@@ -39,7 +39,7 @@ class Service final : public SqlEngine {
       : runtime_(host.environment().runtime),
         sources_(sources),
         access_log_(host.access_log()),
-        scans_(runtime_, sources, host.peer_http()),
+        scans_(runtime_, sources, host.peer_http(), host.peer_credentials()),
         pool_(worker_setup(host), host.settings().get(kWorkers)),
         common_(common_allowance(host.settings().get(kWorkers))) {}
 

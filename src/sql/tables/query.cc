@@ -226,6 +226,34 @@ std::vector<AuditEvent> Query::office_audit() {
                                                         kAuditPatience));
 }
 
+SourceLinks Query::links_in(SensorsVersion version) {
+  constexpr size_t kVersionsMax = 16;
+  if (version == kNoSensors) return {};
+  const std::scoped_lock lock(links_mutex_);
+  auto& kept = world_.source_links;
+  if (const auto known = kept.find(version); known != kept.end()) return known->second;
+  if (kept.size() == kVersionsMax) kept.clear();
+  const LinksRequest request{version, version != sensors()};
+  return kept[version] =
+             take(world_.links.ask<SourceLinks>(world_.setup.own_url, request, kAuditPatience));
+}
+
+std::vector<std::string> Query::linked_to(const std::string& source, SensorsVersion version) {
+  const SourceLinks links = links_in(version);
+  std::set<std::string> found{source};
+  for (size_t count = 0; std::exchange(count, found.size()) != found.size();) {
+    for (const auto& [from, to] : links) {
+      if (found.contains(from)) found.insert(to);
+    }
+  }
+  for (const auto& [from, to] : links) {
+    if (to == source) found.insert(from);
+  }
+  std::erase_if(found,
+                [&](const auto& other) { return other == source || !location_of(other).ok(); });
+  return {found.begin(), found.end()};
+}
+
 void Query::fail(const Status& error) {
   const std::scoped_lock lock(failure_mutex_);
   failure_.Update(error);

@@ -22,6 +22,7 @@ struct World {
   NameCache names;
   std::optional<boost::asio::thread_pool> helpers;  // to pin several sources at once
   std::once_flag helpers_made;
+  std::map<SensorsVersion, SourceLinks> source_links;  // of the last few versions
 };
 
 struct SourceView {
@@ -70,6 +71,10 @@ class Query final : public duckdb::ClientContextState {
   // The only way to a source's series. The views have no name outside the scope.
   std::vector<NamedView> open(const std::vector<std::string>& sources, const Needs& needs);
   std::vector<AuditEvent> office_audit();
+  // The others that a trend or a bill of `source` may need: those that its aliases lead to, and
+  // those that have aliases in it.
+  std::vector<std::string> linked_to(const std::string& source, SensorsVersion version);
+  bool has_links(SensorsVersion version) { return !links_in(version).empty(); }
   // Runs `task` for each index below `count`, and fails if one of them does.
   void side_by_side(size_t count, const std::function<Status(size_t)>& task);
   size_t threads() const { return world_.setup.threads; }
@@ -99,6 +104,7 @@ class Query final : public duckdb::ClientContextState {
   duckdb::unique_ptr<duckdb::GlobalTableFunctionState> opened_scan;
 
  private:
+  SourceLinks links_in(SensorsVersion version);
   std::vector<NamedView> open_whole(const std::vector<std::string>& sources, const Needs& needs);
   void pin_all(PinsRequest wanted);
   Result<NamedView> open_one(Names names, SourceView& view);
@@ -109,6 +115,7 @@ class Query final : public duckdb::ClientContextState {
   std::mutex pin_mutex_;
   std::map<std::string, SourceView> views_;
   std::atomic<size_t> pinned_ = 0;
+  std::mutex links_mutex_;
   std::mutex failure_mutex_;
   Status failure_;
   std::atomic<bool> lost_a_scan_ = false;

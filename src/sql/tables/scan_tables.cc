@@ -192,6 +192,28 @@ void sensor_columns(ScanUse& use) {
   }
 }
 
+void series_columns(ScanUse& use) {
+  use.columns.resize(kNameColumnCount);
+  use.columns.insert(use.columns.end(), {{"unit", Shape::text, SensorScan::unit},
+                                         {"description", Shape::text, SensorScan::description},
+                                         {"alias", Shape::text, SensorScan::alias}});
+}
+
+void amendment_columns(ScanUse& use) {
+  using Cells = AmendmentScan;
+  use.columns.insert(use.columns.end(), {{"until", Shape::timestamp, Cells::until_ns},
+                                         {"number", Shape::bigint, Cells::number},
+                                         {"kind", Shape::text, Cells::kind},
+                                         {"value", Shape::real, Cells::value},
+                                         {"int_value", Shape::hugeint, Cells::value},
+                                         {"actor", Shape::text, Cells::actor},
+                                         {"reason", Shape::text, Cells::reason},
+                                         {"recorded_at", Shape::timestamp, Cells::recorded_ns},
+                                         {"withdrawn_by", Shape::text, Cells::withdrawn_by},
+                                         {"withdrawn_reason", Shape::text, Cells::withdrawn_reason},
+                                         {"withdrawn_at", Shape::timestamp, Cells::withdrawn_ns}});
+}
+
 void conflict_columns(ScanUse& use) {
   using Cells = ConflictsScan;
   use.add_value_columns("shown_", Cells::shown_value);
@@ -201,7 +223,7 @@ void conflict_columns(ScanUse& use) {
 }
 
 struct Table final : TableFunctionInfo {
-  std::optional<ScanKind> kind;
+  ScanKind kind;
   void (*add_columns)(ScanUse&) = nullptr;
   Status (*read_arguments)(const CallArguments&, ScanUse&) = nullptr;
 };
@@ -218,16 +240,13 @@ unique_ptr<FunctionData> bind(ClientContext& context, TableFunctionBindInput& in
                               vector<LogicalType>& types, vector<std::string>& names) {
   const auto& table = input.info->Cast<Table>();
   // The other kinds need samples from outside the times of the rows that they give.
-  auto use =
-      make_uniq<ScanUse>(table.kind && (std::holds_alternative<SampleScan>(*table.kind) ||
-                                        std::holds_alternative<ChangesScan>(*table.kind) ||
-                                        std::holds_alternative<CorrectionsScan>(*table.kind) ||
-                                        std::holds_alternative<ConflictsScan>(*table.kind)));
+  auto use = make_uniq<ScanUse>(std::holds_alternative<SampleScan>(table.kind) ||
+                                std::holds_alternative<ChangesScan>(table.kind) ||
+                                std::holds_alternative<CorrectionsScan>(table.kind) ||
+                                std::holds_alternative<ConflictsScan>(table.kind));
   use->kind = table.kind;
-  if (table.kind) {
-    use->add_time_columns();
-    table.add_columns(*use);
-  }
+  use->add_time_columns();
+  table.add_columns(*use);
   if (const Status read = read_arguments(table, {context, input}, *use); !read.ok()) {
     use->argument_error = at(input.table_function.name, read);
   }
@@ -242,7 +261,7 @@ unique_ptr<FunctionData> bind(ClientContext& context, TableFunctionBindInput& in
 
 void register_scan_tables(ExtensionLoader& loader) {
   const auto add = [&](const char* name, const vector<LogicalType>& arguments,
-                       const named_parameter_type_map_t& named, std::optional<ScanKind> kind,
+                       const named_parameter_type_map_t& named, ScanKind kind,
                        void (*add_columns)(ScanUse&),
                        Status (*read)(const CallArguments&, ScanUse&)) {
     auto table = make_shared_ptr<Table>();
@@ -252,7 +271,7 @@ void register_scan_tables(ExtensionLoader& loader) {
     TableFunction function(name, arguments, nullptr, bind);
     make_scan_function(function);
     function.named_parameters = named;
-    if (table->kind && read != changes) function.named_parameters["as_of"] = LogicalType::VARCHAR;
+    if (read != changes) function.named_parameters["as_of"] = LogicalType::VARCHAR;
     function.function_info = std::move(table);
     loader.RegisterFunction(std::move(function));
   };
@@ -271,7 +290,8 @@ void register_scan_tables(ExtensionLoader& loader) {
                                                           {"fillers", any},
                                                           {"serial", text}});
   const auto sample_columns = [](ScanUse& use) { use.add_value_columns("", SampleScan::value); };
-  add("read_series", {}, {}, {}, nullptr, nullptr);
+  add("read_series", {}, {}, SensorScan{}, series_columns, nullptr);
+  add("read_amendments", {}, {}, AmendmentScan{}, amendment_columns, nullptr);
   add("read_samples", {}, quality, SampleScan{}, sample_columns, read_samples);
   add("changes", {}, {{"since", text}, {"until", text}}, ChangesScan{}, change_columns, changes);
   add("read_latest", {}, quality, NewestScan{}, latest_columns, read_latest);

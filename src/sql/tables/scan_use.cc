@@ -7,6 +7,7 @@
 #include <duckdb/transaction/meta_transaction.hpp>
 #include <ranges>
 
+#include "query/scan/joined_scan.h"
 #include "query/scan/parts.h"
 #include "sql/tables/cells.h"
 #include "sql/tables/query.h"
@@ -28,6 +29,7 @@ struct SharedScan final : GlobalTableFunctionState {
   }
 
   size_t threads_max = 1;
+  bool names_suffice = false;
   std::vector<column_t> column_ids;
   std::vector<Part> parts;
   size_t parts_at_hand = 0;  // their few rows came with the pin, and are worth no thread
@@ -82,6 +84,23 @@ ScanRequest request_for(const Query& query, const ScanUse& use, Selection select
   return request;
 }
 
+Status add_others(Query& query, const ScanUse& use, const std::string& source,
+                  ScanRequest& request) {
+  std::vector<std::string> others = query.linked_to(source, request.sensors);
+  std::erase_if(others,
+                [&](const auto& other) { return use.mark && !use.mark->entries.contains(other); });
+  if (others.empty()) return ok();
+  for (const SourceView* view : query.pin(others)) {
+    const PinReply& facts = view->snapshot->facts();
+    WEIR_ASSIGN(const SourceLocation* location, query.location_of(view->snapshot->source()));
+    ScanRequest aimed{.as_of = facts.position, .registered = facts.registered};
+    if (use.mark) WEIR_TRY(aim_at(use.mark->entries.at(location->source), *location, facts, aimed));
+    request.others.push_back({*location, aimed.as_of, aimed.registered, aimed.erasure,
+                              aimed.history, !facts.breaks.empty()});
+  }
+  return ok();
+}
+
 // Every source is asked to fit, even one without a matching series: those may be yet to arrive.
 Result<ScanRequest> plan_source(ClientContext& context, const ScanUse& use, const Filters& filters,
                                 const NamedView& view) {
@@ -94,6 +113,8 @@ Result<ScanRequest> plan_source(ClientContext& context, const ScanUse& use, cons
   if (marked != nullptr) {
     WEIR_TRY(aim_at(*marked, *query.take(query.location_of(source)), facts, request));
   }
+  if (follows_aliases(request.kind) && !request.selection.series.empty())
+    WEIR_TRY(add_others(query, use, source, request));
   if (use.since) request.kind = changes_since(*use.since, source);
   if (!use.kind) {  // a replica leaves them out of a scan
     std::erase_if(request.selection.series,
@@ -113,6 +134,7 @@ std::optional<ScanRequest> foresee(ClientContext& context, const ScanUse& use,
   const std::optional<Selection> range = filters.time_range();
   if (!use.kind || use.mark || use.since || !range) return {};
   ScanRequest request = request_for(Query::of(context), use, *range);
+  if (follows_aliases(request.kind) && Query::of(context).has_links(request.sensors)) return {};
   const NameMatch match = filters.name_match();
   if (match.is_indexed() && filters.match_is_exact()) return request;
   if (known == nullptr || match.keys) return {};
@@ -172,11 +194,22 @@ size_t threads_for(const ScanUse& use, size_t threads) {
   return std::clamp<size_t>(kBucketEdgesAtOnce / (edges + 1), 1, threads);
 }
 
+// The worker has the names of series, and need not ask a replica for those alone.
+std::optional<ScanUse> if_names_suffice(const ScanUse& use, const std::vector<column_t>& columns) {
+  if (!std::holds_alternative<SensorScan>(*use.kind) || use.mark || wanted_cells(use, columns) != 0)
+    return std::nullopt;
+  std::optional<ScanUse> of_names = use;
+  of_names->kind.reset();
+  return of_names;
+}
+
 unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
                                                 TableFunctionInitInput& input) {
-  const auto& use = input.bind_data->Cast<ScanUse>();
   Query& query = Query::of(context);
   if (query.opened_scan) return std::move(query.opened_scan);
+  const auto& bound = input.bind_data->Cast<ScanUse>();
+  const std::optional<ScanUse> of_names = if_names_suffice(bound, input.column_ids);
+  const ScanUse& use = of_names ? *of_names : bound;
   if (!use.argument_error.ok()) query.fail(use.argument_error);
   Filters filters = use.filters;
   std::vector<LogicalType> types;
@@ -188,6 +221,7 @@ unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
   auto shared = make_uniq<SharedScan>();
   shared->threads_max = threads_for(use, query.threads());
   shared->column_ids = input.column_ids;
+  shared->names_suffice = !use.kind;
   const uint32_t cells = wanted_cells(use, shared->column_ids);
   const auto early_scan = [&](NameTable* known) {
     std::optional<ScanRequest> request = foresee(context, use, filters, known);
@@ -236,7 +270,7 @@ bool next_page(Query& query, const ScanUse& use, SharedScan& shared, ThreadScan&
     if (index >= shared.parts.size()) return false;
     thread.part = index;
     Part& part = shared.parts[index];
-    if (!use.kind) {
+    if (shared.names_suffice) {
       thread.page.series = std::move(part.request.selection.series);
       thread.row = 0;
       return true;

@@ -42,7 +42,7 @@ struct ScanUse final : TableUse {
   duckdb::unique_ptr<duckdb::FunctionData> Copy() const override;
 
   std::vector<ScanColumn> columns;
-  std::optional<ScanKind> kind;  // absent for the series themselves
+  std::optional<ScanKind> kind;  // absent while a scan reads only names
   std::optional<Mark> mark;
   std::optional<Mark> since;  // for changes
   // A statement is described with NULL for its parameters, so a bad argument fails only on running.
