@@ -23,7 +23,7 @@ Status print_values(const Target& target, const Target::Call& call, bool with_ke
 const Command kAdd(
     "token add", "Make a token, and print its secret once", [](Arguments& arguments) {
       auto name = arguments.required<std::string>("name", "Who or what will use it");
-      auto role = arguments.required<std::string>("--role", "read, write or admin");
+      auto role = arguments.required<std::string>("--role", "read, write, admin or gateway");
       using Texts = std::vector<std::string>;
       const std::map<std::string, std::shared_ptr<Texts>> limits{
           {"source",

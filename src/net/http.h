@@ -17,7 +17,7 @@ namespace weir {
 // What a route needs, or a token grants. `admin` may do everything.
 // No token has `read_in_scope`. It is for a route that heeds the caller's scope, and a token with a
 // scope may use no other.
-enum class Role : uint8_t { anyone, read, write, admin, read_in_scope = 255 };
+enum class Role : uint8_t { anyone, read, write, admin, gateway, read_in_scope = 255 };
 
 class Socket;
 

@@ -71,10 +71,10 @@ Result<NewToken> make_token(const std::string& name, Role role) {
 }
 
 Result<Role> parse_role(std::string_view text) {
-  for (const Role role : {Role::read, Role::write, Role::admin}) {
+  for (const Role role : {Role::read, Role::write, Role::admin, Role::gateway}) {
     if (text == name_of(role)) return role;
   }
-  return invalid("'{}' is not a role: read, write or admin", text);
+  return invalid("'{}' is not a role: read, write, admin or gateway", text);
 }
 
 std::string_view name_of(Role role) {
@@ -85,6 +85,8 @@ std::string_view name_of(Role role) {
       return "write";
     case Role::admin:
       return "admin";
+    case Role::gateway:
+      return "gateway";
     default:
       return "none";
   }
