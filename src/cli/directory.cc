@@ -65,7 +65,8 @@ class Request {
         fmt::print("{}\n", std::string_view(outcome["done"].get_string()));
         return ok();
       };
-      return verb == "revoke-key" ? revoke_and_name_absent(*target, send) : send();
+      return verb == "revoke-key" || verb == "retire-key" ? revoke_and_name_absent(*target, send)
+                                                          : send();
     };
   }
 
@@ -107,6 +108,12 @@ const Command kAddKey("source add-key", "Accept one more signing key", [](Argume
 const Command kRevokeKey("source revoke-key", "Refuse what a key has signed, from now on",
                          [](Arguments& arguments) {
                            return Request(arguments).source().key().post("revoke-key");
+                         });
+
+const Command kRetireKey("source retire-key",
+                         "Refuse a key's new files, but take the spans that gateways keep under it",
+                         [](Arguments& arguments) {
+                           return Request(arguments).source().key().post("retire-key");
                          });
 
 const Command kNewLineage("source new-lineage",

@@ -40,7 +40,9 @@ std::vector<std::string> files() {
 void solve(const std::vector<Packet>& packets) {
   fake::Scheduler scheduler(1);
   fake::Disk disk(scheduler);
-  Solver solver(disk, "/spool", 1 << 20);
+  FolderShelf shelf(disk, "/spool/kept");
+  WEIR_CHECK(shelf.recover().ok());
+  Solver solver(disk, shelf, "/spool", 1 << 20);
   WEIR_CHECK(solver.recover().ok());
   LiveAssembler live;
   for (const auto& [label, bytes, digests] : packets) {
@@ -56,7 +58,7 @@ void solve(const std::vector<Packet>& packets) {
     }
   }
   solver.solve(UINT64_MAX);
-  WEIR_CHECK(Solver(disk, "/spool", 1 << 20).recover().ok());
+  WEIR_CHECK(Solver(disk, shelf, "/spool", 1 << 20).recover().ok());
 }
 
 const Target kDiodeFile("diode_file", files, [](std::string_view file) {

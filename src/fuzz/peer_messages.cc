@@ -17,28 +17,23 @@ constexpr std::array kChannels = {"log",
                                   "spans",
                                   "span-data",
                                   "office",
-                                  "office-bulk",
-                                  "office-live",
+                                  "office-pieces",
+                                  "office-tidings",
                                   "office-reports",
                                   "office-directory",
                                   "office-log",
                                   "office-log-data",
-                                  "office-bulk-receipts",
+                                  "office-questions",
+                                  "office-files",
                                   "span-chunks",
                                   "live"};
 
 // The same input with the fields set that only a hard-pressed office sends.
 std::string under_strain(const std::string& input) {
-  const std::string_view channel = kChannels[input[0]];
-  if (channel == "office-reports") {
-    auto message = tagged::decode<office::ReportMessage>(input.substr(1)).value();
-    message.report.room = {.now = 4e6, .was_short = true};
-    message.report.queued_bytes["s"]["a"] = 1 << 30;
-    return input[0] + tagged::encode(message);
-  }
-  if (channel != office::kBulkReceiptChannel) return input;
-  auto receipt = tagged::decode<office::BulkReceipt>(input.substr(1)).value();
-  return input[0] + tagged::encode(office::BulkReceipt{receipt.id, "full", true});
+  if (std::string_view(kChannels[input[0]]) != "office-reports") return input;
+  auto message = tagged::decode<office::ReportMessage>(input.substr(1)).value();
+  message.report.room = {.now = 4e6, .was_short = true};
+  return input[0] + tagged::encode(message);
 }
 
 // Another node's stamp would shut the receiver's gate, and little would be read after that.

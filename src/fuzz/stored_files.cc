@@ -132,8 +132,8 @@ const Target kLedger("store_ledger", ledgers, [](std::string_view bytes) {
 
 // ---- Packets that wait on a disk: the folder's byte, a name, a line feed, and the contents ----
 
-constexpr std::array<std::string_view, 4> kFolders = {"/spool/partial/", "/spool/unsolved/",
-                                                      "/spool/kept/", "/queue/"};
+constexpr std::array<std::string_view, 3> kFolders = {"/spool/partial/", "/spool/unsolved/",
+                                                      "/shelf/"};
 
 // Three spans: the first plain, the second XORed with it, and the third with both.
 std::vector<Packet> make_packets() {
@@ -159,16 +159,14 @@ fake::Disk::Image make_spool() {
   fake::Scheduler scheduler(1);
   fake::Network network(scheduler);
   fake::Machine machine(network, "a");
-  Solver solver(machine.disk, "/spool", 1 << 20);
+  FolderShelf shelf(machine.disk, "/shelf");
+  WEIR_CHECK(shelf.recover().ok());
+  Solver solver(machine.disk, shelf, "/spool", 1 << 20);
   WEIR_CHECK(solver.recover().ok());
   // The first span is whole, the second has two shards, and the last packets wait.
   for (size_t count = 0; const auto& [label, bytes, digests] : packets()) {
     if (label.terms.size() != 2 || ++count <= 2) solver.add(label, *bytes).IgnoreError();
   }
-  office::PacketQueue queue(machine.environment(), "s", "/queue", 1 << 20, [](const auto&) {});
-  queue.add(1, {packets().back().bytes});
-  queue.spill(1, {{"s"}, {packets().back().label}}, [](const Status&) {});
-  scheduler.run_for(1s);
   return machine.disk.image();
 }
 
@@ -202,23 +200,15 @@ const Target kSpoolFile("spool_file", spool_files, [](std::string_view input) {
   machine.disk.restore(image);
   machine.disk.faults.capacity_bytes = 1 << 22;  // it has no sparse files
 
-  Solver solver(machine.disk, "/spool", 1 << 20);
+  FolderShelf shelf(machine.disk, "/shelf");
+  WEIR_CHECK(shelf.recover().ok());
+  Solver solver(machine.disk, shelf, "/spool", 1 << 20);
   WEIR_CHECK(solver.recover().ok());
   solver.solve(UINT64_MAX);
   for (const auto& [label, bytes, digests] : packets()) solver.add(label, *bytes).IgnoreError();
   solver.solve(UINT64_MAX);
-  solver.tidy({.stored = {{{{}, {UINT64_MAX}}}}}, {UINT64_MAX});
+  solver.tidy([](const SpanId&) { return false; }, {UINT64_MAX});
   WEIR_CHECK(solver.stats().unsolved_bytes == 0);
-
-  office::PacketQueue::Recovered parcels;
-  office::PacketQueue queue(machine.environment(), "s", "/queue", 1 << 20,
-                            [&](auto found) { parcels = std::move(found); });
-  scheduler.run_for(1s);
-  for (const auto& [number, parcel] : parcels) {
-    queue.send(number, {0}, "a", {.labels = {parcel.labels.front()}});
-    queue.remove(number);
-  }
-  scheduler.run_for(1s);
 });
 
 }  // namespace

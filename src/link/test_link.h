@@ -2,70 +2,19 @@
 // arrives through the real solver into a real store.
 #pragma once
 
-#include "link/receive/span_receiver.h"
-#include "link/test_key.h"
-#include "link/test_plant.h"
+#include "link/test_receiver.h"
 #include "relay/diode.h"
-#include "store/office_store.h"
 
 namespace weir::test_link {
-
-class Receiver {
- public:
-  Receiver(fake::Network& network, const SpanReceiver::Options& options)
-      : machine_(network, "office"),
-        store(OfficeStore::open(machine_.environment(),
-                                {.source = kSource, .folder = "/office", .journal = true})
-                  .value()),
-        spans(machine_.environment(), *store, options, [](Range, const Result<Verdict>& verdict) {
-          WEIR_CHECK(verdict.ok() && *verdict != Verdict::fork);
-        }) {
-    store->start();
-    tick();
-  }
-
-  void take(std::string_view file) {
-    const FileHead head = read_head(file, keyring_);
-    if (head.rejection) return;
-    newest = head.manifest;
-    const Unpacked unpacked = unpack(head, file, [&](const PacketLabel& label) {
-      if (label.kind() == SpanKind::sealed) return spans.wants().wants(label);
-      return store->wants(label.terms[0].span.range, SpanKind::live);
-    });
-    spans.take(PacketRun::of(unpacked.packets), [](const Status&) {});
-  }
-
-  void offer(SharedBytes bytes, Task done) {
-    store->offer(std::move(bytes),
-                 [done = std::move(done)](const Result<Verdict>& verdict) mutable {
-                   WEIR_CHECK(verdict.ok() && *verdict != Verdict::fork);
-                   done();
-                 });
-  }
-
- private:
-  void tick() {
-    spans.tick(newest.counter > 0 ? &newest : nullptr);
-    machine_.after(100ms, [this] { tick(); });
-  }
-
-  fake::Machine machine_;
-  Keyring keyring_ = {{kSource, {test_key(kSource).public_key()}}};
-
- public:
-  std::unique_ptr<OfficeStore> store;
-  SpanReceiver spans;
-  Manifest newest;
-};
 
 class Link {
  public:
   Link(uint64_t seed, const Budget& budget, double bytes_per_s,
-       const SpanReceiver::Options& receiving = {.folder = "/spool"})
+       uint64_t spool_bytes_max = uint64_t{64} << 30)
       : scheduler(seed),
         network_(scheduler),
         plant(scheduler, network_, budget),
-        office(network_, receiving) {
+        office(network_, spool_bytes_max) {
     plant.bytes_per_s = bytes_per_s;
     faults = {.seed = seed, .drop = budget.loss, .burst = budget.burst, .mbit = budget.link_mbit};
     carry();

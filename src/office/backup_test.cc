@@ -91,7 +91,7 @@ class OfficeBackupTest : public testing::Test {
 
 TEST_F(OfficeBackupTest, AReplicaThatIsStuckOnAFullDiskWritesNone) {
   const NodeName stuck = world.replicas().front();
-  world.machine(stuck).disk.faults.full_under = "/data/chains";
+  world.machine(stuck).disk.faults.full_under = "/data/c";  // chains and cache
   world.run_for(10s);
   ASSERT_TRUE(world.catches_up());
   ASSERT_EQ(world.office(stuck).replica("s01")->report().state, ReplicaState::open);

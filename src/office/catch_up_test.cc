@@ -10,8 +10,7 @@ const std::vector<std::string> kSources = {"s01", "s02", "s03"};
 // Three chains on three nodes, each landing on another. All have just come out of an outage.
 class OfficeWideOutage : public testing::TestWithParam<uint64_t> {
  protected:
-  explicit OfficeWideOutage(const OfficeOptions& office = {})
-      : world_({.seed = GetParam(), .nodes = 3, .sources = kSources, .office = office}) {
+  OfficeWideOutage() : world_({.seed = GetParam(), .nodes = 3, .sources = kSources}) {
     for (size_t chain = 0; chain < kSources.size(); ++chain) {
       world_.link(kSources[chain]).divert = [this, chain](const SharedBytes& file) {
         if (blind_) return;
@@ -61,41 +60,7 @@ TEST_P(OfficeWideOutage, LosingANodeMeanwhileCostsLittle) {
   expect_all_whole_within(kSmallBudget.catch_up + 2s);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, OfficeWideOutage, testing::Range<uint64_t>(1, 4));
-
-// With no memory for a queue, every peer counts as lagging.
-class LaggingReplicas : public OfficeWideOutage {
- protected:
-  LaggingReplicas() : OfficeWideOutage({.queue_memory_bytes = 0}) {}
-
-  // How many fewer bytes a peer has taken than the replica on the node where the chain lands.
-  int64_t spared_bytes(size_t chain) {
-    const auto taken = [&](size_t place) {
-      const NodeName node = fmt::format("o{}", place % kSources.size() + 1);
-      return world_.office(node).replica(kSources[chain])->receiver().taken_bytes();
-    };
-    return static_cast<int64_t>(taken(chain) - taken(chain + 1));
-  }
-};
-
-TEST_P(LaggingReplicas, HealAsSoonFromSolvedShardsAndTakeFewerBytes) {
-  const std::array before{spared_bytes(0), spared_bytes(1), spared_bytes(2)};
-  expect_all_whole_within(kSmallBudget.catch_up + 1s);
-  // Two replicas can differ by one packet either way, as they finish at different moments.
-  constexpr int64_t kPacketBytesMax = 1100;
-  const std::array spared{spared_bytes(0) - before[0], spared_bytes(1) - before[1],
-                          spared_bytes(2) - before[2]};
-  EXPECT_THAT(spared, testing::Each(testing::Ge(-kPacketBytesMax)));
-  EXPECT_GT(spared[0] + spared[1] + spared[2], 0);
-  Metrics metrics;
-  world_.office("o1").report(metrics);
-  EXPECT_THAT(metrics.prometheus_text(), testing::ContainsRegex("sent_solved_bytes_total [1-9]"));
-  world_.run_for(2s);
-  EXPECT_THAT(world_.alarm_codes(), IsEmpty());
-}
-
-// Each would have other packets, which a restart would keep apart.
-TEST_P(LaggingReplicas, GetEveryPacketIfFilesLandOnSeveralNodes) {
+TEST_P(OfficeWideOutage, FilesThatLandOnSeveralNodesHealItAsSoon) {
   const std::vector<NodeName> nodes = world_.up();
   for (const std::string& source : kSources) {
     world_.link(source).divert = [&, turn = size_t{0}](const SharedBytes& file) mutable {
@@ -103,20 +68,9 @@ TEST_P(LaggingReplicas, GetEveryPacketIfFilesLandOnSeveralNodes) {
     };
   }
   expect_all_whole_within(kSmallBudget.catch_up + 1s);
-  for (const NodeName& node : nodes) {
-    Metrics metrics;
-    world_.office(node).report(metrics);
-    EXPECT_THAT(metrics.prometheus_text(), testing::HasSubstr("sent_solved_bytes_total 0"));
-  }
 }
 
-TEST_P(LaggingReplicas, NeedOneMoreTurnAtMostIfTheSolvingNodeIsLost) {
-  world_.run_for(1s);
-  world_.crash("o1");
-  expect_all_whole_within(kSmallBudget.catch_up + 2s);
-}
-
-INSTANTIATE_TEST_SUITE_P(Seeds, LaggingReplicas, testing::Range<uint64_t>(1, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, OfficeWideOutage, testing::Range<uint64_t>(1, 4));
 
 }  // namespace
 }  // namespace weir::office

@@ -64,15 +64,14 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
       seat_(self(), boot_, calls_, directory_.get(), std::bind_front(&Office::make_log, this)),
       roll_call_(environment, calls_, directory_, roster_),
       witness_(environment, calls_, directory_.get(), roster_),
-      attester_(environment, calls_, directory_.get()),
-      paths_(environment, directory_.get()),
-      replicas_({environment, calls_, exchange_, roster_, roll_call_, attester_}, options_,
+ attester_(environment, calls_, directory_.get()),
+ paths_(environment, directory_.get()),
+      door_calls_(environment),
+      replicas_({environment, calls_, exchange_, roster_, roll_call_, attester_}, door_calls_, options_,
                 directory_.get()),
-      intake_(environment, roster_,
-              {options_.data_folder + "/queue", options_.chain.spool_bytes_max,
-               options_.queue_memory_bytes, &replicas_}),
-      too_new_(environment, options_.data_folder + "/too-new", options_.too_new_bytes_max, intake_),
-      landing_(environment, options_.landing, std::bind_front(&Office::take, this)),
+      door_(environment, door_calls_, directory_.get(), roster_),
+      intake_(environment, options_, roster_, door_,
+              std::bind_front(&ReplicaSet::send_old_export, &replicas_)),
       disk_(environment, options_.data_folder, room_) {
   environment.transport.shut_out_copies(kReportChannel);
   environment.transport.listen(kReportChannel,
@@ -87,8 +86,7 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
 }
 
 void Office::start() {
-  too_new_.start();
-  if (!options_.landing.folder.empty()) landing_.start();
+  intake_.start();
   tick();
 }
 
@@ -102,8 +100,9 @@ void Office::tick() {
   witness_.tick();
   paths_.tick();
   disk_judge_.tick(now, data_disk_delays());
-  intake_.tick();
   send_report();
+  door_.tick();
+  intake_.tick();
   publish_readers(false);
   directory_.tick();
   if (directory_.knows_all_commands()) addresses_.note_current(directory());
@@ -130,6 +129,7 @@ void Office::directory_changed() {
   // None from the settings alone: a statement takes a list of the same length for the same list.
   if (directory().version > 0) readers_.adopt(directory(), nodes_);
   publish_readers(true);
+  door_.adopt();
   intake_.adopt(directory());
   witness_.adopt();
   attester_.adopt();
@@ -197,18 +197,18 @@ void Office::send_report() {
                     .disk = disk_.space(),
                     .disk_stalled_for = disk_.stalled_for(),
                     .disk_days_left = replicas_.disk_days_left(),
-                    .landing_files = landing_.waiting_files(),
-                    .files = intake_.files(),
-                    .landing = intake_.landing_sources(),
-                    .queued_bytes = intake_.forwarder().queued_bytes(),
+                    .landing_files = intake_.reception().landing_files(),
+                    .files = intake_.reception().files(),
+                    .landing = door_.landing_sources(),
+                    .solving = intake_.solved_sources(),
                     .room = intake_.room(),
                     .replicas = replicas_.reports(),
                     .failing_reads = replicas_.failing_reads()};
   report.disk_is_slow = disk_judge_.is_slow();
   if (std::optional<Alarm> alarm = disk_judge_.alarm()) report.alarms.push_back(*std::move(alarm));
   for (const std::vector<Alarm>& alarms :
-       {environment_.transport.alarms(), intake_.alarms(), too_new_.alarms(), landing_.alarms(),
-        directory_.alarms(), roll_call_.alarms(), paths_.alarms(), replicas_.alarms(),
+       {environment_.transport.alarms(), intake_.alarms(), door_.alarms(), directory_.alarms(),
+        roll_call_.alarms(), paths_.alarms(), replicas_.alarms(),
         log != nullptr ? log->alarms() : std::vector<Alarm>{}}) {
     std::ranges::copy(alarms, std::back_inserter(report.alarms));
   }
@@ -256,15 +256,6 @@ void Office::receive_report(bool is_proven, const NodeName& from, std::string_vi
   if (!counts || !is_proven) return;
   stamped_.hear(from, stamps[self()]);
   roster_.record(from, std::move(report), echoes[self()]);
-}
-
-void Office::take(Intake::Offer offer) {
-  offer.finished = [this, file = offer.file,
-                    finished = std::move(offer.finished)](const Result<Receipt>& receipt) mutable {
-    if (receipt.ok() && receipt->rejection == Rejection::too_new) too_new_.keep(file, *receipt);
-    finished(receipt);
-  };
-  intake_.take(std::move(offer));
 }
 
 void Office::take_file(SharedBytes bytes, Callback<Result<Receipt>> done, Duration upload_took,
@@ -409,7 +400,6 @@ void Office::check_invariants() const {
   for (const auto& [source, record] : directory().sources) {
     if (const Replica* replica = replicas_.find(source)) replica->check_invariants();
   }
-  intake_.forwarder().check_invariants();
 }
 
 Overview Office::overview(std::string_view only_source) const {
@@ -443,6 +433,7 @@ std::vector<std::pair<std::string, Alarm>> Office::own_alarms() const {
 void Office::report(Metrics& metrics) const {
   office::report(overview(), metrics);
   intake_.report(metrics);
+  door_.report(metrics);
   replicas_.report(metrics);
 }
 

@@ -19,8 +19,8 @@
 #include "office/cluster/roll_call.h"
 #include "office/cluster/stamped_transport.h"
 #include "office/control/seat.h"
-#include "office/intake/landing.h"
-#include "office/intake/too_new_files.h"
+#include "office/door/office_door.h"
+#include "office/intake/intake.h"
 #include "office/replica/replica_set.h"
 #include "office/replica/witness.h"
 #include "office/status/overview.h"
@@ -39,6 +39,10 @@ class Office final : public Sources {
   // An error means that no replica took the file; a bad file has a receipt that says why.
   void take_file(SharedBytes bytes, Callback<Result<Receipt>> done, Duration upload_took = {},
                  std::string uploader = {});
+
+  void take(gateway::Offer offer) { intake_.take(std::move(offer)); }
+  gateway::Door& door() { return door_; }
+  gateway::DoorServer& door_server() { return intake_.door_server(); }
 
   std::vector<SourceLocation> locate() const override { return *published(); }
   Locations published() const override { return published_; }
@@ -73,7 +77,7 @@ class Office final : public Sources {
   // The same for this node's copy of the directory, or its seat in the log.
   Result<std::string> open_directory_gate(const std::string& actor);
 
-  // For the simulator. Each replica's, and the forwarder's, stand with their classes.
+  // For the simulator. They stand with the class Replica.
   void check_invariants() const;
   Overview overview(std::string_view only_source = {}) const;
   const LagHistory& lag_history() const { return lag_history_; }
@@ -95,7 +99,6 @@ class Office final : public Sources {
   void close_gates(const NodeName& witness, bool may_have_restarted);
   void read(const std::string& source, bool may_give_way, Callback<Result<PinnedSource>> done);
   void publish_readers(bool directory_is_new);
-  void take(Intake::Offer offer);
   std::unique_ptr<DirectoryLog> make_log(const NodeName& seat);
   bool is_deaf(const NodeName& node);
   void send_report();
@@ -129,10 +132,10 @@ class Office final : public Sources {
   Witness witness_;
   Attester attester_;
   PathWatch paths_;
+  DoorCalls door_calls_;
   ReplicaSet replicas_;
+  OfficeDoor door_;
   Intake intake_;
-  TooNewFiles too_new_;
-  Landing landing_;
   DiskWatch disk_;
   DiskJudge disk_judge_;
   LagHistory lag_history_;

@@ -6,6 +6,8 @@
 #include <mutex>
 
 #include "base/await.h"
+#include "gateway/reception/upload_route.h"
+#include "gateway/wan/http_line.h"
 #include "node/token_routes.h"
 #include "office/backup.h"
 #include "office/backup_watch.h"
@@ -17,33 +19,10 @@
 namespace weir::office {
 namespace {
 
-constexpr Duration kUploadTimeout = 30s;
 constexpr Duration kCommandTimeout = 10s;
 constexpr std::string_view kCommandPath = "/admin/office/";
 constexpr const char* kOverridePath = "/admin/override";
 constexpr const char* kBackupPath = "/admin/backup";
-
-// A damaged file is answered with 400, though its whole packets have been taken.
-HttpResponse take_file(Runtime& runtime, Office& office, HttpRequest& request) {
-  const auto receipt = await<Result<Receipt>>(
-      runtime, kUploadTimeout,
-      [&office, bytes = share(std::move(request.body)), took = request.upload_took,
-       uploader = request.principal](auto reply) mutable {
-        office.take_file(std::move(bytes), std::move(reply), took, uploader);
-      });
-  if (!receipt.ok()) return error_response(receipt.status());
-  if (receipt->cut_off) {
-    return error_response(
-        unavailable("this node is cut off from the replicas of {}; try another", receipt->source));
-  }
-  if (!receipt->rejection) return {.status = 204};
-  const std::string_view cause = name_of(*receipt->rejection);
-  if (receipt->rejection == Rejection::too_new) {
-    return json_response(boost::json::object{{"outcome", cause}, {"message", receipt->detail}},
-                         202);
-  }
-  return error_response(invalid("{}: {}", cause, receipt->detail));
-}
 
 HttpResponse status(Runtime& runtime, const Office& office, const HttpRequest& request) {
   auto state = ask(runtime, [&office, source = request.parameter("source"),
@@ -188,8 +167,9 @@ void mount_office(Host& host, Office& office) {
     return std::bind_front(handler, std::ref(runtime), std::ref(office));
   };
   host.http().confirm_admins_with(bound(confirm_admin));
-  host.http().route("PUT", "/files/*", Role::write, bound(take_file), kFileBytesMax);
   host.http().route("GET", "/status", Role::read_in_scope, bound(status));
+  gateway::mount_uploads(host.http(), runtime, std::bind_front(&Office::take, &office));
+  gateway::mount_door(host.http(), runtime, office.door_server());
   host.http().route("POST", std::string(kCommandPath) + "*", Role::admin, bound(command));
   host.http().route("POST", kOverridePath, Role::admin, bound(override_gate));
   host.http().route("POST", "/admin/clock", Role::admin, [&](const HttpRequest& request) {

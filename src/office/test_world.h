@@ -144,6 +144,14 @@ class World {
       run_for(10ms);
     }
   }
+  // Of the gateways inside the nodes, so that a span comes again only by the diode.
+  void empty_caches() {
+    for (const auto& [name, node] : nodes_) {
+      for (const auto& [path, bytes] : node.machine->disk.image()) {
+        if (path.starts_with("/data/cache/")) WEIR_CHECK(node.machine->disk.remove(path).ok());
+      }
+    }
+  }
   // After a loss of data that no replica was spared.
   void forget_reads() {
     seen_.clear();

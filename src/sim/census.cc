@@ -33,8 +33,8 @@ void Census::count(const OfficeNode& node, bool has_rot) {
           holder.in_files.insert(span->header().last.landmark());
       }
     }
-    // The spool's files only help to solve packets.
-    if (!path.ends_with(".span") || path.find("/spool") != std::string::npos) continue;
+    // A gateway's files are only a cache.
+    if (!path.ends_with(".span") || path.find("/store/") == std::string::npos) continue;
     const std::vector<Landmark>& ticks = ticks_in(bytes);
     holder.in_files.insert(ticks.begin(), ticks.end());
   }

@@ -23,7 +23,7 @@ std::string url_of(const NodeName& node) { return "http://" + node; }
 
 Headquarters::Headquarters(Run& run, const std::vector<std::string>& sources, bool moving)
     : run_(run), site_(run), by_folder_(run.chance(0.3)), to_fixed_nodes_(run.chance(0.5)) {
-  site_.network().tap = office_wiretap(run, site_);
+  site_.network().tap = office_wiretap(run);
   std::vector<Peer> peers(moving || run.chance(0.2) ? 4 : 3);
   if (run.chance(0.25)) {
     run.mark("office with witnesses");
@@ -43,7 +43,6 @@ Headquarters::Headquarters(Run& run, const std::vector<std::string>& sources, bo
                                 .seed = office::seed_directory(peers, enrolled)};
   options.chain.store.scrub_period = kScrubPeriod;
   if (run.chance(0.2)) options.chain.store.held_live_bytes_max = 1000;
-  if (run.chance(0.3)) options.queue_memory_bytes = run.chance(0.7) ? 0 : 2000;
   if (run.scale == Scale::cramped) {
     run.mark("cramped office");
     options.chain.spool_bytes_max = 12'000;
@@ -268,7 +267,7 @@ void Headquarters::restart_all(bool without_kept_files) {
     if (!node->running()) continue;
     run_.note("{}: restarts", node->name());
     site_.crash(*node, false);
-    for (const std::string& path : node->spool_files("kept")) {
+    for (const std::string& path : node->window_files()) {
       if (without_kept_files) WEIR_CHECK(node->machine.disk.remove(path).ok());
     }
     run_.require(node->launch());
@@ -303,8 +302,8 @@ void Headquarters::struggle_for(Duration length) {
   if (lossy) site_.network().faults.loss = 0.25;
   const bool full = run_.chance(0.2);
   if (full) {
-    run_.note("no replica has room for packets");
-    for (const auto& node : nodes_) node->machine.disk.faults.full_under = "/spool/";
+    run_.note("no replica has room for spans");
+    for (const auto& node : nodes_) node->machine.disk.faults.full_under = "/chains/";
   }
   const bool held_back = run_.chance(0.25);
   if (held_back) slow_uploads_for(length);
@@ -320,7 +319,7 @@ void Headquarters::struggle_for(Duration length) {
   if (!site_.network().faults.cut.empty()) return watch_for(end - run_.now());
   // What waits in a node's memory is lost with it.
   const bool packets_wait = slow || lossy || held_back || overtaking;
-  if (run_.chance(0.8) && (!packets_wait || nodes_.front()->options.queue_memory_bytes == 0)) {
+  if (run_.chance(0.8) && !packets_wait) {
     watch_for(run_.between(0s, length - kFilesTakenWithin));
     files_wait_until_ = run_.now() + kFilesTakenWithin + 1ms;
     watch_for(kFilesTakenWithin);
@@ -351,7 +350,7 @@ Listener Headquarters::listener_for(const std::string& source) {
 bool Headquarters::has_span(const std::string& source, Range range) {
   return std::ranges::any_of(nodes_, [&](const auto& node) {
     const office::Replica* replica = node->running() ? node->process->replica(source) : nullptr;
-    return replica != nullptr && replica->report().wants.stored.covers(range);
+    return replica != nullptr && replica->report().sealed.covers(range);
   });
 }
 

@@ -5,15 +5,14 @@
 namespace weir::sim {
 namespace {
 
-constexpr std::string_view kSpilled = "weir_office_spilled_bytes_total";
 // Each counter that has left zero shows that a rare path ran.
 constexpr std::array<std::pair<std::string_view, const char*>, 6> kMarkedCounters{{
     {"weir_office_solved_late_total", "XORed packet solved late"},
     {"weir_office_adopted_seals_total", "plant's file in place of live spans"},
     {"weir_office_rebuilt_shards_total", "shard rebuilt from parity"},
     {"weir_office_failed_spans_total", "shards gave no sound span"},
-    {"weir_office_dropped_bytes_total", "packet dropped by a replica"},
-    {kSpilled, "queue spilled"},
+    {"weir_office_dropped_bytes_total", "packet dropped"},
+    {"weir_office_handed_over_bytes_total", "packets handed over"},
 }};
 
 }  // namespace
@@ -21,13 +20,11 @@ constexpr std::array<std::pair<std::string_view, const char*>, 6> kMarkedCounter
 Status OfficeNode::launch() {
   WEIR_TRY(machine.disk.make_folder(options.data_folder));
   WEIR_ASSIGN(process, office::Office::open(machine.environment(), options));
-  if (!spool_files("unsolved").empty()) run_.mark("start with unsolved packets");
-  if (!spool_files("partial").empty()) run_.mark("start with a partial span");
+  if (!paths_of_chains("/cache", "/solver/unsolved").empty())
+    run_.mark("start with unsolved packets");
+  if (!paths_of_chains("/cache", "/solver/partial").empty()) run_.mark("start with a partial span");
   for (const std::string& folder : paths_in(options.data_folder + "/deferred")) {
     if (!paths_in(folder).empty()) run_.mark("start with deferred uploads");
-  }
-  for (const std::string& queue : paths_in(options.data_folder + "/queue")) {
-    if (!paths_in(queue).empty()) run_.mark("start with a queue on the disk");
   }
   return ok();
 }
@@ -46,9 +43,6 @@ void OfficeNode::mark_metrics() {
       const std::string_view sample(line.data(), line.size());
       if (!sample.starts_with(counter) || sample.ends_with(" 0")) continue;
       run_.mark(mark);
-      // With ample memory, nothing else goes to the disk.
-      if (counter == kSpilled && options.queue_memory_bytes > 1 << 20)
-        run_.mark("parcel set aside");
     }
   }
 }
@@ -112,21 +106,25 @@ std::vector<std::string> OfficeNode::paths_in(const std::string& folder) {
   return paths;
 }
 
-std::vector<std::string> OfficeNode::spool_files(const std::string& kind) {
+std::vector<std::string> OfficeNode::paths_of_chains(const std::string& top,
+                                                     const std::string& inner) {
   std::vector<std::string> found;
-  for (const std::string& chain : paths_in(options.data_folder + "/chains")) {
-    for (const std::string& generation : paths_in(chain + "/spool")) {
-      std::ranges::move(paths_in(fmt::format("{}/{}", generation, kind)),
-                        std::back_inserter(found));
-    }
+  for (const std::string& chain : paths_in(options.data_folder + top)) {
+    std::ranges::move(paths_in(chain + inner), std::back_inserter(found));
   }
   return found;
 }
 
+std::vector<std::string> OfficeNode::window_files() {
+  std::vector<std::string> paths = paths_of_chains("/chains", "/window");
+  std::ranges::move(paths_of_chains("/cache", "/spans"), std::back_inserter(paths));
+  return paths;
+}
+
 std::vector<Listener::FileName> OfficeNode::kept_files(const std::string& source) {
   std::vector<Listener::FileName> names;
-  for (const std::string& path : spool_files("kept")) {
-    if (path.find(fmt::format("/{}/", source)) == std::string::npos) continue;
+  for (const std::string& path :
+       paths_in(fmt::format("{}/chains/{}/window", options.data_folder, source))) {
     const std::vector<std::string> parts = absl::StrSplit(path.substr(path.rfind('/') + 1), '-');
     names.emplace_back(Range{{std::stoull(parts[0])}, {std::stoull(parts[1])}},
                        std::stoull(parts[2]));
@@ -138,7 +136,7 @@ std::vector<Listener::FileName> OfficeNode::kept_files(const std::string& source
 // that rots is first given bytes of its own.
 void OfficeNode::spoil_kept_files(double share, bool rot) {
   fake::Disk& disk = machine.disk;
-  for (const std::string& path : spool_files("kept")) {
+  for (const std::string& path : window_files()) {
     if (!run_.chance(share)) continue;
     const std::string bytes = read_file(disk, path).value_or("");
     if (bytes.empty() || !disk.remove(path).ok()) continue;

@@ -26,8 +26,8 @@ class OfficeNode final : public Server {
   // Into the landing folder: at once, growing, or with its full size before its bytes.
   void land(const std::string& name, const SharedBytes& bytes);
 
-  // The paths in each of the replicas' folders of this name: "kept", "partial" or "unsolved".
-  std::vector<std::string> spool_files(const std::string& kind);
+  // The plant's files that the replicas and the node's own gateway keep for solving packets.
+  std::vector<std::string> window_files();
   std::vector<Listener::FileName> kept_files(const std::string& source);
   // Rots or removes about this share of them.
   void spoil_kept_files(double share, bool rot);
@@ -37,6 +37,7 @@ class OfficeNode final : public Server {
 
  private:
   std::vector<std::string> paths_in(const std::string& folder);
+  std::vector<std::string> paths_of_chains(const std::string& top, const std::string& inner);
   void mark_metrics();
 
   Run& run_;

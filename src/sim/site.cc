@@ -43,7 +43,7 @@ void Site::choose_weather(bool losing_disks) {
   for (const Fault& fault : kFaults) {
     if (run_.chance(0.4)) faults_.push_back(fault);
   }
-  // The longest outlasts a forwarder's patience.
+  // The longest outlasts a door's patience.
   static constexpr std::array<Duration, 4> kBulkSpreads{0s, 20ms, 500ms, 3s};
   const auto sometimes = [&](double share) { return run_.chance(0.25) ? share : 0; };
   network_.faults = {.delay_max = run_.chance(0.25) ? 20ms : 1ms,

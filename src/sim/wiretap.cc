@@ -1,9 +1,8 @@
 #include "sim/wiretap.h"
 
 #include "consensus/messages.h"
-#include "link/format/packet_hash.h"
+#include "link/format/diode_file.h"
 #include "office/cluster/peer_copies.h"
-#include "office/intake/deliveries.h"
 #include "plant/log/entry.h"
 #include "plant/replica/span_maker.h"
 #include "span/reader.h"
@@ -11,19 +10,8 @@
 namespace weir::sim {
 namespace {
 
-// The least rate that a node asks for becomes 4 kB a second, or about two parcels.
+// The least rate that a node asks for becomes 4 kB a second, or about two spans.
 constexpr double kRoomScale = 1e-3;
-
-// Empty if the span has no number to change.
-SharedBytes with_a_wrong_value(const SharedBytes& bytes) {
-  const SpanPtr span = Span::open(bytes).value();
-  Rows rows = read_all_rows(span).value();
-  const auto number = std::ranges::find(rows.type, ValueType::integer);
-  if (number == rows.type.end()) return nullptr;
-  rows.bits[number - rows.type.begin()] ^= 1;
-  const SpanContents contents{span->header(), span->notes().value(), {}, span->names().value()};
-  return encode_span(contents, rows).value()->bytes().value();
-}
 
 void tap_offers(Run& run, double wrong_share, std::string& message) {
   auto offers = tagged::decode<std::vector<SpanMaker::Offer>>(message).value();
@@ -58,24 +46,18 @@ void tap_report(Run& run, std::string& message) {
   message = tagged::encode(sent);
 }
 
-void tap_delivery(Run& run, const Site& site, std::string_view message) {
-  ByteReader in(message);
-  office::BulkDelivery delivery;
-  tagged::read_head(in, delivery);
-  if (delivery.tags != 0) run.mark("parcel withheld from a laggard");
-  for (const PacketLabel& label : delivery.labels) {
-    const std::string_view bytes = in.raw(label.size_bytes());
-    if (label.hash != Digest{}) continue;  // one of the plant's own packets
-    run.mark("solved shard sent");
-    const auto sent = run.shard_hashes().find(label.terms.front());
-    if (sent == run.shard_hashes().end() || sent->second == packet_hash(bytes)) continue;
-    // Shards carry no checksum on the disk. The span's own finds the damage, at the cost of a turn.
-    if (site.may_have_damaged_files()) continue;
-    run.require(violation("P6: a replica passes on a shard that the plant never sent"));
-  }
-}
-
 }  // namespace
+
+SharedBytes with_a_wrong_value(const SharedBytes& bytes) {
+  const SpanPtr span = Span::open(bytes).value();
+  Rows rows = read_all_rows(span).value();
+  const auto number = std::ranges::find(rows.type, ValueType::integer);
+  if (number == rows.type.end()) return nullptr;
+  rows.bits[number - rows.type.begin()] ^= 1;
+  const SpanContents contents{span->header(), span->notes().value(),
+                              span->inner_boundaries().value(), span->names().value()};
+  return encode_span(contents, rows).value()->bytes().value();
+}
 
 fake::Network::Tap plant_wiretap(Run& run, double wrong_share) {
   return [&run, wrong_share](std::string_view channel, std::string& message) {
@@ -84,14 +66,9 @@ fake::Network::Tap plant_wiretap(Run& run, double wrong_share) {
   };
 }
 
-fake::Network::Tap office_wiretap(Run& run, const Site& site) {
-  return [&run, &site](std::string_view channel, std::string& message) {
+fake::Network::Tap office_wiretap(Run& run) {
+  return [&run](std::string_view channel, std::string& message) {
     if (channel == "office-reports") tap_report(run, message);
-    if (channel == office::kBulkChannel) tap_delivery(run, site, message);
-    if (channel == office::kBulkReceiptChannel &&
-        tagged::decode<office::BulkReceipt>(message)->no_room) {
-      run.mark("replica had no room for a parcel");
-    }
   };
 }
 

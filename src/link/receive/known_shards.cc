@@ -14,17 +14,16 @@ constexpr uint64_t kParityBytesMax = 96 << 20;
 
 }  // namespace
 
-KnownShards::KnownShards(FileSystem& fs, const std::string& folder)
-    : fs_(fs), partial_folder_(folder + "/partial"), kept_(fs, folder + "/kept") {}
+KnownShards::KnownShards(FileSystem& fs, SpanShelf& shelf, const std::string& folder)
+    : fs_(fs), shelf_(shelf), partial_folder_(folder + "/partial") {}
 
 Status KnownShards::recover() {
-  WEIR_TRY(kept_.recover());
   WEIR_TRY(fs_.make_folder(partial_folder_));
   WEIR_ASSIGN(const std::vector<std::string> names, fs_.list(partial_folder_));
   for (const std::string& name : names) {
     const std::optional<SpanLabel> label = PartialSpan::label_named(name);
     std::optional<PartialSpan> span;
-    if (label && kept_file_of(*label) == nullptr) span.emplace(fs_, partial_folder_, *label);
+    if (label && !shelf_.has(id_of(*label))) span.emplace(fs_, partial_folder_, *label);
     if (!label || !span || !span->recover().ok()) {
       fs_.remove(partial_folder_ + "/" + name).IgnoreError();
       continue;
@@ -36,34 +35,27 @@ Status KnownShards::recover() {
   return ok();
 }
 
-const KeptFile* KnownShards::kept_file_of(const SpanLabel& label) const {
-  const KeptFile* file = kept_.overlapping(label.range);
-  const bool same =
-      file != nullptr && file->range == label.range && file->fingerprint == label.fingerprint;
-  return same ? file : nullptr;
-}
-
 bool KnownShards::knows(const Term& term) const {
-  if (kept_file_of(term.span) != nullptr) return true;
+  if (shelf_.has(id_of(term.span))) return true;
   const auto partial = partials_.find(term.span);
   return partial != partials_.end() && partial->second.span.knows(term.stripe, term.shard);
 }
 
 // Into the start of `buffer_`.
 Status KnownShards::read(const Term& term, uint64_t offset, size_t size) {
-  const KeptFile* kept = kept_file_of(term.span);
+  const std::optional<std::string> kept = shelf_.path_of(id_of(term.span));
   const auto partial = partials_.find(term.span);
+  if (!kept && partial == partials_.end()) return not_found("a span has left the shelf");
   if (buffer_.size() < size) buffer_.resize(size);
   // A whole span has lost the zeros that padded its last stripe.
-  const uint64_t end = kept != nullptr ? term.span.size_bytes : offset + size;
+  const uint64_t end = kept ? term.span.size_bytes : offset + size;
   const size_t stored = std::min<uint64_t>(size, end - std::min(end, offset));
   std::fill_n(buffer_.data() + stored, size - stored, '\0');
-  const auto file =
-      fs_.open(kept != nullptr ? kept->path : partial->second.span.path(), OpenMode::read);
+  const auto file = fs_.open(kept ? *kept : partial->second.span.path(), OpenMode::read);
   Status status = file.ok() ? (*file)->read_into(offset, buffer_.data(), stored) : file.status();
   if (status.ok()) return status;
-  if (kept != nullptr) {
-    kept_.remove(term.span.range.last);
+  if (kept) {
+    shelf_.doubt(id_of(term.span));
   } else {
     drop(partial);
   }
@@ -71,10 +63,10 @@ Status KnownShards::read(const Term& term, uint64_t offset, size_t size) {
 }
 
 Status KnownShards::cancel(const Term& term, std::string& sum) {
-  WEIR_CHECK(knows(term));
+  if (!knows(term)) return not_found("a span has left the shelf");
   const SpanLabel& span = term.span;
   std::optional<uint64_t> offset;
-  if (kept_file_of(span) == nullptr) {
+  if (!shelf_.has(id_of(span))) {
     offset = partials_.at(span).span.offset_of(term.stripe, term.shard);
   } else if (!term.is_parity()) {
     offset = term.stripe * span.stripe_bytes() + uint64_t{term.shard} * span.shard_bytes;
@@ -119,7 +111,7 @@ Result<KnownShards::Gain> KnownShards::learn(const Term& term, std::string_view 
     return added;
   }
   partial_bytes_ += bytes.size();
-  for (const Term& other : cancelled) partial->second.cancelled.insert(other.span.range.last);
+  for (const Term& other : cancelled) partial->second.cancelled.insert(id_of(other.span));
   const Gain gain = span.has_stripe(term.stripe) ? Gain::stripe : Gain::shard;
   if (span.complete()) finish(partial);
   return gain;
@@ -130,46 +122,34 @@ void KnownShards::finish(Partials::iterator partial) {
   PartialSpan& span = partial->second.span;
   rebuilt_shards_ += span.rebuilt_shards();
   const Result<SpanPtr> whole = span.finish();
-  const Status kept =
-      whole.ok()
-          ? kept_.keep({range, (*whole)->fingerprint(), true, span.path(), (*whole)->size_bytes()})
-          : whole.status();
+  const Status kept = whole.ok() ? shelf_.keep(id_of(partial->first), span.path()) : whole.status();
   if (!kept.ok()) {
     log::warning("the shards of positions {} to {} gave no span: {}", range.after + 1, range.last,
                  message_of(kept));
     ++failed_spans_;
     // A kept file that has rotted would otherwise spoil a span in every turn.
-    for (const Position last : partial->second.cancelled) check(last);
+    for (const SpanId& other : partial->second.cancelled) check(other);
     parity_.clear();
     parity_bytes_ = 0;
   }
   drop(partial);
 }
 
-void KnownShards::check(Position last) {
-  const auto kept = kept_.files().find(last);
-  if (kept == kept_.files().end()) return;
+void KnownShards::check(const SpanId& other) {
+  const std::optional<std::string> path = shelf_.path_of(other);
+  if (!path) return;
   const auto is_sound = [&]() -> Status {
-    WEIR_ASSIGN(const auto file, fs_.open(kept->second.path, OpenMode::read));
+    WEIR_ASSIGN(const auto file, fs_.open(*path, OpenMode::read));
     WEIR_ASSIGN(const SpanPtr span, Span::open(file));
     return verify_bytes(*span);
   };
-  if (!is_sound().ok()) kept_.remove(last);
+  if (!is_sound().ok()) shelf_.doubt(other);
 }
 
-bool KnownShards::adopt(const KeptFile& file) {
-  const KeptFile* kept = kept_.overlapping(file.range);
-  if ((kept != nullptr && kept->range == file.range) || !kept_.keep(file).ok()) return false;
-  for (auto next = partials_.lower_bound({.range = file.range});
-       next != partials_.end() && next->first.range == file.range;) {
-    next = next->first.fingerprint == file.fingerprint ? drop(next) : std::next(next);
-  }
-  return true;
-}
-
-void KnownShards::retain(absl::FunctionRef<bool(Range)> wanted) {
+void KnownShards::retain(SpanFilter wanted) {
   for (auto next = partials_.begin(); next != partials_.end();) {
-    next = wanted(next->first.range) ? std::next(next) : drop(next);
+    const SpanId span = id_of(next->first);
+    next = !shelf_.has(span) && wanted(span) ? std::next(next) : drop(next);
   }
   if (partials_.size() > 2) return;
   // Nothing is catching up, so the memory goes back.

@@ -1,16 +1,14 @@
 // All that a replica knows of the plant's sealed bytes: whole spans, and the shards of others.
-// A stripe with enough shards gives the rest, and a span with all its stripes becomes a kept file.
+// A stripe with enough shards gives the rest, and a span with all its stripes goes to the shelf.
 // Blocks, and belongs to one lane.
 #pragma once
-
-#include <absl/functional/function_ref.h>
 
 #include <list>
 #include <set>
 #include <span>
 
-#include "link/receive/kept_files.h"
 #include "link/receive/partial_span.h"
+#include "link/receive/shelf.h"
 
 namespace weir {
 
@@ -19,13 +17,11 @@ class KnownShards {
   // How much one shard has made known.
   enum class Gain : uint8_t { shard, stripe };
 
-  KnownShards(FileSystem& fs, const std::string& folder);
+  KnownShards(FileSystem& fs, SpanShelf& shelf, const std::string& folder);
 
   // Call it first.
   Status recover();
 
-  KeptFiles& kept() { return kept_; }
-  const KeptFiles& kept() const { return kept_; }
   bool knows(const Term& term) const;
 
   // XORs a known shard into `sum`. If that fails, the shard is no longer known.
@@ -33,11 +29,9 @@ class KnownShards {
   // Takes a shard that is not known. `cancelled` are the terms that were XORed out to find it: if
   // its span fails its checksums, their files are checked.
   Result<Gain> learn(const Term& term, std::string_view bytes, std::span<const Term> cancelled);
-  // Keeps a file of the store, unless one of that range is kept already.
-  bool adopt(const KeptFile& file);
 
   // Of the spans that are not whole yet.
-  void retain(absl::FunctionRef<bool(Range)> wanted);
+  void retain(SpanFilter wanted);
   // Drops the middle one of them and `label`, unless that is `label`. Both ends must be able to
   // finish: the nearest span fills the gap, but in the overlay only the furthest is sure to be
   // solvable, and the others are solved with it.
@@ -53,7 +47,7 @@ class KnownShards {
  private:
   struct Partial {
     PartialSpan span;
-    std::set<Position> cancelled;  // the last positions of the spans that its shards rest on
+    std::set<SpanId> cancelled;  // the spans that its shards rest on
   };
   using Partials = std::map<SpanLabel, Partial>;  // nearest first
   struct Parity {
@@ -62,16 +56,15 @@ class KnownShards {
     std::vector<std::string> shards;
   };
 
-  const KeptFile* kept_file_of(const SpanLabel& label) const;
   Status read(const Term& term, uint64_t offset, size_t size);
   Status cancel_made_parity(const Term& term, std::string& sum);
   void finish(Partials::iterator partial);
-  void check(Position last);
+  void check(const SpanId& other);
   Partials::iterator drop(Partials::iterator partial);
 
   FileSystem& fs_;
+  SpanShelf& shelf_;
   std::string partial_folder_;
-  KeptFiles kept_;
   Partials partials_;
   uint64_t partial_bytes_ = 0;
   std::list<Parity> parity_;  // made lately, the newest first

@@ -10,12 +10,12 @@ namespace {
 TEST(SmallSpool, OldSpansThatCannotBeSolvedYetLeaveRoomForThoseThatSolveThem) {
   constexpr Budget kBudget{.outage = 40min, .catch_up = 50s, .link_mbit = 4};
   for (const uint64_t spool_bytes : {600'000, 300'000, 150'000}) {
-    Link link(spool_bytes, kBudget, 1000, {"/spool", spool_bytes});
+    Link link(spool_bytes, kBudget, 1000, spool_bytes);
     link.plant.build_history(19min);
     link.plant.start_sender();
     link.suffer(DiodeMode::blackhole, 1min);
     EXPECT_LT(link.time_to_current(5min), 5min) << spool_bytes;
-    EXPECT_GT(link.office.spans.stats().dropped_bytes, 0);
+    EXPECT_GT(link.office.stats().dropped_bytes, 0);
   }
 }
 

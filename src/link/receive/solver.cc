@@ -11,12 +11,15 @@ namespace {
 constexpr size_t kPartialSpansMax = 8192;
 constexpr size_t kUnsolvedPacketsMax = 500'000;
 
-Status spool_is_full() { return too_large("unfinished spans have reached office.spool_max"); }
+Status spool_is_full() { return too_large("unfinished spans have reached their bound"); }
 
 }  // namespace
 
-Solver::Solver(FileSystem& fs, const std::string& folder, uint64_t bytes_max)
-    : known_(fs, folder), spool_(fs, folder + "/unsolved"), bytes_max_(bytes_max) {}
+Solver::Solver(FileSystem& fs, SpanShelf& shelf, const std::string& folder, uint64_t bytes_max)
+    : shelf_(shelf),
+      known_(fs, shelf, folder),
+      spool_(fs, folder + "/unsolved"),
+      bytes_max_(bytes_max) {}
 
 Status Solver::recover() {
   WEIR_TRY(known_.recover());
@@ -36,42 +39,35 @@ size_t Solver::count_unknown(const std::vector<Term>& terms) const {
   return std::ranges::count_if(terms, [&](const Term& term) { return !known_.knows(term); });
 }
 
-Status Solver::add(const PacketLabel& label, std::string_view bytes, uint64_t tags) {
-  for (const Term& term : label.terms) {
-    const KeptFile* kept = known_.kept().overlapping(term.span.range);
-    if (kept == nullptr) continue;
-    // A plain packet cancels nothing, so any encoding of its span will do.
-    if (kept->range == term.span.range && label.terms.size() == 1) return ok();
-    // The store's own sealing gave other bytes than the plant's. They must not pass for known.
-    if (kept->range != term.span.range || kept->fingerprint != term.span.fingerprint) {
-      forget(kept->range.last);
-    }
-  }
+bool Solver::wants(const PacketLabel& label, SpanFilter needed) {
+  return std::ranges::any_of(label.terms, [&](const Term& term) {
+    return !known_.knows(term) && needed(id_of(term.span));
+  });
+}
+
+Status Solver::add(const PacketLabel& label, std::string_view bytes) {
   const size_t unknown = count_unknown(label.terms);
   if (unknown == 0) return ok();
-  if (label.terms.size() == 1) return learn(label.terms.front(), bytes, {}, tags);
+  if (label.terms.size() == 1) return learn(label.terms.front(), bytes, {});
   if (unknown == 1) {
-    if (auto learnt = solve_packet(label.terms, sum_.assign(bytes), tags))
-      return *std::move(learnt);
+    if (auto learnt = solve_packet(label.terms, sum_.assign(bytes))) return *std::move(learnt);
   }
-  return hold(label.terms, bytes, tags);
+  return hold(label.terms, bytes);
 }
 
 // Just one term must be unknown. Says whether its shard was kept, or nothing if another term could
 // not be read, and so is unknown as well.
-std::optional<Status> Solver::solve_packet(std::vector<Term> terms, std::string& sum,
-                                           uint64_t tags) {
+std::optional<Status> Solver::solve_packet(std::vector<Term> terms, std::string& sum) {
   std::ranges::partition(terms, [&](const Term& term) { return !known_.knows(term); });
   const std::span<const Term> known = std::span(terms).subspan(1);
   for (const Term& term : known) {
     if (!known_.cancel(term, sum).ok()) return std::nullopt;
   }
   return learn(terms.front(), std::string_view(sum).substr(0, terms.front().span.shard_bytes),
-               known, tags);
+               known);
 }
 
-Status Solver::learn(const Term& term, std::string_view bytes, std::span<const Term> cancelled,
-                     uint64_t tags) {
+Status Solver::learn(const Term& term, std::string_view bytes, std::span<const Term> cancelled) {
   const auto is_full = [&] {
     // Unsolved packets have a bound of their own, and solving them frees it.
     return known_.partial_bytes() + bytes.size() >
@@ -91,7 +87,6 @@ Status Solver::learn(const Term& term, std::string_view bytes, std::span<const T
   while (absl::IsResourceExhausted(gain.status()) && make_room()) {
     gain = known_.learn(term, bytes, cancelled);
   }
-  if (gain.ok() && tags != 0) learnt_.push_back({term, tags});
   const Position last = term.span.range.last;
   if (!gain.ok()) {
     count_dropped(bytes.size(), bytes.size());
@@ -103,7 +98,7 @@ Status Solver::learn(const Term& term, std::string_view bytes, std::span<const T
   return gain.status();
 }
 
-Status Solver::hold(const std::vector<Term>& terms, std::string_view bytes, uint64_t tags) {
+Status Solver::hold(const std::vector<Term>& terms, std::string_view bytes) {
   // It comes again if another packet of its parcel found no room.
   const Term& first = terms.front();
   const Position last = first.span.range.last;
@@ -115,7 +110,7 @@ Status Solver::hold(const std::vector<Term>& terms, std::string_view bytes, uint
       spool_.bytes() + bytes.size() <= bytes_max_ / 2 && unsolved_.size() < kUnsolvedPacketsMax;
   const Result<Spool::Place> place =
       fits ? spool_.append(wire::encode(terms), bytes) : spool_is_full();
-  place.ok() ? list({terms, *place, tags}) : count_dropped(bytes.size(), bytes.size());
+  place.ok() ? list({terms, *place}) : count_dropped(bytes.size(), bytes.size());
   return place.status();
 }
 
@@ -149,8 +144,8 @@ void Solver::count_dropped(uint64_t bytes, uint64_t shard_bytes) {
   stats_.dropped_shards += bytes / shard_bytes;
 }
 
-void Solver::adopt(const KeptFile& file) {
-  if (known_.adopt(file)) wake({file.range.last, 0, 0, 0}, {file.range.last + 1, 0, 0, 0});
+void Solver::note_whole(const SpanId& span) {
+  wake({span.range.last, 0, 0, 0}, {span.range.last + 1, 0, 0, 0});
 }
 
 void Solver::solve(uint64_t bytes_max) {
@@ -164,7 +159,7 @@ void Solver::solve(uint64_t bytes_max) {
       sum_.clear();
       if (!spool_.read(packet.place, sum_).ok()) {
         count_dropped(packet.place.size, packet.place.size);
-      } else if (solve_packet(packet.terms, sum_, packet.tags)) {
+      } else if (solve_packet(packet.terms, sum_)) {
         ++stats_.solved_late;
       } else {
         continue;
@@ -174,45 +169,29 @@ void Solver::solve(uint64_t bytes_max) {
   }
 }
 
-bool Solver::append_shard(const Term& term, std::string& out) {
-  sum_.assign(term.span.shard_bytes, '\0');
-  if (!known_.knows(term) || !known_.cancel(term, sum_).ok()) return false;
-  out += sum_;
-  return true;
-}
-
-void Solver::tidy(const Wants& wants, Position window_after) {
-  stats_.unsolved_after.reset();
+void Solver::tidy(SpanFilter needed, Position window_after) {
+  stats_.unsolved_after = stats_.cancels_after = std::nullopt;
+  lacking_.clear();
+  const auto lower = [](std::optional<Position>& least, Position position) {
+    least = std::min(position, least.value_or(position));
+  };
   for (auto next = unsolved_.begin(); next != unsolved_.end();) {
     const auto& [number, packet] = *next++;
     const auto is_coming = [&](const Term& term) {
-      return term.span.range.last > window_after && wants.wants(term.span.range) &&
-             !known_.knows(term);
+      return term.span.range.last > window_after && needed(id_of(term.span)) && !known_.knows(term);
     };
     if (!solvable_.contains(number) && std::ranges::none_of(packet.terms, is_coming)) {
       release(number);
       continue;
     }
     for (const Term& term : packet.terms) {
-      const Range range = term.span.range;
-      if (wants.stored.covers(range)) continue;
-      stats_.unsolved_after = std::min(range.after, stats_.unsolved_after.value_or(range.after));
+      const SpanId span = id_of(term.span);
+      lower(stats_.cancels_after, span.range.after);
+      if (shelf_.has(span) || !lacking_.insert(span).second) continue;
+      if (needed(span)) lower(stats_.unsolved_after, span.range.after);
     }
   }
-
-  const auto is_listed = [&](Position last) {
-    const auto next = listings_.lower_bound({last, 0, 0, 0});
-    return next != listings_.end() && std::get<Position>(*next) == last;
-  };
-  known_.retain([&](Range range) {
-    return !wants.stored.covers(range) || (wants.solving && range.last > window_after) ||
-           is_listed(range.last);
-  });
-  const KeptFiles::Files& files = known_.kept().files();
-  for (auto next = files.begin(); next != files.end() && next->first <= window_after;) {
-    const Range range = (next++)->second.range;
-    if (wants.stored.covers(range) && !is_listed(range.last)) forget(range.last);
-  }
+  known_.retain([&](const SpanId& span) { return needed(span) || lacking_.contains(span); });
 }
 
 SolverStats Solver::stats() const {

@@ -2,16 +2,16 @@
 //
 // It has one rule, and knows nothing of the sender's schedule: a packet with one unknown term gives
 // that shard. A packet with more waits on the disk until others have made all but one known. Say
-// the replica has span a, and hears b^c and then a^b. The first waits. The second gives b, and b
+// the shelf has span a, and hears b^c and then a^b. The first waits. The second gives b, and b
 // gives c.
 //
-// Blocks, and belongs to one lane. All that it holds outlasts a restart. A wrong shard can spoil
-// others, but no span is kept before it has passed its checksums.
+// Blocks, and belongs to one lane, on which alone spans may leave the shelf. All that it holds
+// outlasts a restart. A wrong shard can spoil others, but no span is kept before it has passed its
+// checksums.
 #pragma once
 
 #include "link/receive/known_shards.h"
 #include "link/receive/spool.h"
-#include "link/receive/wants.h"
 
 namespace weir {
 
@@ -24,67 +24,60 @@ struct SolverStats {
   uint64_t dropped_shards = 0;  // wanted, but past the bound or lost to the disk
   uint64_t dropped_bytes = 0;
   uint64_t failed_spans = 0;
-  // Where the nearest span begins that the store lacks, and that an unsolved packet is part of.
+  // Where the nearest span begins that is needed, and that an unsolved packet is part of.
   std::optional<Position> unsolved_after;
-};
-
-// A shard, and the tags of the packet that gave it.
-struct SolvedShard {
-  Term term;
-  uint64_t tags = 0;
+  // Waiting packets need the shelf's spans from here on.
+  std::optional<Position> cancels_after;
+  // What the link must still bring, if the solver can tell.
+  std::optional<uint64_t> missing_bytes;
 };
 
 class Solver {
  public:
   // Unsolved packets and the shards of unfinished spans take at most `bytes_max` of the disk. At
   // the bound the spans in the middle make room, so that a gap's filler always lands.
-  Solver(FileSystem& fs, const std::string& folder, uint64_t bytes_max);
+  Solver(FileSystem& fs, SpanShelf& shelf, const std::string& folder, uint64_t bytes_max);
 
   // Call it first, and until it succeeds.
   Status recover();
 
+  // Whether the packet may help to finish a span that is `needed`. Ask it for every sealed packet.
+  bool wants(const PacketLabel& label, SpanFilter needed);
   // `label` is well formed, and vouches for `bytes`. An error says why the packet was not kept:
   // `too_large` at the bound, or the disk's own.
-  Status add(const PacketLabel& label, std::string_view bytes, uint64_t tags = 0);
-  // A file that the store has from elsewhere.
-  void adopt(const KeptFile& file);
-  void forget(Position last) { known_.kept().remove(last); }
+  Status add(const PacketLabel& label, std::string_view bytes);
+  // The shelf has got it from elsewhere.
+  void note_whole(const SpanId& span);
 
   // Solves what the calls above have made solvable, up to about `bytes_max`.
   void solve(uint64_t bytes_max);
   bool has_work() const { return !solvable_.empty(); }
 
-  // The shards that packets with tags have given since the last call. Tags end with the process.
-  std::vector<SolvedShard> take_learnt() { return std::exchange(learnt_, {}); }
-  // Adds that shard to `out`, if it is known and can be read.
-  bool append_shard(const Term& term, std::string& out);
+  // Drops what is of no more use. The plant no longer repeats anything up to `window_after`.
+  void tidy(SpanFilter needed, Position window_after);
 
-  // Drops what is of no more use. The plant's carousels no longer bring anything up to
-  // `window_after`.
-  void tidy(const Wants& wants, Position window_after);
-
-  const KeptFiles& kept() const { return known_.kept(); }
+  // The spans that waiting packets have a part of, and that the shelf lacked at the last tidying.
+  std::vector<SpanId> lacking() const { return {lacking_.begin(), lacking_.end()}; }
   SolverStats stats() const;
 
  private:
   struct Unsolved {
     std::vector<Term> terms;
     Spool::Place place;
-    uint64_t tags = 0;
   };
   // An unsolved packet is listed under each of its terms: last position, stripe, shard, its number.
   using Listing = std::tuple<Position, uint32_t, uint32_t, uint64_t>;
 
   size_t count_unknown(const std::vector<Term>& terms) const;
-  std::optional<Status> solve_packet(std::vector<Term> terms, std::string& sum, uint64_t tags);
-  Status learn(const Term& term, std::string_view bytes, std::span<const Term> cancelled,
-               uint64_t tags);
-  Status hold(const std::vector<Term>& terms, std::string_view bytes, uint64_t tags);
+  std::optional<Status> solve_packet(std::vector<Term> terms, std::string& sum);
+  Status learn(const Term& term, std::string_view bytes, std::span<const Term> cancelled);
+  Status hold(const std::vector<Term>& terms, std::string_view bytes);
   void list(Unsolved packet);
   void wake(const Listing& from, const Listing& to);
   void release(uint64_t number);
   void count_dropped(uint64_t bytes, uint64_t shard_bytes);
 
+  SpanShelf& shelf_;
   KnownShards known_;
   Spool spool_;
   uint64_t bytes_max_;
@@ -92,7 +85,7 @@ class Solver {
   std::set<Listing> listings_;
   std::set<uint64_t> solvable_;  // perhaps; the oldest go first, which frees whole segments
   uint64_t packets_held_ = 0;
-  std::vector<SolvedShard> learnt_;
+  std::set<SpanId> lacking_;
   std::string sum_;
   SolverStats stats_;
 };

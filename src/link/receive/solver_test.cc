@@ -17,7 +17,9 @@ class SolverTest : public testing::Test {
   SolverTest() { start(); }
 
   void start(uint64_t bytes_max = 1 << 30) {
-    solver_.emplace(disk_, "/spool", bytes_max);
+    shelf_.emplace(disk_, "/spool/kept");
+    ASSERT_EQ(shelf_->recover(), ok());
+    solver_.emplace(disk_, *shelf_, "/spool", bytes_max);
     ASSERT_EQ(solver_->recover(), ok());
   }
 
@@ -56,20 +58,22 @@ class SolverTest : public testing::Test {
     solver_->solve(UINT64_MAX);
   }
 
-  // As the store would have it from a peer.
+  // As if it had been fetched from an office.
   void adopt(const SpanPtr& span) {
     ASSERT_EQ(publish_file(disk_, "/spool/stored", **span->bytes()), ok());
-    solver_->adopt({range_of(span->header()), span->fingerprint(), false, "/spool/stored"});
+    ASSERT_EQ(shelf_->keep(id_of(*span), "/spool/stored"), ok());
+    solver_->note_whole(id_of(*span));
     solver_->solve(UINT64_MAX);
   }
 
   bool has(const SpanPtr& span) {
-    const KeptFile* file = solver_->kept().overlapping(range_of(span->header()));
-    return file != nullptr && read_file(disk_, file->path).value() == **span->bytes();
+    const std::optional<std::string> path = shelf_->path_of(id_of(*span));
+    return path && read_file(disk_, *path).value() == **span->bytes();
   }
 
   fake::Scheduler scheduler_{1};
   fake::Disk disk_{scheduler_};
+  std::optional<FolderShelf> shelf_;
   std::optional<Solver> solver_;
   const SpanPtr a_ = sealed_span(1);
   const SpanPtr b_ = sealed_span(2, 400);
@@ -111,7 +115,7 @@ TEST_F(SolverTest, APacketWaitsUntilAllButOneOfItsTermsAreKnown) {
   add(overlay(shards_of(c_), {shards_of(b_), shards_of(a_)}));
   add(overlay(shards_of(b_), {shards_of(a_)}));
   EXPECT_GT(solver_->stats().unsolved_bytes, c_->size_bytes());
-  EXPECT_TRUE(solver_->kept().files().empty());
+  EXPECT_TRUE(shelf_->spans().empty());
   adopt(a_);
   EXPECT_TRUE(has(b_) && has(c_));
   EXPECT_EQ(solver_->stats().unsolved_bytes, 0);
@@ -170,7 +174,7 @@ TEST_F(SolverTest, WrongShardNeverYieldsASpanAndTheNextTurnDoes) {
   std::vector<Packet> mixed(packets.begin(), packets.end() - kParity);
   mixed[3].bytes = mixed[4].bytes;
   add(mixed);
-  EXPECT_TRUE(solver_->kept().files().empty());
+  EXPECT_TRUE(shelf_->spans().empty());
   EXPECT_EQ(solver_->stats().failed_spans, 1);
   add(packets);
   EXPECT_TRUE(has(a_));
@@ -178,10 +182,10 @@ TEST_F(SolverTest, WrongShardNeverYieldsASpanAndTheNextTurnDoes) {
 
 TEST_F(SolverTest, ARottenKeptFileIsFoundOutAndFetchedAgain) {
   adopt(a_);
-  disk_.flip_bit("/spool/stored", 8 * 100);
+  disk_.flip_bit(*shelf_->path_of(id_of(*a_)), 8 * 100);
   const std::vector<Packet> mixed = overlay(shards_of(b_), {shards_of(a_)});
   add(mixed);
-  EXPECT_TRUE(solver_->kept().files().empty());
+  EXPECT_TRUE(shelf_->spans().empty());
   add(mixed);
   add(overlay(shards_of(a_)));
   EXPECT_TRUE(has(a_) && has(b_));
@@ -213,7 +217,7 @@ TEST_F(SolverTest, FullDiskLosesShardsButNotTheChain) {
   const std::vector<Packet> packets = overlay(shards_of(a_));
   disk_.faults.capacity_bytes = 1000;
   add(packets);
-  EXPECT_TRUE(solver_->kept().files().empty());
+  EXPECT_TRUE(shelf_->spans().empty());
   EXPECT_GT(solver_->stats().dropped_bytes, 0);
   disk_.faults = {};
   add(packets);
@@ -225,19 +229,20 @@ TEST_F(SolverTest, WhatHasLeftTheWindowStaysWhileAnUnsolvedPacketNeedsIt) {
   adopt(a_);
   add(overlay(shards_of(c_), {shards_of(b_), shards_of(a_)}));
   const Position a_last = a_->header().last.position;
-  const Wants wants{.stored = {{{{}, a_last}}}, .solving = true};
-  solver_->tidy(wants, b_->header().last.position);
-  EXPECT_TRUE(has(a_));
+  const auto needed = [&](const SpanId& span) { return span.range.last > a_last; };
+  solver_->tidy(needed, b_->header().last.position);
+  EXPECT_EQ(solver_->stats().cancels_after, a_->header().after.position);
   EXPECT_EQ(solver_->stats().unsolved_after, a_last);
-  solver_->tidy(wants, c_->header().last.position);
+  EXPECT_EQ(solver_->lacking(), (std::vector{id_of(*b_), id_of(*c_)}));
+  solver_->tidy(needed, c_->header().last.position);
   EXPECT_EQ(solver_->stats().unsolved_bytes, 0);
-  EXPECT_TRUE(solver_->kept().files().empty());
+  EXPECT_EQ(solver_->stats().cancels_after, std::nullopt);
 }
 
 TEST_F(SolverTest, UnwantedSpansLeaveTheSpool) {
   const std::vector<Packet> packets = overlay(shards_of(a_));
   add(std::span(packets).first(5));
-  solver_->tidy({.stored = {{range_of(a_->header())}}}, {});
+  solver_->tidy([](const SpanId&) { return false; }, {});
   EXPECT_EQ(solver_->stats().partial_spans, 0);
   EXPECT_TRUE(disk_.list("/spool/partial")->empty());
 }

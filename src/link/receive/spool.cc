@@ -87,6 +87,16 @@ Result<Spool::Place> Spool::append(std::string_view head, std::string_view body)
   return written;
 }
 
+Status Spool::sync() {
+  for (auto next = segments_.lower_bound(synced_); next != segments_.end(); ++next) {
+    WEIR_ASSIGN(const auto file, fs_.open(path_of(next->first), OpenMode::update));
+    WEIR_TRY(file->sync());
+  }
+  if (synced_ < newest_) WEIR_TRY(fs_.sync_folder(folder_));
+  synced_ = newest_;
+  return ok();
+}
+
 Status Spool::read(const Place& place, std::string& out) {
   WEIR_ASSIGN(const auto file, fs_.open(path_of(place.segment), OpenMode::read));
   const size_t start = out.size();

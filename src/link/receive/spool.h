@@ -1,5 +1,6 @@
-// Records that wait on a disk and leave in any order (docs/internals/formats/office.md). Nothing is
-// synced: they outlast a restart, and a power cut may lose some. Blocks, and belongs to one lane.
+// Records that wait on a disk and leave in any order (docs/internals/formats/gateway.md). They
+// outlast a restart, and a power cut may lose those since the last sync. Blocks, and belongs to one
+// lane.
 #pragma once
 
 #include <map>
@@ -8,10 +9,11 @@
 
 namespace weir {
 
-// Then nothing that merely saves time may take more of it.
-inline bool is_nearly_full(const DiskSpace& disk) {
-  return disk.free_bytes < std::min(disk.total_bytes / 10, uint64_t{4} << 30);
+// Nothing that merely saves time may take the last of a disk.
+inline uint64_t reserve_of(const DiskSpace& disk) {
+  return std::min(disk.total_bytes / 10, uint64_t{4} << 30);
 }
+inline bool is_nearly_full(const DiskSpace& disk) { return disk.free_bytes < reserve_of(disk); }
 
 class Spool {
  public:
@@ -35,6 +37,7 @@ class Spool {
 
   // `head` says what the body is, and is read only by `recover`.
   Result<Place> append(std::string_view head, std::string_view body);
+  Status sync();
   // Appends the body to `out`, unless it fails.
   Status read(const Place& place, std::string& out);
   // Once for each record. A segment goes with its last one.
@@ -56,6 +59,7 @@ class Spool {
   std::string folder_;
   std::map<uint64_t, Segment> segments_;
   uint64_t newest_ = 0;
+  uint64_t synced_ = 0;              // the newest segment at the last sync
   std::shared_ptr<File> appending_;  // the newest segment, until it is full or fails
   uint64_t bytes_ = 0;
 };

@@ -64,7 +64,7 @@ TEST(Sender, BlindOutageHealsWithinTheCatchUpTime) {
   link.plant.start_sender();
   link.suffer(DiodeMode::blackhole, 1min);
   EXPECT_LT(link.time_to_current(5min), kSmall.catch_up);
-  EXPECT_GT(link.office.spans.stats().rebuilt_shards, 0);
+  EXPECT_GT(link.office.stats().rebuilt_shards, 0);
   EXPECT_EQ(link.office.newest.budget.catch_up, kSmall.catch_up);
 }
 

@@ -95,7 +95,7 @@ TEST(BadSpanFile, OnAllNodesForAWhileTakesNoRowBack) {
   for (const NodeName& name : world.up()) world.crash(name);
   for (const NodeName name : {"o1", "o2", "o3"}) {
     fake::Disk& disk = world.machine(name).disk;
-    ASSERT_EQ(disk.remove("/data/chains/s01/spool"), ok());
+    ASSERT_EQ(disk.remove("/data/cache"), ok());
     ASSERT_EQ(disk.remove("/data/chains/s01/store/era-0/journal"), ok());
   }
   for (const NodeName name : {"o1", "o2", "o3"}) {

@@ -33,8 +33,8 @@ Status read_failure(ByteReader& in) {
 
 }  // namespace
 
-Calls::Calls(Environment environment, std::string channel)
-    : environment_(environment), channel_(std::move(channel)) {
+Calls::Calls(Environment environment, std::string channel, Priority priority)
+    : environment_(environment), channel_(std::move(channel)), priority_(priority) {
   environment_.transport.listen(channel_, [this](const NodeName& from, const std::string& message) {
     receive(from, message);
   });
@@ -90,6 +90,8 @@ void Calls::respond(const NodeName& to, uint64_t nonce, const Result<std::string
 }
 
 void Calls::send(const NodeName& to, std::string message) {
+  if (priority_ == Priority::bulk)
+    return environment_.transport.send_bulk(to, channel_, std::move(message));
   if (held_) return (*held_)[to].push_back(std::move(message));
   environment_.transport.send(to, channel_, std::move(message));
 }

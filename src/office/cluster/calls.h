@@ -20,7 +20,8 @@ class Calls {
   template <class Request>
   using Respond = Callback<Result<typename Request::Reply>>;
 
-  Calls(Environment environment, std::string channel);
+  // Bulk messages may overtake each other (Transport::send_bulk).
+  Calls(Environment environment, std::string channel, Priority priority = Priority::normal);
 
   // `done` runs exactly once, never before this returns. A timeout is `unavailable`.
   template <class Request>
@@ -71,6 +72,7 @@ class Calls {
 
   Environment environment_;
   std::string channel_;
+  Priority priority_;
   std::map<uint64_t, Call> waiting_;  // by nonce
   std::set<Duration> timers_;
   std::optional<std::map<NodeName, std::vector<std::string>>> held_;  // during `together`

@@ -1,9 +1,9 @@
 #include "office/cluster/options.h"
 
 #include <algorithm>
-#include <filesystem>
 
 #include "base/name.h"
+#include "gateway/chain_solver.h"
 #include "link/format/keys.h"
 #include "office/cluster/balance.h"
 #include "store/common/retention_setting.h"
@@ -94,17 +94,6 @@ Result<SeedSource> read_source(const Settings& settings, const NodeConfig& node,
   return source;
 }
 
-// The office removes the files in its landing folder.
-Status check_landing(const Settings& settings, const std::string& landing,
-                     const std::string& data) {
-  const auto normal = [](const std::string& path) {
-    return (std::filesystem::absolute(path) / "").lexically_normal().string();
-  };
-  if (landing.empty() || !normal(data).starts_with(normal(landing))) return ok();
-  return invalid("{}: must be a folder of its own, not one that holds node.data",
-                 settings.where(kLanding.key()));
-}
-
 }  // namespace
 
 Result<OfficeOptions> OfficeOptions::from(const Settings& settings, const NodeConfig& node) {
@@ -114,6 +103,7 @@ Result<OfficeOptions> OfficeOptions::from(const Settings& settings, const NodeCo
                                     .poll = std::max<Duration>(settings.get(kLandingPoll), 1ms),
                                     .settle = settings.get(kLandingSettle)},
                         .replace_after = std::max<Duration>(settings.get(kReplaceAfter), 5s),
+                        .solver_threads = gateway::solver_threads_here(),
                         .too_new_bytes_max = settings.get(kTooNewMax).bytes};
   if (node.peers.empty()) return invalid("peers: must name this office's nodes, this one included");
   if (node.peers.size() == 2) {
@@ -121,7 +111,7 @@ Result<OfficeOptions> OfficeOptions::from(const Settings& settings, const NodeCo
         "peers: an office has one node, or three and more. Add a host with `weir init office "
         "--update`, and give each node its new folder");
   }
-  WEIR_TRY(check_landing(settings, options.landing.folder, node.data_folder));
+  WEIR_TRY(at(settings.where(kLanding.key()), options.landing.check_apart_from(node.data_folder)));
   WEIR_ASSIGN(options.chain, read_chain(settings, {}));
 
   std::vector<SeedSource> sources;

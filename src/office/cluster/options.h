@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/settings.h"
+#include "gateway/reception/landing_options.h"
 #include "node/node_config.h"
 #include "office/cluster/directory.h"
 #include "store/common/options.h"
@@ -15,22 +16,15 @@ struct ChainOptions {
   uint64_t spool_bytes_max = uint64_t{64} << 30;
 };
 
-struct LandingOptions {
-  std::string folder;  // empty for none
-  Duration poll = 20ms;
-  Duration settle = 10s;  // a short file that has not grown for this long is truncated
-};
-
 struct OfficeOptions {
   std::string data_folder;
   std::string access_file = "/access";  // outside `data_folder` (access.h)
   Directory seed;                       // for a node that has no directory yet
-  LandingOptions landing;
+  gateway::LandingOptions landing;
   ChainOptions chain;
   std::map<std::string, ChainOptions> chains;  // for the sources that differ
   Duration replace_after = 10min;
-  uint64_t queue_memory_bytes = 256
-                                << 20;  // of packets that wait for replicas; the rest go to disk
+  size_t solver_threads = 1;
   uint64_t too_new_bytes_max = uint64_t{4} << 30;
 
   // An error names the key and its line.

@@ -30,6 +30,11 @@ std::string_view name_of(LagBasis basis) {
   return name_in(std::to_array<std::string_view>({"clocks", "least_delay"}), basis);
 }
 
+std::string_view name_of(Leg leg) {
+  return name_in(
+      std::to_array<std::string_view>({"none", "plant", "diode", "gateway", "wan", "office"}), leg);
+}
+
 std::string describe(const std::vector<LeftRun>& runs) {
   Range whole{runs.front().after, {}};
   uint64_t bytes = 0;

@@ -12,13 +12,14 @@
 #include "base/file_system.h"
 #include "base/transport.h"
 #include "base/wire.h"
+#include "link/format/keys.h"
 #include "link/format/manifest.h"
-#include "link/receive/wants.h"
 #include "office/lag/lag.h"
 #include "query/time_doubt.h"
 #include "store/common/descent.h"
 #include "store/common/holdings.h"
 #include "store/common/options.h"
+#include "store/common/runs.h"
 
 namespace weir::office {
 
@@ -60,6 +61,24 @@ struct LinkReport {
   double files_per_second = 0;
   double bytes_per_second = 0;
 };
+
+// A gateway speaks every second. After the first of these its word is stale, and after the second
+// it is missed.
+inline constexpr Duration kGatewayQuiet = 3s;
+inline constexpr Duration kGatewaySilent = 10s;
+
+// A gateway outside the office, by its own word.
+struct GatewayReport {
+  std::string name;
+  Duration silent_for{};
+  std::optional<Duration> diode_silent_for;
+  uint64_t waiting_bytes = 0;
+  bool has_alarms = false;
+};
+
+// The parts of a chain's way, in order.
+enum class Leg : uint8_t { none, plant, diode, gateway, wan, office };
+std::string_view name_of(Leg leg);
 
 struct ChainAlarm {
   Alarm alarm;
@@ -145,6 +164,8 @@ struct ChainReport {
   std::optional<PlantHealth> plant;
   bool plant_has_quorum = true;
   std::optional<Successor> successor;  // only while halted or forked
+  std::vector<GatewayReport> gateways;
+  Leg at_fault = Leg::none;
 };
 
 // What a read shows that ends at an earlier point (replica/quorum_read.h).
@@ -168,12 +189,14 @@ struct ReplicaReport {
   std::vector<uint64_t> old_ends;  // as OldEnds::hashes
   Holdings holdings;
   std::vector<Range> shared_damage;  // as OfficeStore::shared_damage
-  Wants wants;
-  bool copies_later = false;      // it is the third copy (replica/third_copy.h)
-  bool leans_on_peers = false;    // it has lately had to fetch from them what it lacked
-  bool at_rest = false;           // no span is on its way into the store
-  bool passed_gate = false;       // which a joining one does before it takes its place
-  std::set<NodeName> dissenters;  // the peers that hold another history
+  Runs sealed;                       // as sound sealed files, or expired
+  Runs window;                       // as the plant sends them
+  bool is_catching_up = false;       // and a majority waits for it
+  bool copies_later = false;         // it is the third copy (replica/third_copy.h)
+  bool leans_on_peers = false;       // it has lately had to fetch from them what it lacked
+  bool at_rest = false;              // no span is on its way into the store
+  bool passed_gate = false;          // which a joining one does before it takes its place
+  std::set<NodeName> dissenters;     // the peers that hold another history
   uint64_t lineage = 0;
   uint64_t stored_bytes = 0;
   int64_t wall_ns = 0;  // its node's clock
@@ -195,6 +218,8 @@ struct ReplicaReport {
   std::optional<double> rows_per_second;  // these two as in StoreStats
   double copied_bytes_per_second = 0;
   bool trails = false;  // see replica/trail_watch.h
+  std::vector<KeyId> signed_with;  // the newest file, and its head as a plant position
+  Position signed_through;
 };
 
 // A replica that has just restarted may not have heard both histories, so this is the best
@@ -223,8 +248,7 @@ struct NodeReport {
   uint64_t landing_files = 0;
   std::map<std::string, uint64_t> files;  // by outcome
   std::set<std::string> landing;          // the sources whose files come to this node
-  // By source, then by the replica for which they have waited here.
-  std::map<std::string, std::map<NodeName, uint64_t>> queued_bytes;
+  std::set<std::string> solving;          // the sources whose packets this node solves for all
   Room room;
   std::vector<Alarm> alarms;
   std::map<std::string, ReplicaReport> replicas;     // by source

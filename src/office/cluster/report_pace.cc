@@ -49,8 +49,7 @@ std::string gist_of(const NodeReport& report, const Directory& directory, const 
   return gist;
 }
 
-// The ticks between reports to each node that holds one of this node's chains, chooses packets for
-// it, or has packets waiting here.
+// The ticks between reports to each node that holds one of this node's chains, or is its door.
 std::map<NodeName, uint64_t> partners_of(const NodeReport& report, const Directory& directory,
                                          const Roster& roster) {
   std::map<NodeName, uint64_t> partners;
@@ -69,9 +68,6 @@ std::map<NodeName, uint64_t> partners_of(const NodeReport& report, const Directo
     at_work[source] = !is_calm(&replica) || std::ranges::any_of(holders, works);
     for (const NodeName& node : holders) add(node, at_work[source]);
   }
-  for (const auto& [source, replicas] : report.queued_bytes) {
-    for (const auto& [node, bytes] : replicas) add(node, true);
-  }
   for (const auto& [node, record] : directory.nodes) {
     const NodeReport* theirs = roster.report_of(node);
     if (theirs == nullptr) continue;
@@ -89,8 +85,7 @@ bool ReportPace::has_news(const NodeReport& report, const Directory& directory,
                           const Roster& roster) {
   std::string gist = gist_of(report, directory, roster);
   const auto is_idle = [](const auto& replica) { return is_calm(&replica.second); };
-  if (gist != gist_ || !report.queued_bytes.empty() ||
-      !std::ranges::all_of(report.replicas, is_idle)) {
+  if (gist != gist_ || !std::ranges::all_of(report.replicas, is_idle)) {
     news_until_ = report.sequence + kPartnerTicks;
   }
   gist_ = std::move(gist);

@@ -14,8 +14,6 @@ void Roster::tick(Duration now) {
 void Roster::record(const NodeName& node, NodeReport report, uint64_t echo) {
   Entry& entry = entries_[node];
   if (report.boot == entry.report.boot && report.sequence <= entry.report.sequence) return;
-  for (const std::string& source : report.landing) intakes_[source].insert(node);
-  for (const auto& [source, takers] : report.queued_bytes) intakes_[source].insert(node);
   for (const auto& [source, replica] : report.replicas) {
     const ReplicaReport* last = replica_on(node, source);
     const bool is_still =
@@ -78,30 +76,11 @@ bool Roster::is_open(const NodeName& node, const std::string& source) const {
   return replica != nullptr && replica->state == ReplicaState::open;
 }
 
-const std::set<NodeName>& Roster::intakes_of(const std::string& source) const {
-  static const std::set<NodeName> kNone;
-  const auto nodes = intakes_.find(source);
-  return nodes == intakes_.end() ? kNone : nodes->second;
-}
-
-std::optional<NodeName> Roster::landing_of(const std::string& source) const {
-  for (const NodeName& node : intakes_of(source)) {
-    const NodeReport* report = report_of(node);
-    if (report != nullptr && report->landing.contains(source)) return node;
-  }
-  return std::nullopt;
-}
-
-uint64_t Roster::queued_bytes(const std::string& source, const NodeName& node) const {
-  uint64_t bytes = 0;
-  for (const NodeName& holder : intakes_of(source)) {
-    const NodeReport* report = report_of(holder);
-    if (report == nullptr) continue;
-    const auto chain = report->queued_bytes.find(source);
-    if (chain == report->queued_bytes.end()) continue;
-    if (const auto own = chain->second.find(node); own != chain->second.end()) bytes += own->second;
-  }
-  return bytes;
+std::vector<NodeName> Roster::nodes() const {
+  std::vector<NodeName> names;
+  names.reserve(entries_.size());
+  for (const auto& [node, entry] : entries_) names.push_back(node);
+  return names;
 }
 
 void Roster::note_laggards(uint64_t directory_version) {

@@ -43,10 +43,8 @@ class Roster {
   bool keeps_directory(const NodeName& node) const {
     return is_up(node) && !report_of(node)->directory_unsaved;
   }
-  // The first node that takes the source's files from its diode.
-  std::optional<NodeName> landing_of(const std::string& source) const;
-  // Of the source's packets, on any node, that wait for the replica on `node`.
-  uint64_t queued_bytes(const std::string& source, const NodeName& node) const;
+  // Those that have ever reported, in order.
+  std::vector<NodeName> nodes() const;
   Room room_of(const NodeName& node) const { return is_up(node) ? report_of(node)->room : Room{}; }
   bool is_open(const NodeName& node, const std::string& source) const;
   // Since this node started, if never heard.
@@ -71,8 +69,6 @@ class Roster {
 
   static constexpr Duration kAbsentAfter = 5 * kReportEvery;
 
-  const std::set<NodeName>& intakes_of(const std::string& source) const;
-
   const Runtime* clock_ = nullptr;
   Duration started_;
   Duration now_;
@@ -81,8 +77,6 @@ class Roster {
   std::map<NodeName, Entry> entries_;
   std::map<std::pair<NodeName, std::string>, Duration> moved_at_;  // by node and source
   std::map<NodeName, Duration> lagging_since_;
-  // By source, the few nodes that have ever had its files. A large office is not searched for them.
-  std::map<std::string, std::set<NodeName>> intakes_;
 };
 
 }  // namespace weir::office

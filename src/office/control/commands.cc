@@ -15,6 +15,7 @@
 #include "office/control/placement_planner.h"
 #include "office/control/ruling_replicas.h"
 #include "office/control/rulings.h"
+#include "office/door/source_keys.h"
 
 namespace weir::office {
 namespace {
@@ -46,7 +47,7 @@ class Planner {
                                                        {"retention", &Planner::note_retention},
                                                        {"sensors", &Planner::edit_sensors},
                                                        {"amend", &Planner::edit_sensors},
-                                                       {"clock", &Planner::accept_clock},
+                                                       {"clock", &Planner::accept_clock},{"retire-key", &Planner::retire_key},
                                                        {"discard", &Planner::discard}};
     const auto verb = kVerbs.find(command_.verb);
     if (verb == kVerbs.end()) return not_found("the office has no command '{}'", command_.verb);
@@ -174,17 +175,52 @@ class Planner {
   }
 
   // By the whole key, or its id: the first 16 digits.
+  bool is_named(const std::string& known) const {
+    const std::string key = argument("key");
+    return key.size() >= 2 * sizeof(KeyId) && known.starts_with(key);
+  }
+
   Result<std::string> revoke_key() {
     WEIR_ASSIGN(SourceRecord* const source, edit_source());
     const std::string key = argument("key");
-    const auto matches = [&](const std::string& known) {
-      return key.size() >= 2 * sizeof(KeyId) && known.starts_with(key);
-    };
-    if (std::erase_if(source->keys, matches) == 0) {
+    if (std::erase_if(source->keys, std::bind_front(&Planner::is_named, this)) == 0) {
       return not_found("{} has no key '{}'", argument("source"), key);
     }
     return fmt::format("{} may no longer sign with {}, and has {} keys left", argument("source"),
                        key, source->keys.size());
+  }
+
+  // Whatever the plant has signed with this key alone ends before the head that it has now.
+  Result<std::string> retire_key() {
+    WEIR_ASSIGN(SourceRecord* const source, edit_source());
+    const std::string name = argument("source");
+    const auto listed = std::ranges::find_if(source->keys, [&](const std::string& known) {
+      return is_named(known) && !SourceKeys::is_retired(known);
+    });
+    if (listed == source->keys.end())
+      return not_found("{} signs with no key '{}'", name, argument("key"));
+    const std::string key = *listed;
+    source->keys.erase(listed);
+    const SourceKeys others(name, source->keys);
+    std::optional<Position> through;
+    for (const NodeName& node : source->placement.replicas) {
+      const ReplicaReport* report = roster_.replica_on(node, name);
+      if (report != nullptr &&
+          std::ranges::any_of(report->signed_with,
+                              std::bind_front(&SourceKeys::is_current, &others))) {
+        through = std::max(through.value_or(Position{}), report->signed_through);
+      }
+    }
+    if (!through) {
+      return refused(
+          "the office has not heard {} sign with another key that it knows. Add the new key, and "
+          "wait for the plant's files",
+          name);
+    }
+    source->keys.push_back(SourceKeys::retired(key, *through));
+    return fmt::format(
+        "{} may no longer sign with {}, which still proves its spans up to position {}", name,
+        key_id(key), *through);
   }
 
   // The open replicas' reports, if they are a majority and have seen every ruling.

@@ -16,7 +16,7 @@ struct OfficeCommand {
   std::string actor;
   SensorEdits sensors;
 
-  bool revokes_key() const { return verb == "revoke-key"; }
+  bool revokes_key() const { return verb == "revoke-key" || verb == "retire-key"; }
   bool revokes() const { return revokes_key() || (verb == "token" && !token); }
 };
 

@@ -214,7 +214,9 @@ TEST(DeferredUploads, RepeatsThatANewKeyHasSignedTooAreKeptAgain) {
     const FileHead head = read_head_unverified(*file);
     std::vector<SigningKey> keys{TestPlant::key_of("s01")};
     if (signs_with_both) keys.push_back(next);
-    const Unpacked all = unpack(head, *file, [](const PacketLabel&) { return true; });
+    Unpacked all = unpack(head, *file, [](const PacketLabel&) { return true; });
+    for (const SpanProof& proof : head.proofs)
+      all.packets.front().digests.push_back({proof.span, proof.digest});
     Manifest manifest = head.manifest;
     manifest.packets.clear();
     std::string signed_anew;

@@ -72,11 +72,15 @@ TEST(Import, AnExportFromBeyondWhereARulingEndedItsHistoryIsRefused) {
 }
 
 TEST(NoRoom, OneReplicaWithRoomIsEnoughForAnImport) {
-  World world({.adjust = [](const NodeName& node, OfficeOptions& options) {
-    if (node != "o3") options.chain.spool_bytes_max = 1000;
-  }});
-  EXPECT_EQ(import_file(world, halt_and_export(world)), ok());
-  EXPECT_TRUE(world.catches_up());
+  World world({});
+  const SharedBytes gap = halt_and_export(world);
+  const Position gap_end = world.chain().report.gaps.at(0).last;
+  for (const char* node : {"o1", "o2"}) world.machine(node).disk.faults.full_under = "/data/c";
+  EXPECT_EQ(import_file(world, gap), ok());
+  EXPECT_GE(world.office("o3").replica("s01")->store().position(), gap_end);
+  world.crash("o6");
+  for (const NodeName& node : kReplicas) world.machine(node).disk.faults = {};
+  EXPECT_TRUE(world.eventually([&] { return world.chain().applied >= gap_end; }));
 }
 
 TEST(NoRoom, PacketsWaitWhereTheyLandedUntilAReplicaHasRoom) {
@@ -125,7 +129,7 @@ TEST(NoRoom, SpansBeyondAGapStayIfTheDiskHasRoomAgain) {
   for (const NodeName& node : kReplicas) world.machine(node).disk.faults = {};
   EXPECT_EQ(import_file(world, share(gap->substr(0, gap->size() / 2))), ok());
   world.run_for(3s);
-  EXPECT_GE(held().back().last, held_through);
+  EXPECT_GE(held().empty() ? world.chain().applied : held().back().last, held_through);
 }
 
 }  // namespace

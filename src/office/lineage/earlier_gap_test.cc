@@ -72,8 +72,8 @@ class EarlierGapTest : public testing::Test {
       fake::Disk::Image image = world.machine(node).disk.image();
       std::erase_if(image, [&](const auto& file) {
         const std::string& path = file.first;
-        // The power cut may bring back copies that the spool had removed, which would fill the gap.
-        if (path.find("/spool/") != std::string::npos) return true;
+        // The power cut may bring back copies that the cache had removed, which would fill the gap.
+        if (path.find("/cache/") != std::string::npos) return true;
         if (path.find("/era-0/") == std::string::npos) return false;
         const auto name = storage::SpanFileName::parse(path.substr(path.rfind('/') + 1));
         if (!name) return true;
@@ -179,7 +179,7 @@ TEST_F(EarlierGapTest, AWholeFirstEraCanBeGivenUp) {
   for (const NodeName& node : world.up()) world.crash(node);
   for (const NodeName node : {"o1", "o2", "o3"}) {
     ASSERT_EQ(world.machine(node).disk.remove("/data/chains/s01/store/era-0"), ok());
-    ASSERT_EQ(world.machine(node).disk.remove("/data/chains/s01/spool"), ok());
+    ASSERT_EQ(world.machine(node).disk.remove("/data/cache"), ok());
     world.start(node);
   }
   world.forget_reads();

@@ -87,12 +87,16 @@ class ForgottenHistoryWithManyGaps : public ForgottenHistory {
 
 // A report lists only the first 64.
 TEST_F(ForgottenHistoryWithManyGaps, ARestoredOfficeKeepsWhatIsBehindTheLast) {
+  std::set<Position> every_other_end;
+  for (const SpanPtr& span : world.plant().store().spans_after(held_after)) {
+    if (span->header().seals_after % 2 == 0) every_other_end.insert(span->header().last.position);
+  }
+  every_other_end.erase(world.plant().store().position());
   for (const NodeName& node : world.up()) {
     fake::Disk::Image image = image_without_memory(node);
-    int count = 0;
     std::erase_if(image, [&](const auto& file) {
       const auto name = storage::SpanFileName::parse(file.first.substr(file.first.rfind('/') + 1));
-      return name && name->range.after > held_after && ++count % 2 == 0;
+      return name && name->range.after > held_after && every_other_end.contains(name->range.last);
     });
     world.restart_from(node, image);
   }

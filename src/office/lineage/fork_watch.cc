@@ -3,25 +3,13 @@
 #include <algorithm>
 
 #include "office/cluster/requests.h"
-#include "office/lineage/choice.h"
-#include "office/lineage/succession.h"
 
 namespace weir::office {
 namespace {
 
-// Two histories that were both heard within this are both being sent.
-constexpr Duration kContestedWithin = 2s;
-constexpr Duration kRetiredHeardFor = 10s;
-// A leader that cannot commit an entry gives up sooner.
-constexpr Duration kSavedWithin = 5s;
-constexpr Duration kCheckEvery = 500ms;
-// Time for the sender's next few files, or for a peer's word of a fork.
-constexpr Duration kManifestPatience = 2s;
-constexpr size_t kUnheardEpochsMax = 256;
-// Packets that have waited in a queue for some minutes still find their head.
+// Spans that have waited at a gateway for some minutes still find their head.
 constexpr size_t kLandmarksRemembered = 4096;
 constexpr size_t kLandmarksSaved = 32;
-constexpr std::string_view kLane = "office-partings";
 
 // Whether that history had left this epoch by `position`.
 bool has_left(const Descent& history, uint64_t epoch, Position position) {
@@ -178,13 +166,15 @@ bool ForkWatch::is_still_sent(const Manifest& retired) {
          (!own_heard_at || now - *own_heard_at >= kRetiredHeardFor);
 }
 
-ForkWatch::Claim ForkWatch::judge(const Manifest& manifest) {
+ForkWatch::Claim ForkWatch::judge(const Manifest& manifest, bool waited) {
   if (manifest.head.position == Position{}) return fork_ ? Claim::rival : Claim::own;
   Head& head = add(head_of(manifest));
+  if (!head.may_be_ended) unheard_epochs_.erase(head.epoch());
   weigh(head);
   Claim claim = claim_of(head);
-  const bool is_its_newest =
-      manifest.standing == Standing::leading && manifest.head.landmark() == head.tip();
+  const bool is_its_newest = manifest.standing == Standing::leading &&
+                             manifest.head.landmark() == head.tip() &&
+                             (!waited || (claim != Claim::own && !head.heard_at));
   if (claim != Claim::own) other_heard_at_ = runtime_.now();
   if (is_its_newest && head.is_aside && !record_.pending_break && is_still_sent(manifest)) {
     declare("the history that was set aside is the only one being sent");
@@ -211,37 +201,6 @@ void ForkWatch::note_rivals_beside(const Head& own) {
   }
 }
 
-std::optional<ForkWatch::Claim> ForkWatch::judge(const Origin& origin,
-                                                 const std::vector<PacketLabel>& packets) {
-  Head* head = heads_.with(origin.head);
-  if (head == nullptr && is_retired(origin.epoch, origin.head.position)) return Claim::retired;
-  // A file's packets may overtake its manifest. Its epoch tells, if only one history has that.
-  const auto doubts = [&](const Head& one) {
-    return one.epoch() == origin.epoch && claim_of(one) != Claim::own;
-  };
-  const auto has_it = [&](const Head& one) {
-    return std::ranges::count(one.manifest.epochs, origin.epoch, &Epoch::id) > 0;
-  };
-  const bool is_shared =
-      is_in_an_ended_era(origin.epoch) || std::ranges::any_of(heads_.all(), doubts);
-  const bool is_known = origin.epoch == 0 || std::ranges::any_of(heads_.all(), has_it) ||
-                        std::ranges::count(store_.epochs(), origin.epoch, &Epoch::id) > 0;
-  if (head != nullptr ? head->may_be_ended : is_shared || !is_known) {
-    if (unheard_epochs_.size() >= kUnheardEpochsMax) unheard_epochs_.clear();
-    const Duration since = unheard_epochs_.try_emplace(origin.epoch, runtime_.now()).first->second;
-    if (runtime_.now() - since < kManifestPatience) return std::nullopt;
-    return is_shared || fork_ ? Claim::retired : Claim::own;
-  }
-  unheard_epochs_.erase(origin.epoch);
-  if (head == nullptr) return Claim::own;
-  for (const PacketLabel& packet : packets) {
-    for (const Term& term : packet.terms) {
-      head->landmarks.insert({term.span.range.last, term.span.last_hash});
-    }
-  }
-  return claim_of(*head);
-}
-
 void ForkWatch::look() {
   if (breaks_ != store_.breaks().size()) heed_rulings();
   heads_.join(tree_);
@@ -256,29 +215,6 @@ void ForkWatch::look() {
     if (fork_ || is_choosing()) head.is_own = std::ranges::count(along, &head) > 0;
   }
   if (runtime_.now() >= next_check_at_ || (is_choosing() && !is_settled())) check();
-}
-
-// A leader would long have saved a span that it wrote itself. So if it has yet to come that far, it
-// is another history, though no boundary of the two may ever meet.
-void ForkWatch::look_for_overdue_spans() {
-  const auto head = std::ranges::find(heads_.all(), last_heard_, &Head::id);
-  if (head == heads_.all().end() || head->is_aside || head->is_off) return;
-  const auto beyond = std::ranges::find_if(tree_.spans().lower_bound({head->tip().position + 1, 0}),
-                                           tree_.spans().end(),
-                                           [](const auto& span) { return span.second.is_held; });
-  if (beyond == tree_.spans().end() ||
-      beyond->second.stored.header().last.log_time + kSavedWithin > head->manifest.log_time) {
-    return;
-  }
-  for (Head& other : heads_.all()) {
-    if (other.epoch() != head->epoch() || other.contradicts(*head) ||
-        !tree_.proved_by(other.landmarks).contains(beyond->first) || &other == &*head) {
-      continue;
-    }
-    other.landmarks.insert(beyond->first);
-    head->lacks.insert(beyond->first);
-  }
-  weigh(*head);
 }
 
 // The store itself stands for a head that it has passed.
@@ -317,105 +253,6 @@ std::vector<SignedHead> ForkWatch::signed_heads() const {
                      head->lacks, head->ran_beside});
   }
   return heads;
-}
-
-bool ForkWatch::needs_a_check(const Head& head) const {
-  if (!head.checked) return true;
-  if (head.checked->second == store_.position()) return false;
-  return fork_ || is_choosing() ||
-         (!head.is_aside && head.tip().position <= store_.applied().position &&
-          store_.shown(head.tip().position) > head.checked->second);
-}
-
-bool ForkWatch::is_settled() const {
-  return std::ranges::none_of(heads_.all(), [this](const Head& head) {
-    return !head.is_aside && needs_a_check(head) && head.id != last_heard_;
-  });
-}
-
-void ForkWatch::check() {
-  if (checking_ || !has_ruled_breaks()) return;
-  struct Check {
-    uint64_t id = 0;
-    Landmark tip;
-    absl::AnyInvocable<Result<HeadFinding>()> work;
-    Result<HeadFinding> finding = unavailable("it has not been checked");
-  };
-  const auto checks = std::make_shared<std::vector<Check>>();
-  for (const Head& head : heads_.all()) {
-    const bool has_news = head.id == last_heard_ || (fork_ && !head.is_aside);
-    if (!has_news && !needs_a_check(head) && head.checked->first == head.tip()) continue;
-    std::optional<Landmarks> claimed;
-    const auto is_claimed = [&](const TreeSpan& span) {
-      if (!claimed) {
-        std::vector<const Head*> unopposed;
-        for (const Head& other : heads_.all()) {
-          if (!other.is_aside && !other.contradicts(head)) unopposed.push_back(&other);
-        }
-        claimed = tree_.proved_by(landmarks_of(unopposed));
-      }
-      return claimed->contains(span.last);
-    };
-    const auto in_doubt = [&](const TreeSpan& span) {
-      return (span.is_held && !fork_ && !head.is_aside) || is_claimed(span);
-    };
-    checks->push_back({head.id, head.tip(), check_head(head, store_, tree_, in_doubt)});
-  }
-  if (checks->empty()) return;
-  checking_ = true;
-  runtime_.offload(
-      kLane,
-      [checks] {
-        for (Check& one : *checks) one.finding = std::exchange(one.work, nullptr)();
-        return ok();
-      },
-      lifetime_.guard([this, checks, position = store_.position()](const Status& /*ran*/) {
-        checking_ = false;
-        next_check_at_ = runtime_.now() + kCheckEvery;
-        for (Check& one : *checks) {
-          const auto head = std::ranges::find(heads_.all(), one.id, &Head::id);
-          if (head == heads_.all().end() || !one.finding.ok()) continue;  // the store mends a file
-          head->checked = {one.tip, position};
-          note(*head, *std::move(one.finding));
-        }
-      }));
-}
-
-void ForkWatch::note(Head& head, HeadFinding finding) {
-  const Parting& parting = finding.parting;
-  const bool shares_an_earlier_era =
-      parting.era < store_.breaks().size() &&
-      parting.shared.position > store_.shared_with_newest(parting.era);
-  head.is_ended = shares_an_earlier_era && is_in_an_ended_era(head.epoch()) &&
-                  (parting.shared == head.tip() || parting.shared.position > parted_by());
-  head.may_be_ended &= !head.is_ended && head.checked->first != head.tip();
-  // Reads stop at a gap in an earlier era, so they say nothing of the newest.
-  if (store_.complete_through().era == store_.breaks().size()) head.parting = parting;
-  head.landmarks.merge(finding.has);
-  stand(head);
-  const uint64_t id = head.id;
-  if (!finding.lacks.empty()) vouch_for_held({*finding.lacks.rbegin()});
-  const auto still_here = std::ranges::find(heads_.all(), id, &Head::id);
-  if (still_here == heads_.all().end()) return;
-  for (Head& other : heads_.all()) {
-    if (finding.lacks.empty() || &other == &head || other.contradicts(head)) continue;
-    const Landmarks theirs = tree_.proved_by(other.landmarks);
-    const auto lacked = std::ranges::find_if(
-        finding.lacks, [&](const Landmark& landmark) { return theirs.contains(landmark); });
-    if (lacked == finding.lacks.end()) continue;
-    other.landmarks.insert(*lacked);
-    head.lacks.insert(*lacked);
-  }
-  weigh(head);
-  if (head.parting && (fork_ || is_choosing()) && &head == rival()) note_beginning(head);
-}
-
-void ForkWatch::note_beginning(const Head& rival) {
-  const Descent history = descent_of(rival.manifest);
-  if (!beginning_ || beginning_->rival.contradicts(history) ||
-      history.head.position < beginning_->rival.head.position) {
-    beginning_ = {history, beginning_of(rival.manifest, *rival.parting, runtime_.wall_ns())};
-  }
 }
 
 void ForkWatch::declare(std::string evidence) {
@@ -459,78 +296,6 @@ void ForkWatch::heed_rulings() {
 
 bool ForkWatch::hears_another() const {
   return other_heard_at_ && runtime_.now() - *other_heard_at_ < kRetiredHeardFor;
-}
-
-bool ForkWatch::is_astray() const {
-  const Head* chosen = heads_.with(record_.path.head.head.landmark());
-  return chosen != nullptr && chosen->is_off && chosen->is_aside && !record_.pending_break;
-}
-
-const Head* ForkWatch::own() const {
-  if (is_choosing()) return heads_.with(record_.path.head.head.landmark());
-  const std::vector<const Head*> found = heads_.candidates(store_.applied().position);
-  return found.empty() ? nullptr : found.front();
-}
-
-const Head* ForkWatch::rival() const {
-  if (is_choosing()) return heads_.with(record_.pending_break->followed->head.landmark());
-  const Head* first = own();
-  const Head* latest = nullptr;
-  const auto recency = [](const Head& head) { return std::pair(head.heard_at, head.place); };
-  for (const Head& head : heads_.all()) {
-    const bool claims = !head.is_aside || head.has_returned;
-    const bool differs =
-        head.is_off || head.is_aside || (first != nullptr && first->contradicts(head));
-    if (!claims || !differs || head.epoch() == 0) continue;
-    if (latest == nullptr || recency(head) > recency(*latest)) latest = &head;
-  }
-  return latest;
-}
-
-ForkWatch::Paths ForkWatch::paths() const {
-  std::vector<const Head*> followed;
-  std::vector<const Head*> others;
-  const bool is_disputed = fork_ || is_choosing();
-  if (const Head* first = is_disputed ? own() : nullptr) followed = heads_.along(*first);
-  for (const Head& head : heads_.all()) {
-    if (!is_disputed && claim_of(head) == Claim::own) {
-      followed.push_back(&head);
-    } else if (!head.may_be_ended && std::ranges::count(followed, &head) == 0) {
-      others.push_back(&head);
-    }
-  }
-  return {tree_.proved_by(landmarks_of(followed)), tree_.proved_by(landmarks_of(others))};
-}
-
-std::optional<Successor> ForkWatch::successor() const {
-  const Head* next = fork_ || is_choosing() ? rival() : nullptr;
-  if (next == nullptr || !next->parting || !has_ruled_breaks() || needs_a_check(*next)) {
-    return std::nullopt;
-  }
-  const Head* old = own();
-  Successor successor = successor_of_head(store_, heads_, tree_, old, *next);
-  const bool has_beginning = beginning_ && !beginning_->rival.contradicts(*successor.rival);
-  successor.began_ns = has_beginning
-                           ? beginning_->wall_ns
-                           : beginning_of(next->manifest, *next->parting, runtime_.wall_ns());
-  // The tracker heeds no sender that is behind the last one, which may have been of the rival.
-  const std::optional<Duration> own_heard_at =
-      std::max(manifests_.heard_at(), old != nullptr ? old->heard_at : std::nullopt);
-  if (next->heard_at) successor.silent_for = runtime_.now() - *next->heard_at;
-  successor.contested =
-      own_heard_at && (!next->heard_at || *own_heard_at > *next->heard_at - kContestedWithin);
-  return successor;
-}
-
-std::vector<Choice> ForkWatch::choices() const {
-  std::vector<Choice> choices;
-  if (!fork_ || !is_settled()) return choices;
-  for (const Head* head : heads_.candidates(store_.applied().position)) {
-    choices.push_back(choice_of(store_, heads_, head));
-    choices.back().is_being_sent = head->heard_at > runtime_.now() - kRetiredHeardFor;
-  }
-  if (choices.empty()) choices.push_back(choice_of(store_, heads_, nullptr));
-  return choices;
 }
 
 }  // namespace weir::office

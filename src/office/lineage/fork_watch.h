@@ -1,9 +1,12 @@
 // Which of the histories that claim a replica's source it follows. The chain is forked while two
 // heads contradict each other, or one the store, and no ruling has chosen.
+//
+// fork_watch.cc judges manifests, fork_watch_spans.cc spans, and fork_watch_checks.cc compares
+// heads with the disk. fork_watch_rulings.cc says what an operator can choose.
 #pragma once
 
+#include "link/format/span_proof.h"
 #include "office/cluster/directory.h"
-#include "office/intake/deliveries.h"
 #include "office/lag/manifest_tracker.h"
 #include "office/lineage/head_check.h"
 
@@ -37,10 +40,15 @@ class ForkWatch {
 
   // Call it once the record and the tree are there.
   void start(ForkMemory memory, const std::vector<SignedHead>& heads);
-  // Declares a fork for a rival.
-  Claim judge(const Manifest& manifest);
-  // The same for the packets of a file. Empty while they had better wait for its manifest.
-  std::optional<Claim> judge(const Origin& origin, const std::vector<PacketLabel>& packets);
+  // Declares a fork for a rival. One that has `waited` does not show that its plant still sends.
+  Claim judge(const Manifest& manifest, bool waited);
+  // Whose a span is. Empty while it had better wait for its sender's manifest. This and `store_has`
+  // learn nothing, so the origin need not be signed.
+  std::optional<Claim> judge(const SpanOrigin& origin);
+  // For a span that is not claimed as the chain's own: whether some era has its rows all the same.
+  bool store_has(const SpanId& span, const SpanOrigin& origin) const;
+  // A proof shows that the history at `origin` has that span.
+  void note_sent(const SpanId& span, const SpanOrigin& origin);
   void learn(const std::vector<SignedHead>& heads);
   // Call it when the tree has changed, and at least twice a second. May read the disk.
   void look();
@@ -66,6 +74,10 @@ class ForkWatch {
   std::vector<Choice> choices() const;
 
  private:
+  // Two histories that were both heard within this are both being sent.
+  static constexpr Duration kContestedWithin = 2s;
+  static constexpr Duration kRetiredHeardFor = 10s;
+
   struct Heard {
     uint64_t session = 0;
     Duration log_time{};
@@ -87,6 +99,7 @@ class ForkWatch {
   void stand(Head& head);
   void weigh(const Head& head);
   Claim claim_of(const Head& head) const;
+  Position stored_through(const SpanOrigin& origin) const;
   bool is_still_sent(const Manifest& retired);
   void note_rivals_beside(const Head& own);
   bool needs_a_check(const Head& head) const;
@@ -109,7 +122,7 @@ class ForkWatch {
   std::optional<Beginning> beginning_;  // as the rival's first files showed it
   std::optional<Heard> retired_since_;
   std::optional<Duration> other_heard_at_;
-  std::map<uint64_t, Duration> unheard_epochs_;  // since when their packets have been coming
+  std::map<uint64_t, Duration> unheard_epochs_;  // since when their spans have been coming
   uint64_t last_heard_ = 0;                      // the id of a head
   uint64_t rulings_ = 0;
   size_t breaks_ = 0;

@@ -38,7 +38,7 @@ Result<Histories::Disk> Histories::load(FileSystem& fs, const OfficeStore& store
                   .value_or(PoolMemory{})};
 }
 
-Histories::Histories(Parts parts, Disk disk, const std::string& folder, uint64_t spool_bytes_max)
+Histories::Histories(Parts parts, Disk disk)
     : environment_(parts.environment),
       store_(parts.store),
       record_(parts.record),
@@ -48,25 +48,16 @@ Histories::Histories(Parts parts, Disk disk, const std::string& folder, uint64_t
       forks_(environment_.runtime, store_, record_, parts.hearing, pool_.tree()),
       drain_(environment_.runtime, store_, parts.seal_files, pool_,
              std::bind_front(&Histories::note_refusal, this)),
-      copier_(environment_, parts.calls, pool_, std::bind_front(&ForkWatch::learn, &forks_)),
-      side_(environment_, pool_, folder + "/spool-aside", spool_bytes_max) {}
+      copier_(environment_, parts.calls, pool_, std::bind_front(&ForkWatch::learn, &forks_)) {}
 
 void Histories::start(ForkMemory memory) {
-  discarded_ = record_.discarded;
   dismissals_ = dismissals();
   forks_.start(std::move(memory), std::exchange(memory_.heads, {}));
 }
 
-void Histories::keep(uint64_t epoch, PacketRun packets, Callback<Status> done) {
-  if (!pool_.is_full_for_others()) return side_.take(epoch, std::move(packets), std::move(done));
-  full_at_ = environment_.runtime.now();
-  // They would otherwise fill the queues in which the chain's own packets wait.
-  done(ok());
-}
-
-void Histories::keep_live(const std::vector<Packet>& packets) {
-  if (!pool_.is_full_for_others()) return side_.take_live(packets);
-  if (!packets.empty()) full_at_ = environment_.runtime.now();
+bool Histories::admits_others() {
+  if (pool_.is_full_for_others()) full_at_ = environment_.runtime.now();
+  return !pool_.is_full_for_others();
 }
 
 // A peer may have passed on a held span that a ruling has since set aside.
@@ -79,7 +70,6 @@ void Histories::note_refusal(Range range) {
 }
 
 void Histories::heed_rulings() {
-  if (std::exchange(discarded_, record_.discarded) != record_.discarded) side_.start_over();
   forks_.heed_rulings();
   drain_.start_over();
   successor_.reset();
@@ -100,7 +90,6 @@ void Histories::tick(bool is_closed, const std::map<NodeName, uint64_t>& digests
   if (is_closed || (forks_.fork() && !is_choosing())) drain_.stop();
   if (now >= next_sort_at_ || (forks_.fork() && !successor_ && choices_.empty())) sort(is_closed);
   copier_.tick({store_.source(), record_.placement.version}, digests);
-  side_.tick();
   if (!saved_at_ || now - *saved_at_ >= (digest_ != 0 ? kSaveBesideSpansEvery : kSaveEvery)) save();
 }
 
@@ -244,7 +233,6 @@ void Histories::add_to(ReplicaReport& report) const {
   const std::string& source = store_.source();
   report.fork = forks_.fork();
   report.takes_all = forks_.fork() || is_choosing() || forks_.hears_another();
-  if (report.takes_all) report.wants = {};
   report.pool_digest = digest_;
   report.lacks_pools = copier_.lacks_a_copy();
   report.choices = choices_;

@@ -2,7 +2,6 @@
 // the pool and the store (docs/internals/office.md).
 #pragma once
 
-#include "link/receive/side_receiver.h"
 #include "office/lineage/fork_watch.h"
 #include "office/lineage/pool_copier.h"
 #include "office/lineage/pool_drain.h"
@@ -39,16 +38,15 @@ class Histories {
 
   // Blocks.
   static Result<Disk> load(FileSystem& fs, const OfficeStore& store);
-  Histories(Parts parts, Disk disk, const std::string& folder, uint64_t spool_bytes_max);
+  Histories(Parts parts, Disk disk);
 
   // Call it once the record is there.
   void start(ForkMemory memory);
   ForkWatch& forks() { return forks_; }
   const ForkWatch& forks() const { return forks_; }
-  SpanSink& sink() { return pool_; }
-  // For the packets of other histories than the chain's own.
-  void keep(uint64_t epoch, PacketRun packets, Callback<Status> done);
-  void keep_live(const std::vector<Packet>& packets);
+  Pool& pool() { return pool_; }
+  // Whether a span of another history than the chain's own finds room. If not, an alarm is raised.
+  bool admits_others();
   // The store has refused a span as a fork.
   void note_refusal(Range range);
 
@@ -89,7 +87,6 @@ class Histories {
   ForkWatch forks_;
   PoolDrain drain_;
   PoolCopier copier_;
-  SideReceiver side_;
 
   std::optional<Successor> successor_;
   std::vector<Choice> choices_;
@@ -99,7 +96,6 @@ class Histories {
   std::optional<Duration> full_at_;
   uint64_t digest_ = 0;
   uint64_t dismissals_ = 0;
-  std::vector<Landmark> discarded_;
   // At which the last sorting found nothing to move.
   std::optional<Position> sorted_at_position_;
   Duration next_sort_at_ = Duration::min();

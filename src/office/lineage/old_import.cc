@@ -25,7 +25,9 @@ struct OldImport::Worker {
       solver.reset();
       WEIR_TRY(fs.make_folder(folder));
       WEIR_TRY(fs.remove(folder));
-      auto fresh = std::make_unique<Solver>(fs, folder, bytes_max);
+      shelf = std::make_unique<FolderShelf>(fs, folder + "/whole");
+      WEIR_TRY(shelf->recover());
+      auto fresh = std::make_unique<Solver>(fs, *shelf, folder, bytes_max);
       WEIR_TRY(fresh->recover());
       solver = std::move(fresh);
       exporter = head;
@@ -42,12 +44,15 @@ struct OldImport::Worker {
       landmarks.push_back({span.range.last, span.last_hash});
     }
     if (!solver || exporter != job.file.manifest.head.landmark()) return landmarks;
-    for (const auto& [last, kept] : solver->kept().files()) {
-      WEIR_ASSIGN(const auto file, fs.open(kept.path, OpenMode::read));
+    for (const SpanId& whole : shelf->spans()) {
+      const std::string path = shelf->path_of(whole).value_or("");
+      WEIR_ASSIGN(const auto file, fs.open(path, OpenMode::read));
       WEIR_ASSIGN(const SpanPtr span, Span::open(file));
-      job.spans.emplace_back(span, kept.path);
+      job.spans.emplace_back(span, path);
       landmarks.push_back(span->header().last.landmark());
-      const auto is_inside = [&](Position end) { return kept.range.after < end && end < last; };
+      const auto is_inside = [&](Position end) {
+        return whole.range.after < end && end < whole.range.last;
+      };
       if (std::ranges::none_of(ends, is_inside)) continue;
       WEIR_ASSIGN(const std::vector<Boundary> inner, span->inner_boundaries());
       std::ranges::transform(inner, std::back_inserter(landmarks), &Boundary::landmark);
@@ -59,6 +64,7 @@ struct OldImport::Worker {
   FileSystem& fs;
   std::string folder;
   uint64_t bytes_max = 0;
+  std::unique_ptr<FolderShelf> shelf;
   std::unique_ptr<Solver> solver;
   Landmark exporter;  // its head
 };
@@ -136,7 +142,9 @@ void OldImport::offer(const JobPtr& job, SpanIngester& taker, const SpanPtr& spa
 // A span whose sync has failed must not be linked again, so none is offered twice.
 void OldImport::finish(const JobPtr& job, const Status& status) {
   runtime_.on_lane(lane_, [worker = worker_, offered = job->offered, failed = !status.ok()] {
-    for (const Position last : offered) worker->solver->forget(last);
+    for (const SpanId& span : offered.empty() ? std::vector<SpanId>() : worker->shelf->spans()) {
+      if (std::ranges::count(offered, span.range.last) > 0) worker->shelf->remove(span);
+    }
     if (failed) worker->solver.reset();
   });
   busy_ = false;

@@ -42,6 +42,7 @@ Result<Pool::Files> Pool::read(PoolFolder& folder, Files known) {
       file.size_bytes += span->size_bytes();
       file.spans.emplace_back(span->header().after.landmark(), span->header().last.landmark());
       file.is_thinned |= span->header().expired_checksum != 0;
+      file.is_compacted |= span->header().seals_after > span->header().seals_before + 1;
     }
   }
   return files;
@@ -112,6 +113,16 @@ void Pool::keep_file(std::string path, Callback<Status> done) {
         read_again();
         done(kept);
       }));
+}
+
+bool Pool::has_synced(const SpanId& span) const {
+  const auto [begin, end] = tree_.spans().equal_range(span.last());
+  return std::any_of(begin, end, [&](const auto& entry) {
+    const TreeSpan& kept = entry.second;
+    const bool is_sealed = kept.stored.file || (kept.file && kept.file->kind == SpanKind::sealed);
+    return kept.range().covers(span.range) &&
+           (is_sealed || (kept.file && span.kind == SpanKind::live));
+  });
 }
 
 bool Pool::is_current() const {

@@ -3,8 +3,7 @@
 // retention, or by an operator's `discard`.
 #pragma once
 
-#include "link/receive/span_sink.h"
-#include "link/receive/wants.h"
+#include "link/format/span_proof.h"
 #include "office/cluster/report.h"
 #include "office/lineage/span_tree.h"
 #include "store/office_store.h"
@@ -12,12 +11,13 @@
 namespace weir::office {
 
 // Lives on the loop, and may be destroyed at any time. The store must outlive it.
-class Pool final : public SpanSink {
+class Pool {
  public:
   struct File {
     uint64_t size_bytes = 0;
     std::vector<std::pair<Landmark, Landmark>> spans;  // each one's first and last boundary
     bool is_thinned = false;
+    bool is_compacted = false;
   };
   using Files = std::map<storage::PoolName, File>;
 
@@ -26,8 +26,11 @@ class Pool final : public SpanSink {
 
   Pool(Runtime& runtime, OfficeStore& store, Files files, uint64_t bytes_max);
 
-  void keep_live(SharedBytes span, Callback<Status> done) override;
-  void keep_file(std::string path, Callback<Status> done) override;
+  // `done` runs once the live span is durable. Without it, the span may wait for others.
+  void keep_live(SharedBytes span, Callback<Status> done);
+  // A sealed span. Its file stays the caller's.
+  void keep_file(std::string path, Callback<Status> done);
+  bool has_synced(const SpanId& span) const;
 
   // The pool's spans, and those that the store holds, as of the last `refresh`.
   const SpanTree& tree() const { return tree_; }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "link/receive/span_receiver.h"
 #include "store/lineage/history.h"
 
 namespace weir::office {
@@ -12,6 +11,12 @@ using namespace storage;
 namespace {
 
 constexpr Duration kOfferAgainAfter = 2s;
+
+// Whether the store might take the same span later, since the error is not the span's own.
+bool may_pass(const Status& error) {
+  return !absl::IsDataLoss(error) && !absl::IsInvalidArgument(error) &&
+         !absl::IsFailedPrecondition(error) && !absl::IsNotFound(error);
+}
 
 }  // namespace
 
@@ -33,6 +38,9 @@ bool PoolDrain::clear_store(const ForkWatch::Paths& paths, bool strictly) {
 std::optional<Position> PoolDrain::wanted_after(const PoolName& name, const Pool::File& file,
                                                 const Landmarks& followed) const {
   if (file.is_thinned) return std::nullopt;
+  // An earlier era would take it cut at the parting, and so across a seal of its own history.
+  if (file.is_compacted && store_.complete_through().era < store_.breaks().size())
+    return std::nullopt;
   for (const auto& [after, last] : file.spans) {
     if (followed.contains(last) && last.position > store_.applied().position &&
         store_.wants({after.position, last.position}, name.kind)) {

@@ -59,6 +59,7 @@ int64_t restore_with_two_elections(World& world) {
   world.start_plant("s01", std::vector(world.plant().history()));
   world.run_for(3s);
   world.link().loss = 1;
+  world.empty_caches();
   EXPECT_EQ(world.run("new-lineage", kRuling).status(), ok());
   return before_ns;
 }
@@ -327,6 +328,7 @@ TEST(CompleteThrough, DoesNotGoBackWhileANewLineageRepeatsOlderBoundaries) {
   world.start_plant("s01", backup);
   world.run_for(3s);
   world.link().loss = 1;
+  world.empty_caches();
   ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
   world.run_for(3s);
   for (const NodeName& name : world.replicas()) {

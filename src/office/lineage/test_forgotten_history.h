@@ -66,6 +66,7 @@ class ForgottenHistory : public testing::Test {
   fake::Disk::Image image_without_memory(const NodeName& node) {
     fake::Disk::Image image = world.machine(node).disk.image();
     EXPECT_EQ(image.erase("/data/chains/s01/replica"), 1);
+    std::erase_if(image, [](const auto& file) { return file.first.starts_with("/data/cache/"); });
     return image;
   }
 

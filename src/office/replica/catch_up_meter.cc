@@ -6,9 +6,8 @@ namespace weir::office {
 namespace {
 
 constexpr Duration kRemembered = 2min;
-// On a slow network, several parcels arrive together about once a second.
+// On a slow network, spans are stored seconds apart.
 constexpr Duration kRateWindowMin = 3s;
-constexpr Duration kHeldBackAfter = 1s;
 // A queue of less than this is only the last file, or a poller's batch, on its way.
 constexpr Duration kLastingQueue = 2s;
 // From the last packet until its span has been solved, checked, synced and reported.
@@ -23,28 +22,28 @@ Duration bounded(double seconds) { return from_seconds(std::min(seconds, 1e9)); 
 void CatchUpMeter::observe(const Reading& reading) {
   if (entries_.empty()) {
     entries_.push_back(first_ = {reading});
-    taken_at_ = gained_at_ = lacked_at_ = reading.now;
+    gained_at_ = lacked_at_ = reading.now;
   }
   const Entry last = entries_.back();
-  if (reading.taken_bytes != last.taken_bytes) taken_at_ = reading.now;
-  if (reading.missing < last.missing || reading.missing_bytes < last.missing_bytes) {
+  if (reading.missing < last.missing || reading.waiting_bytes < last.waiting_bytes ||
+      reading.missing_bytes < last.missing_bytes) {
     gained_at_ = reading.now;
   }
   if (reading.missing_bytes != 0) lacked_at_ = reading.now;
   missing_max_ = std::max(missing_max_, reading.missing);
-  entries_.push_back({reading, last.fed_for});
-  if (!is_held_back()) entries_.back().fed_for += reading.now - last.now;
+  entries_.push_back({reading, last.busy_for, last.busy_bytes});
+  if (last.waiting_bytes > 0) {
+    entries_.back().busy_for += reading.now - last.now;
+    entries_.back().busy_bytes += reading.installed_bytes - last.installed_bytes;
+  }
   while (entries_.front().now < reading.now - kRemembered) entries_.pop_front();
-}
-
-bool CatchUpMeter::is_held_back() const {
-  return entries_.back().copies_later && entries_.back().now - taken_at_ > kHeldBackAfter;
 }
 
 // Every shard came a while ago, and the gap is still closing.
 bool CatchUpMeter::is_installing() const {
   const Duration now = entries_.back().now;
-  return now - lacked_at_ > kLastingQueue && now - gained_at_ <= kLastingQueue;
+  return entries_.back().waiting_bytes == 0 && now - lacked_at_ > kLastingQueue &&
+         now - gained_at_ <= kLastingQueue;
 }
 
 CatchUp CatchUpMeter::estimate(std::optional<Duration> pass) const {
@@ -52,13 +51,13 @@ CatchUp CatchUpMeter::estimate(std::optional<Duration> pass) const {
   CatchUp result{.missing = newest.missing, .office_is_slower = newest.copies_later};
   if (is_installing()) {
     result.office_is_slower = true;
-  } else if (!is_held_back()) {
-    const std::optional<Duration> work = work_left();
+  } else if (!newest.copies_later) {
+    const std::optional<Duration> delivery = delivery_left();
     std::optional<Duration> link = link_time_left(pass);
     if (link) *link += kInstalling;
-    result.left = std::max(link, work);
-    result.office_is_slower |=
-        newest.has_queue && work && elapsed() + *work > pass.value_or(0s) + kLastingQueue;
+    const std::optional<Duration> crossing = std::max(link, work_left());
+    result.left = std::max(crossing, delivery);
+    result.office_is_slower |= delivery > crossing.value_or(0s) + kLastingQueue;
   }
   if (!result.left) result.left = extrapolated();
 
@@ -81,8 +80,10 @@ CatchUp CatchUpMeter::forecast(std::optional<Duration> pass, bool is_foreseeable
   const bool steady = std::ranges::all_of(ends_, [&](const auto& earlier) {
     return abs(earlier.second - end) <= std::max(*result.left / 10, kInstalling);
   });
-  // An office's rate follows the other chains and the network, which nothing here foresees.
-  if (is_foreseeable && steady && !result.office_is_slower) return result;
+  const bool is_measured = result.office_is_slower
+                               ? entries_.back().waiting_bytes > 0 && !entries_.back().copies_later
+                               : is_foreseeable;
+  if (is_measured && steady) return result;
   result.left.reset();
   result.progress = share_done();
   return result;
@@ -97,6 +98,7 @@ std::optional<Duration> CatchUpMeter::link_time_left(std::optional<Duration> pas
   const Reading& newest = entries_.back();
   if (!pass || *pass <= 0s) return std::nullopt;
   if (elapsed() <= *pass) return newest.missing_bytes == 0 ? 0s : *pass - elapsed();
+  if (newest.waiting_bytes > 0) return 0s;
   // Too much of some stripe was lost. The next pass brings it, at its end at the latest.
   const Duration waited = std::min(newest.now - gained_at_, elapsed() - *pass);
   const bool stalled = waited > std::max(*pass / 5, kStalledAfterMin);
@@ -106,17 +108,26 @@ std::optional<Duration> CatchUpMeter::link_time_left(std::optional<Duration> pas
 std::optional<Duration> CatchUpMeter::work_left() const {
   const Entry& newest = entries_.back();
   if (!newest.missing_bytes) return std::nullopt;
-  // With a queue the rate is the office's own, which changes as other chains come and go. Without,
-  // it is the link's, whose packets are wanted more in some stretches of a pass than in others.
-  const Duration since = newest.fed_for - std::max(newest.fed_for / 4, kRateWindowMin);
-  const Entry& oldest =
-      newest.has_queue ? *std::ranges::lower_bound(entries_, since, {}, &Entry::fed_for) : first_;
-  if (newest.taken_bytes <= oldest.taken_bytes || newest.fed_for <= oldest.fed_for) {
-    return std::nullopt;
-  }
-  const double bytes_per_s = static_cast<double>(newest.taken_bytes - oldest.taken_bytes) /
-                             to_seconds(newest.fed_for - oldest.fed_for);
+  // Packets are wanted more in some stretches of a pass than in others, so all of it counts.
+  if (newest.taken_bytes <= first_.taken_bytes || elapsed() <= 0s) return std::nullopt;
+  const double bytes_per_s =
+      static_cast<double>(newest.taken_bytes - first_.taken_bytes) / to_seconds(elapsed());
   return bounded(kCodedShare * static_cast<double>(*newest.missing_bytes) / bytes_per_s);
+}
+
+// The rate of a WAN or an office changes as other chains come and go, so only its later half
+// counts.
+std::optional<Duration> CatchUpMeter::delivery_left() const {
+  const Entry& newest = entries_.back();
+  const Duration since = newest.busy_for - std::max(newest.busy_for / 2, kRateWindowMin);
+  const Entry& oldest = *std::ranges::lower_bound(entries_, since, {}, &Entry::busy_for);
+  if (newest.waiting_bytes == 0 || newest.busy_for < kLastingQueue ||
+      newest.busy_bytes <= oldest.busy_bytes)
+    return std::nullopt;
+  const double bytes = static_cast<double>(newest.waiting_bytes) +
+                       static_cast<double>(newest.missing_bytes.value_or(0));
+  return bounded(bytes * to_seconds(newest.busy_for - oldest.busy_for) /
+                 static_cast<double>(newest.busy_bytes - oldest.busy_bytes));
 }
 
 // For a replica that gets its spans from its peers, or is slow to install them.

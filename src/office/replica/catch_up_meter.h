@@ -1,8 +1,8 @@
 // Estimates how long a replica's catch-up will still take (journal/time-left.md).
 //
-// It is the later of two times. The link needs one pass of the smallest carousel that holds the
-// whole gap, and the plant says how long that is. The replica needs to take the shards that it
-// still lacks, at the rate at which it has been taking packets.
+// It is the latest of three times. The link needs one pass of the smallest carousel that holds the
+// whole gap, and the plant says how long that is. The gateway needs the shards that it still lacks,
+// at the rate at which useful packets have come. And all must pass from there to the replica.
 #pragma once
 
 #include <deque>
@@ -19,10 +19,11 @@ class CatchUpMeter {
   struct Reading {
     Duration now{};
     Duration missing{};                     // plant time in gaps
-    std::optional<uint64_t> missing_bytes;  // as MissingShards counts them
-    uint64_t taken_bytes = 0;   // running total of the packets that the replica has worked through
-    bool has_queue = false;     // packets have crossed, and wait for it
-    bool copies_later = false;  // it is the third copy, so its packets may be held back
+    std::optional<uint64_t> missing_bytes;  // these three are as in gateway::Progress
+    uint64_t taken_bytes = 0;
+    uint64_t waiting_bytes = 0;
+    uint64_t installed_bytes = 0;  // running total of what the replica has stored
+    bool copies_later = false;     // it is the third copy, and waits for its peers
   };
 
   // Several times a second, from when files arrive again until no gap is left.
@@ -35,22 +36,23 @@ class CatchUpMeter {
 
  private:
   struct Entry : Reading {
-    Duration fed_for{};  // since the first reading, less the time that it was held back
+    // While spans were waiting at the gateway, and what the replica stored meanwhile.
+    Duration busy_for{};
+    uint64_t busy_bytes = 0;
   };
 
   Duration elapsed() const { return entries_.back().now - first_.now; }
   double share_done() const;
-  bool is_held_back() const;
   bool is_installing() const;
   std::optional<Duration> link_time_left(std::optional<Duration> pass) const;
   std::optional<Duration> work_left() const;
+  std::optional<Duration> delivery_left() const;
   std::optional<Duration> extrapolated() const;
 
   Entry first_;
   std::deque<Entry> entries_;  // of the last two minutes
   Duration missing_max_{};
   std::deque<std::pair<Duration, Duration>> ends_;  // when each was forecast, and for when
-  Duration taken_at_{};                             // when it last took a packet
   Duration lacked_at_{};                            // when it last lacked a shard
   Duration gained_at_{};                            // when less was last missing
 };

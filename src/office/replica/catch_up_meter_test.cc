@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "link/receive/missing_shards.h"
 #include "link/test_outage.h"
 
@@ -21,8 +23,8 @@ struct Stream {
   test_link::Healing healing;
 };
 
-// The estimate at each moment, for a replica that takes at most `bytes_per_s`. It wants a span
-// until it has all of that span's shards.
+// The estimate at each moment, for a replica that stores at most `bytes_per_s`. Its gateway wants a
+// span until it has all of that span's shards.
 std::map<Duration, CatchUp> forecast(Stream stream, double bytes_per_s) {
   const Range gap = stream.healing.gap;
   const auto is_missing = [&](Range range) { return gap.covers(range); };
@@ -30,24 +32,28 @@ std::map<Duration, CatchUp> forecast(Stream stream, double bytes_per_s) {
   CatchUpMeter meter;
   CatchUpMeter::Reading reading{.missing = 1h};
   std::map<Duration, CatchUp> forecasts;
-  double credit = 0;
-  for (auto& packets = stream.packets; !packets.empty(); reading.now += 100ms) {
-    const auto has_come = [&](Duration ago) {
-      return !packets.empty() && packets.front().first <= reading.now - ago;
-    };
-    for (credit = std::min(credit, 0.0) + bytes_per_s / 10; credit > 0 && has_come(0s);
-         packets.pop_front()) {
+  uint64_t solved_bytes = 0;
+  for (auto& packets = stream.packets; !packets.empty() || reading.waiting_bytes > 0;
+       reading.now += 100ms) {
+    for (; !packets.empty() && packets.front().first <= reading.now; packets.pop_front()) {
       const PacketLabel& label = packets.front().second;
       const auto is_wanted = [&](const Term& term) {
         return is_missing(term.span.range) && shards.bytes_in({&term.span.range, 1}) != 0;
       };
       if (std::ranges::none_of(label.terms, is_wanted)) continue;
+      const Range oldest = std::ranges::min(label.terms | std::views::filter([&](const Term& term) {
+                                              return is_missing(term.span.range);
+                                            }))
+                               .span.range;
+      const std::optional<uint64_t> before = shards.bytes_in({&oldest, 1});
       shards.note(label, is_missing);
+      if (shards.bytes_in({&oldest, 1}) != before) solved_bytes += label.size_bytes();
       reading.taken_bytes += label.size_bytes();
-      credit -= label.size_bytes();
     }
     reading.missing_bytes = shards.bytes_in({&gap, 1});
-    reading.has_queue = has_come(500ms);
+    reading.installed_bytes =
+        std::min(solved_bytes, reading.installed_bytes + static_cast<uint64_t>(bytes_per_s / 10));
+    reading.waiting_bytes = solved_bytes - reading.installed_bytes;
     meter.observe(reading);
     forecasts[reading.now] = meter.estimate(stream.healing.expected);
     const std::optional<Duration> shown = meter.forecast(stream.healing.expected).left;
@@ -128,21 +134,17 @@ TEST(CatchUpMeter, AStripeThatDidNotGetThroughCostsTheNextPass) {
   EXPECT_EQ(meter.estimate(100s).left, 70s + 1s);
 }
 
-TEST(CatchUpMeter, TheTimeThatAThirdCopyWasHeldBackIsNoPartOfItsRate) {
+TEST(CatchUpMeter, AThirdCopyGoesByItsOwnPaceOnceItCopies) {
   CatchUpMeter meter;
-  CatchUpMeter::Reading reading{.missing = 1h, .missing_bytes = 100'000'000, .has_queue = true};
-  const auto run_for = [&](Duration length, uint64_t bytes_per_s) {
-    for (const Duration end = reading.now + length; reading.now < end; reading.now += 100ms) {
-      reading.taken_bytes += bytes_per_s / 10;
-      meter.observe(reading);
+  for (int second = 0; second <= 70; ++second) {
+    meter.observe({.now = second * 1s,
+                   .missing = 1h - std::max(second - 60, 0) * 1min,
+                   .copies_later = true});
+    if (second == 60) {
+      EXPECT_EQ(meter.estimate(20s).left, std::nullopt);
     }
-  };
-  reading.copies_later = true;
-  run_for(60s, 0);
-  EXPECT_EQ(meter.estimate(20s).left, std::nullopt);
-  reading.copies_later = false;
-  run_for(8s, 1'150'000);
-  EXPECT_NEAR(to_seconds(meter.estimate(20s).left.value()), 100, 1);
+  }
+  EXPECT_NEAR(to_seconds(meter.estimate(20s).left.value()), 50, 1);
 }
 
 TEST(CatchUpMeter, NoTimeLeftIsShownOnceItsEndKeepsMoving) {
@@ -162,14 +164,17 @@ TEST(CatchUpMeter, NoTimeLeftIsShownOnceItsEndKeepsMoving) {
   }
 }
 
-TEST(CatchUpMeter, NoneIsShownWhileTheOfficeIsTheLimit) {
+TEST(CatchUpMeter, ASteadyWanOrOfficeSetsItOnceThatIsTheLimit) {
   CatchUpMeter meter;
   for (uint64_t second = 0; second <= 20; ++second) {
-    const uint64_t taken_bytes = second * 1'000'000;
-    meter.observe({second * 1s, 1h, 100'000'000 - taken_bytes, taken_bytes, true});
+    const uint64_t stored_bytes = second * 1'000'000;
+    meter.observe({.now = second * 1s,
+                   .missing = 1h,
+                   .waiting_bytes = 100'000'000 - stored_bytes,
+                   .installed_bytes = stored_bytes});
   }
   EXPECT_TRUE(meter.forecast(10s).office_is_slower);
-  EXPECT_EQ(meter.forecast(10s).left, std::nullopt);
+  EXPECT_EQ(meter.forecast(10s).left, 80s);
 }
 
 TEST(CatchUpMeter, WithNothingStatedItGoesByWhatHasArrived) {

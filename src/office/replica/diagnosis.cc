@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "link/format/resend_code.h"
+#include "office/replica/leg.h"
 #include "office/replica/link_alarms.h"
 #include "query/time_doubt.h"
 
@@ -16,6 +17,9 @@ constexpr Duration kArrivalGrace = 1s;
 constexpr Duration kUnsentGrace = 1s;
 // The files that waited through a stall arrive late too, but all at once.
 constexpr Duration kBehindAlarmAfter = 5s;
+// For this long a gateway is believed that it has spans, although none of them comes. One span of
+// 25 MB needs 200 s on a WAN of 1 Mbit/s.
+constexpr Duration kGatewayBelievedFor = 10min;
 constexpr Duration kPickUpMax = 60s;
 constexpr Duration kTickMax = 10s;
 
@@ -109,10 +113,9 @@ ChainAlarm silence_alarm(const std::string& source, const ManifestTracker& heari
              fmt::format("{}'s plant has no quorum, and saves no writes", source),
              "Bring the plant's other nodes back. Its diode works."}};
   }
+  // The remedy goes before this, once the leg at fault is known.
   std::string action =
-      "Check that the plant is running. Then check the diode, the plant's outbox, and this "
-      "office's counts of rejected files.";
-  if (!hearing.plant_has_quorum()) action += " The plant had no quorum when it was last heard.";
+      hearing.plant_has_quorum() ? "" : " The plant had no quorum when it was last heard.";
   return {{"silent",
            hearing.newest() ? fmt::format("nothing new from {} since plant time {}", source,
                                           format_second(hearing.newest()->wall_ns))
@@ -138,8 +141,12 @@ std::vector<Gap> Diagnosis::gaps_of(const Facts& facts) const {
 }
 
 void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool silent) {
-  // While the office itself has work to do, a gap says nothing about the link.
-  const bool excused = silent || facts.queued_bytes > 0 || facts.awaits_peers();
+  // While spans that have crossed are still on their way, a gap says nothing about the diode.
+  const bool is_offered = facts.supply.waiting_bytes > 0 && facts.is_gap_offered;
+  if (!is_offered) none_waited_at_ = facts.now;
+  const bool spans_wait =
+      is_offered && facts.now - std::max(none_waited_at_, facts.filled_at) < kGatewayBelievedFor;
+  const bool excused = silent || spans_wait || facts.awaits_peers();
   const Duration passed = excused ? 0s : std::min<Duration>(facts.now - last_seen_, 1s);
   last_seen_ = facts.now;
   if (gaps.empty()) {
@@ -194,7 +201,8 @@ std::optional<ChainAlarm> Diagnosis::halt_alarm(const std::vector<Gap>& gaps,
   // A plant of 0.2.0 states a catch-up without bound on such a link, and may never get there.
   const Duration catch_up_max = 3 * budget.outage + 8 * budget.catch_up_wanted;
   const bool overdue = outlasts(stood_for_, std::min(longest_stated_, catch_up_max));
-  const bool filling = facts.filling_after && *facts.filling_after <= gaps.front().after.position;
+  const bool filling = facts.supply.filling_after >= facts.store.sealed().position &&
+                       facts.supply.filling_after <= gaps.front().after.position;
   if (!overdue && (filling || stopped_for_ < kUnsentGrace)) return std::nullopt;
 
   // One code covers every gap that is not being sent.
@@ -239,14 +247,13 @@ CatchUp Diagnosis::catch_up(const std::vector<Gap>& gaps, const Facts& facts, bo
     progress_ = {};
     return {.missing = missing};
   }
-  std::vector<Range> ranges;
-  std::ranges::transform(gaps, std::back_inserter(ranges),
-                         [](const Gap& gap) { return range_of(gap); });
+  const Supply& supply = facts.supply;
   progress_.meter.observe({.now = facts.now,
                            .missing = missing,
-                           .missing_bytes = facts.missing_shards.bytes_in(ranges),
-                           .taken_bytes = facts.taken_bytes,
-                           .has_queue = facts.queued_bytes > 0,
+                           .missing_bytes = supply.missing_bytes,
+                           .taken_bytes = supply.taken_bytes,
+                           .waiting_bytes = supply.waiting_bytes,
+                           .installed_bytes = facts.installed_bytes,
                            .copies_later = facts.copies_later});
   const Manifest& manifest = *facts.hearing.newest();
   const std::optional<Duration> pass = link_time(gaps.front(), manifest);
@@ -332,7 +339,16 @@ ChainReport Diagnosis::examine(const Facts& facts) {
     report.alarms.push_back({std::move(alarm)});
   }
   add_plant_alarms(store.source(), report);
+  for (Alarm& alarm : facts.gateways.alarms(store.source(), facts.now)) {
+    report.alarms.push_back({std::move(alarm)});
+  }
   if (!gaps.empty()) report.catch_up = catch_up(gaps, facts, report.state == ChainState::repairing);
+  report.gateways = facts.gateways.reports(facts.now);
+  report.at_fault = leg_at_fault(report, facts.supply);
+  for (ChainAlarm& one : report.alarms) {
+    if (one.alarm.code == "silent")
+      one.alarm.action.insert(0, silence_remedy(report.at_fault, report.gateways));
+  }
   return report;
 }
 

@@ -1,10 +1,10 @@
 // Turns what a replica has heard and what it lacks into a chain's state, progress and alarms.
 #pragma once
 
-#include "link/receive/missing_shards.h"
 #include "office/cluster/report.h"
 #include "office/lag/manifest_tracker.h"
 #include "office/replica/catch_up_meter.h"
+#include "office/replica/gateway_watch.h"
 #include "store/store.h"
 
 namespace weir::office {
@@ -15,12 +15,13 @@ class Diagnosis {
     const Store& store;
     const ManifestTracker& hearing;
     const std::optional<Fork>& fork;
-    const MissingShards& missing_shards;
-    std::optional<Position> filling_after;  // as the installer says
+    Supply supply;
+    const GatewayWatch& gateways;
     Duration now{};
     int64_t wall_ns = 0;
-    uint64_t queued_bytes = 0;  // have crossed the diode, and wait in the office for this replica
-    uint64_t taken_bytes = 0;   // running total of the sealed packets that it has worked through
+    uint64_t installed_bytes = 0;  // these three are as the inlet says
+    Duration filled_at{};
+    bool is_gap_offered = false;
     bool peer_is_ahead = false;
     bool copies_later = false;             // it is the third copy (replica/third_copy.h)
     std::optional<ChainAlarm> peers_halt;  // of a peer that has halted where this replica stands
@@ -29,7 +30,7 @@ class Diagnosis {
   };
 
   Diagnosis(Duration silence, Duration now)
-      : silence_(silence), started_(now), last_seen_(now), on_time_at_(now) {}
+      : silence_(silence), started_(now), last_seen_(now), on_time_at_(now), none_waited_at_(now) {}
 
   // Call it several times a second: it also keeps the time that gaps have stood.
   ChainReport examine(const Facts& facts);
@@ -55,7 +56,8 @@ class Diagnosis {
   Duration silence_;
   Duration started_;
   Duration last_seen_;
-  Duration on_time_at_;  // when files last arrived as soon as promised
+  Duration on_time_at_;      // when files last arrived as soon as promised
+  Duration none_waited_at_;  // when no gateway last had spans for this office
   std::vector<Range> resending_;
   // The first gap, and for how long files have come without any progress.
   Range first_gap_;

@@ -345,6 +345,7 @@ std::vector<NodeName> leave_one_replica_running(World& world) {
 TEST(Diagnosis, AChainIsHaltedIfOnlyOneReplicaGetsPastTheGap) {
   World world({});
   const std::vector<NodeName> stopped = leave_one_replica_running(world);
+  world.empty_caches();
   // Its reports reach o6, but no replica can fetch from it.
   const NodeName ahead = world.replicas().front();
   for (const NodeName& node : stopped) {
@@ -359,7 +360,9 @@ TEST(Diagnosis, AChainIsHaltedIfTheOnlyReplicaPastTheGapHasDamageThere) {
   World world({.office = {.chain = {.store = {.scrub_period = 4s}}}});
   world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o6"); };
   const std::vector<NodeName> stopped = leave_one_replica_running(world);
-  world.restart("o6");  // or its queue would bring the spans again
+  world.empty_caches();
+  world.kill("o6");
+  world.start("o6");  // or its gateway would bring the spans again
   fake::Disk& disk = world.machine(world.replicas().front()).disk;
   for (const auto& [path, bytes] : disk.image()) {
     if (path.ends_with(".span")) disk.flip_bit(path, 4 * bytes.size());

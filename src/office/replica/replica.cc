@@ -17,7 +17,8 @@ constexpr Duration kLivePatience = 100ms;
 constexpr Duration kAwaitedPatience = 1s;
 constexpr Duration kCatchUpPatience = 5s;
 constexpr Duration kRememberEvery = 5s;
-constexpr Duration kRememberThroughEvery = 1s;
+constexpr Duration kFillingFor = 2s;
+constexpr int kCompactionHeldCatchUpsMax = 3;
 
 }  // namespace
 
@@ -40,6 +41,7 @@ Result<Replica::Disk> Replica::load(Environment environment, const std::string& 
   WEIR_TRY(storage::adopt_inserted_breaks(environment.fs, store_options.folder, facts_of(breaks)));
   WEIR_ASSIGN(disk.store, OfficeStore::open(environment, store_options));
   WEIR_ASSIGN(disk.pool, Histories::load(environment.fs, *disk.store));
+  disk.window = Window::load(environment.fs, folder);
   return disk;
 }
 
@@ -50,12 +52,8 @@ Replica::Replica(Node node, Calls& transfers, Disk disk, const ChainOptions& opt
       options_(options),
       store_(std::move(disk.store)),
       peers_{self(), store_->source(), record_.placement, node.roster},
-      installer_(node.environment, *store_,
-                 {folder_ + "/spool", options.spool_bytes_max, record.rulings},
-                 [this](Range range) {
-                   histories_.note_refusal(range);
-                   heed_peers();
-                 }),
+      window_(node.environment, folder_, std::move(disk.window)),
+      seal_files_(*store_, std::bind_front(&Window::keep, &window_)),
       repair_(node.environment.runtime, node.exchange, *store_),
       third_copy_(peers_),
       gate_(node.environment.runtime, node.calls, *store_),
@@ -63,13 +61,22 @@ Replica::Replica(Node node, Calls& transfers, Disk disk, const ChainOptions& opt
       dissent_(peers_, quorum_read_, repair_),
       lone_damage_(*store_, peers_),
       manifests_(options.transit, std::move(disk.memory.hearing), disk.through),
-      histories_({node.environment, transfers, *store_, installer_.receiver().seal_files(), record_,
-                  manifests_},
-                 std::move(disk.pool), folder_, options.spool_bytes_max),
+      clock_({node.environment, *store_, peers_, manifests_}, through_path(folder_)),
+      histories_({node.environment, transfers, *store_, seal_files_, record_, manifests_},
+                 std::move(disk.pool)),
       forks_(histories_.forks()),
-      old_ends_(node.environment.runtime, *store_, record_, [this] { store_changed(); }),
+      eras_({node.environment.runtime, *store_, record_, peers_, dissent_, histories_},
+            [this] {
+              update_inlet();
+              store_changed();
+            }),
+      inlet_({node.environment, *store_, seal_files_, histories_}, folder_,
+             [this] { heed_peers(); }),
+      gateways_(self(), disk.memory.gateways, now()),
+      seal_wait_(*store_, seal_files_, inlet_),
       old_import_(node.environment, *store_, folder_ + "/spool/import", options.spool_bytes_max),
       diagnosis_(options.silence, now()),
+      memory_(node.environment, memory_path(folder_)),
       gated_since_(now()) {
   store_->on_change([this] { store_changed(); });
   store_->start();
@@ -85,16 +92,12 @@ Replica::~Replica() { node_.exchange.detach(store_->source()); }
 
 ReplicaState Replica::state() const {
   const Placement& placement = record_.placement;
-  if (dissent_.is_outvoted() || wrong_era()) return ReplicaState::diverged;
+  if (dissent_.is_outvoted() || eras_.wrong_era()) return ReplicaState::diverged;
   if (!placement.is_replica(self())) return ReplicaState::joining;
   if (placement.move && placement.move->stopped && placement.move->leaving == self()) {
     return ReplicaState::leaving;
   }
   return gate_.is_open() ? ReplicaState::open : ReplicaState::gated;
-}
-
-bool Replica::is_frozen() const {
-  return is_between_lineages() || !old_ends_.are_right() || old_ends_are_disputed();
 }
 
 // The replicas that it is to join, or has.
@@ -130,15 +133,13 @@ void Replica::adopt(SourceRecord record) {
   }
   if (record.breaks.size() != record_.breaks.size()) quorum_read_.start_over();
   record_ = std::move(record);
-  installer_.receiver().set_generation(record_.rulings);
-  follow_rulings();
-  clocks_.forget_all_but(peers());
+  if (clock_.follow(record_)) quorum_read_.start_over();
   histories_.heed_rulings();
   // Detaching ends a pull, which a stopped replica must not go on with.
   if (state() == ReplicaState::leaving) node_.exchange.detach(store_->source());
   node_.exchange.attach(*store_, peers_.holders());
   heed_peers();
-  start_next_lineage();
+  eras_.make_next_break();
 }
 
 void Replica::close_gate() {
@@ -154,10 +155,23 @@ void Replica::doubt_disk() {
   quorum_read_.advance();
 }
 
-void Replica::update_pause() {
-  if (is_stopped()) store_->set_resendable({});
-  installer_.receiver().divert(is_stopped() ? &histories_.sink() : nullptr);
-  installer_.receiver().pause(is_closed() || (record_.pending_break && !is_stopped()));
+Inlet::Mode Replica::inlet_mode() const {
+  const Eras::Phase phase = eras_.phase();
+  if (record_.awaited || phase >= Eras::Phase::ending || eras_.wrong_era() ||
+      state() == ReplicaState::leaving) {
+    return Inlet::Mode::closed;
+  }
+  return phase == Eras::Phase::following ? Inlet::Mode::open : Inlet::Mode::pool_only;
+}
+
+void Replica::update_inlet() {
+  if (eras_.is_stopped()) store_->set_resendable({});
+  inlet_.set_mode(inlet_mode());
+}
+
+// Reads stop at a gap in an earlier era, and then show nothing of the newest.
+Boundary Replica::newest_shown() const {
+  return store_->complete_through().era == store_->breaks().size() ? store_->applied() : Boundary{};
 }
 
 void Replica::store_changed() {
@@ -173,11 +187,10 @@ void Replica::store_changed() {
       heard && store_->contradicts(heard->lineage, heard->epochs, heard->head)) {
     manifests_.start_over(true);
   }
-  if (!is_between_lineages()) manifests_.applied(newest_shown(), wall_ns());
-  // Also while a further break is pending, since that one waits for open gates.
-  if (has_ruled_breaks()) old_ends_.look();
-  if (old_ends_.are_right()) gate_.advance();
-  vouch(gate_.take_through_ns(record_.placement.version, forked_));
+  if (!eras_.is_between_lineages()) manifests_.applied(newest_shown(), clock_.wall_ns());
+  eras_.check_old_ends();
+  if (eras_.old_ends().are_right()) gate_.advance();
+  vouch(gate_.take_through_ns(record_.placement.version, eras_.is_forked()));
   quorum_read_.advance();
 }
 
@@ -192,47 +205,66 @@ void Replica::tick(bool may_open, bool node_is_busy) {
   trail_.hear_peers_at(peers_.furthest_open(), now());
   store_changed();
   dissent_.tick(now());
-  lone_damage_.tick(now(), forked_);
+  lone_damage_.tick(now(), eras_.is_forked());
   heed_retention();
   tend_pool();
   heed_peers();
-  start_next_lineage();
-  if (node_.roster.queued_bytes(store_->source(), self()) > 0) {
-    installer_.receiver().expect_late_packets();
-  }
-  installer_.tick(manifests_.newest());
-  third_copy_.tick(now(), chain_report_, node_is_busy);
-  // A peer that is behind should get the plant's own files, and the disk has better things to do.
-  installer_.receiver().hold_compaction(node_is_busy || is_catching_up() || third_copy_.exists());
+  eras_.make_next_break();
+  const Supply supply = gateways_.supply(now());
+  third_copy_.tick(now(), chain_report_, supply.feeds_others, node_is_busy);
+  tend_files(supply, node_is_busy);
   mend();
-  heed_peers_time();
-  const Diagnosis::Facts facts = facts_for_diagnosis();
-  chain_report_ = diagnosis_.examine(facts);
-  chain_report_.successor = successor();
-  earlier_gap_.examine(*store_, manifests_.newest(), facts.peer_is_ahead || !is_open(), now(),
-                       chain_report_);
-  if (const std::optional<Alarm> alarm = histories_.left_out_alarm()) {
-    chain_report_.alarms.push_back({*alarm});
-  }
-  report_time();
+  clock_.heed_peers(diagnosis_.is_long_silent(manifests_, now()));
+  diagnose(supply);
   if (now() - remembered_at_ >= kRememberEvery) remember();
-  if (now() - through_remembered_at_ >= kRememberThroughEvery) remember_through();
+  clock_.remember();
 }
 
+void Replica::tend_files(const Supply& supply, bool node_is_busy) {
+  const std::optional<Manifest>& newest = manifests_.newest();
+  inlet_.tick();
+  window_.tick(newest, *store_);
+  seal_wait_.tick(now(), newest, supply);
+  if (newest)
+    seal_files_.limit_compaction_delay(kCompactionHeldCatchUpsMax * newest->budget.catch_up);
+  // A peer that is behind should get the plant's own files, and the disk has better things to do.
+  seal_files_.hold_compaction(node_is_busy || is_catching_up() || third_copy_.exists());
+}
+
+void Replica::tend_pool() {
+  std::map<NodeName, uint64_t> digests;
+  for (const NodeName& peer : peers_.holders()) {
+    // A hung disk would hold up a move for good, so it counts as a lost one.
+    if (node_.roster.is_stuck(peer)) continue;
+    if (const ReplicaReport* report = peers_.report_of(peer)) digests[peer] = report->pool_digest;
+  }
+  histories_.tick(inlet_.mode() == Inlet::Mode::closed, digests);
+  const std::optional<Manifest>& newest = manifests_.newest();
+  const bool is_heard =
+      newest && !eras_.is_stopped() && !diagnosis_.is_long_silent(manifests_, now());
+  store_->set_resendable(is_heard ? Range{newest->kept_after.position, newest->head.position}
+                                  : Range{});
+}
+
+void Replica::remember() {
+  remembered_at_ = now();
+  memory_.save({{forks_.fork()}, manifests_.memory(), gateways_.names()});
+}
+
+bool Replica::is_being_filled() const { return now() < inlet_.filled_at() + kFillingFor; }
+
 bool Replica::is_catching_up() const {
-  const SpanReceiver& receiver = installer_.receiver();
-  return receiver.wants().solving && !third_copy_.is_this() &&
-         (receiver.filling_after() || node_.exchange.pulling(store_->source()));
+  if (chain_report_.gaps.empty() || third_copy_.is_this()) return false;
+  const Supply supply = gateways_.supply(now());
+  return is_being_filled() || node_.exchange.pulling(store_->source()) ||
+         (chain_report_.state == ChainState::repairing && supply.filling_after);
 }
 
 void Replica::mend() {
-  // A stopped chain's queues do not move, and a ruling waits for the replicas to be level.
-  const bool stopped = forked_ || record_.pending_break;
+  // A ruling waits for the replicas to be level.
+  const bool stopped = eras_.is_forked() || record_.pending_break;
   if (third_copy_.gives_way() && !stopped) return node_.exchange.abandon(store_->source());
-  // What waits in a queue for this replica would cross the network twice.
-  const bool backlogged = !stopped && installer_.receiver().filling_after() &&
-                          node_.roster.queued_bytes(store_->source(), self()) > 0;
-  if (state() == ReplicaState::leaving || backlogged) return;
+  if (state() == ReplicaState::leaving) return;
   std::map<NodeName, PeerRepair::Peer> holdings;
   for (const NodeName& peer : peers_.holders()) {
     const ReplicaReport* report = peers_.report_of(peer);
@@ -246,19 +278,19 @@ void Replica::mend() {
     if (stopped) holdings[peer].holdings.held.clear();
   }
   const Duration while_filling = quorum_read_.is_awaited() ? kAwaitedPatience : kCatchUpPatience;
-  repair_.tick(holdings,
-               installer_.receiver().filling_after() && is_open() ? while_filling : kLivePatience);
+  repair_.tick(holdings, is_being_filled() && is_open() ? while_filling : kLivePatience);
 }
 
-// Whether the file is of this chain's history.
-bool Replica::hear(const Manifest& manifest, uint64_t file_bytes) {
-  const ForkWatch::Claim claim =
-      manifest.standing == Standing::no_quorum ? ForkWatch::Claim::rival : forks_.judge(manifest);
-  if (is_between_lineages()) return claim == ForkWatch::Claim::own;
+void Replica::hear(const HeardFile& file) {
+  const Manifest& manifest = file.manifest;
+  const ForkWatch::Claim claim = manifest.standing == Standing::no_quorum
+                                     ? ForkWatch::Claim::rival
+                                     : forks_.judge(manifest, file.waited);
+  if (eras_.is_between_lineages()) return;
   if (claim == ForkWatch::Claim::rival && manifest.standing != Standing::exported) {
     manifests_.overheard(manifest, now());
   }
-  if (claim != ForkWatch::Claim::own) return false;
+  if (claim != ForkWatch::Claim::own) return;
   // A plant that was resumed with its memory may close a seal of the same range, with other rows.
   const Position shared =
       manifest.seals.empty() ? Position{} : store_->last_end_among(landmarks_in(manifest));
@@ -266,49 +298,50 @@ bool Replica::hear(const Manifest& manifest, uint64_t file_bytes) {
     if (seal.range.last <= shared) store_->check_seal(seal.range, seal.row_checksum);
   }
   if (manifest.standing == Standing::leading) {
-    manifests_.heard(manifest, file_bytes, {now(), wall_ns()}, newest_shown());
+    manifests_.heard(manifest, file.file_bytes, {now(), clock_.wall_ns()}, newest_shown());
   }
-  return true;
 }
 
-void Replica::take(const LiveDelivery& delivery) {
-  if (delivery.waited) installer_.receiver().expect_late_packets();
-  const bool own = hear(delivery.manifest, delivery.file_bytes);
+void Replica::take(const HeardFile& file) {
+  if (file.waited) window_.expect_late_files();
+  hear(file);
+  if (manifests_.newest() && manifests_.newest()->session == file.manifest.session)
+    signed_with_ = file.signed_with;
   heed_peers();
-  if (own && !installer_.receiver().paused())
-    return installer_.receiver().take_live(delivery.packets);
-  if (!record_.awaited) histories_.keep_live(delivery.packets);
+  for (const auto& [of, bytes] : file.live_spans) inlet_.take_live(of, bytes);
 }
 
-void Replica::take(const Origin& origin, PacketRun packets, Callback<Status> done) {
-  if (installer_.receiver().paused()) {
-    return done(refused("{} is stopped, and takes no spans", store_->source()));
-  }
-  const std::optional<ForkWatch::Claim> claim = forks_.judge(origin, packets.labels);
-  if (!claim) return done(unavailable("the sender of these spans has not been heard yet"));
-  if (claim != ForkWatch::Claim::own) {
-    return histories_.keep(origin.epoch, std::move(packets), std::move(done));
-  }
-  last_origin_ = origin;
-  installer_.receiver().take(std::move(packets), std::move(done));
+void Replica::take(OldExport file, OldImport::Done done) {
+  if (eras_.is_between_lineages() || eras_.wrong_era())
+    return done(unavailable("{} is starting a new lineage", store_->source()));
+  old_import_.take(std::move(file), std::move(done));
 }
 
 // And acts on a fork, whoever found it.
 void Replica::heed_peers() {
   for (const NodeName& peer : peers_.holders()) {
-    if (const ReplicaReport* report = peers_.report_of(peer)) {
-      forks_.adopt(report->fork);
-      if (record_.placement.is_replica(peer) && report->state != ReplicaState::failed) {
-        clocks_.hear(peer, report->wall_ns, now() - node_.roster.silent_for(peer));
-      }
-      manifests_.suggest_offset(report->chain.clock_offset);
-      if (const std::optional<PlantClock>& clock = report->chain.plant_clock) {
-        manifests_.suggest_clock(*clock, now() - node_.roster.silent_for(peer));
-      }
-    }
+    if (const ReplicaReport* report = peers_.report_of(peer)) forks_.adopt(report->fork);
   }
-  if (std::exchange(forked_, forks_.fork().has_value()) != forks_.fork().has_value()) remember();
-  update_pause();
+  clock_.hear_clocks();
+  if (eras_.heed_fork()) remember();
+  update_inlet();
+}
+
+std::vector<std::string> Replica::wrong_folders() const {
+  // One that is only joining has shown nothing, and no read would ever find it out.
+  if (forks_.is_astray() && !record_.placement.is_replica(self())) return {folder_};
+  if (const std::optional<size_t> era = eras_.wrong_era()) {
+    return eras_.has_peer_with(*era) ? store_->folders_made_from(*era) : std::vector<std::string>();
+  }
+  // Peers that agree on the newest era may both be wrong about an earlier one.
+  if (dissent_.is_outvoted_for_good(now()) && !eras_.old_ends_are_disputed()) return {folder_};
+  return {};
+}
+
+bool Replica::must_reopen() const {
+  return lone_damage_.was_given_up() ||
+         (store_->breaks().size() < record_.breaks.size() &&
+          storage::has_inserted_breaks(store_->breaks(), facts_of(record_.breaks)));
 }
 
 void Replica::heed_retention() {
@@ -322,14 +355,15 @@ void Replica::heed_retention() {
   }
   control.heed(heard, record_.placement.replicas.size());
   const std::optional<Manifest>& manifest = manifests_.newest();
-  if (manifest && !forked_ && !is_between_lineages() && manifest->lineage == store_->lineage()) {
+  if (manifest && !eras_.is_forked() && !eras_.is_between_lineages() &&
+      manifest->lineage == store_->lineage()) {
     control.hear_plant_at(manifest->log_time);
   }
 }
 
 std::optional<Successor> Replica::successor() const {
   const std::optional<Manifest>& newest = manifests_.newest();
-  if (is_stopped() || chain_report_.state != ChainState::halted || !newest) {
+  if (eras_.is_stopped() || chain_report_.state != ChainState::halted || !newest) {
     return histories_.successor();
   }
   return successor_of_gap(*store_, *newest);

@@ -2,7 +2,6 @@
 // each applies what reaches it, and takes what it missed from the others.
 #pragma once
 
-#include "node/peer_clocks.h"
 #include "office/cluster/directory.h"
 #include "office/cluster/options.h"
 #include "office/cluster/roll_call.h"
@@ -10,17 +9,19 @@
 #include "office/intake/deliveries.h"
 #include "office/lineage/earlier_gap.h"
 #include "office/lineage/histories.h"
-#include "office/lineage/old_ends.h"
 #include "office/lineage/old_import.h"
+#include "office/replica/chain_clock.h"
 #include "office/replica/diagnosis.h"
 #include "office/replica/dissent.h"
+#include "office/replica/eras.h"
 #include "office/replica/gate.h"
-#include "office/replica/installer.h"
 #include "office/replica/lone_damage.h"
 #include "office/replica/peer_repair.h"
 #include "office/replica/quorum_read.h"
+#include "office/replica/seal_wait.h"
 #include "office/replica/third_copy.h"
 #include "office/replica/trail_watch.h"
+#include "office/replica/window.h"
 #include "store/office_store.h"
 #include "store/upkeep/retention_control.h"
 
@@ -29,9 +30,11 @@ namespace weir::office {
 // What a replica keeps on disk beside its store.
 struct ReplicaMemory {
   static constexpr std::string_view kMagic = "WEIROREP";
+  static constexpr size_t kPackedFields = 2;
 
   ForkMemory forks;
   ManifestMemory hearing;
+  std::vector<std::string> gateways;
 };
 
 // Lives on the loop, and may be destroyed at any time.
@@ -53,9 +56,9 @@ class Replica final : QuorumRead::Reader {
     ReplicaMemory memory;
     CompleteThrough::Saved through;
     Histories::Disk pool;
+    Window::Files window;
   };
 
-  static constexpr std::string_view kDiskLane = "office-disk";
   static std::string store_folder(const std::string& folder) { return folder + "/store"; }
   // Blocks, so it runs on kDiskLane.
   static Result<Disk> load(Environment environment, const std::string& source,
@@ -74,8 +77,10 @@ class Replica final : QuorumRead::Reader {
   // Whether it is filling a gap that a majority waits for.
   bool is_catching_up() const;
 
-  void take(const LiveDelivery& delivery);
-  void take(const Origin& origin, PacketRun packets, Callback<Status> done);
+  void take(const HeardFile& file);
+  void take(const NodeName& door, GatewayNote note) {
+    gateways_.hear(door, std::move(note), now());
+  }
   void take(OldExport file, OldImport::Done done);
   void read(Callback<Result<PinnedSource>> done, bool may_give_way) {
     quorum_read_.read(std::move(done), may_give_way);
@@ -107,9 +112,8 @@ class Replica final : QuorumRead::Reader {
   CompleteThrough::Saved complete_through() const { return manifests_.through().saved(); }
   Histories& histories() { return histories_; }
   OfficeStore& store() { return *store_; }
-  SpanReceiver& receiver() { return installer_.receiver(); }
-  // Of the last sealed packets that it took as its own history's.
-  const Origin& last_origin() const { return last_origin_; }
+  Inlet& inlet() { return inlet_; }
+  const Window& window() const { return window_; }
 
  private:
   static std::string memory_path(const std::string& folder) { return folder + "/replica"; }
@@ -121,21 +125,21 @@ class Replica final : QuorumRead::Reader {
   std::vector<NodeName> peers() const override { return peers_.replicas(); }
   Position position() const override { return store_->position(); }
   PinnedSource pin_own() const override { return {status(), store_->snapshot()}; }
-  SourceStatus status_at(const Boundary& last, int64_t through_ns) const override;
+  SourceStatus status_at(const Boundary& last, int64_t through_ns) const override {
+    return clock_.status_at(status(), last, through_ns);
+  }
   std::optional<int64_t> complete_through_ns() const override {
     return manifests_.complete_through_ns();
   }
   void vouch(std::optional<int64_t> through_ns) override { manifests_.through().vouch(through_ns); }
-  CompleteThrough::Caveat caveat() const override;
+  CompleteThrough::Caveat caveat() const override { return clock_.caveat(); }
   bool is_open() const override { return state() == ReplicaState::open; }
-  bool is_frozen() const override;
+  bool is_frozen() const override { return !eras_.can_be_read(); }
   RetentionControl& retention() const override { return store_->retention_control(); }
   DirectoryState directory_state() const override { return node_.roll_call.state(); }
   const NodeName& self() const override { return node_.environment.transport.self(); }
 
   Duration now() const { return node_.environment.runtime.now(); }
-  // By the median of the replicas' clocks.
-  int64_t wall_ns() const;
   ReplicaState state() const;
   Status check(const NodeName& from, const ChainRef& chain) const;
 
@@ -145,34 +149,21 @@ class Replica final : QuorumRead::Reader {
 
   void close_gate();
   void store_changed();
-  void update_pause();
-  bool has_ruled_breaks() const;
-  bool is_between_lineages() const;
-  void start_next_lineage();
-  bool is_stopped() const;
-  bool is_closed() const;
+  void update_inlet();
+  Inlet::Mode inlet_mode() const;
+  void tend_files(const Supply& supply, bool node_is_busy);
   void tend_pool();
   Boundary newest_shown() const;
-  std::optional<size_t> wrong_era() const;
-  std::vector<const ReplicaReport*> peers_with_these_breaks() const;
-  bool has_peer_with(size_t era) const;
-  bool old_ends_are_disputed() const;
-  std::optional<Alarm> lineage_alarm() const;
-  Diagnosis::Facts facts_for_diagnosis() const;
+  Diagnosis::Facts facts_for_diagnosis(const Supply& supply) const;
+  void diagnose(const Supply& supply);
+  bool is_being_filled() const;
   void mend();
-  bool hear(const Manifest& manifest, uint64_t file_bytes);
+  void hear(const HeardFile& file);
   void heed_peers();
   void heed_retention();
   std::optional<Successor> successor() const;
-  void follow_rulings();
-  void heed_peers_time();
-  void report_time();
   SourceStatus status() const;
-  std::optional<int64_t> given_ns() const;
   void remember();
-  void remember_through();
-  template <class State>
-  void save(std::string path, State state, std::string& saved);
   std::vector<Alarm> alarms() const;
   std::optional<EarlierFigures> earlier_read() const;
 
@@ -182,7 +173,8 @@ class Replica final : QuorumRead::Reader {
   SourceRecord record_;
   std::unique_ptr<OfficeStore> store_;
   ChainPeers peers_;
-  Installer installer_;
+  Window window_;
+  SealFiles seal_files_;
   PeerRepair repair_;
   ThirdCopy third_copy_;
   Gate gate_;
@@ -190,28 +182,24 @@ class Replica final : QuorumRead::Reader {
   TrailWatch trail_;
   Dissent dissent_;
   LoneDamage lone_damage_;
-  PeerClocks clocks_;
   ManifestTracker manifests_;
+  ChainClock clock_;
   Histories histories_;
   ForkWatch& forks_;
-  OldEnds old_ends_;
+  Eras eras_;
+  Inlet inlet_;
+  GatewayWatch gateways_;
+  SealWait seal_wait_;
   OldImport old_import_;
   Diagnosis diagnosis_;
   EarlierGapWatch earlier_gap_;
   ChainReport chain_report_;
 
-  Origin last_origin_;
+  SavedState<ReplicaMemory> memory_;
+  std::vector<KeyId> signed_with_;  // the newest file
   Position position_;
   Duration gated_since_;
-  bool starting_lineage_ = false;
-  bool forked_ = false;
   Duration remembered_at_{};
-  std::string remembered_;
-  Duration through_remembered_at_{};
-  std::string through_remembered_;
-  std::optional<WithheldTime> withheld_;
-  Duration time_shown_at_{};
-  Lifetime lifetime_;
 };
 
 }  // namespace weir::office

@@ -28,8 +28,8 @@ Alarm gate_alarm(const std::string& source, const NodeName& self, const Gate& ga
 
 std::vector<Alarm> Replica::alarms() const {
   std::vector<Alarm> alarms = store_->alarms();
-  std::ranges::copy(installer_.alarms(), std::back_inserter(alarms));
-  if (std::optional<Alarm> alarm = lineage_alarm()) alarms.push_back(*std::move(alarm));
+  std::ranges::copy(inlet_.alarms(), std::back_inserter(alarms));
+  if (std::optional<Alarm> alarm = eras_.alarm()) alarms.push_back(*std::move(alarm));
   const std::string& source = store_->source();
   if (state() != ReplicaState::gated || now() - gated_since_ < kGateAlarmAfter) return alarms;
   if (!gate_.silent_peers().empty()) alarms.push_back(gate_alarm(source, self(), gate_));
@@ -45,7 +45,7 @@ std::vector<Alarm> Replica::alarms() const {
   return alarms;
 }
 
-Diagnosis::Facts Replica::facts_for_diagnosis() const {
+Diagnosis::Facts Replica::facts_for_diagnosis(const Supply& supply) const {
   const std::string& source = store_->source();
   const auto is_ahead = [&](const NodeName& peer) {
     if (!node_.roster.is_open(peer, source)) return false;
@@ -66,15 +66,35 @@ Diagnosis::Facts Replica::facts_for_diagnosis() const {
   return {.store = *store_,
           .hearing = manifests_,
           .fork = forks_.fork(),
-          .missing_shards = installer_.receiver().missing_shards(),
-          .filling_after = installer_.receiver().filling_after(),
+          .supply = supply,
+          .gateways = gateways_,
           .now = now(),
-          .wall_ns = wall_ns(),
-          .queued_bytes = node_.roster.queued_bytes(source, self()),
-          .taken_bytes = installer_.receiver().taken_bytes(),
+          .wall_ns = clock_.wall_ns(),
+          .installed_bytes = inlet_.installed_bytes(),
+          .filled_at = inlet_.filled_at(),
+          .is_gap_offered = inlet_.is_gap_offered(),
           .peer_is_ahead = std::ranges::any_of(peers(), is_ahead),
           .copies_later = third_copy_.is_this(),
           .peers_halt = std::move(peers_halt)};
+}
+
+void Replica::diagnose(const Supply& supply) {
+  const Diagnosis::Facts facts = facts_for_diagnosis(supply);
+  chain_report_ = diagnosis_.examine(facts);
+  chain_report_.successor = successor();
+  earlier_gap_.examine(*store_, manifests_.newest(), facts.peer_is_ahead || !is_open(), now(),
+                       chain_report_);
+  if (const std::optional<Alarm> alarm = histories_.left_out_alarm()) {
+    chain_report_.alarms.push_back({*alarm});
+  }
+  clock_.report(status(), is_open(), chain_report_);
+}
+
+SourceStatus Replica::status() const {
+  ChainState state = eras_.is_forked() ? ChainState::forked : chain_report_.state;
+  // Not left to the next tick: reads turn to whichever replica still says "live".
+  if (diagnosis_.is_long_silent(manifests_, now())) state = std::max(state, ChainState::silent);
+  return clock_.status(state, chain_report_.newest);
 }
 
 void Replica::check_invariants() const {
@@ -85,7 +105,7 @@ void Replica::check_invariants() const {
   WEIR_CHECK(store_->floor().position <= store_->sealed().position &&
              store_->sealed().position <= applied);
   for (const Gap& gap : store_->gaps()) WEIR_CHECK(gap.after.position >= applied);
-  WEIR_CHECK(!forked_ || installer_.receiver().is_diverted());
+  WEIR_CHECK(!eras_.is_forked() || inlet_.mode() != Inlet::Mode::open);
 }
 
 std::optional<EarlierFigures> Replica::earlier_read() const {
@@ -102,13 +122,14 @@ ReplicaReport Replica::report() const {
                        .placement_version = record_.placement.version,
                        .position = store_->position(),
                        .hash = store_->hash_at_position(),
-                       .old_ends = old_ends_.hashes(),
+                       .old_ends = eras_.old_ends().hashes(),
                        .holdings = store_->holdings(),
                        .shared_damage = store_->shared_damage(),
-                       .wants = installer_.receiver().wants(),
+                       .window = window_.runs(),
+                       .is_catching_up = is_catching_up(),
                        .copies_later = third_copy_.is_this(),
                        .leans_on_peers = repair_.has_pulled_lately(),
-                       .at_rest = installer_.receiver().at_rest() && histories_.at_rest() &&
+                       .at_rest = inlet_.at_rest() && histories_.at_rest() &&
                                   !node_.exchange.pulling(store_->source()),
                        .passed_gate = gate_.is_open(),
                        .dissenters = dissent_.dissenters(),
@@ -117,22 +138,25 @@ ReplicaReport Replica::report() const {
                        .wall_ns = node_.environment.runtime.wall_ns(),
                        .retention = store_->retention_control().report(),
                        .alarms = alarms(),
-                       .given_ns = given_ns(),
+                       .given_ns = clock_.given_ns(),
                        .agreed = std::min(quorum_read_.agreed().position, store_->position()),
                        .earlier_read = earlier_read(),
                        .chain = chain_report_,
-                       .withheld = withheld_,
+                       .withheld = clock_.withheld(),
                        .hears_nothing = diagnosis_.is_long_silent(manifests_, now())};
   report.rows_per_second = stats.rows_per_second;
   report.copied_bytes_per_second = stats.copied_bytes_per_second;
   report.trails = trail_.trails(now());
+  report.sealed = inlet_.sealed(report.holdings);
+  report.signed_with = signed_with_;
+  if (manifests_.newest()) report.signed_through = manifests_.newest()->head.position;
   histories_.add_to(report);
   return report;
 }
 
 void Replica::report(Metrics& metrics) const {
   store_->report(metrics);
-  installer_.report(metrics);
+  inlet_.report(metrics);
 }
 
 }  // namespace weir::office

@@ -28,12 +28,14 @@ Status not_here(const std::string& source) {
 
 }  // namespace
 
-ReplicaSet::ReplicaSet(Replica::Node node, const OfficeOptions& options, const Directory& directory)
+ReplicaSet::ReplicaSet(Replica::Node node, DoorCalls& doors, const OfficeOptions& options,
+                       const Directory& directory)
     : node_(node),
       options_(options),
       directory_(directory),
       imports_(node.environment, "office-imports") {
   serve();
+  serve_doors(doors);
 }
 
 void ReplicaSet::serve() {
@@ -71,52 +73,41 @@ void ReplicaSet::serve() {
     if (replica == nullptr) return respond(not_here(chunk.source));
     replica->histories().answer(chunk, std::move(respond));
   });
-  node_.environment.transport.listen(kBulkChannel, std::bind_front(&ReplicaSet::take_bulk, this));
-  node_.environment.transport.listen(
-      kLiveChannel, [this](const NodeName&, const std::string& bytes) {
-        Result<LiveDelivery> delivery = tagged::decode<LiveDelivery>(bytes);
-        if (!delivery.ok()) return;
-        if (Replica* replica = find(delivery->origin.source)) replica->take(*delivery);
-      });
 }
 
-void ReplicaSet::take_bulk(const NodeName& from, std::string message) {
-  PacketRun packets{.buffer = share(std::move(message))};
-  ByteReader in(*packets.buffer);
-  BulkDelivery delivery;
-  tagged::read_head(in, delivery);
-  if (!in.ok()) return;
-  packets.labels = std::move(delivery.labels);
-  packets.bytes = in.rest();
-  if (from == node_.environment.transport.self()) packets.tags = delivery.tags;
-  auto answer = [&transport = node_.environment.transport, from,
-                 id = delivery.id](const Status& taken) {
-    BulkReceipt receipt{id};
-    if (!taken.ok()) receipt.refusal = message_of(taken);
-    receipt.no_room = absl::IsResourceExhausted(taken);
-    transport.send(from, kBulkReceiptChannel, tagged::encode(receipt));
-  };
-  Replica* replica = find(delivery.origin.source);
-  if (replica == nullptr) return answer(not_here(delivery.origin.source));
-  replica->take(delivery.origin, std::move(packets), std::move(answer));
+void ReplicaSet::serve_doors(DoorCalls& calls) {
+  node_.environment.transport.listen(kTidingsChannel,
+                                     std::bind_front(&ReplicaSet::take_tidings, this));
+  calls.questions.serve<SpanQuery>([this](const NodeName&, const SpanQuery& query, auto respond) {
+    Replica* replica = find(query.source);
+    if (replica == nullptr) return respond(not_here(query.source));
+    SpanQuery::Reply holdings;
+    for (const SpanQuestion& span : query.spans) holdings.push_back(replica->inlet().holding(span));
+    respond(std::move(holdings));
+  });
+  calls.pieces.serve<SpanPiece>([this](const NodeName& from, SpanPiece piece, auto respond) {
+    Replica* replica = find(piece.source);
+    if (replica == nullptr) return respond(not_here(piece.source));
+    if (from != node_.environment.transport.self()) piece.path.clear();
+    replica->inlet().take(std::move(piece), std::move(respond));
+  });
+  calls.pieces.serve<WindowPiece>([this](const NodeName& from, WindowPiece piece, auto respond) {
+    Replica* replica = find(piece.source);
+    if (replica == nullptr) return respond(not_here(piece.source));
+    if (from != node_.environment.transport.self()) piece.path.clear();
+    replica->window().read(std::move(piece), std::move(respond));
+  });
 }
 
-SolvedShards ReplicaSet::take_solved(const std::string& source) {
-  Replica* replica = find(source);
-  if (replica == nullptr) return {};
-  return {replica->last_origin(), replica->receiver().take_solved()};
-}
-
-void ReplicaSet::send_solved(const NodeName& to, BulkDelivery delivery) {
-  Replica* replica = find(delivery.origin.source);
-  std::vector<PacketLabel> labels = std::exchange(delivery.labels, {});
-  auto send = [&transport = node_.environment.transport, to,
-               delivery = std::move(delivery)](PacketRun packets) mutable {
-    delivery.labels = std::move(packets.labels);
-    transport.send_bulk(to, kBulkChannel, tagged::encode_head(delivery).append(packets.bytes));
-  };
-  if (replica == nullptr) return send({});
-  replica->receiver().read_solved(std::move(labels), std::move(send));
+void ReplicaSet::take_tidings(const NodeName& from, const std::string& message) {
+  Result<Tidings> tidings = tagged::decode<Tidings>(message);
+  if (!tidings.ok()) return;
+  for (GatewayNote& note : tidings->notes) {
+    if (Replica* replica = find(note.source)) replica->take(from, std::move(note));
+  }
+  for (const HeardFile& file : tidings->files) {
+    if (Replica* replica = find(file.source)) replica->take(file);
+  }
 }
 
 void ReplicaSet::send_old_export(const NodeName& to, const OldExport& file,
@@ -218,7 +209,7 @@ void ReplicaSet::open(const std::string& source, Slot& slot) {
                (has_waited && report != nullptr && report->state == ReplicaState::gated);
       });
   // A copy that was open before may still have writes on the replicas' lane.
-  const std::string lane = slot.closed_at ? std::string(Replica::kDiskLane)
+  const std::string lane = slot.closed_at ? std::string(kDiskLane)
                                           : fmt::format("office-open{}", opened_++ % kOpenLanes);
   node_.environment.runtime.offload(
       lane,
@@ -254,7 +245,7 @@ void ReplicaSet::remove_if_unneeded(const std::string& source, Slot& slot) {
   }
   slot.busy = true;
   node_.environment.runtime.offload(
-      Replica::kDiskLane,
+      kDiskLane,
       [&fs = node_.environment.fs, folder = folder_for(source)] { return fs.remove(folder); },
       [&slot](const Status& removed) { slot = {.removed = removed.ok()}; });
 }

@@ -1,30 +1,29 @@
 // The replicas on this node: opens and closes them as the placement says, and routes requests.
 #pragma once
 
-#include "office/intake/own_replicas.h"
 #include "office/replica/replica.h"
 #include "office/replica/stray_retentions.h"
 
 namespace weir::office {
 
-class ReplicaSet final : public OwnReplicas {
+class ReplicaSet {
  public:
   static std::string chains_folder(const std::string& data_folder) {
     return data_folder + "/chains";
   }
 
   // `directory` is the node's copy, which outlives this.
-  ReplicaSet(Replica::Node node, const OfficeOptions& options, const Directory& directory);
+  ReplicaSet(Replica::Node node, DoorCalls& doors, const OfficeOptions& options,
+             const Directory& directory);
 
   // Call it as soon as the directory has changed.
   void adopt();
   void tick(bool directory_is_current);
   void close_gates();
 
-  SolvedShards take_solved(const std::string& source) override;
-  void send_solved(const NodeName& to, BulkDelivery delivery) override;
+  // To the replica on any node.
   void send_old_export(const NodeName& to, const OldExport& file,
-                       Callback<Result<OldExport::Reply>> done) override;
+                       Callback<Result<OldExport::Reply>> done);
 
   // Null unless this node holds the chain and has opened its store.
   Replica* find(const std::string& source) const;
@@ -48,7 +47,8 @@ class ReplicaSet final : public OwnReplicas {
 
   static std::string read_failure(const Slot& slot);
   void serve();
-  void take_bulk(const NodeName& from, std::string message);
+  void serve_doors(DoorCalls& calls);
+  void take_tidings(const NodeName& from, const std::string& message);
   bool holds(const SourceRecord& record) const;
   void open(const std::string& source, Slot& slot);
   void remove_if_unneeded(const std::string& source, Slot& slot);

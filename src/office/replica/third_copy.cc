@@ -1,7 +1,5 @@
 #include "office/replica/third_copy.h"
 
-#include "office/cluster/backlogs.h"
-
 namespace weir::office {
 namespace {
 
@@ -13,9 +11,9 @@ constexpr int kCatchUpsWaitedMax = 3;
 
 }  // namespace
 
-void ThirdCopy::tick(Duration now, const ChainReport& own, bool node_is_busy) {
+void ThirdCopy::tick(Duration now, const ChainReport& own, bool is_passed_over, bool node_is_busy) {
   size_t current_peers = 0;
-  bool a_peer_solves = false;
+  bool a_peer_catches_up = false;
   exists_ = false;
   for (const NodeName& peer : peers_.replicas()) {
     const ReplicaReport* report = peers_.report_of(peer);
@@ -23,18 +21,16 @@ void ThirdCopy::tick(Duration now, const ChainReport& own, bool node_is_busy) {
     const bool sound =
         report->state == ReplicaState::open && peers_.roster.silent_for(peer) < kSilenceMax;
     current_peers += sound && report->chain.state == ChainState::live ? 1 : 0;
-    a_peer_solves |= report->wants.solving;
+    a_peer_catches_up |= report->is_catching_up;
     exists_ |= report->copies_later;
   }
-  const bool queued_last =
-      third_copy_of(peers_.source, peers_.placement, peers_.roster) == peers_.self;
-  const bool left_behind = current_peers >= peers_.placement.majority() && own.catch_up &&
-                           own.catch_up->missing >= kFarBehind;
-  since_ = queued_last || left_behind ? since_.value_or(now) : std::optional<Duration>();
+  const bool left_behind = (is_passed_over || current_peers >= peers_.placement.majority()) &&
+                           own.catch_up && own.catch_up->missing >= kFarBehind;
+  since_ = left_behind ? since_.value_or(now) : std::optional<Duration>();
   exists_ |= is_this();
   gives_way_ = since_ && own.budget &&
                (now - *since_) / kCatchUpsWaitedMax < own.budget->catch_up &&
-               (node_is_busy || a_peer_solves);
+               (node_is_busy || a_peer_catches_up);
 }
 
 }  // namespace weir::office

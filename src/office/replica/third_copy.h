@@ -1,6 +1,6 @@
 // Whether a replica is its chain's third copy: behind in a catch-up, while its peers make a
 // majority without it. It then copies nothing from them for as long as its node is needed for other
-// chains. Its packets are held back likewise, by the node that has them (cluster/backlogs.h).
+// chains, or they are still catching up.
 #pragma once
 
 #include "office/replica/chain_peers.h"
@@ -12,7 +12,8 @@ class ThirdCopy {
   explicit ThirdCopy(const ChainPeers& peers) : peers_(peers) {}
 
   // `own` is what this replica knows of its chain. A busy node has another chain catching up.
-  void tick(Duration now, const ChainReport& own, bool node_is_busy);
+  // `is_passed_over` is as Supply::feeds_others.
+  void tick(Duration now, const ChainReport& own, bool is_passed_over, bool node_is_busy);
 
   bool is_this() const { return since_.has_value(); }
   // Whether any of the chain's replicas is.

@@ -122,6 +122,13 @@ object replica_json(const ReplicaView& replica) {
           {"copy", copy_json(replica.copy)}};
 }
 
+object gateway_json(const GatewayReport& gateway) {
+  return {{"name", gateway.name},
+          {"silent_s", seconds(gateway.silent_for)},
+          {"diode_silent_s", seconds(gateway.diode_silent_for)},
+          {"waiting_bytes", gateway.waiting_bytes}};
+}
+
 object history_json(const std::deque<LagHistory::Step>& steps) {
   return {{"step_s", seconds(LagHistory::kStep)},
           {"lag_s", each(steps, [](const auto& step) { return seconds(step.lag); })},
@@ -150,7 +157,9 @@ object chain_json(const ChainView& chain) {
       {"gap_details", each(report.gaps, gap_json)},
       {"catch_up", catch_up_json(report.catch_up)},
       {"alarms", each(report.alarms, chain_alarm_json)},
+      {"at_fault", report.at_fault == Leg::none ? value() : value(name_of(report.at_fault))},
       {"link", link_json(report)},
+      {"gateways", each(report.gateways, gateway_json)},
       {"budget", budget_json(report.budget)},
       {"plant", plant_json(report)},
       {"lineage", chain.lineage != 0 ? value(fmt::format("{:016x}", chain.lineage)) : value()},

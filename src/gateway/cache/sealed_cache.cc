@@ -1,0 +1,263 @@
+#include "gateway/cache/sealed_cache.h"
+
+#include <ranges>
+
+#include "base/log.h"
+#include "base/tagged.h"
+
+namespace weir::gateway {
+namespace {
+
+constexpr char kNameMark = '+';
+constexpr size_t kKeysNamedMax = 3;  // so that a name stays within 255 bytes
+// Several times the spans of the longest window.
+constexpr size_t kUnsolvedMax = 100'000;
+
+Status sync_file(FileSystem& fs, const std::string& path) {
+  WEIR_ASSIGN(const auto file, fs.open(path, OpenMode::read));
+  return file->sync();
+}
+
+Status write_unsynced(FileSystem& fs, const std::string& path, std::string_view bytes) {
+  auto file = fs.open(path, OpenMode::replace);
+  if (absl::IsNotFound(file.status())) {
+    WEIR_TRY(fs.make_folder(folder_of(path)));
+    file = fs.open(path, OpenMode::replace);
+  }
+  const Status written = file.ok() ? (*file)->write(0, bytes) : file.status();
+  if (!written.ok()) fs.remove(path).IgnoreError();
+  return written;
+}
+
+}  // namespace
+
+SealedCache::SealedCache(Environment environment, std::string folder, Lane lane, Hooks hooks)
+    : environment_(environment),
+      folder_(std::move(folder)),
+      lane_(std::move(lane)),
+      hooks_(std::move(hooks)),
+      shelf_(std::make_shared<FolderShelf>(environment.fs, folder_ + "/spans")) {}
+
+void SealedCache::recover(Task done) {
+  environment_.runtime.offload(
+      lane_,
+      [&fs = environment_.fs, shelf = shelf_, folder = folder_ + "/proofs"] {
+        shelf->recover().IgnoreError();  // the solver tries again
+        return fs.list(folder).value_or(std::vector<std::string>{});
+      },
+      [this, done = std::move(done)](const std::vector<std::string>& files) mutable {
+        for (const std::string& file : files) {
+          const size_t mark = file.find(kNameMark);
+          const std::optional<SpanId> span = span_named(file.substr(0, mark));
+          const auto name = wire::decode<ProofName>(from_hex(file.substr(mark + 1)).value_or(""));
+          if (span && name.ok() && !spans_.contains(*span)) {
+            list_proof(*span, *name);
+          } else {
+            remove_file(folder_ + "/proofs/" + file);
+          }
+        }
+        look();
+        done();
+      });
+}
+
+std::string SealedCache::path_of(const SpanId& span, const ProofName& name) const {
+  return fmt::format("{}/proofs/{}{}{}", folder_, file_name_of(span), kNameMark,
+                     to_hex(wire::encode(name)));
+}
+
+std::string SealedCache::proof_path(const SpanId& span) const {
+  const Entry& entry = spans_.at(span);
+  return path_of(span, {entry.origin, entry.log_time, signers_[entry.signers]});
+}
+
+const SealedCache::Entry* SealedCache::find(const SpanId& span) const {
+  const auto found = spans_.find(span);
+  return found != spans_.end() && found->second.is_ready() ? &found->second : nullptr;
+}
+
+void SealedCache::changed(const SpanId& span) {
+  const Entry entry = spans_.at(span);
+  unsynced_.erase(span);
+  unsolved_.erase(span);
+  if (entry.has_proof && !entry.is_whole) unsolved_.insert(span);
+  if (entry.is_ready() && !entry.is_synced) unsynced_.insert(span);
+  if (entry.is_ready()) hooks_.ready(span);
+  if (!entry.has_proof && !entry.is_whole && !entry.is_writing) spans_.erase(span);
+}
+
+void SealedCache::look() {
+  for (const SpanId& span : shelf_->take_changes()) {
+    Entry& entry = spans_[span];
+    bytes_ -= entry.is_whole ? span.size_bytes : 0;
+    entry.is_whole = shelf_->has(span);
+    entry.is_synced = false;
+    bytes_ += entry.is_whole ? span.size_bytes : 0;
+    changed(span);
+  }
+}
+
+void SealedCache::list_proof(const SpanId& span, const ProofName& name) {
+  Entry& entry = spans_[span];
+  entry.signers = std::ranges::find(signers_, name.signers) - signers_.begin();
+  if (entry.signers == signers_.size()) signers_.push_back(name.signers);
+  entry.origin = name.origin;
+  entry.log_time = name.log_time;
+  entry.has_proof = true;
+  changed(span);
+}
+
+void SealedCache::note(const SpanProof& proof, Duration log_time, bool renews) {
+  ProofName name{proof.origin, log_time, {.by_packets = proof.is_by_packets()}};
+  for (const auto& [key, signature] : proof.signatures | std::views::take(kKeysNamedMax)) {
+    name.signers.keys.insert(key);
+  }
+  if (unsolved_.size() >= kUnsolvedMax) remove_proof(SpanId(*unsolved_.begin()));
+  Entry& entry = spans_[proof.span];
+  if (entry.is_writing) return;
+  if (entry.has_proof) {
+    const Signers& known = signers_[entry.signers];
+    const bool has_further_key = !std::ranges::includes(known.keys, name.signers.keys);
+    // A further key on a packet's label does not vouch for the packets that came before it.
+    const bool is_better = name.signers.by_packets ? known.by_packets && renews && !has_further_key
+                                                   : known.by_packets || renews || has_further_key;
+    if (!is_better) return;
+  }
+  entry.is_writing = true;
+  environment_.runtime.offload(
+      lane_,
+      [&fs = environment_.fs, path = path_of(proof.span, name), bytes = tagged::encode(proof),
+       replaces = entry.has_proof] {
+        return replaces ? publish_file(fs, path, bytes) : write_unsynced(fs, path, bytes);
+      },
+      [this, span = proof.span, name](const Status& written) {
+        Entry& entry = spans_.at(span);
+        entry.is_writing = false;
+        if (!written.ok()) return changed(span);
+        if (entry.has_proof && proof_path(span) != path_of(span, name)) {
+          remove_file(proof_path(span));
+        }
+        list_proof(span, name);
+      });
+}
+
+void SealedCache::remove_file(std::string path) {
+  environment_.runtime.on_lane(lane_, [&fs = environment_.fs, path = std::move(path)] {
+    fs.remove(path).IgnoreError();  // the next start finds it
+  });
+}
+
+void SealedCache::remove_proof(const SpanId& span) {
+  const auto found = spans_.find(span);
+  if (found == spans_.end()) return;
+  if (found->second.has_proof) remove_file(proof_path(span));
+  found->second.has_proof = found->second.is_synced = false;
+  changed(span);
+}
+
+void SealedCache::remove(const SpanId& span) {
+  const auto found = spans_.find(span);
+  if (found != spans_.end() && std::exchange(found->second.is_whole, false)) {
+    bytes_ -= span.size_bytes;
+    hooks_.unshelve(span);
+  }
+  remove_proof(span);
+}
+
+void SealedCache::retain_proofs(SpanFilter needed) {
+  std::vector<SpanId> stale;
+  std::ranges::copy_if(unsolved_, std::back_inserter(stale),
+                       [&](const SpanId& span) { return !needed(span); });
+  for (const SpanId& span : stale) remove_proof(span);
+}
+
+void SealedCache::read_proof(const SpanId& span, Callback<Result<SpanProof>> done) {
+  const std::string path = proof_path(span);
+  environment_.runtime.offload(
+      lane_,
+      [&fs = environment_.fs, path, span]() -> Result<SpanProof> {
+        WEIR_ASSIGN(const std::string bytes, read_file(fs, path));
+        Result<SpanProof> proof = tagged::decode<SpanProof>(bytes);
+        if (proof.ok() && proof->span == span) return proof;
+        return corrupt("{} is damaged", path);
+      },
+      [this, span, path, done = std::move(done)](Result<SpanProof> proof) mutable {
+        const bool is_lost = absl::IsDataLoss(proof.status()) || absl::IsNotFound(proof.status());
+        if (is_lost && find(span) != nullptr && proof_path(span) == path) remove_proof(span);
+        done(std::move(proof));
+      });
+}
+
+void SealedCache::check(const SpanProof& proof) {
+  environment_.runtime.offload(
+      Lane("cache-check", Priority::bulk),
+      [&fs = environment_.fs, path = shelf_->path_of(proof.span).value_or(""), proof]() -> Status {
+        WEIR_ASSIGN(const auto file, fs.open(path, OpenMode::read));
+        if (!proof.is_by_packets()) return proof.check_bytes(*file);
+        WEIR_ASSIGN(const SpanPtr span, Span::open(file));
+        return verify_bytes(*span);
+      },
+      [this, span = proof.span](const Status& checked) {
+        if (checked.ok() || absl::IsInternal(checked)) return;  // a failed read may pass
+        log::warning("dropping {}/spans/{}: {}", folder_, file_name_of(span), message_of(checked));
+        remove(span);
+      });
+}
+
+void SealedCache::sync(SpanFilter chosen) {
+  if (syncing_) return;
+  std::map<SpanId, std::string> proofs;
+  for (const SpanId& span : unsynced_) {
+    if (chosen(span)) proofs[span] = proof_path(span);
+  }
+  if (proofs.empty()) return;
+  syncing_ = true;
+  struct Outcome {
+    std::vector<SpanId> synced;
+    std::vector<SpanId> failed;  // what the disk has of these is unknown
+  };
+  environment_.runtime.offload(
+      Lane(lane_.name + "-sync", Priority::bulk),
+      [&fs = environment_.fs, shelf = shelf_, folder = folder_, proofs = std::move(proofs)] {
+        Outcome outcome;
+        for (const auto& [span, proof] : proofs) {
+          if (!sync_file(fs, shelf->path_of(span).value_or("")).ok()) {
+            outcome.failed.push_back(span);
+          } else if (sync_file(fs, proof).ok()) {
+            outcome.synced.push_back(span);
+          }
+        }
+        if (!fs.sync_folder(folder + "/spans").ok() || !fs.sync_folder(folder + "/proofs").ok()) {
+          outcome.synced.clear();
+        }
+        return outcome;
+      },
+      [this](const Outcome& outcome) {
+        syncing_ = false;
+        for (const SpanId& span : outcome.failed) remove(span);
+        for (const SpanId& span : outcome.synced) {
+          if (unsynced_.erase(span) > 0) spans_.at(span).is_synced = true;
+        }
+      });
+}
+
+void SealedCache::read_ends(const SpanId& span, Callback<std::set<Landmark>> done) {
+  environment_.runtime.offload(
+      lane_,
+      [&fs = environment_.fs,
+       path = shelf_->path_of(span).value_or("")]() -> Result<std::vector<Boundary>> {
+        WEIR_ASSIGN(const auto file, fs.open(path, OpenMode::read));
+        WEIR_ASSIGN(const SpanPtr opened, Span::open(file));
+        return opened->inner_boundaries();
+      },
+      [span, done = std::move(done)](const Result<std::vector<Boundary>>& inner) mutable {
+        std::set<Landmark> ends;
+        if (inner.ok()) {
+          ends.insert(span.last());
+          for (const Boundary& boundary : *inner) ends.insert(boundary.landmark());
+        }
+        done(std::move(ends));
+      });
+}
+
+}  // namespace weir::gateway

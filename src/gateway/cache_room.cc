@@ -1,0 +1,121 @@
+#include "gateway/cache_room.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace weir::gateway {
+namespace {
+
+// Of one chain, in one call.
+constexpr size_t kLooksMax = 1024;
+// What may wait for the replicas in an office node whose disk is nearly full.
+constexpr uint64_t kWaitingBytesOnAFullDisk = 256 << 20;
+
+// In the order in which they are dropped.
+enum class Worth : uint8_t {
+  delivered,     // only a restored office could want it
+  at_an_office,  // but another lacks it
+  cancelling,    // delivered, and it shortens a catch-up
+  at_no_office,
+  needed,  // the plant would send it again at once
+};
+
+Worth worth_of(const Chain& chain, const SpanId& span, bool has_gap) {
+  const bool is_in_window = span.range.last > chain.cancels_after();
+  if (chain.is_settled(span)) {
+    if (!is_in_window) return Worth::delivered;
+    return has_gap ? Worth::needed : Worth::cancelling;
+  }
+  if (is_in_window) return Worth::needed;
+  const auto has_it = [&](const Courier& one) { return one.stock() && one.is_settled(span); };
+  return std::ranges::any_of(chain.couriers(), has_it) ? Worth::at_an_office : Worth::at_no_office;
+}
+
+void drop(Chain& chain, const SpanId& span, Losses& losses) {
+  for (const Courier& courier : chain.couriers()) {
+    if (!courier.is_settled(span)) losses[courier.office().name] += span.size_bytes;
+  }
+  chain.cache().sealed.remove(span);
+}
+
+void expire(Chain& chain, Duration keep) {
+  std::vector<SpanId> expired;
+  for (const auto& [span, entry] : chain.cache().sealed.spans() | std::views::take(kLooksMax)) {
+    if (span.range.last > chain.cancels_after()) break;
+    if (!entry.is_whole) continue;
+    if (entry.has_proof && keep > 0s && chain.plant().log_time() - entry.log_time < keep) break;
+    if (chain.is_settled(span)) expired.push_back(span);
+  }
+  for (const SpanId& span : expired) chain.cache().sealed.remove(span);
+}
+
+// Gives the bytes that it has freed. The oldest go first, of whichever chain.
+uint64_t drop_oldest(Chains& chains, Worth worth, uint64_t bytes, Losses& losses) {
+  struct Victim {
+    Duration age;
+    Chain* chain;
+    SpanId span;
+  };
+  std::vector<Victim> victims;
+  for (auto& [source, chain] : chains) {
+    const bool has_gap = chain.has_gap();
+    Duration age = Duration::max();
+    uint64_t found = 0;
+    for (const auto& [span, entry] : chain.cache().sealed.spans()) {
+      if (found >= bytes) break;
+      if (!entry.is_whole || worth_of(chain, span, has_gap) != worth) continue;
+      age = std::min(age, chain.plant().log_time() - entry.log_time);
+      victims.push_back({age, &chain, span});
+      found += span.size_bytes;
+    }
+  }
+  std::ranges::stable_sort(victims, std::greater(), &Victim::age);
+  uint64_t freed = 0;
+  for (auto victim = victims.begin(); victim != victims.end() && freed < bytes; ++victim) {
+    if (worth == Worth::cancelling) victim->chain->note_short_of_room();
+    drop(*victim->chain, victim->span, losses);
+    freed += victim->span.size_bytes;
+  }
+  return freed;
+}
+
+// The replicas beside it take the oldest first, and the plant still repeats the newest.
+void drop_newest_waiting(Chain& chain, uint64_t waiting_bytes_max, Losses& losses) {
+  chain.want_through(Position{UINT64_MAX});
+  if (chain.couriers().front().waiting_bytes() < waiting_bytes_max) return;
+  std::vector<SpanId> excess;
+  uint64_t waiting = 0;
+  for (const auto& [span, entry] : chain.cache().sealed.spans()) {
+    if (!entry.is_whole || chain.is_settled(span)) continue;
+    if (waiting >= waiting_bytes_max) {
+      excess.push_back(span);
+    } else if (waiting += span.size_bytes; waiting >= waiting_bytes_max) {
+      chain.want_through(span.range.last);
+    }
+  }
+  for (const SpanId& span : excess) drop(chain, span, losses);
+}
+
+}  // namespace
+
+Losses make_room(Chains& chains, const EngineOptions& options, const DiskSpace& disk) {
+  Losses losses;
+  uint64_t cached = 0;
+  for (auto& [source, chain] : chains) {
+    expire(chain, options.keep);
+    cached += chain.cache().sealed.bytes() + chain.cache().live.disk_bytes();
+    if (!options.is_in_office()) continue;
+    const uint64_t disk_allows = is_nearly_full(disk) ? kWaitingBytesOnAFullDisk : UINT64_MAX;
+    drop_newest_waiting(chain, std::min(options.spool_bytes_max, disk_allows), losses);
+  }
+  uint64_t excess = std::max(cached - std::min(cached, options.cache_bytes_max),
+                             reserve_of(disk) - std::min(reserve_of(disk), disk.free_bytes));
+  for (const Worth worth :
+       {Worth::delivered, Worth::at_an_office, Worth::cancelling, Worth::at_no_office}) {
+    if (excess == 0 || (worth == Worth::at_no_office && options.is_in_office())) break;
+    excess -= std::min(excess, drop_oldest(chains, worth, excess, losses));
+  }
+  return losses;
+}
+
+}  // namespace weir::gateway

@@ -1,0 +1,331 @@
+#include "gateway/chain.h"
+
+#include <algorithm>
+
+namespace weir::gateway {
+namespace {
+
+constexpr uint64_t kTicksPerSecond = 5;
+constexpr uint64_t kLiveLanes = 4;
+// Longer than an office takes to confirm a live span.
+constexpr Duration kSaveLiveAfter = 2s;
+constexpr Duration kShortOfRoomFor = 10min;
+constexpr Duration kSolvingLapsesAfter = 10s;
+constexpr size_t kLiveProofsMax = 4096;
+
+Cache open_cache(Environment environment, const std::string& folder, const std::string& source,
+                 SealedCache::Hooks hooks) {
+  const Lane lane("cache-" + source);
+  return {{environment, folder, lane, std::move(hooks)},
+          {environment, folder + "/live", lane},
+          {environment, folder + "/heads", lane}};
+}
+
+// The file's own, or those that stand for its signed packets.
+std::vector<SpanProof> proofs_in(const Upload& upload, SpanKind kind) {
+  const FileHead& head = upload.head;
+  std::vector<SpanProof> proofs;
+  std::ranges::copy_if(head.proofs, std::back_inserter(proofs),
+                       [&](const SpanProof& proof) { return proof.span.kind == kind; });
+  if (upload.has_proofs()) return proofs;
+  for (const PacketLabel& label : head.manifest.packets) {
+    if (label.kind() != kind) continue;
+    for (const SpanId& span : spans_in(label)) {
+      proofs.push_back(SpanProof::by_packets(span, origin_of(head.manifest), head.key_id));
+    }
+  }
+  return proofs;
+}
+
+}  // namespace
+
+Chain::Chain(Environment environment, std::string source, const EngineOptions& options,
+             const std::vector<Destination>& offices)
+    : runtime_(environment.runtime),
+      source_(std::move(source)),
+      options_(options),
+      cache_(open_cache(environment, options.folder + "/" + source_, source_,
+                        {.ready =
+                             [this](const SpanId& span) {
+                               if (!is_open_) return;
+                               for (Courier& courier : couriers_) courier.hurry(span);
+                             },
+                         .unshelve = [this](const SpanId& span) { solver_.unshelve(span); }})),
+      solver_(environment, source_,
+              {options.folder + "/" + source_ + "/solver", options.spool_bytes_max,
+               options.solver_threads},
+              cache_.sealed.shelf(), [this] { cache_.sealed.look(); }),
+      fetcher_(environment, source_, options.folder + "/" + source_ + "/fetched", solver_),
+      started_at_(runtime_.now()),
+      ticks_(checksum(source_) % kTicksPerSecond) {
+  for (const Destination& office : offices)
+    couriers_.emplace_back(runtime_, source_, office, cache_);
+  cache_.heads.recover([] {});
+  cache_.live.recover([] {});
+  cache_.sealed.recover([this] { open(); });  // the three share a lane
+}
+
+void Chain::open() {
+  is_open_ = true;
+  for (const Courier& courier : couriers_) tell_progress(courier);
+  for (Task& task : std::exchange(once_open_, {})) task();
+}
+
+bool Chain::is_settled(const SpanId& span) const {
+  return std::ranges::all_of(couriers_, [&](const Courier& one) { return one.is_settled(span); });
+}
+
+bool Chain::has_gap() const {
+  const Range due = plant_.due(runtime_.now());
+  return due.after < due.last && std::ranges::any_of(
+                                     couriers_,
+                                     [&](const Courier& courier) {
+                                       return courier.stock() != nullptr &&
+                                              !courier.stock()->rows.covers(due);
+                                     });
+}
+
+DemandPtr Chain::demand() const {
+  std::vector<Runs> sealed;
+  std::vector<Runs> rows;
+  for (const Courier& courier : couriers_) {
+    const Stock* stock = courier.stock();
+    if (stock == nullptr) continue;
+    sealed.push_back(stock->by_hash ? Runs{} : stock->sealed);
+    rows.push_back(stock->rows);
+  }
+  Demand demand{.window_after = plant_.window_after(),
+                .fills_after = plant_.window_after(),
+                .wanted_through = wanted_through_};
+  if (!sealed.empty()) {
+    demand.stored = Runs::in_at_least(sealed.size(), sealed);
+    Position after;
+    for (const Range& run : Runs::in_at_least(rows.size(), rows).runs) {
+      if (after < run.after) demand.gaps.push_back({after, run.after});
+      after = run.last;
+    }
+    if (after < plant_.head()) demand.gaps.push_back({after, plant_.head()});
+  }
+  if (!has_gap()) {
+    if (options_.is_in_office()) demand.fills_after = std::max(demand.fills_after, solves_after_);
+    if (runtime_.now() < short_of_room_until_) demand.fills_after = Position{UINT64_MAX};
+  }
+  return std::make_shared<const Demand>(std::move(demand));
+}
+
+void Chain::note_short_of_room() { short_of_room_until_ = runtime_.now() + kShortOfRoomFor; }
+
+bool Chain::is_idle() const {
+  return !solved_at_ || runtime_.now() - *solved_at_ > kSolvingLapsesAfter;
+}
+
+Position Chain::cancels_after() const {
+  Position window_after = plant_.window_after();
+  // Another node may be solving the chain now, and the replicas know how far the window has moved.
+  if (const Stock* stock = couriers_.front().stock();
+      options_.is_in_office() && is_idle() && stock != nullptr && !stock->window.runs.empty()) {
+    window_after = std::max(window_after, stock->window.runs.front().after);
+  }
+  return std::min(window_after, solving().solver.cancels_after.value_or(window_after));
+}
+
+std::optional<Duration> Chain::silent_for() const {
+  if (!heard_at_) return std::nullopt;
+  return runtime_.now() - *heard_at_;
+}
+
+bool Chain::wants_live(const PacketLabel& label) const {
+  if (label.kind() != SpanKind::live) return false;
+  const SpanId span = id_of(label.terms.front().span);
+  return !cache_.live.spans().contains(span) && !is_settled(span);
+}
+
+PacketFilter Chain::useful_packets() const {
+  return [this, wants = demand(), has_gap = has_gap()](const PacketLabel& label) {
+    if (label.kind() == SpanKind::live) return wants_live(label);
+    return has_gap || std::ranges::any_of(spans_in(label),
+                                          [&](const SpanId& span) { return wants->lacks(span); });
+  };
+}
+
+void Chain::take_live(const UploadPtr& upload, PacketFilter chosen, Task done) {
+  if (!is_open_) {
+    once_open_.emplace_back([=, this, done = std::move(done)]() mutable {
+      take_live(upload, std::move(chosen), std::move(done));
+    });
+    return;
+  }
+  if (!upload->patient()) heard_at_ = runtime_.now();
+  plant_.hear(upload->head.manifest, runtime_.now());
+  std::set<const PacketLabel*> wanted;
+  for (const PacketLabel& label : upload->head.manifest.packets) {
+    if (wants_live(label) && chosen(label)) wanted.insert(&label);
+  }
+  if (wanted.empty()) {
+    pass_on(*upload, {});
+    return done();
+  }
+  runtime_.offload(
+      upload->patient() ? Lane("live-pile", Priority::bulk)
+                        : Lane(fmt::format("live-in-{}", checksum(source_) % kLiveLanes)),
+      [upload, wanted = std::move(wanted)] {
+        return upload->unpack([&](const PacketLabel& label) { return wanted.contains(&label); });
+      },
+      [this, upload, done = std::move(done)](const Unpacked& unpacked) mutable {
+        upload->note_faults(unpacked);
+        pass_on(*upload, unpacked.packets);
+        done();
+      });
+}
+
+void Chain::pass_on(const Upload& upload, const std::vector<Packet>& packets) {
+  if (!packets.empty()) {
+    for (SpanProof& proof : proofs_in(upload, SpanKind::live)) {
+      if (live_proofs_.size() >= kLiveProofsMax) live_proofs_.erase(live_proofs_.begin());
+      const SpanId span = proof.span;
+      live_proofs_[span] = std::move(proof);
+    }
+  }
+  const std::vector<LiveCache::Entry> spans = assemble(packets);
+  for (Courier& courier : couriers_) courier.hear(upload, spans);
+  cache_.heads.note(upload);
+}
+
+std::vector<LiveCache::Entry> Chain::assemble(const std::vector<Packet>& packets) {
+  std::vector<LiveCache::Entry> spans;
+  for (const Packet& packet : packets) {
+    if (!wants_live(packet.label)) continue;
+    live_bytes_ += packet.bytes->size();
+    const Term& piece = packet.label.terms.front();
+    const SharedBytes whole =
+        packet.label.is_whole_span() ? packet.bytes : pieces_.add(piece, *packet.bytes);
+    const auto proof = live_proofs_.find(id_of(piece.span));
+    if (!whole || proof == live_proofs_.end()) continue;
+    spans.push_back({std::move(live_proofs_.extract(proof).mapped()), whole});
+    cache_.live.add(spans.back().proof, whole);
+  }
+  return spans;
+}
+
+void Chain::note_proof(const SpanProof& proof, const Demand& demand) {
+  const SpanId& span = proof.span;
+  const SealedCache::Entry* entry = cache_.sealed.find(span);
+  const bool renews = entry != nullptr && entry->origin != proof.origin &&
+                      std::ranges::any_of(couriers_, [&](const Courier& courier) {
+                        return courier.wants_newer_proof(span);
+                      });
+  if (demand.needs(span) || cache_.sealed.spans().contains(span)) {
+    cache_.sealed.note(proof, plant_.log_time(), renews);
+  }
+}
+
+void Chain::take_sealed(const UploadPtr& upload, Callback<Status> done) {
+  if (is_idle()) solves_after_ = plant_.head();
+  solved_at_ = runtime_.now();
+  const std::vector<PacketLabel>& packets = upload->head.manifest.packets;
+  if (std::ranges::count(packets, SpanKind::sealed, &PacketLabel::kind) == 0) return done(ok());
+  const DemandPtr wants = demand();
+  for (const SpanProof& proof : proofs_in(*upload, SpanKind::sealed)) note_proof(proof, *wants);
+  solver_.take(upload, wants, [this, done = std::move(done)](const Status& kept) mutable {
+    // The bound is the same on every node.
+    if (!kept.ok() && !absl::IsOutOfRange(kept))
+      failing_until_ = runtime_.now() + kSolvingLapsesAfter;
+    done(kept);
+  });
+}
+
+void Chain::take_verified(std::vector<Packet> packets, const SpanOrigin& origin, KeyId key,
+                          Callback<Status> done) {
+  if (!is_open_) return done(unavailable("the cache of {} is not open yet", source_));
+  for (const Packet& packet : packets) {
+    for (const SpanId& span : spans_in(packet.label)) {
+      const SpanProof proof = SpanProof::by_packets(span, origin, key);
+      span.kind == SpanKind::live ? void(live_proofs_[span] = proof) : note_proof(proof, {});
+    }
+  }
+  assemble(packets);
+  std::erase_if(packets, [](const Packet& one) { return one.label.kind() == SpanKind::live; });
+  solver_.take(std::move(packets), [this, done = std::move(done)](const Status& kept) mutable {
+    kept.ok() ? cache_.live.save(std::move(done)) : done(kept);
+  });
+}
+
+void Chain::tick() {
+  if (!is_open_) return;
+  const bool begins_a_second = ++ticks_ % kTicksPerSecond == 0;
+  const bool is_catching_up = has_gap();
+  bool is_holding = false;
+  for (Courier& courier : couriers_) {
+    if (begins_a_second || is_catching_up) tell_progress(courier);
+    courier.tick();
+    is_holding |= courier.stock() != nullptr && !courier.is_open();
+  }
+  if (is_catching_up && solving().solver.unsolved_bytes > 0) fetcher_.fetch(couriers_);
+  drop_live_spans();
+  cache_.live.save_after(is_holding && begins_a_second ? 0s : kSaveLiveAfter);
+  if (!begins_a_second) return;
+  tidy();
+  const auto has_waiting = [](const Courier& courier) { return courier.waiting_bytes() > 0; };
+  if (is_holding || std::ranges::any_of(couriers_, has_waiting)) cache_.heads.save();
+}
+
+void Chain::tidy() {
+  const DemandPtr wants = demand();
+  // Until a file has come, nothing says what the plant will send again.
+  solver_.tidy(solved_at_ ? wants : std::make_shared<Demand>(Demand{.stored = wants->stored}));
+  if (solved_at_)
+    cache_.sealed.retain_proofs([&](const SpanId& span) { return wants->needs(span); });
+  // In an office node, the replicas sync what they take within a moment.
+  cache_.sealed.sync(
+      [&](const SpanId& span) { return !options_.is_in_office() || !is_settled(span); });
+  std::erase_if(live_proofs_, [&](const auto& proof) {
+    return is_settled(proof.first) || cache_.live.spans().contains(proof.first);
+  });
+  pieces_.retain([&](Range range) { return !is_settled({.range = range}); });
+}
+
+// A live span has served once every office has it, or once its sealed span is on the disk.
+void Chain::drop_live_spans() {
+  std::vector<SpanId> settled;
+  std::map<SpanId, std::vector<SpanId>> by_sealed;
+  const auto& sealed = cache_.sealed.spans();
+  for (const auto& [span, entry] : cache_.live.spans()) {
+    if (is_settled(span)) {
+      settled.push_back(span);
+      continue;
+    }
+    auto around = sealed.lower_bound({.range = {span.range.last, {}}});
+    if (entry.is_compared || !entry.place || around == sealed.begin()) continue;
+    if (--around; around->second.is_synced && around->first.range.covers(span.range)) {
+      by_sealed[around->first].push_back(span);
+    }
+  }
+  for (const SpanId& span : settled) cache_.live.remove(span);
+  for (auto& [around, spans] : by_sealed) drop_live_spans_in(around, std::move(spans));
+}
+
+// A rival history has other spans at the same positions, so the hashes decide.
+void Chain::drop_live_spans_in(const SpanId& sealed, std::vector<SpanId> spans) {
+  for (const SpanId& span : spans) cache_.live.note_compared(span);
+  cache_.sealed.read_ends(sealed, [this, spans = std::move(spans)](const std::set<Landmark>& ends) {
+    for (const SpanId& span : spans) {
+      if (ends.contains(span.last())) cache_.live.remove(span);
+    }
+  });
+}
+
+void Chain::tell_progress(const Courier& courier) const {
+  // An office node that once took a file of the chain is not its gateway for ever.
+  if (options_.is_in_office() && is_idle() && courier.waiting_bytes() == 0) return;
+  if (courier.stock() == nullptr) return;
+  courier.office().door.note(
+      source_, {.gateway = options_.name,
+                .diode_silent_for = silent_for(),
+                .running_for = runtime_.now() - started_at_,
+                .filling_after = nearer(solving().filling_after, courier.waiting_after()),
+                .missing_bytes = solving().missing_bytes,
+                .taken_bytes = solving().taken_bytes,
+                .waiting_bytes = courier.waiting_bytes()});
+}
+
+}  // namespace weir::gateway

@@ -1,0 +1,166 @@
+#include "gateway/engine.h"
+
+#include "base/name.h"
+
+namespace weir::gateway {
+namespace {
+
+constexpr Duration kTickEvery = 200ms;
+constexpr Duration kDiskEvery = 1s;
+constexpr Duration kDroppedShownFor = 1min;
+// A full cache drops one span at a time, and a plant seals about once a minute.
+constexpr Duration kOverflowShownFor = 10min;
+// Of files that have been accepted, and that a solver has yet to take. Beyond it, a file is
+// accepted only after that.
+constexpr uint64_t kUnsolvedBytesMax = 256 << 20;
+
+}  // namespace
+
+Engine::Engine(Environment environment, EngineOptions options, std::vector<Destination> offices)
+    : environment_(environment), options_(std::move(options)), offices_(std::move(offices)) {}
+
+void Engine::start() {
+  environment_.runtime.offload(
+      "cache-room",
+      [&fs = environment_.fs, folder = options_.folder] {
+        return fs.list(folder).value_or(std::vector<std::string>{});
+      },
+      [this](const std::vector<std::string>& sources) {
+        for (const std::string& source : sources) {
+          if (check_name(source).ok()) chain(source);
+        }
+        look_at_disk();
+      });
+  tick();
+}
+
+Chain& Engine::chain(const std::string& source) {
+  return chains_.try_emplace(source, environment_, source, options_, offices_).first->second;
+}
+
+void Engine::take(const UploadPtr& upload, Callback<Status> done) {
+  Chain& own = chain(upload->head.source);
+  if (upload->patient()) return take_patiently(own, upload, std::move(done));
+  const auto all = [](const PacketLabel&) { return true; };
+  own.take_live(upload, all, [this, &own, upload, done = std::move(done)]() mutable {
+    unsolved_bytes_ += upload->size;
+    if (unsolved_bytes_ <= kUnsolvedBytesMax) upload->accept(upload->receipt());
+    own.take_sealed(upload, [this, upload, done = std::move(done)](const Status&) mutable {
+      unsolved_bytes_ -= upload->size;
+      done(ok());
+    });
+  });
+}
+
+void Engine::take_patiently(Chain& chain, const UploadPtr& upload, Callback<Status> done) {
+  auto finish = [this, done = std::move(done)](const Status& kept) mutable {
+    if (!absl::IsOutOfRange(kept))
+      return done(kept.ok() ? kept : unavailable("{}", message_of(kept)));
+    done(unavailable("the spans that wait on {} have reached {}.spool_max",
+                     environment_.transport.self(), options_.section()));
+  };
+  // It is better off where it is. An export may be what lets the others in.
+  if (options_.is_in_office() && !upload->is_export() &&
+      chain.couriers().front().waiting_bytes() >= options_.spool_bytes_max / 2) {
+    return finish(too_large(""));
+  }
+  const auto all = [](const PacketLabel&) { return true; };
+  chain.take_live(upload, all, [&chain, upload, finish = std::move(finish)]() mutable {
+    chain.take_sealed(upload, [&chain, finish = std::move(finish)](const Status& kept) mutable {
+      kept.ok() ? chain.cache().live.save(std::move(finish)) : finish(kept);
+    });
+  });
+}
+
+void Engine::tick() {
+  environment_.runtime.after(kTickEvery, [this] { tick(); });
+  uint64_t dropped = 0;
+  for (auto& [source, chain] : chains_) {
+    chain.tick();
+    dropped += chain.dropped_bytes();
+  }
+  if (dropped > dropped_.bytes) dropped_ = {dropped, environment_.runtime.now()};
+}
+
+void Engine::look_at_disk() {
+  const auto again = [this] { environment_.runtime.after(kDiskEvery, [this] { look_at_disk(); }); };
+  if (chains_.empty()) return again();
+  environment_.runtime.offload(
+      "cache-room", [&fs = environment_.fs, folder = options_.folder] { return fs.space(folder); },
+      [this, again](const Result<DiskSpace>& disk) {
+        disk_ = disk.value_or(DiskSpace{});
+        for (const auto& [office, bytes] : make_room(chains_, options_, disk_)) {
+          overflow_[office] = {overflow_[office].bytes + bytes, environment_.runtime.now()};
+        }
+        again();
+      });
+}
+
+bool Engine::is_recent(const Loss& loss, Duration length) const {
+  return loss.bytes > 0 && environment_.runtime.now() - loss.at < length;
+}
+
+std::vector<Alarm> Engine::alarms() const {
+  const NodeName& self = environment_.transport.self();
+  std::vector<Alarm> alarms;
+  bool drops = is_recent(dropped_, kDroppedShownFor);
+  for (const auto& [office, loss] : overflow_) {
+    if (options_.is_in_office()) {
+      drops |= is_recent(loss, kDroppedShownFor);
+    } else if (is_recent(loss, kOverflowShownFor)) {
+      alarms.push_back(
+          {"cache_full",
+           fmt::format("{} has no room, and has dropped {:.1f} MB that the office {} lacks", self,
+                       static_cast<double>(loss.bytes) / 1e6, office),
+           "Bring that office back, and give the gateway more disk or raise gateway.cache_max. "
+           "The office will show a resend code for what it has missed."});
+    }
+  }
+  if (drops) {
+    alarms.push_back(
+        {"packets_dropped", fmt::format("{} has no room for packets that are needed", self),
+         fmt::format("Free some disk, or raise {}.spool_max. The plant's repeats bring them again.",
+                     options_.section())});
+  }
+  return alarms;
+}
+
+void Engine::report(Metrics& metrics) const {
+  for (const auto& [source, chain] : chains_) {
+    const Metrics::Labels labels{{"source", source}};
+    const SolverStats& solver = chain.solving().solver;
+    const auto gauge = [&](const char* name, const char* help, uint64_t value) {
+      metrics.gauge(name, help, static_cast<double>(value), labels);
+    };
+    const auto counter = [&](const char* name, const char* help, uint64_t value) {
+      metrics.counter(name, help, static_cast<double>(value), labels);
+    };
+    gauge("weir_gateway_cache_bytes", "Finished spans on this node's disk.",
+          chain.cache().sealed.bytes() + chain.cache().live.disk_bytes());
+    gauge("weir_gateway_unfinished_bytes", "Parts of spans that are not whole yet.",
+          solver.partial_bytes);
+    gauge("weir_gateway_unsolved_bytes", "Packets that wait for others.", solver.unsolved_bytes);
+    counter("weir_gateway_wanted_bytes_total", "Bytes of the packets that were no repeats.",
+            chain.wanted_bytes());
+    counter("weir_gateway_solved_late_total", "Packets that had to wait for others.",
+            solver.solved_late);
+    counter("weir_gateway_rebuilt_shards_total", "Lost shards that were made from others.",
+            solver.rebuilt_shards);
+    counter("weir_gateway_dropped_bytes_total", "Wanted packets that found no room.",
+            chain.dropped_bytes());
+    for (const Courier& courier : chain.couriers()) {
+      metrics.gauge("weir_gateway_waiting_bytes", "Finished spans that an office lacks.",
+                    static_cast<double>(courier.waiting_bytes()),
+                    {{"source", source}, {"office", courier.office().name}});
+    }
+  }
+  for (const Destination& office : offices_) {
+    const auto loss = overflow_.find(office.name);
+    metrics.counter("weir_gateway_overflow_bytes_total",
+                    "Finished spans that were dropped before an office had them.",
+                    loss == overflow_.end() ? 0 : static_cast<double>(loss->second.bytes),
+                    {{"office", office.name}});
+  }
+}
+
+}  // namespace weir::gateway

@@ -1,0 +1,52 @@
+// The heart of a gateway (docs/internals/gateway.md). It solves the verified files of any number of
+// chains, keeps the finished spans, and gives each office what it lacks. `weir gateway` runs one,
+// and so does each office node. Lives on the loop.
+#pragma once
+
+#include "base/metrics.h"
+#include "gateway/cache_room.h"
+
+namespace weir::gateway {
+
+class Engine {
+ public:
+  Engine(Environment environment, EngineOptions options, std::vector<Destination> offices);
+
+  // Opens the chains that an earlier process has left.
+  void start();
+
+  // The file's head must have been verified. It is accepted as soon as the next may come, and
+  // `done` runs once it is no longer needed. Only a patient file can fail, with `unavailable`.
+  void take(const UploadPtr& upload, Callback<Status> done);
+
+  // Opens it if need be.
+  Chain& chain(const std::string& source);
+  const Chains& chains() const { return chains_; }
+  const EngineOptions& options() const { return options_; }
+  const DiskSpace& disk() const { return disk_; }
+  std::vector<Alarm> alarms() const;
+  void report(Metrics& metrics) const;
+
+ private:
+  // A running total, and when it last rose.
+  struct Loss {
+    uint64_t bytes = 0;
+    Duration at{};
+  };
+
+  void tick();
+  void look_at_disk();
+  void take_patiently(Chain& chain, const UploadPtr& upload, Callback<Status> done);
+  bool is_recent(const Loss& loss, Duration length) const;
+
+  Environment environment_;
+  EngineOptions options_;
+  std::vector<Destination> offices_;
+  Chains chains_;
+  DiskSpace disk_;
+  uint64_t unsolved_bytes_ = 0;           // of files that have been accepted
+  Loss dropped_;                          // packets
+  std::map<std::string, Loss> overflow_;  // spans, by the office that lacked them
+};
+
+}  // namespace weir::gateway

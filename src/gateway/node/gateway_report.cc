@@ -1,0 +1,138 @@
+// What a gateway tells its operator of itself.
+#include "gateway/node/gateway.h"
+
+namespace weir::gateway {
+namespace {
+
+GatewayStatus::Delivery delivery_of(const RemoteDoor& door, const std::string& source) {
+  const Stock* stock = door.stock(source);
+  const std::optional<size_t> node = door.view().node_of(source);
+  return {stock != nullptr ? stock->refusal : "the source is not enrolled",
+          node ? door.line().nodes()[*node] : ""};
+}
+
+GatewayStatus::Office office_of(const RemoteDoor& door) {
+  GatewayStatus::Office office{door.view().unreached_for(), "", door.line().sent_bytes()};
+  if (door.view().is_reached()) return office;
+  office.fault = "no node has answered yet";
+  for (size_t node = door.line().nodes().size(); node-- > 0;) {
+    if (!door.view().fault_of(node).ok()) office.fault = message_of(door.view().fault_of(node));
+  }
+  return office;
+}
+
+GatewayStatus::Chain status_of(const Chain& chain) {
+  const SolverStats& solver = chain.solving().solver;
+  GatewayStatus::Chain status{
+      .silent_for = chain.silent_for(),
+      .newest = chain.plant().head(),
+      .cache_bytes = chain.cache().sealed.bytes() + chain.cache().live.disk_bytes(),
+      .solving_bytes = solver.partial_bytes + solver.unsolved_bytes};
+  for (const auto& [span, entry] : chain.cache().sealed.spans()) {
+    if (!entry.is_ready()) continue;
+    status.cache_reach = std::max<Duration>(chain.plant().log_time() - entry.log_time, 0s);
+    break;
+  }
+  return status;
+}
+
+}  // namespace
+
+GatewayStatus Gateway::status() const {
+  GatewayStatus status{.files = reception_.files(),
+                       .received_bytes = reception_.received_bytes(),
+                       .disk = engine_.disk()};
+  for (const auto& [office, door] : doors_) status.offices[office] = office_of(door);
+  const auto add_waiting = [&](const std::string& source, const std::string& office,
+                               uint64_t bytes) {
+    auto& offices = status.chains[source].offices;
+    offices.try_emplace(office, delivery_of(doors_.at(office), source));
+    offices[office].waiting_bytes += bytes;
+  };
+  for (const auto& [source, chain] : engine_.chains()) {
+    status.chains[source] = status_of(chain);
+    for (const Courier& courier : chain.couriers()) {
+      if (courier.stock()) add_waiting(source, courier.office().name, courier.waiting_bytes());
+    }
+  }
+  for (const auto& [names, courier] : packet_couriers_) {
+    add_waiting(names.first, names.second, courier.queue().files().bytes());
+    GatewayStatus::Chain& chain = status.chains[names.first];
+    const std::optional<Duration> silent_for = courier.silent_for();
+    if (!silent_for || silent_for > chain.silent_for.value_or(Duration::max())) continue;
+    chain.silent_for = silent_for;
+    chain.passes_packets = true;
+  }
+  return status;
+}
+
+std::vector<Alarm> Gateway::own_alarms() const {
+  std::vector<Alarm> alarms = engine_.alarms();
+  std::ranges::move(reception_.alarms(), std::back_inserter(alarms));
+  for (const auto& [names, courier] : packet_couriers_) {
+    if (!courier.queue().is_dropping()) continue;
+    alarms.push_back(
+        {"packets_dropped",
+         fmt::format("{} has no room for the packets of {} that wait for the office {}",
+                     environment_.transport.self(), names.first, names.second),
+         "Bring that office back, or give the gateway more disk."});
+  }
+  return alarms;
+}
+
+std::vector<std::pair<std::string, Alarm>> Gateway::alarms() const {
+  std::vector<std::pair<std::string, Alarm>> alarms;
+  for (Alarm& alarm : own_alarms()) alarms.emplace_back("", std::move(alarm));
+  const GatewayStatus now = status();
+  for (const auto& [name, office] : now.offices) {
+    if (office.unreached_for < options_.silence) continue;
+    alarms.emplace_back(
+        name, Alarm{"office_unreachable",
+                    fmt::format("no node of the office {} answers: {}", name, office.fault),
+                    "Check the WAN, the office, and the gateway's token there. The cache keeps "
+                    "what the office misses."});
+  }
+  for (const auto& [source, chain] : now.chains) {
+    const Duration silent_for = chain.silent_for.value_or(environment_.runtime.now() - started_at_);
+    if (silent_for < options_.silence || chain.offices.empty()) continue;
+    alarms.emplace_back(
+        source, Alarm{"diode_silent", fmt::format("no file of {} reaches this gateway", source),
+                      "Check the diode, and then the plant."});
+  }
+  for (const auto& [source, chain] : engine_.chains()) {
+    for (const Courier& courier : chain.couriers()) {
+      if (courier.refused_spans() == 0) continue;
+      alarms.emplace_back(
+          source,
+          Alarm{"proof_refused",
+                fmt::format("the office {} refuses {} spans of {}: {}", courier.office().name,
+                            courier.refused_spans(), source, message_of(courier.last_refusal())),
+                "If their key was revoked on purpose, ask the plant for a resend. Otherwise give "
+                "that office the key, with `weir source add-key`."});
+    }
+  }
+  return alarms;
+}
+
+void Gateway::report(Metrics& metrics) const {
+  reception_.report(metrics);
+  engine_.report(metrics);
+  const GatewayStatus now = status();
+  for (const auto& [name, office] : now.offices) {
+    metrics.counter("weir_gateway_sent_bytes_total", "Bytes that an office has been sent.",
+                    static_cast<double>(office.sent_bytes), {{"office", name}});
+    metrics.gauge("weir_gateway_unreached_seconds", "How long no node of an office has answered.",
+                  to_seconds(office.unreached_for), {{"office", name}});
+  }
+  for (const auto& [source, chain] : now.chains) {
+    metrics.gauge("weir_gateway_cache_reach_seconds", "How long the oldest span has been cached.",
+                  to_seconds(chain.cache_reach), {{"source", source}});
+    if (!chain.silent_for) continue;
+    metrics.gauge("weir_gateway_silent_seconds", "How long no file has come.",
+                  to_seconds(*chain.silent_for), {{"source", source}});
+  }
+  metrics.gauge("weir_gateway_disk_free_bytes", "Free space on the cache's disk.",
+                static_cast<double>(now.disk.free_bytes));
+}
+
+}  // namespace weir::gateway

@@ -1,0 +1,38 @@
+// What a chain's heads have lately said of the plant: how far it has come, and what it still
+// repeats. Files of two diodes, of a pile or of rival histories may be mixed. No I/O.
+#pragma once
+
+#include <deque>
+
+#include "link/format/manifest.h"
+
+namespace weir::gateway {
+
+class PlantView {
+ public:
+  void hear(const Manifest& manifest, Duration now);
+
+  // No packet that is still to come has a part of a span up to here.
+  Position window_after() const { return window_after_; }
+  // What the plant still repeats, and every office should have by now.
+  Range due(Duration now) const;
+  // As of the last file.
+  Position head() const { return head_; }
+  Duration log_time() const { return log_time_; }
+
+ private:
+  // The files of about a second.
+  struct Heard {
+    Duration at{};
+    Position sending_after;  // the least
+    Position head;           // the furthest
+  };
+
+  std::deque<Heard> heard_;
+  Position window_after_;
+  Range sealed_;
+  Position head_;
+  Duration log_time_{};
+};
+
+}  // namespace weir::gateway

@@ -1,0 +1,128 @@
+#include "gateway/reception/deferred_uploads.h"
+
+#include <algorithm>
+#include <bitset>
+
+#include "base/hash.h"
+#include "base/wire.h"
+
+namespace weir::gateway {
+
+// Tells new packets from repeats. It follows, by their labels alone, which shards a solver will be
+// able to solve from the packets that have been let through.
+class DeferredUploads::Sieve {
+ public:
+  explicit Sieve(Runs known) : known_(std::move(known)) {}
+
+  Result<ParkedFiles::Contents> sift(const FileBytes& file, std::string_view start, Owner owner) {
+    const Upload upload{.offer = {file}, .head = read_head_unverified(start)};
+    const FileHead& head = upload.head;
+    if (head.rejection) return ParkedFiles::Contents{};
+    const uint64_t keys = checksum(wire::encode(head.signed_with));
+    if (stripes_.size() > kStripesKnownMax) stripes_.clear();
+    const auto is_new = [&](const PacketLabel& label) { return !unknown_in(label, keys).empty(); };
+    Unpacked unpacked = upload.unpack(is_new);
+    WEIR_TRY(unpacked.unread);
+    std::vector<Packet>& packets = unpacked.packets;
+    std::erase_if(packets, [&](const Packet& packet) { return !learn(packet.label, keys); });
+    if (packets.empty()) return ParkedFiles::Contents{};
+    return ParkedFiles::Contents{fmt::format("{:020}-{:016x}", head.manifest.log_time.count(),
+                                             checksum(start.substr(0, head.head_bytes))),
+                                 FileParts::of(head, start, packets).pieces, owner};
+  }
+
+ private:
+  // About 15 MB. Forgetting only lets some repeats through.
+  static constexpr size_t kStripesKnownMax = 100'000;
+
+  using Shards = std::bitset<kShardsMax>;
+  struct Stripe {
+    Shards solvable;
+    Shards plain;
+  };
+
+  // A packet of several terms is of use only to a solver that still has the others by then. So it
+  // never stands in for a plain one.
+  std::vector<Term> unknown_in(const PacketLabel& label, uint64_t keys) const {
+    std::vector<Term> terms = label.terms;
+    std::erase_if(terms, [&](const Term& term) {
+      if (known_.covers(term.span.range)) return true;
+      const auto stripe = stripes_.find({keys, term.span, term.stripe});
+      if (stripe == stripes_.end()) return false;
+      const Shards& known =
+          label.terms.size() == 1 ? stripe->second.plain : stripe->second.solvable;
+      return known[term.shard] || known.count() >= term.span.data_shards;
+    });
+    return terms;
+  }
+
+  // Whether the packet is new.
+  bool learn(const PacketLabel& label, uint64_t keys) {
+    const std::vector<Term> unknown = unknown_in(label, keys);
+    if (unknown.size() == 1) {
+      Stripe& stripe = stripes_[{keys, unknown[0].span, unknown[0].stripe}];
+      stripe.solvable.set(unknown[0].shard);
+      if (label.terms.size() == 1) stripe.plain.set(unknown[0].shard);
+    }
+    return !unknown.empty();
+  }
+
+  Runs known_;
+  // By the set of keys too, or a file under one that proves revoked would have stood in for a file
+  // that the next key has also signed.
+  std::map<std::tuple<uint64_t, SpanLabel, uint32_t>, Stripe> stripes_;
+};
+
+DeferredUploads::DeferredUploads(Environment environment, ParkedFiles::Options options,
+                                 ParkedFiles::Take take)
+    : files_(environment, std::move(options), std::move(take)) {}
+
+void DeferredUploads::start_over(Runs known) {
+  sieves_.clear();
+  dropping_.clear();
+  known_ = std::move(known);
+}
+
+DeferredUploads::Owner DeferredUploads::owner_of(std::string_view uploader, KeyId key) {
+  return checksum(uploader, key);
+}
+
+bool DeferredUploads::make_room(std::map<std::string, DeferredUploads>& chains,
+                                const std::string& source, const ParkedFiles::Need& need) {
+  const std::map<Owner, uint64_t>& beside = chains.at(source).files_.bytes_by_owner();
+  uint64_t most = (beside.contains(need.owner) ? beside.at(need.owner) : 0) + 2 * need.bytes;
+  std::optional<std::pair<DeferredUploads*, Owner>> largest;
+  for (auto& [name, chain] : chains) {
+    if (need.is_at_bound && name != source) continue;
+    for (const auto& [owner, bytes] : chain.files_.bytes_by_owner()) {
+      if (bytes <= most) continue;
+      most = bytes;
+      largest = {&chain, owner};
+    }
+  }
+  if (!largest) return false;
+  const auto [chain, owner] = *largest;
+  chain->note_dropped(owner);
+  return chain->files_.drop_newest(owner, need.bytes);
+}
+
+// The sieve may count on packets that are not on the disk.
+void DeferredUploads::note_dropped(Owner owner) {
+  dropping_.insert(owner);
+  sieves_.erase(owner);
+}
+
+void DeferredUploads::keep(const Upload& upload, Owner owner, Callback<Status> done) {
+  std::shared_ptr<Sieve>& sieve = sieves_[owner];
+  if (!sieve) sieve = std::make_shared<Sieve>(known_);
+  auto sift = [sieve, file = upload.offer.file, start = upload.start, owner] {
+    return sieve->sift(file, start, owner);
+  };
+  files_.keep(std::move(sift), [this, owner, done = std::move(done)](const Status& kept) mutable {
+    dropping_.erase(owner);
+    if (!kept.ok()) note_dropped(owner);
+    done(kept);
+  });
+}
+
+}  // namespace weir::gateway

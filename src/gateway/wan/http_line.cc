@@ -1,0 +1,51 @@
+#include "gateway/wan/http_line.h"
+
+#include "base/await.h"
+
+namespace weir::gateway {
+namespace {
+
+constexpr std::string_view kDoorPath = "/door/";
+constexpr Duration kAnswerWithin = 30s;
+
+}  // namespace
+
+void HttpLine::call(size_t node, std::string_view verb, std::string body, Duration timeout,
+                    Callback<Result<std::string>> done) {
+  std::vector<size_t>& idle = verb == Piece::kVerb ? idle_for_pieces_ : idle_;
+  if (idle.empty()) {
+    idle.push_back(clients_.size());
+    clients_.emplace_back(credentials_);
+  }
+  const size_t client = idle.back();
+  idle.pop_back();
+  runtime_.offload(
+      fmt::format("line-{}-{}", office_, client),
+      [&http = clients_[client], url = fmt::format("{}{}{}", urls_[node], kDoorPath, verb),
+       body = std::move(body), timeout]() -> Result<std::string> {
+        WEIR_ASSIGN(HttpResponse response,
+                    http.call({.method = "POST", .url = url, .body = body, .timeout = timeout}));
+        if (const Status status = status_of(response); !status.ok()) {
+          return unavailable("{}: {}", url, message_of(status));
+        }
+        return std::move(response.body);
+      },
+      [&idle, client, done = std::move(done)](Result<std::string> reply) mutable {
+        idle.push_back(client);
+        done(std::move(reply));
+      });
+}
+
+void mount_door(HttpServer& http, Runtime& runtime, DoorServer& server) {
+  const auto handle = [&runtime, &server](HttpRequest& request) {
+    auto reply = await<Result<std::string>, &Runtime::dispatch>(
+        runtime, kAnswerWithin,
+        [&server, gateway = request.principal, body = std::move(request.body),
+         verb = request.path.substr(std::min(kDoorPath.size(), request.path.size()))](
+            auto done) mutable { server.serve(gateway, verb, std::move(body), std::move(done)); });
+    return reply.ok() ? HttpResponse{.body = *std::move(reply)} : error_response(reply.status());
+  };
+  http.route("POST", std::string(kDoorPath) + "*", Role::admin, handle, kRequestBytesMax);
+}
+
+}  // namespace weir::gateway

@@ -1,0 +1,165 @@
+// What a gateway and an office node say to each other (docs/internals/formats/gateway.md). The
+// structs are tagged records, since the two are not upgraded together.
+//
+// A request is a verb and a body: a record after its length, and then any bytes. A reply is a byte
+// with a status code, and then such a body or the error's text.
+#pragma once
+
+#include "base/tagged.h"
+#include "gateway/door.h"
+#include "gateway/upload.h"
+
+namespace weir::gateway {
+
+// A live span may be as large as one write request, and a file is smaller.
+inline constexpr size_t kRequestBytesMax = 128 << 20;
+
+struct Nothing {};
+
+// Sent three times a second to each node in use.
+struct Look {
+  static constexpr std::string_view kVerb = "look";
+  struct Reply {
+    std::optional<Keyring> keys;          // of all enrolled sources, unless the gateway has them
+    std::map<std::string, Stock> stocks;  // without their keys
+  };
+
+  uint64_t keys_digest = 0;
+  std::vector<std::string> sources;
+  std::map<std::string, Progress> progress;
+};
+
+inline uint64_t digest_of(const Keyring& keys) { return checksum(wire::encode(keys)); }
+
+struct Hear {
+  static constexpr std::string_view kVerb = "hear";
+  using Reply = Nothing;
+
+  std::vector<Arrival> arrivals;
+};
+
+struct Ask {
+  static constexpr std::string_view kVerb = "ask";
+  struct Reply {
+    std::vector<Need> needs;
+  };
+
+  std::string source;
+  std::vector<SpanQuestion> spans;
+};
+
+struct Outcome {
+  Need need = Need::later;
+};
+
+struct PutLive {
+  static constexpr std::string_view kVerb = "put-live";
+  using Reply = Outcome;
+
+  std::string source;
+  LiveSpan span;
+};
+
+// Some bytes of a sealed span follow. With none, it only asks where to go on.
+struct Piece {
+  static constexpr std::string_view kVerb = "piece";
+  struct Reply {
+    uint64_t has_bytes = 0;  // from the span's start, with no hole
+  };
+
+  std::string source;
+  SpanId span;
+  uint64_t offset = 0;
+};
+
+// All of the span has come in pieces.
+struct PutSealed {
+  static constexpr std::string_view kVerb = "put-sealed";
+  using Reply = Outcome;
+
+  std::string source;
+  SpanProof proof;
+};
+
+// The bytes follow the reply.
+struct Fetch {
+  static constexpr std::string_view kVerb = "fetch";
+  static constexpr uint64_t kPieceBytes = 256 << 10;
+  using Reply = Nothing;
+
+  std::string source;
+  SpanId span;
+  uint64_t offset = 0;
+};
+
+// A file of a plant that signs no spans, for the office node to solve.
+struct PassFile {
+  static constexpr std::string_view kVerb = "file";
+  using Reply = Nothing;
+
+  FileParts parts;
+  Pace pace = Pace::live;
+};
+
+// Gives the record, and leaves the bytes that follow it in `body`.
+template <class Record>
+Result<Record> take_record(std::string_view& body) {
+  ByteReader in(body);
+  const std::string_view record = in.sized();
+  if (!in.ok()) return invalid("a message of {} bytes is cut short", body.size());
+  body = in.rest();
+  return tagged::decode<Record>(record);
+}
+
+template <class Record>
+std::string reply_with(const Result<Record>& reply) {
+  const std::string code(1, static_cast<char>(reply.status().code()));
+  return code + (reply.ok() ? tagged::encode_head(*reply) : message_of(reply.status()));
+}
+
+template <class Record>
+Result<Record> take_reply(std::string_view& reply) {
+  if (reply.empty()) return unavailable("the office's answer is empty");
+  const auto code = static_cast<absl::StatusCode>(reply.front());
+  reply.remove_prefix(1);
+  if (code != absl::StatusCode::kOk) return Status(code, std::string(reply));
+  return take_record<Record>(reply);
+}
+
+// How a gateway reaches the nodes of one office. Used on the loop.
+class Line {
+ public:
+  virtual ~Line() = default;
+
+  // The URLs of their client ports.
+  virtual const std::vector<std::string>& nodes() const = 0;
+  // Calls run side by side, in any order. `done` runs once, later, with the reply or `unavailable`.
+  virtual void call(size_t node, std::string_view verb, std::string body, Duration timeout,
+                    Callback<Result<std::string>> done) = 0;
+
+  template <class Request>
+  void ask(size_t node, const Request& request, Duration timeout,
+           Callback<Result<typename Request::Reply>> done) {
+    send<Request>(node, tagged::encode_head(request), timeout, std::move(done));
+  }
+  template <class Request>
+  void send(size_t node, std::string body, Duration timeout,
+            Callback<Result<typename Request::Reply>> done) {
+    const uint64_t bytes = body.size();
+    call(node, Request::kVerb, std::move(body), timeout,
+         [this, bytes, done = std::move(done)](const Result<std::string>& reply) mutable {
+           if (!reply.ok()) return done(reply.status());
+           sent_bytes_ += bytes;
+           std::string_view rest = *reply;
+           done(take_reply<typename Request::Reply>(rest));
+         });
+  }
+
+  // Of the requests that were answered.
+  uint64_t sent_bytes() const { return sent_bytes_; }
+
+ private:
+  uint64_t sent_bytes_ = 0;
+};
+
+}  // namespace weir::gateway

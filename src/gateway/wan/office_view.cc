@@ -1,0 +1,179 @@
+#include "gateway/wan/office_view.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "gateway/cache/saved_record.h"
+
+namespace weir::gateway {
+namespace {
+
+constexpr std::string_view kMagic = "WEIRGKEY";
+constexpr Duration kTickEvery = 100ms;
+constexpr Duration kLookEvery = 250ms;
+constexpr Duration kLookTimeout = 3s;
+constexpr Duration kRetryAfter = 1s;
+constexpr Duration kShunnedFor = 3s;
+
+int rank_of(const Stock& stock) { return !stock.refusal.empty() ? 0 : stock.is_hampered ? 1 : 2; }
+constexpr int kSound = 2;
+
+}  // namespace
+
+OfficeView::OfficeView(Environment environment, Line& line, FlowWindow& window,
+                       std::string keys_path)
+    : environment_(environment),
+      line_(line),
+      window_(window),
+      keys_path_(std::move(keys_path)),
+      keys_(load_record<Keyring>(environment.fs, keys_path_, kMagic)),
+      keys_digest_(digest_of(keys_)),
+      nodes_(line.nodes().size()),
+      reached_at_(environment.runtime.now()) {}
+
+const Stock* OfficeView::stock(const std::string& source) {
+  if (const auto route = routes_.find(source); route != routes_.end()) return &route->second.stock;
+  const auto keys = keys_.find(source);
+  if (keys == keys_.end()) return nullptr;
+  return &(routes_[source].stock = {keys->second, "no node of the office has answered yet"});
+}
+
+std::optional<size_t> OfficeView::node_of(const std::string& source) const {
+  const auto route = routes_.find(source);
+  return route == routes_.end() ? std::nullopt : route->second.node;
+}
+
+void OfficeView::note(const std::string& source, Progress progress) {
+  if (stock(source) != nullptr) routes_.at(source).progress = std::move(progress);
+}
+
+bool OfficeView::is_reached() const { return std::ranges::any_of(nodes_, &Node::is_up); }
+
+Duration OfficeView::unreached_for() const {
+  return is_reached() ? 0s : environment_.runtime.now() - reached_at_;
+}
+
+// Chains begin at different places in the list, so that gateways spread over the nodes.
+std::optional<size_t> OfficeView::better_node(const std::string& source, const Route& route) const {
+  const auto is_best = [&](size_t node) {
+    return std::ranges::count(route.stock.best_nodes, line_.nodes()[node]) > 0;
+  };
+  const bool is_sound = route.node && rank_of(route.stock) == kSound;
+  if (is_sound && is_best(*route.node)) return std::nullopt;
+  const Duration now = environment_.runtime.now();
+  const auto merit = [&](size_t node) {
+    const Node& state = nodes_[node];
+    // Of those that have failed, each gets its turn.
+    return std::tuple(state.fault.ok(), state.fault.ok() ? 0s : now - state.look_at, is_best(node));
+  };
+  std::optional<size_t> found;
+  for (size_t step = 0; step < nodes_.size(); ++step) {
+    const size_t node = (checksum(source) % nodes_.size() + step) % nodes_.size();
+    const auto shunned = route.shunned_until.find(node);
+    if (node == route.node || (shunned != route.shunned_until.end() && now < shunned->second) ||
+        (is_sound && !is_best(node))) {
+      continue;
+    }
+    if (!found || merit(node) > merit(*found)) found = node;
+  }
+  return found;
+}
+
+void OfficeView::tick() {
+  environment_.runtime.after(kTickEvery, [this] { tick(); });
+  const Duration now = environment_.runtime.now();
+  const auto is_due = [&](size_t node) {
+    return !nodes_[node].is_looking && now >= nodes_[node].look_at;
+  };
+  std::map<size_t, Look> looks;
+  for (auto& [source, route] : routes_) {
+    route.trying = better_node(source, route);
+    if (route.trying) looks[*route.trying].sources.push_back(source);
+    if (!route.node) continue;
+    looks[*route.node].sources.push_back(source);
+    if (route.progress && is_due(*route.node)) {
+      looks[*route.node].progress[source] = *std::exchange(route.progress, std::nullopt);
+    }
+  }
+  for (size_t node = 0; node < nodes_.size(); ++node) {
+    // Asking one at a time would take long if most are silent. And the keys must stay current.
+    if (!is_reached() || (looks.empty() && nodes_[node].is_up)) looks.try_emplace(node);
+  }
+  const bool uses_one_that_is_up =
+      std::ranges::any_of(looks, [&](const auto& look) { return nodes_[look.first].is_up; });
+  for (size_t node = 0; node < nodes_.size(); ++node) {
+    if (!looks.contains(node) && uses_one_that_is_up) nodes_[node].is_up = false;
+    if ((looks.contains(node) || nodes_[node].is_up) && is_due(node)) {
+      look(node, std::move(looks[node]));
+    }
+  }
+}
+
+void OfficeView::look(size_t node, Look look) {
+  const Duration began = environment_.runtime.now();
+  nodes_[node].is_looking = true;
+  nodes_[node].look_at = began + kLookEvery;
+  look.keys_digest = keys_digest_;
+  line_.ask(node, look, kLookTimeout, [this, node, began](Result<Look::Reply> reply) {
+    const Duration now = environment_.runtime.now();
+    if (reply.ok()) window_.note_round_trip(now - began, now);
+    looked(node, std::move(reply));
+  });
+}
+
+void OfficeView::looked(size_t node, Result<Look::Reply> reply) {
+  Node& state = nodes_[node];
+  state.is_looking = false;
+  state.is_up = reply.ok();
+  if (std::exchange(state.fault, reply.status()).ok() && !reply.ok()) {
+    log::info("cannot use {}: {}", line_.nodes()[node], message_of(state.fault));
+  }
+  if (!reply.ok()) {
+    state.look_at = environment_.runtime.now() + kRetryAfter;
+    for (auto& [source, route] : routes_) {
+      if (route.node == node) route.node.reset();
+      if (!route.node) route.stock.refusal = message_of(state.fault);
+    }
+    return;
+  }
+  reached_at_ = environment_.runtime.now();
+  if (reply->keys) adopt(*std::move(reply->keys));
+  for (auto& [source, stock] : reply->stocks) {
+    const auto route = routes_.find(source);
+    if (route == routes_.end()) continue;
+    stock.keys = keys_.at(source);
+    consider(route->second, node, std::move(stock));
+  }
+}
+
+void OfficeView::consider(Route& route, size_t node, Stock stock) {
+  const bool is_better =
+      rank_of(stock) > rank_of(route.stock) || (rank_of(stock) == kSound && route.trying == node);
+  if (route.node && route.node != node && !is_better) {
+    route.shunned_until[node] = environment_.runtime.now() + kShunnedFor;
+    return;
+  }
+  route.node = node;
+  if (stock.refusal.empty()) {
+    route.stock = std::move(stock);
+  } else {
+    route.stock.refusal = std::move(stock.refusal);  // such a node cannot tell what the office has
+  }
+}
+
+void OfficeView::adopt(Keyring keys) {
+  keys_ = std::move(keys);
+  keys_digest_ = digest_of(keys_);
+  std::erase_if(routes_, [&](const auto& route) { return !keys_.contains(route.first); });
+  environment_.runtime.offload(
+      "office-keys",
+      [&fs = environment_.fs, path = keys_path_, keys = keys_]() -> Status {
+        WEIR_TRY(fs.make_folder(folder_of(path)));
+        return save_record(fs, path, kMagic, keys);
+      },
+      [this](const Status& saved) {
+        if (!saved.ok()) keys_digest_ = 0;  // so they come again
+      });
+}
+
+}  // namespace weir::gateway

@@ -1,0 +1,69 @@
+// What a gateway knows of one office: its keys, its stock of each chain that the gateway has, and
+// the node that each chain goes to. It asks only the nodes that are in use, and tries the others
+// when a chain needs another. Lives on the loop.
+#pragma once
+
+#include "base/environment.h"
+#include "gateway/wan/flow_window.h"
+#include "gateway/wan/messages.h"
+
+namespace weir::gateway {
+
+class OfficeView {
+ public:
+  // The keys are kept at `keys_path`, so that files are taken after a restart while the office is
+  // down. This reads them, so call it before the loop runs.
+  OfficeView(Environment environment, Line& line, FlowWindow& window, std::string keys_path);
+
+  void start() { tick(); }
+
+  const Keyring& keys() const { return keys_; }
+  uint64_t keys_digest() const { return keys_digest_; }
+  // Null if the office has not enrolled it. From now on it is kept current. While no node answers,
+  // it is the last one, with a refusal.
+  const Stock* stock(const std::string& source);
+  // Empty while no node answers.
+  std::optional<size_t> node_of(const std::string& source) const;
+  // It goes with the next look.
+  void note(const std::string& source, Progress progress);
+
+  // Why the last look at that node failed.
+  const Status& fault_of(size_t node) const { return nodes_[node].fault; }
+  bool is_reached() const;
+  // Zero while it is reached.
+  Duration unreached_for() const;
+
+ private:
+  struct Node {
+    bool is_up = false;
+    bool is_looking = false;
+    Duration look_at = Duration::min();
+    Status fault;
+  };
+  struct Route {
+    Stock stock;
+    std::optional<size_t> node;
+    std::optional<size_t> trying;  // the node that it would rather go to
+    std::map<size_t, Duration> shunned_until;
+    std::optional<Progress> progress;
+  };
+
+  void tick();
+  std::optional<size_t> better_node(const std::string& source, const Route& route) const;
+  void look(size_t node, Look look);
+  void looked(size_t node, Result<Look::Reply> reply);
+  void consider(Route& route, size_t node, Stock stock);
+  void adopt(Keyring keys);
+
+  Environment environment_;
+  Line& line_;
+  FlowWindow& window_;
+  std::string keys_path_;
+  Keyring keys_;
+  uint64_t keys_digest_;
+  std::vector<Node> nodes_;
+  std::map<std::string, Route> routes_;
+  Duration reached_at_;
+};
+
+}  // namespace weir::gateway

@@ -1,0 +1,93 @@
+#include "link/receive/shelf.h"
+
+#include <charconv>
+
+namespace weir {
+namespace {
+
+uint64_t key_of(const SpanId& span) {
+  const std::array parts{span.range.after.value, span.range.last.value, span.last_hash,
+                         span.size_bytes, span.fingerprint};
+  return checksum({reinterpret_cast<const char*>(parts.data()), sizeof parts});
+}
+
+}  // namespace
+
+std::vector<SpanId> spans_in(const PacketLabel& label) {
+  std::vector<SpanId> spans;
+  spans.reserve(label.terms.size());
+  for (const Term& term : label.terms) spans.push_back(id_of(term.span));
+  return spans;
+}
+
+std::string file_name_of(const SpanId& span) {
+  return fmt::format("{:012}-{:012}-{}-{}-{}", span.range.after, span.range.last, span.last_hash,
+                     span.size_bytes, span.fingerprint);
+}
+
+std::optional<SpanId> span_named(std::string_view name) {
+  SpanId span{.kind = SpanKind::sealed};
+  const char* next = name.begin();
+  for (uint64_t* part : {&span.range.after.value, &span.range.last.value, &span.last_hash,
+                         &span.size_bytes, &span.fingerprint}) {
+    next = std::from_chars(next, name.end(), *part).ptr;
+    if (next != name.end()) ++next;
+  }
+  if (file_name_of(span) != name) return std::nullopt;
+  return span;
+}
+
+Status FolderShelf::recover() {
+  WEIR_TRY(fs_.make_folder(folder_));
+  WEIR_TRY(fs_.list(folder_).status());
+  for (const SpanId& span : spans()) note(span, true);
+  return ok();
+}
+
+std::vector<SpanId> FolderShelf::spans() const {
+  std::vector<SpanId> found;
+  for (const std::string& name : fs_.list(folder_).value_or(std::vector<std::string>{})) {
+    if (const std::optional<SpanId> span = span_named(name)) found.push_back(*span);
+  }
+  return found;
+}
+
+std::string FolderShelf::path_for(const SpanId& span) const {
+  return folder_ + "/" + file_name_of(span);
+}
+
+bool FolderShelf::has(const SpanId& span) const {
+  const std::lock_guard lock(mutex_);
+  return keys_.contains(key_of(span));
+}
+
+std::optional<std::string> FolderShelf::path_of(const SpanId& span) const {
+  if (!has(span)) return std::nullopt;
+  return path_for(span);
+}
+
+Status FolderShelf::keep(const SpanId& span, const std::string& finished_file) {
+  // The one that is here may have been synced.
+  if (has(span)) return fs_.remove(finished_file);
+  WEIR_TRY(fs_.rename(finished_file, path_for(span)));
+  note(span, true);
+  return ok();
+}
+
+void FolderShelf::remove(const SpanId& span) {
+  fs_.remove(path_for(span)).IgnoreError();  // the next start finds it
+  note(span, false);
+}
+
+void FolderShelf::note(const SpanId& span, bool is_here) {
+  const std::lock_guard lock(mutex_);
+  const bool changed = is_here ? keys_.insert(key_of(span)).second : keys_.erase(key_of(span)) > 0;
+  if (changed) changes_.push_back(span);
+}
+
+std::vector<SpanId> FolderShelf::take_changes() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(changes_, {});
+}
+
+}  // namespace weir

@@ -1,0 +1,111 @@
+#include "office/intake/hand_over.h"
+
+namespace weir::office {
+namespace {
+
+using gateway::FileParts;
+using gateway::UploadPtr;
+
+// Every node reports at least once in 0.8 s.
+constexpr Duration kSilenceMax = 1s;
+constexpr Duration kTimeout = 2s;
+// A diode that has turned to another node for this long has moved for good.
+constexpr Duration kClaimLapsesAfter = 5s;
+// Of files that stay in memory until the other node has answered.
+constexpr uint64_t kBytesUnderWayMax = 256 << 20;
+
+bool is_whole_live_span(const PacketLabel& label) {
+  return label.kind() == SpanKind::live && label.is_whole_span();
+}
+
+}  // namespace
+
+HandOver::HandOver(Environment environment, const Roster& roster, gateway::Engine& engine,
+                   std::function<void(gateway::Offer)> take)
+    : environment_(environment),
+      roster_(roster),
+      engine_(engine),
+      calls_(environment, "office-files") {
+  calls_.serve<HandedFile>(
+      [take = std::move(take)](const NodeName&, HandedFile file, auto respond) {
+        take({.file = std::move(file.parts).as_file(),
+              .accepted =
+                  [respond = std::move(respond)](const Result<gateway::Receipt>& taken) mutable {
+                    taken.ok() ? respond(Done{}) : respond(taken.status());
+                  },
+              .is_handed_over = true});
+      });
+}
+
+std::set<std::string> HandOver::claimed_sources() const {
+  std::set<std::string> sources;
+  for (const auto& [source, landed_at] : claims_) sources.insert(sources.end(), source);
+  return sources;
+}
+
+std::optional<NodeName> HandOver::other_solver_of(const std::string& source) const {
+  const NodeName& self = environment_.transport.self();
+  for (const NodeName& node : roster_.nodes()) {
+    if (node == self && claims_.contains(source)) break;
+    const NodeReport* report = node == self ? nullptr : roster_.report_of(node);
+    if (report != nullptr && report->solving.contains(source) &&
+        roster_.silent_for(node) <= kSilenceMax && !report->unheard.contains(self)) {
+      return node;
+    }
+  }
+  return std::nullopt;
+}
+
+void HandOver::solve(const UploadPtr& upload, Callback<Status> done) {
+  const std::string& source = upload->head.source;
+  gateway::Chain& chain = engine_.chain(source);
+  const Duration now = environment_.runtime.now();
+  if (upload->offer.is_handed_over) {
+    const auto claim = claims_.find(source);
+    if (claim != claims_.end() && now - claim->second > kClaimLapsesAfter && !chain.has_gap()) {
+      claims_.erase(claim);
+    }
+  } else if (const std::optional<NodeName> node = other_solver_of(source); !node) {
+    if (!upload->patient()) claims_[source] = now;
+  } else if (!upload->patient() && bytes_under_way_ < kBytesUnderWayMax) {
+    claims_.erase(source);
+    // These need no solving, and should not wait for another node.
+    return chain.take_live(upload, is_whole_live_span,
+                           [this, upload, node, done = std::move(done)]() mutable {
+                             upload->accept(upload->receipt());
+                             send(upload, *node, std::move(done));
+                           });
+  }
+  // One that drops packets leaves the chain to any other that gets its files.
+  if (chain.is_failing()) claims_.erase(source);
+  engine_.take(upload, std::move(done));
+}
+
+void HandOver::send(const UploadPtr& upload, const NodeName& node, Callback<Status> done) {
+  gateway::Chain& chain = engine_.chain(upload->head.source);
+  const PacketFilter is_useful = chain.useful_packets();
+  std::set<const PacketLabel*> useful;
+  for (const PacketLabel& label : upload->head.manifest.packets) {
+    if (!is_whole_live_span(label) && is_useful(label)) useful.insert(&label);
+  }
+  if (useful.empty()) return done(ok());
+  bytes_under_way_ += upload->size;
+  auto finish = [this, &chain, upload, done = std::move(done)](const Result<Done>& taken) mutable {
+    bytes_under_way_ -= upload->size;
+    if (taken.ok()) return done(ok());
+    chain.take_sealed(upload, [done = std::move(done)](const Status&) mutable { done(ok()); });
+  };
+  environment_.runtime.offload(
+      Lane("hand-over", Priority::bulk),
+      [upload, useful = std::move(useful)] {
+        return upload->unpack([&](const PacketLabel& label) { return useful.contains(&label); });
+      },
+      [this, upload, node, finish = std::move(finish)](const Unpacked& unpacked) mutable {
+        upload->note_faults(unpacked);
+        for (const Packet& packet : unpacked.packets) sent_bytes_ += packet.bytes->size();
+        calls_.call(node, HandedFile{FileParts::of(upload->head, upload->start, unpacked.packets)},
+                    kTimeout, std::move(finish));
+      });
+}
+
+}  // namespace weir::office

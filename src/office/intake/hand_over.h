@@ -1,0 +1,47 @@
+// Lets one node solve a chain whose files land on several, as behind a balancer or with two diodes.
+// Each alone would have too few packets to solve anything.
+//
+// A node that solves a chain claims it in its reports. The others give it the useful packets of
+// their files. Of two that claim at once, the first by name goes on. No packet waits for another
+// node: one that cannot be handed over is solved where it is.
+#pragma once
+
+#include "gateway/engine.h"
+#include "office/cluster/calls.h"
+#include "office/cluster/roster.h"
+
+namespace weir::office {
+
+struct HandedFile {
+  static constexpr uint8_t kId = 1;
+  using Reply = Done;
+
+  gateway::FileParts parts;
+};
+
+class HandOver {
+ public:
+  // `take` gets the files that others hand over.
+  HandOver(Environment environment, const Roster& roster, gateway::Engine& engine,
+           std::function<void(gateway::Offer)> take);
+
+  // As Engine::take, here or on the node that has claimed the chain.
+  void solve(const gateway::UploadPtr& upload, Callback<Status> done);
+
+  std::set<std::string> claimed_sources() const;
+  uint64_t sent_bytes() const { return sent_bytes_; }
+
+ private:
+  std::optional<NodeName> other_solver_of(const std::string& source) const;
+  void send(const gateway::UploadPtr& upload, const NodeName& node, Callback<Status> done);
+
+  Environment environment_;
+  const Roster& roster_;
+  gateway::Engine& engine_;
+  Calls calls_;
+  std::map<std::string, Duration> claims_;  // and when a diode last delivered that chain here
+  uint64_t bytes_under_way_ = 0;
+  uint64_t sent_bytes_ = 0;
+};
+
+}  // namespace weir::office
