@@ -126,37 +126,37 @@ std::vector<Alarm> Engine::alarms() const {
 }
 
 void Engine::report(Metrics& metrics) const {
+  const std::string prefix = fmt::format("weir_{}_", options_.section());
   for (const auto& [source, chain] : chains_) {
     const Metrics::Labels labels{{"source", source}};
     const SolverStats& solver = chain.solving().solver;
     const auto gauge = [&](const char* name, const char* help, uint64_t value) {
-      metrics.gauge(name, help, static_cast<double>(value), labels);
+      metrics.gauge(prefix + name, help, static_cast<double>(value), labels);
     };
     const auto counter = [&](const char* name, const char* help, uint64_t value) {
-      metrics.counter(name, help, static_cast<double>(value), labels);
+      metrics.counter(prefix + name, help, static_cast<double>(value), labels);
     };
-    gauge("weir_gateway_cache_bytes", "Finished spans on this node's disk.",
+    gauge("cache_bytes", "Finished spans on this node's disk.",
           chain.cache().sealed.bytes() + chain.cache().live.disk_bytes());
-    gauge("weir_gateway_unfinished_bytes", "Parts of spans that are not whole yet.",
-          solver.partial_bytes);
-    gauge("weir_gateway_unsolved_bytes", "Packets that wait for others.", solver.unsolved_bytes);
-    counter("weir_gateway_wanted_bytes_total", "Bytes of the packets that were no repeats.",
+    gauge("spool_bytes", "Parts of spans that are not whole yet.", solver.partial_bytes);
+    gauge("unsolved_bytes", "Packets that wait for others.", solver.unsolved_bytes);
+    counter("wanted_bytes_total", "Bytes of the packets that were no repeats.",
             chain.wanted_bytes());
-    counter("weir_gateway_solved_late_total", "Packets that had to wait for others.",
-            solver.solved_late);
-    counter("weir_gateway_rebuilt_shards_total", "Lost shards that were made from others.",
+    counter("solved_late_total", "Packets that had to wait for others.", solver.solved_late);
+    counter("rebuilt_shards_total", "Lost shards that were made from others.",
             solver.rebuilt_shards);
-    counter("weir_gateway_dropped_bytes_total", "Wanted packets that found no room.",
-            chain.dropped_bytes());
+    counter("failed_spans_total", "Spans whose shards did not pass their checksums.",
+            solver.failed_spans);
+    counter("dropped_bytes_total", "Wanted packets that found no room.", chain.dropped_bytes());
     for (const Courier& courier : chain.couriers()) {
-      metrics.gauge("weir_gateway_waiting_bytes", "Finished spans that an office lacks.",
+      metrics.gauge(prefix + "waiting_bytes", "Finished spans that an office lacks.",
                     static_cast<double>(courier.waiting_bytes()),
                     {{"source", source}, {"office", courier.office().name}});
     }
   }
   for (const Destination& office : offices_) {
     const auto loss = overflow_.find(office.name);
-    metrics.counter("weir_gateway_overflow_bytes_total",
+    metrics.counter(prefix + "overflow_bytes_total",
                     "Finished spans that were dropped before an office had them.",
                     loss == overflow_.end() ? 0 : static_cast<double>(loss->second.bytes),
                     {{"office", office.name}});

@@ -154,10 +154,6 @@ std::vector<Alarm> Intake::alarms() const {
 void Intake::report(Metrics& metrics) const {
   reception_.report(metrics);
   engine_.report(metrics);
-  uint64_t wanted_bytes = 0;
-  for (const auto& [source, chain] : engine_.chains()) wanted_bytes += chain.wanted_bytes();
-  metrics.counter("weir_office_wanted_bytes_total", "Bytes of the packets that were no repeats.",
-                  static_cast<double>(wanted_bytes));
   metrics.counter("weir_office_handed_over_bytes_total",
                   "Bytes of the packets that this node left to the one that solves their chain.",
                   static_cast<double>(hand_over_.sent_bytes()));
