@@ -217,7 +217,7 @@ struct ReplicaReport {
   bool hears_nothing = false;             // for long, by its own count
   std::optional<double> rows_per_second;  // these two as in StoreStats
   double copied_bytes_per_second = 0;
-  bool trails = false;  // see replica/trail_watch.h
+  bool trails = false;             // see replica/trail_watch.h
   std::vector<KeyId> signed_with;  // the newest file, and its head as a plant position
   Position signed_through;
 };

@@ -34,21 +34,15 @@ class Planner {
 
   Result<Patch> plan() {
     using Verb = Result<std::string> (Planner::*)();
-    static const std::map<std::string, Verb> kVerbs = {{"add-node", &Planner::add_node},
-                                                       {"drain-node", &Planner::drain_node},
-                                                       {"replace-node", &Planner::replace_node},
-                                                       {"enrol", &Planner::enrol},
-                                                       {"add-key", &Planner::add_key},
-                                                       {"revoke-key", &Planner::revoke_key},
-                                                       {"new-lineage", &Planner::new_lineage},
-                                                       {"dismiss-fork", &Planner::dismiss_fork},
-                                                       {"token", &Planner::change_token},
-                                                       {"override", &Planner::note_gate},
-                                                       {"retention", &Planner::note_retention},
-                                                       {"sensors", &Planner::edit_sensors},
-                                                       {"amend", &Planner::edit_sensors},
-                                                       {"clock", &Planner::accept_clock},{"retire-key", &Planner::retire_key},
-                                                       {"discard", &Planner::discard}};
+    static const std::map<std::string, Verb> kVerbs = {
+        {"add-node", &Planner::add_node},         {"drain-node", &Planner::drain_node},
+        {"replace-node", &Planner::replace_node}, {"enrol", &Planner::enrol},
+        {"add-key", &Planner::add_key},           {"revoke-key", &Planner::revoke_key},
+        {"new-lineage", &Planner::new_lineage},   {"dismiss-fork", &Planner::dismiss_fork},
+        {"token", &Planner::change_token},        {"override", &Planner::note_gate},
+        {"retention", &Planner::note_retention},  {"sensors", &Planner::edit_sensors},
+        {"amend", &Planner::edit_sensors},        {"clock", &Planner::accept_clock},
+        {"retire-key", &Planner::retire_key},     {"discard", &Planner::discard}};
     const auto verb = kVerbs.find(command_.verb);
     if (verb == kVerbs.end()) return not_found("the office has no command '{}'", command_.verb);
     for (const auto& [name, value] : command_.arguments) {

@@ -194,6 +194,7 @@ TEST_F(AtTheDoor, ARetiredKeyProvesWhatItSignedBeforeAndNothingLater) {
 TEST_F(AtTheDoor, AGatewayThatWithholdsSpansShowsAsLagWhateverItClaims) {
   const SpanPtr span = seals().front();
   ASSERT_TRUE(put(span).ok());
+  ASSERT_EQ(ask(seals().at(1)), Need::lacks);
   progress_ = {.gateway = "g",
                .diode_silent_for = 0s,
                .filling_after = Position{},
@@ -260,6 +261,7 @@ TEST_F(AtTheDoor, TheStatusNamesTheLegAtFault) {
   EXPECT_EQ(leg_after(12s), Leg::wan);
   EXPECT_THAT(world_.alarm_codes(), Contains("gateway_silent"));
 
+  ASSERT_EQ(ask(seals().front()), Need::lacks);
   signers_ = {kKey};
   progress_ = {.gateway = "g", .diode_silent_for = 0s, .waiting_bytes = 1000};
   EXPECT_EQ(leg_after(5s), Leg::wan);

@@ -326,8 +326,12 @@ TEST(CompleteThrough, DoesNotGoBackWhileANewLineageRepeatsOlderBoundaries) {
   world.run_for(2s);
   const int64_t before_ns = shown_ns(world).value();
   world.start_plant("s01", backup);
+  world.link().loss = 1;  // until its first live spans are no longer repeated
+  world.run_for(3s);
+  world.link().loss = 0;
   world.run_for(3s);
   world.link().loss = 1;
+  world.run_for(100ms);
   world.empty_caches();
   ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
   world.run_for(3s);

@@ -20,6 +20,7 @@ constexpr Duration kBehindAlarmAfter = 5s;
 // For this long a gateway is believed that it has spans, although none of them comes. One span of
 // 25 MB needs 200 s on a WAN of 1 Mbit/s.
 constexpr Duration kGatewayBelievedFor = 10min;
+constexpr Duration kTooSlowAfter = 10s;
 constexpr Duration kPickUpMax = 60s;
 constexpr Duration kTickMax = 10s;
 
@@ -121,6 +122,15 @@ ChainAlarm silence_alarm(const std::string& source, const ManifestTracker& heari
                                           format_second(hearing.newest()->wall_ns))
                             : fmt::format("nothing has been heard from {}", source),
            std::move(action)}};
+}
+
+Alarm too_slow_alarm(const std::string& source, uint64_t waiting_bytes) {
+  return {"office_too_slow",
+          fmt::format("the office is the bottleneck: {} MB of {} have crossed the diode, and wait "
+                      "for its replicas",
+                      waiting_bytes / 1'000'000, source),
+          "Nothing is lost, but catching up takes longer than the budget. Compare those nodes' "
+          "network and disks with what `weir plan` says that they need."};
 }
 
 void add_plant_alarms(const std::string& source, ChainReport& report) {
@@ -343,6 +353,10 @@ ChainReport Diagnosis::examine(const Facts& facts) {
     report.alarms.push_back({std::move(alarm)});
   }
   if (!gaps.empty()) report.catch_up = catch_up(gaps, facts, report.state == ChainState::repairing);
+  if (facts.now - none_waited_at_ >= kTooSlowAfter && !facts.supply.wan_is_slower &&
+      !facts.copies_later && !facts.supply.feeds_others) {
+    report.alarms.push_back({too_slow_alarm(store.source(), facts.supply.waiting_bytes)});
+  }
   report.gateways = facts.gateways.reports(facts.now);
   report.at_fault = leg_at_fault(report, facts.supply);
   for (ChainAlarm& one : report.alarms) {

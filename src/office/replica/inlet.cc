@@ -199,6 +199,11 @@ Status Inlet::note_failure(const SpanId& span, const Status& error) {
   last_refusal_ = {now(), error};
   failed_at_[span] = now();
   if (span.kind == SpanKind::sealed) refused_through_ = std::max(refused_through_, span.range.last);
+  // What has made room for the gap must not take it back.
+  if (const std::vector<Gap> gaps = store_.gaps();
+      !gaps.empty() && absl::IsResourceExhausted(error)) {
+    full_ = {now(), std::max(gaps.front().last.position, span.range.last)};
+  }
   // The gateway's copy may have been damaged since it was checked.
   if (absl::IsDataLoss(error)) return forbidden("{}", message_of(error));
   return absl::IsResourceExhausted(error) ? error : unavailable("{}", message_of(error));
