@@ -126,24 +126,22 @@ def test_a_dismissed_history_opens_on_a_spare_office_and_goes_by_discard(start_c
     cluster = start_cluster(settings=SMALL_BUDGET)
     plant = cluster.substations[0]
 
-    def copy(name):
-        with_all_stopped(plant.nodes, lambda node: node.back_up(tmp_path / name / node.name))
-
-    def put_back(name):
-        with_all_stopped(plant.nodes, lambda node: node.restore(tmp_path / name / node.name))
+    def swap_in_the_clone(node):
+        """In one stop: if the real plant ran on after its copy, that would be a fork too."""
+        node.back_up(tmp_path / "real" / node.name)
+        node.restore(tmp_path / "clone" / node.name)
 
     def is_left_out():
         return "spans_left_out" in [alarm["code"] for alarm in cluster.chain()["alarms"]]
 
     plant.write("m value=1 1")
-    copy("clone")
+    with_all_stopped(plant.nodes, lambda node: node.back_up(tmp_path / "clone" / node.name))
     plant.write("m value=2 2")
     cluster.wait_current(plant)
-    copy("real")
-    put_back("clone")
+    with_all_stopped(plant.nodes, swap_in_the_clone)
     plant.write("m value=99 3")
     outlast_the_repeats(plant)
-    put_back("real")
+    with_all_stopped(plant.nodes, lambda node: node.restore(tmp_path / "real" / node.name))
     wait_until(lambda: command(cluster, "source", "dismiss-fork", "s01", "--reason", "a clone"))
     wait_until(is_left_out, "the alarm")
     assert cluster.rows(VALUES) == [[1], [2]]
