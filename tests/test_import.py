@@ -74,7 +74,8 @@ def test_an_import_at_an_office_of_an_earlier_release_succeeds(released, start_c
 def test_an_export_that_meets_a_damaged_file_has_it_repaired(start_cluster, tmp_path):
     cluster = start_cluster(settings=TINY)
     code, node = halt_behind_a_large_span(cluster), cluster.substations[0].followers()[0]
-    file = max(node.folder.rglob("*.span"), key=lambda file: file.stat().st_size)
+    # The newest may not be in the gap: its last repeat can be on its way when the link returns.
+    file = min(file for file in node.folder.rglob("*.span") if file.stat().st_size > 1e6)
     with file.open("r+b") as opened:
         opened.seek(file.stat().st_size // 2)
         opened.write(b"xxxx")
