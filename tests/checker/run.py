@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import faulthandler
 import random
 import threading
 import time
@@ -215,6 +216,7 @@ def record_rosters(cluster: Cluster, record: Recorder) -> None:
 
 def record_run(cluster: Cluster, script: Script, plan: Plan, record: Recorder) -> None:
     """Raises AssertionError if the system does not heal, and the record then lacks its end."""
+    faulthandler.dump_traceback_later(2 * plan.seconds + 3 * plan.patience_s)  # shows a stuck run
     with running([watch_wall_clock], record):
         record_phases(cluster, script, plan, record)
 

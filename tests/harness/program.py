@@ -3,6 +3,7 @@
 import os
 import subprocess
 import time
+import warnings
 from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
@@ -37,6 +38,10 @@ def wait_until(probe: Callable[[], T | None], what: str = "", timeout: float = 6
     while True:
         try:
             if value := probe():
+                if timeout >= 10 and deadline - time.monotonic() < timeout / 2:
+                    warnings.warn(
+                        f"{what or 'a wait'} took over half its {timeout} s", stacklevel=2
+                    )
                 return value
             last = repr(value)
         except (AssertionError, OSError) as error:
