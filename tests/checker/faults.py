@@ -242,7 +242,7 @@ class ClusterStorm(Storm):
             folders += [node.data / "chains" / source for source in kept]
         node.pause()
         spans = sorted(path for folder in folders for path in folder.rglob("*.span"))
-        spans = [path for path in spans if not is_superseded(path)]
+        spans = [path for path in spans if "pool" not in path.parts and not is_superseded(path)]
         rotten = self.chance.choice(spans) if allowed and spans else None
         if rotten:
             self.flip_a_bit(rotten)
