@@ -4,7 +4,7 @@ import { el } from "./dom.js";
 import { moment, percent } from "./format.js";
 
 /** Worst first. */
-export const STATES = ["forked", "halted", "silent", "repairing", "live"];
+export const STATES = ["forked", "halted", "silent", "repairing", "live", "retired"];
 
 const LAG_PROMISED_S = 10;
 
@@ -14,6 +14,7 @@ const LAG_PROMISED_S = 10;
  */
 export function toneOfState(state, lag_s) {
   if (state === "live") return (lag_s ?? 0) > LAG_PROMISED_S ? "warn" : "good";
+  if (state === "retired") return "good";
   return state === "repairing" ? "warn" : "bad";
 }
 
@@ -91,6 +92,7 @@ export function lossAgainstBudget(chain) {
 /** @param {Chain} chain */
 export function plantSummary(chain) {
   const { plant } = chain;
+  if (chain.state === "retired") return el("span.dim", "closed");
   if (!plant)
     return el("span.dim", isReadable(chain) && chain.applied === 0 ? "never heard" : "unknown");
   if (!plant.quorum) return el("span.toned.bad", "no quorum");

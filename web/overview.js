@@ -42,7 +42,7 @@ function showHeadline({ chains, alarms }) {
     );
   const parts = [
     sick.length === 0
-      ? `All ${chains.length} chains are live`
+      ? `All ${chains.filter(({ state }) => state !== "retired").length} chains are live`
       : `${sick.length} of ${chains.length} chains: ${named.join(", ")}${sick.length > named.length ? ", …" : ""}`,
   ];
   if (alarms.length > 0) parts.push(`${alarms.length} office alarm${alarms.length > 1 ? "s" : ""}`);

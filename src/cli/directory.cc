@@ -129,6 +129,11 @@ const Command kDismissFork("source dismiss-fork", "Go on with a forked chain's o
                                  "dismiss-fork");
                            });
 
+const Command kRetire("source retire", "Close a substation: keep its history, and end its alarms",
+                      [](Arguments& arguments) {
+                        return Request(arguments).source().reason().accept().post("retire");
+                      });
+
 const Command kDiscard("source discard", "Delete the spans that a chain keeps and does not show",
                        [](Arguments& arguments) {
                          return Request(arguments).source().reason().accept().post("discard");

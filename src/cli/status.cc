@@ -153,7 +153,7 @@ void print_values(const json::object& values, const std::string& prefix) {
 }
 
 json::array sickest_first(json::array chains) {
-  static constexpr std::array kStates{"forked", "halted", "silent", "repairing", "live"};
+  static constexpr std::array kStates{"forked", "halted", "silent", "repairing", "live", "retired"};
   std::ranges::stable_sort(chains, {}, [](const json::value& chain) {
     return std::pair(chain.at("alarms").as_array().empty(),
                      std::ranges::find(kStates, text(chain.at("state"))));
@@ -217,7 +217,9 @@ Result<Health> report(const Target& target, bool as_json, bool all) {
   }
   if (!alarms_in(status).empty()) return kAlarmed;
   if (!unready_in(status).empty()) return kRepairing;
-  const auto live = [](const json::value& chain) { return chain.at("state") == "live"; };
+  const auto live = [](const json::value& chain) {
+    return chain.at("state") == "live" || chain.at("state") == "retired";
+  };
   return !status.contains("chains") || std::ranges::all_of(status.at("chains").as_array(), live)
              ? kWell
              : kRepairing;

@@ -267,7 +267,18 @@ void Office::take_file(SharedBytes bytes, Callback<Result<Receipt>> done, Durati
 }
 
 void Office::pin(const std::string& source, Callback<Result<PinnedSource>> done) {
-  read(source, true, std::move(done));
+  const auto record = directory().sources.find(source);
+  if (record == directory().sources.end() || !record->second.retirement)
+    return read(source, true, std::move(done));
+  read(source, true,
+       [retirement = record->second.retirement,
+        done = std::move(done)](Result<PinnedSource> pinned) mutable {
+         if (pinned.ok() && is_in_force(retirement, pinned->status.state,
+                                        pinned->snapshot->position(), pinned->status.newest)) {
+           pinned->status.state = name_of(ChainState::retired);
+         }
+         done(std::move(pinned));
+       });
 }
 
 void Office::read(const std::string& source, bool may_give_way,

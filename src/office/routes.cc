@@ -135,14 +135,6 @@ Status confirm_admin(Runtime& runtime, Office& office, const HttpRequest& reques
   });
 }
 
-// Replicas learn these from the plant's files, and forget them when they restart.
-bool comes_by_the_link(const Alarm& alarm) {
-  constexpr auto kCodes = std::to_array<std::string_view>(
-      {"silent", "plant_no_quorum", "loss_over_budget", "files_too_large", "behind"});
-  return alarm.message.starts_with("at the plant ") || alarm.code.starts_with("gap_") ||
-         std::ranges::count(kCodes, alarm.code) > 0;
-}
-
 // Only a node that reports, and a chain with half of its replicas, show their alarms.
 bool sees(const Overview& overview, const std::string& subject, const Alarm& alarm) {
   const auto is_hidden_node = [&](const NodeView& node) {

@@ -55,7 +55,7 @@ Status fit(const Delivered& delivered, Scan& scan, Selection& /*selection*/) {
   if (metering.edges_ns.empty()) return invalid("a period needs edges");
   metering.horizon_ns = horizon_of(delivered);
   const int64_t needed_ns = add_saturating(metering.edges_ns.back(), metering.tolerance_ns);
-  if (delivered.complete_through_ns >= needed_ns) return ok();
+  if (delivered.complete_through_ns >= needed_ns || delivered.is_retired) return ok();
   WEIR_TRY(check_undoubted(delivered, needed_ns, needed_ns));
   return refused("this period needs readings through {}, and the source has delivered {}",
                  format_wall(needed_ns), describe_delivery(delivered));
@@ -78,7 +78,8 @@ Delivered delivered_now(const SourceStatus& status, int64_t here_ns) {
           .taken_back_ns = status.withholds_time() ? status.taken_back_ns : std::nullopt,
           .now_ns = std::max(here_ns, there_ns),
           .present_ns = std::max(status.office_wall_ns.value_or(there_ns), there_ns),
-          .doubt = status.doubt};
+          .doubt = status.doubt,
+          .is_retired = status.state == "retired"};
 }
 
 bool depends_on_delivery(const ScanKind& kind) {

@@ -20,6 +20,7 @@ struct Delivered {
   std::optional<uint64_t> erasure;    // with `as_of`
   std::optional<uint64_t> history;    // the same, unless the mark is of an earlier release
   std::optional<TimeDoubt> doubt;     // with `taken_back_ns`, unless there is a mark
+  bool is_retired = false;            // so nothing more is to come
 };
 
 // `here_ns` is the statement's time, by its worker's clock.

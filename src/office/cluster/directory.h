@@ -15,6 +15,7 @@
 #include "node/tokens.h"
 #include "office/cluster/access.h"
 #include "office/cluster/report.h"
+#include "office/cluster/retirement.h"
 #include "query/sensors/sensor_edit.h"
 #include "store/common/descent.h"
 #include "store/common/holdings.h"
@@ -98,6 +99,7 @@ struct SourceRecord {
   ClockAcceptance clocks;
   Path path;
   std::vector<Landmark> discarded;  // the ends of the last runs that an operator has had deleted
+  std::optional<Retirement> retirement;
 };
 
 // The nodes among which a quorum is counted (quorum.h).

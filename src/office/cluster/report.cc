@@ -16,8 +16,9 @@ std::string_view name_in(const std::array<std::string_view, Count>& names, Enum 
 }  // namespace
 
 std::string_view name_of(ChainState state) {
-  return name_in(
-      std::to_array<std::string_view>({"live", "repairing", "silent", "halted", "forked"}), state);
+  return name_in(std::to_array<std::string_view>(
+                     {"live", "repairing", "silent", "halted", "forked", "retired"}),
+                 state);
 }
 
 std::string_view name_of(ReplicaState state) {

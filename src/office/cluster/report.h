@@ -24,7 +24,8 @@
 namespace weir::office {
 
 // From best to worst.
-enum class ChainState : uint8_t { live, repairing, silent, halted, forked };
+// No replica reports `retired`: the overview makes it of `silent` or `halted`.
+enum class ChainState : uint8_t { live, repairing, silent, halted, forked, retired };
 std::string_view name_of(ChainState state);
 
 enum class ReplicaState : uint8_t {

@@ -13,6 +13,7 @@
 #include "office/cluster/requests.h"
 #include "office/control/clock_command.h"
 #include "office/control/placement_planner.h"
+#include "office/control/retire_command.h"
 #include "office/control/ruling_replicas.h"
 #include "office/control/rulings.h"
 #include "office/door/source_keys.h"
@@ -34,15 +35,23 @@ class Planner {
 
   Result<Patch> plan() {
     using Verb = Result<std::string> (Planner::*)();
-    static const std::map<std::string, Verb> kVerbs = {
-        {"add-node", &Planner::add_node},         {"drain-node", &Planner::drain_node},
-        {"replace-node", &Planner::replace_node}, {"enrol", &Planner::enrol},
-        {"add-key", &Planner::add_key},           {"revoke-key", &Planner::revoke_key},
-        {"new-lineage", &Planner::new_lineage},   {"dismiss-fork", &Planner::dismiss_fork},
-        {"token", &Planner::change_token},        {"override", &Planner::note_gate},
-        {"retention", &Planner::note_retention},  {"sensors", &Planner::edit_sensors},
-        {"amend", &Planner::edit_sensors},        {"clock", &Planner::accept_clock},
-        {"retire-key", &Planner::retire_key},     {"discard", &Planner::discard}};
+    static const std::map<std::string, Verb> kVerbs = {{"add-node", &Planner::add_node},
+                                                       {"drain-node", &Planner::drain_node},
+                                                       {"replace-node", &Planner::replace_node},
+                                                       {"enrol", &Planner::enrol},
+                                                       {"add-key", &Planner::add_key},
+                                                       {"revoke-key", &Planner::revoke_key},
+                                                       {"new-lineage", &Planner::new_lineage},
+                                                       {"dismiss-fork", &Planner::dismiss_fork},
+                                                       {"token", &Planner::change_token},
+                                                       {"override", &Planner::note_gate},
+                                                       {"retention", &Planner::note_retention},
+                                                       {"sensors", &Planner::edit_sensors},
+                                                       {"retire", &Planner::retire},
+                                                       {"amend", &Planner::edit_sensors},
+                                                       {"clock", &Planner::accept_clock},
+                                                       {"retire-key", &Planner::retire_key},
+                                                       {"discard", &Planner::discard}};
     const auto verb = kVerbs.find(command_.verb);
     if (verb == kVerbs.end()) return not_found("the office has no command '{}'", command_.verb);
     for (const auto& [name, value] : command_.arguments) {
@@ -256,6 +265,13 @@ class Planner {
     WEIR_ASSIGN(SourceRecord* const source, edit_source());
     WEIR_ASSIGN(const Witnesses open, witnesses(*source));
     return rule_discard(command_, open, *source);
+  }
+
+  Result<std::string> retire() {
+    WEIR_ASSIGN(SourceRecord* const source, edit_source());
+    WEIR_ASSIGN(const Witnesses open, witnesses(*source));
+    return retire_source(argument("source"), argument("reason"), argument("accept") == "lost-end",
+                         open, *source);
   }
 
   Result<std::string> accept_clock() {

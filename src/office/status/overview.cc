@@ -206,6 +206,18 @@ std::optional<Alarm> unreadable_alarm(const std::string& source, const Placement
                "down, make room on one that is stuck, and see the chain's other alarms."};
 }
 
+// The alarms that stay are about the office's own copies.
+void show_as_retired(ChainReport& report) {
+  std::erase_if(report.alarms,
+                [](const ChainAlarm& raised) { return comes_by_the_link(raised.alarm); });
+  report = {.state = ChainState::retired,
+            .lag_unknown = "it is retired",
+            .newest = report.newest,
+            .complete_through_ns = report.complete_through_ns,
+            .gaps = std::move(report.gaps),
+            .alarms = std::move(report.alarms)};
+}
+
 ChainView chain_view(const std::string& source, const SourceRecord& record,
                      const std::map<NodeName, NodeRecord>& nodes, const Roster& roster) {
   ChainView chain{.source = source,
@@ -241,6 +253,10 @@ ChainView chain_view(const std::string& source, const SourceRecord& record,
     chain.report = merge(reports, best, lateness);
     if (held) show_as_read(*held, chain.applied, chain.report);
     allow_for_silence(record.placement, roster, chain);
+  }
+  if (is_in_force(record.retirement, name_of(chain.report.state), chain.applied,
+                  chain.report.newest)) {
+    show_as_retired(chain.report);
   }
   // One replica cannot vouch for a chain: it may be the one that is cut off.
   if (lacks_majority(record.placement, roster)) {
@@ -324,7 +340,7 @@ void report_chain(const ChainView& chain, Metrics& metrics) {
     metrics.gauge(name, help, static_cast<double>(value), labels);
   };
   for (const ChainState state : {ChainState::live, ChainState::repairing, ChainState::silent,
-                                 ChainState::halted, ChainState::forked}) {
+                                 ChainState::halted, ChainState::forked, ChainState::retired}) {
     metrics.gauge("weir_chain_state", "1 for the state that the chain is in.",
                   state == report.state ? 1 : 0,
                   {{"source", chain.source}, {"state", std::string(name_of(state))}});
@@ -373,6 +389,13 @@ void report_chain(const ChainView& chain, Metrics& metrics) {
 }
 
 }  // namespace
+
+bool comes_by_the_link(const Alarm& alarm) {
+  constexpr auto kCodes = std::to_array<std::string_view>(
+      {"silent", "plant_no_quorum", "loss_over_budget", "files_too_large", "behind"});
+  return alarm.message.starts_with("at the plant ") || alarm.code.starts_with("gap_") ||
+         std::ranges::count(kCodes, alarm.code) > 0;
+}
 
 Overview survey(const Directory& directory, const std::map<NodeName, NodeRecord>& nodes,
                 const Roster& roster, std::string_view only_source) {

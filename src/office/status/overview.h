@@ -13,6 +13,9 @@ namespace weir::office {
 // The alarm of a chain in the first seconds after its replicas start. It is shown, but not raised.
 inline constexpr std::string_view kNotYetHeard = "not_yet_heard";
 
+// Replicas learn these from the plant's files, and forget them when they restart.
+bool comes_by_the_link(const Alarm& alarm);
+
 struct ReplicaView {
   NodeName node;
   std::string http;

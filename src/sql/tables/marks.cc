@@ -1,9 +1,10 @@
 // A mark is ENTRIES/SENSORS/CHECK, and releases up to 0.3.0 gave ENTRIES/CHECK. Without the check
 // digits, one that was cut at a comma would silently leave sources out. An entry is
 //
-//     SOURCE:POSITION:REGISTERED[:COMPLETE_THROUGH_NS[:TAKEN_BACK_NS]][~ERASURE][@HISTORY[SITE]]
+//     SOURCE:POSITION:REGISTERED[:COMPLETE_THROUGH_NS[:TAKEN_BACK_NS]][~ERASURE][@HISTORY[SITE][r]]
 //
 // SITE is an "o" or a "p", in a mark that was converted at the office or at a plant.
+// An "r" says that the source was retired.
 #include "sql/tables/marks.h"
 
 #include <absl/strings/numbers.h>
@@ -35,6 +36,7 @@ bool read_entry(absl::string_view text, Mark& mark) {
   const std::vector<std::string> parts = absl::StrSplit(halves.first, ':');
   auto& [delivered, origin] = mark.entries[parts[0]];
   if (named.second.empty()) origin = Origin::old;
+  delivered.is_retired = absl::ConsumeSuffix(&named.second, "r");
   if (absl::ConsumeSuffix(&named.second, "o")) origin = Origin::old_of_office;
   if (absl::ConsumeSuffix(&named.second, "p")) origin = Origin::old_of_plant;
   delivered.erasure = 0;
@@ -62,6 +64,7 @@ std::string spell(const Mark& mark) {
     if (delivered.erasure != 0) text += fmt::format("~{}", *delivered.erasure);
     text += fmt::format("@{}", *delivered.history);
     if (entry.origin != Origin::recent) text += entry.origin == Origin::old_of_office ? 'o' : 'p';
+    if (delivered.is_retired) text += 'r';
   }
   return with_check_digits(text + '/' + spell_version(mark.sensors));
 }
@@ -86,7 +89,8 @@ Mark take_mark(Query& query) {
         .complete_through_ns = now.complete_through_ns,
         .taken_back_ns = now.taken_back_ns,
         .erasure = facts.erasure,
-        .history = facts.history};
+        .history = facts.history,
+        .is_retired = now.is_retired};
   }
   return mark;
 }
@@ -146,6 +150,7 @@ Result<Mark> next_after(Query& query, const Value& text, const Value& rows_max) 
     midway.as_of = step.stride.position;
     midway.registered = step.stride.registered;
     midway.erasure = reached.erasure;
+    midway.is_retired = false;
     midway.history = step.history;
     reached = midway;
   }

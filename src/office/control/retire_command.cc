@@ -1,0 +1,35 @@
+#include "office/control/retire_command.h"
+
+namespace weir::office {
+
+Result<std::string> retire_source(const std::string& name, const std::string& reason,
+                                  bool accepts_loss, const Witnesses& witnesses,
+                                  SourceRecord& source) {
+  Retirement retirement{witnesses.front()->position, witnesses.front()->position};
+  std::optional<int64_t> through_ns;
+  for (const ReplicaReport* witness : witnesses) {
+    const ChainReport& chain = witness->chain;
+    if (chain.state == ChainState::forked) return refused("{} is forked: rule on that first", name);
+    const auto is_silence = [](const ChainAlarm& raised) { return raised.alarm.code == "silent"; };
+    if (std::ranges::none_of(chain.alarms, is_silence)) {
+      return refused("{} may still be sending. Stop its plant, and wait for the alarm silent",
+                     name);
+    }
+    retirement.newest = std::max(retirement.newest, chain.newest);
+    through_ns = std::max(through_ns, chain.complete_through_ns);
+  }
+  const bool has_loss = retirement.newest > retirement.applied;
+  if (has_loss && !accepts_loss) {
+    return refused(
+        "the plant of {} came to position {}, and the office shows only {}. Have it send or export "
+        "the rest, or give the gap up with new-lineage. To bill without the rest, add --accept "
+        "lost-end",
+        name, retirement.newest, retirement.applied);
+  }
+  source.retirement = retirement;
+  return fmt::format("{} is retired, having delivered {}{}: {}", name,
+                     through_ns ? "through " + format_wall(*through_ns) : "through no known time",
+                     has_loss ? ", accepting lost-end" : "", reason);
+}
+
+}  // namespace weir::office

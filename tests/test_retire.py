@@ -1,0 +1,69 @@
+"""Closing a substation."""
+
+import time
+
+from test_forks import with_all_stopped
+
+from harness import wait_until, weir
+
+
+def retire(node, *options):
+    words = ("source", "retire", "s02", "--reason", "Closed", *options)
+    return weir(*words, *node.target, check=False)
+
+
+def test_a_retired_source_keeps_its_history_and_holds_nothing_up(start_cluster):
+    cluster = start_cluster(substations=2)
+    node, closed = cluster.office[0], cluster.substations[1]
+    closed.write("meter wh=1 1")
+    cluster.wait_current(closed)
+    assert retire(node).returncode == 1
+    for each in closed.nodes:
+        each.kill()
+    start, stop = time.time_ns(), time.time_ns() + 10**9
+    cluster.substations[0].write(f"meter wh=5 {start}\nmeter wh=7 {stop}")
+
+    def bill(mark=None):
+        pinned = f", as_of := '{mark}'" if mark else ""
+        return node.post(
+            "/sql", f"SELECT total FROM energy_total({start}, {stop}{pinned}) WHERE db = ''"
+        )
+
+    def is_well():
+        return weir("status", *node.target, check=False).returncode == 0
+
+    [[before]] = cluster.rows("SELECT mark()")
+    wait_until(lambda: "s02: this period needs" in bill().text)
+    wait_until(lambda: retire(node).returncode == 0)
+    for _ in ("before a restart", "after it"):
+        assert cluster.wait_for_state("s02", "retired")["alarms"] == []
+        wait_until(is_well)
+        assert wait_until(lambda: bill().ok()).json()["rows"] == [[2], [None]]
+        assert cluster.rows("SELECT value FROM samples WHERE time_ns = 1") == [[1]]
+        [[retired]] = cluster.rows("SELECT mark()")
+        with_all_stopped(cluster.office, lambda _: None)
+
+    for each in closed.nodes:
+        each.start(wait=False)
+    cluster.wait_current(closed)
+    for each in closed.nodes:
+        each.kill()
+    cluster.wait_for_state("s02", "silent")
+    assert bill(retired).json()["rows"] == [[2], [None]] and bill(before).status == 409
+
+
+def test_a_source_with_a_gap_is_retired_only_if_the_loss_is_accepted(start_cluster):
+    budget = {"budget.outage": "3s", "budget.catch_up": "2s"}
+    cluster = start_cluster(substations=2, settings=budget)
+    node, closed = cluster.office[0], cluster.substations[1]
+    cluster.wait_current(closed)
+    closed.faults(mode="blackhole")
+    closed.write("meter wh=1 1")
+    time.sleep(15)  # the plant repeats nothing that is older than the outage and four catch-ups
+    closed.faults(mode="pass")
+    cluster.wait_for_state("s02", "halted")
+    for each in closed.nodes:
+        each.kill()
+    wait_until(lambda: "--accept lost-end" in retire(node).stderr)
+    wait_until(lambda: retire(node, "--accept", "lost-end").returncode == 0)
+    assert cluster.wait_for_state("s02", "retired")["alarms"] == []
