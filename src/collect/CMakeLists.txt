@@ -1,0 +1,1 @@
+weir_module(collect weir_lines weir_net)

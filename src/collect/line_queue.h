@@ -1,0 +1,40 @@
+// Lines on their way to a plant. They wait in memory while no node takes them.
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "net/http_client.h"
+
+namespace weir {
+
+class LineQueue {
+ public:
+  LineQueue(std::vector<std::string> urls, Credentials credentials, const std::string& db,
+            size_t bytes_max)
+      : urls_(std::move(urls)),
+        client_(std::move(credentials)),
+        path_("/write?db=" + url_escape(db)),
+        bytes_max_(bytes_max) {}
+
+  // From any thread. At the limit, the oldest lines give way.
+  void add(std::string_view lines);
+  // From one thread. Offers what is waiting, until a node fails; the next call asks another.
+  Status send();
+  // Dropped at the limit.
+  uint64_t lost_lines() const { return lost_lines_; }
+
+ private:
+  std::vector<std::string> urls_;  // the one in use first
+  HttpClient client_;
+  const std::string path_;
+  const size_t bytes_max_;
+  std::string sending_;
+  std::atomic<uint64_t> lost_lines_ = 0;
+
+  std::mutex mutex_;
+  std::deque<std::string> requests_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace weir

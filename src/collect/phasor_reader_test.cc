@@ -1,0 +1,72 @@
+#include "collect/phasor_reader.h"
+
+#include <gmock/gmock.h>
+
+#include "collect/test_frames.h"
+
+namespace weir::c37118 {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr uint16_t kChanging = 1 << 10;
+
+class PhasorReaderTest : public testing::Test {
+ protected:
+  std::string lines_of(const std::string& bytes) {
+    std::string lines;
+    for (const char byte : bytes) reader.take({&byte, 1}, lines);
+    return lines;
+  }
+
+  std::vector<int> magnitudes_of(const std::string& bytes) {
+    const std::string lines = lines_of(bytes);
+    std::vector<int> magnitudes;
+    for (size_t at = 0; (at = lines.find("mag=", at + 1)) != lines.npos;)
+      magnitudes.push_back(std::stoi(lines.substr(at + 4)));
+    return magnitudes;
+  }
+
+  PhasorReader reader;
+};
+
+TEST_F(PhasorReaderTest, ADamagedFrameCostsOnlyItself) {
+  std::string damaged = data_frame(0);
+  damaged[17] ^= 1;
+  EXPECT_EQ(lines_of(configuration_frame(150'000) + damaged + data_frame(20)),
+            "pmu,id=7,station=North stat=0i,time_quality=0i,V_mag=150,V_ang=1,freq=50.01,rocof=0 "
+            "20000000\n");
+  EXPECT_EQ(reader.skipped_bytes, damaged.size());
+}
+
+TEST_F(PhasorReaderTest, AnIntegerIsAbsentOnlyIfTheStatusSaysSo) {
+  EXPECT_THAT(magnitudes_of(configuration_frame(100'000) + data_frame(0, 0, 0x8000) +
+                            data_frame(20, 0x8000, 0x8000)),
+              ElementsAre(32768));
+}
+
+TEST_F(PhasorReaderTest, ANewScaleCountsFromTheFrameInWhichTheFlagFlips) {
+  EXPECT_THAT(
+      magnitudes_of(data_frame(0) + configuration_frame(100'000) + data_frame(20, kChanging)),
+      ElementsAre(100));
+  EXPECT_TRUE(reader.needs_configuration());
+  EXPECT_THAT(magnitudes_of(configuration_frame(100'000) + data_frame(40, kChanging) +
+                            data_frame(80) + data_frame(100)),
+              ElementsAre(100, 100));
+  const std::string overtaken = data_frame(60, kChanging);
+  EXPECT_THAT(magnitudes_of(configuration_frame(200'000) + overtaken + data_frame(120)),
+              ElementsAre(200, 200, 200));
+  EXPECT_FALSE(reader.needs_configuration());
+  EXPECT_EQ(reader.lost_frames, 1);
+}
+
+TEST_F(PhasorReaderTest, FramesBetweenTwoFlipsAreNotGuessedAt) {
+  EXPECT_THAT(
+      magnitudes_of(configuration_frame(100'000) + data_frame(0) + data_frame(20, kChanging) +
+                    data_frame(40) + configuration_frame(200'000)),
+      ElementsAre(100, 200));
+  EXPECT_EQ(reader.lost_frames, 1);
+}
+
+}  // namespace
+}  // namespace weir::c37118

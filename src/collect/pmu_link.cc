@@ -1,0 +1,165 @@
+#include "collect/pmu_link.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/numbers.h>
+#include <netdb.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <regex>
+#include <thread>
+
+#include "base/log.h"
+#include "collect/phasor_reader.h"
+
+namespace weir {
+
+using namespace c37118;
+
+namespace {
+
+constexpr Duration kAskAgainAfter = 1s;
+constexpr Duration kSilenceMax = 5s;
+constexpr Duration kRetryAfter = 500ms;
+constexpr Duration kWarnEvery = 1min;
+constexpr int kReceiveBufferBytes = 8 << 20;
+
+Status system_error() { return unavailable("{}", std::strerror(errno)); }
+
+Result<int> open_socket(const PmuAddress& address) {
+  const addrinfo hints{.ai_socktype =
+                           address.way == PmuAddress::Way::tcp ? SOCK_STREAM : SOCK_DGRAM};
+  addrinfo* found = nullptr;
+  const int error =
+      ::getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &found);
+  if (error != 0) return unavailable("{}", ::gai_strerror(error));
+  const absl::Cleanup release = [&] { ::freeaddrinfo(found); };
+  Status failure;
+  for (const addrinfo* one = found; one != nullptr; one = one->ai_next) {
+    const int socket = ::socket(one->ai_family, one->ai_socktype | SOCK_CLOEXEC, 0);
+    if (socket < 0) return system_error();
+    const timeval to_send{.tv_sec = 3};
+    const timeval to_receive{.tv_usec = 200'000};
+    ::setsockopt(socket, SOL_SOCKET, SO_SNDTIMEO, &to_send, sizeof to_send);
+    ::setsockopt(socket, SOL_SOCKET, SO_RCVTIMEO, &to_receive, sizeof to_receive);
+    if (address.way != PmuAddress::Way::tcp) {
+      ::setsockopt(socket, SOL_SOCKET, SO_RCVBUF, &kReceiveBufferBytes, sizeof kReceiveBufferBytes);
+    }
+    const auto attach = address.way == PmuAddress::Way::listen ? ::bind : ::connect;
+    if (attach(socket, one->ai_addr, one->ai_addrlen) == 0) return socket;
+    failure = errno == EINPROGRESS ? unavailable("it does not answer") : system_error();
+    ::close(socket);
+  }
+  return failure;
+}
+
+class PmuSession {
+ public:
+  PmuSession(const PmuAddress& address, int socket) : address_(address), socket_(socket) {}
+  PmuSession(const PmuSession&) = delete;
+  ~PmuSession() { ::close(socket_); }
+
+  Status run(const std::stop_token& stop, LineQueue& queue) {
+    std::string bytes(size_t{1} << 16, 0);
+    for (std::string lines; !stop.stop_requested(); lines.clear()) {
+      if (address_.way != PmuAddress::Way::listen) WEIR_TRY(give_commands());
+      const ssize_t size = ::recv(socket_, bytes.data(), bytes.size(), 0);
+      if (size == 0 && address_.way == PmuAddress::Way::tcp) return unavailable("it has hung up");
+      if (size < 0 && errno != EAGAIN && errno != EINTR) return system_error();
+      if (size > 0) reader_.take({bytes.data(), static_cast<size_t>(size)}, lines);
+      if (address_.way != PmuAddress::Way::tcp) reader_.drop_half_frame();
+      queue.add(lines);
+      if (!lines.empty()) {
+        if (!std::exchange(is_receiving, true)) log::info("{}: receiving", address_.url);
+        heard_at_ = monotonic_now();
+      }
+      WEIR_TRY(watch());
+    }
+    return ok();
+  }
+
+  bool is_receiving = false;
+
+ private:
+  Status give_commands() {
+    const bool is_quiet = !is_receiving || monotonic_now() - heard_at_ > kAskAgainAfter;
+    if (!reader_.needs_configuration() && !is_quiet) return ok();
+    const CommandCode code =
+        reader_.needs_configuration() ? CommandCode::send_configuration : CommandCode::start;
+    const std::pair question(code, reader_.read_frames);
+    if (std::exchange(asked_, question) == question && monotonic_now() - asked_at_ < kAskAgainAfter)
+      return ok();
+    asked_at_ = monotonic_now();
+    const std::string frame = encode_frame({.type = FrameType::command,
+                                            .stream = reader_.last_stream.value_or(address_.stream),
+                                            .second = static_cast<uint32_t>(std::time(nullptr)),
+                                            .body = {0, static_cast<char>(code)}});
+    return ::send(socket_, frame.data(), frame.size(), MSG_NOSIGNAL) < 0 ? system_error() : ok();
+  }
+
+  Status watch() {
+    const Duration now = monotonic_now();
+    const bool is_silent = now - heard_at_ > kSilenceMax;
+    if (is_silent && address_.way != PmuAddress::Way::listen) {
+      WEIR_TRY(reader_.problem);
+      return unavailable("no data has come for {}. Is {} the ID of its stream?",
+                         format_duration(kSilenceMax), address_.stream);
+    }
+    const uint64_t faults = reader_.lost_frames + reader_.skipped_bytes;
+    if ((faults == warned_faults_ && !is_silent) || now < warn_at_) return ok();
+    std::tie(warned_faults_, warn_at_) = std::pair(faults, now + kWarnEvery);
+    log::warning(
+        "{}: {}{} frames have been lost for want of their configuration, and {} bytes were no "
+        "frame. {}",
+        address_.url, is_silent ? "no usable data is coming. " : "", reader_.lost_frames,
+        reader_.skipped_bytes, message_of(reader_.problem));
+    return ok();
+  }
+
+  const PmuAddress& address_;
+  const int socket_;
+  PhasorReader reader_;
+  Duration heard_at_ = monotonic_now();
+  std::pair<CommandCode, uint64_t> asked_;  // and how many frames had been read by then
+  Duration asked_at_{};
+  uint64_t warned_faults_ = 0;
+  Duration warn_at_{};
+};
+
+}  // namespace
+
+Result<PmuAddress> PmuAddress::parse(const std::string& url) {
+  static const std::regex kForm(
+      R"(c37118(\+udp|\+listen)?://(?:\[([^\]]+)\]|([^:/]+)):(\d{1,5})(?:/(\d{1,5})?)?)");
+  std::smatch parts;
+  uint32_t port = 0;
+  uint32_t stream = 1;
+  if (url.size() > 300 || !std::regex_match(url, parts, kForm) ||
+      !absl::SimpleAtoi(parts.str(4), &port) ||
+      (parts[5].matched && !absl::SimpleAtoi(parts.str(5), &stream)) ||
+      std::max(port, stream) > UINT16_MAX) {
+    return invalid(
+        "'{:.300}' is not c37118://HOST:PORT/ID, or the same with c37118+udp or c37118+listen",
+        url);
+  }
+  const Way way = !parts[1].matched ? Way::tcp : parts[1] == "+udp" ? Way::udp : Way::listen;
+  return PmuAddress{url, way, parts.str(2) + parts.str(3), static_cast<uint16_t>(port),
+                    static_cast<uint16_t>(stream)};
+}
+
+void collect_from(const std::stop_token& stop, const PmuAddress& address, LineQueue& queue) {
+  for (Status logged; !stop.stop_requested(); std::this_thread::sleep_for(kRetryAfter)) {
+    const Result<int> socket = open_socket(address);
+    Status ended = socket.status();
+    if (socket.ok()) {
+      PmuSession session(address, *socket);
+      ended = session.run(stop, queue);
+      if (session.is_receiving) logged = ok();
+    }
+    if (ended.ok()) return;
+    if (std::exchange(logged, ended) != ended)
+      log::warning("{}: {}", address.url, message_of(ended));
+  }
+}
+
+}  // namespace weir

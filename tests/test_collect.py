@@ -1,0 +1,109 @@
+"""`weir collect`, against made-up PMUs."""
+
+import contextlib
+import math
+import re
+import socket
+import struct
+import subprocess
+
+import pytest
+
+from harness import BINARY, wait_until, weir
+from harness.pmu import FIRST_SECOND, Pmu, Unit, frame
+
+# In the order of a frame, as tshark prints them.
+DISSECTED = re.compile(
+    r'" *, *(\S+)V ∠ *(\S+)°.*?" *, *(\S+)V ∠ *(\S+)°.*?ctual frequency(?: value)?: ([-.\d]+)'
+    r'.*?of frequency: ([-.\de]+).*?"MW *", *(\S+).*?word #1: (\S+)',
+    re.S,
+)
+FIELDS = ("VA_mag", "VA_ang", "I 1_mag", "I 1_ang", "freq", "rocof", "MW", "digital1")
+
+
+@contextlib.contextmanager
+def collecting(plant, db, *urls):
+    target = ("--url", ",".join(node.http for node in plant.nodes), "--token", plant.nodes[0].token)
+    with subprocess.Popen([BINARY, "collect", *urls, "--db", db, *target]) as process:
+        try:
+            yield
+        finally:
+            process.terminate()
+    assert process.returncode == 0
+
+
+def wait_for_frames(site, db, count):
+    site.wait_for_rows(
+        f"SELECT count(*) FROM samples WHERE db = '{db}' AND field = 'stat'", [[count]]
+    )
+
+
+def dissect(frames):
+    dump = "".join(f"000000 {whole.hex(' ')}\n" for whole in frames).encode()
+    capture = subprocess.check_output("text2pcap -q -u 4713,4713 - -".split(), input=dump)
+    return subprocess.check_output("tshark -n -r - -O synphasor".split(), input=capture).decode(
+        errors="replace"
+    )
+
+
+@pytest.mark.parametrize("udp", [False, True])
+def test_every_format_reads_as_in_tshark_also_after_changes(shared_cluster, udp):
+    site, db = shared_cluster, f"forms{udp}"
+    pmu = Pmu([Unit(form, form) for form in range(16)], stream=7, udp=udp)
+    with collecting(site.substations[0], db, pmu.url):
+        assert pmu.started.wait(60)
+        for number, status in enumerate((0, 0x0400, 0, 0)):
+            if number == 2:  # its frames keep their size
+                pmu.units = [Unit(form, form ^ 1, scale=45776) for form in range(16)]
+            if number == 3:  # with no flag
+                pmu.units = [Unit(form) for form in range(16)]
+            pmu.send(data := pmu.data(number, status))
+            wait_for_frames(site, db, 16 * (number + 1))
+            rows = site.rows(
+                f"SELECT map(list(field), list(value)) FROM samples WHERE db = '{db}' AND time_ns = "
+                f"{FIRST_SECOND * 10**9 + number * 20 * 10**6} AND tags['station'] = 'Söder,A' "
+                "GROUP BY tags['id'] ORDER BY tags['id']::INT"
+            )
+            units = DISSECTED.findall(dissect([pmu.configuration(), data]))
+            assert len(units) == len(rows) == 16
+            for [fields], (*numbers, word) in zip(rows, units):
+                ours = [math.degrees(fields[n]) if "_ang" in n else fields[n] for n in FIELDS]
+                assert ours == pytest.approx([*map(float, numbers), int(word, 16)], 1e-7, 1e-3)
+                assert fields["stat"] == status
+    assert dissect(pmu.commands[:2]).count("Command Frame [correct]") == 2
+
+
+def test_unasked_datagrams_wait_for_their_configuration_and_lose_only_a_nan(shared_cluster):
+    site, pmu = shared_cluster, Pmu([Unit(1, phasors=("VA",))], udp=True)
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.bind(("127.0.0.1", 0))
+        pmu.peer = probe.getsockname()
+    with collecting(site.substations[0], "nan", f"c37118+listen://127.0.0.1:{pmu.peer[1]}"):
+
+        def fields():
+            pmu.send(frame(0, 1, 0, struct.pack(">H5fH", 0, 230.1, math.nan, 50, math.inf, 3, 1)))
+            pmu.send(pmu.configuration())
+            return dict(site.rows("SELECT field, value FROM samples WHERE db = 'nan'"))
+
+        assert wait_until(fields) == dict(
+            stat=0, time_quality=0, VA_mag=230.1, freq=50, MW=3, digital1=1
+        )
+
+
+def test_no_frame_is_lost_while_the_plant_is_down_or_after_a_pmu_hangs_up(cluster):
+    plant, pmu = cluster.substations[0], Pmu([Unit(1), Unit(2)])
+    with collecting(plant, "", pmu.url.removesuffix("/1")):
+        for turn, fault in enumerate([node.kill for node in plant.nodes] + [pmu.hang_up]):
+            assert pmu.started.wait(60)
+            fault()
+            assert pmu.started.wait(60)
+            for number in range(500):
+                pmu.send(pmu.data(500 * turn + number))
+        for node in plant.nodes:
+            node.start(wait=False)
+        wait_for_frames(cluster, "", 4000)
+
+
+def test_a_wrong_address_is_refused(shared_cluster):
+    target = shared_cluster.substations[0].nodes[0].target
+    assert "HOST:PORT" in weir("collect", "c37118://127.0.0.1", *target, check=False).stderr
