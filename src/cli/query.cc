@@ -7,8 +7,8 @@
 #include <iostream>
 #include <iterator>
 
+#include "base/file_system.h"
 #include "cli/command.h"
-#include "sql/engine/parquet.h"
 #include "sql/output/formats.h"
 #include "sql/output/partial_name.h"
 #include "sql/server/client.h"
@@ -30,23 +30,14 @@ void remove_if_stopped(const std::string& partial) {
   }
 }
 
-Result<QueryOutcome> write_parquet(RemoteStatement statement, const std::string& path) {
-  if (path.empty()) return invalid("Parquet needs --output FILE");
-  ParquetWriter writer(path);
-  remove_if_stopped(writer.partial_path());
-  statement.on_columns = [&](const auto& columns) { return writer.begin(columns); };
-  statement.on_batch = [&](const Batch& batch) { return writer.add(batch); };
-  WEIR_ASSIGN(QueryOutcome outcome, run_remote(statement));
-  WEIR_TRY(writer.finish());
-  return outcome;
-}
-
-Result<QueryOutcome> write_text(RemoteStatement statement, ResultFormat& format, std::FILE* file) {
+Result<QueryOutcome> write_answer(RemoteStatement statement, ResultFormat& format,
+                                  const BodySink& sink) {
   std::string text;
   const auto flush = [&] {
-    const bool written = std::fwrite(text.data(), 1, text.size(), file) == text.size();
+    WEIR_TRY(format.problem());
+    WEIR_TRY(sink(text));
     text.clear();
-    return written && std::fflush(file) == 0 ? ok() : io_error("cannot write: {}", strerror(errno));
+    return ok();
   };
   statement.on_columns = [&](const auto& columns) {
     format.begin(columns, text);
@@ -59,6 +50,28 @@ Result<QueryOutcome> write_text(RemoteStatement statement, ResultFormat& format,
   WEIR_ASSIGN(QueryOutcome outcome, run_remote(statement));
   format.end(outcome, text);
   WEIR_TRY(flush());
+  return outcome;
+}
+
+Result<QueryOutcome> write_text(const RemoteStatement& statement, ResultFormat& format,
+                                std::FILE* file) {
+  return write_answer(statement, format, [&](std::string_view text) {
+    const bool written = std::fwrite(text.data(), 1, text.size(), file) == text.size();
+    return written && std::fflush(file) == 0 ? ok() : io_error("cannot write: {}", strerror(errno));
+  });
+}
+
+Result<QueryOutcome> write_comtrade_pair(const RemoteStatement& statement,
+                                         const std::string& stem) {
+  std::string record;
+  WEIR_ASSIGN(QueryOutcome outcome,
+              write_answer(statement, *comtrade_format(), [&](std::string_view text) {
+                record += text;
+                return ok();
+              }));
+  const auto [configuration, data] = split_comtrade(record);
+  WEIR_TRY(publish_file(posix_file_system(), stem + ".dat", data));
+  WEIR_TRY(publish_file(posix_file_system(), stem + ".cfg", configuration));
   return outcome;
 }
 
@@ -84,12 +97,15 @@ Result<QueryOutcome> write_file(const RemoteStatement& statement, ResultFormat& 
 Result<QueryOutcome> write(const RemoteStatement& statement, std::string name,
                            const std::string& path) {
   if (name.empty()) name = path.empty() ? "table" : path.substr(path.rfind('.') + 1);
-  if (name == "parquet") return write_parquet(statement, path);
-  const auto format = name == "table"  ? table_format()
-                      : name == "csv"  ? csv_format()
-                      : name == "json" ? json_format()
-                                       : nullptr;
-  if (format == nullptr) return invalid("--format must be table, csv, json or parquet");
+  if (name == "cff" || name == "cfg") name = "comtrade";
+  if (name == "comtrade" && path.ends_with(".cfg"))
+    return write_comtrade_pair(statement, path.substr(0, path.rfind('.')));
+  if ((name == "parquet" || name == "arrow") && path.empty() && ::isatty(STDOUT_FILENO) != 0) {
+    return invalid("{} needs --output FILE, or a pipe", name);
+  }
+  const auto format = name == "table" ? table_format() : data_format(name);
+  if (format == nullptr)
+    return invalid("--format must be table, csv, json, arrow, parquet or comtrade");
   return path.empty() ? write_text(statement, *format, stdout)
                       : write_file(statement, *format, path);
 }
@@ -98,7 +114,8 @@ const Command kQuery("query", "Run SQL on a node", [](Arguments& arguments) {
   auto sql =
       arguments.required<std::string>("sql", "The statement, or - to read it from the input");
   auto format = arguments.option<std::string>(
-      "--format", "table, csv, json or parquet; by default the ending of --output, or table");
+      "--format",
+      "table, csv, json, arrow, parquet or comtrade; by default the ending of --output, or table");
   auto output = arguments.option<std::string>("--output", "A file to write");
   auto zone =
       arguments.option<std::string>("--time-zone", "For dates and literals; UTC by default");

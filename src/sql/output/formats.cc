@@ -125,6 +125,8 @@ void append_csv_text(std::string_view text, TextOut& out) {
 
 class CsvFormat final : public ResultFormat {
  public:
+  std::string content_type() const override { return "text/csv; charset=utf-8"; }
+
   void begin(const std::vector<ColumnInfo>& columns, std::string& text) override {
     TextOut out(text);
     for (const ColumnInfo& column : columns) {
@@ -235,6 +237,14 @@ class TableFormat final : public ResultFormat {
 };
 
 }  // namespace
+
+std::unique_ptr<ResultFormat> data_format(const std::string& name) {
+  if (name == "json") return json_format();
+  if (name == "csv") return csv_format();
+  if (name == "comtrade") return comtrade_format();
+  if (name == "arrow") return arrow_format();
+  return name == "parquet" ? parquet_format() : nullptr;
+}
 
 std::unique_ptr<ResultFormat> json_format() { return std::make_unique<JsonFormat>(false); }
 std::unique_ptr<ResultFormat> console_format() { return std::make_unique<JsonFormat>(true); }

@@ -16,6 +16,8 @@ class ResultFormat {
   virtual void end(const QueryOutcome& outcome, std::string& out) = 0;
   // Instead of `end`. False if the format cannot say that its rows are not the whole answer.
   virtual bool fail(const Status& /*error*/, std::string& /*out*/) { return false; }
+  // Why it cannot write this answer, as far as the calls so far show.
+  virtual Status problem() const { return ok(); }
 };
 
 std::unique_ptr<ResultFormat> json_format();
@@ -27,6 +29,13 @@ std::unique_ptr<ResultFormat> console_format();
 std::unique_ptr<ResultFormat> batches_format();
 // RFC 4180. A text that a spreadsheet would run as a formula gets an apostrophe before it.
 std::unique_ptr<ResultFormat> csv_format();
+std::unique_ptr<ResultFormat> arrow_format();
+std::unique_ptr<ResultFormat> parquet_format();
+std::unique_ptr<ResultFormat> comtrade_format();
+// The .cfg and the .dat file of such a record.
+std::pair<std::string_view, std::string_view> split_comtrade(std::string_view record);
+// One of json, csv, arrow, parquet and comtrade, or else null.
+std::unique_ptr<ResultFormat> data_format(const std::string& name);
 // For a terminal. The first rows decide the widths of the columns.
 std::unique_ptr<ResultFormat> table_format();
 

@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
+#include <boost/json/serialize.hpp>
+
 #include "sql/output/formats.h"
 
 namespace weir {
@@ -24,9 +26,11 @@ struct Answer {
       WEIR_ASSIGN(const Batch* batch, cursor->next());
       if (batch == nullptr) {
         format->end({cursor->sources(), cursor->notices()}, out);
+        WEIR_TRY(format->problem());
         return true;
       }
       format->add(*batch, out);
+      WEIR_TRY(format->problem());
     }
     return false;
   }
@@ -52,13 +56,21 @@ std::vector<Parameter> parameters_of(const HttpRequest& request) {
   }
 }
 
-// CSV has no place for notices, so only `weir query`, which prints them beside it, offers it.
+// Only JSON has a place for notices. Clients limit the size of a header.
+std::string notices_header(const std::vector<std::string>& notices) {
+  constexpr size_t kNoticesMax = 20;
+  boost::json::array some(notices.begin(), notices.begin() + std::min(notices.size(), kNoticesMax));
+  if (some.size() < notices.size())
+    some.emplace_back(fmt::format("and {} more", notices.size() - kNoticesMax));
+  return serialize(some);
+}
+
 Result<std::unique_ptr<ResultFormat>> format_of(const HttpRequest& request) {
   const std::string name = request.parameter("format");
-  if (name.empty() || name == "json") return json_format();
+  if (auto format = data_format(name.empty() ? "json" : name)) return format;
   if (name == "console") return console_format();
   if (name == "batches") return batches_format();
-  return invalid("format must be json or batches");
+  return invalid("format must be json, csv, arrow, parquet or comtrade");
 }
 
 // Any other unknown name is harmless, but this one would have days cut in UTC without a word.
@@ -91,6 +103,9 @@ Result<HttpResponse> respond(SqlEngine& engine, const HttpRequest& request) {
   HttpResponse response{.content_type = answer->format->content_type()};
   answer->format->begin(answer->cursor->columns(), response.body);
   WEIR_ASSIGN(const bool complete, answer->fill(response.body, kWholeAnswerBytes));
+  if (const auto& notices = answer->cursor->notices(); !notices.empty()) {
+    response.headers["Weir-Notices"] = notices_header(notices);
+  }
   if (!complete) response.stream = [answer](const BodySink& sink) { return answer->stream(sink); };
   return response;
 }

@@ -207,22 +207,4 @@ void ChunkEncoder::gather_tags(Vector& vector, size_t rows) {
   }
 }
 
-void fill_chunk(const Batch& batch, const std::vector<ColumnInfo>& columns, DataChunk& chunk) {
-  if (batch.rows > chunk.GetCapacity()) throw InvalidInputException("a batch is too large");
-  for (size_t index = 0; index < columns.size(); ++index) {
-    const Column& column = batch.columns[index];
-    Vector& vector = chunk.data[index];
-    const bool textual = is_textual(columns[index].type);
-    if (!textual)
-      std::memcpy(FlatVector::GetData(vector), column.values.data(), column.values.size());
-    for (size_t row = 0; row < batch.rows; ++row) {
-      if (column.is_null(row)) FlatVector::SetNull(vector, row, true);
-      if (!textual) continue;
-      const std::string_view text = column.text(row);
-      FlatVector::GetData<string_t>(vector)[row] = string_t(text.data(), text.size());
-    }
-  }
-  chunk.SetCardinality(batch.rows);
-}
-
 }  // namespace weir

@@ -39,8 +39,4 @@ class ChunkEncoder {
   std::string heap_;
 };
 
-// The inverse of ChunkEncoder, into a chunk of the columns' native types.
-void fill_chunk(const Batch& batch, const std::vector<ColumnInfo>& columns,
-                duckdb::DataChunk& chunk);
-
 }  // namespace weir

@@ -1,0 +1,68 @@
+"""Arrow, Parquet and CSV from POST /sql."""
+
+import json
+import subprocess
+
+import pytest
+
+from harness import ROOT, weir
+
+EVERY_TYPE = """SELECT range AS n, nullif(range % 3, 0) = 1 AS n, (-range % 9)::SMALLINT AS small,
+    18446744073709551615 + range AS huge, range / 4 AS real, nullif(repeat('é', range % 3), '') AS text,
+    make_timestamptz(range * 1000) AS time, DATE '1970-01-02' AS date, INTERVAL 3 DAY AS length,
+    'ab'::BLOB AS blob, MAP {'bay': '7'} AS tags FROM range(100000)"""
+
+
+def fetch(node, name, statement):
+    command = ["curl", "-sf", "-H", f"Authorization: Token {node.token}", "-d", statement]
+    return subprocess.run([*command, f"{node.http}/sql?format={name}"], capture_output=True)
+
+
+def read_arrow(stream):
+    reader = ["node", ROOT / "tests/harness/read_arrow.js"]
+    return json.loads(subprocess.run(reader, input=stream, capture_output=True, check=True).stdout)
+
+
+def test_arrows_own_library_reads_every_type(shared_cluster):
+    node = shared_cluster.office[0]
+    table = read_arrow(fetch(node, "arrow", EVERY_TYPE).stdout)
+    assert "; ".join(table["types"]) == (
+        "n: Int64; n_1: Bool; small: Int16; huge: Decimal[38e0]; real: Float64; text: Utf8; "
+        "time: Timestamp<MICROSECOND, UTC>; date: Date32<DAY>; length: Utf8; blob: Binary; "
+        "tags: Utf8"
+    )
+    same = ["86400000", "3 days", "97,98", '{"bay":"7"}']
+    assert table["count"] == 100000 and table["last"] == [
+        ["99997", "true", "-7", "18446744073709651612", "24999.25", "é", "99997", *same],
+        ["99998", "false", "-8", "18446744073709651613", "24999.5", "éé", "99998", *same],
+        ["99999", None, "0", "18446744073709651614", "24999.75", None, "99999", *same],
+    ]
+    empty = read_arrow(fetch(node, "arrow", "SELECT 1 AS one WHERE false").stdout)
+    assert (empty["types"], empty["count"]) == (["one: Int32"], 0)
+
+
+@pytest.mark.parametrize("name", ["csv", "arrow", "parquet"])
+def test_the_route_gives_what_the_command_writes(shared_cluster, tmp_path, name):
+    node, file = shared_cluster.office[0], tmp_path / f"a.{name}"
+    weir("query", EVERY_TYPE, "--output", file, *node.target)
+    assert fetch(node, name, EVERY_TYPE).stdout == file.read_bytes() != b""
+
+
+def test_an_error_in_mid_stream_leaves_no_whole_answer(shared_cluster):
+    late = "SELECT hash(range), if(range < 2000000, 1, error('late')) FROM range(3000000)"
+    cut = {
+        name: fetch(shared_cluster.office[0], name, late) for name in ("csv", "arrow", "parquet")
+    }
+    assert all(run.returncode != 0 and len(run.stdout) > 10**6 for run in cut.values())
+    assert not cut["parquet"].stdout.endswith(b"PAR1")
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        read_arrow(cut["arrow"].stdout)
+    assert b"Expected to read" in failure.value.stderr[-2000:]
+
+
+def test_a_header_has_the_notices(cluster):
+    cluster.wait_current(cluster.substations[0])
+    cluster.substations[0].faults(mode="blackhole")
+    cluster.wait_for_rows("SELECT state FROM chains", [["silent"]])
+    answer = cluster.office[0].post("/sql?format=csv", "FROM samples").ok()
+    assert json.loads(answer.headers["Weir-Notices"])[0].startswith("s01 is silent")
