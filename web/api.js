@@ -55,19 +55,22 @@ export async function status(/** @type {string[]} */ historyOf) {
  * Starts a statement, and leaves its answer unread.
  * @param {string} statement
  * @param {AbortSignal} signal
+ * @param {Record<string, string>} [parameters] of the URL
  */
-export function startSql(statement, signal) {
-  return call("sql?format=console", { method: "POST", body: statement, signal });
+export function startSql(statement, signal, parameters) {
+  const query = new URLSearchParams({ format: "console", ...parameters });
+  return call(`sql?${query}`, { method: "POST", body: statement, signal });
 }
 
 /**
  * For the page's own statements, whose answers are small. Numbers become doubles.
  * @param {string} statement
  * @param {AbortSignal} signal
+ * @param {Record<string, string>} [parameters]
  * @returns {Promise<Answer>}
  */
-export async function sql(statement, signal) {
-  return whole(await (await startSql(statement, signal)).json());
+export async function sql(statement, signal, parameters) {
+  return whole(await (await startSql(statement, signal, parameters)).json());
 }
 
 /**

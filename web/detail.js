@@ -142,7 +142,7 @@ export function showDetail(chain, now) {
 
   const { step_s: step, lag_s: lags } = historyOf(chain);
   const times = lags.map((_, index) => Date.parse(now) / 1000 - (lags.length - 1 - index) * step);
-  lagChart ??= timeChart(byId("lag-chart"), { height: 150, format: duration });
+  lagChart ??= timeChart(byId("lag-chart"), { height: 150, lines: [{ format: duration }] });
   lagChart.setData([times, lags]);
 
   fill("detail-bottom", [

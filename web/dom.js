@@ -15,6 +15,27 @@ export function el(shape, ...children) {
   return element;
 }
 
+/** @param {Array<string|null>} sensor its source, db, key and field, and any unit and description */
+export function sensorName([source, db, key, field, unit, description]) {
+  return [
+    el("strong", field),
+    `${unit ? ` (${unit})` : ""} ${key} `,
+    el("span.dim", `${source} ${db}`, description ? ` ${description}` : null),
+  ];
+}
+
+/**
+ * @param {Blob} file
+ * @param {string} name
+ */
+export function save(file, name) {
+  const link = /** @type {HTMLAnchorElement} */ (el("a"));
+  link.href = URL.createObjectURL(file);
+  link.download = name;
+  link.click();
+  URL.revokeObjectURL(link.href);
+}
+
 /** @param {string} id */
 export function byId(id) {
   return /** @type {HTMLInputElement} */ (document.getElementById(id));

@@ -23,6 +23,26 @@ export function moment(time) {
   return time ? `${time.slice(0, 19).replace("T", " ")} UTC` : "unknown";
 }
 
+/** @type {Map<string, Intl.DateTimeFormat>} */
+const offsetFormats = new Map();
+
+/**
+ * In RFC 3339, with milliseconds and the zone's offset.
+ * @param {number} seconds since 1970
+ * @param {string} zone
+ */
+export function clockIn(seconds, zone) {
+  const ms = Math.round(seconds * 1000);
+  if (zone === "UTC") return new Date(ms).toISOString();
+  const format =
+    offsetFormats.get(zone) ??
+    new Intl.DateTimeFormat("en", { timeZone: zone, timeZoneName: "longOffset" });
+  offsetFormats.set(zone, format);
+  const offset = format.format(ms).match(/GMT([+-]\d\d:\d\d)/)?.[1] ?? "+00:00";
+  const shifted = new Date(ms - Date.parse(`1970-01-01T00:00:00${offset}`));
+  return shifted.toISOString().replace("Z", offset);
+}
+
 /** @param {number} number */
 export function count(number) {
   return number.toLocaleString("en");

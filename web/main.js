@@ -6,7 +6,8 @@ import { moment } from "./format.js";
 import { listedSources, showOverview } from "./overview.js";
 import { resumeQuery } from "./query.js";
 import { followChains, search } from "./sensors.js";
-import { resumeTrend } from "./trend.js";
+import { plot, resumeTrend } from "./trend.js";
+import { loadView, saveView } from "./view.js";
 
 /** A large office is asked less often, so that a page fetches this many chains a second. */
 const CHAINS_PER_SECOND = 250;
@@ -28,17 +29,20 @@ function showView() {
     history.replaceState(null, "", "#chains");
     if (wasSignedIn) startAfresh();
   }
-  const view = !hasToken() ? "sign-in" : location.hash === "#data" ? "data" : "chains";
+  const view = !hasToken() ? "sign-in" : location.hash.startsWith("#data") ? "data" : "chains";
   for (const id of ["sign-in", "chains", "data"]) byId(id).hidden = id !== view;
   for (const link of document.querySelectorAll("a"))
     link.ariaCurrent = String(link.hash === `#${view}`);
   byId("sign-out").hidden = !hasToken();
+  if (view === "data" && loadView()) plot();
+  saveView();
   search();
 }
 
 /** @param {string} why */
 function signOut(why) {
   setToken("");
+  if (lastHeard) history.replaceState(null, "", location.hash.split("?")[0]);
   sessionStorage.setItem("why-signed-out", why);
   startAfresh();
 }

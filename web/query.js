@@ -2,7 +2,7 @@
 
 import { present, wasUnanswered } from "./answers.js";
 import { signalLane, startSql } from "./api.js";
-import { byId, el } from "./dom.js";
+import { byId, el, save } from "./dom.js";
 import { bytes, count, duration } from "./format.js";
 import { readRows } from "./rows.js";
 
@@ -134,11 +134,4 @@ byId("sql").oninput = () => offer(undefined);
 byId("sql").onkeydown = (event) => {
   if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) runStatement(byId("sql").value);
 };
-byId("download").onclick = () => {
-  if (!csv) return;
-  const link = /** @type {HTMLAnchorElement} */ (el("a"));
-  link.href = URL.createObjectURL(csv);
-  link.download = "weir.csv";
-  link.click();
-  URL.revokeObjectURL(link.href);
-};
+byId("download").onclick = () => csv && save(csv, "weir.csv");

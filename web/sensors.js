@@ -2,47 +2,46 @@
 
 import { present } from "./answers.js";
 import { literal, Refusal, signalLane, sql } from "./api.js";
-import { byId, el } from "./dom.js";
+import { byId, el, sensorName } from "./dom.js";
 import { isReadable } from "./health.js";
 import { plot } from "./trend.js";
+import { PLOTTED_MAX, saveView, view } from "./view.js";
 
+const COLUMNS = "source, db, key, field, unit, description";
 const SHOWN_MAX = 200;
-const PLOTTED_MAX = 6;
 const nextSignal = signalLane();
-/** @type {Map<string, string[]>} each one's source, db, key and field */
-const ticked = new Map();
 /** @type {string[]|undefined} sources that would fail the search; unknown until the first status */
 let unreadable;
 /** Whether the last search failed for a reason that passes, such as a node that restarts. */
 let mayRetry = false;
 
 /** @param {string[]} sensor */
+function idOf(sensor) {
+  return JSON.stringify(sensor.slice(0, 4));
+}
+
+/** @param {string[]} sensor its source, db, key and field, and any unit and description */
 function sensorLine(sensor) {
-  const [source, db, key, field] = sensor;
-  const id = JSON.stringify(sensor);
+  const others = () => view.sensors.filter((other) => idOf(other) !== idOf(sensor));
   const box = /** @type {HTMLInputElement} */ (el("input"));
   box.type = "checkbox";
-  box.checked = ticked.has(id);
+  box.checked = others().length < view.sensors.length;
   box.onchange = () => {
-    if (box.checked && ticked.size === PLOTTED_MAX) {
+    if (box.checked && view.sensors.length === PLOTTED_MAX) {
       box.checked = false;
       byId("search-note").textContent = `A trend shows up to ${PLOTTED_MAX} sensors.`;
       return;
     }
-    if (!ticked.delete(id)) ticked.set(id, sensor);
-    plot([...ticked.values()]);
+    view.sensors = box.checked ? [...others(), sensor.slice(0, 4)] : others();
+    plot();
   };
-  return el(
-    "label",
-    box,
-    el("span", el("strong", field), ` ${key} `, el("span.dim", `${source} ${db}`)),
-  );
+  return el("label", box, el("span", ...sensorName(sensor)));
 }
 
 /** @param {string[][]} found shown after those that are ticked */
 function showSensors(found) {
-  const others = found.filter((sensor) => !ticked.has(JSON.stringify(sensor)));
-  byId("sensors").replaceChildren(...[...ticked.values(), ...others].map(sensorLine));
+  const all = new Map([...view.sensors, ...found].map((sensor) => [idOf(sensor), sensor]));
+  byId("sensors").replaceChildren(...[...all.values()].map(sensorLine));
 }
 
 export function search() {
@@ -51,11 +50,9 @@ export function search() {
   const words = byId("search").value.toLowerCase().split(/\s+/).filter(Boolean);
   const tests = [
     ...unreadable.map((source) => `source <> ${literal(source)}`),
-    ...words.map(
-      (word) => `contains(lower(concat_ws(' ', source, db, key, field)), ${literal(word)})`,
-    ),
+    ...words.map((word) => `contains(lower(concat_ws(' ', ${COLUMNS}, alias)), ${literal(word)})`),
   ];
-  const statement = `SELECT source, db, key, field FROM series WHERE ${tests.join(" AND ") || "true"}
+  const statement = `SELECT ${COLUMNS} FROM series WHERE ${tests.join(" AND ") || "true"}
                      ORDER BY ALL LIMIT ${SHOWN_MAX + 1}`;
   const signal = nextSignal();
   mayRetry = false;
@@ -85,6 +82,7 @@ export function followChains(chains) {
 
 let typing = 0;
 byId("search").oninput = () => {
+  saveView();
   clearTimeout(typing);
   typing = setTimeout(search, 200);
 };

@@ -14,7 +14,7 @@ const HEIGHT_MAX = 1e30;
 /** @typedef {{index: number, count: number, points: Point[]}} Bucket */
 
 /** @param {number} micros */
-function instant(micros) {
+export function instant(micros) {
   const whole = new Date(Math.floor(micros / 1e6) * 1000).toISOString().slice(0, 19);
   const fraction = String(((micros % 1e6) + 1e6) % 1e6).padStart(6, "0");
   return `TIMESTAMPTZ '${whole}.${fraction}Z'`;
@@ -142,6 +142,7 @@ function heightsOf(points) {
     heights: points.map(({ text }) =>
       text === null ? null : Number(isHuge ? BigInt(text) - base : text) / unit,
     ),
+    isRescaled: isHuge || unit > 1,
     /** @param {number} height */
     format: (height) =>
       unit > 1 && height !== 0
@@ -156,7 +157,7 @@ function heightsOf(points) {
  * @param {AbortSignal} signal
  */
 export async function fetchTrace(sensor, period, signal) {
-  const [{ buckets, notices }, coverage] = await Promise.all([
+  const [{ buckets, notices }, coverage, described] = await Promise.all([
     fetchBuckets(sensor, period, signal),
     // The samples are still worth showing while a ruling keeps `trend` from answering.
     fetchCoverage(sensor, period, signal).catch((/** @type {Error} */ error) => ({
@@ -164,11 +165,22 @@ export async function fetchTrace(sensor, period, signal) {
       reason: error.message,
       first: null,
     })),
+    sql(`SELECT unit, description FROM series ${whereClause(sensor)}`, signal),
   ]);
   const points = lineOf(buckets, coverage, period);
   const samples = buckets.reduce((sum, bucket) => sum + bucket.count, 0);
   const isWhole = points.every(
     ({ text }) => Number.isInteger(Number(text)) && Math.abs(Number(text)) <= HEIGHT_MAX,
   );
-  return { points, ...heightsOf(points), isWhole, samples, notices, reason: coverage.reason };
+  const [unit, description] = /** @type {Array<string|null>} */ (described.rows[0] ?? []);
+  return {
+    unit,
+    description,
+    points,
+    ...heightsOf(points),
+    isWhole,
+    samples,
+    notices,
+    reason: coverage.reason,
+  };
 }

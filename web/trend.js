@@ -1,24 +1,30 @@
-// Plots sensors, one below the other, each on an axis of its own and all over one period.
+// Plots sensors, one below the other or on one chart, all over one period.
 
 import { present, wasUnanswered } from "./answers.js";
 import { literal, NoAnswer, signalLane, sql } from "./api.js";
 import { timeChart } from "./chart.js";
-import { byId, el } from "./dom.js";
-import { count, moment } from "./format.js";
+import { saveComtrade } from "./comtrade.js";
+import { byId, el, sensorName } from "./dom.js";
+import { clockIn, count, moment } from "./format.js";
 import { runStatement, withdraw } from "./query.js";
 import { fetchTrace, whereClause } from "./trace.js";
+import { saveView, view } from "./view.js";
 
 /** @typedef {import('./trace.js').Period} Period */
+/** @typedef {Awaited<ReturnType<typeof fetchTrace>>} Trace */
 
 const PERIOD_MIN_US = 1000;
+/** Or a line would be drawn through its hole from the next point of another line on. */
+const WIDEN_HOLES = 2;
+const NEAR_PARTS = 300;
 const LABEL_DIGITS_MIN = 7;
+const ENDS = /** @type {const} */ ([
+  ["from", "from_us"],
+  ["to", "to_us"],
+]);
 const nextSignal = signalLane();
-/** @type {string[][]} each one's source, db, key and field */
-let sensors = [];
 /** @type {Array<ReturnType<typeof timeChart>>} */
 let charts = [];
-/** @type {Period|undefined} what was dragged over, until the user zooms out */
-let zoom;
 /** @type {Period|undefined} what the charts show */
 let shown;
 /** @type {string|undefined} the statement for the samples that the charts show, once asked for */
@@ -41,7 +47,7 @@ async function pickedPeriod(signal) {
   const length = byId("period").value;
   const statements = length
     ? [`SELECT epoch_us(now() - INTERVAL ${literal(length)}), epoch_us(now())`]
-    : sensors.map(
+    : view.sensors.map(
         (sensor) =>
           `SELECT epoch_us(min(time)), epoch_us(max(time)) FROM samples ${whereClause(sensor)}`,
       );
@@ -55,52 +61,129 @@ async function pickedPeriod(signal) {
 }
 
 /**
- * @param {string[]} sensor
- * @param {PromiseSettledResult<Awaited<ReturnType<typeof fetchTrace>>>} fetched
+ * @param {HTMLElement} figure
+ * @param {Array<Trace & {sensor: string[]}>} traces
  * @param {Period} period
  * @param {number} digits
  */
-function draw([source, db, key, field], fetched, period, digits) {
-  const name = el("p", el("strong", field), ` ${key} `, el("span.dim", `${source} ${db}`));
-  const figure = el("figure", name);
-  byId("trend-chart").append(figure);
-  if (fetched.status === "rejected") return figure.append(el("p.problem", fetched.reason.message));
-  const { points, heights, format, isWhole, reason } = fetched.value;
-  if (reason) figure.append(el("p.dim", `The line is broken because ${reason}.`));
-  if (points.length === 0) return figure.append(el("p.dim", "No numbers in this period."));
+function chartIn(figure, traces, period, digits) {
+  /** @type {uPlot.AlignedData[]} */
+  const tables = traces.map(({ points, heights }) => [
+    points.map((point) => point.seconds),
+    heights,
+  ]);
+  const data =
+    traces.length === 1
+      ? tables[0]
+      : uPlot.join(
+          tables,
+          tables.map(() => [WIDEN_HOLES, WIDEN_HOLES]),
+        );
+  const lines = traces.map(({ sensor, points, format, isWhole, isRescaled, unit }) => {
+    if (traces.length === 1) {
+      return { format, isWhole, textAt: (/** @type {number} */ at) => points[at]?.text };
+    }
+    const label = sensor.filter(Boolean).join(" ");
+    const textAt = (/** @type {number} */ at) => {
+      const [before, last] = [
+        undefined,
+        undefined,
+        ...points.filter(({ seconds }) => seconds <= data[0][at]),
+      ].slice(-2);
+      // A lone sample is followed by a hole, which is as near the pointer.
+      const isNear =
+        before && data[0][at] - before.seconds < (period.to_us - period.from_us) / 1e6 / NEAR_PARTS;
+      return last?.text ?? (isNear ? before.text : null);
+    };
+    return { format, isWhole, textAt, label, axis: isRescaled ? label : (unit ?? sensor[3]) };
+  });
   const chart = timeChart(figure, {
-    height: sensors.length === 1 ? 300 : 170,
-    format,
+    height: traces.length === view.sensors.length || traces.length > 1 ? 300 : 170,
+    lines,
     trend: {
       range_s: [period.from_us / 1e6, period.to_us / 1e6],
       digits,
-      isWhole,
-      textAt: (index) => points[index]?.text,
+      zone: byId("zone").value,
       onZoom: (from_s, to_s) => {
-        zoom = periodOf(from_s * 1e6, to_s * 1e6);
-        plot(sensors);
+        view.zoom = periodOf(from_s * 1e6, to_s * 1e6);
+        plot();
       },
     },
   });
-  chart.setData([points.map((point) => point.seconds), heights]);
+  chart.setData(data);
   charts.push(chart);
 }
 
-/** @param {string[][]} chosen */
-export function plot(chosen) {
+/**
+ * One figure for all of them.
+ * @param {Array<[string[], PromiseSettledResult<Trace>]>} sensors
+ * @param {Period} period
+ * @param {number} digits
+ */
+function draw(sensors, period, digits) {
+  const figure = el("figure");
+  byId("trend-chart").append(figure);
+  const traces = sensors.flatMap(([sensor, fetched]) => {
+    if (fetched.status === "rejected") {
+      figure.append(el("p", ...sensorName(sensor)), el("p.problem", fetched.reason.message));
+      return [];
+    }
+    const { points, reason, unit, description } = fetched.value;
+    figure.append(el("p", ...sensorName([...sensor, unit, description])));
+    if (reason) figure.append(el("p.dim", `The line is broken because ${reason}.`));
+    if (points.length === 0) figure.append(el("p.dim", "No numbers in this period."));
+    return points.length === 0 ? [] : [{ ...fetched.value, sensor }];
+  });
+  if (traces.length > 0) chartIn(figure, traces, period, digits);
+}
+
+/**
+ * Fills the boxes in, and gives the two times for the note.
+ * @param {Period} period
+ */
+function showPeriod(period) {
+  const zone = byId("zone").value;
+  return ENDS.map(([id, end]) => {
+    const clock = clockIn(period[end] / 1e6, zone);
+    byId(id).value = byId(id).defaultValue = clock.slice(0, 23).replace("T", " ");
+    return zone === "UTC" ? moment(clock) : moment(clock).replace("UTC", clock.slice(23));
+  });
+}
+
+/** A box that was left alone keeps its exact time, which its text may not tell. */
+function plotTypedPeriod() {
   const signal = nextSignal();
-  sensors = chosen;
+  return present("trend", signal, async () => {
+    const ends = ENDS.map(([id, end]) => {
+      const { value, defaultValue } = byId(id);
+      return shown && value === defaultValue
+        ? shown[end]
+        : `epoch_us(TIMESTAMPTZ ${literal(value)})`;
+    });
+    const { rows } = await sql(`SELECT ${ends}`, signal, { time_zone: byId("zone").value });
+    const [from_us, to_us] = /** @type {number[]} */ (rows[0]);
+    if (!(from_us < to_us)) throw new Error("From must be before To.");
+    view.zoom = periodOf(from_us, to_us);
+    plot();
+    return { note: "" };
+  });
+}
+
+export function plot() {
+  const signal = nextSignal();
+  const chosen = view.sensors;
+  saveView();
   shown = undefined;
   if (rawSamples) withdraw(rawSamples, "The charts have changed. Press Raw samples as SQL again.");
   rawSamples = undefined;
   for (const chart of charts) chart.destroy();
   charts = [];
   byId("trend-chart").replaceChildren();
-  byId("zoom-out").hidden = !zoom;
-  byId("trend-sql").disabled = true;
+  byId("zoom-out").hidden = !view.zoom;
+  byId("trend-sql").disabled = byId("trend-comtrade").disabled = true;
   return present("trend", signal, async () => {
     if (chosen.length === 0) return { note: "Tick sensors to plot them." };
-    const period = zoom ?? (await pickedPeriod(signal));
+    const period = view.zoom ?? (await pickedPeriod(signal));
     if (!period) return { note: "These sensors have no samples." };
     const fetched = await Promise.allSettled(
       chosen.map((sensor) => fetchTrace(sensor, period, signal)),
@@ -112,13 +195,14 @@ export function plot(chosen) {
     const traces = fetched.flatMap((trace) => (trace.status === "fulfilled" ? trace.value : []));
     const lengths = traces.map(({ heights, format }) => format(Math.round(heights[0] ?? 0)).length);
     const digits = Math.max(LABEL_DIGITS_MIN, ...lengths);
-    for (const [index, sensor] of chosen.entries()) draw(sensor, fetched[index], period, digits);
+    /** @type {Parameters<typeof draw>[0]} */
+    const all = chosen.map((sensor, index) => [sensor, fetched[index]]);
+    if (byId("one-chart").checked) draw(all, period, 0);
+    else for (const one of all) draw([one], period, digits);
     shown = period;
-    byId("trend-sql").disabled = false;
+    byId("trend-sql").disabled = byId("trend-comtrade").disabled = false;
     const samples = count(traces.reduce((sum, trace) => sum + trace.samples, 0));
-    const [from, to] = [period.from_us, period.to_us].map((micros) =>
-      moment(new Date(micros / 1000).toISOString()),
-    );
+    const [from, to] = showPeriod(period);
     return {
       note: `${samples} samples from ${from} to ${to}. Drag to zoom.`,
       notices: traces.flatMap((trace) => trace.notices),
@@ -127,20 +211,27 @@ export function plot(chosen) {
 }
 
 export function resumeTrend() {
-  if (wasUnanswered("trend")) plot(sensors);
+  if (wasUnanswered("trend")) plot();
 }
 
 function zoomOut() {
-  zoom = undefined;
-  plot(sensors);
+  view.zoom = undefined;
+  plot();
 }
 
 byId("period").onchange = zoomOut;
+byId("zone").onchange = plot;
+byId("one-chart").onchange = plot;
+byId("times").onsubmit = (event) => {
+  event.preventDefault();
+  plotTypedPeriod();
+};
+byId("trend-comtrade").onclick = () => shown && saveComtrade(view.sensors, shown, nextSignal());
 byId("zoom-out").onclick = zoomOut;
 byId("trend-refresh").onclick = zoomOut;
 byId("trend-sql").onclick = () => {
   const columns = "source, db, key, field, time, time_ns, value, int_value, text_value";
-  const parts = sensors.map(
+  const parts = view.sensors.map(
     (sensor) => `SELECT ${columns} FROM samples\n${whereClause(sensor, shown)}`,
   );
   rawSamples = `${parts.join("\nUNION ALL ")}\nORDER BY time_ns`;
