@@ -166,8 +166,17 @@ void ChunkEncoder::add_column(Vector& vector, size_t rows) {
     gather_texts(native, rows, info.type == SqlType::json);
     return append_column({nulls_, ends, heap_}, bytes_);
   }
-  const auto* values = reinterpret_cast<const char*>(FlatVector::GetData(native));
-  append_column({nulls_, {values, rows * value_width(info.type)}, {}}, bytes_);
+  const size_t width = value_width(info.type);
+  std::string_view values(reinterpret_cast<const char*>(FlatVector::GetData(native)), rows * width);
+  if (!nulls_.empty()) {
+    // The place of a NULL may hold a value from another token's statement.
+    heap_.assign(values.size(), 0);
+    for (size_t row = 0; row < rows; ++row) {
+      if (nulls_[row] == 0) values.copy(&heap_[row * width], width, row * width);
+    }
+    values = heap_;
+  }
+  append_column({nulls_, values, {}}, bytes_);
 }
 
 void ChunkEncoder::gather_texts(Vector& vector, size_t rows, bool json) {
