@@ -81,10 +81,14 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [PostgreSQL's port answers as PostgreSQL does, or refuses](postgresql-answers-or-refuses.md)
 - [The console's answers and trends](console.md)
 - [Marks without a history](marks-without-a-history.md)
+- [The change feed](change-feed.md)
+- [Scopes and the access log](scopes.md)
 
 ## Sensors and bills
 
 - [The sensor catalog](sensor-catalog.md)
+- [Aliases and amendments](aliases-and-amendments.md)
+- [Closing a substation](closing-a-substation.md)
 - [A value lasts for its declared hold](declared-hold.md)
 - [Totals that are right or withheld, and values that go stale](billing.md)
 - [What the stricter billing rules cost](billing-model-of-registers.md)
