@@ -60,7 +60,8 @@ def test_every_format_reads_as_in_tshark_also_after_changes(shared_cluster, udp)
             pmu.send(data := pmu.data(number, status))
             wait_for_frames(site, db, 16 * (number + 1))
             rows = site.rows(
-                f"SELECT map(list(field), list(value)) FROM samples WHERE db = '{db}' AND time_ns = "
+                f"SELECT map(list(field), list(value)) FROM samples WHERE db = '{db}' "
+                "AND time_ns = "
                 f"{FIRST_SECOND * 10**9 + number * 20 * 10**6} AND tags['station'] = 'Söder,A' "
                 "GROUP BY tags['id'] ORDER BY tags['id']::INT"
             )

@@ -8,7 +8,8 @@ import pytest
 from harness import ROOT, weir
 
 EVERY_TYPE = """SELECT range AS n, nullif(range % 3, 0) = 1 AS n, (-range % 9)::SMALLINT AS small,
-    18446744073709551615 + range AS huge, range / 4 AS real, nullif(repeat('é', range % 3), '') AS text,
+    18446744073709551615 + range AS huge, range / 4 AS real,
+    nullif(repeat('é', range % 3), '') AS text,
     make_timestamptz(range * 1000) AS time, DATE '1970-01-02' AS date, INTERVAL 3 DAY AS length,
     'ab'::BLOB AS blob, MAP {'bay': '7'} AS tags FROM range(100000)"""
 

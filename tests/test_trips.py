@@ -79,7 +79,7 @@ def test_a_view_is_found_typed_linked_and_saved(node, tmp_path):
 
 
 def test_the_command_writes_a_pair_of_files(node, tmp_path):
-    statement = f"""SELECT source, key, field, unit, type, value,
+    statement = """SELECT source, key, field, unit, type, value,
             greatest(time, '2024-07-01 12:00:00Z') AS time
         FROM samples JOIN series USING (source, db, key, field) WHERE db = ''"""
     weir("query", statement, "--output", tmp_path / "trip.cfg", *node.target)
