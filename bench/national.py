@@ -1,10 +1,10 @@
 #!/usr/bin/python3
 """Many uneven sites into one office on one machine: what a chain costs, and a query over all.
 
-The plants have one node each, and share a process (src/bench/plants_main.cc). The chains that land
-on one office node share a relay. All links have TLS, lose 0.2% of their files, and start on a
-history that fills the budget. Fails unless the office ends with exactly what each plant saved.
-WEIR_BINARY names another build, and --plants its weir_plants.
+The plants have one node each, and share a process (src/bench/plants_main.cc). Each uploads
+straight to an office node, under TLS and with no loss, and starts on a history that fills the
+budget. Fails unless the office ends with exactly what each plant saved. WEIR_BINARY names another
+build, and --plants its weir_plants.
 """
 
 import argparse
@@ -75,7 +75,6 @@ class Fleet:
         # A loopback address of its own keeps this run off the ports of any other.
         self.host = "127.{}.{}.1".format(*random.SystemRandom().sample(range(1, 250), 2))
         self.names = [f"s{number:04}" for number in range(1, options.chains + 1)]
-        self.relays = [self.make_relay(node) for node in range(options.office)]
         with concurrent.futures.ThreadPoolExecutor(6) as pool:
             self.plants = list(pool.map(self.make_plant, range(options.chains)))
         sources = [f"--source={folder / name / name}.pub" for name in self.names]
@@ -95,27 +94,17 @@ class Fleet:
         (site / "addresses").write_text(" ".join(hosts))
         return nodes_of(site, role)
 
-    def make_relay(self, node: int) -> Node:
-        count = self.options.office
-        targets = ",".join(f"https://{self.address((node + i) % count)}" for i in range(2))
-        return self.init(
-            *("relay", f"relay{node}"),
-            range(count + node, count + node + 1),
-            f"--set=relay.deliver={targets}",
-            f"--set=relay.deliver_token_file={self.folder}/office/write.token",
-            f"--set=relay.deliver_authority={self.folder}/office/authority.crt",
-        )[0]
-
     def make_plant(self, number: int) -> str:
         """Gives its argument to weir_plants."""
         name, kind = self.names[number], kind_of(number, self.options.cut)
-        relay, place = self.relays[number % len(self.relays)], 2 * len(self.relays)
+        place = self.options.office
+        outbox = f"https://{self.address(number % place)}/files/"
         [node] = self.init(
             *("plant", name),
             range(place, place + 1),
-            *(f"--source={name}", f"--outbox={relay.http}/files/", f"--set=link.mbit={kind.mbit}"),
-            f"--set=link.outbox_token_file={relay.folder.parent}/write.token",
-            f"--set=link.outbox_authority={relay.authority}",
+            *(f"--source={name}", f"--outbox={outbox}", f"--set=link.mbit={kind.mbit}"),
+            f"--set=link.outbox_token_file={self.folder}/office/write.token",
+            f"--set=link.outbox_authority={self.folder}/office/authority.crt",
         )
         weir(
             *("history", node.data, f"--source={name}", f"--config={node.folder}/weir.toml"),
@@ -128,23 +117,20 @@ class Fleet:
 
 
 def measure_cost(fleet: Fleet, seconds: int) -> None:
-    def link(key: str) -> int:
-        return sum(relay.get("/stats").json()[key] for relay in fleet.relays)
-
-    files, size, meter = link("files_out"), link("bytes_out"), Meter(fleet.office)
-    began = time.monotonic()
+    meter, began = Meter(fleet.office), time.monotonic()
     time.sleep(seconds)
     meter.look()
-    chains = len(fleet.names)
-    share = 1 / (time.monotonic() - began) / chains
+    cores = sum(map(meter.used_s, fleet.office)) / (time.monotonic() - began)
+    size_mb = sum(meter.own_peak_bytes.values()) / 1e6
     threads = sum(len(list(Path(f"/proc/{node.pid}/task").iterdir())) for node in fleet.office)
-    lags = [chain["lag_s"] or 0 for chain in fleet.office[0].status()["chains"]]
+    chains = fleet.office[0].status()["chains"]
+    lags = [chain["lag_s"] or 0 for chain in chains]
     print(f"{dict(fleet.states())}; lag {statistics.median(lags):.2f} s, at most {max(lags):.2f}")
+    print(f"one link: {chains[0]['link']}")
+    count = len(chains)
     print(
-        f"a chain brings {(link('files_out') - files) * share:.1f} files and "
-        f"{(link('bytes_out') - size) * 8e-6 * share:.2f} Mbit a second, and costs the office "
-        f"{sum(map(meter.used_s, fleet.office)) * share:.4f} cores, "
-        f"{sum(meter.own_peak_bytes.values()) / chains / 1e6:.1f} MB, {threads / chains:.1f} threads"
+        f"a chain costs the office {cores / count:.4f} cores, {size_mb / count:.1f} MB and "
+        f"{threads / count:.1f} threads"
     )
 
 
@@ -191,12 +177,10 @@ def check(fleet: Fleet, plants: subprocess.Popen[str]) -> None:
 
 
 def run(options: argparse.Namespace, fleet: Fleet, stack: contextlib.ExitStack) -> None:
-    for node in fleet.office + fleet.relays:
+    for node in fleet.office:
         node.pid = None
         stack.callback(node.kill)
         node.start()
-    for relay in fleet.relays:
-        relay.post("/faults", '{"drop": 0.002}').ok()
     command = [str(options.plants), options.batch, *fleet.plants]
     plants = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     stack.enter_context(plants)

@@ -96,7 +96,7 @@ def run_queries(cluster: Cluster, options: argparse.Namespace) -> None:
     rng = random.Random(1)
     queries = [query(rng, options.substations) for _ in range(5000)]
     # The first starts the workers.
-    for users, seconds in ((96, 3), (48, options.seconds), (504, options.seconds)):
+    for users, seconds in ((192, 6), (48, options.seconds), (504, options.seconds)):
         crowd(cluster, cluster.office, users, queries, seconds)
 
 
