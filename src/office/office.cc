@@ -96,7 +96,7 @@ void Office::tick() {
   roster_.tick(now);
   roster_.note_laggards(directory().version);
   // Settings know of no ruling, so what a replica stored under them might be of the wrong history.
-  if (directory().version > 0) replicas_.tick(directory_.is_current());
+  if (directory().version > 0) { calls_.together([&] { replicas_.tick(directory_.is_current()); }); }
   witness_.tick();
   paths_.tick();
   disk_judge_.tick(now, data_disk_delays());
@@ -202,7 +202,6 @@ void Office::send_report() {
                     .landing = door_.landing_sources(),
                     .solving = intake_.solved_sources(),
                     .room = intake_.room(),
-                    .replicas = replicas_.reports(),
                     .failing_reads = replicas_.failing_reads()};
   report.disk_is_slow = disk_judge_.is_slow();
   if (std::optional<Alarm> alarm = disk_judge_.alarm()) report.alarms.push_back(*std::move(alarm));
@@ -217,30 +216,38 @@ void Office::send_report() {
     if (!roster_.is_up(node)) report.unheard.insert(node);
     if (is_deaf(node)) report.alarms.push_back(deaf_alarm(node, record.url, roster_.is_up(node)));
   }
+  report.made_at = environment_.runtime.now();
+  NodeReport with_replicas = report;
+  replicas_.add_reports(with_replicas);
+  parts_.note(with_replicas);
+  roster_.note_own_report(report.sequence);
+  roster_.record(self(), std::move(with_replicas));
+  send_to_those_due(std::move(report));
+}
+
+void Office::send_to_those_due(NodeReport report) {
+  const NodeReport& whole = *roster_.report_of(self());
   std::set<NodeName> due = guides_;
-  for (NodeName& node : pace_.due_for(report, self(), directory_.intended(), roster_)) {
+  for (NodeName& node : pace_.due_for(whole, self(), directory_.intended(), roster_)) {
     due.insert(std::move(node));
   }
   std::map<NodeName, Stamp> stamps;
   for (const NodeName& node : due) stamps[node] = stamped_.stamp_for(node);
-  std::string message;
+  if (due.empty()) return;
+  const auto own = nodes_.find(self());
+  ReportMessage message{std::move(report), directory_.report(roll_call_.state().vouched_for),
+                        own == nodes_.end() ? NodeRecord{} : own->second, roster_.echoes(), stamps};
   for (const NodeName& node : due) {
-    if (message.empty()) {
-      const auto own = nodes_.find(self());
-      message = tagged::encode(ReportMessage{
-          report, directory_.report(roll_call_.state().vouched_for),
-          own == nodes_.end() ? NodeRecord{} : own->second, roster_.echoes(), stamps});
-    }
-    environment_.transport.send(node, kReportChannel, message);
+    message.replicas = parts_.part_for(node, self(), whole, directory_.intended(), roster_);
+    environment_.transport.send(node, kReportChannel, tagged::encode(message));
   }
-  roster_.note_own_report(report.sequence);
-  roster_.record(self(), std::move(report));
 }
 
 void Office::receive_report(bool is_proven, const NodeName& from, std::string_view message) {
   Result<ReportMessage> received = tagged::decode<ReportMessage>(message);
   if (!received.ok()) return;
-  auto& [report, copy, sender, echoes, stamps] = *received;
+  auto& [report, copy, sender, echoes, stamps, replicas] = *received;
+  if (!replicas.add_to(report).ok()) return;
   const bool counts = directory_.hear(from, std::move(copy));
   // An empty or old disk may know none of the office's present nodes, or not where they are now.
   // One that has long been part of an office goes to no stranger, which may be of a copy.

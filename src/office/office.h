@@ -102,6 +102,7 @@ class Office final : public Sources {
   std::unique_ptr<DirectoryLog> make_log(const NodeName& seat);
   bool is_deaf(const NodeName& node);
   void send_report();
+  void send_to_those_due(NodeReport report);
   void receive_report(bool is_proven, const NodeName& from, std::string_view message);
   void audit_gate(const std::string& source, const std::string& nodes, const std::string& actor);
   void send_to_leader(const OfficeCommand& command, Duration given_at,
@@ -122,6 +123,7 @@ class Office final : public Sources {
   // The nodes that have a later directory, and are reached where they themselves said.
   std::set<NodeName> guides_;
   ReportPace pace_;
+  ReportParts parts_;
   SensorHistory sensors_;
   Readers readers_;
   std::atomic<Locations> published_;

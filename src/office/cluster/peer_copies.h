@@ -6,6 +6,7 @@
 
 #include "consensus/stamp.h"
 #include "office/cluster/kinship.h"
+#include "office/cluster/report_parts.h"
 #include "office/cluster/roster.h"
 
 namespace weir::office {
@@ -27,6 +28,7 @@ struct ReportMessage {
   NodeRecord sender;
   std::map<NodeName, uint64_t> echoes;  // as in Roster
   std::map<NodeName, Stamp> stamps;     // by receiver
+  ReportPart replicas;                  // of `report`
 };
 
 class PeerCopies {

@@ -5,6 +5,8 @@
 namespace weir::office {
 namespace {
 
+constexpr size_t kChainsAtOnce = 200;
+
 // Least for a replica that can answer soonest: open, lately heard from, without a gap, and quick.
 auto handicap(const Roster& roster, const PathWatch& paths, const NodeName& node,
               const std::string& source, Duration late) {
@@ -88,6 +90,9 @@ void Readers::adopt(const Directory& directory, const std::map<NodeName, NodeRec
     }
   }
   ranked_ = preferred_;
+  node_faults_.clear();
+  // No node is in this state, so all chains are ranked next.
+  for (const auto& [node, record] : nodes) node_faults_[node] = {true, true, true, true};
 }
 
 bool Readers::rank(const Roster& roster, const PathWatch& paths, Duration report_interval) {
@@ -95,7 +100,15 @@ bool Readers::rank(const Roster& roster, const PathWatch& paths, Duration report
   bool changed = false;
   std::vector<std::pair<decltype(handicap(roster, paths, {}, {}, late)), const ReplicaAddress*>>
       order;
-  for (size_t chain = 0; chain < preferred_.size(); ++chain) {
+  size_t count = std::min(preferred_.size(), kChainsAtOnce);
+  for (auto& [node, known] : node_faults_) {
+    const NodeReport* report = roster.report_of(node);
+    const std::array faults{report == nullptr, report != nullptr && report->disk_is_slow,
+                            roster.silent_for(node) >= late, paths.is_slow(node)};
+    if (std::exchange(known, faults) != faults) count = preferred_.size();
+  }
+  for (; count > 0; --count) {
+    const size_t chain = next_chain_++ % preferred_.size();
     const SourceLocation& preferred = preferred_[chain];
     order.clear();
     for (const ReplicaAddress& replica : preferred.replicas) {

@@ -15,7 +15,7 @@ class Readers {
   // `nodes` gives the addresses.
   void adopt(const Directory& directory, const std::map<NodeName, NodeRecord>& nodes);
   // Puts each chain's replicas in order, and says whether that has changed. A sound node reports
-  // at least every `report_interval`.
+  // at least every `report_interval`. Many chains take turns, unless a node's condition has changed.
   bool rank(const Roster& roster, const PathWatch& paths, Duration report_interval);
 
   // Every source with its replicas, best first.
@@ -24,6 +24,8 @@ class Readers {
  private:
   std::vector<SourceLocation> preferred_;  // the order while all are sound
   std::vector<SourceLocation> ranked_;
+  std::map<NodeName, std::array<bool, 4>> node_faults_;  // as of the last ranking
+  size_t next_chain_ = 0;
 };
 
 }  // namespace weir::office

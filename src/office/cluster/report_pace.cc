@@ -18,33 +18,22 @@ uint64_t prompt_ticks(const Directory& directory) {
   return directory.nodes.size() <= kSmallOfficeMax ? 1 : kPartnerTicks;
 }
 
-bool is_calm(const ReplicaReport* replica) {
-  return replica != nullptr && replica->state == ReplicaState::open &&
-         replica->chain.gaps.empty() && !replica->copies_later && !replica->leans_on_peers &&
-         !replica->fork && replica->dissenters.empty();
+void note(std::string& gist, const auto&... facts) {
+  (ByteWriter(gist).sized(tagged::encode(facts)), ...);
 }
 
 // What the other nodes should hear of as soon as it changes. Figures that always move are left out,
 // and so are the alarms' texts, which quote them.
 std::string gist_of(const NodeReport& report, const Directory& directory, const Roster& roster) {
   std::string gist;
-  ByteWriter out(gist);
-  const auto note = [&](const auto&... facts) { (out.sized(tagged::encode(facts)), ...); };
-  note(report.directory_version, report.access_digest, report.directory_unsaved, report.votes,
+  note(gist, report.directory_version, report.access_digest, report.directory_unsaved, report.votes,
        report.leads, report.has_clients, report.landing, report.unheard, report.failing_reads,
        report.room, report.disk_is_slow);
-  for (const Alarm& alarm : report.alarms) note(alarm.code);
-  for (const auto& [source, replica] : report.replicas) {
-    note(source, replica.placement_version, replica.retention.setting, replica.retention.in_force,
-         replica.retention.has_rows, replica.retention.is_full, replica.holdings.breaks,
-         replica.holdings.damaged, replica.chain.state, replica.chain.lag.has_value(),
-         replica.chain.lag_basis);
-    for (const Alarm& alarm : replica.alarms) note(alarm.code);
-    for (const ChainAlarm& alarm : replica.chain.alarms) note(alarm.alarm.code);
-  }
+  for (const Alarm& alarm : report.alarms) note(gist, alarm.code);
+  for (const auto& [source, replica] : report.replicas) gist += source + gist_of(replica);
   // A node that has restarted knows nothing.
   for (const auto& [node, record] : directory.nodes) {
-    if (const NodeReport* theirs = roster.report_of(node)) note(theirs->boot);
+    if (const NodeReport* theirs = roster.report_of(node)) note(gist, theirs->boot);
   }
   return gist;
 }
@@ -79,6 +68,23 @@ std::map<NodeName, uint64_t> partners_of(const NodeReport& report, const Directo
 }
 
 }  // namespace
+
+bool is_calm(const ReplicaReport* replica) {
+  return replica != nullptr && replica->state == ReplicaState::open &&
+         replica->chain.gaps.empty() && !replica->copies_later && !replica->leans_on_peers &&
+         !replica->fork && replica->dissenters.empty();
+}
+
+std::string gist_of(const ReplicaReport& replica) {
+  std::string gist;
+  note(gist, replica.placement_version, replica.retention.setting, replica.retention.in_force,
+       replica.retention.has_rows, replica.retention.is_full, replica.holdings.breaks,
+       replica.holdings.damaged, replica.chain.state, replica.chain.lag.has_value(),
+       replica.chain.lag_basis);
+  for (const Alarm& alarm : replica.alarms) note(gist, alarm.code);
+  for (const ChainAlarm& alarm : replica.chain.alarms) note(gist, alarm.alarm.code);
+  return gist;
+}
 
 // News lasts a few ticks, since a report may be lost, and not every tick has one.
 bool ReportPace::has_news(const NodeReport& report, const Directory& directory,

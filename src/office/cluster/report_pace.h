@@ -15,6 +15,11 @@
 
 namespace weir::office {
 
+// Whether it is open, and needs nothing of its peers.
+bool is_calm(const ReplicaReport* replica);
+// Changes with what the other nodes should hear of at once.
+std::string gist_of(const ReplicaReport& replica);
+
 class ReportPace {
  public:
   // Call it with each tick's `report`. Gives the nodes of `directory` that should get it.

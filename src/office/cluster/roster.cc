@@ -1,6 +1,23 @@
 #include "office/cluster/roster.h"
 
+#include "base/wall.h"
+
 namespace weir::office {
+namespace {
+
+// Gives `later` the replicas that it lacks. Their clocks have gone on meanwhile.
+void carry_over(NodeReport& earlier, NodeReport& later) {
+  const Duration passed = later.made_at - earlier.made_at;
+  for (auto& [source, replica] : earlier.replicas) {
+    replica.wall_ns = add_saturating(replica.wall_ns, passed.count());
+    if (replica.chain.plant_clock) replica.chain.plant_clock->log_time += passed;
+  }
+  for (auto& [source, replica] : later.replicas) earlier.replicas[source] = std::move(replica);
+  later.replicas = std::move(earlier.replicas);
+  later.is_partial = false;
+}
+
+}  // namespace
 
 void Roster::tick(Duration now) {
   const Duration absent = now - now_ - kAbsentAfter;
@@ -12,6 +29,7 @@ void Roster::tick(Duration now) {
 }
 
 void Roster::record(const NodeName& node, NodeReport report, uint64_t echo) {
+  if (report.is_partial && (!is_up(node) || report_of(node)->boot != report.boot)) return;
   Entry& entry = entries_[node];
   if (report.boot == entry.report.boot && report.sequence <= entry.report.sequence) return;
   for (const auto& [source, replica] : report.replicas) {
@@ -20,6 +38,7 @@ void Roster::record(const NodeName& node, NodeReport report, uint64_t echo) {
         last != nullptr && last->position == replica.position && last->state == replica.state;
     if (!is_still) moved_at_[{node, source}] = now_;
   }
+  if (report.is_partial) carry_over(entry.report, report);
   entry = {std::move(report), now_, echo};
 }
 

@@ -23,7 +23,7 @@ class Roster {
   // Notes that a report of this node's with that number is about to go out.
   void note_own_report(uint64_t sequence);
   // Ignores a report that was overtaken. `echo` is the number of this node's last report that the
-  // other had.
+  // other had. A partial report adds to the last one, and is ignored while the node is down.
   void record(const NodeName& node, NodeReport report, uint64_t echo = 0);
   // By node, the number of its last report.
   std::map<NodeName, uint64_t> echoes() const;

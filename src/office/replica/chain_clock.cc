@@ -10,6 +10,7 @@ constexpr Duration kQuietMax = 1s;
 // A replica that lacks a time gets one from its peers, with the next read.
 constexpr Duration kWithheldAlarmAfter = 10s;
 constexpr Duration kRememberEvery = 1s;
+constexpr Duration kRememberSeldomEvery = 4s;  // each time costs two syncs
 
 Alarm withheld_alarm(const std::string& source, TimeDoubt doubt) {
   return {"time_withheld",
@@ -140,8 +141,8 @@ SourceStatus ChainClock::status_at(SourceStatus earlier, const Boundary& last,
 
 // A slow disk must not gather a queue of these, so the next is due a while after the last has
 // ended.
-void ChainClock::remember() {
-  if (now() - kRememberEvery < saved_at_) return;
+void ChainClock::remember(bool seldom) {
+  if (now() - (seldom ? kRememberSeldomEvery : kRememberEvery) < saved_at_) return;
   saved_at_ = Duration::max();
   saved_.save(manifests_.through().begin_saving(), [this](bool is_saved) {
     manifests_.through().end_saving(is_saved);

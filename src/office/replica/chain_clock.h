@@ -30,7 +30,8 @@ class ChainClock {
   void heed_peers(bool hears_nothing);
   // Adds the time that `shown` gives to `report`, or the alarm that it is withheld.
   void report(SourceStatus shown, bool is_open, ChainReport& report);
-  void remember();
+  // A time that only heartbeats have brought is shown once it is saved.
+  void remember(bool seldom);
 
   // By the median of the replicas' clocks.
   int64_t wall_ns() const;

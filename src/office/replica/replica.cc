@@ -194,6 +194,8 @@ void Replica::store_changed() {
   quorum_read_.advance();
 }
 
+void Replica::rest() { has_rested_ = true; quorum_read_.advance(); }
+
 void Replica::tick(bool may_open, bool node_is_busy) {
   if (may_open && (record_.placement.is_replica(self()) || is_joining_by_the_gate())) {
     gate_.probe(chain(), gate_peers());
@@ -217,7 +219,7 @@ void Replica::tick(bool may_open, bool node_is_busy) {
   clock_.heed_peers(diagnosis_.is_long_silent(manifests_, now()));
   diagnose(supply);
   if (now() - remembered_at_ >= kRememberEvery) remember();
-  clock_.remember();
+  clock_.remember(std::exchange(has_rested_, false));
 }
 
 void Replica::tend_files(const Supply& supply, bool node_is_busy) {

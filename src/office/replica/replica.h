@@ -85,6 +85,8 @@ class Replica final : QuorumRead::Reader {
   void read(Callback<Result<PinnedSource>> done, bool may_give_way) {
     quorum_read_.read(std::move(done), may_give_way);
   }
+  // In place of a `tick`, while the chain is at ease.
+  void rest();
   void hurry_reads() { quorum_read_.hurry(); }
   // Why the last read here failed, or empty. There is one every few seconds at least.
   const std::string& read_failure() const { return quorum_read_.failure(); }
@@ -200,6 +202,7 @@ class Replica final : QuorumRead::Reader {
   Position position_;
   Duration gated_since_;
   Duration remembered_at_{};
+  bool has_rested_ = false;  // since the last tick
 };
 
 }  // namespace weir::office

@@ -3,11 +3,15 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "office/cluster/report_parts.h"
 #include "store/pool/pool_folder.h"
 
 namespace weir::office {
 namespace {
 
+// On a node with many replicas, one that is at ease takes part in one of this many ticks.
+constexpr uint64_t kTicksAtEase = 4;
+constexpr uint64_t kTicksPerWholeReport = 100;
 // Time for a closed store's last writes to end, or a failed disk to recover.
 constexpr Duration kReopenAfter = 3s;
 // Time for queries to finish with a copy that has moved away.
@@ -134,6 +138,7 @@ const ChainOptions& ReplicaSet::options_for(const std::string& source) const {
 }
 
 void ReplicaSet::adopt() {
+  all_awake_at_ = ticks_ + 1;
   if (directory_.version > 0) strays_ = {options_, directory_};
   for (auto& [source, slot] : slots_) {
     if (!slot.replica) continue;
@@ -148,9 +153,24 @@ void ReplicaSet::adopt() {
 }
 
 void ReplicaSet::close_gates() {
+  all_awake_at_ = ticks_ + 1;
   for (auto& [source, slot] : slots_) {
     if (slot.replica) slot.replica->doubt_disk();
   }
+}
+
+// `number` spreads the chains over the ticks.
+bool ReplicaSet::rests(const std::string& source, const SourceRecord& record, Slot& slot,
+                       size_t number) {
+  if (reported_ <= kFewReplicas) return slot.has_rested = false;
+  if (!slot.has_rested) {
+    slot.may_rest =
+        slot.replica ? is_at_ease(source, record.placement, node_.roster) : !holds(record);
+  }
+  slot.has_rested =
+      slot.may_rest && ticks_ != all_awake_at_ && (ticks_ + number) % kTicksAtEase != 0;
+  if (slot.has_rested && slot.replica) slot.replica->rest();
+  return slot.has_rested;
 }
 
 void ReplicaSet::tick(bool directory_is_current) {
@@ -158,8 +178,10 @@ void ReplicaSet::tick(bool directory_is_current) {
   const size_t catch_ups = std::ranges::count_if(slots_, [](const auto& slot) {
     return slot.second.replica && slot.second.replica->is_catching_up();
   });
-  for (const auto& [source, record] : directory_.sources) {
+  ++ticks_;
+  for (size_t number = 0; const auto& [source, record] : directory_.sources) {
     Slot& slot = slots_[source];
+    if (rests(source, record, slot, number++)) continue;
     if (!holds(record) || read_failure(slot).empty()) {
       failing_since_.erase(source);
     } else {
@@ -250,9 +272,15 @@ void ReplicaSet::remove_if_unneeded(const std::string& source, Slot& slot) {
       [&slot](const Status& removed) { slot = {.removed = removed.ok()}; });
 }
 
-std::map<std::string, ReplicaReport> ReplicaSet::reports() const {
-  std::map<std::string, ReplicaReport> reports;
+void ReplicaSet::add_reports(NodeReport& report) {
+  const size_t count = std::ranges::count_if(
+      slots_, [](const auto& slot) { return slot.second.replica || !slot.second.failure.ok(); });
+  // Only a whole report shows that a replica has gone.
+  report.is_partial = std::exchange(reported_, count) == count && count > kFewReplicas &&
+                      ticks_ != all_awake_at_ && ticks_ % kTicksPerWholeReport != 0;
+  std::map<std::string, ReplicaReport>& reports = report.replicas;
   for (const auto& [source, slot] : slots_) {
+    if (report.is_partial && slot.has_rested) continue;
     if (slot.replica) {
       reports[source] = slot.replica->report();
     } else if (!slot.failure.ok()) {
@@ -265,7 +293,6 @@ std::map<std::string, ReplicaReport> ReplicaSet::reports() const {
                "Check the disk. The office moves the chain if it has a spare node."}}};
     }
   }
-  return reports;
 }
 
 std::string ReplicaSet::read_failure(const Slot& slot) {

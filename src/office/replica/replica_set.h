@@ -27,7 +27,8 @@ class ReplicaSet {
 
   // Null unless this node holds the chain and has opened its store.
   Replica* find(const std::string& source) const;
-  std::map<std::string, ReplicaReport> reports() const;
+  // After each tick. Leaves out the replicas that have rested.
+  void add_reports(NodeReport& report);
   std::map<std::string, std::string> failing_reads() const;
   std::optional<double> disk_days_left() const;
   std::vector<Alarm> alarms() const { return strays_.alarms(); }
@@ -43,9 +44,12 @@ class ReplicaSet {
     std::vector<std::string> wrong_folders;  // to remove before it is opened
     std::optional<Duration> closed_at;       // or failed to open
     std::optional<Duration> unneeded_since;
+    bool may_rest = false;
+    bool has_rested = false;  // at the last tick
   };
 
   static std::string read_failure(const Slot& slot);
+  bool rests(const std::string& source, const SourceRecord& record, Slot& slot, size_t number);
   void serve();
   void serve_doors(DoorCalls& calls);
   void take_tidings(const NodeName& from, const std::string& message);
@@ -62,6 +66,9 @@ class ReplicaSet {
   size_t opened_ = 0;
   Calls imports_;  // on a channel of their own, since no read may wait behind a file
   std::map<std::string, Slot> slots_;
+  size_t reported_ = 0;  // of those
+  uint64_t ticks_ = 0;
+  uint64_t all_awake_at_ = 0;                      // a tick
   std::map<std::string, Duration> failing_since_;  // of reads, by source
 };
 

@@ -56,8 +56,9 @@ bool Pinning::is_decided() const {
 
 const Result<PinnedSource>& Pinning::outcome() {
   if (!outcome_) {
-    outcome_ = hurried_outcome_of(pending_, asked_at_, kPinWaitMax, runtime_,
-                                  [&pins = pins_, source = source_] { pins.hurry(source); }, pins_.slack());
+    outcome_ = hurried_outcome_of(
+        pending_, asked_at_, kPinWaitMax, runtime_,
+        [&pins = pins_, source = source_] { pins.hurry(source); }, pins_.slack());
   }
   return *outcome_;
 }

@@ -25,10 +25,12 @@ void SharedPins::hurry(const std::string& source) {
 
 void SharedPins::begin_round(const std::string& source, Queue& queue) {
   queue.round = ++rounds_;
-  sources_.pin(source, [this, source, round = rounds_, began = monotonic_now(), served = std::exchange(queue.waiting, {})](
+  sources_.pin(source, [this, source, round = rounds_, began = monotonic_now(),
+                        served = std::exchange(queue.waiting, {})](
                            const Result<PinnedSource>& pinned) mutable {
     const Duration usual = usual_length_;
-    usual_length_ = usual + (std::min(monotonic_now() - began, kSlackMax) - usual) / kRoundsRemembered;
+    usual_length_ =
+        usual + (std::min(monotonic_now() - began, kSlackMax) - usual) / kRoundsRemembered;
     for (auto& done : served) done(pinned);
     end_round(source, round);
   });

@@ -1,0 +1,57 @@
+// Which of a node's replicas go into a report. With a thousand chains, each node would otherwise
+// decode all three thousand replicas several times a second, though it acts on few of them.
+//
+// A node with only a few replicas always tells of all. Any other tells
+//
+//     in every report    of those that are not at ease, or have just changed
+//     every 4 ticks      of those whose chain the receiver holds, or takes the files of
+//     every 24 ticks     of all
+//
+// The receiver keeps the others from the earlier reports (Roster::record).
+#pragma once
+
+#include "office/cluster/directory.h"
+#include "office/cluster/roster.h"
+
+namespace weir::office {
+
+inline constexpr size_t kFewReplicas = 16;
+
+// Whether it is open, current, and has nothing that another replica should act on.
+bool is_at_ease(const ReplicaReport& replica);
+// Whether that is so of all the chain's replicas that are up, and none is moving.
+bool is_at_ease(const std::string& source, const Placement& placement, const Roster& roster);
+
+struct ReportPart {
+  std::vector<SharedBytes> replicas;  // each a pair of a source and its ReplicaReport
+  bool is_partial = false;
+
+  Status add_to(NodeReport& report) const;
+};
+
+class ReportParts {
+ public:
+  // Call it with each tick's report, before the roster has it.
+  void note(const NodeReport& report);
+  // `own` is the roster's report of this node, which has all its replicas.
+  ReportPart part_for(const NodeName& node, const NodeName& self, const NodeReport& own,
+                      const Directory& directory, const Roster& roster);
+
+ private:
+  struct OwnReplica {
+    std::string gist;
+    uint64_t news_until = 0;  // this and those below are sequence numbers
+    uint64_t encoded_at = 0;
+    SharedBytes encoded;
+  };
+  struct Receiver {
+    uint64_t boot = 0;
+    uint64_t whole_at = 0;
+    uint64_t shared_at = 0;
+  };
+
+  std::map<std::string, OwnReplica> replicas_;
+  std::map<NodeName, Receiver> receivers_;
+};
+
+}  // namespace weir::office
