@@ -39,6 +39,24 @@ int64_t PollingPeriod::hold_ns() const {
   return is_polled() ? times(median_ns(), kPeriodsHeld) : 0;
 }
 
+bool PollingPeriod::note_if_even(std::span<const int64_t> times_ns) {
+  if (gaps() < kGaps) return false;
+  auto [least_ns, most_ns] = std::ranges::minmax(gaps_ns_);
+  for (int64_t before_ns = last_ns_; const int64_t time_ns : times_ns) {
+    const int64_t gap_ns = gap_between(std::exchange(before_ns, time_ns), time_ns);
+    least_ns = std::min(least_ns, gap_ns);
+    most_ns = std::max(most_ns, gap_ns);
+    if (most_ns - least_ns > least_ns / 2) return false;
+  }
+  // Only the last gaps are remembered.
+  if (times_ns.size() > kSamples) {
+    last_ns_ = times_ns[times_ns.size() - kSamples - 1];
+    times_ns = times_ns.last(kSamples);
+  }
+  for (const int64_t time_ns : times_ns) note(time_ns);
+  return true;
+}
+
 int64_t PollingPeriod::median_ns() const {
   std::array<int64_t, kGaps> gaps_ns = gaps_ns_;
   std::nth_element(gaps_ns.begin(), gaps_ns.begin() + gaps() / 2, gaps_ns.begin() + gaps());

@@ -36,6 +36,10 @@ class PollingPeriod {
     gaps_ns_[(samples_ - 2) % kGaps] = gap_ns;
   }
 
+  // If the series has been polled evenly, and is so through all of `times_ns`, notes them. Each
+  // value then lasts until the next. Otherwise false, with nothing noted.
+  bool note_if_even(std::span<const int64_t> times_ns);
+
   size_t gaps() const { return std::clamp<size_t>(samples_, 1, kGaps + 1) - 1; }
   // For the last sample that was noted.
   int64_t hold_ns() const;

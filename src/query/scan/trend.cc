@@ -43,6 +43,11 @@ struct Bucket {
     step_area += held * static_cast<Wide>(length_ns);
     linear_area += linear * static_cast<Wide>(length_ns);
   }
+  // From one sample to the next, both in the bucket.
+  void step(Point held, Point point) {
+    cover(point.time_ns - held.time_ns, held.value, (Wide{held.value} + point.value) / 2);
+    count(point);
+  }
 };
 
 // Exact in 64 unsigned bits, even between a device's 1677 and 2262.
@@ -144,20 +149,51 @@ class TrendFold final : public SeriesFold {
     if (!held_ || !in_period() || held_->time_ns < edges_[index_]) return row;
     const int64_t last_ns = std::min(edges_[index_ + 1] - 1, kind_.horizon_ns);
     if (rows.time_ns[row] > last_ns || !lasts(rows.time_ns[row] - held_->time_ns)) return row;
+    row = add_even_runs(rows, row, end, last_ns);
     Bucket bucket = bucket_;  // locals stay in registers
     Point held = *held_;
     for (; row < end && rows.time_ns[row] <= last_ns && rows.type[row] == held_type_; ++row) {
       const int64_t gap_ns = rows.time_ns[row] - held.time_ns;
       if (!lasts(gap_ns) || is_filler(fillers_, held_type_, rows.bits[row])) break;
       const Point point{rows.time_ns[row], value_as_double(rows.type[row], rows.bits[row])};
-      bucket.cover(gap_ns, held.value, (Wide{held.value} + point.value) / 2);
-      bucket.count(point);
+      bucket.step(held, point);
       period_.note(point.time_ns);
       held = point;
     }
     bucket_ = bucket;
     held_ = held;
     return row;
+  }
+
+  // The same sums for long runs in which no sample needs a decision.
+  size_t add_even_runs(const Rows& rows, size_t row, size_t end, int64_t last_ns) {
+    constexpr size_t kRunRowsMin = 48;
+    constexpr size_t kRunRowsMax = 1024;
+    while (fillers_.empty() && end - row >= kRunRowsMin &&
+           rows.time_ns[row + kRunRowsMin - 1] <= last_ns) {
+      auto times_ns = std::span(rows.time_ns).subspan(row, std::min(end - row, kRunRowsMax));
+      times_ns = {times_ns.begin(), std::ranges::upper_bound(times_ns, last_ns)};
+      const auto types = std::span(rows.type).subspan(row, times_ns.size());
+      if (std::ranges::count(types, held_type_) != std::ssize(types)) break;
+      // No gap of an even run is twice as long as another.
+      if (hold_ns_ && times_ns[0] - held_->time_ns > *hold_ns_ / 2) break;
+      if (!period_.note_if_even(times_ns)) break;
+      add_run(times_ns, &rows.bits[row]);
+      row += times_ns.size();
+    }
+    return row;
+  }
+
+  // Without a call in the loop, the wide sums stay in registers.
+  void add_run(std::span<const int64_t> times_ns, const uint64_t* bits) {
+    Bucket bucket = bucket_;
+    Point held = *held_;
+    for (const int64_t time_ns : times_ns) {
+      const Point point{time_ns, value_as_double(held_type_, *bits++)};
+      bucket.step(std::exchange(held, point), point);
+    }
+    bucket_ = bucket;
+    held_ = held;
   }
 
   // Whether a sample at `time_ns` is good. A quality that turns bad ends the value in force.
