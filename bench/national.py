@@ -11,6 +11,7 @@ import argparse
 import collections
 import concurrent.futures
 import contextlib
+import os
 import random
 import statistics
 import subprocess
@@ -57,7 +58,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--outage", type=int, default=960, help="the budget, in seconds")
     parser.add_argument("--seconds", type=int, default=30, help="to measure for")
     parser.add_argument("--plants", type=Path, default=BINARY.with_name("weir_plants"))
-    parser.add_argument("--hold", action="store_true", help="wait for a line before measuring")
+    parser.add_argument("--settle", type=int, default=45, help="seconds to wait before that")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--dir", help="where to make the run's folder, which is then removed")
     return parser.parse_args()
@@ -75,9 +76,11 @@ class Fleet:
         # A loopback address of its own keeps this run off the ports of any other.
         self.host = "127.{}.{}.1".format(*random.SystemRandom().sample(range(1, 250), 2))
         self.names = [f"s{number:04}" for number in range(1, options.chains + 1)]
-        with concurrent.futures.ThreadPoolExecutor(6) as pool:
+        with concurrent.futures.ThreadPoolExecutor(len(os.sched_getaffinity(0)) // 2) as pool:
             self.plants = list(pool.map(self.make_plant, range(options.chains)))
         sources = [f"--source={folder / name / name}.pub" for name in self.names]
+        for number, name in enumerate(self.names):
+            sources.append(f"--set=sources.{name}.lands_on=office{number % options.office + 1}")
         self.office = self.init("office", "office", range(options.office), *sources)
 
     def address(self, place: int) -> str:
@@ -186,11 +189,10 @@ def run(options: argparse.Namespace, fleet: Fleet, stack: contextlib.ExitStack) 
     stack.enter_context(plants)
     stack.callback(plants.kill)
     began = time.monotonic()
+    print("started", flush=True)
     wait_until(lambda: time.sleep(1) or set(fleet.states()) == {"live"}, "live chains", 300)
     print(f"all were live after {time.monotonic() - began:.0f} s", flush=True)
-    if options.hold:
-        input(f"{fleet.office[0].http} in {fleet.folder}\n")
-    time.sleep(options.seconds / 2)  # the office compacts the history that it has just been sent
+    time.sleep(options.settle)  # the office compacts the history that it has just been sent
     measure_cost(fleet, options.seconds)
     measure_reads(fleet)
     check(fleet, plants)
