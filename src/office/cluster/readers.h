@@ -15,7 +15,8 @@ class Readers {
   // `nodes` gives the addresses.
   void adopt(const Directory& directory, const std::map<NodeName, NodeRecord>& nodes);
   // Puts each chain's replicas in order, and says whether that has changed. A sound node reports
-  // at least every `report_interval`. Many chains take turns, unless a node's condition has changed.
+  // at least every `report_interval`. Many chains take turns, unless a node's condition has
+  // changed.
   bool rank(const Roster& roster, const PathWatch& paths, Duration report_interval);
 
   // Every source with its replicas, best first.

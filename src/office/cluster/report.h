@@ -256,7 +256,7 @@ struct NodeReport {
   std::set<NodeName> unheard;                        // the nodes that it takes to be down
   std::map<std::string, std::string> failing_reads;  // why, for the sources where that has lasted
   bool disk_is_slow = false;
-  Duration made_at{};                                // by its node's monotonic clock
+  Duration made_at{};       // by its node's monotonic clock
   bool is_partial = false;  // `replicas` lacks some that have not changed (report_parts.h)
 };
 

@@ -194,7 +194,10 @@ void Replica::store_changed() {
   quorum_read_.advance();
 }
 
-void Replica::rest() { has_rested_ = true; quorum_read_.advance(); }
+void Replica::rest() {
+  has_rested_ = true;
+  quorum_read_.advance();
+}
 
 void Replica::tick(bool may_open, bool node_is_busy) {
   if (may_open && (record_.placement.is_replica(self()) || is_joining_by_the_gate())) {

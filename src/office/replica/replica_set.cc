@@ -144,7 +144,9 @@ void ReplicaSet::adopt() {
     if (!slot.replica) continue;
     const auto record = directory_.sources.find(source);
     if (record != directory_.sources.end() && holds(record->second)) {
-      slot.replica->adopt(record->second);
+      // Each chain would otherwise write to the disk whenever any other moves.
+      const std::string before = std::exchange(slot.adopted, tagged::encode(record->second));
+      if (slot.adopted != before) slot.replica->adopt(record->second);
     } else {
       log::info("{} has moved away", source);
       slot = {.closed_at = node_.environment.runtime.now()};

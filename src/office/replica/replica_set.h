@@ -44,6 +44,7 @@ class ReplicaSet {
     std::vector<std::string> wrong_folders;  // to remove before it is opened
     std::optional<Duration> closed_at;       // or failed to open
     std::optional<Duration> unneeded_since;
+    std::string adopted;  // the chain's record, encoded
     bool may_rest = false;
     bool has_rested = false;  // at the last tick
   };
