@@ -9,10 +9,13 @@ namespace {
 
 // A tick that gives hundreds of lanes a few microseconds of work each then starts no thread.
 constexpr Duration kWaitMax = 500us;
+constexpr Duration kYieldingWaitMax = 10ms;
 // Eight lanes that begin within this time follow each other quickly.
 constexpr Duration kBrisk = 300us;
-// With this many threads, more mostly mean that each waits longer for a processor.
+// With this many threads and waiting lanes, more threads mostly mean that each waits longer for a
+// processor.
 constexpr size_t kCrowdThreads = 256;
+constexpr size_t kCrowdWaiting = 16;
 constexpr Duration kWaitInCrowdMax = 100ms;
 
 // So that a profile shows which lane took the time.
@@ -52,8 +55,11 @@ Duration LanePool::Crew::brisk_until() const { return began_at[begun % began_at.
 // When its first waiting lane should get a thread.
 Duration LanePool::next_due(const Crew& crew) const {
   if (crew.waiting.empty()) return Duration::max();
-  const bool is_crowded = workers_.size() - crew.idle.size() >= kCrowdThreads;
-  const Duration wait = is_crowded ? kWaitInCrowdMax : crew.idle.empty() ? kWaitMax : 0s;
+  const bool is_crowded =
+      workers_.size() - crew.idle.size() >= kCrowdThreads && crew.waiting.size() >= kCrowdWaiting;
+  const bool yields = crew.waiting.front().lane->first.priority != Priority::normal;
+  Duration wait = is_crowded ? kWaitInCrowdMax : 0s;
+  if (!is_crowded && crew.idle.empty()) wait = yields ? kYieldingWaitMax : kWaitMax;
   return std::max(crew.waiting.front().since + wait, crew.brisk_until());
 }
 

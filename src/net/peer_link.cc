@@ -45,7 +45,7 @@ Status write_messages(Socket& socket, std::span<const std::string> messages) {
 
 }  // namespace
 
-PeerLink::PeerLink(Options options) : options_(std::move(options)), thread_(&PeerLink::run, this) {}
+PeerLink::PeerLink(Options options) : options_(std::move(options)) {}
 
 PeerLink::~PeerLink() {
   {
@@ -53,7 +53,7 @@ PeerLink::~PeerLink() {
     stopping_ = true;
   }
   wake_.notify_one();
-  thread_.join();
+  if (thread_.joinable()) thread_.join();
 }
 
 void PeerLink::send(std::string message) {
@@ -71,6 +71,10 @@ void PeerLink::send(std::string message) {
     }
     unsent_bytes_ += sizeof(uint32_t) + message.size();
     waiting_.push_back(std::move(message));
+    if (!std::exchange(is_running_, true)) {
+      if (thread_.joinable()) thread_.join();
+      thread_ = std::thread(&PeerLink::run, this);
+    }
   }
   wake_.notify_one();
 }
@@ -86,8 +90,8 @@ void PeerLink::run() {
   pthread_setname_np(pthread_self(), "peer-link");
   std::unique_lock lock(mutex_);
   while (true) {
-    wake_.wait(lock, [&] { return stopping_ || !waiting_.empty(); });
-    if (stopping_) return;
+    is_running_ = wake_.wait_for(lock, kIdleAfter, [&] { return stopping_ || !waiting_.empty(); });
+    if (stopping_ || !is_running_) return;
     std::vector<std::string> messages = std::exchange(waiting_, {});
     const size_t bytes = unsent_bytes_;
     lock.unlock();

@@ -25,6 +25,9 @@ class PeerLink {
     bool paced = false;  // see paced_stream.h; only the thread then writes
   };
 
+  // After this long without a message, neither end keeps a thread for it.
+  static constexpr Duration kIdleAfter = 2s;
+
   explicit PeerLink(Options options);
   ~PeerLink();
 
@@ -52,6 +55,7 @@ class PeerLink {
   Duration tried_at_{};
   std::atomic<bool> connected_ = false;
   bool stopping_ = false;
+  bool is_running_ = false;  // the thread
   std::thread thread_;
 };
 

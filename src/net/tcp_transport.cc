@@ -28,9 +28,9 @@ TcpTransport::TcpTransport(NodeName self, Runtime& runtime, HttpServer& server,
     if (request.parameter("to") != self_) return error_response(refused("this is {}", self_));
     const Caller caller{request.parameter("from"), request.parameter("process"),
                         request.parameter("channel"), request.parameter("paced") == "true"};
-    return HttpResponse{.upgrade = [this, caller](Socket& socket) {
-      receive(socket, caller);
-      return OnInput();
+    return HttpResponse{.upgrade = [this, caller](Socket& socket) -> OnInput {
+      socket.set_timeout(0s);
+      return [this, &socket, own = caller]() mutable { return Served{receive(socket, own)}; };
     }};
   });
   server.route("GET", "/process", Role::admin, [this](const HttpRequest& request) {
@@ -139,16 +139,15 @@ std::vector<Alarm> TcpTransport::alarms() const {
   return {};
 }
 
-void TcpTransport::receive(Socket& socket, Caller caller) {
+bool TcpTransport::receive(Socket& socket, Caller& caller) {
   const NodeName from = caller.name;
   // While the loop is this far behind, reading stops, and the sender's queue takes the strain.
   constexpr size_t kUnhandledBytesMax = size_t{16} << 20;
   constexpr size_t kTaskBytes = 256;
-  const auto unhandled_bytes = std::make_shared<std::atomic<size_t>>(0);
-  socket.set_timeout(0s);
-  while (true) {
+  const auto unhandled_bytes = caller.unhandled_bytes;
+  while (socket.has_input_within(PeerLink::kIdleAfter)) {
     Result<std::string> message = read_peer_message(socket, caller.paced);
-    if (!message.ok()) return;
+    if (!message.ok()) return false;
     const std::optional<std::string> channel = admit(caller);
     if (!channel) continue;
     const size_t bytes = message->size() + kTaskBytes;
@@ -158,10 +157,11 @@ void TcpTransport::receive(Socket& socket, Caller caller) {
       *unhandled_bytes -= bytes;
     });
     while (*unhandled_bytes > kUnhandledBytesMax) {
-      if (socket.peer_hung_up()) return;
+      if (socket.peer_hung_up()) return false;
       std::this_thread::sleep_for(1ms);
     }
   }
+  return true;
 }
 
 void TcpTransport::deliver(const NodeName& from, const std::string& channel, std::string message) {

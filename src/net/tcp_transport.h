@@ -40,12 +40,15 @@ class TcpTransport final : public Transport {
     bool paced = false;
     Duration ask_at{};  // no sooner, at its name's address
     bool is_copy = false;
+    // Of its messages that wait for the loop.
+    std::shared_ptr<std::atomic<size_t>> unhandled_bytes = std::make_shared<std::atomic<size_t>>(0);
   };
 
   // Blocks. The channel on which to deliver the caller's next message, if any.
   std::optional<std::string> admit(Caller& caller);
   void send_over(bool bulk, const NodeName& to, std::string_view channel, std::string message);
-  void receive(Socket& socket, Caller caller);
+  // Until the channel falls idle. False if it has ended.
+  bool receive(Socket& socket, Caller& caller);
   void deliver(const NodeName& from, const std::string& channel, std::string message);
 
   const NodeName self_;

@@ -12,7 +12,8 @@ constexpr double kDiskHeadroom = 1.2;
 // Of a turn's bytes, the most that waits unsolved (journal/overlay.md).
 constexpr double kUnsolvedShare = 0.45;
 
-// Measured (docs/reference/performance.md), and rounded up. The figures for a replica are at this rate.
+// Measured (docs/reference/performance.md), and rounded up. The figures for a replica are at this
+// rate.
 constexpr double kUsualSamplesPerS = 150'000;
 // The share of them that a replica needs however little it carries (bench/national.py).
 constexpr double kLeastLoad = 0.04;
@@ -50,7 +51,8 @@ Sizing::OfficeNode size_office(const Workload& workload, const Forecast& made, c
   }
   node.disk = node.replicas * each + node.disk_to_heal;
 
-  const double load = node.replicas * std::max(kLeastLoad, workload.samples_per_s / kUsualSamplesPerS);
+  const double load =
+      node.replicas * std::max(kLeastLoad, workload.samples_per_s / kUsualSamplesPerS);
   node.memory = kQueryMemory + load * kReplicaMemory;
   node.cores = std::max(2.0, std::ceil(load / kReplicasPerCore));
 
