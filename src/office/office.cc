@@ -91,14 +91,15 @@ void Office::start() {
 }
 
 void Office::tick() {
-  environment_.runtime.after(Roster::kReportEvery, [this] { tick(); });
+  environment_.runtime.after(Roster::kReportEvery, [this] {
+    // The trial reads of many chains then share their messages.
+    directory().sources.size() > kFewReplicas ? calls_.together([this] { tick(); }) : tick();
+  });
   const Duration now = environment_.runtime.now();
   roster_.tick(now);
   roster_.note_laggards(directory().version);
   // Settings know of no ruling, so what a replica stored under them might be of the wrong history.
-  if (directory().version > 0) {
-    calls_.together([&] { replicas_.tick(directory_.is_current()); });
-  }
+  if (directory().version > 0) replicas_.tick(directory_.is_current());
   witness_.tick();
   paths_.tick();
   disk_judge_.tick(now, data_disk_delays());
