@@ -1,6 +1,7 @@
 #include "site/check.h"
 
 #include "cli/command.h"
+#include "gateway/node/settings.h"
 #include "office/cluster/options.h"
 #include "plant/config.h"
 #include "plant/revoked_file.h"
@@ -20,6 +21,11 @@ std::vector<NodeKind> node_kinds() {
            {"office", "sources"},
            [](const Settings& settings, const NodeConfig& node) {
              return office::OfficeOptions::from(settings, node).status();
+           }},
+          {"gateway",
+           {"gateway", "offices"},
+           [](const Settings& settings, const NodeConfig& node) {
+             return gateway::read_gateway_settings(settings, node.data_folder).status();
            }},
           {"relay", {"relay"}, [](const Settings& settings, const NodeConfig&) {
              return read_relay_options(settings).status();

@@ -52,6 +52,19 @@ const Command kOffice("init office", "Write the office's configs, tokens and cer
                         });
                       });
 
+const Command kGateway("init gateway", "Write a gateway's config, tokens and certificate",
+                       [](Arguments& arguments) {
+                         const auto hosts = arguments.required<Texts>(
+                             "--office", "NAME=HOSTS: an office to feed, and all its nodes");
+                         const auto tokens = arguments.option<Texts>(
+                             "--office-token", "NAME=FILE: a gateway's token of that office");
+                         const auto authorities = arguments.option<Texts>(
+                             "--office-ca", "NAME=FILE: that office's authority.crt");
+                         return site_action(arguments, [=](const InitOptions& options) {
+                           return init_gateway(options, {*hosts, *tokens, *authorities});
+                         });
+                       });
+
 const Command kRelay("init relay", "Write a stand-in diode's config, tokens and certificate",
                      [](Arguments& arguments) { return site_action(arguments, init_relay); });
 

@@ -2,6 +2,7 @@
 
 #include "base/printable.h"
 #include "cli/command.h"
+#include "cli/gateway_status.h"
 
 namespace weir {
 namespace {
@@ -195,6 +196,8 @@ void print_status(const json::object& status, bool all) {
   if (status.contains("chains")) {
     print_sickest_chains(status.at("chains").as_array(), listed_max);
     print_nodes(status.at("nodes").as_array());
+  } else if (status.contains("gateway")) {
+    print_gateway_status(status);
   } else {
     print_values(status, "");
   }
@@ -209,7 +212,8 @@ void print_status(const json::object& status, bool all) {
 Result<Health> report(const Target& target, bool as_json, bool all) {
   WEIR_ASSIGN(const std::string body, target.fetch({.path = "/status", .timeout = 10s}));
   WEIR_ASSIGN(const json::object status, parse_json_object(body));
-  if (!status.contains("alarms")) return invalid("{} is not a plant or office node", target.url);
+  if (!status.contains("alarms"))
+    return invalid("{} is not a plant, gateway or office node", target.url);
   if (as_json) {
     fmt::print("{}", body);
   } else {

@@ -63,14 +63,15 @@ class Checker {
     if (found == nullptr) {
       note(
           invalid("nothing says what this node is: set plant.source, sources.NAME.keys, "
-                  "office.landing or relay.deliver"));
+                  "office.landing, offices.NAME.urls or relay.deliver"));
     }
     return found;
   }
 
   // A node makes those that are missing.
   void check_folders_are_writable() {
-    for (const char* key : {"node.data", "link.outbox", "link.staging", "office.landing"}) {
+    for (const char* key :
+         {"node.data", "link.outbox", "link.staging", "office.landing", "gateway.landing"}) {
       const std::string place = settings_.text_of(key);
       if (place.empty() || place.find("://") != std::string::npos) continue;
       check_writable(key, settings_.resolve(place));
@@ -78,7 +79,7 @@ class Checker {
   }
 
   void check_revocations_can_be_noted(const NodeKind& kind) {
-    if (kind.name == "relay") return;
+    if (kind.name == "relay" || kind.name == "gateway") return;
     const std::string key = kind.name == "office" ? "office.access_file" : "auth.revoked_file";
     if (settings_.text_of(key).empty()) return note(key, invalid("must name a file"));
     if (settings_.text_of("node.data").empty()) return;  // which has been noted
@@ -136,12 +137,20 @@ class Checker {
     for (const auto& [key, spec] : declared_settings()) {
       if (!key.ends_with("_file") && key != kTlsKey) continue;
       if (key == "office.access_file" || key == "auth.revoked_file") continue;  // the node's own
-      const std::string path = settings_.resolve(settings_.text_of(key));
-      std::error_code missing;
-      const stdfs::perms mode = stdfs::status(path, missing).permissions();
-      if (!missing && (mode & stdfs::perms::others_all) != stdfs::perms::none) {
-        note(key, invalid("every user may open {}; run `chmod o=` on it", path));
-      }
+      check_private(key);
+    }
+    for (const std::string& office : settings_.names("offices")) {
+      const std::string key = "offices." + office + ".token_file";
+      if (settings_.values().contains(key)) check_private(key);
+    }
+  }
+
+  void check_private(const std::string& key) {
+    const std::string path = settings_.resolve(settings_.text_of(key));
+    std::error_code missing;
+    const stdfs::perms mode = stdfs::status(path, missing).permissions();
+    if (!missing && (mode & stdfs::perms::others_all) != stdfs::perms::none) {
+      note(key, invalid("every user may open {}; run `chmod o=` on it", path));
     }
   }
 

@@ -25,6 +25,8 @@ bool only(std::string_view text, std::string_view punctuation) {
   });
 }
 
+bool has_peers(const std::string& role) { return role == "plant" || role == "office"; }
+
 Result<NodePlan> plan_node(const std::string& role, const std::string& host) {
   const bool has_port = host.find(':') != std::string::npos && !host.ends_with(']');
   const Result<Address> address =
@@ -33,7 +35,7 @@ Result<NodePlan> plan_node(const std::string& role, const std::string& host) {
     return invalid("--hosts: '{}' is not HOST or HOST:PORT", host);
   }
   NodePlan node = {.host = address->host, .port = address->port};
-  if (role != "relay") node.peer_port = node.port + 1;
+  if (has_peers(role)) node.peer_port = node.port + 1;
   if (role == "office") node.pg_port = has_port ? node.port + 2 : kPgPort;
   return node;
 }
@@ -61,7 +63,7 @@ Result<SitePlan> plan_site(const InitOptions& options, const std::string& role) 
   }
   // A new secret would replace the one that the nodes use, in the only copies that are left.
   for (const std::string secret : {"cluster.secret", role == "plant" ? "link.key" : ""}) {
-    if (!options.update || role == "relay" || secret.empty()) continue;
+    if (!options.update || !has_peers(role) || secret.empty()) continue;
     if (present.ok() && std::ranges::count(*present, secret) > 0) continue;
     return refused("{} has no {} to keep. Check --dir, or copy that file back from a node's folder",
                    options.folder, secret);
@@ -127,6 +129,50 @@ Result<std::string> write_site(const InitOptions& options, SitePlan plan, const 
   return text;
 }
 
+using ByOffice = std::map<std::string, std::string>;
+
+Result<ByOffice> by_office(const char* option, const std::vector<std::string>& arguments) {
+  ByOffice values;
+  for (const std::string& argument : arguments) {
+    const std::pair<std::string, std::string> parts =
+        absl::StrSplit(argument, absl::MaxSplits('=', 1));
+    if (parts.second.empty())
+      return invalid("{} must begin with a name for the office, as in main=...", option);
+    WEIR_TRY(at(option, check_name(parts.first)));
+    if (!values.insert(parts).second) return invalid("{} names {} twice", option, parts.first);
+  }
+  return values;
+}
+
+Result<boost::json::array> office_urls(const std::string& hosts) {
+  boost::json::array urls;
+  for (const std::string& host :
+       std::vector<std::string>(absl::StrSplit(hosts, ',', absl::SkipEmpty()))) {
+    if (host.find("://") != std::string::npos) {
+      urls.emplace_back(host);
+      continue;
+    }
+    const Result<NodePlan> node = plan_node("office", host);
+    if (!node.ok()) return invalid("--office: '{}' is not HOST, HOST:PORT or a URL", host);
+    urls.emplace_back(SitePlan().url(*node));
+  }
+  return urls;
+}
+
+// Puts each office's file in the nodes' folders, and its name in the setting `offices.NAME.KEY`.
+Status add_office_files(const ByOffice& paths, const char* key, const char* suffix,
+                        SitePlan& plan) {
+  for (const auto& [office, path] : paths) {
+    if (!plan.nodes[0].settings.contains("offices." + office + ".urls")) {
+      return invalid("no --office is called {}", office);
+    }
+    const std::string name = "office-" + office + suffix;
+    WEIR_ASSIGN(plan.files[name], read_file(posix_file_system(), path));
+    for (NodePlan& node : plan.nodes) node.settings["offices." + office + "." + key] = name;
+  }
+  return ok();
+}
+
 }  // namespace
 
 Result<std::pair<std::string, PublicKey>> read_source(const std::string& argument) {
@@ -178,6 +224,24 @@ Result<std::string> init_office(const InitOptions& options,
 Result<std::string> init_relay(const InitOptions& options) {
   WEIR_ASSIGN(SitePlan plan, plan_site(options, "relay"));
   return write_site(options, std::move(plan), "relay");
+}
+
+Result<std::string> init_gateway(const InitOptions& options, const FedOffices& offices) {
+  WEIR_ASSIGN(SitePlan plan, plan_site(options, "gateway"));
+  WEIR_ASSIGN(const ByOffice hosts, by_office("--office", offices.hosts));
+  WEIR_ASSIGN(const ByOffice tokens, by_office("--office-token", offices.token_files));
+  WEIR_ASSIGN(const ByOffice authorities, by_office("--office-ca", offices.authority_files));
+  for (const auto& [office, list] : hosts) {
+    WEIR_ASSIGN(const boost::json::array urls, office_urls(list));
+    if (!tokens.contains(office)) return invalid("--office-token {}=FILE is missing", office);
+    if (!authorities.contains(office) && !list.starts_with("http://")) {
+      return invalid("--office-ca {}=FILE is missing: give that office's authority.crt", office);
+    }
+    for (NodePlan& node : plan.nodes) node.settings["offices." + office + ".urls"] = urls;
+  }
+  WEIR_TRY(add_office_files(tokens, "token_file", ".token", plan));
+  WEIR_TRY(add_office_files(authorities, "authority", ".crt", plan));
+  return write_site(options, std::move(plan), "gateway");
 }
 
 }  // namespace weir

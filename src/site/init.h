@@ -32,4 +32,12 @@ Result<std::string> init_office(const InitOptions& options,
                                 const std::vector<std::string>& sources);
 Result<std::string> init_relay(const InitOptions& options);
 
+// Each list has one entry for an office, which begins with a name for it and `=`.
+struct FedOffices {
+  std::vector<std::string> hosts;  // HOST, HOST:PORT or a URL, with commas between
+  std::vector<std::string> token_files;
+  std::vector<std::string> authority_files;  // none for an office without TLS
+};
+Result<std::string> init_gateway(const InitOptions& options, const FedOffices& offices);
+
 }  // namespace weir

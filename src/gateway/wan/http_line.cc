@@ -45,7 +45,7 @@ void mount_door(HttpServer& http, Runtime& runtime, DoorServer& server) {
             auto done) mutable { server.serve(gateway, verb, std::move(body), std::move(done)); });
     return reply.ok() ? HttpResponse{.body = *std::move(reply)} : error_response(reply.status());
   };
-  http.route("POST", std::string(kDoorPath) + "*", Role::admin, handle, kRequestBytesMax);
+  http.route("POST", std::string(kDoorPath) + "*", Role::gateway, handle, kRequestBytesMax);
 }
 
 }  // namespace weir::gateway
