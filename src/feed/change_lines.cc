@@ -1,13 +1,26 @@
 #include "feed/change_lines.h"
 
 namespace weir {
+namespace {
+
+TextOut& operator+=(TextOut& out, const Speller::Prepared& piece) {
+  out.append_start_of<sizeof piece.text>(piece.text.data(), piece.size);
+  return out;
+}
+
+constexpr Speller::Prepared kNull{{"null"}, 4};
+constexpr Speller::Prepared kLineEnd{{"}\n"}, 2};
+
+}  // namespace
 
 ChangeLines::ChangeLines(const std::vector<ColumnInfo>& columns, Sink sink)
     : sink_(std::move(sink)),
       name_(std::ranges::find(columns, "time", &ColumnInfo::name) - columns.begin()) {
   for (const ColumnInfo& column : columns) {
     spellers_.emplace_back(column, append_json_string);
-    labels_.push_back(fmt::format(R"({}"{}":)", labels_.empty() ? '{' : ',', column.name));
+    const std::string text = fmt::format(R"({}"{}":)", labels_.empty() ? '{' : ',', column.name);
+    Speller::Prepared& label = labels_.emplace_back();
+    label.size = text.copy(label.text.data(), label.text.size());
   }
 }
 
@@ -55,12 +68,14 @@ Status ChangeLines::add(const Batch& batch) {
     for (size_t index = name_.size(); index < spellers_.size(); ++index) {
       out += labels_[index];
       if (const Speller::Prepared* cells = prepared[index]; cells && cells[row].size > 0) {
-        out += std::string_view(cells[row].text.data(), cells[row].size);
+        out += cells[row];
+      } else if (batch.columns[index].is_null(row)) {
+        out += kNull;
       } else {
         spellers_[index].append_json(batch.columns[index], row, out);
       }
     }
-    out += "}\n";
+    out += kLineEnd;
     lines_.push_back({batch.columns.back().at<int64_t>(row), begin, out.size()});
   }
   const size_t whole = lines_.empty() ? 0 : lines_.front().begin;

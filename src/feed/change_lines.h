@@ -33,9 +33,9 @@ class ChangeLines {
 
   Sink sink_;
   std::vector<Speller> spellers_;
-  std::vector<std::string> labels_;  // such as ,"value":
-  std::vector<std::string> name_;    // of the last series
-  std::string line_start_;           // that name as JSON
+  std::vector<Speller::Prepared> labels_;  // such as ,"value":
+  std::vector<std::string> name_;          // of the last series
+  std::string line_start_;                 // that name as JSON
   std::string text_;
   std::vector<Line> lines_;  // of that series, which end `text_`
   size_t series_bytes_max_ = 0;

@@ -34,9 +34,16 @@ class TextOut {
     return *this;
   }
 
+  // `bytes` has kSize that may be read. Copying a fixed size takes no call.
+  template <size_t kSize>
+  void append_start_of(const char* bytes, size_t count) {
+    std::memcpy(room(kSize), bytes, kSize);
+    at_ += count;
+  }
+
  private:
   // Resizing clears the new bytes, so the step grows only with the use.
-  void grow(size_t bytes) {
+  [[gnu::noinline]] void grow(size_t bytes) {
     const size_t used = size();
     step_ = std::min<size_t>(step_ * 2, 16384);
     text_.resize(used + bytes + step_);

@@ -141,11 +141,16 @@ std::string_view ChunkEncoder::encode(DataChunk& chunk) {
 }
 
 void ChunkEncoder::add_column(Vector& vector, size_t rows) {
-  vector.Flatten(rows);
+  // Names come as a constant or as a selection, and flattening those would copy each.
+  if (vector.GetType() != LogicalType::VARCHAR) vector.Flatten(rows);
   const ColumnInfo info = describe_result(context_, "", vector.GetType());
-  const ValidityMask& validity = FlatVector::Validity(vector);
-  nulls_.resize(validity.CheckAllValid(rows) ? 0 : rows);
-  for (size_t row = 0; row < nulls_.size(); ++row) nulls_[row] = validity.RowIsValid(row) ? 0 : 1;
+  UnifiedVectorFormat cells;
+  vector.ToUnifiedFormat(rows, cells);
+  nulls_.resize(cells.validity.AllValid() ? 0 : rows);
+  for (size_t row = 0; char& is_null : nulls_) {
+    is_null = cells.validity.RowIsValid(cells.sel->get_index(row++)) ? 0 : 1;
+  }
+  if (nulls_.find('\1') == nulls_.npos) nulls_.clear();
   ends_.resize(rows);
   const std::string_view ends(reinterpret_cast<const char*>(ends_.data()), rows * sizeof(uint32_t));
   heap_.clear();
@@ -171,8 +176,9 @@ void ChunkEncoder::add_column(Vector& vector, size_t rows) {
   if (!nulls_.empty()) {
     // The place of a NULL may hold a value from another token's statement.
     heap_.assign(values.size(), 0);
-    for (size_t row = 0; row < rows; ++row) {
-      if (nulls_[row] == 0) values.copy(&heap_[row * width], width, row * width);
+    for (size_t first = 0, end = 0; (first = nulls_.find('\0', end)) < rows;) {
+      end = std::min(nulls_.find('\1', first), rows);
+      values.copy(&heap_[first * width], (end - first) * width, first * width);
     }
     values = heap_;
   }
@@ -180,14 +186,19 @@ void ChunkEncoder::add_column(Vector& vector, size_t rows) {
 }
 
 void ChunkEncoder::gather_texts(Vector& vector, size_t rows, bool json) {
-  const auto* texts = FlatVector::GetData<string_t>(vector);
+  UnifiedVectorFormat cells;
+  vector.ToUnifiedFormat(rows, cells);
+  const auto* texts = UnifiedVectorFormat::GetData<string_t>(cells);
   TextOut heap(heap_);
   for (size_t row = 0; row < rows; ends_[row++] = heap.size()) {
     if (!nulls_.empty() && nulls_[row] != 0) continue;
+    const string_t& text = texts[cells.sel->get_index(row)];
     if (json) {
-      append_strict_json(view_of(texts[row]), heap);
+      append_strict_json(view_of(text), heap);
+    } else if (text.IsInlined()) {
+      heap.append_start_of<string_t::INLINE_LENGTH>(text.GetData(), text.GetSize());
     } else {
-      heap += view_of(texts[row]);
+      heap += view_of(text);
     }
   }
 }
