@@ -22,7 +22,16 @@ from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
-from harness import Cluster, Load, Probe, Substation, small_volume, wait_until, weir  # noqa: E402
+from harness import (  # noqa: E402
+    Cluster,
+    Load,
+    Node,
+    Probe,
+    Substation,
+    small_volume,
+    wait_until,
+    weir,
+)
 from trial import (  # noqa: E402
     Meter,
     add_cluster_arguments,
@@ -47,7 +56,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--lag", type=int, default=0, help="seconds to measure it for, afterwards")
     parser.add_argument("--burst", type=float, default=5, help="the mean run of lost files")
     parser.add_argument("--mbit", type=float, default=1000, help="the links' real rate")
+    parser.add_argument("--fastest", action="store_true", help="sets budget.catch_up=fastest")
     parser.add_argument("--kill", action="store_true", help="a sender and a replica, half way")
+    parser.add_argument("--lose-node", type=float, metavar="S", help="s01's landing node, for good")
+    parser.add_argument("--flap", type=float, metavar="S", help="down for a quarter of each period")
+    parser.add_argument("--relapse", type=float, metavar="S", help="down again, for half as long")
     parser.add_argument("--threads", type=int, default=8, help="for building the history")
     options = parser.parse_args()
     if options.shape in ("queue", "landing") and not options.history:
@@ -58,7 +71,8 @@ def parse_arguments() -> argparse.Namespace:
     # The outage's last part passes in real time, so that the senders are in full swing.
     options.running = options.outage if options.history else min(90, options.outage // 4)
     options.built = window - options.running
-    options.set += [f"budget.outage={options.budget}s", f"budget.catch_up={options.catch_up}s"]
+    catch_up = "fastest" if options.fastest else f"{options.catch_up}s"
+    options.set += [f"budget.outage={options.budget}s", f"budget.catch_up={catch_up}"]
     return options
 
 
@@ -78,8 +92,8 @@ def set_link(options: argparse.Namespace, plant: Substation, seed: int) -> None:
     plant.faults(mbit=options.mbit, queue_mb=options.room_mb)
 
 
-def prepare(options: argparse.Namespace, cluster: Cluster) -> None:
-    """Leaves an empty office, and plants with a history, of which nothing has arrived."""
+def prepare(options: argparse.Namespace, cluster: Cluster) -> float:
+    """Leaves an empty office, and plants with a history. Returns a plant's bytes a second."""
     stores = cluster.office + [node for plant in cluster.substations for node in plant.nodes]
     for seed, plant in enumerate(cluster.substations, options.seed * 1000):
         plant.faults(mode="stall" if options.history else options.shape)
@@ -102,6 +116,7 @@ def prepare(options: argparse.Namespace, cluster: Cluster) -> None:
         node.start()
     for plant in cluster.substations:
         plant.leader()
+    return float(history["bytes"] / options.built)
 
 
 def deliver_to(landing: Path, options: argparse.Namespace, cluster: Cluster) -> None:
@@ -146,6 +161,36 @@ def is_current(cluster: Cluster, source: str, mark: int) -> bool:
     return bool(cluster.rows(f"SELECT count(*) FROM samples WHERE {where}") == [[1]])
 
 
+def is_down(options: argparse.Namespace, elapsed: float) -> bool:
+    if options.flap:
+        return bool(elapsed % options.flap > 0.75 * options.flap)
+    return bool(options.relapse and options.relapse < elapsed < 1.5 * options.relapse)
+
+
+def bound_s(options: argparse.Namespace, bytes_per_s: float) -> float:
+    """The missing bytes, over what the link delivers beside the live data."""
+    settings = dict(assignment.split("=", 1) for assignment in options.set)
+    link = float(settings.get("link.mbit", 1000)) * 1e6 / 8 * float(settings.get("link.share", 0.9))
+    delivered = (1 - options.drop) * (0.75 if options.flap else 1)
+    return float(options.outage * bytes_per_s / (link * delivered - bytes_per_s))
+
+
+def file_bytes(node: Node) -> tuple[int, int]:
+    """Read and written by system calls on files, whether or not they reached the disk."""
+    counts = dict(
+        line.split(": ") for line in Path(f"/proc/{node.pid}/io").read_text().splitlines()
+    )
+    return int(counts["rchar"]), int(counts["wchar"])
+
+
+def print_costs(meter: Meter, before: dict[Node, tuple[int, int]], node: Node, size: float) -> None:
+    read, written = (now - then for now, then in zip(file_bytes(node), before[node]))
+    print(
+        f"  {node.name}: {meter.used_s(node) / size * 1e9:.2f} CPU-s a GB, "
+        f"{read / size:.2f} read and {written / size:.2f} written a byte"
+    )
+
+
 def catch_up(options: argparse.Namespace, cluster: Cluster, meter: Meter) -> dict[str, float]:
     """Ends the outage, and returns each chain's seconds until it is current."""
     mark = time.time_ns()
@@ -154,6 +199,7 @@ def catch_up(options: argparse.Namespace, cluster: Cluster, meter: Meter) -> dic
     began, told, kill = time.monotonic(), 0.0, options.kill
     end_outage(options, cluster)
     took: dict[str, float] = {}
+    down, lose_node = False, options.lose_node
     while len(took) < len(cluster.substations):
         time.sleep(0.25)
         meter.look()
@@ -163,6 +209,13 @@ def catch_up(options: argparse.Namespace, cluster: Cluster, meter: Meter) -> dic
                 took[plant.name] = time.monotonic() - began
         elapsed = time.monotonic() - began
         assert elapsed < 10 * options.catch_up, cluster.chain()
+        if down != is_down(options, elapsed):
+            down = not down
+            for plant in cluster.substations:
+                plant.faults(mode="blackhole" if down else "pass")
+        if lose_node and elapsed > lose_node:
+            lose_node = None
+            cluster.office[0].kill()
         if kill and elapsed > options.catch_up / 2:
             kill = False
             for node in (cluster.substations[0].leader(), cluster.replicas()[0]):
@@ -175,7 +228,7 @@ def catch_up(options: argparse.Namespace, cluster: Cluster, meter: Meter) -> dic
 
 
 def run(options: argparse.Namespace, cluster: Cluster, stack: contextlib.ExitStack) -> None:
-    prepare(options, cluster)
+    bytes_per_s = prepare(options, cluster)
     if options.shape == "landing":
         volume = small_volume(cluster.folder / "landing", options.room_mb * 10**6)
         deliver_to(stack.enter_context(volume), options, cluster)
@@ -188,15 +241,22 @@ def run(options: argparse.Namespace, cluster: Cluster, stack: contextlib.ExitSta
     time.sleep(options.running)
 
     meter, sent = Meter(cluster.nodes()), link_total(cluster, "bytes_in")
+    before = {node: file_bytes(node) for node in cluster.nodes()}
     took = catch_up(options, cluster, meter)
     seconds = max(took.values())
     mbit = (link_total(cluster, "bytes_in") - sent) * 8e-6 / seconds / len(plants)
-    print(f"current after {seconds:.0f} s (first chain {min(took.values()):.0f} s)")
+    print(f"current after {seconds:.1f} s (first chain {min(took.values()):.1f} s)")
+    print(f"the link's bound is {bound_s(options, bytes_per_s):.1f} s")
     print(f"link: {mbit:.0f} Mbit/s each, {link_total(cluster, 'files_lost')} files lost in all")
     print("the plant promised", cluster.chain()["budget"]["catch_up_s"], "s")
     live = int(options.rate * seconds * len(plants))
     print("plant:", meter.describe([n for plant in plants for n in plant.nodes], live, seconds))
     print("office:", meter.describe(cluster.office, live, seconds), flush=True)
+    if len(plants) == 1 and not options.kill and not options.lose_node:
+        print("the leader, for what it sent, and the replicas, for the backlog:")
+        print_costs(meter, before, plants[0].leader(), mbit / 8e-6 * seconds)
+        for node in cluster.replicas():
+            print_costs(meter, before, node, options.outage * bytes_per_s)
 
     if options.lag:
         probes = [stack.enter_context(Probe(cluster, plant, marks_per_s=10)) for plant in plants]

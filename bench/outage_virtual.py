@@ -16,6 +16,11 @@ from typing import Any
 
 PROGRAM = Path(__file__).resolve().parents[1] / "build/release/link_catch_up"
 CHAINS = 14
+HARD_SHAPES = "7m 60m 180m blackhole failover loss5 loss30 flapping relapse resend".split()
+FASTEST = ["budget.catch_up=fastest"]
+# A file's head is not scaled down with the bytes. Where it would weigh, there are fewer files.
+SLOW = ["link.mbit=100", "link.files_per_hour=5000"]
+SMALLEST = ["link.mbit=7.05", "link.files_per_hour=1560"]  # 2.5 times the live data
 
 # The shape, bytes a sample, the divisor of bytes and link rate, and settings.
 CASES: dict[str, tuple[str, float, int, list[str]]] = {
@@ -23,13 +28,16 @@ CASES: dict[str, tuple[str, float, int, list[str]]] = {
     "vanish": ("blackhole", 2.35, 64, []),
     "vanish-independent-loss": ("blackhole", 2.35, 64, ["budget.burst=1"]),
     "vanish-failover": ("failover", 2.35, 64, []),
-    "vanish-95%": ("blackhole", 2.35, 16, ["link.share=0.95", "budget.catch_up=100s"]),
     "vanish-9.3B": ("blackhole", 9.3, 32, []),
     "stall": ("stall", 2.5, 32, []),
     "stall-9.3B": ("stall", 9.3, 64, []),
     "queue-40GB": ("queue", 2.5, 64, []),
     "steady": ("steady", 2.5, 16, []),
     "100Mbit": ("slow", 2.5, 32, []),
+    **{f"fastest-{shape}": (shape, 2.35, 16, FASTEST) for shape in HARD_SHAPES},
+    **{f"100Mbit-{shape}": (shape, 2.35, 16, [*FASTEST, *SLOW]) for shape in HARD_SHAPES},
+    "smallest": ("blackhole", 2.35, 32, [*SMALLEST, "link.share=1"]),
+    "smallest-resend": ("resend", 2.35, 32, [*SMALLEST, "link.share=1"]),
 }
 LAG_CASES = {"steady", "100Mbit"}  # which go on for 20 minutes after they are current
 
@@ -42,13 +50,16 @@ def run(program: Path, case: str, seed: int) -> Any:
 
 def describe(case: str, runs: list[Any]) -> str:
     times = sorted(result["catch_up_s"] for result in runs)
-    text = f"{case:24} {len(runs):3} runs: median {statistics.median(times):.0f} s"
+    text = f"{case:24} {len(runs):3} runs: median {statistics.median(times):.1f} s"
     rank = math.ceil(0.95 ** (1 / CHAINS) * len(times))
     if rank < len(times):
         text += f", p95 of the slowest of {CHAINS} {times[rank - 1]:.0f} s"
-    text += f", worst {times[-1]:.0f} s"
+    text += f", worst {times[-1]:.1f} s"
+    if all(result["bound_s"] > 0 for result in runs):
+        over = max(result["catch_up_s"] / result["bound_s"] for result in runs)
+        text += f", {over:.2f} times its bound"
     lags = ["lag_p99_s", "lag_p999_s"] * (case in LAG_CASES)
-    for key in ("backlog_s", "link_share", "promised_s", *lags):
+    for key in ("bound_s", "backlog_s", "link_share", "promised_s", *lags):
         text += f"; {key} {max(result[key] for result in runs):.3f}"
     return text
 

@@ -29,6 +29,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [Crossing blind: echoes for lost files, carousels for lost hours](redundancy.md)
 - [Carousels that are XORed over each other](overlay.md)
 - [The smallest link that can keep the promises](the-smallest-link.md)
+- [One code for the window: a sweep and fresh mixes](window-code.md)
 - [What each byte across the diode costs](byte-cost.md)
 - [The relay, and what its sending side may know](relay.md)
 - [Diodes as they really are](real-diodes.md)

@@ -8,13 +8,10 @@ add_executable(weir_log_bench log_main.cc)
 target_link_libraries(weir_log_bench weir_consensus weir_net)
 
 add_executable(link_catch_up catch_up_main.cc plain_main.cc)
-target_link_libraries(link_catch_up weir_link weir_relay weir_fake)
+target_link_libraries(link_catch_up weir_gateway weir_relay weir_fake)
 
 add_executable(exchange_bench exchange_main.cc)
 target_link_libraries(exchange_bench weir_store weir_net)
-
-add_executable(link_overlay overlay_main.cc plain_main.cc)
-target_link_libraries(link_overlay weir_link)
 
 add_executable(link_pacing pacing_main.cc plain_main.cc)
 target_link_libraries(link_pacing weir_link weir_fake)
@@ -24,3 +21,6 @@ target_link_libraries(weir_plants weir_plant weir_demo)
 
 add_executable(aged_store aged_main.cc)
 target_link_libraries(aged_store weir_store)
+
+add_executable(link_code code_main.cc plain_main.cc)
+target_link_libraries(link_code weir_link)

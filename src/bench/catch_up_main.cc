@@ -6,13 +6,15 @@
 #include <map>
 
 #include "bench/plain_main.h"
+#include "link/format/resend_code.h"
+#include "link/plan/plan.h"
 #include "link/test_link.h"
 
 namespace weir::test_link {
 namespace {
 
 constexpr double kSamplesPerS = 150'000;
-constexpr Duration kLimit = 3h;
+constexpr Duration kLimit = 30h;
 // A sender begins with an empty sky, and this is long enough for it to settle.
 constexpr Duration kSettling = 90s;
 
@@ -21,6 +23,7 @@ struct Run {
   const Budget& budget;
   double scale;
   Duration lost{};
+  double delivered = 1 - budget.loss;
 
   // A full window of history, of which the office lacks the last `outage`. The sender has been
   // running for the last minutes only, and the outage ends anywhere in its turn.
@@ -56,6 +59,63 @@ struct Run {
                       [&link = link] { link.plant.start_sender(); });
   }
 
+  template <int Percent>
+  void lossy() {
+    lose(budget.outage);
+    link.faults.drop = Percent / 100.0;
+    delivered = 1 - link.faults.drop;
+  }
+
+  // The link is down for a quarter of every period, which is up to the outage's time on the link.
+  void flapping() {
+    lose(budget.outage);
+    delivered *= 0.75;
+    const Duration period = link.scheduler.between(2s, on_link());
+    for (Duration at = period * 3 / 4; at < 5 * on_link(); at += period) fail(at, period / 4);
+  }
+
+  // A second outage, of a quarter of the first one's time on the link.
+  void relapse() {
+    lose(budget.outage);
+    fail(link.scheduler.between(0s, on_link()), on_link() / 4);
+  }
+
+  // Five minutes have left the window, and an operator asks for them.
+  void resend() {
+    link.plant.build_history(5min);
+    const Range gap{{}, link.plant.store->applied().position};
+    link.plant.build_history(budget.outage + 4 * budget.catch_up);
+    link.plant.start_sender();
+    link.suffer(DiodeMode::blackhole, 2s);
+    for (const SpanPtr& span : link.plant.store->spans_after(gap.last)) {
+      if (span->header().kind == SpanKind::sealed) link.office.offer(span->bytes().value(), [] {});
+    }
+    link.scheduler.run_for(2 * kSettling);
+    WEIR_CHECK(link.plant.sender->resend(resend_code(kSource, kLineage, gap)).ok());
+  }
+
+  Duration on_link() const {
+    return scaled(budget.outage, link.plant.bytes_per_s / budget.link_bytes_per_s());
+  }
+
+  void fail(Duration after, Duration length) {
+    const Duration at = link.scheduler.now() + after;
+    link.scheduler.at(at, [&link = link] { link.faults.mode = DiodeMode::blackhole; });
+    link.scheduler.at(at + length, [&link = link] { link.faults.mode = DiodeMode::pass; });
+  }
+
+  // What the office lacks, over what the link delivers beside the live data.
+  double bound_s() const {
+    double bytes = 0;
+    for (const SpanPtr& span :
+         link.plant.store->spans_after(link.office.store->applied().position)) {
+      if (link.office.store->wants(range_of(span->header()), span->header().kind))
+        bytes += span->size_bytes();
+    }
+    return bytes /
+           (budget.link_bytes_per_s() * budget.link_share * delivered - link.plant.bytes_per_s);
+  }
+
   void stall() {
     settle();
     link.faults.mode = DiodeMode::stall;
@@ -89,7 +149,9 @@ const std::map<std::string, void (Run::*)()> kShapes = {
     {"blackhole", &Run::blackhole}, {"failover", &Run::failover}, {"stall", &Run::stall},
     {"queue", &Run::queue},         {"slow", &Run::slow},         {"steady", &Run::steady},
     {"2m", &Run::blind<2>},         {"7m", &Run::blind<7>},       {"15m", &Run::blind<15>},
-    {"25m", &Run::blind<25>},       {"60m", &Run::blind<60>},     {"100m", &Run::blind<100>}};
+    {"25m", &Run::blind<25>},       {"60m", &Run::blind<60>},     {"100m", &Run::blind<100>},
+    {"180m", &Run::blind<180>},     {"loss5", &Run::lossy<5>},    {"loss30", &Run::lossy<30>},
+    {"flapping", &Run::flapping},   {"relapse", &Run::relapse},   {"resend", &Run::resend}};
 
 void measure(const std::string& shape, const Budget& budget, double bytes_per_s, double scale,
              uint64_t seed) {
@@ -97,17 +159,18 @@ void measure(const std::string& shape, const Budget& budget, double bytes_per_s,
   Run run{link, budget, scale, budget.outage};
   (run.*kShapes.at(shape))();
   const double backlog_s = link.plant.sender->stats().unsent_bytes / budget.link_bytes_per_s();
+  const double bound_s = run.bound_s();
   const Duration start = link.scheduler.now();
   const uint64_t bytes = link.diode.stats().bytes_in;
-  const Duration catch_up = link.time_to_current(kLimit);
+  const Duration catch_up = link.time_to_current(kLimit, std::max<Duration>(1s, 2 * budget.tick()));
   const std::vector<Duration> lags =
       link.sample_lag(shape == "steady" || shape == "slow" ? 20min : 1s);
   const double share = (link.diode.stats().bytes_in - bytes) /
                        to_seconds(link.scheduler.now() - start) / budget.link_bytes_per_s();
-  fmt::print(R"({{"seed": {}, "catch_up_s": {}, "backlog_s": {}, "link_share": {}, )"
+  fmt::print(R"({{"seed": {}, "catch_up_s": {}, "bound_s": {}, "backlog_s": {}, "link_share": {}, )"
              R"("promised_s": {}, "lag_p99_s": {}, "lag_p999_s": {}}})"
              "\n",
-             seed, to_seconds(catch_up), backlog_s, share,
+             seed, to_seconds(catch_up), bound_s, backlog_s, share,
              to_seconds(link.office.newest.budget.catch_up_after(run.lost)),
              to_seconds(lags[lags.size() * 99 / 100]), to_seconds(lags[lags.size() * 999 / 1000]));
 }

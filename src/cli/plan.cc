@@ -26,27 +26,21 @@ void print_forecast(const Plan& plan, const Workload& workload, const Forecast& 
     fmt::print("  {:<14}{:>10}{:>10}{:>7.1f}%\n", name, rounded(window), rounded(turn),
                percent(rate));
   };
-  const uint32_t parity = plan.parity_shards[made.cut.data_shards];
   fmt::print("Files           one every {}, of {:.0f} kB\n", rounded(plan.tick),
              shares.total * to_seconds(plan.tick) / 1e3);
-  fmt::print("Parity          {}+{} shards of {} bytes, {:.1f} files apart\n", made.cut.data_shards,
-             parity, made.cut.shard_bytes, plan.spacing_files(made.cut.data_shards + parity));
-  fmt::print("{:<16}{:>10}{:>10}{:>8}\n", "Carousels", "window", "turn", "link");
+  const StreamColumn& column = made.demand.sealed.column;
+  fmt::print("Mixes           {:.0f}% of the repeats, each of {:.0f} shards of {} bytes\n",
+             100 * shares.pace.mix_share, std::ceil(made.window_bytes / column.layer_bytes),
+             column.width);
+  fmt::print("{:<16}{:>10}{:>10}{:>8}\n", "Repeats", "window", "turn", "link");
   if (made.hiccup_turn > 0s)
     carousel("live spans", budget.seal_interval(), made.hiccup_turn, shares.hiccup);
-  carousel("sealed spans", made.window, shares.turn, shares.sealed);
-  if (const uint32_t copies = shares.pace.last_chance_copies; shares.last_chance > 0) {
-    carousel("last chance", plan.last_chance(), plan.last_chance() / copies, shares.last_chance);
-  }
-  if (shares.ladder > 0) carousel("ladder", made.window, made.window, shares.ladder);
+  carousel("sealed spans", made.window, shares.turn, shares.pace.bytes_per_s);
   fmt::print("Link use        {:.1f}% of {} Mbit/s, with live spans and their echoes\n",
              percent(shares.total), budget.link_mbit);
-  fmt::print("Catch-up        for the slowest of {}, after a blind outage of up to\n",
-             workload.substations);
+  fmt::print("Catch-up        after a blind outage of up to\n");
   for (const CatchUpStep& step : made.steps) {
-    const bool longest = step == made.steps.back();
-    fmt::print("  {:>24}{:>10}\n", rounded_down(step.outage),
-               rounded(longest ? made.catch_up_p95 : step.catch_up));
+    fmt::print("  {:>24}{:>10}\n", rounded_down(step.outage), rounded(step.catch_up));
   }
   fmt::print(
       "Permanent gaps  {:.1g} a year, with {} outages of {} on each link, each after the last has "
@@ -71,6 +65,8 @@ void print_sizing(const Sizing& sizing, const Fleet& fleet) {
   fmt::print("\nEach plant node, keeping {:g} days\n", fleet.plant_days);
   fmt::print("  disk          {}\n", amount(plant.disk));
   fmt::print("  memory        {}\n", amount(plant.memory));
+  fmt::print("  disk reads    {}/s while it leads, or none with {} more memory\n",
+             amount(plant.disk_reads), amount(plant.page_cache));
   fmt::print("  network       {} from collectors, {} to its peers, {} to the diode\n",
              mbit(plant.from_collectors), mbit(plant.to_peers), mbit(plant.to_diode));
   fmt::print("  outbox        {} a day, so keep it in memory and not on flash\n",
@@ -111,8 +107,8 @@ Status print_plan(const Budget& budget, const Workload& workload, const Fleet& f
   std::string_view why =
       "the link is too slow for this much data, so no outage would heal by itself";
   if (made.keeps_up) {
-    why = made.stretch > 1 || made.catch_up_p95 > budget.catch_up ? "catching up takes too long"
-                                                                  : "permanent gaps are too likely";
+    why = made.stretch > 1 && !budget.fastest ? "catching up takes too long"
+                                              : "permanent gaps are too likely";
   }
   const std::vector<std::string> changes = remedies(budget, workload);
   if (changes.empty()) return refused("the budget is not met: {}. No one setting mends that", why);

@@ -24,17 +24,22 @@ std::vector<std::string> files() {
   cut.kind = SpanKind::sealed;
   cut.size_bytes = 15;
   cut.data_shards = 2;
-  const Manifest manifest{.lineage = 7,
-                          .epochs = {{{1}, 7}},
-                          .seals = {{}},
-                          .health = {.nodes_down = {"b"}, .alarms = {{"c", "m", "a"}}},
-                          .packets = {{{{whole}}, packet_hash(shard)},
-                                      {{{cut, 0, 1}}, packet_hash(shard)},
-                                      {{{cut, 0, 0}, {cut, 0, 3}}, packet_hash(shard)}}};
+  const PlacedSpan placed{{{{4}, {5}}, SpanKind::sealed, 1, 15, 1}};
+  const Manifest manifest{
+      .lineage = 7,
+      .epochs = {{{1}, 7}},
+      .seals = {{}},
+      .health = {.nodes_down = {"b"}, .alarms = {{"c", "m", "a"}}},
+      .packets = {{{{whole}}, packet_hash(shard)},
+                  {{{cut, 0, 1}}, packet_hash(shard)},
+                  {{{cut, 0, 0}, {cut, 0, 3}}, packet_hash(shard)},
+                  {{}, packet_hash(shard), Slice{1, {0, 8}, {}, 0, {placed}}},
+                  {{}, packet_hash(shard), Slice{1, {0, 15}, {8, 0, 8}, 5, {placed}}}}};
   std::string version_1 = golden("diode-file-1.weir");
   const uint64_t sum = checksum({});
   std::memcpy(&version_1[head_size(version_1) - sizeof sum], &sum, sizeof sum);
-  return {version_1, write_head("s01", manifest, {&key(), 1}) + shard + shard + shard};
+  return {version_1,
+          write_head("s01", manifest, {&key(), 1}) + shard + shard + shard + shard + shard};
 }
 
 void solve(const std::vector<Packet>& packets) {
@@ -50,7 +55,11 @@ void solve(const std::vector<Packet>& packets) {
     const auto is_large = [](const Term& term) {
       return term.span.size_bytes > 1 << 20 || term.span.stripe_bytes() > 1 << 20;
     };
-    if (std::ranges::any_of(label.terms, is_large)) continue;
+    if (std::ranges::any_of(label.terms, is_large) ||
+        std::ranges::any_of(spans_in(label),
+                            [](const SpanId& span) { return span.size_bytes > 1 << 20; })) {
+      continue;
+    }
     if (label.kind() == SpanKind::sealed) {
       solver.add(label, *bytes).IgnoreError();
     } else if (const SharedBytes whole = live.add(label.terms[0], *bytes)) {

@@ -26,27 +26,10 @@ std::vector<std::string> notes() {
           golden("sender-note-4.bin")};
 }
 
-// Going on from a note takes time in proportion to the stripes and rounds that it has come through.
-bool is_small(const Overlay::Cursor& cursor) {
-  constexpr uint64_t kSmall = 200;
-  const auto is_short = [](const Nest::PassCursor& pass) {
-    return pass.older.to < pass.older.from + kSmall;
-  };
-  return std::ranges::all_of(cursor.lanes, [&](const Nest::Cursor& lane) {
-    return lane.rounds < kSmall && std::ranges::all_of(lane.passes, is_short);
-  });
-}
-
 const Target kSenderNote("sender_note", notes, [](std::string_view bytes) {
   const Result<Cursors> cursors = Cursors::decode(bytes);
   if (!cursors.ok()) return;
   WEIR_CHECK(Cursors::decode(cursors->encode())->encode() == cursors->encode());
-  if (!is_small(cursors->overlay)) return;
-  static const Plan plan{Budget{}};
-  Overlay overlay(plan, cursors->overlay);
-  for (uint64_t seal = 1; seal <= 12; ++seal) overlay.add({{100 * seal}, seal, {}, 10'000 * seal});
-  overlay.set_pace({.packets_per_s = 1, .bytes_per_s_max = 1, .depth = 3}, 1h);
-  for (int packet = 0; packet < 100; ++packet) WEIR_CHECK(overlay.next().size() <= kTermsMax);
 });
 
 // ---- Framed records ----

@@ -19,7 +19,8 @@ struct ChainSolver::Worker {
   Status start() {
     if (solver) return ok();
     WEIR_TRY(shelf->recover());
-    auto started = std::make_unique<Solver>(fs, *shelf, options.folder, options.bytes_max);
+    auto started =
+        std::make_unique<Solver>(fs, *shelf, options.folder, options.bytes_max, options.threads);
     WEIR_TRY(started->recover());
     solver = std::move(started);
     return ok();

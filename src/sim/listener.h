@@ -1,11 +1,10 @@
-// The model of a receiver that never loses a packet. It knows shards only by their names, and says
-// which spans the files that it has heard can give.
+// The model of a receiver that never loses a packet. It knows packets only by their labels, and
+// says which spans the files that it has heard can give.
 #pragma once
 
-#include <map>
 #include <set>
 
-#include "link/format/manifest.h"
+#include "link/receive/slice_tally.h"
 
 namespace weir::sim {
 
@@ -22,13 +21,10 @@ class Listener {
   std::set<Range> solve();
 
  private:
-  bool has_stripe(const SpanLabel& span, uint32_t stripe) const;
-  bool knows(const Term& term) const;
-
   std::set<FileName> kept_;
   Position stored_;
-  std::vector<PacketLabel> packets_;
-  std::map<SpanLabel, std::map<uint32_t, std::set<uint32_t>>> shards_;  // by stripe
+  SliceTally tally_;
+  std::set<SpanId> proved_;
 };
 
 }  // namespace weir::sim

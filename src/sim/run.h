@@ -62,7 +62,7 @@ class Run : public fake::Scheduler {
   bool failed() const { return !outcome().violation.empty(); }
   const Outcome& outcome() const { return trunk_.outcome_; }
   // Of each shard that any plant has sent plain.
-  std::map<Term, Digest>& shard_hashes() { return trunk_.shard_hashes_; }
+  std::map<std::pair<SpanId, ByteRange>, Digest>& shard_hashes() { return trunk_.shard_hashes_; }
 
   // As `run_until`, but looks at `condition` only now and then, and gives up on a violation.
   template <class Condition>
@@ -91,7 +91,7 @@ class Run : public fake::Scheduler {
   Run& trunk_;
   std::vector<std::unique_ptr<Run>> branches_;
   Outcome outcome_;
-  std::map<Term, Digest> shard_hashes_;
+  std::map<std::pair<SpanId, ByteRange>, Digest> shard_hashes_;
   uint64_t ids_ = 0;
 };
 

@@ -75,17 +75,15 @@ fake::Network::Tap office_wiretap(Run& run) {
 void inspect_file(Run& run, std::string_view file) {
   const Manifest manifest = read_head_unverified(file).manifest;
   for (const PacketLabel& packet : manifest.packets) {
-    if (packet.terms.size() != 1 || packet.kind() != SpanKind::sealed) continue;
-    const Term& term = packet.terms.front();
-    const auto [sent, is_first] = run.shard_hashes().emplace(term, packet.hash);
+    if (!packet.slice || packet.slice->is_mix()) continue;
+    const SpanId& span = packet.slice->spans.front().span;
+    const ByteRange bytes = packet.slice->in_its_span();
+    const auto [sent, is_first] = run.shard_hashes().emplace(std::pair(span, bytes), packet.hash);
     if (sent->second != packet.hash) {
-      run.require(violation("P7: shard {} of the span that ends at {} has changed", term.shard,
-                            term.span.range.last));
+      run.require(violation("P7: the span that ends at {} has changed after byte {}",
+                            span.range.last, bytes.from));
     }
-    if (!is_first && manifest.sending_after > Position{} &&
-        term.span.range.after == manifest.sending_after) {
-      run.mark("plain repeat of the window's oldest span");
-    }
+    if (!is_first && manifest.sending_after > Position{}) run.mark("plain repeat in a full window");
   }
 }
 

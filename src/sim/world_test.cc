@@ -51,7 +51,7 @@ TEST(CatchUps, EachRarePathIsTaken) {
                                "packets handed over",
                                "start with deferred uploads",
                                "peers held back for a diode",
-                               "plain repeat of the window's oldest span",
+                               "plain repeat in a full window",
                                "wrong span refused",
                                "office with witnesses",
                                "slow or hung disk",

@@ -5,6 +5,7 @@
 
 #include "base/hash.h"
 #include "base/wire.h"
+#include "link/receive/slice_tally.h"
 
 namespace weir::gateway {
 
@@ -20,7 +21,10 @@ class DeferredUploads::Sieve {
     if (head.rejection) return ParkedFiles::Contents{};
     const uint64_t keys = checksum(wire::encode(head.signed_with));
     if (stripes_.size() > kStripesKnownMax) stripes_.clear();
-    const auto is_new = [&](const PacketLabel& label) { return !unknown_in(label, keys).empty(); };
+    const auto is_new = [&](const PacketLabel& label) {
+      return label.slice ? adds(*label.slice, keys) : !unknown_in(label, keys).empty();
+    };
+    if (tallies_[keys].entries() > kStripesKnownMax) tallies_.erase(keys);
     Unpacked unpacked = upload.unpack(is_new);
     WEIR_TRY(unpacked.unread);
     std::vector<Packet>& packets = unpacked.packets;
@@ -56,8 +60,18 @@ class DeferredUploads::Sieve {
     return terms;
   }
 
+  bool adds(const Slice& slice, uint64_t keys) {
+    return tallies_[keys].is_new(slice,
+                                 [&](const SpanId& span) { return known_.covers(span.range); });
+  }
+
   // Whether the packet is new.
   bool learn(const PacketLabel& label, uint64_t keys) {
+    if (label.slice) {
+      const bool is_new = adds(*label.slice, keys);
+      if (is_new) tallies_[keys].count(*label.slice);
+      return is_new;
+    }
     const std::vector<Term> unknown = unknown_in(label, keys);
     if (unknown.size() == 1) {
       Stripe& stripe = stripes_[{keys, unknown[0].span, unknown[0].stripe}];
@@ -71,6 +85,7 @@ class DeferredUploads::Sieve {
   // By the set of keys too, or a file under one that proves revoked would have stood in for a file
   // that the next key has also signed.
   std::map<std::tuple<uint64_t, SpanLabel, uint32_t>, Stripe> stripes_;
+  std::map<uint64_t, SliceTally> tallies_;
 };
 
 DeferredUploads::DeferredUploads(Environment environment, ParkedFiles::Options options,

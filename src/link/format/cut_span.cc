@@ -57,6 +57,19 @@ SpanLabel cut_of(SpanKind kind, uint64_t size_bytes, uint32_t shard_bytes_max) {
   return cut;
 }
 
+Status use_verified(const SpanPtr& span, CutBuffers& buffers,
+                    absl::FunctionRef<void(std::string_view)> use) {
+  const auto buffer =
+      span->size_bytes() <= kKeptBufferBytes ? buffers.span : std::make_shared<std::string>();
+  WEIR_ASSIGN(const std::string_view bytes, span->view(0, span->size_bytes(), *buffer));
+  const bool copied = bytes.data() == buffer->data();
+  WEIR_ASSIGN(const SpanPtr copy, copied ? Span::open(SharedBytes(buffer)) : span);
+  if (copy->fingerprint() != span->fingerprint()) return corrupt("the span's file has changed");
+  WEIR_TRY(verify_bytes(*copy));
+  use(bytes);
+  return ok();
+}
+
 CutSpan::CutSpan(SpanPtr span, uint32_t shard_bytes_max, uint32_t parity_shards)
     : span_(std::move(span)),
       shape_(shape_of(*span_, shard_bytes_max)),
@@ -78,19 +91,12 @@ Status CutSpan::check(CutBuffers& buffers) {
   if (!Term{.span = shape_}.well_formed()) {
     return too_large("a span of {} bytes cannot cross the link", shape_.size_bytes);
   }
-  // From one copy in memory, so that the bytes that are verified are those that are summed.
-  const auto buffer =
-      shape_.size_bytes <= kKeptBufferBytes ? buffers.span : std::make_shared<std::string>();
-  WEIR_ASSIGN(const std::string_view bytes, span_->view(0, shape_.size_bytes, *buffer));
-  const bool copied = bytes.data() == buffer->data();
-  WEIR_ASSIGN(const SpanPtr copy, copied ? Span::open(SharedBytes(buffer)) : span_);
-  if (copy->fingerprint() != shape_.fingerprint) return corrupt("the span's file has changed");
-  WEIR_TRY(verify_bytes(*copy));
-  digest_ = packet_hash(bytes);
-  for (uint64_t index = 0; index < shape_.stripes() * shape_.data_shards; ++index) {
-    checksums_.push_back(checksum(piece_of(bytes, index, shape_.shard_bytes)));
-  }
-  return ok();
+  return use_verified(span_, buffers, [&](std::string_view bytes) {
+    digest_ = packet_hash(bytes);
+    for (uint64_t index = 0; index < shape_.stripes() * shape_.data_shards; ++index) {
+      checksums_.push_back(checksum(piece_of(bytes, index, shape_.shard_bytes)));
+    }
+  });
 }
 
 Status CutSpan::add_data(uint64_t index, std::string& sum, CutBuffers& buffers) const {

@@ -16,6 +16,9 @@ inline constexpr uint32_t kTermBytes = 56;
 // What a span's proof adds under one key. A whole span's label has all of that but the signature.
 inline constexpr uint32_t kSignatureBytes = sizeof(Signature);
 inline constexpr uint32_t kProofBytes = kSignatureBytes + 80;
+// The same for a slice, and for each span that it lists.
+inline constexpr uint32_t kSliceLabelBytes = 84;
+inline constexpr uint32_t kListingBytes = 52;
 
 // How a span of `size_bytes` is cut. Only the size and the cut are filled in. A live span is
 // repeated rather than coded, so each of its pieces is a stripe of its own.
@@ -27,6 +30,10 @@ struct CutBuffers {
   std::string stripe;
   std::shared_ptr<std::string> span = std::make_shared<std::string>();
 };
+
+// Reads the whole span once, verifies that copy, and passes it to `use`.
+Status use_verified(const SpanPtr& span, CutBuffers& buffers,
+                    absl::FunctionRef<void(std::string_view)> use);
 
 // The loop reads `span` and `shape`, which never change, and may call `failed` and `keep_parity`.
 // One lane at a time calls `add_shard`.

@@ -166,7 +166,10 @@ bool decode_contents(std::string_view start, FileHead& head) {
 
 bool list_packets(std::string_view start, FileHead& head) {
   if (head.version == kDiodeFileVersion && !decode_contents(start, head)) return false;
-  if (!std::ranges::all_of(head.manifest.packets, &PacketLabel::well_formed)) {
+  const auto fits = [&](const PacketLabel& label) {
+    return label.well_formed() && !(label.slice && head.manifest.standing == Standing::exported);
+  };
+  if (!std::ranges::all_of(head.manifest.packets, fits)) {
     return reject(head, Rejection::corrupt, "its manifest is malformed");
   }
   head.file_bytes = head.head_bytes;

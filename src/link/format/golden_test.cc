@@ -2,9 +2,11 @@
 #include <gtest/gtest.h>
 
 #include "base/test_golden.h"
+#include "fake/disk.h"
 #include "link/format/cut_span.h"
 #include "link/format/reed_solomon.h"
 #include "link/format/resend_code.h"
+#include "link/receive/solver.h"
 #include "link/send/cursors.h"
 #include "link/test_key.h"
 #include "span/reader.h"
@@ -59,10 +61,36 @@ TEST(Golden, DiodeFileOfVersion2Opens) {
   EXPECT_EQ(sum.substr(0, label.shard_bytes), span.substr(0, label.shard_bytes));
 }
 
+// Slices of a stream that has one sealed span, with that span's proof.
+TEST(Golden, DiodeFileOfVersion3Opens) {
+  const std::string file = golden("diode-file-3.weir");
+  const std::vector keys = {test_key("s01").public_key()};
+  const FileHead head = read_head(file, {{"s01", keys}});
+  ASSERT_FALSE(head.rejection) << head.detail;
+  EXPECT_EQ(head.manifest.counter, 42);
+  EXPECT_TRUE(head.manifest.budget.fastest);
+
+  fake::Scheduler scheduler(1);
+  fake::Disk disk(scheduler);
+  FolderShelf shelf(disk, "/shelf");
+  Solver solver(disk, shelf, "/spool", 1 << 30);
+  ASSERT_TRUE(shelf.recover().ok() && solver.recover().ok());
+  for (const Packet& packet : unpack(head, file, [](const PacketLabel&) { return true; }).packets) {
+    ASSERT_EQ(solver.add(packet.label, *packet.bytes), ok());
+  }
+  while (solver.has_work()) solver.solve(1 << 20);
+  EXPECT_GT(solver.stats().rebuilt_shards, 0);
+  const SpanProof& proof = head.proofs.at(0);
+  const std::string span = read_file(disk, shelf.path_of(proof.span).value()).value();
+  EXPECT_EQ(span, golden("span-2-sealed.bin"));
+  EXPECT_TRUE(proof.is_signed_by("s01", keys));
+  EXPECT_EQ(proof.check_bytes(span), ok());
+}
+
 TEST(Golden, NoteOfVersion1Opens) {
   const Cursors cursors = Cursors::decode(golden("sender-note-1.bin")).value();
   EXPECT_EQ(cursors.sent, Position{900});
-  EXPECT_EQ(cursors.overlay.joined, Position{900});
+  EXPECT_EQ(cursors.window.flown, Position{900});
   EXPECT_EQ(cursors.clock.pauses.at(0).to, 20s);
   EXPECT_EQ(cursors.needed_after(), Position{10});
 }
@@ -70,29 +98,22 @@ TEST(Golden, NoteOfVersion1Opens) {
 TEST(Golden, NoteOfVersion2Opens) {
   const Cursors cursors = Cursors::decode(golden("sender-note-2.bin")).value();
   EXPECT_EQ(cursors.sent, Position{900});
-  EXPECT_EQ(cursors.overlay.joined, Position{800});
-  EXPECT_EQ(cursors.overlay.lanes.at(0).passes.at(0).older.cells_read, 123);
+  EXPECT_EQ(cursors.window.flown, Position{800});
   EXPECT_EQ(cursors.needed_after(), Position{10});
   EXPECT_EQ(cursors.resend_limit.bytes_per_s(), std::nullopt);
 }
 
 TEST(Golden, NotesOfVersions3And4Open) {
-  const Cursors cursors = Cursors::decode(golden("sender-note-3.bin")).value();
-  EXPECT_EQ(cursors.overlay.lanes.at(0).passes.at(0).older.cells_read, 123);
+  Cursors cursors = Cursors::decode(golden("sender-note-3.bin")).value();
   EXPECT_EQ(cursors.resend_limit.last, (Range{{10}, {20}}));
   EXPECT_EQ(cursors.resend_limit.bytes_per_s(), 1'250'000);
-  EXPECT_EQ(cursors.unfinished.first_flights.next.rounds, 12);
-  EXPECT_EQ(cursors.unfinished.rungs.at(1).at(0).span, Position{100});
+  EXPECT_EQ(cursors.sent, Position{900});
+  EXPECT_GE(cursors.window.flown, Position{800});
+  EXPECT_EQ(cursors.needed_after(), Position{10});
+
+  cursors.window = {{800}, 12, 7, {100}, 5000, 4096, 6000, 8192, 5500, 5900};
   EXPECT_EQ(to_hex(cursors.encode()), to_hex(golden("sender-note-4.bin")));
   EXPECT_EQ(Cursors::decode(golden("sender-note-4.bin")).value().encode(), cursors.encode());
-}
-
-TEST(Note, ACountThatNoSenderReachesBeginsANewTurn) {
-  Cursors cursors = Cursors::decode(golden("sender-note-3.bin")).value();
-  cursors.overlay.lanes.at(0).passes.at(0).older_shards_left = UINT64_MAX;
-  const Cursors read = Cursors::decode(cursors.encode()).value();
-  EXPECT_TRUE(read.overlay.lanes.empty());
-  EXPECT_EQ(read.sent, Position{900});
 }
 
 TEST(Golden, ResendCodeKeepsItsDigits) {

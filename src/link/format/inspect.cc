@@ -26,6 +26,18 @@ std::string text_of(const Boundary& boundary) {
                      format_wall(boundary.wall_ns));
 }
 
+std::string text_of(const Slice& slice) {
+  const auto& [stream, extent, column, seed, spans] = slice;
+  if (slice.is_mix()) {
+    return fmt::format("a mix of {} layers of stream {:08x}, column {} of {}",
+                       column.layers_in(extent).size(), stream, column.start / column.width + 1,
+                       column.layer_bytes / column.width);
+  }
+  const auto& [span, offset] = spans.front();
+  return fmt::format("sealed {} to {}, from byte {} of {}", span.range.after + 1, span.range.last,
+                     extent.from - offset, span.size_bytes);
+}
+
 std::string text_of(const Term& term) {
   return fmt::format("{} {}, stripe {} of {}, {} shard {}", name_of(term.span.kind),
                      text_of(term.span.range), term.stripe + 1, term.span.stripes(),
@@ -177,7 +189,8 @@ class Inspector {
     for (const PacketLabel& label : head.manifest.packets) {
       const auto packet = std::ranges::find(unpacked.packets, label, &Packet::label);
       const bool whole = packet != unpacked.packets.end();
-      line("packet", "{}, {} bytes{}", text_of(label.terms.front()), label.size_bytes(),
+      line("packet", "{}, {} bytes{}",
+           label.slice ? text_of(*label.slice) : text_of(label.terms.front()), label.size_bytes(),
            whole ? "" : ": MISSING OR DAMAGED");
       for (const Term& term : label.terms | std::views::drop(1)) line("  xor", "{}", text_of(term));
       if (options_.rows && whole && label.is_whole_span()) {

@@ -13,6 +13,7 @@ bool Term::well_formed() const {
 }
 
 bool PacketLabel::well_formed() const {
+  if (slice) return terms.empty() && slice->well_formed();
   const auto fits = [&](const Term& term) {
     return term.well_formed() && (terms.size() == 1 || term.span.kind == SpanKind::sealed) &&
            std::ranges::count(terms, term) == 1;
@@ -21,7 +22,7 @@ bool PacketLabel::well_formed() const {
 }
 
 uint32_t PacketLabel::size_bytes() const {
-  uint32_t size = 0;
+  uint32_t size = slice ? slice->size_bytes() : 0;
   for (const Term& term : terms) size = std::max(size, term.span.shard_bytes);
   return size;
 }
@@ -44,7 +45,7 @@ std::optional<Duration> KeptBudget::pass_after(Duration outage_length) const {
 }
 
 bool KeptBudget::foresees(Duration outage_length) const {
-  if (passes.empty()) return false;
+  if (passes.empty()) return mixes();
   const double share = passes.size() > 1 ? 0.55 : 0.85;
   return to_seconds(outage_length) >= share * to_seconds(passes.back().outage);
 }

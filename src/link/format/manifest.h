@@ -8,8 +8,7 @@
 
 #include "base/alarm.h"
 #include "base/hash.h"
-#include "span/header.h"
-#include "store/common/holdings.h"
+#include "link/format/slice.h"
 
 namespace weir {
 
@@ -51,15 +50,19 @@ struct Term {
   auto operator<=>(const Term&) const = default;
 };
 
-// A packet is the XOR of its terms' shards, each padded with zeros to the length of the longest.
-// One with a single term is plain. A live span always travels plain.
+// A sealed span crosses the link as slices. A live span, or one in an export, has packets of one
+// term. Plants up to release 0.3 also send the XOR of several terms' shards, each padded with zeros
+// to the length of the longest.
 struct PacketLabel {
+  static constexpr size_t kPackedFields = 2;
+
   std::vector<Term> terms;
-  Digest hash{};  // packet_hash.h
+  Digest hash{};               // packet_hash.h
+  std::optional<Slice> slice;  // in place of any terms
 
   bool well_formed() const;
   uint32_t size_bytes() const;
-  SpanKind kind() const { return terms.front().span.kind; }
+  SpanKind kind() const { return slice ? SpanKind::sealed : terms.front().span.kind; }
   bool is_whole_span() const;
   bool operator==(const PacketLabel&) const = default;
 };
@@ -87,6 +90,8 @@ struct CatchUpStep {
 
 // What the sender achieves at the data rate that it sees, on the link that it finds.
 struct KeptBudget {
+  static constexpr size_t kPackedFields = 11;
+
   double loss = 0;
   double burst = 0;
   Duration outage{};
@@ -97,9 +102,14 @@ struct KeptBudget {
   uint64_t link_bytes_per_s = 0;
   uint64_t used_bytes_per_s = 0;
   std::vector<CatchUpStep> steps;  // shortest first
-  // The same with no reserve: how far back each carousel reaches now, and how long its pass takes.
+  // From plants up to release 0.3: how far back each carousel reaches, and how long its pass takes.
   std::vector<CatchUpStep> passes;
+  bool fastest = false;  // see Budget::fastest
 
+  // Whether it is of a plant that sends the window code.
+  bool mixes() const { return passes.empty() && !steps.empty(); }
+  // What people are told that the longest outage takes.
+  Duration stated_catch_up() const { return fastest ? catch_up_after(outage) : catch_up; }
   // How long after a blind outage of this length the office should be current, if the link loses
   // no more than planned. Never more than `catch_up`, which also allows for a failover.
   Duration catch_up_after(Duration outage_length) const;

@@ -30,6 +30,15 @@ SpanId id_of(const SpanLabel& label) {
   return {label.range, label.kind, label.last_hash, label.size_bytes, label.fingerprint};
 }
 
+std::vector<SpanId> spans_in(const PacketLabel& label) {
+  std::vector<SpanId> spans;
+  std::ranges::transform(label.terms, std::back_inserter(spans),
+                         [](const Term& term) { return id_of(term.span); });
+  if (label.slice)
+    std::ranges::transform(label.slice->spans, std::back_inserter(spans), &PlacedSpan::span);
+  return spans;
+}
+
 SpanOrigin origin_of(const Manifest& manifest) {
   return {manifest.epochs.empty() ? 0 : manifest.epochs.back().id, manifest.head.landmark()};
 }

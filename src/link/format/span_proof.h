@@ -10,22 +10,13 @@
 
 namespace weir {
 
-// One span's bytes, of whichever history. These structs are tagged records.
-struct SpanId {
-  Range range;
-  SpanKind kind = SpanKind::live;
-  uint64_t last_hash = 0;  // of the boundary at `range.last`
-  uint64_t size_bytes = 0;
-  uint64_t fingerprint = 0;  // Span::fingerprint, or another hash from a plant of release 0.1
-
-  Landmark last() const { return {range.last, last_hash}; }
-  auto operator<=>(const SpanId&) const = default;
-};
-
 SpanId id_of(const Span& span);
 SpanId id_of(const SpanLabel& label);
 
-// Which history was sending a span.
+// The spans that a label names.
+std::vector<SpanId> spans_in(const PacketLabel& label);
+
+// Which history was sending a span. These structs are tagged records.
 struct SpanOrigin {
   uint64_t epoch = 0;  // the id of the sender's newest
   Landmark head;       // how far the sender had come

@@ -10,27 +10,44 @@ namespace {
 const Setting<double> kLoss{"budget.loss", "0.002", "The share of files that the diode may lose."};
 const Setting<double> kBurst{"budget.burst", "5", "The mean length of a run of lost files."};
 const Setting<Duration> kOutage{"budget.outage", "8h", "The longest outage that heals by itself."};
-const Setting<Duration> kCatchUp{"budget.catch_up", "10m",
-                                 "How soon after an outage the office is current again."};
+const Setting<std::string> kCatchUp{"budget.catch_up", "10m",
+                                    "How soon after an outage the office is current again, or "
+                                    "`fastest` to let repeats take all of link.share."};
 const Setting<double> kMbit{"link.mbit", "1000", "The diode's rate, in Mbit/s."};
 const Setting<double> kShare{"link.share", "0.9", "The share of the link that repeats may fill."};
 const Setting<double> kFilesPerHour{"link.files_per_hour", "50000", "How many files are written."};
 const Setting<ByteSize> kFileMax{"link.file_max", "64MiB",
                                  "The largest file that the diode takes."};
+const Setting<ByteSize> kMemory{"link.memory", "1500MB",
+                                "The most that the leader holds of repeats that are ready to "
+                                "leave. With less, it reads its disk more."};
 
 constexpr uint64_t kFileBytesMin = 256'000;
+constexpr std::string_view kFastest = "fastest";
+
+Result<Duration> catch_up_from(const Settings& settings) {
+  const std::string text = settings.get(kCatchUp);
+  if (text == kFastest) return std::clamp<Duration>(settings.get(kOutage) / 4, 2s, 10min);
+  const Result<Duration> time = parse_setting<Duration>(text);
+  if (time.ok()) return *time;
+  return invalid("{}: must be `fastest` or a time: {}", settings.where(kCatchUp.key()),
+                 message_of(time.status()));
+}
 
 }  // namespace
 
 Result<Budget> Budget::from(const Settings& settings) {
+  WEIR_ASSIGN(const Duration catch_up, catch_up_from(settings));
   const Budget budget{.loss = settings.get(kLoss),
                       .burst = settings.get(kBurst),
                       .outage = settings.get(kOutage),
-                      .catch_up = settings.get(kCatchUp),
+                      .catch_up = catch_up,
                       .link_mbit = settings.get(kMbit),
                       .link_share = settings.get(kShare),
                       .files_per_hour = settings.get(kFilesPerHour),
-                      .file_bytes_max = std::min(settings.get(kFileMax).bytes, kFileBytesMax)};
+                      .file_bytes_max = std::min(settings.get(kFileMax).bytes, kFileBytesMax),
+                      .memory_bytes = settings.get(kMemory).bytes,
+                      .fastest = settings.get(kCatchUp) == kFastest};
   const auto within = [&](const auto& setting, auto value, decltype(value) low,
                           decltype(value) high, std::string_view range) {
     if (low <= value && value <= high) return ok();
@@ -54,7 +71,9 @@ double Budget::link_bytes_per_s() const {
 }
 
 Duration Budget::seal_interval() const {
-  return std::max(std::min<Duration>(catch_up / 4, 60s), tick());
+  // Only a budget that is small in both ways needs small seals.
+  const Duration wanted = std::max(catch_up / 4, std::min(outage / 60, catch_up));
+  return std::max(std::min<Duration>(wanted, 60s), tick());
 }
 
 }  // namespace weir

@@ -15,6 +15,10 @@ struct Budget {
   double link_share = 0.9;
   double files_per_hour = 50'000;
   uint64_t file_bytes_max = 64 << 20;
+  uint64_t memory_bytes = 1'500'000'000;  // for mixes that are ready to leave
+  // Repeats take all of `link_share`. `catch_up` then only sizes the window and the office's
+  // patience.
+  bool fastest = false;
 
   // An error names the setting, and its allowed range.
   static Result<Budget> from(const Settings& settings);

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "link/plan/plan.h"
+#include "link/plan/shares.h"
 
 namespace weir {
 
@@ -21,13 +21,12 @@ inline constexpr double kSecondsPerYear = 365.25 * 86'400;
 inline constexpr double kGapsPerYearMax = 1e-6;
 
 struct Forecast {
+  Demand demand;
   Shares shares;
-  SpanLabel cut;  // of a sealed span
   Duration hiccup_turn{};
   double stretch = 1;  // see Plan::stretch
   Duration window{};
   std::vector<CatchUpStep> steps;
-  Duration catch_up_p95{};   // of the slowest substation
   double gaps_per_year = 0;  // that never heal by themselves, across all substations
   double window_bytes = 0;
   bool keeps_up = true;  // an outage heals

@@ -37,6 +37,15 @@ double LossModel::long_run(double files) const {
   return loss * std::pow(loss + (1 - loss) * correlation(*this), files);
 }
 
+// Chernoff's, for runs that begin at random and have exponential lengths.
+double LossModel::loses_more_than(double lost, double files) const {
+  if (lost < loss * files) return 1;
+  if (loss == 0) return 0;
+  const double expected = (files - lost) * loss / (1 - loss);
+  const double stays_lost = loss + (1 - loss) * correlation(*this);
+  return std::pow(stays_lost, std::pow(std::sqrt(lost) - std::sqrt(expected), 2));
+}
+
 double LossModel::forgetting_files() const {
   // A run outlasts 3.2 times its mean in 3 to 4% of cases.
   return burst > 1 ? 3.2 * burst : 1;

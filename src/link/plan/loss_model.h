@@ -14,6 +14,8 @@ struct LossModel {
   double stripe_failure(uint32_t shards, uint32_t parity, double spacing) const;
   // The chance that a given file and the next `files` are all lost.
   double long_run(double files) const;
+  // A bound on the chance that more than `lost` of the next `files` are lost.
+  double loses_more_than(double lost, double files) const;
   // How many files apart two losses are as good as independent.
   double forgetting_files() const;
 };

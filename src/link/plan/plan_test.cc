@@ -45,19 +45,38 @@ TEST(Plan, FortyGigabytesMeetTheDefaultBudgetButNotOnHalfTheLink) {
   const Budget half{.link_share = 0.5};
   const Forecast on_half = forecast(Plan(half), noisy);
   EXPECT_FALSE(on_half.met);
-  EXPECT_LE(on_half.catch_up_p95, 20min);
+  EXPECT_LE(on_half.steps.back().catch_up, 20min);
   EXPECT_GT(on_half.window, 8h + 2 * on_half.shares.turn);
   EXPECT_NEAR(link_share(half, noisy), 0.5, 0.001);
   EXPECT_THAT(remedies(half, noisy), testing::SizeIs(4));
 }
 
-TEST(Plan, MoreLossBuysMoreParity) {
-  EXPECT_GT(Plan(Budget{.loss = 0.05}).parity_shards[32], Plan(Budget()).parity_shards[32] + 5);
+TEST(Plan, MoreLossBuysMoreRepeats) {
+  EXPECT_GT(link_share({.loss = 0.3}, {}), link_share({}, {}) / 0.72);
+  EXPECT_GT(Plan(Budget{.loss = 0.05}).mending_share(30s), Plan(Budget()).mending_share(30s) + 0.1);
 }
 
 TEST(Plan, DataThatOutrunsTheLinkIsSaidToDoSo) {
-  EXPECT_FALSE(forecast(Plan(Budget{.link_mbit = 9}), {}).keeps_up);
-  EXPECT_TRUE(forecast(Plan(Budget{.link_mbit = 10}), {}).keeps_up);
+  EXPECT_FALSE(forecast(Plan(Budget{.link_mbit = 7.5}), {}).keeps_up);
+  EXPECT_TRUE(forecast(Plan(Budget{.link_mbit = 8.5}), {}).keeps_up);
+}
+
+TEST(Plan, AWholeLinkOfTwoAndAHalfTimesTheLiveDataHealsEightHoursInADay) {
+  const Forecast made = forecast(Plan(Budget{.link_mbit = 7.5, .link_share = 1}), {});
+  EXPECT_TRUE(made.keeps_up);
+  EXPECT_LT(made.shares.turn, 24h);
+}
+
+TEST(Plan, TheFastestCatchUpFillsItsShareAndKeepsWholeSeals) {
+  const Settings settings =
+      Settings::load("", {"budget.catch_up=fastest", "link.share=0.98"}).value();
+  const Budget budget = Budget::from(settings).value();
+  const Workload usual{.bytes_per_sample = 2.23};
+  EXPECT_NEAR(link_share(budget, usual), 0.98, 0.001);
+  EXPECT_LT(forecast(Plan(budget), usual).shares.turn, 85s);
+  EXPECT_TRUE(forecast(Plan(budget), usual).met);
+  EXPECT_EQ(budget.seal_interval(), 60s);
+  EXPECT_EQ(Budget{.catch_up = 100s}.seal_interval(), 60s);
 }
 
 TEST(SendingClock, PausesLengthenTheWindowByTheirSumHoweverMany) {

@@ -9,8 +9,6 @@ constexpr double kSecondsPerDay = 86'400;
 constexpr double kCopies = 3;
 // Room for the log, for compaction, and for a disk that should never be full.
 constexpr double kDiskHeadroom = 1.2;
-// Of a turn's bytes, the most that waits unsolved (journal/overlay.md).
-constexpr double kUnsolvedShare = 0.45;
 
 // Measured (docs/reference/performance.md), and rounded up. The figures for a replica are at this
 // rate.
@@ -27,8 +25,16 @@ constexpr double kReplicasPerCore = 2;  // in a catch-up, seven replicas take up
 
 Sizing::PlantNode size_plant(const Workload& workload, const Forecast& made, const Fleet& fleet) {
   const double kept = workload.bytes_per_s() * fleet.plant_days * kSecondsPerDay;
+  // Each batch of mixes takes one read of the window, and half of each is still in memory.
+  const SealedPace& pace = made.shares.pace;
+  const double batch_bytes = 1.0 * pace.batch * made.demand.sealed.column.layer_bytes;
+  const double reads_per_byte =
+      1 - pace.mix_share + pace.mix_share * made.window_bytes / batch_bytes;
   return {.disk = std::max(kept, made.window_bytes) * kDiskHeadroom,
-          .memory = kPlantMemory * std::max(1.0, workload.samples_per_s / kPlantMemorySamplesPerS),
+          .memory = kPlantMemory * std::max(1.0, workload.samples_per_s / kPlantMemorySamplesPerS) +
+                    batch_bytes / 2,
+          .disk_reads = made.shares.repeats * reads_per_byte,
+          .page_cache = made.window_bytes,
           .from_collectors = workload.samples_per_s * kLineProtocolBytesPerSample,
           .to_peers = workload.samples_per_s * kLogBytesPerSample * (kCopies - 1),
           .to_diode = made.shares.total};
@@ -40,9 +46,9 @@ Sizing::OfficeNode size_office(const Workload& workload, const Forecast& made, c
                      fleet.office_nodes);
   };
   Sizing::OfficeNode node{.diodes = most_of(1), .replicas = most_of(kCopies)};
-  const double turn_bytes = made.shares.sealed * to_seconds(made.shares.turn);
+  const double mix_share = made.shares.pace.mix_share;
   const double kept = workload.bytes_per_s() * fleet.office_years * kSecondsPerYear;
-  node.disk_for_link = node.replicas * (made.window_bytes + kUnsolvedShare * turn_bytes);
+  node.disk_for_link = made.window_bytes * (node.replicas + node.diodes * mix_share);
   const double each = kept * kDiskHeadroom + node.disk_for_link / node.replicas;
   const double survivors = fleet.office_nodes - 1;
   if (survivors >= kCopies) {
@@ -60,12 +66,11 @@ Sizing::OfficeNode size_office(const Workload& workload, const Forecast& made, c
   // it, and write it again if it had to wait unsolved. The third copy follows later.
   const double second_copies = fleet.office_nodes > 1 ? node.diodes : 0;
   node.from_diodes = node.diodes * made.shares.total;
-  node.catch_up_out = second_copies * made.shares.sealed;
+  node.catch_up_out = second_copies * made.shares.repeats;
   node.catch_up_in = node.from_diodes + node.catch_up_out;
   const double catching_up = node.diodes + second_copies;
-  const bool overlaid = made.shares.pace.depth > 0;
-  node.catch_up_writes = catching_up * made.shares.sealed * (overlaid ? 2 : 1);
-  node.page_cache = overlaid ? catching_up * made.window_bytes / kOuterRounds : 0;
+  node.catch_up_writes = catching_up * made.shares.repeats * (1 + mix_share);
+  node.page_cache = node.diodes * made.window_bytes;
   return node;
 }
 

@@ -16,6 +16,8 @@ struct Sizing {
   struct PlantNode {
     double disk = 0;
     double memory = 0;
+    double disk_reads = 0;  // while it leads, unless it has `page_cache` more memory
+    double page_cache = 0;
     double from_collectors = 0;
     double to_peers = 0;  // while it leads
     double to_diode = 0;  // likewise, and all of it through the outbox

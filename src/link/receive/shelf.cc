@@ -13,13 +13,6 @@ uint64_t key_of(const SpanId& span) {
 
 }  // namespace
 
-std::vector<SpanId> spans_in(const PacketLabel& label) {
-  std::vector<SpanId> spans;
-  spans.reserve(label.terms.size());
-  for (const Term& term : label.terms) spans.push_back(id_of(term.span));
-  return spans;
-}
-
 std::string file_name_of(const SpanId& span) {
   return fmt::format("{:012}-{:012}-{}-{}-{}", span.range.after, span.range.last, span.last_hash,
                      span.size_bytes, span.fingerprint);

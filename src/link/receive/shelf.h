@@ -56,9 +56,6 @@ class FolderShelf final : public SpanShelf {
   std::vector<SpanId> changes_;
 };
 
-// Those of which the packet has a part, or that its label lists.
-std::vector<SpanId> spans_in(const PacketLabel& label);
-
 // For a file that belongs to a sealed span.
 std::string file_name_of(const SpanId& span);
 std::optional<SpanId> span_named(std::string_view name);

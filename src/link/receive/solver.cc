@@ -15,13 +15,16 @@ Status spool_is_full() { return too_large("unfinished spans have reached their b
 
 }  // namespace
 
-Solver::Solver(FileSystem& fs, SpanShelf& shelf, const std::string& folder, uint64_t bytes_max)
-    : shelf_(shelf),
+Solver::Solver(FileSystem& fs, SpanShelf& shelf, const std::string& folder, uint64_t bytes_max,
+               size_t threads)
+    : slices_(fs, shelf, folder, bytes_max, threads),
+      shelf_(shelf),
       known_(fs, shelf, folder),
       spool_(fs, folder + "/unsolved"),
       bytes_max_(bytes_max) {}
 
 Status Solver::recover() {
+  WEIR_TRY(slices_.recover());
   WEIR_TRY(known_.recover());
   for (const auto& [head, place] : spool_.recover()) {
     const PacketLabel label{wire::decode<std::vector<Term>>(head).value_or(std::vector<Term>{})};
@@ -40,12 +43,14 @@ size_t Solver::count_unknown(const std::vector<Term>& terms) const {
 }
 
 bool Solver::wants(const PacketLabel& label, SpanFilter needed) {
+  if (label.slice) return slices_.wants(*label.slice, needed);
   return std::ranges::any_of(label.terms, [&](const Term& term) {
     return !known_.knows(term) && needed(id_of(term.span));
   });
 }
 
 Status Solver::add(const PacketLabel& label, std::string_view bytes) {
+  if (label.slice) return slices_.add(*label.slice, bytes);
   const size_t unknown = count_unknown(label.terms);
   if (unknown == 0) return ok();
   if (label.terms.size() == 1) return learn(label.terms.front(), bytes, {});
@@ -145,10 +150,12 @@ void Solver::count_dropped(uint64_t bytes, uint64_t shard_bytes) {
 }
 
 void Solver::note_whole(const SpanId& span) {
+  slices_.note_whole(span);
   wake({span.range.last, 0, 0, 0}, {span.range.last + 1, 0, 0, 0});
 }
 
 void Solver::solve(uint64_t bytes_max) {
+  slices_.solve(bytes_max);
   for (uint64_t bytes = 0; bytes < bytes_max && !solvable_.empty();) {
     const uint64_t number = solvable_.extract(solvable_.begin()).value();
     const Unsolved& packet = unsolved_.at(number);
@@ -170,6 +177,7 @@ void Solver::solve(uint64_t bytes_max) {
 }
 
 void Solver::tidy(SpanFilter needed, Position window_after) {
+  slices_.tidy(needed, window_after);
   stats_.unsolved_after = stats_.cancels_after = std::nullopt;
   lacking_.clear();
   const auto lower = [](std::optional<Position>& least, Position position) {
@@ -200,7 +208,13 @@ SolverStats Solver::stats() const {
   stats.partial_bytes = known_.partial_bytes();
   stats.rebuilt_shards = known_.rebuilt_shards();
   stats.failed_spans = known_.failed_spans();
-  return stats;
+  return slices_.stats(stats);
+}
+
+std::vector<SpanId> Solver::lacking() const {
+  std::vector<SpanId> spans = slices_.lacking();
+  spans.insert(spans.end(), lacking_.begin(), lacking_.end());
+  return spans;
 }
 
 }  // namespace weir

@@ -11,32 +11,16 @@
 #pragma once
 
 #include "link/receive/known_shards.h"
-#include "link/receive/spool.h"
+#include "link/receive/window_solver.h"
 
 namespace weir {
-
-struct SolverStats {
-  uint64_t partial_spans = 0;
-  uint64_t partial_bytes = 0;
-  uint64_t unsolved_bytes = 0;
-  uint64_t rebuilt_shards = 0;  // from parity
-  uint64_t solved_late = 0;     // packets that had to wait for others
-  uint64_t dropped_shards = 0;  // wanted, but past the bound or lost to the disk
-  uint64_t dropped_bytes = 0;
-  uint64_t failed_spans = 0;
-  // Where the nearest span begins that is needed, and that an unsolved packet is part of.
-  std::optional<Position> unsolved_after;
-  // Waiting packets need the shelf's spans from here on.
-  std::optional<Position> cancels_after;
-  // What the link must still bring, if the solver can tell.
-  std::optional<uint64_t> missing_bytes;
-};
 
 class Solver {
  public:
   // Unsolved packets and the shards of unfinished spans take at most `bytes_max` of the disk. At
   // the bound the spans in the middle make room, so that a gap's filler always lands.
-  Solver(FileSystem& fs, SpanShelf& shelf, const std::string& folder, uint64_t bytes_max);
+  Solver(FileSystem& fs, SpanShelf& shelf, const std::string& folder, uint64_t bytes_max,
+         size_t threads = 1);
 
   // Call it first, and until it succeeds.
   Status recover();
@@ -51,13 +35,13 @@ class Solver {
 
   // Solves what the calls above have made solvable, up to about `bytes_max`.
   void solve(uint64_t bytes_max);
-  bool has_work() const { return !solvable_.empty(); }
+  bool has_work() const { return !solvable_.empty() || slices_.has_work(); }
 
   // Drops what is of no more use. The plant no longer repeats anything up to `window_after`.
   void tidy(SpanFilter needed, Position window_after);
 
   // The spans that waiting packets have a part of, and that the shelf lacked at the last tidying.
-  std::vector<SpanId> lacking() const { return {lacking_.begin(), lacking_.end()}; }
+  std::vector<SpanId> lacking() const;
   SolverStats stats() const;
 
  private:
@@ -77,6 +61,7 @@ class Solver {
   void release(uint64_t number);
   void count_dropped(uint64_t bytes, uint64_t shard_bytes);
 
+  WindowSolver slices_;
   SpanShelf& shelf_;
   KnownShards known_;
   Spool spool_;

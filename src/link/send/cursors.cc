@@ -31,35 +31,55 @@ Result<Cursors> decode_v1(std::string_view bytes) {
   return Cursors{.noted_at = old.noted_at,
                  .sent = old.sent,
                  .window_after = old.window_after,
-                 .overlay = {.joined = old.sent},
+                 .window = {.flown = old.sent},
                  .clock = std::move(old.clock),
                  .resends = std::move(old.resends)};
 }
 
-Result<Cursors> decode_any(std::string_view bytes) {
-  ByteReader in(bytes);
-  switch (in.fixed<char>()) {
-    case 1:
-      return decode_v1(in.rest());
-    case 2:  // it ended before `resend_limit`
-      return wire::decode_first<Cursors, 7>(in.rest());
-    case 3:
-      return wire::decode<Cursors>(in.rest());
-    case kCursorsVersion:
-      return tagged::decode<Cursors>(in.rest());
-    default:
-      return too_new("the sender's note is of a later version");
-  }
-}
-
-bool can_be_reached(const Nest::Cursor& lane) {
-  constexpr uint64_t kCountMax = uint64_t{1} << 48;
-  const auto is_sound = [](const Nest::PassCursor& pass) {
-    return std::max({pass.older.from, pass.older.to, pass.older_shards_left}) < kCountMax &&
-           pass.older.rows <= kShardsMax && pass.rounds_left <= kOuterRounds;
+// Versions 2 and 3 had the places of nested carousels, and version 3 those of a ladder.
+struct CursorsV3 {
+  struct Pass {
+    std::array<uint64_t, 2> stripes{};
+    std::array<uint32_t, 2> shape{};
+    uint64_t cells_read = 0;
+    uint32_t rounds_left = 0;
+    std::array<uint64_t, 2> shards_left{};
+    bool carries = false;
   };
-  return std::max(lane.first_place, lane.rounds) < kCountMax && lane.passes.size() <= kTermsMax &&
-         std::ranges::all_of(lane.passes, is_sound);
+  struct Lane {
+    uint64_t first_place = 0;
+    uint64_t rounds = 0;
+    std::vector<Pass> passes;
+  };
+  struct PartlySent {
+    Position span;
+    uint32_t shard_bytes = 0;
+    uint32_t rounds = 0;
+  };
+  Duration noted_at{};
+  Position sent;
+  Position window_after;
+  Duration slowest_turn{};
+  std::pair<Position, std::vector<Lane>> joined_and_lanes;
+  SendingClock clock;
+  std::vector<Range> resends;
+  ResendLimit resend_limit;
+  std::vector<Position> rungs;
+  Position flown;
+  PartlySent flying;
+  std::vector<std::vector<PartlySent>> on_rungs;
+};
+
+Result<Cursors> from_v3(Result<CursorsV3> decoded) {
+  WEIR_ASSIGN(CursorsV3 old, std::move(decoded));
+  return Cursors{.noted_at = old.noted_at,
+                 .sent = old.sent,
+                 .window_after = old.window_after,
+                 .slowest_turn = old.slowest_turn,
+                 .window = {.flown = std::max(old.joined_and_lanes.first, old.flown)},
+                 .clock = std::move(old.clock),
+                 .resends = std::move(old.resends),
+                 .resend_limit = old.resend_limit};
 }
 
 }  // namespace
@@ -101,9 +121,19 @@ Duration SendingClock::between(Duration from, Duration to) const {
 std::string Cursors::encode() const { return kCursorsVersion + tagged::encode(*this); }
 
 Result<Cursors> Cursors::decode(std::string_view bytes) {
-  WEIR_ASSIGN(Cursors cursors, decode_any(bytes));
-  if (!std::ranges::all_of(cursors.overlay.lanes, can_be_reached)) cursors.overlay.lanes.clear();
-  return cursors;
+  ByteReader in(bytes);
+  switch (in.fixed<char>()) {
+    case 1:
+      return decode_v1(in.rest());
+    case 2:  // it ended before `resend_limit`
+      return from_v3(wire::decode_first<CursorsV3, 7>(in.rest()));
+    case 3:
+      return from_v3(wire::decode<CursorsV3>(in.rest()));
+    case kCursorsVersion:
+      return tagged::decode<Cursors>(in.rest());
+    default:
+      return too_new("the sender's note is of a later version");
+  }
 }
 
 Position Cursors::needed_after() const {

@@ -7,7 +7,7 @@
 
 #include "base/status.h"
 #include "link/outbox/resend_limit.h"
-#include "link/send/overlay.h"
+#include "link/send/window_feed.h"
 #include "store/common/holdings.h"
 
 namespace weir {
@@ -33,21 +33,13 @@ struct Cursors {
   Position sent;            // all up to here has left at least once
   Position window_after;    // all up to here has left the window
   Duration slowest_turn{};  // of late, which the window is sized for
-  Overlay::Cursor overlay;
+  WindowFeed::Cursor window;
   SendingClock clock;
   std::vector<Range> resends;  // passes still to be made, in order
   ResendLimit resend_limit;
-  std::vector<Position> rungs;  // see Ladder::cursors
-  // Beside a ladder each span takes a minute or more, so leaders that begin it anew may never end
-  // it.
-  struct Unfinished {
-    Overlay::FirstFlights first_flights;
-    std::vector<std::vector<PartlySent>> rungs;
-  } unfinished;
 
   std::string encode() const;
-  // Also takes earlier versions. After version 1, or a place that no sender can have reached, the
-  // overlay begins a new turn.
+  // Also takes earlier versions, after which the window is a new stream.
   static Result<Cursors> decode(std::string_view bytes);
 
   // The link needs no span up to here.

@@ -19,6 +19,8 @@ struct Cargo {
   std::vector<ShardOrder> live;  // cut as the file is written; only files have their spans
   std::vector<Packet> sealed;
   bool in_backlog = false;
+  // While these live, the sender's note does not count the packets as sent.
+  std::vector<std::shared_ptr<const void>> holds;
 };
 
 class Dispatcher {

@@ -39,7 +39,7 @@ void LiveFeed::expire(Position flown, Position sealed) {
 void LiveFeed::earn(const Shares& shares, Duration elapsed) {
   echoes_ = shares.echoes;
   echo_credit_.earn(shares.echo, elapsed, 3 * plan_.tick + std::max(elapsed, plan_.tick));
-  carousel_credit_.earn(shares.hiccup, elapsed, std::max(plan_.hiccup_turn / 2, 2 * plan_.tick));
+  carousel_credit_.earn(shares.hiccup, elapsed, std::max(plan_.hiccup_turn / 8, 2 * plan_.tick));
 }
 
 std::vector<ShardOrder> LiveFeed::fill(FileRoom& room, LinkCredit& link) {

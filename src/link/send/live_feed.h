@@ -6,7 +6,7 @@
 
 #include "link/format/cut_span.h"
 #include "link/plan/credit.h"
-#include "link/plan/plan.h"
+#include "link/plan/shares.h"
 
 namespace weir {
 

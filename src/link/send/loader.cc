@@ -11,7 +11,7 @@ constexpr double kReservedShare = 0.1;
 // What live data has overdrawn holds the repeats back for at most this long. If it has left a
 // queue, the gauge sees that.
 constexpr Duration kDebtMax = 1s;
-// Cursors count the packets that are ready as sent, so those are only for this many files.
+// Packets are made ready for at most this many files.
 constexpr int kFilesReady = 4;
 
 // A link that is too slow for the heads themselves must still carry some data.
@@ -19,10 +19,12 @@ double without_heads(double bytes, double head_bytes) {
   return std::max(bytes - head_bytes, bytes / 4);
 }
 
-uint64_t cost_bytes(const Packet& packet) {
-  return packet.bytes->size() + kLabelBytes + (packet.label.terms.size() - 1) * kTermBytes +
-         packet.digests.size() * kProofBytes + (packet.label.is_whole_span() ? kSignatureBytes : 0);
+uint64_t label_bytes(const Packet& packet) {
+  return kSliceLabelBytes + packet.label.slice->spans.size() * kListingBytes +
+         packet.digests.size() * kProofBytes;
 }
+
+uint64_t cost_bytes(const Packet& packet) { return packet.bytes->size() + label_bytes(packet); }
 
 }  // namespace
 
@@ -48,14 +50,18 @@ Cargo Loader::load(const OutboxGauge& gauge) {
   earn(gauge, elapsed);
 
   FileRoom room(gauge.file_bytes_max());
-  Cargo cargo{.live = schedule_.fill_live(room, link_), .in_backlog = schedule_.office_waits()};
-  while (!ready_.empty() && (link_.any() || (link_.rate.any() && reserved_.any())) &&
-         room.take(cost_bytes(ready_.front()), ready_.front().label.terms.size())) {
-    if (reserved_.any()) reserved_.spend(cost_bytes(ready_.front()));
-    link_.spend(cost_bytes(ready_.front()));
-    ready_bytes_ -= cost_bytes(ready_.front());
-    cargo.sealed.push_back(std::move(ready_.front()));
-    ready_.pop_front();
+  Cargo cargo{.in_backlog = schedule_.office_waits(), .holds = {hold()}};
+  cargo.live = schedule_.fill_live(room, link_);
+  for (; !ready_.empty() && (link_.any() || (link_.rate.any() && reserved_.any()));
+       ready_.pop_front()) {
+    auto& [packet, its_hold] = ready_.front();
+    const uint64_t bytes = cost_bytes(packet);
+    if (!room.take(bytes, label_bytes(packet) / kLabelBytes + 1)) break;
+    if (reserved_.any()) reserved_.spend(bytes);
+    link_.spend(bytes);
+    ready_bytes_ -= bytes;
+    cargo.sealed.push_back(std::move(packet));
+    cargo.holds.push_back(std::move(its_hold));
   }
   schedule_.earn_next_file(elapsed, gauge.interval(),
                            without_heads(gauge.allowance_bytes_per_s(), head_bytes_per_s()));
@@ -78,24 +84,65 @@ void Loader::earn(const OutboxGauge& gauge, Duration elapsed) {
       static_cast<uint64_t>(std::min<double>(kFilesReady * file_bytes + 1, gauge.file_bytes_max()));
 }
 
-void Loader::prefetch() {
-  if (prefetching_ || ready_bytes_ >= ready_bytes_max_) return;
-  // A large file is cut in parts, so that the next to leave need not wait for the whole.
-  std::vector<PacketOrder> orders =
-      schedule_.order_sealed(std::min(ready_bytes_max_ - ready_bytes_, plan_.file_bytes_max / 4));
-  if (orders.empty()) return;
-  prefetching_ = true;
-  runtime_.offload(
-      {"link-cut", Priority::bulk},
-      [orders = std::move(orders), buffers = buffers_] { return cut(orders, *buffers); },
-      lifetime_.guard([this](CutPackets made) { prefetched(std::move(made)); }));
+Loader::Hold Loader::hold() {
+  std::erase_if(holds_, [](const auto& one) { return one.expired(); });
+  Hold now = std::make_shared<const Cursors>(schedule_.cursors());
+  holds_.push_back(now);
+  return now;
 }
 
-void Loader::prefetched(CutPackets made) {
-  prefetching_ = false;
+Cursors Loader::cursors() const {
+  Cursors cursors = schedule_.cursors();
+  for (const auto& one : holds_) {
+    const Hold before = one.lock();
+    if (!before) continue;
+    cursors.sent = std::max(std::min(cursors.sent, before->sent), cursors.window_after);
+    cursors.window.flown = before->window.flown;
+    cursors.window.flying_bytes = before->window.flying_bytes;
+    if (!cursors.resends.empty() && cursors.resends.size() == before->resends.size() &&
+        cursors.resends.front().last == before->resends.front().last) {
+      cursors.resends.front() = before->resends.front();
+    }
+    break;
+  }
+  return cursors;
+}
+
+void Loader::prefetch() {
+  if (plain_.ordered_bytes > 0 || ready_bytes_ >= ready_bytes_max_) return;
+  // A large file is cut in parts, so that the next to leave need not wait for the whole.
+  const Hold before = hold();
+  std::vector<SliceOrder> plain;
+  std::vector<SliceOrder> mixes;
+  for (SliceOrder& order :
+       schedule_.order_sealed(std::min(ready_bytes_max_ - ready_bytes_, plan_.file_bytes_max / 4),
+                              mixer_.ordered_bytes < ready_bytes_max_)) {
+    (order.slice.is_mix() ? mixes : plain).push_back(std::move(order));
+  }
+  cut_on(plain_, std::move(plain), before);
+  cut_on(mixer_, std::move(mixes), nullptr);
+}
+
+void Loader::cut_on(Cutter& cutter, std::vector<SliceOrder> orders, const Hold& hold) {
+  if (orders.empty()) return;
+  uint64_t bytes = 0;
+  for (const SliceOrder& order : orders) bytes += order.cost_bytes();
+  cutter.ordered_bytes += bytes;
+  runtime_.offload(
+      cutter.lane,
+      [orders = std::move(orders), slicer = cutter.slicer, random = runtime_.random()] {
+        return slicer->cut(orders, random);
+      },
+      lifetime_.guard([this, &cutter, bytes, hold](CutPackets made) {
+        cutter.ordered_bytes -= bytes;
+        prefetched(std::move(made), hold);
+      }));
+}
+
+void Loader::prefetched(CutPackets made, const Hold& hold) {
   for (Packet& packet : made.packets) {
     ready_bytes_ += cost_bytes(packet);
-    ready_.push_back(std::move(packet));
+    ready_.emplace_back(std::move(packet), hold);
   }
   for (const auto& [span, error] : made.failures) {
     log::debug("a sealed span cannot be sent: {}", message_of(error));

@@ -10,7 +10,7 @@ namespace {
 // Beyond this, unsent live spans are left in the store, to leave later as sealed ones.
 constexpr uint64_t kUnsentLiveBytesMax = 16 << 20;
 
-// A backlog has the link almost to itself: the carousels stand still, and echoes are fewer.
+// A backlog has the link almost to itself: the repeats stand still, and echoes are fewer.
 constexpr size_t kEchoesInBacklog = 2;
 // It needs room for this many copies of the new sealed spans to send them beside their live ones.
 constexpr double kHurriedCopies = 3;
@@ -25,32 +25,24 @@ constexpr int kInstalments = 16;
 constexpr double kShortAbove = 0.95;
 constexpr double kSurplus = 1.1;
 constexpr double kHasteMax = 8;
+// An allowance that is not used up may grow far beyond the diode's rate. So the repeats of live
+// spans grow by at most this much with each plan.
+constexpr double kLiveRepeatGrowth = 0.5;
 
-// No carousel stands behind a resend, so it is made twice, and slowly enough for a small one to
+// No repeats stand behind a resend, so it is made twice, and slowly enough for a small one to
 // spread over many files.
 constexpr size_t kResendPasses = 2;
-constexpr Duration kResendPassMin = 4s;
+constexpr Duration kResendPassMin = 1s;
+constexpr Duration kLastResendPassMin = 4s;
 constexpr size_t kResendsMax = 8;
-constexpr double kResendShareMax = 0.9;
-// A resend goes before the repeats for this share of the link, or for this many times the live
-// data if that is more, but for at most this share of what live data leaves.
-constexpr double kResendShareMin = 0.25;
-constexpr double kResendLiveMultiple = 3;
-constexpr double kResendSpareShare = 0.75;
+// Of what live data leaves. A first pass goes before the repeats, and a second one mostly after.
+constexpr double kFirstPassShare = 0.9;
+constexpr double kSecondPassShare = 0.3;
 
-// Once it has begun, the ladder goes on until the overlay alone would be this much quicker than it
-// need be.
-constexpr double kLadderEndsBelow = 1.1;
-// A span waits for a ladder that is late for at most this many windows.
-constexpr int kLadderWindowsMax = 3;
-// A new leader needs this long to learn the diode's rate. Without a ladder meanwhile, the rungs
-// would pass over the spans that are due.
-constexpr Duration kLadderInheritedFor = 1min;
-
-// The overlay counts as slower than planned only if it sends less than this of what is due. So
+// The window counts as slower than planned only if it sends less than this of what is due. So
 // that a few packets prove nothing, this many are added to both sums.
 constexpr double kPaceTolerated = 0.9;
-constexpr double kPacketsToJudge = 500;
+constexpr double kPacketsToJudge = 250;
 
 // A new leader's first guess: the rate since the newest sealed span began.
 double recent_bytes_per_s(const Store& store, Duration log_time) {
@@ -68,11 +60,7 @@ Schedule::Schedule(const Store& store, const Plan& plan, Cursors cursors, Durati
     : store_(store),
       plan_(plan),
       live_(plan),
-      overlay_(plan, cursors.overlay),
-      ladder_(store, plan, cursors.rungs, cursors.unfinished.rungs),
-      needs_ladder_(!cursors.unfinished.rungs.empty() ||
-                    cursors.slowest_turn >= plan.useful_turn_max),
-      ladder_kept_until_(needs_ladder_ ? log_time + kLadderInheritedFor : Duration{}),
+      window_(plan, cursors.window),
       resends_(std::move(cursors.resends)),
       taken_(std::min(cursors.sent, store.applied().position)),
       counted_(store.applied().position),
@@ -81,13 +69,10 @@ Schedule::Schedule(const Store& store, const Plan& plan, Cursors cursors, Durati
       clock_(std::move(cursors.clock)),
       now_(log_time),
       replanned_at_(log_time),
-      could_heal_at_(log_time),
       live_bytes_per_s_(recent_bytes_per_s(store, log_time)),
       kept_turn_(std::min(cursors.slowest_turn, plan.useful_turn_max)),
-      turn_alone_(kept_turn_),
       slowest_turn_(kept_turn_) {
   clock_.pause(cursors.noted_at, log_time);
-  overlay_.logic().go_on_from(cursors.unfinished.first_flights);
   for (SpanPtr& span : store.spans_after(store.sealed().position)) {
     if (span->header().last.position <= taken_) live_.add(std::move(span), true);
   }
@@ -109,36 +94,37 @@ void Schedule::take_new_spans() {
     taken_ = range.last;
     if (is_live) {
       live_.add(std::move(span), false);
-    } else if (backlog_) {
-      backlog_->extend_to(range.last);
-    } else {
-      begin_backlog(range);
+      continue;
     }
+    backlog_ ? backlog_->extend_to(range.last) : begin_backlog(range);
+    window_.count_as_flown(range.last);
   }
 }
 
-// A backlog stands in for all first flights before its end. The office can solve a rung only with
-// the files of the spans around it, so beside a ladder the backlog must really carry them.
+// A backlog stands in for all first flights before its end. A receiver cancels those spans out of
+// mixes, so on a link that can heal an outage the backlog must really carry them.
 void Schedule::begin_backlog(Range range) {
-  if (ladder_is_at_work()) {
-    const Position flown = std::max(overlay_.logic().flown(), window_after_);
-    range.after = std::min({range.after, flown, live_.unsent_after().value_or(flown)});
+  if (shares_.can_heal) {
+    range.after = std::min(range.after, std::max(window_.cursor().flown, window_after_));
+  }
+  if (const std::optional<Position> unsent = live_.unsent_after();
+      unsent && *unsent >= range.after) {
     live_.drop_unsent();
   }
-  backlog_.emplace(store_, plan_, range, now_.count());
+  backlog_.emplace(store_, plan_, range);
   backlog_->set_rate(plan_.budget.link_bytes_per_s());
 }
 
 void Schedule::advance(Duration log_time, bool flowing, double capacity_bytes_per_s) {
   const Duration before = std::exchange(now_, std::max(now_, log_time));
   const Position sealed_before = std::exchange(sealed_, store_.sealed().position);
-  tend_backlog(sealed_before);
+  if (backlog_ && backlog_->finished()) backlog_.reset();
   // A long step means that this process was not running.
   const bool missed_ticks = now_ - before > std::max<Duration>(4 * plan_.tick, 1s);
   if (!flowing || backlog_ || resend_starves_ || missed_ticks) {
     clock_.pause(before, now_);
   } else {
-    packets_due_ += shares_.sealed_packets_per_s * to_seconds(now_ - before);
+    packets_due_ += shares_.pace.bytes_per_s * to_seconds(now_ - before) / window_.shard_bytes();
   }
   if (now_ - replanned_at_ >= plan_.replan_interval || sealed_ > sealed_before) {
     replan(capacity_bytes_per_s);
@@ -157,6 +143,7 @@ void Schedule::earn_next_file(Duration since_last, Duration interval,
   };
   if (resend_) resend_->earn(hastened(allowance_bytes_per_s / capacity_bytes_per_s_));
   if (backlog_) {
+    if (new_spans_ == NewSpans::live_and_sealed) window_.earn(earned);
     const size_t echoes = std::min(shares_.echoes, kEchoesInBacklog);
     return live_.earn({.echoes = echoes, .echo = shares_.echo}, earned);
   }
@@ -164,30 +151,19 @@ void Schedule::earn_next_file(Duration since_last, Duration interval,
   const double planned = plan_.repeatable(capacity_bytes_per_s_);
   const bool is_short = !resend_ && shares_.total > kShortAbove * planned;
   const double spare = plan_.repeatable(kSurplus * allowance_bytes_per_s) - planned;
-  overlay_.logic().earn(is_short ? hastened(1 + spare / shares_.sealed) : earned);
-  ladder_.earn(earned);
-}
-
-void Schedule::tend_backlog(Position sealed_before) {
-  if (backlog_) overlay_.logic().count_as_flown(sealed_);
-  if (backlog_ && backlog_->finished()) backlog_.reset();
-  // The office holds live spans in memory until their sealed span comes, and has only so much.
-  if (backlog_ && new_spans_ == NewSpans::live_and_sealed &&
-      sealed_ > std::max(sealed_before, backlog_->window().last) && sealed_ <= taken_) {
-    backlog_->hurry(sealed_);
-  }
+  window_.earn(is_short ? hastened(1 + spare / shares_.pace.bytes_per_s) : earned);
 }
 
 // The office shows nothing beyond a backlog, so on a short link new spans go in one form only: the
 // one that leaves the backlog more room.
 void Schedule::choose_backlog_way(const SealedDemand& sealed, double capacity_bytes_per_s) {
-  const double copy = sealed.new_shards_per_s * sealed.plain_bytes;
+  const double copy = sealed.new_bytes_per_s;
   const double beside_live = capacity_bytes_per_s - live_bytes_per_s_;
   if (beside_live >= kHurriedCopies * copy) {
     new_spans_ = NewSpans::live_and_sealed;
     return;
   }
-  if (ladder_is_at_work()) {
+  if (shares_.can_heal) {
     new_spans_ = NewSpans::sealed;
     return;
   }
@@ -206,52 +182,46 @@ void Schedule::replan(double capacity_bytes_per_s) {
     new_live_bytes_ = 0;
   }
   move_window();
-  Overlay& overlay = overlay_.logic();
-  live_.expire(overlay.flown(), store_.sealed().position);
+  live_.expire(window_.cursor().flown, store_.sealed().position);
 
   // The hiccup carousel fills and empties with each seal. It keeps a steady rate, so files do too.
   const auto hiccup_bytes = static_cast<double>(live_.carousel_bytes());
   hiccup_bytes_ +=
       (hiccup_bytes - hiccup_bytes_) *
       std::min(to_seconds(elapsed) / to_seconds(2 * plan_.budget.seal_interval()), 1.0);
-  Demand demand{live_bytes_per_s_, std::max(hiccup_bytes_, hiccup_bytes / 2),
-                needs_ladder_ ? std::optional(ladder_.wanted_bytes_per_s()) : std::nullopt,
-                overlay.demand(now_)};
-  const double resend_max = tend_resends();
+  const Demand demand{live_bytes_per_s_, std::max(hiccup_bytes_, hiccup_bytes / 2),
+                      window_.demand(now_, age())};
   const double spare =
       std::max(capacity_bytes_per_s - live_bytes_per_s_, capacity_bytes_per_s / 10);
-  const double resend_min = std::min(
-      {resend_max, kResendSpareShare * spare,
-       std::max(kResendShareMin * capacity_bytes_per_s, kResendLiveMultiple * live_bytes_per_s_)});
-  const double repeatable = plan_.repeatable(capacity_bytes_per_s - resend_min);
-  shares_ = share_out(plan_, demand, repeatable);
+  const double resend_max = std::min(tend_resends(), kFirstPassShare * spare);
+  const double resend_min =
+      is_on_first_pass() ? resend_max : std::min(resend_max, kSecondPassShare * spare);
+  const Shares before = std::exchange(
+      shares_, share_out(plan_, demand, plan_.repeatable(capacity_bytes_per_s - resend_min)));
+  if (elapsed > Duration{}) {
+    const auto grown = [&](double rate) {
+      return rate + kLiveRepeatGrowth * std::max(rate, live_bytes_per_s_);
+    };
+    shares_.echo = std::min(shares_.echo, grown(before.echo));
+    if (before.total > kShortAbove * plan_.repeatable(capacity_bytes_per_s_) / 2)
+      shares_.hiccup = std::min(shares_.hiccup, grown(before.hiccup));
+  }
   capacity_bytes_per_s_ = capacity_bytes_per_s;
+  resend_starves_ = false;
   if (resend_) {
-    const double taken = backlog_ ? 0 : shares_.total;
-    resend_->set_rate(
-        std::clamp(capacity_bytes_per_s * kResendShareMax - taken, resend_min, resend_max));
+    const double taken = backlog_ ? 0 : shares_.total - live_bytes_per_s_;
+    resend_->set_rate(std::clamp(kFirstPassShare * spare - taken, resend_min, resend_max));
+    const Shares alone =
+        share_out(plan_, demand, plan_.repeatable(plan_.budget.link_bytes_per_s()));
+    resend_starves_ = alone.can_heal && shares_.turn > std::max(alone.turn * 9 / 8, plan_.turn_max);
   }
-  const double whole_link = plan_.repeatable(plan_.budget.link_bytes_per_s());
-  resend_starves_ = resend_ && !shares_.can_heal && share_out(plan_, demand, whole_link).can_heal;
-  if (shares_.can_heal || resend_starves_) could_heal_at_ = now_;
-  ladder_.set_pace(shares_.ladder_form, shares_.ladder, has_had_room());
   choose_backlog_way(demand.sealed, capacity_bytes_per_s);
-  overlay.set_pace(wavering(plan_, shares_.pace, now_), now_);
-  follow_turn(elapsed);
-  turn_alone_ = kept_turn_;
-  // The ladder slows the overlay, which must not be what keeps it needed.
-  if (std::exchange(demand.ladder_bytes_per_s, std::nullopt)) {
-    const double gain =
-        to_seconds(share_out(plan_, demand, repeatable).turn) / to_seconds(shares_.turn);
-    turn_alone_ = from_seconds(to_seconds(kept_turn_) * std::min(kLadderEndsBelow * gain, 1.0));
-  }
-  if (kept_turn_ >= plan_.useful_turn_max) {
-    steps_ = ladder_steps(plan_, shares_.ladder_form, ladder_.lateness());
-    return passes_.clear();
-  }
-  const auto age_of_youngest = [&](double share) { return overlay.age_of_youngest(share); };
-  steps_ = catch_up_steps(plan_, kept_turn_, shares_.pace, age_of_youngest);
-  passes_ = carousel_passes(plan_, kept_turn_, shares_.pace, now_, age_of_youngest);
+  window_.set_pace(shares_.pace, age());
+  // The window stands still meanwhile, so it need not grow.
+  if (!resend_starves_) follow_turn(elapsed);
+  steps_ = catch_up_steps(plan_, demand, shares_, kept_turn_, [&](Duration outage) {
+    return static_cast<double>(window_.bytes_within(outage, age()));
+  });
 }
 
 // The window holds over two turns, so it stands still while the slowest turn grows by half a second
@@ -261,49 +231,36 @@ void Schedule::follow_turn(Duration elapsed) {
   const Duration fits_any_window = plan_.turn_max * 3 / 2;
   const Duration longest =
       std::min(std::max(slowest_turn_, fits_any_window) + elapsed / 2, plan_.useful_turn_max);
-  const Duration wanted = needs_ladder_ ? plan_.useful_turn_max : kept_turn_;
-  slowest_turn_ = std::min(std::max(wanted, slowest_turn_ - elapsed / 3), longest);
+  slowest_turn_ = std::min(std::max(kept_turn_, slowest_turn_ - elapsed / 3), longest);
 }
 
-double Schedule::stretch() const {
-  if (kept_turn_ < plan_.useful_turn_max) return plan_.stretch(kept_turn_);
-  return to_seconds(steps_.back().catch_up) / to_seconds(plan_.budget.catch_up);
+double Schedule::stretch() const { return plan_.stretch(kept_turn_); }
+
+WindowFeed::Age Schedule::age() const {
+  return [this](Duration log_time) { return clock_.between(log_time, now_); };
 }
 
 void Schedule::move_window() {
-  const Duration length = plan_.window(plan_.stretch(slowest_turn_));
-  const Duration length_max = needs_ladder_ ? kLadderWindowsMax * length : length;
-  const Duration oldest = clock_.wind_back(now_, length_max);
-  const auto age_of = [&](const Span& span) {
-    return clock_.between(span.header().last.log_time, now_);
-  };
+  const Duration oldest = clock_.wind_back(now_, plan_.window(plan_.stretch(slowest_turn_)));
   const Position sent_once = sent();
-  const Position laddered = needs_ladder_ ? ladder_.done_through() : Position{};
   std::vector<SpanPtr> window;
   for (SpanPtr& span : store_.spans_after(window_after_)) {
-    const Boundary& last = span->header().last;
-    if (span->header().kind == SpanKind::live) break;
-    const bool leaves =
-        last.log_time < oldest || (last.position <= laddered && age_of(*span) > length);
-    if (leaves && last.position <= sent_once) window_after_ = last.position;
+    const SpanHeader& header = span->header();
+    if (header.kind == SpanKind::live) break;
+    if (header.last.log_time < oldest && header.last.position <= sent_once)
+      window_after_ = header.last.position;
     window.push_back(std::move(span));
   }
-  overlay_.take(window, now_);
-  std::erase_if(window,
-                [&](const SpanPtr& span) { return span->header().last.position <= window_after_; });
-  needs_ladder_ = !window.empty() && (now_ < ladder_kept_until_ ||
-                                      plan_.needs_ladder(turn_alone_, age_of(*window.front())));
-  ladder_.take(window, age_of, needs_ladder_);
-  overlay_.expire(std::max(window_after_, store_.floor().position));
-  overlay_.logic().begin_last_chances(
-      [&](Duration sealed_at) { return length - clock_.between(sealed_at, now_); });
+  window_.take(window, now_);
+  window_.expire(std::max(window_after_, store_.floor().position));
 }
 
 // A slow disk or a busy outbox may let fewer packets out than the shares allow.
 Duration Schedule::measured_turn(Duration elapsed) {
   const double sent = (packets_sent_ + kPacketsToJudge) / (packets_due_ + kPacketsToJudge);
   const double memory_s =
-      std::max(to_seconds(shares_.turn) / 4, 4 * kPacketsToJudge / shares_.sealed_packets_per_s);
+      std::max(to_seconds(shares_.turn) / 4,
+               4 * kPacketsToJudge * window_.shard_bytes() / shares_.pace.bytes_per_s);
   const double fading = std::exp(-to_seconds(elapsed) / memory_s);
   packets_due_ *= fading;
   packets_sent_ *= fading;
@@ -318,48 +275,46 @@ double Schedule::tend_resends() {
     resends_.erase(resends_.begin());
   }
   if (resends_.empty()) return 0;
-  if (!resend_) resend_.emplace(store_, plan_, resends_.front(), now_.count());
+  if (!resend_) resend_.emplace(store_, plan_, resends_.front());
   double bytes = 0;
-  for (const SpanPtr& span : store_.spans_after(resend_->window().after)) {
-    if (span->header().last.position > resend_->window().last) break;
-    bytes += plan_.coded_bytes(span->size_bytes());
+  for (const SpanPtr& span : store_.spans_after(resend_->range().after)) {
+    if (span->header().last.position > resend_->range().last) break;
+    bytes += static_cast<double>(span->size_bytes());
   }
-  return bytes / to_seconds(kResendPassMin);
+  // A pass of a few bytes still has its labels and a mix.
+  bytes += 2.0 * plan_.first_column(0).width;
+  return bytes / to_seconds(is_on_first_pass() ? kResendPassMin : kLastResendPassMin);
 }
 
-std::vector<PacketOrder> Schedule::order_sealed(uint64_t bytes_max) {
-  std::vector<PacketOrder> orders;
+bool Schedule::is_on_first_pass() const {
+  const auto repeats_it = [&](const Range& later) { return later.overlaps(resends_.front()); };
+  return std::ranges::any_of(resends_ | std::views::drop(1), repeats_it);
+}
+
+std::vector<SliceOrder> Schedule::order_sealed(uint64_t bytes_max, bool may_mix) {
+  std::vector<SliceOrder> orders;
   for (uint64_t bytes = 0; bytes < bytes_max;) {
-    std::optional<PacketOrder> order = next_sealed();
+    std::optional<SliceOrder> order = next_sealed(may_mix);
     if (!order) break;
-    if (order->empty()) continue;
-    bytes += cost_bytes(*order);
+    bytes += order->cost_bytes();
     orders.push_back(*std::move(order));
   }
   return orders;
 }
 
-// Of the stream that is furthest behind its rate. Nothing if none is behind, and an empty order if
-// that one had nothing to send.
-std::optional<PacketOrder> Schedule::next_sealed() {
-  const auto next_of = [](Carousel& plain) {
-    std::optional<ShardOrder> shard = plain.next();
-    return shard ? PacketOrder{*std::move(shard)} : PacketOrder();
-  };
+// Of whichever is furthest behind its rate, and has anything to send.
+std::optional<SliceOrder> Schedule::next_sealed(bool may_mix) {
+  std::optional<SliceOrder> order;
   // The office needs a resend before a backlog, which may be there only for the resend's limit.
-  if (backlog_ && resend_ && resend_->owed_s() > 0) return next_of(*resend_);
-  if (backlog_) return backlog_->owed_s() > 0 ? std::optional(next_of(*backlog_)) : std::nullopt;
-  // These cannot wait, and the shares have left room for them.
-  if (PacketOrder chance = overlay_.next_last_chance(); !chance.empty()) return chance;
-
-  const double overlay_owed_s = overlay_.logic().owed_s();
-  if (resend_ && resend_->owed_s() > std::max({overlay_owed_s, ladder_.owed_s(), 0.0})) {
-    return next_of(*resend_);
+  if (resend_ && resend_->owed_s() > std::max(backlog_ ? 0 : window_.owed_s(), 0.0)) {
+    order = resend_->next(may_mix);
   }
-  if (ladder_.owed_s() > std::max(overlay_owed_s, 0.0)) return ladder_.next();
-  if (overlay_owed_s <= 0) return std::nullopt;
-  PacketOrder order = overlay_.next();
-  packets_sent_ = order.empty() ? packets_due_ : packets_sent_ + 1;
+  if (!order && window_.owed_s() > 0) {
+    order = backlog_ ? window_.next_of_first_flight() : window_.next(may_mix);
+    packets_sent_ =
+        order ? packets_sent_ + 1.0 * order->cost_bytes() / window_.shard_bytes() : packets_due_;
+  }
+  if (!order && backlog_ && backlog_->owed_s() > 0) order = backlog_->next(may_mix);
   return order;
 }
 
@@ -391,14 +346,14 @@ Status Schedule::resend(Range range) {
 
 Position Schedule::sent() const {
   const Position live = live_.unsent_after().value_or(taken_);
-  return backlog_ ? std::min(live, backlog_->resume_after()) : live;
+  return backlog_ ? std::min(live, backlog_->sent()) : live;
 }
 
 uint64_t Schedule::unsent_bytes() const {
   uint64_t bytes = live_.unsent_bytes();
   for (const SpanPtr& span : store_.spans_after(backlog_ ? sent() : taken_)) {
     const Position last = span->header().last.position;
-    if (last > taken_ || (backlog_ && last <= backlog_->window().last)) bytes += span->size_bytes();
+    if (last > taken_ || (backlog_ && last <= backlog_->range().last)) bytes += span->size_bytes();
   }
   return bytes;
 }
@@ -408,12 +363,10 @@ Cursors Schedule::cursors() const {
                   .sent = sent(),
                   .window_after = window_after_,
                   .slowest_turn = slowest_turn_,
-                  .overlay = overlay_.logic().cursor(),
+                  .window = window_.cursor(),
                   .clock = clock_,
-                  .resends = resends_,
-                  .rungs = ladder_.cursors()};
-  if (needs_ladder_) cursors.unfinished = {overlay_.logic().first_flights(), ladder_.partly_sent()};
-  if (resend_) cursors.resends.front().after = resend_->resume_after();
+                  .resends = resends_};
+  if (resend_) cursors.resends.front().after = resend_->sent();
   return cursors;
 }
 

@@ -2,11 +2,9 @@
 // list of spans, and answers with orders for shards.
 #pragma once
 
-#include "link/send/carousel.h"
 #include "link/send/cursors.h"
-#include "link/send/ladder.h"
 #include "link/send/live_feed.h"
-#include "link/send/sealed_feed.h"
+#include "link/send/pass.h"
 
 namespace weir {
 
@@ -29,7 +27,7 @@ class Schedule {
     return live_.fill(room, link);
   }
   // The sealed packets that are due, up to about `bytes_max`.
-  std::vector<PacketOrder> order_sealed(uint64_t bytes_max);
+  std::vector<SliceOrder> order_sealed(uint64_t bytes_max, bool may_mix);
 
   // `refused` if too many wait already.
   Status resend(Range range);
@@ -44,7 +42,6 @@ class Schedule {
   // See Shares::can_heal.
   bool can_heal() const { return shares_.can_heal; }
   const std::vector<CatchUpStep>& steps() const { return steps_; }
-  const std::vector<CatchUpStep>& passes() const { return passes_; }
   Cursors cursors() const;
 
  private:
@@ -57,28 +54,23 @@ class Schedule {
 
   void replan(double capacity_bytes_per_s);
   void begin_backlog(Range range);
-  void tend_backlog(Position sealed_before);
   void choose_backlog_way(const SealedDemand& sealed, double capacity_bytes_per_s);
   double tend_resends();
+  bool is_on_first_pass() const;
   Position sent() const;
-  // Whether the link has lately had room for the ladder, which a short storm does not change.
-  bool has_had_room() const { return now_ - could_heal_at_ < plan_.last_chance(); }
-  bool ladder_is_at_work() const { return needs_ladder_ && has_had_room(); }
+  WindowFeed::Age age() const;
   void move_window();
   Duration measured_turn(Duration elapsed);
   void follow_turn(Duration elapsed);
-  std::optional<PacketOrder> next_sealed();
+  std::optional<SliceOrder> next_sealed(bool may_mix);
 
   const Store& store_;
   const Plan& plan_;
   LiveFeed live_;
-  SealedFeed overlay_;
-  Ladder ladder_;
-  bool needs_ladder_;
-  Duration ladder_kept_until_;
-  std::optional<Carousel> backlog_;
+  WindowFeed window_;
+  std::optional<Pass> backlog_;
   NewSpans new_spans_ = NewSpans::live_and_sealed;
-  std::optional<Carousel> resend_;  // the first of `resends_`
+  std::optional<Pass> resend_;  // the first of `resends_`
   std::vector<Range> resends_;
   bool resend_starves_ = false;  // it, or its limit, leaves the repeats too little room
   Position taken_;               // all up to here has been sent or queued
@@ -88,21 +80,18 @@ class Schedule {
   SendingClock clock_;
   Duration now_;
   Duration replanned_at_;
-  Duration could_heal_at_;
   uint64_t new_live_bytes_ = 0;  // since the last plan
   Duration unearned_{};          // time that has passed, and that no file has had the repeats of
   double live_bytes_per_s_;
   double hiccup_bytes_ = 0;  // the mean of late
   Shares shares_;
   double capacity_bytes_per_s_ = 1;  // that the shares are of
-  // Fading sums of the overlay's packets: those that its pace asked for, and those that it sent.
+  // Fading sums of the window's packets: those that its pace asked for, and those that it sent.
   double packets_due_ = 0;
   double packets_sent_ = 0;
   Duration kept_turn_;
-  Duration turn_alone_;    // that the overlay would keep without the ladder
   Duration slowest_turn_;  // which the window is sized for
   std::vector<CatchUpStep> steps_;
-  std::vector<CatchUpStep> passes_;
 };
 
 }  // namespace weir

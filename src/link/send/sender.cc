@@ -88,7 +88,7 @@ struct Sender::State {
 
 Cursors Sender::State::cursors() const {
   if (!loader) return noted;
-  Cursors now = loader->schedule().cursors();
+  Cursors now = loader->cursors();
   now.resend_limit = resend_limit;
   return now;
 }
@@ -133,7 +133,7 @@ Task Sender::State::tick_leading() {
     since = holds ? since.value_or(now) : std::optional<Duration>();
   };
   const Schedule& schedule = loader->schedule();
-  track(stretched_since, schedule.stretch() > kStretchTolerated);
+  track(stretched_since, schedule.stretch() > kStretchTolerated && !plan.budget.fastest);
   // A resend takes its room from the repeats, so only the time outside one is judged.
   if (!schedule.is_resending()) track(too_small_since, !schedule.can_heal());
   if (complete_at && dispatcher.wants_probe()) send({});
@@ -222,7 +222,7 @@ KeptBudget Sender::State::kept_budget() const {
           .link_bytes_per_s = static_cast<uint64_t>(gauge.mean_allowance_bytes_per_s()),
           .used_bytes_per_s = static_cast<uint64_t>(gauge.taken_bytes_per_s()),
           .steps = heals ? loader->schedule().steps() : std::vector<CatchUpStep>{},
-          .passes = loader ? loader->schedule().passes() : std::vector<CatchUpStep>{}};
+          .fastest = plan.budget.fastest};
 }
 
 PlantHealth Sender::State::health() const {
@@ -295,7 +295,7 @@ void Sender::restore(std::string_view cursors) {
 
 std::string Sender::note_of_all_sent(const Boundary& head) {
   return Cursors{
-      .noted_at = head.log_time, .sent = head.position, .overlay = {.joined = head.position}}
+      .noted_at = head.log_time, .sent = head.position, .window = {.flown = head.position}}
       .encode();
 }
 
@@ -360,7 +360,7 @@ void Sender::report(Metrics& metrics) const {
   metrics.gauge("weir_sender_unsent_bytes", "Spans that have never left.", now.unsent_bytes);
   metrics.gauge("weir_sender_stalled", "1 while the outbox does not drain.", now.stalled ? 1 : 0);
   metrics.gauge("weir_sender_catch_up_seconds", "The catch-up time that the link can keep.",
-                to_seconds(now.budget.catch_up));
+                to_seconds(now.budget.stated_catch_up()));
   metrics.gauge("weir_sender_pick_up_seconds", "How long files wait for a polling diode.",
                 to_seconds(now.budget.pick_up));
   metrics.gauge("weir_sender_link_bytes_per_second", "The rate that the diode is found to take.",

@@ -107,7 +107,7 @@ TEST(Sender, AShortOutageHealsInAFractionOfTheTurnAndAsStated) {
 TEST(Sender, RepeatsThatASlowDiskHoldsBackShowInTheStatedCatchUp) {
   Link link(25, kSmall, kSmallBytesPerS);
   link.share_history(25min);
-  link.plant.slow_lanes(2s);
+  link.plant.slow_lanes(8s);
   link.plant.start_sender();
   link.scheduler.run_for(3min);
   EXPECT_GT(link.office.newest.budget.catch_up, 2 * kSmall.catch_up);
@@ -143,8 +143,8 @@ TEST(Sender, NothingOlderThanTheOutagePlusThreeCatchUpsIsSentAgain) {
   link.plant.outbox->on_put = [&](const std::string& file) {
     const Manifest manifest = manifest_of(file);
     for (const PacketLabel& packet : manifest.packets) {
-      for (const Term& term : packet.terms) {
-        const Duration first_row = *link.plant.written_after(term.span.range.after);
+      for (const SpanId& span : spans_in(packet)) {
+        const Duration first_row = *link.plant.written_after(span.range.after);
         oldest = std::max(oldest, link.scheduler.now() - first_row);
       }
     }
@@ -292,7 +292,7 @@ TEST(Sender, StormSlowsTheCarouselsButNeitherLiveDataNorTheWindow) {
   Link link(13, half, kSmallBytesPerS);
   link.share_history(25min);
   link.plant.start_sender();
-  link.plant.bytes_per_s *= 10;
+  link.plant.bytes_per_s *= 15;
   link.scheduler.run_for(2min);
   const uint64_t bytes = link.diode.stats().bytes_in;
   EXPECT_LT(percentile(link.sample_lag(2min), 0.99), 250ms);

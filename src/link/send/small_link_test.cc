@@ -43,7 +43,7 @@ class SmallLink : public testing::TestWithParam<double> {
     link_.scheduler.run_for(1min);
   }
 
-  // In what live data leaves, with its labels and the files' heads. Parity and labels add a third.
+  // In what live data leaves, with its labels and the files' heads. Mixes and labels add a third.
   Duration time_to_carry(Duration data) const {
     return from_seconds(to_seconds(data) * 4 / 3 / (GetParam() - 1.15));
   }
@@ -55,7 +55,7 @@ class SmallLink : public testing::TestWithParam<double> {
 TEST_P(SmallLink, TheLongestOutageHealsAsStatedOrThePlantSaysSoAndTheCodeWorks) {
   const Forecast planned = forecast(Plan(budget_), {kLiveBytesPerS, 1});
   EXPECT_LE(planned.shares.total, 1.02 * budget_.link_bytes_per_s());
-  EXPECT_EQ(planned.keeps_up, GetParam() >= 3.7);
+  EXPECT_EQ(planned.keeps_up, GetParam() >= 2.9);
   EXPECT_EQ(has_alarm(link_, kLinkTooSmall), !planned.keeps_up);
   EXPECT_EQ(link_.office.newest.budget.steps.empty(), !planned.keeps_up);
   EXPECT_LT(link_.sample_lag(10s).back(), 1s);
@@ -65,14 +65,14 @@ TEST_P(SmallLink, TheLongestOutageHealsAsStatedOrThePlantSaysSoAndTheCodeWorks) 
     // The outage's last spans have yet to be sealed.
     const Duration took = link_.time_to_current(10min) - budget_.seal_interval();
     EXPECT_LE(took, link_.office.newest.budget.catch_up);
-    EXPECT_LE(took, planned.catch_up_p95 * 11 / 10);
+    EXPECT_LE(took, planned.steps.back().catch_up * 11 / 10);
   } else {
     link_.scheduler.run_for(budget_.catch_up);
     ASSERT_TRUE(link_.plant.sender->resend(code_of_all_gaps(link_)).ok());
     const Duration limit = 2 * time_to_carry(budget_.outage);
     EXPECT_LT(link_.time_to_current(limit), limit);
   }
-  EXPECT_LE(window_of(link_), 3 * budget_.outage + 9 * budget_.catch_up);
+  EXPECT_LE(window_of(link_), 9 * budget_.outage / 2 + 5 * budget_.catch_up);
 }
 
 TEST_P(SmallLink, TheBacklogOfAStallLeaves) {
@@ -82,11 +82,11 @@ TEST_P(SmallLink, TheBacklogOfAStallLeaves) {
 }
 
 INSTANTIATE_TEST_SUITE_P(TimesTheLiveData, SmallLink,
-                         testing::Values(1.5, 2.3, 3.3, 3.7, 4.5, 7, 10, 20));
+                         testing::Values(1.5, 2.3, 2.9, 3.3, 3.7, 4.5, 7, 10, 20));
 
-TEST(Ladder, HealsOnUnderThreeTimesTheLiveDataWhereNoFilesAreLost) {
-  Budget budget = budget_of(2.9);
-  budget.loss = 0;
+TEST(SmallestLink, HealsWithinThreeTimesTheOutageThoughFilesAreLostAndLeadersChange) {
+  Budget budget = budget_of(2.6);
+  budget.link_share = 1;
   Link link(4, budget, kLiveBytesPerS);
   link.share_history(3min);
   link.plant.start_sender();
@@ -96,10 +96,10 @@ TEST(Ladder, HealsOnUnderThreeTimesTheLiveDataWhereNoFilesAreLost) {
     link.scheduler.run_for(21s);
     link.plant.start_sender();
   }
-  EXPECT_LT(link.time_to_current(2min), 2min);
+  EXPECT_LT(105s + link.time_to_current(10min), 3 * budget.outage);
 }
 
-class LadderTest : public testing::Test {
+class NarrowLink : public testing::Test {
  protected:
   Link& start(double multiple) {
     link_.emplace(4, budget_of(multiple), kLiveBytesPerS);
@@ -109,7 +109,7 @@ class LadderTest : public testing::Test {
     return *link_;
   }
 
-  // The second outage covers the rung that would have healed the first.
+  // On the smaller links, the second begins before the first has healed.
   bool heals_two_outages(double multiple) {
     Link& link = start(multiple);
     link.suffer(DiodeMode::blackhole, 100s);
@@ -121,12 +121,13 @@ class LadderTest : public testing::Test {
   std::optional<Link> link_;
 };
 
-TEST_F(LadderTest, HealsAnOutageThoughASecondCoversItsRung) {
+TEST_F(NarrowLink, HealsAnOutageThoughASecondInterruptsItsCatchUp) {
+  EXPECT_TRUE(heals_two_outages(3.7));
   EXPECT_TRUE(heals_two_outages(4.5));
   EXPECT_TRUE(heals_two_outages(7));
 }
 
-TEST_F(LadderTest, HealsAShortOutageAsSoonAsItStates) {
+TEST_F(NarrowLink, HealsAShortOutageAsSoonAsItStates) {
   for (const double multiple : {3.7, 4.5}) {
     Link& link = start(multiple);
     const Duration stated = link.office.newest.budget.catch_up_after(15s);
@@ -136,7 +137,7 @@ TEST_F(LadderTest, HealsAShortOutageAsSoonAsItStates) {
   }
 }
 
-TEST_F(LadderTest, NewLeadersGoOnWhereTheOldOnesStopped) {
+TEST_F(NarrowLink, NewLeadersGoOnWhereTheOldOnesStopped) {
   Link& link = start(3.9);
   link.suffer(DiodeMode::blackhole, 2min);
   for (int failover = 0; failover < 8; ++failover) {
@@ -147,7 +148,7 @@ TEST_F(LadderTest, NewLeadersGoOnWhereTheOldOnesStopped) {
 }
 
 // The backlog leaves faster than time passes, so the outage takes more than its length of data.
-TEST_F(LadderTest, HealsAnOutageThatTakesABacklogAlsoUnderNewLeaders) {
+TEST_F(NarrowLink, HealsAnOutageThatTakesABacklogAlsoUnderNewLeaders) {
   for (const int failovers : {0, 6}) {
     Link& link = start(4.6);
     link.faults.drop = 0;
@@ -163,7 +164,7 @@ TEST_F(LadderTest, HealsAnOutageThatTakesABacklogAlsoUnderNewLeaders) {
   }
 }
 
-TEST_F(LadderTest, InHalvesHealsThoughLeadersKeepChanging) {
+TEST_F(NarrowLink, HealsThoughLeadersKeepChanging) {
   Link& link = start(3.8);
   link.faults.drop = 0;
   link.suffer(DiodeMode::blackhole, 110s);
@@ -175,7 +176,7 @@ TEST_F(LadderTest, InHalvesHealsThoughLeadersKeepChanging) {
   EXPECT_GE(link.office.store->applied().position, written);
 }
 
-TEST(Ladder, HealsThoughNoLeaderLastsForTheFlightOfOneSpan) {
+TEST(SmallestLink, HealsThoughNoLeaderLastsForTheFlightOfOneSpan) {
   constexpr double kBytesPerS = 30'000;
   for (const double multiple : {4.0, 4.6}) {
     const Budget budget{.burst = 1,
@@ -198,7 +199,7 @@ TEST(Ladder, HealsThoughNoLeaderLastsForTheFlightOfOneSpan) {
   }
 }
 
-TEST_F(LadderTest, FirstFlightsMakeUpForAStorm) {
+TEST_F(NarrowLink, FirstFlightsMakeUpForAStorm) {
   Link& link = start(3.7);
   link.faults.drop = 0;
   link.plant.bytes_per_s *= 3;
@@ -210,13 +211,8 @@ TEST_F(LadderTest, FirstFlightsMakeUpForAStorm) {
   EXPECT_LT(link.time_to_current(1min), 15s);
 }
 
-TEST_F(LadderTest, KnownBugInHalvesASecondOutageOverItsRungNeedsAResend) {
-  const bool heals_unhelped = heals_two_outages(3.7);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals_unhelped), "heals_unhelped");
-}
-
 // Each comes before the catch-up that the plant states is over, so together they are one long one.
-TEST_F(LadderTest, KnownBugOutagesThatCoverEveryRungNeedAResend) {
+TEST_F(NarrowLink, KnownBugThreeCloseOutagesNeedAResend) {
   Link& link = start(7);
   for (const Duration length : {100s, 110s, 110s}) {
     link.suffer(DiodeMode::blackhole, length);
@@ -228,8 +224,8 @@ TEST_F(LadderTest, KnownBugOutagesThatCoverEveryRungNeedAResend) {
   EXPECT_LT(link.time_to_current(5min), 5min);
 }
 
-// The second comes before the first has healed, and the overlay's window holds only one.
-TEST_F(LadderTest, KnownBugWithoutItTwoCloseOutagesNeedAResend) {
+// The second comes before the first has healed, and the window holds only one.
+TEST_F(NarrowLink, KnownBugTwoCloseOutagesNeedAResend) {
   Link& link = start(20);
   for (int outage = 0; outage < 2; ++outage) {
     link.suffer(DiodeMode::blackhole, 2min);
@@ -241,14 +237,14 @@ TEST_F(LadderTest, KnownBugWithoutItTwoCloseOutagesNeedAResend) {
   EXPECT_LT(link.time_to_current(2min), 2min);
 }
 
-TEST_F(LadderTest, KnownBugALinkOfTwiceTheLiveDataHasNoRoomForIt) {
+TEST_F(NarrowLink, KnownBugALinkOfTwiceTheLiveDataHasNoRoomForRepeats) {
   Link& link = start(2);
   link.suffer(DiodeMode::blackhole, 30s);
   const bool heals_unhelped = link.time_to_current(7min) < 7min;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals_unhelped), "heals_unhelped");
 }
 
-TEST_F(LadderTest, EndsAfterASlowSpellOnALinkThatDoesNotNeedIt) {
+TEST_F(NarrowLink, StatesItsUsualCatchUpAgainAfterASlowSpell) {
   for (const double multiple : {11.5, 13.5}) {
     Link& link = start(multiple);
     link.faults.mbit /= 2;
@@ -256,8 +252,8 @@ TEST_F(LadderTest, EndsAfterASlowSpellOnALinkThatDoesNotNeedIt) {
     link.faults.mbit *= 2;
     link.scheduler.run_for(6min);
     const Forecast planned = forecast(Plan(budget_of(multiple)), {kLiveBytesPerS, 1});
-    EXPECT_EQ(planned.shares.ladder, 0);
-    EXPECT_LT(link.office.newest.budget.catch_up, planned.catch_up_p95 * 14 / 10) << multiple;
+    EXPECT_LT(link.office.newest.budget.catch_up, planned.steps.back().catch_up * 14 / 10)
+        << multiple;
   }
 }
 

@@ -89,6 +89,7 @@ TEST(DeferredUploads, AreKeptWhileNoReplicaIsUp) {
 TEST(DeferredUploads, RepeatsTakeNoRoom) {
   World world({});
   deliver_to_cut_off(world, "o6");
+  const size_t cut_off_at = world.link().sent.size();
   world.run_for(4s);
   const size_t first = world.link().sent.size();
   world.run_for(kSmallBudget.outage);
@@ -99,14 +100,15 @@ TEST(DeferredUploads, RepeatsTakeNoRoom) {
   const std::vector<SharedBytes> sent = world.link().sent;
   uint64_t sent_bytes = 0;
   uint64_t head_bytes = 0;
-  for (size_t file = first; file + 100 < sent.size(); ++file) {
+  for (size_t file = cut_off_at; file < sent.size(); ++file) {
     sent_bytes += sent[file]->size();
     head_bytes += read_head_unverified(*sent[file]).head_bytes;
+    if (file < first || file + 100 >= sent.size()) continue;
     world.deliver(sent[file], "o6");
     world.run_for(5ms);
   }
   EXPECT_EQ(deferred_bytes(world, "o6"), kept);
-  EXPECT_LT(kept, head_bytes + (sent_bytes - head_bytes) / 2);
+  EXPECT_LT(kept, head_bytes + (sent_bytes - head_bytes) / 3);
 }
 
 TEST(DeferredUploads, UnderAKeyRevokedMeanwhileChangeNothing) {

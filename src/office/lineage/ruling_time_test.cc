@@ -95,6 +95,7 @@ TEST(CompleteThrough, StaysWithheldThroughAFurtherRuling) {
   ASSERT_TRUE(world.reaches(ChainState::forked));
   world.run_for(3s);
   world.link().loss = 1;
+  world.empty_caches();
   auto ruling = kRuling;
   ruling["accept"] = "old-gap";
   ASSERT_EQ(world.run("new-lineage", ruling).status(), ok());

@@ -83,7 +83,9 @@ CatchUp CatchUpMeter::forecast(std::optional<Duration> pass, bool is_foreseeable
   const bool is_measured = result.office_is_slower
                                ? entries_.back().waiting_bytes > 0 && !entries_.back().copies_later
                                : is_foreseeable;
-  if (is_measured && steady) return result;
+  const bool is_early = entries_.back().is_mixed && !pass && elapsed() < kInstalling;
+  if (is_early) ends_.clear();
+  if (is_measured && steady && !is_early) return result;
   result.left.reset();
   result.progress = share_done();
   return result;
@@ -112,7 +114,8 @@ std::optional<Duration> CatchUpMeter::work_left() const {
   if (newest.taken_bytes <= first_.taken_bytes || elapsed() <= 0s) return std::nullopt;
   const double bytes_per_s =
       static_cast<double>(newest.taken_bytes - first_.taken_bytes) / to_seconds(elapsed());
-  return bounded(kCodedShare * static_cast<double>(*newest.missing_bytes) / bytes_per_s);
+  const double crossing_s = static_cast<double>(*newest.missing_bytes) / bytes_per_s;
+  return newest.is_mixed ? bounded(crossing_s) + kInstalling : bounded(kCodedShare * crossing_s);
 }
 
 // The rate of a WAN or an office changes as other chains come and go, so only its later half
@@ -124,10 +127,19 @@ std::optional<Duration> CatchUpMeter::delivery_left() const {
   if (newest.waiting_bytes == 0 || newest.busy_for < kLastingQueue ||
       newest.busy_bytes <= oldest.busy_bytes)
     return std::nullopt;
-  const double bytes = static_cast<double>(newest.waiting_bytes) +
-                       static_cast<double>(newest.missing_bytes.value_or(0));
-  return bounded(bytes * to_seconds(newest.busy_for - oldest.busy_for) /
-                 static_cast<double>(newest.busy_bytes - oldest.busy_bytes));
+  const double bytes_per_s = static_cast<double>(newest.busy_bytes - oldest.busy_bytes) /
+                             to_seconds(newest.busy_for - oldest.busy_for);
+  const auto missing = static_cast<double>(newest.missing_bytes.value_or(0));
+  const auto waiting = static_cast<double>(newest.waiting_bytes);
+  if (!newest.is_mixed || missing == 0 || newest.taken_bytes <= first_.taken_bytes) {
+    return bounded((waiting + missing) / bytes_per_s);
+  }
+  const auto taken = static_cast<double>(newest.taken_bytes - first_.taken_bytes);
+  const auto installed = static_cast<double>(newest.installed_bytes - first_.installed_bytes);
+  const double unsolved = std::max(taken - installed - waiting, 0.0);
+  const Duration rush = bounded(unsolved * (1 + missing / taken) / bytes_per_s);
+  return std::max(bounded((waiting + unsolved + missing) / bytes_per_s),
+                  work_left().value_or(0s) + rush);
 }
 
 // For a replica that gets its spans from its peers, or is slow to install them.

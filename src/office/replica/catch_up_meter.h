@@ -1,8 +1,9 @@
 // Estimates how long a replica's catch-up will still take (journal/time-left.md).
 //
-// It is the latest of three times. The link needs one pass of the smallest carousel that holds the
-// whole gap, and the plant says how long that is. The gateway needs the shards that it still lacks,
-// at the rate at which useful packets have come. And all must pass from there to the replica.
+// It is the latest of three times. The gateway needs the bytes that it still lacks, at the rate at
+// which useful packets have come. All must pass from there to the replica. And a plant up to
+// release 0.3 needs one pass of the smallest carousel that holds the whole gap, and says how long
+// that is.
 #pragma once
 
 #include <deque>
@@ -24,6 +25,8 @@ class CatchUpMeter {
     uint64_t waiting_bytes = 0;
     uint64_t installed_bytes = 0;  // running total of what the replica has stored
     bool copies_later = false;     // it is the third copy, and waits for its peers
+    // By the window code: each packet helps, but those that wait unsolved give their spans last.
+    bool is_mixed = false;
   };
 
   // Several times a second, from when files arrive again until no gap is left.

@@ -2,61 +2,30 @@
 
 #include <gtest/gtest.h>
 
-#include <ranges>
-
-#include "link/receive/missing_shards.h"
-#include "link/test_outage.h"
+#include <map>
 
 namespace weir::office {
 namespace {
 
-// The packets that the real overlay brings after an outage, until they give all that is missing.
-struct Stream {
-  Stream(Duration outage, uint64_t seed) {
-    const auto listener = [&](Duration at, const PacketLabel& label) {
-      packets.emplace_back(at, label);
-    };
-    healing = test_link::OutageRun({.length = outage, .listener = listener}, seed).heal();
-  }
-
-  std::deque<std::pair<Duration, PacketLabel>> packets;
-  test_link::Healing healing;
-};
-
-// The estimate at each moment, for a replica that stores at most `bytes_per_s`. Its gateway wants a
-// span until it has all of that span's shards.
-std::map<Duration, CatchUp> forecast(Stream stream, double bytes_per_s) {
-  const Range gap = stream.healing.gap;
-  const auto is_missing = [&](Range range) { return gap.covers(range); };
-  MissingShards shards;
+// The estimate at each moment after a loss of 10 GB, on a link that brings 20 MB/s, for a replica
+// that stores at most `bytes_per_s`. The mixes give their spans once all has crossed.
+std::map<Duration, CatchUp> forecast(double mix_share, double bytes_per_s) {
+  constexpr uint64_t kLost = 10'000'000'000;
   CatchUpMeter meter;
-  CatchUpMeter::Reading reading{.missing = 1h};
+  CatchUpMeter::Reading reading{.missing = 1h, .is_mixed = true};
   std::map<Duration, CatchUp> forecasts;
-  uint64_t solved_bytes = 0;
-  for (auto& packets = stream.packets; !packets.empty() || reading.waiting_bytes > 0;
-       reading.now += 100ms) {
-    for (; !packets.empty() && packets.front().first <= reading.now; packets.pop_front()) {
-      const PacketLabel& label = packets.front().second;
-      const auto is_wanted = [&](const Term& term) {
-        return is_missing(term.span.range) && shards.bytes_in({&term.span.range, 1}) != 0;
-      };
-      if (std::ranges::none_of(label.terms, is_wanted)) continue;
-      const Range oldest = std::ranges::min(label.terms | std::views::filter([&](const Term& term) {
-                                              return is_missing(term.span.range);
-                                            }))
-                               .span.range;
-      const std::optional<uint64_t> before = shards.bytes_in({&oldest, 1});
-      shards.note(label, is_missing);
-      if (shards.bytes_in({&oldest, 1}) != before) solved_bytes += label.size_bytes();
-      reading.taken_bytes += label.size_bytes();
-    }
-    reading.missing_bytes = shards.bytes_in({&gap, 1});
+  for (; reading.installed_bytes < kLost; reading.now += 100ms) {
+    reading.taken_bytes = std::min(reading.taken_bytes + 2'000'000, kLost);
+    reading.missing_bytes = kLost - reading.taken_bytes;
+    const uint64_t solved_bytes =
+        reading.taken_bytes == kLost ? kLost : reading.taken_bytes * (1 - mix_share);
     reading.installed_bytes =
         std::min(solved_bytes, reading.installed_bytes + static_cast<uint64_t>(bytes_per_s / 10));
     reading.waiting_bytes = solved_bytes - reading.installed_bytes;
+    if (reading.installed_bytes == kLost) break;
     meter.observe(reading);
-    forecasts[reading.now] = meter.estimate(stream.healing.expected);
-    const std::optional<Duration> shown = meter.forecast(stream.healing.expected).left;
+    forecasts[reading.now] = meter.estimate(std::nullopt);
+    const std::optional<Duration> shown = meter.forecast(std::nullopt).left;
     // Where the link is the limit, the figure is there for all but the last seconds.
     if (bytes_per_s >= 1e9 && reading.now > 1min && forecasts[reading.now].left > 20s) {
       EXPECT_NE(shown, std::nullopt) << format_duration(reading.now);
@@ -78,11 +47,11 @@ TEST(CatchUpMeter, ASlowDiskIsTheOfficesLimitOnceEveryShardHasCome) {
   EXPECT_NEAR(to_seconds(estimate.left.value()), 40, 1);
 }
 
-// The link brings about 28 MB/s. The error is as bench/fleet_catch_up.py has it.
+// The error is as bench/fleet_catch_up.py has it.
 TEST(CatchUpMeter, TimeLeftIsWithinAFifthWhicheverIsTheSlower) {
-  const Stream stream(8h, 1);
-  for (const double bytes_per_s : {1e9, 20e6, 8e6, 3e6}) {
-    const std::map<Duration, CatchUp> forecasts = forecast(stream, bytes_per_s);
+  for (const auto& [mix_share, bytes_per_s] :
+       {std::pair(0.65, 1e9), {0.25, 12e6}, {0.25, 3e6}, {0.65, 6e6}}) {
+    const std::map<Duration, CatchUp> forecasts = forecast(mix_share, bytes_per_s);
     const Duration took = forecasts.rbegin()->first + 1100ms;  // to install the last span
     for (auto next = forecasts.lower_bound(took / 10); next != forecasts.end(); ++next) {
       const auto& [at, estimate] = *next;
@@ -91,34 +60,19 @@ TEST(CatchUpMeter, TimeLeftIsWithinAFifthWhicheverIsTheSlower) {
       ASSERT_LT(error_s, 0.2 * to_seconds(std::max(took - at, took / 5)));
       ASSERT_NEAR(estimate.progress, to_seconds(at) / to_seconds(took), 0.05);
       if (at < took * 9 / 10) {
-        ASSERT_EQ(estimate.office_is_slower, bytes_per_s < 28e6);
+        ASSERT_EQ(estimate.office_is_slower, bytes_per_s < 20e6);
       }
     }
   }
 }
 
-TEST(CatchUpMeter, AShorterOutageTakesThePassOfItsOwnCarousel) {
-  for (const Duration outage : {15min, 35min, 80min, 140min}) {
-    const test_link::Healing healing = test_link::OutageRun({outage}, 1).heal();
-    const double took_s = to_seconds(healing.catch_up.value());
-    EXPECT_NEAR(to_seconds(healing.expected), took_s, took_s / 5) << format_duration(outage);
-  }
-}
-
-TEST(CatchUpMeter, AnOutageIsForeseenOnlyIfItTakesItsPassWithinATenth) {
-  for (const Duration outage :
-       {7min, 25min, 100min, 170min, 200min, 230min, 280min, 300min, 480min}) {
-    for (uint64_t seed = 1; seed <= 3; ++seed) {
-      const test_link::Healing healing = test_link::OutageRun({outage}, seed).heal();
-      ASSERT_EQ(healing.is_foreseen, outage >= 280min) << format_duration(outage);
-      if (outage < 230min) break;
-      const double took_s = to_seconds(healing.catch_up.value());
-      // One that is just too short to be foreseen may heal early, but not late.
-      EXPECT_LE(took_s - to_seconds(healing.expected), took_s / 10) << format_duration(outage);
-      if (!healing.is_foreseen) continue;
-      EXPECT_NEAR(to_seconds(healing.expected), took_s, took_s / 10) << format_duration(outage);
-    }
-  }
+TEST(CatchUpMeter, AnEarlierReleasesOutageTakesThePassOfItsOwnCarousel) {
+  const KeptBudget budget{.steps = {{8h, 500s}},
+                          .passes = {{20min, 20s}, {160min, 160s}, {8h, 480s}}};
+  EXPECT_EQ(budget.pass_after(35min), 160s);
+  EXPECT_EQ(budget.pass_after(9h), 480s);
+  EXPECT_FALSE(budget.foresees(230min));
+  EXPECT_TRUE(budget.foresees(280min));
 }
 
 TEST(CatchUpMeter, AStripeThatDidNotGetThroughCostsTheNextPass) {

@@ -258,14 +258,15 @@ CatchUp Diagnosis::catch_up(const std::vector<Gap>& gaps, const Facts& facts, bo
     return {.missing = missing};
   }
   const Supply& supply = facts.supply;
+  const Manifest& manifest = *facts.hearing.newest();
   progress_.meter.observe({.now = facts.now,
                            .missing = missing,
                            .missing_bytes = supply.missing_bytes,
                            .taken_bytes = supply.taken_bytes,
                            .waiting_bytes = supply.waiting_bytes,
                            .installed_bytes = facts.installed_bytes,
-                           .copies_later = facts.copies_later});
-  const Manifest& manifest = *facts.hearing.newest();
+                           .copies_later = facts.copies_later,
+                           .is_mixed = manifest.budget.mixes()});
   const std::optional<Duration> pass = link_time(gaps.front(), manifest);
   return progress_.meter.forecast(pass, progress_.backlog_time ||
                                             is_being_resent(gaps.front(), manifest) ||

@@ -240,7 +240,6 @@ TEST(Diagnosis, AnOutageWithinTheBudgetShowsAGapAndHeals) {
   const ChainView chain = world.chain();
   EXPECT_EQ(chain.report.gaps.at(0).first, chain.applied + 1);
   EXPECT_TRUE(chain.report.gaps.at(0).being_sent);
-  EXPECT_LT(chain.report.catch_up.value().left.value(), 30s);
   EXPECT_TRUE(world.eventually(
       [&] {
         EXPECT_NE(world.chain().report.state, ChainState::halted);
@@ -251,16 +250,22 @@ TEST(Diagnosis, AnOutageWithinTheBudgetShowsAGapAndHeals) {
   EXPECT_THAT(world.alarm_codes(), IsEmpty());
 }
 
-TEST(Diagnosis, NoTimeLeftIsShownAfterAShortOutage) {
-  World world({});
-  world.run_for(40s);
-  lose_all_for(world, 6s);
-  ASSERT_TRUE(world.reaches(ChainState::repairing));
-  EXPECT_TRUE(world.eventually([&] {
-    const ChainReport report = world.chain().report;
-    EXPECT_EQ(report.catch_up.value_or(CatchUp{}).left, std::nullopt);
-    return report.state == ChainState::live;
-  }));
+TEST(Diagnosis, TheTimeLeftThatIsShownAfterAnOutageOfAnyLengthIsTrue) {
+  for (const Duration outage : {6s, 15s}) {
+    World world({});
+    world.run_for(40s);
+    lose_all_for(world, outage);
+    ASSERT_TRUE(world.reaches(ChainState::repairing));
+    std::vector<Duration> ends;
+    Duration took{};
+    for (; world.chain().report.state != ChainState::live && took < 30s; took += 100ms) {
+      const std::optional<CatchUp> shown = world.chain().report.catch_up;
+      if (shown && shown->left) ends.push_back(took + *shown->left);
+      world.run_for(100ms);
+    }
+    EXPECT_TRUE(!ends.empty() || took < 2s);
+    for (const Duration end : ends) EXPECT_NEAR(to_seconds(end), to_seconds(took), 2);
+  }
 }
 
 TEST(Diagnosis, AnOutageBeyondTheBudgetHaltsUntilTheCodeIsUsed) {

@@ -138,6 +138,9 @@ TEST_F(EarlierRead, TheStatusShowsItsLagThoughTwoReplicasAreCurrent) {
 }
 
 TEST_F(EarlierRead, AnOverrideLiftsThePledge) {
+  // Or o2 could catch up from the files that have landed on it.
+  world.link().divert = [this](const SharedBytes& file) { world.deliver(file, "o3"); };
+  world.run_for(1s);
   world.crash("o1");
   ASSERT_TRUE(world.read_on("o3").ok());
   world.link().loss = 1;

@@ -77,8 +77,9 @@ value budget_json(const std::optional<KeptBudget>& budget) {
   return object{{"loss", budget->loss},
                 {"burst", budget->burst},
                 {"outage_s", seconds(budget->outage)},
-                {"catch_up_s", seconds(budget->catch_up)},
-                {"catch_up_wanted_s", seconds(budget->catch_up_wanted)},
+                {"catch_up_s", seconds(budget->stated_catch_up())},
+                {"catch_up_wanted_s",
+                 seconds(budget->fastest ? budget->stated_catch_up() : budget->catch_up_wanted)},
                 {"catch_ups", each(budget->steps, step_json)},
                 {"pick_up_s", seconds(budget->pick_up)},
                 {"mbit", mbit(static_cast<double>(budget->link_bytes_per_s))}};

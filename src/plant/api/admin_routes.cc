@@ -30,7 +30,7 @@ json::object link_json(const SenderStats& link) {
           {"resending", resending},
           {"resend_mbit", link.resend_mbit ? json::value(*link.resend_mbit) : json::value()},
           {"outage_s", to_seconds(link.budget.outage)},
-          {"catch_up_s", to_seconds(link.budget.catch_up)}};
+          {"catch_up_s", to_seconds(link.budget.stated_catch_up())}};
 }
 
 // Those that could not help to save a write just now, such as one that is filling an empty disk.

@@ -1,0 +1,201 @@
+#include "link/plan/shares.h"
+
+#include <cmath>
+
+namespace weir {
+namespace {
+
+// A young plant turns sooner, as if it had a full window of such data, but only down to this.
+constexpr Duration kYoungTurn = 30s;
+constexpr Duration kFastestTurn = 2s;
+
+// The repeats keep this much of the capacity even if live data alone fills it, so no pace is zero.
+constexpr double kTrickleShare = 0.02;
+// First flights get this much more than they need, to make up for a delay.
+constexpr double kFirstFlightSlack = 1.1;
+// When the link is short, live spans are repeated in this share of what first flights leave. They
+// take more for two echoes, and all but half a copy of the data for one: without that, each lost
+// file would hold the office up until the next seal.
+constexpr double kLiveRepeatShare = 0.14;
+constexpr double kTwoEchoesShareMax = 1.0 / 3;
+constexpr double kLeastCopies = 0.5;
+// Of what the first echo leaves of that.
+constexpr double kHiccupShare = 1.0 / 3;
+
+// The mixes' share of the repeats (journal/window-code.md). A short outage takes about its bound
+// divided by this, and after a long one this much of the backlog reaches the office all at once.
+// That costs little beside a slow turn, so the share is the root of kMixedCopies over the copies of
+// the data that the repeats carry. A link with room has fewer mixes, to spare the plant's disk.
+constexpr double kMixedCopies = 24;
+constexpr double kMixShareMin = 0.25;
+constexpr double kMixShareWithRoom = 0.65;
+constexpr double kMixShareMax = 0.9;
+// With fewer copies than this, the sweep would mostly bring spans from after the outage.
+constexpr double kSweptCopiesMin = 2;
+
+// How often each span is listed in a turn. The least holds even if that takes a larger share of the
+// mixes' bytes, as it does where spans are tiny.
+constexpr double kListingsInATurn = 128;
+constexpr double kListingsInATurnMin = 6;
+constexpr double kListingShare = 0.01;
+constexpr double kListedSpanBytes = kListingBytes + kProofBytes;
+
+// The window is read once in this time, or in this part of a slow turn, if `link.memory` allows.
+constexpr Duration kBatchLife = 100s;
+constexpr int kBatchesInATurn = 5;
+
+// The unluckiest column is this many shards behind, beside what losses scatter.
+constexpr double kLayersBehind = 2;
+
+// What a pace costs and brings.
+struct Repeats {
+  Repeats(const Plan& of, const SealedDemand& window, double mixes)
+      : plan(of), sealed(window), mix_share(mixes) {
+    const double width = sealed.column.width;
+    const double spans_per_byte = sealed.spans / std::max(sealed.bytes, width);
+    const double once = spans_per_byte * width / mix_share;
+    listings_per_mix =
+        std::min<double>(std::clamp(kListingShare * width / kListedSpanBytes,
+                                    kListingsInATurnMin * once, kListingsInATurn * once),
+                         kListedSpansMax);
+    const double of_mixes = listings_per_mix * kListedSpanBytes / width;
+    const double of_plain =
+        kListingBytes / width + spans_per_byte * (kSliceLabelBytes + kListedSpanBytes);
+    cost = 1 + kSliceLabelBytes / width + mix_share * of_mixes + (1 - mix_share) * of_plain;
+  }
+
+  // Without labels. Mixes all help, and the sweep does while it is among the lost bytes.
+  double bytes_to_heal(double lost, double swept) const {
+    if (lost == 0) return 0;
+    const double loss = plan.budget.loss;
+    const auto layer = static_cast<double>(sealed.column.layer_bytes);
+    const double needed = lost + layer * (kLayersBehind + 2 * std::sqrt(loss * lost / layer));
+    return needed / (1 - loss) / (mix_share + (1 - mix_share) * lost / std::max(swept, lost));
+  }
+
+  const Plan& plan;
+  const SealedDemand& sealed;
+  double mix_share;
+  double listings_per_mix;
+  double cost;  // link bytes for each of the window's
+};
+
+double swept_bytes(const SealedDemand& sealed, Duration turn) {
+  return std::min(sealed.outage_bytes + sealed.usual_bytes_per_s * to_seconds(turn), sealed.bytes);
+}
+
+Duration wanted_turn(const Plan& plan, Duration history) {
+  if (plan.budget.fastest) return std::min(kFastestTurn, plan.turn);
+  const double filled = to_seconds(history) / to_seconds(plan.window(1));
+  return std::min(std::max(scaled(plan.turn, filled), kYoungTurn), plan.turn);
+}
+
+// `rest` is what first sendings leave, of which the window's repeats want `wanted`. Gives what the
+// repeats of live spans are expected to take.
+double share_with_live(const Plan& plan, const Demand& demand, double copy, double rest,
+                       double wanted, Shares& shares) {
+  const double live = std::max(demand.live_bytes_per_s, 1.0);
+  const double hiccup = demand.hiccup_bytes / to_seconds(plan.hiccup_turn);
+  double room = std::max(rest - wanted, rest * kLiveRepeatShare);
+  if (plan.budget.loss > 0) {
+    room = std::max(
+        {room, std::min(2 * live + std::min(hiccup / 2, live), rest * kTwoEchoesShareMax), live});
+  }
+  room = std::clamp(rest - std::min(kLeastCopies * copy, wanted), 0.0, room);
+  shares.hiccup =
+      std::clamp(std::max(room - live * plan.echoes, (room - live) * kHiccupShare), 0.0, hiccup);
+  shares.echo = room - shares.hiccup;
+  shares.echoes =
+      static_cast<size_t>(std::clamp<double>(shares.echo / live + 1e-6, 1, plan.echoes));
+  return std::min(live * shares.echoes, shares.echo) + shares.hiccup;
+}
+
+}  // namespace
+
+Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_per_s) {
+  const SealedDemand& sealed = demand.sealed;
+  const double live = std::max(demand.live_bytes_per_s, 1.0);
+  double left = std::max({capacity_bytes_per_s - live, capacity_bytes_per_s * kTrickleShare, 1.0});
+  // One copy of the data. A storm's own first flights can wait until it is over.
+  const double labelled = 1 + 1.0 * (kSliceLabelBytes + kListingBytes) / sealed.column.width;
+  const double copy = std::min(sealed.new_bytes_per_s, sealed.usual_bytes_per_s) * labelled;
+
+  // The whole window, so that even a receiver that has none of it keeps the budget.
+  const Repeats with_room(plan, sealed, plan.budget.fastest ? kMixShareMin : kMixShareWithRoom);
+  const double wanted = with_room.cost * with_room.bytes_to_heal(sealed.bytes, sealed.bytes) /
+                        to_seconds(wanted_turn(plan, sealed.history));
+  Shares shares;
+  const double for_live =
+      share_with_live(plan, demand, copy, std::max(left - copy, 0.0), wanted, shares);
+  left = std::max(left - for_live, 1.0);
+
+  // A first flight has every other packet, and should be over in half a seal interval.
+  const double hurried = 4 * sealed.unflown_bytes / to_seconds(plan.budget.seal_interval());
+  const double rate =
+      std::clamp(std::max(wanted + sealed.new_bytes_per_s * labelled, hurried), 1.0, left);
+  const double spare = std::max(std::min(left - copy, wanted), rate * kTrickleShare);
+  const double copies = spare * to_seconds(plan.budget.outage) / std::max(sealed.outage_bytes, 1.0);
+  double mix_share = with_room.mix_share;
+  if (spare < wanted) {
+    mix_share = std::clamp(std::sqrt(kMixedCopies / copies), kMixShareMin, kMixShareMax);
+    if (copies < kSweptCopiesMin) mix_share = 1;
+  } else if (!plan.budget.fastest) {
+    const double asked = to_seconds(plan.budget.outage) / to_seconds(plan.turn);
+    mix_share = std::clamp(std::sqrt(kMixedCopies / asked), kMixShareMin, mix_share);
+  }
+
+  const Repeats repeats(plan, sealed, mix_share);
+  shares.total = live + for_live + rate;
+  shares.repeats = spare / repeats.cost;
+  const Duration bound = scaled(1s, sealed.outage_bytes / shares.repeats);
+  shares.turn = scaled(
+      1s, repeats.bytes_to_heal(sealed.outage_bytes, swept_bytes(sealed, bound)) / shares.repeats);
+  // A young plant is judged by the window that it is going to have.
+  const double steady_turn_s = copy / labelled * to_seconds(plan.budget.outage) /
+                               (std::max(left - copy, 1e-9) / labelled * (1 - plan.budget.loss));
+  shares.can_heal = std::max(shares.turn, scaled(1s, steady_turn_s)) <= plan.useful_turn_max;
+
+  // Batches are used up at different times, so on average half of each is in memory.
+  const Duration life = std::max(kBatchLife, shares.turn / kBatchesInATurn);
+  const double batch_bytes =
+      std::min(mix_share * shares.repeats * to_seconds(life), 2.0 * plan.budget.memory_bytes);
+  shares.pace = {
+      .bytes_per_s = rate,
+      .first_flight_share = std::clamp(kFirstFlightSlack * copy / rate, 0.5, 1 - kTrickleShare),
+      .mix_share = mix_share,
+      .sweep_reach = plan.budget.outage + shares.turn,
+      .listings_per_mix = repeats.listings_per_mix,
+      .batch = static_cast<uint32_t>(
+          std::clamp<double>(batch_bytes / sealed.column.layer_bytes, 1, kBatchMax))};
+  return shares;
+}
+
+std::vector<CatchUpStep> catch_up_steps(const Plan& plan, const Demand& demand,
+                                        const Shares& shares, Duration turn,
+                                        const std::function<double(Duration)>& bytes_within) {
+  const SealedDemand& sealed = demand.sealed;
+  const Repeats repeats(plan, sealed, shares.pace.mix_share);
+  const double swept = swept_bytes(sealed, shares.turn);
+  const double longest = std::max(repeats.bytes_to_heal(sealed.outage_bytes, swept), 1.0);
+  const Duration interval = plan.budget.seal_interval();
+  // The end of an outage is not sealed yet. It comes with the hiccup carousel, which may be twice
+  // as full as usual, or else with its seal's first flight.
+  const Duration unsealed =
+      std::min(scaled(1s, 2 * demand.hiccup_bytes / std::max(shares.hiccup, 1e-9)), 2 * interval);
+  std::vector<CatchUpStep> steps;
+  for (const int sixty_fourths : {1, 2, 4, 8, 16, 24, 32, 48, 64}) {
+    const Duration outage = plan.budget.outage / 64 * sixty_fourths;
+    if (outage < 2 * interval && outage < plan.budget.outage) continue;
+    const double lost = bytes_within(outage + interval);
+    const Duration on_link =
+        std::max(scaled(turn, repeats.bytes_to_heal(lost, swept) / longest), unsealed);
+    // The office needs a little more, for the last solving and installing.
+    const Duration catch_up =
+        std::min(scaled(on_link, 1.05) + 1s, plan.catch_up(plan.stretch(turn)));
+    if (!steps.empty() && steps.back().catch_up == catch_up) steps.pop_back();
+    steps.push_back({outage, catch_up});
+  }
+  return steps;
+}
+
+}  // namespace weir

@@ -1,0 +1,383 @@
+#include "link/receive/window_solver.h"
+
+#include <atomic>
+#include <ranges>
+#include <thread>
+
+#include "base/hash.h"
+#include "base/log.h"
+#include "base/tagged.h"
+#include "span/span.h"
+
+namespace weir {
+namespace {
+
+// These bound memory. A window has about 500 spans, and a waiting mix takes about 150 bytes.
+constexpr size_t kGrowingSpansMax = 8192;
+constexpr uint64_t kEquationsMax = 2'000'000;
+// Beside the window, each block of a backlog or a resend is a stream.
+constexpr size_t kStreamsMax = 16;
+constexpr uint32_t kIdleTidiesMax = 3600;
+constexpr uint32_t kActiveTidies = 30;
+
+using SavedMaps = std::map<uint32_t, std::vector<PlacedSpan>>;
+
+Status spool_is_full() { return too_large("unfinished spans have reached their bound"); }
+
+// Calls `work(job, thread)` for each job. The caller is thread 0.
+void in_parallel(size_t jobs, size_t threads, absl::FunctionRef<void(size_t, size_t)> work) {
+  std::atomic<size_t> next = 0;
+  const auto take_jobs = [&](size_t thread) {
+    for (size_t job = next++; job < jobs; job = next++) work(job, thread);
+  };
+  std::vector<std::jthread> helpers;
+  for (size_t thread = 1; thread < std::min(jobs, threads); ++thread) {
+    helpers.emplace_back(take_jobs, thread);
+  }
+  take_jobs(0);
+}
+
+// Oldest first.
+std::vector<SpanId> lacking_in(const StreamMap& map, ByteRange bytes) {
+  std::vector<SpanId> spans;
+  for (const ByteRange& gap : map.known.gaps_in(bytes)) {
+    for (const PlacedSpan& placed : map.spans_in(gap)) {
+      if (spans.empty() || spans.back() != placed.span) spans.push_back(placed.span);
+    }
+  }
+  return spans;
+}
+
+bool may_lack_needed(const StreamMap& map, ByteRange bytes, SpanFilter needed) {
+  const auto has_needed = [&](ByteRange gap) {
+    return std::ranges::any_of(map.spans_in(gap), needed, &PlacedSpan::span);
+  };
+  return !map.listed().covers(bytes) || std::ranges::any_of(map.known.gaps_in(bytes), has_needed);
+}
+
+}  // namespace
+
+WindowSolver::WindowSolver(FileSystem& fs, SpanShelf& shelf, const std::string& folder,
+                           uint64_t bytes_max, size_t threads)
+    : fs_(fs),
+      shelf_(shelf),
+      maps_path_(folder + "/streams"),
+      bytes_max_(bytes_max),
+      known_(fs, shelf, folder + "/growing"),
+      spool_(fs, folder + "/mixes"),
+      memory_(threads) {}
+
+Status WindowSolver::recover() {
+  WEIR_TRY(known_.recover());
+  load_maps();
+  for (const auto& [head, place] : spool_.recover()) {
+    const Slice mix = tagged::decode<Slice>(head).value_or(Slice{});
+    const bool is_sound = mix.well_formed() && mix.is_mix() && mix.size_bytes() == place.size;
+    if (is_sound && hear(mix).mixes.fits(mix)) {
+      stream_of(mix.stream).mixes.add(mix, place);
+    } else {
+      spool_.release(place);
+    }
+  }
+  return ok();
+}
+
+// The file only saves the wait for the spans to be listed again, so it need not be synced.
+void WindowSolver::save_maps() {
+  SavedMaps maps;
+  for (const auto& [id, stream] : streams_) maps[id] = stream.map.spans_in();
+  const std::string record = tagged::encode(maps);
+  std::string bytes;
+  ByteWriter(bytes).fixed(checksum(record));
+  const auto file = fs_.open(maps_path_, OpenMode::replace);
+  maps_changed_ = !file.ok() || !(*file)->write(0, bytes + record).ok();
+}
+
+void WindowSolver::load_maps() {
+  const std::string bytes = read_file(fs_, maps_path_).value_or("");
+  ByteReader in(bytes);
+  if (const auto sum = in.fixed<uint64_t>(); sum != checksum(in.rest())) return;
+  for (const auto& [id, spans] : tagged::decode<SavedMaps>(in.rest()).value_or(SavedMaps{})) {
+    for (const PlacedSpan& placed : spans) {
+      if (placed.well_formed()) list(stream_of(id), placed);
+    }
+  }
+}
+
+WindowSolver::Stream& WindowSolver::stream_of(uint32_t id) {
+  if (!streams_.contains(id) && streams_.size() >= kStreamsMax) {
+    const auto worth = [](const auto& entry) {
+      return std::pair(entry.second.mixes.bytes(), -int64_t{entry.second.idle_tidies});
+    };
+    const auto least = std::ranges::min_element(streams_, {}, worth);
+    least->second.mixes.clear(releaser());
+    streams_.erase(least);
+  }
+  return streams_[id];
+}
+
+WindowSolver::Stream& WindowSolver::hear(const Slice& slice) {
+  Stream& stream = stream_of(slice.stream);
+  for (const PlacedSpan& placed : slice.spans) list(stream, placed);
+  if (slice.is_mix()) stream.mixed = slice.extent;
+  stream.idle_tidies = 0;
+  return stream;
+}
+
+void WindowSolver::list(Stream& stream, const PlacedSpan& placed) {
+  const StreamMap::Listing listing = stream.map.list(placed);
+  if (listing == StreamMap::Listing::old) return;
+  if (listing == StreamMap::Listing::contradicts) {
+    stream.mixes.clear(releaser());
+    stream = {};
+    stream.map.list(placed);
+  }
+  known_.add_to(stream.map.known, placed);
+  stream.mixes.wake(placed.extent());
+  maps_changed_ = true;
+}
+
+bool WindowSolver::wants(const Slice& slice, SpanFilter needed) {
+  Stream& stream = hear(slice);
+  if (!slice.is_mix()) {
+    const SpanId& span = slice.spans[0].span;
+    return !known_.has(span, slice.in_its_span()) && (stream.solving || needed(span));
+  }
+  stream.solving = may_lack_needed(stream.map, slice.extent, needed);
+  return stream.solving && has_unknown(slice.column, slice.extent, stream.map.known);
+}
+
+Status WindowSolver::add(const Slice& slice, std::string_view bytes) {
+  Stream& stream = hear(slice);
+  Status added = slice.is_mix() ? add_mix(stream, slice, bytes) : add_plain(slice, bytes);
+  if (!added.ok()) {
+    ++stats_.dropped_shards;
+    stats_.dropped_bytes += bytes.size();
+  }
+  return added;
+}
+
+// At a bound the mixes make room, and then the newest spans, so that a gap's filler always lands.
+Status WindowSolver::add_plain(const Slice& slice, std::string_view bytes) {
+  const SpanId& span = slice.spans[0].span;
+  const ByteRange extent = slice.in_its_span();
+  if (known_.has(span, extent)) return ok();
+  const auto write = [&]() -> Status {
+    const uint64_t room = bytes_max_ - std::min(spool_.bytes(), bytes_max_ / 4 * 3);
+    if (known_.growing_bytes() + bytes.size() > room || known_.growing_spans() > kGrowingSpansMax) {
+      return spool_is_full();
+    }
+    WEIR_ASSIGN(const auto receipt, known_.grow(span).write(extent.from, bytes));
+    return learn(span, receipt, false);
+  };
+  Status written = write();
+  while (absl::IsResourceExhausted(written) || absl::IsOutOfRange(written)) {
+    const uint64_t before = known_.growing_bytes() + spool_.bytes();
+    if (spool_.bytes() == 0 && !known_.drop_newest_after(span)) return written;
+    for (Stream& stream : streams_ | std::views::values) stream.mixes.clear(releaser());
+    stats_.dropped_bytes += before - known_.growing_bytes() - spool_.bytes();
+    review_known();
+    written = write();
+  }
+  if (written.ok()) stats_.gained_bytes += bytes.size();
+  return written;
+}
+
+Status WindowSolver::add_mix(Stream& stream, const Slice& slice, std::string_view bytes) {
+  if (!has_unknown(slice.column, slice.extent, stream.map.known) || stream.mixes.has(slice)) {
+    return ok();
+  }
+  if (!stream.mixes.fits(slice)) {
+    if (slice.extent.to < stream.mixes.extent().to) return ok();  // a replay
+    stream.mixes.clear(releaser());
+  }
+  const uint64_t others = std::max(known_.growing_bytes(), bytes_max_ / 4);
+  if (spool_.bytes() + bytes.size() + others > bytes_max_ ||
+      stream.mixes.equations() >= kEquationsMax) {
+    return spool_is_full();
+  }
+  WEIR_ASSIGN(const Spool::Place place, spool_.append(tagged::encode(slice), bytes));
+  stream.mixes.add(slice, place);
+  stats_.gained_bytes += bytes.size();
+  return ok();
+}
+
+Status WindowSolver::learn(const SpanId& span, const GrowingSpan::Receipt& receipt,
+                           bool was_solved) {
+  WEIR_TRY(known_.note(span, receipt, was_solved));
+  tell_streams(span, receipt.extent);
+  return ok();
+}
+
+void WindowSolver::tell_streams(const SpanId& span, ByteRange bytes) {
+  for (Stream& stream : streams_ | std::views::values) {
+    const std::optional<uint64_t> offset = stream.map.offset_of(span);
+    if (!offset) continue;
+    const ByteRange in_stream{*offset + bytes.from, *offset + bytes.to};
+    stream.map.known.add(in_stream);
+    stream.mixes.wake(in_stream);
+  }
+}
+
+void WindowSolver::note_whole(const SpanId& span) {
+  known_.drop(span);
+  tell_streams(span, {0, span.size_bytes});
+}
+
+// After bytes have been lost, or the shelf has changed unseen.
+void WindowSolver::review_known() {
+  for (Stream& stream : streams_ | std::views::values) {
+    ByteSet known;
+    for (const PlacedSpan& placed : stream.map.spans_in()) known_.add_to(known, placed);
+    const uint64_t before = std::exchange(stream.map.known, std::move(known)).size();
+    if (stream.map.known.size() > before) stream.mixes.wake(stream.mixes.extent());
+  }
+}
+
+bool WindowSolver::has_work() const {
+  const auto is_awake = [](const auto& entry) { return entry.second.mixes.has_work(); };
+  return has_wrong_bytes_ || !known_.complete().empty() || std::ranges::any_of(streams_, is_awake);
+}
+
+void WindowSolver::solve(uint64_t bytes_max) {
+  if (!known_.complete().empty()) return finish_spans();
+  if (std::exchange(has_wrong_bytes_, false)) return find_wrong_bytes();
+  for (Stream& stream : streams_ | std::views::values) unmix(stream, bytes_max);
+}
+
+void WindowSolver::unmix(Stream& stream, uint64_t bytes_max) {
+  constexpr uint64_t kLookCostBytes = 16 << 10;
+  std::vector<Unmixing> jobs;
+  for (uint64_t cost = 0; stream.mixes.has_work(); cost += kLookCostBytes) {
+    if (cost >= bytes_max && (jobs.empty() || jobs.size() >= 2 * memory_.size())) break;
+    for (Solution& solution : stream.mixes.look(stream.map, releaser())) {
+      cost += jobs.emplace_back(std::move(solution), stream.map, known_).cost_bytes();
+    }
+  }
+  in_parallel(jobs.size(), memory_.size(), [&](size_t job, size_t thread) {
+    jobs[job].run(fs_, spool_, known_, memory_[thread]);
+  });
+
+  // After a failure to write, the mixes stay, and the column's next one brings a new attempt.
+  for (const Unmixing& job : jobs) {
+    for (const auto& [span, receipt] : job.written) learn(span, receipt, true).IgnoreError();
+    stats_.rebuilt_shards += job.written.size();
+    if (job.outcome.ok()) stats_.solved_late += job.equations() - 1;
+  }
+  for (const Unmixing& job : jobs) {
+    if (job.unreadable_mix) stream.mixes.drop(*job.unreadable_mix, releaser());
+    if (!job.unreadable_span) continue;
+    known_.drop(*job.unreadable_span);
+    if (shelf_.has(*job.unreadable_span)) shelf_.doubt(*job.unreadable_span);
+    review_known();
+  }
+}
+
+void WindowSolver::finish_spans() {
+  std::vector<SpanId> spans;
+  std::ranges::copy(known_.complete() | std::views::take(memory_.size()),
+                    std::back_inserter(spans));
+  std::vector<Status> outcomes(spans.size());
+  in_parallel(spans.size(), memory_.size(), [&](size_t job, size_t /*thread*/) {
+    outcomes[job] = known_.growing(spans[job]).finish();
+  });
+  for (size_t job = 0; job < spans.size(); ++job) {
+    const Status kept = outcomes[job].ok() ? known_.shelve(spans[job]) : outcomes[job];
+    if (kept.ok()) continue;
+    log::warning("the packets of positions {} to {} gave no span: {}", spans[job].range.after + 1,
+                 spans[job].range.last, message_of(kept));
+    ++stats_.failed_spans;
+    has_wrong_bytes_ |= absl::IsDataLoss(outcomes[job]);
+    known_.drop(spans[job]);
+    review_known();
+  }
+}
+
+// A file that has rotted on the shelf would otherwise spoil every column that it lies in, for good.
+void WindowSolver::find_wrong_bytes() {
+  known_.drop_solved();
+  const auto check = [&](const std::string& path) -> Status {
+    WEIR_ASSIGN(const auto file, fs_.open(path, OpenMode::read));
+    WEIR_ASSIGN(const SpanPtr span, Span::open(file));
+    return verify_bytes(*span);
+  };
+  for (const Stream& stream : streams_ | std::views::values) {
+    for (const PlacedSpan& placed : stream.map.spans_in()) {
+      const std::optional<std::string> path = shelf_.path_of(placed.span);
+      if (path && !check(*path).ok()) shelf_.doubt(placed.span);
+    }
+  }
+  review_known();
+}
+
+void WindowSolver::tidy(SpanFilter needed, Position window_after) {
+  stats_.unsolved_after.reset();
+  bool solving = false;
+  for (auto next = streams_.begin(); next != streams_.end();) {
+    auto& [map, mixes, mixed, its_solving, idle_tidies] = next->second;
+    const bool has_ended = ++idle_tidies > kIdleTidiesMax && streams_.size() > 1;
+    if (has_ended || !may_lack_needed(map, mixes.extent(), needed)) mixes.clear(releaser());
+    mixes.drop_before(mixed.from, releaser());
+    its_solving = may_lack_needed(map, mixed, needed);
+    solving |= its_solving || !mixes.empty();
+    // Files come out of order, and a second diode's window may be longer.
+    const uint64_t lately_mixed = mixed.from - std::min(mixed.from, mixed.size());
+    map.forget_before(mixes.empty() ? lately_mixed : std::min(lately_mixed, mixes.extent().from));
+
+    const std::vector<SpanId> spans = lacking_in(map, mixes.extent());
+    if (const auto nearest = std::ranges::find_if(spans, needed); nearest != spans.end()) {
+      const Position after = nearest->range.after;
+      stats_.unsolved_after = std::min(after, stats_.unsolved_after.value_or(after));
+    }
+    next = has_ended ? streams_.erase(next) : std::next(next);
+  }
+  known_.retain([&](const SpanId& span) {
+    const auto cancels = [&](const Stream& stream) {
+      return (stream.solving || !stream.mixes.empty()) && stream.map.offset_of(span);
+    };
+    return !shelf_.has(span) && (needed(span) || span.range.last > window_after ||
+                                 std::ranges::any_of(streams_ | std::views::values, cancels));
+  });
+  review_known();
+  if (maps_changed_) save_maps();
+  if (!solving) std::ranges::fill(memory_, std::vector<std::string>());
+}
+
+std::vector<SpanId> WindowSolver::lacking() const {
+  std::vector<SpanId> spans;
+  for (const Stream& stream : streams_ | std::views::values) {
+    if (stream.idle_tidies > kActiveTidies) continue;
+    std::ranges::copy(lacking_in(stream.map, stream.mixed), std::back_inserter(spans));
+  }
+  return spans;
+}
+
+SolverStats WindowSolver::stats(SolverStats stats) const {
+  const auto lower = [](std::optional<Position>& least, std::optional<Position> other) {
+    if (other) least = std::min(*other, least.value_or(*other));
+  };
+  stats.partial_spans += known_.growing_spans();
+  stats.partial_bytes += known_.growing_bytes();
+  stats.rebuilt_shards += stats_.rebuilt_shards;
+  stats.solved_late += stats_.solved_late;
+  stats.dropped_shards += stats_.dropped_shards;
+  stats.dropped_bytes += stats_.dropped_bytes;
+  stats.failed_spans += stats_.failed_spans;
+  stats.gained_bytes += stats_.gained_bytes;
+  lower(stats.unsolved_after, stats_.unsolved_after);
+  for (const auto& [map, mixes, mixed, solving, idle_tidies] : streams_ | std::views::values) {
+    stats.unsolved_bytes += mixes.bytes();
+    if (idle_tidies > kActiveTidies && mixes.empty()) continue;
+    const uint64_t from = mixes.empty() ? mixed.from : mixes.extent().from;
+    for (const PlacedSpan& oldest : map.spans_in({from, from + 1})) {
+      lower(stats.cancels_after, oldest.span.range.after);
+    }
+    if (!solving) continue;
+    const uint64_t unknown = map.known.missing_in(mixed);
+    stats.missing_bytes =
+        stats.missing_bytes.value_or(0) + unknown - std::min(unknown, mixes.bytes());
+  }
+  return stats;
+}
+
+}  // namespace weir

@@ -1,0 +1,74 @@
+// Turns one chain's slices, of any streams and in any order, into the plant's sealed files
+// (docs/internals/link.md).
+//
+// A plain slice goes into its place in the span's file. A mix waits on the disk until its column
+// has as many mixes as unknown shards. The known shards are then cancelled out, and the rest
+// solved.
+//
+// Blocks, and belongs to one lane. All that it holds outlasts a restart. A wrong byte can spoil
+// others, but no span reaches the shelf before it has passed its checksums.
+#pragma once
+
+#include "link/receive/solver_stats.h"
+#include "link/receive/unmix.h"
+#include "link/receive/waiting_mixes.h"
+
+namespace weir {
+
+class WindowSolver {
+ public:
+  // See Solver, whose methods these are.
+  WindowSolver(FileSystem& fs, SpanShelf& shelf, const std::string& folder, uint64_t bytes_max,
+               size_t threads = 1);
+
+  Status recover();
+  bool wants(const Slice& slice, SpanFilter needed);
+  Status add(const Slice& slice, std::string_view bytes);
+  void note_whole(const SpanId& span);
+  void solve(uint64_t bytes_max);
+  bool has_work() const;
+  void tidy(SpanFilter needed, Position window_after);
+  std::vector<SpanId> lacking() const;
+  // Adds its own to those of another solver.
+  SolverStats stats(SolverStats stats = {}) const;
+
+ private:
+  struct Stream {
+    StreamMap map;
+    WaitingMixes mixes;
+    ByteRange mixed;       // the extent of the last mix
+    bool solving = false;  // that has bytes which may be needed, so all of its others help
+    uint32_t idle_tidies = 0;
+  };
+
+  Stream& stream_of(uint32_t id);
+  Stream& hear(const Slice& slice);
+  void list(Stream& stream, const PlacedSpan& placed);
+  Status add_plain(const Slice& slice, std::string_view bytes);
+  Status add_mix(Stream& stream, const Slice& slice, std::string_view bytes);
+  Status learn(const SpanId& span, const GrowingSpan::Receipt& receipt, bool was_solved);
+  void tell_streams(const SpanId& span, ByteRange bytes);
+  void unmix(Stream& stream, uint64_t bytes_max);
+  void finish_spans();
+  void find_wrong_bytes();
+  void review_known();
+  void save_maps();
+  void load_maps();
+  auto releaser() {
+    return [this](const Spool::Place& place) { spool_.release(place); };
+  }
+
+  FileSystem& fs_;
+  SpanShelf& shelf_;
+  std::string maps_path_;
+  uint64_t bytes_max_;
+  KnownBytes known_;
+  Spool spool_;
+  std::map<uint32_t, Stream> streams_;
+  bool maps_changed_ = false;
+  bool has_wrong_bytes_ = false;
+  std::vector<std::vector<std::string>> memory_;  // of each thread
+  SolverStats stats_;
+};
+
+}  // namespace weir

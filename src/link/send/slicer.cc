@@ -1,0 +1,129 @@
+#include "link/send/slicer.h"
+
+#include <ranges>
+
+#include "link/format/galois.h"
+#include "link/format/packet_hash.h"
+
+namespace weir {
+
+SliceOrder SliceOrder::plain(std::shared_ptr<const Stream> stream, uint64_t offset,
+                             uint32_t shard_bytes) {
+  const PlacedSpan& placed = stream->spans_in({offset, offset + 1}).front()->placed();
+  const ByteRange shard{offset, offset - offset % shard_bytes + shard_bytes};
+  Slice slice{.stream = stream->id, .extent = shard.within(placed.extent()), .spans = {placed}};
+  return {std::move(stream), std::move(slice)};
+}
+
+uint64_t SliceOrder::cost_bytes() const {
+  return slice.size_bytes() + kSliceLabelBytes +
+         slice.spans.size() * (kListingBytes + (has_proofs() ? kProofBytes : 0));
+}
+
+template <class T>
+Result<T> Slicer::noting_failure(const StreamSpan& span, Result<T> result) {
+  if (!result.ok() && std::ranges::count(made_.failures | std::views::keys, span.span()) == 0) {
+    made_.failures.emplace_back(span.span(), result.status());
+  }
+  return result;
+}
+
+CutPackets Slicer::cut(const std::vector<SliceOrder>& orders, uint64_t random) {
+  random_ = random;
+  for (const SliceOrder& order : orders) {
+    if (Result<Packet> packet = packet_of(order); packet.ok()) {
+      made_.packets.push_back(*std::move(packet));
+    } else if (order.stock) {
+      order.stock->batches.erase(order.slice.column);
+    }
+  }
+  return std::exchange(made_, {});
+}
+
+Result<Packet> Slicer::packet_of(const SliceOrder& order) {
+  Packet packet;
+  Slice& slice = packet.label.slice.emplace(order.slice);
+  for (const PlacedSpan& placed : slice.spans) {
+    if (!order.has_proofs()) break;
+    StreamSpan& span = *order.stream->spans_in(placed.extent()).front();
+    WEIR_ASSIGN(packet.digests.emplace_back(), noting_failure(span, span.digest(buffers_)));
+  }
+  std::string bytes;
+  if (slice.is_mix()) {
+    WEIR_ASSIGN(bytes, take_mix(order, slice.seed));
+  } else {
+    WEIR_ASSIGN(const std::string_view own, read(*order.stream, slice.extent, slice.extent, bytes));
+    if (own.size() != bytes.size()) bytes = std::string(own);
+  }
+  packet.label.hash = packet_hash(bytes);
+  packet.bytes = share(std::move(bytes));
+  return packet;
+}
+
+Result<std::string> Slicer::take_mix(const SliceOrder& order, uint32_t& seed) {
+  const StreamColumn& column = order.slice.column;
+  const ByteRange wanted = order.slice.extent;
+  MixStock::Batch& batch = order.stock->batches[column];
+  const ByteRange& has = batch.extent;
+  if (batch.sums.empty() || has.from > wanted.from || has.to > wanted.to || has.to < wanted.from) {
+    batch = {order.stream, {wanted.from, wanted.from}};
+    for (uint32_t index = 0; index < order.batch; ++index) {
+      batch.seeds.push_back(checksum({}, ++random_));
+      batch.sums.emplace_back(column.width, '\0');
+    }
+  }
+  // The window may have moved on. To add a shard a second time takes it out.
+  WEIR_TRY(add_column(*batch.stream, column, {has.from, wanted.from}, batch));
+  WEIR_TRY(add_column(*order.stream, column, {has.to, wanted.to}, batch));
+  batch.stream = order.stream;
+  batch.extent = wanted;
+
+  seed = batch.seeds.back();
+  std::string sum = std::move(batch.sums.back());
+  batch.seeds.pop_back();
+  batch.sums.pop_back();
+  if (batch.sums.empty()) order.stock->batches.erase(column);
+  return sum;
+}
+
+Status Slicer::add_column(const Stream& stream, const StreamColumn& column, ByteRange bytes,
+                          MixStock::Batch& batch) {
+  const LayerRange layers = column.layers_in(bytes);
+  if (layers.empty()) return ok();
+  shards_.resize(kSourcesAtOnce);
+  std::vector<char*> sums;
+  sums.reserve(batch.sums.size());
+  for (std::string& sum : batch.sums) sums.push_back(sum.data());
+  for (uint64_t first = layers.from; first < layers.to; first += kSourcesAtOnce) {
+    std::vector<const char*> shards(std::min(kSourcesAtOnce, layers.to - first));
+    for (size_t i = 0; i < shards.size(); ++i) {
+      WEIR_ASSIGN(const auto shard, read(stream, column.shard(first + i), bytes, shards_[i]));
+      shards[i] = shard.data();
+    }
+    std::vector<uint8_t> factors;
+    for (const uint32_t seed : batch.seeds) {
+      for (size_t i = 0; i < shards.size(); ++i) factors.push_back(factor_of(seed, first + i));
+    }
+    add_products(shards, factors, sums, column.width);
+  }
+  return ok();
+}
+
+// The shard, with zeros where it lies outside `bytes`.
+Result<std::string_view> Slicer::read(const Stream& stream, ByteRange shard, ByteRange bytes,
+                                      std::string& buffer) {
+  bytes = bytes.within(shard);
+  const auto spans = stream.spans_in(bytes);
+  if (spans.size() == 1 && bytes == shard) {
+    return noting_failure(*spans[0], spans[0]->read(bytes, buffer, buffers_));
+  }
+  buffer.assign(shard.size(), '\0');
+  for (const auto& span : spans) {
+    const ByteRange part = bytes.within(span->extent());
+    WEIR_ASSIGN(const auto own, noting_failure(*span, span->read(part, buffers_.shard, buffers_)));
+    std::ranges::copy(own, &buffer[part.from - shard.from]);
+  }
+  return buffer;
+}
+
+}  // namespace weir
