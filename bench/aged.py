@@ -60,7 +60,7 @@ def wait_until_open(node: Node) -> None:
 
 
 def time_queries(node: Node) -> None:
-    wait_until(lambda: node.sql("SELECT count(*) FROM series WHERE source = 's01'"))
+    wait_until(lambda: bool(node.sql("SELECT count(*) FROM series WHERE source = 's01'")))
     for name, query in QUERIES.items():
         began = time.monotonic()
         rows = len(node.sql(query, timeout=600)["rows"])

@@ -44,8 +44,8 @@ constexpr size_t kMagicBytes = 8;
 void load_retention(FileSystem& fs) {
   const Result<retention_file::Loaded> saved = retention_file::load(fs, "/data");
   if (!saved.ok()) return;
-  storage::RetentionVote vote({.keep = 1h}, saved->record);
-  vote.count({{vote.own(), RetentionRecord{.version = 1}, true}}, 1);
+  const storage::RetentionVote vote({1h}, std::nullopt, {{{1h}, saved->record, true}}, 1);
+  static_cast<void>(vote.next());
   static_cast<void>(vote.alarms("s", "a", 2h));
 }
 

@@ -145,6 +145,10 @@ Result<Directory> directory_in_backup(FileSystem& fs, const std::string& path,
     changed |= added;
     if (chain.breaks) changed |= take_breaks_of_chain(*chain.breaks, record->second);
   }
+  // A backup keeps rows that have expired, and puts no retention in force.
+  for (auto& [source, record] : directory.sources) {
+    changed |= std::exchange(record.retention, std::nullopt).has_value();
+  }
   // So that it yields to the true copy of that version, if a node has survived with one.
   if (changed && directory.version > 1) --directory.version;
   return directory;

@@ -99,7 +99,7 @@ void Office::tick() {
   roster_.tick(now);
   roster_.note_laggards(directory().version);
   // Settings know of no ruling, so what a replica stored under them might be of the wrong history.
-  if (directory().version > 0) replicas_.tick(directory_.is_current());
+  if (directory().version > 0) replicas_.tick(directory_.is_current(), !directory_.is_unsaved());
   witness_.tick();
   paths_.tick();
   disk_judge_.tick(now, data_disk_delays());

@@ -1,6 +1,5 @@
 // Retention across the replicas of a chain.
 #include <absl/strings/match.h>
-#include <gtest/gtest-spi.h>
 
 #include "office/test_world.h"
 #include "store/test_chain.h"
@@ -99,6 +98,12 @@ void fill_disk(World& world, const NodeName& name) {
   disk.faults.capacity_bytes = disk.used_bytes();
 }
 
+// No room that is freed comes to its replicas. The directory has its own.
+void stop_replicas(World& world, const NodeName& name) {
+  fill_disk(world, name);
+  world.machine(name).disk.faults.full_under = "/chains/";
+}
+
 TEST(Retention, TheRowsOfAFullOfficeGoOnAgeingAndNoneGoesEarly) {
   World world({.nodes = 3, .adjust = [](const NodeName&, OfficeOptions& options) {
                  options.chain.store.retention = 20s;
@@ -141,7 +146,7 @@ TEST(Retention, WhatExpiresWhileAllDisksAreFullStaysGoneUnderALongerOne) {
   const auto rows = [&] { return test_store::table_of(world.read().value().snapshot).size(); };
   world.run_for(15s);
   // So not even the ledger can be written, and the rows stay in their files.
-  for (const NodeName& name : world.up()) world.machine(name).disk.faults.capacity_bytes = 1;
+  for (const NodeName& name : world.up()) stop_replicas(world, name);
   world.run_for(2s);
   const size_t all = rows();
   world.run_for(10s);
@@ -153,40 +158,41 @@ TEST(Retention, WhatExpiresWhileAllDisksAreFullStaysGoneUnderALongerOne) {
   EXPECT_LE(rows(), left);
 }
 
-// The third replica hides rows, and neither of the others can promise to do so after a restart.
-TEST(Retention, KnownBugTwoDisksThatHangJustAsAFileExpiresStopReads) {
+void hang_disk(World& world, const NodeName& node) {
+  for (const char* lane : {"store-files", "office-directory"})
+    world.machine(node).block(Lane(lane), 20s);
+}
+
+// Until `node` has just taken a higher floor.
+bool floor_rises_on(World& world, const NodeName& node) {
+  const RetentionControl& control = world.office(node).replica("s01")->store().retention_control();
+  return world.scheduler.run_until(
+      [&, before = control.hidden()] { return control.hidden() != before; }, 5s);
+}
+
+TEST(Retention, TwoDisksThatHangJustAsAFileExpiresStopNoRead) {
   World world({.nodes = 3, .adjust = [](const NodeName&, OfficeOptions& options) {
                  options.chain.store.retention = 10s;
                }});
   world.run_for(15s);
-  const RetentionControl& control = world.office("o2").replica("s01")->store().retention_control();
-  ASSERT_TRUE(
-      world.scheduler.run_until([&] { return control.report().in_force->proposed.empty(); }, 5s));
-  ASSERT_TRUE(
-      world.scheduler.run_until([&] { return !control.report().in_force->proposed.empty(); }, 5s));
-  for (const char* name : {"o2", "o3"}) world.machine(name).block(Lane("store-files"), 20s);
-  world.run_for(5s);
-  const bool answers = world.read_on("o1").ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answers), "answers");
-  world.run_for(15s);
-  EXPECT_EQ(world.read_on("o1").status(), ok());
+  for (const char* name : {"o2", "o3"}) hang_disk(world, name);
+  ASSERT_TRUE(floor_rises_on(world, "o1"));
+  for (int second = 0; second < 6; ++second) {
+    EXPECT_EQ(world.read_on("o1").status(), ok());
+    world.run_for(1s);
+  }
 }
 
-// The other two have the notes on their disks, and one of them is in every read.
-TEST(Retention, ADeathBesideADiskThatTakesNoNoteStopsNoReadAndBringsNoRowBack) {
+TEST(Retention, ADeathBesideADiskThatHangsStopsNoReadAndBringsNoRowBack) {
   Duration keep = 20s;
   World world({.nodes = 3, .adjust = [&](const NodeName&, OfficeOptions& options) {
                  options.chain.store.retention = keep;
                }});
   world.run_for(25s);
-  world.machine("o3").block(Lane("store-files"), 1min);
+  hang_disk(world, "o3");
   world.run_for(5s);
   world.plant().stop();
   world.run_for(3s);
-  const auto hidden_on = [&](const NodeName& node) {
-    return world.office(node).replica("s01")->store().retention_control().hidden();
-  };
-  ASSERT_FALSE(storage::covers(hidden_on("o3"), hidden_on("o1")));
   const size_t left = rows_on(world, "o2");
   world.crash("o2");
   world.run_for(5s);
@@ -201,19 +207,17 @@ TEST(Retention, ADeathBesideADiskThatTakesNoNoteStopsNoReadAndBringsNoRowBack) {
   EXPECT_EQ(rows_on(world, "o3"), left);
 }
 
-TEST(Retention, KnownBugADeathJustAsAFileExpiresBesideADiskThatHangsStopsReads) {
+TEST(Retention, ADeathJustAsAFileExpiresBesideADiskThatHangsStopsNoRead) {
   World world({.nodes = 3, .adjust = [](const NodeName&, OfficeOptions& options) {
                  options.chain.store.retention = 20s;
                }});
   world.run_for(25s);
   world.machine("o3").block(Lane("store-files"), 20s);
   world.run_for(5s);
-  const RetentionControl& control = world.office("o1").replica("s01")->store().retention_control();
-  ASSERT_TRUE(world.scheduler.run_until([&] { return !control.report().has_saved_notes; }, 5s));
+  ASSERT_TRUE(floor_rises_on(world, "o1"));
   world.crash("o2");
   world.run_for(5s);
-  const bool answers = world.read_on("o1").ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answers), "answers");
+  EXPECT_EQ(world.read_on("o1").status(), ok());
 }
 
 TEST(Retention, AShorterOneIsConfirmedWhileTwoVotersAreFull) {
@@ -223,6 +227,66 @@ TEST(Retention, AShorterOneIsConfirmedWhileTwoVotersAreFull) {
   for (int command = 0; command < 5; ++command) {
     world.run_for(5s);
     EXPECT_EQ(world.run("retention", {{"change", "s01 erases 1 row"}}).status(), ok());
+  }
+}
+
+// Until it is in force on o1, and on no other node for longer.
+void confirm(World& world, Duration keep) {
+  ASSERT_EQ(world.office("o1").replica("s01")->store().retention_control().confirm({keep}), ok());
+  ASSERT_TRUE(floor_rises_on(world, "o1"));
+}
+
+TEST(Retention, NothingExpiresWithoutALeaderAndNothingComesBack) {
+  World world({.sources = {"s01", "s02"}, .adjust = [](const NodeName&, OfficeOptions& options) {
+                 options.chain.store.retention = 5s;
+               }});
+  const auto floor = [&] { return world.office("o4").replica("s02")->store().floor().position; };
+  world.run_for(15s);
+  for (const char* voter : {"o1", "o2"}) world.crash(voter);
+  world.run_for(5s);
+  const Position before = floor();
+  ASSERT_GT(before, Position{});
+  for (const NodeName& node : world.replicas("s02")) world.restart(node);
+  world.run_for(15s);
+  EXPECT_EQ(world.read("s02").status(), ok());
+  EXPECT_EQ(floor(), before);
+  for (const char* voter : {"o1", "o2"}) world.start(voter);
+  EXPECT_TRUE(world.eventually([&] { return floor() > before; }));
+}
+
+TEST(Retention, ALogThatFloorsHaveFilledIsTrimmedAndStillGivesTheDirectoryBack) {
+  // Each record then has some tens of kB.
+  const std::vector<RetentionRule> rules{{std::string(30'000, 'x') + " *", 2s}};
+  for (const size_t nodes : {1, 3}) {
+    World world({.nodes = nodes, .adjust = [&](const NodeName&, OfficeOptions& options) {
+                   options.chain.store.retention_rules = rules;
+                   options.log_bytes_max = 200'000;
+                 }});
+    world.run_for(70s);
+    size_t log_bytes = 0;
+    for (const auto& [path, bytes] : world.machine("o1").disk.image()) {
+      if (absl::StrContains(path, "/seat-") || absl::StrContains(path, "/lone-log"))
+        log_bytes += path.ends_with(".log") ? bytes.size() : 0;
+    }
+    const auto version = [&] {
+      return world.office("o1")
+          .directory()
+          .sources.at("s01")
+          .retention.value_or(RetentionRecord{})
+          .version;
+    };
+    const uint64_t before = version();
+    ASSERT_GT(before * 60'000, 3 << 20);
+    EXPECT_GT(log_bytes, 0);
+    EXPECT_LT(log_bytes, 2'500'000);
+
+    for (const NodeName& node : world.up()) {
+      world.machine(node).disk.flip_bit("/data/directory", 999);
+      world.restart(node);
+    }
+    if (nodes > 1) world.restart_from("o2", {});
+    EXPECT_TRUE(world.eventually([&] { return version() > before + 3 && world.read().ok(); }))
+        << nodes;
   }
 }
 
@@ -237,8 +301,7 @@ TEST(Retention, NoReplicaShowsRowsThatAnotherHasJustLeftOut) {
   for (const NodeName& node : world.up()) world.restart(node);
   world.run_for(5s);
   const size_t all = rows_on(world, "o2");
-  ASSERT_EQ(world.office("o1").replica("s01")->store().retention_control().confirm({keep}), ok());
-  world.run_for(20ms);
+  confirm(world, keep);
   const size_t left = rows_on(world, "o1");
   EXPECT_LT(left, all);
   EXPECT_EQ(rows_on(world, "o2"), left);
@@ -288,7 +351,7 @@ TEST(Retention, WhatAReadLeftOutReachesTheThirdReplicaThroughItsWitness) {
   world.run_for(5s);
   const Position before = lowest_shown_on(world, "o3");
   world.network.isolate("o3");
-  ASSERT_EQ(world.office("o1").replica("s01")->store().retention_control().confirm({keep}), ok());
+  confirm(world, keep);
   const Position first = lowest_shown_on(world, "o1");
   ASSERT_GT(first, before);
   world.network.faults.cut.clear();
@@ -322,12 +385,14 @@ TEST(Retention, TwoReplicasThatAreStuckBehindItDoNotOutvoteTheThird) {
                  options.chain.store.retention = 20s;
                }});
   world.run_for(3s);
-  for (const char* name : {"o1", "o2"}) world.machine(name).disk.faults.capacity_bytes = 1;
+  for (const char* name : {"o1", "o2"}) stop_replicas(world, name);
   for (int second = 0; second < 60; ++second) {
     world.run_for(1s);
     ASSERT_EQ(world.open_replicas(), 3) << second;
   }
-  EXPECT_GT(floor_on(world, "o3"), world.office("o1").replica("s01")->store().position());
+  // No floor passes what a majority has.
+  EXPECT_EQ(floor_on(world, "o3"), world.office("o1").replica("s01")->store().sealed().position);
+  EXPECT_TRUE(world.eventually([&] { return world.read_on("o1").ok(); }));
 }
 
 TEST(Retention, ReplicasThatFellBehindItCatchUpOnceTheyCan) {
@@ -336,10 +401,9 @@ TEST(Retention, ReplicasThatFellBehindItCatchUpOnceTheyCan) {
                    options.chain.store.retention = 20s;
                  }});
     world.run_for(3s);
-    const auto room = world.machine("o3").disk.faults.capacity_bytes;
-    for (const NodeName& node : behind) world.machine(node).disk.faults.capacity_bytes = 1;
+    for (const NodeName& node : behind) stop_replicas(world, node);
     world.run_for(60s);
-    for (const NodeName& node : behind) world.machine(node).disk.faults.capacity_bytes = room;
+    for (const NodeName& node : behind) world.machine(node).disk.faults = {};
     const Position reached = world.office("o3").replica("s01")->store().position();
     for (const NodeName& node : behind) {
       EXPECT_TRUE(world.eventually([&] {

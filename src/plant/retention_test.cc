@@ -18,7 +18,7 @@ TEST_F(Substation, ANodeThatHasJustStartedShowsNoExpiredRow) {
   write_for(14s);
   ASSERT_FALSE(read(leader()).contains("first 1"));
   start(late);
-  // It is then in step before it has written down its peers' notes.
+  // It is then in step before it has erased anything.
   late.machine.block(Lane("store-files"), 2s);
   for (int step = 0; step < 100; ++step) {
     if (can_read(late)) ASSERT_FALSE(read(late).contains("first 1")) << step;
@@ -122,7 +122,8 @@ TEST_F(Substation, NoNodeShowsRowsThatAnotherHasJustLeftOut) {
   scheduler.run_for(5s);
   const size_t all = read(leader()).size();
   ASSERT_EQ(store_of(leader()).retention_control().confirm({retention}), ok());
-  scheduler.run_for(20ms);
+  const RetentionControl& control = store_of(leader()).retention_control();
+  ASSERT_TRUE(scheduler.run_until([&] { return !control.hidden().empty(); }, 2s));
   const size_t left = read(leader()).size();
   EXPECT_LT(left, all);
   for (Node& node : nodes) EXPECT_LE(read(node).size(), left);

@@ -39,12 +39,9 @@ class MarksTest : public testing::Test {
     node.options.retention = setting.keep;
     node.options.retention_rules = setting.rules;
     node.start();
-    RetentionControl& control = node.store->retention_control();
-    control.heed({control.report()}, 1);
-    ASSERT_EQ(control.confirm(setting), ok());
-    control.heed({control.report()}, 1);
-    ASSERT_TRUE(world.scheduler.run_until(
-        [&] { return control.may_answer() && control.hide(control.noted()); }, 1s));
+    node.decide_alone();
+    ASSERT_EQ(node.control().confirm(setting), ok());
+    node.decide_alone();
     if (wait > 0s) world.scheduler.run_for(wait);
   }
 
@@ -120,6 +117,7 @@ TEST_F(MarksTest, RowsThatHadExpiredAtTheMarkDoNotComeBackFromABackup) {
     keep(setting, 0s);
     marked = node.store->snapshot()->erasure();
     node.stop();
+    node.logged.reset();
     const std::vector<RetentionSetting> so_far{setting};
     ASSERT_EQ(retention_file::note_restored(node.machine.disk, "data"), ok());
     ASSERT_EQ(retention_file::remember_in_backup(node.machine.disk, "data", so_far), ok());
@@ -175,6 +173,7 @@ TEST_F(MarksTest, OneOfTheLastReleaseGainsNoRowFromARestoreWhateverItsLengthsWer
   node.offer(chain.live);
   for (const std::optional<Position> expired : {std::optional(floor), {Position{}}, {}}) {
     node.stop();
+    node.logged.reset();
     ASSERT_EQ(node.machine.disk.remove("data/retention"), ok());
     ASSERT_EQ(expired ? retention_file::remember_in_backup(node.machine.disk, "data", {}, *expired)
                       : retention_file::note_restored(node.machine.disk, "data"),
@@ -214,7 +213,7 @@ TEST_F(MarksTest, RowsThatAPeerHasExpiredInsideAFileAreMissed) {
   const auto hide_through = [&](const SpanPtr& seal) {
     node.store->retention_control().hide(
         {storage::hidden_rows(node.store->history(), setting, 400s, 0, seal->header().last)});
-    return node.answer().size();
+    return node.table().size();
   };
   const size_t rows = hide_through(chain.sealed[0]);
   marked = node.store->snapshot()->erasure();
@@ -238,6 +237,7 @@ TEST_F(MarksTest, ARuleThatIsPutBackIsNoticed) {
 TEST_F(MarksTest, WhatARuleErasedIsMissedThoughItsRecordIsLost) {
   keep({.rules = {{"a *", 10s}}});
   node.stop();
+  node.logged.reset();
   ASSERT_EQ(node.machine.disk.remove("data/retention"), ok());
   keep({});
   EXPECT_FALSE(passes({{0}}));

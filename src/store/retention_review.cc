@@ -26,14 +26,14 @@ struct Standing {
 
 Result<Standing> standing_of(Store& store) {
   const storage::RetentionVote& vote = store.retention_control().vote();
-  const std::optional<RetentionRecord>& in_force = vote.in_force();
+  const RetentionRecord& in_force = vote.in_force();
   const std::optional<RetentionSetting> pending = vote.pending();
-  if (!in_force || (!pending && !vote.followed())) {
+  if (!pending && !vote.followed()) {
     return unavailable("the nodes of {} have not agreed on a retention yet", store.source());
   }
-  Standing standing{store.source(), *in_force, store.retention_control().held_for()};
+  Standing standing{store.source(), in_force, store.retention_control().held_for()};
   if (pending) {
-    standing.pending.emplace(store.history(), in_force->setting, *pending,
+    standing.pending.emplace(store.history(), in_force.setting, *pending,
                              store.retention_control().extra_age());
   }
   return standing;
@@ -45,18 +45,17 @@ std::string describe(const Erasure& erasure) {
                      format_wall(erasure.written_through_ns));
 }
 
-// Or the confirmation would be lost with this node's disk.
-void when_settled(Runtime& runtime, const std::function<Result<Store*>()>& find, Duration deadline,
-                  Callback<Status> done) {
+void when_settled(Runtime& runtime, const std::function<Result<Store*>()>& find,
+                  const RetentionSetting& setting, Duration deadline, Callback<Status> done) {
   const Result<Store*> store = find();
-  if (store.ok() && (*store)->retention_control().is_settled()) return done(ok());
+  if (store.ok() && (*store)->retention_control().is_settled(setting)) return done(ok());
   if (runtime.now() >= deadline) {
     return done(
-        unavailable("the confirmation has yet to reach this node's disk and a second node, so it "
-                    "may not outlast a restart; look again"));
+        unavailable("the confirmation has yet to reach the log and two nodes, so it may not "
+                    "outlast a restart; look again"));
   }
-  runtime.after(50ms, [&runtime, find, deadline, done = std::move(done)]() mutable {
-    when_settled(runtime, find, deadline, std::move(done));
+  runtime.after(50ms, [&runtime, find, setting, deadline, done = std::move(done)]() mutable {
+    when_settled(runtime, find, setting, deadline, std::move(done));
   });
 }
 
@@ -101,8 +100,8 @@ Result<std::string> review_retention(Runtime& runtime, const std::function<Resul
     const Result<Store*> store = find();
     reply(store.ok() ? (*store)->retention_control().confirm(setting) : store.status());
   }));
-  WEIR_TRY(await<Status>(runtime, kLoopTimeout, [&runtime, find](auto reply) {
-    when_settled(runtime, find, runtime.now() + kSettlesWithin, std::move(reply));
+  WEIR_TRY(await<Status>(runtime, kLoopTimeout, [&runtime, find, setting](auto reply) {
+    when_settled(runtime, find, setting, runtime.now() + kSettlesWithin, std::move(reply));
   }));
   return fmt::format("{}: the retention has gone {}.\nThat erases {}.\nIt keeps {}",
                      standing.source, change, describe(erasure), series);

@@ -88,7 +88,7 @@ RetentionSetting Store::retention() const {
 }
 
 Position Store::formerly_expired_through() const {
-  return state_->history->snapshots().all_expired_through();
+  return state_->history->snapshots().expired().all_expired_through();
 }
 
 void Store::hold_sealing(bool held) { state_->upkeep.merger().hold_sealing(held); }

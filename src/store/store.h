@@ -89,7 +89,7 @@ class Store {
 
   // Which retention the store follows, and the change that waits to be confirmed.
   RetentionControl& retention_control() const;
-  // The setting that the store follows: for ever, while none is agreed.
+  // The setting in force: for ever, while none is known.
   RetentionSetting retention() const;
   // The shown position up to which all rows are on record as expired, by this or a former one.
   Position formerly_expired_through() const;

@@ -50,6 +50,7 @@ class Node {
       WEIR_ASSIGN(store, PlantStore::open(machine.environment(), options));
     }
     store->start();
+    if (logged) control().apply(*logged);
     exchange = std::make_unique<SpanExchange>(machine.environment());
     exchange->attach(*store, {"a", "b"});
     return ok();
@@ -90,12 +91,24 @@ class Node {
   OfficeStore& office() const { return dynamic_cast<OfficeStore&>(*store); }
 
   Table table() const { return table_of(store->snapshot()); }
-  // As a query gives it, which first waits for what has expired to be hidden.
-  Table answer() {
-    RetentionControl& control = store->retention_control();
-    world_.scheduler.run_for(0s);
-    EXPECT_TRUE(world_.scheduler.run_until([&] { return control.hide(control.noted()); }, 1s));
-    return table();
+
+  RetentionControl& control() const { return store->retention_control(); }
+  // These nodes hear each other, and a log takes what they propose of their retention.
+  static void decide(const std::vector<Node*>& nodes, size_t replica_count) {
+    for (int round = 0; round < 3; ++round) {
+      std::vector<RetentionReport> heard;
+      heard.reserve(nodes.size());
+      for (const Node* node : nodes) heard.push_back(node->control().report());
+      for (const Node* node : nodes) node->control().heed(heard, replica_count);
+      const std::optional<RetentionRecord> proposal = nodes.front()->control().report().proposal;
+      if (!proposal) continue;
+      for (Node* node : nodes) node->control().apply(node->logged.emplace(*proposal));
+    }
+  }
+  // As a chain's only replica: now, and after each change until it restarts.
+  void decide_alone() {
+    decide({this}, 1);
+    store->on_change([this] { decide({this}, 1); });
   }
 
   // In order of position.
@@ -114,6 +127,7 @@ class Node {
 
   fake::Machine machine;
   StoreOptions options;
+  std::optional<RetentionRecord> logged;
   std::unique_ptr<Store> store;
   std::unique_ptr<SpanExchange> exchange;
 

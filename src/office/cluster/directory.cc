@@ -83,6 +83,9 @@ bool apply(const Patch& patch, Directory& directory) {
   overwrite(patch.heirs, directory.heirs);
   for (const auto& [seat, holder] : patch.seats) directory.seated_at[seat] = directory.version;
   overwrite(patch.sources, directory.sources);
+  for (const auto& [name, record] : patch.retentions) {
+    if (directory.sources.contains(name)) directory.sources.at(name).retention = record;
+  }
   directory.merge_access(patch.access);
   for (const SensorEdit& edit : patch.sensors.value) {
     directory.sensors.value.push_back(edit);

@@ -100,6 +100,7 @@ struct SourceRecord {
   Path path;
   std::vector<Landmark> discarded;  // the ends of the last runs that an operator has had deleted
   std::optional<Retirement> retirement;
+  std::optional<RetentionRecord> retention;  // with its floors
 };
 
 // The nodes among which a quorum is counted (quorum.h).
@@ -161,6 +162,7 @@ struct Patch {
   std::map<NodeName, Heir> heirs;  // for those in `seats`
   tagged::Vital<SensorEdits> sensors = {SensorEdits()};
   bool settles_sensors = false;
+  std::map<std::string, RetentionRecord> retentions;  // by source
 
   static constexpr size_t kPackedFields = 8;
 };

@@ -9,6 +9,7 @@
 #include "office/cluster/log_folders.h"
 #include "office/cluster/quorum.h"
 #include "office/cluster/state_file.h"
+#include "store/disk/spare_files.h"
 
 namespace weir::office {
 namespace {
@@ -200,7 +201,9 @@ void DirectoryCopy::save_next() {
         outcome.withheld_note = awaits_kept || (!current && has_other_note());
         if (!outcome.withheld_note)
           outcome.access_saved = save_state(fs, options_.access_file, access);
-        outcome.saved = save(fs, options_.data_folder, outcome.directory);
+        outcome.saved = storage::replace_in_held_room(fs, path_in(options_.data_folder), [&] {
+          return save(fs, options_.data_folder, outcome.directory);
+        });
         if (outcome.saved.ok() && outcome.settled_kept) {
           outcome.saved = save(fs, options_.data_folder, std::nullopt);
         }

@@ -26,6 +26,7 @@ struct OfficeOptions {
   Duration replace_after = 10min;
   size_t solver_threads = 1;
   uint64_t too_new_bytes_max = uint64_t{4} << 30;
+  uint64_t log_bytes_max = 4 << 20;  // of changes in the directory's log, until it is trimmed
 
   // An error names the key and its line.
   static Result<OfficeOptions> from(const Settings& settings, const NodeConfig& node);

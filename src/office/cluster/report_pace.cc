@@ -77,7 +77,8 @@ bool is_calm(const ReplicaReport* replica) {
 
 std::string gist_of(const ReplicaReport& replica) {
   std::string gist;
-  note(gist, replica.placement_version, replica.retention.setting, replica.retention.in_force,
+  note(gist, replica.placement_version, replica.retention.setting,
+       replica.retention.proposal.value_or(RetentionRecord{}).setting, replica.retention.floors,
        replica.retention.has_rows, replica.retention.is_full, replica.holdings.breaks,
        replica.holdings.damaged, replica.chain.state, replica.chain.lag.has_value(),
        replica.chain.lag_basis);

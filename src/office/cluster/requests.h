@@ -28,6 +28,7 @@ struct Probe {
     // If it is open: no read that it took part in has shown more.
     std::optional<Landmark> shown;
     std::optional<int64_t> complete_through_ns;  // at `position`
+    std::vector<HiddenRows> expired;             // as RetentionControl::hidden
   };
 
   ChainRef chain;
@@ -54,7 +55,7 @@ struct Confirm {
     // Its own position and hash, if it has waited in vain. Then only the reader can compare.
     std::optional<std::pair<Position, uint64_t>> stuck_at;
     DirectoryState directory;         // spares the statement's roll call a question
-    std::vector<HiddenRows> expired;  // as RetentionControl::noted
+    std::vector<HiddenRows> expired;  // as RetentionControl::hidden
     SourceStatus status;              // with `open_at`
   };
 

@@ -6,11 +6,12 @@
 #include "office/cluster/log_folders.h"
 #include "office/cluster/quorum.h"
 #include "office/control/placement_planner.h"
+#include "office/control/retention_chore.h"
 
 namespace weir::office {
 namespace {
 
-// Between two searches for a more even load.
+// Between two searches of all chains, for a more even load and for floors to raise.
 constexpr Duration kRestPerChain = 1ms;
 constexpr size_t kCommandsMax = 256;
 constexpr Duration kCommandWaitMax = 3s;
@@ -73,16 +74,23 @@ void DirectoryLog::apply(const CommittedEntry& entry) {
   if (entry.payload->empty()) return;
   const Result<Entry> change = decode_entry(*entry.payload);
   if (!change.ok()) return log::error("directory entry {} is unreadable", entry.position);
-  if (!apply_entry(*change, agreed_)) return;
+  const bool takes_effect = apply_entry(*change, agreed_);
+  patch_bytes_ += entry.payload->size();
+  if (const auto* whole = std::get_if<Directory>(&*change);
+      whole && whole->version == agreed_.version) {
+    patch_bytes_ = 0;
+    whole_bytes_ = entry.payload->size();
+    log_.trim(entry.position - 1);
+  }
+  if (!takes_effect) return;
   last_change_ = entry.position;
   if (agreed_.version >= adopted_.version) committed_(agreed_);
 }
 
-void DirectoryLog::catch_up(LogMark /*target*/, const std::vector<NodeName>& /*peers*/,
+// The log is trimmed only before a whole directory, so that is still to come.
+void DirectoryLog::catch_up(LogMark target, const std::vector<NodeName>& /*peers*/,
                             Callback<Result<LogMark>> done) {
-  runtime_.after(1s, lifetime_.guard([done = std::move(done)]() mutable {
-    done(corrupt("the directory's log is never trimmed"));
-  }));
+  done(target);
 }
 
 void DirectoryLog::propose(const Entry& entry, Callback<Status> done) {
@@ -207,11 +215,18 @@ void DirectoryLog::work() {
     carry_out(std::move(next));
   }
   if (proposing_) return;
+  if (patch_bytes_ > options_.log_bytes_max + whole_bytes_ && !voters_are_full(adopted_, roster_)) {
+    return propose(agreed_, ignore);
+  }
   std::optional<Patch> patch = enrolment_from_settings();
   if (!patch) patch = landings_.news(adopted_, roster_);
-  const bool evens_out = runtime_.now() >= even_out_at_;
-  if (!patch) patch = next_chore(adopted_, roster_, options_.replace_after, evens_out);
-  if (evens_out) even_out_at_ = runtime_.now() + std::ssize(adopted_.sources) * kRestPerChain;
+  const bool searches = runtime_.now() >= search_at_;
+  if (!patch) patch = next_chore(adopted_, roster_, options_.replace_after, searches);
+  if (!patch && searches) {
+    patch = retention_chore(adopted_, roster_, runtime_.now() - floors_raised_at_);
+    if (patch) floors_raised_at_ = runtime_.now();
+  }
+  if (searches) search_at_ = runtime_.now() + std::ssize(adopted_.sources) * kRestPerChain;
   if (!patch) return;
   if (patch->event) patch->event->wall_ns = runtime_.wall_ns();
   for (const auto& [seat, holder] : patch->seats) {

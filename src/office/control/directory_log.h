@@ -66,7 +66,7 @@ class DirectoryLog final : ReplicatedLog::Application {
   std::vector<Alarm> alarms() const;
 
  private:
-  // A whole directory starts the log, or restarts one that was lost.
+  // A whole directory starts the log, restarts one that was lost, or lets it be trimmed.
   using Entry = DirectoryEntry;
   struct Waiting {
     OfficeCommand command;
@@ -100,11 +100,14 @@ class DirectoryLog final : ReplicatedLog::Application {
   SeatTransport transport_;
   ReplicatedLog log_;
   Directory agreed_;
-  Position last_change_;  // of the last entry that took effect
+  Position last_change_;      // of the last entry that took effect
+  uint64_t whole_bytes_ = 0;  // of the last whole directory in the log
+  uint64_t patch_bytes_ = 0;  // since then
   std::deque<Waiting> commands_;
   std::vector<Spreading> spreading_;
   LandingWatch landings_;
-  Duration even_out_at_ = Duration::min();
+  Duration search_at_ = Duration::min();
+  Duration floors_raised_at_ = runtime_.now() - 24h;
   bool proposing_ = false;
   Lifetime lifetime_;
 };

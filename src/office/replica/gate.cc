@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/upkeep/retention_control.h"
+
 namespace weir::office {
 namespace {
 
@@ -33,6 +35,7 @@ void Gate::probe(const ChainRef& chain, const std::vector<NodeName>& peers) {
     auto answered = [this, &state, version = chain.placement_version](Result<Probe::Reply> reply) {
       state.asking = false;
       state.has_failed = !reply.ok();
+      if (reply.ok()) store_.retention_control().hide(reply->expired);
       // Any answer since the boot will do. A later one is lower only if the peer has lost its
       // disk, and then the earlier one might never be reached. A dissenter may come round.
       if (reply.ok() &&

@@ -57,7 +57,7 @@ QuorumRead::~QuorumRead() {
 void QuorumRead::read(Callback<Result<PinnedSource>> done, bool may_give_way) {
   const uint64_t id = ++reads_begun_;
   reads_[id] = {
-      .done = std::move(done), .began = runtime_.now(), .expired = reader_.retention().noted()};
+      .done = std::move(done), .began = runtime_.now(), .expired = reader_.retention().hidden()};
   reads_[id].may_give_way = may_give_way;
   reads_[id].moment = attester_.moment();
   advance_read(id);
@@ -87,8 +87,7 @@ void QuorumRead::finish(uint64_t id, Result<PinnedSource> outcome) {
 
 std::string QuorumRead::why_unfinished(const Read& read) const {
   if (reader_.is_frozen()) return "a new lineage is being started";
-  if (!reader_.retention().may_answer() ||
-      !storage::covers(reader_.retention().hidden(), read.expired)) {
+  if (!reader_.retention().may_answer()) {
     return "they have yet to agree on what has expired";
   }
   std::vector<std::string> parts;
@@ -122,9 +121,7 @@ void QuorumRead::advance_read(uint64_t id) {
     return reads_.extract(id).mapped().done(
         unavailable("its copy of {} is behind both others", source));
   }
-  if (reader_.is_frozen() || !reader_.retention().may_answer() ||
-      !reader_.retention().hide(read.expired))
-    return;
+  if (reader_.is_frozen() || !reader_.retention().may_answer()) return;
 
   // A ruling may have lowered the time that went with the floor.
   const uint64_t version = reader_.chain().placement_version;
@@ -193,11 +190,10 @@ void QuorumRead::ask(uint64_t id, const NodeName& peer, const Pin& pinned, Askin
     if (!reply->agrees || !reply->open_at || start != starts_[peer]) return;
     take_agreement(id, peer, pinned, asking, *reply);
   };
-  calls_.call(
-      peer,
-      Confirm{reader_.chain(), point_of(pinned.source),
-              reader_.retention().for_witness(pinned.expired), is_pledge, attester_.is_needed()},
-      kConfirmTimeout, lifetime_.guard(std::move(answered)));
+  calls_.call(peer,
+              Confirm{reader_.chain(), point_of(pinned.source), pinned.expired, is_pledge,
+                      attester_.is_needed()},
+              kConfirmTimeout, lifetime_.guard(std::move(answered)));
 }
 
 void QuorumRead::take_agreement(uint64_t id, const NodeName& peer, const Pin& pinned, Asking asking,
@@ -305,10 +301,11 @@ void QuorumRead::go_back_if_stuck(uint64_t id) {
       lifetime_.guard(std::move(rewound)));
 }
 
-// Returns whether `pinned` leaves out enough. Only the first peer's notes count, or a read might
+// Returns whether `pinned` leaves out enough. Only the first peer's floors count, or a read might
 // never catch up with them.
 bool QuorumRead::take_expired(Read& read, const Pin& pinned, const Confirm::Reply& open) {
   if (!std::exchange(read.has_peers_expired, true)) storage::merge(read.expired, open.expired);
+  reader_.retention().hide(read.expired);
   return storage::covers(pinned.expired, read.expired);
 }
 

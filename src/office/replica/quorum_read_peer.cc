@@ -40,16 +40,12 @@ bool QuorumRead::try_to_answer(Question& question) {
     question.respond(unavailable("the placement has changed"));
     return true;
   }
-  const bool has_point = request.is_pledge || reader_.position() >= request.point.position;
-  if (!reader_.retention().hide(request.expired) || !has_point) {
+  reader_.retention().hide(request.expired);
+  if (!request.is_pledge && reader_.position() < request.point.position) {
     if (runtime_.now() < question.deadline) return false;
-    if (has_point) {
-      question.respond(unavailable("it has yet to note what has expired"));
-    } else {
-      const Boundary last = reader_.pin_own().snapshot->last();
-      question.respond(
-          Confirm::Reply{.open_at = question.open_at, .stuck_at = {{last.position, last.hash}}});
-    }
+    const Boundary last = reader_.pin_own().snapshot->last();
+    question.respond(
+        Confirm::Reply{.open_at = question.open_at, .stuck_at = {{last.position, last.hash}}});
   } else if (request.is_pledge) {
     question.respond(reply_to(question, true));
   } else {
@@ -62,7 +58,7 @@ Confirm::Reply QuorumRead::reply_to(const Question& question, bool agrees) const
   return {.agrees = agrees,
           .open_at = question.open_at,
           .directory = reader_.directory_state(),
-          .expired = reader_.retention().noted(),
+          .expired = reader_.retention().hidden(),
           .status = question.status};
 }
 

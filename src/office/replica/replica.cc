@@ -358,7 +358,7 @@ void Replica::heed_retention() {
     if (report != nullptr && report->state != ReplicaState::failed)
       heard.push_back(report->retention);
   }
-  control.heed(heard, record_.placement.replicas.size());
+  control.heed(std::move(heard), record_.placement.replicas.size());
   const std::optional<Manifest>& manifest = manifests_.newest();
   if (manifest && !eras_.is_forked() && !eras_.is_between_lineages() &&
       manifest->lineage == store_->lineage()) {
@@ -392,6 +392,7 @@ Result<Probe::Reply> Replica::answer(const NodeName& from, const Probe& probe) {
   quorum_read_.forget_run_of(from);
   if (probe.is_overridden) quorum_read_.start_over();
   Probe::Reply reply = Gate::answer_for(*store_);
+  reply.expired = retention().hidden();
   reply.complete_through_ns = manifests_.complete_through_ns();
   if (const std::optional<ReadPoint>& pledged = quorum_read_.pledged()) {
     reply.position = pledged->position;

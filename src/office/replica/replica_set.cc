@@ -175,7 +175,7 @@ bool ReplicaSet::rests(const std::string& source, const SourceRecord& record, Sl
   return slot.has_rested;
 }
 
-void ReplicaSet::tick(bool directory_is_current) {
+void ReplicaSet::tick(bool directory_is_current, bool directory_is_saved) {
   const Duration now = node_.environment.runtime.now();
   const size_t catch_ups = std::ranges::count_if(slots_, [](const auto& slot) {
     return slot.second.replica && slot.second.replica->is_catching_up();
@@ -197,8 +197,9 @@ void ReplicaSet::tick(bool directory_is_current) {
     } else if (slot.replica && slot.replica->must_reopen()) {
       slot = {.closed_at = now};
     } else if (slot.replica) {
-      slot.replica->store().retention_control().hold_for(
-          strays_.reason_to_hold(options_for(source)));
+      RetentionControl& retention = slot.replica->store().retention_control();
+      if (record.retention) retention.apply(*record.retention, directory_is_saved);
+      retention.hold_for(strays_.reason_to_hold(options_for(source)));
       slot.replica->tick(directory_is_current,
                          catch_ups > (slot.replica->is_catching_up() ? 1 : 0));
     } else if (slot.busy) {
@@ -254,6 +255,10 @@ void ReplicaSet::open(const std::string& source, Slot& slot) {
         if (!disk.ok() || record == directory_.sources.end() || !holds(record->second)) return;
         slot.replica = std::make_unique<Replica>(node_, imports_, *std::move(disk),
                                                  options_for(source), record->second);
+        // Before it answers at a peer's gate.
+        if (const std::optional<RetentionRecord>& retention = record->second.retention) {
+          slot.replica->store().retention_control().apply(*retention);
+        }
       });
 }
 

@@ -18,7 +18,7 @@ class ReplicaSet {
 
   // Call it as soon as the directory has changed.
   void adopt();
-  void tick(bool directory_is_current);
+  void tick(bool directory_is_current, bool directory_is_saved);
   void close_gates();
 
   // To the replica on any node.

@@ -3,12 +3,15 @@
 #include "base/damage.h"
 #include "base/hash.h"
 #include "base/log.h"
+#include "base/tagged.h"
 #include "store/upkeep/retention_control.h"
 
 namespace weir {
 namespace {
 
-// For this node's report to go out, and for the peers to heed it and answer.
+// The register with the RetentionRecord.
+constexpr const char* kRetentionRegister = "retention";
+// For a peer's report, while the log has none.
 constexpr Duration kRetentionPatience = 6 * PeerReports::kInterval;
 
 // Beyond these, entries wait in the log, and in the end writers get 503.
@@ -21,6 +24,11 @@ constexpr uint64_t kIdleEntriesMax = 4096;
 // Rows age by the log time of the newest span, so it also closes an empty seal now and then.
 constexpr int kIdleSealIntervals = 10;
 constexpr Duration kIdleMin = 1min;
+
+std::optional<RetentionRecord> retention_in(const std::string& value) {
+  Result<RetentionRecord> record = tagged::decode<RetentionRecord>(value);
+  return record.ok() ? std::optional(*std::move(record)) : std::nullopt;
+}
 
 std::vector<NodeName> others(std::vector<NodeName> names, const NodeName& self) {
   std::erase(names, self);
@@ -172,27 +180,22 @@ void Replica::read(Callback<Result<SnapshotPtr>> done) {
   submit(encode_entry(Tick{}), [this, done = std::move(done)](const Status& saved) mutable {
     if (!saved.ok()) return done(saved);
     when_stored([this, done = std::move(done)]() mutable {
-      const Duration now = environment_.runtime.now();
-      give_snapshot({now, log_.log_time()}, now + kRetentionPatience, std::move(done));
+      give_snapshot(environment_.runtime.now() + kRetentionPatience, std::move(done));
     });
   });
 }
 
-void Replica::give_snapshot(RetentionRead read, Duration deadline,
-                            Callback<Result<SnapshotPtr>> done) {
-  heed_retention();
-  if (SnapshotPtr snapshot = read.advance(*store_, reports_, environment_.transport.self(),
-                                          environment_.runtime.now())) {
-    return done(std::move(snapshot));
-  }
+void Replica::give_snapshot(Duration deadline, Callback<Result<SnapshotPtr>> done) {
+  const RetentionControl& control = store_->retention_control();
+  if (!control.logged()) heed_retention();
+  if (control.may_answer()) return done(store_->snapshot());
   if (environment_.runtime.now() >= deadline) {
     return done(unavailable("the nodes have yet to agree on what has expired"));
   }
-  environment_.runtime.after(
-      PeerReports::kInterval / 20,
-      lifetime_.guard([this, read = std::move(read), deadline, done = std::move(done)]() mutable {
-        give_snapshot(std::move(read), deadline, std::move(done));
-      }));
+  environment_.runtime.after(PeerReports::kInterval / 20,
+                             lifetime_.guard([this, deadline, done = std::move(done)]() mutable {
+                               give_snapshot(deadline, std::move(done));
+                             }));
 }
 
 void Replica::when_stored(Task task) {
@@ -242,6 +245,12 @@ Status Replica::apply_to_history(const CommittedEntry& entry, const PlantEntry* 
 void Replica::apply_to_registers(Position position, const PlantEntry& decoded) {
   const Note* note = std::get_if<Note>(&decoded);
   if (const Act* act = std::get_if<Act>(&decoded); act != nullptr && act->note) note = &*act->note;
+  // Of two leaders' records that follow the same one, the first counts.
+  if (const auto& logged = store_->retention_control().logged();
+      note != nullptr && note->name == kRetentionRegister && logged &&
+      retention_in(note->value).value_or(*logged).version <= logged->version) {
+    return;
+  }
   if (note != nullptr && registers_.set(note->name, {position, note->value})) {
     register_changed(note->name, note->value);
   }
@@ -254,6 +263,10 @@ void Replica::presume(const Note& note) {
 
 void Replica::register_changed(const std::string& name, const std::string& value) {
   if (name.starts_with(kSealPrefix)) return agreement_.overruled(name, value);
+  if (name == kRetentionRegister) {
+    if (const auto record = retention_in(value)) store_->retention_control().apply(*record);
+    return;
+  }
   if (name.starts_with(kPeerPrefix)) {
     log_.note_replaced(name.substr(kPeerPrefix.size()), registers_.set_at(name));
   }
@@ -298,10 +311,25 @@ void Replica::merge_registers(const Registers& theirs) {
 void Replica::heed_retention() {
   RetentionControl& control = store_->retention_control();
   std::vector<RetentionReport> heard{control.report()};
+  std::vector<const RetentionReport*> proposers;
   for (const NodeName& peer : reports_.peers()) {
-    if (const NodeReport* report = reports_.fresh(peer)) heard.push_back(report->retention);
+    const NodeReport* report = reports_.fresh(peer);
+    if (report != nullptr) heard.push_back(*proposers.emplace_back(&report->retention));
   }
-  control.heed(heard, options_.log.voters.size());
+  control.heed(std::move(heard), options_.log.voters.size());
+  if (log_.role() != LogRole::leader || is_proposing_retention_) return;
+  const RetentionReport own = control.report();
+  proposers.push_back(&own);
+  const Duration now = environment_.runtime.now();
+  const RetentionRecord* next =
+      storage::choose_proposal(control.logged(), proposers, now - floors_raised_at_);
+  if (next == nullptr) return;
+  is_proposing_retention_ = true;
+  submit(encode_entry(Note{kRetentionRegister, tagged::encode(*next)}),
+         [this, now](const Status& saved) {
+           is_proposing_retention_ = false;
+           if (saved.ok()) floors_raised_at_ = now;
+         });
 }
 
 void Replica::regulate() {

@@ -18,7 +18,6 @@
 #include "plant/replica/seal_agreement.h"
 #include "plant/replica/seal_copier.h"
 #include "plant/replica/span_maker.h"
-#include "plant/retention_read.h"
 #include "store/exchange/exchange.h"
 #include "store/plant_store.h"
 
@@ -91,7 +90,7 @@ class Replica final : private ReplicatedLog::Application {
   void judge_fitness(bool reads_hang);
   // Why this node has stopped applying for good, if it has.
   Status failure() const;
-  // Has the store follow the retention that most nodes report.
+  // Has the store propose the retention that most nodes report, and a leader append a proposal.
   void heed_retention();
 
  private:
@@ -117,7 +116,7 @@ class Replica final : private ReplicatedLog::Application {
   bool hear(const NodeName& peer, const NodeReport& report);
   bool ask_around_for_registers(Position target);
   void merge_registers(const Registers& theirs);
-  void give_snapshot(RetentionRead read, Duration deadline, Callback<Result<SnapshotPtr>> done);
+  void give_snapshot(Duration deadline, Callback<Result<SnapshotPtr>> done);
   void restart_machine();
   bool damage_parts_last_copies(const NodeReport& peer) const;
   void finish_catch_up(LogMark target, Callback<Result<LogMark>> done);
@@ -145,6 +144,8 @@ class Replica final : private ReplicatedLog::Application {
   Listener listener_;
   std::optional<StateMachine> machine_;
   Registers registers_;
+  Duration floors_raised_at_ = environment_.runtime.now() - 24h;
+  bool is_proposing_retention_ = false;
   LogMark checkpointed_;
   LogMark offered_;  // in the newest checkpoint, which may still be on its way to the disk
   Position applied_;

@@ -32,15 +32,12 @@ uint64_t expired_checksum_in(const std::vector<Stored>& spans, Range range) {
 std::optional<EraPosition> first_to_thin(const Store& store) {
   const History& history = store.history();
   const StoreOptions& options = history.context().options;
-  const std::optional<RetentionRecord>& record = store.retention_control().vote().in_force();
-  const bool is_in_force = !options.retention_awaited || (record && !record->unproven);
-  if (options.retention_rules.empty() || !is_in_force) return std::nullopt;
+  if (options.retention_rules.empty() || options.retention_awaited) return std::nullopt;
   const Retention retention(options);
   for (size_t era = 0; era <= history.working_era(); ++era) {
     for (const auto& [last, entry] : history.ingesters()[era]->era().entries()) {
       const Stored& stored = entry.stored;
-      if (retention.stage(history.age_of(era, stored.header(), EraTime::max())) == 0)
-        return std::nullopt;
+      if (retention.stage(history.age_of(era, stored.header())) == 0) return std::nullopt;
       const bool thinned = stored.file && stored.file->name().thinned != 0;
       if (!thinned && stored.header().expired_checksum == 0) return EraPosition{era, last};
     }

@@ -282,7 +282,7 @@ TEST_F(BackupTest, ARestoreNamesADamagedLedgerOrListOfRules) {
   for (const std::string& path : paths) node.machine.disk.flip_bit(path, 8 * 20);
   damaged = true;
   EXPECT_EQ(restore().damaged, paths);
-  EXPECT_TRUE(node.store->retention_control().vote().in_force().value().restored);
+  EXPECT_TRUE(node.store->retention_control().vote().in_force().restored);
 }
 
 TEST_F(BackupTest, ARestoreNamesWhatADamagedJournalOrAMissingFileTakesAway) {

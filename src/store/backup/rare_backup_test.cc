@@ -62,8 +62,7 @@ TEST_F(BackupTest, ARestoredStoreKnowsWhatAFormerRuleErasedAndFollowsNoRetention
     node.options.retention_rules = setting.rules;
     node.options.retention_awaited = true;
     node.power_cycle();
-    RetentionControl& control = node.store->retention_control();
-    control.heed({control.report()}, 1);
+    node.decide_alone();
     world.scheduler.run_for(5s);
   };
   restart_with({.rules = {{"a *", 5s}}});
@@ -73,6 +72,7 @@ TEST_F(BackupTest, ARestoredStoreKnowsWhatAFormerRuleErasedAndFollowsNoRetention
   restart_with({});
   ASSERT_NE(node.store->snapshot()->erasure(), 0);
   must(back_up());
+  node.logged.reset();
   restore();
   const size_t rows = node.table().size();
   restart_with({.rules = {{"b *", 5s}}});
@@ -85,8 +85,7 @@ TEST_F(BackupTest, ARestoredStoreKnowsWhatAFormerRuleErasedAndFollowsNoRetention
 
 TEST_F(BackupTest, ADamagedListOfFormerRulesIsAFaultThatTheNextRunMends) {
   keep_only({.rules = {{"a *", 5s}}});
-  RetentionControl& control = node.store->retention_control();
-  control.heed({control.report()}, 1);
+  node.decide_alone();
   chain.add_seals(20);
   node.offer(chain.sealed);
   world.scheduler.run_for(5s);
@@ -112,9 +111,9 @@ TEST_F(RareBackupTest, AReplicaThatHasYetToThinOlderFilesWritesNone) {
   for (const auto& [last, entry] : peer.store->history().newest().era().entries()) {
     if (last > first) node.offer(entry.stored.span);
   }
-  RetentionControl& control = node.store->retention_control();
-  control.heed({control.report()}, 1);
-  ASSERT_EQ(control.confirm(setting), ok());
+  node.decide_alone();
+  ASSERT_EQ(node.control().confirm(setting), ok());
+  node.decide_alone();
   EXPECT_TRUE(absl::IsUnavailable(back_up().status()));
 
   world.scheduler.run_for(5s);

@@ -28,7 +28,7 @@ struct RetentionSetting {
   bool operator==(const RetentionSetting&) const = default;
 };
 
-// The series that `setting` keeps for no longer than `age` have expired up to a position.
+// A **floor**: the series that `setting` keeps no longer than `age` have expired up to a position.
 struct HiddenRows {
   RetentionSetting setting;
   Duration age{};
@@ -41,7 +41,7 @@ struct HiddenRows {
   bool operator==(const HiddenRows&) const = default;
 };
 
-// The retention that is in force for a chain. Replicas keep it on disk, and pass it to each other.
+// The retention that is in force for a chain, as its site's log has decided it.
 struct RetentionRecord {
   uint64_t version = 0;  // rises with each change
   RetentionSetting setting;
@@ -52,10 +52,9 @@ struct RetentionRecord {
   std::optional<RetentionSetting> unproven;
   // With `unproven`: the files are from a backup, which keeps the rows that have expired.
   bool restored = false;
-  // How far each setting has come on any replica. That stays hidden, since some replicas may have
-  // erased it and others not. With `unproven`, it is only assumed.
+  // The floors of this setting and of former ones. With `unproven`, they are only assumed.
   std::vector<HiddenRows> hidden;
-  // How much further `setting` has come, until a majority has that on disk.
+  // Only from release 0.3.0: floors on which its replicas had yet to agree.
   std::vector<HiddenRows> proposed;
   // A backup, and so what is restored from it, may have rows up to this shown position though all
   // had expired. The greatest if the backup did not say.
@@ -64,23 +63,15 @@ struct RetentionRecord {
   bool operator==(const RetentionRecord&) const = default;
 };
 
-// A moment in a chain's history, by its log time. The default is the very beginning.
-struct EraTime {
-  uint64_t era = 0;
-  Duration log_time{};
-
-  static constexpr EraTime max() { return {UINT64_MAX, Duration::max()}; }
-  auto operator<=>(const EraTime&) const = default;
-};
-
-// What a replica tells its peers.
+// What a replica tells its peers, and the log's leader.
 struct RetentionReport {
-  RetentionSetting setting;  // by its own settings
-  std::optional<RetentionRecord> in_force;
+  RetentionSetting setting;                  // by its own settings
+  std::optional<RetentionRecord> inherited;  // from its folder, while the log has no record
   bool has_rows = false;
-  EraTime reached;               // it still had `setting` when it had come so far
-  bool is_full = false;          // and so counts the plant's time toward its rows' age
-  bool has_saved_notes = false;  // those of `in_force` are all on its disk
+  bool is_full = false;            // and so counts the plant's time toward its rows' age
+  std::vector<HiddenRows> floors;  // that it hides by
+  std::vector<HiddenRows> due;     // how much further its own setting reaches, and the one in force
+  std::optional<RetentionRecord> proposal;  // for the log's next record
 };
 
 // Says, at any later time, whether the merged seal that ends at `last` may become a file.
@@ -114,7 +105,7 @@ struct StoreOptions {
   // matches it, and otherwise `retention`.
   Duration retention{};
   std::vector<RetentionRule> retention_rules;
-  // Nothing expires until RetentionControl has found a majority. Set on every replicated store.
+  // Nothing expires but by the records of a log. Set on every replicated store.
   bool retention_awaited = false;
 
   // Each stored byte is read and checked this often; zero never.

@@ -12,9 +12,15 @@ const RetentionSetting kMeant{.keep = 3650h};
 const RetentionSetting kMistyped{.keep = 3650s};
 const RetentionRecord kInForce{.version = 1, .setting = kMeant};
 
-RetentionReport saying(const RetentionSetting& setting,
-                       const std::optional<RetentionRecord>& in_force = kInForce) {
-  return {setting, in_force, true};
+std::vector<HiddenRows> through(uint64_t position, const RetentionSetting& setting = kMeant) {
+  return {{setting, setting.keep, {0, Position{position}}}};
+}
+
+// It finds rows due up to that position, by either setting.
+RetentionReport saying(const RetentionSetting& setting, uint64_t due = 9) {
+  RetentionReport report{.setting = setting, .has_rows = true, .due = through(due)};
+  merge(report.due, through(due, setting));
+  return report;
 }
 
 std::vector<std::string> codes_of(const RetentionVote& vote) {
@@ -24,88 +30,86 @@ std::vector<std::string> codes_of(const RetentionVote& vote) {
 }
 
 TEST(RetentionVote, ANodeAloneOrAgainstItsOnlyPeerExpiresNothing) {
-  RetentionVote vote(kMistyped, kInForce);
-  vote.count({saying(kMistyped)}, 3);
-  EXPECT_THAT(codes_of(vote), IsEmpty());
-  vote.count({saying(kMistyped), saying(kMeant)}, 3);
-  EXPECT_EQ(vote.followed(), std::nullopt);
-  EXPECT_FALSE(vote.confirm(kMistyped));
+  const RetentionVote alone(kMistyped, kInForce, {saying(kMistyped)}, 3);
+  EXPECT_THAT(codes_of(alone), IsEmpty());
+  EXPECT_EQ(alone.next(kMistyped), kInForce);
+  const RetentionVote vote(kMistyped, kInForce, {saying(kMistyped), saying(kMeant)}, 3);
+  EXPECT_EQ(vote.next(kMistyped), kInForce);
   EXPECT_THAT(codes_of(vote), ElementsAre("retention_differs"));
 }
 
-TEST(RetentionVote, TheOddOneFollowsTheOthersForAsLongAsItHearsThem) {
-  RetentionVote vote(kMistyped, kInForce);
-  vote.count({saying(kMistyped), saying(kMeant), saying(kMeant)}, 3);
-  EXPECT_EQ(vote.followed(), kMeant);
+TEST(RetentionVote, FloorsRiseAsFarAsAMajorityWithTheAgreedSettingHasCome) {
+  const RetentionVote vote(kMistyped, kInForce,
+                           {saying(kMistyped, 30), saying(kMeant, 20), saying(kMeant, 10)}, 3);
+  EXPECT_EQ(vote.next().hidden, through(10));
   EXPECT_THAT(codes_of(vote), ElementsAre("retention_differs"));
-  vote.count({saying(kMistyped)}, 3);
-  EXPECT_EQ(vote.followed(), std::nullopt);
 }
 
-TEST(RetentionVote, AShorterSettingWaitsToBeConfirmedOnAnyOneReplica) {
-  RetentionVote vote(kMistyped, kInForce);
-  vote.count({saying(kMistyped), saying(kMistyped), saying(kMistyped)}, 3);
-  EXPECT_EQ(vote.followed(), kMeant);
+TEST(RetentionVote, AShorterSettingWaitsToBeConfirmed) {
+  const RetentionVote vote(kMistyped, kInForce, std::vector(3, saying(kMistyped)), 3);
+  EXPECT_EQ(vote.next().setting, kMeant);
+  EXPECT_EQ(vote.next().hidden, through(9));
   EXPECT_EQ(vote.pending(), kMistyped);
   EXPECT_THAT(codes_of(vote), ElementsAre("retention_unconfirmed"));
 
-  RetentionVote peer = vote;
-  ASSERT_TRUE(peer.confirm(kMistyped));
-  vote.count({saying(kMistyped), saying(kMistyped, peer.in_force())}, 3);
-  EXPECT_EQ(vote.followed(), kMistyped);
-  EXPECT_THAT(codes_of(vote), IsEmpty());
+  const RetentionVote after(kMistyped, vote.next(kMistyped), std::vector(2, saying(kMistyped)), 3);
+  EXPECT_EQ(after.followed(), kMistyped);
+  EXPECT_TRUE(covers(after.in_force().hidden, through(9, kMistyped)));
+  EXPECT_THAT(codes_of(after), IsEmpty());
 }
 
 TEST(RetentionVote, ALongerSettingCountsAtOnceAndGoingBackMustBeConfirmedAgain) {
   const RetentionRecord brief{.version = 5, .setting = kMistyped};
-  RetentionVote vote(kMeant, brief);
-  vote.count({saying(kMeant, brief)}, 1);
-  EXPECT_EQ(vote.followed(), kMeant);
-
-  RetentionVote on_an_old_disk(kMistyped, brief);
-  on_an_old_disk.count({saying(kMistyped, brief), saying(kMistyped, vote.in_force())}, 3);
-  EXPECT_EQ(on_an_old_disk.followed(), kMeant);
-}
-
-TEST(RetentionVote, AnEmptyDiskTakesWhatIsInForceFromItsPeers) {
-  RetentionVote vote(kMistyped, std::nullopt);
-  vote.count({{.setting = kMistyped}, saying(kMistyped)}, 3);
-  EXPECT_EQ(vote.followed(), kMeant);
+  const RetentionRecord longer = RetentionVote(kMeant, brief, {saying(kMeant)}, 1).next();
+  EXPECT_EQ(longer.setting, kMeant);
+  const RetentionReport on_an_old_disk{kMistyped, brief, true};
+  EXPECT_EQ(RetentionVote(kMistyped, longer, {on_an_old_disk, saying(kMistyped)}, 3).next(),
+            longer);
 }
 
 TEST(RetentionVote, AChainWithoutRowsHasNothingToConfirm) {
-  RetentionVote vote(kMistyped, kInForce);
-  vote.count({{kMistyped, kInForce}, {kMistyped, kInForce}, {kMistyped, kInForce}}, 3);
-  EXPECT_EQ(vote.followed(), kMistyped);
+  const std::vector<RetentionReport> empty(3, {kMistyped});
+  EXPECT_EQ(RetentionVote(kMistyped, kInForce, empty, 3).next().setting, kMistyped);
 }
 
 TEST(RetentionVote, TwoEmptyReplicasCannotShortenItForAThirdThatHasRows) {
   for (const std::optional<RetentionRecord>& record : {std::optional(kInForce), {}}) {
-    RetentionVote vote(kMistyped, record);
-    const RetentionReport empty{kMistyped, record};
-    vote.count({empty, empty}, 3);
-    EXPECT_NE(vote.followed(), kMistyped);
-    vote.count({empty, empty, saying(kMistyped)}, 3);
-    EXPECT_EQ(vote.followed(), kMeant);
+    const RetentionReport empty{kMistyped};
+    EXPECT_NE(RetentionVote(kMistyped, record, {empty, empty}, 3).next().setting, kMistyped);
+    const RetentionVote vote(kMistyped, record, {empty, empty, {kMistyped, kInForce, true}}, 3);
+    EXPECT_EQ(vote.next().setting, kMeant);
     EXPECT_EQ(vote.pending(), kMistyped);
   }
 }
 
 TEST(RetentionVote, WhileAMixedChangeWaitsNothingExpires) {
   const RetentionSetting mixed{.keep = kMistyped.keep, .rules = {{"meter *", 0s}}};
-  RetentionVote vote(mixed, kInForce);
-  vote.count({saying(mixed)}, 1);
+  const RetentionVote vote(mixed, kInForce, {saying(mixed)}, 1);
   EXPECT_EQ(vote.pending(), mixed);
-  EXPECT_EQ(vote.followed(), std::nullopt);
+  EXPECT_EQ(vote.next(), kInForce);
 }
 
-TEST(RetentionVote, OfTwoRecordsWithOneVersionTheLongerCounts) {
-  const RetentionRecord brief{kInForce.version, kMistyped};
-  for (const RetentionRecord& own : {brief, kInForce}) {
-    RetentionVote vote(kMistyped, own);
-    vote.count({saying(kMistyped, brief), saying(kMistyped, kInForce)}, 3);
-    EXPECT_EQ(vote.followed(), kMeant);
-  }
+TEST(RetentionVote, OfTwoInheritedRecordsWithOneVersionTheLongerCounts) {
+  const RetentionReport brief{kMistyped, RetentionRecord{kInForce.version, kMistyped}, true};
+  const RetentionReport meant{kMistyped, kInForce, true};
+  EXPECT_EQ(RetentionVote(kMistyped, {}, {brief, meant}, 3).followed(), kMeant);
+  EXPECT_EQ(RetentionVote(kMistyped, {}, {meant, brief}, 3).followed(), kMeant);
+}
+
+TEST(RetentionVote, TheLeaderTakesAProposalOnlyAfterItsOwnRecordAndFloorsOnlyNowAndThen) {
+  RetentionReport report{
+      .proposal = RetentionRecord{.version = 2, .setting = kMeant, .hidden = through(9)}};
+  const auto is_taken = [&](Duration since_last) {
+    return choose_proposal(kInForce, std::array{&std::as_const(report)}, since_last) != nullptr;
+  };
+  EXPECT_FALSE(is_taken(59min));
+  EXPECT_TRUE(is_taken(1h));
+  report.is_full = true;
+  EXPECT_TRUE(is_taken(1s));
+  report.proposal->setting = {};
+  EXPECT_TRUE(is_taken(0s));
+  report.proposal->version = 1;
+  EXPECT_FALSE(is_taken(1h));
 }
 
 }  // namespace

@@ -1,7 +1,5 @@
 #include "store/disk/spare_files.h"
 
-#include <bit>
-
 #include "base/damage.h"
 #include "base/framing.h"
 #include "base/wire.h"
@@ -10,10 +8,6 @@ namespace weir::storage {
 namespace {
 
 constexpr Framing<uint16_t> kFraming{"WEIRSPAR", 1};
-// The frame's 18 bytes, and four varints.
-constexpr uint64_t kOverheadBytes = 18 + 4 * 10;
-// A smaller file would take as much.
-constexpr uint64_t kBlockBytes = 4096;
 
 struct Spare {
   uint64_t stands_in_for = 0;  // the checksum of the file's bytes
@@ -51,29 +45,24 @@ Status hold_room(FileSystem& fs, const std::string& path, uint64_t bytes) {
   return size >= bytes ? ok() : file->write(size, std::string(bytes - size, '\0'));
 }
 
-Status make_spares(FileSystem& fs, const std::string& path, uint64_t bytes) {
-  const uint64_t size = std::max(kBlockBytes, std::bit_ceil(bytes + kOverheadBytes));
-  for (const uint64_t serial : {0, 1}) WEIR_TRY(hold_room(fs, path_of_spare(path, serial), size));
-  return ok();
-}
-
-Status write_to_spare(FileSystem& fs, const std::string& path, std::string_view contents) {
-  const Result<std::string> present = read_file(fs, path);
-  if (absl::IsNotFound(present.status())) return no_space("the disk has no room for {}", path);
-  WEIR_TRY(present.status());
-  WEIR_ASSIGN(Spare spare, newest_of(fs, path, *present));
-  ++spare.serial;
-  spare.contents = contents;
-  std::string bytes;
-  ByteWriter(bytes).sized(kFraming.wrap(wire::encode(spare)));
-
-  WEIR_ASSIGN(const auto file, fs.open(path_of_spare(path, spare.serial), OpenMode::update));
-  WEIR_TRY(fs.sync_folder(folder_of(path)));
-  Status written = file->write(0, bytes);
-  if (written.ok()) written = file->sync();
-  // It may still read as sound, and the next try would then write over the one that is.
-  if (!written.ok()) file->write(0, std::string(1, '\0')).IgnoreError();
-  return written;
+Status replace_in_held_room(FileSystem& fs, const std::string& path,
+                            absl::FunctionRef<Status()> replace) {
+  const auto size_of = [&](const std::string& of) -> uint64_t {
+    const Result<std::shared_ptr<File>> file = fs.open(of, OpenMode::read);
+    return file.ok() ? (*file)->size().value_or(0) : 0;
+  };
+  const std::string room = path + ".room";
+  Status status = replace();
+  if (absl::IsResourceExhausted(status)) {
+    const uint64_t both_bytes = size_of(path) + size_of(room);
+    WEIR_TRY(fs.remove(room));
+    status = replace();
+    // At once, or other writers would have it.
+    hold_room(fs, room, both_bytes - std::min(both_bytes, size_of(path))).IgnoreError();
+  } else {
+    hold_room(fs, room, 2 * size_of(path) + (8 << 10)).IgnoreError();
+  }
+  return status;
 }
 
 Result<std::string> read_with_spares(FileSystem& fs, const std::string& path) {

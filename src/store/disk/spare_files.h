@@ -1,11 +1,10 @@
-// Lets a small file get new contents on a full disk (docs/internals/formats/store.md).
-//
-// The file has two spares beside it, whose room is taken beforehand. They are written over in turn,
-// so a power cut spoils only the one that was being written. Each names the bytes of the file that
-// it stands in for, and so stops counting once that file is replaced.
+// Room that is held on a disk, and the spares in which release 0.3.0 wrote a small file while its
+// disk was full (docs/internals/formats/store.md).
 //
 // Every function blocks on the disk.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include "base/file_system.h"
 
@@ -13,11 +12,11 @@ namespace weir::storage {
 
 // Lengthens the file with zeros, if it is shorter. Not durably.
 Status hold_room(FileSystem& fs, const std::string& path, uint64_t bytes);
+// Runs `replace`, which publishes the file at `path`. Holds room beside it for the next time, so
+// that the file can also be replaced on a full disk.
+Status replace_in_held_room(FileSystem& fs, const std::string& path,
+                            absl::FunctionRef<Status()> replace);
 
-// Each then has room for contents of this size.
-Status make_spares(FileSystem& fs, const std::string& path, uint64_t bytes);
-// Durably and atomically. `no_space` if there is no spare, or no file to stand in for.
-Status write_to_spare(FileSystem& fs, const std::string& path, std::string_view contents);
 // As read_replicated_file, but gives the contents that were written last.
 Result<std::string> read_with_spares(FileSystem& fs, const std::string& path);
 

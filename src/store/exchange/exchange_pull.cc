@@ -238,7 +238,6 @@ void Pull::install(const Item& item, Fetched fetched, Callback<Status> done) {
   passed_ = item.range.last;
   history_.context().copied_at = environment_.runtime.now();
   history_.context().copied.note(environment_.runtime.now(), item.size_bytes);
-  history_.context().has_copied_thinned |= item.thinned != 0 && !goal_.compacted;
   SpanIngester::Done judged = lifetime_.guard(
       [this, range = item.range, done = std::move(done)](const Result<Verdict>& verdict) mutable {
         if (absl::IsDataLoss(verdict.status())) {

@@ -53,8 +53,6 @@ void ExpiredRows::add_to(SnapshotParts& parts) {
   parts.stamp.hash = checksum(wire::encode(own_setting().rules), parts.erasure);
 }
 
-bool ExpiredRows::hides() const { return !history_.context().options.retention_awaited; }
-
 RetentionSetting ExpiredRows::own_setting() const {
   const StoreOptions& options = history_.context().options;
   return {options.retention, options.retention_rules};
@@ -71,20 +69,18 @@ const Stored& ExpiredRows::whole_of(const Piece& piece) const {
   return whole != entries.end() ? whole->second.stored : piece.stored;
 }
 
-Duration ExpiredRows::age_of(const Piece& piece, std::optional<EraTime> as_of) const {
-  return history_.age_of(piece.era, whole_of(piece).header(), as_of);
+Duration ExpiredRows::age_of(const Piece& piece) const {
+  return history_.age_of(piece.era, whole_of(piece).header());
 }
 
-size_t ExpiredRows::count_as_old_as(const PieceList& pieces, Duration age,
-                                    std::optional<EraTime> as_of) const {
-  const auto is_as_old = [&](const Piece& piece) { return age_of(piece, as_of) >= age; };
+size_t ExpiredRows::count_as_old_as(const PieceList& pieces, Duration age) const {
+  const auto is_as_old = [&](const Piece& piece) { return age_of(piece) >= age; };
   return std::ranges::partition_point(pieces, is_as_old) - pieces.begin();
 }
 
 // Whole seals only, or rows would come back when their live spans became one younger file.
-size_t ExpiredRows::count_expired(const PieceList& pieces, Duration age,
-                                  std::optional<EraTime> as_of) const {
-  size_t count = count_as_old_as(pieces, age, as_of);
+size_t ExpiredRows::count_expired(const PieceList& pieces, Duration age) const {
+  size_t count = count_as_old_as(pieces, age);
   while (count > 0 && !pieces[count - 1].stored.file &&
          !pieces[count - 1].stored.header().closes_seal() &&
          (count == pieces.size() || pieces[count].era == pieces[count - 1].era)) {
@@ -93,11 +89,28 @@ size_t ExpiredRows::count_expired(const PieceList& pieces, Duration age,
   return count;
 }
 
+// The pieces that lie wholly under a floor of the setting in force, for all series that it keeps no
+// longer than `age`.
+size_t ExpiredRows::count_hidden(const PieceList& pieces, Duration age) const {
+  const RetentionSetting own = own_setting();
+  const auto lengths = Retention(own).lengths();
+  const auto length = lengths.lower_bound(age);
+  if (length == lengths.end()) return 0;
+  Position through;
+  for (const HiddenRows& rows : facts_.hidden) {
+    if (rows.age >= *length && rows.setting == own) raise(through, hidden_end(history_, rows));
+  }
+  const auto is_under = [&](const Piece& piece) {
+    return history_.shown_end(piece.era, piece.stored.range().last) <= through;
+  };
+  return std::ranges::partition_point(pieces, is_under) - pieces.begin();
+}
+
 void ExpiredRows::add_lapses(SnapshotParts& parts) {
   const Retention retention(own_setting());
   std::vector<std::pair<size_t, uint64_t>> ends;
   for (const Duration age : retention.lengths()) {
-    const size_t count = count_expired(parts.pieces, age);
+    const size_t count = count_hidden(parts.pieces, age);
     if (count == (ends.empty() ? 0 : ends.back().first)) continue;
     ends.emplace_back(count, retention.stage(age));
     parts.lapses.push_back({shown_end(parts.pieces[count - 1]), expired_at(retention, age)});
@@ -121,8 +134,8 @@ void ExpiredRows::add_lapses(SnapshotParts& parts) {
 }
 
 std::vector<HiddenRows> ExpiredRows::expired_by(const PieceList& pieces,
-                                                const RetentionSetting& setting, Reach reach,
-                                                std::optional<EraTime> as_of) const {
+                                                const RetentionSetting& setting,
+                                                Reach reach) const {
   std::vector<HiddenRows> hidden;
   const size_t era = history_.first_kept_era();
   const Era& oldest = history_.ingesters()[era]->era();
@@ -131,16 +144,15 @@ std::vector<HiddenRows> ExpiredRows::expired_by(const PieceList& pieces,
   std::set<uint64_t> stages;  // at this length and the longer ones
   for (const Duration age : retention.lengths()) {
     stages.insert(retention.stage(age));
-    size_t count = reach == Reach::open_seal_too ? count_as_old_as(pieces, age, as_of)
-                                                 : count_expired(pieces, age, as_of);
+    size_t count =
+        reach == Reach::open_seal_too ? count_as_old_as(pieces, age) : count_expired(pieces, age);
     while (reach == Reach::erased && count > 0 && !is_thinned(pieces[count - 1].stored, stages)) {
       --count;
     }
     if (count > 0) {
       const Piece& last = pieces[count - 1];
       hidden.push_back(hidden_rows(history_, setting, age, last.era, last.stored.header().last));
-    } else if (erased.last.position > oldest.origin() &&
-               history_.age_of(era, erased, as_of) >= age) {
+    } else if (erased.last.position > oldest.origin() && history_.age_of(era, erased) >= age) {
       // A plant's node may also have dropped younger files, for lack of room.
       hidden.push_back(hidden_rows(history_, setting, age, era, erased.last));
     }
@@ -148,22 +160,35 @@ std::vector<HiddenRows> ExpiredRows::expired_by(const PieceList& pieces,
   return hidden;
 }
 
-Position ExpiredRows::all_expired_through() const {
+Position ExpiredRows::all_expired_through() const { return all_through(facts_.hidden); }
+Position ExpiredRows::all_erasable_through() const { return all_through(facts_.erasable); }
+
+std::vector<std::pair<Duration, Position>> ExpiredRows::erasable_by_rules() const {
+  std::vector<std::pair<Duration, Position>> ends;
+  for (const HiddenRows& rows : facts_.erasable) {
+    if (hides() && rows.setting == own_setting())
+      ends.emplace_back(rows.age, proved_end(history_, rows));
+  }
+  std::ranges::sort(ends, std::greater());
+  return ends;
+}
+
+Position ExpiredRows::all_through(const std::vector<HiddenRows>& floors) const {
   Position through;
   if (facts_.unconfirmed) return through;
-  for (const HiddenRows& rows : facts_.hidden) {
+  for (const HiddenRows& rows : floors) {
     if (rows.age == Retention(rows.setting).longest()) raise(through, proved_end(history_, rows));
   }
   return through;
 }
 
-std::vector<std::pair<Retention, Duration>> ExpiredRows::former_rules_that_reached(
-    const Piece& piece) const {
+std::vector<std::pair<Retention, Duration>> ExpiredRows::floors_that_reach(
+    const Piece& piece, bool without_rules_too) const {
   std::vector<std::pair<Retention, Duration>> rules;
   if (facts_.unconfirmed) return rules;
   const Position start = history_.shown(piece.era, piece.stored.range().after);
   for (const HiddenRows& rows : facts_.hidden) {
-    if (!rows.setting.rules.empty() && hidden_end(history_, rows) > start) {
+    if ((without_rules_too || !rows.setting.rules.empty()) && hidden_end(history_, rows) > start) {
       rules.emplace_back(Retention(rows.setting), rows.age);
     }
   }
@@ -179,15 +204,15 @@ void ExpiredRows::add_formerly_hidden(SnapshotParts& parts) const {
         history_.shown(last->era, last->stored.range().after) >= through) {
       continue;
     }
-    // The setting that is followed may hide them anyway.
+    // The setting in force may hide them anyway.
     if (hides() && !shortens(own_setting(), rows.setting) &&
-        std::cmp_less(last - parts.pieces.begin(), count_expired(parts.pieces, rows.age))) {
+        std::cmp_less(last - parts.pieces.begin(), count_hidden(parts.pieces, rows.age))) {
       continue;
     }
     const Retention retention(rows.setting);
     const auto expired = expired_at(retention, rows.age);
     add_erased(parts, last->era, end_of(last->stored.header()), expired);
-    // A peer with smaller files moves the note on inside this one.
+    // A peer with smaller files moves the floor on inside this one.
     if (through < shown_end(*last)) parts.erasure = hash_erased_end(0, through, parts.erasure);
     raise(rows.age == retention.longest() ? parts.stamp.of_all : parts.stamp.by_rules, through);
     parts.lapses.push_back({through, expired});
@@ -200,7 +225,7 @@ void ExpiredRows::add_formerly_hidden(SnapshotParts& parts) const {
 void ExpiredRows::add_unconfirmed(SnapshotParts& parts) const {
   const RetentionSetting& setting = *facts_.unconfirmed;
   const std::vector<HiddenRows> hidden =
-      facts_.restored ? expired_by(parts.pieces, setting, Reach::whole_seals, {}) : facts_.hidden;
+      facts_.restored ? expired_by(parts.pieces, setting, Reach::whole_seals) : facts_.hidden;
   const Retention retention(setting);
   for (const Duration age : retention.lengths()) {
     for (const HiddenRows& rows : hidden) {
@@ -246,7 +271,7 @@ void ExpiredRows::add_erasures(SnapshotParts& parts) const {
   if (hides()) {
     const Retention retention(own);
     for (const Duration age : retention.lengths()) {
-      const size_t count = count_expired(parts.pieces, age);
+      const size_t count = count_hidden(parts.pieces, age);
       if (count == 0) continue;
       const Piece& last = parts.pieces[count - 1];
       add_erased(parts, last.era, end_of(last.stored.header()), expired_at(retention, age));
@@ -269,7 +294,7 @@ void ExpiredRows::add_lifted(const RetentionSetting& setting, SnapshotParts& par
   const Retention retention(setting);
   for (const Duration age : retention.lengths()) {
     // A mark may also be from an earlier release, which hid the spans of an open seal.
-    const size_t count = count_as_old_as(parts.pieces, age, EraTime::max());
+    const size_t count = count_as_old_as(parts.pieces, age);
     if (count == 0) continue;
     parts.lifted.push_back({shown_end(parts.pieces[count - 1]), expired_at(retention, age)});
     if (files_.thinned_count == 0) continue;

@@ -1,7 +1,7 @@
 // Tells each snapshot of a history what retention has taken out of it. On the loop.
 //
 // Each replica erases in its own time, and a peer may supply a file that is thinned already. So
-// readers hide whatever has expired, here or on a peer, and all replicas answer alike.
+// readers hide whatever lies under the floors, and all replicas answer alike.
 #pragma once
 
 #include "store/common/options.h"
@@ -21,6 +21,7 @@ class ExpiredRows {
     std::optional<RetentionSetting> unconfirmed;
     bool restored = false;
     std::vector<HiddenRows> hidden;
+    std::vector<HiddenRows> erasable;  // the part of that which may go from the files
     Position revived_through;
   };
 
@@ -40,14 +41,18 @@ class ExpiredRows {
   // `parts` has its eras and pieces.
   void add_to(SnapshotParts& parts);
 
-  // How far each length of `setting` reaches into `pieces`. `as_of` is as in History::age_of.
+  // How far each length of `setting` reaches into `pieces`.
   std::vector<HiddenRows> expired_by(const PieceList& pieces, const RetentionSetting& setting,
-                                     Reach reach, std::optional<EraTime> as_of) const;
+                                     Reach reach) const;
   // The shown position up to which every series is on record as expired.
   Position all_expired_through() const;
+  Position all_erasable_through() const;
+  // Each length of the setting in force, longest first, with the shown position to thin through.
+  std::vector<std::pair<Duration, Position>> erasable_by_rules() const;
   // Each with the age that it had found the piece to have.
-  std::vector<std::pair<Retention, Duration>> former_rules_that_reached(const Piece& piece) const;
-  Duration age_of(const Piece& piece, std::optional<EraTime> as_of = {}) const;
+  std::vector<std::pair<Retention, Duration>> floors_that_reach(const Piece& piece,
+                                                                bool without_rules_too) const;
+  Duration age_of(const Piece& piece) const;
 
  private:
   struct Files {
@@ -58,14 +63,14 @@ class ExpiredRows {
     std::vector<HiddenAhead> hidden_ahead;  // of those
   };
 
-  bool hides() const;
+  bool hides() const { return !facts_.unconfirmed; }
+  Position all_through(const std::vector<HiddenRows>& floors) const;
+  size_t count_hidden(const PieceList& pieces, Duration age) const;
   RetentionSetting own_setting() const;
   Position shown_end(const Piece& piece) const;
   const Stored& whole_of(const Piece& piece) const;
-  size_t count_as_old_as(const PieceList& pieces, Duration age,
-                         std::optional<EraTime> as_of = {}) const;
-  size_t count_expired(const PieceList& pieces, Duration age,
-                       std::optional<EraTime> as_of = {}) const;
+  size_t count_as_old_as(const PieceList& pieces, Duration age) const;
+  size_t count_expired(const PieceList& pieces, Duration age) const;
   void add_lapses(SnapshotParts& parts);
   void add_formerly_hidden(SnapshotParts& parts) const;
   void add_unconfirmed(SnapshotParts& parts) const;

@@ -372,18 +372,15 @@ Duration History::ruled_at(size_t era) const {
 
 // Each lineage has a log time of its own, so an age adds up the eras since. After a fork, an era
 // may begin with times that an earlier one has counted already, or that passed before the ruling.
-Duration History::age_of(size_t era, const SpanHeader& header, std::optional<EraTime> as_of) const {
-  const EraTime limit = as_of.value_or(context_.aged_through);
+Duration History::age_of(size_t era, const SpanHeader& header) const {
   const auto passed_since = [&](size_t index, Duration since) {
-    if (index > limit.era) return Duration{};
     const Era& spans = ingesters_[index]->era();
     if (index > 0) since = std::max(since, ruled_at(index));
     for (const auto& earlier : std::span(ingesters_).first(index)) {
       if (earlier->era().lineage() != spans.lineage()) continue;
       since = std::max(since, earlier->era().applied().boundary.log_time);
     }
-    const EraTime now = std::min(limit, {index, spans.applied().boundary.log_time});
-    return std::max(now.log_time - since, Duration{});
+    return std::max(spans.applied().boundary.log_time - since, Duration{});
   };
   const std::optional<size_t> held_by = last_doubting(era, header.last.position);
   Duration age = passed_since(era, header.last.log_time);

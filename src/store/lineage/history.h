@@ -40,10 +40,13 @@ class History {
   // their files are still here: reading them would bring back values that were since replaced.
   size_t first_kept_era() const;
   // How long ago, in log time, the span's last write was, or the break that it counts from.
-  // Only the time up to `as_of` counts, by default StoreContext::aged_through.
-  Duration age_of(size_t era, const SpanHeader& header, std::optional<EraTime> as_of = {}) const;
+  Duration age_of(size_t era, const SpanHeader& header) const;
 
   Position shown(size_t era, Position plant_position) const;
+  // The same for the end of a span, which may go on past what is read of its era.
+  Position shown_end(size_t era, Position last) const {
+    return shown(era, std::min(last, ingesters_[era]->era().end().value_or(last)));
+  }
   Position position() const;
   SnapshotPtr snapshot() const { return snapshots_.snapshot(); }
   SnapshotMaker& snapshots() const { return snapshots_; }

@@ -22,9 +22,9 @@ class LateFile : public testing::Test {
   void follow(const std::vector<RetentionRule>& rules) {
     node.options.retention_rules = rules;
     node.start();
-    RetentionControl& control = node.store->retention_control();
-    control.heed({control.report()}, 1);
-    ASSERT_EQ(control.confirm({.rules = rules}), ok());
+    node.decide_alone();
+    ASSERT_EQ(node.control().confirm({.rules = rules}), ok());
+    node.decide_alone();
     world.scheduler.run_for(1s);
   }
 

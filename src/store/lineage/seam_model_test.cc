@@ -242,7 +242,7 @@ class Forks {
       for (int tick = 0; tick < 6; ++tick) chain_.add({.closes_seal = tick == 5});
       node_.offer(chain_.sealed.back());
       world_.scheduler.run_for(chance(2) ? 3s : 0s);
-      const Values before = std::exchange(values, values_of(node_.answer()));
+      const Values before = std::exchange(values, values_of(node_.table()));
       ASSERT_TRUE(std::ranges::includes(before, values)) << to_seconds(passed);
       ASSERT_TRUE(passed > 60s || values.size() == count);
       const Conflicts listed = std::exchange(conflicts, conflicts_of(node_.store->snapshot()));

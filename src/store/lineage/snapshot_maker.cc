@@ -50,10 +50,9 @@ SnapshotPtr SnapshotMaker::snapshot() {
 }
 
 std::vector<HiddenRows> SnapshotMaker::expired_by(const RetentionSetting& setting,
-                                                  ExpiredRows::Reach reach,
-                                                  std::optional<EraTime> as_of) {
+                                                  ExpiredRows::Reach reach) {
   if (setting == RetentionSetting{}) return {};
-  return expired_.expired_by(snapshot()->parts().pieces, setting, reach, as_of);
+  return expired_.expired_by(snapshot()->parts().pieces, setting, reach);
 }
 
 void SnapshotMaker::forget() {
@@ -153,12 +152,11 @@ std::function<bool(SeriesId)> SnapshotMaker::rules_that_expired(const Piece* pie
                                                                 uint64_t& stages) {
   if (piece == nullptr) return nullptr;
   const StoreOptions& options = history_.context().options;
-  std::vector<std::pair<Retention, Duration>> rules = expired_.former_rules_that_reached(*piece);
-  // Rules that await their peers' may be wrong, unless they have been in force before.
-  const bool thinned = piece->stored.file && piece->stored.file->name().thinned != 0;
   // Without a seam, the retention of all series counts only once it has erased the parting.
-  const bool counts = !options.retention_rules.empty() || parts.breaks.back().facts.seam;
-  if (counts && (!options.retention_awaited || thinned)) {
+  std::vector<std::pair<Retention, Duration>> rules =
+      expired_.floors_that_reach(*piece, parts.breaks.back().facts.seam.has_value());
+  // Rules that wait to be confirmed may be wrong, unless they have been in force before.
+  if (options.retention_awaited && piece->stored.file && piece->stored.file->name().thinned != 0) {
     rules.emplace_back(Retention(options), expired_.age_of(*piece));
   }
   for (const auto& [retention, age] : rules) stages += retention.stage(age);

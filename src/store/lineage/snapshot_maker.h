@@ -23,9 +23,8 @@ class SnapshotMaker {
   void set_retention(ExpiredRows::Facts facts) { expired_.set_facts(std::move(facts)); }
   // As ExpiredRows says it of the present snapshot.
   std::vector<HiddenRows> expired_by(const RetentionSetting& setting,
-                                     ExpiredRows::Reach reach = ExpiredRows::Reach::whole_seals,
-                                     std::optional<EraTime> as_of = {});
-  Position all_expired_through() const { return expired_.all_expired_through(); }
+                                     ExpiredRows::Reach reach = ExpiredRows::Reach::whole_seals);
+  const ExpiredRows& expired() const { return expired_; }
 
   // For a lane: resolves the files of doubted stretches before a reader has to, and removes the
   // copies that are no longer needed. Null in a store without a doubted stretch.

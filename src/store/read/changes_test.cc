@@ -128,7 +128,6 @@ TEST_P(ExpiringChanges, AreWholeOrRefused) {
     chain.add_seals(1);
     node.offer(chain.sealed.back());
     world.scheduler.run_for(seal % 7 == 0 ? 5s : 0s);
-    node.answer();
     const SnapshotPtr snapshot = node.store->snapshot();
     const Selection only_b{{*snapshot->catalog().find({"", "b", "v"})}};
     for (Position since; since <= snapshot->position(); since = since + 3) {

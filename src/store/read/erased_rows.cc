@@ -95,6 +95,13 @@ Result<ErasedRows::Ptr> ErasedRows::for_query(const SnapshotParts& parts,
   return rows;
 }
 
+ErasedRows::Ptr ErasedRows::of_whole_series(const SnapshotParts& parts,
+                                            std::span<const SeriesId> series) {
+  auto rows = std::make_shared<ErasedRows>(parts, ok(), "");
+  rows->unsure_.insert(series.begin(), series.end());
+  return rows;
+}
+
 void ErasedRows::add_unconfirmed(const SnapshotParts& parts) {
   auto piece = parts.pieces.begin();
   for (const auto& [lapse, stage] : parts.unconfirmed) {
@@ -219,6 +226,12 @@ Status ErasedRows::check(SeriesId series, int64_t from_ns, int64_t to_ns) const 
   if (from_ns > to_ns) return ok();
   if (earlier_) WEIR_TRY(earlier_->check(series, from_ns, to_ns));
   const SeriesView name = catalog_->name(series);
+  if (unsure_.contains(series)) {
+    return refused(
+        "retention has erased the first row of '{} {}', so it is not known whether that series had "
+        "begun at the mark. Leave it out",
+        name.key, name.field);
+  }
   for (const Unconfirmed& rows : unconfirmed_) {
     if (from_ns > rows.to_ns || to_ns < rows.from_ns || !rows.expired(name)) continue;
     return refused(

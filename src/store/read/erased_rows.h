@@ -9,6 +9,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <set>
+
 #include "store/read/snapshot_parts.h"
 
 namespace weir::storage {
@@ -24,6 +26,8 @@ class ErasedRows {
   // As Snapshot::for_query. Null if nothing more is to be refused.
   static Result<Ptr> for_query(const SnapshotParts& parts,
                                const std::optional<MarkedErasure>& marked);
+  // For series of which it is not known any more whether they had begun.
+  static Ptr of_whole_series(const SnapshotParts& parts, std::span<const SeriesId> series);
 
   ErasedRows(const SnapshotParts& parts, Status lack, std::string remedy);
 
@@ -57,6 +61,7 @@ class ErasedRows {
   std::string source_;
   std::shared_ptr<const Catalog> catalog_;
   std::vector<Unconfirmed> unconfirmed_;
+  std::set<SeriesId> unsure_;
   std::vector<Erased> erased_;
   absl::flat_hash_map<SeriesId, std::vector<StampedAhead>> ahead_;
 };

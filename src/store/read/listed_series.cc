@@ -4,6 +4,7 @@
 #include <set>
 
 #include "span/reader.h"
+#include "store/read/erased_rows.h"
 
 namespace weir::storage {
 namespace {
@@ -28,22 +29,28 @@ void list_without(SnapshotParts& parts, const std::set<SeriesId>& unused) {
   parts.absent = std::make_shared<const std::vector<SeriesId>>(std::move(absent));
 }
 
-Status erase_written(const Stored& stored, Position limit, const std::vector<SeriesId>& ids,
-                     std::set<SeriesId>& unused) {
+// Takes out of `unused` those of `ids` that the span has written by `limit`. Gives those of which
+// it has no row at all.
+Result<std::set<SeriesId>> erase_written(const Stored& stored, Position limit,
+                                         const std::vector<SeriesId>& ids,
+                                         std::set<SeriesId>& unused) {
+  std::set<SeriesId> without_rows(ids.begin(), ids.end());
   SpanReader reader(stored.span);
   reader.seek({.series = ids});
   for (Rows rows;;) {
     WEIR_ASSIGN(const BlockInfo* block, reader.next_block());
-    if (block == nullptr) return ok();
+    if (block == nullptr) return without_rows;
     WEIR_TRY(reader.decode(*block, {.values = false, .series = ids}, rows));
     for (size_t row = 0; row < rows.size(); ++row) {
+      without_rows.erase(rows.series[row]);
       if (rows.position[row] <= limit) unused.erase(rows.series[row]);
     }
   }
 }
 
 // Of the series that the last era uses at some time, those that it had not used by its limit.
-Result<std::set<SeriesId>> find_unused(const SnapshotParts& parts) {
+// `unsure` gets those whose first row retention may have erased.
+Result<std::set<SeriesId>> find_unused(const SnapshotParts& parts, std::set<SeriesId>& unsure) {
   const EraView& era = parts.eras.back();
   std::set<SeriesId> unused;
   std::vector<SeriesId> doubtful;
@@ -65,9 +72,12 @@ Result<std::set<SeriesId>> find_unused(const SnapshotParts& parts) {
   }
   for (auto piece = piece_at(parts, parts.eras.size() - 1, since + 1); piece != parts.pieces.end();
        ++piece) {
-    const Status read = erase_written(piece->stored, era.limit, doubtful, unused);
-    if (!read.ok()) return piece->stored.blame(read);
+    Result<std::set<SeriesId>> without_rows =
+        erase_written(piece->stored, era.limit, doubtful, unused);
+    if (!without_rows.ok()) return piece->stored.blame(without_rows.status());
+    if (piece->stored.header().expired_checksum != 0) unsure.merge(*without_rows);
   }
+  if (since < era.floor.position) unsure.insert(doubtful.begin(), doubtful.end());
   return unused;
 }
 
@@ -76,8 +86,14 @@ Result<std::set<SeriesId>> find_unused(const SnapshotParts& parts) {
 void list_series(SnapshotParts& parts) { list_without(parts, {}); }
 
 Status list_earlier_series(SnapshotParts& parts) {
-  WEIR_ASSIGN(const std::set<SeriesId> unused, find_unused(parts));
+  std::set<SeriesId> unsure;
+  WEIR_ASSIGN(std::set<SeriesId> unused, find_unused(parts, unsure));
+  std::vector<SeriesId> refused;
+  for (const SeriesId id : unsure) {
+    if (unused.erase(id) > 0) refused.push_back(*parts.eras.back().used_ids->to_store(id));
+  }
   list_without(parts, unused);
+  if (!refused.empty()) parts.guard = ErasedRows::of_whole_series(parts, refused);
   return ok();
 }
 

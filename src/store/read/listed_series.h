@@ -12,7 +12,8 @@ namespace weir::storage {
 // Sets `series_count` and `absent`, by the eras and `registered`. Reads nothing, and so is right
 // only at the position that the last era has applied.
 void list_series(SnapshotParts& parts);
-// The same at an earlier position. It may read the span in which that lies.
+// The same at an earlier position. It may read the span in which that lies. If retention has erased
+// the row that would tell, the series is listed, and each read of it is refused.
 Status list_earlier_series(SnapshotParts& parts);
 
 }  // namespace weir::storage

@@ -33,7 +33,7 @@ ErasurePreview::ErasurePreview(const History& history, RetentionSetting before,
     const Era& era = history.ingesters()[index]->era();
     for (const auto& [last, entry] : era.entries()) {
       if (last > era.applied().position()) break;
-      Duration age = history.age_of(index, entry.stored.header(), EraTime::max());
+      Duration age = history.age_of(index, entry.stored.header());
       if (longest && age + extra_age >= *longest) age += extra_age;
       spans_.push_back({entry.stored, age, era.ids()});
     }

@@ -18,16 +18,8 @@ class ExpiredRows : public testing::TestWithParam<bool> {
     node.options.retention_awaited = true;
     node.options.compact = false;
     node.start();
-    RetentionControl& control = node.store->retention_control();
-    control.heed({control.report()}, 1);
+    node.decide_alone();
     world.scheduler.run_for(5s);
-  }
-
-  // Up to the moment at which it may answer.
-  void follow(Node& node) {
-    RetentionControl& control = node.store->retention_control();
-    control.heed({control.report()}, 1);
-    ASSERT_TRUE(world.scheduler.run_until([&] { return control.may_answer(); }, 1s));
   }
 
   World world;
@@ -43,12 +35,10 @@ TEST_P(ExpiredRows, AreGoneFromAReplicaThatHasYetToEraseThemAlsoJustAfterItsStar
   world.scheduler.run_for(10s);
   ASSERT_LT(prompt.table().size(), 200);
 
-  // Until it has heard its peers, it erases nothing and answers nothing.
+  // Until it has heard its peers, it erases nothing.
   slow.power_cycle();
   slow.offer(chain.sealed);
-  RetentionControl& control = slow.store->retention_control();
-  EXPECT_FALSE(control.may_answer());
-  follow(slow);
+  slow.control().hide(prompt.control().hidden());  // as at its gate
   ASSERT_EQ(slow.span_files().size(), 50);
   EXPECT_EQ(slow.table(), prompt.table());
   EXPECT_NE(slow.store->snapshot()->erasure(), 0);
@@ -81,7 +71,7 @@ TEST_P(ExpiredRows, AreInNoCorrectionOnAReplicaThatHasYetToEraseThem) {
   world.scheduler.run_for(10s);
   slow.power_cycle();
   slow.offer(chain.sealed);
-  follow(slow);
+  slow.decide_alone();
   ASSERT_EQ(slow.span_files().size(), chain.sealed.size());
   EXPECT_EQ(replaced_values(prompt), std::vector<uint64_t>{30});
   EXPECT_EQ(replaced_values(slow), std::vector<uint64_t>{30});
@@ -109,6 +99,7 @@ TEST_P(ExpiredRows, StayGoneFromAReplicaThatWasOffWhileTheRetentionWasLengthened
   slow.offer(chain.sealed);
   EXPECT_EQ(slow.table(), table);
   EXPECT_EQ(prompt.table(), table);
+  late.heed({late.report(), early.report()}, 3);
   world.scheduler.run_for(10s);
   EXPECT_EQ(slow.store->floor(), prompt.store->floor());
 
@@ -128,7 +119,7 @@ TEST_P(ExpiredRows, StayGoneWhileAChangeWaitsButNoMoreExpire) {
   for (size_t restart = 0; restart < 3; ++restart) {
     slow.start();
     RetentionControl& control = slow.store->retention_control();
-    control.heed({control.report()}, 1);
+    slow.decide_alone();
     ASSERT_TRUE(control.vote().pending());
     chain.add_seals(10);
     slow.offer(chain.sealed);
@@ -164,13 +155,14 @@ TEST_P(ExpiredRows, DoNotComeBackWhenACompactionIsLate) {
   slow.options.retention_awaited = true;
   slow.options.compact = false;
   slow.start();
-  slow.store->retention_control().heed({slow.store->retention_control().report()}, 1);
+  slow.decide_alone();
   world.scheduler.run_for(5s);
   prompt.options = slow.options;
   prompt.start();
-  follow(prompt);
+  prompt.decide_alone();
   prompt.offer(chain.sealed);
-  const Table table = prompt.answer();
+  prompt.decide_alone();
+  const Table table = prompt.table();
   // It hears no peer, and so erases nothing.
   slow.start();
   slow.offer(chain.sealed);
@@ -179,31 +171,25 @@ TEST_P(ExpiredRows, DoNotComeBackWhenACompactionIsLate) {
   slow.start();
   world.scheduler.run_for(60s);
   ASSERT_LT(slow.span_files().size(), 50);
-  follow(slow);
-  EXPECT_EQ(slow.answer(), table);
+  slow.decide_alone();
+  EXPECT_EQ(slow.table(), table);
 }
 
 TEST_P(ExpiredRows, AreTheSameOnAReplicaThatHasMissedACompaction) {
   prompt.options.retention_awaited = slow.options.retention_awaited = true;
-  const auto both_heed = [&] {
-    for (int round = 0; round < 3; ++round) {
-      for (Node* node : {&prompt, &slow}) {
-        node->store->retention_control().heed(
-            {prompt.store->retention_control().report(), slow.store->retention_control().report()},
-            3);
-        world.scheduler.run_for(10ms);
-      }
-    }
-  };
+  const auto both_heed = [&] { Node::decide({&slow, &prompt}, 3); };
   slow.options.compact = false;
   slow.start();
   for (Node* node : {&prompt, &slow}) {
-    follow(*node);
+    node->decide_alone();
     node->offer(chain.sealed);
   }
   world.scheduler.run_for(10s);
   ASSERT_LT(prompt.span_files().size(), slow.span_files().size());
-  for (Node* node : {&prompt, &slow}) start(*node);
+  for (Node* node : {&prompt, &slow}) {
+    start(*node);
+    node->start();
+  }
   both_heed();
   RetentionControl& control = slow.store->retention_control();
   ASSERT_EQ(control.confirm(control.vote().own()), ok());
@@ -214,15 +200,14 @@ TEST_P(ExpiredRows, AreTheSameOnAReplicaThatHasMissedACompaction) {
     EXPECT_EQ(slow.table(), prompt.table());
     chain.add_seals(1);
     for (Node* node : {&prompt, &slow}) node->offer(chain.sealed);
-    EXPECT_EQ(slow.answer(), prompt.answer());
+    EXPECT_EQ(slow.table(), prompt.table());
   }
 }
 
 INSTANTIATE_TEST_SUITE_P(ByARule, ExpiredRows, testing::Bool());
 
-// An answer before the peer's next report would lack rows that no note covers, and that the third
-// replica may still show. Partners report at least every fourth count.
-TEST(ThinnedFile, ThatOvertakesItsReportHoldsUpAnswersUntilThatIsDue) {
+// Otherwise a peer could copy the thinned file, and read it with a third that still shows the rows.
+TEST(ThinnedFile, IsMadeOnlyOnceAMajorityHidesItsRows) {
   World world;
   Chain chain(1);
   chain.add_seals(50);
@@ -231,26 +216,23 @@ TEST(ThinnedFile, ThatOvertakesItsReportHoldsUpAnswersUntilThatIsDue) {
   options.retention_awaited = true;
   Node ahead(world, "a", options);
   Node lagging(world, "b", options);
-  RetentionControl& theirs = ahead.store->retention_control();
-  RetentionControl& control = lagging.store->retention_control();
-  for (RetentionControl* one : {&theirs, &control}) one->heed({one->report()}, 1);
-  world.scheduler.run_for(5s);
-  const RetentionReport old_report = theirs.report();
-  control.heed({control.report(), old_report}, 3);
-  ahead.offer(chain.sealed);
+  Node::decide({&ahead, &lagging}, 2);
+  for (Node* node : {&ahead, &lagging}) node->offer(chain.sealed);
+  const auto hear = [&] {
+    ahead.control().heed({ahead.control().report(), lagging.control().report()}, 3);
+  };
+  hear();
+  ahead.control().apply(ahead.control().report().proposal.value());
+  hear();
   world.scheduler.run_for(10s);
-  ASSERT_TRUE(control.may_answer());
+  EXPECT_LT(ahead.table().size(), 200);
+  EXPECT_EQ(ahead.store->stats().row_count, 200);
 
-  ASSERT_EQ(lagging.pull("a"), ok());
-  ASSERT_LT(lagging.table().size(), 200);
-  for (int count = 0; count <= 4; ++count) {
-    EXPECT_FALSE(control.may_answer()) << count;
-    control.heed({control.report(), old_report}, 3);
-  }
-  ASSERT_TRUE(control.noted().empty());
-  control.heed({control.report(), theirs.report()}, 3);
-  EXPECT_TRUE(control.may_answer());
-  EXPECT_EQ(lagging.answer(), ahead.answer());
+  lagging.control().hide(ahead.control().hidden());
+  hear();
+  world.scheduler.run_for(10s);
+  EXPECT_EQ(ahead.store->stats().row_count, lagging.table().size());
+  EXPECT_EQ(lagging.table(), ahead.table());
 }
 
 }  // namespace

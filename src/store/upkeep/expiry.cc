@@ -2,38 +2,18 @@
 
 #include <ranges>
 
-#include "store/lineage/hidden_rows.h"
 #include "store/write/merge_plan.h"
 
 namespace weir::storage {
 
-// How far all rows have expired by a former retention or on a peer, if `keep` does not reach so
-// far.
-Position Expiry::noted_beyond(std::optional<Duration> keep) const {
-  const Position noted = history_.snapshots().all_expired_through();
-  if (!keep || noted == Position{}) return noted;
-  const std::vector<HiddenRows> own = history_.snapshots().expired_by({*keep});
-  return !own.empty() && proved_end(history_, own.front()) >= noted ? Position{} : noted;
-}
-
 void Expiry::expire() {
-  const std::optional<Duration> keep = Retention(context_.options).longest();
-  if (context_.options.retention_awaited) return;
-  const Position expired = noted_beyond(keep);
-  if ((!keep && expired == Position{}) || busy_ || (!context_.options.journal && !pinned_after_))
-    return;
+  const Position expired = history_.snapshots().expired().all_erasable_through();
+  if (expired == Position{} || busy_ || (!context_.options.journal && !pinned_after_)) return;
   for (size_t era = 0; era <= history_.working_era(); ++era) {
     SpanIngester& ingester = *history_.ingesters()[era];
-    const bool damaged = !ingester.era().damage().empty();
     std::optional<Mark> floor;
     for (const auto& [last, entry] : ingester.era().entries()) {
-      // Each expiry rewrites the ledger with all names, so the first file waits for company,
-      // unless there is damage: peers that have expired a file can no longer repair it.
-      const Duration age = history_.age_of(era, entry.stored.header());
-      const bool is_due = history_.shown(era, last) <= expired ||
-                          (keep && (era < history_.first_kept_era() ||
-                                    age >= (floor || damaged ? *keep : *keep + *keep / 64)));
-      if (!is_due || last > ingester.era().sealed().position() ||
+      if (history_.shown_end(era, last) > expired || last > ingester.era().sealed().position() ||
           last > pinned_after_.value_or(last)) {
         break;
       }

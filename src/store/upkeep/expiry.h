@@ -21,7 +21,6 @@ class Expiry {
   bool is_busy() const { return busy_; }
 
  private:
-  Position noted_beyond(std::optional<Duration> keep) const;
   void raise_floor(SpanIngester& ingester, const Mark& floor, bool early);
 
   History& history_;

@@ -172,19 +172,22 @@ void Merger::copy_compacted(size_t era, Range range) {
 
 // Oldest first, or removing a correction would bring back the value that it replaced.
 void Merger::thin() {
-  if (context_.options.retention_rules.empty() || context_.options.retention_awaited ||
-      !is_free(tidying_))
-    return;
+  if (context_.options.retention_rules.empty() || !is_free(tidying_)) return;
   const Retention rules(context_.options);
   const std::optional<Duration> longest = rules.longest();
   const auto lengths = rules.lengths();
+  const auto floors = history_.snapshots().expired().erasable_by_rules();
   for (size_t era = 0; era <= history_.working_era(); ++era) {
     SpanIngester& ingester = *history_.ingesters()[era];
     for (const auto& [last, entry] : ingester.era().entries()) {
       if (last > ingester.era().sealed().position() || entry.damaged) return;
-      const Duration age = history_.age_of(era, entry.stored.header());
+      const auto floor = std::ranges::find_if(
+          floors,
+          [end = history_.shown_end(era, last)](const auto& one) { return end <= one.second; });
+      if (floor == floors.end()) return;
+      const Duration age = floor->first;
       const uint64_t stage = rules.stage(age);
-      if (stage == 0 || (longest && age >= *longest && expiry_.is_busy())) return;
+      if (longest && age >= *longest && expiry_.is_busy()) return;
       // A peer that is ahead, or this store before a restart, may have thinned it further.
       const auto has_it = [&](Duration length) {
         return rules.stage(std::max(age, length)) == entry.stored.file->name().thinned;

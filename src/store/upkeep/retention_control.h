@@ -1,14 +1,12 @@
-// Makes a store follow the retention that its replicas' vote gives (retention_vote.h), and keeps
-// the one in force in the store's folder, so that no restart can shorten it. On the loop.
+// Makes a store hide and erase by the floors that its site's log has decided, and proposes the
+// log's next record (retention_vote.h). On the loop.
 //
-// A row expires in three steps. A majority reports that it still has the setting at a log time by
-// which the row is that old. A majority writes down that the setting has come so far, which makes
-// that a note. A replica that has the note on disk hides the row, and may erase it. Notes pass from
-// replica to replica and only grow, so neither a restart nor a longer setting brings a row back,
-// and no clock plays a part.
+// A floor that is in the log holds for good. So a replica takes one from whoever knows it: from the
+// log, a peer's report, a read or its gate. It hides the rows at once, and needs no disk for that.
+// It erases them once a majority hides them, since a peer may copy the thinned file.
 //
-// Say 10 days are followed, and this node is suspended on day 30. Its peers are given 10 years. It
-// wakes on day 50 and catches up. Their last reports are of day 30, so its note stays at day 20.
+// Until the log has a record, the replicas go by what they have **inherited**: the file `retention`
+// of an earlier release or of a backup. A chain that keeps everything never needs a record.
 #pragma once
 
 #include "base/runtime.h"
@@ -24,22 +22,20 @@ class History;
 class RetentionControl {
  public:
   // Blocks on the disk, and must come before the store takes a span.
-  //
-  // A store with rows and no record was upgraded or restored. It erases nothing until a peer's
-  // record has come, or the setting has been confirmed.
   RetentionControl(storage::History& history, const retention_file::Loaded& loaded,
                    std::string node);
   RetentionControl(const RetentionControl&) = delete;
 
-  const storage::RetentionVote& vote() const { return vote_; }
+  // Takes the log's record. Its floors wait unless it `outlasts_restart` on this node, so that each
+  // floor in use is on some replica's disk.
+  void apply(const RetentionRecord& record, bool outlasts_restart = true);
+  const std::optional<RetentionRecord>& logged() const { return logged_; }
+
   RetentionReport report() const;
-  // Those that are or were in force.
-  std::vector<RetentionSetting> settings_so_far() const;
-  // The shown position up to which all rows are or were gone, also before a restore.
-  Position expired_through() const;
-  // As RetentionVote::count.
-  void heed(const std::vector<RetentionReport>& heard, size_t replica_count);
-  // Unless it is empty, this replica lets nothing more expire from the next `heed` on.
+  // As for RetentionVote.
+  void heed(std::vector<RetentionReport> heard, size_t replica_count);
+  const storage::RetentionVote& vote() const { return vote_; }
+  // Unless it is empty, this replica finds nothing more due.
   void hold_for(std::string reason) { held_for_ = std::move(reason); }
   const std::string& held_for() const { return held_for_; }
   // The plant of the newest lineage has come to this log time. A store that has no room to follow
@@ -47,70 +43,53 @@ class RetentionControl {
   void hear_plant_at(Duration log_time);
   // How much older than they are here some replica takes the rows to be, for that reason.
   Duration extra_age() const { return some_are_full_ ? plant_ahead_ : Duration(); }
-  // `refused` unless the replicas agree on `setting`. The caller has audited it.
+
+  // Proposes `setting`, or is `refused` unless the replicas agree on it. The caller has audited it.
   Status confirm(const RetentionSetting& setting);
-  // Whether the setting in force has been written here, and a majority reports it.
-  bool is_settled() const;
+  // Whether the log has it in force, and a majority hides by that record's floors.
+  bool is_settled(const RetentionSetting& setting) const;
 
-  // Whether a query may read a snapshot taken now. After a start, that waits for a majority.
+  // Whether a query may read a snapshot taken now.
   bool may_answer() const;
+  // The floors of such a snapshot. A read must leave out all that an earlier one did, so the
+  // replicas of a read give each other theirs, and a starting one takes its peers' at its gate.
+  const std::vector<HiddenRows>& hidden() const { return floors_; }
+  void hide(const std::vector<HiddenRows>& floors);
 
-  // A read must leave out all that an earlier one did, on whichever replica. So it first hides what
-  // a majority has noted, and answers once a majority has noted what it hides.
-  const std::vector<HiddenRows>& noted() const;
-  // The part of that which a snapshot taken now leaves out.
-  const std::vector<HiddenRows>& hidden() const;
-  // Notes `rows`. Returns whether they are hidden yet; the store announces a change when they are.
-  bool hide(const std::vector<HiddenRows>& rows);
-  // Those of `rows` that a read's second replica must note: a majority has reported the others as
-  // on its disks. So a replica whose disk takes nothing can still be the second.
-  std::vector<HiddenRows> for_witness(std::vector<HiddenRows> rows) const;
+  // Those that are or were in force.
+  std::vector<RetentionSetting> settings_so_far() const;
+  // The shown position up to which all rows are or were gone, also before a restore.
+  Position expired_through() const;
 
   std::vector<Alarm> alarms() const;
 
  private:
-  // How far the setting that is followed has come at some time.
-  struct Reach {
-    EraTime time = EraTime::max();
-    std::vector<HiddenRows> expired;
-  };
-  // What the store goes by. It changes all at once, after its record has been written.
-  struct Rule {
-    std::optional<RetentionRecord> record;
-    std::optional<RetentionSetting> followed;
-    Reach noted;
-    std::optional<Reach> proposed;  // the oldest that has yet to be noted
-    bool was_in_touch = false;      // at some time since the start
-  };
-
-  std::optional<RetentionSetting> followed_unless_held() const;
+  void inherit(const retention_file::Loaded& loaded);
   bool is_full() const;
-  EraTime applied_time() const;
-  Reach due_under(const RetentionSetting& setting, EraTime so_far) const;
-  Rule next_rule();
-  Rule short_of(Rule next) const;
-  void follow();
-  void keep_spares();
-  void put_to_use(Rule rule);
-  void tell_snapshots();
+  std::vector<HiddenRows> due_under(const RetentionSetting& setting) const;
+  void propose();
+  void keep_outside_the_log(const RetentionRecord& record);
+  void tell_store();
 
   storage::History& history_;
   std::string node_;
-  storage::RetentionVote vote_;
-  Rule rule_;
-  std::string held_for_;
-  int counts_to_wait_ = 0;  // for the notes of a peer whose thinned file has come
+  RetentionSetting own_;
+  bool has_log_;
+  bool is_new_chain_;  // all replicas that it has heard began empty, and with its setting
+  RetentionRecord inherited_;
   std::vector<HiddenRows> hidden_if_followed_;  // by release 0.2.0, as it stopped
   bool had_erased_all_ = false;  // that was due then, so it was following until a seal ago or less
-  std::vector<HiddenRows> saved_by_majority_;
-  bool is_shared_ = false;
+  std::optional<RetentionRecord> logged_;
+  RetentionRecord in_force_;  // that one, or else the best inherited
+  storage::RetentionVote vote_;
+  bool was_in_touch_ = false;  // with a majority, at some time since the start
+  std::vector<HiddenRows> floors_;
+  std::vector<HiddenRows> erasable_;
+  std::optional<RetentionSetting> confirmed_;
+  std::optional<RetentionRecord> proposal_;
+  std::string held_for_;
   bool some_are_full_ = false;
-  EraTime plant_at_;
   Duration plant_ahead_{};
-  std::optional<uint64_t> saved_version_;
-  bool is_saving_ = false;
-  bool wants_spares_ = false;
-  std::optional<Duration> save_again_at_;  // after a failure
   Lifetime lifetime_;
 };
 

@@ -15,12 +15,18 @@ class RetentionControlTest : public testing::Test {
 
   RetentionControl& control() const { return node.store->retention_control(); }
 
+  Status confirm(const RetentionSetting& setting) {
+    WEIR_TRY(control().confirm(setting));
+    node.decide_alone();
+    return ok();
+  }
+
   void restart_with(const RetentionSetting& setting) {
     node.options.retention = setting.keep;
     node.options.retention_rules = setting.rules;
     node.options.retention_awaited = true;
     node.power_cycle();
-    control().heed({control().report()}, 1);
+    node.decide_alone();
     world.scheduler.run_for(5s);
   }
 
@@ -47,8 +53,8 @@ TEST_F(RetentionControlTest, NoNumberOfRestartsPutsAShorterRetentionInForce) {
     EXPECT_EQ(node.table().size(), 200);
     EXPECT_TRUE(node.alarmed("retention_unconfirmed"));
   }
-  EXPECT_NE(control().confirm({20s}), ok());
-  ASSERT_EQ(control().confirm({10s}), ok());
+  EXPECT_NE(confirm({20s}), ok());
+  ASSERT_EQ(confirm({10s}), ok());
   world.scheduler.run_for(5s);
   restart_with({10s});
   EXPECT_LT(node.table().size(), 200);
@@ -65,7 +71,7 @@ TEST_F(RetentionControlTest, ATypoCloseToTheOldSettingErasesNothingUntilItIsConf
   EXPECT_EQ(node.table().size(), rows + 20);
   EXPECT_TRUE(node.alarmed("retention_unconfirmed"));
 
-  ASSERT_EQ(control().confirm({59s}), ok());
+  ASSERT_EQ(confirm({59s}), ok());
   world.scheduler.run_for(5s);
   EXPECT_LE(node.table().size(), rows);
   EXPECT_FALSE(node.alarmed("retention_unconfirmed"));
@@ -92,7 +98,7 @@ TEST_F(RetentionControlTest, ARuleThatWasConfirmedWhilePatternsMatchedBytesWaits
             ok());
   restart_with(setting);
   EXPECT_EQ(node.table().size(), 200);
-  ASSERT_EQ(control().confirm(setting), ok());
+  ASSERT_EQ(confirm(setting), ok());
   world.scheduler.run_for(5s);
   restart_with(setting);
   EXPECT_LT(node.table().size(), 200);
@@ -104,13 +110,14 @@ TEST_F(RetentionControlTest, AnUpgradeErasesNothingThatAWaitingChangeHadKept) {
   const RetentionSetting waiting{.rules = {{"debug *", 5s}}};
   for (const RetentionSetting& old : {RetentionSetting{10s}, {.rules = {{"a *", 10s}}}}) {
     node.stop();
+    node.logged.reset();
     std::string record = wire::encode(RetentionRecord{.setting = old});
     record.resize(record.size() - 4);
     ASSERT_EQ(publish_file(node.machine.disk, "data/retention",
                            Framing<uint16_t>{"WEIRKEEP", 1}.wrap(record)),
               ok());
     restart_with(waiting);
-    ASSERT_EQ(control().confirm(waiting), ok());
+    ASSERT_EQ(confirm(waiting), ok());
     world.scheduler.run_for(5s);
     EXPECT_EQ(node.table().size(), 200);
   }
@@ -120,10 +127,12 @@ TEST_F(RetentionControlTest, WhatOneReplicaHadErasedBeforeAnUpgradeIsGoneFromAll
   for (const RetentionSetting& old : {RetentionSetting{20s}, {.rules = {{"a *", 20s}}}}) {
     node.stop();
     node.machine.disk.restore({});
+    node.logged.reset();
     node.options.retention_awaited = false;
     fill_under(old);
     const Table table = node.table();
     node.stop();
+    node.logged.reset();
     std::string record = wire::encode(RetentionRecord{.setting = old});
     record.resize(record.size() - 4);
     ASSERT_EQ(publish_file(node.machine.disk, "data/retention",
@@ -134,12 +143,13 @@ TEST_F(RetentionControlTest, WhatOneReplicaHadErasedBeforeAnUpgradeIsGoneFromAll
     peer.offer(chain.sealed);
     RetentionControl& theirs = peer.store->retention_control();
     theirs.heed({theirs.report(), control().report()}, 3);
-    EXPECT_EQ(peer.answer(), table);
+    EXPECT_EQ(peer.table(), table);
   }
 }
 
 TEST_F(RetentionControlTest, RowsThatWereKeptWhileTheSettingsDifferedOutlastALongerOne) {
   restart_with({10s});
+  node.start();
   const auto hear = [&](Duration second, Duration third) {
     control().heed({control().report(), {.setting = {second}}, {.setting = {third}}}, 3);
   };
@@ -156,7 +166,7 @@ TEST_F(RetentionControlTest, WhatANodeCatchesUpOnAloneUnderALongerSettingIsKept)
   node.options.retention = 1000s;
   node.start();
   node.offer(chain.sealed);
-  control().heed({control().report()}, 1);
+  node.decide_alone();
   world.scheduler.run_for(5s);
   EXPECT_EQ(node.table().size(), 200);
 }
@@ -189,73 +199,36 @@ TEST_F(RetentionControlTest, AConfirmationOnAFullDiskOutlastsARestart) {
   const RetentionSetting shorter{1000s, {{"a *", 10s}}};
   restart_with(shorter);
   node.machine.disk.faults.capacity_bytes = node.machine.disk.used_bytes();
-  ASSERT_EQ(control().confirm(shorter), ok());
-  const Table table = node.answer();
+  ASSERT_EQ(confirm(shorter), ok());
+  const Table table = node.table();
   ASSERT_LT(table.size(), 200);
   restart_with(shorter);
-  EXPECT_EQ(node.answer(), table);
+  EXPECT_EQ(node.table(), table);
   EXPECT_FALSE(node.alarmed("retention_unconfirmed"));
 }
 
-class RowsThatAreDue : public RetentionControlTest {
- protected:
-  // They expire at the next count.
-  RowsThatAreDue() {
-    restart_with({1000s, {{"a *", 10s}}});
-    node.offer(part(chain.sealed, 0, 1));
-    control().heed({control().report()}, 3);
-    node.offer(chain.sealed);
-    world.scheduler.run_for(5s);
-  }
-};
-
-TEST_F(RowsThatAreDue, ExpireOnAFullDiskAndStayGoneIfItIsThenLengthened) {
-  node.machine.disk.faults.capacity_bytes = 1;
-  control().heed({control().report()}, 1);
-  const size_t rows = node.answer().size();
-  ASSERT_LT(rows, 200);
-  restart_with({1000s});
-  EXPECT_EQ(node.answer().size(), rows);
-}
-
-// As after an upgrade. The room is there for a moment, and other writers then take the rest.
-TEST_F(RowsThatAreDue, ExpireOnADiskThatWasFullAtTheStartOnceItHasHadALittleRoom) {
-  fake::Disk& disk = node.machine.disk;
-  node.stop();
-  for (const char* name : {"data/retention.spare0", "data/retention.spare1", "data/reserve"}) {
-    ASSERT_EQ(disk.remove(name), ok());
-  }
-  disk.faults.capacity_bytes = 1;
+TEST_F(RetentionControlTest, RowsAreHiddenOnlyByARecordThatOutlastsARestartButThenOnAnyDisk) {
+  restart_with({1000s, {{"a *", 10s}}});
   node.start();
-  for (const uint64_t capacity : {uint64_t{1}, disk.used_bytes() + 8192}) {
-    disk.faults.capacity_bytes = capacity;
-    control().heed({control().report()}, 3);
-    world.scheduler.run_for(100ms);
-  }
-  disk.faults.capacity_bytes = 1;
-  ASSERT_EQ(disk.remove("data/reserve"), ok());
-  control().heed({control().report()}, 1);
-  EXPECT_LT(node.answer().size(), 200);
-}
-
-TEST_F(RowsThatAreDue, AreNotHiddenUntilTheDiskTakesTheNote) {
+  node.offer(chain.sealed);
   node.machine.disk.freeze();
   control().heed({control().report()}, 1);
+  const RetentionRecord record = control().report().proposal.value();
+  control().apply(record, false);
   world.scheduler.run_for(5s);
-  EXPECT_FALSE(control().hide(control().noted()));
   EXPECT_EQ(node.table().size(), 200);
 
-  node.machine.disk.thaw();
-  world.scheduler.run_for(1s);
-  const size_t rows = node.answer().size();
+  control().apply(node.logged.emplace(record));
+  const size_t rows = node.table().size();
   ASSERT_LT(rows, 200);
   restart_with({1000s});
-  EXPECT_EQ(node.answer().size(), rows);
+  EXPECT_EQ(node.table().size(), rows);
 }
 
 // Its peers may have lengthened the retention meanwhile.
 TEST_F(RetentionControlTest, AReplicaThatIsCutOffErasesNothing) {
   restart_with({10s});
+  node.start();
   control().heed({control().report()}, 3);
   node.offer(chain.sealed);
   world.scheduler.run_for(5s);
@@ -314,7 +287,7 @@ TEST_F(RetentionControlTest, ATypoMadeWithTheUpgradeErasesNothingLaterEither) {
   EXPECT_EQ(rows_of("b"), 300);
   EXPECT_EQ(rows_of("a"), 300);
 
-  ASSERT_EQ(control().confirm(typo), ok());
+  ASSERT_EQ(confirm(typo), ok());
   world.scheduler.run_for(5s);
   EXPECT_LT(rows_of("b"), 300);
   EXPECT_FALSE(node.alarmed("retention_unconfirmed"));
@@ -326,7 +299,7 @@ TEST_F(RetentionControlTest, AStoreThatHasLostItsRecordTakesItsPeers) {
   EXPECT_TRUE(control().vote().pending());
   const RetentionReport peer{{2000s}, RetentionRecord{.setting = {2000s}}, true};
   control().heed({control().report(), peer}, 3);
-  EXPECT_EQ(control().vote().in_force(), peer.in_force);
+  EXPECT_EQ(control().vote().in_force(), peer.inherited);
 }
 
 TEST_F(RetentionControlTest, ThePreviewCountsWhatIsThenErased) {
@@ -341,7 +314,7 @@ TEST_F(RetentionControlTest, ThePreviewCountsWhatIsThenErased) {
   EXPECT_EQ(erasure.examples, (std::vector<std::string>{"a v", "b v"}));
   EXPECT_EQ(erasure.written_through_ns, kStartNs + 80 * kSecondNs);
 
-  ASSERT_EQ(control().confirm(shorter), ok());
+  ASSERT_EQ(confirm(shorter), ok());
   world.scheduler.run_for(5s);
   EXPECT_EQ(erasure.row_count, 80 + 38);
   EXPECT_EQ(node.table().size(), 200 - erasure.row_count);
@@ -371,15 +344,18 @@ TEST_F(RetentionControlTest, ANodeThatWasSuspendedErasesNothingOfWhatItCatchesUp
   for (const bool is_then_killed : {false, true}) {
     node.stop();
     node.machine.disk.restore({});
+    node.logged.reset();
     restart_with({10s});
+    node.start();
     const RetentionReport stale = control().report();
     control().heed({stale, stale, stale}, 3);
     node.offer(chain.sealed);
     control().heed({control().report(), stale, stale}, 3);
     world.scheduler.run_for(5s);
+    EXPECT_FALSE(control().report().proposal);
     if (is_then_killed) node.power_cycle();
-    const RetentionReport longer{{1000s}, RetentionRecord{.version = 9, .setting = {1000s}}, true};
-    control().heed({control().report(), longer, longer}, 3);
+    const RetentionRecord longer{.version = 9, .setting = {1000s}};
+    control().apply(longer);
     world.scheduler.run_for(5s);
     EXPECT_EQ(node.store->retention(), longer.setting);
     EXPECT_EQ(node.table().size(), 200);
@@ -403,8 +379,7 @@ TEST_F(RetentionControlTest, ReadsTheSecondVersionOfItsFileAndWritesTheThird) {
                                .hidden = {{{1ns}, 1ns, {0, Position{9}}, 7, 8, 5}},
                                .proposed = {{{3ns}, 3ns, {0, Position{12}}, 7, 8, 6}},
                                .revived_through = Position{4}};
-  control().heed({{.in_force = record}}, 3);
-  world.scheduler.run_for(1s);
+  ASSERT_EQ(retention_file::save(node.machine.disk, "data", record), ok());
   EXPECT_EQ(to_hex(must(read_file(node.machine.disk, "data/retention"))),
             to_hex(golden("store-retention-3.bin")));
   EXPECT_EQ(must(retention_file::load(node.machine.disk, "data")).record, record);

@@ -4,7 +4,6 @@
 #include "base/record_file.h"
 #include "base/series_pattern.h"
 #include "store/disk/spare_files.h"
-#include "store/write/merge_plan.h"
 
 namespace weir::retention_file {
 namespace {
@@ -15,14 +14,6 @@ constexpr Framing<uint16_t> kFraming{"WEIRKEEP", 3};
 std::string path_in(const std::string& folder) { return folder + "/" + kName; }
 
 RetentionRecord record_of_backup() { return {.unproven = RetentionSetting{}, .restored = true}; }
-
-// Each of its lengths may yet get a note and a proposal.
-uint64_t bytes_to_come(const RetentionRecord& record) {
-  constexpr uint64_t kNumbersBytesMax = 6 * 11 + 3 * 4;  // with their tags, and three lengths
-  const RetentionSetting setting = record.unproven.value_or(record.setting);
-  return 2 * storage::Retention(setting).lengths().size() *
-         (tagged::encode(setting).size() + kNumbersBytesMax);
-}
 
 // A rule that may now pick other series than when it was put in force must be confirmed again.
 RetentionRecord from_first_version(RetentionRecord record) {
@@ -61,18 +52,6 @@ Status check(FileSystem& fs, const std::string& folder) {
 
 Status save(FileSystem& fs, const std::string& folder, const RetentionRecord& record) {
   return publish_file(fs, path_in(folder), wrap_record(kFraming, record));
-}
-
-Status save_with_spares(FileSystem& fs, const std::string& folder, const RetentionRecord& record) {
-  const std::string path = path_in(folder);
-  const std::string bytes = wrap_record(kFraming, record);
-  const Status saved = publish_file(fs, path, bytes);
-  return absl::IsResourceExhausted(saved) ? storage::write_to_spare(fs, path, bytes) : saved;
-}
-
-Status make_spares(FileSystem& fs, const std::string& folder, const RetentionRecord& record) {
-  return storage::make_spares(fs, path_in(folder),
-                              wrap_record(kFraming, record).size() + bytes_to_come(record));
 }
 
 Status remember_in_backup(FileSystem& fs, const std::string& folder,

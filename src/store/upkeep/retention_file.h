@@ -1,4 +1,4 @@
-// The record that a store or a backup keeps on disk of its retention
+// What a store or a backup says of its retention, for as long as no log has a record
 // (docs/internals/formats/store.md).
 //
 // Every function blocks on the disk.
@@ -22,10 +22,6 @@ Result<Loaded> load(FileSystem& fs, const std::string& folder);
 Status check(FileSystem& fs, const std::string& folder);
 
 Status save(FileSystem& fs, const std::string& folder, const RetentionRecord& record);
-// The same for a store that runs, whose record must also move on while its disk is full.
-Status save_with_spares(FileSystem& fs, const std::string& folder, const RetentionRecord& record);
-// Takes the room for that, for `record` and the notes that it may yet get.
-Status make_spares(FileSystem& fs, const std::string& folder, const RetentionRecord& record);
 
 // Adds `settings` to those that a backup remembers as having thinned files. They come back with a
 // restore, but none comes into force. `expired_through` is as RetentionControl gives it.

@@ -70,6 +70,7 @@ class Model {
   }
 
   void heal() {
+    is_healed_ = true;
     for (Replica& replica : replicas_) replica.node.machine.disk.faults = {};
     for (Replica& replica : replicas_) {
       replica.setting = wanted_;
@@ -107,7 +108,7 @@ class Model {
     bool is_cut_off = false;
     bool has_just_woken = false;  // and has heeded only its old reports
     bool has_new_disk = false;    // and has answered no read from it
-    bool is_gated = false;        // since it started on such a disk, it has yet to hear both peers
+    bool is_gated = false;        // since it started, it has yet to hear both peers
   };
 
   size_t below(size_t count) { return world_.scheduler.below(count); }
@@ -183,7 +184,7 @@ class Model {
     replica.node.options.retention = replica.setting.keep;
     replica.node.options.retention_rules = replica.setting.rules;
     replica.node.options.retention_awaited = true;
-    replica.is_gated = replica.has_new_disk;
+    replica.is_gated = true;
     replica.old_reports.clear();
     replica.node.machine.disk.faults.sync_failure = 0;
     replica.node.start();
@@ -200,6 +201,7 @@ class Model {
       ASSERT_EQ(disk.remove("data/following"), ok());
       ASSERT_EQ(retention_file::note_restored(disk, "data"), ok());
     }
+    replica.node.logged.reset();
     replica.has_new_disk = true;
     start(replica);
   }
@@ -223,6 +225,20 @@ class Model {
     replica.control().heed(heard, 3);
   }
 
+  // Its leader has the reports of a moment ago, and each replica gets its record sooner or later.
+  void run_the_log() {
+    std::vector<const RetentionReport*> reports;
+    for (const Replica& one : replicas_) {
+      if (one.report) reports.push_back(&*one.report);
+    }
+    if (const RetentionRecord* next = storage::choose_proposal(log_, reports, 1h)) log_ = *next;
+    for (Replica& one : replicas_) {
+      if (!log_ || !is_heard(one) || (!is_healed_ && chance(3))) continue;
+      one.control().apply(*log_, !is_faulty(one));
+      if (!is_faulty(one)) one.node.logged = log_;
+    }
+  }
+
   // Each replica heeds what the others said a moment ago, and then speaks itself.
   void gossip() {
     world_.network.faults.cut.clear();
@@ -243,8 +259,10 @@ class Model {
         replica.old_reports = heard;
         replica.old_reports_at = reported_at_;
       }
-      if (all_are_heard) replica.is_gated = false;
+      if (!all_are_heard || !std::exchange(replica.is_gated, false)) continue;
+      for (const Replica& peer : replicas_) replica.control().hide(peer.control().hidden());
     }
+    run_the_log();
     settings_heard_ = std::move(settings_said_);
     settings_said_.clear();
     if (!chain_.live.empty()) reported_at_ = chain_.last().position;
@@ -292,10 +310,6 @@ class Model {
     }
   }
 
-  bool hides(Replica& replica, std::vector<HiddenRows> rows) {
-    return world_.scheduler.run_until([&] { return replica.control().hide(rows); }, 1s);
-  }
-
   // If it could be the reader of a quorum read.
   bool read_on(Replica& reader) {
     const auto has = [](const Replica& one, Position position) {
@@ -308,11 +322,9 @@ class Model {
     if (!has(reader, last_read_) || std::ranges::none_of(replicas_, witnesses)) return false;
     Replica* witness = &pick(replicas_);
     while (!witnesses(*witness)) witness = &pick(replicas_);
-    std::vector<HiddenRows> noted = reader.control().noted();
-    storage::merge(noted, witness->control().noted());
-    if (!hides(reader, noted)) return false;
+    reader.control().hide(witness->control().hidden());
     const Table table = reader.node.table();
-    if (!hides(*witness, reader.control().for_witness(reader.control().hidden()))) return false;
+    witness->control().hide(reader.control().hidden());
     reader.has_new_disk = false;
     last_read_ = reader.node.store->position();
     Table expected = chain_.table_at(last_read_);
@@ -334,6 +346,8 @@ class Model {
   World world_;
   Chain chain_;
   std::deque<Replica> replicas_;
+  std::optional<RetentionRecord> log_;
+  bool is_healed_ = false;
   RetentionSetting wanted_;  // by the operator
   std::vector<RetentionSetting> confirmed_;
   std::map<const Replica*, RetentionSetting> settings_said_;

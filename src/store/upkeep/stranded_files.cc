@@ -110,7 +110,7 @@ void StrandedFiles::drop_oldest(uint64_t bytes) {
 void StrandedFiles::expire() {
   const StoreOptions& options = history_.context().options;
   if (files_.empty() || options.retention_awaited) return;
-  auto end = files_.upper_bound(history_.snapshots().all_expired_through());
+  auto end = files_.upper_bound(history_.snapshots().expired().all_expired_through());
   for (auto next = end; next != files_.end() && options.retention > 0s; ++next) {
     if (!next->second.span) continue;
     if (history_.age_of(0, next->second.span->header()) < options.retention) break;

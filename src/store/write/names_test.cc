@@ -205,6 +205,28 @@ TEST_P(NamesTest, TheLedgerKeepsWhereItFirstShowed) {
   EXPECT_TRUE(lists_quiet_at(real.last().position, registered));
 }
 
+TEST_P(NamesTest, AMarkThatHadItIsRefusedForItOnceItsFirstRowIsErased) {
+  node.options.retention_rules = {{"quiet *", 10s}};
+  node.power_cycle();
+  skip_its_registration();
+  const SeriesId registered = node.store->snapshot()->registered();
+  real.add({.writes = {{"quiet", 2}}});
+  const Position marked = node.store->shown(real.last().position);
+  real.add_seals(20);
+  node.offer(part(real.sealed, 3, real.sealed.size()));
+  world.scheduler.run_for(10s);
+  if (GetParam()) node.power_cycle();
+  const SnapshotPtr then = must(node.store->snapshot()->rewound(marked, registered));
+  const auto check = [&](const char* key) {
+    const Selection next_year{{*then->catalog().find({"", key, "v"})},
+                              kStartNs + Duration(8760h).count()};
+    return read_table(*then, next_year).status();
+  };
+  EXPECT_TRUE(keys_in(*then).contains("quiet"));
+  EXPECT_TRUE(absl::IsFailedPrecondition(check("quiet")));
+  EXPECT_EQ(check("a"), ok());
+}
+
 TEST_P(NamesTest, ItIsNotListedWhileThatSampleLiesBeyondAnotherGap) {
   skip_its_registration();
   real.add_seals(1);

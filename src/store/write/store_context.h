@@ -50,13 +50,11 @@ struct StoreContext {
   // At a plant: durably keeps the files in a range that a peer's ledger is about to pass.
   std::function<void(Range, Callback<Status>)> keep_stranded;
   std::vector<RetentionSetting> retention_so_far;      // the settings that are or were in force
-  EraTime aged_through = EraTime::max();               // later time adds nothing to a row's age
   Duration revivals_accepted_until = Duration::min();  // see lineage/late_file.h
   bool compaction_held = false;
   // How long that, or copying, may hold compaction back on end.
   Duration compaction_delay_max = 30min;
   Duration copied_at = Duration::min();  // when a file last went to or came from a peer
-  bool has_copied_thinned = false;       // a peer's file, since RetentionControl last looked
   CopyMeter copied;
   uint64_t evicted_held_spans = 0;
   bool disk_is_low = false;  // as of a moment ago
