@@ -4,9 +4,13 @@
 `aged_store` makes the files, which take 600 MB of disk a year; its first comment says what is real
 in them. The chains are hard links to one set. Each program starts twice, since the first start of
 one that keeps a manifest has to write it. Figures are of the second.
+
+With --cold, one chain of small, whole files goes to a MinIO. Queries are then timed with 20 ms added
+to each request, and so is the return of a node with an empty disk.
 """
 
 import argparse
+import contextlib
 import os
 import secrets
 import shutil
@@ -19,9 +23,11 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 from harness import BINARY, Node, free_hosts, site_nodes, wait_until  # noqa: E402
+from harness.bucket import running_bucket  # noqa: E402
 from harness.process import process_stat  # noqa: E402
 
 FILES_A_YEAR = 8219
+HOT_FILES = 160
 ANALOG = "FROM samples WHERE source = 's01' AND key = 'probe' AND field = 'analog'"
 QUERIES = {
     "ten seconds": f"SELECT value {ANALOG} AND time BETWEEN '2010-01-02' AND '2010-01-02 00:00:10'",
@@ -93,17 +99,51 @@ def measure(folder: Path, binary: Path, files: Path, chains: int) -> None:
         node.kill()
 
 
+def measure_cold(folder: Path, files: Path, count: int) -> None:
+    nodes = make_office(folder, BINARY, 3, 1)
+    with running_bucket(folder / "minio") as bucket, contextlib.ExitStack() as stack:
+        delayed = [f"--set={key}={value}" for key, value in bucket.settings.items()]
+        delayed += ["--set=office.scrub_period=0"]
+        direct = [*delayed, f"--set=office.cold_endpoint=http://{bucket.minio_address}"]
+        for node in nodes:
+            link_files(files, node, 1)
+            stack.callback(node.kill)
+            node.start(*direct)
+        wait_until(lambda: nodes[0].post("/admin/cold?do=confirm&confirm=true").status == 200)
+        cold = 'weir_store_cold_files{source="s01"}'
+        for node in nodes:
+            wait_until(lambda: node.metrics().get(cold, 0) >= count - HOT_FILES, "eviction", 3600)
+
+        bucket.delay_s = 0.02
+        for node in nodes:
+            node.restart(*delayed)
+        wait_until_open(nodes[0])
+        time_queries(nodes[0])
+        nodes[2].wipe()
+        began = time.monotonic()
+        nodes[2].start(*delayed)
+        wait_until_open(nodes[2])
+        stat = process_stat(nodes[2].pid)
+        print(
+            f"  an emptied node: {time.monotonic() - began:.1f} s, {stat.user_s + stat.system_s:.1f} CPU-s"
+        )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--years", type=float, default=10)
     parser.add_argument("--chains", type=int, default=7)
     parser.add_argument("--against", type=Path, help="another program, to run in turn")
     parser.add_argument("--repeats", type=int, default=1)
+    parser.add_argument("--cold", action="store_true")
     options = parser.parse_args()
 
     with tempfile.TemporaryDirectory() as folder:
         files = Path(folder) / "files"
-        make_files(files, round(options.years * FILES_A_YEAR))
+        count = round(options.years * FILES_A_YEAR)
+        make_files(files, count, *["--whole"] * options.cold)
+        if options.cold:
+            return measure_cold(Path(folder), files, count)
         for binary in options.repeats * [*filter(None, [options.against]), BINARY]:
             with tempfile.TemporaryDirectory() as office:
                 measure(Path(office), binary.absolute(), files, options.chains)

@@ -70,6 +70,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [A start that reads one file](manifest.md)
 - [Nothing is erased by accident](erasing.md)
 - [Retention as a floor in the log](retention-in-the-log.md)
+- [The cold tier](cold-tier.md)
 - [Where a series first showed](where-a-series-first-showed.md)
 
 ## Queries

@@ -48,6 +48,15 @@ def test_each_backup_that_is_taken_in_a_storm_is_whole(tmp_path):
     subprocess.run([*CHECKER, "check", run / "history.jsonl"], check=True)
 
 
+def test_the_promises_hold_while_files_go_cold_in_a_storm(tmp_path):
+    run = tmp_path / "run"
+    options = "--seed 4 --seconds 12 --longest 2 --rate 3000 --writers 2 --readers 1".split()
+    options += "--patience 120 --set budget.outage=300s --set budget.catch_up=5s".split()
+    subprocess.run([*CHECKER, "record", run, *options, "--also", "cold"], check=True)
+    subprocess.run([*CHECKER, "check", run / "history.jsonl"], check=True)
+    assert list(run.glob("cold/spans/*/s01/*"))
+
+
 @contextlib.contextmanager
 def forgetful_node():
     """Closes each connection after one answer. Also yields a way to have a client ask once."""

@@ -30,7 +30,8 @@ Status check_progress(const Target& replica, const std::string& word) {
   return refused("{}. Mend that, or stop that node, and back up again", cause);
 }
 
-Status back_up(const Target& target, const std::string& relative_folder, bool prune) {
+Status back_up(const Target& target, const std::string& relative_folder, bool prune,
+               bool without_cold) {
   if (relative_folder.empty()) return invalid("name the backup's folder");
   WEIR_ASSIGN(json::object status, target.fetch_json({.path = "/status"}));
   if (!status["chains"].is_array()) return invalid("{} is no office node", target.url);
@@ -57,6 +58,7 @@ Status back_up(const Target& target, const std::string& relative_folder, bool pr
                           .parameters = {{"source", source},
                                          {"folder", folder},
                                          {"word", word},
+                                         {"without_cold", fmt::to_string(without_cold)},
                                          {"prune", fmt::to_string(prune)}}};
     };
     const Status saved =
@@ -84,6 +86,10 @@ Status verify(const std::string& folder) {
     fmt::print("{}: {} rows, {} files, {}\n", path, check.row_count, check.file_count,
                check.faults.empty() ? "sound" : "FAULTY");
     for (const std::string& fault : check.faults) fmt::print("  {}\n", fault);
+    if (check.only_cold_count > 0) {
+      fmt::print("  {} of the files are only in the cold store, and were not read\n",
+                 check.only_cold_count);
+    }
     sound = sound && check.faults.empty();
   }
   if (sound) return ok();
@@ -172,15 +178,16 @@ Status restore(const Result<Settings>& settings, const std::string& folder, cons
   return ok();
 }
 
-const Command kBackup("backup", "Bring a backup of the running office up to date",
-                      [](Arguments& arguments) {
-                        auto folder = arguments.required<std::string>(
-                            "folder", "At the same path here and on every office node");
-                        auto prune = arguments.flag(
-                            "--prune", "Erase from the backup what retention has erased");
-                        auto target = arguments.target();
-                        return [=] { return back_up(*target, *folder, *prune); };
-                      });
+const Command kBackup(
+    "backup", "Bring a backup of the running office up to date", [](Arguments& arguments) {
+      auto folder = arguments.required<std::string>(
+          "folder", "At the same path here and on every office node");
+      auto prune = arguments.flag("--prune", "Erase from the backup what retention has erased");
+      auto without_cold =
+          arguments.flag("--without-cold", "Keep no copy of the files that are in the cold store");
+      auto target = arguments.target();
+      return [=] { return back_up(*target, *folder, *prune, *without_cold); };
+    });
 
 const Command kVerify("verify-backup", "Read every row of a backup, and check that none is missing",
                       [](Arguments& arguments) {

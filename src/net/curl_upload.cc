@@ -13,8 +13,17 @@ CurlUpload::CurlUpload(void* curl, std::span<const SharedBytes> pieces) : pieces
   curl_easy_setopt(curl, CURLOPT_SEEKDATA, this);
 }
 
+CurlUpload::CurlUpload(void* curl, const File& file, uint64_t size_bytes) : CurlUpload(curl, {}) {
+  file_ = &file;
+  size_bytes_ = size_bytes;
+}
+
 size_t CurlUpload::read(char* out, size_t /*one*/, size_t room, CurlUpload* upload) {
   size_t size = 0;
+  if (upload->file_ != nullptr) {
+    size = std::min<uint64_t>(room, upload->size_bytes_ - upload->offset_);
+    if (!upload->file_->read_into(upload->offset_, out, size).ok()) return CURL_READFUNC_ABORT;
+  }
   uint64_t skip = upload->offset_;
   for (const SharedBytes& piece : upload->pieces_) {
     const uint64_t skipped = std::min<uint64_t>(skip, piece->size());

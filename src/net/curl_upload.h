@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/bytes.h"
+#include "base/file_system.h"
 
 namespace weir {
 
@@ -13,6 +14,7 @@ class CurlUpload {
   // Sets the options of `curl` that feed it `pieces` in order. They and this must outlive the
   // transfer.
   CurlUpload(void* curl, std::span<const SharedBytes> pieces);
+  CurlUpload(void* curl, const File& file, uint64_t size_bytes);
   CurlUpload(const CurlUpload&) = delete;
 
   uint64_t size_bytes() const { return size_bytes_; }
@@ -25,6 +27,7 @@ class CurlUpload {
   static int seek(CurlUpload* upload, int64_t offset, int origin);
 
   std::span<const SharedBytes> pieces_;
+  const File* file_ = nullptr;
   uint64_t size_bytes_ = 0;
   uint64_t offset_ = 0;
 };

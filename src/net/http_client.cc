@@ -50,9 +50,9 @@ struct Exchange {
 using HeaderList = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
 
 HeaderList headers_for(const HttpCall& call, const std::string& token) {
-  // An empty value stops libcurl from adding its own.
+  // An empty value stops libcurl from adding its own. It would sign that header all the same.
   std::map<std::string, std::string> headers = call.headers;
-  headers.insert({{"Expect", ""}, {"Content-Type", ""}});
+  if (call.signed_for.empty()) headers.insert({{"Expect", ""}, {"Content-Type", ""}});
   if (!token.empty()) headers.emplace("Authorization", "Token " + token);
   curl_slist* list = nullptr;
   for (const auto& [name, value] : headers) {
@@ -83,6 +83,7 @@ HttpClient::HttpClient(Credentials credentials) : credentials_(std::move(credent
 HttpClient::~HttpClient() { curl_easy_cleanup(curl_); }
 
 Result<HttpResponse> HttpClient::call(const HttpCall& call) {
+  WEIR_ASSIGN(const uint64_t file_bytes, call.file ? call.file->size() : 0);
   Exchange exchange{call, curl_};
   std::array<char, CURL_ERROR_SIZE> reason{};
   const HeaderList headers = headers_for(call, credentials_.token);
@@ -105,8 +106,13 @@ Result<HttpResponse> HttpClient::call(const HttpCall& call) {
   use_tls_files(curl_, credentials_.tls);
   if (call.method != "GET") curl_easy_setopt(curl_, CURLOPT_CUSTOMREQUEST, call.method.c_str());
   std::optional<CurlUpload> upload;
-  if (!call.pieces.empty()) {
-    upload.emplace(curl_, call.pieces);
+  if (!call.signed_for.empty()) {
+    curl_easy_setopt(curl_, CURLOPT_AWS_SIGV4, call.signed_for.c_str());
+    curl_easy_setopt(curl_, CURLOPT_USERPWD, call.signing_key.c_str());
+  }
+  if (call.file != nullptr) upload.emplace(curl_, *call.file, file_bytes);
+  if (!call.pieces.empty()) upload.emplace(curl_, call.pieces);
+  if (upload) {
     curl_easy_setopt(curl_, CURLOPT_INFILESIZE_LARGE,
                      static_cast<curl_off_t>(upload->size_bytes()));
   } else if (call.method != "GET") {

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/bytes.h"
+#include "base/file_system.h"
 #include "base/time.h"
 #include "net/http.h"
 #include "net/tls.h"
@@ -27,6 +28,10 @@ struct HttpCall {
   BodySink sink;
   // If set, is polled at least once a second; true ends the call.
   std::function<bool()> cancelled;
+  const File* file = nullptr;  // in place of `body`: read as it is sent
+  // If set, the call is signed as AWS does it, for "aws:amz:REGION:SERVICE", with "KEY:SECRET".
+  std::string signed_for;
+  std::string signing_key;
 };
 
 // Keeps its connections open between calls. One thread uses it at a time. It follows no redirect

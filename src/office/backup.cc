@@ -3,6 +3,7 @@
 #include "base/damage.h"
 #include "office/cluster/kinship.h"
 #include "office/cluster/state_file.h"
+#include "store/backup/cold_copy.h"
 
 namespace weir::office {
 namespace {
@@ -92,6 +93,20 @@ class FencedFileSystem final : public FileSystem {
   std::function<void()> on_step_;
   Status unread_;
 };
+
+std::string describe(const storage::ColdCopy::Counts& cold) {
+  std::string text;
+  if (cold.kept + cold.copied > 0) {
+    text = fmt::format("\n  It has copies of {} cold files, of which {} were downloaded now",
+                       cold.kept + cold.copied, cold.copied);
+  }
+  if (cold.left_out > 0) {
+    text +=
+        fmt::format("\n  {} files are only in the cold store, so this backup does not protect them",
+                    cold.left_out);
+  }
+  return text;
+}
 
 }  // namespace
 
@@ -196,12 +211,24 @@ Result<std::string> ChainBackup::write(FileSystem& unfenced, const std::string& 
     WEIR_TRY(save_directory(fs, folder));
     WEIR_TRY(folder.begin_contents());
     const std::string chain = folder.chain(source_);
+    storage::ColdCopy cold(fs, path, source_, store_.cold_store());
+    WEIR_ASSIGN(const storage::ColdCopy::Counts counts,
+                cold.add(store_.cold_keys(), chain, copies_cold_files_));
+    store_.distrust(counts.damaged);
+    notes += describe(counts);
     WEIR_ASSIGN(BackupReport report,
                 prune ? store_.write_and_prune(fs, chain) : store_.write(fs, chain, aside));
     WEIR_TRY(save_states(chain));
     const Status split = prune ? ok() : split_asides(fs, folder, aside);
     WEIR_TRY(folder.note_contents(source_, !prune));
     WEIR_TRY(prune ? fs.remove(folder.earlier(source_)) : split);
+    if (prune) WEIR_TRY(cold.prune(chain));
+    if (!counts.damaged.empty()) {
+      return refused(
+          "the rest is backed up, but {} files are missing or damaged in the cold store, such as "
+          "{}",
+          counts.damaged.size(), *counts.damaged.begin());
+    }
     return report;
   };
   const Result<BackupReport> report = run();

@@ -21,6 +21,8 @@ class ChainBackup {
   Result<std::string> write(
       FileSystem& fs, const std::string& folder, const std::string& word, bool prune,
       const std::function<void()>& on_step = [] {});
+  // The backup then relies on the cold store for the files that it has no copy of yet.
+  void leave_out_cold_files() { copies_cold_files_ = false; }
 
  private:
   ChainBackup(Replica& replica, Directory directory)
@@ -40,6 +42,7 @@ class ChainBackup {
   Directory directory_;
   CompleteThrough::Saved through_;
   PoolMemory heads_;
+  bool copies_cold_files_ = true;
 };
 
 }  // namespace weir::office

@@ -8,6 +8,7 @@
 #include "office/cluster/kinship.h"
 #include "office/cluster/state_file.h"
 #include "office/replica/replica_set.h"
+#include "store/backup/cold_copy.h"
 
 namespace weir::office {
 namespace {
@@ -102,6 +103,8 @@ Result<std::map<std::string, BackupCheck>> verify_office_backup(FileSystem& fs,
                                                                 const std::string& scratch,
                                                                 size_t thread_count) {
   WEIR_ASSIGN(auto checks, survey(fs, BackupFolder(fs, folder)));
+  const std::string cold_folder =
+      storage::cold_folder_in(BackupFolder(fs, folder).is_aside() ? folder + "/../../.." : folder);
   boost::asio::thread_pool threads(thread_count);
   std::vector<Status> refusals(checks.size());
   size_t number = 0;
@@ -109,8 +112,9 @@ Result<std::map<std::string, BackupCheck>> verify_office_backup(FileSystem& fs,
     boost::asio::post(threads, [&, index = number++] {
       const std::string own_scratch = fmt::format("{}/{}", scratch, index);
       const Result<BackupOutline> outline = outline_backup(fs, path);
-      Result<BackupCheck> found =
-          outline.ok() ? verify_backup(fs, outline->folder, own_scratch) : outline.status();
+      Result<BackupCheck> found = outline.ok() ? verify_backup(fs, outline->folder, own_scratch,
+                                                               CheckDepth::rows, cold_folder)
+                                               : outline.status();
       if (absl::IsFailedPrecondition(found.status())) refusals[index] = found.status();
       if (!found.ok()) return check.faults.push_back(message_of(found.status()));
       std::ranges::move(check.faults, std::back_inserter(found->faults));
@@ -149,6 +153,8 @@ Result<Directory> directory_in_backup(FileSystem& fs, const std::string& path,
   for (auto& [source, record] : directory.sources) {
     changed |= std::exchange(record.retention, std::nullopt).has_value();
   }
+  // The office that was backed up may still be writing under its name.
+  changed |= !std::exchange(directory.cold, {}).name.empty();
   // So that it yields to the true copy of that version, if a node has survived with one.
   if (changed && directory.version > 1) --directory.version;
   return directory;

@@ -107,6 +107,7 @@ void Office::tick() {
   door_.tick();
   intake_.tick();
   publish_readers(false);
+  if (directory_.is_current()) cold_.tick(replicas_, nodes_);
   directory_.tick();
   if (directory_.knows_all_commands()) addresses_.note_current(directory());
   roll_call_.advance();
@@ -210,7 +211,7 @@ void Office::send_report() {
   if (std::optional<Alarm> alarm = disk_judge_.alarm()) report.alarms.push_back(*std::move(alarm));
   for (const std::vector<Alarm>& alarms :
        {environment_.transport.alarms(), intake_.alarms(), door_.alarms(), directory_.alarms(),
-        roll_call_.alarms(), paths_.alarms(), replicas_.alarms(),
+        roll_call_.alarms(), paths_.alarms(), replicas_.alarms(), cold_.alarms(),
         log != nullptr ? log->alarms() : std::vector<Alarm>{}}) {
     std::ranges::copy(alarms, std::back_inserter(report.alarms));
   }
@@ -456,6 +457,7 @@ void Office::report(Metrics& metrics) const {
   intake_.report(metrics);
   door_.report(metrics);
   replicas_.report(metrics);
+  cold_.report(metrics);
 }
 
 }  // namespace weir::office

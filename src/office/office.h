@@ -18,6 +18,7 @@
 #include "office/cluster/report_pace.h"
 #include "office/cluster/roll_call.h"
 #include "office/cluster/stamped_transport.h"
+#include "office/cold/cold_tier.h"
 #include "office/control/seat.h"
 #include "office/door/office_door.h"
 #include "office/intake/intake.h"
@@ -86,6 +87,7 @@ class Office final : public Sources {
   void report(Metrics& metrics) const;
 
   const Directory& directory() const { return directory_.get(); }
+  const ColdTier& cold() const { return cold_; }
   // Null unless this node holds the chain.
   Replica* replica(const std::string& source) const { return replicas_.find(source); }
 
@@ -135,6 +137,9 @@ class Office final : public Sources {
   Attester attester_;
   PathWatch paths_;
   DoorCalls door_calls_;
+  ColdTier cold_{
+      environment_, options_, directory_.get(), roster_,
+      [this](const OfficeCommand& command) { run(command, [](const auto& /*outcome*/) {}); }};
   ReplicaSet replicas_;
   OfficeDoor door_;
   Intake intake_;

@@ -166,8 +166,8 @@ void hang_disk(World& world, const NodeName& node) {
 // Until `node` has just taken a higher floor.
 bool floor_rises_on(World& world, const NodeName& node) {
   const RetentionControl& control = world.office(node).replica("s01")->store().retention_control();
-  return world.scheduler.run_until(
-      [&, before = control.hidden()] { return control.hidden() != before; }, 5s);
+  const std::vector<HiddenRows> before(control.hidden().begin(), control.hidden().end());
+  return world.scheduler.run_until([&] { return control.hidden() != before; }, 5s);
 }
 
 TEST(Retention, TwoDisksThatHangJustAsAFileExpiresStopNoRead) {
@@ -357,6 +357,35 @@ TEST(Retention, WhatAReadLeftOutReachesTheThirdReplicaThroughItsWitness) {
   world.network.faults.cut.clear();
   world.network.isolate("o1");
   EXPECT_GE(lowest_shown_on(world, "o3"), first);
+}
+
+// Only the dead replica has the floor on its disk, and the one that had it in memory has restarted.
+TEST(Retention, WhatAReadLeftOutReachesAGateThroughTheWitnesses) {
+  Duration keep{};
+  World world({.sources = {"s01", "s02"}, .adjust = [&](const NodeName&, OfficeOptions& options) {
+                 options.chain.store.retention = keep;
+               }});
+  const auto control = [&](const NodeName& node) -> RetentionControl& {
+    return world.office(node).replica("s02")->store().retention_control();
+  };
+  world.run_for(30s);
+  keep = 10s;
+  for (const NodeName& node : world.up()) world.restart(node);
+  world.run_for(5s);
+  for (const char* node : {"o5", "o6"})
+    world.machine(node).disk.faults.full_under = "/data/directory";
+  world.network.isolate("o6");
+  ASSERT_EQ(control("o4").confirm({keep}), ok());
+  world.plant("s02").stop();
+  ASSERT_TRUE(world.eventually([&] { return !control("o4").hidden().empty(); }));
+  const std::vector<HiddenRows> floors = control("o4").hidden();
+  ASSERT_TRUE(world.eventually([&] { return world.read("s02").ok(); }));
+  world.crash("o4");
+  world.restart("o5");
+  world.network.faults.cut.clear();
+  ASSERT_TRUE(world.eventually([&] { return world.read("s02").ok(); }));
+  for (const char* node : {"o5", "o6"})
+    EXPECT_TRUE(storage::covers(control(node).hidden(), floors));
 }
 
 TEST(Retention, AnOddSettingAndOneCutLinkStopNoRead) {

@@ -11,6 +11,7 @@
 #include "node/token_routes.h"
 #include "office/backup.h"
 #include "office/backup_watch.h"
+#include "office/cold_routes.h"
 #include "office/sensor_routes.h"
 #include "office/status/scoped_overview.h"
 #include "office/status/status_json.h"
@@ -56,7 +57,7 @@ HttpResponse say(const Result<std::string>& done) {
 HttpResponse command(Runtime& runtime, Office& office, const HttpRequest& request) {
   const std::string verb = request.path.substr(std::min(kCommandPath.size(), request.path.size()));
   // These have routes of their own, which do more than change the directory.
-  if (verb == "token" || verb == "override" || verb == "retention")
+  if (verb == "token" || verb == "override" || verb == "retention" || verb.starts_with("cold"))
     return say(not_found("no such route"));
   return say(
       run(runtime, office, {.verb = verb, .arguments = request.query, .actor = request.principal}));
@@ -77,6 +78,7 @@ Result<std::string> back_up(Environment environment, Office& office, BackupWatch
                                          [&office, source](auto reply) {
                                            ChainBackup::prepare(office, source, std::move(reply));
                                          }));
+  if (request.parameter("without_cold") == "true") backup.leave_out_cold_files();
   return backup.write(environment.fs, folder, word, request.parameter("prune") == "true",
                       [&] { watch.step(environment.runtime.now()); });
 }
@@ -178,6 +180,7 @@ void mount_office(Host& host, Office& office) {
   host.http().route("GET", "/status/backup", Role::read, [&, watch](const HttpRequest& request) {
     return backup_stall(watch->stall(request.parameter("word"), runtime.now()));
   });
+  mount_cold_route(host, office);
   mount_sensor_routes(host, office);
   mount_token_routes(host, [&](const std::string& actor, const std::string& name,
                                const std::optional<TokenRecord>& record) {

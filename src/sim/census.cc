@@ -18,7 +18,7 @@ const std::vector<Landmark>& Census::ticks_in(const std::string& file) {
   return known->second;
 }
 
-void Census::count(const OfficeNode& node, bool has_rot) {
+void Census::count(const OfficeNode& node, bool has_rot, const ColdService& cold) {
   Holder& holder = holders_[node.name()];
   if (std::exchange(holder.disk_losses, node.disk_losses) != node.disk_losses || has_rot) {
     excused_.merge(holder.in_files);
@@ -35,7 +35,7 @@ void Census::count(const OfficeNode& node, bool has_rot) {
     }
     // A gateway's files are only a cache.
     if (!path.ends_with(".span") || path.find("/store/") == std::string::npos) continue;
-    const std::vector<Landmark>& ticks = ticks_in(bytes);
+    const std::vector<Landmark>& ticks = ticks_in(cold.span_in(bytes));
     holder.in_files.insert(ticks.begin(), ticks.end());
   }
   const SnapshotPtr snapshot = node.running() ? node.process->peek(source_) : nullptr;

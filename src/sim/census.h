@@ -2,6 +2,7 @@
 // and wherever they lie. No ruling or repair may take the last copy of one away.
 #pragma once
 
+#include "sim/cold_service.h"
 #include "sim/office_node.h"
 
 namespace weir::sim {
@@ -11,7 +12,7 @@ class Census {
   explicit Census(std::string source) : source_(std::move(source)) {}
 
   // A round counts every node. It draws no chance, so it leaves a seed's course as it is.
-  void count(const OfficeNode& node, bool has_rot);
+  void count(const OfficeNode& node, bool has_rot, const ColdService& cold);
   // A tick that has gone since the last round is missing, unless a fault of a disk explains that,
   // or the office was free to evict at either end of the round.
   void close_round(Duration now, bool evicts_now);

@@ -216,6 +216,10 @@ std::optional<View> Chain::judge(const Server& node, const PinnedSource& pinned,
     run_.mark("damage refused");
     return std::nullopt;
   }
+  if (absl::IsUnavailable(view.status()) && office_.cold().may_seem_down()) {
+    run_.mark("cold read refused");
+    return std::nullopt;
+  }
   run_.require(at(where, view.status()));
   if (!view.ok()) return std::nullopt;
   run_.note("{}: shows position {}, {}", where, view->position, pinned.status.state);

@@ -238,7 +238,7 @@ void Headquarters::restore() {
 }
 
 void Headquarters::count(Census& census) const {
-  for (const auto& node : nodes_) census.count(*node, site_.has_rot(*node));
+  for (const auto& node : nodes_) census.count(*node, site_.has_rot(*node), cold_);
 }
 
 bool Headquarters::has_seen_a_fork(const std::string& source) const {

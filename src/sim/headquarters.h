@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sim/census.h"
+#include "sim/cold_service.h"
 #include "sim/listener.h"
 #include "sim/office_node.h"
 
@@ -15,6 +16,11 @@ class Headquarters {
   ~Headquarters();
 
   Site& site() { return site_; }
+  // Before the nodes start.
+  void use_cold_store() {
+    for (const auto& node : nodes_) cold_.connect(*node);
+  }
+  ColdService& cold() { return cold_; }
 
   // By upload or through a landing folder: to any node that runs, or to the diode's own.
   void deliver(const std::string& source, const std::string& name, const SharedBytes& bytes);
@@ -86,6 +92,7 @@ class Headquarters {
 
   Run& run_;
   Site site_;
+  ColdService cold_{run_, site_};
   std::vector<std::unique_ptr<OfficeNode>> nodes_;
   bool by_folder_;
   bool to_fixed_nodes_;

@@ -62,6 +62,7 @@ class Site {
   void wake() { suspension_.renew(); }
 
   void crash(Server& server, bool power_cut);
+  void crash_within_a_write(Server& server);
   Images images() const;
   void restore_all(const Images& images);
   bool has_lost_disk() const { return amnesiac_ != nullptr; }
@@ -89,7 +90,6 @@ class Site {
 
   void kill(Server& server) { crash(server, false); }
   void cut_power(Server& server) { crash(server, true); }
-  void crash_within_a_write(Server& server);
   void black_out(Server& server);
   void stay_dead(Server& server);
   void pause(Server& server);

@@ -42,6 +42,8 @@ class World {
         sources_(random_sources(run_)),
         moving_(run_.chance(0.2)),
         office_(run_, sources_, moving_) {
+    has_cold_store_ = seed % 5 == 3;
+    if (has_cold_store_) office_.use_cold_store();
     // A move without the old replica is the office's one lost disk.
     office_.site().choose_weather(!moving_);
     office_.site().start_all();
@@ -56,6 +58,7 @@ class World {
   Outcome live() {
     run_.run_for(run_.between(0s, 1500ms));
     rage(false);
+    if (has_cold_store_) work_for(run_.between(5s, 20s));  // until files are old enough
     run_.theme == Theme::forks ? go_through_a_fork() : go_through_anything();
     office_.site().shut_down();
     return run_.outcome();
@@ -115,7 +118,11 @@ class World {
 
   void work_blind(Duration length_max) {
     for (Chain& chain : chains_) chain.lose_link();
-    for (const Duration end = run_.now() + run_.between(0s, length_max); run_.now() < end;) {
+    work_for(run_.between(0s, length_max));
+  }
+
+  void work_for(Duration length) {
+    for (const Duration end = run_.now() + length; run_.now() < end;) {
       for (Chain& chain : chains_) chain.work();
       office_.site().tend();
       run_.run_for(run_.between(0s, 2 * kStepMax));
@@ -169,14 +176,17 @@ class World {
       if (spoiling && run_.chance(0.15)) office_.spoil_kept_files();
       office_.site().tend();
       office_.watch();
+      if (has_cold_store_) office_.cold().stir();
       if (moving_ && run_.chance(0.04)) office_.drain_or_restore_a_node();
       run_.run_for(run_.between(0s, run_.chance(0.7) ? kStepMax : 5ms));
     }
+    if (has_cold_store_) office_.cold().calm();
   }
 
   Run run_;
   std::vector<std::string> sources_;
   bool moving_;
+  bool has_cold_store_ = false;
   Headquarters office_;
   std::deque<Chain> chains_;
 };

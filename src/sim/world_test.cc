@@ -64,6 +64,18 @@ TEST(CatchUps, EachRarePathIsTaken) {
   EXPECT_EQ(unseen, std::set<std::string>{});
 }
 
+TEST(ColdWorlds, NodesCrashAtEachStepOfAnEviction) {
+  std::set<std::string> unseen{"crash at a cold search", "crash at a cold upload",
+                               "crash at a cold reading back", "cold read refused",
+                               "cold deletion"};
+  for (uint64_t seed = 3; seed < 2500 && !unseen.empty(); seed += 5) {
+    const Outcome outcome = simulate(seed);
+    EXPECT_EQ(outcome.violation, "") << "seed " << seed;
+    for (const auto& [name, count] : outcome.marks) unseen.erase(name);
+  }
+  EXPECT_EQ(unseen, std::set<std::string>{});
+}
+
 // The seed once showed a run of lost files that took nearly all of one span's shards.
 TEST(CatchUps, OneWholeTurnLeavesNoGap) { EXPECT_EQ(simulate(14005949).violation, ""); }
 

@@ -33,6 +33,7 @@ Result<SpanPtr> Span::open(std::shared_ptr<const File> file) {
 SpanPtr Span::open(std::shared_ptr<const File> file, SpanOutline outline) {
   std::shared_ptr<Span> span(new Span(std::move(file)));
   *span->outline_ = std::move(outline);
+  span->outline_->chapters.shrink_to_fit();
   return span;
 }
 

@@ -79,6 +79,7 @@ std::vector<SpanPtr> Store::spans_after(Position position, size_t count_max) con
   return spans;
 }
 
+ColdKeeper& Store::cold_keeper() const { return state_->upkeep.cold(); }
 RetentionControl& Store::retention_control() const { return state_->retention; }
 
 RetentionSetting Store::retention() const {
@@ -122,6 +123,8 @@ StoreStats Store::stats() const {
     stats.file_bytes += era.readable().file_bytes;
     stats.live_bytes += era.readable().memory_bytes;
     stats.file_count += era.readable().files;
+    stats.cold_files += era.readable().cold_files;
+    stats.cold_bytes += era.readable().cold_bytes;
     stats.row_count += era.readable().rows;
   }
   return stats;
@@ -141,6 +144,7 @@ std::vector<Alarm> Store::alarms() const {
          "The node fetches them from a peer. Check that one is up, and check the disk."});
   }
   if (auto alarm = state_->upkeep.merger().alarm()) alarms.push_back(*std::move(alarm));
+  std::ranges::copy(cold_keeper().alarms(), std::back_inserter(alarms));
   std::ranges::copy(state_->retention.alarms(), std::back_inserter(alarms));
   if (std::optional<Alarm> alarm = disk_alarm(now)) alarms.push_back(*std::move(alarm));
   return alarms;
@@ -154,6 +158,8 @@ void Store::report(Metrics& metrics) const {
   };
   gauge("files", "Applied span files.", now.file_count);
   gauge("file_bytes", "Size of the applied span files.", now.file_bytes);
+  gauge("cold_files", "Applied files that are in the cold store.", now.cold_files);
+  gauge("cold_bytes", "Their size there.", now.cold_bytes);
   gauge("live_bytes", "Size of the applied spans that are not sealed yet.", now.live_bytes);
   gauge("held_bytes", "Size of the spans that wait behind a gap.", now.held_bytes);
   gauge("rows", "Applied rows, counting rewrites.", now.row_count);

@@ -33,10 +33,13 @@ struct StoreStats {
   DiskSpace disk;                         // as of a moment ago
   std::optional<double> rows_per_second;  // at the office: over the plant's last week
   double copied_bytes_per_second = 0;     // from peers, lately
+  uint64_t cold_files = 0;                // `file_bytes` has only their stubs
+  uint64_t cold_bytes = 0;
 };
 
 class RetentionControl;
 namespace storage {
+class ColdKeeper;
 class History;
 class Upkeep;
 }  // namespace storage
@@ -86,6 +89,8 @@ class Store {
 
   // While held, closed seals stay in memory, unless their files come from elsewhere.
   void hold_sealing(bool held);
+
+  storage::ColdKeeper& cold_keeper() const;
 
   // Which retention the store follows, and the change that waits to be confirmed.
   RetentionControl& retention_control() const;

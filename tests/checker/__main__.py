@@ -15,7 +15,7 @@ from pathlib import Path
 
 sys.path[:1] = [str(Path(__file__).resolve().parents[2] / part) for part in ("tests", "bench")]
 
-from checker import catch_ups, extras  # noqa: E402
+from checker import catch_ups, cold, extras  # noqa: E402
 from checker.faults import ClusterStorm, LinkStorm, Storm  # noqa: E402
 from checker.history import Recorder, read_history  # noqa: E402
 from checker.machines import Machines, isolate  # noqa: E402
@@ -109,6 +109,8 @@ def record(options: argparse.Namespace) -> None:
         print("Without namespaces, the run has no partitions, slow ports or full disks.")
     options.dir.mkdir(parents=True)
     late, settings = int("enrol" in options.also), extras.settings_for(options.also) + options.set
+    if "cold" in options.also:
+        settings += cold.settings(options.dir)
     machines = Machines(options.dir, options.substations + late, late, settings, isolated)
     machines.add_spares(to_office="moves" in options.also, to_plants="replace" in options.also)
     if "folders" in options.also:

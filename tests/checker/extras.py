@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from checker import catch_ups, disasters
+from checker import catch_ups, cold, disasters
 from checker.backups import Backups
 from checker.faults import FOLDER_FAULTS, SCRUB_PERIOD_S, ClusterStorm, LinkStorm, Storm
 from checker.history import Recorder
@@ -33,6 +33,7 @@ ON_ONE_MACHINE = {
     "one-landing": "each diode delivers to one office node, and knows no other",
     "retention": "all nodes of a site get a retention of 1 s, which nobody confirms",
     "slow-ports": "some office nodes have a slow network, in turns, throughout the storm",
+    "cold": "files go to a cold store after 2 s, which is down now and then",
     "cramped": "office.spool_max is far too small for a catch-up",
 }
 
@@ -76,6 +77,9 @@ def write_script(
     if "slow-ports" in also and storms["office"].machines.isolated:
         ports = catch_ups.PortStorm(storms["office"].machines, plan.chance("ports"))
         script.in_storm.append(ports.run)
+    if "cold" in also:
+        office.insist("", ["cold", "confirm", "--redundant"], plan.chance("confirmation"))
+        script.in_storm.append(partial(cold.interrupt, cluster.folder, plan.chance("cold")))
     if "cramped" in also:
         with storms["office"].own_turn(record) as what:
             what.append("cramped")

@@ -86,6 +86,7 @@ bool apply(const Patch& patch, Directory& directory) {
   for (const auto& [name, record] : patch.retentions) {
     if (directory.sources.contains(name)) directory.sources.at(name).retention = record;
   }
+  if (patch.cold) directory.cold = *patch.cold;
   directory.merge_access(patch.access);
   for (const SensorEdit& edit : patch.sensors.value) {
     directory.sensors.value.push_back(edit);

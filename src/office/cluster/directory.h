@@ -103,6 +103,12 @@ struct SourceRecord {
   std::optional<RetentionRecord> retention;  // with its floors
 };
 
+// What the office is called in its cold store (cold/cold_tier.h).
+struct ColdRecord {
+  std::string name;
+  std::set<std::string> peer_urls;  // of the nodes that may go by it
+};
+
 // The nodes among which a quorum is counted (quorum.h).
 struct Electorate {
   std::vector<NodeName> members;
@@ -133,6 +139,7 @@ struct Directory {
   std::map<NodeName, Heir> heirs;  // by seat (control/seat.h)
   tagged::Vital<SensorEdits> sensors = {SensorEdits()};
   bool sensors_awaited = false;  // the last edit may not be settled yet (quorum.h)
+  ColdRecord cold;
 
   static constexpr size_t kPackedFields = 10;
 
@@ -163,6 +170,7 @@ struct Patch {
   tagged::Vital<SensorEdits> sensors = {SensorEdits()};
   bool settles_sensors = false;
   std::map<std::string, RetentionRecord> retentions;  // by source
+  std::optional<ColdRecord> cold;
 
   static constexpr size_t kPackedFields = 8;
 };

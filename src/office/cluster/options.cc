@@ -6,6 +6,7 @@
 #include "gateway/chain_solver.h"
 #include "link/format/keys.h"
 #include "office/cluster/balance.h"
+#include "office/cluster/cold_settings.h"
 #include "store/common/retention_setting.h"
 
 namespace weir::office {
@@ -112,6 +113,7 @@ Result<OfficeOptions> OfficeOptions::from(const Settings& settings, const NodeCo
         "--update`, and give each node its new folder");
   }
   WEIR_TRY(at(settings.where(kLanding.key()), options.landing.check_apart_from(node.data_folder)));
+  WEIR_TRY(read_cold_settings(settings, node, options));
   WEIR_ASSIGN(options.chain, read_chain(settings, {}));
 
   std::vector<SeedSource> sources;

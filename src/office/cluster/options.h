@@ -1,6 +1,7 @@
 // How an office node is set up: the settings `office.*` and `sources.*` (docs/operate/office.md).
 #pragma once
 
+#include "base/object_store.h"
 #include "base/settings.h"
 #include "gateway/reception/landing_options.h"
 #include "node/node_config.h"
@@ -26,7 +27,9 @@ struct OfficeOptions {
   Duration replace_after = 10min;
   size_t solver_threads = 1;
   uint64_t too_new_bytes_max = uint64_t{4} << 30;
-  uint64_t log_bytes_max = 4 << 20;  // of changes in the directory's log, until it is trimmed
+  uint64_t log_bytes_max = 4 << 20;   // of changes in the directory's log, until it is trimmed
+  std::shared_ptr<ObjectStore> cold;  // null for none
+  Duration hot = 168h;
 
   // An error names the key and its line.
   static Result<OfficeOptions> from(const Settings& settings, const NodeConfig& node);

@@ -221,6 +221,8 @@ struct ReplicaReport {
   bool trails = false;             // see replica/trail_watch.h
   std::vector<KeyId> signed_with;  // the newest file, and its head as a plant position
   Position signed_through;
+  uint64_t cold_bytes = 0;
+  uint64_t erasure_digest = 0;  // as ColdKeeper gives it
 };
 
 // A replica that has just restarted may not have heard both histories, so this is the best

@@ -41,6 +41,7 @@ struct ReadPoint {
   uint64_t hash = 0;
   SeriesId registered = 0;  // as Snapshot::registered
   std::optional<int64_t> complete_through_ns;
+  std::vector<HiddenRows> expired;  // what the read leaves out; given only to witnesses
 
   bool operator==(const ReadPoint&) const = default;
 };

@@ -26,6 +26,18 @@ constexpr size_t kKeysMax = 8;
 // The whole directory must fit one entry of its log, and is written again at each change.
 constexpr size_t kSensorEditsBytesMax = size_t{24} << 20;
 
+// It is not audited, or a restored office would no longer yield to a node that has survived.
+Result<Patch> name_in_cold_store(const OfficeCommand& command, const Directory& directory) {
+  std::map<std::string, std::string> arguments = command.arguments;
+  if (arguments["after"] != directory.cold.name) return refused("the office has been named since");
+  ColdRecord record =
+      arguments["name"] == directory.cold.name ? directory.cold : ColdRecord{arguments["name"]};
+  for (const auto& [name, value] : arguments) {
+    if (name.starts_with("url")) record.peer_urls.insert(value);
+  }
+  return Patch{.based_on = directory.version, .cold = std::move(record)};
+}
+
 // Each verb fills in the patch, and says what it did.
 class Planner {
  public:
@@ -35,23 +47,16 @@ class Planner {
 
   Result<Patch> plan() {
     using Verb = Result<std::string> (Planner::*)();
-    static const std::map<std::string, Verb> kVerbs = {{"add-node", &Planner::add_node},
-                                                       {"drain-node", &Planner::drain_node},
-                                                       {"replace-node", &Planner::replace_node},
-                                                       {"enrol", &Planner::enrol},
-                                                       {"add-key", &Planner::add_key},
-                                                       {"revoke-key", &Planner::revoke_key},
-                                                       {"new-lineage", &Planner::new_lineage},
-                                                       {"dismiss-fork", &Planner::dismiss_fork},
-                                                       {"token", &Planner::change_token},
-                                                       {"override", &Planner::note_gate},
-                                                       {"retention", &Planner::note_retention},
-                                                       {"sensors", &Planner::edit_sensors},
-                                                       {"retire", &Planner::retire},
-                                                       {"amend", &Planner::edit_sensors},
-                                                       {"clock", &Planner::accept_clock},
-                                                       {"retire-key", &Planner::retire_key},
-                                                       {"discard", &Planner::discard}};
+    static const std::map<std::string, Verb> kVerbs = {
+        {"add-node", &Planner::add_node},         {"drain-node", &Planner::drain_node},
+        {"replace-node", &Planner::replace_node}, {"enrol", &Planner::enrol},
+        {"add-key", &Planner::add_key},           {"revoke-key", &Planner::revoke_key},
+        {"new-lineage", &Planner::new_lineage},   {"dismiss-fork", &Planner::dismiss_fork},
+        {"token", &Planner::change_token},        {"override", &Planner::note_gate},
+        {"retention", &Planner::note_change},     {"cold", &Planner::note_change},
+        {"sensors", &Planner::edit_sensors},      {"retire", &Planner::retire},
+        {"amend", &Planner::edit_sensors},        {"clock", &Planner::accept_clock},
+        {"retire-key", &Planner::retire_key},     {"discard", &Planner::discard}};
     const auto verb = kVerbs.find(command_.verb);
     if (verb == kVerbs.end()) return not_found("the office has no command '{}'", command_.verb);
     for (const auto& [name, value] : command_.arguments) {
@@ -329,8 +334,8 @@ class Planner {
                        argument("time"));
   }
 
-  // Once this is on record, the replica that asked puts the change in force.
-  Result<std::string> note_retention() { return argument("change"); }
+  // Once this is on record, the node that asked puts the change in force.
+  Result<std::string> note_change() { return argument("change"); }
 
   const OfficeCommand& command_;
   const Directory& directory_;
@@ -343,6 +348,7 @@ class Planner {
 
 Result<Patch> plan(const OfficeCommand& command, const Directory& directory, const Roster& roster,
                    int64_t wall_ns) {
+  if (command.verb == "cold-name") return name_in_cold_store(command, directory);
   return Planner(command, directory, roster, wall_ns).plan();
 }
 

@@ -226,6 +226,7 @@ void QuorumRead::take_agreement(uint64_t id, const NodeName& peer, const Pin& pi
                             witness.taken_back_ns, witness.doubt}
         .apply_to(confirmed.status);
   }
+  point.expired = pinned.expired;
   attest(id, peer, point, with_caveat(std::move(confirmed), pinned.caveat));
 }
 

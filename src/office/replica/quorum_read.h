@@ -16,7 +16,7 @@
 //
 // Each side also takes over the other's `complete_through` once it has the position that goes with
 // it. So a majority knows the time that a read gave, and no later read gives an earlier one.
-// Notes of expired rows pass in the same way, so no read shows a row that an earlier one left out.
+// Retention's floors pass in the same way, so no read shows a row that an earlier one left out.
 //
 // One answer is nearly always enough, so the question to the second peer is held back until
 // `hurry` or the next tick, and mostly never sent. To the rules above, that is only a slow message.

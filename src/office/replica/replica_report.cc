@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "office/replica/replica.h"
+#include "store/upkeep/cold_keeper.h"
 #include "store/upkeep/retention_control.h"
 
 namespace weir::office {
@@ -150,6 +151,8 @@ ReplicaReport Replica::report() const {
   report.sealed = inlet_.sealed(report.holdings);
   report.signed_with = signed_with_;
   if (manifests_.newest()) report.signed_through = manifests_.newest()->head.position;
+  report.cold_bytes = stats.cold_bytes;
+  report.erasure_digest = store_->cold_keeper().erasure_digest();
   histories_.add_to(report);
   return report;
 }

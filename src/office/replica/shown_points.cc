@@ -1,10 +1,13 @@
 #include "office/replica/shown_points.h"
 
+#include "store/common/retention_vote.h"
+
 namespace weir::office {
 
 ReadPoint later_of(const ReadPoint& one, const ReadPoint& other) {
   ReadPoint later = one.position > other.position ? one : other;
   later.complete_through_ns = std::max(one.complete_through_ns, other.complete_through_ns);
+  storage::merge(later.expired, (one.position > other.position ? other : one).expired);
   return later;
 }
 

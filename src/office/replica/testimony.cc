@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "store/upkeep/retention_control.h"
+
 namespace weir::office {
 
 void Testimony::gather(const Testify& question, const std::vector<NodeName>& witnesses) {
@@ -19,6 +21,7 @@ void Testimony::gather(const Testify& question, const std::vector<NodeName>& wit
     calls_.call(node, question, 500ms,
                 lifetime_.guard([this, &word](const Result<ReadPoint>& point) {
                   word = point.ok() ? Word{Word::State::given, *point} : Word{};
+                  store_.retention_control().hide(word.point.expired);
                   compare(word);
                 }));
   }

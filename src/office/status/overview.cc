@@ -249,6 +249,7 @@ ChainView chain_view(const std::string& source, const SourceRecord& record,
     const ReplicaReport& best = behind != nullptr ? *behind : deciding;
     chain.applied = position_as_read(source, record.placement, roster).value_or(best.position);
     chain.lineage = best.lineage;
+    chain.cold_bytes = best.cold_bytes;
     chain.stored_bytes = best.stored_bytes;
     chain.report = merge(reports, best, lateness);
     if (held) show_as_read(*held, chain.applied, chain.report);

@@ -36,6 +36,7 @@ struct ChainView {
   uint64_t placement_version = 0;
   std::vector<BreakRecord> breaks;
   std::vector<std::string> keys;
+  uint64_t cold_bytes = 0;
 };
 
 // The part of a node's report that is shown.

@@ -169,6 +169,7 @@ object chain_json(const ChainView& chain) {
       {"replicas", std::move(urls)},
       {"replica_details", each(chain.replicas, replica_json)},
       {"placement_version", chain.placement_version},
+      {"cold_bytes", chain.cold_bytes},
       {"stored_bytes", chain.stored_bytes}};
 }
 

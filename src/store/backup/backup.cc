@@ -6,6 +6,7 @@
 #include "store/backup/files.h"
 #include "store/backup/pool_copy.h"
 #include "store/backup/present.h"
+#include "store/cold/cold_file.h"
 #include "store/lineage/history.h"
 #include "store/lineage/inserted_breaks.h"
 #include "store/upkeep/retention_control.h"
@@ -49,7 +50,7 @@ std::optional<EraPosition> first_to_thin(const Store& store) {
 
 struct Backup::State {
   Result<std::unique_ptr<Present>> read_era(size_t index) const {
-    auto present = std::make_unique<Present>(*fs, folder + "/" + eras[index].folder_name);
+    auto present = std::make_unique<Present>(*fs, folder + "/" + eras[index].folder_name, cold);
     WEIR_ASSIGN(present->recovered, present->folder.recover(&present->journal, false));
     WEIR_ASSIGN(const std::vector<std::string> strays,
                 compare(eras[index], present->recovered, folder));
@@ -216,7 +217,8 @@ struct Backup::State {
     for (const std::vector<Stored>& run : unbroken_runs(std::move(last_copies))) {
       WEIR_ASSIGN(report.set_aside.emplace_back(), copy_held_run(*fs, aside, run));
     }
-    if (const std::optional<Extent> noted = noted_extent(); noted && !noted->held.empty()) {
+    if (const std::optional<storage::Extent> noted = noted_extent();
+        noted && !noted->held.empty()) {
       WEIR_TRY(write_extent(*fs, folder, {noted->whole}));
     }
     return present.folder.remove(paths);
@@ -242,9 +244,13 @@ struct Backup::State {
     if (range.last <= present.floor()) return true;
     if (!present.has_files_for(range)) return false;
     if (!with_more_rows_than(index, stored).empty()) return !forgets_at(index, range.last);
-    // A file of the same range may since have been repaired.
+    if (stored.cold && distrusted.contains(stored.cold->object().key)) return true;
+    // A file of the same range may since have been repaired, or have gone cold.
     if (const Stored* cover = present.file_covering(range)) {
-      if (cover->range() != range || cover->header() == stored.header()) return true;
+      if (cover->range() != range || cover->header() == stored.header()) {
+        return cover->range() != range || !stored.cold ||
+               (cover->cold && cover->cold->object().key == stored.cold->object().key);
+      }
     }
     // A replica that is late with thinning must not bring back rows whose corrections are gone.
     return expired_checksum_in(present.inside(range), range) != stored.header().expired_checksum;
@@ -327,7 +333,7 @@ struct Backup::State {
     return present->journal.trim(reach);
   }
 
-  std::optional<Extent> noted_extent() const {
+  std::optional<storage::Extent> noted_extent() const {
     return read_extent(*fs, folder).value_or(std::nullopt);
   }
 
@@ -349,7 +355,7 @@ struct Backup::State {
     PoolFolder pooled(*fs, folder);
     WEIR_TRY(copy_pool(*pool, pooled, *fs, eras, !aside, report));
     if (aside) WEIR_TRY(set_runs_aside(pooled, *fs, left_out, aside, report));
-    const EraPosition noted = noted_extent().value_or(Extent{}).whole;
+    const EraPosition noted = noted_extent().value_or(storage::Extent{}).whole;
     return write_extent(*fs, folder, {is_before(noted, extent) ? extent : noted, held});
   }
 
@@ -359,6 +365,8 @@ struct Backup::State {
   std::vector<EraCopy> eras;
   std::shared_ptr<const PoolFolder> pool;
   std::vector<PoolName> left_out;
+  std::shared_ptr<ColdStore> cold;
+  std::set<std::string> distrusted;
   std::optional<EraPosition> unthinned;
   std::vector<RetentionSetting> thinned_by;
   Position expired_through;
@@ -375,7 +383,7 @@ struct Backup::State {
   std::optional<Stored> outdated;       // see `remove_outdated`
   std::vector<std::string> taken_over;  // see `remove_strays`
   Status damage;                        // of the first file of the store's that could not be read
-  std::vector<Extent::Run> held;
+  std::vector<storage::Extent::Run> held;
   BackupReport report;
 };
 
@@ -403,6 +411,7 @@ Backup::Backup(OfficeStore& store, std::vector<PoolName> left_out)
   state_->thinned_by = store.retention_control().settings_so_far();
   state_->expired_through = store.retention_control().expired_through();
   state_->pool = store.history().context().pool;
+  state_->cold = store.history().context().options.cold;
   state_->left_out = std::move(left_out);
   state_->unthinned = first_to_thin(store);
   state_->extent = {working, state_->eras[working].applied.position()};
@@ -413,6 +422,21 @@ Backup::~Backup() = default;
 
 void Backup::on_draft(std::function<Status(const std::string&)> finish) {
   state_->finish_draft = std::move(finish);
+}
+
+std::vector<std::string> Backup::cold_keys() const {
+  std::vector<std::string> keys;
+  for (const EraCopy& era : state_->eras) {
+    for (const Stored& stored : era.spans) {
+      if (stored.cold) keys.push_back(stored.cold->object().key);
+    }
+  }
+  return keys;
+}
+
+const std::shared_ptr<ColdStore>& Backup::cold_store() const { return state_->cold; }
+void Backup::distrust(std::set<std::string> cold_keys) {
+  state_->distrusted = std::move(cold_keys);
 }
 
 void Backup::close_folder() {
@@ -447,7 +471,7 @@ Result<BackupReport> Backup::write(FileSystem& fs, const std::string& folder,
   WEIR_TRY(begins_again ? state.begin_again() : state.write_all());
   for (const std::string& path : state.report.set_aside) {
     WEIR_TRY(retention_file::remember_in_backup(fs, path, state.thinned_by, state.expired_through));
-    WEIR_ASSIGN(const std::optional<Extent> extent, read_extent(fs, path));
+    WEIR_ASSIGN(const std::optional<storage::Extent> extent, read_extent(fs, path));
     if (extent) WEIR_TRY(write_extent(fs, path, *extent));
   }
   return state.report;

@@ -7,6 +7,8 @@
 // own. So are files that waited behind a gap, if a ruling has left them out.
 #pragma once
 
+#include <set>
+
 #include "store/office_store.h"
 #include "store/pool/pool_folder.h"
 
@@ -46,6 +48,11 @@ class Backup {
   Result<BackupReport> write_and_prune(FileSystem& fs, const std::string& folder) {
     return write(fs, folder, nullptr);
   }
+  // A write gives the backup only stubs of the cold files: see cold_copy.h.
+  std::vector<std::string> cold_keys() const;
+  const std::shared_ptr<storage::ColdStore>& cold_store() const;
+  // The stubs of these take the place of no file that the backup has.
+  void distrust(std::set<std::string> cold_keys);
   // A write that begins the backup again calls this with the new folder, before that takes the old
   // one's place. It is for files that the caller keeps in a backup.
   void on_draft(std::function<Status(const std::string&)> finish);
@@ -92,6 +99,7 @@ struct BackupCheck {
   uint64_t file_count = 0;
   uint64_t row_count = 0;
   std::vector<std::string> faults;  // each names a file or a range
+  uint64_t only_cold_count = 0;     // of its files, those whose rows are only in the cold store
 };
 
 enum class CheckDepth { headers, rows };
@@ -99,6 +107,7 @@ enum class CheckDepth { headers, rows };
 // Checks that no span of a backup is missing, and by default decodes every row. Writes only in
 // `scratch`, and is `refused` if it cannot.
 Result<BackupCheck> verify_backup(FileSystem& fs, const std::string& backup,
-                                  const std::string& scratch, CheckDepth depth = CheckDepth::rows);
+                                  const std::string& scratch, CheckDepth depth = CheckDepth::rows,
+                                  const std::string& cold_folder = {});
 
 }  // namespace weir

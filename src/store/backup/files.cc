@@ -10,24 +10,14 @@
 namespace weir::storage {
 namespace {
 
-constexpr uint64_t kCopyBytes = uint64_t{4} << 20;
 constexpr Framing<uint16_t> kFirstExtentFraming{"WEIREXTN", 1};
 constexpr Framing<uint16_t> kExtentFraming{"WEIREXTN", 3};
 
 }  // namespace
 
-Status copy_bytes(const File& from, File& to) {
-  WEIR_ASSIGN(const uint64_t size, from.size());
-  for (uint64_t offset = 0; offset < size; offset += kCopyBytes) {
-    WEIR_ASSIGN(const std::string bytes, from.read(offset, std::min(kCopyBytes, size - offset)));
-    WEIR_TRY(to.write(offset, bytes));
-  }
-  return ok();
-}
-
 Status check_span_file(const std::shared_ptr<const File>& file) {
-  WEIR_ASSIGN(const SpanPtr span, Span::open(file));
-  return verify_bytes(*span);
+  WEIR_ASSIGN(const Stored opened, open_span_or_stub(file, nullptr));
+  return opened.cold ? ok() : verify_bytes(*opened.span);
 }
 
 Status copy_span_file(const Stored& stored, SegmentFolder& to) {

@@ -1,11 +1,11 @@
 // The steps on single files that writing, restoring and verifying a backup share. All block.
 #pragma once
 
+#include "base/object_store.h"
 #include "store/disk/segment_folder.h"
 
 namespace weir::storage {
 
-Status copy_bytes(const File& from, File& to);
 // Its checksums, decoding no rows.
 Status check_span_file(const std::shared_ptr<const File>& file);
 // Durably, and checks the copy.

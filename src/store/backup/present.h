@@ -9,8 +9,8 @@
 namespace weir::storage {
 
 struct Present {
-  Present(FileSystem& fs, const std::string& path)
-      : folder(fs, path), journal(fs, folder.journal_folder()) {
+  Present(FileSystem& fs, const std::string& path, std::shared_ptr<ColdStore> cold = {})
+      : folder(fs, path, std::move(cold)), journal(fs, folder.journal_folder()) {
     journal.never_cut();
   }
 

@@ -2,6 +2,7 @@
 
 #include "store/backup/backup.h"
 #include "store/backup/files.h"
+#include "store/cold/cold_file.h"
 #include "store/lineage/history.h"
 #include "store/pool/pool_folder.h"
 #include "store/upkeep/retention_file.h"
@@ -14,8 +15,13 @@ namespace {
 
 class Verifier {
  public:
-  Verifier(FileSystem& fs, std::string backup, std::string scratch, CheckDepth depth)
-      : fs_(fs), backup_(std::move(backup)), scratch_(std::move(scratch)), depth_(depth) {}
+  Verifier(FileSystem& fs, std::string backup, std::string scratch, CheckDepth depth,
+           std::string cold_folder)
+      : fs_(fs),
+        backup_(std::move(backup)),
+        scratch_(std::move(scratch)),
+        depth_(depth),
+        cold_folder_(std::move(cold_folder)) {}
 
   Result<BackupCheck> run() {
     WEIR_ASSIGN(const std::vector<std::string> names, fs_.list(backup_));
@@ -29,7 +35,7 @@ class Verifier {
       sound(read_file(fs_, path), path);
     }
     const auto [extent, held, has_retention_file] =
-        sound(read_extent(fs_, backup_)).value_or(std::nullopt).value_or(Extent{});
+        sound(read_extent(fs_, backup_)).value_or(std::nullopt).value_or(storage::Extent{});
     const std::vector<LineageBreak> breaks =
         read_small(backup_ + "/" + kBreaksFileName, decode_breaks)
             .value_or(std::vector<LineageBreak>());
@@ -48,7 +54,7 @@ class Verifier {
       const std::string folder = era_folder_in(backup_, breaks, era);
       const std::vector<Range> holes = check_era(folder, wanted.after);
       expect(folder, wanted, holes);
-      for (const Extent::Run& run : held) {
+      for (const storage::Extent::Run& run : held) {
         if (run.era == era) expect(folder, run.range, holes);
       }
     }
@@ -80,11 +86,31 @@ class Verifier {
 
   Result<SpanHeader> check_file(const std::string& path, Range range) {
     WEIR_ASSIGN(const std::shared_ptr<const File> file, fs_.open(path, OpenMode::read));
-    WEIR_ASSIGN(const SpanPtr span, Span::open(file));
-    if (range_of(span->header()) != range) return corrupt("its name gives another range");
-    if (depth_ == CheckDepth::rows) WEIR_TRY(verify(*span));
+    WEIR_ASSIGN(const Stored stored, open_span_or_stub(file, nullptr));
+    if (stored.range() != range) return corrupt("its name gives another range");
+    if (depth_ == CheckDepth::rows && stored.cold) {
+      check_object(stored);
+    } else if (depth_ == CheckDepth::rows) {
+      WEIR_TRY(verify(*stored.span));
+    }
     ++check_.file_count;
-    return span->header();
+    return stored.header();
+  }
+
+  void check_object(const Stored& stub) {
+    const std::string path = cold_folder_ + "/" + stub.cold->object().key;
+    const auto check = [&]() -> Status {
+      WEIR_ASSIGN(const std::shared_ptr<const File> file, fs_.open(path, OpenMode::read));
+      WEIR_ASSIGN(const SpanPtr span, Span::open(file));
+      return span->fingerprint() == stub.span->fingerprint() ? verify(*span)
+                                                             : corrupt("it is another span");
+    };
+    const Status checked = cold_folder_.empty() ? not_found("there is no such folder") : check();
+    if (absl::IsNotFound(checked)) {
+      ++check_.only_cold_count;
+    } else if (!checked.ok()) {
+      fault("{}: {}", path, message_of(checked));
+    }
   }
 
   void check_pool() {
@@ -187,6 +213,7 @@ class Verifier {
   std::string backup_;
   std::string scratch_;
   CheckDepth depth_;
+  std::string cold_folder_;
   Status scratch_failure_;
   BackupCheck check_;
 };
@@ -194,8 +221,9 @@ class Verifier {
 }  // namespace
 
 Result<BackupCheck> verify_backup(FileSystem& fs, const std::string& backup,
-                                  const std::string& scratch, CheckDepth depth) {
-  Result<BackupCheck> check = Verifier(fs, backup, scratch, depth).run();
+                                  const std::string& scratch, CheckDepth depth,
+                                  const std::string& cold_folder) {
+  Result<BackupCheck> check = Verifier(fs, backup, scratch, depth, cold_folder).run();
   fs.remove(scratch).IgnoreError();
   return check;
 }

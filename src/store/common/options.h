@@ -12,6 +12,10 @@
 
 namespace weir {
 
+namespace storage {
+class ColdStore;
+}
+
 // Keeps series whose "key field" matches `pattern` (with * and ?) for `keep`; zero is for ever.
 struct RetentionRule {
   std::string pattern;
@@ -114,6 +118,10 @@ struct StoreOptions {
   // A start opens the files that the manifest lacks, at two seeks each. Beyond this many, the
   // manifest is written anew.
   size_t unlisted_files_max = 64;
+
+  // Where files go whose rows are all older than `hot`. Null keeps them here.
+  std::shared_ptr<storage::ColdStore> cold;
+  Duration hot{};
 };
 
 }  // namespace weir

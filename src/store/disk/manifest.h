@@ -18,6 +18,8 @@ struct ListedFile {
   SpanNotes notes;
   // As in Arrival. Past a skipped gap, they are complete only after those of all earlier files.
   std::vector<NamedSeries> names;
+  std::string cold_key;  // these two if the file is a stub
+  uint64_t stub_bytes = 0;
 };
 
 std::string encode_manifest(const std::vector<ListedFile>& files);

@@ -4,6 +4,7 @@
 
 #include "base/damage.h"
 #include "base/log.h"
+#include "store/cold/cold_file.h"
 #include "store/disk/manifest.h"
 #include "store/disk/spare_files.h"
 
@@ -61,10 +62,12 @@ class SegmentFolder::FileReader {
     if (open) return Arrival{*open, std::move(entry->notes), std::move(entry->names)};
     const auto file = std::make_shared<const SpanFile>(folder_.fs_, folder_.folder_, name);
     file->is_listed = true;
-    entry->outline.chapters.shrink_to_fit();
-    return Arrival{{Span::open(file, std::move(entry->outline)), file},
-                   std::move(entry->notes),
-                   std::move(entry->names)};
+    Stored stored = entry->cold_key.empty()
+                        ? Stored{Span::open(file, std::move(entry->outline))}
+                        : open_stub(file, entry->stub_bytes, std::move(entry->cold_key),
+                                    std::move(entry->outline), folder_.cold_);
+    stored.file = file;
+    return Arrival{std::move(stored), std::move(entry->notes), std::move(entry->names)};
   }
 
   void note(const std::vector<NamedSeries>& names) {
@@ -162,9 +165,10 @@ Status SegmentFolder::recover_files(Recovered& recovered, FileReader& reader) {
 
 Result<Stored> SegmentFolder::open_span(const SpanFileName& name) {
   const auto file = std::make_shared<const SpanFile>(fs_, folder_, name);
-  WEIR_ASSIGN(SpanPtr span, Span::open(file));
-  if (range_of(span->header()) != name.range) return corrupt("its name gives another range");
-  return Stored{std::move(span), file};
+  WEIR_ASSIGN(Stored stored, open_span_or_stub(file, cold_));
+  if (stored.range() != name.range) return corrupt("its name gives another range");
+  stored.file = file;
+  return stored;
 }
 
 Status SegmentFolder::inherit(const SegmentFolder& earlier, Position origin) {
@@ -237,15 +241,16 @@ Status SegmentFolder::remove(const std::vector<std::string>& paths) {
 }
 
 Status SegmentFolder::write_manifest(const std::vector<Stored>& files) {
-  Result<Ledger> ledger = partial_ ? read_ledger() : not_found("no names are needed");
-  FileReader reader(*this, ledger.ok() ? std::optional(*std::move(ledger)) : std::nullopt);
+  const Result<Ledger> ledger = partial_ ? read_ledger() : not_found("no names are needed");
+  FileReader reader(*this, ledger.ok() ? std::optional(*ledger) : std::nullopt);
   std::vector<ListedFile> listed;
   for (const Stored& stored : files) {
     if (abandoned) return unavailable("the store is closed");
     Result<Arrival> arrival = reader.read(stored.file->name(), &stored);
     if (!arrival.ok()) continue;  // the next start then finds out for itself
     listed.push_back({stored.file->name(), stored.span->outline(), std::move(arrival->notes),
-                      std::move(arrival->names)});
+                      std::move(arrival->names), stored.cold ? stored.cold->object().key : "",
+                      stored.cold ? stored.local_bytes() : 0});
   }
   WEIR_TRY(publish_file(fs_, folder_ + "/" + kManifestFileName, encode_manifest(listed)));
   for (const Stored& stored : files) stored.file->is_listed = true;

@@ -31,7 +31,11 @@ struct Recovered {
 
 class SegmentFolder {
  public:
-  SegmentFolder(FileSystem& fs, std::string folder) : fs_(fs), folder_(std::move(folder)) {}
+  SegmentFolder(FileSystem& fs, std::string folder, std::shared_ptr<ColdStore> cold = {})
+      : fs_(fs), folder_(std::move(folder)), cold_(std::move(cold)) {}
+
+  const std::shared_ptr<ColdStore>& cold_store() const { return cold_; }
+  bool is_partial() const { return partial_; }
 
   // Removes drafts and files that others replace. `journal` may be null. `partial` says that the
   // era began past a skipped gap. Everything returned is durable.
@@ -78,6 +82,7 @@ class SegmentFolder {
 
   FileSystem& fs_;
   std::string folder_;
+  std::shared_ptr<ColdStore> cold_;
   bool partial_ = false;
   std::atomic<uint64_t> serial_ = 0;
 };

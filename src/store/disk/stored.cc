@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "span/reader.h"
+#include "store/cold/cold_file.h"
 
 namespace weir::storage {
 namespace {
@@ -58,9 +59,33 @@ bool KnownNames::has(const NamedSeries& named) const {
 }
 
 Status Stored::blame(const Status& failure) const {
-  if (!file) return failure;
+  if (!file || (cold && absl::IsUnavailable(failure))) return failure;
   file->suspect();
-  return at(file->path(), failure);
+  if (cold) cold->forget_cached();
+  return at(cold ? cold->object().key : file->path(), failure);
+}
+
+uint64_t Stored::local_bytes() const { return cold ? cold->stub_bytes() : span->size_bytes(); }
+
+Stored open_stub(std::shared_ptr<const File> file, uint64_t stub_bytes, std::string key,
+                 SpanOutline outline, std::shared_ptr<ColdStore> store) {
+  const auto start = [](Extent section) { return section.size > 0 ? section.offset : 0; };
+  const auto cold = std::make_shared<const ColdFile>(
+      std::move(store), ObjectInfo{std::move(key), outline.size_bytes},
+      ColdFile::Local{std::move(file), stub_bytes, start(outline.layout.notes),
+                      start(outline.layout.names)});
+  return {.span = Span::open(cold, std::move(outline)), .cold = cold};
+}
+
+Result<Stored> open_span_or_stub(const std::shared_ptr<const File>& file,
+                                 std::shared_ptr<ColdStore> store) {
+  Result<SpanPtr> span = Span::open(file);
+  if (span.ok()) return Stored{*std::move(span)};
+  if (!absl::IsDataLoss(span.status())) return span.status();
+  WEIR_ASSIGN(std::optional<Stub> stub, Stub::read(*file));
+  if (!stub) return span.status();
+  WEIR_ASSIGN(const uint64_t size, file->size());
+  return open_stub(file, size, std::move(stub->key), std::move(stub->outline), std::move(store));
 }
 
 Result<Arrival> read_arrival(Stored stored, const KnownNames* known) {

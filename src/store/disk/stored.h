@@ -25,16 +25,27 @@ inline Mark end_of(const SpanHeader& header) {
   return {header.last, header.seals_after, header.series_after};
 }
 
+class ColdFile;
+class ColdStore;
+
 struct Stored {
   SpanPtr span;
   std::shared_ptr<const SpanFile> file;  // null for a span in memory
+  std::shared_ptr<const ColdFile> cold;  // if `file` is only a stub (cold/cold_file.h)
 
   const SpanHeader& header() const { return span->header(); }
   Range range() const { return range_of(header()); }
+  uint64_t local_bytes() const;
 
   // Returns `failure`, and has the store check the file.
   Status blame(const Status& failure) const;
 };
+
+// These two leave `file` to the caller. The first blocks.
+Result<Stored> open_span_or_stub(const std::shared_ptr<const File>& file,
+                                 std::shared_ptr<ColdStore> store);
+Stored open_stub(std::shared_ptr<const File> file, uint64_t stub_bytes, std::string key,
+                 SpanOutline outline, std::shared_ptr<ColdStore> store);
 
 struct Arrival {
   Stored stored;

@@ -47,6 +47,7 @@ struct Item {
   uint64_t serial = 0;  // tells it from others of its kind and range
   uint64_t size_bytes = 0;
   uint64_t thinned = 0;  // as in a file's name
+  bool is_stub = false;
 
   bool operator==(const Item&) const = default;
 };

@@ -11,11 +11,6 @@ namespace {
 
 constexpr Duration kAskAgainAfter = 20ms;
 
-bool is_applied(const SpanIngester& ingester, const Stored& stored) {
-  const auto found = ingester.era().entries().find(stored.range().last);
-  return found != ingester.era().entries().end() && found->second.stored.span == stored.span;
-}
-
 }  // namespace
 
 Pull::Pull(Environment environment, History& history, PeerFlow& flow, Goal goal,
@@ -159,8 +154,11 @@ void Pull::take(Listing listing) {
   if (listing.items.empty() && !goal_.surveys) {
     return finish(corrupt("{} listed nothing", goal_.peer));
   }
+  if (goal_.compacted && listing.items.front().is_stub) {
+    return finish(unavailable("{} has only a stub of it", goal_.peer));
+  }
   if (goal_.compacted && listing.items.front().range != *goal_.compacted) return take(Nothing{});
-  if (outdated_ && !is_applied(*history_.ingesters()[fetched_again_.first], *outdated_)) {
+  if (outdated_ && !history_.ingesters()[fetched_again_.first]->era().has(*outdated_)) {
     return remove_outdated();
   }
   if (const std::optional<RowsLeft> stale = first_less_thinned(history_, listing.earlier);
@@ -254,7 +252,7 @@ void Pull::install(const Item& item, Fetched fetched, Callback<Status> done) {
   } else if (goal_.copies_seals) {
     ingester().offer_seal(*std::move(fetched.draft), item.range, std::move(judged));
   } else {
-    ingester().offer(*std::move(fetched.draft), peer_applied_, std::move(judged));
+    ingester().offer(*std::move(fetched.draft), peer_applied_, std::move(judged), item.range);
   }
 }
 

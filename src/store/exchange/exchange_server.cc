@@ -13,9 +13,12 @@ constexpr Duration kKeepLedgerFor = 30s;
 constexpr size_t kReadsWaitingMax = 4 * kChunksInFlightMax;
 
 Item item_of(const Stored& stored) {
-  return {stored.file ? Item::Kind::file : Item::Kind::live_span, stored.range(),
+  return {stored.file ? Item::Kind::file : Item::Kind::live_span,
+          stored.range(),
           stored.file ? stored.file->name().serial : stored.span->fingerprint(),
-          stored.span->size_bytes(), stored.file ? stored.file->name().thinned : 0};
+          stored.local_bytes(),
+          stored.file ? stored.file->name().thinned : 0,
+          stored.cold != nullptr};
 }
 
 // The first run of small live spans, or else of anything larger, that meets the needs.

@@ -12,7 +12,8 @@ namespace {
 std::shared_ptr<SegmentFolder> folder_of_era(FileSystem& fs, const StoreOptions& options,
                                              const std::vector<LineageBreak>& breaks, size_t era) {
   const LineageBreak* facts = era == 0 ? nullptr : &breaks[era - 1];
-  return std::make_shared<SegmentFolder>(fs, options.folder + "/" + era_folder_name(era, facts));
+  return std::make_shared<SegmentFolder>(fs, options.folder + "/" + era_folder_name(era, facts),
+                                         options.cold);
 }
 
 // The live spans that are held from `from` on. They have no file to hand down.

@@ -85,7 +85,7 @@ std::vector<uint64_t> SnapshotMaker::state_of_files() const {
   }
   const Era& era = history_.ingesters()[working]->era();
   state.insert(state.end(), {era.sealed().position().value, era.rewrites(), era.readable().files,
-                             era.readable().file_bytes});
+                             era.readable().file_bytes, era.stub_changes()});
   return state;
 }
 

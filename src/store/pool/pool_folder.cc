@@ -93,6 +93,8 @@ Status PoolFolder::keep(std::span<const Stored> spans) {
     if (name.kind == SpanKind::live) {
       while (count < spans.size() && continues(spans[count - 1], spans[count])) ++count;
       WEIR_TRY(keep_run(spans.first(count)));
+    } else if (first.cold) {
+      // Its object stays in the cold store.
     } else if (!has(name) && first.file) {
       WEIR_TRY(fs_.link(first.file->path(), path_of(name)));
     } else if (!has(name)) {

@@ -5,7 +5,7 @@
 
 #include "span/rows.h"
 #include "store/read/erased_rows.h"
-#include "store/read/piece_reader.h"
+#include "store/read/read_ahead.h"
 #include "store/read/write_times.h"
 
 namespace weir {
@@ -60,6 +60,7 @@ class Search {
       latest_through[i] = std::max(i > 0 ? latest_through[i - 1] : kTimeMin,
                                    std::min(pieces[i].stored.header().max_time_ns, slice_.to_ns));
     }
+    ReadAhead ahead;
     for (size_t i = pieces.size(); i-- > 0;) {
       if (latest_through[i] < slice_.from_ns) break;
       const Piece& piece = pieces[i];
@@ -69,7 +70,14 @@ class Search {
       sure_until_ns_ = sure_until.empty() ? kTimeMax : sure_until[i];
       if (counted_ == Counted::implausible && header.max_time_ns <= sure_until_ns_) continue;
       if (unpruned_rows_ >= open_.size()) close_settled(piece, latest_through[i]);
-      if (!open_.empty()) WEIR_TRY(read(piece));
+      if (open_.empty()) continue;
+      if (piece.stored.cold) {
+        ahead.advance(pieces.size() - i, slice_, 0, ReadAhead::Part::blocks, [&](size_t back) {
+          const Piece* older = back <= pieces.size() ? &pieces[pieces.size() - back] : nullptr;
+          return older && older->era == piece.era ? older : nullptr;
+        });
+      }
+      WEIR_TRY(read(piece));
     }
     return ok();
   }

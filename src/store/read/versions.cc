@@ -99,6 +99,7 @@ Status Versions::fill(Rows& rows, std::vector<RunSummary>& summaries) {
       cost += kSummaryCost;
       WEIR_TRY(next_block(cursor));
     } else {
+      if (cursor.piece->stored.cold) read_ahead(heap_.front().cursor);
       WEIR_TRY(decode(cursor, 0));
     }
     reorder_top();
@@ -139,9 +140,17 @@ Status Versions::begin_group() {
   cursors_.clear();
   over_budget_ = {};
   choose_group();
-  for (const Piece& piece : parts_->pieces) {
+  const PieceList& pieces = parts_->pieces;
+  ReadAhead ahead;
+  for (size_t index = 0; index < pieces.size(); ++index) {
+    const Piece& piece = pieces[index];
     const Slice& slice = slices_[piece.era];
     if (!may_hold(piece.stored.header(), slice)) continue;
+    if (piece.stored.cold) {
+      ahead.advance(index, slice, 0, ReadAhead::Part::index, [&](size_t later) {
+        return later < pieces.size() && pieces[later].era == piece.era ? &pieces[later] : nullptr;
+      });
+    }
     Cursor& cursor =
         cursors_.emplace_back(Cursor{{piece, parts_->eras[piece.era], slice}, &piece, &slice});
     cursor.positions = piece.stored.range().last - piece.stored.range().after;
@@ -151,6 +160,16 @@ Status Versions::begin_group() {
   }
   std::sort(heap_.begin(), heap_.end());
   return ok();
+}
+
+void Versions::read_ahead(size_t index) {
+  const Cursor& cursor = cursors_[index];
+  blocks_ahead_.advance(
+      index, *cursor.slice, cursor.run.choice, ReadAhead::Part::blocks, [&](size_t later) {
+        const Cursor* next = later < cursors_.size() ? &cursors_[later] : nullptr;
+        const bool waits = next && next->slice == cursor.slice && !next->decoded && !next->ended;
+        return waits ? next->piece : nullptr;
+      });
 }
 
 const Versions::Key* Versions::runner_up() const {

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "store/read/piece_reader.h"
+#include "store/read/read_ahead.h"
 
 namespace weir::storage {
 
@@ -41,6 +42,7 @@ class Versions {
   const Key* runner_up() const;
   bool summarize(const Cursor& cursor, std::vector<RunSummary>& summaries) const;
   size_t take_rows(Cursor& cursor, Rows& rows);
+  void read_ahead(size_t index);
   void prefetch(size_t cursor) const;
   void set_open(Cursor& cursor, bool open);
   void park_if_crowded(Cursor& cursor);
@@ -56,6 +58,7 @@ class Versions {
   ScanOptions options_;
   DeletionIndex deletions_;
   Progress progress_;
+  ReadAhead blocks_ahead_;
   size_t next_series_ = 0;     // in the selection: the first after this group
   std::vector<Slice> slices_;  // by era
   std::vector<Cursor> cursors_;

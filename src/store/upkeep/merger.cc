@@ -1,6 +1,7 @@
 #include "store/upkeep/merger.h"
 
 #include "base/log.h"
+#include "store/cold/cold_store.h"
 #include "store/write/merge_plan.h"
 
 namespace weir::storage {
@@ -194,6 +195,8 @@ void Merger::thin() {
       };
       if (stage == entry.stored.file->name().thinned || std::ranges::any_of(lengths, has_it))
         continue;
+      const auto& cold = context_.options.cold;
+      if (entry.stored.cold && (!cold || !cold->outage().ok())) return;
       const auto expired = [rules, age](const SeriesView& name) {
         return rules.expired(name, age);
       };
@@ -213,7 +216,7 @@ void Merger::run(WorkSlot& slot, const Lane& lane, SpanIngester& ingester, Merge
         Result<Stored> merged = job.perform(*folder, *catalog, *ids);
         if (merged.ok() || absl::IsResourceExhausted(merged.status())) return merged;
         for (const Stored& input : job.inputs) {
-          if (input.file) input.file->suspect();
+          input.blame(merged.status()).IgnoreError();
         }
         return merged;
       },

@@ -28,6 +28,9 @@ class Merger {
   void hold_sealing(bool held);
   void approve_seals_with(SealApprover approve) { approve_ = std::move(approve); }
 
+  // Whether files are being rewritten, or are about to be.
+  bool is_tidying() const { return tidying_.busy || waiting_since_ || delayed_since_; }
+
   // Raised once a merged file has failed its check.
   std::optional<Alarm> alarm() const;
 

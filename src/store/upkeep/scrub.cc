@@ -7,6 +7,11 @@ namespace {
 
 constexpr Duration kRecheckAfter = 5s;
 
+Status check_stub(const Stored& stub) {
+  WEIR_ASSIGN(const Stored reread, open_span_or_stub(stub.file, nullptr));
+  return reread.span->fingerprint() == stub.span->fingerprint() ? ok() : corrupt("it has changed");
+}
+
 }  // namespace
 
 void Scrub::advance(Duration elapsed) {
@@ -27,7 +32,7 @@ void Scrub::advance(Duration elapsed) {
   while (const std::optional<EraPosition> next = file_after(*cursor_)) {
     SpanIngester& ingester = *history_.ingesters()[next->era];
     const Era::Entry& entry = ingester.era().entries().at(next->position);
-    const auto bytes = static_cast<double>(entry.stored.span->size_bytes());
+    const auto bytes = static_cast<double>(entry.stored.local_bytes());
     if (bytes > credit_bytes_) return;
     credit_bytes_ -= bytes;
     cursor_ = next;
@@ -96,12 +101,20 @@ std::optional<EraPosition> Scrub::file_after(EraPosition place) const {
 }
 
 void Scrub::check(SpanIngester& ingester, const Stored& stored, Status (*verifier)(const Span&)) {
+  if (stored.cold) {
+    const auto& all = history_.ingesters();
+    const size_t era =
+        std::ranges::find(all, &ingester, &std::unique_ptr<SpanIngester>::get) - all.begin();
+    cold_.check({era, stored.range().last},
+                verifier == verify ? ColdCheck::whole : ColdCheck::ends);
+  }
   ++checks_running_;
   context_.runtime.offload(
-      context_.lanes.tidy, [stored, verifier] { return verifier(*stored.span); },
+      context_.lanes.tidy,
+      [stored, verifier] { return stored.cold ? check_stub(stored) : verifier(*stored.span); },
       lifetime_.guard([this, &ingester, stored](const Status& status) {
         --checks_running_;
-        scrubbed_bytes_ += stored.span->size_bytes();
+        scrubbed_bytes_ += stored.local_bytes();
         if (status.ok()) return ingester.change([&](Era& era) { era.mark_readable(stored); });
         if (absl::IsDataLoss(status)) {
           log::error("{} is damaged: {}", stored.file->path(), message_of(status));

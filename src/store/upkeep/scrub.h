@@ -3,12 +3,14 @@
 #pragma once
 
 #include "store/lineage/history.h"
+#include "store/upkeep/cold_keeper.h"
 
 namespace weir::storage {
 
 class Scrub {
  public:
-  explicit Scrub(History& history) : history_(history), context_(history.context()) {}
+  Scrub(History& history, ColdKeeper& cold)
+      : history_(history), context_(history.context()), cold_(cold) {}
   Scrub(const Scrub&) = delete;
 
   // Begins the checks that are due after `elapsed` more of the scrub's period.
@@ -25,6 +27,7 @@ class Scrub {
 
   History& history_;
   StoreContext& context_;
+  ColdKeeper& cold_;
   size_t checks_running_ = 0;
   uint64_t suspicions_seen_ = 0;
   Duration recheck_at_ = Duration::min();  // of the files that could not be read

@@ -15,7 +15,7 @@ Upkeep::Upkeep(History& history)
       context_(history.context()),
       expiry_(history),
       merger_(history, disk_, expiry_),
-      scrub_(history) {}
+      scrub_(history, cold_) {}
 
 void Upkeep::start() {
   history_.on_change([this] { merger_.begin_urgent(); });
@@ -30,6 +30,7 @@ void Upkeep::tick() {
   expiry_.expire();
   scrub_.advance(kTick);
   merger_.begin_all();
+  cold_.advance();
   manifests_.advance();
   resolve_stretches();
   context_.runtime.after(kTick, lifetime_.guard([this] { tick(); }));

@@ -23,6 +23,7 @@ class Upkeep {
 
   Expiry& expiry() { return expiry_; }
   Merger& merger() { return merger_; }
+  ColdKeeper& cold() { return cold_; }
   const Scrub& scrub() const { return scrub_; }
 
   const DiskSpace& disk() const { return disk_; }
@@ -46,6 +47,7 @@ class Upkeep {
   bool resolving_ = false;
   Expiry expiry_;
   Merger merger_;
+  ColdKeeper cold_{history_, merger_};
   Scrub scrub_;
   ManifestKeeper manifests_{history_};
   Lifetime lifetime_;

@@ -15,20 +15,34 @@ Status verify_arrival(const Span& span, const Candidate::Setting& setting) {
   return header.last.position > setting.applied ? verify_bytes(span) : verify(span);
 }
 
-}  // namespace
-
-Result<Candidate> Candidate::examine(const Result<SpanPtr>& opened, const Setting& setting) {
-  WEIR_ASSIGN(const SpanPtr span, opened);
+Result<Candidate> examine_opened(const Stored& opened, const Candidate::Setting& setting,
+                                 bool with_inner) {
+  const SpanPtr& span = opened.span;
   if (span->header().source != setting.source) {
     return invalid("a span of {} was offered to {}", span->header().source, setting.source);
   }
-  WEIR_TRY(verify_arrival(*span, setting));
-  Candidate candidate;
+  if (!opened.cold) WEIR_TRY(verify_arrival(*span, setting));
+  Candidate candidate{.lacks_inner = !with_inner};
   std::optional<KnownNames> known;
   if (setting.known) known.emplace(*setting.catalog, *setting.known);
-  WEIR_ASSIGN(candidate.arrival, read_arrival({.span = span}, known ? &*known : nullptr));
-  WEIR_ASSIGN(candidate.inner, span->inner_boundaries());
+  WEIR_ASSIGN(candidate.arrival, read_arrival(opened, known ? &*known : nullptr));
+  if (with_inner) {
+    WEIR_ASSIGN(candidate.inner, span->inner_boundaries());
+  }
   return candidate;
+}
+
+}  // namespace
+
+Result<Candidate> Candidate::examine(const Result<SpanPtr>& opened, const Setting& setting) {
+  WEIR_TRY(opened.status());
+  return examine_opened({*opened}, setting, true);
+}
+
+Result<Candidate> Candidate::examine(const Draft& draft, const SegmentFolder& folder,
+                                     const Setting& setting, bool with_inner) {
+  WEIR_ASSIGN(const Stored opened, open_span_or_stub(draft.file, folder.cold_store()));
+  return examine_opened(opened, setting, with_inner || !opened.cold);
 }
 
 Result<Stored> Candidate::publish(SegmentFolder& folder) const {

@@ -17,11 +17,16 @@ struct Candidate {
   };
 
   static Result<Candidate> examine(const Result<SpanPtr>& opened, const Setting& setting);
+  // The same for a draft, which may be a peer's stub. That peer has checked the object, so the cold
+  // store is read only for `inner`, and only `with_inner`.
+  static Result<Candidate> examine(const Draft& draft, const SegmentFolder& folder,
+                                   const Setting& setting, bool with_inner);
   // Makes a sealed span a durable file.
   Result<Stored> publish(SegmentFolder& folder) const;
 
   Arrival arrival;
   std::vector<Boundary> inner;
+  bool lacks_inner = false;
   std::optional<Draft> draft;  // if the span is on the disk already
 };
 

@@ -26,9 +26,13 @@ void copy_notes(const SpanNotes& from, Range range, SpanNotes& to) {
 }  // namespace
 
 void Tally::count(const Stored& stored, int sign) {
-  (stored.file ? file_bytes : memory_bytes) += sign * stored.span->size_bytes();
+  (stored.file ? file_bytes : memory_bytes) += sign * stored.local_bytes();
   if (stored.file) files += sign;
   rows += sign * stored.header().row_count;
+  expired_checksum += sign * stored.header().expired_checksum;
+  if (!stored.cold) return;
+  cold_files += sign;
+  cold_bytes += sign * stored.span->size_bytes();
 }
 
 Era::Era(std::shared_ptr<Catalog> catalog, uint64_t lineage, Position origin, Forerunner forerunner)
@@ -86,6 +90,14 @@ void Era::replace(const Stored& merged) {
   }
   if (cover && cover->stored.file) ++rewrites_;
   put({{.stored = merged}, true});
+  advance();
+}
+
+void Era::replace_by_stub(const Stored& file, const Stored& stub) {
+  if (!has(file)) return retire(stub);
+  if (stub.header() != file.header()) ++rewrites_;
+  put({{.stored = stub}, true});
+  ++stub_changes_;
   advance();
 }
 
@@ -176,10 +188,13 @@ void Era::mark_durable(std::span<const SpanPtr> spans) {
   advance();
 }
 
-Era::Entry* Era::entry_of(const Stored& stored) {
+bool Era::has(const Stored& stored) const {
   const auto found = entries_.find(stored.range().last);
-  const bool here = found != entries_.end() && found->second.stored.span == stored.span;
-  return here ? &found->second : nullptr;
+  return found != entries_.end() && found->second.stored.span == stored.span;
+}
+
+Era::Entry* Era::entry_of(const Stored& stored) {
+  return has(stored) ? &entries_.at(stored.range().last) : nullptr;
 }
 
 void Era::mark_damaged(const Stored& stored) {

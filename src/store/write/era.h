@@ -19,6 +19,9 @@ struct Tally {
   uint64_t memory_bytes = 0;
   uint64_t files = 0;
   uint64_t rows = 0;
+  uint64_t cold_files = 0;  // their stubs count as files too
+  uint64_t cold_bytes = 0;
+  uint64_t expired_checksum = 0;
 
   void add(const Stored& stored) { count(stored, 1); }
   void remove(const Stored& stored) { count(stored, -1); }
@@ -61,6 +64,7 @@ class Era {
   const Mark& sealed() const { return sealed_; }
   const Mark& applied() const { return applied_; }
   const Entries& entries() const { return entries_; }
+  bool has(const Stored& stored) const;
   // The entries that end after `applied`, and the others.
   const Tally& held() const { return held_; }
   const Tally& readable() const { return readable_; }
@@ -105,6 +109,8 @@ class Era {
   bool wants(Range range, SpanKind kind) const;
   // `inner` are the span's inner boundaries; they may be left out if no span here lies inside it.
   Verdict judge(const SpanHeader& header, std::span<const Boundary> inner) const;
+  // Whether `judge` would look at them.
+  bool needs_inner_boundaries(Range range) const;
   // Whether the span would be a fork even if nothing were held.
   bool conflicts_with_applied(const SpanHeader& header, std::span<const Boundary> inner) const;
   bool contradicts(uint64_t lineage, std::span<const Epoch> epochs, const Boundary& newest) const;
@@ -127,6 +133,8 @@ class Era {
   bool repeats_a_name(const std::vector<NamedSeries>& names) const;
   // Puts a merger of applied spans in their place.
   void replace(const Stored& merged);
+  // Puts a stub in the place of `file`, unless that has left meanwhile.
+  void replace_by_stub(const Stored& file, const Stored& stub);
   // Keeps a merger of applied live spans beside them: a reader then opens one span, not hundreds.
   void add_bundle(const Stored& bundle);
   void mark_durable(std::span<const SpanPtr> spans);
@@ -157,6 +165,7 @@ class Era {
   uint64_t version() const { return version_; }
   // Rises whenever applied rows may have gone: by deletion, expiry or repair.
   uint64_t rewrites() const { return rewrites_; }
+  uint64_t stub_changes() const { return stub_changes_; }
 
  private:
   // Presumed names that are kept out of the catalog until the era's first span shows which of them
@@ -218,6 +227,7 @@ class Era {
   std::set<Position> damaged_;  // of entries
   uint64_t version_ = 0;
   uint64_t rewrites_ = 0;
+  uint64_t stub_changes_ = 0;
 };
 
 }  // namespace weir::storage

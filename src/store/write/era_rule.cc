@@ -129,6 +129,14 @@ bool Era::conflicts(const SpanHeader& header, std::span<const Boundary> inner,
   });
 }
 
+bool Era::needs_inner_boundaries(Range range) const {
+  const auto cuts = [&](Range other) { return other.overlaps(range) && !other.covers(range); };
+  const auto next = entries_.upper_bound(range.after);
+  return cuts({{}, applied_.position()}) ||
+         (next != entries_.end() && cuts(next->second.stored.range())) ||
+         std::ranges::any_of(expected_, cuts, range_of);
+}
+
 bool Era::conflicts_with_applied(const SpanHeader& header, std::span<const Boundary> inner) const {
   return conflicts(header, inner, reach());
 }

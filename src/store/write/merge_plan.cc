@@ -15,17 +15,15 @@ constexpr uint64_t kCompactedBytesMax = uint64_t{4} << 30;
 // The newest seals stay files of their own until the plant's checksums of them have come.
 constexpr uint64_t kSealsLeftAlone = 3;
 
-bool fits_one_file(const std::vector<Stored>& run, std::optional<Duration> shortest_retention) {
+bool fits_one_file(const std::vector<Stored>& run, Duration length_max) {
   uint64_t rows = 0;
   uint64_t bytes = 0;
   for (const Stored& stored : run) {
     rows += stored.header().row_count;
     bytes += stored.span->size_bytes();
   }
-  // A file expires with its newest write, so the oldest stays longer by the file's length.
   const Duration length = run.back().header().last.log_time - run.front().header().after.log_time;
-  return rows <= kCompactedRowsMax && bytes <= kCompactedBytesMax &&
-         (!shortest_retention || length <= *shortest_retention / 8);
+  return rows <= kCompactedRowsMax && bytes <= kCompactedBytesMax && length <= length_max;
 }
 
 }  // namespace
@@ -60,14 +58,18 @@ std::vector<Stored> plan_bundle(const Era& era) {
 
 std::vector<Stored> plan_compaction(const Era& era, const StoreOptions& options, Range left_alone,
                                     absl::FunctionRef<bool(const std::vector<Stored>&)> may_merge) {
-  const std::optional<Duration> shortest_retention = Retention(options).shortest();
+  // A file expires with its newest write, so the oldest stays longer by the file's length. And a
+  // run must be merged on all replicas well before its first file goes cold on any.
+  const Duration length_max = std::min(Retention(options).shortest().value_or(Duration::max()) / 8,
+                                       options.cold ? options.hot / 2 : Duration::max());
   const uint64_t margin = era.complete() ? 0 : kSealsLeftAlone;
   for (const uint64_t seals : {512, 64, 8}) {
     std::vector<Stored> run;
     for (const auto& [last, entry] : era.entries()) {
       const SpanHeader& header = entry.stored.header();
       if (last > era.sealed().position() || header.seals_after + margin > era.sealed().seals) break;
-      if (entry.damaged || !header.closes_seal() || entry.stored.range().overlaps(left_alone)) {
+      if (entry.damaged || entry.stored.cold || !header.closes_seal() ||
+          entry.stored.range().overlaps(left_alone)) {
         run.clear();
         continue;
       }
@@ -75,7 +77,7 @@ std::vector<Stored> plan_compaction(const Era& era, const StoreOptions& options,
       if (run.empty() && header.seals_before % seals != 0) continue;
       run.push_back(entry.stored);
       if (run.size() > 1 && header.seals_after == run.front().header().seals_before + seals &&
-          fits_one_file(run, shortest_retention) && may_merge(run)) {
+          fits_one_file(run, length_max) && may_merge(run)) {
         return run;
       }
     }

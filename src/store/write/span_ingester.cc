@@ -67,11 +67,12 @@ void SpanIngester::offer(SharedBytes bytes, Position vouched, Done done) {
                            std::move(examined));
 }
 
-void SpanIngester::offer(Draft draft, Position vouched, Done done) {
+void SpanIngester::offer(Draft draft, Position vouched, Done done, std::optional<Range> range) {
   context_.runtime.offload(
       next_install_lane(),
-      [draft = std::move(draft), folder = folder_, setting = setting()] {
-        auto candidate = Candidate::examine(Span::open(draft.file), setting);
+      [draft = std::move(draft), folder = folder_, setting = setting(),
+       with_inner = !range || era_.needs_inner_boundaries(*range)] {
+        auto candidate = Candidate::examine(draft, *folder, setting, with_inner);
         if (candidate.ok() && candidate->arrival.stored.header().kind != SpanKind::sealed) {
           candidate = invalid("a live span was offered as a file");
         }
@@ -122,6 +123,9 @@ Callback<Result<Candidate>> SpanIngester::then_admit(Position vouched, Done done
                           done = std::move(done)](Result<Candidate> examined) mutable {
     if (!examined.ok()) return done(examined.status());
     const SpanHeader& header = examined->arrival.stored.header();
+    if (examined->lacks_inner && era_.needs_inner_boundaries(range_of(header))) {
+      return offer(*std::move(examined->draft), vouched, std::move(done));
+    }
     if (header.last.position > vouched || era_.judge(header, examined->inner) != Verdict::fork ||
         era_.conflicts_with_applied(header, examined->inner)) {
       return admit(*std::move(examined), std::move(done));
@@ -188,12 +192,12 @@ void SpanIngester::admit(Candidate candidate, Done done) {
   }
   const StoreOptions& options = context_.options;
   if (verdict == Verdict::hold &&
-      !make_room(sealed, last, span->size_bytes(),
+      !make_room(sealed, last, candidate.arrival.stored.local_bytes(),
                  sealed ? options.held_bytes_max : options.held_live_bytes_max)) {
     verdict = Verdict::discard;
   }
 
-  if (verdict == Verdict::fork && context_.pool)
+  if (verdict == Verdict::fork && context_.pool && !candidate.arrival.stored.cold)
     return refuse(std::move(candidate), std::move(done));
   if (verdict == Verdict::discard || verdict == Verdict::fork) {
     discard_draft(candidate);
@@ -246,7 +250,7 @@ void SpanIngester::install(Candidate candidate, Done done) {
           era_.insert(std::move(shared->arrival), true);
         } else if (absl::IsResourceExhausted(file.status())) {
           // Spans further on give way, so that the next copy of this one lands.
-          evict_held_files(offered.range().last, offered.span->size_bytes());
+          evict_held_files(offered.range().last, offered.local_bytes());
         }
         settle();
         if (!file.ok()) return done(file.status());
@@ -274,7 +278,7 @@ bool SpanIngester::make_room(bool for_file, Position last, uint64_t bytes, uint6
     if ((next->second.stored.file != nullptr) != for_file) continue;
     if (for_file && !sweeper_.may_evict(era_, next->second.stored.range())) continue;
     victims.push_back(next->first);
-    freed += next->second.stored.span->size_bytes();
+    freed += next->second.stored.local_bytes();
   }
   for (const Position victim : victims) {
     if (for_file) sweeper_.note_evicted(era_.entries().at(victim).stored);
@@ -296,7 +300,7 @@ void SpanIngester::append(const SpanPtr& span) {
 void SpanIngester::settle() {
   for (const auto& file : era_.take_retired()) sweeper_.retire(file);
   for (const Stored& added : era_.take_added()) {
-    if (context_.file_added) context_.file_added(*this, added);
+    if (context_.file_added && !added.cold) context_.file_added(*this, added);
   }
   if (std::exchange(announced_version_, era_.version()) != era_.version()) context_.changed();
   journal_.advance();

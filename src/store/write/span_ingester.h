@@ -35,7 +35,8 @@ class SpanIngester {
   // go to the pool, as does any span that is refused as a fork.
   void offer(SharedBytes bytes, Position vouched, Done done);
   // The same for a sealed span that the caller has written to a draft, which this call takes over.
-  void offer(Draft draft, Position vouched, Done done);
+  // It may be a stub, which costs no read of the cold store if its `range` is given.
+  void offer(Draft draft, Position vouched, Done done, std::optional<Range> range = {});
   // The same, but if the draft's `range` is applied and still in memory, the draft takes the place
   // of those live spans, provided that it holds exactly what they do (span/copy_check.h).
   void offer_seal(Draft draft, Range range, Done done);

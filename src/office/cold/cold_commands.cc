@@ -1,0 +1,127 @@
+#include "office/cold/cold_commands.h"
+
+#include "base/printable.h"
+#include "office/backup_folder.h"
+#include "office/cold/cold_tier.h"
+#include "store/backup/cold_copy.h"
+#include "store/cold/claims.h"
+#include "store/cold/cold_file.h"
+
+namespace weir::office {
+
+using namespace storage;
+
+namespace {
+
+// The other offices that are not released, and the backups, with a description of each.
+Result<std::map<std::string, std::string>> others_in(ObjectStore& objects,
+                                                     const std::string& office) {
+  WEIR_ASSIGN(auto others, list_holders(objects));
+  WEIR_ASSIGN(const std::vector<ObjectInfo> notes, objects.list(kOfficesPrefix));
+  for (const ObjectInfo& note : notes) {
+    const auto [name, word] = parse_office_note(note.key);
+    if (word != kConfirmedWord) continue;
+    WEIR_ASSIGN(others[name], objects.get(note));
+  }
+  others.erase(office);
+  return others;
+}
+
+Result<std::set<std::string>> words_of(ObjectStore& objects, const std::string& office) {
+  WEIR_ASSIGN(const std::vector<ObjectInfo> notes, objects.list(office_note(office, "")));
+  std::set<std::string> words;
+  for (const ObjectInfo& note : notes) words.insert(parse_office_note(note.key).second);
+  return words;
+}
+
+}  // namespace
+
+Result<std::string> ColdCommands::status() const {
+  WEIR_ASSIGN(const std::set<std::string> words, words_of(*objects, office));
+  std::string text = fmt::format("This office writes to {} as {}. {}", objects->url(), office,
+                                 words.contains(kConfirmedWord)
+                                     ? "The store is confirmed."
+                                     : "The store is not confirmed, so no file goes there.");
+  WEIR_ASSIGN(const auto others, others_in(*objects, office));
+  if (!others.empty()) text += "\nIt deletes no file that these have written or still need:";
+  for (const auto& [name, description] : others)
+    text += fmt::format("\n  {}  {}", printable(name), printable(description));
+  return text;
+}
+
+Result<std::string> ColdCommands::confirm(bool is_redundant) const {
+  // This says why, if the store takes nothing.
+  WEIR_TRY(objects->put_text(office_note(office, "trial"), "A trial.\n"));
+  WEIR_TRY(objects->remove(office_note(office, "trial")));
+  WEIR_ASSIGN(const std::set<std::string> words, words_of(*objects, office));
+  std::vector<NodeName> unseen = nodes;
+  std::erase_if(unseen, [&](const NodeName& node) { return words.contains(node_word(node)); });
+  if (!unseen.empty()) {
+    return refused("{} has nothing from {}. All nodes must be up, and must see the same store",
+                   objects->url(), fmt::join(unseen, " and "));
+  }
+  if (!is_redundant) {
+    return refused(
+        "all nodes can use {}. It will have the only copy of each old file, so it must survive "
+        "the loss of a disk and of a machine. If it does, add --redundant",
+        objects->url());
+  }
+  WEIR_TRY(audit(fmt::format("{} is confirmed to be redundant", objects->url())));
+  WEIR_TRY(objects->remove(office_note(office, kReleasedWord)));
+  WEIR_TRY(objects->put_text(office_note(office, kConfirmedWord), description));
+  return fmt::format("Old files now go to {}.", objects->url());
+}
+
+Result<std::string> ColdCommands::release(const std::string& holder, bool confirmed) const {
+  WEIR_ASSIGN(const auto others, others_in(*objects, office));
+  if (!others.contains(holder))
+    return not_found("`weir cold status` lists no backup or other office '{}'", printable(holder));
+  const std::string who = fmt::format("{} ({})", holder, printable(others.at(holder)));
+  if (!confirmed) {
+    return refused(
+        "files that {} needs could then be deleted, once they have expired here. If it is gone for "
+        "good, add --confirm",
+        who);
+  }
+  WEIR_TRY(audit(who + " is released"));
+  WEIR_ASSIGN(const std::set<std::string> words, words_of(*objects, holder));
+  if (!words.empty()) WEIR_TRY(objects->put_text(office_note(holder, kReleasedWord), description));
+  WEIR_TRY(drop_claims_of(*objects, holder));
+  WEIR_TRY(objects->remove(office_note(holder, kConfirmedWord)));
+  return who + " is released.";
+}
+
+Result<std::string> ColdCommands::put_back(
+    FileSystem& fs, const std::string& backup, const std::string& source,
+    const std::vector<std::pair<Stored, bool>>& stubs) const {
+  const BackupFolder folder(fs, backup);
+  WEIR_TRY(folder.directory().status());
+  const std::multimap<Range, std::string> copies =
+      find_copies(fs, backup, folder.chain(source), source);
+  std::set<std::string> listed;
+  std::map<std::string, uint64_t> present;
+  size_t mended = 0;
+  std::vector<std::string> lacking;
+  for (const auto& [stub, is_damaged] : stubs) {
+    const ObjectInfo& object = stub.cold->object();
+    if (const std::string prefix = folder_of(object.key) + "/"; listed.insert(prefix).second) {
+      WEIR_ASSIGN(const std::vector<ObjectInfo> found, objects->list(prefix));
+      for (const auto& [key, size_bytes] : found) present[key] = size_bytes;
+    }
+    if (!is_damaged && present[object.key] == object.size_bytes) continue;
+    Status put = corrupt("there is no copy");
+    for (auto [next, end] = copies.equal_range(stub.range()); next != end && absl::IsDataLoss(put);
+         ++next) {
+      WEIR_ASSIGN(const auto copy, fs.open(next->second, OpenMode::read));
+      put = storage::put_back(stub, copy, office);
+    }
+    if (!absl::IsDataLoss(put)) WEIR_TRY(put);
+    put.ok() ? void(++mended) : lacking.push_back(object.key);
+  }
+  std::string done = fmt::format("{}: {} files were put back", source, mended);
+  if (lacking.empty()) return done;
+  return refused("{}, but {} has no sound copy of {} more, such as {}", done, backup,
+                 lacking.size(), lacking.front());
+}
+
+}  // namespace weir::office

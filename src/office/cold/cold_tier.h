@@ -1,0 +1,58 @@
+// A node's part in the cold tier (docs/internals/storage.md): it watches the cold store, and says
+// what each of its replicas may do there. On the loop.
+//
+// An office writes under a **name** of its own, and deletes only there. The name is in the
+// directory, with the addresses of the nodes that may use it. A restore drops it, and a clone has
+// other addresses, so each of those takes a new name. An operator's confirmation is an object under
+// that name. So it does not hold for another bucket, or for a folder whose volume is not mounted.
+#pragma once
+
+#include "office/control/commands.h"
+#include "office/replica/replica_set.h"
+#include "store/cold/cold_store.h"
+#include "store/upkeep/cold_keeper.h"
+
+namespace weir::office {
+
+class ColdTier {
+ public:
+  // Gives the chains in `options` their cold store. `run` gives a command to the office.
+  ColdTier(Environment environment, OfficeOptions& options, const Directory& directory,
+           const Roster& roster, std::function<void(const OfficeCommand&)> run);
+  ColdTier(const ColdTier&) = delete;
+
+  // `nodes` are the directory's, at the addresses that this node uses.
+  void tick(const ReplicaSet& replicas, const std::map<NodeName, NodeRecord>& nodes);
+
+  // Null without `office.cold`.
+  std::shared_ptr<ObjectStore> objects() const { return store_ ? store_->objects() : nullptr; }
+  // Empty while this node may go by none.
+  std::string name() const;
+
+  std::vector<Alarm> alarms() const;
+  void report(Metrics& metrics) const;
+
+ private:
+  void propose_name(const std::map<NodeName, NodeRecord>& nodes);
+  void probe();
+  storage::ColdLeave leave_for(const std::string& source, const SourceRecord& record) const;
+
+  Runtime& runtime_;
+  NodeName self_;
+  std::string own_url_;
+  const Directory& directory_;
+  const Roster& roster_;
+  std::function<void(const OfficeCommand&)> run_;
+  std::shared_ptr<storage::ColdStore> store_;
+  Duration tick_at_ = Duration::min();
+  Duration probe_at_ = Duration::min();
+  std::optional<Duration> probing_since_;
+  std::optional<Duration> failing_since_;
+  std::optional<std::pair<std::string, bool>> confirmation_;  // a name, and whether it has one
+  bool has_cold_files_ = false;
+};
+
+// The word of the note that each node leaves under the office's name.
+inline std::string node_word(const NodeName& node) { return "node." + node; }
+
+}  // namespace weir::office

@@ -1,0 +1,236 @@
+#include "store/upkeep/cold_keeper.h"
+
+#include "base/log.h"
+#include "store/cold/cold_file.h"
+#include "store/upkeep/cold_sweep.h"
+#include "store/upkeep/merger.h"
+
+namespace weir::storage {
+namespace {
+
+// The plant's checksums of its newest seals are compared with the files.
+constexpr uint64_t kSealsKeptHot = 8;
+constexpr Duration kRestAfterFailure = 5s;
+// These three are also at most `hot`.
+constexpr Duration kUploaderPatience = 10min;
+constexpr Duration kAlarmAfter = 5min;
+constexpr Duration kQueriesEndWithin = 1h;
+// Of those, between sweeps that only a pruned backup can have given work.
+constexpr int kIdleSweepEvery = 6;
+// Files that stay damaged are checked again, in a tenth of the time.
+constexpr int kRestPerCheck = 10;
+
+}  // namespace
+
+// Two threads of each kind serve all chains of a node.
+Lane ColdKeeper::lane(std::string_view name) const {
+  return {fmt::format("cold-{}{}", name, checksum(context_.options.source) % 2), Priority::bulk};
+}
+
+void ColdKeeper::advance() {
+  const std::shared_ptr<ColdStore>& cold = context_.options.cold;
+  if (!cold || !cold->outage().ok() || leave_.office.empty()) return;
+  if (evicting_.is_free(now())) evict_next();
+  if (checking_.is_free(now())) check_next();
+  if (sweeping_.is_free(now()) && leave_.sweeps) sweep();
+}
+
+// ---- Evicting ----
+
+auto ColdKeeper::next_to_evict() -> std::optional<Place> {
+  for (size_t index = 0; index <= history_.working_era(); ++index) {
+    const Era& era = history_.ingesters()[index]->era();
+    auto& [rewrites, passed] = cold_through_[index];
+    if (std::exchange(rewrites, era.rewrites()) != era.rewrites()) passed = {};
+    for (auto next = era.entries().upper_bound(passed);
+         next != era.entries().end() && next->first <= era.sealed().position(); ++next) {
+      const auto& [last, entry] = *next;
+      if (entry.stored.cold) {
+        passed = last;
+        continue;
+      }
+      const SpanHeader& header = entry.stored.header();
+      const bool is_due =
+          !entry.damaged && history_.shown(index, last) <= leave_.evict_through &&
+          (era.complete() || header.seals_after + kSealsKeptHot <= era.sealed().seals) &&
+          history_.age_of(index, header) >= context_.options.hot;
+      if (is_due) return Place(index, last);
+      break;
+    }
+  }
+  return std::nullopt;
+}
+
+// The replica that compacts also uploads. The others wait for its object, for a while.
+void ColdKeeper::evict_next() {
+  const std::optional<Place> place = next_to_evict();
+  if (!place) {
+    awaiting_upload_since_.reset();
+    return failing_.reset();
+  }
+  SpanIngester& ingester = *history_.ingesters()[place->first];
+  const Stored file = ingester.era().entries().at(place->second).stored;
+  // A cold file is never compacted. One that has come back to be thinned has been so already.
+  if (merger_.is_tidying() && !context_.disk_is_low && file.file->name().thinned == 0) return;
+  const Duration since = awaiting_upload_since_.emplace(awaiting_upload_since_.value_or(now()));
+  const bool may_upload = !context_.copy_compacted ||
+                          now() - since >= std::min(kUploaderPatience, context_.options.hot);
+  evicting_.busy = true;
+  context_.runtime.offload(
+      lane("evict"),
+      [file, may_upload, folder = ingester.folder(), office = leave_.office] {
+        return evict(file, *folder, office, may_upload);
+      },
+      lifetime_.guard([this, &ingester, file](const Result<Stored>& stub) {
+        evicting_.busy = false;
+        if (absl::IsNotFound(stub.status())) {
+          evicting_.rest_until = now() + std::min(kRestAfterFailure, context_.options.hot / 8);
+        } else if (!stub.ok()) {
+          evicting_.rest_until = now() + kRestAfterFailure;
+          failing_ = {failing_ ? failing_->first : now(), stub.status()};
+        } else {
+          failing_.reset();
+          ingester.change([&](Era& era) { era.replace_by_stub(file, *stub); });
+          advance();
+        }
+      }));
+}
+
+// ---- Checking ----
+
+const Stored* ColdKeeper::stub_at(Place place) const {
+  const Era::Entries& entries = history_.ingesters()[place.first]->era().entries();
+  const auto found = entries.find(place.second);
+  return found != entries.end() && found->second.stored.cold ? &found->second.stored : nullptr;
+}
+
+void ColdKeeper::check(EraPosition file, ColdCheck depth) {
+  const std::pair job(Place(file.era, file.position), depth);
+  const Tally& files = history_.ingesters()[file.era]->era().readable();
+  if (faults_.contains(job.first) || to_check_.size() > files.cold_files) return;
+  if (depth == ColdCheck::ends) return to_check_.push_back(job);
+  if (std::ranges::count(to_check_, job) == 0) to_check_.push_front(job);
+}
+
+void ColdKeeper::check_next() {
+  if (to_check_.empty() && now() >= check_faults_at_) {
+    check_faults_at_ = now() + kRestAfterFailure;
+    for (const auto& [place, fault] : faults_) to_check_.emplace_back(place, fault.depth);
+  }
+  for (; !to_check_.empty() && stub_at(to_check_.front().first) == nullptr; to_check_.pop_front()) {
+    faults_.erase(to_check_.front().first);
+  }
+  if (to_check_.empty()) return;
+  const Place place = to_check_.front().first;
+  const ColdCheck depth = to_check_.front().second;
+  to_check_.pop_front();
+  SpanIngester& ingester = *history_.ingesters()[place.first];
+  const Stored stub = *stub_at(place);
+  checking_.busy = true;
+  context_.runtime.offload(
+      lane("check"),
+      [stub, depth, folder = ingester.folder(), office = leave_.office]() -> Result<Stored> {
+        const Status checked = check_object(stub, depth);
+        if (checked.ok()) return stub;
+        if (!absl::IsDataLoss(checked)) return checked;
+        Result<Stored> other = find_other_object(stub, *folder, office);
+        return other.ok() ? other : at(stub.cold->object().key, checked);
+      },
+      lifetime_.guard([=, this, &ingester, began = now()](const Result<Stored>& sound) {
+        checking_.busy = false;
+        if (sound.ok()) {
+          faults_.erase(place);
+          if (sound->span != stub.span)
+            ingester.change([&](Era& era) { era.replace_by_stub(stub, *sound); });
+          if (depth == ColdCheck::whole) stub.cold->forget_cached();
+        } else if (absl::IsDataLoss(sound.status())) {
+          if (!faults_.contains(place)) log::error("{}", message_of(sound.status()));
+          faults_[place] = {sound.status(), depth};
+          check_faults_at_ += kRestPerCheck * (now() - began);
+        } else {
+          to_check_.emplace_back(place, depth);
+          checking_.rest_until = now() + kRestAfterFailure;
+        }
+        advance();
+      }));
+}
+
+std::vector<std::pair<Stored, bool>> ColdKeeper::stubs() const {
+  std::vector<std::pair<Stored, bool>> stubs;
+  for (size_t index = 0; index < history_.ingesters().size(); ++index) {
+    for (const auto& [last, entry] : history_.ingesters()[index]->era().entries()) {
+      if (entry.stored.cold) stubs.emplace_back(entry.stored, faults_.contains({index, last}));
+    }
+  }
+  return stubs;
+}
+
+// ---- Deleting ----
+
+uint64_t ColdKeeper::erasure_digest() const {
+  uint64_t digest = 0;
+  for (const auto& ingester : history_.ingesters()) {
+    const Era& era = ingester->era();
+    digest += (era.floor().position() - era.origin()) + era.readable().expired_checksum;
+  }
+  return digest;
+}
+
+void ColdKeeper::sweep() {
+  const std::pair state(erasure_digest(), leave_.may_delete);
+  if (std::exchange(swept_, state) == state && (now() < sweep_anyway_at_ || state.first == 0))
+    return;
+  sweeping_.busy = true;
+  const auto sweep = std::make_shared<const ColdSweep>(history_, leave_.office);
+  context_.runtime.offload(
+      lane("sweep"), [sweep, state] { return sweep->claim_inherited(state.second); },
+      lifetime_.guard([this, sweep, state](const Status& claimed) {
+        claimed.ok() && state.second&& state.first != 0 ? delete_needless(sweep)
+                                                        : end_sweep(claimed);
+      }));
+}
+
+// What was needless stays so. A query or a backup that began before may still be reading it.
+void ColdKeeper::delete_needless(std::shared_ptr<const ColdSweep> sweep) {
+  auto work = [sweep = std::move(sweep)]() -> Status {
+    WEIR_ASSIGN(const std::vector<ObjectName> needless, sweep->find_needless());
+    return needless.empty() ? ok() : sweep->remove(needless);
+  };
+  context_.runtime.after(
+      std::min(kQueriesEndWithin, context_.options.hot), lifetime_.guard([this, work] {
+        context_.runtime.offload(lane("sweep"), work,
+                                 lifetime_.guard(std::bind_front(&ColdKeeper::end_sweep, this)));
+      }));
+}
+
+void ColdKeeper::end_sweep(const Status& outcome) {
+  const Duration wait = std::min(kQueriesEndWithin, context_.options.hot);
+  sweeping_ = {.rest_until = now() + wait / 60};
+  sweep_anyway_at_ = now() + kIdleSweepEvery * wait;
+  if (outcome.ok()) return;
+  swept_.reset();
+  log::warning("{}: cannot tidy the cold store: {}", context_.options.source, message_of(outcome));
+}
+
+std::vector<Alarm> ColdKeeper::alarms() const {
+  const std::string& source = context_.options.source;
+  std::vector<Alarm> alarms;
+  if (!faults_.empty()) {
+    alarms.push_back(
+        {"cold_damaged",
+         fmt::format("{} files of {} are missing or damaged in the cold store, such as {}",
+                     faults_.size(), source, message_of(faults_.begin()->second.cause)),
+         "Run `weir cold put-back FOLDER`, with a backup of this office or of a second one."});
+  }
+  if (failing_ && now() - failing_->first >= std::min(kAlarmAfter, context_.options.hot) &&
+      context_.options.cold->outage().ok()) {
+    alarms.push_back(
+        {"cold_upload_failed",
+         fmt::format("old files of {} cannot go to the cold store: {}", source,
+                     message_of(failing_->second)),
+         "Mend that before the disks fill. The files stay on the replicas meanwhile."});
+  }
+  return alarms;
+}
+
+}  // namespace weir::storage

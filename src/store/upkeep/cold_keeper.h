@@ -1,0 +1,83 @@
+// Decides when a store's files go to the cold store, when their objects are checked, and when
+// expired ones are deleted. On the loop.
+#pragma once
+
+#include <deque>
+
+#include "base/alarm.h"
+#include "store/lineage/history.h"
+#include "store/upkeep/eviction.h"
+#include "store/upkeep/work_slot.h"
+
+namespace weir::storage {
+
+class ColdSweep;
+class Merger;
+
+// What the office lets a replica do.
+struct ColdLeave {
+  std::string office;       // the name under which it writes; empty while it has none
+  Position evict_through;   // a shown position
+  bool sweeps = false;      // one replica does, for all
+  bool may_delete = false;  // all replicas have erased the same rows
+};
+
+class ColdKeeper {
+ public:
+  ColdKeeper(History& history, const Merger& merger)
+      : history_(history), context_(history.context()), merger_(merger) {}
+  ColdKeeper(const ColdKeeper&) = delete;
+
+  void set_leave(ColdLeave leave) { leave_ = std::move(leave); }
+  // Begins whatever is due.
+  void advance();
+  // Has the object of the file that ends there checked.
+  void check(EraPosition file, ColdCheck depth);
+
+  // Equal on replicas that have erased the same rows.
+  uint64_t erasure_digest() const;
+  // Each with whether its object is known to be missing or damaged.
+  std::vector<std::pair<Stored, bool>> stubs() const;
+  std::vector<Alarm> alarms() const;
+
+ private:
+  using Place = std::pair<size_t, Position>;
+
+  struct Fault {
+    Status cause;
+    ColdCheck depth = ColdCheck::ends;
+  };
+
+  Duration now() const { return context_.runtime.now(); }
+  Lane lane(std::string_view name) const;
+  const Stored* stub_at(Place place) const;
+  std::optional<Place> next_to_evict();
+  void evict_next();
+  void check_next();
+  void sweep();
+  void delete_needless(std::shared_ptr<const ColdSweep> sweep);
+  void end_sweep(const Status& outcome);
+
+  History& history_;
+  StoreContext& context_;
+  const Merger& merger_;
+  ColdLeave leave_;
+
+  WorkSlot evicting_;
+  // By era: up to where all files were cold when it had had that many rewrites.
+  std::map<size_t, std::pair<uint64_t, Position>> cold_through_;
+  std::optional<Duration> awaiting_upload_since_;
+  std::optional<std::pair<Duration, Status>> failing_;  // since when, and the latest cause
+
+  WorkSlot checking_;
+  std::deque<std::pair<Place, ColdCheck>> to_check_;
+  std::map<Place, Fault> faults_;
+  Duration check_faults_at_{};
+
+  WorkSlot sweeping_;
+  std::optional<std::pair<uint64_t, bool>> swept_;  // the digest and `may_delete` of the last
+  Duration sweep_anyway_at_{};
+  Lifetime lifetime_;
+};
+
+}  // namespace weir::storage

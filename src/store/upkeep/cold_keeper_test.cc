@@ -1,0 +1,256 @@
+#include "store/upkeep/cold_keeper.h"
+
+#include <gmock/gmock.h>
+
+#include "store/cold/claims.h"
+#include "store/cold/cold_file.h"
+#include "store/test_node.h"
+
+namespace weir::test_store {
+namespace {
+
+using storage::ColdStore;
+
+class ColdFiles : public testing::Test {
+ protected:
+  ColdFiles() {
+    EXPECT_EQ(volume.make_folder("cold"), ok());
+    chain.add_random(120);
+    chain.add_seals(20);
+    start(node);
+  }
+
+  void start(Node& one, const std::string& office = "first") {
+    one.options.cold =
+        std::make_shared<ColdStore>(folder_objects(volume, "cold", one.machine.self()));
+    one.options.hot = 30s;
+    one.options.unlisted_files_max = 8;
+    one.power_cycle();
+    one.store->cold_keeper().set_leave({office, Position{UINT64_MAX}, true, true});
+  }
+  void fill(Node& one) {
+    one.offer(chain.sealed);
+    world.scheduler.run_for(10s);
+  }
+
+  std::vector<std::string> objects() const {
+    std::vector<std::string> paths;
+    for (const auto& [path, bytes] : volume.image()) {
+      if (path.starts_with("cold/spans/")) paths.push_back(path);
+    }
+    return paths;
+  }
+  static Result<Table> read(const Node& one, int64_t from_ns = INT64_MIN) {
+    const SnapshotPtr snapshot = one.store->snapshot();
+    Selection selection = everything(*snapshot);
+    selection.from_ns = from_ns;
+    return read_table(*snapshot, selection);
+  }
+  Table all() const { return chain.table_at(chain.last().position); }
+  void set_down(bool is_down) {
+    volume.faults.read_fails = [is_down](const std::string&, auto /*offset*/) { return is_down; };
+  }
+
+  World world;
+  fake::Disk volume{world.scheduler};
+  std::shared_ptr<ObjectStore> bucket = folder_objects(volume, "cold", "operator");
+  Chain chain{1};
+  Node node{world, "a"};
+};
+
+TEST_F(ColdFiles, GiveTheSameAnswersAtEveryMarkAndAfterARestart) {
+  fill(node);
+  ASSERT_GT(objects().size(), 10);
+  EXPECT_EQ(node.store->stats().cold_files, objects().size());
+  start(node);
+  for (const SpanPtr& tick : chain.live) {
+    ASSERT_EQ(table_of(must(node.store->snapshot()->as_of(end_of(tick)))),
+              chain.table_at(end_of(tick)));
+  }
+}
+
+TEST_F(ColdFiles, NoneGoesWithoutLeaveOrBeforeItsTime) {
+  node.store->cold_keeper().set_leave({"first"});
+  fill(node);
+  EXPECT_THAT(objects(), testing::IsEmpty());
+  start(node);
+  fill(node);
+  for (const auto& [stub, is_damaged] : node.store->cold_keeper().stubs()) {
+    EXPECT_GE(chain.last().log_time - stub.header().last.log_time, 30s);
+  }
+}
+
+TEST_F(ColdFiles, TwoReplicasShareEachObject) {
+  fill(node);
+  volume.freeze();
+  Node peer(world, "b");
+  start(peer);
+  fill(peer);
+  EXPECT_EQ(peer.store->stats().cold_files, objects().size());
+  EXPECT_EQ(peer.table(), all());
+}
+
+TEST_F(ColdFiles, WhileTheStoreIsDownANodeStartsCopiesAndReadsWhatIsRecent) {
+  fill(node);
+  set_down(true);
+  Node fresh(world, "b");
+  start(fresh);
+  ASSERT_EQ(fresh.pull("a"), ok());
+  start(fresh);
+  EXPECT_EQ(fresh.store->position(), chain.last().position);
+  EXPECT_EQ(must(read(fresh, chain.now_ns() - 10 * kSecondNs)).size(), 20);
+  EXPECT_TRUE(absl::IsUnavailable(read(fresh).status()));
+  world.scheduler.run_for(10s);
+  EXPECT_FALSE(fresh.alarmed("span_damaged") || fresh.alarmed("cold_damaged"));
+  set_down(false);
+  EXPECT_EQ(fresh.table(), all());
+}
+
+TEST_F(ColdFiles, AReplicaThatStoppedInsideAFileTakesItsStub) {
+  fill(node);
+  Node late(world, "b");
+  start(late);
+  const auto open = std::ranges::find_if(
+      chain.live, [](const SpanPtr& tick) { return !tick->header().closes_seal(); });
+  late.offer(std::span(chain.live.begin(), open + 1));
+  ASSERT_EQ(late.pull("a"), ok());
+  EXPECT_EQ(late.table(), all());
+}
+
+TEST_F(ColdFiles, PastASkippedGapAStartNeedsNoStoreEither) {
+  node.offer(chain.sealed[0]);
+  ASSERT_EQ(node.start_lineage({end_of(chain.sealed[0]), chain.lineage(), end_of(chain.sealed[9])}),
+            ok());
+  node.offer(part(chain.sealed, 10, chain.sealed.size()));
+  const Table table = node.table();
+  world.scheduler.run_for(10s);
+  ASSERT_GT(objects().size(), 5);
+  set_down(true);
+  Node fresh(world, "b");
+  start(fresh);
+  ASSERT_EQ(fresh.pull("a"), ok());
+  start(fresh);
+  set_down(false);
+  EXPECT_EQ(fresh.table(), table);
+}
+
+TEST_F(ColdFiles, ACrashOfEitherSideAtAnyStepLosesNothing) {
+  node.store->cold_keeper().set_leave({});
+  fill(node);
+  const fake::Disk::Image hot = node.machine.disk.image();
+  for (uint64_t step = 0; step < 60; ++step) {
+    node.stop();
+    node.machine.disk.restore(hot);
+    volume.restore({{"cold/mounted", ""}});
+    start(node);
+    fake::Disk& dying = step % 2 == 0 ? volume : node.machine.disk;
+    bool has_died = false;
+    dying.faults = {.changes_until_frozen = step / 2, .on_frozen = [&] { has_died = true; }};
+    ASSERT_TRUE(world.scheduler.run_until([&] { return has_died; }, 10s));
+    dying.faults = {};
+    volume.lose_power();
+    start(node);
+    ASSERT_EQ(node.table(), all()) << step;
+    world.scheduler.run_for(10s);
+    ASSERT_EQ(node.table(), all()) << step;
+    ASSERT_EQ(node.store->stats().cold_files + 1, volume.image().size()) << step;
+  }
+}
+
+TEST_F(ColdFiles, AnUploadThatReadsBackWrongEvictsNothing) {
+  volume.faults.read_fails = [&](const std::string& path, std::optional<uint64_t> offset) {
+    if (!offset && path.starts_with("cold/spans/")) {
+      EXPECT_EQ(must(volume.open(path, OpenMode::update))->write(12, "wrong"), ok());
+    }
+    return false;
+  };
+  fill(node);
+  world.scheduler.run_for(40s);
+  EXPECT_EQ(node.store->stats().cold_files, 0);
+  EXPECT_TRUE(node.alarmed("cold_upload_failed"));
+  set_down(false);
+  world.scheduler.run_for(10s);
+  EXPECT_GT(node.store->stats().cold_files, 10);
+  EXPECT_EQ(node.table(), all());
+}
+
+TEST_F(ColdFiles, TheScrubFindsAMissingObjectAndAReadADamagedOneUntilTheyArePutBack) {
+  node.options.scrub_period = 20s;
+  start(node);
+  fill(node);
+  const fake::Disk::Image sound = volume.image();
+  for (const bool is_missing : {true, false}) {
+    if (is_missing) {
+      ASSERT_EQ(volume.remove(objects()[3]), ok());
+    } else {
+      start(node);
+      volume.flip_bit(objects()[3], 100);
+      EXPECT_TRUE(absl::IsDataLoss(read(node).status()));
+    }
+    world.scheduler.run_for(30s);
+    EXPECT_TRUE(node.alarmed("cold_damaged"));
+    EXPECT_TRUE(absl::IsDataLoss(read(node).status()));
+    volume.restore(sound);
+    world.scheduler.run_for(10s);
+    EXPECT_FALSE(node.alarmed("cold_damaged"));
+    EXPECT_EQ(node.table(), all());
+  }
+}
+
+TEST_F(ColdFiles, RetentionThinsAndDeletesThemAsItDoesHotOnes) {
+  fill(node);
+  node.options.retention = 120s;
+  node.options.retention_rules = {{"m0 *", 60s}};
+  node.options.compact = false;
+  Node hot(world, "c",
+           {.source = "s01",
+            .folder = "data",
+            .journal = true,
+            .retention = 120s,
+            .retention_rules = node.options.retention_rules});
+  const size_t before = objects().size();
+  start(node);
+  fill(hot);
+  world.scheduler.run_for(100s);
+  EXPECT_EQ(node.table(), hot.table());
+  EXPECT_EQ(node.store->stats().row_count, hot.store->stats().row_count);
+  EXPECT_LT(objects().size(), before);
+  EXPECT_EQ(objects().size(), node.store->stats().cold_files);
+}
+
+TEST_F(ColdFiles, AnObjectOutlastsRetentionWhileItIsClaimedOrAnotherOfficeOwnsIt) {
+  fill(node);
+  const std::vector<std::string> before = objects();
+  ASSERT_EQ((storage::Claim{"s01", "backup", "a backup", {before[0].substr(5)}}.write(*bucket)),
+            ok());
+  node.options.retention = 100s;
+  start(node, "restored");
+  world.scheduler.run_for(5min);
+  EXPECT_EQ(objects(), before);
+  const storage::Claimed claimed = must(storage::Claimed::read(*bucket, "s01"));
+  EXPECT_TRUE(claimed.covers(storage::ObjectName::parse(before.back().substr(5)).value()));
+  EXPECT_FALSE(claimed.covers(storage::ObjectName::parse(before[1].substr(5)).value()));
+
+  ASSERT_EQ(bucket->put_text(storage::office_note("first", storage::kReleasedWord), "gone"), ok());
+  world.scheduler.run_for(5min);
+  EXPECT_EQ(objects().size(), node.store->stats().cold_files + 1);
+  EXPECT_EQ(objects().front(), before[0]);
+  ASSERT_EQ(storage::drop_claims_of(*bucket, "backup"), ok());
+  world.scheduler.run_for(5min);
+  EXPECT_EQ(objects().size(), node.store->stats().cold_files);
+}
+
+TEST_F(ColdFiles, ALongRunOfSmallReadsTakesFewRequests) {
+  std::string bytes(20'000'000, '\0');
+  std::ranges::generate(bytes, std::minstd_rand(1));
+  ASSERT_EQ(bucket->put_text("spans/large", bytes), ok());
+  const auto file = storage::ColdFile::afresh(bucket, {"spans/large", bytes.size()});
+  for (size_t offset = 0; offset < bytes.size(); offset += 5000) {
+    ASSERT_EQ(must(file->read(offset, 5000)), bytes.substr(offset, 5000));
+  }
+  EXPECT_EQ(file->store()->request_count(), 6);
+  EXPECT_EQ(file->store()->fetched_bytes(), bytes.size());
+}
+
+}  // namespace
+}  // namespace weir::test_store

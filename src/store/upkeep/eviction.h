@@ -1,0 +1,29 @@
+// The steps that take one file to the cold store, and that check and mend its object. All block.
+//
+// No replica waits for another's word. Each reads the object back in full, and only then writes its
+// own stub. A crash at any step leaves the file, or a stub of a sound object, or both.
+#pragma once
+
+#include "base/object_store.h"
+#include "store/disk/segment_folder.h"
+
+namespace weir::storage {
+
+// Publishes the stub that is to take the place of `file`. It names any object of `office` with the
+// same rows. If there is none, the file is uploaded, or without `may_upload` it is `not_found`.
+Result<Stored> evict(const Stored& file, SegmentFolder& folder, const std::string& office,
+                     bool may_upload);
+
+enum class ColdCheck : uint8_t { ends, whole };
+
+// `corrupt` if the stub's object is missing or damaged.
+Status check_object(const Stored& stub, ColdCheck depth);
+// Publishes a stub of another object in that one's place: one that was put back, or that a peer has
+// thinned. `not_found` if there is none.
+Result<Stored> find_other_object(const Stored& stub, SegmentFolder& folder,
+                                 const std::string& office);
+// Uploads `copy` for the stub's object, if it is sound and has the same rows.
+Status put_back(const Stored& stub, const std::shared_ptr<const File>& copy,
+                const std::string& office);
+
+}  // namespace weir::storage
