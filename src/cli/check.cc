@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "gateway/node/settings.h"
 #include "office/cluster/options.h"
+#include "office/udp.h"
 #include "plant/config.h"
 #include "plant/revoked_file.h"
 #include "relay/service.h"
@@ -12,14 +13,15 @@ namespace {
 
 std::vector<NodeKind> node_kinds() {
   return {{"plant",
-           {"plant"},
+           {"plant", "diode"},
            [](const Settings& settings, const NodeConfig& node) -> Status {
              WEIR_TRY(read_plant_options(settings, node).status());
              return check_revoked_file(node);
            }},
           {"office",
            {"office", "sources"},
-           [](const Settings& settings, const NodeConfig& node) {
+           [](const Settings& settings, const NodeConfig& node) -> Status {
+             WEIR_TRY(office::check_udp(settings));
              return office::OfficeOptions::from(settings, node).status();
            }},
           {"gateway",

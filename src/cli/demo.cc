@@ -15,6 +15,8 @@ const Command kDemo(
       const auto count = arguments.option<int64_t>("--substations", "Default: 2, or as last time");
       const auto rate = arguments.option<double>("--rate", "Samples a second at each", 5000);
       const auto drop = arguments.option<double>("--drop", "The share of files to lose, 0 to 1");
+      const auto udp = arguments.flag("--udp", "The diodes pass datagrams, not files");
+      const auto diodes = arguments.option<int64_t>("--diodes", "For each substation: 1 or 2");
       const auto overrides =
           arguments.option<std::vector<std::string>>("--set", "KEY=VALUE, for every node");
       return [=]() -> Status {
@@ -26,8 +28,11 @@ const Command kDemo(
           return invalid("--rate must be from 0 to {}", kRateMax);
         }
         if (!(*drop >= 0 && *drop <= 1)) return invalid("--drop must be from 0 to 1");
+        if (*diodes < 0 || *diodes > 2) return invalid("--diodes must be 1 or 2");
         return run_demo({.folder = *folder,
-                         .substations = *count > 0 ? std::optional<size_t>(*count) : std::nullopt,
+                         .shape = {.substations = static_cast<size_t>(*count),
+                                   .diodes = static_cast<size_t>(*diodes),
+                                   .udp = *udp},
                          .rate = *rate,
                          .drop = *drop,
                          .overrides = *overrides});

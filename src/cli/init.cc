@@ -36,8 +36,8 @@ const Command kPlant("init plant", "Write a substation's configs, keys and certi
                      [](Arguments& arguments) {
                        const auto source = arguments.required<Text>(
                            "--source", "The substation's name, such as s01");
-                       const auto outbox =
-                           arguments.required<Text>("--outbox", "The diode's folder or URL");
+                       const auto outbox = arguments.required<Texts>(
+                           "--outbox", "The diode's folder or URL; twice for two diodes");
                        return site_action(arguments, [=](const InitOptions& options) {
                          return init_plant(options, *source, *outbox);
                        });

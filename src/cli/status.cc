@@ -93,6 +93,12 @@ void print_chains(const json::array& chains) {
     fmt::print(kRow, text(chain.at("source")), text(chain.at("state")), lag_summary(chain),
                text(chain.at("applied")), percent(chain.at("link").at("loss")),
                percent(budget.is_null() ? budget : budget.at("loss")), plant_summary(chain), gaps);
+    const json::value diodes = newer(chain, "diodes");
+    for (size_t i = 0; diodes.is_array() && i < diodes.get_array().size(); ++i) {
+      const json::value& diode = diodes.at(i);
+      fmt::print("  diode {:<4} {:<10} {:>9} {:>20}\n", i + 1, text(diode.at("state")),
+                 length(diode.at("lag_s")), percent(diode.at("loss")));
+    }
   }
   if (std::ranges::any_of(chains, lag_is_unconfirmed)) {
     fmt::print(

@@ -113,12 +113,12 @@ class Demo {
   Status set_loss() {
     uint64_t seed = 0;
     for (const DemoSubstation& substation : layout_.substations) {
-      const std::string faults =
-          boost::json::serialize(boost::json::object{{"drop", options_.drop}, {"seed", ++seed}});
-      WEIR_TRY(
-          client_
-              .fetch({.method = "POST", .url = substation.relay.http + "/faults", .body = faults})
-              .status());
+      for (const DemoNode& relay : substation.relays) {
+        const std::string faults =
+            boost::json::serialize(boost::json::object{{"drop", options_.drop}, {"seed", ++seed}});
+        WEIR_TRY(client_.fetch({.method = "POST", .url = relay.http + "/faults", .body = faults})
+                     .status());
+      }
     }
     return ok();
   }
@@ -179,7 +179,7 @@ Status run_demo(const DemoOptions& given) {
 
   PortReservation ports;
   WEIR_ASSIGN(DemoLayout layout,
-              open_layout(options.folder, options.substations, options.overrides, ports));
+              open_layout(options.folder, options.shape, options.overrides, ports));
   return Demo(options, std::move(layout), stop).run();
 }
 

@@ -1,19 +1,18 @@
 // A whole Weir on one machine: plants, relays and an office, each node a process of its own.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <vector>
 
-#include "base/status.h"
+#include "demo/layout.h"
 
 namespace weir {
 
 struct DemoOptions {
   std::string folder;
-  std::optional<size_t> substations;  // by default two, or as many as the folder holds
-  double rate = 0;                    // samples a second at each substation
-  double drop = 0;                    // the share of files that each relay loses
+  DemoShape shape;
+  double rate = 0;  // samples a second at each substation
+  double drop = 0;  // the share of files or datagrams that each relay loses
   std::vector<std::string> overrides;
 };
 

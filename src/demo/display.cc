@@ -7,7 +7,7 @@
 namespace weir {
 namespace {
 
-constexpr const char* kRow = "  {:<7}{:<11}{:>8}{:>14}{:>10}{:>8}{:>9}  {}\n";
+constexpr const char* kRow = "  {:<7}{:<11}{:>8}{:>14}{:>12}{:>8}{:>9}  {}\n";
 
 std::string text_at(boost::json::object& object, const char* key) {
   return object[key].is_string() ? std::string(object[key].get_string()) : "?";
@@ -33,7 +33,7 @@ std::string first_alarm(boost::json::object& chain) {
 }  // namespace
 
 std::string welcome_text(const DemoLayout& layout, const std::string& folder) {
-  return fmt::format(R"(Weir is running: {count} x (3 plant nodes and a relay), and 6 office nodes.
+  return fmt::format(R"(Weir is running: {count} x (3 plant nodes and {relays}), and 6 office nodes.
 Ports and commands are in {folder}/cluster.json. Ctrl-C stops it all.
 
 Console:  {office}/   (token: {token})
@@ -51,13 +51,14 @@ For the manual's commands, such as `weir status` ({source} takes writes at {plan
   export PATH={programs}:$PATH WEIR_URL={office} WEIR_TOKEN={token}
 
 )",
-                     fmt::arg("count", layout.substations.size()), fmt::arg("folder", folder),
-                     fmt::arg("token", layout.token), fmt::arg("office", layout.office[0].http),
-                     fmt::arg("pg", layout.office[0].pg),
+                     fmt::arg("count", layout.substations.size()),
+                     fmt::arg("relays", layout.shape.diodes > 1 ? "two relays" : "a relay"),
+                     fmt::arg("folder", folder), fmt::arg("token", layout.token),
+                     fmt::arg("office", layout.office[0].http), fmt::arg("pg", layout.office[0].pg),
                      fmt::arg("source", layout.substations[0].name),
                      fmt::arg("plant", layout.substations[0].nodes[0].http),
                      fmt::arg("programs", folder_of(layout.office[0].command[0])),
-                     fmt::arg("relay", layout.substations[0].relay.http));
+                     fmt::arg("relay", layout.substations[0].relays[0].http));
 }
 
 Result<boost::json::object> get_json(HttpClient& client, const std::string& url) {
@@ -80,18 +81,23 @@ std::map<std::string, boost::json::object> Display::chains() {
 
 std::string Display::table(const std::vector<uint64_t>& samples) {
   std::string text =
-      fmt::format(kRow, "chain", "state", "lag", "samples", "files", "lost", "rebuilt", "alarm");
+      fmt::format(kRow, "chain", "state", "lag", "samples",
+                  layout_.shape.udp ? "datagrams" : "files", "lost", "rebuilt", "alarm");
   std::map<std::string, boost::json::object> by_source = chains();
   for (size_t i = 0; i < layout_.substations.size(); ++i) {
     const DemoSubstation& substation = layout_.substations[i];
     boost::json::object& chain = by_source[substation.name];
-    boost::json::object relay =
-        get_json(client_, substation.relay.http + "/stats").value_or(boost::json::object());
+    uint64_t taken = 0;
+    uint64_t lost = 0;
+    for (const DemoNode& relay : substation.relays) {
+      auto stats = get_json(client_, relay.http + "/stats").value_or(boost::json::object());
+      taken += count_at(stats, "files_in");
+      lost += count_at(stats, "files_lost");
+    }
     boost::json::object link =
         chain["link"].is_object() ? chain["link"].get_object() : boost::json::object();
     text += fmt::format(kRow, substation.name, text_at(chain, "state"), lag_of(chain), samples[i],
-                        count_at(relay, "files_in"), count_at(relay, "files_lost"),
-                        count_at(link, "files_rebuilt"), first_alarm(chain));
+                        taken, lost, count_at(link, "files_rebuilt"), first_alarm(chain));
   }
   return text;
 }

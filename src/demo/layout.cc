@@ -11,18 +11,30 @@
 namespace weir {
 namespace {
 
-constexpr size_t kSubstationsByDefault = 2;
+constexpr DemoShape kUsualShape{.substations = 2, .diodes = 1};
 constexpr size_t kPlantNodes = 3;
 constexpr size_t kOfficeNodes = 6;
 constexpr size_t kOfficePorts = 3 * kOfficeNodes;
-constexpr size_t kSubstationPorts = 2 * kPlantNodes + 1;
+// Datagrams cannot turn to another node as uploads do, so two nodes hear them all.
+constexpr size_t kUdpListeners = 2;
 constexpr const char* kTokenName = "demo";
 constexpr const char* kPortsFile = "ports.json";
 
+size_t ports_needed(const DemoShape& shape) {
+  return kOfficePorts + shape.substations * (2 * kPlantNodes + shape.diodes);
+}
+
+// A node's UDP port has the number of its HTTP port, which is reserved already.
+std::string udp_url(const NodePlan& node) { return "udp://" + node.address(node.port); }
+
 class Planner {
  public:
-  Planner(std::string folder, std::vector<uint16_t> ports, std::vector<std::string> overrides)
-      : folder_(std::move(folder)), ports_(std::move(ports)), overrides_(std::move(overrides)) {}
+  Planner(std::string folder, const DemoShape& shape, std::vector<uint16_t> ports,
+          std::vector<std::string> overrides)
+      : folder_(std::move(folder)),
+        ports_(std::move(ports)),
+        overrides_(std::move(overrides)),
+        layout_{.shape = shape} {}
 
   // An earlier run's files are left as they are, with whatever the user has changed in them.
   Result<DemoLayout> lay_out(bool write) {
@@ -61,42 +73,59 @@ class Planner {
     const size_t index = layout_.substations.size();
     const std::string name = fmt::format("s{:02}", index + 1);
     SitePlan plant = plan_site(name, "plant", kPlantNodes);
-    SitePlan relay = plan_site(name, "relay", 0);
-    relay.nodes = {plan_node("relay")};
-
-    DemoSubstation& substation = layout_.substations.emplace_back(
-        DemoSubstation{.name = name, .relay = describe(relay, relay.nodes[0], "relay")});
-    boost::json::array outboxes;
-    for (NodePlan& node : plant.nodes) {
-      node.settings["link.outbox"] = "outbox";
-      outboxes.emplace_back("../" + node.name + "/outbox");
+    SitePlan relays = plan_site(name, "relay", 0);
+    relays.files["office.token"] = layout_.token;
+    DemoSubstation& substation = layout_.substations.emplace_back(DemoSubstation{.name = name});
+    for (const NodePlan& node : plant.nodes) {
       substation.nodes.push_back(describe(plant, node, "plant"));
+    }
+
+    // 3, 0, 4, 1, 5, 2. The first chain is the one that people break, so it spares the voters.
+    const size_t lands_on = (3 + index * 3 + index / 2) % kOfficeNodes;
+    boost::json::array outboxes;
+    for (size_t diode = 1; diode <= layout_.shape.diodes; ++diode) {
+      const std::string suffix = diode == 1 ? "" : std::to_string(diode);
+      NodePlan& relay = relays.nodes.emplace_back(plan_node("relay" + suffix));
+      outboxes.emplace_back(take_from(plant, "outbox" + suffix, relay));
+      deliver_to(office_, "office", lands_on, relay);
+      substation.relays.push_back(describe(relays, relay, "relay"));
+    }
+    for (NodePlan& node : plant.nodes) {
+      node.settings["link.outbox"] = outboxes.size() == 1 ? outboxes[0] : outboxes;
     }
     if (!write) return ok();
 
     const SiteFolder site(folder_ + "/" + name);
     WEIR_ASSIGN(const PublicKey key, site.add_signing_key(name, plant));
-    relay.files["office.token"] = layout_.token;
-    relay.nodes[0].settings.insert({{"relay.inbox", outboxes},
-                                    {"relay.deliver", enrol(index, name, key)},
-                                    {"relay.deliver_token_file", "office.token"}});
+    for (NodePlan& node : office_.nodes) {
+      node.settings["sources." + name + ".keys"] = key.hex();
+      node.settings["sources." + name + ".lands_on"] = office_.nodes[lands_on].name;
+    }
     WEIR_TRY(site.write_nodes(plant));
-    return site.write_nodes(relay);
+    return site.write_nodes(relays);
   }
 
-  // Returns the office's URLs. The first is the node that the chain lands on, and so a replica.
-  boost::json::array enrol(size_t index, const std::string& source, const PublicKey& key) {
-    // 3, 0, 4, 1, 5, 2. The first chain is the one that people break, so it spares the voters.
-    const size_t first = (3 + index * 3 + index / 2) % kOfficeNodes;
-    boost::json::array urls;
-    for (size_t step = 0; step < kOfficeNodes; ++step) {
-      urls.emplace_back(office_.url(office_.nodes[(first + step) % kOfficeNodes]));
+  // Returns the plant's `link.outbox` for this relay.
+  std::string take_from(const SitePlan& plant, const std::string& folder, NodePlan& relay) const {
+    if (layout_.shape.udp) {
+      relay.settings["relay.udp"] = relay.address(relay.port);
+      return udp_url(relay);
     }
-    for (NodePlan& node : office_.nodes) {
-      node.settings["sources." + source + ".keys"] = key.hex();
-      node.settings["sources." + source + ".lands_on"] = office_.nodes[first].name;
+    boost::json::array& inbox = relay.settings["relay.inbox"].emplace_array();
+    for (const NodePlan& node : plant.nodes) inbox.emplace_back("../" + node.name + "/" + folder);
+    return folder;
+  }
+
+  // The relay prefers the node `first` of the site, and then those after it.
+  void deliver_to(SitePlan& site, const std::string& role, size_t first, NodePlan& relay) const {
+    const bool udp = layout_.shape.udp;
+    if (!udp) relay.settings["relay.deliver_token_file"] = "office.token";
+    boost::json::array& urls = relay.settings["relay.deliver"].emplace_array();
+    for (size_t step = 0; step < site.nodes.size() && (!udp || step < kUdpListeners); ++step) {
+      NodePlan& node = site.nodes[(first + step) % site.nodes.size()];
+      if (udp) node.settings[role + ".udp"] = node.address(node.port);
+      urls.emplace_back(udp ? udp_url(node) : site.url(node));
     }
-    return urls;
   }
 
   DemoNode describe(const SitePlan& site, const NodePlan& plan, const std::string& role) const {
@@ -123,14 +152,32 @@ class Planner {
   DemoLayout layout_;
 };
 
-Result<std::vector<uint16_t>> parse_ports(const std::string& text) {
+struct EarlierRun {
+  DemoShape shape;
+  std::vector<uint16_t> ports;
+};
+
+std::string text_of(const EarlierRun& run) {
+  return boost::json::serialize(boost::json::object{{"ports", boost::json::value_from(run.ports)},
+                                                    {"diodes", run.shape.diodes},
+                                                    {"udp", run.shape.udp}});
+}
+
+Result<EarlierRun> parse_earlier_run(const std::string& text) {
   WEIR_ASSIGN(boost::json::object stored, parse_json_object(text));
   const auto ports = boost::json::try_value_to<std::vector<uint16_t>>(stored["ports"]);
-  if (ports && ports->size() > kOfficePorts &&
-      (ports->size() - kOfficePorts) % kSubstationPorts == 0) {
-    return *ports;
-  }
+  DemoShape shape{
+      .substations = 1, .diodes = stored["diodes"] == 2 ? 2U : 1U, .udp = stored["udp"] == true};
+  while (ports && ports_needed(shape) < ports->size()) ++shape.substations;
+  if (ports && ports_needed(shape) == ports->size()) return EarlierRun{shape, *ports};
   return corrupt("{} is not as a demo wrote it", kPortsFile);
+}
+
+DemoShape filled_in(DemoShape shape, const DemoShape& otherwise) {
+  if (shape.substations == 0) shape.substations = otherwise.substations;
+  if (shape.diodes == 0) shape.diodes = otherwise.diodes;
+  shape.udp |= otherwise.udp;
+  return shape;
 }
 
 boost::json::object json_of(const DemoNode& node) {
@@ -151,12 +198,17 @@ boost::json::array json_of(const std::vector<DemoNode>& nodes) {
 
 }  // namespace
 
+std::string DemoShape::options() const {
+  return fmt::format("--substations {}{}{}", substations, diodes > 1 ? " --diodes 2" : "",
+                     udp ? " --udp" : "");
+}
+
 std::vector<DemoNode*> DemoLayout::all_nodes() {
   std::vector<DemoNode*> all;
   all.reserve(office.size() + substations.size() * (kPlantNodes + 1));
   for (DemoNode& node : office) all.push_back(&node);
   for (DemoSubstation& substation : substations) {
-    all.push_back(&substation.relay);
+    for (DemoNode& node : substation.relays) all.push_back(&node);
     for (DemoNode& node : substation.nodes) all.push_back(&node);
   }
   return all;
@@ -167,32 +219,32 @@ boost::json::object DemoLayout::to_json() const {
   for (const DemoSubstation& substation : substations) {
     plants.push_back({{"name", substation.name},
                       {"nodes", json_of(substation.nodes)},
-                      {"relay", json_of(substation.relay)}});
+                      {"relay", json_of(substation.relays[0])}});
+    boost::json::object& plant = plants.back().get_object();
+    if (substation.relays.size() > 1) plant["second_relay"] = json_of(substation.relays[1]);
   }
   return {{"token", token}, {"substations", plants}, {"office", json_of(office)}};
 }
 
-Result<DemoLayout> open_layout(const std::string& folder, std::optional<size_t> substations,
+Result<DemoLayout> open_layout(const std::string& folder, const DemoShape& shape,
                                const std::vector<std::string>& overrides, PortReservation& ports) {
   const Result<std::string> earlier = read_file(posix_file_system(), folder + "/" + kPortsFile);
   if (absl::IsNotFound(earlier.status())) {
-    const size_t count = substations.value_or(kSubstationsByDefault);
-    WEIR_ASSIGN(const auto chosen, ports.choose(kOfficePorts + count * kSubstationPorts));
-    WEIR_ASSIGN(DemoLayout layout, Planner(folder, chosen, overrides).lay_out(true));
+    EarlierRun run{filled_in(shape, kUsualShape)};
+    WEIR_ASSIGN(run.ports, ports.choose(ports_needed(run.shape)));
+    WEIR_ASSIGN(DemoLayout layout, Planner(folder, run.shape, run.ports, overrides).lay_out(true));
     // Last, so that a run that was cut short starts afresh.
-    const boost::json::object stored = {{"ports", boost::json::value_from(chosen)}};
-    WEIR_TRY(SiteFolder(folder).write(kPortsFile, boost::json::serialize(stored)));
+    WEIR_TRY(SiteFolder(folder).write(kPortsFile, text_of(run)));
     return layout;
   }
   WEIR_TRY(earlier.status());
-  WEIR_ASSIGN(const std::vector<uint16_t> stored, parse_ports(*earlier));
-  const size_t count = (stored.size() - kOfficePorts) / kSubstationPorts;
-  if (substations.value_or(count) != count) {
-    return refused("{} holds a demo with --substations {}; use that, or another --dir", folder,
-                   count);
+  WEIR_ASSIGN(const EarlierRun run, parse_earlier_run(*earlier));
+  if (filled_in(shape, run.shape) != run.shape) {
+    return refused("{} holds a demo with {}; use that, or another --dir", folder,
+                   run.shape.options());
   }
-  WEIR_TRY(ports.reclaim(stored));
-  return Planner(folder, stored, overrides).lay_out(false);
+  WEIR_TRY(ports.reclaim(run.ports));
+  return Planner(folder, run.shape, run.ports, overrides).lay_out(false);
 }
 
 }  // namespace weir

@@ -6,7 +6,6 @@
 #pragma once
 
 #include <boost/json/object.hpp>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,10 +26,22 @@ struct DemoNode {
 struct DemoSubstation {
   std::string name;
   std::vector<DemoNode> nodes;
-  DemoNode relay;
+  std::vector<DemoNode> relays;  // one for each diode
+};
+
+// What a demo is made of, which is fixed when its folder is first used.
+struct DemoShape {
+  size_t substations = 0;  // zero is the default, here and for `diodes`
+  size_t diodes = 0;
+  bool udp = false;
+
+  // As on the command line.
+  std::string options() const;
+  bool operator==(const DemoShape&) const = default;
 };
 
 struct DemoLayout {
+  DemoShape shape;
   std::string token;
   std::vector<DemoSubstation> substations;
   std::vector<DemoNode> office;
@@ -41,8 +52,9 @@ struct DemoLayout {
 };
 
 // Writes the sites into `folder`, an absolute path, or finds those of an earlier run there.
-// `overrides` (KEY=VALUE) go into every command, and are not stored.
-Result<DemoLayout> open_layout(const std::string& folder, std::optional<size_t> substations,
+// What `shape` leaves open is as in that run. `overrides` (KEY=VALUE) go into every command, and
+// are not stored.
+Result<DemoLayout> open_layout(const std::string& folder, const DemoShape& shape,
                                const std::vector<std::string>& overrides, PortReservation& ports);
 
 }  // namespace weir

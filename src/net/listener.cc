@@ -209,11 +209,13 @@ Listener::~Listener() {
   for (const int descriptor : {state_->descriptor, state_->poller}) ::close(descriptor);
 }
 
-uint16_t Listener::port() const {
+uint16_t Listener::port() const { return local_port(state_->descriptor); }
+
+uint16_t local_port(int descriptor) {
   // The port is at the same offset for IPv4 and IPv6.
   sockaddr_in6 local{};
   socklen_t size = sizeof local;
-  getsockname(state_->descriptor, reinterpret_cast<sockaddr*>(&local), &size);
+  getsockname(descriptor, reinterpret_cast<sockaddr*>(&local), &size);
   return ntohs(local.sin6_port);
 }
 

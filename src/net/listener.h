@@ -11,6 +11,8 @@ namespace weir {
 
 // The descriptor of a listening socket, which the caller closes.
 Result<int> listen_on(const std::string& host_and_port);
+// Of a socket that is bound.
+uint16_t local_port(int descriptor);
 
 struct ListenOptions {
   std::string address;  // "HOST:PORT"; port 0 takes a free one

@@ -215,6 +215,7 @@ void Office::send_report() {
         log != nullptr ? log->alarms() : std::vector<Alarm>{}}) {
     std::ranges::copy(alarms, std::back_inserter(report.alarms));
   }
+  if (more_alarms_) std::ranges::copy(more_alarms_(), std::back_inserter(report.alarms));
   for (const auto& [node, record] : nodes_) {
     if (node == self()) continue;
     if (!roster_.is_up(node)) report.unheard.insert(node);

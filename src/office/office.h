@@ -34,6 +34,8 @@ class Office final : public Sources {
   // Reads the directory from disk. The rest begins once the loop runs.
   static Result<std::unique_ptr<Office>> open(Environment environment, OfficeOptions options);
 
+  // Alarms from outside the loop, which the node shows as its own.
+  void report_too(std::function<std::vector<Alarm>()> alarms) { more_alarms_ = std::move(alarms); }
   // `listener` runs now, and after each change to the directory.
   void watch_directory(std::function<void(const Directory&)> listener);
 
@@ -112,6 +114,7 @@ class Office final : public Sources {
   void run_until_done(const OfficeCommand& command);
 
   Environment environment_;
+  std::function<std::vector<Alarm>()> more_alarms_;
   OfficeOptions options_;
   Roster roster_;
   DirectoryCopy directory_;

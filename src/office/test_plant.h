@@ -5,7 +5,7 @@
 
 #include "base/metronome.h"
 #include "fake/machine.h"
-#include "link/send/sender.h"
+#include "link/paths/senders.h"
 #include "link/test_key.h"
 #include "span/encode.h"
 #include "span/rows.h"
@@ -22,8 +22,8 @@ class TestPlant final : SenderHost {
 
   // `past` is the history to start from, as in a restore; none makes a new lineage.
   TestPlant(fake::Network& network, const std::string& machine, std::string source, Budget budget,
-            Diode diode, const std::vector<SpanPtr>& past = {}, Duration retention = {},
-            Start start = Start::from_disk)
+            const Diode& diode, const std::vector<SpanPtr>& past = {}, Duration retention = {},
+            Start start = Start::from_disk, const std::optional<Budget>& twin = {})
       : machine_(network, machine),
         source_(std::move(source)),
         budget_(budget),
@@ -33,9 +33,17 @@ class TestPlant final : SenderHost {
     store_->start();
     for (const SpanPtr& span : past) append(span);
     log_origin_ = machine_.now() - store_->applied().log_time;
-    sender_ = std::make_unique<Sender>(
-        machine_, *store_, static_cast<SenderHost&>(*this),
-        SenderOptions{budget, {key_of(source_)}, std::make_shared<DiodeOutbox>(std::move(diode))});
+    const auto path = [&](const Budget& own, uint32_t link) {
+      return SenderOptions{.budget = own,
+                           .keys = {key_of(source_)},
+                           .outbox = std::make_shared<DiodeOutbox>(
+                               diode, [this, link] { return stalled_link == link; }),
+                           .link = link,
+                           .links = twin ? 2U : 1U};
+    };
+    sender_ = std::make_unique<Senders>(
+        machine_, *store_, static_cast<SenderHost&>(*this), path(budget, 0),
+        twin ? std::vector{path(*twin, 1)} : std::vector<SenderOptions>{});
     write_tick(start == Start::from_disk);
     sender_->start();
     sender_->lead();
@@ -46,18 +54,21 @@ class TestPlant final : SenderHost {
 
   void stop() { machine_.kill(); }
   fake::Machine& machine() { return machine_; }
-  Sender& sender() { return *sender_; }
+  Senders& sender() { return *sender_; }
   const PlantStore& store() const { return *store_; }
   const std::vector<SpanPtr>& history() const { return history_; }
 
+  std::optional<uint32_t> stalled_link;
   bool idle = false;
   size_t rows_per_tick = 4;
 
  private:
   struct DiodeOutbox final : Outbox {
-    explicit DiodeOutbox(Diode to) : diode(std::move(to)) {}
+    DiodeOutbox(Diode to, std::function<bool()> stalls)
+        : diode(std::move(to)), is_stalled(std::move(stalls)) {}
     Status prepare() override { return ok(); }
     Status put(const std::string& /*name*/, const std::vector<SharedBytes>& pieces) override {
+      if (is_stalled()) return refused("the diode takes no files");
       std::string file;
       for (const SharedBytes& piece : pieces) file += *piece;
       diode(share(std::move(file)));
@@ -67,6 +78,7 @@ class TestPlant final : SenderHost {
     Status remove(const std::string& /*name*/) override { return ok(); }
 
     Diode diode;
+    std::function<bool()> is_stalled;
   };
 
   void append(const SpanPtr& span) {
@@ -120,7 +132,7 @@ class TestPlant final : SenderHost {
   Budget budget_;
   uint64_t epoch_;
   std::unique_ptr<PlantStore> store_;
-  std::unique_ptr<Sender> sender_;
+  std::unique_ptr<Senders> sender_;
   std::optional<Metronome> ticks_;
   std::vector<SpanPtr> history_;
   Duration log_origin_{};

@@ -23,6 +23,7 @@ class World {
     OfficeOptions office;  // less the folder and the seed
     Duration plant_retention{};
     std::function<void(const NodeName&, OfficeOptions&)> adjust;  // one node's, at each start
+    std::optional<Budget> twin;                                   // of each plant's second diode
   };
   struct Link {
     double loss = 0;
@@ -89,7 +90,7 @@ class World {
     plants_.push_back(std::make_unique<TestPlant>(
         network, fmt::format("plant{}", plants_.size()), source, kSmallBudget,
         [this, source](const SharedBytes& file) { carry(source, file); }, past,
-        options_.plant_retention, start));
+        options_.plant_retention, start, options_.twin));
     return *(newest_plants_[source] = plants_.back().get());
   }
 

@@ -1,6 +1,7 @@
 #include "plant/config.h"
 
 #include "base/name.h"
+#include "link/paths/path_options.h"
 #include "store/common/retention_setting.h"
 
 namespace weir {
@@ -46,7 +47,9 @@ Result<PlantOptions> read_plant_options(const Settings& settings, const NodeConf
     options.replica.log.voters.push_back(peer.name);
     options.peer_urls[peer.name] = peer.url;
   }
-  WEIR_ASSIGN(options.sender, SenderOptions::from(settings, posix_file_system(), node.name));
+  WEIR_ASSIGN(const auto paths, read_paths(settings, posix_file_system(), node.name));
+  options.sender = paths.front();
+  options.twins.assign(paths.begin() + 1, paths.end());
   // The link keeps that much in any case, so a shorter budget too must wait to be confirmed.
   if (*keep > 0s) options.replica.retention = std::max(*keep, options.sender.budget.outage);
   return options;

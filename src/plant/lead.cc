@@ -13,7 +13,7 @@ constexpr Duration kYieldPatience = 5s;
 
 }  // namespace
 
-Lead::Lead(Runtime& runtime, Replica& replica, Sender& sender, Duration tick)
+Lead::Lead(Runtime& runtime, Replica& replica, Senders& sender, Duration tick)
     : runtime_(runtime),
       replica_(replica),
       sender_(sender),
@@ -64,9 +64,11 @@ void Lead::write_came() {
 }
 
 void Lead::hand_over_for_outbox() {
+  const uint32_t own = std::min(sender_.writable_outboxes(), sender_.outboxes() - 1);
   for (const NodeName& peer : replica_.reports().peers()) {
     const NodeReport* report = replica_.reports().fresh(peer);
-    if (report != nullptr && report->outbox_writable && replica_.log().hand_over(peer).ok()) {
+    if (report != nullptr && report->writable_outboxes > own &&
+        replica_.log().hand_over(peer).ok()) {
       return log::warning("handing over to {}, which can write its outbox", peer);
     }
   }
@@ -83,7 +85,8 @@ void Lead::yield_if_evicted() {
     return;
   }
   for (const NodeName& peer : peers) {
-    if (!replica_.reports().fresh(peer)->outbox_writable) continue;
+    const uint32_t writable = replica_.reports().fresh(peer)->writable_outboxes;
+    if (writable == 0 || writable < sender_.writable_outboxes()) continue;
     if (!replica_.log().hand_over(peer).ok()) continue;
     yield_at_ = now + kYieldInterval;
     return log::warning("handing over to {}, which has history that was evicted here", peer);

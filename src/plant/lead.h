@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/metronome.h"
-#include "link/send/sender.h"
+#include "link/paths/senders.h"
 #include "plant/replica/write_rhythm.h"
 #include "plant/room/dropped_rows.h"
 
@@ -17,7 +17,7 @@ class Lead {
     sending,
   };
 
-  Lead(Runtime& runtime, Replica& replica, Sender& sender, Duration tick);
+  Lead(Runtime& runtime, Replica& replica, Senders& sender, Duration tick);
 
   State state() const { return state_; }
   // Whether this node has known a leader in the last few seconds.
@@ -39,7 +39,7 @@ class Lead {
 
   Runtime& runtime_;
   Replica& replica_;
-  Sender& sender_;
+  Senders& sender_;
   Duration tick_;
   State state_ = State::gated;
   WriteRhythm rhythm_;

@@ -35,7 +35,7 @@ struct NodeReport {
   std::map<Position, uint64_t> overruled_files;  // see SealAgreement
   RetentionReport retention;
   Registers registers;
-  bool outbox_writable = false;
+  uint32_t writable_outboxes = 0;
   DiskSpace disk;
   std::optional<uint64_t> capacity_bytes;  // see DiskRoom
   bool has_room = false;                   // for writes

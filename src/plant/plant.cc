@@ -22,7 +22,7 @@ Plant::Plant(std::unique_ptr<SiteClock> clock, Environment environment, PlantOpt
       replica_(std::move(replica)),
       commands_(environment, *replica_, options_.replica.folder, options_.peer_urls),
       register_saver_(environment.runtime, *replica_),
-      sender_(environment.runtime, replica_->store(), *this, options_.sender),
+      sender_(environment.runtime, replica_->store(), *this, options_.sender, options_.twins),
       catalog_(replica_->store().catalog()),
       names_(catalog_),
       disk_room_(environment, replica_->store(), options_.sender.budget, options_.replica.folder,

@@ -10,7 +10,7 @@
 #include <atomic>
 
 #include "base/disk_delays.h"
-#include "link/send/sender.h"
+#include "link/paths/senders.h"
 #include "plant/api/ticket.h"
 #include "plant/api/write_request.h"
 #include "plant/lead.h"
@@ -30,6 +30,7 @@ inline constexpr const char* kCursorsRegister = "link";
 struct PlantOptions {
   ReplicaOptions replica;  // when it seals is taken from the sender's budget
   SenderOptions sender;
+  std::vector<SenderOptions> twins;  // of further diodes, none with a shorter tick
   uint64_t series_max = 1'000'000;
   uint64_t name_bytes_max = kNameBytesMaxByDefault;
   uint64_t headroom_bytes_max = uint64_t{16} << 20;  // a day of ticks and notes (headroom.h)
@@ -85,7 +86,7 @@ class Plant final : private SenderHost {
   std::string url_of(const NodeName& node) const { return commands_.addresses().url_of(node); }
   DroppedRows dropped() const { return DroppedRows(*replica_); }
   Replica& replica() const { return *replica_; }
-  const Sender& sender() const { return sender_; }
+  const Senders& sender() const { return sender_; }
   LogRole role() const { return replica_->log().role(); }
   // Says why not, if a write sent here now would get 503.
   Status takes_writes() const;
@@ -133,7 +134,7 @@ class Plant final : private SenderHost {
   std::unique_ptr<Replica> replica_;
   PeerCommands commands_;
   RegisterSaver register_saver_;
-  Sender sender_;
+  Senders sender_;
   const Catalog& catalog_;
   mutable NameCensus names_;  // an alarm may finish its count
   DiskRoom disk_room_;

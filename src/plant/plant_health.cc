@@ -92,7 +92,7 @@ NodeReport Plant::own_report() const {
           .overruled_files = replica_->seal_agreement().overruled_files(),
           .retention = replica_->store().retention_control().report(),
           .registers = replica_->registers(),
-          .outbox_writable = sender_.outbox_writable(),
+          .writable_outboxes = sender_.writable_outboxes(),
           .disk = replica_->store().stats().disk,
           .capacity_bytes = disk_room_.capacity_bytes(),
           .has_room = disk_room_.fits_write(0),

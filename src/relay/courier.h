@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/environment.h"
+#include "net/address.h"
 #include "net/http_client.h"
 #include "relay/diode.h"
 
@@ -20,6 +21,8 @@ class Courier {
 
   // Never waits. Called from one thread.
   virtual void deliver(DiodeFile file, const DiodeFaults& faults) = 0;
+  // Follows the files that are due at one moment.
+  virtual void flush() {}
 };
 
 // Each file appears whole, unless the faults say `slow_write_ms`. Must outlive the runtime's tasks.
@@ -28,5 +31,8 @@ std::unique_ptr<Courier> make_folder_courier(Environment environment, std::strin
 // Uploads to one of `urls` at a time: the first that takes files.
 std::unique_ptr<Courier> make_upload_courier(const std::vector<std::string>& urls,
                                              const Credentials& credentials);
+
+// Sends each file as one datagram to all of `addresses`, as a switch behind a diode would.
+Result<std::unique_ptr<Courier>> make_datagram_courier(const std::vector<Address>& addresses);
 
 }  // namespace weir

@@ -7,6 +7,8 @@ namespace {
 
 // Enough waiting work to keep the wire busy between two looks at the inbox.
 constexpr Duration kReadAhead = 10ms;
+// Far more than a real diode has, since a process gets its datagrams in bunches when it is busy.
+constexpr Duration kDatagramBuffer = 250ms;
 // Eight seconds of delay at 1 Gbit/s. Past it, files stay with the sender.
 constexpr uint64_t kInTransitBytesMax = 1'000'000'000;
 // A reordered file waits for up to three others, but not for ever.
@@ -44,12 +46,14 @@ void Diode::restart_random() {
   in_burst_ = false;
 }
 
-bool Diode::takes() const {
+bool Diode::takes() const { return has_room_within(kReadAhead); }
+
+bool Diode::has_room_within(Duration wait) const {
   if (faults_.mode == DiodeMode::stall) return false;
   if (faults_.mode == DiodeMode::queue || faults_.buffer_mb > 0) return true;
   return in_transit_bytes_ + stats_.bytes_waiting < kInTransitBytesMax &&
-         crossing_time(stats_.bytes_waiting) < kReadAhead &&
-         capped_wait(waiting_.size(), faults_.files_per_s) < kReadAhead;
+         crossing_time(stats_.bytes_waiting) < wait &&
+         capped_wait(waiting_.size(), faults_.files_per_s) < wait;
 }
 
 bool Diode::would_queue(uint64_t size) const {
@@ -73,6 +77,13 @@ void Diode::take(DiodeFile file, Duration now) {
   // A doomed file still takes its turn on the wire, or the sender could tell a blackhole by speed.
   waiting_.push_back(
       {.file = std::move(file), .since = now, .doomed = faults_.mode == DiodeMode::blackhole});
+}
+
+void Diode::take_datagram(DiodeFile datagram, Duration now) {
+  if (has_room_within(kDatagramBuffer)) return take(std::move(datagram), now);
+  ++stats_.files_in;
+  stats_.bytes_in += datagram.size;
+  ++stats_.files_lost;
 }
 
 void Diode::replay(size_t count, Duration now) {

@@ -50,6 +50,9 @@ class Diode {
   // False in a stall, and while a cap keeps the wire busy: the file then stays with the sender.
   bool takes() const;
   void take(DiodeFile file, Duration now);
+  // A datagram cannot stay with its sender. It is lost in a stall, or if the buffer before a cap is
+  // full, and otherwise fares as a file does.
+  void take_datagram(DiodeFile datagram, Duration now);
   // Whether a file of this size, taken now, would be held in the queue.
   bool would_queue(uint64_t size) const;
 
@@ -72,6 +75,7 @@ class Diode {
     uint64_t overtakers = 0;  // of a reordered file: how many more may pass it
   };
 
+  bool has_room_within(Duration wait) const;
   bool overflows(uint64_t size) const;
   Duration crossing_time(uint64_t size) const;
   std::optional<Duration> next_crossing_start() const;

@@ -8,6 +8,8 @@ namespace {
 // A spool file's space is freed once none of the files in it is needed.
 constexpr uint64_t kSpoolFileBytes = 256'000'000;
 constexpr uint64_t kReplayFilesMax = 100'000;
+// At a gigabit a datagram is due every 12 microseconds, which is too often to wake for.
+constexpr Duration kDatagramNap = 500us;
 
 Result<uint64_t> extract_replay(boost::json::object& changes) {
   const boost::json::value* given = changes.if_contains("replay");
@@ -40,13 +42,26 @@ bool Relay::take(std::string name, std::string contents, Duration patience) {
   changed_.wait_for(lock, patience,
                     [&] { return diode_.takes() || diode_.faults().mode == DiodeMode::stall; });
   if (!diode_.takes()) return false;
-  if (diode_.would_queue(file.size)) {
-    // With a full disk only the name gets through, which is one more way to lose a file.
-    file = spool(file).value_or(DiodeFile::of(file.name, ""));
-  }
-  diode_.take(std::move(file), offered_at);
+  diode_.take(spool_if_queued(std::move(file)), offered_at);
   changed_.notify_all();
   return true;
+}
+
+void Relay::take_datagrams(std::span<const std::string_view> datagrams) {
+  if (datagrams.empty()) return;
+  const std::lock_guard lock(mutex_);
+  nap_min_ = kDatagramNap;
+  const Duration now = runtime_.now();
+  for (const std::string_view datagram : datagrams) {
+    diode_.take_datagram(spool_if_queued(DiodeFile::of({}, std::string(datagram))), now);
+  }
+  changed_.notify_all();
+}
+
+DiodeFile Relay::spool_if_queued(DiodeFile file) {
+  if (!diode_.would_queue(file.size)) return file;
+  // With a full disk only the name gets through, which is one more way to lose a file.
+  return spool(file).value_or(DiodeFile::of(file.name, ""));
 }
 
 Result<DiodeFile> Relay::spool(const DiodeFile& file) {
@@ -91,9 +106,11 @@ void Relay::pump(const std::stop_token& stop) {
     for (DiodeFile& file : diode_.deliver(runtime_.now())) {
       courier_->deliver(std::move(file), diode_.faults());
     }
+    courier_->flush();
     changed_.notify_all();
     const Duration now = runtime_.now();
-    changed_.wait_for(lock, std::min<Duration>(diode_.next_event().value_or(now + 1s) - now, 1s));
+    changed_.wait_for(
+        lock, std::clamp<Duration>(diode_.next_event().value_or(now + 1s) - now, nap_min_, 1s));
   }
 }
 

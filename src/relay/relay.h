@@ -3,6 +3,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <span>
 #include <thread>
 
 #include "base/environment.h"
@@ -20,6 +21,8 @@ class Relay {
 
   // Waits while a cap keeps the diode from taking the file. False after `patience`, or in a stall.
   bool take(std::string name, std::string contents, Duration patience);
+  // Never waits.
+  void take_datagrams(std::span<const std::string_view> datagrams);
 
   // Changes the keys given, all or none, and acts on "replay".
   Status change(boost::json::object changes);
@@ -29,6 +32,7 @@ class Relay {
 
  private:
   void pump(const std::stop_token& stop);
+  DiodeFile spool_if_queued(DiodeFile file);
   Result<DiodeFile> spool(const DiodeFile& file);
 
   Runtime& runtime_;
@@ -41,6 +45,7 @@ class Relay {
   Diode diode_;
   std::shared_ptr<File> spool_;
   uint64_t spool_bytes_ = 0;
+  Duration nap_min_{};
   std::jthread pump_;
 };
 

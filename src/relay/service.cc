@@ -4,6 +4,7 @@
 
 #include <boost/json/object.hpp>
 
+#include "net/datagram_socket.h"
 #include "node/host.h"
 #include "node/tokens.h"
 #include "relay/inbox.h"
@@ -14,8 +15,12 @@ namespace {
 
 const Setting<std::vector<std::string>> kInbox{
     "relay.inbox", "", "Folders to take files from. Files may also be uploaded to /files/."};
+const Setting<std::string> kUdp{"relay.udp", "",
+                                "HOST:PORT at which to take datagrams, in place of files."};
 const Setting<std::vector<std::string>> kDeliver{
-    "relay.deliver", "", "One folder, or the URLs of office nodes in order of preference."};
+    "relay.deliver", "",
+    "One folder, or the URLs of office nodes in order of preference. With relay.udp: "
+    "udp://HOST:PORT of each node that gets the datagrams."};
 const Setting<std::string> kDeliverToken{"relay.deliver_token_file", "",
                                          "A file with a write token of the office."};
 const Setting<std::string> kDeliverAuthority{
@@ -44,9 +49,6 @@ HttpResponse accept_upload(Relay& relay, HttpRequest& request) {
 }
 
 void add_routes(HttpServer& http, Relay& relay) {
-  http.route(
-      "PUT", "/files/*", Role::write,
-      [&](HttpRequest& request) { return accept_upload(relay, request); }, Relay::kFileBytesMax);
   http.route("POST", "/faults", Role::admin, [&](HttpRequest& request) {
     const Result<boost::json::object> changes = parse_json_object(request.body);
     const Status status = changes.ok() ? relay.change(*changes) : changes.status();
@@ -72,9 +74,35 @@ void collect(const DiodeStats& stats, Metrics& metrics) {
   metrics.gauge("weir_relay_waiting_bytes", "Bytes queued before the cap.", stats.bytes_waiting);
 }
 
+Result<RelayOptions> read_datagram_options(const Settings& settings) {
+  const Result<Address> local = parse_udp_address(settings.get(kUdp));
+  WEIR_TRY(at(settings.where(kUdp.key()), local.status()));
+  if (!settings.get(kInbox).empty()) {
+    return invalid("{}: a relay takes files or datagrams, not both", settings.where(kInbox.key()));
+  }
+  RelayOptions options{.udp = *local};
+  const std::vector<std::string> targets = settings.get(kDeliver);
+  for (const std::string& target : targets) {
+    const Result<Address> address = parse_udp_address(target);
+    if (address.ok() && target.starts_with(kUdpScheme)) options.listeners.push_back(*address);
+  }
+  if (!targets.empty() && options.listeners.size() == targets.size()) return options;
+  return invalid("{}: with relay.udp, give one or more udp://HOST:PORT",
+                 settings.where(kDeliver.key()));
+}
+
+Result<std::unique_ptr<Courier>> make_courier(Environment environment,
+                                              const RelayOptions& options) {
+  if (options.udp) return make_datagram_courier(options.listeners);
+  if (!options.urls.empty()) return make_upload_courier(options.urls, options.credentials);
+  WEIR_TRY(environment.fs.make_folder(options.folder));
+  return make_folder_courier(environment, options.folder);
+}
+
 }  // namespace
 
 Result<RelayOptions> read_relay_options(const Settings& settings) {
+  if (!settings.get(kUdp).empty()) return read_datagram_options(settings);
   RelayOptions options;
   for (const std::string& folder : settings.get(kInbox)) {
     options.inbox.push_back(settings.resolve(folder));
@@ -83,6 +111,9 @@ Result<RelayOptions> read_relay_options(const Settings& settings) {
   const size_t urls = std::ranges::count_if(targets, [](const std::string& target) {
     return target.starts_with("http://") || target.starts_with("https://");
   });
+  if (!targets.empty() && targets[0].starts_with(kUdpScheme)) {
+    return invalid("{}: to pass datagrams, set relay.udp too", settings.where(kDeliver.key()));
+  }
   if (urls == 0 && targets.size() == 1) {
     options.folder = settings.resolve(targets[0]);
     if (std::ranges::count(options.inbox, options.folder) == 0) return options;
@@ -107,10 +138,17 @@ Status run_relay(Settings settings) {
   WEIR_ASSIGN(const std::unique_ptr<Host> host, Host::create(std::move(settings)));
   const Environment environment = host->environment();
   for (const std::string& folder : options.inbox) WEIR_TRY(environment.fs.make_folder(folder));
-  if (options.urls.empty()) WEIR_TRY(environment.fs.make_folder(options.folder));
-  Relay relay(environment, host->data_folder(),
-              options.urls.empty() ? make_folder_courier(environment, options.folder)
-                                   : make_upload_courier(options.urls, options.credentials));
+  WEIR_ASSIGN(std::unique_ptr<Courier> courier, make_courier(environment, options));
+  Relay relay(environment, host->data_folder(), std::move(courier));
+  std::unique_ptr<DatagramReceiver> receiver;
+  if (options.udp) {
+    WEIR_ASSIGN(receiver, DatagramReceiver::open(*options.udp,
+                                                 std::bind_front(&Relay::take_datagrams, &relay)));
+  } else {
+    host->http().route(
+        "PUT", "/files/*", Role::write,
+        [&](HttpRequest& request) { return accept_upload(relay, request); }, Relay::kFileBytesMax);
+  }
   const Inbox inbox(environment, options.inbox, relay);
   add_routes(host->http(), relay);
   host->add_metrics([&](Metrics& metrics) { collect(relay.stats(), metrics); });

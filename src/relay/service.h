@@ -1,13 +1,18 @@
 #pragma once
 
+#include <optional>
+
 #include "base/settings.h"
+#include "net/address.h"
 #include "net/http_client.h"
 
 namespace weir {
 
 struct RelayOptions {
   std::vector<std::string> inbox;
-  std::vector<std::string> urls;  // where files go; if there are none, to `folder`
+  std::optional<Address> udp;      // with it, the relay passes datagrams and no files
+  std::vector<Address> listeners;  // where datagrams go
+  std::vector<std::string> urls;   // where files go; if there are none, to `folder`
   std::string folder;
   Credentials credentials;
 };

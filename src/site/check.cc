@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "base/file_system.h"
+#include "link/paths/path_options.h"
 #include "net/address.h"
 #include "site/certificates.h"
 
@@ -32,7 +33,7 @@ class Checker {
     }
     check_folders_are_writable();
     if (kind != nullptr) check_revocations_can_be_noted(*kind);
-    check_outbox_files_are_readable();
+    for (const Settings& path : paths_) check_outbox_files_are_readable(path);
     check_secrets_are_private();
     if (!mistakes_.empty() || kind == nullptr) return invalid("{}", fmt::join(mistakes_, "\n"));
     return fmt::format("{} is a sound {} node on {}, {} TLS", node->name, kind->name,
@@ -70,12 +71,17 @@ class Checker {
 
   // A node makes those that are missing.
   void check_folders_are_writable() {
-    for (const char* key :
-         {"node.data", "link.outbox", "link.staging", "office.landing", "gateway.landing"}) {
-      const std::string place = settings_.text_of(key);
-      if (place.empty() || place.find("://") != std::string::npos) continue;
-      check_writable(key, settings_.resolve(place));
+    for (const char* key : {"node.data", "office.landing", "gateway.landing"})
+      check_place(key, settings_.text_of(key));
+    for (const Settings& path : paths_) {
+      check_place("link.outbox", outbox_place(path));
+      check_place("link.staging", path.text_of("link.staging"));
     }
+  }
+
+  void check_place(const char* key, const std::string& place) {
+    if (place.empty() || place.find("://") != std::string::npos) return;
+    check_writable(key, settings_.resolve(place));
   }
 
   void check_revocations_can_be_noted(const NodeKind& kind) {
@@ -107,10 +113,10 @@ class Checker {
   }
 
   // The sender first opens these when it connects.
-  void check_outbox_files_are_readable() {
+  void check_outbox_files_are_readable(const Settings& diode) {
     for (const char* key : {"link.known_hosts", "link.ssh_key_file", "link.outbox_authority"}) {
-      if (settings_.text_of(key).empty()) continue;
-      const std::string path = settings_.resolve(settings_.text_of(key));
+      if (diode.text_of(key).empty()) continue;
+      const std::string path = diode.resolve(diode.text_of(key));
       if (::access(path.c_str(), R_OK) != 0) note(key, invalid("{} cannot be read", path));
     }
   }
@@ -134,27 +140,23 @@ class Checker {
   }
 
   void check_secrets_are_private() {
-    for (const auto& [key, spec] : declared_settings()) {
+    std::map<std::string, std::string> values = settings_.values();
+    for (const auto& [key, spec] : declared_settings()) values.emplace(key, spec.fallback);
+    for (const auto& [key, value] : values) {
       if (!key.ends_with("_file") && key != kTlsKey) continue;
       if (key == "office.access_file" || key == "auth.revoked_file") continue;  // the node's own
-      check_private(key);
-    }
-    for (const std::string& office : settings_.names("offices")) {
-      const std::string key = "offices." + office + ".token_file";
-      if (settings_.values().contains(key)) check_private(key);
-    }
-  }
-
-  void check_private(const std::string& key) {
-    const std::string path = settings_.resolve(settings_.text_of(key));
-    std::error_code missing;
-    const stdfs::perms mode = stdfs::status(path, missing).permissions();
-    if (!missing && (mode & stdfs::perms::others_all) != stdfs::perms::none) {
-      note(key, invalid("every user may open {}; run `chmod o=` on it", path));
+      const std::string path = settings_.resolve(value);
+      std::error_code missing;
+      const stdfs::perms mode = stdfs::status(path, missing).permissions();
+      if (!missing && (mode & stdfs::perms::others_all) != stdfs::perms::none) {
+        note(key, invalid("every user may open {}; run `chmod o=` on it", path));
+      }
     }
   }
 
   const Settings& settings_;
+  const std::vector<Settings> paths_ =
+      settings_by_path(settings_).value_or(std::vector<Settings>{});
   std::vector<std::string> mistakes_;
 };
 

@@ -9,6 +9,7 @@
 #include "base/file_system.h"
 #include "base/name.h"
 #include "base/settings.h"
+#include "link/paths/path_options.h"
 #include "net/address.h"
 #include "node/tokens.h"
 #include "site/site.h"
@@ -189,17 +190,26 @@ Result<std::pair<std::string, PublicKey>> read_source(const std::string& argumen
 }
 
 Result<std::string> init_plant(const InitOptions& options, const std::string& source,
-                               const std::string& outbox) {
+                               const std::vector<std::string>& outboxes) {
   WEIR_TRY(check_name(source));
-  if (!outbox.starts_with('/') && outbox.find("://") == std::string::npos) {
-    return invalid("--outbox must be a full path, or a URL");
+  boost::json::array places;
+  for (const std::string& outbox : outboxes) {
+    WEIR_ASSIGN(const auto listed, parse_setting<std::vector<std::string>>(outbox));
+    for (const std::string& place : listed) {
+      if (!place.starts_with('/') && place.find("://") == std::string::npos) {
+        return invalid("--outbox must be a full path, or a URL");
+      }
+      WEIR_TRY(at("--outbox", check_outbox_place(place)));
+      places.emplace_back(place);
+    }
   }
+  if (places.empty()) return invalid("--outbox must be a full path, or a URL");
   WEIR_ASSIGN(SitePlan plan, plan_site(options, "plant"));
   if (plan.nodes.size() != 1 && plan.nodes.size() != 3) {
     return invalid("--hosts: a plant has three nodes, or one for a trial");
   }
   plan.name = source;
-  for (NodePlan& node : plan.nodes) node.settings["link.outbox"] = outbox;
+  for (NodePlan& node : plan.nodes) node.settings["link.outbox"] = places;
   const SiteFolder site(options.folder);
   WEIR_ASSIGN(const PublicKey key, site.add_signing_key(source, plan));
   WEIR_ASSIGN(const std::string text, write_site(options, std::move(plan), "plant"));

@@ -5,7 +5,7 @@ import json
 import subprocess
 import time
 import urllib.parse
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -28,10 +28,13 @@ def _first_verdict(nodes: list[Node], path: str, body: str | bytes, timeout: flo
 
 
 class Substation:
-    def __init__(self, name: str, nodes: list[Node], relay: Node):
+    def __init__(self, name: str, nodes: list[Node], relay: Node, **more: Node):
         self.name = name
         self.nodes = nodes
         self.relay = relay
+        self.relays = [relay, *(node for key, node in more.items() if key == "second_relay")]
+        self.gateway = more.get("gateway")
+        self.link_nodes = [relay, *more.values()]
 
     def write(self, lines: str | bytes, timeout: float = 60, **parameters: str) -> None:
         """Returns once the lines are saved. The parameters, such as `db`, go in the URL."""
@@ -52,11 +55,11 @@ class Substation:
         leader = self.leader()
         return [node for node in self.nodes if node is not leader]
 
-    def faults(self, **changes: object) -> None:
-        self.relay.post("/faults", json.dumps(changes)).ok()
+    def faults(self, diode: int = 1, **changes: object) -> None:
+        self.relays[diode - 1].post("/faults", json.dumps(changes)).ok()
 
-    def stats(self) -> Any:
-        return self.relay.get("/stats").ok().json()
+    def stats(self, diode: int = 1) -> Any:
+        return self.relays[diode - 1].get("/stats").ok().json()
 
 
 class Cluster:
@@ -69,10 +72,11 @@ class Cluster:
         rate: float = 0,
         settings: Mapping[str, object] | None = None,
         binary: Path = BINARY,
+        options: Sequence[str] = (),
     ):
         self.folder = Path(folder)
         self.command = [str(binary), "demo", "--dir", str(folder), "--rate", str(rate)]
-        self.command += ["--substations", str(substations)]
+        self.command += ["--substations", str(substations), *options]
         for key, value in (settings or {}).items():
             self.command += ["--set", f"{key}={value}"]
         self.process: subprocess.Popen[bytes] | None = None
@@ -102,7 +106,15 @@ class Cluster:
         token = self.token = described["token"]
         self.office = [Node(entry, token) for entry in described["office"]]
         self.substations = [
-            Substation(s["name"], [Node(n, token) for n in s["nodes"]], Node(s["relay"], token))
+            Substation(
+                s["name"],
+                [Node(n, token) for n in s["nodes"]],
+                **{
+                    key: Node(s[key], token)
+                    for key in ("relay", "second_relay", "gateway")
+                    if key in s
+                },
+            )
             for s in described["substations"]
         ]
         return self
@@ -116,7 +128,7 @@ class Cluster:
             node.kill()
 
     def nodes(self) -> list[Node]:
-        return self.office + [n for s in self.substations for n in (*s.nodes, s.relay)]
+        return self.office + [n for s in self.substations for n in (*s.nodes, *s.link_nodes)]
 
     def crashed(self) -> list[Node]:
         """The nodes that have ended without being killed."""

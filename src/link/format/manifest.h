@@ -141,6 +141,8 @@ struct PlantHealth {
   bool operator==(const PlantHealth&) const = default;
 };
 
+inline constexpr uint32_t kLinksMax = 4;  // diodes of one plant
+
 // Any diode takes a file of this size: it is the least `link.file_max`.
 inline constexpr uint64_t kSmallFileBytes = 256'000;
 

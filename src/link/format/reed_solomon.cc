@@ -74,24 +74,31 @@ void rebuild_stripe(std::span<char> stripe, uint32_t data_shards,
   const std::vector<uint8_t> matrix =
       generator(data_shards, std::ranges::max(parity, {}, &ParityShard::index).index + 1);
 
-  // Each parity shard stands in the place of one missing data shard.
-  std::vector<uint8_t> present(matrix.begin(), matrix.begin() + width * width);
-  std::vector<uint8_t*> inputs(width);
-  std::vector<uint8_t*> outputs(missing.size());
-  for (size_t i = 0; i < width; ++i) inputs[i] = bytes_at(stripe.data() + i * shard_bytes);
-  for (size_t i = 0; i < missing.size(); ++i) {
-    std::copy_n(&matrix[parity[i].index * width], width, &present[missing[i] * width]);
-    outputs[i] = std::exchange(inputs[missing[i]], bytes_at(parity[i].bytes.data()));
+  // Each parity shard, less what the known data shards give to it, is a sum of the missing ones. So
+  // only a matrix of their count need be inverted, however wide the stripe is.
+  const size_t count = missing.size();
+  std::vector<uint8_t> rows(count * width);
+  std::vector<uint8_t> square(count * count);
+  std::vector<std::string> sums(count, std::string(shard_bytes, '\0'));
+  std::vector<uint8_t*> data(width);
+  std::vector<uint8_t*> sums_at(count);
+  std::vector<uint8_t*> holes(count);
+  for (size_t i = 0; i < width; ++i) data[i] = bytes_at(stripe.data() + i * shard_bytes);
+  for (size_t i = 0; i < count; ++i) {
+    std::copy_n(&matrix[parity[i].index * width], width, &rows[i * width]);
+    for (size_t j = 0; j < count; ++j) square[i * count + j] = rows[i * width + missing[j]];
+    sums_at[i] = bytes_at(sums[i].data());
+    holes[i] = data[missing[i]];
+    std::fill_n(holes[i], shard_bytes, 0);
   }
+  multiply(rows.data(), data, sums_at, shard_bytes);
+  for (size_t i = 0; i < count; ++i)
+    xor_into(sums[i], std::string_view(parity[i].bytes).substr(0, shard_bytes));
 
-  std::vector<uint8_t> inverse(width * width);
-  // Any k rows of a Cauchy generator are independent.
-  WEIR_CHECK(gf_invert_matrix(present.data(), inverse.data(), data_shards) == 0);
-  std::vector<uint8_t> rows(missing.size() * width);
-  for (size_t i = 0; i < missing.size(); ++i) {
-    std::copy_n(&inverse[missing[i] * width], width, &rows[i * width]);
-  }
-  multiply(rows.data(), inputs, outputs, shard_bytes);
+  std::vector<uint8_t> inverse(count * count);
+  // Every square part of a Cauchy matrix has an inverse.
+  WEIR_CHECK(gf_invert_matrix(square.data(), inverse.data(), count) == 0);
+  multiply(inverse.data(), sums_at, holes, shard_bytes);
 }
 
 }  // namespace weir

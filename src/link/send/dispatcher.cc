@@ -43,7 +43,7 @@ Dispatcher::Dispatcher(Runtime& runtime, const Plan& plan, std::string source,
                        const SenderOptions& options)
     : runtime_(runtime),
       plan_(plan),
-      connections_{{options.outbox, "outbox"}},
+      connections_{{options.outbox, "outbox" + std::string(options.link, '+')}},
       source_(std::move(source)),
       keys_(options.keys),
       remove_after_(options.remove_after.value_or(Duration{})),
@@ -52,7 +52,7 @@ Dispatcher::Dispatcher(Runtime& runtime, const Plan& plan, std::string source,
       check_at_(runtime.now()),
       tidy_at_(runtime.now()) {
   if (std::shared_ptr<Outbox> second = options.outbox->second_connection()) {
-    connections_.push_back({std::move(second), "outbox-2"});
+    connections_.push_back({std::move(second), connections_.front().lane.name + "-2"});
   }
 }
 

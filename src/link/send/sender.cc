@@ -45,6 +45,8 @@ struct Sender::State {
         store(spans),
         host(plant),
         plan(options.budget),
+        link(options.link),
+        links(options.links),
         dispatcher(on, plan, spans.source(), options) {}
 
   Task tick();
@@ -68,6 +70,8 @@ struct Sender::State {
   PlantStore& store;
   SenderHost& host;
   const Plan plan;
+  const uint32_t link;
+  const uint32_t links;
   Dispatcher dispatcher;
   ResendLimit resend_limit;        // while leading
   std::unique_ptr<Loader> loader;  // while leading
@@ -170,6 +174,8 @@ void Sender::State::send(Cargo cargo) {
   }
   manifest.standing = loader ? Standing::leading : Standing::no_quorum;
   manifest.session = session;
+  manifest.link = link;
+  manifest.links = links > 1 ? links : 0;
   const Moment moment = complete_at.value_or(Moment{host.log_time(), runtime.wall_ns()});
   manifest.log_time = moment.log_time;
   manifest.wall_ns = moment.wall_ns;
@@ -203,7 +209,7 @@ void Sender::State::list_new_seals() {
 }
 
 void Sender::State::new_session() {
-  session = runtime.random();
+  session = host.session() ? *host.session() : runtime.random();
   stretched_since.reset();
   too_small_since.reset();
   complete_at.reset();
@@ -229,7 +235,8 @@ PlantHealth Sender::State::health() const {
   PlantHealth health = host.health();
   health.version = version();
   health.unsent_bytes = loader ? loader->schedule().unsent_bytes() : 0;
-  for (Alarm& alarm : alarms()) {
+  // With several diodes the host has chosen among their alarms, so that all files say the same.
+  for (Alarm& alarm : links > 1 ? std::vector<Alarm>{} : alarms()) {
     if (std::ranges::count(health.alarms, alarm.code, &Alarm::code) == 0) {
       health.alarms.push_back(std::move(alarm));
     }
@@ -290,7 +297,8 @@ void Sender::restore(std::string_view cursors) {
   Result<Cursors> decoded = Cursors::decode(cursors);
   if (!decoded.ok()) return log::warning("ignoring a note: {}", message_of(decoded.status()));
   state_->noted = *std::move(decoded);
-  state_->store.pin_after(std::min(state_->noted.needed_after(), state_->cursors().needed_after()));
+  state_->store.pin_after(state_->host.pin_for(
+      std::min(state_->noted.needed_after(), state_->cursors().needed_after())));
 }
 
 std::string Sender::note_of_all_sent(const Boundary& head) {
@@ -326,7 +334,8 @@ Result<Range> Sender::resend(std::string_view code, std::optional<double> mbit) 
   state_->resend_limit.begin(
       {range, mbit ? std::optional(*mbit * 1e6 / 8) : std::nullopt, state_->host.log_time()},
       state_->plan.budget.link_bytes_per_s(), live_bytes_per_s);
-  state_->store.pin_after(std::min(state_->noted.needed_after(), range.after));
+  state_->store.pin_after(
+      state_->host.pin_for(std::min(state_->noted.needed_after(), range.after)));
   state_->note();
   return range;
 }
@@ -351,20 +360,22 @@ SenderStats Sender::stats() const {
 
 std::vector<Alarm> Sender::alarms() const { return state_->alarms(); }
 
-void Sender::report(Metrics& metrics) const {
+void Sender::report(Metrics& metrics, const Metrics::Labels& labels) const {
   const SenderStats now = stats();
-  metrics.counter("weir_sender_files_total", "Files written to the outbox.", now.files);
-  metrics.counter("weir_sender_bytes_total", "Bytes written to the outbox.", now.bytes);
+  metrics.counter("weir_sender_files_total", "Files written to the outbox.", now.files, labels);
+  metrics.counter("weir_sender_bytes_total", "Bytes written to the outbox.", now.bytes, labels);
   metrics.counter("weir_sender_failed_files_total", "Files that could not be written.",
-                  now.failed_files);
-  metrics.gauge("weir_sender_unsent_bytes", "Spans that have never left.", now.unsent_bytes);
-  metrics.gauge("weir_sender_stalled", "1 while the outbox does not drain.", now.stalled ? 1 : 0);
+                  now.failed_files, labels);
+  metrics.gauge("weir_sender_unsent_bytes", "Spans that have never left.", now.unsent_bytes,
+                labels);
+  metrics.gauge("weir_sender_stalled", "1 while the outbox does not drain.", now.stalled ? 1 : 0,
+                labels);
   metrics.gauge("weir_sender_catch_up_seconds", "The catch-up time that the link can keep.",
-                to_seconds(now.budget.stated_catch_up()));
+                to_seconds(now.budget.stated_catch_up()), labels);
   metrics.gauge("weir_sender_pick_up_seconds", "How long files wait for a polling diode.",
-                to_seconds(now.budget.pick_up));
+                to_seconds(now.budget.pick_up), labels);
   metrics.gauge("weir_sender_link_bytes_per_second", "The rate that the diode is found to take.",
-                now.budget.link_bytes_per_s);
+                now.budget.link_bytes_per_s, labels);
 }
 
 }  // namespace weir

@@ -2,7 +2,6 @@
 // The leader's writes a file each tick; the others keep its cursors, ready to go on. Nothing here
 // ever delays a write.
 //
-//     WEIR_ASSIGN(SenderOptions options, SenderOptions::from(settings, fs, node_name));
 //     Sender sender(runtime, store, host, options);
 //     sender.start();
 //     Task stored = sender.tick();  // once every `budget.tick()`
@@ -39,6 +38,11 @@ class SenderHost {
   virtual PlantHealth health() const = 0;
   // The end of a damaged last copy, which cannot be sent again.
   virtual std::optional<Boundary> lost_through() const { return {}; }
+
+  // Where a plant has a sender for each of several diodes (link/paths/senders.h): the session that
+  // they share, and where the store must be pinned if this one needs what follows `position`.
+  virtual std::optional<uint64_t> session() const { return {}; }
+  virtual Position pin_for(Position position) { return position; }
 };
 
 struct SenderOptions {
@@ -48,10 +52,8 @@ struct SenderOptions {
   uint64_t outbox_bytes_max = uint64_t{2} << 30;
   // For a diode that never deletes: the sender removes its own files after this long.
   std::optional<Duration> remove_after;
-
-  // Reads `budget.*`, `link.*` and the files that they name.
-  static Result<SenderOptions> from(const Settings& settings, FileSystem& fs,
-                                    const std::string& node);
+  uint32_t link = 0;  // as in the manifest
+  uint32_t links = 1;
 };
 
 struct SenderStats {
@@ -98,7 +100,7 @@ class Sender {
   bool outbox_writable() const;
   SenderStats stats() const;
   std::vector<Alarm> alarms() const;
-  void report(Metrics& metrics) const;
+  void report(Metrics& metrics, const Metrics::Labels& labels = {}) const;
 
  private:
   struct State;

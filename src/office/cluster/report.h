@@ -81,6 +81,14 @@ struct GatewayReport {
 enum class Leg : uint8_t { none, plant, diode, gateway, wan, office };
 std::string_view name_of(Leg leg);
 
+// One of a plant's several diodes.
+struct DiodeReport {
+  LinkReport link;
+  bool silent = false;
+  std::optional<Duration> lag;  // what the chain's would be with this one alone, and no gap
+  std::optional<Duration> catch_up;
+};
+
 struct ChainAlarm {
   Alarm alarm;
   std::string resend_code;  // empty unless a resend would help
@@ -167,6 +175,7 @@ struct ChainReport {
   std::optional<Successor> successor;  // only while halted or forked
   std::vector<GatewayReport> gateways;
   Leg at_fault = Leg::none;
+  std::vector<DiodeReport> diodes;     // empty if there is but one
 };
 
 // What a read shows that ends at an earlier point (replica/quorum_read.h).

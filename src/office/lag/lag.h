@@ -56,6 +56,7 @@ struct PlantClock {
   // Of the newest file that the replica has heard in that session. ManifestTracker fills them in.
   uint64_t counter = 0;
   Duration silent_for{};
+  uint32_t link = 0;
 };
 
 // A file whose delay was known.

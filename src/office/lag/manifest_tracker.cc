@@ -37,11 +37,14 @@ std::optional<int64_t> ManifestTracker::plant_wall_ns() const {
 }
 
 ManifestTracker::Novelty ManifestTracker::note(const Manifest& manifest) {
-  const auto mark = std::ranges::find(sessions_, manifest.session, &SessionMark::session);
+  const auto mark = std::ranges::find_if(sessions_, [&](const SessionMark& one) {
+    return one.session == manifest.session && one.link == manifest.link;
+  });
   if (mark == sessions_.end()) {
+    const bool is_new = std::ranges::count(sessions_, manifest.session, &SessionMark::session) == 0;
     if (sessions_.size() >= kSessionsKept) sessions_.erase(sessions_.begin());
-    sessions_.push_back({manifest.session, manifest.counter});
-    return Novelty::new_session;
+    sessions_.push_back({manifest.session, manifest.counter, manifest.link});
+    return is_new ? Novelty::new_session : Novelty::known_session;
   }
   if (manifest.counter <= mark->counter) return Novelty::replay;
   mark->counter = manifest.counter;
@@ -51,7 +54,13 @@ ManifestTracker::Novelty ManifestTracker::note(const Manifest& manifest) {
 
 // A deposed sender may go on for a while beside its successor, but its head stands still.
 bool ManifestTracker::takes_over(const Manifest& manifest, Novelty novelty, Duration now) const {
-  if (!newest_ || !heard_at_ || manifest.session == newest_->session) return true;
+  if (!newest_ || !heard_at_) return true;
+  if (manifest.session == newest_->session) {
+    // Of two diodes, the first to bring a moment counts. It stands still while a leader cannot
+    // commit.
+    return manifest.link == newest_->link || manifest.log_time > newest_->log_time ||
+           (manifest.log_time == newest_->log_time && now - *heard_at_ >= kSenderQuiet);
+  }
   if (manifest.head.position != newest_->head.position) {
     return manifest.head.position > newest_->head.position;
   }
@@ -64,13 +73,16 @@ void ManifestTracker::heard(const Manifest& manifest, uint64_t file_bytes, Insta
   const Novelty novelty = note(manifest);
   const bool news = novelty != Novelty::replay && takes_over(manifest, novelty, now) &&
                     (newest_ || manifest.head.position >= applied.position);
-  if (news || (newest_ && manifest.session == newest_->session)) {
-    if (loss_.heard(manifest.session, manifest.counter, file_bytes, now)) {
-      limits_.heard(manifest, file_bytes, now);
-    }
-  }
-  if (!news) return;
+  if (news) take_news(manifest, arrived, applied);
+  if (!newest_ || !heard_at_ || manifest.session != newest_->session) return;
+  const Duration behind = (newest_->log_time - manifest.log_time) + (now - *heard_at_);
+  diodes_.heard(manifest, file_bytes, now, delay() + behind);
+  diodes_.speak_for_all(*newest_);
+}
 
+void ManifestTracker::take_news(const Manifest& manifest, Instant arrived,
+                                const Boundary& applied) {
+  const Duration now = arrived.monotonic;
   if (newest_ && !manifest.epochs.empty() && newest_->epochs != manifest.epochs) {
     end_moments_before(manifest.epochs.back().log_time);
   }
@@ -163,6 +175,7 @@ std::optional<PlantClock> ManifestTracker::plant_clock(Duration now) const {
   std::optional<PlantClock> clock = estimator_.plant_clock(now);
   if (!clock || !newest_ || !heard_at_) return std::nullopt;
   clock->counter = newest_->counter;
+  clock->link = newest_->link;
   clock->silent_for = now - *heard_at_;
   return clock;
 }
@@ -172,7 +185,8 @@ void ManifestTracker::suggest_clock(const PlantClock& clock, Duration now) {
   estimator_.suggest_clock(clock, now);
   if (!newest_ || !heard_at_ || clock.session != newest_->session) return;
   const Duration peer_heard_at = now - clock.silent_for;
-  if (clock.counter >= newest_->counter && peer_heard_at < *heard_at_ - kLagTolerance) {
+  if (clock.link == newest_->link && clock.counter >= newest_->counter &&
+      peer_heard_at < *heard_at_ - kLagTolerance) {
     heard_at_ = peer_heard_at;
   }
 }

@@ -7,15 +7,17 @@
 
 #include "link/format/manifest.h"
 #include "office/lag/complete_through.h"
-#include "office/lag/diode_limits.h"
+#include "office/lag/heard_diodes.h"
 #include "office/lag/lag.h"
-#include "office/lag/loss.h"
 
 namespace weir::office {
 
 struct SessionMark {
+  static constexpr size_t kPackedFields = 2;
+
   uint64_t session = 0;
   uint64_t counter = 0;  // the highest heard
+  uint32_t link = 0;
 };
 
 // What is worth keeping through a restart.
@@ -50,7 +52,8 @@ class ManifestTracker {
   void set_contradicted(bool is_contradicted) { is_contradicted_ = is_contradicted; }
   bool is_contradicted() const { return is_contradicted_; }
 
-  // The newest manifest of the sending plant node, and when it came.
+  // The newest manifest of the sending plant node, and when it came. What it says of repeats
+  // holds for all diodes together.
   const std::optional<Manifest>& newest() const { return newest_; }
   std::optional<Duration> heard_at() const { return heard_at_; }
   const std::optional<PlantHealth>& health() const { return health_; }
@@ -70,8 +73,8 @@ class ManifestTracker {
   std::optional<int64_t> complete_through_ns() const { return through_.ns(); }
   // What the plant's own clock said at the newest moment that the store has.
   std::optional<int64_t> plant_wall_ns() const;
-  const LossMeter& loss() const { return loss_; }
-  const DiodeLimits& limits() const { return limits_; }
+  const HeardDiodes& diodes() const { return diodes_; }
+  Duration transit() const { return transit_; }
   // How late the newest file was, at least, beyond the configured transit.
   Duration delay() const { return estimator_.delay(); }
   ManifestMemory memory() const { return {estimator_.memory(), sessions_}; }
@@ -92,13 +95,13 @@ class ManifestTracker {
 
   Novelty note(const Manifest& manifest);
   bool takes_over(const Manifest& manifest, Novelty novelty, Duration now) const;
+  void take_news(const Manifest& manifest, Instant arrived, const Boundary& applied);
   void end_moments_before(Duration elected_at);
   Moment moment_at(Position head, Instant plant, Duration now) const;
 
   Duration transit_;
   LagEstimator estimator_;
-  LossMeter loss_;
-  DiodeLimits limits_;
+  HeardDiodes diodes_;
   std::vector<SessionMark> sessions_;
   std::optional<Manifest> newest_;
   std::optional<Duration> heard_at_;

@@ -21,8 +21,6 @@ constexpr Duration kBehindAlarmAfter = 5s;
 // 25 MB needs 200 s on a WAN of 1 Mbit/s.
 constexpr Duration kGatewayBelievedFor = 10min;
 constexpr Duration kTooSlowAfter = 10s;
-constexpr Duration kPickUpMax = 60s;
-constexpr Duration kTickMax = 10s;
 
 Range range_of(const Gap& gap) { return {gap.after.position, gap.last.position}; }
 
@@ -163,7 +161,7 @@ void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool sil
     first_gap_ = {};
     open_for_ = stood_for_ = stopped_for_ = longest_stated_ = 0s;
     progress_ = {};
-    if (!facts.hearing.behind_since()) files_rebuilt_ = facts.hearing.loss().files_lost();
+    if (!facts.hearing.behind_since()) files_rebuilt_ = facts.hearing.diodes().files_lost();
     return;
   }
   const Duration missing = plant_time_in(gaps);
@@ -274,21 +272,13 @@ CatchUp Diagnosis::catch_up(const std::vector<Gap>& gaps, const Facts& facts, bo
 }
 
 LinkReport Diagnosis::link_report(const Facts& facts) const {
-  const LossMeter& loss = facts.hearing.loss();
-  return {.files = loss.files(),
-          .files_lost = loss.files_lost(),
-          .files_rebuilt = std::min(files_rebuilt_, loss.files_lost()),
-          .loss = loss.recent_loss(),
-          .files_per_second = loss.files_per_second(facts.now),
-          .bytes_per_second = loss.bytes_per_second(facts.now)};
+  LinkReport report = all_links_report(facts.hearing, facts.now);
+  report.files_rebuilt = std::min(files_rebuilt_, report.files_lost);
+  return report;
 }
 
-// A diode that polls is quiet between its rounds, and a plant may write few files.
 Duration Diagnosis::silence_max(const ManifestTracker& hearing) const {
-  const std::optional<Manifest>& manifest = hearing.newest();
-  if (!manifest) return silence_;
-  return std::max(silence_, 3 * std::min(manifest->budget.tick, kTickMax)) +
-         std::min(manifest->budget.pick_up, kPickUpMax);
+  return hearing.newest() ? silence_allowed(hearing.newest()->budget, silence_) : silence_;
 }
 
 bool Diagnosis::is_long_silent(const ManifestTracker& hearing, Duration now) const {
@@ -349,6 +339,10 @@ ChainReport Diagnosis::examine(const Facts& facts) {
   for (Alarm& alarm : loss_alarms(store.source(), hearing, facts.now)) {
     report.alarms.push_back({std::move(alarm)});
   }
+  for (Alarm& alarm : twin_alarms(store.source(), hearing, silence_)) {
+    if (!long_silent) report.alarms.push_back({std::move(alarm)});
+  }
+  report.diodes = diode_reports(hearing, silence_, facts.now);
   add_plant_alarms(store.source(), report);
   for (Alarm& alarm : facts.gateways.alarms(store.source(), facts.now)) {
     report.alarms.push_back({std::move(alarm)});

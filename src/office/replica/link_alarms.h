@@ -2,6 +2,7 @@
 // that a person can read to the plant over the telephone.
 #pragma once
 
+#include "office/cluster/report.h"
 #include "office/lag/manifest_tracker.h"
 
 namespace weir::office {
@@ -10,8 +11,17 @@ namespace weir::office {
 std::vector<Alarm> loss_alarms(const std::string& source, const ManifestTracker& manifests,
                                Duration now);
 
-// Whether the newest file was older than the promised lag when it arrived. What the operator has
-// declared as transit, and a poller's pick-up, are the diode's nature and no fault.
+// `diode_silent`, if nothing has come by some diode for `silence`, while files came by another.
+std::vector<Alarm> twin_alarms(const std::string& source, const ManifestTracker& manifests,
+                               Duration silence);
+
+// Counts are sums over the diodes. The loss and the rates are those of the best.
+LinkReport all_links_report(const ManifestTracker& manifests, Duration now);
+std::vector<DiodeReport> diode_reports(const ManifestTracker& manifests, Duration silence,
+                                       Duration now);
+
+// Whether some diode's newest file was older than the promised lag when it arrived. What the
+// operator has declared as transit, and a poller's pick-up, are the diode's nature and no fault.
 bool arrives_late(const ManifestTracker& manifests);
 // Once `arrives_late` has held for a while.
 Alarm behind_alarm(const std::string& source, const ManifestTracker& manifests);

@@ -80,7 +80,10 @@ ChainReport merge(const std::vector<const ReplicaReport*>& reports, const Replic
       chain.lag_basis = report->chain.lag_basis;
       chain.clock_offset = report->chain.clock_offset;
     }
-    if (report->chain.link.files > chain.link.files) chain.link = report->chain.link;
+    if (report->chain.link.files > chain.link.files) {
+      chain.link = report->chain.link;
+      chain.diodes = report->chain.diodes;
+    }
     chain.newest = std::max(chain.newest, report->chain.newest);
   }
   for (const ReplicaReport* report : reports) {
@@ -380,6 +383,16 @@ void report_chain(const ChainView& chain, Metrics& metrics) {
         std::ranges::count(chain.replicas, ReplicaState::open, &ReplicaView::state));
   metrics.counter("weir_chain_files_lost_total", "Files that never arrived.",
                   static_cast<double>(report.link.files_lost), labels);
+  for (size_t link = 0; link < report.diodes.size(); ++link) {
+    const DiodeReport& diode = report.diodes[link];
+    const Metrics::Labels own{{"source", chain.source}, {"diode", std::to_string(link + 1)}};
+    metrics.gauge("weir_diode_silent", "1 while nothing comes by it.", diode.silent, own);
+    metrics.gauge("weir_diode_loss_ratio", "The share of recent files lost.", diode.link.loss, own);
+    metrics.gauge("weir_diode_bytes_per_second", "What arrives.", diode.link.bytes_per_second, own);
+    if (!diode.lag) continue;
+    metrics.gauge("weir_diode_lag_seconds", "The age of its newest file.", to_seconds(*diode.lag),
+                  own);
+  }
   if (report.budget)
     gauge("weir_chain_loss_budget_ratio", "The loss planned for.", report.budget->loss);
   if (report.plant) {

@@ -68,6 +68,16 @@ object link_json(const ChainReport& report) {
           {"share", capacity > 0 ? value(link.bytes_per_second / capacity) : value()}};
 }
 
+object diode_json(const DiodeReport& diode) {
+  return {{"state", diode.silent ? "silent" : "live"},
+          {"lag_s", seconds(diode.lag)},
+          {"files", diode.link.files},
+          {"files_lost", diode.link.files_lost},
+          {"loss", diode.link.loss},
+          {"mbit", mbit(diode.link.bytes_per_second)},
+          {"catch_up_s", seconds(diode.catch_up)}};
+}
+
 object step_json(const CatchUpStep& step) {
   return {{"outage_s", seconds(step.outage)}, {"catch_up_s", seconds(step.catch_up)}};
 }
@@ -161,6 +171,7 @@ object chain_json(const ChainView& chain) {
       {"at_fault", report.at_fault == Leg::none ? value() : value(name_of(report.at_fault))},
       {"link", link_json(report)},
       {"gateways", each(report.gateways, gateway_json)},
+      {"diodes", each(report.diodes, diode_json)},
       {"budget", budget_json(report.budget)},
       {"plant", plant_json(report)},
       {"lineage", chain.lineage != 0 ? value(fmt::format("{:016x}", chain.lineage)) : value()},

@@ -33,6 +33,13 @@ json::object link_json(const SenderStats& link) {
           {"catch_up_s", to_seconds(link.budget.stated_catch_up())}};
 }
 
+json::array diodes_json(const Senders& senders) {
+  json::array diodes;
+  if (senders.outboxes() == 1) return diodes;
+  for (const SenderStats& path : senders.stats_by_path()) diodes.emplace_back(link_json(path));
+  return diodes;
+}
+
 // Those that could not help to save a write just now, such as one that is filling an empty disk.
 json::array nodes_not_ready(const Plant& plant, const NodeName& self, const LogStatus& log) {
   json::array nodes;
@@ -71,6 +78,7 @@ json::object status_json(const Plant& plant) {
           {"refused_writes", health.refused_writes},
           {"refused_lines", health.refused_lines},
           {"link", link_json(plant.sender().stats())},
+          {"diodes", diodes_json(plant.sender())},
           {"alarms", alarms_json(plant.alarms())}};
 }
 

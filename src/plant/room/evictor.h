@@ -1,7 +1,7 @@
 // What a plant node gives up when its disk is full, or a file is beyond repair. On the loop.
 #pragma once
 
-#include "link/send/sender.h"
+#include "link/paths/senders.h"
 #include "plant/replica/replica.h"
 #include "plant/room/disk_room.h"
 #include "plant/time/held_up_clock.h"
@@ -10,7 +10,7 @@ namespace weir {
 
 class Evictor {
  public:
-  Evictor(Runtime& runtime, Replica& replica, const Sender& sender, DiskRoom& disk_room,
+  Evictor(Runtime& runtime, Replica& replica, const Senders& sender, DiskRoom& disk_room,
           const Budget& budget)
       : runtime_(runtime),
         replica_(replica),
@@ -49,7 +49,7 @@ class Evictor {
 
   Runtime& runtime_;
   Replica& replica_;
-  const Sender& sender_;
+  const Senders& sender_;
   DiskRoom& disk_room_;
   const Budget& budget_;
   HeldUpClock held_up_;

@@ -1,0 +1,83 @@
+#include "office/lag/heard_diodes.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace weir::office {
+namespace {
+
+constexpr Duration kPickUpMax = 60s;
+constexpr Duration kTickMax = 10s;
+// After this long, what a diode has promised to repeat is no longer counted on.
+constexpr Duration kPromiseLife = 10s;
+
+bool is_heard(const HeardDiode& diode) { return diode.word && !diode.is_silent(kPromiseLife); }
+
+}  // namespace
+
+// A diode that polls is quiet between its rounds, and a plant may write few files.
+Duration silence_allowed(const KeptBudget& budget, Duration silence) {
+  return std::max(silence, 3 * std::clamp(budget.tick, 0ns, kTickMax)) +
+         std::min(budget.pick_up, kPickUpMax);
+}
+
+bool HeardDiode::is_silent(Duration silence) const {
+  return missed >= (word ? silence_allowed(word->budget, silence) : silence);
+}
+
+void HeardDiodes::heard(const Manifest& manifest, uint64_t file_bytes, Duration now,
+                        Duration delay) {
+  diodes_.resize(std::clamp<uint32_t>(manifest.links, 1, kLinksMax));
+  if (manifest.link >= diodes_.size()) return;
+  HeardDiode& diode = diodes_[manifest.link];
+  if (!diode.loss.heard(manifest.session, manifest.counter, file_bytes, now)) return;
+  diode.limits.heard(manifest, file_bytes, now);
+  const std::optional<HeardDiode::Word>& last = diode.word;
+  if (last && last->session == manifest.session && last->counter > manifest.counter) return;
+
+  const HeardDiode& latest = *std::ranges::max_element(diodes_, {}, &HeardDiode::heard_at);
+  if (const Duration pause = now - latest.heard_at;
+      latest.word && pause < silence_allowed(manifest.budget, 1s)) {
+    for (HeardDiode& other : diodes_) other.missed += pause;
+  }
+  diode.word = {manifest.session,
+                manifest.counter,
+                manifest.sending_after,
+                manifest.resending,
+                manifest.budget,
+                manifest.health.unsent_bytes,
+                manifest.outbox.remove_after};
+  diode.heard_at = now;
+  diode.delay = delay;
+  diode.missed = {};
+}
+
+const HeardDiode& HeardDiodes::best() const {
+  return *std::ranges::min_element(diodes_, {}, [](const HeardDiode& diode) {
+    return is_heard(diode) ? diode.word->budget.stated_catch_up() : Duration::max();
+  });
+}
+
+uint64_t HeardDiodes::files_lost() const {
+  uint64_t files = 0;
+  for (const HeardDiode& diode : diodes_) files += diode.loss.files_lost();
+  return files;
+}
+
+void HeardDiodes::speak_for_all(Manifest& manifest) const {
+  const std::optional<HeardDiode::Word>& word = best().word;
+  if (diodes_.size() == 1 || !word) return;
+  // Its own rhythm stays, since the next news is likeliest to come the same way.
+  const KeptBudget own = std::exchange(manifest.budget, word->budget);
+  manifest.budget.tick = own.tick;
+  manifest.budget.pick_up = own.pick_up;
+  manifest.health.unsent_bytes = word->unsent_bytes;
+  manifest.resending.clear();
+  for (const HeardDiode& diode : diodes_) {
+    if (!is_heard(diode)) continue;
+    manifest.sending_after = std::min(manifest.sending_after, diode.word->sending_after);
+    std::ranges::copy(diode.word->resending, std::back_inserter(manifest.resending));
+  }
+}
+
+}  // namespace weir::office
