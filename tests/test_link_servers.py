@@ -24,6 +24,10 @@ from harness.program import preloadable
 SSHD = Path("/usr/sbin/sshd")
 VSFTPD = Path("/usr/sbin/vsftpd")
 SMALL = {"budget.outage": "20s", "budget.catch_up": "5s"}
+OLD_SERVER = (
+    "Ciphers aes128-cbc\nMACs hmac-sha1\nKexAlgorithms diffie-hellman-group14-sha1\n"
+    "HostKeyAlgorithms ssh-rsa"
+)
 
 
 def free_port():
@@ -106,32 +110,11 @@ def test_sftp_carries_files_only_to_the_known_host(start_cluster, start_load, tm
         carries_load_through_a_stall(cluster, start_load)
 
 
-@pytest.mark.skipif(not SSHD.exists(), reason="needs openssh-server")
-@known_bug("libssh2 1.10 signs with an RSA key only by SHA-1, which OpenSSH refuses")
-def test_sftp_logs_in_with_an_rsa_key(start_cluster, tmp_path):
-    plant, port = start_cluster(settings=SMALL).substations[0], free_port()
-    host_key, _ = ssh_key(tmp_path / "host"), ssh_key(tmp_path / "user", "rsa")
-    known_hosts = tmp_path / "known_hosts"
-    known_hosts.write_text(f"[127.0.0.1]:{port} {host_key}")
-    url = f"sftp://{getpass.getuser()}@127.0.0.1:{port}{plant.nodes[0].folder}/outbox"
-
-    def is_refused():
-        return "not RSA" in str(plant.leader().status()["alarms"])
-
-    def has_sent():
-        return any(node.metrics()["weir_sender_files_total"] for node in plant.nodes)
-
-    with sftp_server(tmp_path, port):
-        point_at(plant, outbox=url, known_hosts=known_hosts, ssh_key_file=tmp_path / "user")
-        wait_until(lambda: is_refused() or has_sent(), "an outcome")
-        expect(has_sent(), "the server refused the key")
-
-
-def sftp_alarm(plant, folder, first="", path=None, retired=None, **settings):
-    """Points the plant at a server with Ed25519 keys. Gives its alarms, or None if it sends."""
+def sftp_alarm(plant, folder, first="", path=None, retired=None, kind="ed25519", **settings):
+    """Points the plant at a server with such a key. Gives its alarms, or None if it sends."""
     port, outbox = free_port(), plant.nodes[0].folder / "outbox"
     keys = [ssh_key(folder / "retired", retired)] if retired else []
-    keys.append(ssh_key(folder / "host"))
+    keys.append(ssh_key(folder / "host", kind))
     (folder / "known_hosts").write_text("".join(f"[127.0.0.1]:{port} {key}" for key in keys))
     url = f"sftp://{getpass.getuser()}@127.0.0.1:{port}{path or outbox}"
 
@@ -165,15 +148,21 @@ def test_sftp_unlocks_its_key_or_asks_for_the_passphrase(start_cluster, tmp_path
 
 
 @pytest.mark.skipif(not SSHD.exists(), reason="needs openssh-server")
-@known_bug("libssh2 1.10 has no encrypt-then-MAC, GCM or ChaCha20")
 @pytest.mark.parametrize(
-    "only", ["MACs hmac-sha2-256-etm@openssh.com", "Ciphers aes256-gcm@openssh.com"]
+    ("kind", "only"),
+    [
+        ("rsa", ""),
+        ("ed25519", "Ciphers aes256-ctr\nMACs hmac-sha2-256-etm@openssh.com"),
+        ("ecdsa", "Ciphers aes256-gcm@openssh.com"),
+        ("ed25519", "Ciphers chacha20-poly1305@openssh.com\nKexAlgorithms curve25519-sha256"),
+        ("rsa", OLD_SERVER),
+    ],
+    ids=["rsa", "etm", "gcm", "chacha20", "old"],
 )
-def test_sftp_agrees_with_a_hardened_server(start_cluster, tmp_path, only):
-    ssh_key(tmp_path / "user")
-    alarm = sftp_alarm(start_cluster(settings=SMALL).substations[0], tmp_path, only + "\n")
-    assert alarm is None or "must allow an AES-CTR cipher and a MAC" in alarm
-    expect(alarm is None, "the key exchange failed")
+def test_sftp_agrees_with_a_hardened_server_and_an_old_one(start_cluster, tmp_path, kind, only):
+    ssh_key(tmp_path / "user", kind)
+    plant = start_cluster(settings=SMALL).substations[0]
+    assert sftp_alarm(plant, tmp_path, only + "\n", kind=kind) is None
 
 
 @pytest.mark.skipif(not SSHD.exists(), reason="needs openssh-server")

@@ -4,16 +4,14 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 #include <fnmatch.h>
 #include <openssl/hmac.h>
 #include <openssl/sha.h>
-#include <sys/mman.h>
-#include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <set>
-
-#include "base/file_system.h"
 
 namespace weir {
 namespace {
@@ -95,27 +93,6 @@ std::string plain_known_hosts(std::string_view text, std::string_view host, std:
     if (!revoked.contains(words[2])) plain += fmt::format("{} {} {}\n", host, words[1], words[2]);
   }
   return plain;
-}
-
-KnownHosts::KnownHosts(std::string path, std::string host, std::string port)
-    : path_(std::move(path)),
-      host_(std::move(host)),
-      port_(std::move(port)),
-      copy_(::memfd_create("known_hosts", MFD_CLOEXEC)) {}
-
-KnownHosts::~KnownHosts() { ::close(copy_); }
-
-std::string KnownHosts::path() const {
-  const Result<std::string> text = read_file(posix_file_system(), path_);
-  if (!text.ok()) return path_;
-  std::string plain = plain_known_hosts(*text, host_, port_);
-  const size_t keys = std::max<size_t>(std::ranges::count(plain, '\n'), 1);
-  for (size_t turns = first_ % keys; turns > 0; --turns) {
-    std::ranges::rotate(plain, std::ranges::find(plain, '\n') + 1);
-  }
-  const bool copied = ::ftruncate(copy_, 0) == 0 &&
-                      ::pwrite(copy_, plain.data(), plain.size(), 0) == std::ssize(plain);
-  return copied ? fmt::format("/proc/self/fd/{}", copy_) : path_;
 }
 
 }  // namespace weir

@@ -1,6 +1,9 @@
 // Outboxes on a server: the near side of a diode that hosts its own share.
 #pragma once
 
+#include <optional>
+
+#include "base/time.h"
 #include "link/outbox/outbox.h"
 
 namespace weir {
@@ -14,10 +17,23 @@ struct UrlOutboxOptions {
   std::string ssh_key;      // private key file for SFTP
 };
 
+struct ServerUrl {
+  std::string user;
+  std::string host;  // an IPv6 address has no brackets here
+  std::optional<uint16_t> port;
+  std::string path;
+};
+// Refuses one that has a password.
+Result<ServerUrl> parse_server_url(const std::string& url);
+
+// An FTP or SFTP connection is given up once nothing has moved for this long.
+inline constexpr Duration kServerStillMax = 10s;
+
 // PUT to URL/NAME. The server holds a request, or answers 503, while the diode takes nothing.
 std::unique_ptr<Outbox> http_outbox(UrlOutboxOptions options);
 
-// ftp, ftps, ftpes or sftp: uploads under a hidden name, then renames.
-Result<std::unique_ptr<Outbox>> file_server_outbox(UrlOutboxOptions options);
+// These upload under a hidden name, and then rename. The first is for ftp, ftps and ftpes.
+Result<std::unique_ptr<Outbox>> ftp_outbox(UrlOutboxOptions options);
+Result<std::unique_ptr<Outbox>> sftp_outbox(UrlOutboxOptions options);
 
 }  // namespace weir

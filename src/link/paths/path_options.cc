@@ -93,7 +93,8 @@ Result<std::unique_ptr<Outbox>> open_outbox(const Settings& settings, FileSystem
     WEIR_ASSIGN(options.secret, read_secret(path));
   }
   if (place.starts_with("http")) return http_outbox(std::move(options));
-  return file_server_outbox(std::move(options));
+  if (place.starts_with("sftp")) return sftp_outbox(std::move(options));
+  return ftp_outbox(std::move(options));
 }
 
 Result<SenderOptions> read_path(const Settings& settings, FileSystem& fs, const std::string& node) {

@@ -8,7 +8,6 @@
 #include <array>
 
 #include "base/time.h"
-#include "link/outbox/known_hosts.h"
 #include "link/outbox/url_outbox.h"
 #include "net/curl_upload.h"
 
@@ -16,24 +15,12 @@ namespace weir {
 namespace {
 
 constexpr size_t kListingBytesMax = 16 << 20;
-constexpr Duration kStillMax = 10s;
 // Some servers send no tickets, and are then no longer waited for.
 constexpr int kTicketWaitMs = 1000;
 constexpr int kTicketsMissedMax = 2;
 // An FTP session stays in the folder that it entered, though that has since been replaced or
-// mounted over, and nothing need show that. An SFTP session holds on only to its root.
+// mounted over, and nothing need show that.
 constexpr long kSessionLifeS = 30;
-
-Result<std::string> url_part(const std::string& url, CURLUPart part) {
-  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parsed(curl_url(), curl_url_cleanup);
-  char* text = nullptr;
-  if (curl_url_set(parsed.get(), CURLUPART_URL, url.c_str(), CURLU_NON_SUPPORT_SCHEME) !=
-          CURLUE_OK ||
-      curl_url_get(parsed.get(), part, &text, CURLU_URLDECODE) != CURLUE_OK) {
-    return invalid("not a URL");
-  }
-  return std::string(std::unique_ptr<char, decltype(&curl_free)>(text, curl_free).get());
-}
 
 size_t collect(char* bytes, size_t /*one*/, size_t size, std::string* listing) {
   listing->append(bytes, size);
@@ -69,13 +56,7 @@ struct Motion {
 int give_up_if_still(Motion* motion, curl_off_t /*to_get*/, curl_off_t got, curl_off_t /*to_send*/,
                      curl_off_t sent) {
   if (got + sent != motion->bytes) *motion = {got + sent};
-  return std::chrono::steady_clock::now() - motion->at > kStillMax ? 1 : 0;
-}
-
-// As known_hosts has it: an IPv6 address has no brackets.
-std::string host_of(const std::string& url) {
-  const std::string host = url_part(url, CURLUPART_HOST).value_or("");
-  return host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
+  return std::chrono::steady_clock::now() - motion->at > kServerStillMax ? 1 : 0;
 }
 
 using Commands = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
@@ -86,26 +67,24 @@ Commands commands_of(const std::vector<std::string>& commands) {
   return {list, curl_slist_free_all};
 }
 
-// One connection at a time. The two protocols differ in how they list, rename and remove.
-class FileServerOutbox final : public Outbox {
+// One connection at a time.
+class FtpOutbox final : public Outbox {
  public:
-  FileServerOutbox(UrlOutboxOptions options, std::string folder)
+  FtpOutbox(UrlOutboxOptions options, std::string user)
       : options_(std::move(options)),
-        sftp_(options_.url.starts_with("sftp:")),
-        folder_(std::move(folder)),
+        user_(std::move(user)),
         staged_(fmt::format(".{}.part", options_.node)) {}
 
   Status prepare() override {
     // Some servers let no file be overwritten. The star lets the command fail.
-    const Commands clear = commands_of({"*" + removal(staged_)});
+    const Commands clear = commands_of({"*DELE " + staged_});
     if (in_doubt_) {
-      curl_easy_setopt(curl_.get(), sftp_ ? CURLOPT_QUOTE : CURLOPT_PREQUOTE, clear.get());
+      curl_easy_setopt(curl_.get(), CURLOPT_PREQUOTE, clear.get());
     }
-    return upload({}, {removal(staged_)});
+    return upload({}, {"DELE " + staged_});
   }
 
   Status put(const std::string& name, const std::vector<SharedBytes>& pieces) override {
-    if (sftp_) return upload(pieces, {fmt::format("rename {} {}", quoted(staged_), quoted(name))});
     WEIR_TRY(upload(pieces, {"RNFR " + staged_, "RNTO " + name}));
     may_wait_.push_back(name);
     return ok();
@@ -117,10 +96,9 @@ class FileServerOutbox final : public Outbox {
     curl_easy_setopt(curl_.get(), CURLOPT_WRITEFUNCTION, collect);
     curl_easy_setopt(curl_.get(), CURLOPT_WRITEDATA, &listing);
     const Status listed = perform("", {});
-    if (sftp_ || !absl::IsNotFound(listed)) WEIR_TRY(listed);
+    if (!absl::IsNotFound(listed)) WEIR_TRY(listed);
     std::vector<std::string> names = absl::StrSplit(listing, absl::ByAnyChar("\r\n"));
     std::erase_if(names, [](const std::string& name) { return !name.ends_with(kDiodeFileSuffix); });
-    if (sftp_) return names;
     if (names.empty()) return waiting_unlisted(reply_);
     may_wait_ = names;
     std::ranges::sort(may_wait_);
@@ -128,7 +106,7 @@ class FileServerOutbox final : public Outbox {
   }
 
   Status remove(const std::string& name) override {
-    WEIR_TRY(run(removal(name)));
+    WEIR_TRY(run("DELE " + name));
     std::erase(may_wait_, name);
     return ok();
   }
@@ -162,20 +140,6 @@ class FileServerOutbox final : public Outbox {
     return reply_.starts_with("213");
   }
 
-  // In the syntax of libcurl's SFTP commands.
-  std::string quoted(const std::string& name) const {
-    std::string path = "\"";
-    for (const char c : folder_ + name) {
-      if (c == '"' || c == '\\') path += '\\';
-      path += c;
-    }
-    return path + '"';
-  }
-
-  std::string removal(const std::string& name) const {
-    return sftp_ ? "rm " + quoted(name) : "DELE " + name;
-  }
-
   Status upload(const std::vector<SharedBytes>& pieces, const std::vector<std::string>& then) {
     CurlUpload upload(curl_.get(), pieces);
     curl_socket_t data_socket = CURL_SOCKET_BAD;
@@ -201,18 +165,11 @@ class FileServerOutbox final : public Outbox {
     const auto set = [&](CURLoption option, const std::string& value) {
       if (!value.empty()) curl_easy_setopt(curl_.get(), option, value.c_str());
     };
-    set(CURLOPT_USERNAME, url_part(options_.url, CURLUPART_USER).value_or(""));
+    set(CURLOPT_USERNAME, user_);
     set(CURLOPT_PASSWORD, options_.secret);
     set(CURLOPT_CAINFO, options_.authority);
     // Or libcurl would go on trusting the system's authorities too.
     if (!options_.authority.empty()) curl_easy_setopt(curl_.get(), CURLOPT_CAPATH, nullptr);
-    if (sftp_) set(CURLOPT_SSH_KNOWNHOSTS, known_hosts_.path());
-    set(CURLOPT_SSH_PRIVATE_KEYFILE, options_.ssh_key);
-    if (!options_.ssh_key.empty()) set(CURLOPT_KEYPASSWD, options_.secret);
-    // Some servers take a password only as the answer to a prompt.
-    constexpr long kByPassword = CURLSSH_AUTH_PASSWORD | CURLSSH_AUTH_KEYBOARD;
-    curl_easy_setopt(curl_.get(), CURLOPT_SSH_AUTH_TYPES,
-                     options_.ssh_key.empty() ? kByPassword : long{CURLSSH_AUTH_PUBLICKEY});
   }
 
   // While it opens an FTP data connection, libcurl 7.88 may miss the server's reply until its next
@@ -258,7 +215,7 @@ class FileServerOutbox final : public Outbox {
       curl_easy_setopt(curl, CURLOPT_USE_SSL, long{CURLUSESSL_ALL});
     }
     curl_easy_setopt(curl, CURLOPT_URL, url.c_str());
-    curl_easy_setopt(curl, CURLOPT_PROTOCOLS_STR, "ftp,ftps,sftp");
+    curl_easy_setopt(curl, CURLOPT_PROTOCOLS_STR, "ftp,ftps");
     curl_easy_setopt(curl, CURLOPT_PROXY, "");
     curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
     curl_easy_setopt(curl, CURLOPT_CONNECTTIMEOUT, 5L);
@@ -271,14 +228,15 @@ class FileServerOutbox final : public Outbox {
     curl_easy_setopt(curl, CURLOPT_HEADERFUNCTION, note_reply);
     curl_easy_setopt(curl, CURLOPT_HEADERDATA, &reply_);
     curl_easy_setopt(curl, CURLOPT_POSTQUOTE, list.get());
-    curl_easy_setopt(curl, CURLOPT_MAXLIFETIME_CONN, sftp_ && !in_doubt_ ? 0L : kSessionLifeS);
+    curl_easy_setopt(curl, CURLOPT_MAXLIFETIME_CONN, kSessionLifeS);
     curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, reason.data());
     const CURLcode outcome = transfer_preferring_tls_1_2();
     curl_easy_reset(curl);  // forgets this call's pointers, and keeps the connection
 
     if (outcome == CURLE_OK) return ok();
     if (outcome == CURLE_ABORTED_BY_CALLBACK) {
-      return unavailable("{}: nothing has moved for {}", options_.url, format_duration(kStillMax));
+      return unavailable("{}: nothing has moved for {}", options_.url,
+                         format_duration(kServerStillMax));
     }
     const char* why = reason[0] != '\0' ? reason.data() : curl_easy_strerror(outcome);
     if (outcome == CURLE_REMOTE_DISK_FULL) return no_space("{}: {}", options_.url, why);
@@ -287,25 +245,11 @@ class FileServerOutbox final : public Outbox {
     }
     needs_tls_1_3_ = false;
     tickets_missed_ = 0;
-    const char* advice = "";
-    if (sftp_ && absl::StrContains(why, "exchange encryption keys")) {
-      known_hosts_.prefer_next();
-      advice =
-          ". The server must allow an AES-CTR cipher and a MAC without -etm, such as "
-          "hmac-sha2-256, and link.known_hosts must have its Ed25519 or ECDSA key";
-    } else if (sftp_ && outcome == CURLE_LOGIN_DENIED && !options_.ssh_key.empty()) {
-      advice =
-          ". The server must know the login key, which must be Ed25519 or ECDSA, not RSA. Its "
-          "passphrase, if it has one, belongs in link.outbox_token_file";
-    }
-    return unavailable("{}: {}{}", options_.url, why, advice);
+    return unavailable("{}: {}", options_.url, why);
   }
 
   UrlOutboxOptions options_;
-  KnownHosts known_hosts_{options_.known_hosts, host_of(options_.url),
-                          url_part(options_.url, CURLUPART_PORT).value_or("22")};
-  bool sftp_;
-  std::string folder_;
+  std::string user_;
   std::string staged_;
   std::string reply_;                  // an FTP server's latest
   std::vector<std::string> may_wait_;  // on an FTP server, oldest first
@@ -320,18 +264,10 @@ class FileServerOutbox final : public Outbox {
 
 }  // namespace
 
-Result<std::unique_ptr<Outbox>> file_server_outbox(UrlOutboxOptions options) {
+Result<std::unique_ptr<Outbox>> ftp_outbox(UrlOutboxOptions options) {
   WEIR_CHECK(curl_global_init(CURL_GLOBAL_DEFAULT) == CURLE_OK);
-  WEIR_ASSIGN(std::string folder, url_part(options.url, CURLUPART_PATH));
-  // libcurl takes this for the home folder in a URL, but not in a quoted command.
-  if (folder.starts_with("/~/")) folder.replace(0, 2, ".");
-  if (url_part(options.url, CURLUPART_PASSWORD).ok()) {
-    return invalid("a password belongs in the file that link.outbox_token_file names");
-  }
-  if (options.url.starts_with("sftp:") && options.known_hosts.empty()) {
-    return invalid("SFTP needs the server's host key, in the file that link.known_hosts names");
-  }
-  return std::make_unique<FileServerOutbox>(std::move(options), std::move(folder));
+  WEIR_ASSIGN(ServerUrl url, parse_server_url(options.url));
+  return std::make_unique<FtpOutbox>(std::move(options), std::move(url.user));
 }
 
 }  // namespace weir

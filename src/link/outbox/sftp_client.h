@@ -1,0 +1,32 @@
+// The few requests of SFTP, version 3, that an outbox needs. libssh 0.10 has them too, but waits a
+// round trip for each 32 kB that it writes.
+#pragma once
+
+#include "link/outbox/ssh_channel.h"
+
+namespace weir {
+
+// Methods block. After any failure but `not_found`, it is of no use.
+class SftpClient {
+ public:
+  static Result<SftpClient> open(std::unique_ptr<SshChannel> channel);
+
+  Status write(const std::string& path, const std::vector<SharedBytes>& pieces);
+  Status rename(const std::string& from, const std::string& to);
+  Status remove(const std::string& path);
+  Result<std::vector<std::string>> list(const std::string& folder);
+
+ private:
+  enum class Type : uint8_t;
+
+  explicit SftpClient(std::unique_ptr<SshChannel> channel) : channel_(std::move(channel)) {}
+
+  Status send(Type type, std::string_view fields);
+  Result<std::string> receive(Type wanted);
+  Result<std::string> call(Type type, std::string_view fields, Type wanted);
+
+  std::unique_ptr<SshChannel> channel_;
+  uint32_t next_id_ = 3;  // the first packet has the version in that place
+};
+
+}  // namespace weir

@@ -1,0 +1,95 @@
+#include "link/outbox/sftp_client.h"
+
+namespace weir {
+namespace {
+
+// A server may lock out an address that keeps failing to log in.
+constexpr Duration kLoginPause = 1s;
+
+class SftpOutbox final : public Outbox {
+ public:
+  SftpOutbox(UrlOutboxOptions options, std::string folder)
+      : options_(std::move(options)),
+        folder_(std::move(folder)),
+        staged_(fmt::format("{}.{}.part", folder_, options_.node)) {}
+
+  Status prepare() override {
+    return with_client([this] {
+      WEIR_TRY(stage({}));
+      return client_->remove(staged_);
+    });
+  }
+
+  Status put(const std::string& name, const std::vector<SharedBytes>& pieces) override {
+    return with_client([&] {
+      WEIR_TRY(stage(pieces));
+      return client_->rename(staged_, folder_ + name);
+    });
+  }
+
+  Result<std::vector<std::string>> waiting() override {
+    std::vector<std::string> names;
+    WEIR_TRY(with_client([&]() -> Status {
+      WEIR_ASSIGN(names, client_->list(folder_));
+      return ok();
+    }));
+    std::erase_if(names, [](const std::string& name) { return !name.ends_with(kDiodeFileSuffix); });
+    return names;
+  }
+
+  Status remove(const std::string& name) override {
+    return with_client([&] { return client_->remove(folder_ + name); });
+  }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  Status with_client(const std::function<Status()>& work) {
+    if (!client_ && Clock::now() >= log_in_at_) {
+      log_in_at_ = Clock::now() + kLoginPause;
+      outcome_ = log_in();
+    }
+    if (client_) outcome_ = work();
+    if (!outcome_.ok() && !absl::IsNotFound(outcome_)) client_.reset();
+    return at(options_.url, outcome_);
+  }
+
+  Status log_in() {
+    Result<std::unique_ptr<SshChannel>> channel = SshChannel::open(options_, failed_logins_);
+    failed_logins_ += channel.ok() ? 0 : 1;
+    WEIR_TRY(channel.status());
+    WEIR_ASSIGN(client_, SftpClient::open(*std::move(channel)));
+    may_be_staged_ = true;
+    return ok();
+  }
+
+  Status stage(const std::vector<SharedBytes>& pieces) {
+    // Some servers let no file be overwritten.
+    if (std::exchange(may_be_staged_, false)) client_->remove(staged_).IgnoreError();
+    const Status written = client_->write(staged_, pieces);
+    // A session holds on to its root, which may have been replaced.
+    return absl::IsNotFound(written) ? unavailable("no such folder") : written;
+  }
+
+  const UrlOutboxOptions options_;
+  const std::string folder_;
+  const std::string staged_;
+  std::optional<SftpClient> client_;
+  Status outcome_;  // the latest
+  Clock::time_point log_in_at_;
+  size_t failed_logins_ = 0;
+  bool may_be_staged_ = true;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Outbox>> sftp_outbox(UrlOutboxOptions options) {
+  WEIR_ASSIGN(ServerUrl url, parse_server_url(options.url));
+  if (url.path.starts_with("/~/")) url.path.replace(0, 2, ".");
+  if (options.known_hosts.empty()) {
+    return invalid("SFTP needs the server's host key, in the file that link.known_hosts names");
+  }
+  return std::make_unique<SftpOutbox>(std::move(options), std::move(url.path));
+}
+
+}  // namespace weir
