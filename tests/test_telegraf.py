@@ -8,7 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import wait_until
+from harness import Node, wait_until
+from harness.collector import HAPROXY, Collector, balanced_plant
 
 HEADERS = {"User-Agent": "Telegraf/1.33.0 Go/1.23.4", "Content-Encoding": "gzip"}
 
@@ -76,3 +77,17 @@ def test_the_manual_s_batches_carry_a_busy_collector_while_a_node_is_down(start_
             sent += count
     assert sent >= 15 * each_flush
     assert plant.leader().sql("SELECT count(*) FROM samples WHERE db = 'busy'")["rows"] == [[sent]]
+
+
+@pytest.mark.skipif(not HAPROXY.exists(), reason="needs haproxy")
+@pytest.mark.parametrize("fault", [Node.kill, Node.pause])
+def test_behind_the_manual_s_balancer_batches_stop_failing_beside_a_lost_leader(tmp_path, fault):
+    with balanced_plant(tmp_path) as (plant, url):
+        with Collector(url, plant.nodes[0].token, 20_000, flush_s=0.05) as collector:
+            wait_until(lambda: collector.saved, "a batch")
+            fault(plant.leader())
+            before = collector.saved
+            wait_until(
+                lambda: collector.saved > before + 60_000 and collector.batches_since_failure > 40
+            )
+        collector.check(plant)
