@@ -2,8 +2,8 @@
 
 #include "cli/command.h"
 #include "gateway/node/settings.h"
+#include "gateway/reception/udp_listeners.h"
 #include "office/cluster/options.h"
-#include "office/udp.h"
 #include "plant/config.h"
 #include "plant/revoked_file.h"
 #include "relay/service.h"
@@ -20,8 +20,7 @@ std::vector<NodeKind> node_kinds() {
            }},
           {"office",
            {"office", "sources"},
-           [](const Settings& settings, const NodeConfig& node) -> Status {
-             WEIR_TRY(office::check_udp(settings));
+           [](const Settings& settings, const NodeConfig& node) {
              return office::OfficeOptions::from(settings, node).status();
            }},
           {"gateway",
@@ -38,6 +37,7 @@ const Command kCheck("check", "Find the mistakes in a node's config", [](Argumen
   return [load = arguments.node_settings()]() -> Status {
     WEIR_ASSIGN(const Settings settings, load());
     WEIR_ASSIGN(const std::string verdict, check_node(settings, node_kinds()));
+    WEIR_TRY(gateway::check_udp_settings(settings));
     fmt::print("{}\n", verdict);
     return ok();
   };

@@ -17,6 +17,9 @@ const Command kDemo(
       const auto drop = arguments.option<double>("--drop", "The share of files to lose, 0 to 1");
       const auto udp = arguments.flag("--udp", "The diodes pass datagrams, not files");
       const auto diodes = arguments.option<int64_t>("--diodes", "For each substation: 1 or 2");
+      const auto gateways =
+          arguments.flag("--gateways", "A gateway behind each substation's diodes");
+      const auto second = arguments.flag("--second-office", "The gateways feed two offices");
       const auto overrides =
           arguments.option<std::vector<std::string>>("--set", "KEY=VALUE, for every node");
       return [=]() -> Status {
@@ -32,7 +35,9 @@ const Command kDemo(
         return run_demo({.folder = *folder,
                          .shape = {.substations = static_cast<size_t>(*count),
                                    .diodes = static_cast<size_t>(*diodes),
-                                   .udp = *udp},
+                                   .udp = *udp,
+                                   .gateways = *gateways || *second,
+                                   .second_office = *second},
                          .rate = *rate,
                          .drop = *drop,
                          .overrides = *overrides});

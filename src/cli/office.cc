@@ -1,8 +1,8 @@
 #include "cli/command.h"
 #include "console/console.h"
+#include "gateway/reception/udp_listeners.h"
 #include "office/amendment_routes.h"
 #include "office/routes.h"
-#include "office/udp.h"
 #include "pg/server.h"
 #include "sql/server/service.h"
 
@@ -17,7 +17,10 @@ Status run_office(const Result<Settings>& settings) {
   WEIR_ASSIGN(auto options, office::OfficeOptions::from(*settings, host->config()));
   WEIR_ASSIGN(const auto node, office::Office::open(host->environment(), std::move(options)));
   office::mount_office(*host, *node);
-  WEIR_ASSIGN(const auto udp, office::mount_udp(*host, *node));
+  WEIR_ASSIGN(const auto udp,
+              gateway::UdpListeners::open(*host, gateway::kOfficeUdp,
+                                          std::bind_front(&office::Office::take, node.get())));
+  node->report_too([&udp] { return udp.alarms(); });
   WEIR_ASSIGN(const auto sql, mount_sql(*host, *node));
   office::mount_amendment_routes(*host, *node, *sql);
   mount_postgresql(*host, *sql);

@@ -76,8 +76,10 @@ class Demo {
     for (const DemoSubstation& substation : layout_.substations) {
       WEIR_TRY(wait_until(deadline, [&] { return has_leader(substation); }));
     }
-    for (const DemoNode& node : layout_.office) {
-      WEIR_TRY(wait_until(deadline, [&] { return answers(node); }));
+    for (const auto* office : {&layout_.office, &layout_.second_office}) {
+      for (const DemoNode& node : *office) {
+        WEIR_TRY(wait_until(deadline, [&] { return answers(node); }));
+      }
     }
     return options_.drop > 0 && !stop_.wait(0s) ? set_loss() : ok();
   }

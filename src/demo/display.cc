@@ -33,7 +33,8 @@ std::string first_alarm(boost::json::object& chain) {
 }  // namespace
 
 std::string welcome_text(const DemoLayout& layout, const std::string& folder) {
-  return fmt::format(R"(Weir is running: {count} x (3 plant nodes and {relays}), and 6 office nodes.
+  return fmt::format(
+      R"(Weir is running: {count} x (3 plant nodes, {relays}{gateway}), and {offices}6 office nodes.
 Ports and commands are in {folder}/cluster.json. Ctrl-C stops it all.
 
 Console:  {office}/   (token: {token})
@@ -51,14 +52,15 @@ For the manual's commands, such as `weir status` ({source} takes writes at {plan
   export PATH={programs}:$PATH WEIR_URL={office} WEIR_TOKEN={token}
 
 )",
-                     fmt::arg("count", layout.substations.size()),
-                     fmt::arg("relays", layout.shape.diodes > 1 ? "two relays" : "a relay"),
-                     fmt::arg("folder", folder), fmt::arg("token", layout.token),
-                     fmt::arg("office", layout.office[0].http), fmt::arg("pg", layout.office[0].pg),
-                     fmt::arg("source", layout.substations[0].name),
-                     fmt::arg("plant", layout.substations[0].nodes[0].http),
-                     fmt::arg("programs", folder_of(layout.office[0].command[0])),
-                     fmt::arg("relay", layout.substations[0].relays[0].http));
+      fmt::arg("count", layout.substations.size()),
+      fmt::arg("relays", layout.shape.diodes > 1 ? "two relays" : "a relay"),
+      fmt::arg("gateway", layout.shape.gateways ? ", a gateway" : ""),
+      fmt::arg("offices", layout.shape.second_office ? "2 x " : ""), fmt::arg("folder", folder),
+      fmt::arg("token", layout.token), fmt::arg("office", layout.office[0].http),
+      fmt::arg("pg", layout.office[0].pg), fmt::arg("source", layout.substations[0].name),
+      fmt::arg("plant", layout.substations[0].nodes[0].http),
+      fmt::arg("programs", folder_of(layout.office[0].command[0])),
+      fmt::arg("relay", layout.substations[0].relays[0].http));
 }
 
 Result<boost::json::object> get_json(HttpClient& client, const std::string& url) {

@@ -21,7 +21,8 @@ constexpr const char* kTokenName = "demo";
 constexpr const char* kPortsFile = "ports.json";
 
 size_t ports_needed(const DemoShape& shape) {
-  return kOfficePorts + shape.substations * (2 * kPlantNodes + shape.diodes);
+  return kOfficePorts * (shape.second_office ? 2 : 1) +
+         shape.substations * (2 * kPlantNodes + shape.diodes + (shape.gateways ? 1 : 0));
 }
 
 // A node's UDP port has the number of its HTTP port, which is reserved already.
@@ -40,13 +41,12 @@ class Planner {
   Result<DemoLayout> lay_out(bool write) {
     WEIR_ASSIGN(layout_.token, SiteFolder(folder_).add_token(kTokenName, Role::admin));
     WEIR_ASSIGN(tokens_, SiteFolder(folder_).tokens());
-    office_ = plan_site("office", "office", kOfficeNodes);
-    for (NodePlan& node : office_.nodes) {
-      node.pg_port = next_port();
-      layout_.office.push_back(describe(office_, node, "office"));
-    }
+    layout_.office = add_office("office");
+    if (layout_.shape.second_office) layout_.second_office = add_office("second_office");
     while (used_ports_ < ports_.size()) WEIR_TRY(add_substation(write));
-    if (write) WEIR_TRY(SiteFolder(folder_ + "/office").write_nodes(office_));
+    for (const SitePlan& office : offices_) {
+      if (write) WEIR_TRY(SiteFolder(folder_ + "/" + office.name).write_nodes(office));
+    }
     return layout_;
   }
 
@@ -69,6 +69,27 @@ class Planner {
     return site;
   }
 
+  std::vector<DemoNode> add_office(const std::string& name) {
+    SitePlan& office = offices_.emplace_back(plan_site(name, "office", kOfficeNodes));
+    std::vector<DemoNode> nodes;
+    for (NodePlan& node : office.nodes) {
+      node.pg_port = next_port();
+      nodes.push_back(describe(office, node, "office"));
+    }
+    return nodes;
+  }
+
+  DemoNode add_gateway(SitePlan& site) {
+    NodePlan& gateway = site.nodes.emplace_back(plan_node("gateway"));
+    for (const SitePlan& office : offices_) {
+      const std::string section = "offices." + office.name;
+      gateway.settings[section + ".token_file"] = "office.token";
+      boost::json::array& urls = gateway.settings[section + ".urls"].emplace_array();
+      for (const NodePlan& node : office.nodes) urls.emplace_back(office.url(node));
+    }
+    return describe(site, gateway, "gateway");
+  }
+
   Status add_substation(bool write) {
     const size_t index = layout_.substations.size();
     const std::string name = fmt::format("s{:02}", index + 1);
@@ -80,6 +101,9 @@ class Planner {
       substation.nodes.push_back(describe(plant, node, "plant"));
     }
 
+    SitePlan gateways = relays;
+    if (layout_.shape.gateways) substation.gateway = add_gateway(gateways);
+
     // 3, 0, 4, 1, 5, 2. The first chain is the one that people break, so it spares the voters.
     const size_t lands_on = (3 + index * 3 + index / 2) % kOfficeNodes;
     boost::json::array outboxes;
@@ -87,7 +111,11 @@ class Planner {
       const std::string suffix = diode == 1 ? "" : std::to_string(diode);
       NodePlan& relay = relays.nodes.emplace_back(plan_node("relay" + suffix));
       outboxes.emplace_back(take_from(plant, "outbox" + suffix, relay));
-      deliver_to(office_, "office", lands_on, relay);
+      if (substation.gateway) {
+        deliver_to(gateways, "gateway", 0, relay);
+      } else {
+        deliver_to(offices_[0], "office", lands_on, relay);
+      }
       substation.relays.push_back(describe(relays, relay, "relay"));
     }
     for (NodePlan& node : plant.nodes) {
@@ -97,11 +125,14 @@ class Planner {
 
     const SiteFolder site(folder_ + "/" + name);
     WEIR_ASSIGN(const PublicKey key, site.add_signing_key(name, plant));
-    for (NodePlan& node : office_.nodes) {
-      node.settings["sources." + name + ".keys"] = key.hex();
-      node.settings["sources." + name + ".lands_on"] = office_.nodes[lands_on].name;
+    for (SitePlan& office : offices_) {
+      for (NodePlan& node : office.nodes) {
+        node.settings["sources." + name + ".keys"] = key.hex();
+        node.settings["sources." + name + ".lands_on"] = office.nodes[lands_on].name;
+      }
     }
     WEIR_TRY(site.write_nodes(plant));
+    if (substation.gateway) WEIR_TRY(site.write_nodes(gateways));
     return site.write_nodes(relays);
   }
 
@@ -148,7 +179,7 @@ class Planner {
   const std::vector<std::string> overrides_;
   size_t used_ports_ = 0;
   std::string tokens_;
-  SitePlan office_;
+  std::vector<SitePlan> offices_;
   DemoLayout layout_;
 };
 
@@ -160,14 +191,19 @@ struct EarlierRun {
 std::string text_of(const EarlierRun& run) {
   return boost::json::serialize(boost::json::object{{"ports", boost::json::value_from(run.ports)},
                                                     {"diodes", run.shape.diodes},
-                                                    {"udp", run.shape.udp}});
+                                                    {"udp", run.shape.udp},
+                                                    {"gateways", run.shape.gateways},
+                                                    {"second_office", run.shape.second_office}});
 }
 
 Result<EarlierRun> parse_earlier_run(const std::string& text) {
   WEIR_ASSIGN(boost::json::object stored, parse_json_object(text));
   const auto ports = boost::json::try_value_to<std::vector<uint16_t>>(stored["ports"]);
-  DemoShape shape{
-      .substations = 1, .diodes = stored["diodes"] == 2 ? 2U : 1U, .udp = stored["udp"] == true};
+  DemoShape shape{.substations = 1,
+                  .diodes = stored["diodes"] == 2 ? 2U : 1U,
+                  .udp = stored["udp"] == true,
+                  .gateways = stored["gateways"] == true,
+                  .second_office = stored["second_office"] == true};
   while (ports && ports_needed(shape) < ports->size()) ++shape.substations;
   if (ports && ports_needed(shape) == ports->size()) return EarlierRun{shape, *ports};
   return corrupt("{} is not as a demo wrote it", kPortsFile);
@@ -177,6 +213,8 @@ DemoShape filled_in(DemoShape shape, const DemoShape& otherwise) {
   if (shape.substations == 0) shape.substations = otherwise.substations;
   if (shape.diodes == 0) shape.diodes = otherwise.diodes;
   shape.udp |= otherwise.udp;
+  shape.gateways |= otherwise.gateways;
+  shape.second_office |= otherwise.second_office;
   return shape;
 }
 
@@ -199,15 +237,18 @@ boost::json::array json_of(const std::vector<DemoNode>& nodes) {
 }  // namespace
 
 std::string DemoShape::options() const {
-  return fmt::format("--substations {}{}{}", substations, diodes > 1 ? " --diodes 2" : "",
-                     udp ? " --udp" : "");
+  return fmt::format("--substations {}{}{}{}{}", substations, diodes > 1 ? " --diodes 2" : "",
+                     udp ? " --udp" : "", gateways ? " --gateways" : "",
+                     second_office ? " --second-office" : "");
 }
 
 std::vector<DemoNode*> DemoLayout::all_nodes() {
   std::vector<DemoNode*> all;
   all.reserve(office.size() + substations.size() * (kPlantNodes + 1));
   for (DemoNode& node : office) all.push_back(&node);
+  for (DemoNode& node : second_office) all.push_back(&node);
   for (DemoSubstation& substation : substations) {
+    if (substation.gateway) all.push_back(&*substation.gateway);
     for (DemoNode& node : substation.relays) all.push_back(&node);
     for (DemoNode& node : substation.nodes) all.push_back(&node);
   }
@@ -222,8 +263,12 @@ boost::json::object DemoLayout::to_json() const {
                       {"relay", json_of(substation.relays[0])}});
     boost::json::object& plant = plants.back().get_object();
     if (substation.relays.size() > 1) plant["second_relay"] = json_of(substation.relays[1]);
+    if (substation.gateway) plant["gateway"] = json_of(*substation.gateway);
   }
-  return {{"token", token}, {"substations", plants}, {"office", json_of(office)}};
+  boost::json::object json = {
+      {"token", token}, {"substations", plants}, {"office", json_of(office)}};
+  if (!second_office.empty()) json["second_office"] = json_of(second_office);
+  return json;
 }
 
 Result<DemoLayout> open_layout(const std::string& folder, const DemoShape& shape,

@@ -1,11 +1,13 @@
 // Where a demo's nodes live: their folders, ports and commands.
 //
 //     DIR/  cluster.json  ports.json  demo.token
-//     DIR/s01/plant1/  weir.toml  weir.log  data/  outbox/     (also plant2, plant3 and relay)
-//     DIR/office/office1/  weir.toml  weir.log  data/          (to office6)
+//     DIR/s01/plant1/  weir.toml  weir.log  data/  outbox/     (also plant2, plant3, relay and
+//     gateway) DIR/office/office1/  weir.toml  weir.log  data/          (to office6; also in
+//     DIR/second_office)
 #pragma once
 
 #include <boost/json/object.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,6 +29,7 @@ struct DemoSubstation {
   std::string name;
   std::vector<DemoNode> nodes;
   std::vector<DemoNode> relays;  // one for each diode
+  std::optional<DemoNode> gateway;
 };
 
 // What a demo is made of, which is fixed when its folder is first used.
@@ -34,6 +37,8 @@ struct DemoShape {
   size_t substations = 0;  // zero is the default, here and for `diodes`
   size_t diodes = 0;
   bool udp = false;
+  bool gateways = false;
+  bool second_office = false;  // only with gateways
 
   // As on the command line.
   std::string options() const;
@@ -45,6 +50,7 @@ struct DemoLayout {
   std::string token;
   std::vector<DemoSubstation> substations;
   std::vector<DemoNode> office;
+  std::vector<DemoNode> second_office;
 
   std::vector<DemoNode*> all_nodes();
   // What cluster.json holds.

@@ -1,5 +1,6 @@
 """A running `weir demo`."""
 
+import copy
 import itertools
 import json
 import subprocess
@@ -83,6 +84,7 @@ class Cluster:
         self.token = ""
         self.substations: list[Substation] = []
         self.office: list[Node] = []
+        self.second_office: list[Node] = []
 
     def __enter__(self) -> "Cluster":
         return self if self.process else self.start()
@@ -105,6 +107,7 @@ class Cluster:
         described = json.loads(listing.read_text())
         token = self.token = described["token"]
         self.office = [Node(entry, token) for entry in described["office"]]
+        self.second_office = [Node(entry, token) for entry in described.get("second_office", [])]
         self.substations = [
             Substation(
                 s["name"],
@@ -128,7 +131,14 @@ class Cluster:
             node.kill()
 
     def nodes(self) -> list[Node]:
-        return self.office + [n for s in self.substations for n in (*s.nodes, *s.link_nodes)]
+        remote = [n for s in self.substations for n in (*s.nodes, *s.link_nodes)]
+        return self.office + self.second_office + remote
+
+    def at_second_office(self) -> "Cluster":
+        """The same cluster, with its queries put to the other office."""
+        other = copy.copy(self)
+        other.office, other.second_office = self.second_office, self.office
+        return other
 
     def crashed(self) -> list[Node]:
         """The nodes that have ended without being killed."""

@@ -60,6 +60,8 @@ class Gateway {
           const std::map<std::string, Line*>& lines);
 
   void take(Offer offer) { reception_.take(std::move(offer)); }
+  // Alarms from outside the loop, which it shows as its own.
+  void report_too(std::function<std::vector<Alarm>()> alarms) { more_alarms_ = std::move(alarms); }
 
   const Engine& engine() const { return engine_; }
   GatewayStatus status() const;
@@ -81,6 +83,7 @@ class Gateway {
 
   Environment environment_;
   GatewayOptions options_;
+  std::function<std::vector<Alarm>()> more_alarms_;
   Doors doors_;
   Reception reception_;
   Engine engine_;

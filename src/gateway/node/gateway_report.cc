@@ -69,6 +69,7 @@ GatewayStatus Gateway::status() const {
 std::vector<Alarm> Gateway::own_alarms() const {
   std::vector<Alarm> alarms = engine_.alarms();
   std::ranges::move(reception_.alarms(), std::back_inserter(alarms));
+  if (more_alarms_) std::ranges::move(more_alarms_(), std::back_inserter(alarms));
   for (const auto& [names, courier] : packet_couriers_) {
     if (!courier.queue().is_dropping()) continue;
     alarms.push_back(

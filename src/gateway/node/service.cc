@@ -5,7 +5,7 @@
 #include "base/await.h"
 #include "base/version.h"
 #include "gateway/node/settings.h"
-#include "gateway/reception/upload_route.h"
+#include "gateway/reception/udp_listeners.h"
 #include "gateway/wan/http_line.h"
 #include "node/host.h"
 
@@ -92,6 +92,9 @@ Status run_gateway(Settings settings) {
   Gateway gateway(host->environment(), read.options, lines);
 
   mount_uploads(host->http(), runtime, std::bind_front(&Gateway::take, &gateway));
+  WEIR_ASSIGN(const auto udp,
+              UdpListeners::open(*host, kGatewayUdp, std::bind_front(&Gateway::take, &gateway)));
+  gateway.report_too([&udp] { return udp.alarms(); });
   mount_json(*host, "/status", [&] { return status_json(host->name(), gateway); });
   mount_json(*host, "/stats", [&] { return stats_json(gateway); });
   host->add_metrics([&](Metrics& metrics) { gateway.report(metrics); });

@@ -175,7 +175,7 @@ struct ChainReport {
   std::optional<Successor> successor;  // only while halted or forked
   std::vector<GatewayReport> gateways;
   Leg at_fault = Leg::none;
-  std::vector<DiodeReport> diodes;     // empty if there is but one
+  std::vector<DiodeReport> diodes;  // empty if there is but one
 };
 
 // What a read shows that ends at an earlier point (replica/quorum_read.h).
