@@ -56,7 +56,7 @@ class Crossing::Mount final : public Outbox {
   std::unique_ptr<Outbox> folder_;
 };
 
-Crossing::Crossing(Run& run, Deliver deliver)
+Crossing::Crossing(Run& run, Deliver deliver, bool is_spare)
     : run_(run),
       deliver_(std::move(deliver)),
       volume_(run),
@@ -64,6 +64,7 @@ Crossing::Crossing(Run& run, Deliver deliver)
       never_deletes_(run.chance(0.05)) {
   WEIR_CHECK(volume_.make_folder(kFolder).ok());
   pump();
+  if (run.two_diodes && !is_spare) spare_ = std::make_unique<Crossing>(run, deliver_, true);
 }
 
 std::shared_ptr<Outbox> Crossing::mount(const std::string& node, std::function<void()> crash) {
@@ -88,7 +89,24 @@ void Crossing::pump() {
   for (const DiodeFile& file : diode_.deliver(run_.now())) deliver_(file.name, file.bytes());
 }
 
-void Crossing::strike() {
+void Crossing::unplug() {
+  unplugged_.insert(nodes_.begin(), nodes_.end());
+  if (spare_) spare_->unplugged_ = unplugged_;
+}
+
+void Crossing::plug_in() {
+  unplugged_.clear();
+  if (spare_) spare_->unplugged_.clear();
+}
+
+void Crossing::spare_writers() {
+  crash_next_writer_ = false;
+  if (spare_) spare_->crash_next_writer_ = false;
+}
+
+void Crossing::strike() { (spare_ && run_.chance(0.5) ? *spare_ : *this).strike_own(); }
+
+void Crossing::strike_own() {
   const auto inflict = [&](const char* fault) {
     run_.note("link of {}: {}", nodes_.front(), fault);
     run_.mark(fault);
@@ -111,13 +129,13 @@ void Crossing::strike() {
       return diode_.replay(1 + run_.below(30), run_.now());
     case 4:
       inflict("blackhole");
-      return set_mode(DiodeMode::blackhole);
+      return set_own_mode(DiodeMode::blackhole);
     case 5:
       inflict("stall");
-      return set_mode(DiodeMode::stall);
+      return set_own_mode(DiodeMode::stall);
     case 6:
       inflict("queue");
-      return set_mode(DiodeMode::queue);
+      return set_own_mode(DiodeMode::queue);
     case 7:
     case 8: {
       inflict("loss, damage and delay");
@@ -126,7 +144,7 @@ void Crossing::strike() {
       return diode_.set_faults(faults, run_.now());
     }
     default:
-      return heal(0);
+      return heal_own(0);
   }
 }
 
@@ -148,12 +166,27 @@ void Crossing::strike_diode(DiodeFaults& faults) {
 }
 
 void Crossing::set_mode(DiodeMode mode) {
+  set_own_mode(mode);
+  if (spare_) spare_->set_own_mode(mode);
+}
+
+void Crossing::set_own_mode(DiodeMode mode) {
   DiodeFaults faults = diode_.faults();
   faults.mode = mode;
   diode_.set_faults(faults, run_.now());
 }
 
 void Crossing::heal(double drop) {
+  heal_own(drop);
+  if (!spare_) return;
+  spare_->heal_own(drop);
+  if (run_.chance(0.3)) return;
+  run_.mark("one of two diodes stays dead");
+  Crossing& dead = run_.chance(0.5) ? *this : *spare_;
+  dead.set_own_mode(run_.chance(0.5) ? DiodeMode::blackhole : DiodeMode::stall);
+}
+
+void Crossing::heal_own(double drop) {
   run_.note("link of {}: mends", nodes_.front());
   unmounted_.clear();
   volume_.faults = {};
@@ -162,6 +195,7 @@ void Crossing::heal(double drop) {
 }
 
 double Crossing::loss_since_healed() const {
+  if (spare_ && diode_.faults().mode != DiodeMode::pass) return spare_->loss_since_healed();
   const DiodeStats now = diode_.stats();
   return static_cast<double>(now.files_lost - when_healed_.files_lost) /
          static_cast<double>(std::max<uint64_t>(now.files_in - when_healed_.files_in, 1));

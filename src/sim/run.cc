@@ -17,10 +17,15 @@ Run::Run(uint64_t seed, Theme theme)
       scale(chance(0.4)   ? Scale::wide_link
             : chance(0.8) ? Scale::narrow_link
                           : Scale::cramped),
+      two_diodes(seed % 4 == 2),
       trunk_(*this) {}
 
 Run::Run(uint64_t seed, Run& trunk)
-    : Scheduler(seed), theme(trunk.theme), scale(trunk.scale), trunk_(trunk) {}
+    : Scheduler(seed),
+      theme(trunk.theme),
+      scale(trunk.scale),
+      two_diodes(trunk.two_diodes),
+      trunk_(trunk) {}
 
 Run& Run::branch(uint64_t seed) {
   if (branches_.empty()) keep_pace();

@@ -81,6 +81,7 @@ class Run : public fake::Scheduler {
 
   const Theme theme;
   const Scale scale;
+  const bool two_diodes;  // for each plant
 
  private:
   Run(uint64_t seed, Run& trunk);

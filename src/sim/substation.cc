@@ -79,19 +79,27 @@ Substation::Substation(Run& run, const std::string& source, const std::string& n
   ledger_.doubt_since(backup.taken_at);
   site_.network().tap = plant_wiretap(run, offers_go_wrong_ ? 0.2 : 0);
   const std::vector<NodeName> names{name + "a", name + "b", name + "c"};
-  const PlantOptions options{
-      .replica = {.source = source,
-                  .folder = "/data",
-                  .log = small_log_options(run, names),
-                  .scrub_period = kScrubPeriod},
-      .sender = {.budget = budget,
-                 .keys = {test_key(source)},
-                 .remove_after =
-                     crossing.never_deletes() ? std::optional<Duration>(3s) : std::nullopt},
-      .headroom_bytes_max = 2000};
+  const PlantOptions options{.replica = {.source = source,
+                                         .folder = "/data",
+                                         .log = small_log_options(run, names),
+                                         .scrub_period = kScrubPeriod},
+                             .sender = {.budget = budget, .keys = {test_key(source)}},
+                             .headroom_bytes_max = 2000};
   for (const NodeName& node_name : names) {
     Node& node = *nodes_.emplace_back(std::make_unique<Node>(site_.network(), node_name, options));
-    node.options.sender.outbox = crossing.mount(node_name, [&] { site_.crash(node, false); });
+    const auto path = [&](Crossing& way, uint32_t link) {
+      SenderOptions sender = options.sender;
+      sender.outbox = way.mount(node_name, [this, &node] { site_.crash(node, false); });
+      if (way.never_deletes()) sender.remove_after = 3s;
+      sender.link = link;
+      sender.links = run.two_diodes ? 2 : 1;
+      return sender;
+    };
+    node.options.sender = path(crossing, 0);
+    if (Crossing* spare = crossing.spare()) {
+      node.options.twins = {path(*spare, 1)};
+      node.options.twins[0].budget.link_mbit *= 3;
+    }
     site_.add(node);
   }
   if (run.chance(0.1)) {
