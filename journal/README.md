@@ -34,6 +34,9 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [The relay, and what its sending side may know](relay.md)
 - [Diodes as they really are](real-diodes.md)
 - [Pacing by what waits in the outbox](outbox-pacing.md)
+- [Files as datagrams](datagrams.md)
+- [A sender for each diode](two-diodes.md)
+- [SFTP by libssh, with our own requests](sftp.md)
 - [Telling a limit on files from a limit on bytes](files-or-bytes.md)
 - [Tickets that give a request an age](tickets.md)
 - [Passing a stalled upload](stalled-uploads.md)

@@ -1,0 +1,43 @@
+# Files as datagrams
+
+Many diodes pass only UDP. Through lidi, 900 Mbit/s of Weir's files became 1,140 on the wire, since it pads each file to large blocks. The aim was 860 Mbit/s of files on a gigabit
+at an MTU of 1,500 and 0.2% loss, for half a core at each end.
+
+## The roofline
+
+A full datagram takes 1,538 bytes of the wire, and with a head of 26 it carries 1,446. That is 940 Mbit/s, so parity and slack together may take 8.5%.
+
+## Where the code sits
+
+A gigabit's file has 5,500 datagrams, and loses eleven of them. Three designs were weighed by calculation, and the last was built.
+
+| Design | Why, or why not |
+|---|---|
+| No parity, and leave the holes to the repeats | A packet of 64 kB is lost with any of its 45 datagrams: 9% of all packets |
+| A stream code across files | It protects small files more cheaply. But a file's repair waits for later ticks, as echoes already do, and both ends need a session |
+| Reed-Solomon blocks inside each file | Each datagram describes its file, so a restart of either end needs no protocol |
+
+Blocks are runs of the file, and only the order of sending interleaves them. So a block that fails spoils 290 kB and not the whole file. The first block has far more parity, which costs
+0.2% on a gigabit. It keeps heads and live spans coming at 7% loss, where nearly every file is broken.
+
+The existing decoder inverted a matrix as wide as the stripe: 8 million steps for a block of 200, in a third of all blocks. It now inverts one as wide as the count of missing shards.
+
+## Small links
+
+The first version always filled the MTU. But a run of five lost datagrams needs about ten parity shards however small the file is. Shards of the square root of 12 times the file's size balance that against the headers.
+Mbit/s of files, by the sender's own sums:
+
+| Wire | Full datagrams of 1,500 | Of 9,000 | Balanced |
+|---|---|---|---|
+| 1,000 | 879 | 922 | the same |
+| 100 | 85.7 | 80.8 | 85.7 and 85.5 |
+| 10 | 7.02 | 4.43 | 7.35 |
+| 2 | 0.85 | 0.38 | 1.10 |
+
+This counts bursts in datagrams. If they are really lengths of time, small datagrams gain less. It also hides a wrong `link.mtu` until the first large file, so the plant now compares the setting with its route.
+
+## Sending
+
+An outbox that returned only when its file had left would idle the line while the next one is signed and coded. So it returns after the first batch, whose errors it reports, and a thread paces the rest.
+
+Without a static hardware address, Linux accepts every datagram and drops it. The outbox reads the kernel's table and names the command, since otherwise the first set-up of every bare fibre would fail in silence.
