@@ -17,7 +17,6 @@ import pytest
 
 from harness import free_hosts, wait_until, weir
 from harness.hanging_diode import HangingDiode
-from harness.known import expect, known_bug
 from harness.process import children_of
 from harness.program import preloadable
 
@@ -388,22 +387,45 @@ def test_all_data_passes_an_http_upload_that_hangs(cluster, start_load, tmp_path
 
 
 @pytest.mark.skipif(not SSHD.exists(), reason="needs openssh-server")
-@known_bug("on a server, `link.remove_after` removes files that a stopped diode has not read")
-def test_no_file_is_removed_unread_from_a_server(start_cluster, tmp_path):
-    cluster = start_cluster(settings=SMALL)
-    plant, port, outbox = cluster.substations[0], free_port(), tmp_path / "unread"
-    outbox.mkdir()
+def test_a_stopped_diode_is_an_outage_until_its_reads_have_shown(
+    start_cluster, start_load, tmp_path
+):
+    cluster = start_cluster(settings=SMALL | {"budget.outage": "120s"})
+    plant, port = cluster.substations[0], free_port()
+    outbox = plant.nodes[0].folder / "outbox"
+    if os.statvfs(outbox).f_flag & os.ST_NOATIME:
+        pytest.skip("needs a volume that keeps access times")
     host_key, _ = (ssh_key(tmp_path / name) for name in ("host", "user"))
     known_hosts = tmp_path / "known_hosts"
     known_hosts.write_text(f"[127.0.0.1]:{port} {host_key}")
     url = f"sftp://{getpass.getuser()}@127.0.0.1:{port}{outbox}"
     login = {"known_hosts": known_hosts, "ssh_key_file": tmp_path / "user"}
 
+    def await_turnover():
+        files = wait_until(lambda: list(outbox.glob("*.weir")), "a file")
+        wait_until(lambda: not any(path.exists() for path in files), "their removal")
+
     with sftp_server(tmp_path, port):
+        plant.faults(mode="stall", never_delete=True)
         point_at(plant, outbox=url, remove_after="2s", **login)
-        unread = wait_until(lambda: list(outbox.glob("*.weir")), "a file")
-        deadline = time.monotonic() + 60
-        while time.monotonic() < deadline:
-            expect(all(path.exists() for path in unread), "a file went that nobody had read")
-            unread += outbox.glob("*.weir")
-            time.sleep(0.5)
+        load = start_load(plant, rate=2000)
+        await_turnover()
+        plant.faults(mode="pass")
+        cluster.wait_current(plant)
+        await_turnover()
+        await_turnover()
+
+        plant.faults(mode="stall")
+        wait_until(lambda: plant.leader().metrics()["weir_sender_stalled"], "a stall")
+        unread = [path for path in outbox.glob("*.weir") if is_unread(path)]
+        time.sleep(4)
+        assert unread and all(path.exists() for path in unread)
+        plant.faults(mode="pass")
+        load.stop()
+        load.check(cluster)
+
+
+def is_unread(path):
+    with contextlib.suppress(FileNotFoundError):
+        return path.stat().st_atime == 0
+    return False

@@ -1,6 +1,5 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -231,9 +230,10 @@ TEST_F(ScanningDiode, OneThatMapsItsFilesGoesOnAfterAPersonHasCopiedThemAll) {
   }
 }
 
-TEST_F(ScanningDiode, KnownBugOneThatMapsItsFilesGoesOnAfterAToolHasMirroredThem) {
+TEST_F(ScanningDiode, WhenLastingReadsEndThePlantWaitsUntilAnOperatorSaysThatTheyWereATools) {
   const size_t files = files_after_a_tool_has_mirrored_the_outbox();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(files, 30s / plan_.tick, 1), "files");
+  EXPECT_EQ(files, 0);
+  EXPECT_TRUE(gauge_->is_blocked());
 
   // What the runbook says.
   std::filesystem::remove(folder_ + "/.staging/reads-show");

@@ -10,13 +10,16 @@ enum class SftpClient::Type : uint8_t {
   open = 3,
   close = 4,
   write = 6,
+  set_attributes = 9,
   open_folder = 11,
   read_folder = 12,
   remove = 13,
+  get_attributes = 17,
   rename = 18,
   status = 101,
   handle = 102,
   names = 104,
+  attributes = 105,
 };
 
 namespace {
@@ -52,15 +55,23 @@ uint32_t take_number(ByteReader& reader) { return be32toh(reader.fixed<uint32_t>
 
 std::string_view take_text(ByteReader& reader) { return reader.raw(take_number(reader)); }
 
-void skip_attributes(ByteReader& reader) {
+struct Times {
+  uint32_t accessed_s = 0;
+  uint32_t modified_s = 0;
+};
+
+Times take_attributes(ByteReader& reader) {
   const uint32_t present = take_number(reader);
-  for (const uint32_t attribute : {kSize, kOwners, kMode, kTimes}) {
+  for (const uint32_t attribute : {kSize, kOwners, kMode}) {
     if ((present & attribute) != 0) reader.raw(attribute == kMode ? 4 : 8);
   }
-  if ((present & kExtensions) == 0) return;
+  const Times times =
+      (present & kTimes) != 0 ? Times{take_number(reader), take_number(reader)} : Times{};
+  if ((present & kExtensions) == 0) return times;
   for (uint64_t texts = 2 * uint64_t{take_number(reader)}; texts > 0 && reader.ok(); --texts) {
     take_text(reader);
   }
+  return times;
 }
 
 Status status_in(ByteReader& reader) {
@@ -83,6 +94,7 @@ Result<SftpClient> SftpClient::open(std::unique_ptr<SshChannel> channel) {
 
 Status SftpClient::send(Type type, std::string_view fields) {
   std::string packet = number(5 + fields.size()) + static_cast<char>(type) + number(next_id_++);
+  ++unanswered_;
   return channel_->write(packet.append(fields));
 }
 
@@ -93,6 +105,7 @@ Result<std::string> SftpClient::receive(Type wanted) {
   const uint32_t size = take_number(reader);
   if (size > kReplyBytesMax) return unavailable("the server does not answer in SFTP");
   WEIR_ASSIGN(const std::string reply, channel_->read(size));
+  --unanswered_;
   reader = ByteReader(reply);
   const auto type = reader.fixed<Type>();
   take_number(reader);
@@ -102,6 +115,7 @@ Result<std::string> SftpClient::receive(Type wanted) {
 }
 
 Result<std::string> SftpClient::call(Type type, std::string_view fields, Type wanted) {
+  if (unanswered_ > 0) return unavailable("the server has left a request unanswered");
   WEIR_TRY(send(type, fields));
   return receive(wanted);
 }
@@ -110,19 +124,16 @@ Status SftpClient::write(const std::string& path, const std::vector<SharedBytes>
   const std::string how = number(kWriteCreateAndTruncate) + number(kMode) + number(0644);
   WEIR_ASSIGN(const std::string handle, call(Type::open, text(path) + how, Type::handle));
   uint32_t offset = 0;
-  size_t under_way = 0;
   for (const SharedBytes& piece : pieces) {
     for (size_t done = 0; done < piece->size(); done += kWriteBytes) {
       const std::string_view part = std::string_view(*piece).substr(done, kWriteBytes);
       WEIR_TRY(send(Type::write,
                     (handle + number(0) + number(offset) + number(part.size())).append(part)));
       offset += part.size();
-      for (++under_way; under_way >= kWritesUnderWayMax; --under_way) {
-        WEIR_TRY(receive(Type::status).status());
-      }
+      if (unanswered_ >= kWritesUnderWayMax) WEIR_TRY(receive(Type::status).status());
     }
   }
-  for (; under_way > 0; --under_way) WEIR_TRY(receive(Type::status).status());
+  while (unanswered_ > 0) WEIR_TRY(receive(Type::status).status());
   return call(Type::close, handle, Type::status).status();
 }
 
@@ -134,9 +145,18 @@ Status SftpClient::remove(const std::string& path) {
   return call(Type::remove, text(path), Type::status).status();
 }
 
-Result<std::vector<std::string>> SftpClient::list(const std::string& folder) {
+bool SftpClient::mark_unread(const std::string& path) {
+  const std::string attributes =
+      call(Type::get_attributes, text(path), Type::attributes).value_or("");
+  ByteReader reader(attributes);
+  const uint32_t modified_s = take_attributes(reader).modified_s;
+  const std::string times = number(kTimes) + number(0) + number(modified_s);
+  return modified_s != 0 && call(Type::set_attributes, text(path) + times, Type::status).ok();
+}
+
+Result<std::vector<OutboxFile>> SftpClient::list(const std::string& folder) {
   WEIR_ASSIGN(const std::string handle, call(Type::open_folder, text(folder), Type::handle));
-  std::vector<std::string> names;
+  std::vector<OutboxFile> names;
   for (size_t calls = 0; calls + names.size() < kNamesMax; ++calls) {
     const Result<std::string> more = call(Type::read_folder, handle, Type::names);
     if (absl::IsCancelled(more.status())) {
@@ -146,9 +166,9 @@ Result<std::vector<std::string>> SftpClient::list(const std::string& folder) {
     WEIR_TRY(more.status());
     ByteReader reader(*more);
     for (uint32_t count = take_number(reader); count > 0 && reader.ok(); --count) {
-      names.emplace_back(take_text(reader).substr(0, 255));
+      const std::string name(take_text(reader).substr(0, 255));
       take_text(reader);  // as `ls -l` would show it
-      skip_attributes(reader);
+      names.push_back({name, take_attributes(reader).accessed_s != 0});
     }
     if (!reader.ok()) return unavailable("the server's listing is cut short");
   }

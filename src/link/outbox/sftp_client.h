@@ -14,7 +14,10 @@ class SftpClient {
   Status write(const std::string& path, const std::vector<SharedBytes>& pieces);
   Status rename(const std::string& from, const std::string& to);
   Status remove(const std::string& path);
-  Result<std::vector<std::string>> list(const std::string& folder);
+  // Sets its access time to zero. False if the server will not, which is no failure.
+  bool mark_unread(const std::string& path);
+  // A file is `read` if it has an access time.
+  Result<std::vector<OutboxFile>> list(const std::string& folder);
 
  private:
   enum class Type : uint8_t;
@@ -26,6 +29,7 @@ class SftpClient {
   Result<std::string> call(Type type, std::string_view fields, Type wanted);
 
   std::unique_ptr<SshChannel> channel_;
+  size_t unanswered_ = 0;
   uint32_t next_id_ = 3;  // the first packet has the version in that place
 };
 

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "link/outbox/sftp_client.h"
 
 namespace weir {
@@ -30,12 +32,19 @@ class SftpOutbox final : public Outbox {
   Result<std::vector<std::string>> waiting() override {
     std::vector<std::string> names;
     WEIR_TRY(with_client([&]() -> Status {
-      WEIR_ASSIGN(names, client_->list(folder_));
+      WEIR_ASSIGN(const std::vector<OutboxFile> files, client_->list(folder_));
+      read_.clear();
+      for (const OutboxFile& file : files) {
+        if (!file.name.ends_with(kDiodeFileSuffix)) continue;
+        names.push_back(file.name);
+        if (file.read && marks_) read_.insert(file.name);
+      }
       return ok();
     }));
-    std::erase_if(names, [](const std::string& name) { return !name.ends_with(kDiodeFileSuffix); });
     return names;
   }
+
+  bool has_been_read(const std::string& name) override { return read_.contains(name); }
 
   Status remove(const std::string& name) override {
     return with_client([&] { return client_->remove(folder_ + name); });
@@ -67,6 +76,7 @@ class SftpOutbox final : public Outbox {
     // Some servers let no file be overwritten.
     if (std::exchange(may_be_staged_, false)) client_->remove(staged_).IgnoreError();
     const Status written = client_->write(staged_, pieces);
+    if (written.ok()) marks_ = options_.is_mirrored && client_->mark_unread(staged_);
     // A session holds on to its root, which may have been replaced.
     return absl::IsNotFound(written) ? unavailable("no such folder") : written;
   }
@@ -79,6 +89,8 @@ class SftpOutbox final : public Outbox {
   Clock::time_point log_in_at_;
   size_t failed_logins_ = 0;
   bool may_be_staged_ = true;
+  bool marks_ = false;  // whether the server lets the access time be set
+  std::set<std::string> read_;
 };
 
 }  // namespace

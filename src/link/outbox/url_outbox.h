@@ -15,6 +15,7 @@ struct UrlOutboxOptions {
   std::string authority;    // PEM file for https, ftps and ftpes; the system's authorities if empty
   std::string known_hosts;  // OpenSSH's format; SFTP talks to no server that is not in it
   std::string ssh_key;      // private key file for SFTP
+  bool is_mirrored = false;  // the diode never deletes, so its reads are looked for
 };
 
 struct ServerUrl {

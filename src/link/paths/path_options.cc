@@ -77,18 +77,19 @@ Result<std::unique_ptr<Outbox>> open_outbox(const Settings& settings, FileSystem
     WEIR_ASSIGN(const UdpLine line, read_line(settings));
     return udp_outbox(*parse_udp_address(place), line);
   }
+  const bool mirrored = settings.get(kRemoveAfter) > Duration{};
   if (place.find("://") == std::string::npos) {
     const std::string folder = settings.resolve(place);
     const std::string beside = settings.path(kStaging);
     const std::string staging = (beside.empty() ? folder : beside) + "/.staging-" + node;
-    const bool mirrored = settings.get(kRemoveAfter) > Duration{};
     return mirrored ? mirrored_folder_outbox(folder, staging) : folder_outbox(fs, folder, staging);
   }
   UrlOutboxOptions options{.url = place.ends_with('/') ? place : place + '/',
                            .node = node,
                            .authority = settings.path(kAuthority),
                            .known_hosts = settings.path(kKnownHosts),
-                           .ssh_key = settings.path(kSshKeyFile)};
+                           .ssh_key = settings.path(kSshKeyFile),
+                           .is_mirrored = mirrored};
   if (const std::string path = settings.path(kTokenFile); !path.empty()) {
     WEIR_ASSIGN(options.secret, read_secret(path));
   }
