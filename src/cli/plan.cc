@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "cli/command.h"
+#include "link/paths/path_options.h"
 #include "link/plan/sizing.h"
 
 namespace weir {
@@ -124,13 +125,18 @@ Action declare(Arguments& arguments) {
   auto count = arguments.option<double>("--substations", "In the fleet", usual.substations);
   auto outages = arguments.option<double>("--outages", "A year, of each link and of full length",
                                           usual.outages_per_year);
+  auto diode = arguments.option<uint64_t>("--diode", "Which entry of link.outbox", 1);
   const Fleet norm;
   auto nodes = arguments.option<double>("--office-nodes", "In the office", norm.office_nodes);
   auto years = arguments.option<double>("--years", "Of data at the office", norm.office_years);
   auto days = arguments.option<double>("--plant-days", "Of data at a plant", norm.plant_days);
   return [=]() -> Status {
     WEIR_ASSIGN(const Settings loaded, settings());
-    WEIR_ASSIGN(const Budget budget, Budget::from(loaded));
+    WEIR_ASSIGN(const std::vector<Settings> paths, settings_by_path(loaded));
+    if (*diode < 1 || *diode > std::max<size_t>(paths.size(), 1)) {
+      return invalid("--diode: link.outbox names {}", paths.size());
+    }
+    WEIR_ASSIGN(const Budget budget, path_budget(paths.empty() ? loaded : paths[*diode - 1]));
     return print_plan(budget, {*rate, *size, *count, *outages}, {*nodes, *years, *days});
   };
 }
