@@ -21,7 +21,8 @@ enum class Worth : uint8_t {
 };
 
 Worth worth_of(const Chain& chain, const SpanId& span, bool has_gap) {
-  const bool is_in_window = span.range.last > chain.cancels_after();
+  const bool is_in_window =
+      span.range.last > chain.cancels_after() && span.range.after <= chain.plant().furthest();
   if (chain.is_settled(span)) {
     if (!is_in_window) return Worth::delivered;
     return has_gap ? Worth::needed : Worth::cancelling;
@@ -45,6 +46,11 @@ void expire(Chain& chain, Duration keep) {
     if (!entry.is_whole) continue;
     if (entry.has_proof && keep > 0s && chain.plant().log_time() - entry.log_time < keep) break;
     if (chain.is_settled(span)) expired.push_back(span);
+  }
+  const auto& spans = chain.cache().sealed.spans();
+  for (const auto& [span, entry] : spans | std::views::reverse | std::views::take(kLooksMax)) {
+    if (keep > 0s || span.range.after <= chain.plant().furthest()) break;
+    if (entry.is_whole && chain.is_settled(span)) expired.push_back(span);
   }
   for (const SpanId& span : expired) chain.cache().sealed.remove(span);
 }

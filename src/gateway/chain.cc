@@ -209,6 +209,8 @@ std::vector<LiveCache::Entry> Chain::assemble(const std::vector<Packet>& packets
 
 void Chain::note_proof(const SpanProof& proof, const Demand& demand) {
   const SpanId& span = proof.span;
+  // An office node finds out when it puts the span, which is at once or never.
+  if (!options_.is_in_office() || !couriers_.front().is_open()) cache_.sealed.check_if_torn(span);
   const SealedCache::Entry* entry = cache_.sealed.find(span);
   const bool renews = entry != nullptr && entry->origin != proof.origin &&
                       std::ranges::any_of(couriers_, [&](const Courier& courier) {

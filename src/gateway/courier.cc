@@ -17,9 +17,9 @@ constexpr Duration kHasStandsFor = 10s;
 constexpr Duration kHasStandsPerSpan = 20ms;
 constexpr Duration kRefusalStandsFor = 10min;
 constexpr Duration kNewerProofAfter = 5s;
-// Their transfers, checks and syncs should overlap.
-constexpr size_t kSealedPutsMax = 6;
-constexpr size_t kLivePutsMax = 64;
+// Of each kind. Their transfers, checks and syncs should overlap, and small ones fill a long WAN.
+constexpr size_t kPutsMax = 64;
+constexpr uint64_t kPutBytesMax = 128 << 20;
 // An office would count a short break as files that the diode has lost.
 constexpr size_t kMissedHeadsMax = 64;
 
@@ -199,14 +199,15 @@ void Courier::answered(const SpanId& span, const Result<Need>& need) {
 }
 
 void Courier::put_more() {
-  for (const auto& [queue, under_way_max] :
-       {std::pair(&live_, kLivePutsMax), std::pair(&sealed_, kSealedPutsMax)}) {
-    while (queue->under_way < under_way_max && !queue->spans.empty() && is_open()) {
+  for (Queue* queue : {&live_, &sealed_}) {
+    while (queue->under_way < kPutsMax && queue->bytes_under_way < kPutBytesMax &&
+           !queue->spans.empty() && is_open()) {
       const SpanId span = queue->spans.extract(queue->spans.begin()).value();
       if (stock()->covers(span) || !origin_of(span)) {
         errands_.erase(span);
       } else {
         ++queue->under_way;
+        queue->bytes_under_way += span.size_bytes;
         put(span);
       }
     }
@@ -225,7 +226,7 @@ void Courier::put(const SpanId& span) {
     const std::optional<std::string> path = cache_.sealed.shelf()->path_of(span);
     if (!proof.ok()) return was_put(span, proof.status());
     if (!path) return was_put(span, not_found("it has left the cache"));
-    // The office compares the bytes with the digest, so the cache does that only if it complains.
+    // The office checks the bytes, so the cache does that only if it complains.
     office_.door.put(source_, *proof, *path, office_.checked,
                      [this, proof = *proof](const Result<Need>& need) {
                        const Status& error = need.status();
@@ -242,6 +243,7 @@ void Courier::put(const SpanId& span) {
 
 void Courier::was_put(const SpanId& span, const Result<Need>& need) {
   --queue_of(span).under_way;
+  queue_of(span).bytes_under_way -= span.size_bytes;
   errands_.at(span).was_put |= need.ok();
   answered(span, need);
   put_more();

@@ -71,6 +71,7 @@ class Courier {
   struct Queue {
     std::set<SpanId> spans;
     size_t under_way = 0;
+    uint64_t bytes_under_way = 0;
   };
 
   std::optional<SpanOrigin> origin_of(const SpanId& span) const;

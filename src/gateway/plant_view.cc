@@ -25,8 +25,10 @@ void PlantView::hear(const Manifest& manifest, Duration now) {
   heard_.back().sending_after = std::min(heard_.back().sending_after, manifest.sending_after);
   heard_.back().head = std::max(heard_.back().head, head_);
   window_after_ = std::min(window_after_, manifest.sending_after);
+  furthest_ = std::max(furthest_, head_);
   if (heard_.size() <= kSecondsRemembered) return;
   heard_.pop_front();
+  furthest_ = std::ranges::max(heard_, {}, &Heard::head).head;
   window_after_ = std::ranges::min(heard_, {}, &Heard::sending_after).sending_after;
 }
 

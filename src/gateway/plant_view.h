@@ -14,6 +14,8 @@ class PlantView {
 
   // No packet that is still to come has a part of a span up to here.
   Position window_after() const { return window_after_; }
+  // A span that begins beyond it is of a history that is no longer being sent.
+  Position furthest() const { return furthest_; }
   // What the plant still repeats, and every office should have by now.
   Range due(Duration now) const;
   // As of the last file.
@@ -30,6 +32,7 @@ class PlantView {
 
   std::deque<Heard> heard_;
   Position window_after_;
+  Position furthest_{UINT64_MAX};
   Range sealed_;
   Position head_;
   Duration log_time_{};

@@ -58,7 +58,8 @@ TEST_F(ThroughAGateway, NoRepeatCrossesTheWan) {
   world_.run_for(2 * kSmallBudget.outage);
   const size_t first = world_.plant().history().size();
   const uint64_t sent = gateway_.wan().sent_bytes();
-  world_.run_for(kSmallBudget.outage);
+  const auto writes_live_spans = [&] { return gateway_.chain().cache().live.disk_bytes() > 0; };
+  EXPECT_FALSE(world_.eventually(writes_live_spans, kSmallBudget.outage));
   uint64_t written = 0;
   for (const SpanPtr& span : std::span(world_.plant().history()).subspan(first)) {
     written += span->size_bytes();
@@ -69,7 +70,6 @@ TEST_F(ThroughAGateway, NoRepeatCrossesTheWan) {
   EXPECT_LT(world_.chain().report.lag.value(), 250ms);
   EXPECT_THAT(world_.alarm_codes(), IsEmpty());
   EXPECT_THAT(gateway_.alarm_codes(), IsEmpty());
-  EXPECT_FALSE(gateway_.machine.disk.list("/data/cache/s01/live").ok());
 }
 
 TEST_F(ThroughAGateway, AnOfficeThatWasDownForTenBudgetsNeedsNoResend) {
@@ -213,7 +213,8 @@ TEST_F(ThroughAGateway, ARivalThatOnlyTheGatewayHeardIsPassedOn) {
   ASSERT_TRUE(world_.reaches(ChainState::forked));
   ASSERT_TRUE(world_.eventually([&] { return world_.run("dismiss-fork", kRuling).ok(); }));
   EXPECT_TRUE(comes_to_show(written));
-  EXPECT_THAT(world_.office("o1").replica("s01")->report().left_out, testing::Not(IsEmpty()));
+  EXPECT_TRUE(world_.eventually(
+      [&] { return !world_.office("o1").replica("s01")->report().left_out.empty(); }));
 }
 
 TEST_F(ThroughAGateway, SpansUnderAKeyThatWasRevokedMeanwhileAreRefused) {

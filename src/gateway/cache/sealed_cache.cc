@@ -52,6 +52,7 @@ void SealedCache::recover(Task done) {
           const auto name = wire::decode<ProofName>(from_hex(file.substr(mark + 1)).value_or(""));
           if (span && name.ok() && !spans_.contains(*span)) {
             list_proof(*span, *name);
+            spans_.at(*span).may_be_torn = true;
           } else {
             remove_file(folder_ + "/proofs/" + file);
           }
@@ -202,6 +203,17 @@ void SealedCache::check(const SpanProof& proof) {
         log::warning("dropping {}/spans/{}: {}", folder_, file_name_of(span), message_of(checked));
         remove(span);
       });
+}
+
+void SealedCache::check_if_torn(const SpanId& span) {
+  const auto found = spans_.find(span);
+  if (found == spans_.end() || !found->second.has_proof ||
+      !std::exchange(found->second.may_be_torn, false)) {
+    return;
+  }
+  read_proof(span, [this](const Result<SpanProof>& proof) {
+    if (proof.ok() && find(proof->span) != nullptr) check(*proof);
+  });
 }
 
 void SealedCache::sync(SpanFilter chosen) {

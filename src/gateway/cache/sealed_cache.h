@@ -21,6 +21,7 @@ class SealedCache {
     bool is_whole = false;
     bool is_synced = false;
     bool is_writing = false;
+    bool may_be_torn = false;  // an earlier process wrote it, and may not have synced it
 
     bool is_ready() const { return has_proof && is_whole; }
   };
@@ -52,6 +53,8 @@ class SealedCache {
   // These two take a span that is ready. What proves damaged is removed.
   void read_proof(const SpanId& span, Callback<Result<SpanProof>> done);
   void check(const SpanProof& proof);
+  // The same, once, for one that a power cut may have torn. Call it while the plant repeats it.
+  void check_if_torn(const SpanId& span);
 
   // Syncs the chosen ones of those that are ready.
   void sync(SpanFilter chosen);

@@ -5,10 +5,10 @@
 namespace weir::gateway {
 namespace {
 
-constexpr Duration kQueue = 80ms;
+constexpr Duration kQueueMin = 60ms;
 // Each piece has a connection to itself, so this many also share the work of TLS.
 constexpr size_t kPiecesInWindow = 6;
-constexpr size_t kPiecesMax = 8;
+constexpr size_t kPiecesMax = 16;
 // Two of the least may always be under way. At 2 Mbit/s they take 0.13 s.
 constexpr uint64_t kPieceBytesMin = 16 << 10;
 constexpr uint64_t kPieceBytesMax = 2 << 20;
@@ -18,7 +18,8 @@ constexpr Duration kRoundTripStandsFor = 30s;
 }  // namespace
 
 uint64_t FlowWindow::room(Duration now) {
-  const Duration since = now - kQueue - round_trip_.value_or(0s) * 5 / 4;
+  const Duration round_trip = round_trip_.value_or(0s);
+  const Duration since = now - 2 * (round_trip + std::max(kQueueMin, round_trip / 2));
   std::erase_if(answered_, [&](const auto& piece) { return piece.first < since; });
   uint64_t window = 2 * kPieceBytesMin;
   for (const auto& [sent_at, bytes] : answered_) window += bytes;

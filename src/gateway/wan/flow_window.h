@@ -1,8 +1,8 @@
 // How much of a backlog may be in a WAN at once. No I/O.
 //
 // TCP alone would fill every queue on the way, and live data would wait behind that. So only as
-// much is under way as was both sent and answered within the last round trip and a little more.
-// That grows with each round trip until the WAN is full, and then leaves a queue of that little.
+// much is under way as was both sent and answered of late, which is within twice a round trip
+// and a short queue. That grows until the WAN is full, and then settles with just that queue.
 #pragma once
 
 #include <deque>

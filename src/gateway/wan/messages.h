@@ -145,20 +145,25 @@ class Line {
   template <class Request>
   void send(size_t node, std::string body, Duration timeout,
             Callback<Result<typename Request::Reply>> done) {
-    const uint64_t bytes = body.size();
-    call(node, Request::kVerb, std::move(body), timeout,
-         [this, bytes, done = std::move(done)](const Result<std::string>& reply) mutable {
-           if (!reply.ok()) return done(reply.status());
-           sent_bytes_ += bytes;
-           std::string_view rest = *reply;
-           done(take_reply<typename Request::Reply>(rest));
-         });
+    exchange(node, Request::kVerb, std::move(body), timeout,
+             [done = std::move(done)](const Result<std::string>& reply) mutable {
+               if (!reply.ok()) return done(reply.status());
+               std::string_view rest = *reply;
+               done(take_reply<typename Request::Reply>(rest));
+             });
   }
+  // As `call`, but it is counted, and can be abandoned.
+  void exchange(size_t node, std::string_view verb, std::string body, Duration timeout,
+                Callback<Result<std::string>> done);
+  // Fails all that waits for a node which hangs, so that it can go to another.
+  void abandon(size_t node, const Status& why);
 
   // Of the requests that were answered.
   uint64_t sent_bytes() const { return sent_bytes_; }
 
  private:
+  std::map<std::pair<size_t, uint64_t>, Callback<Result<std::string>>> waiting_;  // by node
+  uint64_t calls_ = 0;
   uint64_t sent_bytes_ = 0;
 };
 

@@ -134,7 +134,7 @@ void OfficeView::looked(size_t node, Result<Look::Reply> reply) {
       if (route.node == node) route.node.reset();
       if (!route.node) route.stock.refusal = message_of(state.fault);
     }
-    return;
+    return line_.abandon(node, unavailable("{}", message_of(state.fault)));
   }
   reached_at_ = environment_.runtime.now();
   if (reply->keys) adopt(*std::move(reply->keys));

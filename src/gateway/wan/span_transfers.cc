@@ -4,7 +4,7 @@ namespace weir::gateway {
 namespace {
 
 // The next ones ask where to begin while the first is being sent.
-constexpr size_t kSendingMax = 12;
+constexpr size_t kSendingMax = 32;
 // A piece takes about a round trip, so only a node that hangs needs this long.
 constexpr Duration kPieceTimeout = 10s;
 
@@ -94,12 +94,13 @@ void SpanTransfers::fetch_more(const TransferPtr& transfer) {
     const bool has_ended = !written.ok() || *transfer->offset >= transfer->order.span.size_bytes;
     has_ended ? transfer->order.done(written) : fetch_more(transfer);
   };
-  line_.call(order.node, Fetch::kVerb, tagged::encode_head(Fetch{order.source, order.span, offset}),
-             3 * kPieceTimeout, [this, write, go_on](Result<std::string> reply) {
-               if (!reply.ok()) return go_on(reply.status());
-               environment_.runtime.offload(
-                   lane_, [write, bytes = *std::move(reply)] { return write(bytes); }, go_on);
-             });
+  line_.exchange(order.node, Fetch::kVerb,
+                 tagged::encode_head(Fetch{order.source, order.span, offset}), 3 * kPieceTimeout,
+                 [this, write, go_on](Result<std::string> reply) {
+                   if (!reply.ok()) return go_on(reply.status());
+                   environment_.runtime.offload(
+                       lane_, [write, bytes = *std::move(reply)] { return write(bytes); }, go_on);
+                 });
 }
 
 }  // namespace weir::gateway

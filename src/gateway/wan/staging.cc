@@ -6,7 +6,7 @@ namespace weir::gateway {
 namespace {
 
 constexpr uint64_t kLanes = 4;
-// A gateway has up to six spans of a chain under way, and a span is about 20 MB.
+// A gateway has about 128 MB of each chain under way.
 constexpr uint64_t kBytesMax = uint64_t{8} << 30;
 constexpr size_t kEntriesMax = 4096;
 constexpr size_t kHolesMax = 64;
