@@ -25,6 +25,7 @@ Status run_office(const Result<Settings>& settings) {
   office::mount_amendment_routes(*host, *node, *sql);
   mount_postgresql(*host, *sql);
   mount_console(host->http());
+  host->on_stop([&node] { return node->prepare_to_stop(); });
   return host->run();
 }
 

@@ -8,6 +8,8 @@ constexpr int kWriteRetryTicks = 10;
 constexpr int kWriteStalledTicks = 40;
 // A leader that could commit nothing has the longest log, and would win again.
 constexpr int kStandAsideTicks = 60;
+// If all paths are narrow, each node resigns once, and then one stays.
+constexpr int kResignAgainTicks = 1200;
 // The silent peer may know terms that the others do not. Should it return after an override, the
 // history made without it must outrank its own.
 constexpr uint64_t kOverrideTermJump = 1000;
@@ -35,15 +37,16 @@ void Core::tick() {
   ++ticks_;
   if (ticks_ % kAskAgainTicks == 0 && !gate_.is_open()) gate_.ask_again(random_());
   probe();
-  if (!leads()) {
-    tick_election();
-  } else if (leadership_->has_quorum() && !leadership_->is_in_the_way()) {
-    leadership_->tick(disk_well(), ailing_);
-  } else {
-    if (leadership_->is_in_the_way()) stands_from_tick_ = ticks_ + kStandAsideTicks;
-    forget_leader();
-    reset_election_timer();
+  if (!leads()) return tick_election();
+  if (leadership_->is_in_the_way() || (leadership_->is_choked() && ticks_ >= resigns_from_tick_)) {
+    leadership_->resign();
+    stands_from_tick_ = ticks_ + kStandAsideTicks;
+    resigns_from_tick_ = ticks_ + kResignAgainTicks;
+  } else if (leadership_->has_quorum()) {
+    return leadership_->tick(disk_well(), condition_);
   }
+  forget_leader();
+  reset_election_timer();
 }
 
 BootGate::Kin Core::kin_of(const Message& message) const {
@@ -116,6 +119,7 @@ void Core::forget_leader() {
   agreed_ = leader_committed_ = Position();
   taken_ = {};
   heartbeat_.reset();
+  condition_.ill_served = may_stop_ = false;
 }
 
 void Core::written(bool succeeded) {

@@ -56,10 +56,7 @@ class Core {
   bool is_stranger(const Message& message) const { return kin_of(message) == BootGate::Kin::other; }
   void forget_answer_of(const NodeName& peer) { gate_.forget(peer); }
   // For the next tick and acknowledgement. See Ack.
-  void set_condition(bool ailing, bool unheard) {
-    ailing_ = ailing;
-    unheard_ = unheard;
-  }
+  void set_condition(Condition condition) { condition_ = condition; }
 
   // The application's state reaches `mark`. If this log holds that, it is committed.
   void learn_committed(LogMark mark);
@@ -87,6 +84,9 @@ class Core {
   Position saved() const { return std::max(log_.committed(), leader_committed_); }
   Duration log_time_lead() const { return leads() ? leadership_->log_time_lead() : 0ns; }
   bool stands() const { return campaign_.has_value(); }
+  bool may_stop() const { return leads() ? leadership_->lets_voters_stop() : may_stop_; }
+  // How far the present leader's entries have come.
+  Position received() const { return agreed_; }
   bool disk_well() const;
   // The leader's history contradicts what this node knows to be committed.
   bool diverged() const { return diverged_; }
@@ -141,8 +141,7 @@ class Core {
   bool was_cut_;
   uint64_t ticks_ = 0;
   uint64_t lineage_ = 0;
-  bool ailing_ = false;
-  bool unheard_ = false;
+  Condition condition_;
   bool overridden_ = false;
   bool diverged_ = false;
 
@@ -156,6 +155,10 @@ class Core {
   int election_ticks_left_ = 0;
   int failed_elections_ = 0;
   uint64_t stands_from_tick_ = 0;
+  uint64_t resigns_from_tick_ = 0;
+  uint64_t hears_orphan_until_tick_ = 0;
+  std::set<NodeName> refusers_;  // of the last trial
+  bool may_stop_ = false;        // by the last heartbeat
 
   Position agreed_;  // with the leader of `term_`
   Position leader_committed_;

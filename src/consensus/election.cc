@@ -10,6 +10,7 @@ constexpr int kElectionTicksMin = 8;
 constexpr int kElectionTicksSpread = 2;
 constexpr int kTrialTicksMin = 2;
 constexpr int kTrialTicksSpread = 3;
+constexpr int kOrphanTicks = 2 * (kTrialTicksMin + kTrialTicksSpread);
 constexpr int kBackOffMax = 8;
 constexpr int kQuietTicksMax = 4;
 
@@ -53,7 +54,8 @@ void Core::stand(bool trial, bool handed_over) {
   }
   campaign_ = {.id = random_(), .trial = trial, .supporters = {group_.self}};
   for (const NodeName& peer : group_.other_voters()) {
-    send(peer, VoteRequest{campaign_->id, trial, log_.last(), handed_over});
+    send(peer,
+         VoteRequest{campaign_->id, trial, log_.last(), handed_over, refusers_.erase(peer) > 0});
   }
   count_votes();
 }
@@ -78,6 +80,7 @@ void Core::on(const NodeName& from, Term term, const VoteRequest& request) {
   // The last leader's lease rests on this, whatever later term this node has heard of since.
   const bool loyal = leads() || leader_silent_ticks_ < kLoyaltyTicks;
   if (request.trial) {
+    if (loyal && request.hears_you) hears_orphan_until_tick_ = ticks_ + kOrphanTicks;
     const bool granted = worthy && !loyal && !write_failed_;
     // Of two that try at once, one gives way, or they would split the vote.
     const bool outranked = request.last.rank() > log_.last().rank() || from < group_.self;
@@ -97,7 +100,11 @@ void Core::on(const NodeName& from, Term term, const VoteRequest& request) {
 }
 
 void Core::on(const NodeName& from, const VoteReply& reply) {
-  if (!campaign_ || reply.campaign != campaign_->id || !reply.granted) return;
+  if (!campaign_ || reply.campaign != campaign_->id) return;
+  if (!reply.granted) {
+    refusers_.insert(from);
+    return;
+  }
   if (group_.decides(from, electorate())) campaign_->supporters.insert(from);
   count_votes();
 }

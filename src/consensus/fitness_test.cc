@@ -26,6 +26,18 @@ class Fitness : public ::testing::Test {
       wait(20ms);
     }
   }
+  Duration time_to_write(Member& member) {
+    const Duration began = cluster.scheduler.now();
+    EXPECT_TRUE(cluster.write(member));
+    return cluster.scheduler.now() - began;
+  }
+  Duration time_to_stop(Member& member) {
+    const Duration began = cluster.scheduler.now();
+    member.log->prepare_to_stop();
+    cluster.scheduler.run_until([&] { return member.log->may_stop(); }, 1min);
+    member.kill();
+    return cluster.scheduler.now() - began;
+  }
   // Loses the messages of one kind in the present term, while heartbeats pass.
   template <class Body>
   void lose_in_this_term() {
@@ -49,23 +61,116 @@ class Fitness : public ::testing::Test {
 
 TEST_F(Fitness, ALeaderWhoseEntriesReachNobodyStandsAside) {
   lose_in_this_term<raft::Append>();
-  cluster.propose(*leader);
-  wait(4s);
-  EXPECT_FALSE(leader->log->status().saves);
-  EXPECT_FALSE(second->log->status().saves);
-  wait(4s);
+  EXPECT_LT(time_to_write(*second), 800ms);
   EXPECT_TRUE(second->is(LogRole::leader) || third->is(LogRole::leader));
-  EXPECT_TRUE(cluster.write(*second));
 }
 
 TEST_F(Fitness, ALeaderThatGetsNoForwardsHandsOver) {
   lose_in_this_term<raft::Forward>();
-  EXPECT_FALSE(cluster.write(*second));
+  EXPECT_LT(time_to_write(*second), 800ms);
+  EXPECT_TRUE(third->is(LogRole::leader));
+}
+
+TEST_F(Fitness, IfNoPathCarriesEntriesNoNodeSaysThatItSavesAndElectionsStayRare) {
+  for (Member& member : cluster.members) deafen_to_entries(member);
+  const uint64_t term = leader->log->status().term;
+  write_for(*leader, 4s);
+  for (const Member& member : cluster.members) EXPECT_FALSE(member.log->status().saves);
+  wait(20s);
+  EXPECT_LE(leader->log->status().term, term + 8);
+}
+
+TEST_F(Fitness, AFollowerWhoseOwnPortIsNarrowMovesTheLeadOnlyOnce) {
+  cluster.network.faults.narrow = {second->machine.self()};
+  const uint64_t term = leader->log->status().term;
+  for (int write = 0; write < 10; ++write) EXPECT_FALSE(cluster.write(*second, 2000));
   EXPECT_FALSE(second->log->status().saves);
-  EXPECT_TRUE(leader->is(LogRole::leader));
-  cluster.write(*third);
-  EXPECT_FALSE(leader->is(LogRole::leader));
-  EXPECT_TRUE(cluster.write(*second));
+  EXPECT_EQ(leader->log->status().term, term + 1);
+}
+
+TEST_F(Fitness, TheLeadGoesToTheNodeThatReachesBothOthers) {
+  const NodeName& one = leader->machine.self();
+  const NodeName& other = second->machine.self();
+  cluster.network.faults.cut = {{one, other}, {other, one}};
+  EXPECT_LT(time_to_write(*second), 900ms);
+  write_for(*leader, 20s);
+  EXPECT_TRUE(third->is(LogRole::leader));
+}
+
+TEST_F(Fitness, ADeafFollowerMovesNoLead) {
+  for (const Member* other : {leader, third}) {
+    cluster.network.faults.cut.emplace(other->machine.self(), second->machine.self());
+  }
+  const uint64_t term = leader->log->status().term;
+  write_for(*third, 20s);
+  EXPECT_EQ(leader->log->status().term, term);
+}
+
+TEST_F(Fitness, ANodeMayRestartTenSecondsAfterAnotherHasDied) {
+  leader->kill();
+  wait(10s);
+  second->kill();
+  second->start();
+  EXPECT_TRUE(cluster.write(*third));
+}
+
+TEST_F(Fitness, ANodeMayRestartRightAfterAnotherWasStopped) {
+  for (const bool stops_leader : {true, false}) {
+    Member* stopped = stops_leader ? leader : third->is(LogRole::leader) ? second : third;
+    EXPECT_LT(time_to_stop(*stopped), 600ms);
+    for (Member& member : cluster.members) member.kill();
+    for (Member& member : cluster.members) {
+      if (&member != stopped) member.start();
+    }
+    ASSERT_NE(cluster.await_leader(), nullptr);
+    stopped->start();
+    wait(1s);
+    EXPECT_FALSE(has_voted_out());
+  }
+}
+
+TEST_F(Fitness, AStopRightAfterADeathHasTheDeadNodeVotedOutFirst) {
+  leader->kill();
+  EXPECT_LT(time_to_stop(*second), 2s);
+  second->start();
+  EXPECT_TRUE(cluster.write(*third));
+}
+
+TEST_F(Fitness, ALeaderThatIsStoppedRightAfterADeathDoesTheSame) {
+  second->kill();
+  EXPECT_LT(time_to_stop(*leader), 2s);
+  leader->start();
+  EXPECT_TRUE(cluster.write(*third));
+}
+
+TEST_F(Fitness, AllThreeStopTogetherWithoutWaitingForEachOther) {
+  for (Member& member : cluster.members) member.log->prepare_to_stop();
+  for (Member* member : {leader, second, third}) EXPECT_LT(time_to_stop(*member), 1100ms);
+  cluster.start();
+  EXPECT_NE(cluster.await_leader(), nullptr);
+}
+
+TEST_F(Fitness, TheDiskOfAStoppedNodeIsEnoughToRestoreTheGroup) {
+  time_to_stop(*third);
+  for (Member* member : {leader, second}) {
+    member->kill();
+    member->machine.disk.restore({});
+  }
+  const Position kept = third->applied.position;
+  cluster.history = {};
+  cluster.start();
+  ASSERT_NE(cluster.await_leader(), nullptr);
+  EXPECT_GT(cluster.history.last(), kept);
+}
+
+// Until it is voted in again, it cannot stand in for another that dies.
+TEST_F(Fitness, ANodeThatReturnsIsVotedInWithinAFewTicks) {
+  cluster.network.isolate(third->machine.self());
+  write_for(*leader, 30s);
+  ASSERT_TRUE(has_voted_out());
+  cluster.network.faults.cut.clear();
+  write_for(*leader, 200ms);
+  EXPECT_FALSE(has_voted_out());
 }
 
 TEST_F(Fitness, AnIdleLeaderStays) {

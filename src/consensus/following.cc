@@ -20,6 +20,7 @@ void Core::follow(const NodeName& leader) {
   leader_ = leader;
   leader_silent_ticks_ = 0;
   failed_elections_ = 0;
+  refusers_.clear();
   reset_election_timer();
 }
 
@@ -61,6 +62,7 @@ void Core::reject(const Append& append) {
 void Core::on(const NodeName& from, Heartbeat& heartbeat) {
   on(from, Commit{heartbeat.committed});
   taken_ = heartbeat.taken;
+  may_stop_ = heartbeat.may_stop;
   heartbeat_ = std::max(heartbeat_, std::optional(heartbeat.sent_after));
   voters_ = std::move(heartbeat.voters);
   ack_due_ = true;
@@ -81,8 +83,10 @@ void Core::acknowledge() {
                     .synced = std::min(agreed_, log_.synced()),
                     .fit = gate_.is_open() && disk_well(),
                     .heartbeat = heartbeat_,
-                    .ailing = ailing_,
-                    .unheard = unheard_});
+                    .ailing = condition_.ailing,
+                    .ill_served = condition_.ill_served,
+                    .hears_orphan = ticks_ < hears_orphan_until_tick_,
+                    .stopping = condition_.stopping});
 }
 
 }  // namespace weir::raft

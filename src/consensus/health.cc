@@ -12,6 +12,10 @@ constexpr Duration kAlarmAfter = 10s;
 constexpr int kLeaseTicks = 5;
 // Most of a proposal's life.
 constexpr int kStandStillTicks = 60;
+// Its own port may be to blame, and then another leader is no help.
+constexpr Duration kComplainAgainAfter = 1min;
+// Longer than a hand-over, or the rest of an election.
+constexpr int kAwaitLeaderTicks = 10;
 
 Alarm waiting_alarm(const raft::Core& core) {
   const std::vector<NodeName> silent = core.gate().waiting_for();
@@ -62,7 +66,27 @@ std::optional<Alarm> voter_alarm(const VoterHealth& voter) {
 void ReplicatedLog::Node::watch_progress() {
   const bool moved = std::exchange(applied_at_tick_, applied_.position) != applied_.position;
   behind_ticks_ = moved || applied_.position >= core_->saved() ? 0 : behind_ticks_ + 1;
-  core_->set_condition(ailing_ || !keeps_up(), proposals_.are_unheard());
+  core_->set_condition({ailing_ || !keeps_up(), is_ill_served(), stopping_});
+}
+
+bool ReplicatedLog::Node::is_ill_served() {
+  const Position received = core_->received();
+  const bool starves =
+      std::exchange(received_at_tick_, received) == received && received < core_->saved();
+  unserved_ticks_ = starves && proposals_.waiting_bytes() > 0 ? unserved_ticks_ + 1 : 0;
+  const int patience = raft::kStandsStillTicks + raft::ticks_to_carry(proposals_.waiting_bytes());
+  if (core_->leads() || !in_leaders_epoch() || !core_->disk_well() || catch_up_target_ ||
+      std::max(unserved_ticks_, proposals_.unheard_ticks()) <= patience + 1) {
+    return false;
+  }
+  const Duration now = environment_.runtime.now();
+  if (now >= complained_.second + kComplainAgainAfter) complained_ = {core_->term(), now};
+  return complained_.first == core_->term();
+}
+
+bool ReplicatedLog::Node::may_stop() const {
+  return !has_peers() || !core_ || !core_->gate().is_open() || core_->may_stop() ||
+         environment_.runtime.now() - served_at_ >= kAwaitLeaderTicks * options_.tick;
 }
 
 bool ReplicatedLog::Node::keeps_up() const {

@@ -53,9 +53,10 @@ Leadership::Leadership(const Group& group, Tuning tuning, Opening opening, Entry
 
 void Leadership::judge(const NodeName& name, Follower& follower) const {
   follower.fit = follower.fit && follower.reachable();
+  follower.stopping = follower.stopping && follower.reachable();
   const auto is_within = [&](size_t ticks) {
     const size_t ago = std::min(ticks, committed_at_ticks_.size()) - 1;
-    return follower.fit && follower.synced >= committed_at_ticks_[ago];
+    return follower.fit && !follower.stopping && follower.synced >= committed_at_ticks_[ago];
   };
   follower.caught_up = is_within(kCaughtUpTicks);
   follower.close = is_within(kHandOverTicks / 2);
@@ -64,16 +65,75 @@ void Leadership::judge(const NodeName& name, Follower& follower) const {
   follower.stalled_ticks = stalled ? follower.stalled_ticks + 1 : 0;
 }
 
-// As when large packets are lost on their way here. A leader that is merely busy drops them too.
-bool Leadership::hears_no_forwards() const {
-  return !followers_.empty() && pending_.empty() &&
-         std::ranges::all_of(followers_, [](const auto& named) {
-           return named.second.unheard && named.second.fit;
-         });
+void Leadership::count_choking() {
+  bool all_wait = !followers_.empty() && membership().stage == Stage::all;
+  size_t landed_bytes = 0;
+  for (auto& [name, follower] : followers_) {
+    all_wait = all_wait && follower.fit && follower.silent_ticks == 0 &&
+               follower.flights.are_overtaken_by(follower.loyal_after);
+    landed_bytes = std::max(landed_bytes, follower.flights.take_landed_bytes());
+  }
+  choked_ticks_ = std::max(0, choked_ticks_ + (all_wait ? 1 : -1) - ticks_to_carry(landed_bytes));
 }
 
-void Leadership::tick(bool disk_well, bool ailing) {
+bool Leadership::is_choked() const {
+  return !followers_.empty() && std::ranges::all_of(followers_, [this](const auto& named) {
+    return choked_ticks_ >= kStandsStillTicks + ticks_to_carry(named.second.flights.oldest_bytes());
+  });
+}
+
+void Leadership::resign() {
+  const auto received = [](const auto& named) { return named.second.agreed; };
+  send(std::ranges::max_element(followers_, {}, received)->first, TakeOver{});
+}
+
+// If the path to one follower is bad, the other may have good ones to both. A leader that is merely
+// busy drops forwards too.
+void Leadership::leave_to_better_placed() {
+  for (const auto& [name, follower] : followers_) {
+    for (const auto& [other_name, other] : followers_) {
+      if (hand_over_ || name == other_name) continue;
+      const bool is_cut_off = other.hears_orphan && follower.silent_ticks >= kStandsStillTicks;
+      if (is_cut_off || (follower.ill_served && follower.fit && pending_.empty())) {
+        hand_over(other_name).IgnoreError();
+      }
+    }
+  }
+}
+
+bool Leadership::has_answered_since_stop(const Follower& follower) const {
+  return stop_heard_at_ && follower.loyal_after > stop_heard_at_;
+}
+
+// A stop would otherwise leave the next start waiting for a node that is away.
+bool Leadership::should_vote_out(const Follower& peer, const Follower& other) const {
+  if (!other.fit) return false;
+  if (peer.silent_ticks * tuning_.tick >= tuning_.vote_out_after) return true;
+  return has_answered_since_stop(other) &&
+         (!peer.reachable() || (peer.stopping && other.close && !stopping_));
+}
+
+bool Leadership::has_prepared_stop() const {
+  if (log_.point(log_.committed()).membership.stage == Stage::sealed) return true;
+  if (!std::ranges::all_of(followers_, [this](const auto& named) {
+        return has_answered_since_stop(named.second);
+      })) {
+    return false;
+  }
+  // All three are there. Unless two that stay are fit to go on, it is no use waiting.
+  const auto stays = [](const auto& named) { return named.second.close; };
+  return std::ranges::count_if(followers_, stays) + (stopping_ ? 0 : 1) < 2;
+}
+
+void Leadership::tick(bool disk_well, Condition own) {
   disk_well_ = disk_well;
+  stopping_ = own.stopping;
+  const bool any_stops = stopping_ || std::ranges::any_of(followers_, [](const auto& named) {
+                           return named.second.stopping;
+                         });
+  stop_heard_at_ = any_stops ? stop_heard_at_.value_or(advanced_at_) : std::optional<Duration>();
+  lets_voters_stop_ = any_stops && has_prepared_stop();
+  count_choking();
   const Position committed_at_tick = committed_at_ticks_.front();
   const std::vector<VoterHealth> health = voters();
   for (auto& [name, follower] : followers_) {
@@ -88,9 +148,11 @@ void Leadership::tick(bool disk_well, bool ailing) {
                       committed_at_tick == follower.synced &&
                       follower.silent_ticks <= follower.heartbeats_skipped + 1;
     const int idle_skips = idle ? tuning_.idle_heartbeat_ticks - 1 : 0;
-    if (++follower.heartbeats_skipped > (in_touch ? kHeartbeatsSkippedMax : idle_skips)) {
+    if (any_stops ||
+        ++follower.heartbeats_skipped > (in_touch ? kHeartbeatsSkippedMax : idle_skips)) {
       follower.heartbeats_skipped = 0;
-      send(name, Heartbeat{log_.committed(), taken_from(name), health, advanced_at_});
+      send(name, Heartbeat{log_.committed(), taken_from(name), health, advanced_at_,
+                           follower.stopping && lets_voters_stop_});
     }
     // This queues behind the entries in flight, so it is rejected only if some were lost.
     if (!follower.streaming || follower.agreed < follower.sent) send_append(name, follower, {});
@@ -104,7 +166,12 @@ void Leadership::tick(bool disk_well, bool ailing) {
 
   if (hand_over_) hand_over_->told = false;
   if (hand_over_ && --hand_over_->ticks_left == 0) hand_over_.reset();
-  if (!hand_over_ && (!disk_well || ailing || hears_no_forwards())) hand_over({}).IgnoreError();
+  if (!hand_over_ && (!disk_well || own.ailing)) hand_over({}).IgnoreError();
+  for (const auto& [name, follower] : followers_) {
+    if (!hand_over_ && stopping_ && has_answered_since_stop(follower))
+      hand_over(name).IgnoreError();
+  }
+  leave_to_better_placed();
 }
 
 void Leadership::on(const NodeName& from, const Ack& ack) {
@@ -116,7 +183,10 @@ void Leadership::on(const NodeName& from, const Ack& ack) {
   follower.silent_ticks = 0;
   follower.fit = ack.fit;
   follower.ailing = ack.ailing;
-  follower.unheard = ack.unheard;
+  follower.ill_served = ack.ill_served;
+  follower.hears_orphan = ack.hears_orphan;
+  follower.stopping = ack.stopping;
+  follower.flights.land_through(ack.agreed);
   follower.loyal_after = ack.heartbeat;
   follower.agreed = ack.agreed;
   follower.synced = ack.synced;
@@ -135,6 +205,7 @@ void Leadership::on(const NodeName& from, const Reject& reject) {
       reject.committed ? hint.position : log_.newest_within(hint.position, hint.term).position;
   const Position retry = std::min(shared, sendable_to(from));
   ++follower.round;
+  follower.flights.clear();
   follower.streaming = false;
   if (std::exchange(follower.sent, retry) != retry) send_append(from, follower, {});
 }
@@ -239,8 +310,7 @@ std::optional<Membership> Leadership::wanted_step() const {
     const Follower& peer = followers_.at(peers[i]);
     if (stage == Stage::sealed && peer.caught_up) return Membership{Stage::pair, index};
     if (stage == Stage::pair && peer.caught_up) return Membership{};
-    const bool long_silent = peer.silent_ticks * tuning_.tick >= tuning_.vote_out_after;
-    if (stage != Stage::sealed && long_silent && followers_.at(peers[1 - i]).fit) {
+    if (stage != Stage::sealed && should_vote_out(peer, followers_.at(peers[1 - i]))) {
       return Membership{stage == Stage::all ? Stage::pair : Stage::sealed, index};
     }
   }
@@ -307,6 +377,8 @@ std::optional<Duration> Leadership::hedges_at() const {
 }
 
 void Leadership::replicate(const NodeName& name, Follower& follower) {
+  // A copy of a stopped node's disk may be all that a site is restored from, and must then stand.
+  if (follower.stopping && !group_.decides(name, membership())) return;
   if (follower.sent < log_.base().position) follower.streaming = false;
   const Position limit = sendable_to(name);
   const bool waits =
@@ -330,6 +402,9 @@ void Leadership::send_append(const NodeName& name, Follower& follower, std::vect
   const Position previous = std::max(follower.sent, log_.base().position);
   if (previous != follower.sent) follower.streaming = false;
   follower.sent = previous + entries.size();
+  if (!entries.empty()) {
+    follower.flights.add(follower.sent, log_.bytes_between(previous, follower.sent), advanced_at_);
+  }
   send(name, Append{.round = follower.round,
                     .previous = log_.point(previous),
                     .previous_is_base = previous == log_.base().position,

@@ -6,6 +6,7 @@
 
 #include "base/status.h"
 #include "consensus/entry_log.h"
+#include "consensus/flights.h"
 #include "consensus/group.h"
 #include "consensus/messages.h"
 
@@ -23,6 +24,13 @@ struct Tuning {
   int idle_heartbeat_ticks = 1;
 };
 
+// How a node stands, by its own account. See Ack.
+struct Condition {
+  bool ailing = false;
+  bool ill_served = false;
+  bool stopping = false;
+};
+
 // One term as leader: takes proposals, appends, replicates, commits and steps the membership.
 class Leadership {
  public:
@@ -34,7 +42,7 @@ class Leadership {
 
   Leadership(const Group& group, Tuning tuning, Opening opening, EntryLog& log, Outbox& outbox);
 
-  void tick(bool disk_well, bool ailing);
+  void tick(bool disk_well, Condition own);
   void on(const NodeName& from, const Ack& ack);
   void on(const NodeName& from, const Reject& reject);
   void on(const NodeName& from, const Forward& forward);
@@ -53,6 +61,12 @@ class Leadership {
   bool has_quorum() const;
   // Whether entries have long waited in vain, though the other two could form a quorum.
   bool is_in_the_way() const;
+  // The same at first sight: heartbeats reach both followers, but entries only trickle.
+  bool is_choked() const;
+  // The last act of a leadership that cannot wait for a hand-over. One follower stands at once.
+  void resign();
+  // Whether nothing more can be done for the voters that are about to stop.
+  bool lets_voters_stop() const { return lets_voters_stop_; }
   // Whether a quorum has answered a heartbeat or entries that were sent after `time`.
   bool confirmed_since(Duration time) const;
   // How far log time is ahead of this node's monotonic clock, once the opening is appended.
@@ -79,11 +93,14 @@ class Leadership {
     std::optional<Duration> loyal_after;  // it was this leader's follower at some later time
     bool fit = false;
     bool ailing = false;
-    bool unheard = false;
+    bool ill_served = false;
+    bool hears_orphan = false;
+    bool stopping = false;
     bool caught_up = false;  // enough to vote
     bool close = false;      // enough to take over
     Position synced_at_tick;
     int64_t stalled_ticks = 0;
+    Flights flights;
 
     bool reachable() const;
   };
@@ -105,7 +122,11 @@ class Leadership {
   };
 
   void judge(const NodeName& name, Follower& follower) const;
-  bool hears_no_forwards() const;
+  bool has_prepared_stop() const;
+  void count_choking();
+  void leave_to_better_placed();
+  bool should_vote_out(const Follower& peer, const Follower& other) const;
+  bool has_answered_since_stop(const Follower& follower) const;
   Membership membership() const { return log_.last().membership; }
   std::optional<Membership> wanted_step() const;
   bool gathers(size_t bytes) const;
@@ -131,6 +152,10 @@ class Leadership {
   bool disk_well_ = true;
   std::deque<Position> committed_at_ticks_;  // of the last few, newest first
   int stuck_ticks_ = 0;                      // with no commit, and too few fit voters for one
+  int choked_ticks_ = 0;
+  bool stopping_ = false;
+  bool lets_voters_stop_ = false;          // as the last heartbeats said
+  std::optional<Duration> stop_heard_at_;  // while any voter is about to stop
   std::map<NodeName, Follower> followers_;
   NodeName partner_;  // the follower that gets every entry at once
   std::optional<HandOver> hand_over_;

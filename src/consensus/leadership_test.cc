@@ -46,8 +46,8 @@ TEST_F(LeadershipTest, StopsCountingAFollowerThatCameBackWithLess) {
 }
 
 TEST_F(LeadershipTest, HoldsWritesWhileItVotesASilentNodeOutStepByStep) {
-  leadership.tick(true, false);
-  leadership.tick(true, false);
+  leadership.tick(true, {});
+  leadership.tick(true, {});
   acknowledge("b", 2);
   propose(1);
   EXPECT_EQ(log.last().position, Position{3});
@@ -67,7 +67,7 @@ TEST_F(LeadershipTest, AnIdleLeaderSparesTheHeartbeatsOfAFollowerThatAnswers) {
     idle.advance({now});
     log.begin_write();
     log.finish_write();
-    idle.tick(true, false);
+    idle.tick(true, {});
     for (const Outgoing& sent : std::exchange(outbox, {})) {
       if (!std::holds_alternative<Heartbeat>(sent.message.body)) continue;
       ++heartbeats[sent.to];
@@ -104,8 +104,8 @@ TEST_F(LeadershipTest, WritersThatTookTurnsComeToShareOneCommit) {
 }
 
 TEST_F(LeadershipTest, NeitherCountsNorSendsUncommittedEntriesToAVotedOutNode) {
-  leadership.tick(true, false);
-  leadership.tick(true, false);
+  leadership.tick(true, {});
+  leadership.tick(true, {});
   acknowledge("b", 2);
   outbox.clear();
   acknowledge("c", 2);

@@ -26,6 +26,7 @@ struct VoteRequest {
   bool trial = false;     // a pre-vote: would you vote for me in the next term?
   Point last;
   bool handed_over = false;  // by the leader, which has thereby given up its lease
+  bool hears_you = false;    // the receiver has refused the trial before this one
 };
 
 struct VoteReply {
@@ -54,6 +55,7 @@ struct Heartbeat {
   ProposalId taken;  // the newest proposal taken from the receiver
   std::vector<VoterHealth> voters;
   Duration sent_after{};  // on the leader's monotonic clock
+  bool may_stop = false;  // the answer to Ack::stopping
 };
 
 struct Commit {
@@ -66,7 +68,9 @@ struct Ack {
   bool fit = false;
   std::optional<Duration> heartbeat;  // the latest `sent_after` heard
   bool ailing = false;                // it stores entries, but could not do a leader's work
-  bool unheard = false;               // what it has forwarded of late has not been taken
+  bool ill_served = false;            // its proposals get nowhere, though heartbeats pass
+  bool hears_orphan = false;          // it talks with the third voter, which hears no leader
+  bool stopping = false;              // see ReplicatedLog::prepare_to_stop
 };
 
 struct Forward {

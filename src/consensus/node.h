@@ -24,6 +24,8 @@ class ReplicatedLog::Node {
   void hear_stamp(const NodeName& voter, const Stamp& stamp);
   void doubt_disk();
   void set_ailing(bool ailing) { ailing_ = ailing; }
+  void prepare_to_stop() { stopping_ = true; }
+  bool may_stop() const;
   void note_replaced(const NodeName& voter, Position position);
   Status hand_over(const NodeName& successor);
   Status override_gate();
@@ -83,6 +85,7 @@ class ReplicatedLog::Node {
 
   // health.cc
   void watch_progress();
+  bool is_ill_served();
   bool keeps_up() const;
   bool saves_proposals() const;
   std::vector<Alarm> alarms() const;
@@ -117,6 +120,10 @@ class ReplicatedLog::Node {
   Position trim_wanted_;
   bool paused_ = false;
   bool ailing_ = false;
+  bool stopping_ = false;
+  Position received_at_tick_;
+  int unserved_ticks_ = 0;  // with a proposal waiting, and saved entries not arriving
+  std::pair<raft::Term, Duration> complained_{{}, Duration::min()};  // last, and when
   Position applied_at_tick_;
   int behind_ticks_ = 0;  // with saved entries to apply, and none applied
   bool loading_ = false;

@@ -46,6 +46,8 @@ class Proposals {
   void abandon_all(const Status& cause);
   // The log may hold serials that this node has forgotten using, so it goes on as another proposer.
   void start_over(uint64_t proposer);
+  // How long the leader has taken none of those that were sent.
+  int unheard_ticks() const { return static_cast<int>(stalled_ticks_); }
 
  private:
   struct Waiting {

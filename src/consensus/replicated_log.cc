@@ -42,4 +42,7 @@ std::optional<LogMoment> ReplicatedLog::moment() const { return node_->moment();
 LogStatus ReplicatedLog::status() const { return node_->status(); }
 void ReplicatedLog::report(Metrics& metrics) const { node_->report(metrics); }
 
+void ReplicatedLog::prepare_to_stop() { node_->prepare_to_stop(); }
+bool ReplicatedLog::may_stop() const { return node_->may_stop(); }
+
 }  // namespace weir

@@ -29,7 +29,7 @@ class ReplicatedLog {
     // Off only if the transport carries stamps (revert_detector.h), and leads to `doubt_disk`.
     bool detects_reverts = true;
     Duration proposal_timeout = 4s;
-    Duration vote_out_after = 60s;
+    Duration vote_out_after = 9s;                  // so that it is done within 10 s
     size_t proposed_bytes_max = size_t{64} << 20;  // awaiting their outcome on this node
     size_t cache_bytes_max = size_t{16} << 20;     // synced entries that stay in memory
     size_t append_bytes_max = size_t{1} << 20;     // entries that share a message
@@ -91,6 +91,12 @@ class ReplicatedLog {
   // While the application cannot do a leader's work, this node hands over to a peer that can, and
   // is handed nothing. The same holds, unasked, once applying has stood still for 3 s.
   void set_ailing(bool ailing);
+
+  // This node is about to stop on purpose. It hands the lead over and is voted out, or has a silent
+  // peer voted out, so that no restart has to wait for a node that is away. That is done, or cannot
+  // be, once `may_stop`. Stopping sooner is as safe as any crash.
+  void prepare_to_stop();
+  bool may_stop() const;
 
   // The entry at `position` gave `voter` a new machine, and the transport has its address. A node
   // that has not heard of this is then ignored under that name. A gate counts no answer from a peer

@@ -11,6 +11,7 @@ class Reverts : public ::testing::TestWithParam<uint64_t> {
   static constexpr Duration kLost = 20s;
 
   void SetUp() override {
+    cluster.options.vote_out_after = 3 * kLost;  // these stories need all three votes
     cluster.start();
     a = cluster.await_leader();
     ASSERT_NE(a, nullptr);

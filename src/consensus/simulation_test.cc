@@ -89,7 +89,7 @@ class Storm {
 
   void strike(Member& member) {
     fake::Disk::Faults& disk = member.machine.disk.faults;
-    switch (dice_.below(20)) {
+    switch (dice_.below(23)) {
       case 0:
         return crash(member, false);
       case 1:
@@ -123,12 +123,27 @@ class Storm {
         return forget_at_the_worst_moment(member);
       case 14:
         return stay_away(member);
+      case 15:
+        return stop(member);
+      case 16:
+        cluster_.network.faults.narrow = {member.machine.self()};
+        cluster_.network.faults.narrow_bytes = 200 + dice_.below(100);
+        return;
       default:
         return mend();
     }
   }
 
+  // At any moment of a planned stop.
+  void stop(Member& member) {
+    if (member.log) member.log->prepare_to_stop();
+    cluster_.scheduler.run_until([&] { return !member.log || member.log->may_stop(); },
+                                 dice_.between(0s, 2s));
+    crash(member, false);
+  }
+
   void mend() {
+    cluster_.network.faults.narrow.clear();
     cluster_.network.faults.cut.clear();
     for (Member& member : cluster_.members) {
       member.machine.disk.faults.sync_failure = 0;

@@ -51,6 +51,8 @@ HttpResponse send_access_log(AccessLog& log, const HttpRequest& request) {
   return {.content_type = "application/x-ndjson",
           .stream = std::bind_front(&AccessLog::read, &log, name, *since_ns)};
 }
+// An election, and then a second of silence from a dead peer.
+constexpr Duration kStopWithin = 3s;
 
 Authenticator cluster_members_only(const std::string& secret) {
   return [expected = sha256(secret)](const std::string& token) -> std::optional<Principal> {
@@ -94,6 +96,8 @@ struct Host::State {
                     webhook_at(config.webhook_url)};
   std::vector<std::function<void(Metrics&)>> collectors;
   std::vector<std::function<Status()>> starters;
+  std::function<bool()> is_ready_to_stop;
+  std::atomic<bool> may_stop = false;
   std::string tokens_text;  // of the file, as `tokens` has it
 
   HttpResponse scrape(const TokenScope& scope) {
@@ -119,12 +123,20 @@ struct Host::State {
     return ok();
   }
 
+  void wind_down() {
+    for (const Duration end = monotonic_now() + kStopWithin; !may_stop && monotonic_now() < end;) {
+      runtime.post([this] { may_stop = may_stop || is_ready_to_stop(); });
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+
   Status serve() {
     WEIR_TRY(read_tokens());
     if (!config.peers.empty()) WEIR_TRY(peer_http.serve(config.peer_port).status());
     runtime.start();
     for (const auto& start : starters) WEIR_TRY(start());
     WEIR_ASSIGN(const uint16_t port, http.serve(config.clients));
+    if (is_ready_to_stop) before_stopping([this] { wind_down(); });
     log::info("serving on port {}", port);
     return ok();
   }
@@ -179,6 +191,10 @@ void Host::add_alarms(std::function<std::vector<std::pair<std::string, Alarm>>()
 }
 
 void Host::on_run(std::function<Status()> start) { state_->starters.push_back(std::move(start)); }
+
+void Host::on_stop(std::function<bool()> is_ready) {
+  state_->is_ready_to_stop = std::move(is_ready);
+}
 
 Status Host::run() {
   if (const Status serving = state_->serve(); !serving.ok()) {

@@ -55,6 +55,10 @@ class Host {
   // `start` runs once the loop does, just before the client port opens. Its error ends the process.
   void on_run(std::function<Status()> start);
 
+  // After SIGINT or SIGTERM, `is_ready` runs on the loop again and again until it says yes. The
+  // node serves meanwhile, for three seconds at most.
+  void on_stop(std::function<bool()> is_ready);
+
   // Serves until SIGINT or SIGTERM, then ends the process without unwinding: a stop is a crash,
   // so that recovery is the only way to start. If it cannot serve, it logs why and exits with 1.
   Status run();

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <malloc.h>
+#include <semaphore.h>
 #include <sys/file.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -14,6 +15,18 @@
 #include "base/version.h"
 
 namespace weir {
+namespace {
+
+sem_t& stop_signals() {
+  static sem_t signals;
+  return signals;
+}
+
+void on_stop_signal(void (*handler)(int)) {
+  for (const int stop : {SIGINT, SIGTERM}) std::signal(stop, handler);
+}
+
+}  // namespace
 
 Status lock_folder(const std::string& folder) {
   const int descriptor = ::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
@@ -32,7 +45,19 @@ void prepare_process() {
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
   setrlimit(RLIMIT_NOFILE, &files);
-  for (const int stop : {SIGINT, SIGTERM}) std::signal(stop, [](int) { std::_Exit(0); });
+  on_stop_signal([](int) { std::_Exit(0); });
+}
+
+void before_stopping(std::function<void()> last_work) {
+  sem_init(&stop_signals(), 0, 0);
+  std::thread([last_work = std::move(last_work)] {
+    while (sem_wait(&stop_signals()) != 0) {
+    }
+    on_stop_signal([](int) { std::_Exit(0); });
+    last_work();
+    std::_Exit(0);
+  }).detach();
+  on_stop_signal([](int) { sem_post(&stop_signals()); });
 }
 
 // Left alone, glibc gives each connection's thread a heap, and lets each keep up to 64 MiB. A

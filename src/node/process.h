@@ -1,6 +1,7 @@
 // The operating system's view of a node.
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "base/metrics.h"
@@ -13,6 +14,9 @@ Status lock_folder(const std::string& folder);
 
 // Raises the limit on open files, and makes SIGINT and SIGTERM end the process at once, with 0.
 void prepare_process();
+// From now on, those signals end it once `last_work` has run on a thread of its own. A second one
+// ends it at once.
+void before_stopping(std::function<void()> last_work);
 
 // Each thread's allocator keeps what it once needed. At an office that was two thirds of a node.
 void release_free_memory();

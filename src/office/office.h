@@ -79,6 +79,8 @@ class Office final : public Sources {
                  Callback<Result<std::string>> done);
   // The same for this node's copy of the directory, or its seat in the log.
   Result<std::string> open_directory_gate(const std::string& actor);
+  // As Host::on_stop.
+  bool prepare_to_stop() { return seat_.log() == nullptr || seat_.log()->prepare_to_stop(); }
 
   // For the simulator. They stand with the class Replica.
   void check_invariants() const;

@@ -54,6 +54,10 @@ class DirectoryLog final : ReplicatedLog::Application {
   // it is settled by then (quorum.h, key_witnesses.h), though it stays in force.
   void run(OfficeCommand command, Calls::Respond<OfficeCommand> done);
   void doubt_disk() { log_.doubt_disk(); }
+  bool prepare_to_stop() {
+    log_.prepare_to_stop();
+    return log_.may_stop();
+  }
   Status override_gate() { return log_.override_gate(); }
   std::optional<std::string> testament() const { return log_.testament(); }
   void inherit(std::string_view testament) { log_.inherit(testament); }
