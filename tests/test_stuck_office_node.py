@@ -47,3 +47,22 @@ def test_a_node_whose_disk_hangs_while_data_arrives_can_be_drained(cluster, star
     sick.kill()
     load.stop()
     load.check(cluster)
+
+
+def test_queries_go_on_beside_a_slow_disk_and_an_alarm_names_it(cluster, start_load, tmp_path):
+    plant = cluster.substations[0]
+    sick = [cluster.replicas()[0], plant.nodes[0]]
+    library = preloadable(ROOT / "tests/harness/bad_disk.c", tmp_path)
+    for node in sick:
+        node.kill()
+        node.start(env={"LD_PRELOAD": str(library), "BAD_DISK": str(tmp_path)})
+    load = start_load(plant, rate=1000)
+    (tmp_path / "slow").touch()
+
+    def is_named(node):
+        alarms = cluster.office[-1].status()["alarms"] + cluster.chain()["alarms"]
+        return any(a["code"] == "disk_slow" and node.name in a["message"] for a in alarms)
+
+    wait_until(lambda: all(map(is_named, sick)), "alarms")
+    load.stop()
+    load.check(cluster)

@@ -1,5 +1,7 @@
 #include "base/disk_delays.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace weir {
@@ -85,9 +87,9 @@ void DiskJudge::tick(Duration now, const DiskDelays& delays) {
 
 bool DiskJudge::reads_hang() const { return last_.reads.oldest_under_way >= kHungAfter; }
 
-std::optional<Alarm> DiskJudge::alarm() const {
+std::optional<Alarm> DiskJudge::alarm(std::string_view node) const {
   if (!slow_since_ || troubled_at_ - *slow_since_ < kAlarmAfter) return std::nullopt;
-  return Alarm{"disk_slow", "the data disk " + std::string(trouble_),
+  return Alarm{"disk_slow", fmt::format("the data disk of {} {}", node, trouble_),
                "Check that disk, and what else uses it. The other nodes do the work meanwhile."};
 }
 

@@ -72,7 +72,7 @@ class DiskJudge {
   bool is_slow() const { return slow_since_.has_value(); }
   // Whether a read has been under way for seconds.
   bool reads_hang() const;
-  std::optional<Alarm> alarm() const;
+  std::optional<Alarm> alarm(std::string_view node) const;
 
  private:
   DiskDelays last_;

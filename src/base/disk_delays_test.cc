@@ -28,19 +28,19 @@ TEST_F(DiskJudgeTest, AFewSlowSyncsAreNoTrouble) {
 TEST_F(DiskJudgeTest, WorkAvoidsASlowDiskAtOnceAndAnAlarmFollowsIfItLasts) {
   sync_for(2s, 10);
   EXPECT_TRUE(judge.is_slow());
-  EXPECT_FALSE(judge.alarm());
+  EXPECT_FALSE(judge.alarm("a"));
   sync_for(15s, 10);
-  EXPECT_THAT(judge.alarm().value().message, testing::HasSubstr("slow to sync"));
+  EXPECT_THAT(judge.alarm("a").value().message, testing::HasSubstr("slow to sync"));
   sync_for(7s, 0);
   EXPECT_FALSE(judge.is_slow());
-  EXPECT_FALSE(judge.alarm());
+  EXPECT_FALSE(judge.alarm("a"));
 }
 
 TEST_F(DiskJudgeTest, AReadThatNeverEndsCountsThoughAllOthersAreQuick) {
   delays.reads.oldest_under_way = 4s;
   sync_for(16s, 0);
   EXPECT_TRUE(judge.reads_hang());
-  EXPECT_THAT(judge.alarm().value().message, testing::HasSubstr("a read that does not end"));
+  EXPECT_THAT(judge.alarm("a").value().message, testing::HasSubstr("a read that does not end"));
 }
 
 TEST(DelayMeter, ShowsWorkWhileItIsUnderWayAndCountsItOnceItHasEnded) {

@@ -3,6 +3,7 @@
 #include "base/printable.h"
 #include "cli/command.h"
 #include "cli/gateway_status.h"
+#include "cli/upgrade.h"
 
 namespace weir {
 namespace {
@@ -195,7 +196,7 @@ void print_alarms(const json::object& status, size_t of_one_code_max) {
   }
 }
 
-void print_status(const json::object& status, bool all) {
+void print_status(const Target& target, const json::object& status, bool all) {
   const bool is_brief =
       !all && status.contains("chains") && status.at("chains").as_array().size() > kListedMax;
   const size_t listed_max = is_brief ? kListedMax : SIZE_MAX;
@@ -207,7 +208,14 @@ void print_status(const json::object& status, bool all) {
   } else {
     print_values(status, "");
   }
-  if (const std::vector<std::string> unready = unready_in(status); !unready.empty()) {
+  std::vector<std::string> unready = unready_in(status);
+  if (unready.empty()) {
+    // An earlier release cannot tell, and a token for some sources is not told.
+    const Result<std::vector<std::string>> reasons = reasons_to_stop_no_node(target);
+    if (reasons.ok()) unready = *reasons;
+    if (reasons.ok() && unready.empty()) fmt::print("\nIt is safe to stop one node.\n");
+  }
+  if (!unready.empty()) {
     fmt::print("\nNOT READY, so stop no other node yet:\n  {}\n",
                fmt::join(std::span(unready).first(std::min(unready.size(), listed_max)), "\n  "));
     if (unready.size() > listed_max) fmt::print("  and {} more\n", unready.size() - listed_max);
@@ -223,7 +231,7 @@ Result<Health> report(const Target& target, bool as_json, bool all) {
   if (as_json) {
     fmt::print("{}", body);
   } else {
-    print_status(status, all);
+    print_status(target, status, all);
   }
   if (!alarms_in(status).empty()) return kAlarmed;
   if (!unready_in(status).empty()) return kRepairing;

@@ -8,8 +8,8 @@
 
 namespace weir {
 
-// What two nodes must have in common to talk, named in the Upgrade header by both. Raise it in any
-// release that changes a message between nodes.
+// What two nodes must have in common to talk, named in the Upgrade header by both. Messages grow
+// without a new name (base/formats.h), since that would stop a whole site for its upgrade.
 inline constexpr std::string_view kPeerProtocol = "weir/4";
 
 // The answer to a node that asks for `protocol`, which is another.

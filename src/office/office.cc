@@ -122,6 +122,7 @@ void Office::watch_directory(std::function<void(const Directory&)> listener) {
 }
 
 void Office::directory_changed() {
+  raise_formats_in_force(directory().format_level);
   for (const auto& [name, record] : addresses_.nodes_of(directory())) {
     if (guides_.erase(name) > 0 || nodes_[name].url != record.url) {
       environment_.transport.locate(name, record.url);
@@ -207,8 +208,12 @@ void Office::send_report() {
                     .solving = intake_.solved_sources(),
                     .room = intake_.room(),
                     .failing_reads = replicas_.failing_reads()};
+  report.formats = format_levels();
+  report.can_stand_in = roll_call_.state().vouched_for && witness_.is_ready() &&
+                        (log == nullptr || log->is_complete());
   report.disk_is_slow = disk_judge_.is_slow();
-  if (std::optional<Alarm> alarm = disk_judge_.alarm()) report.alarms.push_back(*std::move(alarm));
+  if (std::optional<Alarm> alarm = disk_judge_.alarm(self()))
+    report.alarms.push_back(*std::move(alarm));
   for (const std::vector<Alarm>& alarms :
        {environment_.transport.alarms(), intake_.alarms(), door_.alarms(), directory_.alarms(),
         roll_call_.alarms(), paths_.alarms(), replicas_.alarms(), cold_.alarms(),

@@ -25,6 +25,7 @@
 #include "office/replica/replica_set.h"
 #include "office/replica/witness.h"
 #include "office/status/overview.h"
+#include "office/status/rollout.h"
 #include "query/sensors/sensor_history.h"
 
 namespace weir::office {
@@ -79,6 +80,7 @@ class Office final : public Sources {
                  Callback<Result<std::string>> done);
   // The same for this node's copy of the directory, or its seat in the log.
   Result<std::string> open_directory_gate(const std::string& actor);
+  Rollout rollout() const { return survey_rollout(directory(), roster_); }
   // As Host::on_stop.
   bool prepare_to_stop() { return seat_.log() == nullptr || seat_.log()->prepare_to_stop(); }
 

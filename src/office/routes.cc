@@ -9,6 +9,7 @@
 #include "gateway/reception/upload_route.h"
 #include "gateway/wan/http_line.h"
 #include "node/token_routes.h"
+#include "node/upgrade_routes.h"
 #include "office/backup.h"
 #include "office/backup_watch.h"
 #include "office/cold_routes.h"
@@ -57,7 +58,8 @@ HttpResponse say(const Result<std::string>& done) {
 HttpResponse command(Runtime& runtime, Office& office, const HttpRequest& request) {
   const std::string verb = request.path.substr(std::min(kCommandPath.size(), request.path.size()));
   // These have routes of their own, which do more than change the directory.
-  if (verb == "token" || verb == "override" || verb == "retention" || verb.starts_with("cold"))
+  if (verb == "token" || verb == "upgrade" || verb == "override" || verb == "retention" ||
+      verb.starts_with("cold"))
     return say(not_found("no such route"));
   return say(
       run(runtime, office, {.verb = verb, .arguments = request.query, .actor = request.principal}));
@@ -182,6 +184,12 @@ void mount_office(Host& host, Office& office) {
   });
   mount_cold_route(host, office);
   mount_sensor_routes(host, office);
+  mount_upgrade_routes(
+      host, [&office] { return office.rollout(); },
+      [&](const std::string& actor, uint64_t level) {
+        return run(runtime, office, {"upgrade", {{"level", std::to_string(level)}}, {}, actor})
+            .status();
+      });
   mount_token_routes(host, [&](const std::string& actor, const std::string& name,
                                const std::optional<TokenRecord>& record) {
     std::vector<std::string> admins = admins_besides(host.tokens(), name);

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/environment.h"
+#include "base/formats.h"
 #include "consensus/stamp.h"
 #include "plant/log/registers.h"
 #include "span/header.h"
@@ -48,6 +49,7 @@ struct NodeReport {
   // Filled in as it leaves.
   ReportStamp stamp;
   std::map<NodeName, ReportStamp> echoes;  // of each peer's newest
+  FormatLevels formats;
 };
 
 class PeerReports {

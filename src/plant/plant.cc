@@ -162,6 +162,9 @@ void Plant::role_changed(LogRole role) {
 void Plant::register_changed(const std::string& name, const std::string& value) {
   if (name == kCursorsRegister) {
     sender_.restore(value);
+  } else if (name == kFormatsRegister) {
+    raise_formats_in_force(parse_setting<uint64_t>(value).value_or(0));
+    register_saver_.note_change();
   } else if (name == kHeldUpRegister) {
     evictor_.restore_hold_ups(value);
   } else if (name == kPassedRegister || name == kFormerPassedRegister || name == kStampsRegister) {
@@ -178,6 +181,7 @@ void Plant::register_changed(const std::string& name, const std::string& value) 
 
 void Plant::send_report() {
   NodeReport report = own_report();
+  report.formats = format_levels();
   for (const NodeName& peer : replica_->reports().peers()) {
     report.log_stamps[peer] = replica_->log().stamp_for(peer);
   }

@@ -26,6 +26,8 @@ namespace weir {
 
 // The register in which the sender keeps its cursors.
 inline constexpr const char* kCursorsRegister = "link";
+// The one with the level of formats in force (base/formats.h), in decimal.
+inline constexpr const char* kFormatsRegister = "formats";
 
 struct PlantOptions {
   ReplicaOptions replica;  // when it seals is taken from the sender's budget

@@ -31,7 +31,8 @@ std::vector<Alarm> Plant::own_alarms() const {
         peer, url_of(peer), report->url);
   }
   if (std::optional<Alarm> alarm = evictor_.alarm()) alarms.push_back(*std::move(alarm));
-  if (std::optional<Alarm> alarm = disk_judge_.alarm()) alarms.push_back(*std::move(alarm));
+  if (std::optional<Alarm> alarm = disk_judge_.alarm(environment_.transport.self()))
+    alarms.push_back(*std::move(alarm));
   if (catalog_.size() >= options_.series_max / 10 * 9) {
     alarms.push_back({"series_limit",
                       fmt::format("the plant has {} series; new ones are refused at {}",

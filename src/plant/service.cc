@@ -17,6 +17,7 @@ Result<std::unique_ptr<PlantService>> PlantService::mount(Host& host) {
   mount_delete_route(host, plant);
   mount_retention_route(host, plant);
   plant.start(std::bind_front(&TokenKeeper::register_changed, &service->tokens_));
+  mount_upgrade_route(host, plant);
   host.on_stop([&log = plant.replica().log()] {
     log.prepare_to_stop();
     return log.may_stop();

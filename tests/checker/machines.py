@@ -202,6 +202,19 @@ class Machines:
         yield
         _batch(["tc"], [f"qdisc delete {port} root"])
 
+    @contextlib.contextmanager
+    def losing_large_packets(self, node: Node, peers: list[Node]) -> Iterator[None]:
+        """Both ways and without a word, as through a switch with too small an MTU. Needs nft."""
+        one, others = host_of(node), "{" + ",".join(map(host_of, peers)) + "}"
+        rules = "".join(
+            f"ip saddr {sender} ip daddr {receiver} meta length > 1400 drop;"
+            for sender, receiver in ((one, others), (others, one))
+        )
+        chain = f"chain large {{ type filter hook forward priority 0; {rules} }}"
+        subprocess.run(["nft", f"table ip narrow {{ {chain}; }}"], check=True)
+        yield
+        subprocess.run(["nft", "delete table ip narrow"], check=True)
+
     def start(self, node: Node, *arguments: str) -> None:
         env = {"LD_PRELOAD": self._libraries, "WRONG_CLOCK": str(node.folder / "clock")}
         env["BAD_DISK"] = str(node.folder)

@@ -1,5 +1,6 @@
 // Preloaded into a node, spoils its disk while the folder that BAD_DISK names has one of these
-// files: `hung` makes syncs wait, and `syncs`, `writes` and `reads` make those fail with EIO.
+// files: `hung` makes syncs wait, `slow` adds 0.3 s to each, `hung-reads` makes reads wait,
+// and `syncs`, `writes` and `reads` make those fail with EIO.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <stdio.h>
@@ -20,6 +21,7 @@ static int fail(void) {
 
 static int sync_by(long call, int file) {
   while (is_set("hung")) usleep(50000);
+  if (is_set("slow")) usleep(300000);
   return is_set("syncs") ? fail() : (int)syscall(call, file);
 }
 
@@ -32,5 +34,6 @@ ssize_t pwrite(int file, const void* bytes, size_t size, off_t offset) {
 }
 
 ssize_t pread(int file, void* out, size_t size, off_t offset) {
+  while (is_set("hung-reads")) usleep(50000);
   return is_set("reads") ? fail() : syscall(SYS_pread64, file, out, size, offset);
 }

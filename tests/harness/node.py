@@ -182,6 +182,12 @@ class Node:
             wait_until(lambda: not self.running(), f"end of {self}")
         self.pid, self._child, self.paused = None, None, False
 
+    def stop(self) -> None:
+        """SIGTERM, as systemd sends. Returns once the process has gone."""
+        self._signal(signal.SIGTERM)
+        wait_until(lambda: not self.running(), f"end of {self}")
+        self.kill()
+
     def running(self) -> bool:
         """Whether the process exists. Its id may since have gone to a stranger."""
         if self._child:

@@ -93,6 +93,7 @@ bool apply(const Patch& patch, Directory& directory) {
     directory.sensors_awaited = true;
   }
   if (patch.settles_sensors) directory.sensors_awaited = false;
+  directory.format_level = std::max(directory.format_level, patch.format_level);
   if (patch.settles_electorate) directory.earlier.clear();
   if (directory.electorate() != before) directory.earlier.push_back(before);
   if (patch.event) {

@@ -140,6 +140,7 @@ struct Directory {
   tagged::Vital<SensorEdits> sensors = {SensorEdits()};
   bool sensors_awaited = false;  // the last edit may not be settled yet (quorum.h)
   ColdRecord cold;
+  uint64_t format_level = 0;  // in force, if it has ever been raised (base/formats.h)
 
   static constexpr size_t kPackedFields = 10;
 
@@ -171,6 +172,7 @@ struct Patch {
   bool settles_sensors = false;
   std::map<std::string, RetentionRecord> retentions;  // by source
   std::optional<ColdRecord> cold;
+  uint64_t format_level = 0;
 
   static constexpr size_t kPackedFields = 8;
 };

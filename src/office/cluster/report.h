@@ -10,6 +10,7 @@
 
 #include "base/alarm.h"
 #include "base/file_system.h"
+#include "base/formats.h"
 #include "base/transport.h"
 #include "base/wire.h"
 #include "link/format/keys.h"
@@ -269,6 +270,8 @@ struct NodeReport {
   bool disk_is_slow = false;
   Duration made_at{};       // by its node's monotonic clock
   bool is_partial = false;  // `replicas` lacks some that have not changed (report_parts.h)
+  FormatLevels formats;
+  bool can_stand_in = false;  // for another node: in a quorum, and as a witness
 };
 
 }  // namespace weir::office

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/name.h"
+#include "base/settings.h"
 #include "link/format/keys.h"
 #include "office/cluster/addresses.h"
 #include "office/cluster/balance.h"
@@ -47,16 +48,25 @@ class Planner {
 
   Result<Patch> plan() {
     using Verb = Result<std::string> (Planner::*)();
-    static const std::map<std::string, Verb> kVerbs = {
-        {"add-node", &Planner::add_node},         {"drain-node", &Planner::drain_node},
-        {"replace-node", &Planner::replace_node}, {"enrol", &Planner::enrol},
-        {"add-key", &Planner::add_key},           {"revoke-key", &Planner::revoke_key},
-        {"new-lineage", &Planner::new_lineage},   {"dismiss-fork", &Planner::dismiss_fork},
-        {"token", &Planner::change_token},        {"override", &Planner::note_gate},
-        {"retention", &Planner::note_change},     {"cold", &Planner::note_change},
-        {"sensors", &Planner::edit_sensors},      {"retire", &Planner::retire},
-        {"amend", &Planner::edit_sensors},        {"clock", &Planner::accept_clock},
-        {"retire-key", &Planner::retire_key},     {"discard", &Planner::discard}};
+    static const std::map<std::string, Verb> kVerbs = {{"add-node", &Planner::add_node},
+                                                       {"drain-node", &Planner::drain_node},
+                                                       {"replace-node", &Planner::replace_node},
+                                                       {"enrol", &Planner::enrol},
+                                                       {"add-key", &Planner::add_key},
+                                                       {"revoke-key", &Planner::revoke_key},
+                                                       {"new-lineage", &Planner::new_lineage},
+                                                       {"dismiss-fork", &Planner::dismiss_fork},
+                                                       {"token", &Planner::change_token},
+                                                       {"override", &Planner::note_gate},
+                                                       {"retention", &Planner::note_change},
+                                                       {"cold", &Planner::note_change},
+                                                       {"sensors", &Planner::edit_sensors},
+                                                       {"retire", &Planner::retire},
+                                                       {"amend", &Planner::edit_sensors},
+                                                       {"upgrade", &Planner::upgrade},
+                                                       {"clock", &Planner::accept_clock},
+                                                       {"retire-key", &Planner::retire_key},
+                                                       {"discard", &Planner::discard}};
     const auto verb = kVerbs.find(command_.verb);
     if (verb == kVerbs.end()) return not_found("the office has no command '{}'", command_.verb);
     for (const auto& [name, value] : command_.arguments) {
@@ -277,6 +287,11 @@ class Planner {
     WEIR_ASSIGN(const Witnesses open, witnesses(*source));
     return retire_source(argument("source"), argument("reason"), argument("accept") == "lost-end",
                          open, *source);
+  }
+
+  Result<std::string> upgrade() {
+    WEIR_ASSIGN(patch_.format_level, parse_setting<uint64_t>(argument("level")));
+    return fmt::format("formats of level {}", patch_.format_level);
   }
 
   Result<std::string> accept_clock() {

@@ -274,4 +274,12 @@ std::vector<Alarm> DirectoryLog::alarms() const {
            harm + ". Bring the missing voter back, or run `weir override` against this node."}};
 }
 
+bool DirectoryLog::is_complete() const {
+  const LogStatus log = log_.status();
+  return log.is_in_step() && !log.voters.empty() &&
+         std::ranges::none_of(log.voters, [](const VoterHealth& voter) {
+           return voter.voted_out && voter.reachable;
+         });
+}
+
 }  // namespace weir::office

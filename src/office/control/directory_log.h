@@ -66,6 +66,8 @@ class DirectoryLog final : ReplicatedLog::Application {
   bool votes() const;
   // Whether its gate needs to hear no further peer.
   bool has_heard_enough() const { return votes() || log_.status().floor > Position{}; }
+  // Whether it has a leader, and no voter that is back is still voted out.
+  bool is_complete() const;
   bool leads() const { return log_.role() == LogRole::leader; }
   std::vector<Alarm> alarms() const;
 

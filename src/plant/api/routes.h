@@ -16,6 +16,7 @@ void mount_influx_routes(Host& host, Plant& plant);
 void mount_admin_routes(Host& host, Plant& plant);
 
 // /delete.
+void mount_upgrade_route(Host& host, Plant& plant);
 void mount_delete_route(Host& host, Plant& plant);
 
 // /admin/retention.

@@ -1,0 +1,23 @@
+// What lets neighbouring releases share a site (docs/internals/formats/wire.md). All that nodes
+// store and tell each other has one level. A program writes nothing above the level in force at its
+// site, which an operator raises once every node knows the next.
+#pragma once
+
+#include <cstdint>
+
+namespace weir {
+
+// That of a site which has never raised it.
+inline constexpr uint64_t kFirstFormatLevel = 4;
+
+struct FormatLevels {
+  uint64_t known = 0;
+  uint64_t in_force = 0;
+};
+
+// Of this process. From any thread.
+FormatLevels format_levels();
+// It never falls.
+void raise_formats_in_force(uint64_t level);
+
+}  // namespace weir

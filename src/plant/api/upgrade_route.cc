@@ -1,0 +1,45 @@
+#include "base/version.h"
+#include "node/upgrade_routes.h"
+#include "plant/api/routes.h"
+
+namespace weir {
+namespace {
+
+Rollout survey(const NodeName& self, const Plant& plant) {
+  const LogStatus log = plant.replica().log().status();
+  const PeerReports& reports = plant.replica().reports();
+  Rollout rollout;
+  const auto add = [&](const NodeName& node, Rollout::Release release, bool saves) {
+    rollout.nodes[node] = std::move(release);
+    const auto voter = std::ranges::find(log.voters, node, &VoterHealth::name);
+    if (!saves || voter == log.voters.end() || !voter->fit || voter->voted_out) {
+      rollout.not_ready.push_back(node + " cannot help to save writes yet");
+    }
+  };
+  add(self, {std::string(version()), format_levels()}, log.saves);
+  for (const NodeName& peer : reports.peers()) {
+    const NodeReport* report = reports.current(peer);
+    if (report != nullptr && reports.silence(peer) <= Rollout::kReportAgeMax) {
+      add(peer, {report->version, report->formats}, report->reads);
+    } else {
+      rollout.nodes[peer] = std::nullopt;
+    }
+  }
+  return rollout;
+}
+
+}  // namespace
+
+void mount_upgrade_route(Host& host, Plant& plant) {
+  mount_upgrade_routes(
+      host, [&] { return survey(host.name(), plant); },
+      [&](const std::string& actor, uint64_t level) {
+        return save_act(host.environment().runtime, plant,
+                        {.actor = actor,
+                         .action = "upgrade",
+                         .detail = fmt::format("formats of level {}", level),
+                         .note = Note{kFormatsRegister, std::to_string(level)}});
+      });
+}
+
+}  // namespace weir
