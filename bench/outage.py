@@ -17,6 +17,7 @@ import json
 import shutil
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -42,7 +43,9 @@ from trial import (  # noqa: E402
 )
 
 
-def parse_arguments() -> argparse.Namespace:
+def parse_arguments(
+    add_more: Callable[[argparse.ArgumentParser], None] = lambda _: None
+) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser, substations=1)
     parser.add_argument("--outage", type=int, default=8 * 3600, help="seconds")
@@ -62,6 +65,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--flap", type=float, metavar="S", help="down for a quarter of each period")
     parser.add_argument("--relapse", type=float, metavar="S", help="down again, for half as long")
     parser.add_argument("--threads", type=int, default=8, help="for building the history")
+    add_more(parser)
     options = parser.parse_args()
     if options.shape in ("queue", "landing") and not options.history:
         parser.error(f"--shape {options.shape} needs --history")

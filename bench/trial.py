@@ -37,7 +37,12 @@ def run_on_cluster(
     settings = dict(assignment.split("=", 1) for assignment in options.set)
     with contextlib.ExitStack() as stack:
         folder = stack.enter_context(tempfile.TemporaryDirectory(dir=options.dir))
-        cluster = Cluster(Path(folder), options.substations, settings=settings)
+        cluster = Cluster(
+            Path(folder),
+            options.substations,
+            settings=settings,
+            options=["--gateways"] * getattr(options, "gateways", False),
+        )
         run(options, stack.enter_context(cluster), stack)
 
 

@@ -62,7 +62,7 @@ std::string mbit(double bytes_per_s) {
 }
 
 void print_sizing(const Sizing& sizing, const Fleet& fleet) {
-  const auto& [plant, office, office_bytes_per_year, office_from_diodes] = sizing;
+  const auto& [plant, gateway, office, office_bytes_per_year, office_from_diodes] = sizing;
   fmt::print("\nEach plant node, keeping {:g} days\n", fleet.plant_days);
   fmt::print("  disk          {}\n", amount(plant.disk));
   fmt::print("  memory        {}\n", amount(plant.memory));
@@ -72,6 +72,13 @@ void print_sizing(const Sizing& sizing, const Fleet& fleet) {
              mbit(plant.from_collectors), mbit(plant.to_peers), mbit(plant.to_diode));
   fmt::print("  outbox        {} a day, so keep it in memory and not on flash\n",
              amount(plant.to_diode * 86'400));
+  fmt::print("Each gateway, if the diodes have them\n");
+  fmt::print("  cache         {} for 30 days, and at least {}\n", amount(gateway.disk),
+             amount(gateway.least_disk));
+  fmt::print("  machine       {} of memory, and {:g} cores\n", amount(gateway.memory),
+             gateway.cores);
+  fmt::print("  WAN           {} to each office, and all that it has in a catch-up\n",
+             mbit(gateway.to_office));
   fmt::print("Each of {:g} office nodes, with up to {:g} diodes and {:g} replicas, keeping {:g}y\n",
              fleet.office_nodes, office.diodes, office.replicas, fleet.office_years);
   fmt::print("  disk          {}, of which {} for the link and {} for a lost node's chains\n",

@@ -40,6 +40,18 @@ Sizing::PlantNode size_plant(const Workload& workload, const Forecast& made, con
           .to_diode = made.shares.total};
 }
 
+Sizing::Gateway size_gateway(const Workload& workload, const Forecast& made) {
+  constexpr double kCacheDays = 30;
+  constexpr double kWanBytesPerByte = 3;  // a sample crosses in a live span, and in a sealed one
+  const double unsolved = made.window_bytes * made.shares.pace.mix_share;
+  const double cached = workload.bytes_per_s() * kCacheDays * kSecondsPerDay;
+  return {.disk = (std::max(cached, made.window_bytes) + unsolved) * kDiskHeadroom,
+          .least_disk = (made.window_bytes + unsolved) * kDiskHeadroom,
+          .memory = 1e9,
+          .cores = 2,
+          .to_office = workload.bytes_per_s() * kWanBytesPerByte};
+}
+
 Sizing::OfficeNode size_office(const Workload& workload, const Forecast& made, const Fleet& fleet) {
   const auto most_of = [&](double copies) {
     return std::ceil(workload.substations * std::min(copies, fleet.office_nodes) /
@@ -78,6 +90,7 @@ Sizing::OfficeNode size_office(const Workload& workload, const Forecast& made, c
 
 Sizing size_machines(const Workload& workload, const Forecast& made, const Fleet& fleet) {
   return {.plant = size_plant(workload, made, fleet),
+          .gateway = size_gateway(workload, made),
           .office = size_office(workload, made, fleet),
           .office_bytes_per_year = workload.substations * workload.bytes_per_s() * kSecondsPerYear *
                                    std::min(kCopies, fleet.office_nodes),

@@ -38,7 +38,17 @@ struct Sizing {
     double catch_up_writes = 0;
   };
 
+  // Of one diode.
+  struct Gateway {
+    double disk = 0;  // with its default cache
+    double least_disk = 0;
+    double memory = 0;
+    double cores = 0;
+    double to_office = 0;
+  };
+
   PlantNode plant;
+  Gateway gateway;
   OfficeNode office;
   double office_bytes_per_year = 0;  // all copies
   double office_from_diodes = 0;     // all links

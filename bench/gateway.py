@@ -1,0 +1,84 @@
+#!/usr/bin/python3
+"""One chain through a gateway: the end of a blind outage, and then a steady stretch.
+
+Prints what the gateway and the WAN carry and cost in each, and the lag. Fails unless the office
+then equals the plant. The outage is built as in outage.py, whose options these are too.
+"""
+
+import argparse
+import contextlib
+import sys
+import time
+import urllib.parse
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+
+import outage  # noqa: E402
+from harness import Cluster, Load, Node, Probe  # noqa: E402
+from trial import Meter, check_history, print_lag, run_on_cluster  # noqa: E402
+from wan import Wan  # noqa: E402
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.description = __doc__
+    parser.add_argument("--wan-mbit", type=float, help="by default the office is next door")
+    parser.add_argument("--round-trip-ms", type=float, default=40, help="of that WAN")
+    parser.set_defaults(lag=60, gateways=True)
+
+
+class Stretch:
+    """What a gateway takes, sends and uses from now until `end`."""
+
+    def __init__(self, gateway: Node):
+        self.meter = Meter([gateway])
+        self._gateway = gateway
+        self._began = time.monotonic()
+        self._before = gateway.get("/stats").ok().json()
+
+    def end(self, name: str, stored_bytes: float) -> None:
+        self.meter.look()
+        seconds, after = time.monotonic() - self._began, self._gateway.get("/stats").ok().json()
+        taken, sent = (after[key] - self._before[key] for key in ("bytes_in", "bytes_out"))
+        used_s = self.meter.used_s(self._gateway)
+        print(
+            f"{name}, {seconds:.1f} s: {taken * 8e-6 / seconds:.0f} Mbit/s in, "
+            f"{sent * 8e-6 / seconds:.1f} out, or {sent / stored_bytes:.2f} for each byte stored; "
+            f"{used_s / seconds:.2f} cores, {used_s / stored_bytes * 1e9:.1f} CPU-s a GB stored, "
+            f"{self.meter.peak_bytes[self._gateway] / 1e6:.0f} MB",
+            flush=True,
+        )
+
+
+def run(options: argparse.Namespace, cluster: Cluster, stack: contextlib.ExitStack) -> None:
+    [plant] = cluster.substations
+    gateway, route = plant.gateway, []
+    assert gateway
+    if options.wan_mbit:
+        ports = [urllib.parse.urlsplit(node.http).port or 0 for node in cluster.office]
+        wan = stack.enter_context(Wan(ports, options.wan_mbit, options.round_trip_ms / 1000))
+        urls = ",".join(f"http://127.0.0.1:{port}" for port in wan.ports)
+        route = ["--set", f"offices.office.urls={urls}"]
+    gateway.wipe()
+    bytes_per_s = outage.prepare(options, cluster)
+    gateway.start(*route)
+    load = stack.enter_context(Load(plant, seed=options.seed, rate=options.rate, duration="24h"))
+    time.sleep(options.running)
+
+    stretch = Stretch(gateway)
+    seconds = outage.catch_up(options, cluster, stretch.meter)[plant.name]
+    stretch.end("catching up", (options.outage + seconds) * bytes_per_s)
+
+    stretch = Stretch(gateway)
+    probe = stack.enter_context(Probe(cluster, plant, marks_per_s=10))
+    time.sleep(options.lag)
+    stretch.end("current", options.lag * bytes_per_s)
+    print_lag([probe.finish()])
+
+    load.stop()
+    load.check(cluster, timeout=600)
+    print(f"checked: the same {check_history(cluster, plant, timeout=900):,} rows on both sides")
+
+
+if __name__ == "__main__":
+    run_on_cluster(outage.parse_arguments(add_arguments), run)
