@@ -60,8 +60,8 @@ function gapTimeline({ gap_details: gaps, newest }) {
 /** @param {Chain} chain */
 function catchUp({ catch_up: up, state, gap_details: gaps }) {
   if (!up || state !== "repairing") return [];
-  // A gap that is no longer sent does not close, unless its data is already inside the office.
-  const willEnd = up.limited_by === "office" || gaps.every((gap) => gap.being_sent);
+  // A gap that is no longer sent does not close, unless its data is past the diode already.
+  const willEnd = up.limited_by !== "link" || gaps.every((gap) => gap.being_sent);
   return [
     el("h3", "Catching up"),
     bar([
@@ -72,6 +72,24 @@ function catchUp({ catch_up: up, state, gap_details: gaps }) {
       "p",
       `${percent(up.progress)} done; missing: ${duration(up.missing_s)}; time left: ${duration(willEnd ? up.left_s : null)}`,
       up.limited_by === "office" ? ". The office is slower than the link." : "",
+      up.limited_by === "wan" ? ". The WAN is slower than the link." : "",
+    ),
+  ];
+}
+
+/**
+ * The chain's way, with the leg at fault marked.
+ * @param {Chain} chain
+ */
+function legs({ at_fault: fault, gateways = [] }) {
+  const names = ["plant", "diode", ...(gateways.length > 0 ? ["gateway", "WAN"] : []), "office"];
+  const pills = names.map((name) =>
+    name.toLowerCase() === fault ? el("span.pill.bad", `${name} at fault`) : el("span.dim", name),
+  );
+  return [
+    el("p", ...pills.flatMap((pill, index) => (index > 0 ? [" → ", pill] : [pill]))),
+    ...gateways.map(({ name, silent_s: silent, waiting_bytes: waiting }) =>
+      el("p.dim", `Gateway ${name}: heard ${duration(silent)} ago, ${bytes(waiting)} waiting.`),
     ),
   ];
 }
@@ -147,6 +165,7 @@ export function showDetail(chain, now) {
 
   fill("detail-bottom", [
     el("h3", "Link"),
+    ...legs(chain),
     linkFacts(chain),
     el("h3", "Plant, as last heard"),
     plantFacts(chain),

@@ -34,6 +34,13 @@ interface Chain {
     limited_by: string;
   } | null;
   alarms: Alarm[];
+  at_fault: string | null;
+  gateways: {
+    name: string;
+    silent_s: number;
+    diode_silent_s: number | null;
+    waiting_bytes: number;
+  }[];
   link: {
     files: number;
     files_lost: number;

@@ -361,7 +361,7 @@ bool Chain::office_comes_to(const std::function<bool(const View&)>& wanted, Dura
 
 void Chain::fail(std::string_view what) {
   run_.require(
-      violation("{}: {}{}{}", source_, what, plant().site().describe(), office_.site().describe()));
+      violation("{}: {}{}{}", source_, what, plant().site().describe(), office_.describe()));
 }
 
 }  // namespace weir::sim

@@ -54,6 +54,7 @@ Headquarters::Headquarters(Run& run, const std::vector<std::string>& sources, bo
     site_.add(*nodes_.emplace_back(
         std::make_unique<OfficeNode>(run, site_.network(), peer.name, options)));
   }
+  if (run.chance(0.35)) outposts_.emplace(run, nodes_);
   if (run.chance(0.1)) {
     run.mark("mistyped retention at the office");
     StoreOptions& store = run.pick(nodes_)->options.chain.store;
@@ -63,6 +64,22 @@ Headquarters::Headquarters(Run& run, const std::vector<std::string>& sources, bo
 
 Headquarters::~Headquarters() {
   for (const auto& node : nodes_) site_.crash(*node, false);
+}
+
+void Headquarters::tend(double gateway_fault_share) {
+  site_.tend();
+  if (!outposts_) return;
+  if (run_.chance(gateway_fault_share)) outposts_->strike();
+  outposts_->tend();
+}
+
+void Headquarters::heal() {
+  site_.heal();
+  if (outposts_) outposts_->heal();
+}
+
+std::string Headquarters::describe() const {
+  return site_.describe() + (outposts_ ? outposts_->describe() : "");
 }
 
 OfficeNode* Headquarters::any_running() {
@@ -75,6 +92,7 @@ OfficeNode* Headquarters::any_running() {
 
 void Headquarters::deliver(const std::string& source, const std::string& name,
                            const SharedBytes& bytes) {
+  if (outposts_) return outposts_->deliver(bytes);
   if (run_.now() >= uploads_slow_until_) return hand_over({source, name, bytes});
   // One upload follows another, and each takes a little longer than the gap between two files.
   Duration& free_at = uploads_end_at_[source];
@@ -259,7 +277,8 @@ void Headquarters::spoil_kept_files() {
 }
 
 bool Headquarters::keeps_every_packet() const {
-  return run_.scale != Scale::cramped && !kept_files_spoilt_ && !site_.has_lost_disk();
+  return run_.scale != Scale::cramped && !kept_files_spoilt_ && !site_.has_lost_disk() &&
+         !(outposts_ && outposts_->have_had_rot());
 }
 
 void Headquarters::restart_all(bool without_kept_files) {

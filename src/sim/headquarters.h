@@ -5,6 +5,7 @@
 #include "sim/cold_service.h"
 #include "sim/listener.h"
 #include "sim/office_node.h"
+#include "sim/outposts.h"
 
 namespace weir::sim {
 
@@ -22,7 +23,13 @@ class Headquarters {
   }
   ColdService& cold() { return cold_; }
 
-  // By upload or through a landing folder: to any node that runs, or to the diode's own.
+  // Its gateways' faults, if it has any gateways, come and go with its own.
+  void tend(double gateway_fault_share = 0);
+  void heal();
+  std::string describe() const;
+
+  // To its gateways. Or else by upload or through a landing folder: to any node that runs, or to
+  // the diode's own.
   void deliver(const std::string& source, const std::string& name, const SharedBytes& bytes);
   // Uploads then queue up, so that their node asks its peers to hold back.
   void slow_uploads_for(Duration length);
@@ -94,6 +101,7 @@ class Headquarters {
   Site site_;
   ColdService cold_{run_, site_};
   std::vector<std::unique_ptr<OfficeNode>> nodes_;
+  std::optional<Outposts> outposts_;
   bool by_folder_;
   bool to_fixed_nodes_;
   std::map<std::string, size_t> targets_;  // the node that each source's diode delivers to

@@ -83,7 +83,7 @@ class World {
     rage(false);
     if (run_.chance(0.1)) chain.restore_office();
     run_.note("the storm is over");
-    office_.site().heal();
+    office_.heal();
     if (!run_.failed()) chain.require_recovery();
     if (run_.failed() || !run_.chance(0.25)) return;
     chain.restore_office();
@@ -104,7 +104,7 @@ class World {
     for (Chain& chain : chains_) chain.meet_fate();
     rage(catching_up);
     run_.note("the storm is over");
-    office_.site().heal();
+    office_.heal();
     // One at a time, so a chain must become current while another may still be broken.
     for (Chain& chain : chains_ | std::views::reverse) {
       if (!run_.failed()) chain.require_recovery();
@@ -124,7 +124,7 @@ class World {
   void work_for(Duration length) {
     for (const Duration end = run_.now() + length; run_.now() < end;) {
       for (Chain& chain : chains_) chain.work();
-      office_.site().tend();
+      office_.tend();
       run_.run_for(run_.between(0s, 2 * kStepMax));
     }
   }
@@ -152,7 +152,7 @@ class World {
     if (whole && !excused.empty()) run_.mark("a turn lost more than the budget");
     for (Chain& chain : chains_) chain.lose_link();
     run_.run_for(1s);
-    office_.site().heal();
+    office_.heal();
     for (Chain& chain : chains_) {
       chain.require_all_heard();
       if (whole && std::ranges::count(excused, &chain) == 0) chain.require_all_written();
@@ -174,7 +174,7 @@ class World {
       for (Chain& chain : chains_) chain.step(plant_share);
       if (run_.chance(office_share)) office_.site().strike();
       if (spoiling && run_.chance(0.15)) office_.spoil_kept_files();
-      office_.site().tend();
+      office_.tend(office_share);
       office_.watch();
       if (has_cold_store_) office_.cold().stir();
       if (moving_ && run_.chance(0.04)) office_.drain_or_restore_a_node();

@@ -18,9 +18,7 @@ HASTY_TIMEOUTS_S = (0.003, 0.01, 0.03, 0.1, 0.3, 1)
 INTAKE_METRICS = {
     "overflow": "weir_office_overflow_bytes_total",
     "dropped": "weir_office_dropped_bytes_total",
-    "spilled": "weir_office_spilled_bytes_total",
-    "sent solved": "weir_office_sent_solved_bytes_total",
-    "set aside": "weir_office_set_aside_bytes_total",
+    "handed over": "weir_office_handed_over_bytes_total",
     "diode wait": "weir_office_diode_wait_seconds",
 }
 

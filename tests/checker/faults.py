@@ -19,6 +19,8 @@ FALLING_BEHIND_S = 2
 SCRUB_PERIOD_S = 5
 MENDING_MAX_S = 120
 OF_MANY_NODES = ("blackout", "amnesia", "mistype_all")
+# Some of these files are hard links to spans, whose damage is a fault of its own.
+NOT_READ_AT_THE_START = {"cache", "incoming", "reserve", "spool", "window"}
 CLEAN_LINK = dict.fromkeys(("truncate", "corrupt", "duplicate", "reorder", "delay_ms"), 0)
 CLEAN_LINK |= {"drop": 0.002, "burst": 1, "mode": "pass"}
 CLEAN_LINK |= {"rename": False, "slow_write_ms": 0, "scan_s": 0}
@@ -268,7 +270,7 @@ class ClusterStorm(Storm):
         with self.down([node]):
             files = [path for path in sorted(node.data.rglob("*")) if path.is_file()]
             files = [path for path in files if path.suffix != ".span" and path.stat().st_size]
-            files = [path for path in files if not {"spool", "reserve"} & set(path.parts)]
+            files = [path for path in files if not NOT_READ_AT_THE_START & set(path.parts)]
             damaged = self.chance.choice(files) if allowed and files else None
             if damaged:
                 self.flip_a_bit(damaged)

@@ -48,12 +48,14 @@ object gap_json(const GapReport& gap) {
           {"being_sent", gap.being_sent}};
 }
 
-value catch_up_json(const std::optional<CatchUp>& catch_up) {
+value catch_up_json(const std::optional<CatchUp>& catch_up, Leg at_fault) {
   if (!catch_up) return {};
   return object{{"missing_s", seconds(catch_up->missing)},
                 {"progress", catch_up->progress},
                 {"left_s", seconds(catch_up->left)},
-                {"limited_by", catch_up->office_is_slower ? "office" : "link"}};
+                {"limited_by", !catch_up->office_is_slower ? "link"
+                               : at_fault == Leg::wan      ? "wan"
+                                                           : "office"}};
 }
 
 object link_json(const ChainReport& report) {
@@ -166,7 +168,7 @@ object chain_json(const ChainView& chain) {
       {"gaps", each(report.gaps,
                     [](const GapReport& gap) { return array{gap.first.value, gap.last.value}; })},
       {"gap_details", each(report.gaps, gap_json)},
-      {"catch_up", catch_up_json(report.catch_up)},
+      {"catch_up", catch_up_json(report.catch_up, report.at_fault)},
       {"alarms", each(report.alarms, chain_alarm_json)},
       {"at_fault", report.at_fault == Leg::none ? value() : value(name_of(report.at_fault))},
       {"link", link_json(report)},

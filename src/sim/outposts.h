@@ -1,0 +1,53 @@
+// The real gateways between the diodes and the office, and all that can go wrong with them. No
+// promise may rest on one, so any of them may fail in any way at once.
+#pragma once
+
+#include <list>
+
+#include "gateway/node/gateway.h"
+#include "gateway/wan/test_line.h"
+#include "sim/liar.h"
+#include "sim/office_node.h"
+
+namespace weir::sim {
+
+class Outposts {
+ public:
+  // Makes one gateway, or two. `office` must outlive this.
+  Outposts(Run& run, const std::vector<std::unique_ptr<OfficeNode>>& office);
+  ~Outposts();
+
+  // To each gateway that runs.
+  void deliver(const SharedBytes& file);
+  void strike();
+  // Takes snapshots of their disks, and restarts some of what is down.
+  void tend();
+  // Ends every fault. A gateway that has lied is restarted.
+  void heal();
+  bool have_had_rot() const { return rotten_; }
+  std::string describe() const;
+
+ private:
+  struct Outpost {
+    Outpost(Run& run, fake::Network& network, const std::string& name,
+            const std::vector<std::unique_ptr<OfficeNode>>& office);
+
+    fake::Machine machine;
+    gateway::TestLine wan;
+    std::optional<gateway::Gateway> process;
+    std::optional<Liar> liar;
+    fake::Disk::Image snapshot;
+  };
+
+  void start(Outpost& outpost);
+  static void crash(Outpost& outpost, bool power_cut);
+  static void mend(Outpost& outpost);
+
+  Run& run_;
+  fake::Network network_;
+  gateway::GatewayOptions options_{.data_folder = "/data"};
+  std::list<Outpost> outposts_;
+  bool rotten_ = false;
+};
+
+}  // namespace weir::sim
