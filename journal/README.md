@@ -31,6 +31,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [The smallest link that can keep the promises](the-smallest-link.md)
 - [One code for the window: a sweep and fresh mixes](window-code.md)
 - [What each byte across the diode costs](byte-cost.md)
+- [A proof for each span](span-proofs.md)
 - [The relay, and what its sending side may know](relay.md)
 - [Diodes as they really are](real-diodes.md)
 - [Pacing by what waits in the outbox](outbox-pacing.md)
@@ -48,6 +49,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 
 - [Witnesses for a dead replica](witnesses.md)
 - [From the diode to the replicas](intake.md)
+- [Whole spans to two replicas](door.md)
 - [Office replicas without a leader](office-replicas.md)
 - [Moves that go by what they cost](moves-by-weight.md)
 - [Which nodes a query must ask, and what a restore may trust](office-quorum.md)

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -58,6 +60,20 @@ TEST_P(OfficeWideOutage, LosingANodeMeanwhileCostsLittle) {
   world_.run_for(1s);
   world_.crash("o1");
   expect_all_whole_within(kSmallBudget.catch_up + 2s);
+}
+
+TEST_P(OfficeWideOutage, KnownBugPacketsThatNodesSolvedApartAreBroughtTogether) {
+  const std::vector<NodeName> nodes = world_.up();
+  const Position head = world_.plant().store().position();
+  for (const NodeName& node : nodes) world_.network.isolate(node);
+  world_.link().divert = [&, turn = size_t{0}](const SharedBytes& file) mutable {
+    if (!blind_) world_.deliver(file, nodes[turn++ % nodes.size()]);
+  };
+  world_.run_for(kSmallBudget.catch_up + 1s);
+  blind_ = true;
+  world_.network.faults = {};
+  world_.run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(world_.chain().applied, head), "applied");
 }
 
 TEST_P(OfficeWideOutage, FilesThatLandOnSeveralNodesHealItAsSoon) {

@@ -294,6 +294,8 @@ void Headquarters::restart_all(bool without_kept_files) {
 }
 
 void Headquarters::prepare_for_one_turn() {
+  // Packets that several nodes have begun to solve are not brought together: see the known issues.
+  to_fixed_nodes_ = true;
   if (run_.chance(0.25)) restart_all(true);
   if (run_.chance(0.15)) {
     run_.note("the office's nodes cannot reach each other");

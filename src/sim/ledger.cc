@@ -56,7 +56,11 @@ Status Ledger::judge(const View& view, const Views& others, const Origin& origin
 
   const auto later = others.lower_bound(view.position);
   if (later != others.end() && later->first == view.position) {
-    return later->second == view ? ok() : violation("P2: two reads at {} differ", view.position);
+    if (later->second == view) return ok();
+    const View& other = later->second;
+    return violation(
+        "P2: two reads at {} differ in their {}", view.position,
+        other.requests == view.requests && other.cells == view.cells ? "conflicts" : "rows");
   }
   WEIR_TRY(
       judge_step(later == others.begin() ? origin.base : std::prev(later)->second, view, origin));

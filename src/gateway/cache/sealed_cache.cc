@@ -2,12 +2,14 @@
 
 #include <ranges>
 
+#include "base/framing.h"
 #include "base/log.h"
 #include "base/tagged.h"
 
 namespace weir::gateway {
 namespace {
 
+constexpr Framing<uint32_t> kProofFraming{"WEIRGPRF", 1};
 constexpr char kNameMark = '+';
 constexpr size_t kKeysNamedMax = 3;  // so that a name stays within 255 bytes
 // Several times the spans of the longest window.
@@ -127,8 +129,8 @@ void SealedCache::note(const SpanProof& proof, Duration log_time, bool renews) {
   entry.is_writing = true;
   environment_.runtime.offload(
       lane_,
-      [&fs = environment_.fs, path = path_of(proof.span, name), bytes = tagged::encode(proof),
-       replaces = entry.has_proof] {
+      [&fs = environment_.fs, path = path_of(proof.span, name),
+       bytes = kProofFraming.wrap(tagged::encode(proof)), replaces = entry.has_proof] {
         return replaces ? publish_file(fs, path, bytes) : write_unsynced(fs, path, bytes);
       },
       [this, span = proof.span, name](const Status& written) {
@@ -178,7 +180,8 @@ void SealedCache::read_proof(const SpanId& span, Callback<Result<SpanProof>> don
       lane_,
       [&fs = environment_.fs, path, span]() -> Result<SpanProof> {
         WEIR_ASSIGN(const std::string bytes, read_file(fs, path));
-        Result<SpanProof> proof = tagged::decode<SpanProof>(bytes);
+        WEIR_ASSIGN(const std::string_view body, kProofFraming.unwrap(bytes, path));
+        Result<SpanProof> proof = tagged::decode<SpanProof>(body);
         if (proof.ok() && proof->span == span) return proof;
         return corrupt("{} is damaged", path);
       },

@@ -42,7 +42,10 @@ void Inlet::tick() {
     asked_.erase(asked_.begin());
   if (mode_ != Mode::open) asked_.clear();
   std::erase_if(failed_at_, [this](const auto& failed) { return !store_wants(failed.first); });
-  if (full_ && now() - full_->first >= kRetryAfter) full_.reset();
+  if (!full_ || now() - full_->first < kRetryAfter) return;
+  const bool gap_needs_room =
+      store_.applied().position < full_->second && filled_at_ > now() - 2 * kRetryAfter;
+  if (!gap_needs_room) full_.reset();
 }
 
 bool Inlet::store_wants(const SpanId& span) const {
@@ -87,6 +90,8 @@ Holding Inlet::holding(const SpanQuestion& question) {
 }
 
 bool Inlet::is_gap_offered() const {
+  // What waits at a gateway may then all be another history's.
+  if (histories_.pool().is_full_for_others() && filled_at_ < now() - kRetryAfter) return false;
   return !asked_.empty() && asked_.begin()->after <= store_.applied().position;
 }
 
@@ -199,6 +204,8 @@ Status Inlet::note_failure(const SpanId& span, const Status& error) {
   last_refusal_ = {now(), error};
   failed_at_[span] = now();
   if (span.kind == SpanKind::sealed) refused_through_ = std::max(refused_through_, span.range.last);
+  // The store takes no more live spans until it has sealed some.
+  if (absl::IsUnavailable(error)) refused_through_ = std::max(refused_through_, span.range.after);
   // What has made room for the gap must not take it back.
   if (const std::vector<Gap> gaps = store_.gaps();
       !gaps.empty() && absl::IsResourceExhausted(error)) {

@@ -85,7 +85,7 @@ void Window::remove(Files::iterator begin, Files::iterator end) {
   }
 }
 
-void Window::expect_late_files() { tidy_at_ = environment_.runtime.now() + kLateFilesFor; }
+void Window::expect_late_files() { keep_all_until_ = environment_.runtime.now() + kLateFilesFor; }
 
 void Window::tick(const std::optional<Manifest>& newest, const Store& store) {
   const Duration now = environment_.runtime.now();
@@ -93,7 +93,7 @@ void Window::tick(const std::optional<Manifest>& newest, const Store& store) {
   tidy_at_ = now + kTidyEvery;
   // It gives way to the data itself.
   if (is_nearly_full(store.stats().disk)) return remove(files_.begin(), files_.end());
-  if (!newest) return;
+  if (!newest || now < keep_all_until_) return;
   const Position after = std::exchange(next_after_, newest->sending_after);
   remove(files_.begin(), files_.upper_bound(std::min(after, next_after_)));
 }

@@ -43,6 +43,7 @@ class Window {
   mutable std::optional<Runs> runs_;
   Position next_after_;  // where the plant's window began at the last tidying
   Duration tidy_at_ = Duration::min();
+  Duration keep_all_until_ = Duration::min();
 };
 
 }  // namespace weir::office
