@@ -62,18 +62,30 @@ TEST_P(OfficeWideOutage, LosingANodeMeanwhileCostsLittle) {
   expect_all_whole_within(kSmallBudget.catch_up + 2s);
 }
 
-TEST_P(OfficeWideOutage, KnownBugPacketsThatNodesSolvedApartAreBroughtTogether) {
-  const std::vector<NodeName> nodes = world_.up();
-  const Position head = world_.plant().store().position();
-  for (const NodeName& node : nodes) world_.network.isolate(node);
-  world_.link().divert = [&, turn = size_t{0}](const SharedBytes& file) mutable {
-    if (!blind_) world_.deliver(file, nodes[turn++ % nodes.size()]);
+// Whether an outage heals, if the link is back for that long only, while the nodes are cut off.
+bool heals_apart(size_t landing_nodes, Duration heard_for) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  world.link().loss = 1;
+  world.run_for(18s);
+  const Position head = world.plant().store().sealed().position;
+  const std::vector<NodeName> nodes = world.up();
+  for (const NodeName& node : nodes) world.network.isolate(node);
+  world.link().loss = 0;
+  world.link().divert = [&, turn = size_t{0}](const SharedBytes& file) mutable {
+    world.deliver(file, nodes[turn++ % landing_nodes]);
   };
-  world_.run_for(kSmallBudget.catch_up + 1s);
-  blind_ = true;
-  world_.network.faults = {};
-  world_.run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(world_.chain().applied, head), "applied");
+  world.run_for(heard_for);
+  world.link().divert = [](const SharedBytes& /*file*/) {};
+  world.network.faults.cut.clear();
+  world.run_for(10s);
+  return world.chain().applied >= head;
+}
+
+TEST(KnownBug, PacketsThatNodesSolvedApartAreBroughtTogether) {
+  Duration enough = 500ms;
+  while (!heals_apart(1, enough)) ASSERT_LE(enough += 500ms, kSmallBudget.catch_up);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals_apart(3, enough)), "heals_apart");
 }
 
 TEST_P(OfficeWideOutage, FilesThatLandOnSeveralNodesHealItAsSoon) {

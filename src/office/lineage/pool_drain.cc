@@ -41,6 +41,12 @@ std::optional<Position> PoolDrain::wanted_after(const PoolName& name, const Pool
   // An earlier era would take it cut at the parting, and so across a seal of its own history.
   if (file.is_compacted && store_.complete_through().era < store_.breaks().size())
     return std::nullopt;
+  // It has rows of a gap that was given up, which a replica that took the live spans would lack.
+  if (name.kind == SpanKind::sealed && !store_.breaks().empty() &&
+      goes_on_past_a_gap(store_.breaks().back()) &&
+      name.after.position < store_.breaks().back().new_after) {
+    return std::nullopt;
+  }
   for (const auto& [after, last] : file.spans) {
     if (followed.contains(last) && last.position > store_.applied().position &&
         store_.wants({after.position, last.position}, name.kind)) {

@@ -195,6 +195,7 @@ Result<Holding> Inlet::note_verdict(const SpanId& span, const Result<Verdict>& v
   if (!store_wants(span)) return Holding::has;
   if (*verdict != Verdict::discard) return Holding::waits;
   if (span.kind == SpanKind::sealed) full_ = {now(), span.range.after};
+  asked_.clear();  // the gateway may have lost the gap's spans, and wait only with those beyond
   failed_at_[span] = now();
   return no_space("{} has no room for more spans behind its gap", store_.source());
 }
