@@ -40,6 +40,13 @@ def test_the_promises_hold_while_operators_work_in_a_storm(tmp_path):
     subprocess.run([*CHECKER, "check", run / "history.jsonl"], check=True)
 
 
+def test_the_promises_hold_while_a_gateway_fails_in_a_storm(tmp_path):
+    options = "--seed 5 --seconds 20 --longest 2 --rate 3000 --writers 2 --readers 1".split()
+    options += "--patience 120 --set budget.outage=300s --set budget.catch_up=5s".split()
+    subprocess.run([*CHECKER, "record", tmp_path / "run", *options, "--also=gateways"], check=True)
+    subprocess.run([*CHECKER, "check", tmp_path / "run/history.jsonl"], check=True)
+
+
 def test_each_backup_that_is_taken_in_a_storm_is_whole(tmp_path):
     run = tmp_path / "run"
     options = "--seed 3 --seconds 15 --longest 2 --rate 3000 --writers 2 --readers 1".split()

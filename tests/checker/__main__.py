@@ -17,6 +17,7 @@ sys.path[:1] = [str(Path(__file__).resolve().parents[2] / part) for part in ("te
 
 from checker import catch_ups, cold, extras  # noqa: E402
 from checker.faults import ClusterStorm, LinkStorm, Storm  # noqa: E402
+from checker.gateways import GatewayStorm  # noqa: E402
 from checker.history import Recorder, read_history  # noqa: E402
 from checker.machines import Machines, isolate  # noqa: E402
 from checker.promises import check  # noqa: E402
@@ -76,6 +77,8 @@ def parse_arguments() -> argparse.Namespace:
         also = set(options.also)
         if "one-landing" in also and {"moves", "folders"} & also:
             parser.error("one-landing needs uploads to a node that stays: not moves or folders")
+        if "gateways" in also and {"one-landing", "folders"} & also:
+            parser.error("a gateway gets its diode's uploads: not with one-landing or folders")
         if "retention" in also and {"enrol", "catch-ups"} & also:
             parser.error("a chain with no rows takes any retention: not with enrol or catch-ups")
         if "backups" in also and ({"enrol", "moves", "restore"} & also or options.fill):
@@ -115,6 +118,8 @@ def record(options: argparse.Namespace) -> None:
     machines.add_spares(to_office="moves" in options.also, to_plants="replace" in options.also)
     if "folders" in options.also:
         machines.use_folders()
+    if "gateways" in options.also:
+        machines.use_gateways()
     if "one-landing" in options.also:
         machines.use_one_landing_node()
     if options.history:
@@ -130,6 +135,9 @@ def record(options: argparse.Namespace) -> None:
             ClusterStorm(name, nodes, machines, plan.chance(name), options.longest)
             for name, nodes in groups.items()
         ]
+        for plant in cluster.substations if "gateways" in options.also else []:
+            name, nodes = f"{plant.name} gateway", [plant.gateway]
+            storms.append(GatewayStorm(name, nodes, machines, plan.chance(name), options.longest))
         try:
             run(cluster, storms, options, recorder)
         finally:

@@ -30,6 +30,7 @@ ON_ONE_MACHINE = {
     "disks": "a node's disk hangs, or fails each sync, write or read",
     "rot": "bits flip in stored files",
     "folders": "the diode takes files from a folder, and puts them in one",
+    "gateways": "each diode delivers to a gateway, which is killed, emptied, reverted and cut off",
     "one-landing": "each diode delivers to one office node, and knows no other",
     "retention": "all nodes of a site get a retention of 1 s, which nobody confirms",
     "slow-ports": "some office nodes have a slow network, in turns, throughout the storm",

@@ -12,8 +12,8 @@ import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 
-from fleet_site import host_of, read_fleet, write_sites
-from harness import Cluster, Node, wait_until
+from fleet_site import FIRST_PORT, host_of, nodes_of, read_fleet, write_sites
+from harness import Cluster, Node, wait_until, weir
 from harness.program import ROOT, preloadable
 
 ISOLATE = "unshare --user --map-root-user --net --pid --fork --kill-child --mount-proc".split()
@@ -115,6 +115,27 @@ class Machines:
                 node.command += ["--set", f"link.outbox={outbox}"]
             plant.relay.command += ["--set", f"relay.inbox={outbox}"]
             plant.relay.command += ["--set", f"relay.deliver={landing}"]
+
+    def use_gateways(self) -> None:
+        """Before the start: each diode delivers to a gateway of its own. That has the office's
+        first token, since no other can be made yet."""
+        office = self.cluster.folder / "office"
+        addresses = ",".join(node.http.removeprefix("https://") for node in self.cluster.office)
+        for plant in self.cluster.substations:
+            site = self.cluster.folder / f"{plant.name}-gateway"
+            address = f"{next(self._hosts)}:{FIRST_PORT}"
+            weir(
+                *("init", "gateway", "--dir", site, "--hosts", address),
+                *("--data", self._data / site.name, "--office", f"main={addresses}"),
+                *("--office-token", f"main={office}/admin.token"),
+                *("--office-ca", f"main={office}/authority.crt"),
+            )
+            (site / "addresses").write_text(address)
+            [plant.gateway] = nodes_of(site, "gateway")
+            plant.link_nodes.append(plant.gateway)
+            plant.relay.command += ["--set", f"relay.deliver={plant.gateway.http}"]
+            plant.relay.command += ["--set", f"relay.deliver_token_file={site}/write.token"]
+            plant.relay.command += ["--set", f"relay.deliver_authority={site}/authority.crt"]
 
     def use_one_landing_node(self) -> None:
         """Before the start: each diode knows only the first of its office nodes."""

@@ -184,7 +184,7 @@ def freshness(record: Record, read: Event, writes: Writes) -> Iterator[Violation
     elif read["lag_s"] is not None and behind_s > read["lag_s"] + LAG_UNDERSTATED_MAX_S:
         yield "lag hidden", f"{evidence}, yet shows a lag of {read['lag_s']} s"
     elif behind_s > LAG_MAX_S:
-        places = (read["source"], f"{read['source']} link", "office")
+        places = (read["source"], f"{read['source']} link", f"{read['source']} gateway", "office")
         if not record.disturbed(places, missing["start"], read["start"], math.inf):
             yield "late", f"{evidence}, with no fault on its way"
 
