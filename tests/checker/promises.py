@@ -252,7 +252,9 @@ def check_answers(record: Record) -> Iterator[Violation]:
         elif event["kind"] in ("write", "entry"):
             place = (event["source"],)
             hung_up = event.get("hasty") and event["status"] is None
-            if saved_at(event) == math.inf and not hung_up:
+            # A stepped clock stays wrong when its fault has ended.
+            timeless = "clocks agree" in evidence and not record.clocks_right(*place, event["end"])
+            if saved_at(event) == math.inf and not hung_up and not timeless:
                 if not record.disturbed(place, event["start"], event["end"], PLANT_RECOVERY_S):
                     yield "blocked", f"{evidence}, with no fault at the plant"
             for node, how, since, by in event.get("shut_out", []):
