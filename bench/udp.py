@@ -38,6 +38,10 @@ def cpu_s(node: Node) -> float:
     return stat.user_s + stat.system_s
 
 
+def is_live(office: Node) -> bool:
+    return bool(office.status()["chains"][0]["state"] == "live")
+
+
 def counts(sites: OneWaySites) -> list[float]:
     with sites.far.entered():
         files = [
@@ -61,7 +65,7 @@ def run_weir(folder: Path, near: Side, far: Side, way: str, options: argparse.Na
         sites.plant.start(*plant)
         with Load(sites.substation, rate=150_000) as load:
             with far.entered():
-                wait_until(lambda: sites.office.status()["chains"][0]["state"] == "live", "", 300)
+                wait_until(lambda: is_live(sites.office), "a live chain", 300)
             time.sleep(10)
             before = counts(sites)
             time.sleep(options.seconds)
@@ -70,8 +74,8 @@ def run_weir(folder: Path, near: Side, far: Side, way: str, options: argparse.Na
     seconds, sent, plant_s, office_s, whole, broken, arrived, lost = spent
     return (
         f"{8e-6 * sent / seconds:.0f} Mbit/s of files; {plant_s / seconds:.2f} cores at the plant, "
-        f"{office_s / seconds:.2f} at the office; {broken:.0f} of {whole + broken:.0f} files broken "
-        f"by the loss of {lost / max(arrived + lost, 1):.2%} of the datagrams"
+        f"{office_s / seconds:.2f} at the office; {broken:.0f} of {whole + broken:.0f} files "
+        f"broken by the loss of {lost / max(arrived + lost, 1):.2%} of the datagrams"
     )
 
 
@@ -83,7 +87,8 @@ def run_udpcast(folder: Path, near: Side, far: Side, options: argparse.Namespace
     send += ["--fec", options.fec, "--max-bitrate", options.bitrate]
     with far.entered():
         receiver = subprocess.Popen(
-            ["udp-receiver", *common, folder / "got", "--nosync"], stderr=subprocess.DEVNULL
+            ["udp-receiver", *common, folder / "got", "--nosync", "--rcvbuf", "16777216"],
+            stderr=subprocess.DEVNULL,
         )
     try:
         time.sleep(1)

@@ -41,3 +41,16 @@ This counts bursts in datagrams. If they are really lengths of time, small datag
 An outbox that returned only when its file had left would idle the line while the next one is signed and coded. So it returns after the first batch, whose errors it reports, and a thread paces the rest.
 
 Without a static hardware address, Linux accepts every datagram and drops it. The outbox reads the kernel's table and names the command, since otherwise the first set-up of every bare fibre would fail in silence.
+
+## Measured
+
+`bench/udp.py` runs a real plant and office in two network namespaces, on a wire of 1,000 Mbit/s that loses 0.2% at an MTU of 1,500. These are all its runs, of 10 to 15 s each, on 32 cores under a load of about 100.
+Cores are those of the whole process, at 150,000 samples/s.
+
+| Way | Mbit/s of files | Cores to send | To receive | Files broken |
+|---|---|---|---|---|
+| UDP | 851, 839, 768, 877 | 0.48 to 0.59 | 0.34 to 0.47 | 0 of 659 |
+| A folder in memory, at `link.mbit=870` | 868 | 0.34 | 0.12 | |
+| Debian's udpcast, 8x8/128, asked for 970 | 434 | 0.45 | 0.17 | 0 of 1 |
+
+The pace allows 879. Each slower run wrote fewer files than it had ticks, as when threads are held up; a quiet machine has not been tried. With its default socket buffer, udpcast gave up in its first megabytes, so it got 16 MB.

@@ -101,12 +101,13 @@ Status SftpClient::send(Type type, std::string_view fields) {
 // Only writes are under way together, and each of them must succeed, so ids need no matching.
 Result<std::string> SftpClient::receive(Type wanted) {
   WEIR_ASSIGN(const std::string start, channel_->read(4));
-  ByteReader reader(start);
-  const uint32_t size = take_number(reader);
-  if (size > kReplyBytesMax) return unavailable("the server does not answer in SFTP");
-  WEIR_ASSIGN(const std::string reply, channel_->read(size));
+  ByteReader length(start);
+  const uint32_t size = take_number(length);
+  if (size == 0 || size > kReplyBytesMax) return unavailable("the server does not answer in SFTP");
+  const Result<std::string> reply = channel_->read(size);
+  WEIR_TRY(reply.status());
   --unanswered_;
-  reader = ByteReader(reply);
+  ByteReader reader(*reply);
   const auto type = reader.fixed<Type>();
   take_number(reader);
   if (type == Type::status) WEIR_TRY(status_in(reader));
