@@ -129,3 +129,15 @@ def test_another_office_gives_the_same_bill_or_names_what_it_lacks(start_cluster
     assert refusal.status == 409 and f"no version {second.split('/')[1]}" in refusal.text
     wait_until(lambda: copy(other, node).returncode == 0)
     assert {mark: total(node, "m", mark) for mark in bills} == bills
+
+
+def test_two_offices_behind_one_gateway_agree_on_a_bill(start_cluster):
+    site = start_cluster(options=["--second-office"])
+    first, second = site.office[0], site.second_office[0]
+    write(site, 0, readings("m", 0, 8))
+    amend(first, "m", "--at", on_day(9), "--value", 86404)
+    mark = mark_at(first)
+    site.at_second_office().wait_current(site.substations[0])
+    assert "weir sensors copy" in bill(second, "m", mark).text
+    weir("sensors", "copy", "--to", second.http, *first.target)
+    assert total(second, "m", mark) == total(first, "m", mark) == [76800, "amended"]

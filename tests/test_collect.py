@@ -32,10 +32,8 @@ def collecting(plant, db, *urls):
     assert process.returncode == 0
 
 
-def wait_for_frames(site, db, count):
-    site.wait_for_rows(
-        f"SELECT count(*) FROM samples WHERE db = '{db}' AND field = 'stat'", [[count]]
-    )
+def count_frames(site, db):
+    return site.rows(f"SELECT count(*) FROM samples WHERE db = '{db}' AND field = 'stat'")[0][0]
 
 
 def dissect(frames):
@@ -57,8 +55,9 @@ def test_every_format_reads_as_in_tshark_also_after_changes(shared_cluster, udp)
                 pmu.units = [Unit(form, form ^ 1, scale=45776) for form in range(16)]
             if number == 3:  # with no flag
                 pmu.units = [Unit(form) for form in range(16)]
-            pmu.send(data := pmu.data(number, status))
-            wait_for_frames(site, db, 16 * (number + 1))
+            data = pmu.data(number, status)
+            # The collector connects anew if this test keeps it waiting.
+            wait_until(lambda: pmu.send(data) or count_frames(site, db) == 16 * (number + 1))
             rows = site.rows(
                 f"SELECT map(list(field), list(value)) FROM samples WHERE db = '{db}' "
                 "AND time_ns = "
@@ -102,7 +101,7 @@ def test_no_frame_is_lost_while_the_plant_is_down_or_after_a_pmu_hangs_up(cluste
                 pmu.send(pmu.data(500 * turn + number))
         for node in plant.nodes:
             node.start(wait=False)
-        wait_for_frames(cluster, "", 4000)
+        wait_until(lambda: count_frames(cluster, "") == 4000, "every frame")
 
 
 def test_a_wrong_address_is_refused(shared_cluster):

@@ -54,16 +54,18 @@ def test_a_retired_source_keeps_its_history_and_holds_nothing_up(start_cluster):
 
 def test_a_source_with_a_gap_is_retired_only_if_the_loss_is_accepted(start_cluster):
     budget = {"budget.outage": "3s", "budget.catch_up": "2s"}
-    cluster = start_cluster(substations=2, settings=budget)
+    cluster = start_cluster(substations=2, settings=budget, options=["--gateways"])
     node, closed = cluster.office[0], cluster.substations[1]
     cluster.wait_current(closed)
-    closed.faults(mode="blackhole")
-    closed.write("meter wh=1 1")
-    time.sleep(15)  # the plant repeats nothing that is older than the outage and four catch-ups
-    closed.faults(mode="pass")
-    cluster.wait_for_state("s02", "halted")
-    for each in closed.nodes:
+    while cluster.chain("s02")["state"] != "halted":
+        closed.faults(mode="blackhole")
+        closed.write("meter wh=1")
+        time.sleep(15)  # the plant repeats nothing older than the outage and four catch-ups
+        closed.faults(mode="pass")
+        wait_until(lambda: cluster.chain("s02")["state"] in ("halted", "live"))
+    for each in (*closed.nodes, closed.gateway):
         each.kill()
+    wait_until(lambda: "gateway_silent" in str(cluster.chain("s02")["alarms"]))
     wait_until(lambda: "--accept lost-end" in retire(node).stderr)
     wait_until(lambda: retire(node, "--accept", "lost-end").returncode == 0)
     assert cluster.wait_for_state("s02", "retired")["alarms"] == []

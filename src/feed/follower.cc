@@ -61,7 +61,7 @@ class Follower {
     for (size_t failures = 0;;) {
       const Duration began_at = monotonic_now();
       const Result<bool> is_current = step();
-      if (std::exchange(has_answered_, false) && failures == 0) {
+      if (std::exchange(has_answered_, false) && (failures == 0 || !options_.once)) {
         give_up_at = options_.once ? monotonic_now() + kOnceWaitMax : Duration::max();
       }
       if (is_current.ok()) {

@@ -211,8 +211,10 @@ std::optional<Alarm> unreadable_alarm(const std::string& source, const Placement
 
 // The alarms that stay are about the office's own copies.
 void show_as_retired(ChainReport& report) {
-  std::erase_if(report.alarms,
-                [](const ChainAlarm& raised) { return comes_by_the_link(raised.alarm); });
+  std::erase_if(report.alarms, [](const ChainAlarm& raised) {
+    const std::string& code = raised.alarm.code;
+    return comes_by_the_link(raised.alarm) || code.ends_with("_silent") || code == "datagrams_lost";
+  });
   report = {.state = ChainState::retired,
             .lag_unknown = "it is retired",
             .newest = report.newest,
