@@ -91,6 +91,19 @@ TEST_F(ThroughAGateway, AnOfficeThatWasDownForTenBudgetsNeedsNoResend) {
   EXPECT_TRUE(comes_to_show(written));
 }
 
+TEST_F(ThroughAGateway, PowerCutsWhileTheOfficeIsDownLoseNothing) {
+  stop_office_for(0s);
+  for (int cut = 0; cut < 30; ++cut) {
+    world_.run_for(3s + world_.scheduler.below(2000) * 1ms);
+    gateway_.crash();
+    gateway_.start();
+  }
+  world_.run_for(kSmallBudget.outage);
+  const Position written = end_link();
+  start_office();
+  EXPECT_TRUE(comes_to_show(written));
+}
+
 TEST_F(ThroughAGateway, AnOfficeThatIsRestoredFromTenBudgetsAgoIsFedAgain) {
   std::map<NodeName, fake::Disk::Image> images;
   stop_office_for(0s);

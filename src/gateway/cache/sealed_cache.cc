@@ -187,7 +187,8 @@ void SealedCache::read_proof(const SpanId& span, Callback<Result<SpanProof>> don
       },
       [this, span, path, done = std::move(done)](Result<SpanProof> proof) mutable {
         const bool is_lost = absl::IsDataLoss(proof.status()) || absl::IsNotFound(proof.status());
-        if (is_lost && find(span) != nullptr && proof_path(span) == path) remove_proof(span);
+        const bool is_listed = spans_.contains(span) && spans_.at(span).has_proof;
+        if (is_lost && is_listed && proof_path(span) == path) remove_proof(span);
         done(std::move(proof));
       });
 }
