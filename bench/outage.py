@@ -61,7 +61,7 @@ def parse_arguments(
     parser.add_argument("--mbit", type=float, default=1000, help="the links' real rate")
     parser.add_argument("--fastest", action="store_true", help="sets budget.catch_up=fastest")
     parser.add_argument("--kill", action="store_true", help="a sender and a replica, half way")
-    parser.add_argument("--lose-node", type=float, metavar="S", help="s01's landing node, for good")
+    parser.add_argument("--lose-node", type=float, metavar="S", help="an office node, for good")
     parser.add_argument("--flap", type=float, metavar="S", help="down for a quarter of each period")
     parser.add_argument("--relapse", type=float, metavar="S", help="down again, for half as long")
     parser.add_argument("--threads", type=int, default=8, help="for building the history")

@@ -51,3 +51,12 @@ def test_an_outage_heals_though_the_plant_is_upgraded_in_it(released, start_clus
     plant.faults(mode="pass")
     load.stop()
     load.check(cluster)
+
+
+def test_a_plant_with_a_gateway_is_set_up_for_it_and_others_are_not(tmp_path):
+    for flags, use in (([], "21."), (["--gateway"], "98.0%")):
+        folder = tmp_path / f"site{len(flags)}"
+        site = ["--source", "s01", "--outbox", tmp_path, "--hosts", "127.0.0.1"]
+        weir("init", "plant", "--dir", folder, *site, *flags)
+        planned = weir("plan", "--config", next(folder.glob("*/weir.toml"))).stdout
+        assert f"Link use        {use}" in planned

@@ -32,16 +32,19 @@ Action site_action(Arguments& arguments, std::function<Result<Text>(const InitOp
   };
 }
 
-const Command kPlant("init plant", "Write a substation's configs, keys and certificates",
-                     [](Arguments& arguments) {
-                       const auto source = arguments.required<Text>(
-                           "--source", "The substation's name, such as s01");
-                       const auto outbox = arguments.required<Texts>(
-                           "--outbox", "The diode's folder or URL; twice for two diodes");
-                       return site_action(arguments, [=](const InitOptions& options) {
-                         return init_plant(options, *source, *outbox);
-                       });
-                     });
+const Command kPlant(
+    "init plant", "Write a substation's configs, keys and certificates", [](Arguments& arguments) {
+      const auto source =
+          arguments.required<Text>("--source", "The substation's name, such as s01");
+      const auto outbox =
+          arguments.required<Texts>("--outbox", "The diode's folder or URL; twice for two diodes");
+      const auto gateway = arguments.flag(
+          "--gateway",
+          "A gateway takes the diode's files, so fill the link for the fastest catch-up");
+      return site_action(arguments, [=](const InitOptions& options) {
+        return init_plant(options, *source, *outbox, *gateway);
+      });
+    });
 
 const Command kOffice("init office", "Write the office's configs, tokens and certificates",
                       [](Arguments& arguments) {

@@ -368,6 +368,13 @@ Listener Headquarters::listener_for(const std::string& source) {
   return {kept, stored};
 }
 
+bool Headquarters::solves_in_parts(const std::string& source) {
+  const auto has_some = [&](const auto& node) { return node->has_unfinished_spans(source); };
+  if (std::ranges::count_if(nodes_, has_some) < 2) return false;
+  run_.mark("two nodes have parts of one catch-up");
+  return true;
+}
+
 bool Headquarters::has_span(const std::string& source, Range range) {
   return std::ranges::any_of(nodes_, [&](const auto& node) {
     const office::Replica* replica = node->running() ? node->process->replica(source) : nullptr;

@@ -20,9 +20,8 @@ constexpr std::array<std::pair<std::string_view, const char*>, 6> kMarkedCounter
 Status OfficeNode::launch() {
   WEIR_TRY(machine.disk.make_folder(options.data_folder));
   WEIR_ASSIGN(process, office::Office::open(machine.environment(), options));
-  if (!paths_of_chains("/cache", "/solver/unsolved").empty())
-    run_.mark("start with unsolved packets");
-  if (!paths_of_chains("/cache", "/solver/partial").empty()) run_.mark("start with a partial span");
+  if (!paths_of_chains("/cache", "/solver/mixes").empty()) run_.mark("start with unsolved packets");
+  if (!paths_of_chains("/cache", "/solver/growing").empty()) run_.mark("start with a partial span");
   for (const std::string& folder : paths_in(options.data_folder + "/deferred")) {
     if (!paths_in(folder).empty()) run_.mark("start with deferred uploads");
   }
@@ -119,6 +118,14 @@ std::vector<std::string> OfficeNode::window_files() {
   std::vector<std::string> paths = paths_of_chains("/chains", "/window");
   std::ranges::move(paths_of_chains("/cache", "/spans"), std::back_inserter(paths));
   return paths;
+}
+
+bool OfficeNode::has_unfinished_spans(const std::string& source) {
+  const auto is_its = [&](const std::string& path) {
+    return path.find("/" + source + "/") != std::string::npos;
+  };
+  return std::ranges::any_of(paths_of_chains("/cache", "/solver/growing"), is_its) ||
+         std::ranges::any_of(paths_of_chains("/cache", "/solver/mixes"), is_its);
 }
 
 std::vector<Listener::FileName> OfficeNode::kept_files(const std::string& source) {

@@ -190,7 +190,7 @@ Result<std::pair<std::string, PublicKey>> read_source(const std::string& argumen
 }
 
 Result<std::string> init_plant(const InitOptions& options, const std::string& source,
-                               const std::vector<std::string>& outboxes) {
+                               const std::vector<std::string>& outboxes, bool has_gateway) {
   WEIR_TRY(check_name(source));
   boost::json::array places;
   for (const std::string& outbox : outboxes) {
@@ -209,7 +209,12 @@ Result<std::string> init_plant(const InitOptions& options, const std::string& so
     return invalid("--hosts: a plant has three nodes, or one for a trial");
   }
   plan.name = source;
-  for (NodePlan& node : plan.nodes) node.settings["link.outbox"] = places;
+  for (NodePlan& node : plan.nodes) {
+    node.settings["link.outbox"] = places;
+    if (!has_gateway) continue;
+    node.settings["budget.catch_up"] = "fastest";
+    node.settings["link.share"] = "0.98";
+  }
   const SiteFolder site(options.folder);
   WEIR_ASSIGN(const PublicKey key, site.add_signing_key(source, plan));
   WEIR_ASSIGN(const std::string text, write_site(options, std::move(plan), "plant"));

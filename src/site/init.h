@@ -26,7 +26,7 @@ Result<std::pair<std::string, PublicKey>> read_source(const std::string& argumen
 
 // Each returns what to tell the technician. On a mistake in the options, nothing is written.
 Result<std::string> init_plant(const InitOptions& options, const std::string& source,
-                               const std::vector<std::string>& outboxes);
+                               const std::vector<std::string>& outboxes, bool has_gateway);
 // Each source is as `read_source` takes it.
 Result<std::string> init_office(const InitOptions& options,
                                 const std::vector<std::string>& sources);

@@ -21,7 +21,7 @@ Let the link carry C times the live data. The sender does not see outages, so it
 
 ## Fix
 
-[The ladder](../../../docs/internals/link.md#the-ladder) takes the place of both passes. It sends each span at up to eight ages, XORed into one stream, which costs one copy. That is the bound for T = B at every length at once,
+The ladder takes the place of both passes. It sends each span at up to eight ages, XORed into one stream, which costs one copy. That is the bound for T = B at every length at once,
 within the rungs' ratio of 2.5. With every other span on each rung it costs half a copy, for T = 2 B. A third of a copy would gain only 0.2 times the live data, for another day's wait.
 
 Seconds until current, in virtual time, with a budget of 2 minutes and 16 s, 0.2% loss, and one phase each. The plant has run for 16 minutes. "Two" is 100 s down, 70 s up and 80 s down. A dash is over 900 s.

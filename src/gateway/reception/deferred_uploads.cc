@@ -29,7 +29,13 @@ class DeferredUploads::Sieve {
     WEIR_TRY(unpacked.unread);
     std::vector<Packet>& packets = unpacked.packets;
     std::erase_if(packets, [&](const Packet& packet) { return !learn(packet.label, keys); });
-    if (packets.empty()) return ParkedFiles::Contents{};
+    // A file's labels also say where spans lie in a stream, and each such listing has a proof.
+    if (proved_.size() > kStripesKnownMax) proved_.clear();
+    const size_t proved = proved_.size();
+    for (const SpanProof& proof : head.proofs) {
+      if (proof.span.kind == SpanKind::sealed) proved_.emplace(keys, proof.span.fingerprint);
+    }
+    if (packets.empty() && proved_.size() == proved) return ParkedFiles::Contents{};
     return ParkedFiles::Contents{fmt::format("{:020}-{:016x}", head.manifest.log_time.count(),
                                              checksum(start.substr(0, head.head_bytes))),
                                  FileParts::of(head, start, packets).pieces, owner};
@@ -86,6 +92,7 @@ class DeferredUploads::Sieve {
   // that the next key has also signed.
   std::map<std::tuple<uint64_t, SpanLabel, uint32_t>, Stripe> stripes_;
   std::map<uint64_t, SliceTally> tallies_;
+  std::set<std::pair<uint64_t, uint64_t>> proved_;
 };
 
 DeferredUploads::DeferredUploads(Environment environment, ParkedFiles::Options options,

@@ -66,7 +66,10 @@ FileSize SizeSearch::end_trial(const Takes& takes, FileSize size, Duration now) 
   const bool has_moved = (takes.file_bytes > kept_->file_bytes) == (trial == twice);
   const bool is_better = has_moved && merit_of(takes) > merit_of(*kept_);
   if (!is_better && (takes.is_held || trial == half)) {
-    lost_at_[trial] = now;
+    // Larger files that carry far less have more likely met a slow spell, so they get a second try.
+    const bool was_unlucky =
+        trial == twice && !lost_at_[twice] && 2 * takes.bytes_per_s < kept_->bytes_per_s;
+    lost_at_[trial] = was_unlucky ? now - kRestMin : now;
     if (trial == twice) twice_was_close_ = takes.bytes_per_s > kClose * kept_->bytes_per_s;
     return {std::min(before_trial_.bytes, kClearly * kept_->file_bytes), before_trial_.is_held};
   }

@@ -346,8 +346,9 @@ void WindowSolver::tidy(SpanFilter needed, Position window_after) {
 std::vector<SpanId> WindowSolver::lacking() const {
   std::vector<SpanId> spans;
   for (const Stream& stream : streams_ | std::views::values) {
-    if (stream.idle_tidies > kActiveTidies) continue;
-    std::ranges::copy(lacking_in(stream.map, stream.mixed), std::back_inserter(spans));
+    if (stream.idle_tidies > kActiveTidies && stream.mixes.empty()) continue;
+    const uint64_t from = stream.mixes.empty() ? stream.mixed.from : stream.mixes.extent().from;
+    std::ranges::copy(lacking_in(stream.map, {from, stream.mixed.to}), std::back_inserter(spans));
   }
   return spans;
 }
