@@ -266,6 +266,8 @@ def run(options: argparse.Namespace, cluster: Cluster, stack: contextlib.ExitSta
         probes = [stack.enter_context(Probe(cluster, plant, marks_per_s=10)) for plant in plants]
         time.sleep(options.lag)
         print_lag([probe.finish() for probe in probes])
+    if not cluster.office[0].up:
+        cluster.office[0].start()
     for load in loads:
         load.stop()
     for plant, load in zip(plants, loads):
