@@ -263,7 +263,8 @@ TEST_F(ThroughAGateway, ASpanThatRotsInTheCacheIsSolvedAgain) {
   world_.run_for(8s);
   const std::string folder = "/data/cache/s01/spans";
   const std::vector<std::string> spans = gateway_.machine.disk.list(folder).value();
-  for (const std::string& span : spans) gateway_.machine.disk.flip_bit(folder + "/" + span, 800);
+  for (const std::string& span : spans)
+    gateway_.machine.disk.flip_bit(fmt::format("{}/{}", folder, span), 800);
   gateway_.wan().is_cut = false;
   EXPECT_TRUE(world_.catches_up());
   EXPECT_TRUE(world_.eventually([&] { return gateway_.alarm_codes().empty(); }));

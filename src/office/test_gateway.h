@@ -28,10 +28,9 @@ class TestGateway {
   }
 
   // Restarts it.
-  void add_office(const std::string& name, std::vector<std::string> urls,
-                  gateway::TestLine::Reach reach) {
-    lines_.try_emplace(name, world_.scheduler, machine, machine.self(), std::move(urls),
-                       std::move(reach));
+  void add_office(const std::string& name, const std::vector<std::string>& urls,
+                  const gateway::TestLine::Reach& reach) {
+    lines_.try_emplace(name, world_.scheduler, machine, machine.self(), urls, reach);
     crash();
     start();
   }
