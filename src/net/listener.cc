@@ -73,7 +73,7 @@ struct Listener::State {
   size_t places_taken = 0;
   std::atomic<size_t> attended = 0;  // those that are not parked
   std::atomic<bool> closing = false;
-  LanePool threads;
+  LanePool threads{};
 
   void watch() {
     pthread_setname_np(pthread_self(), "listener");
