@@ -5,8 +5,8 @@
 in them. The chains are hard links to one set. Each program starts twice, since the first start of
 one that keeps a manifest has to write it. Figures are of the second.
 
-With --cold, one chain of small, whole files goes to a MinIO. Queries are then timed with 20 ms added
-to each request, and so is the return of a node with an empty disk.
+With --cold, one chain of small, whole files goes to a MinIO. Queries are then timed with 20 ms
+added to each request, and so is the return of a node with an empty disk.
 """
 
 import argparse
@@ -124,9 +124,8 @@ def measure_cold(folder: Path, files: Path, count: int) -> None:
         nodes[2].start(*delayed)
         wait_until_open(nodes[2])
         stat = process_stat(nodes[2].pid)
-        print(
-            f"  an emptied node: {time.monotonic() - began:.1f} s, {stat.user_s + stat.system_s:.1f} CPU-s"
-        )
+        cpu_s = stat.user_s + stat.system_s
+        print(f"  an emptied node: {time.monotonic() - began:.1f} s, {cpu_s:.1f} CPU-s")
 
 
 def main() -> None:

@@ -101,7 +101,7 @@ void fill_disk(World& world, const NodeName& name) {
 // No room that is freed comes to its replicas. The directory has its own.
 void stop_replicas(World& world, const NodeName& name) {
   fill_disk(world, name);
-  world.machine(name).disk.faults.full_under = "/chains/";
+  world.machine(name).disk.faults.full_under = "/data/c";  // chains and cache
 }
 
 TEST(Retention, TheRowsOfAFullOfficeGoOnAgeingAndNoneGoesEarly) {
@@ -154,7 +154,7 @@ TEST(Retention, WhatExpiresWhileAllDisksAreFullStaysGoneUnderALongerOne) {
   ASSERT_LT(left, all);
   keep = 720h;
   for (const NodeName& node : world.up()) world.restart(node);
-  ASSERT_TRUE(world.eventually([&] { return world.read().ok(); }));
+  ASSERT_TRUE(world.eventually([&] { return world.read().ok(); })) << world.read().status();
   EXPECT_LE(rows(), left);
 }
 

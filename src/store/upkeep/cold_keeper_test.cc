@@ -4,6 +4,7 @@
 
 #include "store/cold/claims.h"
 #include "store/cold/cold_file.h"
+#include "store/cold/object_name.h"
 #include "store/test_node.h"
 
 namespace weir::test_store {
@@ -23,6 +24,8 @@ class ColdFiles : public testing::Test {
   void start(Node& one, const std::string& office = "first") {
     one.options.cold =
         std::make_shared<ColdStore>(folder_objects(volume, "cold", one.machine.self()));
+    const std::string note = storage::office_note(office, storage::kConfirmedWord);
+    if (!volume.image().contains("cold/" + note)) EXPECT_EQ(bucket->put_text(note, ""), ok());
     one.options.hot = 30s;
     one.options.unlisted_files_max = 8;
     one.power_cycle();
@@ -78,6 +81,24 @@ TEST_F(ColdFiles, NoneGoesWithoutLeaveOrBeforeItsTime) {
   for (const auto& [stub, is_damaged] : node.store->cold_keeper().stubs()) {
     EXPECT_GE(chain.last().log_time - stub.header().last.log_time, 30s);
   }
+}
+
+// The leave rests on a look at the store that may be seconds old.
+TEST_F(ColdFiles, NoneGoesToAStoreThatHasLostItsConfirmation) {
+  Node peer(world, "b");
+  start(peer);
+  const std::string note = storage::office_note("first", storage::kConfirmedWord);
+  ASSERT_EQ(bucket->remove(note), ok());
+  fill(node);
+  EXPECT_THAT(objects(), testing::IsEmpty());
+  EXPECT_EQ(node.store->stats().cold_files, 0);
+
+  start(node);
+  fill(node);
+  ASSERT_GT(objects().size(), 10);
+  ASSERT_EQ(bucket->remove(note), ok());
+  fill(peer);
+  EXPECT_EQ(peer.store->stats().cold_files, 0);
 }
 
 TEST_F(ColdFiles, TwoReplicasShareEachObject) {
@@ -141,7 +162,7 @@ TEST_F(ColdFiles, ACrashOfEitherSideAtAnyStepLosesNothing) {
   for (uint64_t step = 0; step < 60; ++step) {
     node.stop();
     node.machine.disk.restore(hot);
-    volume.restore({{"cold/mounted", ""}});
+    volume.restore({{"cold/offices/first.confirmed", ""}});
     start(node);
     fake::Disk& dying = step % 2 == 0 ? volume : node.machine.disk;
     bool has_died = false;

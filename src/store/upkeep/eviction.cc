@@ -29,6 +29,14 @@ Status check_stands_for(const Span& copy, const Span& own, bool may_be_thinner =
   return verify(copy);
 }
 
+// A share that has been unmounted takes and returns objects like the real one.
+Status check_confirmed(ObjectStore& objects, const std::string& office) {
+  WEIR_ASSIGN(const std::vector<ObjectInfo> notes,
+              objects.list(office_note(office, kConfirmedWord)));
+  return notes.empty() ? unavailable("{} is not the store that was confirmed", objects.url())
+                       : ok();
+}
+
 // `not_found` if the object is unfit.
 Result<Stored> adopt(const ObjectInfo& object, const Stored& own, SegmentFolder& folder) {
   const ObjectName name = ObjectName::parse(object.key).value_or(ObjectName{});
@@ -53,6 +61,7 @@ Result<Stored> adopt_any(const Stored& own, SegmentFolder& folder, const std::st
     const bool fits = own.cold ? name->row_count <= rows && object.key != own.cold->object().key
                                : name->row_count == rows;
     if (!fits) continue;
+    if (!own.cold) WEIR_TRY(check_confirmed(*folder.cold_store()->objects(), office));
     Result<Stored> stub = adopt(object, own, folder);
     if (!absl::IsNotFound(stub.status())) return stub;
   }
@@ -68,7 +77,11 @@ Result<Stored> evict(const Stored& file, SegmentFolder& folder, const std::strin
   // A peer may be writing the same key, so these must be the bytes that it stands for.
   if (const Status sound = verify_bytes(*file.span); !sound.ok()) return file.blame(sound);
   const ObjectInfo object{name_for(file, office).key(), file.span->size_bytes()};
-  WEIR_TRY(folder.cold_store()->objects()->put(object.key, *file.file));
+  ObjectStore& objects = *folder.cold_store()->objects();
+  WEIR_TRY(check_confirmed(objects, office));
+  WEIR_TRY(objects.put(object.key, *file.file));
+  // Between the writing and the reading, so that a change of store at any moment fails one of them.
+  WEIR_TRY(check_confirmed(objects, office));
   stub = adopt(object, file, folder);
   if (!absl::IsNotFound(stub.status())) return stub;
   return unavailable("an upload did not read back as it was written: {}",
