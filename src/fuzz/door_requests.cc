@@ -41,7 +41,8 @@ std::vector<std::string> requests() {
   const SpanHeader& whole = spans().back()->header();
   const Manifest manifest{.lineage = whole.lineage, .session = 1, .counter = 1, .head = whole.last};
   const std::string head = write_head(source(), manifest, keys);
-  const Progress progress{"g", 1s, 1s, Position{1}, 1, 1, 1, {{"code", "message", "action"}}};
+  const gateway::Progress progress{"g", 1s, 1s, Position{1},
+                                   1,   1,  1,  {{"code", "message", "action"}}};
   std::vector<std::string> made{
       input_of(Look{.sources = {source()}, .progress = {{source(), progress}}}),
       input_of(PassFile{{head.size(), {{0, share(std::string(head))}}}})};

@@ -99,7 +99,7 @@ const Target kScanRequest("scan_request", requests, [](std::string_view input) {
           each.lease = 1h;
         } else if constexpr (std::is_same_v<Request, PinsRequest>) {
           each.common.lease = 1min;  // nothing releases these
-        } else if constexpr (!std::is_same_v<Request, ReleaseRequest>) {
+        } else if constexpr (requires { each.lease; }) {
           each.lease = kLease;
         }
       },

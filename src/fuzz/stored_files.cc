@@ -8,7 +8,6 @@
 #include "link/send/cursors.h"
 #include "office/cluster/directory_file.h"
 #include "office/cluster/state_file.h"
-#include "office/intake/packet_queue.h"
 #include "office/replica/replica.h"
 #include "span/test_spans.h"
 #include "store/backup/files.h"
