@@ -14,7 +14,7 @@ TEST(SmallSpool, MixesThatCannotBeSolvedYetLeaveRoomForTheSweep) {
     link.plant.build_history(19min);
     link.plant.start_sender();
     link.suffer(DiodeMode::blackhole, 1min);
-    EXPECT_LT(link.time_to_current(8min), 8min) << spool_bytes;
+    EXPECT_LT(link.time_to_current(5min), 5min) << spool_bytes;
     EXPECT_GT(link.office.stats().dropped_bytes, 0);
   }
 }

@@ -113,6 +113,18 @@ TEST(Sender, RepeatsThatASlowDiskHoldsBackShowInTheStatedCatchUp) {
   EXPECT_GT(link.office.newest.budget.catch_up, 2 * kSmall.catch_up);
 }
 
+TEST(Sender, AnOutageHealsAsStatedThoughEachReadTakesUpToTwoSeconds) {
+  Link link(25, kSmall, kSmallBytesPerS);
+  link.share_history(5min);
+  link.plant.build_history(kSmall.outage - 3min);
+  link.plant.slow_lanes(2s);
+  link.plant.start_sender();
+  link.suffer(DiodeMode::blackhole, 3min);
+  const Position sealed = link.plant.store->sealed().position;
+  link.scheduler.run_for(link.plant.sender->stats().budget.catch_up * 12 / 10);
+  EXPECT_GE(link.office.store->applied().position, sealed);
+}
+
 TEST(Sender, OneFileASecondHealsAShortOutageInAboutAMinute) {
   Link link(21, Budget{.link_mbit = 4, .files_per_hour = 3600}, 1500);
   link.share_history(1h);

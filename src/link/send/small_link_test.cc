@@ -99,6 +99,24 @@ TEST(SmallestLink, HealsWithinThreeTimesTheOutageThoughFilesAreLostAndLeadersCha
   EXPECT_LT(105s + link.time_to_current(10min), 3 * budget.outage);
 }
 
+// Where no file is lost, first flights could wait, and stand in for the repeats.
+TEST(SmallestLink, KnownBugOneThatLosesNoFilesHealsNoSooner) {
+  Budget budget = budget_of(2.9);
+  budget.loss = 0;
+  Link link(4, budget, kLiveBytesPerS);
+  link.share_history(3min);
+  link.plant.start_sender();
+  link.scheduler.run_for(1min);
+  link.suffer(DiodeMode::blackhole, budget.outage);
+  for (int failover = 0; failover < 5; ++failover) {
+    link.scheduler.run_for(21s);
+    link.plant.start_sender();
+  }
+  const Duration took = link.time_to_current(6min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(took, 2min), "took");
+  EXPECT_LT(took, 6min);
+}
+
 class NarrowLink : public testing::Test {
  protected:
   Link& start(double multiple) {
