@@ -9,6 +9,8 @@ constexpr uint64_t kTicksPerSecond = 5;
 constexpr uint64_t kLiveLanes = 4;
 // Longer than an office takes to confirm a live span.
 constexpr Duration kSaveLiveAfter = 2s;
+// Beyond a gap, an office may have a live span only in memory. By then its sealed one has come.
+constexpr Duration kKeepHeldLiveFor = 2min;
 constexpr Duration kShortOfRoomFor = 10min;
 constexpr Duration kSolvingLapsesAfter = 10s;
 constexpr size_t kLiveProofsMax = 4096;
@@ -292,7 +294,11 @@ void Chain::drop_live_spans() {
   std::map<SpanId, std::vector<SpanId>> by_sealed;
   const auto& sealed = cache_.sealed.spans();
   for (const auto& [span, entry] : cache_.live.spans()) {
-    if (is_settled(span)) {
+    const auto only_holds_it = [last = span.range.last](const Courier& one) {
+      return one.stock() != nullptr && !one.stock()->rows.covers({{}, last});
+    };
+    if (is_settled(span) && (runtime_.now() - entry.came_at >= kKeepHeldLiveFor ||
+                             std::ranges::none_of(couriers_, only_holds_it))) {
       settled.push_back(span);
       continue;
     }

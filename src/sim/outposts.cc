@@ -12,29 +12,12 @@ std::vector<std::string> urls_of(const std::vector<std::unique_ptr<OfficeNode>>&
 
 }  // namespace
 
-Outposts::Outpost::Outpost(Run& run, fake::Network& network, const std::string& name,
-                           const std::vector<std::unique_ptr<OfficeNode>>& office)
-    : machine(network, name),
-      wan(run, machine, name, urls_of(office), [&office](size_t index, auto use) {
-        OfficeNode& node = *office[index];
-        if (!node.running()) return false;
-        node.machine.post(
-            [&node, use = std::move(use)]() mutable { use(node.process->door_server()); });
-        return true;
-      }) {
-  wan.tamper = [this](std::string_view verb, std::string& body) {
-    if (liar) liar->tamper(verb, body);
-  };
-}
-
 Outposts::Outposts(Run& run, const std::vector<std::unique_ptr<OfficeNode>>& office)
-    : run_(run), network_(run) {
+    : run_(run), office_(office), network_(run) {
   const size_t count = run.chance(0.3) ? 2 : 1;
   run.mark(count == 1 ? "one gateway" : "two gateways");
   for (size_t number = 1; number <= count; ++number) {
-    Outpost& outpost = outposts_.emplace_back(run, network_, fmt::format("g{}", number), office);
-    outpost.wan.round_trip = run.chance(0.5) ? 1ms : 40ms;
-    start(outpost);
+    start(outposts_.emplace_back(network_, fmt::format("g{}", number)));
   }
 }
 
@@ -52,7 +35,20 @@ void Outposts::deliver(const SharedBytes& file) {
 void Outposts::start(Outpost& outpost) {
   if (outpost.process || !outpost.machine.disk.make_folder(options_.data_folder).ok()) return;
   run_.note("{}: starts", outpost.machine.self());
-  const std::map<std::string, gateway::Line*> lines{{"main", &outpost.wan}};
+  const auto reach = [this](size_t index, auto use) {
+    OfficeNode& node = *office_[index];
+    if (!node.running()) return false;
+    node.machine.post(
+        [&node, use = std::move(use)]() mutable { use(node.process->door_server()); });
+    return true;
+  };
+  gateway::TestLine& wan = outpost.wans.emplace_back(run_, outpost.machine, outpost.machine.self(),
+                                                     urls_of(office_), reach);
+  wan.round_trip = run_.chance(0.5) ? 1ms : 40ms;
+  wan.tamper = [&outpost](std::string_view verb, std::string& body) {
+    if (outpost.liar) outpost.liar->tamper(verb, body);
+  };
+  const std::map<std::string, gateway::Line*> lines{{"main", &wan}};
   outpost.process.emplace(outpost.machine.environment(), options_, lines);
 }
 
@@ -69,8 +65,8 @@ void Outposts::crash(Outpost& outpost, bool power_cut) {
 
 void Outposts::mend(Outpost& outpost) {
   outpost.machine.disk.faults = {};
-  outpost.wan.is_cut = false;
-  outpost.wan.bytes_per_s = 1e9;
+  outpost.wans.back().is_cut = false;
+  outpost.wans.back().bytes_per_s = 1e9;
 }
 
 void Outposts::strike() {
@@ -93,9 +89,9 @@ void Outposts::strike() {
       {"gateway reverted", [&] { replace_disk(outpost.snapshot); }},
       {"gateway full", [&] { disk.faults.capacity_bytes = disk.used_bytes() + run_.below(2000); }},
       {"gateway rotten", rot},
-      {"gateway cut off", [&] { outpost.wan.is_cut = true; }},
-      {"gateway on a slow WAN", [&] { outpost.wan.bytes_per_s = 10'000; }},
-      {"gateway lying", [&] { outpost.liar.emplace(run_, outpost.wan); }}};
+      {"gateway cut off", [&] { outpost.wans.back().is_cut = true; }},
+      {"gateway on a slow WAN", [&] { outpost.wans.back().bytes_per_s = 10'000; }},
+      {"gateway lying", [&] { outpost.liar.emplace(run_, outpost.wans.back()); }}};
   const auto& [name, inflict] = run_.pick(faults);
   run_.note("{}: {}", outpost.machine.self(), name);
   run_.mark(name);

@@ -29,11 +29,10 @@ class Outposts {
 
  private:
   struct Outpost {
-    Outpost(Run& run, fake::Network& network, const std::string& name,
-            const std::vector<std::unique_ptr<OfficeNode>>& office);
+    Outpost(fake::Network& network, const std::string& name) : machine(network, name) {}
 
     fake::Machine machine;
-    gateway::TestLine wan;
+    std::list<gateway::TestLine> wans;  // one for each start, since a line keeps its callers
     std::optional<gateway::Gateway> process;
     std::optional<Liar> liar;
     fake::Disk::Image snapshot;
@@ -44,6 +43,7 @@ class Outposts {
   static void mend(Outpost& outpost);
 
   Run& run_;
+  const std::vector<std::unique_ptr<OfficeNode>>& office_;
   fake::Network network_;
   gateway::GatewayOptions options_{.data_folder = "/data"};
   std::list<Outpost> outposts_;
