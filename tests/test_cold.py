@@ -108,7 +108,9 @@ def test_a_bucket_that_has_lost_its_files_gets_them_back_from_a_backup(
     assert answer.status >= 500 and "missing from the cold store" in answer.text, answer.text
     wait_until(lambda: "cold_damaged" in alarms(cluster))
     assert "no sound copy" in weir("cold", "put-back", thin, *office.target, check=False).stderr
-    assert f"{len(lost)} files were put back" in admin(office, "cold", "put-back", whole)
+    # A replica that still had one of them has uploaded it again.
+    assert re.search(r"[1-9]\d* files were put back", admin(office, "cold", "put-back", whole))
+    assert all(span.exists() for span in lost)
     assert cluster.rows(OLD) == ROWS
     wait_until(lambda: not alarms(cluster), "the end of the alarms")
 

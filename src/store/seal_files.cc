@@ -12,7 +12,8 @@ SealFiles::SealFiles(OfficeStore& store, Listener listener) : store_(store) {
   history.context().file_added = [&history, listener = std::move(listener)](
                                      const SpanIngester& ingester, const Stored& stored) {
     const bool one_seal = stored.header().seals_after == stored.header().seals_before + 1;
-    if (&ingester == &history.newest() && one_seal && stored.file->name().thinned == 0) {
+    if (&ingester == &history.newest() && one_seal && !stored.cold &&
+        stored.file->name().thinned == 0) {
       listener(stored.span, stored.file->path());
     }
   };

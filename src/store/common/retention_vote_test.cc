@@ -38,6 +38,13 @@ TEST(RetentionVote, ANodeAloneOrAgainstItsOnlyPeerExpiresNothing) {
   EXPECT_THAT(codes_of(vote), ElementsAre("retention_differs"));
 }
 
+TEST(RetentionVote, ANewSiteAsksForNoConfirmationWhileItsFirstRecordIsOnItsWay) {
+  const RetentionReport empty{.setting = kMeant};
+  EXPECT_THAT(codes_of({kMeant, std::nullopt, {empty, empty, empty}, 3}), IsEmpty());
+  EXPECT_THAT(codes_of({kMeant, std::nullopt, {empty, empty, saying(kMeant)}, 3}),
+              ElementsAre("retention_unconfirmed"));
+}
+
 TEST(RetentionVote, FloorsRiseAsFarAsAMajorityWithTheAgreedSettingHasCome) {
   const RetentionVote vote(kMistyped, kInForce,
                            {saying(kMistyped, 30), saying(kMeant, 20), saying(kMeant, 10)}, 3);
