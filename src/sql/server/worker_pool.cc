@@ -22,7 +22,7 @@ constexpr size_t kIdleKept = 2;
 constexpr Duration kClientPollInterval = 50ms;
 constexpr Duration kQueuePollInterval = 250ms;
 constexpr Duration kTrialsAfter = 50ms;  // for which no worker has come free
-constexpr size_t kWorkersPerTrial = 8;
+constexpr size_t kWorkersPerTrial = 8;   // or part of that; a lone worker stays alone
 
 Result<pid_t> spawn_worker(int descriptor) {
   posix_spawn_file_actions_t actions;
@@ -175,7 +175,7 @@ void WorkerPool::call_waiters() {
   // The newest first, so that a short statement does not wait for the trials of a burst of long
   // ones.
   for (auto after = waiters_.end();
-       after != waiters_.begin() && on_trial_.size() < workers_max_ / kWorkersPerTrial;) {
+       after != waiters_.begin() && on_trial_.size() * kWorkersPerTrial + 1 < workers_max_;) {
     const auto waiter = std::prev(after);
     if (waiter->second->turn.is_on_trial) {
       after = waiter;
