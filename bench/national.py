@@ -118,6 +118,10 @@ class Fleet:
     def states(self) -> collections.Counter[str]:
         return collections.Counter(chain["state"] for chain in self.office[0].status()["chains"])
 
+    def is_live(self) -> bool:
+        time.sleep(1)  # a status of this size is a load of its own
+        return set(self.states()) == {"live"}
+
 
 def measure_cost(fleet: Fleet, seconds: int) -> None:
     meter, began = Meter(fleet.office), time.monotonic()
@@ -175,7 +179,7 @@ def check(fleet: Fleet, plants: subprocess.Popen[str]) -> None:
     for name, expected in zip(fleet.names, saved):
         series = by_series.replace("{where}", f"source = '{name}' AND db = 'load'")
         total = f"SELECT sum(n), bit_xor(x) FROM ({series}) AS each(key, field, type, n, x)"
-        wait_until(lambda: fleet.office[0].sql(total)["rows"] == [expected], f"rows of {name}")
+        wait_until(lambda: bool(fleet.office[0].sql(total)["rows"] == [expected]), name)
     print(f"{sum(count for count, _ in saved):,} samples, all checked")
 
 
@@ -190,7 +194,7 @@ def run(options: argparse.Namespace, fleet: Fleet, stack: contextlib.ExitStack) 
     stack.callback(plants.kill)
     began = time.monotonic()
     print("started", flush=True)
-    wait_until(lambda: time.sleep(1) or set(fleet.states()) == {"live"}, "live chains", 300)
+    wait_until(fleet.is_live, "live chains", 300)
     print(f"all were live after {time.monotonic() - began:.0f} s", flush=True)
     time.sleep(options.settle)  # the office compacts the history that it has just been sent
     measure_cost(fleet, options.seconds)

@@ -60,6 +60,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [When a replica has no room, or almost no network](no-room.md)
 - [Catching up when the links nearly fill the office's network](full-links.md)
 - [What the office spends on a sample](office-cost.md)
+- [What a chain costs, with a thousand of them](a-thousand-chains.md)
 
 ## Forks
 
@@ -85,6 +86,10 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [The data path of queries](scans.md)
 - [Small queries: one series over a range](small-queries.md)
 - [Halving what a small query costs the office](small-query-cost.md)
+- [One exchange with each node](many-sources.md)
+- [Crowds: connections without threads, and workers in order](crowds.md)
+- [Statements that outgrow their memory](spilling.md)
+- [The highest values, trends and loading](gaps-to-the-peers.md)
 - [Queries over awkward data](awkward-queries.md)
 - [PostgreSQL's protocol in front of DuckDB](postgresql.md)
 - [PostgreSQL's port answers as PostgreSQL does, or refuses](postgresql-answers-or-refuses.md)

@@ -1,0 +1,37 @@
+# One exchange with each node
+
+A statement without `source =` contacted each chain by itself, and each replica then asked a peer in a message of its own. The aims were 4,000 short
+queries a second on five cores with 14 chains, and 20 ms for one with 1,000. **Both are missed,** though the first figure has nearly tripled.
+
+`bench/users.py queries --seconds 6` with 48 users, three alternating runs on a quiet machine. The plants, relays and clients share the five cores.
+The later build also has witnesses, which add a message to some reads.
+
+| | 6f527ccf | 427ba8fc |
+|---|---|---|
+| Queries a second | 802, 651, 499 | 1,564, 1,878, 2,062 |
+| CPU-ms each, over all nodes | 6.1, 7.6, 9.8 | 3.1, 2.6, 2.3 |
+
+With 250 chains under load, `bench/national.py` had a median of 14 ms for a series that no chain has, and 47 ms for one that each has.
+With 1,000 on a busy machine those were 32 and 55 ms. Each is one run.
+
+## The design
+
+| Part | Why it leaves reads as strict as they were |
+|---|---|
+| One request pins all of a node's chains, and brings their short scans back | Each chain is still read by its own quorum |
+| The calls that a node makes to one peer meanwhile leave as one message | Each keeps its nonce |
+| Statements that wait for a chain share its next read | That read begins after all of them came |
+
+They landed together, and were not timed apart. A statement also listed all its sources again for each chunk of rows, which is a million steps with 1,000.
+
+I had kept the rule that a pin is hurried after 2 ms. On full cores nearly every pin takes that long, and hurrying asks a second peer and ends the sharing.
+Now the wait grows with the usual length of a read. The machine was too busy to time that change.
+
+## Not built
+
+| Option | Verdict |
+|---|---|
+| One quorum read for all of a node's chains | It would be a second protocol, with its own gates and forks |
+| Long scans in the shared answer | One slow reader would hold up the other sources |
+| Workers that know which chains have a name | Ten million names for each worker, and each chain's position is still needed |
+| Reading at the fewest nodes that have all chains: two or three of six | The likeliest next gain, since sockets and wake-ups lead the profile. But a second replica would then pay for bundling |
