@@ -94,7 +94,9 @@ def test_rare_windows(compare):
 def test_a_window_that_sorts_takes_over_65536_partitions(shared_cluster):
     whole = "PARTITION BY n ORDER BY -n ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING"
     sums = f"SELECT n, sum(n::float8) OVER ({whole}) AS s FROM range(1200000) r(n)"
-    assert shared_cluster.rows(f"SELECT count(*) FROM ({sums}) WHERE s = n") == [[1200000]]
+    # DuckDB plans a sort for each partition. That is 40 s of work, at a worker's low priority.
+    counted = shared_cluster.rows(f"SELECT count(*) FROM ({sums}) WHERE s = n", timeout=400)
+    assert counted == [[1200000]]
 
 
 def test_an_empty_series_of_timestamps_empties_no_later_one(compare):
