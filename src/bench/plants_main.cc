@@ -125,7 +125,7 @@ class Site {
 Status run_benchmark(const std::vector<std::string>& arguments) {
   constexpr size_t kSitesPerLoop = 32;
   constexpr Duration kStartEvery = 7ms;  // so that the plants do not tick together
-  const Status usage = invalid("usage: weir_plants BATCH CONFIG,RATE,SERIES...");
+  Status usage = invalid("usage: weir_plants BATCH CONFIG,RATE,SERIES...");
   if (arguments.size() < 2) return usage;
   prepare_process();
   log::start(log::Level::warning, "plants", false);

@@ -215,7 +215,7 @@ struct HttpServer::State {
       if (!visit.response && !take_request(socket, connection, visit)) return {};
       HttpResponse response = std::exchange(visit.response, std::nullopt).value();
       if (response.deferred) {
-        return {.await = [&visit, deferred = std::move(response.deferred)](auto resume) {
+        return {.await = [&visit, deferred = std::move(response.deferred)](const auto& resume) {
           deferred([&visit, resume](HttpResponse real) {
             visit.response = std::move(real);
             resume();

@@ -13,8 +13,8 @@ struct Usage final : PrivateAllocatorData {
 
   void note(idx_t freed, idx_t taken) {
     if (taken >= kCountedBytesMin) used_bytes += taken;
-    if (freed < kCountedBytesMin || (used_bytes -= freed) < memory_bytes / 4) return;
-    if ((freed_bytes += freed) < memory_bytes / 16) return;
+    if (freed < kCountedBytesMin || used_bytes.fetch_sub(freed) < memory_bytes / 4) return;
+    if (freed_bytes.fetch_add(freed) + freed < memory_bytes / 16) return;
     freed_bytes = 0;
     Allocator::FlushAll();
   }

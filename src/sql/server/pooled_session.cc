@@ -283,7 +283,7 @@ Result<std::unique_ptr<Cursor>> PooledSession::open_cursor(SqlRequest asked) {
   if (sources->size() != located.presumed->size() ||
       (!sources->empty() && sources->front().sensors != located.presumed->front().sensors)) {
     cursor = std::make_unique<WorkerCursor>(*this);
-    opened = cursor->open(request, [&] { return sources; });
+    opened = cursor->open(request, [&] { return Result<Locations>(sources); });
   }
   WEIR_TRY(opened);
   return cursor;
