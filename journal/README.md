@@ -8,6 +8,8 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [The baseline](baseline.md)
 - [One loop for the logic, a thread for each connection](process-model.md)
 - [Tagged records](tagged-records.md)
+- [Rolling upgrades](rolling-upgrades.md)
+- [Judging a part by the work that it completes](half-dead-parts.md)
 - [Running the stages of CI side by side](ci-side-by-side.md)
 - [Reading the code against what it relies on](spec-check.md)
 - [Using it from the manual](first-use.md)

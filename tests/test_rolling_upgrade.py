@@ -65,6 +65,7 @@ def test_the_status_says_when_it_is_safe_to_stop_the_next_node(cluster):
     for stopped, asked, *_ in (cluster.substations[0].nodes, cluster.office[::-1]):
         wait_until(lambda: "safe to stop" in weir("status", *asked.target).stdout, "consent")
         stopped.stop()
+        assert "is not heard" in weir("upgrade", "finish", *asked.target, check=False).stderr
         said = weir("upgrade", "wait", "--timeout", "1s", *asked.target, check=False)
         assert said.returncode == 1 and stopped.name in said.stderr
         assert "stop no other node yet" in weir("status", *asked.target, check=False).stdout

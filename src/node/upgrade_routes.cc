@@ -1,5 +1,7 @@
 #include "node/upgrade_routes.h"
 
+#include <thread>
+
 #include "base/await.h"
 
 namespace weir {
@@ -73,6 +75,8 @@ void mount_upgrade_routes(Host& host, const std::function<Rollout()>& survey,
   });
   host.http().route("POST", "/admin/upgrade", Role::admin,
                     [&runtime, survey, commit](const HttpRequest& request) {
+                      // A node that was killed just now must not count.
+                      std::this_thread::sleep_for(Rollout::kReportAgeMax + kWatchEvery);
                       const Result<Rollout> rollout = ask(runtime, survey);
                       const Result<std::string> done =
                           rollout.ok() ? finish(*rollout, request.principal, commit)

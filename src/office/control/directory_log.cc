@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kRestPerChain = 1ms;
 constexpr size_t kCommandsMax = 256;
 constexpr Duration kCommandWaitMax = 3s;
+constexpr Duration kDiskHangsAfter = 3s;
 constexpr Duration kSpreadWaitMax = 1s;
 constexpr Duration kSettleWaitMax = 4s;
 
@@ -200,6 +201,11 @@ std::optional<Patch> DirectoryLog::enrolment_from_settings() const {
 }
 
 void DirectoryLog::work() {
+  // A leader builds each change on its saved copy, so it can make none while its disk hangs.
+  const auto holder = adopted_.seats.find(transport_.self());
+  const NodeReport* own =
+      holder == adopted_.seats.end() ? nullptr : roster_.report_of(holder->second);
+  log_.set_ailing(own != nullptr && own->disk_stalled_for >= kDiskHangsAfter);
   if (!leads() || proposing_ || agreed_.version > adopted_.version) return;
   const auto ignore = [](const Status& /*outcome*/) {};
   if (agreed_.version < std::max<uint64_t>(adopted_.version, 1)) {

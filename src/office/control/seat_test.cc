@@ -47,5 +47,16 @@ TEST(Seat, TheFormerHolderCannotVouchForAnHeirThatHasSinceLostItsDisk) {
       testing::Contains(testing::Pair("", testing::Field(&Alarm::code, "directory_waiting"))));
 }
 
+TEST(Seat, ALeaderWhoseDiskHangsLeavesCommandsToAnother) {
+  World world({});
+  world.run_for(5s);
+  const NodeName leader = world.any().overview().leader;
+  for (const char* lane : {"office-directory", "office-disk-watch"})
+    world.machine(leader).block(lane, 1h);
+  world.run_for(7s);
+  EXPECT_NE(world.any().overview().leader, leader);
+  EXPECT_EQ(world.run("drain-node", {{"node", leader}}).status(), ok());
+}
+
 }  // namespace
 }  // namespace weir::office
