@@ -57,8 +57,9 @@ def test_each_backup_that_is_taken_in_a_storm_is_whole(tmp_path):
 
 def test_the_promises_hold_while_files_go_cold_in_a_storm(tmp_path):
     run = tmp_path / "run"
-    options = "--seed 4 --seconds 12 --longest 2 --rate 3000 --writers 2 --readers 1".split()
-    options += "--patience 120 --set budget.outage=300s --set budget.catch_up=5s".split()
+    options = "--seed 4 --seconds 24 --longest 2 --rate 3000 --writers 2 --readers 1".split()
+    # This budget closes a seal each second. The last eight stay hot.
+    options += "--patience 120 --set budget.outage=60s --set budget.catch_up=4s".split()
     subprocess.run([*CHECKER, "record", run, *options, "--also", "cold"], check=True)
     subprocess.run([*CHECKER, "check", run / "history.jsonl"], check=True)
     assert list(run.glob("cold/spans/*/s01/*"))

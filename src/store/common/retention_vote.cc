@@ -169,7 +169,8 @@ std::vector<Alarm> RetentionVote::alarms(const std::string& source, const std::s
                      agreed_ ? "follows theirs" : "expires nothing"),
          "Give all nodes the same retention settings, and restart those that you changed."});
   }
-  if (pending() && next({}).setting != agreed_ && is_due(oldest_age)) {
+  const bool has_rows = std::ranges::any_of(heard_, &RetentionReport::has_rows);
+  if (pending() && (has_rows || in_force_ != RetentionRecord{}) && is_due(oldest_age)) {
     alarms.push_back(
         {"retention_unconfirmed",
          fmt::format("the settings shorten the retention of {} from {} to {}. That erases nothing "

@@ -40,6 +40,7 @@ TEST(RetentionVote, ANodeAloneOrAgainstItsOnlyPeerExpiresNothing) {
 
 TEST(RetentionVote, ANewSiteAsksForNoConfirmationWhileItsFirstRecordIsOnItsWay) {
   const RetentionReport empty{.setting = kMeant};
+  EXPECT_THAT(codes_of({kMeant, std::nullopt, {empty, empty}, 3}), IsEmpty());
   EXPECT_THAT(codes_of({kMeant, std::nullopt, {empty, empty, empty}, 3}), IsEmpty());
   EXPECT_THAT(codes_of({kMeant, std::nullopt, {empty, empty, saying(kMeant)}, 3}),
               ElementsAre("retention_unconfirmed"));
