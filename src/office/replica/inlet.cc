@@ -104,7 +104,8 @@ void Inlet::take(SpanPiece piece, Done done) {
   // A piece that has come twice waits for the same answer as the first.
   const bool is_repeat = piece.path.empty() && incoming_.is_whole(span);
   if (!is_lacking(now_holding) && !is_repeat) return done(now_holding);
-  sealed_at_ = now();
+  // Later seals must not prolong the wait for one that this replica has missed (seal_wait.h).
+  if (span.range.after <= store_.sealed().position) sealed_at_ = now();
   if (now_holding == Holding::lacks_rows) filled_at_ = now();
   if (!piece.path.empty()) {
     const bool may_have_failed_a_sync = piece.may_be_old || failed_at_.contains(span);
