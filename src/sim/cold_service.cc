@@ -80,7 +80,7 @@ Status ColdService::serve(OfficeNode& node, const char* step, absl::FunctionRef<
   if (run_.now() >= stormy_until_) return request();
   if (run_.now() < down_until_) return unavailable("the cold store is down");
   if (step == nullptr) return request();
-  if (run_.chance(0.05)) {
+  if (run_.chance(0.2)) {
     run_.mark(fmt::format("crash at a cold {}", step));
     site_.crash_within_a_write(node);
   }
