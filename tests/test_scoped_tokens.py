@@ -9,8 +9,8 @@ from test_sensors import declare
 from harness import wait_until, weir
 
 PERIOD = "'1970-01-01', '1970-01-02'"
-TABLES = """samples series sensors latest corrections deletions conflicts chains lineage_breaks audit
-    values_at(5) suggest_sensors() changes(since:='start')""".split()
+TABLES = """samples series sensors latest corrections deletions conflicts chains lineage_breaks
+    audit values_at(5) suggest_sensors() changes(since:='start')""".split()
 TABLES += [f"trend({PERIOD}, '1 day')", f"energy({PERIOD})", f"energy_total({PERIOD})"]
 
 
@@ -64,7 +64,8 @@ def test_nothing_outside_a_scope_shows_anywhere(site, limit, unseen):
         "FROM samples WHERE key IN ('hidden', 'meter,id=1')",
         "FROM samples WHERE source = 's02' AND key = 'hidden'",
         "FROM latest JOIN series USING (source, key) WHERE key LIKE '%e%'",
-        f"FROM samples WHERE if(source || key LIKE '%' || reverse('{unseen[::-1]}') || '%', error(source || key), true)",
+        f"FROM samples WHERE if(source || key LIKE '%' || reverse('{unseen[::-1]}') || '%', "
+        "error(source || key), true)",
     ]
     cursor = connect(node, name, token).cursor()
     shown_to_admin = 0
