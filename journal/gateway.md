@@ -21,6 +21,7 @@ None of the alternatives in this table was built. They were weighed on paper.
 
 We had meant that no coded packet should cross between office nodes any more. But a balancer that deals a chain's files to six nodes leaves each a sixth of every stripe.
 So one node claims the chain, and the others hand it their useful packets. That has no queue and no disk: what cannot be handed over is solved where it is.
+At first it then stayed there, and the simulator found catch-ups that lay half on one node and half on another. Now a node sends its unfinished bytes, waiting mixes and proofs to the one that claims the chain.
 
 ## The cost of the solver's death
 

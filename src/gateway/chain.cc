@@ -254,6 +254,51 @@ void Chain::take_verified(std::vector<Packet> packets, const SpanOrigin& origin,
   });
 }
 
+void Chain::take_unfinished(Unfinished unfinished, Callback<Status> done) {
+  if (!is_open_) return done(unavailable("the cache of {} is not open yet", source_));
+  const DemandPtr wants = demand();
+  for (const SpanProof& proof : unfinished.proofs) note_proof(proof, *wants);
+  std::erase_if(unfinished.packets, [](const Packet& one) {
+    return !one.label.slice || !one.label.well_formed() ||
+           one.bytes->size() != one.label.size_bytes();
+  });
+  solver_.take(std::move(unfinished.packets), std::move(done));
+}
+
+void Chain::send_unfinished(const Send& send, Callback<Status> done) {
+  std::vector<SpanId> spans;
+  for (const auto& [span, entry] : cache_.sealed.spans()) {
+    if (entry.has_proof && !entry.is_whole) spans.push_back(span);
+  }
+  auto send_packets = [this, send, done = std::move(done)](const Status& sent) mutable {
+    if (!sent.ok()) return done(sent);
+    solver_.send_leftovers(
+        [send](std::vector<Packet> packets, Callback<Status> taken) {
+          send({{}, std::move(packets)}, std::move(taken));
+        },
+        std::move(done));
+  };
+  read_proofs(std::move(spans), {},
+              [send, then = std::move(send_packets)](Unfinished proofs) mutable {
+                send(std::move(proofs), std::move(then));
+              });
+}
+
+void Chain::read_proofs(std::vector<SpanId> spans, Unfinished read, Callback<Unfinished> done) {
+  const auto& cached = cache_.sealed.spans();
+  while (!spans.empty() && !(cached.contains(spans.back()) && cached.at(spans.back()).has_proof)) {
+    spans.pop_back();
+  }
+  if (spans.empty()) return done(std::move(read));
+  const SpanId span = spans.back();
+  spans.pop_back();
+  cache_.sealed.read_proof(span, [this, spans = std::move(spans), read = std::move(read),
+                                  done = std::move(done)](const Result<SpanProof>& proof) mutable {
+    if (proof.ok()) read.proofs.push_back(*proof);
+    read_proofs(std::move(spans), std::move(read), std::move(done));
+  });
+}
+
 void Chain::tick() {
   if (!is_open_) return;
   const bool begins_a_second = ++ticks_ % kTicksPerSecond == 0;

@@ -38,6 +38,15 @@ class Chain {
   // The same for packets that an earlier process has verified under `key`.
   void take_verified(std::vector<Packet> packets, const SpanOrigin& origin, KeyId key,
                      Callback<Status> done);
+  // What another process was solving, and the proofs that it had for that.
+  struct Unfinished {
+    std::vector<SpanProof> proofs;
+    std::vector<Packet> packets;
+  };
+  void take_unfinished(Unfinished unfinished, Callback<Status> done);
+  // Gives `send` this chain's, in parts, until it fails.
+  using Send = std::function<void(Unfinished, Callback<Status>)>;
+  void send_unfinished(const Send& send, Callback<Status> done);
   // Whether a node that solves this chain could use the packet, as far as this one can tell.
   PacketFilter useful_packets() const;
   // Five times a second.
@@ -71,6 +80,7 @@ class Chain {
 
  private:
   void open();
+  void read_proofs(std::vector<SpanId> spans, Unfinished read, Callback<Unfinished> done);
   bool is_idle() const;
   DemandPtr demand() const;
   bool wants_live(const PacketLabel& label) const;

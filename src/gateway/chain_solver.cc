@@ -10,6 +10,7 @@ namespace {
 
 // One shard may set off gigabytes of solving. Finished spans and new packets get a turn after this.
 constexpr uint64_t kSolveStepBytes = 4 << 20;
+constexpr uint64_t kSentBytesMax = 4 << 20;
 
 }  // namespace
 
@@ -146,6 +147,25 @@ void ChainSolver::adopt(const SpanId& span, std::string path, Callback<Status> d
         return kept;
       },
       std::move(done));
+}
+
+void ChainSolver::send_more(const std::shared_ptr<std::optional<Leftovers>>& rest, Send send,
+                            Callback<Status> done) {
+  const auto packets = std::make_shared<std::vector<Packet>>();
+  run(
+      [rest, packets](Worker& worker) {
+        if (!*rest) rest->emplace(worker.solver->leftovers());
+        *packets = (*rest)->next(kSentBytesMax);
+        return ok();
+      },
+      [this, rest, packets, send = std::move(send),
+       done = std::move(done)](const Status& read) mutable {
+        if (packets->empty()) return done(read);
+        send(std::move(*packets),
+             [this, rest, send, done = std::move(done)](const Status& sent) mutable {
+               sent.ok() ? send_more(rest, std::move(send), std::move(done)) : done(sent);
+             });
+      });
 }
 
 void ChainSolver::unshelve(const SpanId& span) {

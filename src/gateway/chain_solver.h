@@ -60,6 +60,12 @@ class ChainSolver {
   void take(std::vector<Packet> packets, Callback<Status> done);
   // Moves an office's copy of a span to the shelf, if it is sound.
   void adopt(const SpanId& span, std::string path, Callback<Status> done);
+  // Gives `send` all that is unfinished, a few packets at a time, until it fails. It keeps them
+  // too.
+  using Send = std::function<void(std::vector<Packet>, Callback<Status>)>;
+  void send_leftovers(Send send, Callback<Status> done) {
+    send_more(std::make_shared<std::optional<Leftovers>>(), std::move(send), std::move(done));
+  }
   void unshelve(const SpanId& span);
   // Once a second.
   void tidy(DemandPtr demand);
@@ -70,6 +76,8 @@ class ChainSolver {
   struct Worker;
 
   void run(absl::AnyInvocable<Status(Worker&)> work, Callback<Status> done);
+  void send_more(const std::shared_ptr<std::optional<Leftovers>>& rest, Send send,
+                 Callback<Status> done);
 
   Runtime& runtime_;
   Lane lane_;

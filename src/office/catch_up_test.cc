@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -82,10 +80,10 @@ bool heals_apart(size_t landing_nodes, Duration heard_for) {
   return world.chain().applied >= head;
 }
 
-TEST(KnownBug, PacketsThatNodesSolvedApartAreBroughtTogether) {
+TEST(HandOver, PacketsThatNodesSolvedApartAreBroughtTogether) {
   Duration enough = 500ms;
   while (!heals_apart(1, enough)) ASSERT_LE(enough += 500ms, kSmallBudget.catch_up);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals_apart(3, enough)), "heals_apart");
+  EXPECT_TRUE(heals_apart(3, enough));
 }
 
 TEST_P(OfficeWideOutage, FilesThatLandOnSeveralNodesHealItAsSoon) {

@@ -42,6 +42,8 @@ class Solver {
 
   // The spans that waiting packets have a part of, and that the shelf lacked at the last tidying.
   std::vector<SpanId> lacking() const;
+  // Of the window code alone.
+  Leftovers leftovers() const { return slices_.leftovers(); }
   SolverStats stats() const;
 
  private:

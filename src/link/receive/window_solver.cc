@@ -353,6 +353,26 @@ std::vector<SpanId> WindowSolver::lacking() const {
   return spans;
 }
 
+Leftovers WindowSolver::leftovers() const {
+  std::vector<Leftovers::Plain> plain;
+  for (const auto& [id, stream] : streams_) {
+    for (const PlacedSpan& placed : stream.map.spans_in()) {
+      const std::optional<std::string> path = known_.path_of(placed.span);
+      if (!path || shelf_.has(placed.span)) continue;
+      std::vector<ByteRange> gaps = stream.map.known.gaps_in(placed.extent());
+      gaps.push_back({placed.extent().to, placed.extent().to});
+      for (uint64_t from = placed.offset; const ByteRange& gap : gaps) {
+        for (; from < gap.from; from += kShardBytesMax) {
+          const ByteRange extent{from, std::min(from + kShardBytesMax, gap.from)};
+          plain.emplace_back(Slice{.stream = id, .extent = extent, .spans = {placed}}, *path);
+        }
+        from = gap.to;
+      }
+    }
+  }
+  return {fs_, std::move(plain), folder_of(maps_path_) + "/mixes"};
+}
+
 SolverStats WindowSolver::stats(SolverStats stats) const {
   const auto lower = [](std::optional<Position>& least, std::optional<Position> other) {
     if (other) least = std::min(*other, least.value_or(*other));

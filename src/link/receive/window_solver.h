@@ -9,6 +9,7 @@
 // others, but no span reaches the shelf before it has passed its checksums.
 #pragma once
 
+#include "link/receive/leftovers.h"
 #include "link/receive/solver_stats.h"
 #include "link/receive/unmix.h"
 #include "link/receive/waiting_mixes.h"
@@ -29,6 +30,7 @@ class WindowSolver {
   bool has_work() const;
   void tidy(SpanFilter needed, Position window_after);
   std::vector<SpanId> lacking() const;
+  Leftovers leftovers() const;
   // Adds its own to those of another solver.
   SolverStats stats(SolverStats stats = {}) const;
 

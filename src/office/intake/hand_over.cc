@@ -9,6 +9,8 @@ using gateway::UploadPtr;
 // Every node reports at least once in 0.8 s.
 constexpr Duration kSilenceMax = 1s;
 constexpr Duration kTimeout = 2s;
+constexpr Duration kPassTimeout = 10s;
+constexpr Duration kPassEvery = 1s;
 // A diode that has turned to another node for this long has moved for good.
 constexpr Duration kClaimLapsesAfter = 5s;
 // Of files that stay in memory until the other node has answered.
@@ -26,6 +28,14 @@ HandOver::HandOver(Environment environment, const Roster& roster, gateway::Engin
       roster_(roster),
       engine_(engine),
       calls_(environment, "office-files") {
+  calls_.serve<HandedWork>([this](const NodeName&, HandedWork work, auto respond) {
+    if (!claims_.contains(work.source)) return respond(unavailable("another node solves it"));
+    engine_.chain(work.source)
+        .take_unfinished(std::move(work.unfinished),
+                         [respond = std::move(respond)](const Status& kept) mutable {
+                           kept.ok() ? respond(Done{}) : respond(kept);
+                         });
+  });
   calls_.serve<HandedFile>(
       [take = std::move(take)](const NodeName&, HandedFile file, auto respond) {
         take({.file = std::move(file.parts).as_file(),
@@ -54,6 +64,32 @@ std::optional<NodeName> HandOver::other_solver_of(const std::string& source) con
     }
   }
   return std::nullopt;
+}
+
+void HandOver::tick() {
+  for (const auto& [source, chain] : engine_.chains()) {
+    const gateway::ChainSolver::Stats& stats = chain.solving();
+    if (stats.solver.partial_bytes + stats.solver.unsolved_bytes == 0) continue;
+    const std::optional<NodeName> node = other_solver_of(source);
+    if (!node) continue;
+    Passed& passed = passed_[source];
+    const Passed all{roster_.report_of(*node)->boot, stats.taken_bytes};
+    const bool has_all = passed.to_boot == all.to_boot && passed.taken_bytes == all.taken_bytes;
+    if (has_all || environment_.runtime.now() < passed.next_at) continue;
+    passed.next_at = Duration::max();
+    const auto send = [this, node, source = source](gateway::Chain::Unfinished part,
+                                                    Callback<Status> done) {
+      for (const Packet& packet : part.packets) sent_bytes_ += packet.bytes->size();
+      calls_.call(
+          *node, HandedWork{source, std::move(part)}, kPassTimeout,
+          [done = std::move(done)](const Result<Done>& taken) mutable { done(taken.status()); });
+    };
+    engine_.chain(source).send_unfinished(send, [this, &passed, all](const Status& sent) {
+      // A node that has no room for them would have none the next time either.
+      if (!absl::IsUnavailable(sent)) passed = all;
+      passed.next_at = environment_.runtime.now() + kPassEvery;
+    });
+  }
 }
 
 void HandOver::solve(const UploadPtr& upload, Callback<Status> done) {

@@ -3,7 +3,8 @@
 //
 // A node that solves a chain claims it in its reports. The others give it the useful packets of
 // their files. Of two that claim at once, the first by name goes on. No packet waits for another
-// node: one that cannot be handed over is solved where it is.
+// node: one that cannot be handed over is solved where it is. What stays unfinished there is
+// passed on once the claiming node can be reached.
 #pragma once
 
 #include "gateway/engine.h"
@@ -19,6 +20,14 @@ struct HandedFile {
   gateway::FileParts parts;
 };
 
+struct HandedWork {
+  static constexpr uint8_t kId = 2;
+  using Reply = Done;
+
+  std::string source;
+  gateway::Chain::Unfinished unfinished;
+};
+
 class HandOver {
  public:
   // `take` gets the files that others hand over.
@@ -27,6 +36,8 @@ class HandOver {
 
   // As Engine::take, here or on the node that has claimed the chain.
   void solve(const gateway::UploadPtr& upload, Callback<Status> done);
+
+  void tick();
 
   std::set<std::string> claimed_sources() const;
   uint64_t sent_bytes() const { return sent_bytes_; }
@@ -40,6 +51,13 @@ class HandOver {
   gateway::Engine& engine_;
   Calls calls_;
   std::map<std::string, Duration> claims_;  // and when a diode last delivered that chain here
+  // Of a chain's unfinished work.
+  struct Passed {
+    uint64_t to_boot = 0;      // the process that has it
+    uint64_t taken_bytes = 0;  // by the solver here, until then
+    Duration next_at = Duration::min();
+  };
+  std::map<std::string, Passed> passed_;
   uint64_t bytes_under_way_ = 0;
   uint64_t sent_bytes_ = 0;
 };

@@ -52,6 +52,7 @@ void Intake::start() {
 
 void Intake::tick() {
   diodes_.tick(environment_.runtime.now());
+  hand_over_.tick();
   const auto ready = std::bind_front(&Intake::is_ready, this);
   reception_.offer_deferred(ready);
   old_queues_.take_in(reception_.keys(), ready);

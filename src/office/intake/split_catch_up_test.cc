@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "office/test_world.h"
@@ -30,10 +29,9 @@ bool heals_if_the_rest_lands_on(const NodeName& second) {
   return world.chain().applied >= written;
 }
 
-TEST(HandOver, KnownBugPacketsThatTwoNodesHaveBegunToSolveDoNotAddUp) {
+TEST(HandOver, PacketsThatTwoNodesHaveBegunToSolveAddUp) {
   ASSERT_TRUE(heals_if_the_rest_lands_on("o5"));
-  const bool heals = heals_if_the_rest_lands_on("o6");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals), "heals");
+  EXPECT_TRUE(heals_if_the_rest_lands_on("o6"));
 }
 
 }  // namespace
