@@ -158,6 +158,9 @@ class Line {
   // Fails all that waits for a node which hangs, so that it can go to another.
   void abandon(size_t node, const Status& why);
 
+  // A simulated line outlives a gateway that is killed, and must never call that one again.
+  void forget_calls() { waiting_.clear(); }
+
   // Of the requests that were answered.
   uint64_t sent_bytes() const { return sent_bytes_; }
 

@@ -35,7 +35,9 @@ RemoteDoor::RemoteDoor(Environment environment, const std::string& office, Line&
       line_(line),
       transfers_(environment, line, office),
       view_(environment, line, transfers_.window(), folder + "/keys"),
-      arrivals_(line.nodes().size()) {}
+      arrivals_(line.nodes().size()) {
+  line_.forget_calls();
+}
 
 std::vector<std::string> RemoteDoor::sources() const {
   std::vector<std::string> names;
