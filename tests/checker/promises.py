@@ -119,6 +119,16 @@ class Record:
             moment = wall - self.wall_ahead_s(moment)
         return moment
 
+    def stepped_clocks(self, source: str, at: float) -> set[str]:
+        """That plant's nodes whose clocks had been stepped by then."""
+        return {
+            what.split()[1]
+            for fault in self.of["fault"]
+            if fault["where"] == source and fault["start"] < at
+            for what in fault["what"]
+            if what.startswith("clock ")
+        }
+
     def clocks_right(self, source: str, at: float) -> bool:
         """Whether none of that plant's clocks had been stepped by then."""
         return not any(
@@ -254,6 +264,8 @@ def check_answers(record: Record) -> Iterator[Violation]:
             hung_up = event.get("hasty") and event["status"] is None
             # A stepped clock stays wrong when its fault has ended.
             timeless = "clocks agree" in evidence and not record.clocks_right(*place, event["end"])
+            if "clocks have gone back" in evidence:
+                timeless = len(record.stepped_clocks(*place, event["end"])) >= 2
             if saved_at(event) == math.inf and not hung_up and not timeless:
                 if not record.disturbed(place, event["start"], event["end"], PLANT_RECOVERY_S):
                     yield "blocked", f"{evidence}, with no fault at the plant"
