@@ -233,6 +233,21 @@ def test_a_slow_diode_that_never_deletes_is_waited_for(start_cluster, start_load
     assert cluster.chain()["link"]["files_lost"] == 0
 
 
+def test_the_relay_keeps_a_file_that_it_read_just_before_a_stall(start_cluster):
+    cluster = start_cluster(settings={"link.remove_after": "1s"})
+    plant = cluster.substations[0]
+    # Behind a cap, it has always read one file ahead.
+    plant.faults(never_delete=True, files_per_s=3)
+    taken = plant.stats()["files_in"]
+    wait_until(lambda: plant.stats()["files_in"] > taken + 3, "a queue")
+    plant.faults(mode="stall")
+    time.sleep(2.5)
+    plant.faults(mode="pass", files_per_s=0)
+    heard = cluster.chain()["link"]["files"]
+    wait_until(lambda: cluster.chain()["link"]["files"] > heard + 20, "files")
+    wait_until(lambda: cluster.chain()["link"]["files_lost"] == 0, "every file", 10)
+
+
 def test_a_stalled_diode_that_never_deletes_loses_no_file(start_cluster, start_load):
     cluster = start_cluster(settings={"link.remove_after": "2s"})
     plant = cluster.substations[0]

@@ -65,6 +65,7 @@ void Inbox::wait_for_arrival() {
 }
 
 void Inbox::scan() {
+  if (held_ && !offer_held()) return;
   const std::set<std::string> present = paths_in(folders_, fs_);
   std::erase_if(left_behind_, [&](const std::string& path) { return !present.contains(path); });
   const std::set<std::string> found_before = std::exchange(last_found_, present);
@@ -91,7 +92,19 @@ bool Inbox::offer(const std::string& path) {
   std::error_code gone;
   if (stdfs::file_size(path, gone) > Relay::kFileBytesMax) return true;
   Result<std::string> contents = read_file(fs_, path);
-  return !contents.ok() || relay_.take(stdfs::path(path).filename(), *std::move(contents), 10s);
+  if (!contents.ok()) return true;
+  if (!relay_.faults().never_delete) {
+    return relay_.take(stdfs::path(path).filename(), *std::move(contents), 10s);
+  }
+  held_.emplace(path, *std::move(contents));
+  return offer_held();
+}
+
+bool Inbox::offer_held() {
+  if (!relay_.take(stdfs::path(held_->first).filename(), held_->second, 10s)) return false;
+  left_behind_.insert(held_->first);
+  held_.reset();
+  return true;
 }
 
 }  // namespace weir

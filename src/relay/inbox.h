@@ -22,6 +22,7 @@ class Inbox {
   void wait_for_arrival();
   void scan();
   // False if the file must wait for a later scan.
+  bool offer_held();
   bool offer(const std::string& path);
 
   Runtime& runtime_;
@@ -31,6 +32,9 @@ class Inbox {
   const int notifications_;
   std::set<std::string> last_found_;
   std::set<std::string> left_behind_;  // taken, but not deleted
+  // A path and its bytes. Where nothing is deleted, a plant removes what has been read, so a file
+  // that was read just before a stall must outlast it here.
+  std::optional<std::pair<std::string, std::string>> held_;
   std::jthread watcher_;
 };
 
