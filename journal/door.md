@@ -25,6 +25,8 @@ A gateway could remember what it has delivered. But an office can be restored fr
 | A position names a span | Not while a second history is heard. The stock then covers nothing, and the gateway asks by hash |
 | A span arrives with its head | It may have waited for weeks, and that head may never come. Its proof now says which history sent it |
 | A replica that has accepted a live span has it | Beyond a gap the store holds it only in memory. It goes to the pool before the door says `has` |
+| So what a replica holds beyond a gap is safe | Not a live span that came with its head, which is never put. The store may drop it, so the gateway keeps it for two minutes |
+| A file can be handed to another node whole | Behind a slow port that queued up for seconds, and the node lost its quorum. It now goes in parts, with 1 MiB under way |
 | A hard link is as good as a copy | After a failed sync, the file's pages may look clean and not be on the disk. A second try copies |
 
 The forwarder, the queues for each replica, and each replica's solver and spool are gone. [The door](../docs/internals/door.md) describes what is there now.

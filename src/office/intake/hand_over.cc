@@ -13,8 +13,25 @@ constexpr Duration kPassTimeout = 10s;
 constexpr Duration kPassEvery = 1s;
 // A diode that has turned to another node for this long has moved for good.
 constexpr Duration kClaimLapsesAfter = 5s;
-// Of files that stay in memory until the other node has answered.
-constexpr uint64_t kBytesUnderWayMax = 256 << 20;
+// More would only queue up before a slow port, and hold up that node's queries.
+constexpr uint64_t kBytesUnderWayMax = 1 << 20;
+constexpr Duration kTurnWithin = 500ms;
+constexpr Duration kLookEvery = 2ms;
+
+struct Part {
+  std::set<const PacketLabel*> labels;
+  uint64_t bytes = 0;  // roughly
+};
+
+// Says whether `bytes_under_way` has left room in time.
+void await_turn(Runtime& runtime, const uint64_t& bytes_under_way, Duration until,
+                Callback<bool> then) {
+  const bool has_room = bytes_under_way < kBytesUnderWayMax;
+  if (has_room || runtime.now() >= until) return then(has_room);
+  runtime.after(kLookEvery, [&runtime, &bytes_under_way, until, then = std::move(then)]() mutable {
+    await_turn(runtime, bytes_under_way, until, std::move(then));
+  });
+}
 
 bool is_whole_live_span(const PacketLabel& label) {
   return label.kind() == SpanKind::live && label.is_whole_span();
@@ -103,7 +120,7 @@ void HandOver::solve(const UploadPtr& upload, Callback<Status> done) {
     }
   } else if (const std::optional<NodeName> node = other_solver_of(source); !node) {
     if (!upload->patient()) claims_[source] = now;
-  } else if (!upload->patient() && bytes_under_way_ < kBytesUnderWayMax) {
+  } else if (!upload->patient()) {
     claims_.erase(source);
     // These need no solving, and should not wait for another node.
     return chain.take_live(upload, is_whole_live_span,
@@ -120,28 +137,43 @@ void HandOver::solve(const UploadPtr& upload, Callback<Status> done) {
 void HandOver::send(const UploadPtr& upload, const NodeName& node, Callback<Status> done) {
   gateway::Chain& chain = engine_.chain(upload->head.source);
   const PacketFilter is_useful = chain.useful_packets();
-  std::set<const PacketLabel*> useful;
+  std::vector<Part> parts;
   for (const PacketLabel& label : upload->head.manifest.packets) {
-    if (!is_whole_live_span(label) && is_useful(label)) useful.insert(&label);
+    if (is_whole_live_span(label) || !is_useful(label)) continue;
+    if (parts.empty() || parts.back().bytes >= kBytesUnderWayMax / 2) parts.emplace_back();
+    parts.back().labels.insert(&label);
+    parts.back().bytes += upload->size / upload->head.manifest.packets.size();
   }
-  if (useful.empty()) return done(ok());
-  bytes_under_way_ += upload->size;
-  auto finish = [this, &chain, upload, done = std::move(done)](const Result<Done>& taken) mutable {
-    bytes_under_way_ -= upload->size;
-    if (taken.ok()) return done(ok());
-    chain.take_sealed(upload, [done = std::move(done)](const Status&) mutable { done(ok()); });
-  };
-  environment_.runtime.offload(
-      Lane("hand-over", Priority::bulk),
-      [upload, useful = std::move(useful)] {
-        return upload->unpack([&](const PacketLabel& label) { return useful.contains(&label); });
-      },
-      [this, upload, node, finish = std::move(finish)](const Unpacked& unpacked) mutable {
-        upload->note_faults(unpacked);
-        for (const Packet& packet : unpacked.packets) sent_bytes_ += packet.bytes->size();
-        calls_.call(node, HandedFile{FileParts::of(upload->head, upload->start, unpacked.packets)},
-                    kTimeout, std::move(finish));
+  if (parts.empty()) return done(ok());
+  const auto finish =
+      std::make_shared<Callback<bool>>([&chain, upload, left = parts.size(), all_taken = true,
+                                        done = std::move(done)](bool taken) mutable {
+        all_taken &= taken;
+        if (--left > 0) return;
+        if (all_taken) return done(ok());
+        chain.take_sealed(upload, [done = std::move(done)](const Status&) mutable { done(ok()); });
       });
+  Runtime& runtime = environment_.runtime;
+  for (const Part& part : parts) {
+    const auto unpack = [upload, part] {
+      return upload->unpack([&](const PacketLabel& label) { return part.labels.contains(&label); });
+    };
+    const auto call = [=, this, bytes = part.bytes](const Unpacked& unpacked) {
+      upload->note_faults(unpacked);
+      for (const Packet& packet : unpacked.packets) sent_bytes_ += packet.bytes->size();
+      calls_.call(node, HandedFile{FileParts::of(upload->head, upload->start, unpacked.packets)},
+                  kTimeout, [this, finish, bytes](const Result<Done>& taken) {
+                    bytes_under_way_ -= bytes;
+                    (*finish)(taken.ok());
+                  });
+    };
+    await_turn(runtime, bytes_under_way_, runtime.now() + kTurnWithin,
+               [=, this, bytes = part.bytes](bool has_room) {
+                 if (!has_room) return (*finish)(false);
+                 bytes_under_way_ += bytes;
+                 environment_.runtime.offload(Lane("hand-over", Priority::bulk), unpack, call);
+               });
+  }
 }
 
 }  // namespace weir::office

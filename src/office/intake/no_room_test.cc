@@ -127,6 +127,7 @@ TEST(NoRoom, SpansBeyondAGapStayIfTheDiskHasRoomAgain) {
   fill_disks(world);
   EXPECT_FALSE(import_file(world, gap).ok());
   for (const NodeName& node : kReplicas) world.machine(node).disk.faults = {};
+  world.run_for(100ms);  // for the last refusals to arrive
   EXPECT_EQ(import_file(world, share(gap->substr(0, gap->size() / 2))), ok());
   world.run_for(3s);
   EXPECT_GE(held().empty() ? world.chain().applied : held().back().last, held_through);

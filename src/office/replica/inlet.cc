@@ -8,6 +8,7 @@ namespace {
 constexpr uint64_t kOfferedLiveBytesMax = 128 << 20;
 constexpr size_t kRememberedMax = 100'000;
 constexpr Duration kRetryAfter = 2s;
+constexpr Duration kRetrySoonAfter = 200ms;
 constexpr Duration kShownFor = 1min;
 
 const char* remedy_for(const Status& refusal) {
@@ -57,7 +58,8 @@ Holding Inlet::holding_in_store(const SpanId& span) const {
   if (offered_.contains(span)) return Holding::waits;
   if (!store_wants(span)) return Holding::has;
   const auto failed = failed_at_.find(span);
-  if ((failed != failed_at_.end() && now() - failed->second < kRetryAfter) ||
+  const Duration pause = span.kind == SpanKind::live || full_ ? kRetrySoonAfter : kRetryAfter;
+  if ((failed != failed_at_.end() && now() - failed->second < pause) ||
       (full_ && span.kind == SpanKind::sealed && span.range.after >= full_->second &&
        span.range.after > store_.applied().position)) {
     return Holding::waits;
@@ -117,8 +119,13 @@ void Inlet::take(SpanPiece piece, Done done) {
     if (!absl::IsResourceExhausted(outcome.status()) || holding_in_store(span) == Holding::waits) {
       return done(outcome);
     }
-    // The spans furthest beyond a gap give way, if the plant could send them again.
-    if (mode_ == Mode::open) seal_files_.evict_held(span.range.last, span.size_bytes);
+    // Once the disk has stayed full, the spans furthest beyond a gap give way, if the plant could
+    // send them again.
+    const auto is_old = [this](const auto& failed) {
+      return now() - failed.second >= kRetrySoonAfter;
+    };
+    if (mode_ == Mode::open && std::ranges::any_of(failed_at_, is_old))
+      seal_files_.evict_held(span.range.last, span.size_bytes);
     done(note_failure(span, outcome.status()));
   });
 }
