@@ -348,6 +348,9 @@ ChainReport Diagnosis::examine(const Facts& facts) {
     report.alarms.push_back({std::move(alarm)});
   }
   if (!gaps.empty()) report.catch_up = catch_up(gaps, facts, report.state == ChainState::repairing);
+  // Spans that are solved together all wait at once, before the meter knows the office's rate.
+  if (report.catch_up && facts.now - none_waited_at_ >= kTooSlowAfter / 2)
+    report.catch_up->office_is_slower = true;
   if (facts.now - none_waited_at_ >= kTooSlowAfter && !facts.supply.wan_is_slower &&
       !facts.copies_later && !facts.supply.feeds_others) {
     report.alarms.push_back({too_slow_alarm(store.source(), facts.supply.waiting_bytes)});
