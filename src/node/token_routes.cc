@@ -13,7 +13,7 @@ namespace {
 // An empty list, as from a variable that is unset, must not stand for all.
 Result<std::vector<std::string>> list_in(const HttpRequest& request, const std::string& name,
                                          const char* separators) {
-  const std::vector<std::string> items =
+  std::vector<std::string> items =
       absl::StrSplit(request.parameter(name), absl::ByAnyChar(separators), absl::SkipWhitespace());
   if (!items.empty() || !request.query.contains(name)) return items;
   return invalid("{} is empty. To allow all, leave it out", name);
@@ -22,7 +22,7 @@ Result<std::vector<std::string>> list_in(const HttpRequest& request, const std::
 Result<int64_t> read_expiry(const std::string& text) {
   const int64_t now_ns = absl::ToUnixSeconds(absl::Now() + absl::Seconds(1)) * 1'000'000'000;
   const Result<Duration> length = parse_duration(text);
-  const Result<int64_t> time_ns =
+  Result<int64_t> time_ns =
       length.ok() ? add_saturating(now_ns, length->count())
                   : parse_wall(text.find(':') == text.npos ? text + "T00:00:00Z" : text);
   if (!time_ns.ok()) {

@@ -217,7 +217,7 @@ class Planner {
     });
     if (listed == source->keys.end())
       return not_found("{} signs with no key '{}'", name, argument("key"));
-    const std::string key = *listed;
+    const std::string key = std::move(*listed);
     source->keys.erase(listed);
     const SourceKeys others(name, source->keys);
     std::optional<Position> through;

@@ -165,11 +165,11 @@ void OfficeDoor::hear(gateway::Arrival arrival, const FileHead* checked) {
       },
       [this, source, keys = *keys](Result<HeardFile> file) {
         if (!check_keys_stand(source, keys).ok()) return;
-        file.ok() ? pass_on(*std::move(file)) : note_refusal(message_of(file.status()));
+        file.ok() ? pass_on(*file) : note_refusal(message_of(file.status()));
       });
 }
 
-void OfficeDoor::pass_on(HeardFile file) {
+void OfficeDoor::pass_on(const HeardFile& file) {
   if (Chain& chain = chains_.at(file.source); !file.waited) {
     chain.landed_at = now();
     if (file.manifest.standing == Standing::leading)

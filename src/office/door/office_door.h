@@ -53,7 +53,7 @@ class OfficeDoor final : public gateway::Door {
   // `unavailable` unless this node can take the chain's spans, and would know of a revocation.
   Result<Keys> keys_of(const std::string& source) const;
   Status check_keys_stand(const std::string& source, const Keys& keys) const;
-  void pass_on(HeardFile file);
+  void pass_on(const HeardFile& file);
   Tidings& tidings_for(const NodeName& node);
   void conclude(Poll& poll);
   void check_and_deliver(const std::string& source, const Lane& lane,

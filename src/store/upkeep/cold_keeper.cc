@@ -130,7 +130,7 @@ void ColdKeeper::check_next() {
   context_.runtime.offload(
       lane("check"),
       [stub, depth, folder = ingester.folder(), office = leave_.office]() -> Result<Stored> {
-        const Status checked = check_object(stub, depth);
+        Status checked = check_object(stub, depth);
         if (checked.ok()) return stub;
         if (!absl::IsDataLoss(checked)) return checked;
         Result<Stored> other = find_other_object(stub, *folder, office);
