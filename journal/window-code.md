@@ -34,6 +34,17 @@ So the rateless code is at the bound on the link, and loses behind it. Solving 1
 
 The price is that on a full gigabit, an outage of one or three hours takes two to three times its bound. The longest outage was put first.
 
+## Results
+
+On real processes, with a quiet machine of 32 cores, all folders in memory, `link.share=0.98` and every row compared. Each is one run of `bench/outage.py --fastest`.
+
+| 8 blind hours of one chain | Bound | Current after | The overlay |
+|---|---|---|---|
+| 9.55 GB on a gigabit, into six nodes | 78.6 s | 89.1 s | 97 to 102 s, into one node, with a share of 0.95 |
+| A 25th of that, at 5% loss, and down for a quarter of every 17 s | 112 s | 123 s | 329 s |
+
+In the first, the leader held 1.8 GB, read 1.54 bytes for each that it sent, and used 5.8 CPU-s for each GB. A run of 2 hours on another machine had used 2.6, and we have not traced the difference.
+
 ## What was thought through, and not built
 
 | Idea | Why not |
