@@ -19,7 +19,10 @@ Position last_shared_seal(const Manifest& rival, const Parting& parting) {
     }
   };
   for (const Landmark& landmark : rival.landmarks) consider(landmark.position);
-  for (const SealSum& sum : rival.seals) consider(sum.range.last);
+  for (const SealSum& sum : rival.seals) {
+    consider(sum.range.after);  // the end of the seal before, which may no longer be listed
+    consider(sum.range.last);
+  }
   return seal;
 }
 
