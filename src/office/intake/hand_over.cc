@@ -44,7 +44,7 @@ HandOver::HandOver(Environment environment, const Roster& roster, gateway::Engin
     : environment_(environment),
       roster_(roster),
       engine_(engine),
-      calls_(environment, "office-files") {
+      calls_(environment, "office-files", Priority::bulk) {
   calls_.serve<HandedWork>([this](const NodeName&, HandedWork work, auto respond) {
     if (!claims_.contains(work.source)) return respond(unavailable("another node solves it"));
     engine_.chain(work.source)
