@@ -21,6 +21,8 @@ constexpr double kTwoEchoesShareMax = 1.0 / 3;
 constexpr double kLeastCopies = 0.5;
 // Of what the first echo leaves of that.
 constexpr double kHiccupShare = 1.0 / 3;
+// A small backlog waits for the hiccup carousel, so `fastest` doubles its pace within this share.
+constexpr double kCheapShare = 0.005;
 
 // The mixes' share of the repeats (journal/window-code.md). A short outage takes about its bound
 // divided by this, and after a long one this much of the backlog reaches the office all at once.
@@ -95,7 +97,8 @@ Duration wanted_turn(const Plan& plan, Duration history) {
 double share_with_live(const Plan& plan, const Demand& demand, double copy, double rest,
                        double wanted, Shares& shares) {
   const double live = std::max(demand.live_bytes_per_s, 1.0);
-  const double hiccup = demand.hiccup_bytes / to_seconds(plan.hiccup_turn);
+  double hiccup = demand.hiccup_bytes / to_seconds(plan.hiccup_turn);
+  if (plan.budget.fastest) hiccup = std::clamp(kCheapShare * rest, hiccup, 2 * hiccup);
   double room = std::max(rest - wanted, rest * kLiveRepeatShare);
   if (plan.budget.loss > 0) {
     room = std::max(
