@@ -11,8 +11,9 @@ namespace {
 // An office node waits half a second for a peer's answer, which may meet a queue each way.
 constexpr Duration kMemory = 300ms;
 // Two of the least may always be in flight. Where other traffic keeps a queue of 300 ms, that gives
-// a peer's six connections 1.3 MB/s. At a port of 2 MB/s, it adds 0.1 s to the round trip.
-constexpr size_t kPieceBytesMin = size_t{32} << 10;
+// six connections 0.3 MB/s. A door and two replicas may send to one node on eighteen, which at a
+// port of 2 MB/s adds 0.15 s to the round trip.
+constexpr size_t kPieceBytesMin = size_t{8} << 10;
 constexpr size_t kPieceBytesMax = size_t{1} << 20;
 constexpr size_t kPiecesInWindow = 4;
 

@@ -16,7 +16,7 @@ TEST(PacedWriter, WritesALeastAmountAndNoMoreWhileNoAnswerComes) {
   const Socket far(ends[1]);
   near.set_timeout(50ms);
   PacedWriter writer;
-  EXPECT_EQ(writer.write(near, std::string(size_t{64} << 10, 'x')), ok());
+  EXPECT_EQ(writer.write(near, std::string(size_t{16} << 10, 'x')), ok());
   EXPECT_FALSE(writer.write(near, "x").ok());
 }
 
