@@ -28,7 +28,8 @@ Result<Standing> standing_of(Store& store) {
   const storage::RetentionVote& vote = store.retention_control().vote();
   const RetentionRecord& in_force = vote.in_force();
   const std::optional<RetentionSetting> pending = vote.pending();
-  if (!pending && !vote.followed()) {
+  // A new site's first setting needs no confirmation, and is only on its way to the log.
+  if (pending ? vote.next({}).setting == *pending : !vote.followed()) {
     return unavailable("the nodes of {} have not agreed on a retention yet", store.source());
   }
   Standing standing{store.source(), in_force, store.retention_control().held_for()};
