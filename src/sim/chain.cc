@@ -188,14 +188,12 @@ void Chain::stop_writing() { last_written_ = settle_plant(); }
 void Chain::require_all_written() {
   const auto is_whole = [&](const View& view) { return shown_.has_all_of(view, *last_written_); };
   if (!last_written_ || office_comes_to(is_whole, kHealLimit, false)) return;
-  if (office_.solves_in_parts(source_)) return;
   fail("P6: the office heard a whole turn, and does not catch up");
 }
 
 void Chain::require_all_heard() {
   for (const Range& span : listener_.value().solve()) {
     if (run_.await([&] { return office_.has_span(source_, span); }, kHealLimit)) continue;
-    if (office_.solves_in_parts(source_)) return;
     return fail(fmt::format("the packets of positions {} to {} crossed, and the office lost some",
                             span.after + 1, span.last));
   }

@@ -294,8 +294,6 @@ void Headquarters::restart_all(bool without_kept_files) {
 }
 
 void Headquarters::prepare_for_one_turn() {
-  // Packets that several nodes have begun to solve are not brought together: see the known issues.
-  to_fixed_nodes_ = true;
   if (run_.chance(0.25)) restart_all(true);
   if (run_.chance(0.15)) {
     run_.note("the office's nodes cannot reach each other");
@@ -366,13 +364,6 @@ Listener Headquarters::listener_for(const std::string& source) {
     if (count == replicas) kept.insert(name);
   }
   return {kept, stored};
-}
-
-bool Headquarters::solves_in_parts(const std::string& source) {
-  const auto has_some = [&](const auto& node) { return node->has_unfinished_spans(source); };
-  if (std::ranges::count_if(nodes_, has_some) < 2) return false;
-  run_.mark("two nodes have parts of one catch-up");
-  return true;
 }
 
 bool Headquarters::has_span(const std::string& source, Range range) {

@@ -68,8 +68,6 @@ class Headquarters {
   void struggle_for(Duration length);
   // One that knows only what every running replica of `source` does.
   Listener listener_for(const std::string& source);
-  // A known limit: packets that two nodes have begun to solve do not add up.
-  bool solves_in_parts(const std::string& source);
   // Whether any replica has the sealed span.
   bool has_span(const std::string& source, Range range);
 

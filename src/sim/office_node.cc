@@ -120,14 +120,6 @@ std::vector<std::string> OfficeNode::window_files() {
   return paths;
 }
 
-bool OfficeNode::has_unfinished_spans(const std::string& source) {
-  const auto is_its = [&](const std::string& path) {
-    return path.find("/" + source + "/") != std::string::npos;
-  };
-  return std::ranges::any_of(paths_of_chains("/cache", "/solver/growing"), is_its) ||
-         std::ranges::any_of(paths_of_chains("/cache", "/solver/mixes"), is_its);
-}
-
 std::vector<Listener::FileName> OfficeNode::kept_files(const std::string& source) {
   std::vector<Listener::FileName> names;
   for (const std::string& path :

@@ -28,7 +28,6 @@ class OfficeNode final : public Server {
 
   // The plant's files that the replicas and the node's own gateway keep for solving packets.
   std::vector<std::string> window_files();
-  bool has_unfinished_spans(const std::string& source);
   std::vector<Listener::FileName> kept_files(const std::string& source);
   // Rots or removes about this share of them.
   void spoil_kept_files(double share, bool rot);
