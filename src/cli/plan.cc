@@ -37,7 +37,7 @@ void print_forecast(const Plan& plan, const Workload& workload, const Forecast& 
   if (made.hiccup_turn > 0s)
     carousel("live spans", budget.seal_interval(), made.hiccup_turn, shares.hiccup);
   carousel("sealed spans", made.window, shares.turn, shares.pace.bytes_per_s);
-  fmt::print("Link use        {:.1f}% of {} Mbit/s, with live spans and their echoes\n",
+  fmt::print("Link use        {:.1f}% of {:g} Mbit/s, with live spans and their echoes\n",
              percent(shares.total), budget.link_mbit);
   fmt::print("Catch-up        after a blind outage of up to\n");
   for (const CatchUpStep& step : made.steps) {
