@@ -129,9 +129,12 @@ def test_a_follower_misses_nothing_while_it_and_its_nodes_die(cluster, start_loa
     plant, lines = cluster.substations[0], tmp_path / "lines"
     load = start_load(plant, rate=1000, series=100)
 
+    def cursor():
+        return int((tmp_path / "cursor").read_text().split(":")[1])
+
     def goes_on():
         reached = cluster.chain()["applied"]
-        wait_until(lambda: int((tmp_path / "cursor").read_text().split(":")[1]) > reached)
+        wait_until(lambda: cursor() > reached)
 
     with following(cluster.office[0], tmp_path, "load"):
         goes_on()
@@ -150,7 +153,8 @@ def test_a_follower_misses_nothing_while_it_and_its_nodes_die(cluster, start_loa
         cluster.office[1].resume()
         load.stop()
         cluster.wait_current(plant)
-        goes_on()
+        [[end]] = cluster.rows("SELECT position FROM chains")  # the status may trail a query
+        wait_until(lambda: cursor() >= end)
         follower.terminate()
         assert follower.wait() == 0
     assert replay(lines.read_text().splitlines()) == state_of(cluster, "load")
