@@ -4,16 +4,14 @@
     fleet.py DIR init --data PATH --office O1,O2,O3 --plant P1,P2,P3@R1 --plant P4@P4 ...
     fleet.py DIR start HOST [--history 8h]     on every machine, each with a copy of DIR
     fleet.py DIR drive HOST --at UNIX_TIME     on every machine; prints JSON lines
-    fleet.py DIR catch-up HOST --at UNIX_TIME  or this, for the catch-up alone and in more detail
     fleet.py DIR check HOST                    the same, after all have ended
     fleet.py DIR report FILE...                on those lines
 
 The links lose everything until --at, while the plants take writes. `drive` times each chain until
 it is current. It then measures lag, first while the office settles and then in the steady state,
-and checks the office against what was acknowledged. `catch-up` also times the third copy, counts
-what the office dropped, and can keep the last chains current and queried meanwhile. `check`
-compares every row of the history with the plant's. DIR holds every secret of every site, so this
-is for trials only.
+and checks the office against what was acknowledged. `check` compares every row of the history with
+the plant's. DIR holds every secret of every site, so this is for trials only. On one machine,
+outage.py measures the catch-up in more detail.
 """
 
 import argparse
@@ -29,12 +27,6 @@ from typing import Any
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 from dashboard import Dashboard  # noqa: E402
-from fleet_catch_up import (  # noqa: E402
-    drive_chain,
-    forget_the_dead,
-    measure_office,
-    print_catch_up,
-)
 from fleet_report import print_report  # noqa: E402
 from fleet_site import host_of, read_fleet, write_sites  # noqa: E402
 from harness import Cluster, Load, Node, Probe, Substation, wait_until, weir  # noqa: E402
@@ -42,7 +34,6 @@ from trial import Meter, check_history  # noqa: E402
 
 PATIENCE_S = 3600
 HISTORIES_AT_ONCE = 4
-SPARED_HISTORY = "25m"  # for the billing scan
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -51,28 +42,18 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("dir", type=lambda text: Path(text).resolve())
     steps = parser.add_subparsers(dest="step", required=True)
-    init, start, drive, catch_up, check, report = map(
-        steps.add_parser, ("init", "start", "drive", "catch-up", "check", "report")
+    init, start, drive, check, report = map(
+        steps.add_parser, ("init", "start", "drive", "check", "report")
     )
     init.add_argument("--data", required=True)
     init.add_argument("--office", required=True)
     init.add_argument("--plant", action="append", required=True)
     init.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
-    for step in (start, drive, catch_up):
+    for step in (start, drive):
         step.add_argument("host")
         step.add_argument("--rate", type=int, default=150_000)
         step.add_argument("--logs", type=Path, required=True)
-    for step in (start, catch_up):
-        step.add_argument("--incompressible", action="store_true", help="8.4 bytes a sample")
-        step.add_argument("--spare", type=int, default=0, help="the last chains have no outage")
-    catch_up.add_argument("--at", type=float, required=True)
-    catch_up.add_argument("--mbit", type=float, default=1000, help="the links' real rate")
-    catch_up.add_argument("--batch", default="50ms", help="the time in one write")
-    catch_up.add_argument("--viewers", type=int, default=0, help="of each spared chain's dashboard")
-    catch_up.add_argument("--victim", help="an office machine or node that will be lost")
-    catch_up.add_argument("--seconds", type=int, default=0, help="of a steady state, for its cost")
-    catch_up.add_argument("--after", type=int, default=0, help="seconds from --at until that")
-    catch_up.add_argument("--patience", type=float, default=PATIENCE_S, help="seconds")
+    start.add_argument("--incompressible", action="store_true", help="8.4 bytes a sample")
     start.add_argument("--history", help="how much each plant has sent in vain before it starts")
     drive.add_argument("--at", type=float, required=True)
     drive.add_argument("--seconds", type=int, default=120, help="of the steady state")
@@ -108,19 +89,10 @@ def start(options: argparse.Namespace, fleet: Cluster) -> None:
     def build_history(seed: int, plant: Substation) -> None:
         # Nodes on other machines fetch the history from the first.
         if options.history and here(plant.nodes[:1]):
-            spared = seed > len(fleet.substations) - options.spare
             built = weir(
                 *("history", *(node.data for node in here(plant.nodes)), "--source", plant.name),
                 *["--incompressible"] * options.incompressible,
-                *["--unsent"] * spared,
-                *(
-                    "--length",
-                    SPARED_HISTORY if spared else options.history,
-                    "--rate",
-                    options.rate,
-                    "--seed",
-                    seed,
-                ),
+                *("--length", options.history, "--rate", options.rate, "--seed", seed),
                 *("--config", plant.nodes[0].folder / "weir.toml"),
                 timeout=PATIENCE_S,
             )
@@ -212,32 +184,7 @@ def drive(options: argparse.Namespace, fleet: Cluster) -> None:
             print(json.dumps(result), flush=True)
 
 
-def is_victim(options: argparse.Namespace, node: Node) -> bool:
-    """No client asks it, and it is not measured."""
-    return options.victim in (host_of(node), node.name)
-
-
-def catch_up_one(options: argparse.Namespace, index: int) -> dict[str, Any]:
-    fleet = fleet_from(options, index)
-    fleet.office = [node for node in fleet.office if not is_victim(options, node)]
-    return drive_chain(options, fleet, index)
-
-
-def catch_up(options: argparse.Namespace, fleet: Cluster) -> None:
-    here = driven_here(options, fleet)
-    fleet.office = [node for node in fleet.office if not is_victim(options, node)]
-    office = [node for node in fleet.office if host_of(node) == options.host]
-    for node in office:
-        node.pid = int(file_of(node, options.logs, "pid").read_text())
-    with concurrent.futures.ProcessPoolExecutor(len(here) or 1) as pool:
-        chains = pool.map(catch_up_one, [options] * len(here), here)
-        for result in itertools.chain(measure_office(options, fleet, office), chains):
-            print(json.dumps(result), flush=True)
-
-
 def check(options: argparse.Namespace, fleet: Cluster) -> None:
-    forget_the_dead(fleet)
-
     def check_one(index: int) -> dict[str, Any]:
         plant, began = fleet.substations[index], time.monotonic()
         rows = check_history(fleet, plant, PATIENCE_S)
@@ -250,14 +197,13 @@ def check(options: argparse.Namespace, fleet: Cluster) -> None:
 
 def report(options: argparse.Namespace, fleet: Cluster) -> None:
     lines = [json.loads(line) for path in options.files for line in path.read_text().splitlines()]
-    chains, spared, histories, nodes = (
-        [line for line in lines if kind in line] for kind in ("source", "spared", "history", "side")
+    chains, histories, nodes = (
+        [line for line in lines if kind in line] for kind in ("source", "history", "side")
     )
-    chains += spared
     assert len(chains) == len(fleet.substations), f"only {len(chains)} chains finished"
     assert len(histories) == len(chains), f"only {len(histories)} histories were checked"
     print(f"checked: {sum(line['checked'] for line in chains + histories):,} samples equal")
-    print_report(chains, nodes) if nodes else print_catch_up(lines)
+    print_report(chains, nodes)
 
 
 def main() -> None:
@@ -265,13 +211,7 @@ def main() -> None:
     if options.step == "init":
         write_sites(options.dir, options.data, options.office, options.plant, options.set)
     else:
-        steps = {
-            "start": start,
-            "drive": drive,
-            "catch-up": catch_up,
-            "check": check,
-            "report": report,
-        }
+        steps = {"start": start, "drive": drive, "check": check, "report": report}
         steps[options.step](options, read_fleet(options.dir))
 
 

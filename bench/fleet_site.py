@@ -93,3 +93,30 @@ def read_fleet(folder: Path) -> Cluster:
         [relay] = nodes_of(relay_site, "relay")
         cluster.substations.append(Substation(name, nodes_of(folder / name, "plant"), relay))
     return cluster
+
+
+def add_gateways(fleet: Cluster, data: str, addresses: list[str]) -> list[Node]:
+    """Shares the diodes out among new gateways, before the relays start. Each diode falls back on
+    the next gateway. The office must be running."""
+    office, token = fleet.office[0], fleet.folder / "gateway.token"
+    command = ("token", "add", "gateways", "--role", "gateway", "--ca", office.authority)
+    token.touch(0o600)
+    token.write_text(weir(*command, *office.target).stdout)
+    hosts = (fleet.folder / "office/addresses").read_text().replace(" ", ",")
+    site = fleet.folder / "gateways"
+    weir(
+        *("init", "gateway", "--dir", site, "--hosts", ",".join(addresses)),
+        *("--data", f"{data}/gateways", "--office", f"main={hosts}"),
+        *("--office-token", f"main={token}", "--office-ca", f"main={office.authority}"),
+    )
+    (site / "addresses").write_text(" ".join(addresses))
+    gateways = nodes_of(site, "gateway")
+    for number, plant in enumerate(fleet.substations):
+        own, other = (gateways[(number + step) % len(gateways)] for step in (0, 1))
+        plant.gateway = own
+        plant.relay.command += [
+            *("--set", f"relay.deliver={own.http},{other.http}"),
+            *("--set", f"relay.deliver_token_file={site / 'write.token'}"),
+            *("--set", f"relay.deliver_authority={own.authority}"),
+        ]
+    return gateways

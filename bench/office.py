@@ -49,8 +49,12 @@ def measure_pile(cluster: Cluster) -> None:
     files, began = link_total(cluster, "files_out"), time.monotonic()
     for node, landing in zip(cluster.office, landings):
         node.start("--set", f"office.landing={landing}", wait=False)
+
+    def is_current(source: str) -> bool:
+        return outage.is_current(cluster, cluster.chain(source), mark)
+
     for plant in cluster.substations:
-        wait_until(functools.partial(outage.is_current, cluster, plant.name, mark), plant.name, 600)
+        wait_until(functools.partial(is_current, plant.name), plant.name, 600)
     current_s = time.monotonic() - began
     wait_until(lambda: sum(len(list(landing.iterdir())) for landing in landings) < 50, "room", 600)
     print(

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The end of an outage, on real processes, at true volume and true ages.
+"""The end of an outage, on real processes under TLS, at true volume and true ages.
 
 Builds each plant's history through the real log and store under a virtual clock, and starts the
 plants on it with live load, while the links still lose everything. Then the links come back, with
@@ -12,17 +12,22 @@ short outage under the default budget: --history 30600 --budget 28800 --outage 4
 """
 
 import argparse
+import concurrent.futures
 import contextlib
 import json
+import math
+import os
 import shutil
 import sys
+import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
+from fleet_site import FIRST_PORT, add_gateways, read_fleet, write_sites  # noqa: E402
 from harness import (  # noqa: E402
     Cluster,
     Load,
@@ -33,14 +38,24 @@ from harness import (  # noqa: E402
     wait_until,
     weir,
 )
+from harness.slow_ports import OWN_NETWORK, slow_ports  # noqa: E402
+from outage_costs import Costs, Course, counters  # noqa: E402
 from trial import (  # noqa: E402
     Meter,
     add_cluster_arguments,
     check_history,
     link_total,
     print_lag,
-    run_on_cluster,
 )
+
+CHECKS_AT_ONCE = 4
+MOVED = {
+    "wanted": "weir_office_wanted_bytes_total",
+    "dropped": "weir_office_dropped_bytes_total",
+    "through the door": "weir_office_door_bytes_total",
+    "stored from it": "weir_office_installed_bytes_total",
+}
+Run = Callable[[argparse.Namespace, Cluster, contextlib.ExitStack], None]
 
 
 def parse_arguments(
@@ -48,6 +63,12 @@ def parse_arguments(
 ) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser, substations=1)
+    parser.add_argument("--spared", type=int, default=0, help="further chains, with no outage")
+    parser.add_argument("--plant-nodes", type=int, default=3, choices=(1, 3))
+    parser.add_argument("--office", type=int, default=6, help="nodes")
+    parser.add_argument("--gateways", type=int, default=0, help="between diodes and office")
+    parser.add_argument("--peer-mbit", type=float, help="from its peers to each node; needs root")
+    parser.add_argument("--own-network", action="store_true", help=argparse.SUPPRESS)
     parser.add_argument("--outage", type=int, default=8 * 3600, help="seconds")
     parser.add_argument("--budget", type=int, help="seconds; by default the history and the outage")
     parser.add_argument("--catch-up", type=int, help="seconds; by default a 48th of the budget")
@@ -55,6 +76,7 @@ def parse_arguments(
         "--shape", choices=["blackhole", "stall", "queue", "landing"], default="blackhole"
     )
     parser.add_argument("--history", type=int, default=0, help="seconds before the outage")
+    parser.add_argument("--running", type=int, default=90, help="seconds of outage in real time")
     parser.add_argument("--room-mb", type=int, default=1000, help="of the queue or landing folder")
     parser.add_argument("--lag", type=int, default=0, help="seconds to measure it for, afterwards")
     parser.add_argument("--burst", type=float, default=5, help="the mean run of lost files")
@@ -62,9 +84,11 @@ def parse_arguments(
     parser.add_argument("--fastest", action="store_true", help="sets budget.catch_up=fastest")
     parser.add_argument("--kill", action="store_true", help="a sender and a replica, half way")
     parser.add_argument("--lose-node", type=float, metavar="S", help="an office node, for good")
+    parser.add_argument("--lose-gateway", type=float, metavar="S", help="for good")
     parser.add_argument("--flap", type=float, metavar="S", help="down for a quarter of each period")
     parser.add_argument("--relapse", type=float, metavar="S", help="down again, for half as long")
-    parser.add_argument("--threads", type=int, default=8, help="for building the history")
+    parser.add_argument("--threads", type=int, default=8, help="for building the histories")
+    parser.add_argument("--patience", type=float, help="seconds; by default ten catch-ups")
     add_more(parser)
     options = parser.parse_args()
     if options.shape in ("queue", "landing") and not options.history:
@@ -72,17 +96,64 @@ def parse_arguments(
     window = options.history + options.outage
     options.budget = options.budget or window
     options.catch_up = options.catch_up or options.budget // 48
+    options.patience = options.patience or 10 * options.catch_up
     # The outage's last part passes in real time, so that the senders are in full swing.
-    options.running = options.outage if options.history else min(90, options.outage // 4)
+    options.running = (
+        options.outage if options.history else min(options.running, options.outage // 4)
+    )
     options.built = window - options.running
     catch_up = "fastest" if options.fastest else f"{options.catch_up}s"
     options.set += [f"budget.outage={options.budget}s", f"budget.catch_up={catch_up}"]
     return options
 
 
+def start(nodes: list[Node]) -> None:
+    for node in nodes:
+        node.start(wait=False)
+    wait_until(lambda: all(node.get("/status") for node in nodes), "start of all nodes")
+
+
+def run_on_fleet(options: argparse.Namespace, run: Run) -> None:
+    """On the sites that `weir init` writes, with all started but the plants."""
+    if options.peer_mbit and not options.own_network:
+        os.execvp(OWN_NETWORK[0], [*OWN_NETWORK, sys.executable, *sys.argv, "--own-network"])
+    if options.peer_mbit:
+        slow_ports((FIRST_PORT + 3 * node + 1 for node in range(options.office)), options.peer_mbit)
+    # An address of its own lets runs share a machine.
+    host = ".".join(["127", *map(str, os.getpid().to_bytes(3))])
+    plants = [f"{','.join([host] * options.plant_nodes)}@{host}"]
+    with contextlib.ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.dir))).resolve()
+        office, data = ",".join([host] * options.office), str(folder / "data")
+        write_sites(
+            folder, data, office, plants * (options.substations + options.spared), options.set
+        )
+        cluster = read_fleet(folder)
+        for node in cluster.nodes():
+            node.pid = None
+        stack.callback(cluster.stop)
+        start(cluster.office)
+        if options.gateways:
+            ports = range(FIRST_PORT - 3 * options.gateways, FIRST_PORT, 3)
+            for gateway in add_gateways(cluster, data, [f"{host}:{port}" for port in ports]):
+                gateway.pid = None
+                stack.callback(gateway.kill)
+        start(gateways_of(cluster) + [plant.relay for plant in cluster.substations])
+        run(options, cluster, stack)
+
+
+def gateways_of(cluster: Cluster) -> list[Node]:
+    return list(dict.fromkeys(plant.gateway for plant in cluster.substations if plant.gateway))
+
+
+def cut_off(options: argparse.Namespace, cluster: Cluster) -> list[Substation]:
+    return cluster.substations[: options.substations]
+
+
 def build_history(options: argparse.Namespace, plant: Substation, seed: int) -> Any:
     arguments: list[object] = ["--source", plant.name, "--length", f"{options.built}s"]
-    arguments += ["--rate", options.rate, "--seed", seed, "--threads", options.threads]
+    arguments += ["--rate", options.rate, "--seed", seed]
+    arguments += ["--threads", max(options.threads // options.substations, 2)]
     arguments += ["--incompressible"] * options.incompressible
     arguments += ["--unsent"] * (options.shape == "stall" or options.history > 0)
     for assignment in options.set:
@@ -98,29 +169,27 @@ def set_link(options: argparse.Namespace, plant: Substation, seed: int) -> None:
 
 def prepare(options: argparse.Namespace, cluster: Cluster) -> float:
     """Leaves an empty office, and plants with a history. Returns a plant's bytes a second."""
-    stores = cluster.office + [node for plant in cluster.substations for node in plant.nodes]
+    plants, began = cut_off(options, cluster), time.monotonic()
     for seed, plant in enumerate(cluster.substations, options.seed * 1000):
-        plant.faults(mode="stall" if options.history else options.shape)
         set_link(options, plant, seed)
-    for node in stores:
-        node.wipe()
-        for file in node.folder.glob("outbox/*.weir"):
-            file.unlink(missing_ok=True)
-    for seed, plant in enumerate(cluster.substations, options.seed * 1000):
-        began = time.monotonic()
-        history = build_history(options, plant, seed)
-        print(
-            f"{plant.name}: {history['rows']:,} samples, {history['bytes'] / 1e9:.2f} GB "
-            f"({history['bytes'] / history['rows']:.2f} B a sample, "
-            f"{history['bytes'] * 8e-6 / options.mbit:.0f} s at link rate), "
-            f"built in {time.monotonic() - began:.0f} s",
-            flush=True,
-        )
-    for node in stores:
-        node.start()
+    for plant in plants:
+        plant.faults(mode="stall" if options.history else options.shape)
+    stores = [node for plant in cluster.substations for node in plant.nodes]
+    if cluster.process:  # a demo, which has begun a history of its own
+        stores += cluster.office
+        for node in stores:
+            node.wipe()
+            for file in node.folder.glob("outbox/*.weir"):
+                file.unlink(missing_ok=True)
+    with concurrent.futures.ThreadPoolExecutor(len(plants)) as pool:
+        seeds = range(options.seed * 1000, options.seed * 1000 + len(plants))
+        histories = list(pool.map(build_history, [options] * len(plants), plants, seeds))
+    rows, size = (sum(one[key] for one in histories) / len(plants) for key in ("rows", "bytes"))
+    print(f"built in {time.monotonic() - began:.0f} s, {size / rows:.2f} B a sample", flush=True)
+    start(stores)
     for plant in cluster.substations:
         plant.leader()
-    return float(history["bytes"] / options.built)
+    return float(size / options.built)
 
 
 def deliver_to(landing: Path, options: argparse.Namespace, cluster: Cluster) -> None:
@@ -140,7 +209,7 @@ def begin_outage(options: argparse.Namespace, cluster: Cluster) -> None:
         for node in cluster.office:
             node.kill()
     else:
-        for plant in cluster.substations:
+        for plant in cut_off(options, cluster):
             plant.faults(mode=options.shape)
 
 
@@ -156,12 +225,11 @@ def end_outage(options: argparse.Namespace, cluster: Cluster) -> None:
         wait_until(lambda: all(node.status() for node in cluster.office), "office")
 
 
-def is_current(cluster: Cluster, source: str, mark: int) -> bool:
+def is_current(cluster: Cluster, chain: Any, mark: int) -> bool:
     """Whether a query sees the mark, and the chain is within a second of its plant."""
-    chain = cluster.chain(source)
     if chain["gaps"] or chain["lag_s"] is None or chain["lag_s"] > 1:
         return False
-    where = f"source = '{source}' AND db = 'outage' AND time_ns = {mark}"
+    where = f"source = '{chain['source']}' AND db = 'outage' AND time_ns = {mark}"
     return bool(cluster.rows(f"SELECT count(*) FROM samples WHERE {where}") == [[1]])
 
 
@@ -179,56 +247,107 @@ def bound_s(options: argparse.Namespace, bytes_per_s: float) -> float:
     return float(options.outage * bytes_per_s / (link * delivered - bytes_per_s))
 
 
-def file_bytes(node: Node) -> tuple[int, int]:
-    """Read and written by system calls on files, whether or not they reached the disk."""
-    counts = dict(
-        line.split(": ") for line in Path(f"/proc/{node.pid}/io").read_text().splitlines()
-    )
-    return int(counts["rchar"]), int(counts["wchar"])
+def planned_faults(
+    options: argparse.Namespace, cluster: Cluster
+) -> list[tuple[float, Callable[[], None]]]:
+    """Each with its seconds since the outage ended, the soonest last."""
+
+    def restart_two() -> None:
+        for node in (cluster.substations[0].leader(), cluster.replicas()[0]):
+            node.restart()
+
+    faults: list[tuple[float, Callable[[], None]]] = [
+        (options.kill and options.catch_up / 2, restart_two),
+        (options.lose_node, lambda: cluster.office[1].kill()),  # it takes the first chain's files
+        (options.lose_gateway, lambda: gateways_of(cluster)[0].kill()),
+    ]
+    return sorted((fault for fault in faults if fault[0]), key=lambda fault: -fault[0])
 
 
-def print_costs(meter: Meter, before: dict[Node, tuple[int, int]], node: Node, size: float) -> None:
-    read, written = (now - then for now, then in zip(file_bytes(node), before[node]))
-    print(
-        f"  {node.name}: {meter.used_s(node) / size * 1e9:.2f} CPU-s a GB, "
-        f"{read / size:.2f} read and {written / size:.2f} written a byte"
-    )
+def watch(
+    options: argparse.Namespace, cluster: Cluster, meter: Meter
+) -> Iterator[dict[str, Course]]:
+    """Ends the outage, and then yields each chain's course so far, four times a second."""
+    plants, mark = cut_off(options, cluster), time.time_ns()
+    for plant in plants:
+        plant.write(f"mark value=1 {mark}", db="outage")
+    courses = {plant.name: Course() for plant in plants}
+    began, told, down, faults = time.monotonic(), 0.0, False, planned_faults(options, cluster)
+    end_outage(options, cluster)
+    while True:
+        time.sleep(0.25)
+        meter.look()
+        assert not cluster.crashed(), [node.log_tail() for node in cluster.crashed()]
+        chains = wait_until(cluster.office[0].status, "status")["chains"]
+        elapsed = time.monotonic() - began
+        for chain in (chain for chain in chains if chain["source"] in courses):
+            course = courses[chain["source"]]
+            if course.current_s is None and is_current(cluster, chain, mark):
+                course.current_s = time.monotonic() - began
+            course.note(chain, elapsed)
+            assert course.current_s or elapsed < options.patience, chain
+            if not course.current_s and elapsed > max(told + 5, told * 1.1):
+                told = elapsed
+                shown = (chain[key] for key in ("source", "state", "applied", "catch_up"))
+                print(f"{elapsed:5.0f} s:", *shown, flush=True)
+        if down != is_down(options, elapsed):
+            down = not down
+            for plant in plants:
+                plant.faults(mode="blackhole" if down else "pass")
+        while faults and elapsed > faults[-1][0]:
+            faults.pop()[1]()
+        yield courses
+
+
+def until_current(watching: Iterator[dict[str, Course]]) -> dict[str, float]:
+    courses = next(so_far for so_far in watching if all(c.current_s for c in so_far.values()))
+    return {source: course.current_s or 0 for source, course in courses.items()}
 
 
 def catch_up(options: argparse.Namespace, cluster: Cluster, meter: Meter) -> dict[str, float]:
     """Ends the outage, and returns each chain's seconds until it is current."""
-    mark = time.time_ns()
-    for plant in cluster.substations:
-        plant.write(f"mark value=1 {mark}", db="outage")
-    began, told, kill = time.monotonic(), 0.0, options.kill
-    end_outage(options, cluster)
-    took: dict[str, float] = {}
-    down, lose_node = False, options.lose_node
-    while len(took) < len(cluster.substations):
-        time.sleep(0.25)
-        meter.look()
-        assert not cluster.crashed(), [node.log_tail() for node in cluster.crashed()]
-        for plant in cluster.substations:
-            if plant.name not in took and is_current(cluster, plant.name, mark):
-                took[plant.name] = time.monotonic() - began
-        elapsed = time.monotonic() - began
-        assert elapsed < 10 * options.catch_up, cluster.chain()
-        if down != is_down(options, elapsed):
-            down = not down
-            for plant in cluster.substations:
-                plant.faults(mode="blackhole" if down else "pass")
-        if lose_node and elapsed > lose_node:
-            lose_node = None
-            cluster.office[0].kill()
-        if kill and elapsed > options.catch_up / 2:
-            kill = False
-            for node in (cluster.substations[0].leader(), cluster.replicas()[0]):
-                node.restart()
-        if elapsed > told + options.catch_up / (10 if elapsed < 0.85 * options.catch_up else 100):
-            told, chain = elapsed, cluster.chain()
-            progress = {key: chain[key] for key in ("state", "applied", "lag_s", "catch_up")}
-            print(f"{elapsed:5.0f} s: s01 {progress}", flush=True)
-    return took
+    return until_current(watch(options, cluster, meter))
+
+
+def measure(options: argparse.Namespace, cluster: Cluster, bytes_per_s: float) -> None:
+    plants, gateways = cut_off(options, cluster), gateways_of(cluster)
+    backlog = options.outage * bytes_per_s * len(plants)
+    leaders = [plant.leader() for plant in cluster.substations]
+    counted, sent = counters(cluster.office + gateways), link_total(cluster, "bytes_in")
+    costs = Costs(list({*cluster.nodes(), *gateways}))
+    watching = watch(options, cluster, costs.meter)
+    took = until_current(watching)
+    seconds, sent = max(took.values()), link_total(cluster, "bytes_in") - sent
+    print(f"current after {seconds:.1f} s (first chain {min(took.values()):.1f} s)")
+    each, stated = backlog / len(plants), cluster.chain()["budget"]["catch_up_s"]
+    print(
+        f"{each / 1e9:.2f} GB: bound {bound_s(options, bytes_per_s):.1f} s, stated {stated:.1f} s"
+    )
+    print(
+        f"links: {sent * 8e-6 / seconds:.0f} Mbit/s, {link_total(cluster, 'files_lost')} files lost"
+    )
+    print(f"{sum(map(costs.meter.used_s, costs.meter.nodes)) / seconds:.1f} cores in all")
+    print("leaders, for what they sent:", costs.describe(leaders, sent), flush=True)
+
+    deadline = time.monotonic() + options.patience
+    for courses in watching:
+        if all(course.whole_s for course in courses.values()) or time.monotonic() > deadline:
+            break
+    print(f"all replicas after {max(c.whole_s or math.inf for c in courses.values()):.1f} s")
+    groups = {"gateways": gateways, "office": cluster.office}
+    if len(cluster.substations) == 1:
+        groups |= {node.name: [node] for node in cluster.replicas()}
+    for name, nodes in groups.items():
+        if nodes:
+            print(f"{name}, for the backlog:", costs.describe(nodes, backlog))
+    counted = counters(cluster.office + gateways) - counted
+    moved = (f"{what} {counted[name] / backlog:.2f}" for what, name in MOVED.items())
+    print("for each byte of it:", ", ".join(moved))
+    worst = max(courses.values(), key=Course.time_left_error)
+    print(
+        f"time left: off by {worst.time_left_error():.0%} at worst; at:end", worst.forecast_ends()
+    )
+    print("alarms:", *sorted({code for c in courses.values() for code in c.alarms}), flush=True)
 
 
 def run(options: argparse.Namespace, cluster: Cluster, stack: contextlib.ExitStack) -> None:
@@ -244,37 +363,31 @@ def run(options: argparse.Namespace, cluster: Cluster, stack: contextlib.ExitSta
         begin_outage(options, cluster)
     time.sleep(options.running)
 
-    meter, sent = Meter(cluster.nodes()), link_total(cluster, "bytes_in")
-    before = {node: file_bytes(node) for node in cluster.nodes()}
-    took = catch_up(options, cluster, meter)
-    seconds = max(took.values())
-    mbit = (link_total(cluster, "bytes_in") - sent) * 8e-6 / seconds / len(plants)
-    print(f"current after {seconds:.1f} s (first chain {min(took.values()):.1f} s)")
-    print(f"the link's bound is {bound_s(options, bytes_per_s):.1f} s")
-    print(f"link: {mbit:.0f} Mbit/s each, {link_total(cluster, 'files_lost')} files lost in all")
-    print("the plant promised", cluster.chain()["budget"]["catch_up_s"], "s")
-    live = int(options.rate * seconds * len(plants))
-    print("plant:", meter.describe([n for plant in plants for n in plant.nodes], live, seconds))
-    print("office:", meter.describe(cluster.office, live, seconds), flush=True)
-    if len(plants) == 1 and not options.kill and not options.lose_node:
-        print("the leader, for what it sent, and the replicas, for the backlog:")
-        print_costs(meter, before, plants[0].leader(), mbit / 8e-6 * seconds)
-        for node in cluster.replicas():
-            print_costs(meter, before, node, options.outage * bytes_per_s)
+    def probe(some: list[Substation]) -> list[Probe]:
+        return [stack.enter_context(Probe(cluster, plant, marks_per_s=10)) for plant in some]
 
+    probes = probe(plants[options.substations :])
+    measure(options, cluster, bytes_per_s)
+    if probes:
+        print("spared: ", end="")
+        print_lag([one.finish() for one in probes])
+    for plant in plants:
+        plant.faults(mode="pass")
     if options.lag:
-        probes = [stack.enter_context(Probe(cluster, plant, marks_per_s=10)) for plant in plants]
+        probes = probe(plants)
         time.sleep(options.lag)
-        print_lag([probe.finish() for probe in probes])
-    if not cluster.office[0].up:
-        cluster.office[0].start()
+        print_lag([one.finish() for one in probes])
+
+    def check(load: Load) -> int:
+        load.check(cluster, timeout=600)
+        return check_history(cluster, load.plant, timeout=900)
+
+    cluster.office = [node for node in cluster.office if node.up]
     for load in loads:
         load.stop()
-    for plant, load in zip(plants, loads):
-        load.check(cluster, timeout=600)
-        rows = check_history(cluster, plant, timeout=900)
-        print(f"checked: {plant.name} has the same {rows:,} rows on both sides")
+    with concurrent.futures.ThreadPoolExecutor(CHECKS_AT_ONCE) as pool:
+        print(f"checked: the same {sum(pool.map(check, loads)):,} rows on both sides")
 
 
 if __name__ == "__main__":
-    run_on_cluster(parse_arguments(), run)
+    run_on_fleet(parse_arguments(), run)

@@ -47,7 +47,7 @@ TEST(CatchUpMeter, ASlowDiskIsTheOfficesLimitOnceEveryShardHasCome) {
   EXPECT_NEAR(to_seconds(estimate.left.value()), 40, 1);
 }
 
-// The error is as bench/fleet_catch_up.py has it.
+// The error is as bench/outage_costs.py has it.
 TEST(CatchUpMeter, TimeLeftIsWithinAFifthWhicheverIsTheSlower) {
   for (const auto& [mix_share, bytes_per_s] :
        {std::pair(0.65, 1e9), {0.25, 12e6}, {0.25, 3e6}, {0.65, 6e6}}) {
