@@ -47,6 +47,14 @@ def test_the_promises_hold_while_a_gateway_fails_in_a_storm(tmp_path):
     subprocess.run([*CHECKER, "check", tmp_path / "run/history.jsonl"], check=True)
 
 
+def test_the_promises_hold_for_two_diodes_a_lying_gateway_and_two_offices(tmp_path):
+    options = "--seed 6 --seconds 20 --longest 2 --rate 3000 --writers 2 --readers 1".split()
+    options += "--patience 120 --set budget.outage=300s --set budget.catch_up=5s".split()
+    options += "--also two-diodes udp gateways liars second-office feed scopes".split()
+    subprocess.run([*CHECKER, "record", tmp_path / "run", *options], check=True)
+    subprocess.run([*CHECKER, "check", tmp_path / "run/history.jsonl"], check=True)
+
+
 def test_each_backup_that_is_taken_in_a_storm_is_whole(tmp_path):
     run = tmp_path / "run"
     options = "--seed 3 --seconds 15 --longest 2 --rate 3000 --writers 2 --readers 1".split()
@@ -196,6 +204,10 @@ def sound_history():
         "late": read("office", 60, 40, ORDER),
         "final": read("office", 71, 50, ORDER),
         "plant final": read("plant", 72, 50, ORDER),
+        "standby": read("standby", 7.6, 10, ORDER[:2]) | {"lag_s": 4},
+        "standby final": read("standby", 72, 50, ORDER),
+        "step": dict(kind="step", source="s01", changes=[["x", 4], ["y", 2], ["x", 6], ["x", 4]]),
+        "copy": read("office", 45, 0, []) | dict(kind="copy", mark="m", copy=[[1]], rows=[[1]]),
         "fault": dict(kind="fault", where="s01", what=["kill"], start=2, end=5),
         "settled": dict(kind="mark", name="settled", at=40),
         "stopped": dict(kind="mark", name="stopped", at=70),
@@ -301,6 +313,17 @@ DOCTORED = {
     "a mark that moves": ("lookup", "as of", {"rows": [[0, FIRST]]}),
     "a lookup at a lower position": ("backward", "points", {"start": 8, "end": 8.1}),
     "a delete refused": ("refused", "delete", {"status": 500}),
+    "a second office that goes back": ("backward", "standby", {"start": 73, "end": 74}),
+    "a write that a second office lacks": (
+        "lost",
+        "standby final",
+        read("standby", 72, 45, ORDER[:5]),
+    ),
+    "another history at a second office": ("value", "standby", cells(("1", 1), ("2", 1))),
+    "no final read at a second office": ("unfinished", "standby final", {"status": 503}),
+    "a change that the feed left out": ("feed", "copy", {"copy": [[0]]}),
+    "a change out of order": ("feed", "step", {"changes": [["x", 4], ["x", 6], ["x", 5]]}),
+    "a feed that stopped in the storm": ("unfinished", "copy", {"start": 30}),
     "a crash": ("crash", "status", {"kind": "crash", "log": ""}),
     "no final read": ("unfinished", "final", {"status": 503}),
     "no load": ("unfinished", "load", {"kind": "other"}),
@@ -318,6 +341,14 @@ def test_a_doctored_history_fails(name):
     history = sound_history()
     history[event].update(changes)
     assert rule in broken_rules(history.values())
+
+
+@pytest.mark.parametrize("stepped, broken", [(1, {"blocked"}), (2, set())])
+def test_only_two_wrong_clocks_excuse_a_refused_line_without_a_time(stepped, broken):
+    history = sound_history()
+    history["fault"]["what"] = [f"clock plant{n} +90 s" for n in range(stepped)]
+    history["hasty"] |= {"status": 503, "error": "no two clocks agree"}
+    assert broken_rules(history.values()) == broken
 
 
 def order(verb, words, start, where="office"):
@@ -356,6 +387,9 @@ def eventful_history():
         "use": dict(
             kind="use", where="office", token="eve", node="o1", start=14.9, end=16, status=200
         ),
+        "scope": order("", "token add acme --role read --source s01 --match hot,*", 14),
+        "scoped use": dict(kind="use", where="office", token="acme", node="o1", start=16, end=17)
+        | dict(status=200, shown=[["s01", "hot,key=1"]]),
         "fill": dict(kind="fault", where="office", what=["fill o1"], start=17, end=18),
         "drops": sound["drops"] | {"start": 19, "end": 20} | drops(dropped=1),
         "rot": dict(kind="fault", where="office", what=["rot o1 x.span"], start=10, end=12),
@@ -377,6 +411,8 @@ def eventful_history():
         "settled again": sound["settled"] | {"at": 90},
         "stopped again": sound["stopped"] | {"at": 100},
         "final again": anew,
+        "standby again": anew | {"side": "standby"},
+        "copy again": sound["copy"] | {"start": 95, "end": 96},
         "load again": sound["load"],
         "roster again": roster | {"audit": [*AUDIT, ["", "new-lineage", 1]]},
     }
@@ -393,6 +429,9 @@ EVENTFUL = {
     "a ruling not audited": ("undone", "roster again", {"audit": AUDIT}),
     "a revoked token answered": ("revoked", "use", {"start": 15.1}),
     "a token refused oddly": ("refused", "use", {"status": 500}),
+    "a series beyond a scope": ("leaked", "scoped use", {"shown": [["s01", "book,id=1"]]}),
+    "a source beyond a scope": ("leaked", "scoped use", {"shown": [["s02", "hot,key=1"]]}),
+    "a scope that showed nothing": ("unfinished", "scoped use", {"shown": []}),
     "a token that never worked": ("unfinished", "use", {"status": 401}),
     "bytes dropped for a plant's full disk": ("dropped", "fill", {"where": "s01"}),
     "bytes dropped for another node's bad disk": ("dropped", "fill", {"what": ["bad_disk o2 x"]}),

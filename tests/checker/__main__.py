@@ -15,10 +15,11 @@ from pathlib import Path
 
 sys.path[:1] = [str(Path(__file__).resolve().parents[2] / part) for part in ("tests", "bench")]
 
-from checker import catch_ups, cold, extras  # noqa: E402
+from checker import catch_ups, cold, extras, wiring  # noqa: E402
 from checker.faults import ClusterStorm, LinkStorm, Storm  # noqa: E402
 from checker.gateways import GatewayStorm  # noqa: E402
 from checker.history import Recorder, read_history  # noqa: E402
+from checker.liars import Liar  # noqa: E402
 from checker.machines import Machines, isolate  # noqa: E402
 from checker.promises import check  # noqa: E402
 from checker.run import CALM_S, Plan, record_run  # noqa: E402
@@ -79,6 +80,16 @@ def parse_arguments() -> argparse.Namespace:
             parser.error("one-landing needs uploads to a node that stays: not moves or folders")
         if "gateways" in also and {"one-landing", "folders"} & also:
             parser.error("a gateway gets its diode's uploads: not with one-landing or folders")
+        if {"liars", "second-office"} & also and "gateways" not in also:
+            parser.error("liars and second-office need gateways")
+        if "second-office" in also and {"enrol", "keys", "restore"} & also:
+            parser.error("no command is given to a second office: not with enrol, keys or restore")
+        if {"udp", "two-diodes"} & also and {"one-landing", "folders"} & also:
+            parser.error("udp and two-diodes have their own ways: not one-landing or folders")
+        if {"udp", "two-diodes", "gateways"} & also and "moves" in also:
+            parser.error("udp, two-diodes and gateways need office nodes that stay: not moves")
+        if {"two-diodes", "outage"} <= also:
+            parser.error("an outage is of one diode, and its twin would hide it")
         if "retention" in also and {"enrol", "catch-ups"} & also:
             parser.error("a chain with no rows takes any retention: not with enrol or catch-ups")
         if "backups" in also and ({"enrol", "moves", "restore"} & also or options.fill):
@@ -99,6 +110,8 @@ def run(
     plan = plan_of(options)
     for plant in cluster.substations:
         storms.append(LinkStorm(plant, plan.chance(f"{plant.name} link"), options.longest))
+        if "two-diodes" in options.also:
+            storms.append(LinkStorm(plant, plan.chance(f"{plant.name} twin"), options.longest, 2))
     for storm in storms:
         storm.blows = storm.where not in options.spare
     named = {storm.where: storm for storm in storms}
@@ -120,6 +133,12 @@ def record(options: argparse.Namespace) -> None:
         machines.use_folders()
     if "gateways" in options.also:
         machines.use_gateways()
+    if "second-office" in options.also:
+        wiring.add_second_office(machines)
+    if "two-diodes" in options.also:
+        wiring.add_second_diodes(machines)
+    if "udp" in options.also:
+        wiring.use_udp(machines)
     if "one-landing" in options.also:
         machines.use_one_landing_node()
     if options.history:
@@ -128,9 +147,17 @@ def record(options: argparse.Namespace) -> None:
         )
     if options.fill and isolated:
         machines.use_volumes()
-    with contextlib.closing(Recorder(options.dir / "history.jsonl")) as recorder, machines:
-        cluster = machines.cluster
+    cluster = machines.cluster
+    liars = [
+        Liar(plant, machines, plan.chance(f"{plant.name} liar"), options.longest)
+        for plant in (cluster.substations if "liars" in options.also else [])
+    ]
+    recorder = Recorder(options.dir / "history.jsonl")
+    with contextlib.closing(recorder), machines, contextlib.ExitStack() as stack:
+        for liar in liars:
+            stack.enter_context(liar.listening())
         groups = {"office": cluster.office} | {p.name: p.nodes for p in cluster.substations}
+        groups |= {"standby": cluster.second_office} if cluster.second_office else {}
         storms = [
             ClusterStorm(name, nodes, machines, plan.chance(name), options.longest)
             for name, nodes in groups.items()
@@ -139,7 +166,7 @@ def record(options: argparse.Namespace) -> None:
             name, nodes = f"{plant.name} gateway", [plant.gateway]
             storms.append(GatewayStorm(name, nodes, machines, plan.chance(name), options.longest))
         try:
-            run(cluster, storms, options, recorder)
+            run(cluster, storms + liars, options, recorder)
         finally:
             for node in cluster.crashed():
                 log = f"{node.log_tail()}\nexit code {node.exit_code()}"

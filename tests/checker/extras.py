@@ -2,13 +2,13 @@
 
 from functools import partial
 
-from checker import catch_ups, cold, disasters
+from checker import catch_ups, cold, disasters, followers
 from checker.backups import Backups
 from checker.faults import FOLDER_FAULTS, SCRUB_PERIOD_S, ClusterStorm, LinkStorm, Storm
 from checker.history import Recorder
 from checker.operators import Desk, OfficeOperator, PlantOperator
 from checker.run import Plan, Script
-from checker.tokens import Tokens
+from checker.tokens import SCOPE, Tokens
 from harness import Cluster
 
 ENROL_WITHIN_S = 3  # any later, and a slow carousel must bring the start of its history
@@ -17,6 +17,8 @@ CRAMPED_SPOOL = "48MB"  # two minutes of a substation
 ANYWHERE = {
     "catch-ups": "all links lose everything at once, again and again, within the budget",
     "tokens": "tokens are given and revoked, and their holders go on asking each node",
+    "scopes": "the same at the office with tokens that may see only some series of s01",
+    "feed": "weir follow keeps a copy of each substation, and is killed now and then",
     "moves": "office nodes are drained and added back; by `record` also added and replaced",
     "outage": "s01's link outlasts the budget, which must be small; codes are passed on",
     "postgresql": "each office node is also read over PostgreSQL's protocol",
@@ -31,6 +33,10 @@ ON_ONE_MACHINE = {
     "rot": "bits flip in stored files",
     "folders": "the diode takes files from a folder, and puts them in one",
     "gateways": "each diode delivers to a gateway, which is killed, emptied, reverted and cut off",
+    "liars": "those gateways also alter, splice and replay what they tell the office",
+    "second-office": "those gateways also feed an office of three, which has a storm of its own",
+    "two-diodes": "each plant has a second diode, with faults of its own",
+    "udp": "each plant's first diode passes datagrams",
     "one-landing": "each diode delivers to one office node, and knows no other",
     "retention": "all nodes of a site get a retention of 1 s, which nobody confirms",
     "slow-ports": "some office nodes have a slow network, in turns, throughout the storm",
@@ -61,7 +67,7 @@ def write_script(
     if "enrol" in also:
         script.unenrolled = cluster.substations[-1]
         script.in_storm.append(partial(operator.enrol, script.unenrolled, ENROL_WITHIN_S))
-    if storms.get("office") and {"enrol", "keys", "restore", "tokens"} & set(also):
+    if storms.get("office") and {"enrol", "keys", "restore", "tokens", "scopes"} & set(also):
         storms["office"].directory_changes = True
     for desk in desks if {"keys", "replace"} & set(also) else []:
         local = PlantOperator(desk, office, storms[desk.where], plan.chance(f"{desk.where} staff"))
@@ -72,7 +78,7 @@ def write_script(
 
     if "catch-ups" in also:
         script.blind = [p for p in cluster.substations if storms[f"{p.name} link"].blows]
-        links = [storms[f"{plant.name} link"] for plant in script.blind]
+        links = [s for s in storms.values() if isinstance(s, LinkStorm) and s.plant in script.blind]
         blind = partial(catch_ups.blind_all_links, links, office, BLIND_MAX_S, plan.chance("blind"))
         script.in_storm.append(blind)
     if "slow-ports" in also and storms["office"].machines.isolated:
@@ -88,6 +94,12 @@ def write_script(
         tokens = Tokens(desk)
         script.in_storm.append(partial(tokens.give_and_revoke, chance=plan.chance(desk.where * 2)))
         script.clients += [partial(tokens.hold, node) for node in desk.nodes]
+    if "scopes" in also:
+        scoped = Tokens(office, SCOPE)
+        script.in_storm.append(partial(scoped.give_and_revoke, chance=plan.chance("scopes")))
+        script.clients += [partial(scoped.hold, node) for node in office.nodes]
+    if "feed" in also:
+        script.clients += [partial(followers.follow, office.nodes, p) for p in cluster.substations]
     if "outage" in also:
         script.in_storm.append(partial(disasters.outlast_budget, storms["s01 link"], office))
         for desk in desks:

@@ -19,8 +19,7 @@ FALLING_BEHIND_S = 2
 SCRUB_PERIOD_S = 5
 MENDING_MAX_S = 120
 OF_MANY_NODES = ("blackout", "amnesia", "mistype_all")
-# Some of these files are hard links to spans, whose damage is a fault of its own.
-NOT_READ_AT_THE_START = {"cache", "incoming", "reserve", "spool", "window"}
+NOT_READ_AT_THE_START = {"reserve", "spool"}
 CLEAN_LINK = dict.fromkeys(("truncate", "corrupt", "duplicate", "reorder", "delay_ms"), 0)
 CLEAN_LINK |= {"drop": 0.002, "burst": 1, "mode": "pass"}
 CLEAN_LINK |= {"rename": False, "slow_write_ms": 0, "scan_s": 0}
@@ -85,9 +84,10 @@ class Storm:
 
 
 class LinkStorm(Storm):
-    def __init__(self, plant: Substation, chance: random.Random, longest_s: float):
-        super().__init__(f"{plant.name} link", chance, longest_s)
+    def __init__(self, plant: Substation, chance: random.Random, longest_s: float, diode: int = 1):
+        super().__init__(f"{plant.name} {'link' if diode == 1 else 'twin link'}", chance, longest_s)
         self.plant = plant
+        self.diode = diode
         self.faults = list(LINK_FAULTS)
 
     def draw(self) -> list[contextlib.AbstractContextManager[str]]:
@@ -95,9 +95,9 @@ class LinkStorm(Storm):
 
     @contextlib.contextmanager
     def spoil(self, changes: dict[str, object]) -> Fault:
-        self.plant.faults(**changes)
+        self.plant.faults(self.diode, **changes)
         yield "link " + " ".join(f"{key}={value}" for key, value in changes.items())
-        self.plant.faults(**CLEAN_LINK)
+        self.plant.faults(self.diode, **CLEAN_LINK)
 
 
 class ClusterStorm(Storm):
@@ -271,6 +271,9 @@ class ClusterStorm(Storm):
             files = [path for path in sorted(node.data.rglob("*")) if path.is_file()]
             files = [path for path in files if path.suffix != ".span" and path.stat().st_size]
             files = [path for path in files if not NOT_READ_AT_THE_START & set(path.parts)]
+            # Damage to a span is a fault of its own, under whichever of its names.
+            spans = {path.stat().st_ino for path in node.data.rglob("*.span")}
+            files = [path for path in files if path.stat().st_ino not in spans]
             damaged = self.chance.choice(files) if allowed and files else None
             if damaged:
                 self.flip_a_bit(damaged)
@@ -290,7 +293,7 @@ class ClusterStorm(Storm):
 
     def restart_with_retention(self, node: Node, seconds: int) -> None:
         """Which it has until its next restart."""
-        key = "office.retention" if self.where == "office" else "plant.retention"
+        key = "office.retention" if node.name.startswith("office") else "plant.retention"
         assert node.running(), f"{node} ended by itself"
         node.kill()
         self.machines.start(node, "--set", f"{key}={seconds}s")

@@ -10,14 +10,18 @@
 | entry  | as a write, with book, number, cells [[page, time]], deletes [[page, first, last]] |
 | lookup | as a read, with question, book, page, first, last, perhaps mark; position, rows;   |
 |        | notices, which no rule reads                                                       |
+| step   | source, mark, changes [[key, sequence]]: what a follower printed before that mark  |
+| copy   | as a read, with mark, and two digests: copy, from the feed; rows, as of that mark  |
+| complaint | source, said: a line of a follower's errors                                     |
 | status | node, start, end, chains (none at a plant), alarms (codes)                         |
-| fault  | where ("s01", "s01 link" or "office"), what, start, end                            |
+| fault  | where (as "s01", "s01 link" or "office"), what, start, end                         |
 | crash  | node, log                                                                          |
 | load   | source, acknowledged (a count and a checksum for each series), found: each         |
 |        | distinct answer, as [nodes, series]                                                |
 | history| as a load, with one count and checksum for all that `weir history` built          |
 | intake | node, start, end, figures: that office node's metrics of queued and dropped packets|
-| use    | where, token, node, start, end, status: of a query with a token that was given     |
+| use    | where, token, node, start, end, status: of a query with a token that was given;    |
+|        | shown [[source, key]], if that has a scope                                         |
 | clock  | source, node, at, ahead_s: its wall clock less this record's clock, at most        |
 | wall   | at, ahead_s: the same of the recording machine's wall clock, ten times a second    |
 | order  | where, verb (as audited), words, start, end, tries [[node, exit code, output]]     |

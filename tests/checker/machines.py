@@ -61,7 +61,7 @@ class Machines:
         self._hosts = (f"{network}.{n}.2" for n in itertools.count(1))
         self._office_hosts = list(itertools.islice(self._hosts, OFFICE_NODES))
         self._plant_hosts = [list(itertools.islice(self._hosts, 4)) for _ in range(substations)]
-        self._data, self._late, self._settings = folder / "data", late, settings
+        self._data, self._late, self.settings = folder / "data", late, settings
         self.cluster = self._write_sites(folder)
         sources = [ROOT / "tests/checker/wrong_clock.c", ROOT / "tests/harness/bad_disk.c"]
         self._libraries = " ".join(str(preloadable(source, folder)) for source in sources)
@@ -69,7 +69,7 @@ class Machines:
     def _write_sites(self, folder: Path) -> Cluster:
         office = ",".join(self._office_hosts)
         plants = [f"{','.join(hosts[:3])}@{hosts[3]}" for hosts in self._plant_hosts]
-        write_sites(folder, str(self._data), office, plants, self._settings, self._late)
+        write_sites(folder, str(self._data), office, plants, self.settings, self._late)
         return read_fleet(folder)
 
     def add_spares(self, to_office: bool, to_plants: bool) -> None:
@@ -102,6 +102,15 @@ class Machines:
         nodes.append(spare)
         self.spares.append(spare)
 
+    def add_site(self, role: str, name: str, count: int, *options: str) -> list[Node]:
+        """Before the start, on machines of its own."""
+        site = self.cluster.folder / name
+        addresses = [f"{host}:{FIRST_PORT}" for host in itertools.islice(self._hosts, count)]
+        places = ("--dir", site, "--hosts", ",".join(addresses), "--data", self._data / name)
+        weir("init", role, *places, *options)
+        (site / "addresses").write_text(" ".join(addresses))
+        return nodes_of(site, role)
+
     def use_folders(self) -> None:
         """Before the start: each plant's nodes share an outbox, and the office's a landing."""
         landing = self._data / "landing"
@@ -123,15 +132,11 @@ class Machines:
         addresses = ",".join(node.http.removeprefix("https://") for node in self.cluster.office)
         for plant in self.cluster.substations:
             site = self.cluster.folder / f"{plant.name}-gateway"
-            address = f"{next(self._hosts)}:{FIRST_PORT}"
-            weir(
-                *("init", "gateway", "--dir", site, "--hosts", address),
-                *("--data", self._data / site.name, "--office", f"main={addresses}"),
+            [plant.gateway] = self.add_site(
+                *("gateway", site.name, 1, "--office", f"main={addresses}"),
                 *("--office-token", f"main={office}/admin.token"),
                 *("--office-ca", f"main={office}/authority.crt"),
             )
-            (site / "addresses").write_text(address)
-            [plant.gateway] = nodes_of(site, "gateway")
             plant.link_nodes.append(plant.gateway)
             plant.relay.command += ["--set", f"relay.deliver={plant.gateway.http}"]
             plant.relay.command += ["--set", f"relay.deliver_token_file={site}/write.token"]
@@ -198,8 +203,9 @@ class Machines:
             _ip([*inside, f"route add default via {router}"], enter)
             node.command = [*enter, *node.command]
         plant_nodes = [node for plant in self.cluster.substations for node in plant.nodes]
-        self.rules("add", plant_nodes, self.cluster.office)
-        self.rules("add", self.cluster.office, plant_nodes)
+        offices = self.cluster.office + self.cluster.second_office
+        self.rules("add", plant_nodes, offices)
+        self.rules("add", offices, plant_nodes)
 
     def rules(self, verb: str, senders: list[Node], receivers: list[Node]) -> None:
         """Adds or deletes the silent loss of every packet in one direction."""

@@ -1,6 +1,7 @@
 """What an operator was told had been done must have been done, on every node, and audited."""
 
 import collections
+import fnmatch
 import math
 from collections.abc import Iterator
 
@@ -40,6 +41,7 @@ def check_tokens(orders: list[Event], uses: list[Event], settled: float) -> Iter
         for order in orders
         if order["words"][:2] == ["token", "revoke"]
     }
+    scopes = {o["words"][2]: o["words"][-3::2] for o in orders if "--match" in o["words"]}
     for use in uses:
         evidence = f"{use['token']} got {use['status']} from {use['node']} at {use['start']:.3f}"
         revoked_at = revoked.get((use["where"], use["token"]), math.inf)
@@ -47,7 +49,14 @@ def check_tokens(orders: list[Event], uses: list[Event], settled: float) -> Iter
             yield "refused", evidence
         elif use["status"] == 200 and use["start"] > revoked_at:
             yield "revoked", f"{evidence}, though it was revoked by {revoked_at:.3f}"
-    if revoked and not any(use["status"] == 200 for use in uses):
+        for source, key in use.get("shown", []):
+            own_source, pattern = scopes[use["token"]]
+            if source != own_source or not fnmatch.fnmatchcase(key, pattern):
+                yield "leaked", f"{evidence}, with {key} of {source}"
+    if scopes and not any(use.get("shown") for use in uses):
+        yield "unfinished", "no token with a scope ever saw a series"
+    unscoped = {name for _, name in revoked} - scopes.keys()
+    if unscoped and not any(use["status"] == 200 and use["token"] in unscoped for use in uses):
         yield "unfinished", "no token ever worked"
 
 

@@ -156,6 +156,8 @@ def never_backward(reads: list[Event], measure: Measure) -> Iterator[Violation]:
     office = [read for read in reads if read["side"] == "office"]
     backups = [read for read in reads if read["side"] == "backup"]
     yield from never_shorter(office, office + backups, measure)
+    standby = [read for read in reads if read["side"] == "standby"]
+    yield from never_shorter(standby, standby, measure)
     yield from never_shorter(reads, [read for read in reads if read["side"] == "plant"], measure)
 
 
@@ -175,7 +177,7 @@ def freshness(record: Record, read: Event, writes: Writes) -> Iterator[Violation
     if read.get("state") == "forked" and not record.may_be_forked(read["source"], read):
         yield "forked", f"{describe(read)} claims a fork"
     final = read["start"] > record.marks.get("stopped", math.inf)
-    if final and read["side"] == "office" and read["lag_s"] is None:
+    if final and read["side"] in ("office", "standby") and read["lag_s"] is None:
         yield "invisible", f"{describe(read)} has no lag, though the clocks are right again"
     missing = writes.first_missing(prefix_of(read))
     if missing and record.clocks_right(read["source"], read["end"]):
@@ -194,7 +196,9 @@ def freshness(record: Record, read: Event, writes: Writes) -> Iterator[Violation
     elif read["lag_s"] is not None and behind_s > read["lag_s"] + LAG_UNDERSTATED_MAX_S:
         yield "lag hidden", f"{evidence}, yet shows a lag of {read['lag_s']} s"
     elif behind_s > LAG_MAX_S:
-        places = (read["source"], f"{read['source']} link", f"{read['source']} gateway", "office")
+        way = [f"{read['source']} {leg}" for leg in ("link", "gateway")]
+        way += ["standby"] if read["side"] == "standby" else ["office", f"{read['source']} liar"]
+        places = (read["source"], *way)
         if not record.disturbed(places, missing["start"], read["start"], math.inf):
             yield "late", f"{evidence}, with no fault on its way"
 
@@ -249,23 +253,24 @@ def check_source(record: Record, source: str) -> Iterator[Violation]:
     if source in record.restored:
         yield from check_fork(record, reads, writes)
     sides = {"office"} if source in record.restored else {"office", "plant"}
+    sides |= {"standby"} & {read["side"] for read in record.of["read"]}
     final = [read for read in reads if read["start"] > record.marks.get("stopped", math.inf)]
     if {read["side"] for read in final if size_of(read)} != sides:
         yield "unfinished", f"{source} has no final read with data on one side"
 
 
 def check_answers(record: Record) -> Iterator[Violation]:
-    for event in (e for kind in ("write", "entry", "read", "lookup") for e in record.of[kind]):
+    kinds = ("write", "entry", "read", "lookup", "copy")
+    for event in (event for kind in kinds for event in record.of[kind]):
         evidence = f"{describe(event)} got {event['status']}: {event.get('error')}"
         if event["status"] not in (200, 204, 503, None):
             yield "refused", evidence
         elif event["kind"] in ("write", "entry"):
             place = (event["source"],)
             hung_up = event.get("hasty") and event["status"] is None
-            # A stepped clock stays wrong when its fault has ended.
-            timeless = "clocks agree" in evidence and not record.clocks_right(*place, event["end"])
-            if "clocks have gone back" in evidence:
-                timeless = len(record.stepped_clocks(*place, event["end"])) >= 2
+            # A stepped clock stays wrong when its fault has ended, but one alone changes nothing.
+            timeless = "clocks agree" in evidence or "clocks have gone back" in evidence
+            timeless &= len(record.stepped_clocks(*place, event["end"])) >= 2
             if saved_at(event) == math.inf and not hung_up and not timeless:
                 if not record.disturbed(place, event["start"], event["end"], PLANT_RECOVERY_S):
                     yield "blocked", f"{evidence}, with no fault at the plant"
@@ -306,15 +311,16 @@ def check_status(record: Record) -> Iterator[Violation]:
 
 def check_drops(record: Record) -> Iterator[Violation]:
     """However busy the office is, only a full or bad disk may make it drop what it still needs."""
-    faults = [fault for fault in record.of["fault"] if fault["where"] == "office"]
 
-    def begun(kinds: tuple[str, ...], by: float) -> list[Event]:
+    def begun(kinds: tuple[str, ...], by: float, site: str = "office") -> list[Event]:
+        faults = [fault for fault in record.of["fault"] if fault["where"] == site]
         named = [f for f in faults if any(what.startswith(kinds) for what in f["what"])]
         return [fault for fault in named if fault["start"] <= by]
 
     for status in record.of["status"]:
         if "packets_dropped" in status["alarms"]:
-            if not begun(("fill", "cramp", "bad_disk"), status["end"]):
+            site = "standby" if status["node"].startswith("standby") else "office"
+            if not begun(("fill", "cramp", "bad_disk"), status["end"], site):
                 yield "dropped", f"{status['node']} tells of drops at {status['start']:.3f}"
     before: dict[str, tuple[float, float]] = {}  # by node: its last poll's start and count
     for poll in sorted(record.of["intake"], key=lambda poll: poll["start"]):
@@ -340,11 +346,31 @@ def check_loads(record: Record) -> Iterator[Violation]:
         yield "unfinished", "a load was never compared"
 
 
+def check_feed(record: Record) -> Iterator[Violation]:
+    for copy in record.of["copy"]:
+        if copy["status"] == 200 and copy["copy"] != copy["rows"]:
+            yield "feed", f"as of {copy['mark']}, a copy has {copy['copy']}, not {copy['rows']}"
+    seen: dict[tuple[str, str], set[int]] = collections.defaultdict(set)
+    newest: dict[tuple[str, str], int] = collections.defaultdict(int)
+    for step in record.of["step"]:
+        for key, sequence in step["changes"]:
+            series = step["source"], key
+            if sequence < newest[series] and sequence not in seen[series]:
+                yield "feed", f"{series} had {sequence} only after {newest[series]}"
+            seen[series].add(sequence)
+            newest[series] = max(newest[series], sequence)
+    settled = record.marks.get("settled", math.inf)
+    for source in {event["source"] for event in record.of["step"] + record.of["complaint"]}:
+        if not any(c["start"] > settled and c["rows"] for c in record.answered("copy", source)):
+            yield "unfinished", f"the feed of {source} did not go on after the storm"
+
+
 def check_record(record: Record) -> Iterator[Violation]:
     yield from check_answers(record)
     yield from check_status(record)
     yield from check_drops(record)
     yield from check_loads(record)
+    yield from check_feed(record)
     marks = [mark["at"] for mark in record.of["mark"] if mark["name"] == "settled"]
     yield from check_tokens(record.of["order"], record.of["use"], min(marks, default=math.inf))
     yield from check_orders(record.of["order"], record.of["roster"])

@@ -79,12 +79,15 @@ def client_jobs(
     plan: Plan,
     restored: Substation | None = None,
 ) -> list[Job]:
-    jobs = [partial(clients.watch_status, cluster.office)]
+    jobs = [partial(clients.watch_status, site.office) for site in offices_of(cluster)]
     jobs += [partial(clients.watch_intake, node) for node in cluster.office]
     for plant, shelf in zip(cluster.substations, shelves):
         jobs += [partial(clients.write, plant)] * plan.writers
         jobs += [partial(clients.write, plant, hasty=True)]
         jobs += [partial(clients.reader(cluster.office, "office"), plant)] * plan.readers
+        if cluster.second_office:
+            standby = clients.reader(cluster.second_office, "standby")
+            jobs += [partial(standby, plant)] * -(-plan.readers // 2)
         jobs += [shelf.keep, partial(clients.watch_status, plant.nodes)]
         jobs += [partial(shelf.look_up, node, "office") for node in cluster.office]
         if "plant" in sides_of(plant, restored):
@@ -100,7 +103,8 @@ def settle(cluster: Cluster, timeout_s: float, start: Script | None = None) -> N
     start = start or Script([])
     for plant in cluster.substations:
         link = CLEAN_LINK | ({"mode": "blackhole"} if plant in start.blind else {})
-        wait_until(lambda: plant.faults(**link) or True, f"answer from {plant.relay}")
+        for diode, relay in enumerate(plant.relays, 1):
+            wait_until(lambda: plant.faults(diode, **link) or True, f"answer from {relay}")
     for plant in cluster.substations:
         for node in running_of(plant.nodes):
             wait_until(lambda: node.get("/health").ok(), f"health of {node}", timeout_s)
@@ -114,6 +118,10 @@ def settle(cluster: Cluster, timeout_s: float, start: Script | None = None) -> N
             return bool(node.sql("SELECT * FROM chains"))
 
         wait_until(all_open, f"open replicas at {node}", timeout_s)
+
+
+def offices_of(cluster: Cluster) -> list[Cluster]:
+    return [cluster, cluster.at_second_office()] if cluster.second_office else [cluster]
 
 
 def wait_for_third_copies(cluster: Cluster, timeout_s: float) -> None:
@@ -223,21 +231,25 @@ def record_run(cluster: Cluster, script: Script, plan: Plan, record: Recorder) -
 
 def record_phases(cluster: Cluster, script: Script, plan: Plan, record: Recorder) -> None:
     def settle_and_mark(name: str) -> None:
-        settle(cluster, plan.patience_s)
+        for office in offices_of(cluster):
+            settle(office, plan.patience_s)
         record.add("mark", name=name, at=time.monotonic())
 
     def record_the_end(loads: list[Load], restored: Substation | None = None) -> None:
         settle_and_mark("stopped")
-        wait_for_third_copies(cluster, plan.patience_s)
+        for office in offices_of(cluster):
+            wait_for_third_copies(office, plan.patience_s)
         record_clocks(cluster, record)
         for load in loads:
             nodes = {"office": cluster.office, "plant": load.plant.nodes}
             sides = {side: running_of(nodes[side]) for side in sides_of(load.plant, restored)}
+            sides["standby"] = cluster.second_office
             read_everywhere(load.plant, sides, plan, record)
             record_load(load, histories[load.plant], sum(sides.values(), []), record)
         record_rosters(cluster, record)
 
-    settle(cluster, plan.patience_s, script)
+    for office in offices_of(cluster):
+        settle(office, plan.patience_s, script)
     histories = {plant: built_history(plant) for plant in cluster.substations}
     record_clocks(cluster, record)
     shelves = [Shelf(plant) for plant in cluster.substations]

@@ -73,9 +73,10 @@ def summary(events: list[Event]) -> str:
     return (
         f"{saved} writes saved, {len(of['write']) - saved} unknown ({hasty} given up early); "
         f"{answered['office']} office reads ({postgresql} by PostgreSQL), "
-        f"{answered['plant']} plant reads, "
+        f"{answered['standby']} at a second office, {answered['plant']} plant reads, "
         f"{len(of['read']) - answered.total()} failed; "
         f"{deletes} deletes; {lookups} lookups, {len(of['lookup']) - lookups} failed; "
+        f"{sum(copy['status'] == 200 for copy in of['copy'])} copies from the feed; "
         f"{samples} load samples, {built} of built history; uses of tokens {dict(uses)}; "
         f"{faults.total()} faults {dict(sorted(faults.items()))}, "
         f"{joint} on nodes in joint catch-ups; "

@@ -11,21 +11,26 @@ from checker.operators import Desk
 from harness import Node
 
 LIFE_MAX_S = 4
+SCOPE = ("--source", "s01", "--match", "hot,*")
+TABLES = ("samples", "series", "latest", "corrections", "changes(since := 'start')")
 
 
 class Tokens:
     """Those of one site."""
 
-    def __init__(self, desk: Desk):
+    def __init__(self, desk: Desk, scope: tuple[str, ...] = ()):
         self._desk = desk
+        self._scope = scope
         self._given: list[tuple[str, str]] = []  # names and secrets
 
     def give_and_revoke(self, record: Recorder, stop: Flag, chance: random.Random) -> None:
         """A secret is printed only once, so an `add` that fails is not repeated under its name."""
-        for name in (f"holder{number}" for number in itertools.count(1)):
+        kind = "contractor" if self._scope else "holder"
+        for name in (f"{kind}{number}" for number in itertools.count(1)):
             if stop.is_set():
                 return
-            _, code, said = self._desk.try_once(["token", "add", name, "--role", "read"], chance)
+            words = ["token", "add", name, "--role", "read", *self._scope]
+            _, code, said = self._desk.try_once(words, chance)
             if code == 0:
                 self._given.append((name, said.split()[0]))
                 stop.wait(chance.uniform(0, LIFE_MAX_S))
@@ -39,9 +44,14 @@ class Tokens:
                 continue
             name, secret = chance.choice(self._given[-chance.choice([1, 2, 3, len(self._given)]) :])
             start, headers = time.monotonic(), {"Authorization": f"Token {secret}"}
+            query = "SELECT 1"
+            if self._scope:
+                query = f"SELECT DISTINCT source, key FROM {chance.choice(TABLES)} LIMIT 50"
             try:
-                status = connection.request("POST", "/sql", "SELECT 1", headers).status
+                response = connection.request("POST", "/sql", query, headers)
             except OSError:
                 continue
-            keys = dict(node=repr(node), start=start, end=time.monotonic(), status=status)
+            keys = dict(node=repr(node), start=start, end=time.monotonic(), status=response.status)
+            if self._scope and response.status == 200:
+                keys["shown"] = response.json()["rows"]
             record.add("use", where=self._desk.where, token=name, **keys)
