@@ -278,7 +278,7 @@ def watch(
         time.sleep(0.25)
         meter.look()
         assert not cluster.crashed(), [node.log_tail() for node in cluster.crashed()]
-        chains = wait_until(cluster.office[0].status, "status")["chains"]
+        chains = cluster.office[0].get("/status").ok().json()["chains"]
         elapsed = time.monotonic() - began
         for chain in (chain for chain in chains if chain["source"] in courses):
             course = courses[chain["source"]]
