@@ -22,4 +22,25 @@ A third released program now has to be built as well.
 | Lint and the sanitized build beside `make test`, at idle priority | Chosen. A node that wakes takes a core from them at once, so no test's limit had to change |
 
 The price of idle priority is that those two stages crawl on a machine that has other work. Beside other builds, the sanitized stage once took 43 minutes.
-The whole run has not been timed from a cold cache on a quiet machine.
+
+## What is left
+
+From a cold cache the whole run took 28.7 minutes, and from a warm one 15. By then the code had grown to 1,008 files. These sums are from a sample of 14 of them, on a busy machine:
+
+| Work | CPU-minutes |
+|---|---|
+| The build | 120 |
+| Three released programs | 120 |
+| The sanitized build | 170 |
+| The unit tests, twice | 130 |
+| clang-tidy | 85 |
+
+That alone is 19.5 minutes of 32 cores, before any test on real processes. So no order of the stages reaches 20 minutes from a cold cache.
+
+| Option | Result |
+|---|---|
+| Three quarters of the idle cores for the sanitized stage, in place of half | Chosen. It has three times the work of lint, and ended last |
+| No debug information in the released programs | Chosen. One file took 2.6 s in place of 3.4 |
+| A precompiled header of the libraries | The same file took 2.4 s. Over the sample the gain was lost in the noise, and ccache would need looser settings |
+| clang with such a header for the sanitized build | 6.5 s a file in place of 10.2, or 2 minutes of the whole run. Not taken: the sanitizers would then check another compiler's program |
+| `-Og` for the sanitized build | 8.2 s a file. Not taken, since its slowest test already takes 5 minutes |
