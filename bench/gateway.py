@@ -16,8 +16,8 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 import outage  # noqa: E402
 from harness import Cluster, Load, Node, Probe  # noqa: E402
+from harness.throttle import Wan  # noqa: E402
 from trial import Meter, check_history, print_lag, run_on_cluster  # noqa: E402
-from wan import Wan  # noqa: E402
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -1,30 +1,47 @@
-"""A slow port without root: a TCP proxy whose connections share one rate."""
+"""Slow networks without root: TCP proxies whose connections share one rate. No packet is lost."""
 
 import asyncio
 import contextlib
+import math
 import socket
 import threading
 
 PIECE_BYTES = 16 << 10
 
 
-class Throttle:
-    """Passes what flows into the local port `port` on to `to_port`. Answers flow back freely.
+class Direction:
+    """With `queue_s`, all connections wait in one queue of that length, as behind a shaper."""
 
-    With `queue_s`, all connections wait in one queue of that length, as behind a traffic shaper.
-    """
-
-    def __init__(self, port: int, to_port: int, bytes_per_s: float, queue_s: float = 0):
-        self._listener = socket.create_server(("127.0.0.1", port))
-        self._to_port = to_port
+    def __init__(self, bytes_per_s: float = math.inf, queue_s: float = 0, delay_s: float = 0):
+        self.carried_bytes = 0
         self._bytes_per_s = bytes_per_s
-        self._turn = asyncio.Lock()  # first come, first served, so no connection starves another
         self._queue_s = queue_s
-        self._queue_ends_at = 0.0
+        self._delay_s = delay_s
+        self._free_at = 0.0
+
+    async def copy(self, reader: asyncio.StreamReader, to: asyncio.StreamWriter) -> None:
+        loop = asyncio.get_running_loop()
+        with contextlib.closing(to), contextlib.suppress(OSError):
+            while piece := await reader.read(PIECE_BYTES):
+                self.carried_bytes += len(piece)
+                self._free_at = max(self._free_at, loop.time()) + len(piece) / self._bytes_per_s
+                loop.call_at(self._free_at + self._delay_s, to.write, piece)
+                await asyncio.sleep(self._free_at - loop.time() - self._queue_s)
+                await to.drain()
+            await asyncio.sleep(max(self._free_at - loop.time(), 0) + self._delay_s + 0.001)
+
+
+class Proxy:
+    """Each route is a local port, or 0 for any, and the one that it leads to."""
+
+    def __init__(self, routes: list[tuple[int, int]], out: Direction, back: Direction):
+        self.out, self.back = out, back
+        self._listeners = {far: socket.create_server(("127.0.0.1", near)) for near, far in routes}
+        self.ports = [listener.getsockname()[1] for listener in self._listeners.values()]
         self._stop = threading.Event()
         self._thread = threading.Thread(target=lambda: asyncio.run(self._serve()))
 
-    def __enter__(self) -> "Throttle":
+    def __enter__(self) -> "Proxy":
         self._thread.start()
         return self
 
@@ -33,33 +50,30 @@ class Throttle:
         self._thread.join()
 
     async def _serve(self) -> None:
-        server = await asyncio.start_server(self._connect, sock=self._listener)
+        servers = [await self._listen(far, near) for far, near in self._listeners.items()]
         await asyncio.to_thread(self._stop.wait)
-        server.close()
+        for server in servers:
+            server.close()
 
-    async def _connect(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
-            answers, onward = await asyncio.open_connection("127.0.0.1", self._to_port)
-            await asyncio.gather(
-                self._copy(reader, onward, True), self._copy(answers, writer, False)
-            )
+    async def _listen(self, far_port: int, listener: socket.socket) -> asyncio.Server:
+        async def connect(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
+                answers, onward = await asyncio.open_connection("127.0.0.1", far_port)
+                await asyncio.gather(self.out.copy(reader, onward), self.back.copy(answers, writer))
 
-    async def _copy(
-        self, reader: asyncio.StreamReader, to: asyncio.StreamWriter, slow: bool
-    ) -> None:
-        with contextlib.closing(to), contextlib.suppress(OSError):
-            while piece := await reader.read(PIECE_BYTES):
-                if slow and self._queue_s:
-                    await self._enqueue(piece, to)
-                    continue
-                if slow:
-                    async with self._turn:
-                        await asyncio.sleep(len(piece) / self._bytes_per_s)
-                to.write(piece)
-                await to.drain()
+        return await asyncio.start_server(connect, sock=listener)
 
-    async def _enqueue(self, piece: bytes, to: asyncio.StreamWriter) -> None:
-        loop = asyncio.get_running_loop()
-        self._queue_ends_at = max(self._queue_ends_at, loop.time()) + len(piece) / self._bytes_per_s
-        loop.call_at(self._queue_ends_at, to.write, piece)
-        await asyncio.sleep(self._queue_ends_at - loop.time() - self._queue_s)
+
+class Throttle(Proxy):
+    """Slows what flows into `port`. Answers flow back freely."""
+
+    def __init__(self, port: int, to_port: int, bytes_per_s: float, queue_s: float = 0):
+        super().__init__([(port, to_port)], Direction(bytes_per_s, queue_s), Direction())
+
+
+class Wan(Proxy):
+    """`ports` has the near end of each of `far_ports`."""
+
+    def __init__(self, far_ports: list[int], mbit: float, round_trip_s: float):
+        out, back = (Direction(mbit * 1e6 / 8, 0.05, round_trip_s / 2) for _ in range(2))
+        super().__init__([(0, port) for port in far_ports], out, back)
