@@ -73,6 +73,7 @@ ChainSolver::ChainSolver(Environment environment, const std::string& source, Opt
                          std::shared_ptr<FolderShelf> shelf, std::function<void()> changed)
     : runtime_(environment.runtime),
       lane_("solve-" + source, Priority::bulk),
+      shelf_(shelf),
       worker_(
           std::make_shared<Worker>(Worker{environment.fs, std::move(options), std::move(shelf)})),
       changed_(std::move(changed)) {}
@@ -103,6 +104,7 @@ void ChainSolver::run(absl::AnyInvocable<Status(Worker&)> work, Callback<Status>
       [this, done = std::move(done)](News news) mutable {
         news.stats.lacking = news.lacking ? *std::move(news.lacking) : std::move(stats_.lacking);
         stats_ = std::move(news.stats);
+        std::erase_if(stats_.lacking, [&](const SpanId& span) { return shelf_->has(span); });
         changed_();
         done(news.outcome);
         if (news.has_work && !std::exchange(solving_more_, true)) {

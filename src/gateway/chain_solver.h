@@ -47,7 +47,7 @@ class ChainSolver {
     std::optional<uint64_t> missing_bytes;
     // Where the nearest span begins that an office lacks, and that packets have lately come for.
     std::optional<Position> filling_after;
-    std::vector<SpanId> lacking;  // as Solver::lacking
+    std::vector<SpanId> lacking;  // as Solver::lacking, less those that have been finished since
   };
 
   // `changed` runs after each piece of work, which may have changed the shelf.
@@ -81,6 +81,7 @@ class ChainSolver {
 
   Runtime& runtime_;
   Lane lane_;
+  std::shared_ptr<const FolderShelf> shelf_;
   std::shared_ptr<Worker> worker_;  // used on the lane alone
   std::function<void()> changed_;
   Stats stats_;

@@ -7,6 +7,8 @@ namespace {
 
 // A live span has left with its head. An office that has got it says so well within this time.
 constexpr Duration kLivePatience = 1200ms;
+// The largest seal takes an office about 2 s to merge, and its stock shows that within another.
+constexpr Duration kMergePatience = 5s;
 constexpr Duration kSurveyEvery = 400ms;
 // A look through the cache takes about 0.2 µs a span, so this keeps it to a thousandth of a core.
 constexpr Duration kSurveyPausePerSpan = 200us;
@@ -15,7 +17,8 @@ constexpr Duration kRetryAfter = 1s;
 // An answer by hash may have been undone by a restore.
 constexpr Duration kHasStandsFor = 10s;
 constexpr Duration kHasStandsPerSpan = 20ms;
-constexpr Duration kRefusalStandsFor = 10min;
+// Bytes may be spoilt once on their way. A refusal that lasts must not keep the WAN busy.
+constexpr Duration kRefusalStandsForMax = 10min;
 constexpr Duration kNewerProofAfter = 5s;
 // Of each kind. Their transfers, checks and syncs should overlap, and small ones fill a long WAN.
 constexpr size_t kPutsMax = 64;
@@ -60,9 +63,28 @@ void Courier::hear(const Upload& upload, const std::vector<LiveCache::Entry>& sp
   for (const LiveCache::Entry& span : spans) hurry(span.proof.span);
 }
 
+// Whether the office has all up to the span's end, but for live spans that are on their way.
+bool Courier::has_been_sent_all_rows(const SpanId& span, const Stock& stock) const {
+  if (stock.by_hash || !stock.refusal.empty() || stock.rows.runs.empty()) return false;
+  Range sent = stock.rows.runs.front();
+  const auto& live = cache_.live.spans();
+  for (auto next = live.lower_bound({.range = {sent.last, {}}});
+       next != live.end() && next->first.range.after == sent.last &&
+       !errands_.contains(next->first);
+       ++next) {
+    sent.last = next->first.range.last;
+  }
+  return sent.covers({{}, span.range.last});
+}
+
 void Courier::hurry(const SpanId& span) {
   const Stock* now = stock();
   if (now == nullptr || now->covers(span)) return;
+  if (span.kind == SpanKind::sealed && office_.checked == Checked::no && !errands_.contains(span) &&
+      has_been_sent_all_rows(span, *now)) {
+    merging_until_.try_emplace(span, runtime_.now() + kMergePatience);
+    return;
+  }
   const auto [errand, is_new] = errands_.try_emplace(span);
   if (errand->second.step != Errand::Step::resting) return;
   if (is_new || errand->second.is_settled()) waiting_bytes_ += span.size_bytes;
@@ -112,6 +134,9 @@ void Courier::survey(const Stock& stock) {
     if (now - entry.came_at < kLivePatience || stock.covers(span)) continue;
     errands_.try_emplace(span, Errand{.ask_at = now});
   }
+  std::erase_if(merging_until_, [&](const auto& merging) {
+    return now >= merging.second || !has_been_sent_all_rows(merging.first, stock);
+  });
   const auto& sealed = cache_.sealed.spans();
   for (auto next = sealed.begin(); next != sealed.end();) {
     if (stock.covers(next->first)) {
@@ -122,7 +147,9 @@ void Courier::survey(const Stock& stock) {
       next = last->first > next->first ? last : std::next(next);
       continue;
     }
-    if (next->second.is_ready()) errands_.try_emplace(next->first, Errand{.ask_at = now});
+    if (next->second.is_ready() && !merging_until_.contains(next->first)) {
+      errands_.try_emplace(next->first, Errand{.ask_at = now});
+    }
     ++next;
   }
 
@@ -186,7 +213,9 @@ void Courier::answered(const SpanId& span, const Result<Need>& need) {
         errand.step == Errand::Step::putting && absl::IsPermissionDenied(need.status());
     if (!is_refused) return rest(errand.answer, kRetryAfter);
     last_refusal_ = need.status();
-    rest(Errand::Answer::refused, kRefusalStandsFor);
+    const Duration lasted =
+        errand.answer == Errand::Answer::refused ? now - errand.answered_at : 0s;
+    rest(Errand::Answer::refused, std::clamp(2 * lasted, kRetryAfter, kRefusalStandsForMax));
   } else if (*need == Need::has) {
     rest(Errand::Answer::has, kHasStandsFor + errands_.size() * kHasStandsPerSpan);
   } else if (*need == Need::lacks && errand.step == Errand::Step::asking) {

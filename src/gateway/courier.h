@@ -3,6 +3,8 @@
 // Heads and live spans leave as they come. For all else the courier compares the cache with the
 // office's stock, asks about the difference, and puts what the office lacks, oldest first. It keeps
 // no record of what it has delivered, so an office that is restored is simply fed again.
+//
+// An office behind a WAN makes each new sealed span from its live spans, so that one is held back.
 #pragma once
 
 #include "gateway/cache/kept_heads.h"
@@ -76,6 +78,7 @@ class Courier {
 
   std::optional<SpanOrigin> origin_of(const SpanId& span) const;
   Queue& queue_of(const SpanId& span) { return span.kind == SpanKind::live ? live_ : sealed_; }
+  bool has_been_sent_all_rows(const SpanId& span, const Stock& stock) const;
   void heed(const Stock& stock);
   void survey(const Stock& stock);
   void tell_heads(absl::FunctionRef<bool(const KeptHead&)> chosen);
@@ -91,6 +94,8 @@ class Courier {
   Cache& cache_;
 
   std::map<SpanId, Errand> errands_;  // for the spans that the stock does not cover
+  // Sealed spans that the office should be merging by itself, and how long they wait for that.
+  std::map<SpanId, Duration> merging_until_;
   Queue to_ask_;
   Queue live_;
   Queue sealed_;

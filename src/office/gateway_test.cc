@@ -64,8 +64,10 @@ TEST_F(ThroughAGateway, NoRepeatCrossesTheWan) {
   for (const SpanPtr& span : std::span(world_.plant().history()).subspan(first)) {
     written += span->size_bytes();
   }
-  // Once live and once sealed.
-  EXPECT_LT(gateway_.wan().sent_bytes() - sent, written * 22 / 10);
+  // Only live, since the office makes the sealed spans itself.
+  EXPECT_LT(gateway_.wan().sent_bytes() - sent, written * 12 / 10);
+  EXPECT_GT(world_.office("o1").replica("s01")->store().sealed().position + 100,
+            world_.plant().store().position());
   EXPECT_TRUE(world_.catches_up());
   EXPECT_LT(world_.chain().report.lag.value(), 250ms);
   EXPECT_THAT(world_.alarm_codes(), IsEmpty());
@@ -177,6 +179,17 @@ TEST_F(ThroughAGateway, ANewGatewayGetsTheWindowFromTheOffice) {
   EXPECT_GT(fetches, 0);
 }
 
+TEST_F(ThroughAGateway, WhatItHasSolvedItselfIsNotFetchedBack) {
+  world_.run_for(2 * kSmallBudget.outage);
+  size_t fetches = 0;
+  gateway_.wan().tamper = [&](std::string_view verb, std::string&) { fetches += verb == "fetch"; };
+  for (int outage = 0; outage < 5; ++outage) {
+    blind_for(kSmallBudget.outage);
+    EXPECT_TRUE(world_.catches_up());
+  }
+  EXPECT_EQ(fetches, 0);
+}
+
 TEST_F(ThroughAGateway, TurnsToAnotherNodeWhenItsOwnDiesOrHangs) {
   const auto in_use = [&] {
     return gateway_.node().status().chains.at("s01").offices.at("main").node.substr(7);
@@ -243,6 +256,20 @@ TEST_F(ThroughAGateway, SpansUnderAKeyThatWasRevokedMeanwhileAreRefused) {
   EXPECT_THAT(gateway_.alarm_codes(), Contains("proof_refused"));
   ASSERT_EQ(world_.run("add-key", key).status(), ok());
   EXPECT_TRUE(comes_to_show(written));
+}
+
+TEST_F(ThroughAGateway, SpansThatWereSpoiltOnTheirWayAreSoonPutAgain) {
+  gateway_.wan().is_cut = true;
+  world_.run_for(3 * kSmallBudget.outage);
+  const Position written = end_link();
+  gateway_.wan().tamper = [](std::string_view verb, std::string& body) {
+    if (verb == "piece" && body.size() > 1000) body.back() ^= 1;
+  };
+  gateway_.wan().is_cut = false;
+  ASSERT_TRUE(
+      world_.eventually([&] { return gateway_.chain().couriers().front().refused_spans() > 0; }));
+  gateway_.wan().tamper = nullptr;
+  EXPECT_TRUE(comes_to_show(written, 5s));
 }
 
 TEST_F(ThroughAGateway, FilesOfASourceThatWasEnrolledWhileTheWanWasDownAreKept) {

@@ -43,6 +43,7 @@ Supply GatewayWatch::supply(Duration now) const {
     if (other && (!least || other < least)) least = other;
   };
   bool is_fed = false;
+  bool is_solved_inside = false;
   for (const auto& [name, heard] : heard_) {
     if (now - heard.at >= kGatewayQuiet) continue;
     const auto& [source, progress, fed, office_is_slower] = heard.note;
@@ -53,7 +54,9 @@ Supply GatewayWatch::supply(Duration now) const {
                             now - heard.waiting_since >= kLastingWait && !office_is_slower;
     supply.feeds_others |= !fed.empty();
     is_fed |= std::ranges::count(fed, self_) > 0;
+    (progress.gateway.empty() ? is_solved_inside : supply.crosses_a_wan) = true;
   }
+  supply.crosses_a_wan &= !is_solved_inside;
   supply.feeds_others &= !is_fed;
   return supply;
 }

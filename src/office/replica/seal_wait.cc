@@ -29,7 +29,8 @@ void SealWait::tick(Duration now, const std::optional<Manifest>& newest, const S
     if (supply.waiting_bytes > 0 || supply.filling_after == sealed_) coming_at_ = now;
     const Duration silence_max =
         std::clamp<Duration>(newest ? newest->budget.catch_up / 16 : 0s, kSilenceMin, kSilenceMax);
-    has_given_up_ |= inlet_.mode() != Inlet::Mode::open || sealed_ < inlet_.refused_through() ||
+    has_given_up_ |= supply.crosses_a_wan || inlet_.mode() != Inlet::Mode::open ||
+                     sealed_ < inlet_.refused_through() ||
                      now - std::max(coming_at_, inlet_.sealed_at()) > silence_max ||
                      now - *due_since_ > kWaitMax || store_.stats().live_bytes > kUnsealedBytesMax;
   }

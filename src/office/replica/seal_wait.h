@@ -1,5 +1,6 @@
 // A store waits for the plant's own file of each seal, which costs far less than merging the live
-// spans. This decides when it has waited long enough.
+// spans. This decides when it has waited long enough. It does not wait for a file that would have
+// to cross a WAN (journal/gateway-costs.md).
 #pragma once
 
 #include "office/replica/gateway_watch.h"
