@@ -17,14 +17,14 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 import outage  # noqa: E402
 from harness import Cluster, Load, Node, Probe  # noqa: E402
 from harness.throttle import Wan  # noqa: E402
-from trial import Meter, check_history, print_lag, run_on_cluster  # noqa: E402
+from trial import Meter, check_history, print_lag  # noqa: E402
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.description = __doc__
     parser.add_argument("--wan-mbit", type=float, help="by default the office is next door")
     parser.add_argument("--round-trip-ms", type=float, default=40, help="of that WAN")
-    parser.set_defaults(lag=60, gateways=True)
+    parser.set_defaults(lag=60, gateways=1)
 
 
 class Stretch:
@@ -55,10 +55,11 @@ def run(options: argparse.Namespace, cluster: Cluster, stack: contextlib.ExitSta
     gateway, route = plant.gateway, []
     assert gateway
     if options.wan_mbit:
+        host = urllib.parse.urlsplit(gateway.http).hostname or ""
         ports = [urllib.parse.urlsplit(node.http).port or 0 for node in cluster.office]
-        wan = stack.enter_context(Wan(ports, options.wan_mbit, options.round_trip_ms / 1000))
-        urls = ",".join(f"http://127.0.0.1:{port}" for port in wan.ports)
-        route = ["--set", f"offices.office.urls={urls}"]
+        wan = stack.enter_context(Wan(ports, options.wan_mbit, options.round_trip_ms / 1000, host))
+        urls = ",".join(f"https://{host}:{port}" for port in wan.ports)
+        route = ["--set", f"offices.main.urls={urls}"]
     gateway.wipe()
     bytes_per_s = outage.prepare(options, cluster)
     gateway.start(*route)
@@ -81,4 +82,4 @@ def run(options: argparse.Namespace, cluster: Cluster, stack: contextlib.ExitSta
 
 
 if __name__ == "__main__":
-    run_on_cluster(outage.parse_arguments(add_arguments), run)
+    outage.run_on_fleet(outage.parse_arguments(add_arguments), run)

@@ -34,9 +34,10 @@ class Direction:
 class Proxy:
     """Each route is a local port, or 0 for any, and the one that it leads to."""
 
-    def __init__(self, routes: list[tuple[int, int]], out: Direction, back: Direction):
+    def __init__(self, routes: list[tuple[int, int]], out: Direction, back: Direction, host: str):
+        self._host = host
         self.out, self.back = out, back
-        self._listeners = {far: socket.create_server(("127.0.0.1", near)) for near, far in routes}
+        self._listeners = {far: socket.create_server((host, near)) for near, far in routes}
         self.ports = [listener.getsockname()[1] for listener in self._listeners.values()]
         self._stop = threading.Event()
         self._thread = threading.Thread(target=lambda: asyncio.run(self._serve()))
@@ -58,7 +59,7 @@ class Proxy:
     async def _listen(self, far_port: int, listener: socket.socket) -> asyncio.Server:
         async def connect(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
-                answers, onward = await asyncio.open_connection("127.0.0.1", far_port)
+                answers, onward = await asyncio.open_connection(self._host, far_port)
                 await asyncio.gather(self.out.copy(reader, onward), self.back.copy(answers, writer))
 
         return await asyncio.start_server(connect, sock=listener)
@@ -68,12 +69,14 @@ class Throttle(Proxy):
     """Slows what flows into `port`. Answers flow back freely."""
 
     def __init__(self, port: int, to_port: int, bytes_per_s: float, queue_s: float = 0):
-        super().__init__([(port, to_port)], Direction(bytes_per_s, queue_s), Direction())
+        super().__init__(
+            [(port, to_port)], Direction(bytes_per_s, queue_s), Direction(), "127.0.0.1"
+        )
 
 
 class Wan(Proxy):
     """`ports` has the near end of each of `far_ports`."""
 
-    def __init__(self, far_ports: list[int], mbit: float, round_trip_s: float):
+    def __init__(self, far_ports: list[int], mbit: float, round_trip_s: float, host: str):
         out, back = (Direction(mbit * 1e6 / 8, 0.05, round_trip_s / 2) for _ in range(2))
-        super().__init__([(0, port) for port in far_ports], out, back)
+        super().__init__([(0, port) for port in far_ports], out, back, host)
