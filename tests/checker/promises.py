@@ -20,6 +20,7 @@ PLANT_RECOVERY_S = 15
 NEWS_SPREADS_S = 2
 CLOCK_DRIFT_MAX_S = 0.01
 CLOCKS_APART_MAX_S = 0.09  # within one plant
+CLOCKS_IN_DOUBT = ("clocks agree", "clocks have gone back", "leader's clock differs")
 # A node that raises one of these may have mended the harm, and so hidden a bug from every other
 # rule. The checker gives cause only for `span_damaged`, by `rot` and by failing reads.
 HARM = {"replicas_differ", "seal_mismatch", "span_damaged", "replicas_disagree", "log_diverged"}
@@ -269,7 +270,7 @@ def check_answers(record: Record) -> Iterator[Violation]:
             place = (event["source"],)
             hung_up = event.get("hasty") and event["status"] is None
             # A stepped clock stays wrong when its fault has ended, but one alone changes nothing.
-            timeless = "clocks agree" in evidence or "clocks have gone back" in evidence
+            timeless = any(words in evidence for words in CLOCKS_IN_DOUBT)
             timeless &= len(record.stepped_clocks(*place, event["end"])) >= 2
             if saved_at(event) == math.inf and not hung_up and not timeless:
                 if not record.disturbed(place, event["start"], event["end"], PLANT_RECOVERY_S):
