@@ -34,10 +34,7 @@ bool SealFiles::wants(Range range) const {
          last != era.entries().end() && !last->second.stored.file;
 }
 
-bool SealFiles::seal_is_due() const {
-  const Era& era = store_.history().newest().era();
-  return era.applied().seals > era.sealed().seals;
-}
+bool SealFiles::seal_is_due() const { return store_.history().newest().seal_is_due(); }
 
 void SealFiles::offer(const std::string& path, Range range, By by, Callback<Result<Verdict>> done) {
   History& history = store_.history();

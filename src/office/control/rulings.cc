@@ -138,6 +138,7 @@ std::optional<SourceRecord> after_next_break(SourceRecord source, const Witnesse
   ++source.rulings;
   record.facts.old_last = first.holdings.applied;
   record.facts.old_hash = first.hash;
+  record.facts.hides_earlier_rows = true;
   record.ended_at = first.position;
   for (const ReplicaReport* replica : witnesses) {
     record.given_ns = std::max(record.given_ns, replica->given_ns);

@@ -85,7 +85,14 @@ struct LineageBreak {
   Duration log_time{};
   // Empty past a gap, and from releases up to 0.3.0, which compared values (lineage/doubt.h).
   std::optional<SeamBounds> seam;
+  // A file that comes later may begin before `new_after`, while other replicas have taken live
+  // spans from there on. So its earlier rows are not read. Releases up to 0.3.0 did read them.
+  bool hides_earlier_rows = false;
 
+  // The new era shows only what follows this boundary.
+  Position read_after() const {
+    return hides_earlier_rows && new_after > shared_through ? new_after : shared_through;
+  }
   // Up to here, what the new history has may not simply be read after the earlier ones.
   Position stretch_end() const { return seam ? seam->through : doubted_through; }
   bool skips_a_gap() const { return new_after > old_last && doubted_through == Position{}; }

@@ -194,6 +194,13 @@ Position History::shared_with_newest(size_t era) const {
   return shared;
 }
 
+Position History::whole_after(size_t era) const {
+  if (era == 0) return {};
+  const LineageBreak& facts = breaks_[era - 1];
+  if (facts.new_after > facts.shared_through || era > working_era()) return facts.new_after;
+  return std::min(facts.new_after, whole_after(std::min<size_t>(facts.shared_era, era - 1)));
+}
+
 SpanIngester* History::taker_of(Range range) const {
   const bool newest_wants = newest().era().wants(range, SpanKind::sealed);
   for (size_t index = 0; index < breaks_.size() && index <= working_era(); ++index) {

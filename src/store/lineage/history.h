@@ -54,6 +54,8 @@ class History {
 
   // Up to here, the history that the newest era follows is known to be that of `era` as well.
   Position shared_with_newest(size_t era) const;
+  // From here on, that era and those that it shares its start with lack nothing of its history.
+  Position whole_after(size_t era) const;
   // The era that takes the plant's sealed span of this range: the newest, unless it fills a gap or
   // mends a file in an earlier one, as far as they share that history.
   SpanIngester* taker_of(Range range) const;

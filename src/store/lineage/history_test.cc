@@ -334,6 +334,80 @@ TEST_F(LineageTest, ASkippedGapKeepsWhatWasHeldAndWaitsForUnknownNames) {
   EXPECT_EQ(b.table(), expected);
 }
 
+// One replica goes on with live spans. The other gets the plant's file, which has some of the gap.
+class GapInsideAFile : public LineageTest {
+ protected:
+  GapInsideAFile() {
+    old.add({.writes = {{"a", 1}, {"b", 1}}, .closes_seal = true});
+    old.add({.writes = {{"a", 2}}});
+    old.add({.erasure = Erasure{{"a"}, 2, 2}});
+    old.add({.writes = {{"b", 3}}});
+    old.add({.writes = {{"a", 4}}});
+    old.add({.writes = {{"b", 5}}, .closes_seal = true});
+    facts = {end_of(old.live[2]), old.lineage(), end_of(old.live[3])};
+    expected = old.table_at(facts.old_last);
+    old.play({facts.new_after, old.last().position}, expected);
+  }
+
+  void go_on() {
+    for (Node* node : {&a, &b}) {
+      node->offer(part(old.live, 0, 3));
+      ASSERT_EQ(node->start_lineage(facts), ok());
+    }
+    a.offer(part(old.live, 4, 6));
+    ASSERT_EQ(b.offer(old.sealed[1]), Verdict::apply);
+    world.scheduler.run_for(5s);
+  }
+
+  void expect_mended(Node& node, const NodeName& peer) {
+    node.machine.disk.flip_bit(node.span_files().back(), 8 * 10);
+    const SnapshotPtr damaged = node.store->snapshot();
+    ASSERT_FALSE(read_table(*damaged, everything(*damaged)).ok());
+    world.scheduler.run_for(5s);
+    EXPECT_EQ(node.pull(peer), ok());
+    EXPECT_EQ(node.table(), expected);
+  }
+
+  LineageBreak facts;
+  Table expected;
+};
+
+TEST_F(GapInsideAFile, BothShowTheSameRows) {
+  facts.hides_earlier_rows = true;
+  go_on();
+  EXPECT_EQ(a.table(), expected);
+  EXPECT_EQ(b.table(), expected);
+  b.power_cycle();
+  EXPECT_EQ(b.table(), expected);
+}
+
+TEST_F(GapInsideAFile, TheShorterFileMendsTheLonger) {
+  facts.hides_earlier_rows = true;
+  go_on();
+  expect_mended(b, "a");
+}
+
+TEST_F(GapInsideAFile, TheLongerFileMendsTheShorter) {
+  facts.hides_earlier_rows = true;
+  go_on();
+  expect_mended(a, "b");
+}
+
+TEST_F(GapInsideAFile, ABreakOfAnEarlierReleaseReadsAsBefore) {
+  go_on();
+  EXPECT_TRUE(b.table().contains({"b", 3}));
+}
+
+TEST_F(LineageTest, PastASkippedGapSealingIsNotBehindBeforeASealHasClosed) {
+  a.options.held_live_bytes_max = 1;
+  a.start();
+  old.add_seals(2);
+  a.offer(old.sealed[0]);
+  ASSERT_EQ(a.start_lineage({a.store->position(), old.lineage(), old.last().position}), ok());
+  for (const int64_t time : {7, 8, 9})
+    EXPECT_EQ(a.try_offer(old.add({.writes = {{"a", time}}})).status(), ok());
+}
+
 TEST_F(LineageTest, ADeletionPastASkippedGapHidesRowsFromBeforeIt) {
   old.add({.writes = {{"quiet", 1}}});
   old.add_seals(2);

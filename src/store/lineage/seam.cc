@@ -103,12 +103,12 @@ std::optional<Doubt> find_seam(SnapshotParts& parts, const LineageBreak& facts) 
   // Rows in a range that was given up are read as they come, so no later act may take them back.
   Position provable = facts.doubted_through;
   for (const Range& unseen : unseen_before(parts)) {
-    if (unseen.last > era.repeated) provable = std::min(provable, unseen.after);
+    if (unseen.last > facts.shared_through) provable = std::min(provable, unseen.after);
   }
   const EraPosition shared = last_shared(parts, facts, provable);
   const EraView& parent = parts.eras.at(shared.era);
   const Position parted = parent.shown(std::min(shared.position, parent.limit));
-  era.repeated = shared.position;
+  era.repeated = std::max(era.repeated, shared.position);
 
   Position last_shown;
   bool is_kept = false;

@@ -115,7 +115,7 @@ EraView SnapshotMaker::view_of(size_t era) const {
   EraView view{.lineage = spans.lineage(),
                .offset = history_.shown(era, Position{}).value,
                .floor = spans.floor().boundary,
-               .repeated = era > 0 ? history_.breaks()[era - 1].shared_through : Position{},
+               .repeated = era > 0 ? history_.breaks()[era - 1].read_after() : Position{},
                .limit = spans.read_through(),
                .ids = spans.ids(),
                .used_ids = spans.used_ids(),

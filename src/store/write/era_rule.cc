@@ -61,7 +61,7 @@ std::vector<Gap> Era::gaps(const Boundary& newest) const {
 std::vector<Range> Era::damage() const {
   std::vector<Range> ranges;
   for (const Position last : damaged_) {
-    Position from = entries_.at(last).stored.range().after;
+    Position from = std::max(entries_.at(last).stored.range().after, origin_);
     for (auto patch = patches_.upper_bound(from); patch != patches_.upper_bound(last); ++patch) {
       const Range patched = patch->second.stored.range();
       if (patched.after > from) ranges.push_back({from, patched.after});
@@ -98,7 +98,8 @@ bool Era::wants(Range range, SpanKind kind) const {
     const Entry* cover = covering(range);
     return !cover || !cover->stored.file;
   }
-  if (range.after < floor_.position()) return false;  // it would revive what has expired
+  // It would revive what has expired.
+  if (std::max(range.after, origin_) < floor_.position()) return false;
   for (auto next = entries_.upper_bound(range.after);
        next != entries_.end() && next->second.stored.range().overlaps(range); ++next) {
     if (!next->second.damaged) continue;

@@ -168,10 +168,18 @@ void SpanIngester::condemn(const Stored& stored) {
   settle();
 }
 
+// Nothing is known of an era's origin but its position, so the first live span must count the
+// seals.
+bool SpanIngester::seal_is_due() const {
+  if (era_.applied().position() == era_.sealed().position()) return false;
+  const Stored& first = era_.entries().upper_bound(era_.sealed().position())->second.stored;
+  return era_.applied().seals > first.header().seals_before;
+}
+
 // Applying is cheaper than sealing, so a node short of processor time would otherwise fill its
 // memory. A plant holds back its log instead.
 bool SpanIngester::sealing_is_far_behind() const {
-  return context_.options.journal && era_.applied().seals > era_.sealed().seals &&
+  return context_.options.journal && seal_is_due() &&
          era_.readable().memory_bytes > context_.options.held_live_bytes_max;
 }
 

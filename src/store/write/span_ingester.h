@@ -29,6 +29,8 @@ class SpanIngester {
   const Era& era() const { return era_; }
   const std::shared_ptr<SegmentFolder>& folder() const { return folder_; }
   const std::vector<LostFile>& lost() const { return sweeper_.lost(); }
+  // Whether the live spans that are applied make a whole seal.
+  bool seal_is_due() const;
 
   // A span that ends at or before `vouched`, which a peer has applied, outranks held spans of a
   // rival history: those were never shown, and would keep this replica from ever catching up. They
