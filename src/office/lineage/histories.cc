@@ -21,6 +21,7 @@ constexpr Duration kSharedAfter = 1s;
 constexpr Duration kLeftOutAfter = 10s;
 constexpr Duration kFullShownFor = 1min;
 constexpr size_t kLeftRunsMax = 256;
+constexpr size_t kStraysMax = 100'000;
 
 }  // namespace
 
@@ -69,7 +70,16 @@ void Histories::note_refusal(Range range) {
                              range.last));
 }
 
+// A ruling sets heads aside, so a fork that no head stands for would come back after each one. If
+// that plant still sends, its heads will come.
+void Histories::note_refused_span(const SpanId& span, const SpanOrigin& origin) {
+  if (forks_.heads().with(origin.head) != nullptr) return note_refusal(span.range);
+  if (strays_.size() >= kStraysMax) strays_.clear();
+  strays_.insert(span);
+}
+
 void Histories::heed_rulings() {
+  strays_.clear();
   forks_.heed_rulings();
   drain_.start_over();
   successor_.reset();

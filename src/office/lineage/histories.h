@@ -48,7 +48,9 @@ class Histories {
   // Whether a span of another history than the chain's own finds room. If not, an alarm is raised.
   bool admits_others();
   // The store has refused a span as a fork.
-  void note_refusal(Range range);
+  void note_refused_span(const SpanId& span, const SpanOrigin& origin);
+  // Whether it was refused, and no head says whose it is. It belongs in the pool.
+  bool is_stray(const SpanId& span) const { return strays_.contains(span); }
 
   // Call it when the record has changed.
   void heed_rulings();
@@ -73,6 +75,7 @@ class Histories {
  private:
   bool is_choosing() const { return record_.pending_break && record_.pending_break->followed; }
   uint64_t dismissals() const { return record_.rulings - record_.breaks.size(); }
+  void note_refusal(Range range);
   void sort(bool is_closed);
   void note_left_out(const ForkWatch::Paths& paths);
   std::vector<storage::PoolName> shared_names() const;
@@ -88,6 +91,7 @@ class Histories {
   PoolDrain drain_;
   PoolCopier copier_;
 
+  std::set<SpanId> strays_;
   std::optional<Successor> successor_;
   std::vector<Choice> choices_;
   std::vector<LeftRun> left_;

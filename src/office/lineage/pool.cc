@@ -54,7 +54,11 @@ Pool::Pool(Runtime& runtime, OfficeStore& store, Files files, uint64_t bytes_max
       folder_(store.history().context().pool),
       bytes_max_(bytes_max),
       files_(std::move(files)),
-      read_version_(folder_->version()) {
+      read_version_(folder_->version()),
+      scrubbed_at_(runtime.now()) {
+  // Or a node that often restarts would never reach the last files.
+  if (!files_.empty())
+    scrubbed_ = std::next(files_.begin(), runtime.random() % files_.size())->first;
   build_tree();
 }
 
@@ -136,11 +140,12 @@ void Pool::read_again() {
   runtime_.offload(
       lane(),
       [folder = folder_, known = files_]() mutable { return read(*folder, std::move(known)); },
-      lifetime_.guard([this, version](Result<Files> files) {
+      lifetime_.guard([this, version, losses = folder_->damaged_count()](Result<Files> files) {
         reading_ = false;
         if (!files.ok()) return;
         files_ = *std::move(files);
         read_version_ = version;
+        losses_ = losses;
         build_tree();
       }));
 }
@@ -168,6 +173,20 @@ void Pool::refresh() {
   save_held_live();
   flush();
   remove_covered();
+  scrub();
+}
+
+// Each file has its share of the store's period.
+void Pool::scrub() {
+  const Duration period = store_.history().context().options.scrub_period;
+  if (files_.empty() || period == 0s) return;
+  if (runtime_.now() - period / static_cast<int64_t>(files_.size()) < scrubbed_at_) return;
+  const auto next = files_.upper_bound(scrubbed_);
+  scrubbed_ = (next == files_.end() ? files_.begin() : next)->first;
+  scrubbed_at_ = Duration::max();
+  runtime_.offload(
+      lane(), [folder = folder_, name = scrubbed_] { return folder->scrub(name); },
+      lifetime_.guard([this](const Status& /*logged*/) { scrubbed_at_ = runtime_.now(); }));
 }
 
 // Most are applied within a moment, when an echo fills the gap before them.
@@ -193,13 +212,14 @@ bool Pool::has(const PoolName& name) const {
 std::vector<TreeSpan> Pool::covers_of(const PoolName& name) const {
   const Range range = range_of(name);
   std::vector<TreeSpan> covers;
-  for (const auto& ingester : store_.history().ingesters()) {
-    const Era& era = ingester->era();
+  const History& history = store_.history();
+  for (size_t index = 0; index < history.ingesters().size(); ++index) {
+    const Era& era = history.ingesters()[index]->era();
     const auto found = era.entries().lower_bound(range.last);
     if (found == era.entries().end() || found->second.damaged) continue;
     const Stored& stored = found->second.stored;
-    const bool is_read =
-        Range{era.origin(), era.read_through()}.covers(range) && stored.range().after < range.last;
+    const bool is_read = Range{history.whole_after(index), era.read_through()}.covers(range) &&
+                         stored.range().after < range.last;
     // A held span may yet be evicted or come back here, so a sealed one stays until it is applied.
     const bool is_held =
         name.kind == SpanKind::live && stored.file && !era.end() && stored.range().covers(range);

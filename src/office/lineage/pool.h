@@ -36,8 +36,11 @@ class Pool {
   const SpanTree& tree() const { return tree_; }
   const Files& files() const { return files_; }
   const std::shared_ptr<storage::PoolFolder>& folder() const { return folder_; }
-  // Also makes live spans durable that have been held for a while, and removes what the store has.
+  // Also makes live spans durable that have been held for a while, removes what the store has, and
+  // scrubs.
   void refresh();
+  // How many files have left the tree because they were damaged.
+  uint64_t losses() const { return losses_; }
   // Whether the tree has all that has come.
   bool is_current() const;
   // Another history's spans find no room sooner than the chain's own, which no plant may have.
@@ -59,6 +62,7 @@ class Pool {
   void read_again();
   void save_held_live();
   void remove_covered();
+  void scrub();
   std::vector<TreeSpan> covers_of(const storage::PoolName& name) const;
 
   Runtime& runtime_;
@@ -75,6 +79,9 @@ class Pool {
   // A file's last boundary, and that of a span around it which has turned out not to have it.
   std::set<std::pair<Landmark, Landmark>> uncovered_;
   Duration kept_up_at_{};
+  storage::PoolName scrubbed_;
+  Duration scrubbed_at_;
+  uint64_t losses_ = 0;
   size_t writes_ = 0;
   bool flushing_ = false;
   bool reading_ = false;

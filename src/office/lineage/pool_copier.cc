@@ -20,6 +20,9 @@ void PoolCopier::tick(const PoolSurvey& survey, const std::map<NodeName, uint64_
   std::erase_if(peers_, [&](const auto& peer) {
     return !digests.contains(peer.first) || digests.at(peer.first) == 0;
   });
+  if (std::exchange(losses_, pool_.losses()) != pool_.losses()) {
+    for (auto& [name, peer] : peers_) peer.copied.reset();
+  }
   has_new_peer_ = false;
   for (const auto& [name, digest] : digests) {
     if (digest == 0) continue;

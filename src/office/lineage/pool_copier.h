@@ -76,6 +76,7 @@ class PoolCopier {
   Pool& pool_;
   Learn learn_;
   std::map<NodeName, Peer> peers_;
+  uint64_t losses_ = 0;
   bool busy_ = false;
   bool is_fetching_ = false;
   bool has_new_peer_ = false;

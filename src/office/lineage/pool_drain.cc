@@ -14,8 +14,7 @@ constexpr Duration kOfferAgainAfter = 2s;
 
 // Whether the store might take the same span later, since the error is not the span's own.
 bool may_pass(const Status& error) {
-  return !absl::IsDataLoss(error) && !absl::IsInvalidArgument(error) &&
-         !absl::IsFailedPrecondition(error) && !absl::IsNotFound(error);
+  return !absl::IsInvalidArgument(error) && !absl::IsFailedPrecondition(error);
 }
 
 }  // namespace
@@ -41,12 +40,6 @@ std::optional<Position> PoolDrain::wanted_after(const PoolName& name, const Pool
   // An earlier era would take it cut at the parting, and so across a seal of its own history.
   if (file.is_compacted && store_.complete_through().era < store_.breaks().size())
     return std::nullopt;
-  // It has rows of a gap that was given up, which a replica that took the live spans would lack.
-  if (name.kind == SpanKind::sealed && !store_.breaks().empty() &&
-      goes_on_past_a_gap(store_.breaks().back()) &&
-      name.after.position < store_.breaks().back().new_after) {
-    return std::nullopt;
-  }
   for (const auto& [after, last] : file.spans) {
     if (followed.contains(last) && last.position > store_.applied().position &&
         store_.wants({after.position, last.position}, name.kind)) {
@@ -112,11 +105,19 @@ void PoolDrain::offer_live(const PoolName& name, Callback<Result<Verdict>> done)
                  !store_.wants(range_of(span->header()), SpanKind::live);
         });
         if (spans->empty()) return done(Verdict::hold);
-        // The last one's outcome stands for all.
+        // The first refusal stands for all, or else the last outcome.
+        const auto outcome = std::make_shared<Result<Verdict>>(Verdict::hold);
+        const auto note = [outcome](const Result<Verdict>& verdict) {
+          if (outcome->ok() && **outcome != Verdict::fork) *outcome = verdict;
+        };
         for (const SpanPtr& span : std::span(*spans).first(spans->size() - 1)) {
-          store_.offer(*span->bytes(), [](const Result<Verdict>& /*verdict*/) {});
+          store_.offer(*span->bytes(), note);
         }
-        store_.offer(*spans->back()->bytes(), std::move(done));
+        store_.offer(*spans->back()->bytes(), [note, outcome, done = std::move(done)](
+                                                  const Result<Verdict>& verdict) mutable {
+          note(verdict);
+          done(*outcome);
+        });
       }));
 }
 
@@ -131,8 +132,14 @@ void PoolDrain::offered(const PoolName& name, const Result<Verdict>& verdict) {
     }
   }
   if (absl::IsDataLoss(verdict.status())) {
-    runtime_.on_lane(store_.history().context().lanes.files,
-                     [folder = pool_.folder(), name] { folder->mark_damaged(name).IgnoreError(); });
+    // If the file has rotted, a peer's copy will come under the same name.
+    return runtime_.offload(
+        store_.history().context().lanes.files,
+        [folder = pool_.folder(), name] { return folder->scrub(name); },
+        lifetime_.guard([this, name](const Status& checked) {
+          if (checked.ok()) unfit_.insert(name);
+          offer_next();
+        }));
   }
   const bool is_fork = verdict.ok() && *verdict == Verdict::fork;
   if (is_fork || (!verdict.ok() && !may_pass(verdict.status()))) unfit_.insert(name);

@@ -61,6 +61,56 @@ TEST_F(DismissedClone, ItOutlastsTheLossOfEachDiskInTurn) {
     EXPECT_THAT(pooled_on(world, node), IsSupersetOf(clones_own));
 }
 
+// Flips a bit in the rows of each pooled file's first span, so that the file still opens.
+void rot_the_pool(fake::Disk& disk) {
+  for (const auto& [path, bytes] : disk.image()) {
+    if (path.find("/store/pool/") == std::string::npos) continue;
+    if (path.ends_with(".span")) disk.flip_bit(path, 8 * 10);
+    if (!path.ends_with(".live")) continue;
+    const SharedBytes first = storage::decode_run(bytes)->front()->bytes().value();
+    disk.flip_bit(path, 8 * (bytes.find(*first) + 10));
+  }
+}
+
+class DismissedCloneAndRot : public DismissedClone {
+ protected:
+  DismissedCloneAndRot()
+      : DismissedClone({.nodes = 3, .office = {.chain = {.store = {.scrub_period = 10s}}}}) {}
+};
+
+TEST_F(DismissedCloneAndRot, ItOutlastsRotOnEachDiskInTurn) {
+  dismiss_a_clone();
+  world.run_for(5s);
+  for (const NodeName& node : world.up()) {
+    rot_the_pool(world.machine(node).disk);
+    world.run_for(40s);
+  }
+  for (const NodeName& node : world.up()) {
+    Pool& pool = world.office(node).replica("s01")->histories().pool();
+    for (const auto& [name, file] : pool.files()) EXPECT_EQ(pool.folder()->scrub(name), ok());
+    EXPECT_THAT(pooled_on(world, node), IsSupersetOf(clones_own));
+  }
+}
+
+TEST(Pool, ARulingIsNotHeldUpByARottenRunOfTheOldHistory) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  TestPlant& old = world.plant();
+  world.start_plant("s01");
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  const uint64_t seals = old.store().seal_count();
+  ASSERT_TRUE(world.eventually([&] { return old.store().seal_count() > seals + 1; }));
+  world.run_for(kSmallBudget.seal_interval() * 3 / 4);
+  old.stop();
+  world.run_for(5s);
+  rot_the_pool(world.machine("o1").disk);
+  ASSERT_TRUE(world.eventually([&] { return rule(world, "new-lineage", "old-gap").ok(); }));
+  ASSERT_TRUE(world.catches_up());
+  const std::vector<LineageBreak> breaks = world.office("o1").replica("s01")->store().breaks();
+  ASSERT_EQ(breaks.size(), 1);
+  EXPECT_GE(breaks[0].old_last, old.history().back()->header().after.position);
+}
+
 class DismissedCloneAndMoves : public DismissedClone {
  protected:
   DismissedCloneAndMoves() : DismissedClone({.nodes = 6}) {}
@@ -146,12 +196,7 @@ TEST(Pool, ARulingShowsWhatTheNewPlantSentDuringTheForkThoughThatIsGone) {
   ASSERT_TRUE(world.eventually([&] { return rule(world, "new-lineage").ok(); }));
   EXPECT_TRUE(world.catches_up());
   world.run_for(3s);
-  // If the break falls inside a pooled file, the store has only a part of that one, so it stays.
-  const LineageBreak broken = world.office("o1").replica("s01")->store().breaks().back();
-  if (const Landmarks pooled = pooled_on(world, "o1"); !pooled.empty()) {
-    EXPECT_LE(pooled.begin()->position, broken.new_after);
-    EXPECT_LE(pooled.rbegin()->position, broken.old_last);
-  }
+  EXPECT_THAT(pooled_on(world, "o1"), IsEmpty());
 }
 
 TEST(Pool, AFileThatHasRottedInTheSpoolTakesThePlaceOfNoSoundCopy) {
@@ -185,6 +230,27 @@ TEST(Pool, AFileThatHasRottedInTheSpoolTakesThePlaceOfNoSoundCopy) {
   ASSERT_EQ(pool.files().size(), 1);
   const storage::PoolName name = pool.files().begin()->first;
   EXPECT_EQ(disk.image().at(pool.folder()->path_of(name)), **chain.sealed[0]->bytes());
+}
+
+// A gateway may keep spans of an old history for longer than their heads.
+TEST(Pool, ASpanOfAnotherHistoryWhoseHeadNeverCameIsKeptAndStopsNothing) {
+  World world({.nodes = 3});
+  world.link().loss = 1;
+  world.run_for(60s);
+  world.plant().stop();
+  const SpanPtr span = world.plant().history().back();
+  world.link().loss = 0;
+  world.start_plant("s01");
+  world.run_for(5s);
+  const SpanQuestion question{id_of(*span), {7, span->header().last.landmark()}};
+  Inlet& inlet = world.office("o1").replica("s01")->inlet();
+  ASSERT_TRUE(world.eventually([&] {
+    inlet.take_live(question, *span->bytes());
+    return inlet.holding(question) == Holding::has;
+  }));
+  ASSERT_TRUE(world.eventually([&] { return has_alarm(world, "spans_left_out"); }));
+  EXPECT_EQ(world.chain().report.state, ChainState::live);
+  EXPECT_EQ(pooled_on(world, "o2"), Landmarks{span->header().last.landmark()});
 }
 
 TEST(Pool, AFullOneTurnsAnotherHistoryAwayAndThePlantSendsItAgain) {

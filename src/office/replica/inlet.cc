@@ -72,7 +72,7 @@ Inlet::Route Inlet::route(const SpanQuestion& question) {
   ForkWatch& forks = histories_.forks();
   const std::optional<ForkWatch::Claim> claim = forks.judge(origin);
   if (mode_ == Mode::closed || !claim) return {Holding::waits};
-  const bool is_own = claim == ForkWatch::Claim::own;
+  const bool is_own = claim == ForkWatch::Claim::own && !histories_.is_stray(span);
   if (is_own && mode_ == Mode::open) return {holding_in_store(span)};
   // A ruling may yet send a held span to the pool, but not one that is only in memory.
   const bool is_stored =
@@ -153,7 +153,7 @@ void Inlet::take_live(const SpanQuestion& of, SharedBytes bytes, Done done) {
       kept.ok() ? done(Holding::has) : done(kept);
     });
   };
-  store_.offer(bytes, then_stored(of.span, std::move(stored)));
+  store_.offer(bytes, then_stored(of, std::move(stored)));
 }
 
 void Inlet::take_file(SealFiles::By by, const SpanQuestion& of, const std::string& path,
@@ -163,7 +163,7 @@ void Inlet::take_file(SealFiles::By by, const SpanQuestion& of, const std::strin
   if (!is_lacking(way.holding)) return done(way.holding);
   histories_.forks().note_sent(span, of.origin);
   if (way.to_pool) return histories_.pool().keep_file(path, then_pooled(span, std::move(done)));
-  seal_files_.offer(path, span.range, by, then_stored(span, std::move(done)));
+  seal_files_.offer(path, span.range, by, then_stored(of, std::move(done)));
 }
 
 Callback<Status> Inlet::then_pooled(const SpanId& span, Done done) {
@@ -175,7 +175,8 @@ Callback<Status> Inlet::then_pooled(const SpanId& span, Done done) {
   });
 }
 
-Callback<Result<Verdict>> Inlet::then_stored(const SpanId& span, Done done) {
+Callback<Result<Verdict>> Inlet::then_stored(const SpanQuestion& of, Done done) {
+  const SpanId& span = of.span;
   const uint64_t live_bytes = span.kind == SpanKind::live ? span.size_bytes : 0;
   const bool replaces_live = !store_.wants(span.range, span.kind);
   offered_live_bytes_ += live_bytes;
@@ -184,16 +185,17 @@ Callback<Result<Verdict>> Inlet::then_stored(const SpanId& span, Done done) {
     offered_.erase(offer);
     offered_live_bytes_ -= live_bytes;
     if (replaces_live && verdict.ok() && *verdict == Verdict::apply) ++adopted_seals_;
-    done(note_verdict(span, verdict));
+    done(note_verdict(of, verdict));
   });
 }
 
-Result<Holding> Inlet::note_verdict(const SpanId& span, const Result<Verdict>& verdict) {
+Result<Holding> Inlet::note_verdict(const SpanQuestion& of, const Result<Verdict>& verdict) {
+  const SpanId& span = of.span;
   // The door has given the file back to its gateway, since two other replicas have the span.
   if (absl::IsNotFound(verdict.status())) return unavailable("{}", message_of(verdict.status()));
   if (!verdict.ok()) return note_failure(span, verdict.status());
   if (*verdict == Verdict::fork) {
-    histories_.note_refusal(span.range);
+    histories_.note_refused_span(span, of.origin);
     forked_();
     return Holding::waits;  // for the pool, if that has room
   }

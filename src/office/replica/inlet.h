@@ -65,8 +65,8 @@ class Inlet {
   void take_live(const SpanQuestion& of, SharedBytes bytes, Done done);
   void take_file(SealFiles::By by, const SpanQuestion& of, const std::string& path, Done done);
   Callback<Status> then_pooled(const SpanId& span, Done done);
-  Callback<Result<Verdict>> then_stored(const SpanId& span, Done done);
-  Result<Holding> note_verdict(const SpanId& span, const Result<Verdict>& verdict);
+  Callback<Result<Verdict>> then_stored(const SpanQuestion& of, Done done);
+  Result<Holding> note_verdict(const SpanQuestion& of, const Result<Verdict>& verdict);
   Status note_failure(const SpanId& span, const Status& error);
 
   Runtime& runtime_;

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/damage.h"
+#include "base/log.h"
 #include "store/disk/journal.h"
 
 namespace weir::storage {
@@ -81,6 +82,12 @@ Result<std::vector<SpanPtr>> PoolFolder::open_as(const std::string& path,
     return corrupt("{} holds other spans than its name says", path);
   }
   return spans;
+}
+
+Status PoolFolder::check_as(const std::string& path, const PoolName& name) const {
+  WEIR_ASSIGN(const std::vector<SpanPtr> spans, open_as(path, name));
+  for (const SpanPtr& span : spans) WEIR_TRY(verify_bytes(*span));
+  return ok();
 }
 
 Status PoolFolder::keep(std::span<const Stored> spans) {
@@ -174,11 +181,11 @@ Result<std::string> PoolFolder::draft_path() {
 
 Status PoolFolder::admit(const std::string& draft, const PoolName& name) {
   const auto check_and_publish = [&]() -> Status {
-    WEIR_ASSIGN(const std::vector<SpanPtr> spans, open_as(draft, name));
-    for (const SpanPtr& span : spans) WEIR_TRY(verify_bytes(*span));
+    WEIR_TRY(check_as(draft, name));
     WEIR_ASSIGN(const auto file, fs_.open(draft, OpenMode::read));
     WEIR_TRY(file->sync());
     WEIR_TRY(fs_.rename(draft, path_of(name)));
+    fs_.remove(path_of(name) + kDamagedSuffix).IgnoreError();
     return finish();
   };
   Status admitted = check_and_publish();
@@ -204,7 +211,16 @@ Status PoolFolder::remove(std::span<const PoolName> names) {
 
 Status PoolFolder::mark_damaged(const PoolName& name) {
   WEIR_TRY(fs_.rename(path_of(name), path_of(name) + kDamagedSuffix));
+  ++damaged_;
   return finish();
+}
+
+Status PoolFolder::scrub(const PoolName& name) {
+  Status checked = check_as(path_of(name), name);
+  if (!is_damage(checked)) return checked;
+  log::warning("{} is damaged, and must come from a peer: {}", path_of(name), message_of(checked));
+  WEIR_TRY(mark_damaged(name));
+  return checked;
 }
 
 Status PoolFolder::finish() {

@@ -58,11 +58,16 @@ class PoolFolder {
   Status remove_drafts();
 
   Status remove(std::span<const PoolName> names);
-  // Takes a file out of the list, so that a sound copy is fetched. Its bytes stay.
+  // Takes a file out of the list, so that a sound copy is fetched. Its bytes stay until then.
   Status mark_damaged(const PoolName& name);
+  // Reads all of a file, and marks it if it is damaged.
+  Status scrub(const PoolName& name);
+  // How many files this object has marked.
+  uint64_t damaged_count() const { return damaged_; }
 
  private:
   Result<std::vector<SpanPtr>> open_as(const std::string& path, const PoolName& name) const;
+  Status check_as(const std::string& path, const PoolName& name) const;
   bool has(const PoolName& name) const { return open_file(name).ok(); }
   Status write(const PoolName& name, std::string_view bytes);
   Status keep_run(std::span<const Stored> live);
@@ -72,6 +77,7 @@ class PoolFolder {
   std::string folder_;
   std::atomic<uint64_t> drafts_ = 0;
   std::atomic<uint64_t> version_ = 0;
+  std::atomic<uint64_t> damaged_ = 0;
 };
 
 // The contents of a file of live spans.
