@@ -22,7 +22,10 @@ bool is_well_after(std::optional<int64_t> ns, int64_t other_ns) {
 }  // namespace
 
 CompleteThrough::CompleteThrough(const std::optional<Anchor>& anchor, const Saved& saved)
-    : rulings_heeded_(saved.rulings), accepted_{saved.acceptances}, doubt_(saved.doubt) {
+    : rulings_heeded_(saved.rulings),
+      accepted_{saved.acceptances},
+      doubt_(saved.doubt),
+      quiet_(saved.quiet) {
   go_by(saved.last_file);
   if (saved.through_ns) ahead_ = {saved.position, *saved.through_ns};
   if (!anchor || last_file_ || ahead_ || doubt_ || saved.acceptances > 0) return;
@@ -42,6 +45,7 @@ void CompleteThrough::go_by(std::optional<Instant> file) {
 void CompleteThrough::lower_to(std::optional<int64_t> ns) {
   for (std::optional<int64_t>* one : {&through_ns_, &unsaved_ns_, &saving_ns_, &reached_ns_})
     *one = std::min(*one, ns);
+  quiet_.reset();
 }
 
 bool CompleteThrough::follow(std::vector<Ruling> rulings, const ClockAcceptance& accepted) {
@@ -114,22 +118,38 @@ void CompleteThrough::vouch(std::optional<int64_t> through_ns) {
   }
 }
 
+// A write within the quiet spell shows that the heartbeat came from a copy of the plant, which was
+// resumed from a snapshot. A clock that was set back does not count, and log time tells that.
+void CompleteThrough::end_quiet(Instant boundary) {
+  if (!quiet_ || boundary.monotonic <= quiet_->after.monotonic) return;
+  const Quiet quiet = *std::exchange(quiet_, std::nullopt);
+  if (std::max(boundary.wall_ns, allowed_by(quiet.after, boundary)) >= quiet.until_ns) return;
+  doubt({saved().through_ns.value_or(quiet.until_ns), TimeDoubt::second_plant}, last_file_);
+}
+
 void CompleteThrough::reach(Instant boundary, int64_t wall_now_ns) {
+  end_quiet(boundary);
   if (!last_file_) return;
-  reach_heartbeat(boundary, 0s, wall_now_ns);
-  int64_t ns = std::min({boundary.wall_ns, wall_now_ns, allowed_by(*last_file_, boundary)});
+  int64_t ns = reach_unsaved(boundary, 0s, wall_now_ns);
   for (const std::optional<Instant>& file : saved_files_) {
     if (file) ns = std::min(ns, allowed_by(*file, boundary));
   }
   vouch(ns);
 }
 
-void CompleteThrough::reach_heartbeat(Instant moment, Duration margin, int64_t wall_now_ns) {
+void CompleteThrough::reach_heartbeat(const Boundary& last, Instant moment, Duration margin,
+                                      int64_t wall_now_ns) {
   if (!last_file_) return;
+  const int64_t ns = reach_unsaved(moment, margin, wall_now_ns);
+  quiet_ = {{last.log_time, last.wall_ns}, quiet_ ? std::max(quiet_->until_ns, ns) : ns};
+}
+
+int64_t CompleteThrough::reach_unsaved(Instant moment, Duration margin, int64_t wall_now_ns) {
   const std::optional<int64_t> ns = add_saturating(
       std::min({moment.wall_ns, wall_now_ns, allowed_by(*last_file_, moment)}), -margin.count());
   unsaved_ns_ = std::max(unsaved_ns_, ns);
   reached_ns_ = std::max(reached_ns_, ns);
+  return *ns;
 }
 
 std::optional<int64_t> CompleteThrough::taken_back_ns() const {
@@ -179,7 +199,8 @@ CompleteThrough::Saved CompleteThrough::saved() const {
           .through_ns = is_ahead ? ahead_->second : std::max(through_ns_, unsaved_ns_),
           .last_file = last_file_,
           .acceptances = accepted_.count,
-          .doubt = doubt_};
+          .doubt = doubt_,
+          .quiet = quiet_};
 }
 
 CompleteThrough::Saved CompleteThrough::begin_saving() {

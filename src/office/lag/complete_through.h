@@ -48,6 +48,12 @@ class CompleteThrough {
     }
   };
 
+  // A heartbeat has said that nothing was saved after this boundary, until that time.
+  struct Quiet {
+    Instant after;
+    int64_t until_ns = 0;
+  };
+
   // Kept in a replica's store, and in its backups.
   struct Saved {
     static constexpr std::string_view kMagic = "WEIROTHR";
@@ -61,6 +67,7 @@ class CompleteThrough {
     wire::Retired<std::optional<int64_t>> least_heard_ns;
     uint64_t acceptances = 0;
     std::optional<Doubt> doubt;
+    std::optional<Quiet> quiet;
   };
 
   // What a read shows in place of `ns`.
@@ -87,8 +94,8 @@ class CompleteThrough {
   void reach(Instant boundary, int64_t wall_now_ns);
   // Whether it wants `reach` even for a boundary that it has had.
   bool lacks_time() const { return !through_ns_ || !reached_ns_; }
-  // The same for a heartbeat: the store has all that was saved until `margin` before it.
-  void reach_heartbeat(Instant moment, Duration margin, int64_t wall_now_ns);
+  // The same for a heartbeat: nothing was saved after `last`, until `margin` before it.
+  void reach_heartbeat(const Boundary& last, Instant moment, Duration margin, int64_t wall_now_ns);
   // A time that has passed these checks already, on a peer that stood no further than this replica.
   void vouch(std::optional<int64_t> through_ns);
   // No clock that the office trusts says more than `wall_now_ns`. In these two, `file` is the last
@@ -111,6 +118,8 @@ class CompleteThrough {
 
  private:
   void heed_rulings(size_t count);
+  int64_t reach_unsaved(Instant moment, Duration margin, int64_t wall_now_ns);
+  void end_quiet(Instant boundary);
   void lower_to(std::optional<int64_t> ns);
   void go_by(std::optional<Instant> file);
   std::span<const Ruling> rulings_since_acceptance() const;
@@ -126,6 +135,7 @@ class CompleteThrough {
   std::optional<int64_t> saving_ns_;
   std::optional<int64_t> reached_ns_;  // by the clocks as they are now
   std::optional<Doubt> doubt_;
+  std::optional<Quiet> quiet_;
   // A time that holds only once the store has come as far again, and that bounds any other so long.
   std::optional<std::pair<Position, int64_t>> ahead_;
 };

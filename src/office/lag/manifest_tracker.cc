@@ -143,12 +143,6 @@ ManifestTracker::Moment ManifestTracker::moment_at(Position head, Instant plant,
 
 void ManifestTracker::applied(const Boundary& boundary, int64_t wall_now_ns) {
   if (boundary.position > (complete_ ? complete_->head : Position{})) {
-    // A plant that was resumed from a snapshot has called the history complete without this.
-    const std::optional<int64_t> given_ns = through_.saved().through_ns;
-    if (complete_ && boundary.log_time < complete_->plant.monotonic - kHeartbeatMargin &&
-        boundary.wall_ns < given_ns) {
-      through_.doubt({*given_ns, TimeDoubt::second_plant}, through_.saved().last_file);
-    }
     complete_ = moment_at(boundary.position, {boundary.log_time, boundary.wall_ns}, {});
     through_.reach(complete_->plant, wall_now_ns);
   } else if (through_.lacks_time() && boundary.position > Position{}) {
@@ -160,7 +154,7 @@ void ManifestTracker::applied(const Boundary& boundary, int64_t wall_now_ns) {
     const bool is_same = awaited_.front().hash == boundary.hash || boundary.hash == 0;
     if (awaited_.front().head == boundary.position && is_same && newest_) {
       complete_ = awaited_.front();
-      through_.reach_heartbeat(complete_->plant, kHeartbeatMargin + newest_->budget.tick,
+      through_.reach_heartbeat(boundary, complete_->plant, kHeartbeatMargin + newest_->budget.tick,
                                wall_now_ns);
     }
   }

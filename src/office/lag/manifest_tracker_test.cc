@@ -64,9 +64,9 @@ class CopyOfThePlant : public testing::Test {
     const Duration log_time = std::chrono::seconds(position);
     return {{position}, hash, log_time, (100s + log_time).count()};
   }
-  void hear_it(const Boundary& applied) {
+  void hear_it(const Boundary& applied, Duration log_time = 30s) {
     const Manifest heartbeat{
-        .counter = 1, .log_time = 30s, .wall_ns = kNowNs, .head = boundary(6, 1)};
+        .counter = 1, .log_time = log_time, .wall_ns = kNowNs, .head = boundary(6, 1)};
     manifests.heard(heartbeat, 1000, {0s, kNowNs}, applied);
   }
   SourceStatus status_at(const Boundary& applied) {
@@ -94,6 +94,34 @@ TEST_F(CopyOfThePlant, ItsTimeIsWithheldOnceWritesArriveThatItLacks) {
   EXPECT_EQ(status.shown_through_ns(), std::nullopt);
   EXPECT_EQ(status.complete_through_ns, boundary(9, 2).wall_ns);
   EXPECT_EQ(status.taken_back_ns, given_ns);
+}
+
+TEST_F(CopyOfThePlant, SoItIsIfItHasOnlyJustWokenAndItsLogTimeIsBehindThoseWrites) {
+  hear_it(boundary(6, 1), 7s);
+  ASSERT_GT(status_at(boundary(6, 1)).shown_through_ns(), boundary(20, 2).wall_ns);
+  EXPECT_EQ(status_at(boundary(9, 2)).shown_through_ns(), std::nullopt);
+}
+
+TEST_F(CopyOfThePlant, SoItIsIfTheReplicaRestartsBeforeTheyArrive) {
+  hear_it(boundary(6, 1));
+  status_at(boundary(6, 1));
+  manifests = ManifestTracker(0s, manifests.memory(), manifests.through().saved());
+  manifests.through().stand_at({6}, 0);
+  ASSERT_GT(status_at(boundary(6, 1)).shown_through_ns(), boundary(20, 2).wall_ns);
+  EXPECT_EQ(status_at(boundary(9, 2)).shown_through_ns(), std::nullopt);
+}
+
+TEST_F(CopyOfThePlant, SoItIsIfThoseWritesShowTheFork) {
+  hear_it(boundary(6, 1));
+  status_at(boundary(6, 1));
+  manifests.start_over(true);
+  EXPECT_EQ(status_at(boundary(9, 2)).shown_through_ns(), std::nullopt);
+}
+
+TEST_F(CopyOfThePlant, APlantWhoseClockIsSetBackIsNotTakenForOne) {
+  hear_it(boundary(6, 1));
+  const std::optional<int64_t> given_ns = status_at(boundary(6, 1)).shown_through_ns();
+  EXPECT_EQ(status_at({{9}, 2, 31s, Duration(110s).count()}).shown_through_ns(), given_ns);
 }
 
 // The plant's clocks agree until it stands still, which log time omits.
