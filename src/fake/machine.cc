@@ -91,6 +91,16 @@ void Machine::on_lane(const Lane& lane, Task work) {
   after(free_at - scheduler_.now(), std::move(work));
 }
 
+size_t Machine::hang_lanes(const std::function<bool(const Lane&)>& chosen, Duration length) {
+  size_t count = 0;
+  for (auto& [lane, free_at] : lane_free_at_) {
+    if (!chosen(lane)) continue;
+    free_at = std::max(free_at, scheduler_.now() + length);
+    ++count;
+  }
+  return count;
+}
+
 void Machine::send(const NodeName& to, std::string_view channel, std::string message) {
   transmit(to, channel, std::move(message), {});
 }

@@ -83,6 +83,8 @@ class Machine final : public Runtime, public Transport {
   void join_network();
   // Work that is given to the lane from now on waits this long.
   void block(const Lane& lane, Duration length) { lane_free_at_[lane] = scheduler_.now() + length; }
+  // Holds up each lane that this process has used and that `chosen` accepts. Says how many.
+  size_t hang_lanes(const std::function<bool(const Lane&)>& chosen, Duration length);
 
   Duration now() const override { return scheduler_.now() + monotonic_origin_; }
   int64_t wall_ns() const override { return scheduler_.now().count() + wall_origin_ns; }
