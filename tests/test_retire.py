@@ -57,12 +57,12 @@ def test_a_source_with_a_gap_is_retired_only_if_the_loss_is_accepted(start_clust
     cluster = start_cluster(substations=2, settings=budget, options=["--gateways"])
     node, closed = cluster.office[0], cluster.substations[1]
     cluster.wait_current(closed)
-    while cluster.chain("s02")["state"] != "halted":
-        closed.faults(mode="blackhole")
-        closed.write("meter wh=1")
-        time.sleep(15)  # the plant repeats nothing older than the outage and four catch-ups
-        closed.faults(mode="pass")
-        wait_until(lambda: cluster.chain("s02")["state"] in ("halted", "live"))
+    closed.faults(mode="blackhole")
+    closed.write("meter wh=1")
+    lost = closed.leader().status()["committed"]
+    wait_until(lambda: closed.leader().status()["link"]["sending_after"] >= lost, "its last repeat")
+    closed.faults(mode="pass")
+    cluster.wait_for_state("s02", "halted")
     for each in (*closed.nodes, closed.gateway):
         each.kill()
     wait_until(lambda: "gateway_silent" in str(cluster.chain("s02")["alarms"]))
