@@ -73,6 +73,24 @@ def test_every_format_reads_as_in_tshark_also_after_changes(shared_cluster, udp)
     assert dissect(pmu.commands[:2]).count("Command Frame [correct]") == 2
 
 
+def test_a_cfg_3_gives_long_names_scales_and_offsets_also_in_fragments(shared_cluster):
+    site, name = shared_cluster, "The voltage of the northern busbar"
+    body = struct.pack(">HHhhhhH", 0, 1000, -30000, 10, 0, 20, 1)
+    for count in (1, 50):
+        pmu = Pmu([Unit(n, 1, 250_000, (name,), angle_offset=0.5) for n in range(count)])
+        db, data = f"third{count}", frame(0, 1, 0, body * count)
+        assert len(pmu.configuration_3()) == (1 if count == 1 else 3)
+        with collecting(site.substations[0], db, pmu.url + "?cfg=3"):
+            assert pmu.started.wait(60)
+            wait_until(lambda: pmu.send(data) or count_frames(site, db) == count)
+        rows = site.rows(f"SELECT DISTINCT field, value FROM samples WHERE db = '{db}'")
+        phasor = {f"{name}_mag": 2500, f"{name}_ang": 2 * math.pi - 3.5}
+        others = dict(stat=0, time_quality=0, freq=50.01, rocof=0, MW=17, digital1=1)
+        assert len(rows) == 8 and dict(rows) == pytest.approx(phasor | others)
+        if count == 1:  # tshark joins no fragments, and leaves an angle beyond half a turn
+            assert re.search(r"2500.000V ∠ *-200.535°", dissect([*pmu.configuration_3(), data]))
+
+
 def test_unasked_datagrams_wait_for_their_configuration_and_lose_only_a_nan(shared_cluster):
     site, pmu = shared_cluster, Pmu([Unit(1, phasors=("VA",))], udp=True)
     with socket.socket(type=socket.SOCK_DGRAM) as probe:

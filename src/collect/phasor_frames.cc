@@ -7,6 +7,7 @@
 #include <boost/endian/conversion.hpp>
 #include <charconv>
 #include <cmath>
+#include <numbers>
 #include <set>
 
 #include "base/bytes.h"
@@ -35,9 +36,15 @@ uint16_t crc_of(std::string_view bytes) {
   return crc.checksum();
 }
 
-// The standard says ASCII. Devices also send UTF-8 and Latin-1.
-std::string take_name(ByteReader& in) {
-  std::string_view given = in.raw(kNameBytes);
+float take_float(ByteReader& in) { return std::bit_cast<float>(take<uint32_t>(in)); }
+
+struct ConfigurationReader : ByteReader {
+  bool is_third = false;
+};
+
+// The standard says ASCII, and UTF-8 in CFG-3. Devices also send Latin-1.
+std::string take_name(ConfigurationReader& in) {
+  std::string_view given = in.raw(in.is_third ? take<uint8_t>(in) : kNameBytes);
   given = given.substr(0, given.find('\0'));
   const bool is_latin = !is_utf8(given);
   std::string name;
@@ -51,7 +58,7 @@ std::string take_name(ByteReader& in) {
   return absl::StrReplaceAll(name, {{" ", "\\ "}, {",", "\\,"}, {"=", "\\="}, {"\\", "/"}});
 }
 
-void take_channel_names(ByteReader& in, PmuLayout& pmu) {
+void take_channel_names(ConfigurationReader& in, PmuLayout& pmu) {
   std::set<std::string> used{"stat", "time_quality", "freq", "rocof", "time"};
   const auto field = [&](std::string name, const char* kind, size_t number, const char* ending) {
     if (name.empty()) name = fmt::format("{}{}", kind, number);
@@ -63,18 +70,38 @@ void take_channel_names(ByteReader& in, PmuLayout& pmu) {
     phasor.magnitude = field(name, "phasor", ++number, "_mag");
     phasor.angle = field(name, "phasor", number, "_ang");
   }
-  for (size_t number = 0; std::string & analog : pmu.analogs)
-    analog = field(take_name(in), "analog", ++number, "");
+  for (size_t number = 0; PmuLayout::Analog & analog : pmu.analogs)
+    analog.name = field(take_name(in), "analog", ++number, "");
   for (size_t number = 0; std::string & word : pmu.digital_words) {
-    in.raw(16 * kNameBytes);
+    for (int bit = 0; bit < 16; ++bit) take_name(in);
     word = field("", "digital", ++number, "");
   }
 }
 
-Result<PmuLayout> take_pmu(ByteReader& in) {
+void take_scales(ConfigurationReader& in, PmuLayout& pmu) {
+  constexpr size_t kPlaceAndFilterBytes = 21;
+  if (!in.is_third) {
+    for (PmuLayout::Phasor& phasor : pmu.phasors) phasor.scale = take<uint32_t>(in) & kLow24;
+    in.raw(4 * (pmu.analogs.size() + pmu.digital_words.size()));
+    return;
+  }
+  for (PmuLayout::Phasor& phasor : pmu.phasors) {
+    take<uint32_t>(in);  // what kind of phasor it is
+    phasor.factor = take_float(in);
+    phasor.angle_offset = take_float(in);
+  }
+  for (PmuLayout::Analog& analog : pmu.analogs) {
+    analog.factor = take_float(in);
+    analog.offset = take_float(in);
+  }
+  in.raw(4 * pmu.digital_words.size() + kPlaceAndFilterBytes);
+}
+
+Result<PmuLayout> take_pmu(ConfigurationReader& in) {
   const std::string station = take_name(in);
   PmuLayout pmu{fmt::format("pmu,id={}", take<uint16_t>(in))};
   if (!station.empty()) pmu.key += ",station=" + station;
+  if (in.is_third) in.raw(16);  // its global ID
   const auto format = take<uint16_t>(in);
   pmu.is_polar = (format & 1) != 0;
   pmu.has_float_phasors = (format & 2) != 0;
@@ -83,15 +110,15 @@ Result<PmuLayout> take_pmu(ByteReader& in) {
   const size_t phasors = take<uint16_t>(in);
   const size_t analogs = take<uint16_t>(in);
   const size_t words = take<uint16_t>(in);
-  if (!in.ok() || (phasors + analogs + 16 * words) * kNameBytes > in.rest().size()) {
+  if (!in.ok() ||
+      (phasors + analogs + 16 * words) * (in.is_third ? 1 : kNameBytes) > in.rest().size()) {
     return invalid("its configuration is cut short");
   }
   pmu.phasors.resize(phasors);
   pmu.analogs.resize(analogs);
   pmu.digital_words.resize(words);
   take_channel_names(in, pmu);
-  for (PmuLayout::Phasor& phasor : pmu.phasors) phasor.scale = take<uint32_t>(in) & kLow24;
-  in.raw(4 * (analogs + words));
+  take_scales(in, pmu);
   pmu.nominal_hz = (take<uint16_t>(in) & 1) != 0 ? 50 : 60;
   take<uint16_t>(in);  // how often the configuration has changed
   return pmu;
@@ -109,21 +136,20 @@ class LineWriter {
     add(",time_quality=", time_quality);
     for (const PmuLayout::Phasor& phasor : pmu_.phasors) add_phasor(phasor);
     if (pmu_.has_float_frequency) {
-      add(",freq=", take_float());
-      add(",rocof=", take_float());
+      add(",freq=", take_float(in_));
+      add(",rocof=", take_float(in_));
     } else {
       add(",freq=", (pmu_.nominal_hz * 1000 + take_integer<int16_t>()) / 1000);
       add(",rocof=", take_integer<int16_t>() / 100);
     }
-    for (const std::string& analog : pmu_.analogs) {
-      pmu_.has_float_analogs ? add(analog, take_float()) : add(analog, take_integer<int16_t>());
+    for (const auto& [name, factor, offset] : pmu_.analogs) {
+      const double sent = pmu_.has_float_analogs ? take_float(in_) : take_integer<int16_t>();
+      add(name, static_cast<float>(offset == 0 ? sent * factor : sent * factor + offset));
     }
     for (const std::string& word : pmu_.digital_words) add(word, take<uint16_t>(in_));
   }
 
  private:
-  float take_float() { return std::bit_cast<float>(take<uint32_t>(in_)); }
-
   template <class T>
   double take_integer() {
     const auto bits = take<uint16_t>(in_);
@@ -132,22 +158,33 @@ class LineWriter {
   }
 
   void add_phasor(const PmuLayout::Phasor& phasor) {
-    const auto scaled = [&](double count) { return count * phasor.scale / 1e5; };
-    if (!pmu_.is_polar) {
-      const auto take_part = [&] {
-        return pmu_.has_float_phasors ? take_float() : scaled(take_integer<int16_t>());
-      };
-      const double real = take_part();
-      const double imaginary = take_part();
-      if (!std::isfinite(real + imaginary)) return;
-      add(phasor.magnitude, static_cast<float>(std::sqrt(real * real + imaginary * imaginary)));
-      add(phasor.angle, static_cast<float>(std::atan2(imaginary, real)));
-    } else if (pmu_.has_float_phasors) {
-      add(phasor.magnitude, take_float());
-      add(phasor.angle, take_float());
+    const auto take_size = [&]<class Integer>(Integer) {
+      return phasor.factor * (pmu_.has_float_phasors
+                                  ? take_float(in_)
+                                  : take_integer<Integer>() * phasor.scale / 1e5);
+    };
+    double magnitude = 0;
+    double angle = 0;
+    if (pmu_.is_polar) {
+      magnitude = take_size(uint16_t{});
+      angle = pmu_.has_float_phasors ? take_float(in_) : take_integer<int16_t>() / 1e4;
     } else {
-      add(phasor.magnitude, scaled(take_integer<uint16_t>()));
-      add(phasor.angle, take_integer<int16_t>() / 1e4);
+      const double real = take_size(int16_t{});
+      const double imaginary = take_size(int16_t{});
+      if (!std::isfinite(real + imaginary)) return;
+      magnitude = std::sqrt(real * real + imaginary * imaginary);
+      angle = std::atan2(imaginary, real);
+    }
+    if (phasor.angle_offset != 0)
+      angle = std::remainder(angle - phasor.angle_offset, 2 * std::numbers::pi);
+    // Only integers with a decimal scale have more true digits than a float.
+    if (pmu_.is_polar && !pmu_.has_float_phasors && phasor.factor == 1 &&
+        phasor.angle_offset == 0) {
+      add(phasor.magnitude, magnitude);
+      add(phasor.angle, angle);
+    } else {
+      add(phasor.magnitude, static_cast<float>(magnitude));
+      add(phasor.angle, static_cast<float>(angle));
     }
   }
 
@@ -207,8 +244,8 @@ size_t PmuLayout::bytes() const {
          analogs.size() * (has_float_analogs ? 4 : 2) + digital_words.size() * 2;
 }
 
-Result<StreamLayout> StreamLayout::read(std::string_view body) {
-  ByteReader in(body);
+Result<StreamLayout> StreamLayout::read(FrameType type, std::string_view body) {
+  ConfigurationReader in{ByteReader(body), type == FrameType::configuration_3};
   StreamLayout layout{take<uint32_t>(in) & kLow24};
   std::set<std::string> keys;
   for (auto left = take<uint16_t>(in); left > 0; --left) {

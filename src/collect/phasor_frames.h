@@ -9,8 +9,8 @@
 
 namespace weir::c37118 {
 
-enum class FrameType : uint8_t { data = 0, configuration = 3, command = 4 };
-enum class CommandCode : uint8_t { start = 2, send_configuration = 5 };
+enum class FrameType : uint8_t { data = 0, configuration = 3, command = 4, configuration_3 = 5 };
+enum class CommandCode : uint8_t { start = 2, send_configuration = 5, send_configuration_3 = 6 };
 
 struct PhasorFrame {
   FrameType type{};
@@ -31,7 +31,15 @@ struct PmuLayout {
   struct Phasor {
     std::string magnitude;  // such as ",VA_mag="
     std::string angle;
-    uint32_t scale = 0;  // of an integer, in 1e-5 V or A
+    uint32_t scale = 100'000;  // of an integer, in 1e-5 V or A
+    // CFG-3 has these instead, for floats too.
+    double factor = 1;
+    double angle_offset = 0;  // is subtracted
+  };
+  struct Analog {
+    std::string name;
+    double factor = 1;
+    double offset = 0;
   };
 
   std::string key;
@@ -41,7 +49,7 @@ struct PmuLayout {
   bool has_float_frequency = false;
   int nominal_hz = 0;
   std::vector<Phasor> phasors;
-  std::vector<std::string> analogs;
+  std::vector<Analog> analogs;
   std::vector<std::string> digital_words;
 
   size_t bytes() const;
@@ -51,8 +59,8 @@ struct StreamLayout {
   uint32_t time_base = 0;
   std::vector<PmuLayout> pmus;
 
-  // From the body of a CFG-2 frame.
-  static Result<StreamLayout> read(std::string_view body);
+  // From the body of a CFG-2 frame, or the joined bodies of CFG-3 frames without their numbers.
+  static Result<StreamLayout> read(FrameType type, std::string_view body);
 
   bool fits(const PhasorFrame& data) const;
   // The other two take a frame that fits. This gives each PMU's flag for a change of configuration.

@@ -1,5 +1,7 @@
 #include "collect/phasor_reader.h"
 
+#include "base/bytes.h"
+
 namespace weir::c37118 {
 namespace {
 
@@ -10,7 +12,12 @@ size_t bytes_of(const PhasorFrame& frame) { return sizeof frame + frame.body.siz
 void PhasorReader::take(std::string_view bytes, std::string& lines) {
   std::string_view rest = unread_ += bytes;
   while (std::optional<PhasorFrame> frame = take_frame(rest, skipped_bytes)) {
-    if (frame->type != FrameType::data && frame->type != FrameType::configuration) continue;
+    if (frame->type != FrameType::data && frame->type != heeded_) {
+      if (frame->type == FrameType::configuration_3 && needs_configuration() && problem.ok()) {
+        problem = invalid("It sends CFG-3. To use that, end its address with ?cfg=3");
+      }
+      continue;
+    }
     if (streams_.size() == kStreamsMax && !streams_.contains(frame->stream)) {
       ++lost_frames;
       continue;
@@ -18,6 +25,8 @@ void PhasorReader::take(std::string_view bytes, std::string& lines) {
     Stream& stream = streams_[last_stream.emplace(frame->stream)];
     if (frame->type == FrameType::data) {
       take_data(stream, *std::move(frame), lines);
+    } else if (frame->type == FrameType::configuration_3) {
+      take_fragment(stream, frame->body, lines);
     } else {
       take_configuration(stream, frame->body, lines);
     }
@@ -51,9 +60,30 @@ void PhasorReader::take_data(Stream& stream, PhasorFrame frame, std::string& lin
   held_bytes_ += bytes_of(stream.held.emplace_back(std::move(frame)));
 }
 
+// A whole configuration has the number 0. Fragments count from 1, but the last has the highest.
+void PhasorReader::take_fragment(Stream& stream, std::string_view body, std::string& lines) {
+  ByteReader in(body);
+  const uint16_t number = __builtin_bswap16(in.fixed<uint16_t>());
+  const uint16_t before = std::exchange(stream.fragment_count, 0);
+  std::string joined = std::exchange(stream.fragments, {});
+  if (number <= 1) {
+    joined.clear();
+  } else if (before == 0 || (number != before + 1 && number != UINT16_MAX)) {
+    return;
+  }
+  if ((joined += in.rest()).size() > kConfigurationBytesMax) {
+    problem = too_large("its configuration has over {} MiB", kConfigurationBytesMax >> 20);
+  } else if (number == 0 || number == UINT16_MAX) {
+    take_configuration(stream, joined, lines);
+  } else {
+    stream.fragments = std::move(joined);
+    stream.fragment_count = number;
+  }
+}
+
 // It vouches for the frames back to the last flip.
 void PhasorReader::take_configuration(Stream& stream, std::string_view body, std::string& lines) {
-  Result<StreamLayout> read = StreamLayout::read(body);
+  Result<StreamLayout> read = StreamLayout::read(heeded_, body);
   problem = read.status();
   stream.layout.reset();
   if (!read.ok()) return;

@@ -16,6 +16,11 @@ class PhasorReader {
   static constexpr size_t kStreamsMax = 1000;
   static constexpr size_t kHeldBytesMax = size_t{256} << 20;
 
+  static constexpr size_t kConfigurationBytesMax = size_t{1} << 20;
+
+  // It heeds one type of configuration, since the two may name the channels differently.
+  explicit PhasorReader(FrameType heeded = FrameType::configuration) : heeded_(heeded) {}
+
   // A frame may be spread over several calls.
   void take(std::string_view bytes, std::string& lines);
   // For the end of a datagram.
@@ -35,12 +40,16 @@ class PhasorReader {
     std::optional<std::vector<bool>> change_flags;  // of the last frame that fitted
     std::pair<uint32_t, uint32_t> flipped_at;       // its second and fraction
     std::deque<PhasorFrame> held;
+    std::string fragments;  // of a CFG-3
+    uint16_t fragment_count = 0;
   };
 
   void take_data(Stream& stream, PhasorFrame frame, std::string& lines);
   void take_configuration(Stream& stream, std::string_view body, std::string& lines);
+  void take_fragment(Stream& stream, std::string_view body, std::string& lines);
   std::deque<PhasorFrame> take_held(Stream& stream);
 
+  FrameType heeded_;
   std::string unread_;
   std::map<uint16_t, Stream> streams_;
   size_t held_bytes_ = 0;

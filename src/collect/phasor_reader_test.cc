@@ -68,5 +68,17 @@ TEST_F(PhasorReaderTest, FramesBetweenTwoFlipsAreNotGuessedAt) {
   EXPECT_EQ(reader.lost_frames, 1);
 }
 
+TEST_F(PhasorReaderTest, FragmentsCountOnlyIfTheyAllComeInOrder) {
+  EXPECT_EQ(lines_of(configuration_fragment(0, 0) + data_frame(0)), "");
+  EXPECT_THAT(message_of(reader.problem), testing::HasSubstr("?cfg=3"));
+  reader = PhasorReader(FrameType::configuration_3);
+  const std::string first = configuration_fragment(1, 0, 20);
+  const std::string last = configuration_fragment(0xFFFF, 40);
+  EXPECT_EQ(lines_of(data_frame(0) + configuration_frame(1) + last + first + last + first +
+                     configuration_fragment(3, 20, 20) + last),
+            "");
+  EXPECT_THAT(magnitudes_of(first + configuration_fragment(2, 20, 20) + last), ElementsAre(200));
+}
+
 }  // namespace
 }  // namespace weir::c37118

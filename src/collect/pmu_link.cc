@@ -55,7 +55,10 @@ Result<int> open_socket(const PmuAddress& address) {
 
 class PmuSession {
  public:
-  PmuSession(const PmuAddress& address, int socket) : address_(address), socket_(socket) {}
+  PmuSession(const PmuAddress& address, int socket)
+      : address_(address),
+        socket_(socket),
+        reader_(address.has_cfg_3 ? FrameType::configuration_3 : FrameType::configuration) {}
   PmuSession(const PmuSession&) = delete;
   ~PmuSession() { ::close(socket_); }
 
@@ -84,8 +87,9 @@ class PmuSession {
   Status give_commands() {
     const bool is_quiet = !is_receiving || monotonic_now() - heard_at_ > kAskAgainAfter;
     if (!reader_.needs_configuration() && !is_quiet) return ok();
-    const CommandCode code =
-        reader_.needs_configuration() ? CommandCode::send_configuration : CommandCode::start;
+    const CommandCode code = !reader_.needs_configuration() ? CommandCode::start
+                             : address_.has_cfg_3           ? CommandCode::send_configuration_3
+                                                            : CommandCode::send_configuration;
     const std::pair question(code, reader_.read_frames);
     if (std::exchange(asked_, question) == question && monotonic_now() - asked_at_ < kAskAgainAfter)
       return ok();
@@ -130,7 +134,7 @@ class PmuSession {
 
 Result<PmuAddress> PmuAddress::parse(const std::string& url) {
   static const std::regex kForm(
-      R"(c37118(\+udp|\+listen)?://(?:\[([^\]]+)\]|([^:/]+)):(\d{1,5})(?:/(\d{1,5})?)?)");
+      R"(c37118(\+udp|\+listen)?://(?:\[([^\]]+)\]|([^:/]+)):(\d{1,5})(?:/(\d{1,5})?)?(\?cfg=3)?)");
   std::smatch parts;
   uint32_t port = 0;
   uint32_t stream = 1;
@@ -139,12 +143,17 @@ Result<PmuAddress> PmuAddress::parse(const std::string& url) {
       (parts[5].matched && !absl::SimpleAtoi(parts.str(5), &stream)) ||
       std::max(port, stream) > UINT16_MAX) {
     return invalid(
-        "'{:.300}' is not c37118://HOST:PORT/ID, or the same with c37118+udp or c37118+listen",
+        "'{:.300}' is not c37118://HOST:PORT/ID[?cfg=3], or the same with c37118+udp or "
+        "c37118+listen",
         url);
   }
   const Way way = !parts[1].matched ? Way::tcp : parts[1] == "+udp" ? Way::udp : Way::listen;
-  return PmuAddress{url, way, parts.str(2) + parts.str(3), static_cast<uint16_t>(port),
-                    static_cast<uint16_t>(stream)};
+  return PmuAddress{url,
+                    way,
+                    parts.str(2) + parts.str(3),
+                    static_cast<uint16_t>(port),
+                    static_cast<uint16_t>(stream),
+                    parts[6].matched};
 }
 
 void collect_from(const std::stop_token& stop, const PmuAddress& address, LineQueue& queue) {

@@ -18,6 +18,7 @@ struct PmuAddress {
   std::string host;
   uint16_t port = 0;
   uint16_t stream = 1;
+  bool has_cfg_3 = false;
 };
 
 // Connects again after any failure, and logs what goes wrong.

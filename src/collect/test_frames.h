@@ -15,6 +15,17 @@ inline std::string configuration_frame(uint32_t scale) {
                                *from_hex(fmt::format("{:08x}000100000032", scale))});
 }
 
+// Some bytes of its CFG-3, in which the scale is 2.
+inline std::string configuration_fragment(uint16_t number, size_t first, size_t count = SIZE_MAX) {
+  const std::string whole = *from_hex("000003e80001014e0007") + std::string(16, 0) +
+                            *from_hex("00010001000000000156000000004000000000000000") +
+                            std::string(21, 0) + *from_hex("000100000032");
+  return encode_frame(
+      {.type = FrameType::configuration_3,
+       .stream = 7,
+       .body = *from_hex(fmt::format("{:04x}", number)) + whole.substr(first, count)});
+}
+
 inline std::string data_frame(uint32_t millisecond, uint16_t status = 0, uint16_t magnitude = 100) {
   return encode_frame(
       {.stream = 7,

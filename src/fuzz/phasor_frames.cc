@@ -12,7 +12,8 @@ using namespace c37118;
 
 std::vector<std::string> streams() {
   return {data_frame(0) + configuration_frame(100'000) + data_frame(20, 1 << 10) +
-          configuration_frame(7)};
+              configuration_frame(7),
+          configuration_fragment(1, 0, 30) + configuration_fragment(0xFFFF, 30) + data_frame(0)};
 }
 
 // With sound checksums, which a mutation would never hit upon.
@@ -33,6 +34,7 @@ const Target kPhasorFrames("phasor_frames", streams, [](std::string_view bytes) 
   std::string lines;
   PhasorReader().take(bytes, lines);
   PhasorReader().take(mended(bytes), lines);
+  PhasorReader(FrameType::configuration_3).take(mended(bytes), lines);
   LineReader reader(lines, 1, 0);
   for (Line line; reader.next(line);)
     WEIR_CHECK(line.fault == nullptr && canonical_key(line.key).ok());

@@ -9,7 +9,7 @@ import threading
 from dataclasses import dataclass
 
 FIRST_SECOND = 1_700_000_000
-START, SEND_CONFIGURATION = 2, 5
+START, SEND_CONFIGURATION, SEND_CONFIGURATION_3 = 2, 5, 6
 
 
 @dataclass
@@ -18,6 +18,7 @@ class Unit:
     form: int = 0b1111  # bits for polar phasors, and for floats as phasors, analogs and frequency
     scale: int = 915527
     phasors: tuple[str, ...] = ("VA", "I 1")
+    angle_offset: float = 0
 
     def configuration(self) -> bytes:
         names = (*self.phasors, "MW", *(f"BIT{n}" for n in range(16)))
@@ -28,6 +29,22 @@ class Unit:
                 *(name.ljust(16).encode() for name in names),
                 struct.pack(">I", self.scale) * len(self.phasors),
                 struct.pack(">IIHH", 1, 0xFFFF, 1, 0),
+            ]
+        )
+
+    def configuration_3(self) -> bytes:
+        """Only integers have scales, since tshark applies none to a float."""
+        names = ("Söder,A", *self.phasors, "MW", *(f"BIT{n}".ljust(200) for n in range(16)))
+        station, *channels = (bytes([len(name.encode())]) + name.encode() for name in names)
+        scale = (1, 0) if self.form & 2 else (self.scale / 1e5, self.angle_offset)
+        return b"".join(
+            [
+                station,
+                struct.pack(">H16x4H", self.id, self.form, len(self.phasors), 1, 1),
+                *channels,
+                struct.pack(">4xff", *scale) * len(self.phasors),
+                struct.pack(">ff", *((1, 0) if self.form & 4 else (0.5, 7))),
+                struct.pack(">I3fciiHH", 0xFFFF, 59, 18, 5, b"P", 1, 1, 1, 0),
             ]
         )
 
@@ -75,6 +92,9 @@ class Pmu:
                     self.commands.append(command)
                     if struct.unpack(">4xH8xH2x", command) == (self.stream, SEND_CONFIGURATION):
                         self.send(self.configuration())
+                    if struct.unpack(">4xH8xH2x", command) == (self.stream, SEND_CONFIGURATION_3):
+                        for fragment in self.configuration_3():
+                            self.send(fragment)
                     if struct.unpack(">4xH8xH2x", command) == (self.stream, START):
                         self.started.set()
 
@@ -82,6 +102,13 @@ class Pmu:
         units = b"".join(unit.configuration() for unit in self.units)
         body = struct.pack(">IH", 10**6, len(self.units)) + units + struct.pack(">h", 50)
         return frame(3, self.stream, 0, body)
+
+    def configuration_3(self) -> list[bytes]:
+        units = b"".join(unit.configuration_3() for unit in self.units)
+        body = struct.pack(">IH", 10**6, len(self.units)) + units + struct.pack(">h", 50)
+        parts = [body[at : at + 60_000] for at in range(0, len(body), 60_000)]
+        numbers = [*range(1, len(parts)), 0xFFFF] if len(parts) > 1 else [0]
+        return [frame(5, self.stream, 0, n.to_bytes(2) + part) for n, part in zip(numbers, parts)]
 
     def data(self, number: int, status: int = 0) -> bytes:
         body = b"".join(unit.data(self.dice, status) for unit in self.units)
