@@ -16,15 +16,17 @@
 namespace weir {
 namespace {
 
-constexpr Duration kPollEvery = 200ms;
+constexpr Duration kPollEvery = 100ms;
 // A wrong address should show at once, and a scheduled job should end.
 constexpr Duration kFirstAnswerWaitMax = 10s;
 constexpr Duration kOnceWaitMax = 1min;
 
 // A step is repeated if it fails, and must end within the time limit of a statement. But one that
-// covers only part of a file reads all of it, so steps grow while they are quick.
+// covers only part of a file reads each block that it cuts, which for a slow series spans the file.
+// So a short step may be slow, and steps grow to `kAmpleStepRows` even then.
 constexpr uint64_t kStepRowsMin = 1000;
 constexpr uint64_t kFirstStepRows = 500'000;
+constexpr uint64_t kAmpleStepRows = 32'000'000;
 constexpr uint64_t kStepRowsMax = 2'000'000'000;
 constexpr Duration kQuickStep = 15s;
 constexpr Duration kSlowStep = 90s;
@@ -122,6 +124,7 @@ class Follower {
 
   Status print_changes(const Goal& goal) {
     const Duration began_at = monotonic_now();
+    Duration spelling{};  // and waiting for the reader
     std::optional<ChangeLines> lines;
     RemoteStatement statement{
         .text = fmt::format(
@@ -137,16 +140,20 @@ class Follower {
       if (lines->series_bytes_max() > kSeriesBytesMax && step_rows_ > kStepRowsMin) {
         return too_large("one series has too many changes for a step");
       }
-      return lines->add(batch);
+      const Duration given_at = monotonic_now();
+      Status added = lines->add(batch);
+      spelling += monotonic_now() - given_at;
+      return added;
     };
     WEIR_TRY(site_.run(std::move(statement)).status());
     WEIR_TRY(lines->finish());
     const Duration took = monotonic_now() - began_at;
-    if (took > kSlowStep) {
+    const bool is_short = step_rows_ < kAmpleStepRows && spelling < kQuickStep;
+    if (took > kSlowStep && !is_short) {
       step_rows_ = std::max(step_rows_ / 2, kStepRowsMin);
-    } else if (took < kQuickStep && !goal.is_current &&
+    } else if ((took < kQuickStep || is_short) && !goal.is_current &&
                lines->series_bytes_max() < kSeriesBytesMax / 8) {
-      step_rows_ = std::min(step_rows_ * 2, step_rows_max_);
+      step_rows_ = std::min(step_rows_ * 4, step_rows_max_);
     }
     return ok();
   }

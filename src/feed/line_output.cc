@@ -9,6 +9,7 @@
 #include <atomic>
 #include <csignal>
 #include <cstring>
+#include <future>
 
 #include "base/file_system.h"
 
@@ -16,6 +17,7 @@ namespace weir {
 namespace {
 
 constexpr int kPipeBytes = 1 << 20;
+constexpr size_t kPieceBytes = 1 << 20;
 constexpr uint64_t kLineBytesMax = 1 << 20;
 
 std::atomic<bool> is_writing = false;
@@ -24,11 +26,39 @@ mode_t kind_of_output = 0;
 bool is_settled = true;
 
 void stop(int /*signal*/) {
-  if (!is_writing || must_stop.exchange(true)) _exit(0);
+  if (must_stop.exchange(true) || !is_writing) _exit(0);
   alarm(2);
 }
 
 Status output_error() { return io_error("cannot write the changes: {}", strerror(errno)); }
+
+Status write_now(std::string_view lines) {
+  is_writing = true;
+  if (must_stop) _exit(0);
+  while (!lines.empty()) {
+    const ssize_t written = TEMP_FAILURE_RETRY(::write(STDOUT_FILENO, lines.data(), lines.size()));
+    if (written < 0) return output_error();
+    lines.remove_prefix(written);
+  }
+  is_writing = false;
+  if (must_stop) _exit(0);
+  return ok();
+}
+
+// To write a line costs about as much as to spell it, so another thread writes one piece while the
+// next is gathered.
+struct Pieces {
+  std::string current;
+  std::string next;
+  std::future<Status> writing;
+
+  Status wait() { return writing.valid() ? writing.get() : ok(); }
+};
+
+Pieces& pieces() {
+  static Pieces all;
+  return all;
+}
 
 Status remove_half_line(uint64_t size) {
   // A service may be handed a file that it is not allowed to read.
@@ -38,7 +68,7 @@ Status remove_half_line(uint64_t size) {
   WEIR_ASSIGN(const std::string tail, (*file)->read(from, size - from));
   const size_t whole = tail.rfind('\n') + 1;
   if (whole == tail.size()) return ok();
-  if (tail[whole] != '{') return write_lines("\n");
+  if (tail[whole] != '{') return write_now("\n");
   return ::ftruncate(STDOUT_FILENO, static_cast<off_t>(from + whole)) == 0 &&
                  ::lseek(STDOUT_FILENO, 0, SEEK_END) >= 0
              ? ok()
@@ -58,19 +88,20 @@ Status begin_line_output() {
 
 Status write_lines(std::string_view lines) {
   is_settled = false;
-  is_writing = true;
-  while (!lines.empty()) {
-    const ssize_t written = TEMP_FAILURE_RETRY(::write(STDOUT_FILENO, lines.data(), lines.size()));
-    if (written < 0) return output_error();
-    lines.remove_prefix(written);
-  }
-  is_writing = false;
-  if (must_stop) _exit(0);
+  Pieces& all = pieces();
+  if ((all.next += lines).size() < kPieceBytes) return ok();
+  WEIR_TRY(all.wait());
+  all.current.swap(all.next);
+  all.next.clear();
+  all.writing = std::async(write_now, std::string_view(all.current));
   return ok();
 }
 
 Status settle_lines() {
   if (std::exchange(is_settled, true)) return ok();
+  WEIR_TRY(pieces().wait());
+  WEIR_TRY(write_now(pieces().next));
+  pieces().next.clear();
   if (S_ISREG(kind_of_output)) return ::fdatasync(STDOUT_FILENO) == 0 ? ok() : output_error();
   int unread = 0;
   while (S_ISFIFO(kind_of_output) && ::ioctl(STDOUT_FILENO, FIONREAD, &unread) == 0 && unread > 0) {

@@ -36,7 +36,7 @@ class WriteScan final : public Scan {
   WriteScan(const Snapshot& snapshot, Position since, const Selection& selection, bool values)
       : since_(since),
         versions_(parts_after(snapshot.parts(), since), selection,
-                  {.positions = true, .values = values},
+                  {.positions = true, .values = values, .written_after = since},
                   DeletionIndex::of_expired(snapshot.parts(), selection), snapshot.progress()) {}
 
   Result<bool> next(Rows& rows) override {

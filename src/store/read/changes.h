@@ -1,6 +1,7 @@
 // Reads by position: what has happened to a source's samples since an earlier snapshot.
 //
-// The cost is that of the spans that end after `since`, and of the samples that were deleted.
+// The cost is that of the spans that end after `since`, and of the samples that were deleted. Of a
+// file that is read in steps, each step but the first costs only the blocks that hold its writes.
 #pragma once
 
 #include "store/read/snapshot.h"

@@ -87,6 +87,30 @@ TEST_F(ChangesTest, CostFollowsTheChangesAndNotTheHistory) {
   EXPECT_LE(visits, 2);
 }
 
+TEST_F(ChangesTest, LaterStepsThroughOneFileDecodeOnlyTheirOwnBlocks) {
+  constexpr int64_t kBlocks = 40;
+  for (int64_t row = 0; row < kBlocks * 8192;) {
+    Tick tick;
+    while (tick.writes.size() < 2048) tick.writes.push_back(integer("a", kStartNs + row++, 1));
+    tick.closes_seal = row == kBlocks * 8192;
+    chain.add(tick);
+  }
+  const SnapshotPtr snapshot = load();
+  ASSERT_EQ(node.store->stats().file_count, 1);
+  size_t visits = 0;
+  size_t steps = 0;
+  for (Position since; since < snapshot->position(); ++steps) {
+    const Position until = since + 12;
+    const Snapshot counted = must(snapshot->as_of(until))->reporting_to([&] {
+      ++visits;
+      return ok();
+    });
+    ASSERT_EQ(must(apply_changes(counted, std::exchange(since, until), table)).writes, 8192);
+  }
+  EXPECT_EQ(table, node.table());
+  EXPECT_LE(visits, kBlocks + 2 * steps);
+}
+
 TEST_F(ChangesTest, ADeleteOfManySamplesListsEachOnce) {
   Tick many;
   for (int64_t time_ns = 0; time_ns < 30'000; ++time_ns) {

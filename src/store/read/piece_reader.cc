@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "store/read/block_positions.h"
+
 namespace weir::storage {
 
 bool may_hold(const SpanHeader& header, const Slice& slice) {
@@ -54,12 +56,17 @@ Result<const BlockInfo*> PieceReader::next_block() {
     WEIR_TRY(resolve());
     const auto series = std::span(slice_.lineage_ids).subspan(first_choice(given_series_));
     reader_.seek({series, slice_.from_ns, slice_.to_ns});
+    if (slice_.written_after && stored_.file && wanted_writes() != stored_.range()) {
+      block_positions_ = BlockPositions::of(stored_.span);
+    }
   }
   for (;;) {
     const Result<const BlockInfo*> block = reader_.next_block();
     if (!block.ok()) return stored_.blame(block.status());
     if (*block == nullptr) return nullptr;
     if ((*block)->offset <= given_offset_) continue;
+    if (block_positions_ && !block_positions_->may_hold((*block)->offset, wanted_writes()))
+      continue;
     given_series_ = (*block)->first_series;
     given_offset_ = (*block)->offset;
     return *block;
@@ -105,6 +112,11 @@ bool PieceReader::has_repeats() const {
 
 bool PieceReader::is_cut() const { return has_repeats() || stored_.range().last > era_.limit; }
 
+Range PieceReader::wanted_writes() const {
+  const Position after = std::max(*slice_.written_after, era_.shown(stored_.range().after));
+  return {after - era_.offset, std::min(stored_.range().last, era_.limit)};
+}
+
 bool PieceReader::may_hide(const BlockInfo& block) const {
   return is_cut() || reach_of_deletions(block) != Reach::none;
 }
@@ -119,6 +131,9 @@ Status PieceReader::decode(const BlockInfo& block, Columns columns, Rows& rows) 
   SpanReader& reader = columns.positions ? *tick_reader_ : reader_;
   const Status decoded = reader.decode(block, columns, rows);
   if (!decoded.ok()) return stored_.blame(decoded);
+  if (block_positions_ && rows.position.size() == block.row_count && block.row_count > 0) {
+    block_positions_->note(block.offset, rows.position);
+  }
   if (era_.offset != 0) {
     for (Position& position : rows.position) position = era_.shown(position);
   }

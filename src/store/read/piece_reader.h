@@ -6,6 +6,8 @@
 
 namespace weir::storage {
 
+class BlockPositions;
+
 // What to read from the spans of one era.
 struct Slice {
   std::vector<SeriesId> lineage_ids;  // sorted, not empty
@@ -14,6 +16,7 @@ struct Slice {
   int64_t to_ns = 0;
   const DeletionIndex* deletions = nullptr;
   const Progress* progress = nullptr;
+  std::optional<Position> written_after;  // as in ScanOptions
 };
 
 // Rows [begin, end) of a decoded block: those of one series that lie in the slice's time range.
@@ -57,6 +60,7 @@ class PieceReader {
   Status resolve();
   bool has_repeats() const;
   bool is_cut() const;
+  Range wanted_writes() const;
   Reach reach_of(const Timeline& timeline, const BlockInfo& block) const;
   Reach reach_of_deletions(const BlockInfo& block) const;
   void hide_deleted(const Timeline& timeline, const Rows& rows, Run run,
@@ -73,6 +77,7 @@ class PieceReader {
   SeriesId given_series_ = 0;  // the first series and the offset of that block
   uint64_t given_offset_ = 0;
   std::optional<SpanReader> tick_reader_;
+  std::shared_ptr<BlockPositions> block_positions_;  // if only some of a file's writes are wanted
   std::optional<Position> new_after_;  // in a span that repeats: the end of the last such tick
 };
 

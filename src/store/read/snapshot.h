@@ -37,6 +37,8 @@ struct ScanOptions {
   // lie in one bucket).
   std::function<bool(const RunSummary&)> summarizes;
   bool values = true;  // fill in Rows::type, bits and texts
+  // With `positions`: rows that were written up to here may be left out.
+  std::optional<Position> written_after;
 };
 
 // One row per series and time, with its last written value and without those deleted, in order of

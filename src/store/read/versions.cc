@@ -119,7 +119,8 @@ void Versions::choose_group() {
   slices_.assign(eras.size(), {.from_ns = selection_.from_ns,
                                .to_ns = selection_.to_ns,
                                .deletions = &deletions_,
-                               .progress = &progress_});
+                               .progress = &progress_,
+                               .written_after = options_.written_after});
   for (; next_series_ < selection_.series.size(); ++next_series_) {
     const SeriesId series = selection_.series[next_series_];
     for (size_t era = 0; era < eras.size(); ++era) {
