@@ -1,5 +1,6 @@
 """Arrow, Parquet and CSV from POST /sql."""
 
+import csv
 import json
 import subprocess
 
@@ -19,8 +20,8 @@ def fetch(node, name, statement):
     return subprocess.run([*command, f"{node.http}/sql?format={name}"], capture_output=True)
 
 
-def read_arrow(stream):
-    reader = ["node", ROOT / "tests/harness/read_arrow.js"]
+def read_arrow(stream, last=3):
+    reader = ["node", ROOT / "tests/harness/read_arrow.js", str(last)]
     return json.loads(subprocess.run(reader, input=stream, capture_output=True, check=True).stdout)
 
 
@@ -30,7 +31,7 @@ def test_arrows_own_library_reads_every_type(shared_cluster):
     assert "; ".join(table["types"]) == (
         "n: Int64; n_1: Bool; small: Int16; huge: Decimal[38e0]; real: Float64; text: Utf8; "
         "time: Timestamp<MICROSECOND, UTC>; date: Date32<DAY>; length: Utf8; blob: Binary; "
-        "tags: Utf8"
+        "tags: Dictionary<Int32, Utf8>"
     )
     same = ["86400000", "3 days", "97,98", '{"bay":"7"}']
     assert table["count"] == 100000 and table["last"] == [
@@ -40,6 +41,23 @@ def test_arrows_own_library_reads_every_type(shared_cluster):
     ]
     empty = read_arrow(fetch(node, "arrow", "SELECT 1 AS one WHERE false").stdout)
     assert (empty["types"], empty["count"]) == (["one: Int32"], 0)
+
+
+@pytest.mark.parametrize("condition", ["true", "hash(value) >= 0"])
+def test_names_that_rows_share_come_out_for_each_row_in_order(shared_cluster, condition):
+    node, plant = shared_cluster.office[0], shared_cluster.substations[0]
+    samples = [(bay, time) for bay in range(600) for time in range((1, 7, 300)[bay % 3])]
+    plant.write("\n".join(f"runs,bay={bay} v={time} {time}" for bay, time in samples), db="runs")
+    shared_cluster.wait_current(plant)
+    statement = "SELECT key, tags, time_ns, text_value AS op FROM samples WHERE db = 'runs' AND "
+    statement += condition
+    expected = [[f"runs,bay={bay}", f'{{"bay":"{bay}"}}', str(time), None] for bay, time in samples]
+    assert read_arrow(fetch(node, "arrow", statement).stdout, len(samples))["last"] == expected
+    lines = fetch(node, "csv", statement).stdout.decode().splitlines()
+    assert list(csv.reader(lines[1:])) == [[*row[:3], ""] for row in expected]
+    assert json.loads(fetch(node, "json", statement).stdout)["rows"] == [
+        [key, json.loads(tags), int(time), None] for key, tags, time, _ in expected
+    ]
 
 
 @pytest.mark.parametrize("name", ["csv", "arrow", "parquet"])

@@ -24,20 +24,26 @@ ChangeLines::ChangeLines(const std::vector<ColumnInfo>& columns, Sink sink)
   }
 }
 
-bool ChangeLines::continues_series(const Batch& batch, size_t row) const {
-  for (size_t index = name_.size(); index-- > 0;) {
-    if (batch.columns[index].text(row) != name_[index]) return false;
-  }
-  return true;
-}
-
-void ChangeLines::begin_series(const Batch& batch, size_t row) {
-  line_start_.clear();
-  TextOut out(line_start_);
+size_t ChangeLines::take_name(const Batch& batch, size_t row) {
+  size_t end = batch.rows;
+  bool differs = false;
   for (size_t index = 0; index < name_.size(); ++index) {
-    name_[index] = batch.columns[index].text(row);
-    spellers_[index].append_json(batch.columns[index], row, out += labels_[index]);
+    const Column& column = batch.columns[index];
+    NamePart& part = name_[index];
+    const size_t run = column.run_of(row);
+    end = std::min(end, column.end_of_run(run));
+    if (!part.json.empty() && column.text_of_run(run) == part.text) continue;
+    differs = true;
+    part.text = column.text_of_run(run);
+    part.json.clear();
+    TextOut out(part.json);
+    spellers_[index].append_json(column, row, out += labels_[index]);
   }
+  if (!differs) return end;
+  sort_series();
+  line_start_.clear();
+  for (const NamePart& part : name_) line_start_ += part.json;
+  return end;
 }
 
 // They came in order of time, which differs only after a late write or a delete.
@@ -58,11 +64,9 @@ Status ChangeLines::add(const Batch& batch) {
   for (size_t index = name_.size(); index < spellers_.size(); ++index) {
     prepared[index] = spellers_[index].prepare(batch, index, true);
   }
+  size_t same_name_until = 0;
   for (auto [row, out] = std::pair<size_t, TextOut>(0, text_); row < batch.rows; ++row) {
-    if (!continues_series(batch, row)) {
-      sort_series();
-      begin_series(batch, row);
-    }
+    if (row == same_name_until) same_name_until = take_name(batch, row);
     const size_t begin = out.size();
     out += line_start_;
     for (size_t index = name_.size(); index < spellers_.size(); ++index) {

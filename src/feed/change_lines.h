@@ -27,14 +27,19 @@ class ChangeLines {
     size_t end = 0;
   };
 
-  bool continues_series(const Batch& batch, size_t row) const;
-  void begin_series(const Batch& batch, size_t row);
+  struct NamePart {
+    std::string text;
+    std::string json;  // with its label
+  };
+
+  // Begins a series if the row has another name. Returns the first row that may have yet another.
+  size_t take_name(const Batch& batch, size_t row);
   void sort_series();
 
   Sink sink_;
   std::vector<Speller> spellers_;
   std::vector<Speller::Prepared> labels_;  // such as ,"value":
-  std::vector<std::string> name_;          // of the last series
+  std::vector<NamePart> name_;             // of the last series
   std::string line_start_;                 // that name as JSON
   std::string text_;
   std::vector<Line> lines_;  // of that series, which end `text_`

@@ -58,6 +58,8 @@ class DatabaseTest : public testing::Test {
                                               {"s02", addresses_of_s02.value_or(addresses)}}},
                                  send));
     seen = must(tagged::decode<QueryOutcome>(outcome));
+    format->end({}, json);
+    json.resize(json.rfind(R"(],"sources":)"));
     return json.substr(json.find(R"("rows":[)") + 8);
   }
 

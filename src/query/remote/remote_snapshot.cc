@@ -224,11 +224,21 @@ Status RemoteScan::begin() {
   return ok();
 }
 
+bool RemoteScan::ask_ahead() {
+  asked_ahead_ = begin().ok();
+  was_suspect_ = call_ && snapshot_.links_.failed_lately(snapshot_.url_of(holder_));
+  return asked_ahead_;
+}
+
 // Puts the next page into `frame_`. False at the end.
 Result<bool> RemoteScan::receive() {
   // Another scan may have waited for that replica in vain since.
-  if (std::exchange(asked_ahead_, false) && snapshot_.holder().lease != holder_.lease)
-    call_.reset();
+  if (std::exchange(asked_ahead_, false)) {
+    if (snapshot_.holder().lease != holder_.lease) call_.reset();
+    if (call_ && !was_suspect_ && snapshot_.links_.failed_lately(snapshot_.url_of(holder_))) {
+      return unavailable("its node has failed another scan");
+    }
+  }
   if (!call_ && !at_hand_) WEIR_TRY(begin());
   if (at_hand_) {
     if (at_hand_->empty()) return false;

@@ -87,7 +87,7 @@ class RemoteScan {
       : snapshot_(snapshot), request_(std::move(request)), numbering_(std::move(numbering)) {}
 
   // Has the replica start before `next` is called. If that fails, `next` tries again.
-  bool ask_ahead() { return asked_ahead_ = begin().ok(); }
+  bool ask_ahead();
 
   // The index in `page` of the first new row; nothing at the end.
   Result<std::optional<size_t>> next(Page& page);
@@ -106,6 +106,7 @@ class RemoteScan {
   std::optional<ReplicaLinks::Call> call_;
   std::optional<std::vector<std::string>> at_hand_;  // instead; the next page is the last
   bool asked_ahead_ = false;
+  bool was_suspect_ = false;  // its node, by then
   Frame frame_;
   // Of the last row given. Corrections and deletions may have any number of rows in one place.
   std::optional<std::pair<SeriesId, int64_t>> last_;

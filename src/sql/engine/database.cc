@@ -72,7 +72,8 @@ Status shortened(const Status& error) {
 
 Status send_in_batches(DataChunk& chunk, ChunkEncoder& encoder, const Database::Send& send) {
   const std::string_view bytes = encoder.encode(chunk);
-  const size_t weight = batch_weight(bytes.size(), chunk.size() * chunk.ColumnCount());
+  const size_t weight =
+      batch_weight(bytes.size() + encoder.bytes_saved(), chunk.size() * chunk.ColumnCount());
   if (weight <= (chunk.size() == 1 ? kRowWeightMax : kBatchWeightMax)) {
     return send(FrameKind::data, bytes);
   }

@@ -54,6 +54,15 @@ bool can_run_again(const PhysicalOperator* step) {
   return kTypes.contains(step->type);
 }
 
+// To put the rows of several threads in order, DuckDB copies every name of every row. That costs
+// more than these steps do.
+bool only_passes_on(const PhysicalOperator* step) {
+  if (step->type != Type::PROJECTION) return step->type == Type::TABLE_SCAN;
+  return std::ranges::all_of(
+      step->Cast<PhysicalProjection>().select_list,
+      [](const ExpressionPtr& pick) { return column_of(*pick).has_value(); });
+}
+
 // The scan's column that `steps`, from the top down, pass on as `column`, if that is all they do.
 std::optional<size_t> trace_column(std::span<PhysicalOperator* const> steps,
                                    std::optional<size_t> column) {
@@ -166,7 +175,8 @@ bool SelectPlan::open(ClientContext& context) {
   TableFunctionInitInput input(scan_->bind_data.get(), scan_->column_ids, scan_->projection_ids,
                                nullptr);
   Query::of(context).has_one_scan = true;
-  const ScanSize size = open_scan(context, input);
+  const ScanSize size =
+      open_scan(context, input, can_run_serially_ && std::ranges::all_of(chain_, only_passes_on));
   if (instead_of_sort_ != nullptr) skip_sort(size.series <= 1);
   return size.parts > 1;
 }

@@ -18,7 +18,7 @@ constexpr uint32_t kContinuation = UINT32_MAX;
 constexpr int16_t kVersion5 = 4;
 constexpr int16_t kMicroseconds = 2;
 
-enum HeaderKind : uint8_t { kSchema = 1, kRecordBatch = 3 };
+enum HeaderKind : uint8_t { kSchema = 1, kDictionaryBatch = 2, kRecordBatch = 3 };
 enum TypeKind : uint8_t {
   kInt = 2,
   kFloat = 3,
@@ -84,6 +84,27 @@ std::pair<uint8_t, Table> make_type(Builder& builder, const ColumnInfo& column) 
 
 size_t padded(size_t bytes) { return (bytes + 7) / 8 * 8; }
 
+Table make_batch(Builder& builder, const std::vector<TwoLongs>& nodes,
+                 const std::vector<std::string_view>& buffers) {
+  std::vector<TwoLongs> places;
+  for (uint64_t offset = 0; const std::string_view buffer : buffers) {
+    places.push_back({offset, buffer.size()});
+    offset += padded(buffer.size());
+  }
+  return make_table(builder, nodes[0].first, builder.CreateVectorOfStructs(nodes),
+                    builder.CreateVectorOfStructs(places));
+}
+
+// A code for each row, in `codes`.
+std::string_view list_codes(const GatheredColumn& column, size_t rows,
+                            std::vector<uint32_t>& codes) {
+  codes.resize(std::max(codes.size(), rows));
+  for (uint32_t* at = codes.data(); const GatheredColumn::Run& run : column.runs) {
+    at = std::fill_n(at, run.rows, run.code.value_or(0));
+  }
+  return {reinterpret_cast<const char*>(codes.data()), rows * sizeof(uint32_t)};
+}
+
 // Readers take a stream that ends between two messages for a whole one. So the last byte of each
 // goes out only with the next, and an answer that is cut off ends inside a message.
 class ArrowFormat final : public ResultFormat {
@@ -93,12 +114,17 @@ class ArrowFormat final : public ResultFormat {
   void begin(const std::vector<ColumnInfo>& columns, std::string& out) override {
     given_ = columns;
     columns_ = portable_columns(columns);
+    coded_.resize(columns.size());
     Builder builder;
     std::vector<Table> fields;
     for (const ColumnInfo& column : columns_) {
       const auto [kind, type] = make_type(builder, column);
+      const Table dictionary = is_coded(given_[fields.size()])
+                                   ? make_table(builder, uint64_t{fields.size()},
+                                                make_type(builder, {.type = SqlType::int32}).second)
+                                   : Table();
       fields.push_back(make_table(builder, builder.CreateString(column.name), uint8_t{1}, kind,
-                                  type, Table(), builder.CreateVector(std::vector<Table>())));
+                                  type, dictionary, builder.CreateVector(std::vector<Table>())));
     }
     const Table schema = make_table(builder, int16_t{0}, builder.CreateVector(fields));
     append_message(builder, kSchema, schema, {}, out);
@@ -115,28 +141,42 @@ class ArrowFormat final : public ResultFormat {
   }
 
  private:
+  struct Coded {
+    std::pair<std::string, std::string> sent;  // the dictionary that the reader has
+    std::vector<uint32_t> codes;
+  };
+
+  // Each replaces the one before, so that neither side's memory grows with the answer.
+  void append_dictionary(uint64_t index, const GatheredColumn& column, std::string& out) {
+    auto& [ends, heap] = coded_[index].sent;
+    if (ends == column.values && heap == column.heap) return;
+    const std::vector<std::string_view> buffers{"", ends = column.values, heap = column.heap};
+    Builder builder;
+    const Table texts = make_batch(builder, {{column.codes.size(), 0}}, buffers);
+    append_message(builder, kDictionaryBatch, make_table(builder, index, texts), buffers, out);
+  }
+
   void append_rows(std::string& out) {
     std::deque<std::string> bitmaps;
     std::vector<std::string_view> buffers;
     std::vector<TwoLongs> nodes;
     for (const GatheredColumn& column : waiting_.columns) {
-      const SqlType type = columns_[nodes.size()].type;
+      const size_t index = nodes.size();
+      const SqlType type = columns_[index].type;
       nodes.push_back({waiting_.rows, column.null_count()});
       buffers.emplace_back(
           bitmaps.emplace_back(column.nulls.empty() ? "" : column.validity(waiting_.rows)));
+      if (!column.runs.empty()) {
+        append_dictionary(index, column, out);
+        buffers.push_back(list_codes(column, waiting_.rows, coded_[index].codes));
+        continue;
+      }
       buffers.emplace_back(type == SqlType::boolean ? bitmaps.emplace_back(as_bits(column.values))
                                                     : column.values);
       if (is_textual(type)) buffers.emplace_back(column.heap);
     }
-    std::vector<TwoLongs> places;
-    for (uint64_t offset = 0; const std::string_view buffer : buffers) {
-      places.push_back({offset, buffer.size()});
-      offset += padded(buffer.size());
-    }
     Builder builder;
-    const Table batch =
-        make_table(builder, uint64_t{waiting_.rows}, builder.CreateVectorOfStructs(nodes),
-                   builder.CreateVectorOfStructs(places));
+    const Table batch = make_batch(builder, nodes, buffers);
     append_message(builder, kRecordBatch, batch, buffers, out);
     waiting_.clear();
   }
@@ -164,6 +204,7 @@ class ArrowFormat final : public ResultFormat {
   std::vector<ColumnInfo> given_;
   std::vector<ColumnInfo> columns_;
   GatheredRows waiting_;
+  std::vector<Coded> coded_;  // by column
   std::string held_back_;
 };
 

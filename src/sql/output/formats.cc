@@ -4,40 +4,10 @@
 #include <boost/json.hpp>
 
 #include "query/remote/frames.h"
-#include "sql/output/spelling.h"
+#include "sql/output/spelled_rows.h"
 
 namespace weir {
 namespace {
-
-// As JSON arrays or lines of CSV. `append_value` writes the values that were not prepared.
-template <bool kJson, class AppendValue>
-void append_rows(const Batch& batch, std::vector<Speller>& spellers, TextOut& out,
-                 AppendValue append_value) {
-  using Prepared = Speller::Prepared;
-  std::vector<const Prepared*> columns;
-  columns.reserve(spellers.size());
-  for (Speller& speller : spellers)
-    columns.push_back(speller.prepare(batch, columns.size(), kJson));
-  const size_t row_bytes_max = columns.size() * sizeof(Prepared) + 3;
-  for (size_t row = 0; row < batch.rows; ++row) {
-    char* at = out.room(row_bytes_max);
-    if (kJson) at = row == 0 ? std::copy_n("[", 1, at) : std::copy_n(",[", 2, at);
-    for (size_t index = 0; const Prepared* cells : columns) {
-      if (cells != nullptr && cells[row].size > 0) {
-        std::memcpy(at, cells[row].text.data(), sizeof Prepared::text);
-        at += cells[row].size;
-      } else {
-        out.wrote(at);
-        append_value(spellers[index], batch.columns[index], row);
-        at = out.room(row_bytes_max);
-      }
-      *at++ = ',';
-      ++index;
-    }
-    at[-1] = kJson ? ']' : '\n';
-    out.wrote(at);
-  }
-}
 
 class JsonFormat final : public ResultFormat {
  public:
@@ -47,23 +17,15 @@ class JsonFormat final : public ResultFormat {
 
   void begin(const std::vector<ColumnInfo>& columns, std::string& out) override {
     boost::json::array names;
-    for (const ColumnInfo& column : columns) {
-      names.emplace_back(column.name);
-      spellers_.emplace_back(column, append_json_string);
-    }
+    for (const ColumnInfo& column : columns) names.emplace_back(column.name);
+    rows_.emplace(columns, append_json_string, true);
     out += R"({"columns":)" + serialize(names) + R"(,"rows":[)";
   }
 
-  void add(const Batch& batch, std::string& text) override {
-    TextOut out(text);
-    if (batch.rows > 0 && std::exchange(has_rows_, true)) out += ',';
-    append_rows<true>(batch, spellers_, out,
-                      [&](Speller& speller, const Column& column, size_t row) {
-                        speller.append_json(column, row, out);
-                      });
-  }
+  void add(const Batch& batch, std::string& out) override { rows_->add(batch, out); }
 
   void end(const QueryOutcome& outcome, std::string& out) override {
+    rows_->flush(out);
     boost::json::object sources;
     for (const auto& [name, seen] : outcome.sources) {
       sources[name] = {{"position", seen.position.value}, {"state", seen.state}};
@@ -73,6 +35,7 @@ class JsonFormat final : public ResultFormat {
   }
 
   bool fail(const Status& error, std::string& out) override {
+    rows_->flush(out);
     if (tells_errors_)
       out += R"(],"error":)" + serialize(boost::json::value(message_of(error))) + "}\n";
     return tells_errors_;
@@ -80,12 +43,13 @@ class JsonFormat final : public ResultFormat {
 
  private:
   const bool tells_errors_;
-  std::vector<Speller> spellers_;
-  bool has_rows_ = false;
+  std::optional<SpelledRows> rows_;
 };
 
 class BatchesFormat final : public ResultFormat {
  public:
+  explicit BatchesFormat(bool with_runs) : with_runs_(with_runs) {}
+
   std::string content_type() const override { return "application/vnd.weir.batches.v1"; }
 
   void begin(const std::vector<ColumnInfo>& columns, std::string& out) override {
@@ -93,8 +57,7 @@ class BatchesFormat final : public ResultFormat {
   }
   void add(const Batch& batch, std::string& out) override {
     body_.clear();
-    ByteWriter(body_).varint(batch.rows);
-    for (const Column& column : batch.columns) append_column(column, body_);
+    with_runs_ ? append_batch(batch, body_) : append_batch_without_runs(batch, body_);
     append_frame(out, FrameKind::data, body_);
   }
   void end(const QueryOutcome& outcome, std::string& out) override {
@@ -106,6 +69,7 @@ class BatchesFormat final : public ResultFormat {
   }
 
  private:
+  const bool with_runs_;
   std::string body_;
 };
 
@@ -130,25 +94,18 @@ class CsvFormat final : public ResultFormat {
   void begin(const std::vector<ColumnInfo>& columns, std::string& text) override {
     TextOut out(text);
     for (const ColumnInfo& column : columns) {
-      if (!spellers_.empty()) out += ',';
+      if (&column != columns.data()) out += ',';
       append_csv_text(column.name, out);
-      spellers_.emplace_back(column, append_csv_text);
     }
     out += '\n';
+    rows_.emplace(columns, append_csv_text, false);
   }
 
-  void add(const Batch& batch, std::string& text) override {
-    TextOut out(text);
-    append_rows<false>(batch, spellers_, out,
-                       [&](Speller& speller, const Column& column, size_t row) {
-                         if (!column.is_null(row)) speller.append_text(column, row, out);
-                       });
-  }
-
-  void end(const QueryOutcome&, std::string&) override {}
+  void add(const Batch& batch, std::string& out) override { rows_->add(batch, out); }
+  void end(const QueryOutcome&, std::string& out) override { rows_->flush(out); }
 
  private:
-  std::vector<Speller> spellers_;
+  std::optional<SpelledRows> rows_;
 };
 
 // Control characters, ASCII's and Latin-1's, would steer the terminal.
@@ -248,7 +205,9 @@ std::unique_ptr<ResultFormat> data_format(const std::string& name) {
 
 std::unique_ptr<ResultFormat> json_format() { return std::make_unique<JsonFormat>(false); }
 std::unique_ptr<ResultFormat> console_format() { return std::make_unique<JsonFormat>(true); }
-std::unique_ptr<ResultFormat> batches_format() { return std::make_unique<BatchesFormat>(); }
+std::unique_ptr<ResultFormat> batches_format(bool with_runs) {
+  return std::make_unique<BatchesFormat>(with_runs);
+}
 std::unique_ptr<ResultFormat> csv_format() { return std::make_unique<CsvFormat>(); }
 std::unique_ptr<ResultFormat> table_format() { return std::make_unique<TableFormat>(); }
 

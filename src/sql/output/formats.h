@@ -26,7 +26,7 @@ std::unique_ptr<ResultFormat> json_format();
 // rows for all.
 std::unique_ptr<ResultFormat> console_format();
 // The frames in which a worker answers (docs/internals/formats/scan.md).
-std::unique_ptr<ResultFormat> batches_format();
+std::unique_ptr<ResultFormat> batches_format(bool with_runs);
 // RFC 4180. A text that a spreadsheet would run as a formula gets an apostrophe before it.
 std::unique_ptr<ResultFormat> csv_format();
 std::unique_ptr<ResultFormat> arrow_format();

@@ -9,16 +9,19 @@
 namespace weir {
 namespace {
 
-void add_texts(const Column& from, size_t rows, GatheredColumn& to) {
-  const size_t at = to.values.size();
-  to.values.resize(at + rows * sizeof(uint32_t));
-  char* ends = to.values.data() + at;
-  const auto before = static_cast<uint32_t>(to.heap.size());
-  for (size_t row = 0; row < rows; ++row) {
-    const uint32_t end = before + from.at<uint32_t>(row);
-    std::memcpy(ends + row * sizeof end, &end, sizeof end);
+void add_codes(const Column& from, size_t rows, GatheredColumn& to) {
+  for (size_t run = 0, row = 0; row < rows; row = from.end_of_run(run++)) {
+    std::optional<uint32_t> code;
+    if (!from.is_null(row)) {
+      const std::string_view text = from.text_of_run(run);
+      const auto [entry, is_new] =
+          to.codes.try_emplace(absl::string_view(text.data(), text.size()), to.codes.size());
+      if (is_new) ByteWriter(to.values).fixed(static_cast<uint32_t>((to.heap += text).size()));
+      code = entry->second;
+    }
+    if (to.runs.empty() || to.runs.back().code != code) to.runs.push_back({0, code});
+    to.runs.back().rows += from.end_of_run(run) - row;
   }
-  to.heap += from.heap;
 }
 
 void add_intervals(const Column& from, size_t rows, GatheredColumn& to) {
@@ -42,13 +45,32 @@ std::vector<ColumnInfo> portable_columns(std::vector<ColumnInfo> columns) {
   return columns;
 }
 
-size_t GatheredColumn::null_count() const { return nulls.size() - std::ranges::count(nulls, 0); }
+bool is_coded(const ColumnInfo& column) {
+  static constexpr std::array kNames{"source", "db",    "key",  "measurement",
+                                     "tags",   "field", "type", "op"};
+  return (column.type == SqlType::text || column.type == SqlType::json) &&
+         std::ranges::count(kNames, column.name) > 0;
+}
+
+size_t GatheredColumn::null_count() const {
+  size_t count = 0;
+  size_t row = 0;
+  for (; row + 8 <= nulls.size(); row += 8) {
+    // The product has the sum of eight bytes in its top one.
+    count += Column{.values = nulls}.at<uint64_t>(row / 8) * 0x0101'0101'0101'0101 >> 56;
+  }
+  return count + std::ranges::count(std::string_view(nulls).substr(row), 1);
+}
 
 std::string as_bits(std::string_view bytes) {
   std::string bits((bytes.size() + 7) / 8, 0);
   for (size_t index = 0; index < bits.size(); ++index) {
     uint64_t eight = 0;
-    bytes.copy(reinterpret_cast<char*>(&eight), sizeof eight, 8 * index);
+    if (index < bytes.size() / 8) {
+      std::memcpy(&eight, &bytes[8 * index], sizeof eight);
+    } else {
+      bytes.copy(reinterpret_cast<char*>(&eight), sizeof eight, 8 * index);
+    }
     // The product has each byte's lowest bit in its top byte.
     bits[index] = static_cast<char>(eight * 0x0102'0408'1020'4080 >> 56);
   }
@@ -77,15 +99,23 @@ void GatheredRows::add(const Batch& batch, const std::vector<ColumnInfo>& infos)
       continue;
     }
     if (rows == 0) to.values.assign(sizeof(uint32_t), 0);
-    type == SqlType::interval ? add_intervals(from, batch.rows, to)
-                              : add_texts(from, batch.rows, to);
+    if (type == SqlType::interval) {
+      add_intervals(from, batch.rows, to);
+    } else if (is_coded(infos[index])) {
+      add_codes(from, batch.rows, to);
+    } else {
+      append_each_text(from, batch.rows, to.values, to.heap);
+    }
   }
   rows += batch.rows;
 }
 
 size_t GatheredRows::bytes() const {
   size_t bytes = 0;
-  for (const GatheredColumn& column : columns) bytes += column.values.size() + column.heap.size();
+  for (const GatheredColumn& column : columns) {
+    bytes += column.values.size() + column.heap.size();
+    if (!column.runs.empty()) bytes += rows * sizeof(uint32_t);
+  }
   return bytes;
 }
 
@@ -93,6 +123,8 @@ void GatheredRows::clear() {
   rows = 0;
   for (GatheredColumn& column : columns) {
     for (std::string* part : {&column.nulls, &column.values, &column.heap}) part->clear();
+    column.runs.clear();
+    column.codes.clear();
   }
 }
 

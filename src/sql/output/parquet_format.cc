@@ -1,5 +1,6 @@
-// Parquet, with one page of plain values under zstd for each column of a row group. The numbers of
-// fields and types are those of its parquet.thrift. No reader takes a file without the footer.
+// Parquet, with one page of plain values or of codes under zstd for each column of a row group. The
+// numbers of fields and types are those of its parquet.thrift. No reader takes a file without the
+// footer.
 #include <zstd.h>
 
 #include <deque>
@@ -37,7 +38,7 @@ enum Converted : uint8_t {
   kInt16 = 16,
   kJson = 19
 };
-enum Encoding : uint8_t { kPlain = 0, kRunLength = 3 };
+enum Encoding : uint8_t { kPlain = 0, kRunLength = 3, kCodes = 8 };
 constexpr int kOptional = 1;
 constexpr int kZstd = 6;
 
@@ -92,22 +93,43 @@ void append_value(const Column& column, SqlType type, size_t width, size_t row, 
   }
 }
 
+// The width of a code in bits, and then each run that has one. The width is whole bytes.
+void append_codes(const GatheredColumn& gathered, std::string& page) {
+  const size_t width = std::bit_width(gathered.codes.size()) / 8 + 1;
+  page += static_cast<char>(8 * width);
+  for (const auto& [rows, code] : gathered.runs) {
+    if (!code) continue;
+    ByteWriter(page).varint(2 * uint64_t{rows});
+    page.append(reinterpret_cast<const char*>(&*code), width);
+  }
+}
+
+std::string dictionary_page(const GatheredColumn& gathered) {
+  std::string page;
+  for (auto [code, out] = std::pair<size_t, TextOut>(0, page); code < gathered.codes.size();
+       ++code) {
+    append_value(gathered.texts(), SqlType::text, 0, code, out);
+  }
+  return page;
+}
+
 // Which rows have a value, as one run of bits, and then those values.
-std::string plain_page(const GatheredColumn& gathered, SqlType type, size_t rows) {
+std::string data_page(const GatheredColumn& gathered, SqlType type, size_t rows) {
   std::string levels;
   ByteWriter(levels).varint((rows + 7) / 8 * 2 + 1);
   levels += gathered.validity(rows);
   std::string page;
   ByteWriter(page).fixed(static_cast<uint32_t>(levels.size()));
   const size_t start = (page += levels).size();
-  if (gathered.nulls.empty() && !is_textual(type) && type != SqlType::numeric &&
-      type != SqlType::int16) {
+  if (!gathered.codes.empty()) {
+    append_codes(gathered, page);
+  } else if (gathered.nulls.empty() && !is_textual(type) && type != SqlType::numeric &&
+             type != SqlType::int16) {
     page += gathered.values;
   } else {
     const size_t width = value_width(type);
-    const Column column{gathered.nulls,
-                        std::string_view(gathered.values).substr(is_textual(type) ? width : 0),
-                        gathered.heap};
+    const Column column =
+        is_textual(type) ? gathered.texts() : Column{gathered.nulls, gathered.values};
     page.reserve(start + gathered.values.size() + gathered.heap.size());
     TextOut out(page);
     for (size_t row = 0; row < rows; ++row) {
@@ -123,6 +145,24 @@ struct ColumnChunk {
   int64_t uncompressed_bytes = 0;
   int64_t rows = 0;
   ThriftStruct statistics;
+  int64_t dictionary_bytes = 0;  // at the start of `bytes`
+
+  void add_page(const std::string& page, bool is_dictionary, const ThriftStruct& facts) {
+    std::string packed(ZSTD_compressBound(page.size()), 0);
+    const size_t size =
+        ZSTD_compress(packed.data(), packed.size(), page.data(), page.size(), kCompressionLevel);
+    WEIR_CHECK(!ZSTD_isError(size));
+    packed.resize(size);
+    const std::string header = ThriftStruct()
+                                   .i32(1, is_dictionary ? 2 : 0)
+                                   .i32(2, std::ssize(page))
+                                   .i32(3, std::ssize(packed))
+                                   .nested(is_dictionary ? 7 : 5, facts)
+                                   .bytes();
+    (bytes += header) += packed;
+    uncompressed_bytes += std::ssize(header) + std::ssize(page);
+    if (is_dictionary) dictionary_bytes = std::ssize(bytes);
+  }
 };
 
 // The bounds of times let a reader pass over row groups.
@@ -144,23 +184,17 @@ ThriftStruct statistics_of(const GatheredColumn& gathered, SqlType type, size_t 
 }
 
 ColumnChunk encode_chunk(const GatheredColumn& column, SqlType type, size_t rows) {
-  const std::string page = plain_page(column, type, rows);
-  std::string packed(ZSTD_compressBound(page.size()), 0);
-  const size_t size =
-      ZSTD_compress(packed.data(), packed.size(), page.data(), page.size(), kCompressionLevel);
-  WEIR_CHECK(!ZSTD_isError(size));
-  packed.resize(size);
-  const auto count = static_cast<int64_t>(rows);
-  const std::string header =
-      ThriftStruct()
-          .i32(1, 0)
-          .i32(2, std::ssize(page))
-          .i32(3, std::ssize(packed))
-          .nested(5,
-                  ThriftStruct().i32(1, count).i32(2, kPlain).i32(3, kRunLength).i32(4, kRunLength))
-          .bytes();
-  return {header + packed, std::ssize(header) + std::ssize(page), count,
-          statistics_of(column, type, rows)};
+  ColumnChunk chunk{.rows = static_cast<int64_t>(rows),
+                    .statistics = statistics_of(column, type, rows)};
+  if (!column.codes.empty()) {
+    chunk.add_page(dictionary_page(column), true,
+                   ThriftStruct().i32(1, std::ssize(column.codes)).i32(2, kPlain));
+  }
+  const Encoding encoding = column.codes.empty() ? kPlain : kCodes;
+  chunk.add_page(
+      data_page(column, type, rows), false,
+      ThriftStruct().i32(1, chunk.rows).i32(2, encoding).i32(3, kRunLength).i32(4, kRunLength));
+  return chunk;
 }
 
 class ParquetFormat final : public ResultFormat {
@@ -216,17 +250,19 @@ class ParquetFormat final : public ResultFormat {
     int64_t uncompressed_bytes = 0;
     for (const ColumnChunk& chunk : chunks) {
       const ColumnInfo& column = columns_[described.size()];
+      std::vector encodings{ThriftStruct::number(kPlain), ThriftStruct::number(kRunLength)};
+      if (chunk.dictionary_bytes > 0) encodings.push_back(ThriftStruct::number(kCodes));
       ThriftStruct facts;
       facts.i32(1, physical_type(column.type))
-          .list(2, ThriftStruct::kI32,
-                {ThriftStruct::number(kPlain), ThriftStruct::number(kRunLength)})
+          .list(2, ThriftStruct::kI32, encodings)
           .list(3, ThriftStruct::kBinary, {ThriftStruct::sized(column.name)})
           .i32(4, kZstd)
           .i64(5, chunk.rows)
           .i64(6, chunk.uncompressed_bytes)
           .i64(7, std::ssize(chunk.bytes))
-          .i64(9, offset_)
-          .nested(12, chunk.statistics);
+          .i64(9, offset_ + chunk.dictionary_bytes);
+      if (chunk.dictionary_bytes > 0) facts.i64(11, offset_);
+      facts.nested(12, chunk.statistics);
       described.push_back(ThriftStruct().i64(2, 0).nested(3, facts).bytes());
       out += chunk.bytes;
       offset_ += std::ssize(chunk.bytes);

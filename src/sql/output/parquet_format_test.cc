@@ -36,7 +36,8 @@ TEST(Parquet, EveryValueReadsBackExactly) {
              make_timestamptz(range * 1001), nullif(repeat('é', range % 30), ''),
              if(range % 2 = 0, -(0::DOUBLE), 0), to_microseconds((range - 9) * 9999999999),
              nullif(range % 3, 0) = 1, nullif(range % 9 - 4, 1)::SMALLINT, -range::HUGEINT, 0.5::FLOAT,
-             DATE '2024-01-01' + range::INT, TIME '12:30', make_timestamp(range), 'a'::BLOB, NULL
+             DATE '2024-01-01' + range::INT, TIME '12:30', make_timestamp(range), 'a'::BLOB, NULL,
+             nullif(range // 7 % 300, 2)::TEXT AS key, 'é' AS field, NULL::TEXT AS op
       FROM range(5000))");
   write_parquet(connection, *written, path);
 

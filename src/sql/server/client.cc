@@ -50,7 +50,7 @@ Result<QueryOutcome> run_remote(const RemoteStatement& statement) {
 }
 
 Result<QueryOutcome> run_remote(const RemoteStatement& statement, HttpClient& client) {
-  std::string url = statement.url + "/sql?format=batches";
+  std::string url = statement.url + "/sql?format=batches&runs=1";
   if (!statement.time_zone.empty()) url += "&time_zone=" + url_escape(statement.time_zone);
   for (size_t index = 0; index < statement.parameters.size(); ++index) {
     url += fmt::format("&param{}={}", index + 1, url_escape(statement.parameters[index]));

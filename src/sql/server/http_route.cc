@@ -69,7 +69,7 @@ Result<std::unique_ptr<ResultFormat>> format_of(const HttpRequest& request) {
   const std::string name = request.parameter("format");
   if (auto format = data_format(name.empty() ? "json" : name)) return format;
   if (name == "console") return console_format();
-  if (name == "batches") return batches_format();
+  if (name == "batches") return batches_format(request.query.contains("runs"));
   return invalid("format must be json, csv, arrow, parquet or comtrade");
 }
 

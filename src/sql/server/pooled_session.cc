@@ -180,7 +180,7 @@ class WorkerCursor final : public Cursor {
       return frame_.kind == FrameKind::end ? ok() : advance();
     }
     WEIR_TRY(decode_batch(frame_.body, head_.columns, batch_));
-    WEIR_TRY(charge_for(frame_, batch_.rows));
+    WEIR_TRY(charge_for(frame_, batch_));
     return read_ahead();
   }
 
@@ -196,8 +196,9 @@ class WorkerCursor final : public Cursor {
   }
 
   // The buffers keep their largest size. Each column has a few of its own.
-  Status charge_for(const Frame& frame, size_t rows = 0) {
-    const size_t weight = batch_weight(frame.body.size(), (rows + 4) * head_.columns.size());
+  Status charge_for(const Frame& frame, const Batch& batch = {}) {
+    const size_t weight =
+        batch_weight(std::max(frame.body.size(), batch.weight()), 4 * head_.columns.size());
     const size_t bytes = std::max(charge_.bytes(), weight * kBytesPerWeight);
     // Other answers give their memory back as they end.
     for (const Duration deadline = monotonic_now() + kMemoryWaitMax;;) {

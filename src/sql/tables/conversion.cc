@@ -82,6 +82,29 @@ ColumnInfo describe_result(const ClientContext& context, std::string name,
   return column;
 }
 
+std::string_view bytes_of(const std::vector<uint32_t>& numbers) {
+  return {reinterpret_cast<const char*>(numbers.data()), numbers.size() * sizeof(uint32_t)};
+}
+
+bool is_constant(const Vector& vector) {
+  return vector.GetVectorType() == VectorType::CONSTANT_VECTOR;
+}
+
+// As in Column.
+void find_nulls(Vector& vector, size_t rows, std::string& nulls) {
+  if (is_constant(vector)) {
+    nulls.assign(ConstantVector::IsNull(vector) ? rows : 0, 1);
+    return;
+  }
+  UnifiedVectorFormat cells;
+  vector.ToUnifiedFormat(rows, cells);
+  nulls.resize(cells.validity.AllValid() ? 0 : rows);
+  for (size_t row = 0; char& is_null : nulls) {
+    is_null = cells.validity.RowIsValid(cells.sel->get_index(row++)) ? 0 : 1;
+  }
+  if (nulls.find('\1') == nulls.npos) nulls.clear();
+}
+
 }  // namespace
 
 ColumnInfo describe_column(std::string name, const LogicalType& type) {
@@ -135,30 +158,22 @@ Value parameter_value(ClientContext& context, const Parameter& parameter) {
 
 std::string_view ChunkEncoder::encode(DataChunk& chunk) {
   bytes_.clear();
+  bytes_saved_ = 0;
   ByteWriter(bytes_).varint(chunk.size());
   for (Vector& vector : chunk.data) add_column(vector, chunk.size());
   return bytes_;
 }
 
 void ChunkEncoder::add_column(Vector& vector, size_t rows) {
+  find_nulls(vector, rows, nulls_);
+  if (vector.GetType() == tags_type()) return add_tags(vector, rows);
+  const ColumnInfo info = describe_result(context_, "", vector.GetType());
+  const size_t width = value_width(info.type);
+  if (is_constant(vector) && !nulls_.empty() && !is_textual(info.type)) {
+    return append_column({nulls_, heap_.assign(rows * width, 0), {}}, bytes_);
+  }
   // Names come as a constant or as a selection, and flattening those would copy each.
   if (vector.GetType() != LogicalType::VARCHAR) vector.Flatten(rows);
-  const ColumnInfo info = describe_result(context_, "", vector.GetType());
-  UnifiedVectorFormat cells;
-  vector.ToUnifiedFormat(rows, cells);
-  nulls_.resize(cells.validity.AllValid() ? 0 : rows);
-  for (size_t row = 0; char& is_null : nulls_) {
-    is_null = cells.validity.RowIsValid(cells.sel->get_index(row++)) ? 0 : 1;
-  }
-  if (nulls_.find('\1') == nulls_.npos) nulls_.clear();
-  ends_.resize(rows);
-  const std::string_view ends(reinterpret_cast<const char*>(ends_.data()), rows * sizeof(uint32_t));
-  heap_.clear();
-  if (vector.GetType() == tags_type()) {
-    gather_tags(vector, rows);
-    return append_column({nulls_, ends, heap_}, bytes_);
-  }
-
   const LogicalType type = native_type(info);
   Vector native(type, vector.GetType() == type ? 0 : rows);
   if (vector.GetType() == type) {
@@ -167,11 +182,7 @@ void ChunkEncoder::add_column(Vector& vector, size_t rows) {
     VectorOperations::Cast(context_, vector, native, rows);
     native.Flatten(rows);
   }
-  if (is_textual(info.type)) {
-    gather_texts(native, rows, info.type == SqlType::json);
-    return append_column({nulls_, ends, heap_}, bytes_);
-  }
-  const size_t width = value_width(info.type);
+  if (is_textual(info.type)) return add_texts(native, rows, info.type == SqlType::json);
   std::string_view values(reinterpret_cast<const char*>(FlatVector::GetData(native)), rows * width);
   if (!nulls_.empty()) {
     // The place of a NULL may hold a value from another token's statement.
@@ -185,14 +196,38 @@ void ChunkEncoder::add_column(Vector& vector, size_t rows) {
   append_column({nulls_, values, {}}, bytes_);
 }
 
-void ChunkEncoder::gather_texts(Vector& vector, size_t rows, bool json) {
+// `same` and `spell` take indexes into the cells' data.
+template <class Same, class Spell>
+void ChunkEncoder::add_runs(const Vector& vector, const UnifiedVectorFormat& cells, size_t rows,
+                            Same same, Spell spell) {
+  heap_.clear();
+  ends_.clear();
+  run_ends_.clear();
+  Column column{.nulls = nulls_};
+  for (auto [row, heap] = std::pair<size_t, TextOut>(0, heap_); row < rows;) {
+    const idx_t first = cells.sel->get_index(row);
+    const bool is_null = column.is_null(row);
+    if (!is_null) spell(first, heap);
+    for (row = is_constant(vector) ? rows : row + 1; row < rows; ++row) {
+      const idx_t cell = cells.sel->get_index(row);
+      if (cell == first) continue;
+      if (column.is_null(row) != is_null || (!is_null && !same(first, cell))) break;
+    }
+    ends_.push_back(heap.size());
+    run_ends_.push_back(row);
+  }
+  column = {nulls_, bytes_of(ends_), heap_, run_ends_.size() < rows ? bytes_of(run_ends_) : ""};
+  bytes_saved_ += column.bytes_saved();
+  append_column(column, bytes_);
+}
+
+void ChunkEncoder::add_texts(Vector& vector, size_t rows, bool json) {
   UnifiedVectorFormat cells;
   vector.ToUnifiedFormat(rows, cells);
   const auto* texts = UnifiedVectorFormat::GetData<string_t>(cells);
-  TextOut heap(heap_);
-  for (size_t row = 0; row < rows; ends_[row++] = heap.size()) {
-    if (!nulls_.empty() && nulls_[row] != 0) continue;
-    const string_t& text = texts[cells.sel->get_index(row)];
+  const auto same = [&](idx_t one, idx_t other) { return texts[one] == texts[other]; };
+  add_runs(vector, cells, rows, same, [&](idx_t cell, TextOut& heap) {
+    const string_t& text = texts[cell];
     if (json) {
       append_strict_json(view_of(text), heap);
     } else if (text.IsInlined()) {
@@ -200,31 +235,40 @@ void ChunkEncoder::gather_texts(Vector& vector, size_t rows, bool json) {
     } else {
       heap += view_of(text);
     }
-  }
+  });
 }
 
 // Every row of `SELECT * FROM samples` has tags, and DuckDB's cast to JSON is slow for them.
-void ChunkEncoder::gather_tags(Vector& vector, size_t rows) {
-  Vector& names = MapVector::GetKeys(vector);
-  Vector& values = MapVector::GetValues(vector);
+void ChunkEncoder::add_tags(Vector& vector, size_t rows) {
+  UnifiedVectorFormat cells;
+  vector.ToUnifiedFormat(rows, cells);
+  const auto* entries = UnifiedVectorFormat::GetData<list_entry_t>(cells);
   ListVector::GetEntry(vector).Flatten(ListVector::GetListSize(vector));
-  const auto* entries = FlatVector::GetData<list_entry_t>(vector);
-  TextOut heap(heap_);
-  for (size_t row = 0; row < rows; ends_[row++] = heap.size()) {
-    if (FlatVector::IsNull(vector, row)) continue;
+  const auto* names = FlatVector::GetData<string_t>(MapVector::GetKeys(vector));
+  const auto* values = FlatVector::GetData<string_t>(MapVector::GetValues(vector));
+  const ValidityMask& has_value = FlatVector::Validity(MapVector::GetValues(vector));
+  const auto same = [&](idx_t one, idx_t other) {
+    const auto alike = [&](const string_t* texts) {
+      return std::ranges::equal(std::span(texts + entries[one].offset, entries[one].length),
+                                std::span(texts + entries[other].offset, entries[other].length));
+    };
+    return has_value.AllValid() && alike(values) && alike(names);
+  };
+  add_runs(vector, cells, rows, same, [&](idx_t cell, TextOut& heap) {
+    const list_entry_t entry = entries[cell];
     heap += '{';
-    for (idx_t tag = entries[row].offset; tag < entries[row].offset + entries[row].length; ++tag) {
-      if (tag > entries[row].offset) heap += ',';
-      append_json_string(view_of(FlatVector::GetData<string_t>(names)[tag]), heap);
+    for (idx_t tag = entry.offset; tag < entry.offset + entry.length; ++tag) {
+      if (tag > entry.offset) heap += ',';
+      append_json_string(view_of(names[tag]), heap);
       heap += ':';
-      if (FlatVector::IsNull(values, tag)) {
-        heap += "null";
+      if (has_value.RowIsValid(tag)) {
+        append_json_string(view_of(values[tag]), heap);
       } else {
-        append_json_string(view_of(FlatVector::GetData<string_t>(values)[tag]), heap);
+        heap += "null";
       }
     }
     heap += '}';
-  }
+  });
 }
 
 }  // namespace weir

@@ -26,16 +26,23 @@ class ChunkEncoder {
 
   // In the form that `decode_batch` reads. Valid until the next call.
   std::string_view encode(duckdb::DataChunk& chunk);
+  // By the runs of that batch.
+  size_t bytes_saved() const { return bytes_saved_; }
 
  private:
   void add_column(duckdb::Vector& vector, size_t rows);
-  void gather_texts(duckdb::Vector& vector, size_t rows, bool json);
-  void gather_tags(duckdb::Vector& vector, size_t rows);
+  template <class Same, class Spell>
+  void add_runs(const duckdb::Vector& vector, const duckdb::UnifiedVectorFormat& cells, size_t rows,
+                Same same, Spell spell);
+  void add_texts(duckdb::Vector& vector, size_t rows, bool json);
+  void add_tags(duckdb::Vector& vector, size_t rows);
 
   duckdb::ClientContext& context_;
   std::string bytes_;
+  size_t bytes_saved_ = 0;
   std::string nulls_;
   std::vector<uint32_t> ends_;
+  std::vector<uint32_t> run_ends_;
   std::string heap_;
 };
 

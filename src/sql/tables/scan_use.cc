@@ -21,11 +21,19 @@ using namespace duckdb;
 struct Part {
   NamedView view;
   ScanRequest request;
+  std::unique_ptr<RemoteScan> scan;
+
+  RemoteScan& begin() {
+    if (!scan)
+      scan =
+          std::make_unique<RemoteScan>(*view.snapshot, std::move(request), view.names->numbering());
+    return *scan;
+  }
 };
 
 struct SharedScan final : GlobalTableFunctionState {
   idx_t MaxThreads() const override {
-    return ahead.empty() ? std::clamp<idx_t>(parts.size() - parts_at_hand, 1, threads_max) : 1;
+    return parts_ahead == 0 ? std::clamp<idx_t>(parts.size() - parts_at_hand, 1, threads_max) : 1;
   }
 
   size_t threads_max = 1;
@@ -33,7 +41,7 @@ struct SharedScan final : GlobalTableFunctionState {
   std::vector<column_t> column_ids;
   std::vector<Part> parts;
   size_t parts_at_hand = 0;  // their few rows came with the pin, and are worth no thread
-  std::vector<std::unique_ptr<RemoteScan>> ahead;  // one for each part, or none
+  size_t parts_ahead = 0;    // if one thread reads: so many are under way at the replicas
   std::atomic<size_t> next_part = 0;
 };
 
@@ -152,12 +160,15 @@ void ask_ahead_if_small(SharedScan& shared, size_t threads) {
   for (const Part& part : shared.parts) {
     rows += partial_rows_max(part.request.selection, part.request.kind);
   }
-  if (shared.parts.size() < 2 || shared.parts.size() > threads || rows > kRowsMax) return;
-  bool answering = true;
-  for (const Part& part : shared.parts) {
-    shared.ahead.push_back(std::make_unique<RemoteScan>(*part.view.snapshot, part.request,
-                                                        part.view.names->numbering()));
-    answering = answering && shared.ahead.back()->ask_ahead();
+  if (shared.parts.size() <= threads && rows <= kRowsMax) shared.parts_ahead = shared.parts.size();
+}
+
+// Each failure may cost a wait, so the first ends the asking.
+void ask_ahead(SharedScan& shared, size_t first) {
+  const size_t end = std::min(shared.parts.size(), first + shared.parts_ahead);
+  for (size_t index = first; index < end && shared.parts_ahead > 1; ++index) {
+    Part& part = shared.parts[index];
+    if (!part.scan && !part.begin().ask_ahead()) shared.parts_ahead = 1;
   }
 }
 
@@ -275,10 +286,9 @@ bool next_page(Query& query, const ScanUse& use, SharedScan& shared, ThreadScan&
       thread.row = 0;
       return true;
     }
-    thread.scan = shared.ahead.empty()
-                      ? std::make_unique<RemoteScan>(*part.view.snapshot, std::move(part.request),
-                                                     part.view.names->numbering())
-                      : std::move(shared.ahead[index]);
+    ask_ahead(shared, index);
+    part.begin();
+    thread.scan = std::move(part.scan);
   }
 }
 
@@ -378,10 +388,12 @@ void ScanUse::add_value_columns(const std::string& prefix, int cell) {
 
 unique_ptr<FunctionData> ScanUse::Copy() const { return make_uniq<ScanUse>(*this); }
 
-ScanSize open_scan(ClientContext& context, TableFunctionInitInput& input) {
+ScanSize open_scan(ClientContext& context, TableFunctionInitInput& input, bool only_passes_on) {
   auto shared = start_scan(context, input);
+  auto& scan = shared->Cast<SharedScan>();
+  if (only_passes_on) scan.parts_ahead = std::min(scan.threads_max, scan.parts.size());
   ScanSize size{.parts = shared->MaxThreads()};
-  for (const Part& part : shared->Cast<SharedScan>().parts) {
+  for (const Part& part : scan.parts) {
     size.series += part.request.selection.series.size();
   }
   Query::of(context).opened_scan = std::move(shared);

@@ -55,8 +55,10 @@ struct ScanSize {
   size_t series = 0;
 };
 
-// Pins and selects ahead of DuckDB, for a plan that has no other scan.
-ScanSize open_scan(duckdb::ClientContext& context, duckdb::TableFunctionInitInput& input);
+// Pins and selects ahead of DuckDB, for a plan that has no other scan. If the plan `only_passes_on`
+// the rows, one thread reads them.
+ScanSize open_scan(duckdb::ClientContext& context, duckdb::TableFunctionInitInput& input,
+                   bool only_passes_on);
 
 // All of a table function but its name, arguments and bind.
 void make_scan_function(duckdb::TableFunction& function);
