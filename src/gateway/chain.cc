@@ -309,7 +309,8 @@ void Chain::tick() {
     courier.tick();
     is_holding |= courier.stock() != nullptr && !courier.is_open();
   }
-  if (is_catching_up && solving().solver.unsolved_bytes > 0) fetcher_.fetch(couriers_);
+  if (is_catching_up && !is_solved_elsewhere_ && solving().solver.unsolved_bytes > 0)
+    fetcher_.fetch(couriers_);
   drop_live_spans();
   cache_.live.save_after(is_holding && begins_a_second ? 0s : kSaveLiveAfter);
   if (!begins_a_second) return;

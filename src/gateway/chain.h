@@ -54,6 +54,8 @@ class Chain {
 
   // For a while, nothing is solved only to complete the window.
   void note_short_of_room();
+  // The window is then not fetched, since that node is given what waits here.
+  void set_solved_elsewhere(bool is_so) { is_solved_elsewhere_ = is_so; }
   // No span beyond it is solved.
   void want_through(Position position) { wanted_through_ = position; }
 
@@ -104,6 +106,7 @@ class Chain {
   std::map<SpanId, SpanProof> live_proofs_;  // of the spans that are not whole yet
 
   bool is_open_ = false;
+  bool is_solved_elsewhere_ = false;
   std::vector<Task> once_open_;
   Duration started_at_;
   std::optional<Duration> heard_at_;

@@ -32,7 +32,10 @@ class PartsFile final : public File {
 }  // namespace
 
 Unpacked Upload::unpack(const PacketFilter& wanted) const {
-  return std::visit([&](const auto& file) { return weir::unpack(head, *file, wanted); },
+  const auto chosen = [&](const PacketLabel& label) {
+    return (!left_here || left_here->contains(&label)) && wanted(label);
+  };
+  return std::visit([&](const auto& file) { return weir::unpack(head, *file, chosen); },
                     offer.file);
 }
 

@@ -1,6 +1,7 @@
 // One diode file on its way through a gateway.
 #pragma once
 
+#include <set>
 #include <variant>
 
 #include "base/runtime.h"
@@ -57,6 +58,7 @@ struct Upload {
   bool cut_off = false;
   std::optional<Rejection> damage;
   Status unread;
+  std::optional<std::set<const PacketLabel*>> left_here;  // if another node has taken the others
 
   bool patient() const { return offer.pace == Pace::patient; }
   bool is_export() const { return head.manifest.standing == Standing::exported; }

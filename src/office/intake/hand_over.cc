@@ -14,30 +14,43 @@ constexpr Duration kPassEvery = 1s;
 // A diode that has turned to another node for this long has moved for good.
 constexpr Duration kClaimLapsesAfter = 5s;
 // More would only queue up before a slow port, and hold up that node's queries.
-constexpr uint64_t kBytesUnderWayMax = 1 << 20;
+constexpr uint64_t kBytesUnderWayMin = 1 << 20;
+// A quarter of a second of a gigabit link.
+constexpr uint64_t kEarnedBytesMax = 31 << 20;
+constexpr Duration kPrompt = 250ms;
 constexpr Duration kTurnWithin = 500ms;
 constexpr Duration kLookEvery = 2ms;
 
+using Labels = std::set<const PacketLabel*>;
+
 struct Part {
-  std::set<const PacketLabel*> labels;
+  Labels labels;
   uint64_t bytes = 0;  // roughly
 };
-
-// Says whether `bytes_under_way` has left room in time.
-void await_turn(Runtime& runtime, const uint64_t& bytes_under_way, Duration until,
-                Callback<bool> then) {
-  const bool has_room = bytes_under_way < kBytesUnderWayMax;
-  if (has_room || runtime.now() >= until) return then(has_room);
-  runtime.after(kLookEvery, [&runtime, &bytes_under_way, until, then = std::move(then)]() mutable {
-    await_turn(runtime, bytes_under_way, until, std::move(then));
-  });
-}
 
 bool is_whole_live_span(const PacketLabel& label) {
   return label.kind() == SpanKind::live && label.is_whole_span();
 }
 
 }  // namespace
+
+bool HandOver::Flow::has_room() const { return bytes_under_way < kBytesUnderWayMin + earned_bytes; }
+
+void HandOver::Flow::note_answer(uint64_t bytes, bool is_prompt) {
+  if (!is_prompt) {
+    earned_bytes -= std::min(earned_bytes, bytes);
+  } else if (2 * bytes_under_way >= kBytesUnderWayMin + earned_bytes) {
+    earned_bytes = std::min(earned_bytes + bytes, kEarnedBytesMax);
+  }
+  bytes_under_way -= bytes;
+}
+
+void HandOver::await_turn(const Flow& flow, Duration until, Callback<bool> then) {
+  if (flow.has_room() || environment_.runtime.now() >= until) return then(flow.has_room());
+  environment_.runtime.after(kLookEvery, [this, &flow, until, then = std::move(then)]() mutable {
+    await_turn(flow, until, std::move(then));
+  });
+}
 
 HandOver::HandOver(Environment environment, const Roster& roster, gateway::Engine& engine,
                    std::function<void(gateway::Offer)> take)
@@ -85,28 +98,46 @@ std::optional<NodeName> HandOver::other_solver_of(const std::string& source) con
 
 void HandOver::tick() {
   for (const auto& [source, chain] : engine_.chains()) {
-    const gateway::ChainSolver::Stats& stats = chain.solving();
-    if (stats.solver.partial_bytes + stats.solver.unsolved_bytes == 0) continue;
+    const SolverStats& stats = chain.solving().solver;
+    if (stats.partial_bytes + stats.unsolved_bytes == 0) continue;
     const std::optional<NodeName> node = other_solver_of(source);
-    if (!node) continue;
-    Passed& passed = passed_[source];
-    const Passed all{roster_.report_of(*node)->boot, stats.taken_bytes};
-    const bool has_all = passed.to_boot == all.to_boot && passed.taken_bytes == all.taken_bytes;
-    if (has_all || environment_.runtime.now() < passed.next_at) continue;
-    passed.next_at = Duration::max();
-    const auto send = [this, node, source = source](gateway::Chain::Unfinished part,
-                                                    Callback<Status> done) {
-      for (const Packet& packet : part.packets) sent_bytes_ += packet.bytes->size();
-      calls_.call(
-          *node, HandedWork{source, std::move(part)}, kPassTimeout,
-          [done = std::move(done)](const Result<Done>& taken) mutable { done(taken.status()); });
-    };
-    engine_.chain(source).send_unfinished(send, [this, &passed, all](const Status& sent) {
-      // A node that has no room for them would have none the next time either.
-      if (!absl::IsUnavailable(sent)) passed = all;
-      passed.next_at = environment_.runtime.now() + kPassEvery;
-    });
+    engine_.chain(source).set_solved_elsewhere(node.has_value());
+    if (node) pass_unfinished(source, *node);
   }
+  std::erase_if(passed_, [&](const auto& passed) {
+    const SolverStats& stats = engine_.chain(passed.first).solving().solver;
+    return stats.partial_bytes + stats.unsolved_bytes == 0 &&
+           passed.second.next_at != Duration::max();
+  });
+}
+
+void HandOver::pass_unfinished(const std::string& source, const NodeName& node) {
+  gateway::Chain& chain = engine_.chain(source);
+  Passed& passed = passed_[source];
+  if (environment_.runtime.now() < passed.next_at) return;
+  if (const uint64_t boot = roster_.report_of(node)->boot; passed.to_boot != boot) passed = {boot};
+  const uint64_t taken_bytes = chain.solving().taken_bytes;
+  if (passed.taken_bytes == taken_bytes) return;
+  passed.next_at = Duration::max();
+  const auto send = [=, this, &passed](gateway::Chain::Unfinished part, Callback<Status> done) {
+    std::set<uint64_t> ids;
+    std::erase_if(part.packets, [&](const Packet& packet) {
+      const uint64_t id = checksum(tagged::encode(packet.label));
+      return passed.packets.contains(id) || !ids.insert(id).second;
+    });
+    if (part.packets.empty() && part.proofs.empty()) return done(ok());
+    for (const Packet& packet : part.packets) sent_bytes_ += packet.bytes->size();
+    calls_.call(node, HandedWork{source, std::move(part)}, kPassTimeout,
+                [&passed, ids, done = std::move(done)](const Result<Done>& taken) mutable {
+                  if (taken.ok()) passed.packets.merge(ids);
+                  done(taken.status());
+                });
+  };
+  chain.send_unfinished(send, [this, &passed, taken_bytes](const Status& sent) {
+    // A node that has no room for them would have none the next time either.
+    if (!absl::IsUnavailable(sent)) passed.taken_bytes = taken_bytes;
+    passed.next_at = environment_.runtime.now() + kPassEvery;
+  });
 }
 
 void HandOver::solve(const UploadPtr& upload, Callback<Status> done) {
@@ -140,39 +171,41 @@ void HandOver::send(const UploadPtr& upload, const NodeName& node, Callback<Stat
   std::vector<Part> parts;
   for (const PacketLabel& label : upload->head.manifest.packets) {
     if (is_whole_live_span(label) || !is_useful(label)) continue;
-    if (parts.empty() || parts.back().bytes >= kBytesUnderWayMax / 2) parts.emplace_back();
+    if (parts.empty() || parts.back().bytes >= kBytesUnderWayMin / 2) parts.emplace_back();
     parts.back().labels.insert(&label);
     parts.back().bytes += upload->size / upload->head.manifest.packets.size();
   }
   if (parts.empty()) return done(ok());
   const auto finish =
-      std::make_shared<Callback<bool>>([&chain, upload, left = parts.size(), all_taken = true,
-                                        done = std::move(done)](bool taken) mutable {
-        all_taken &= taken;
+      std::make_shared<Callback<Labels>>([&chain, upload, left = parts.size(), kept = Labels(),
+                                          done = std::move(done)](Labels not_taken) mutable {
+        kept.merge(not_taken);
         if (--left > 0) return;
-        if (all_taken) return done(ok());
+        if (kept.empty()) return done(ok());
+        upload->left_here = std::move(kept);
         chain.take_sealed(upload, [done = std::move(done)](const Status&) mutable { done(ok()); });
       });
   Runtime& runtime = environment_.runtime;
+  Flow& flow = flows_[node];
   for (const Part& part : parts) {
     const auto unpack = [upload, part] {
       return upload->unpack([&](const PacketLabel& label) { return part.labels.contains(&label); });
     };
-    const auto call = [=, this, bytes = part.bytes](const Unpacked& unpacked) {
+    const auto call = [=, this, &flow, &runtime](const Unpacked& unpacked) {
       upload->note_faults(unpacked);
       for (const Packet& packet : unpacked.packets) sent_bytes_ += packet.bytes->size();
       calls_.call(node, HandedFile{FileParts::of(upload->head, upload->start, unpacked.packets)},
-                  kTimeout, [this, finish, bytes](const Result<Done>& taken) {
-                    bytes_under_way_ -= bytes;
-                    (*finish)(taken.ok());
+                  kTimeout,
+                  [=, &flow, &runtime, sent_at = runtime.now()](const Result<Done>& taken) {
+                    flow.note_answer(part.bytes, runtime.now() - sent_at <= kPrompt);
+                    (*finish)(taken.ok() ? Labels{} : part.labels);
                   });
     };
-    await_turn(runtime, bytes_under_way_, runtime.now() + kTurnWithin,
-               [=, this, bytes = part.bytes](bool has_room) {
-                 if (!has_room) return (*finish)(false);
-                 bytes_under_way_ += bytes;
-                 environment_.runtime.offload(Lane("hand-over", Priority::bulk), unpack, call);
-               });
+    await_turn(flow, runtime.now() + kTurnWithin, [=, this, &flow](bool has_room) {
+      if (!has_room) return (*finish)(part.labels);
+      flow.bytes_under_way += part.bytes;
+      environment_.runtime.offload(Lane("hand-over", Priority::bulk), unpack, call);
+    });
   }
 }
 

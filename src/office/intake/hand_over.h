@@ -4,7 +4,7 @@
 // A node that solves a chain claims it in its reports. The others give it the useful packets of
 // their files. Of two that claim at once, the first by name goes on. No packet waits for another
 // node: one that cannot be handed over is solved where it is. What stays unfinished there is
-// passed on once the claiming node can be reached.
+// passed on once the claiming node can be reached, and only once (journal/fleet-catch-up.md).
 #pragma once
 
 #include "gateway/engine.h"
@@ -43,8 +43,20 @@ class HandOver {
   uint64_t sent_bytes() const { return sent_bytes_; }
 
  private:
+  // To one node. More may be under way while it answers promptly.
+  struct Flow {
+    bool has_room() const;
+    void note_answer(uint64_t bytes, bool is_prompt);
+
+    uint64_t bytes_under_way = 0;
+    uint64_t earned_bytes = 0;
+  };
+
+  // Says whether there was room in time.
+  void await_turn(const Flow& flow, Duration until, Callback<bool> then);
   std::optional<NodeName> other_solver_of(const std::string& source) const;
   void send(const gateway::UploadPtr& upload, const NodeName& node, Callback<Status> done);
+  void pass_unfinished(const std::string& source, const NodeName& node);
 
   Environment environment_;
   const Roster& roster_;
@@ -53,12 +65,13 @@ class HandOver {
   std::map<std::string, Duration> claims_;  // and when a diode last delivered that chain here
   // Of a chain's unfinished work.
   struct Passed {
-    uint64_t to_boot = 0;      // the process that has it
-    uint64_t taken_bytes = 0;  // by the solver here, until then
+    uint64_t to_boot = 0;                 // the process that has it
+    std::optional<uint64_t> taken_bytes;  // by the solver here, until then
+    std::set<uint64_t> packets;           // the checksums of their labels
     Duration next_at = Duration::min();
   };
   std::map<std::string, Passed> passed_;
-  uint64_t bytes_under_way_ = 0;
+  std::map<NodeName, Flow> flows_;
   uint64_t sent_bytes_ = 0;
 };
 

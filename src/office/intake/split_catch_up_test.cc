@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "office/intake/hand_over.h"
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -32,6 +33,58 @@ bool heals_if_the_rest_lands_on(const NodeName& second) {
 TEST(HandOver, PacketsThatTwoNodesHaveBegunToSolveAddUp) {
   ASSERT_TRUE(heals_if_the_rest_lands_on("o5"));
   EXPECT_TRUE(heals_if_the_rest_lands_on("o6"));
+}
+
+// o1 has just begun a catch-up when the diode turns to o2.
+void turn_to_another_node(World& world) {
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o1"); };
+  world.run_for(3s);
+  world.link().loss = 1;
+  world.run_for(18s);
+  world.link().loss = 0;
+  world.run_for(300ms);
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o2"); };
+}
+
+// Null unless `message` is such a request.
+template <class Request>
+std::optional<Request> request_in(std::string_view channel, std::string_view message) {
+  if (channel != "office-files" || message.front() != Request::kId) return std::nullopt;
+  return tagged::decode<Request>(message.substr(1 + sizeof(uint64_t))).value();
+}
+
+TEST(HandOver, WhatWasKeptForWantOfAnAnswerIsPassedOnOnlyOnce) {
+  World world({.nodes = 3});
+  world.plant().rows_per_tick = 100;
+  turn_to_another_node(world);
+  world.link().loss = 0.7;
+  std::multiset<std::string> passed;
+  world.network.tap = [&](std::string_view channel, std::string& message) {
+    if (request_in<HandedFile>(channel, message)) return message.clear();
+    const HandedWork work = request_in<HandedWork>(channel, message).value_or(HandedWork{});
+    for (const Packet& packet : work.unfinished.packets)
+      passed.insert(tagged::encode(packet.label));
+  };
+  EXPECT_TRUE(world.catches_up());
+  EXPECT_GT(passed.size(), 10);
+  EXPECT_EQ(passed.size(), std::set(passed.begin(), passed.end()).size());
+}
+
+TEST(HandOver, ItKeepsUpWithALinkThatBringsMegabytesInARoundTrip) {
+  World world({.nodes = 3});
+  world.plant().rows_per_tick = 40'000;
+  turn_to_another_node(world);
+  world.plant().rows_per_tick = 1;
+  world.network.faults.delay_min = world.network.faults.delay_max = 50ms;
+  uint64_t handed_bytes = 0;
+  uint64_t passed_bytes = 0;
+  world.network.tap = [&](std::string_view channel, const std::string& message) {
+    if (request_in<HandedFile>(channel, message)) handed_bytes += message.size();
+    if (request_in<HandedWork>(channel, message)) passed_bytes += message.size();
+  };
+  EXPECT_TRUE(world.catches_up());
+  EXPECT_GT(handed_bytes, 30'000'000);
+  EXPECT_LT(passed_bytes, handed_bytes / 10);
 }
 
 }  // namespace
