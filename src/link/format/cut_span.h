@@ -16,9 +16,10 @@ inline constexpr uint32_t kTermBytes = 56;
 // What a span's proof adds under one key. A whole span's label has all of that but the signature.
 inline constexpr uint32_t kSignatureBytes = sizeof(Signature);
 inline constexpr uint32_t kProofBytes = kSignatureBytes + 80;
-// The same for a slice, and for each span that it lists.
+// The same for a slice, and for each span and each layer that it lists.
 inline constexpr uint32_t kSliceLabelBytes = 84;
 inline constexpr uint32_t kListingBytes = 52;
+inline constexpr uint32_t kListedLayerBytes = 4;
 
 // How a span of `size_bytes` is cut. Only the size and the cut are filled in. A live span is
 // repeated rather than coded, so each of its pieces is a stripe of its own.

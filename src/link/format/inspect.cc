@@ -27,11 +27,11 @@ std::string text_of(const Boundary& boundary) {
 }
 
 std::string text_of(const Slice& slice) {
-  const auto& [stream, extent, column, seed, spans] = slice;
+  const auto& [stream, extent, column, seed, spans, layers] = slice;
   if (slice.is_mix()) {
     return fmt::format("a mix of {} layers of stream {:08x}, column {} of {}",
-                       column.layers_in(extent).size(), stream, column.start / column.width + 1,
-                       column.layer_bytes / column.width);
+                       slice.is_thin() ? layers.size() : column.layers_in(extent).size(), stream,
+                       column.start / column.width + 1, column.layer_bytes / column.width);
   }
   const auto& [span, offset] = spans.front();
   return fmt::format("sealed {} to {}, from byte {} of {}", span.range.after + 1, span.range.last,

@@ -28,12 +28,19 @@ bool Slice::well_formed() const {
     return false;
   }
   if (!is_mix()) {
-    return spans.size() == 1 && spans[0].extent().covers(extent) && extent.size() <= kShardBytesMax;
+    return !is_thin() && spans.size() == 1 && spans[0].extent().covers(extent) &&
+           extent.size() <= kShardBytesMax;
   }
   const auto& [layer_bytes, start, width] = column;
+  const auto is_inside = [&](uint64_t layer) {
+    const LayerRange all = column.layers_in(extent);
+    return all.from <= layer && layer < all.to;
+  };
   return std::has_single_bit(layer_bytes) && layer_bytes < kOffsetMax &&
          std::has_single_bit(width) && width <= kShardBytesMax && width <= layer_bytes &&
-         start < layer_bytes && start % width == 0 && extent.size() / layer_bytes < kLayersMax;
+         start < layer_bytes && start % width == 0 && extent.size() / layer_bytes < kLayersMax &&
+         layers.size() <= kThinLayersMax && std::ranges::all_of(layers, is_inside) &&
+         std::ranges::adjacent_find(layers, std::greater_equal()) == layers.end();
 }
 
 // The finalizer of SplitMix64.

@@ -2,7 +2,8 @@
 //
 // Sealed spans lie back to back in a stream of bytes. Think of the stream as folded into layers of
 // equal length. A plain slice is a run of one span's bytes. A mix is the sum of one column through
-// all layers, each layer times a factor of its own. These structs are tagged records.
+// all layers, or through a few, each layer times a factor of its own. These structs are tagged
+// records.
 #pragma once
 
 #include <algorithm>
@@ -14,6 +15,7 @@ namespace weir {
 
 inline constexpr uint64_t kLayersMax = 1024;   // of one mix
 inline constexpr size_t kListedSpansMax = 32;  // in one label
+inline constexpr size_t kThinLayersMax = 8;
 
 // The bytes of a stream or a span from `from` up to, but without, `to`.
 struct ByteRange {
@@ -63,8 +65,11 @@ struct Slice {
   uint32_t seed = 0;
   // A plain slice lists its span. A mix has too many for that, so mixes take turns to list them.
   std::vector<PlacedSpan> spans;
+  // A thin mix has only these layers, oldest first. Any other has all that its extent reaches.
+  std::vector<uint64_t> layers;
 
   bool is_mix() const { return column.width > 0; }
+  bool is_thin() const { return !layers.empty(); }
   uint32_t size_bytes() const { return is_mix() ? column.width : extent.size(); }
   // Of a plain slice.
   ByteRange in_its_span() const {

@@ -8,7 +8,7 @@ namespace {
 
 // Live spans wait half a minute for their seal on average, so this costs under three copies.
 constexpr Duration kHiccupTurn = 12s;
-constexpr Duration kFastestHiccupTurn = 8s;
+constexpr Duration kFastestHiccupTurn = 5s;
 // With more loss than this, single losses next to each other are common enough for a fifth echo.
 constexpr double kFourEchoesLossMax = 0.005;
 

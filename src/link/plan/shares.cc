@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "link/plan/bands.h"
+
 namespace weir {
 namespace {
 
@@ -24,19 +26,19 @@ constexpr double kHiccupShare = 1.0 / 3;
 // A small backlog waits for the hiccup carousel, so `fastest` doubles its pace within this share.
 constexpr double kCheapShare = 0.005;
 
-// The mixes' share of the repeats (journal/window-code.md). A short outage takes about its bound
-// divided by this, and after a long one this much of the backlog reaches the office all at once.
-// That costs little beside a slow turn, so the share is the root of kMixedCopies over the copies of
-// the data that the repeats carry. A link with room has fewer mixes, to spare the plant's disk.
-constexpr double kMixedCopies = 24;
-constexpr double kMixShareMin = 0.25;
-constexpr double kMixShareWithRoom = 0.65;
+// The mixes' share of the repeats (journal/riders.md). After a long outage, about twice this much
+// of the backlog reaches the office all at once. That costs little beside a slow turn, so the share
+// is the root of kMixedCopies over the copies of the data that the repeats carry. The least makes
+// up for a second outage. A link with room has fewer mixes, to spare the plant's memory.
+constexpr double kMixedCopies = 9;
+constexpr double kMixShareMin = 0.18;
+constexpr double kMixShareWithRoom = 0.18;
 constexpr double kMixShareMax = 0.9;
 // With fewer copies than this, the sweep would mostly bring spans from after the outage.
 constexpr double kSweptCopiesMin = 2;
 
 // How often each span is listed in a turn. The least holds even if that takes a larger share of the
-// mixes' bytes, as it does where spans are tiny.
+// repeats, as it does where spans are tiny.
 constexpr double kListingsInATurn = 128;
 constexpr double kListingsInATurnMin = 6;
 constexpr double kListingShare = 0.01;
@@ -57,7 +59,7 @@ struct Repeats {
     const double spans_per_byte = sealed.spans / std::max(sealed.bytes, width);
     const double once = spans_per_byte * width / mix_share;
     listings_per_mix =
-        std::min<double>(std::clamp(kListingShare * width / kListedSpanBytes,
+        std::min<double>(std::clamp(kListingShare * width / mix_share / kListedSpanBytes,
                                     kListingsInATurnMin * once, kListingsInATurn * once),
                          kListedSpansMax);
     const double of_mixes = listings_per_mix * kListedSpanBytes / width;
@@ -72,7 +74,14 @@ struct Repeats {
     const double loss = plan.budget.loss;
     const auto layer = static_cast<double>(sealed.column.layer_bytes);
     const double needed = lost + layer * (kLayersBehind + 2 * std::sqrt(loss * lost / layer));
-    return needed / (1 - loss) / (mix_share + (1 - mix_share) * lost / std::max(swept, lost));
+    swept = std::max(swept, lost);
+    double enough = needed / mix_share;
+    for (double step = enough / 2; step > needed * 1e-4; step /= 2) {
+      const double bytes = enough - step;
+      const double of_sweep = swept * part_swept(lost / swept, (1 - mix_share) * bytes / swept);
+      if (mix_share * bytes + of_sweep >= needed) enough = bytes;
+    }
+    return enough / (1 - loss);
   }
 
   const Plan& plan;
@@ -107,6 +116,7 @@ double share_with_live(const Plan& plan, const Demand& demand, double copy, doub
   room = std::clamp(rest - std::min(kLeastCopies * copy, wanted), 0.0, room);
   shares.hiccup =
       std::clamp(std::max(room - live * plan.echoes, (room - live) * kHiccupShare), 0.0, hiccup);
+  shares.has_steady_hiccup_turn = shares.hiccup >= hiccup;
   shares.echo = room - shares.hiccup;
   shares.echoes =
       static_cast<size_t>(std::clamp<double>(shares.echo / live + 1e-6, 1, plan.echoes));
@@ -181,10 +191,11 @@ std::vector<CatchUpStep> catch_up_steps(const Plan& plan, const Demand& demand,
   const double swept = swept_bytes(sealed, shares.turn);
   const double longest = std::max(repeats.bytes_to_heal(sealed.outage_bytes, swept), 1.0);
   const Duration interval = plan.budget.seal_interval();
-  // The end of an outage is not sealed yet. It comes with the hiccup carousel, which may be twice
-  // as full as usual, or else with its seal's first flight.
+  // The end of an outage is not sealed yet. It comes with the hiccup carousel, which on a short
+  // link may take twice as long as usual, or else with its seal's first flight.
+  const double fullest = (shares.has_steady_hiccup_turn ? 1 : 2) * demand.hiccup_bytes;
   const Duration unsealed =
-      std::min(scaled(1s, 2 * demand.hiccup_bytes / std::max(shares.hiccup, 1e-9)), 2 * interval);
+      std::min(scaled(1s, fullest / std::max(shares.hiccup, 1e-9)), 2 * interval);
   std::vector<CatchUpStep> steps;
   for (const int sixty_fourths : {1, 2, 4, 8, 16, 24, 32, 48, 64}) {
     const Duration outage = plan.budget.outage / 64 * sixty_fourths;

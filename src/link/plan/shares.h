@@ -41,6 +41,8 @@ struct Shares {
   size_t echoes = 0;  // how many of kEchoes fit
   double echo = 0;    // a limit on them, for a sudden storm
   double hiccup = 0;
+  // Whether the carousel has all that it wants, so that its rate can follow what is in it.
+  bool has_steady_hiccup_turn = false;
   double total = 0;    // of all that is expected to flow, first sendings included
   double repeats = 1;  // the sweep and the mixes, without their labels
   SealedPace pace;

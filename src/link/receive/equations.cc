@@ -92,18 +92,52 @@ Solution solve_strip(const StreamColumn& column, ByteRange strip, LayerRange lay
   return solution;
 }
 
+// Adds what each thin mix gives by itself: its one unknown shard.
+void peel_strip(ByteRange strip, const std::vector<Equation>& equations, const StreamMap& map,
+                std::vector<Solution>& solutions) {
+  std::set<uint64_t> found;
+  for (const Equation& equation : equations) {
+    Solution solution{static_cast<uint32_t>(strip.from), static_cast<uint32_t>(strip.size())};
+    for (const uint64_t layer : equation.mix->layers) {
+      const uint64_t offset =
+          layer * equation.mix->column.layer_bytes + equation.start + strip.from;
+      if (!equation.mix->extent.covers({offset, offset + 1})) continue;
+      (map.known.covers({offset, offset + 1}) ? solution.known : solution.found).push_back(offset);
+    }
+    if (solution.found.size() != 1) continue;
+    const uint64_t offset = solution.found.front();
+    if (!map.listed().covers({offset, offset + strip.size()}) || !found.insert(offset).second)
+      continue;
+    solution.equations = {equation};
+    solution.factors = {inverse_of(equation.factor_at(offset))};
+    solutions.push_back(std::move(solution));
+  }
+}
+
 }  // namespace
 
 uint8_t Equation::factor_at(uint64_t offset) const {
   const uint64_t layer_bytes = mix->column.layer_bytes;
   const bool has_it =
-      mix->extent.covers({offset, offset + 1}) && (offset & (layer_bytes - 1)) - start < width;
+      mix->extent.covers({offset, offset + 1}) && (offset & (layer_bytes - 1)) - start < width &&
+      (mix->layers.empty() || std::ranges::binary_search(mix->layers, offset / layer_bytes));
   return has_it ? factor_of(mix->seed, offset / layer_bytes) : 0;
 }
 
-bool has_unknown(const StreamColumn& column, ByteRange extent, const ByteSet& known) {
+bool has_unknown(const StreamColumn& column, ByteRange extent, const ByteSet& known,
+                 std::span<const uint64_t> layers) {
+  const auto is_known = [&](uint64_t layer) {
+    return known.covers(column.shard(layer).within(extent));
+  };
+  if (!layers.empty()) return !std::ranges::all_of(layers, is_known);
   return std::ranges::any_of(known.gaps_in(extent),
                              [&](ByteRange gap) { return !column.layers_in(gap).empty(); });
+}
+
+size_t unknown_layers(const Slice& thin, const ByteSet& known) {
+  return std::ranges::count_if(thin.layers, [&](const uint64_t& layer) {
+    return has_unknown(thin.column, thin.extent, known, {&layer, 1});
+  });
 }
 
 std::vector<Solution> solutions_of(const StreamColumn& column,
@@ -124,6 +158,10 @@ std::vector<Solution> solutions_of(const StreamColumn& column,
   std::ranges::for_each(map.known.gaps_in(all), note_edges);
 
   std::vector<Solution> solutions;
+  for (uint64_t from = 0; const uint64_t to : edges) {
+    peel_strip({std::exchange(from, to), to}, equations, map, solutions);
+  }
+  if (!solutions.empty()) return solutions;
   for (uint64_t from = 0; const uint64_t to : edges) {
     const ByteRange strip{std::exchange(from, to), to};
     Solution solution = solve_strip(column, strip, column.layers_in(all), equations, map);

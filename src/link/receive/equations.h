@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 
 #include "link/receive/spool.h"
 #include "link/receive/stream_map.h"
@@ -13,6 +14,7 @@ struct WaitingMix {
   ByteRange extent;
   StreamColumn column;
   uint32_t seed = 0;
+  std::vector<uint64_t> layers;  // as in Slice
   Spool::Place place;
   uint32_t equations = 1;  // that are still waiting
 };
@@ -39,8 +41,11 @@ struct Solution {
   std::vector<uint8_t> factors;
 };
 
-// Whether a mix of this column and extent has any byte that is not `known`.
-bool has_unknown(const StreamColumn& column, ByteRange extent, const ByteSet& known);
+// Whether a mix of this column and extent has any byte that is not `known`. See Slice for `layers`.
+bool has_unknown(const StreamColumn& column, ByteRange extent, const ByteSet& known,
+                 std::span<const uint64_t> layers = {});
+// How many of a thin mix's layers have such a byte.
+size_t unknown_layers(const Slice& thin, const ByteSet& known);
 
 // All that the `equations` of `column` give. Their layers may be longer than its own.
 std::vector<Solution> solutions_of(const StreamColumn& column,

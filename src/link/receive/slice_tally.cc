@@ -23,7 +23,8 @@ bool SliceTally::is_new(const Slice& slice, SpanFilter has) {
       stream.map.known.add(placed.extent());
     }
   }
-  if (slice.is_mix()) return has_unknown(slice.column, slice.extent, stream.map.known);
+  if (slice.is_mix())
+    return has_unknown(slice.column, slice.extent, stream.map.known, slice.layers);
   const SpanId& span = slice.spans[0].span;
   return !has(span) && !(plain_.contains(span) && plain_.at(span).covers(slice.in_its_span()));
 }
@@ -33,9 +34,17 @@ void SliceTally::count(const Slice& slice) {
   ByteSet& known = stream.map.known;
   if (!slice.is_mix()) {
     plain_[slice.spans[0].span].add(slice.in_its_span());
-    return known.add(slice.extent);
+    known.add(slice.extent);
+    for (const StreamColumn& column : stream.thin | std::views::keys) {
+      if (!column.layers_in(slice.extent).empty()) stream.peel(column);
+    }
+    return;
   }
   const StreamColumn& column = slice.column;
+  if (slice.is_thin()) {
+    entries_ += stream.thin[column].insert_or_assign(slice.layers.front(), slice).second ? 1 : 0;
+    return stream.peel(column);
+  }
   Mixes& mixes = stream.columns[column];
   const auto has_unknown_between = [&](uint64_t one, uint64_t other) {
     return has_unknown(column, {std::min(one, other), std::max(one, other)}, known);
@@ -44,14 +53,39 @@ void SliceTally::count(const Slice& slice) {
       has_unknown_between(mixes.extent.to, slice.extent.to)) {
     mixes = {slice.extent};
   }
+  ++mixes.count;
+  stream.solve(column);
+}
+
+void SliceTally::Stream::peel(const StreamColumn& column) {
+  const auto is_solved = [&](const auto& entry) {
+    const Slice& slice = entry.second;
+    if (unknown_layers(slice, map.known) > 1) return false;
+    for (const uint64_t layer : slice.layers)
+      map.known.add(column.shard(layer).within(slice.extent));
+    return true;
+  };
+  while (std::erase_if(thin[column], is_solved) > 0) {
+  }
+}
+
+void SliceTally::Stream::solve(const StreamColumn& column) {
+  const auto [extent, count] = columns.at(column);
   std::set<uint64_t> unknown;
-  for (const ByteRange& gap : known.gaps_in(mixes.extent)) {
+  for (const ByteRange& gap : map.known.gaps_in(extent)) {
     const LayerRange layers = column.layers_in(gap);
     for (uint64_t layer = layers.from; layer < layers.to; ++layer) unknown.insert(layer);
   }
-  if (++mixes.count < unknown.size() + kSpareMixes) return;
-  for (const uint64_t layer : unknown) known.add(column.shard(layer).within(mixes.extent));
-  stream.columns.erase(column);
+  const auto helps = [&, mixed = extent](const auto& entry) {
+    const Slice& slice = entry.second;
+    return unknown.contains(entry.first) && std::ranges::all_of(slice.layers, [&](uint64_t layer) {
+             return mixed.covers(column.shard(layer).within(slice.extent));
+           });
+  };
+  if (count + std::ranges::count_if(thin[column], helps) < unknown.size() + kSpareMixes) return;
+  for (const uint64_t layer : unknown) map.known.add(column.shard(layer).within(extent));
+  columns.erase(column);
+  peel(column);
 }
 
 std::set<SpanId> SliceTally::whole_spans() const {

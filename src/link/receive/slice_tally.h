@@ -30,6 +30,12 @@ class SliceTally {
   struct Stream {
     StreamMap map;
     std::map<StreamColumn, Mixes> columns;
+    // The thin mixes that have several unknown shards, by their oldest layer. No two such depend on
+    // each other.
+    std::map<StreamColumn, std::map<uint64_t, Slice>> thin;
+
+    void peel(const StreamColumn& column);
+    void solve(const StreamColumn& column);
   };
 
   std::map<SpanId, ByteSet> plain_;

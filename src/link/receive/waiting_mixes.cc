@@ -41,8 +41,9 @@ void WaitingMixes::add(const Slice& mix, const Spool::Place& place) {
       for (const Equation& equation : equations) sort_in(equation);
     }
   }
-  sort_in({std::make_shared<WaitingMix>(WaitingMix{mix.extent, mix.column, mix.seed, place}), start,
-           width});
+  sort_in({std::make_shared<WaitingMix>(
+               WaitingMix{mix.extent, mix.column, mix.seed, mix.layers, place}),
+           start, width});
 }
 
 void WaitingMixes::sort_in(const Equation& equation) {
@@ -115,6 +116,8 @@ std::vector<Solution> WaitingMixes::look(const StreamMap& map, Release release) 
   const auto goes = [&](const Equation& one) {
     const std::pair own{StreamColumn{one.mix->column.layer_bytes, one.start, width_},
                         one.mix->extent};
+    if (!one.mix->layers.empty())
+      return !has_unknown(own.first, own.second, map.known, one.mix->layers);
     if (std::exchange(asked, own) != own) is_spent = !has_unknown(own.first, own.second, map.known);
     return is_spent;
   };

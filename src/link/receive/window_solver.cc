@@ -144,7 +144,7 @@ bool WindowSolver::wants(const Slice& slice, SpanFilter needed) {
     return !known_.has(span, slice.in_its_span()) && (stream.solving || needed(span));
   }
   stream.solving = may_lack_needed(stream.map, slice.extent, needed);
-  return stream.solving && has_unknown(slice.column, slice.extent, stream.map.known);
+  return stream.solving && has_unknown(slice.column, slice.extent, stream.map.known, slice.layers);
 }
 
 Status WindowSolver::add(const Slice& slice, std::string_view bytes) {
@@ -173,7 +173,10 @@ Status WindowSolver::add_plain(const Slice& slice, std::string_view bytes) {
   Status written = write();
   while (absl::IsResourceExhausted(written) || absl::IsOutOfRange(written)) {
     const uint64_t before = known_.growing_bytes() + spool_.bytes();
-    if (spool_.bytes() == 0 && !known_.drop_newest_after(span)) return written;
+    if (held_up_.contains(span)) return written;
+    const auto can_go_on = [&](const SpanId& other) { return !held_up_.contains(other); };
+    if (spool_.bytes() == 0 && !known_.retain(can_go_on) && !known_.drop_newest_after(span))
+      return written;
     for (Stream& stream : streams_ | std::views::values) stream.mixes.clear(releaser());
     stats_.dropped_bytes += before - known_.growing_bytes() - spool_.bytes();
     review_known();
@@ -184,17 +187,29 @@ Status WindowSolver::add_plain(const Slice& slice, std::string_view bytes) {
 }
 
 Status WindowSolver::add_mix(Stream& stream, const Slice& slice, std::string_view bytes) {
-  if (!has_unknown(slice.column, slice.extent, stream.map.known) || stream.mixes.has(slice)) {
+  if (!has_unknown(slice.column, slice.extent, stream.map.known, slice.layers) ||
+      stream.mixes.has(slice)) {
     return ok();
   }
   if (!stream.mixes.fits(slice)) {
     if (slice.extent.to < stream.mixes.extent().to) return ok();  // a replay
     stream.mixes.clear(releaser());
   }
+  // One that can be solved at once is as good as a plain slice.
+  const bool peels = unknown_layers(slice, stream.map.known) == 1;
   const uint64_t others = std::max(known_.growing_bytes(), bytes_max_ / 4);
-  if (spool_.bytes() + bytes.size() + others > bytes_max_ ||
-      stream.mixes.equations() >= kEquationsMax) {
-    return spool_is_full();
+  const bool fits = spool_.bytes() + bytes.size() + others <= bytes_max_ &&
+                    stream.mixes.equations() < kEquationsMax;
+  if (slice.is_thin()) {
+    for (const PlacedSpan& placed : stream.map.spans_in(slice.column.shard(slice.layers[0]))) {
+      if (peels) held_up_.erase(placed.span);
+      if (!peels && !fits) held_up_.insert(placed.span);
+    }
+  }
+  if (!fits) {
+    if (!peels) return spool_is_full();
+    stats_.dropped_bytes += stream.mixes.bytes();
+    stream.mixes.clear(releaser());
   }
   WEIR_ASSIGN(const Spool::Place place, spool_.append(tagged::encode(slice), bytes));
   stream.mixes.add(slice, place);
@@ -340,6 +355,7 @@ void WindowSolver::tidy(SpanFilter needed, Position window_after) {
   });
   review_known();
   if (maps_changed_) save_maps();
+  if (!solving) held_up_.clear();
   if (!solving) std::ranges::fill(memory_, std::vector<std::string>());
 }
 

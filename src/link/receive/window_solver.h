@@ -67,6 +67,8 @@ class WindowSolver {
   KnownBytes known_;
   Spool spool_;
   std::map<uint32_t, Stream> streams_;
+  // Spans that a thin mix found no room for. They wait for its riders, so they give way to those.
+  std::set<SpanId> held_up_;
   bool maps_changed_ = false;
   bool has_wrong_bytes_ = false;
   std::vector<std::vector<std::string>> memory_;  // of each thread

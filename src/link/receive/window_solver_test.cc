@@ -132,6 +132,31 @@ TEST_F(WindowSolverTest, MixesHealAnOutageOfAnyLengthInAboutItsOwnBytes) {
   }
 }
 
+TEST_F(WindowSolverTest, RidersHealAShortOutageSoonThoughMixesAreFew) {
+  for (const size_t lost : {8, 22}) {
+    for (int tenths = 10; tenths < 30; tenths += 3) {
+      start_empty();
+      give(std::span(spans_).first(60 - lost));
+      Source source(spans_, 0.18, lost);
+      // It hears where the spans lie, and none of their bytes.
+      for (uint64_t sent = 0; sent < all_bytes_ * tenths / 10;) {
+        const Slice slice = *source.next().label.slice;
+        solver_->wants(slice, all_needed);
+        sent += slice.size_bytes();
+      }
+      EXPECT_LT(heal(spans_, source),
+                1.3 * bytes_of(std::span(spans_).last(lost)) + 0.05 * all_bytes_);
+    }
+  }
+}
+
+TEST_F(WindowSolverTest, ThinMixesAreSolvedAsTheirRidersComeAndCostTheLongestOutageNothing) {
+  Source source(spans_, 0.05);
+  hear(source, all_bytes_ * 9 / 10);
+  EXPECT_LT(solver_->stats().unsolved_bytes, all_bytes_ / 3);
+  EXPECT_LT(heal(spans_, source), 0.12 * all_bytes_);
+}
+
 TEST_F(WindowSolverTest, TheSweepAndTheMixesAddUpWhateverIsLost) {
   for (const uint64_t percent : {0, 5, 25}) {
     start_empty();
@@ -183,6 +208,12 @@ TEST_F(WindowSolverTest, MixesInStockFollowTheWindowAsItMoves) {
 }
 
 TEST_F(WindowSolverTest, NoPacketIsLostInARestartOrCountedTwice) {
+  Source undisturbed(spans_, 0.5);
+  hear(undisturbed, all_bytes_ * 4 / 5);
+  const uint64_t unsolved_bytes = solver_->stats().unsolved_bytes;
+  EXPECT_GT(unsolved_bytes, all_bytes_ / 3);
+
+  start_empty();
   Source source(spans_, 0.5);
   uint64_t heard = 0;
   while (heard < all_bytes_ * 4 / 5) {
@@ -192,7 +223,7 @@ TEST_F(WindowSolverTest, NoPacketIsLostInARestartOrCountedTwice) {
     heard += hear(packet);
     solver_->tidy(all_needed, {});
   }
-  EXPECT_NEAR(solver_->stats().unsolved_bytes, heard / 2.0, 0.03 * all_bytes_);
+  EXPECT_EQ(solver_->stats().unsolved_bytes, unsolved_bytes);
   EXPECT_LT(heard + heal(spans_, source), 1.04 * all_bytes_);
 }
 

@@ -21,6 +21,7 @@ double without_heads(double bytes, double head_bytes) {
 
 uint64_t label_bytes(const Packet& packet) {
   return kSliceLabelBytes + packet.label.slice->spans.size() * kListingBytes +
+         packet.label.slice->layers.size() * kListedLayerBytes +
          packet.digests.size() * kProofBytes;
 }
 
@@ -117,7 +118,7 @@ void Loader::prefetch() {
   for (SliceOrder& order :
        schedule_.order_sealed(std::min(ready_bytes_max_ - ready_bytes_, plan_.file_bytes_max / 4),
                               mixer_.ordered_bytes < ready_bytes_max_)) {
-    (order.slice.is_mix() ? mixes : plain).push_back(std::move(order));
+    (order.stock ? mixes : plain).push_back(std::move(order));
   }
   cut_on(plain_, std::move(plain), before);
   cut_on(mixer_, std::move(mixes), nullptr);

@@ -147,11 +147,12 @@ void Schedule::earn_next_file(Duration since_last, Duration interval,
     const size_t echoes = std::min(shares_.echoes, kEchoesInBacklog);
     return live_.earn({.echoes = echoes, .echo = shares_.echo}, earned);
   }
-  live_.earn(shares_, earned);
+  live_.earn(
+      {.echoes = shares_.echoes, .echo = shares_.echo, .hiccup = shares_.hiccup + hiccup_surplus_},
+      earned);
   const double planned = plan_.repeatable(capacity_bytes_per_s_);
-  const bool is_short = !resend_ && shares_.total > kShortAbove * planned;
   const double spare = plan_.repeatable(kSurplus * allowance_bytes_per_s) - planned;
-  window_.earn(is_short ? hastened(1 + spare / shares_.pace.bytes_per_s) : earned);
+  window_.earn(!resend_ && is_short() ? hastened(1 + spare / shares_.pace.bytes_per_s) : earned);
 }
 
 // The office shows nothing beyond a backlog, so on a short link new spans go in one form only: the
@@ -184,7 +185,7 @@ void Schedule::replan(double capacity_bytes_per_s) {
   move_window();
   live_.expire(window_.cursor().flown, store_.sealed().position);
 
-  // The hiccup carousel fills and empties with each seal. It keeps a steady rate, so files do too.
+  // The hiccup carousel fills and empties with each seal. The plan goes by its mean.
   const auto hiccup_bytes = static_cast<double>(live_.carousel_bytes());
   hiccup_bytes_ +=
       (hiccup_bytes - hiccup_bytes_) *
@@ -216,12 +217,27 @@ void Schedule::replan(double capacity_bytes_per_s) {
     resend_starves_ = alone.can_heal && shares_.turn > std::max(alone.turn * 9 / 8, plan_.turn_max);
   }
   choose_backlog_way(demand.sealed, capacity_bytes_per_s);
-  window_.set_pace(shares_.pace, age());
   // The window stands still meanwhile, so it need not grow.
   if (!resend_starves_) follow_turn(elapsed);
   steps_ = catch_up_steps(plan_, demand, shares_, kept_turn_, [&](Duration outage) {
     return static_cast<double>(window_.bytes_within(outage, age()));
   });
+  follow_hiccup(hiccup_bytes / std::max(demand.hiccup_bytes, 1.0));
+}
+
+// So that its turn is as short just before a seal as at other times.
+void Schedule::follow_hiccup(double fill) {
+  hiccup_surplus_ = shares_.has_steady_hiccup_turn ? shares_.hiccup * (fill - 1) : 0;
+  SealedPace pace = shares_.pace;
+  if (is_short()) {
+    hiccup_surplus_ = std::min(hiccup_surplus_, shares_.repeats / 2);
+    pace.bytes_per_s -= hiccup_surplus_;
+  }
+  window_.set_pace(pace, age());
+}
+
+bool Schedule::is_short() const {
+  return shares_.total > kShortAbove * plan_.repeatable(capacity_bytes_per_s_);
 }
 
 // The window holds over two turns, so it stands still while the slowest turn grows by half a second
@@ -257,15 +273,16 @@ void Schedule::move_window() {
 
 // A slow disk or a busy outbox may let fewer packets out than the shares allow.
 Duration Schedule::measured_turn(Duration elapsed) {
-  const double sent = (packets_sent_ + kPacketsToJudge) / (packets_due_ + kPacketsToJudge);
+  const bool is_slower =
+      packets_sent_ + kPacketsToJudge < kPaceTolerated * (packets_due_ + kPacketsToJudge);
+  const double slowdown = is_slower ? packets_due_ / std::max(packets_sent_, 1.0) : 1;
   const double memory_s =
       std::max(to_seconds(shares_.turn) / 4,
                4 * kPacketsToJudge * window_.shard_bytes() / shares_.pace.bytes_per_s);
   const double fading = std::exp(-to_seconds(elapsed) / memory_s);
   packets_due_ *= fading;
   packets_sent_ *= fading;
-  return sent < kPaceTolerated ? from_seconds(std::min(to_seconds(shares_.turn) / sent, 1e9))
-                               : shares_.turn;
+  return scaled(shares_.turn, slowdown);
 }
 
 // Gives the most bytes a second that a resend can use.

@@ -53,6 +53,8 @@ class Schedule {
   };
 
   void replan(double capacity_bytes_per_s);
+  void follow_hiccup(double fill);
+  bool is_short() const;
   void begin_backlog(Range range);
   void choose_backlog_way(const SealedDemand& sealed, double capacity_bytes_per_s);
   double tend_resends();
@@ -83,7 +85,8 @@ class Schedule {
   uint64_t new_live_bytes_ = 0;  // since the last plan
   Duration unearned_{};          // time that has passed, and that no file has had the repeats of
   double live_bytes_per_s_;
-  double hiccup_bytes_ = 0;  // the mean of late
+  double hiccup_bytes_ = 0;    // the mean of late
+  double hiccup_surplus_ = 0;  // over its share, in bytes a second
   Shares shares_;
   double capacity_bytes_per_s_ = 1;  // that the shares are of
   // Fading sums of the window's packets: those that its pace asked for, and those that it sent.

@@ -1,5 +1,6 @@
 #include "link/send/slicer.h"
 
+#include <numeric>
 #include <ranges>
 
 #include "link/format/galois.h"
@@ -16,7 +17,7 @@ SliceOrder SliceOrder::plain(std::shared_ptr<const Stream> stream, uint64_t offs
 }
 
 uint64_t SliceOrder::cost_bytes() const {
-  return slice.size_bytes() + kSliceLabelBytes +
+  return slice.size_bytes() + kSliceLabelBytes + slice.layers.size() * kListedLayerBytes +
          slice.spans.size() * (kListingBytes + (has_proofs() ? kProofBytes : 0));
 }
 
@@ -49,7 +50,9 @@ Result<Packet> Slicer::packet_of(const SliceOrder& order) {
     WEIR_ASSIGN(packet.digests.emplace_back(), noting_failure(span, span.digest(buffers_)));
   }
   std::string bytes;
-  if (slice.is_mix()) {
+  if (slice.is_thin()) {
+    WEIR_ASSIGN(bytes, thin_mix(order, slice.seed));
+  } else if (slice.is_mix()) {
     WEIR_ASSIGN(bytes, take_mix(order, slice.seed));
   } else {
     WEIR_ASSIGN(const std::string_view own, read(*order.stream, slice.extent, slice.extent, bytes));
@@ -86,26 +89,42 @@ Result<std::string> Slicer::take_mix(const SliceOrder& order, uint32_t& seed) {
   return sum;
 }
 
+Result<std::string> Slicer::thin_mix(const SliceOrder& order, uint32_t& seed) {
+  static_assert(kThinLayersMax <= kSourcesAtOnce);
+  const Slice& slice = order.slice;
+  seed = checksum({}, ++random_);
+  MixStock::Batch one{.seeds = {seed}};
+  one.sums.emplace_back(slice.column.width, '\0');
+  WEIR_TRY(add_layers(*order.stream, slice.column, slice.extent, slice.layers, one));
+  return std::move(one.sums.front());
+}
+
 Status Slicer::add_column(const Stream& stream, const StreamColumn& column, ByteRange bytes,
                           MixStock::Batch& batch) {
-  const LayerRange layers = column.layers_in(bytes);
-  if (layers.empty()) return ok();
-  shards_.resize(kSourcesAtOnce);
-  std::vector<char*> sums;
-  sums.reserve(batch.sums.size());
-  for (std::string& sum : batch.sums) sums.push_back(sum.data());
-  for (uint64_t first = layers.from; first < layers.to; first += kSourcesAtOnce) {
-    std::vector<const char*> shards(std::min(kSourcesAtOnce, layers.to - first));
-    for (size_t i = 0; i < shards.size(); ++i) {
-      WEIR_ASSIGN(const auto shard, read(stream, column.shard(first + i), bytes, shards_[i]));
-      shards[i] = shard.data();
-    }
-    std::vector<uint8_t> factors;
-    for (const uint32_t seed : batch.seeds) {
-      for (size_t i = 0; i < shards.size(); ++i) factors.push_back(factor_of(seed, first + i));
-    }
-    add_products(shards, factors, sums, column.width);
+  const LayerRange all = column.layers_in(bytes);
+  for (uint64_t first = all.from; first < all.to; first += kSourcesAtOnce) {
+    std::vector<uint64_t> layers(std::min(kSourcesAtOnce, all.to - first));
+    std::iota(layers.begin(), layers.end(), first);
+    WEIR_TRY(add_layers(stream, column, bytes, layers, batch));
   }
+  return ok();
+}
+
+Status Slicer::add_layers(const Stream& stream, const StreamColumn& column, ByteRange bytes,
+                          std::span<const uint64_t> layers, MixStock::Batch& batch) {
+  shards_.resize(kSourcesAtOnce);
+  std::vector<const char*> shards;
+  for (const uint64_t layer : layers) {
+    WEIR_ASSIGN(const auto shard, read(stream, column.shard(layer), bytes, shards_[shards.size()]));
+    shards.push_back(shard.data());
+  }
+  std::vector<char*> sums;
+  std::vector<uint8_t> factors;
+  for (const uint32_t seed : batch.seeds) {
+    sums.push_back(batch.sums[sums.size()].data());
+    for (const uint64_t layer : layers) factors.push_back(factor_of(seed, layer));
+  }
+  add_products(shards, factors, sums, column.width);
   return ok();
 }
 

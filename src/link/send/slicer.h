@@ -21,9 +21,9 @@ struct MixStock {
 
 struct SliceOrder {
   std::shared_ptr<const Stream> stream;
-  Slice slice;  // without its seed
-  std::shared_ptr<MixStock> stock;
-  uint32_t batch = 1;  // how many to make, if the column has none in stock
+  Slice slice;                      // without its seed
+  std::shared_ptr<MixStock> stock;  // none for a plain slice or a thin mix
+  uint32_t batch = 1;               // how many to make, if the column has none in stock
 
   // From `offset` to the end of its shard or its span, whichever comes first.
   static SliceOrder plain(std::shared_ptr<const Stream> stream, uint64_t offset,
@@ -43,6 +43,9 @@ class Slicer {
  private:
   Result<Packet> packet_of(const SliceOrder& order);
   Result<std::string> take_mix(const SliceOrder& order, uint32_t& seed);
+  Result<std::string> thin_mix(const SliceOrder& order, uint32_t& seed);
+  Status add_layers(const Stream& stream, const StreamColumn& column, ByteRange bytes,
+                    std::span<const uint64_t> layers, MixStock::Batch& batch);
   Status add_column(const Stream& stream, const StreamColumn& column, ByteRange bytes,
                     MixStock::Batch& batch);
   Result<std::string_view> read(const Stream& stream, ByteRange shard, ByteRange bytes,

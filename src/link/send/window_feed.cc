@@ -13,7 +13,8 @@ constexpr uint64_t kSweepStride = 32;
 // The columns' order moves after this many rounds, or a link that fails once a round would always
 // lose the same ones.
 constexpr uint64_t kRoundsInOneOrder = 16;
-// Every other listing is of the youngest part of the window, which is what a short outage needs.
+// One in a few listings is of the youngest part of the window, which is what a short outage needs.
+constexpr uint64_t kListingsForEachYoung = 4;
 constexpr size_t kYoungPart = 8;
 constexpr uint64_t kOffsetMax = uint64_t{1} << 59;
 
@@ -194,8 +195,33 @@ SliceOrder WindowFeed::sweep(ByteRange bytes) {
   }
   SliceOrder order = SliceOrder::plain(stream_, std::max(at, bytes.from), first_column_.width);
   at = order.slice.extent.to;
+  if (readable_from_ == 0) order = with_riders(std::move(order), bytes);
+  if (order.slice.is_thin()) at = order.slice.column.shard(order.slice.layers.front()).to;
   if (at % layer_bytes == 0) at += stride - layer_bytes;
   return order;
+}
+
+// A thin mix of the whole shard that `plain` begins, if any riders are due.
+SliceOrder WindowFeed::with_riders(SliceOrder plain, ByteRange bytes) {
+  const uint64_t offset = plain.slice.extent.from;
+  const auto& [layer_bytes, start, width] = first_column_;
+  const uint64_t layer = offset / layer_bytes;
+  if (const ByteRange own{layer * layer_bytes, (layer + 1) * layer_bytes};
+      std::exchange(ridden_, own) != own) {
+    riders_.begin_layer(layer, layer_bytes, bytes);
+  }
+  if (offset % width != 0) return plain;
+  const StreamColumn column{layer_bytes, offset % layer_bytes, width};
+  Slice slice{.stream = stream_->id,
+              .extent = flown_extent(),
+              .column = column,
+              .layers = riders_.in(column)};
+  slice.layers.insert(slice.layers.begin(), layer);
+  for (const auto& span : stream_->spans_in(column.shard(layer))) {
+    if (span->extent().from >= offset) slice.spans.push_back(span->placed());
+  }
+  if (slice.layers.size() == 1 || !slice.well_formed()) return plain;
+  return {stream_, std::move(slice)};
 }
 
 SliceOrder WindowFeed::mix(ByteRange bytes) {
@@ -210,9 +236,11 @@ SliceOrder WindowFeed::mix(ByteRange bytes) {
   SliceOrder order{stream_, {stream_->id, bytes, column}, stock_, batch};
 
   const auto spans = stream_->spans_in(bytes);
-  listing_due_ = std::min<double>(listing_due_ + pace_.listings_per_mix, kListedSpansMax);
+  // The listings' pace wavers with the order, for the same reason.
+  const double haste = 0.5 + static_cast<double>(shift >> 56) / 255;
+  listing_due_ = std::min<double>(listing_due_ + haste * pace_.listings_per_mix, kListedSpansMax);
   for (; listing_due_ >= 1; listing_due_ -= 1) {
-    const bool is_young = listings_++ % 2 == 1;
+    const bool is_young = ++listings_ % kListingsForEachYoung == 0;
     const auto among = is_young ? spans.last(spans.size() / kYoungPart + 1) : spans;
     uint64_t& next = is_young ? cursor_.listed_young : cursor_.listed;
     if (next < among.front()->extent().from || next >= bytes.to)

@@ -2,11 +2,13 @@
 //
 // A new span has its first flight, plain. From then on it is part of every mix, and any mix helps
 // any outage. But mixes give nothing until nearly all have come, so a sweep also sends the window
-// plain, which lets the office store most of a long outage while the rest is still crossing.
+// layer by layer, which lets the office store most of a long outage while the rest is still
+// crossing. Young shards ride on its old layers, so that it helps a short outage too.
 #pragma once
 
 #include "link/plan/credit.h"
 #include "link/plan/shares.h"
+#include "link/send/riders.h"
 #include "link/send/slicer.h"
 
 namespace weir {
@@ -65,6 +67,7 @@ class WindowFeed {
   std::optional<SliceOrder> fly();
   std::optional<SliceOrder> repeat(bool may_mix);
   SliceOrder sweep(ByteRange bytes);
+  SliceOrder with_riders(SliceOrder plain, ByteRange bytes);
   SliceOrder mix(ByteRange bytes);
 
   const Plan& plan_;
@@ -78,6 +81,8 @@ class WindowFeed {
 
   SealedPace pace_;
   uint64_t sweep_from_ = 0;
+  Riders riders_;
+  ByteRange ridden_;  // the layer that they were chosen for
   Credit credit_;
   // In bytes, what each is behind its share.
   double flight_due_ = 0;

@@ -1,0 +1,48 @@
+#include "link/send/riders.h"
+
+#include <cmath>
+#include <ranges>
+
+namespace weir {
+namespace {
+
+constexpr int64_t kNever = INT64_MIN / 2;
+
+}  // namespace
+
+void Riders::begin_layer(uint64_t layer, uint64_t layer_bytes, ByteRange swept) {
+  ++step_;
+  const double layers = 1.0 * swept.size() / layer_bytes;
+  const auto start_of = [&](const Band& band) {
+    const auto reach = static_cast<uint64_t>(std::ceil(band.part * layers));
+    return swept.to - std::min(reach, swept.size() / layer_bytes) * layer_bytes;
+  };
+  const ByteRange own{layer * layer_bytes, (layer + 1) * layer_bytes};
+  const bool carries = ByteRange{swept.from, start_of(kBands.back())}.covers(own);
+  uint64_t end = swept.to;
+  for (size_t index = 0; index < kBands.size(); ++index) {
+    auto& [bytes, sent_at, riding] = bands_[index];
+    bytes = {start_of(kBands[index]), end};
+    end = bytes.from;
+    sent_at.resize(bytes.size() / layer_bytes, kNever);
+    riding.reset();
+    if (bytes.covers(own)) sent_at[layer % sent_at.size()] = step_;
+    const auto longest_ago = std::ranges::min_element(sent_at);
+    if (carries && !bytes.empty() && step_ - *longest_ago > layers / kBands[index].times) {
+      *longest_ago = step_;
+      riding = longest_ago - sent_at.begin();
+    }
+  }
+}
+
+std::vector<uint64_t> Riders::in(const StreamColumn& column) const {
+  std::vector<uint64_t> layers;
+  for (const auto& [bytes, sent_at, riding] : bands_ | std::views::reverse) {
+    if (!riding) continue;
+    const uint64_t first = column.layers_in(bytes).to - sent_at.size();
+    layers.push_back(first + (*riding + sent_at.size() - first % sent_at.size()) % sent_at.size());
+  }
+  return layers;
+}
+
+}  // namespace weir
