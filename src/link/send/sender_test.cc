@@ -290,12 +290,16 @@ TEST(Sender, SlowerLinkThanConfiguredKeepsLiveLagAndSaysThatCatchUpStretches) {
   link.plant.start_sender();
   link.scheduler.run_for(2min);
   EXPECT_LT(percentile(link.sample_lag(2min), 0.99), 250ms);
-  EXPECT_GT(link.office.newest.budget.catch_up, 100s);
   EXPECT_THAT(link.office.newest.health.alarms,
               Contains(Field(&Alarm::code, "catch_up_stretched")));
 
   link.suffer(DiodeMode::blackhole, 2min);
   EXPECT_LT(link.time_to_current(20min), link.office.newest.budget.catch_up);
+
+  const double stated_s = to_seconds(link.office.newest.budget.stated_catch_up());
+  link.suffer(DiodeMode::blackhole, 20min);
+  const double took_s = to_seconds(link.time_to_current(20min));
+  EXPECT_NEAR(stated_s, took_s, 0.2 * took_s);
 }
 
 TEST(Sender, StormSlowsTheCarouselsButNeitherLiveDataNorTheWindow) {
