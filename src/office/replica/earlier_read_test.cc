@@ -137,10 +137,13 @@ TEST_F(EarlierRead, TheStatusShowsItsLagThoughTwoReplicasAreCurrent) {
   EXPECT_GE(world.chain().report.lag, 19s);
 }
 
-TEST_F(EarlierRead, AnOverrideLiftsThePledge) {
+TEST(EarlierReadsPledge, AnOverrideLiftsIt) {
+  World world{{}};
   // Or o2 could catch up from the files that have landed on it.
-  world.link().divert = [this](const SharedBytes& file) { world.deliver(file, "o3"); };
-  world.run_for(1s);
+  world.link().divert = [&world](const SharedBytes& file) { world.deliver(file, "o3"); };
+  world.run_for(2s);
+  world.machine("o2").disk.faults.capacity_bytes = 1;
+  world.run_for(3s);
   world.crash("o1");
   ASSERT_TRUE(world.read_on("o3").ok());
   world.link().loss = 1;
