@@ -15,7 +15,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 import outage  # noqa: E402
-from harness import Cluster, Load, Node, Probe  # noqa: E402
+from harness import Cluster, Load, Node, Probe, wait_until  # noqa: E402
 from harness.throttle import Wan  # noqa: E402
 from trial import Meter, check_history, print_lag  # noqa: E402
 
@@ -30,16 +30,22 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 class Stretch:
     """What a gateway takes, sends and uses from now until `end`."""
 
-    def __init__(self, gateway: Node):
+    def __init__(self, gateway: Node, wan: Wan | None):
         self.meter = Meter([gateway])
         self._gateway = gateway
+        self._wan = wan
         self._began = time.monotonic()
-        self._before = gateway.get("/stats").ok().json()
+        self._before = self._counts()
+
+    def _counts(self) -> tuple[int, int]:
+        """A WAN counts the bytes of HTTP and TLS too."""
+        stats = self._gateway.get("/stats").ok().json()
+        return stats["bytes_in"], self._wan.out.carried_bytes if self._wan else stats["bytes_out"]
 
     def end(self, name: str, stored_bytes: float) -> None:
         self.meter.look()
-        seconds, after = time.monotonic() - self._began, self._gateway.get("/stats").ok().json()
-        taken, sent = (after[key] - self._before[key] for key in ("bytes_in", "bytes_out"))
+        seconds = time.monotonic() - self._began
+        taken, sent = (now - then for now, then in zip(self._counts(), self._before))
         used_s = self.meter.used_s(self._gateway)
         print(
             f"{name}, {seconds:.1f} s: {taken * 8e-6 / seconds:.0f} Mbit/s in, "
@@ -50,9 +56,20 @@ class Stretch:
         )
 
 
+def await_seal(gateway: Node) -> int:
+    """Returns the bytes in its cache, once a new sealed span has come."""
+
+    def cached() -> int:
+        return int(gateway.status()["sources"][0]["cache_bytes"])
+
+    before = cached()
+    wait_until(lambda: cached() > before, "a seal", 180)
+    return cached()
+
+
 def run(options: argparse.Namespace, cluster: Cluster, stack: contextlib.ExitStack) -> None:
     [plant] = cluster.substations
-    gateway, route = plant.gateway, []
+    gateway, route, wan = plant.gateway, [], None
     assert gateway
     if options.wan_mbit:
         host = urllib.parse.urlsplit(gateway.http).hostname or ""
@@ -63,18 +80,20 @@ def run(options: argparse.Namespace, cluster: Cluster, stack: contextlib.ExitSta
     gateway.wipe()
     bytes_per_s = outage.prepare(options, cluster)
     gateway.start(*route)
-    load = stack.enter_context(Load(plant, seed=options.seed, rate=options.rate, duration="24h"))
+    shape = {"rate": options.rate} | ({"incompressible": True} if options.incompressible else {})
+    load = stack.enter_context(Load(plant, seed=options.seed, duration="24h", **shape))
     time.sleep(options.running)
 
-    stretch = Stretch(gateway)
+    stretch = Stretch(gateway, wan)
     seconds = outage.catch_up(options, cluster, stretch.meter)[plant.name]
     stretch.end("catching up", (options.outage + seconds) * bytes_per_s)
 
-    stretch = Stretch(gateway)
-    probe = stack.enter_context(Probe(cluster, plant, marks_per_s=10))
-    time.sleep(options.lag)
-    stretch.end("current", options.lag * bytes_per_s)
-    print_lag([probe.finish()])
+    if options.lag:
+        probe = stack.enter_context(Probe(cluster, plant, marks_per_s=10))
+        cached, stretch = await_seal(gateway), Stretch(gateway, wan)
+        time.sleep(options.lag)
+        stretch.end("current", await_seal(gateway) - cached)
+        print_lag([probe.finish()])
 
     load.stop()
     load.check(cluster, timeout=600)
