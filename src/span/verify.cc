@@ -1,3 +1,4 @@
+#include "base/hash.h"
 #include "span/audit.h"
 #include "span/chapters.h"
 
@@ -80,11 +81,23 @@ class Verifier {
 Status check_bytes(const Span& span, const SpanLayout& layout, bool with_blocks) {
   // The parts must follow each other without a gap, so that no byte goes unchecked.
   uint64_t offset = kSpanPrefixBytes;
+  // A block has some hundreds of bytes, which take less time to check than to ask the kernel for.
+  constexpr uint64_t kReadAheadBytes = 128 << 10;
   std::string buffer;
-  const auto check = [&](Extent extent, bool read = true) {
+  std::string_view ahead;  // from `offset` on
+  const auto check = [&](Extent extent, bool read = true) -> Status {
     if (extent.size == 0) return ok();
     if (extent.offset != offset) return corrupt("the span has stray bytes at offset {}", offset);
+    if (with_blocks && ahead.size() < extent.size) {
+      const uint64_t size = std::min(kReadAheadBytes, span.size_bytes() - offset);
+      WEIR_ASSIGN(ahead, span.view(offset, std::max<uint64_t>(size, extent.size), buffer));
+    }
     offset += extent.size;
+    if (with_blocks && checksum(ahead.substr(0, extent.size)) == extent.checksum) {
+      ahead.remove_prefix(extent.size);
+      return ok();
+    }
+    ahead = {};
     return read ? read_extent(span, extent, buffer).status() : ok();
   };
   for (const PageInfo& page : layout.pages) {
