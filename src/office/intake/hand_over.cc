@@ -19,7 +19,6 @@ constexpr uint64_t kBytesUnderWayMin = 1 << 20;
 constexpr uint64_t kEarnedBytesMax = 31 << 20;
 constexpr Duration kPrompt = 250ms;
 constexpr Duration kTurnWithin = 500ms;
-constexpr Duration kLookEvery = 2ms;
 
 using Labels = std::set<const PacketLabel*>;
 
@@ -45,11 +44,12 @@ void HandOver::Flow::note_answer(uint64_t bytes, bool is_prompt) {
   bytes_under_way -= bytes;
 }
 
-void HandOver::await_turn(const Flow& flow, Duration until, Callback<bool> then) {
-  if (flow.has_room() || environment_.runtime.now() >= until) return then(flow.has_room());
-  environment_.runtime.after(kLookEvery, [this, &flow, until, then = std::move(then)]() mutable {
-    await_turn(flow, until, std::move(then));
-  });
+void HandOver::Flow::admit(Duration now) {
+  while (!waiting.empty() && (has_room() || now >= waiting.front().first)) {
+    Callback<bool> then = std::move(waiting.front().second);
+    waiting.pop_front();
+    then(has_room());
+  }
 }
 
 HandOver::HandOver(Environment environment, const Roster& roster, gateway::Engine& engine,
@@ -102,7 +102,13 @@ void HandOver::tick() {
     if (stats.partial_bytes + stats.unsolved_bytes == 0) continue;
     const std::optional<NodeName> node = other_solver_of(source);
     engine_.chain(source).set_solved_elsewhere(node.has_value());
-    if (node) pass_unfinished(source, *node);
+    if (node) {
+      pass_unfinished(source, *node);
+    } else if (chain.silent_for().value_or(kClaimLapsesAfter) >= kClaimLapsesAfter &&
+               chain.has_gap() && !chain.is_failing() &&
+               passed_[source].taken_bytes != chain.solving().taken_bytes) {
+      claims_.try_emplace(source);
+    }
   }
   std::erase_if(passed_, [&](const auto& passed) {
     const SolverStats& stats = engine_.chain(passed.first).solving().solver;
@@ -140,15 +146,22 @@ void HandOver::pass_unfinished(const std::string& source, const NodeName& node) 
   });
 }
 
+// In a catch-up, the diode's new node would have to be given all that this one has of the window.
+bool HandOver::claim_lapses(const gateway::Chain& chain, std::optional<Duration> landed_at) const {
+  if (landed_at && environment_.runtime.now() - *landed_at <= kClaimLapsesAfter) return false;
+  const SolverStats& stats = chain.solving().solver;
+  const uint64_t held_bytes =
+      chain.cache().sealed.bytes() + stats.partial_bytes + stats.unsolved_bytes;
+  return !landed_at || !chain.has_gap() || held_bytes < stats.missing_bytes.value_or(0);
+}
+
 void HandOver::solve(const UploadPtr& upload, Callback<Status> done) {
   const std::string& source = upload->head.source;
   gateway::Chain& chain = engine_.chain(source);
   const Duration now = environment_.runtime.now();
   if (upload->offer.is_handed_over) {
     const auto claim = claims_.find(source);
-    if (claim != claims_.end() && now - claim->second > kClaimLapsesAfter && !chain.has_gap()) {
-      claims_.erase(claim);
-    }
+    if (claim != claims_.end() && claim_lapses(chain, claim->second)) claims_.erase(claim);
   } else if (const std::optional<NodeName> node = other_solver_of(source); !node) {
     if (!upload->patient()) claims_[source] = now;
   } else if (!upload->patient()) {
@@ -201,12 +214,14 @@ void HandOver::send(const UploadPtr& upload, const NodeName& node, Callback<Stat
                     (*finish)(taken.ok() ? Labels{} : part.labels);
                   });
     };
-    await_turn(flow, runtime.now() + kTurnWithin, [=, this, &flow](bool has_room) {
+    flow.waiting.emplace_back(runtime.now() + kTurnWithin, [=, this, &flow](bool has_room) {
       if (!has_room) return (*finish)(part.labels);
       flow.bytes_under_way += part.bytes;
       environment_.runtime.offload(Lane("hand-over", Priority::bulk), unpack, call);
     });
   }
+  flow.admit(runtime.now());
+  if (!flow.waiting.empty()) runtime.after(kTurnWithin, [&] { flow.admit(runtime.now()); });
 }
 
 }  // namespace weir::office

@@ -5,7 +5,10 @@
 // their files. Of two that claim at once, the first by name goes on. No packet waits for another
 // node: one that cannot be handed over is solved where it is. What stays unfinished there is
 // passed on once the claiming node can be reached, and only once (journal/fleet-catch-up.md).
+// If no diode delivers, a node that has unfinished packets claims the chain, to get the others'.
 #pragma once
+
+#include <deque>
 
 #include "gateway/engine.h"
 #include "office/cluster/calls.h"
@@ -47,13 +50,15 @@ class HandOver {
   struct Flow {
     bool has_room() const;
     void note_answer(uint64_t bytes, bool is_prompt);
+    // Tells those that wait whether there is room, or that they have waited long enough.
+    void admit(Duration now);
 
     uint64_t bytes_under_way = 0;
     uint64_t earned_bytes = 0;
+    std::deque<std::pair<Duration, Callback<bool>>> waiting;  // each until that time
   };
 
-  // Says whether there was room in time.
-  void await_turn(const Flow& flow, Duration until, Callback<bool> then);
+  bool claim_lapses(const gateway::Chain& chain, std::optional<Duration> landed_at) const;
   std::optional<NodeName> other_solver_of(const std::string& source) const;
   void send(const gateway::UploadPtr& upload, const NodeName& node, Callback<Status> done);
   void pass_unfinished(const std::string& source, const NodeName& node);
@@ -62,7 +67,8 @@ class HandOver {
   const Roster& roster_;
   gateway::Engine& engine_;
   Calls calls_;
-  std::map<std::string, Duration> claims_;  // and when a diode last delivered that chain here
+  // With the time at which a diode last delivered that chain here.
+  std::map<std::string, std::optional<Duration>> claims_;
   // Of a chain's unfinished work.
   struct Passed {
     uint64_t to_boot = 0;                 // the process that has it

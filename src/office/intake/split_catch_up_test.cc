@@ -6,6 +6,14 @@
 namespace weir::office {
 namespace {
 
+double handed_over_by(World& world, const NodeName& node) {
+  Metrics metrics;
+  world.office(node).report(metrics);
+  const std::string text = metrics.prometheus_text();
+  const std::string name = "\nweir_office_handed_over_bytes_total";
+  return std::stod(text.substr(text.find(name) + name.size()));
+}
+
 // The link returns for one catch-up time. Its first half lands on o5, and its second on `second`.
 bool heals_if_the_rest_lands_on(const NodeName& second) {
   World world({});
@@ -33,6 +41,49 @@ bool heals_if_the_rest_lands_on(const NodeName& second) {
 TEST(HandOver, PacketsThatTwoNodesHaveBegunToSolveAddUp) {
   ASSERT_TRUE(heals_if_the_rest_lands_on("o5"));
   EXPECT_TRUE(heals_if_the_rest_lands_on("o6"));
+}
+
+TEST(HandOver, PacketsThatSeveralNodesHadDeferredAddUpThoughNoMoreCome) {
+  World world({});
+  world.plant().rows_per_tick = 100;
+  world.link().loss = 1;
+  world.run_for(kSmallBudget.outage - 3s);
+  const std::vector<NodeName> nodes = world.up();
+  for (const NodeName& one : nodes) {
+    for (const NodeName& other : nodes) {
+      if (one != other) world.network.faults.cut.emplace(one, other);
+    }
+    world.restart(one);
+  }
+  world.run_for(3s);
+  const Position written = world.plant().store().sealed().position;
+  world.link().loss = 0;
+  world.run_for(kSmallBudget.catch_up);
+  world.link().loss = 1;
+  world.run_for(5s);
+  world.network.faults.cut.clear();
+  EXPECT_TRUE(world.eventually([&] { return world.chain().applied >= written; }));
+}
+
+TEST(HandOver, TheNodeThatADiodeTurnsToEarlyInACatchUpSolvesTheRest) {
+  World world({});
+  world.plant().rows_per_tick = 1000;
+  world.link().loss = 1;
+  world.run_for(kSmallBudget.outage);
+  const Position written = world.plant().store().position();
+  const size_t first = world.link().sent.size();
+  world.run_for(kSmallBudget.catch_up);
+  const std::vector<SharedBytes> files(world.link().sent.begin() + first, world.link().sent.end());
+  uint64_t bytes = 0;
+  for (size_t file = 0; file < files.size(); ++file) {
+    world.deliver(files[file], file < 3 ? "o5" : "o6");
+    world.run_for(file < 6 ? 3s : 50ms);
+    bytes += files[file]->size();
+  }
+  EXPECT_TRUE(world.eventually([&] { return world.chain().applied >= written; }));
+  const double handed_over = handed_over_by(world, "o6");
+  EXPECT_GT(handed_over, 0);
+  EXPECT_LT(handed_over, bytes / 10);
 }
 
 // o1 has just begun a catch-up when the diode turns to o2.
