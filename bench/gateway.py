@@ -8,6 +8,7 @@ then equals the plant. The outage is built as in outage.py, whose options these 
 import argparse
 import contextlib
 import sys
+import tempfile
 import time
 import urllib.parse
 from pathlib import Path
@@ -24,6 +25,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.description = __doc__
     parser.add_argument("--wan-mbit", type=float, help="by default the office is next door")
     parser.add_argument("--round-trip-ms", type=float, default=40, help="of that WAN")
+    parser.add_argument("--cache-dir", help="as --dir, for the gateway alone")
     parser.set_defaults(lag=60, gateways=1)
 
 
@@ -69,17 +71,21 @@ def await_seal(gateway: Node) -> int:
 
 def run(options: argparse.Namespace, cluster: Cluster, stack: contextlib.ExitStack) -> None:
     [plant] = cluster.substations
-    gateway, route, wan = plant.gateway, [], None
+    gateway, settings, wan = plant.gateway, [], None
     assert gateway
     if options.wan_mbit:
         host = urllib.parse.urlsplit(gateway.http).hostname or ""
         ports = [urllib.parse.urlsplit(node.http).port or 0 for node in cluster.office]
         wan = stack.enter_context(Wan(ports, options.wan_mbit, options.round_trip_ms / 1000, host))
         urls = ",".join(f"https://{host}:{port}" for port in wan.ports)
-        route = ["--set", f"offices.main.urls={urls}"]
+        settings = ["--set", f"offices.main.urls={urls}"]
+    if options.cache_dir:
+        cache = stack.enter_context(tempfile.TemporaryDirectory(dir=options.cache_dir))
+        stack.callback(gateway.kill)
+        settings += ["--set", f"node.data={Path(cache).resolve()}"]
     gateway.wipe()
     bytes_per_s = outage.prepare(options, cluster)
-    gateway.start(*route)
+    gateway.start(*settings)
     shape = {"rate": options.rate} | ({"incompressible": True} if options.incompressible else {})
     load = stack.enter_context(Load(plant, seed=options.seed, duration="24h", **shape))
     time.sleep(options.running)

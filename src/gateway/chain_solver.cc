@@ -87,11 +87,12 @@ void ChainSolver::run(absl::AnyInvocable<Status(Worker&)> work, Callback<Status>
   };
   runtime_.offload(
       lane_,
-      [worker = worker_, work = std::move(work)]() mutable {
+      [worker = worker_, work = std::move(work), is_solving = solving_more_]() mutable {
         News news{worker->start()};
         if (!news.outcome.ok()) return news;
         if (work) news.outcome = work(*worker);
-        worker->solver->solve(kSolveStepBytes);
+        // In a rush the files that wait are taken together, or the diode would be held up.
+        if (!work || !is_solving) worker->solver->solve(kSolveStepBytes);
         const SolverStats stats = worker->solver->stats();
         news.stats = {
             stats, worker->taken_bytes,

@@ -12,12 +12,18 @@ constexpr size_t kPiecesMax = 16;
 // Two of the least may always be under way. At 2 Mbit/s they take 0.13 s.
 constexpr uint64_t kPieceBytesMin = 16 << 10;
 constexpr uint64_t kPieceBytesMax = 2 << 20;
+// The window outlasts the wait for the solver's next span, or that would go in tiny pieces again.
+constexpr Duration kPauseMax = 5s;
 // A route may change for a longer one.
 constexpr Duration kRoundTripStandsFor = 30s;
 
 }  // namespace
 
 uint64_t FlowWindow::room(Duration now) {
+  if (pieces_under_way_ == 0 && now - answered_at_ < kPauseMax) {
+    for (auto& [sent_at, bytes] : answered_) sent_at += now - answered_at_;
+    answered_at_ = now;
+  }
   const Duration round_trip = round_trip_.value_or(0s);
   const Duration since = now - 2 * (round_trip + std::max(kQueueMin, round_trip / 2));
   std::erase_if(answered_, [&](const auto& piece) { return piece.first < since; });
@@ -40,7 +46,8 @@ void FlowWindow::note_failed(uint64_t bytes) {
   bytes_under_way_ -= bytes;
 }
 
-void FlowWindow::note_answered(uint64_t bytes, Duration sent_at) {
+void FlowWindow::note_answered(uint64_t bytes, Duration sent_at, Duration now) {
+  answered_at_ = now;
   note_failed(bytes);
   answered_.emplace_back(sent_at, bytes);
 }

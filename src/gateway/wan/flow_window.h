@@ -18,12 +18,13 @@ class FlowWindow {
   uint64_t room(Duration now);
   void note_sent(uint64_t bytes);
   void note_failed(uint64_t bytes);
-  void note_answered(uint64_t bytes, Duration sent_at);
+  void note_answered(uint64_t bytes, Duration sent_at, Duration now);
   // Of any small request.
   void note_round_trip(Duration length, Duration now);
 
  private:
   std::deque<std::pair<Duration, uint64_t>> answered_;  // when each was sent, and its bytes
+  Duration answered_at_{};
   uint64_t bytes_under_way_ = 0;
   size_t pieces_under_way_ = 0;
   std::optional<Duration> round_trip_;  // the least

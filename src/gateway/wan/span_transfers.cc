@@ -40,7 +40,8 @@ void SpanTransfers::send_piece(const TransferPtr& transfer, uint64_t bytes) {
   window_.note_sent(bytes);
   auto settle = [this, transfer, bytes,
                  sent_at = environment_.runtime.now()](const Result<Piece::Reply>& reply) {
-    reply.ok() ? window_.note_answered(bytes, sent_at) : window_.note_failed(bytes);
+    reply.ok() ? window_.note_answered(bytes, sent_at, environment_.runtime.now())
+               : window_.note_failed(bytes);
     answered(transfer, reply);
   };
   environment_.runtime.offload(
