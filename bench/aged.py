@@ -5,8 +5,11 @@
 in them. The chains are hard links to one set. Each program starts twice, since the first start of
 one that keeps a manifest has to write it. Figures are of the second.
 
-With --cold, one chain of small, whole files goes to a MinIO. Queries are then timed with 20 ms
-added to each request, and so is the return of a node with an empty disk.
+With --phasor or --meters, one chain has whole files of only the series that are queried. The node
+makes their rollups, and queries are timed before and after that. A year of the phasor takes 1.5 GB.
+
+With --cold, such a chain goes to a MinIO. Queries are then timed with 20 ms added to each request,
+and so is the return of a node with an empty disk.
 """
 
 import argparse
@@ -18,6 +21,8 @@ import subprocess
 import sys
 import tempfile
 import time
+import zlib
+from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
@@ -28,11 +33,25 @@ from harness.process import process_stat  # noqa: E402
 
 FILES_A_YEAR = 8219
 HOT_FILES = 160
+KINDS_OF_BYTES = ("file", "rollup", "cold", "cold_rollup")
 ANALOG = "FROM samples WHERE source = 's01' AND key = 'probe' AND field = 'analog'"
+YEAR = "'2010-01-01 00:00Z', '2011-01-01 00:00Z'"
+PHASOR = "WHERE source = 's01' AND key = 'probe' AND field = 'phasor'"
+BREAKER = "WHERE source = 's01' AND key = 'probe' AND field = 'breaker'"
 QUERIES = {
     "ten seconds": f"SELECT value {ANALOG} AND time BETWEEN '2010-01-02' AND '2010-01-02 00:00:10'",
     "a year by day": f"SELECT time::date, avg(value) {ANALOG} AND time < '2011-01-01' GROUP BY 1",
+    "a quiet breaker": f"SELECT value FROM values_at('{{end}}') {BREAKER}",
+    "ten seconds of the phasor": f"SELECT value FROM samples {PHASOR} "
+    "AND time BETWEEN '2010-01-09' AND '2010-01-09 00:00:10'",
+    "its trend by day": f"SELECT time_ns, mean, min, max FROM trend({YEAR}, '1 day') {PHASOR}",
+    "its trend by hour": f"SELECT time_ns, mean, min, max FROM trend({YEAR}, '1 hour') {PHASOR}",
+    "a month's bill": "SELECT key, total, flags, reason FROM energy_total('2010-02-01 00:00Z', "
+    "'2010-03-03 00:00Z') WHERE source = 's01' AND measurement = 'meter' ORDER BY key",
 }
+# A file counts as 512 seals, so these rollups have as many files as real ones.
+NO_ROLLUPS, ROLLUPS = "--set=office.rollup_seals=0", "--set=office.rollup_seals=512"
+NO_SCRUB = "--set=office.scrub_period=0"
 
 
 def make_files(folder: Path, count: int, *options: str) -> None:
@@ -65,24 +84,66 @@ def wait_until_open(node: Node) -> None:
     wait_until(all_open, "open replicas", 3600)
 
 
-def time_queries(node: Node) -> None:
-    wait_until(lambda: bool(node.sql("SELECT count(*) FROM series WHERE source = 's01'")))
+def cpu_s(node: Node) -> float:
+    stat = process_stat(node.pid)
+    return float(stat.user_s + stat.system_s)
+
+
+def time_queries(nodes: list[Node], count: int, settings: list[str], repeats: int = 3) -> None:
+    """The first run of each query is the first after a start, and so finds no cache of Weir's."""
+    end = datetime(2010, 1, 1, tzinfo=timezone.utc) + (count - 1) * timedelta(minutes=64)
     for name, query in QUERIES.items():
-        began = time.monotonic()
-        rows = len(node.sql(query, timeout=600)["rows"])
-        print(f"  {name}: {time.monotonic() - began:.3f} s, {rows} rows")
+        for node in nodes:
+            node.restart(*settings)
+        wait_until_open(nodes[0])
+        # No plant is heard, so an operator must vouch for the clocks.
+        wait_until(lambda: nodes[0].post("/admin/clock?source=s01&reason=aged").status < 500)
+        wait_until(lambda: bool(nodes[0].sql(f"FROM values_at('2000-01-01') {BREAKER}")))
+        times, cpu_before_s = [], sum(map(cpu_s, nodes))
+        for _ in range(repeats):
+            began = time.monotonic()
+            rows = nodes[0].sql(query.format(end=end), timeout=600)["rows"]
+            times.append(f"{time.monotonic() - began:.3f}")
+        if rows:
+            each_s = (sum(map(cpu_s, nodes)) - cpu_before_s) / repeats
+            answer = f"{len(rows)} rows, checksum {zlib.crc32(repr(sorted(rows)).encode()):08x}"
+            print(f"  {name}: {' '.join(times)} s, {each_s:.2f} CPU-s, {answer}", flush=True)
+
+
+def metric(node: Node, name: str) -> float:
+    return float(node.metrics().get(f'weir_store_{name}{{source="s01"}}', 0))
+
+
+def measure_rollups(folder: Path, files: Path, count: int, against: Path | None) -> None:
+    for binary in filter(None, [against, BINARY]):
+        [node] = make_office(folder / str(binary == BINARY), binary.absolute(), 1, 1)
+        link_files(files, node, 1)
+        try:
+            print(f"{binary}, from raw rows:")
+            time_queries([node], count, [NO_SCRUB] + [NO_ROLLUPS] * (binary == BINARY), 1)
+            if binary != BINARY:
+                continue
+            node.restart(NO_SCRUB, ROLLUPS)
+            wait_until(lambda: metric(node, "rolled_up_files") >= count - 1, "rollups", 3600)
+            share = metric(node, "rollup_bytes") / metric(node, "file_bytes")
+            each_ns = cpu_s(node) / metric(node, "rows") * 1e9
+            print(f"with rollups, which took {share:.2%} more disk and {each_ns:.1f} ns a row:")
+            time_queries([node], count, [NO_SCRUB, ROLLUPS])
+        finally:
+            node.kill()
 
 
 def measure(folder: Path, binary: Path, files: Path, chains: int) -> None:
     [node] = make_office(folder, binary, 1, chains)
     eras = link_files(files, node, chains)
+    settings = [NO_SCRUB] + [NO_ROLLUPS] * (binary == BINARY)
     try:
-        node.start("--set", "office.scrub_period=0")
+        node.start(*settings)
         wait_until_open(node)
         if binary == BINARY:
             wait_until(lambda: all((era / "manifest").exists() for era in eras), "manifests", 600)
         began = time.monotonic()
-        node.restart("--set", "office.scrub_period=0")
+        node.restart(*settings)
         wait_until_open(node)
         stat = process_stat(node.pid)
         io = dict(
@@ -94,7 +155,7 @@ def measure(folder: Path, binary: Path, files: Path, chains: int) -> None:
             f"{node.peak_memory_bytes() / 1e6:.0f} at most, "
             f"{int(io['rchar']) / 1e6:.0f} MB in {io['syscr']} reads"
         )
-        time_queries(node)
+        time_queries([node], len(list(files.iterdir())), settings, 1)
     finally:
         node.kill()
 
@@ -103,29 +164,28 @@ def measure_cold(folder: Path, files: Path, count: int) -> None:
     nodes = make_office(folder, BINARY, 3, 1)
     with running_bucket(folder / "minio") as bucket, contextlib.ExitStack() as stack:
         delayed = [f"--set={key}={value}" for key, value in bucket.settings.items()]
-        delayed += ["--set=office.scrub_period=0"]
+        delayed += [NO_SCRUB, ROLLUPS]
         direct = [*delayed, f"--set=office.cold_endpoint=http://{bucket.minio_address}"]
         for node in nodes:
             link_files(files, node, 1)
             stack.callback(node.kill)
             node.start(*direct)
         wait_until(lambda: nodes[0].post("/admin/cold?do=confirm&confirm=true").status == 200)
-        cold = 'weir_store_cold_files{source="s01"}'
         for node in nodes:
-            wait_until(lambda: node.metrics().get(cold, 0) >= count - HOT_FILES, "eviction", 3600)
+            wait_until(lambda: metric(node, "cold_files") >= count - HOT_FILES, "eviction", 3600)
+            wait_until(lambda: metric(node, "rolled_up_files") >= count - 1, "rollups", 3600)
+        kept = {name: metric(nodes[0], f"{name}_bytes") for name in KINDS_OF_BYTES}
+        print("  MB:", ", ".join(f"{name} {size / 1e6:.1f}" for name, size in kept.items()))
 
         bucket.delay_s = 0.02
-        for node in nodes:
-            node.restart(*delayed)
-        wait_until_open(nodes[0])
-        time_queries(nodes[0])
+        time_queries(nodes, count, delayed)
         nodes[2].wipe()
         began = time.monotonic()
         nodes[2].start(*delayed)
         wait_until_open(nodes[2])
-        stat = process_stat(nodes[2].pid)
-        cpu_s = stat.user_s + stat.system_s
-        print(f"  an emptied node: {time.monotonic() - began:.1f} s, {cpu_s:.1f} CPU-s")
+        print(f"  an emptied node: {time.monotonic() - began:.1f} s, {cpu_s(nodes[2]):.1f} CPU-s")
+        wait_until(lambda: metric(nodes[2], "rolled_up_files") >= count - 1, "rollups", 3600)
+        print(f"  it has its rollups after {time.monotonic() - began:.1f} s")
 
 
 def main() -> None:
@@ -135,14 +195,21 @@ def main() -> None:
     parser.add_argument("--against", type=Path, help="another program, to run in turn")
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--cold", action="store_true")
+    parser.add_argument("--phasor", action="store_true")
+    parser.add_argument("--meters", type=int, default=0, help="a bill needs --years 0.25")
+    parser.add_argument("--threads", type=int, default=4, help="that make the files")
     options = parser.parse_args()
 
     with tempfile.TemporaryDirectory() as folder:
         files = Path(folder) / "files"
         count = round(options.years * FILES_A_YEAR)
-        make_files(files, count, *["--whole"] * options.cold)
+        is_whole = options.cold or options.phasor or options.meters > 0
+        series = ["--whole", f"--meters={options.meters}", *["--phasor"] * options.phasor]
+        make_files(files, count, f"--threads={options.threads}", *series * is_whole)
         if options.cold:
             return measure_cold(Path(folder), files, count)
+        if is_whole:
+            return measure_rollups(Path(folder), files, count, options.against)
         for binary in options.repeats * [*filter(None, [options.against]), BINARY]:
             with tempfile.TemporaryDirectory() as office:
                 measure(Path(office), binary.absolute(), files, options.chains)

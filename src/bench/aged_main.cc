@@ -3,8 +3,11 @@
 //
 // Each file has the size, the row count and the whole list of index pages of a real one. Its
 // probes, an analog value and a breaker, have real pages and blocks. The rest is a hole, so only
-// the probes can be queried, and the scrub must be off. With --whole, a file has only the probes.
+// the probes can be queried, and the scrub must be off. With --whole, a file has only the probes,
+// and may have a phasor and meters among them.
 #include <CLI/CLI.hpp>
+#include <future>
+#include <random>
 
 #include "base/hash.h"
 #include "span/encode.h"
@@ -23,12 +26,15 @@ constexpr uint64_t kBytes = 1'261'000'000;
 constexpr uint64_t kPages = 1577;
 constexpr uint64_t kPageBytes = 9000;
 constexpr SeriesId kSeries = 40'000;
-constexpr SeriesId kProbes = 2;
+enum Probe : uint8_t { kAnalog, kBreaker, kPhasor, kProbes };  // any meters follow
 
 struct Plan {
   std::string folder;
   uint64_t files = 8219;
   bool whole = false;
+  bool phasor = false;
+  SeriesId meters = 0;
+  uint64_t threads = 4;
   int64_t start_ns = 1'262'304'000'000'000'000;  // 2010
 
   Boundary boundary(uint64_t index) const {
@@ -39,9 +45,38 @@ struct Plan {
   }
 };
 
-SeriesName name_of(SeriesId id) {
-  if (id < kProbes) return {"", "probe", id == 0 ? "analog" : "breaker"};
+SeriesName name_of(const Plan& plan, SeriesId id) {
+  if (id < kProbes) return {"", "probe", std::array{"analog", "breaker", "phasor"}[id]};
+  if (id < kProbes + plan.meters) return {"", fmt::format("meter,id={}", id - kProbes), "wh"};
   return {"", fmt::format("pmu,bay=b{:02},device=d{:05}", id % 24, id), "value"};
+}
+
+// 50 frames a second. One in 10,000 is lost, and so is a minute in each week.
+void add_phasor(uint64_t index, int64_t from_ns, Position written, Rows& rows) {
+  std::mt19937_64 random(index);
+  float volts = 230'000;
+  for (Duration since{}; since < kFileLength; since += 20ms) {
+    const uint64_t chance = random();
+    volts += static_cast<float>(chance % 65) / 64 - 0.5F;
+    if ((chance >> 32) % 10'000 == 0 || (index % 157 == 0 && since / 1min == 20)) continue;
+    append_row(rows, kPhasor, from_ns + since.count(), ValueType::float64, widened_bits(volts),
+               written);
+  }
+}
+
+// Read each second, with a load that follows the day. A quarter of the meters are so small that
+// their values repeat, and one in 50 reads zero once in ten days.
+void add_meter(SeriesId meter, int64_t from_s, const Plan& plan, Position written, Rows& rows) {
+  constexpr double kDayS = 86'400;
+  const double wh_per_s = meter % 4 == 0 ? 0.4 : 5.0 + meter % 200;
+  for (int64_t second = from_s; second < from_s + kFileLength / 1s; ++second) {
+    const auto time_s = static_cast<double>(second + 997 * int64_t{meter});
+    const double wh = wh_per_s * (1e6 + time_s + kDayS / 12 * std::sin(time_s * 2 * M_PI / kDayS) +
+                                  4 * std::sin(time_s / 23));
+    const bool is_stray = meter % 50 == 1 && second % 864'000 == 4000;
+    append_row(rows, kProbes + meter, plan.start_ns + Duration(second * 1s).count(),
+               ValueType::integer, is_stray ? 0 : static_cast<uint64_t>(wh), written);
+  }
 }
 
 Result<SpanPtr> encode_probes(const Plan& plan, uint64_t index) {
@@ -51,17 +86,22 @@ Result<SpanPtr> encode_probes(const Plan& plan, uint64_t index) {
                                    plan.boundary(index + 1), index * kSeals, (index + 1) * kSeals,
                                    index == 0 ? 0 : kSeries, kSeries}};
   if (index == 0) contents.notes.epochs.push_back({Position{1}, 7});
-  for (SeriesId id = 0; id < (index == 0 ? kSeries : 1); ++id) {
-    contents.names.push_back({id, name_of(id)});
+  for (SeriesId id = 0; id < (index == 0 ? kSeries : kProbes + plan.meters); ++id) {
+    contents.names.push_back({id, name_of(plan, id)});
   }
   Rows rows;
   const Position written = contents.header.last.position;
   const int64_t from_ns = contents.header.last.wall_ns - kFileLength.count();
   for (Duration since{}; since < kFileLength; since += 10s) {
     const int64_t time_ns = from_ns + since.count();
-    append_row(rows, 0, time_ns, ValueType::integer, checksum("value", time_ns) % 1000, written);
+    append_row(rows, kAnalog, time_ns, ValueType::integer, checksum("value", time_ns) % 1000,
+               written);
   }
-  if (index == 0) append_row(rows, 1, from_ns, ValueType::boolean, 1, written);
+  if (index == 0) append_row(rows, kBreaker, from_ns, ValueType::boolean, 1, written);
+  if (plan.phasor) add_phasor(index, from_ns, written, rows);
+  for (SeriesId meter = 0; meter < plan.meters; ++meter) {
+    add_meter(meter, Duration(from_ns - plan.start_ns) / 1s, plan, written, rows);
+  }
   return encode_span(contents, rows);
 }
 
@@ -87,6 +127,21 @@ Status write_file(const Plan& plan, uint64_t index) {
   return file->write(kBytes, codec::encode_trailer(layout));
 }
 
+Status write_files(const Plan& plan) {
+  WEIR_TRY(posix_file_system().make_folder(plan.folder));
+  std::atomic<uint64_t> next = 0;
+  std::vector<std::future<Status>> threads(plan.threads);
+  for (auto& thread : threads) {
+    thread = std::async(std::launch::async, [&] {
+      for (uint64_t index = next++; index < plan.files; index = next++)
+        WEIR_TRY(write_file(plan, index));
+      return ok();
+    });
+  }
+  for (auto& thread : threads) WEIR_TRY(thread.get());
+  return ok();
+}
+
 }  // namespace
 }  // namespace weir
 
@@ -95,12 +150,12 @@ int main(int argc, char** argv) {
   weir::Plan plan;
   app.add_option("folder", plan.folder, "An era's folder")->required();
   app.add_option("--files", plan.files, "8219 are a year");
-  app.add_flag("--whole", plan.whole, "Small files without holes");
+  auto* whole = app.add_flag("--whole", plan.whole, "Small files without holes");
+  app.add_flag("--phasor", plan.phasor, "With a series of 50 Hz")->needs(whole);
+  app.add_option("--meters", plan.meters, "Registers of 1 Hz")->needs(whole);
+  app.add_option("--threads", plan.threads);
   CLI11_PARSE(app, argc, argv);
-  weir::Status status = weir::posix_file_system().make_folder(plan.folder);
-  for (uint64_t index = 0; index < plan.files && status.ok(); ++index) {
-    status = weir::write_file(plan, index);
-  }
+  const weir::Status status = weir::write_files(plan);
   if (!status.ok()) fmt::print(stderr, "{}\n", weir::message_of(status));
   return status.ok() ? 0 : 1;
 }

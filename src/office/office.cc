@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/version.h"
+#include "store/read/series_fold.h"
 
 namespace weir::office {
 namespace {
@@ -464,6 +465,8 @@ void Office::report(Metrics& metrics) const {
   door_.report(metrics);
   replicas_.report(metrics);
   cold_.report(metrics);
+  metrics.counter("weir_rollup_rows_total", "Rows that rollups have spared reading.",
+                  static_cast<double>(rows_taken_from_rollups()));
 }
 
 }  // namespace weir::office

@@ -39,6 +39,7 @@ Status Store::recover(Environment environment, const StoreOptions& options) {
   WEIR_ASSIGN(auto history, History::open(environment, options));
   WEIR_ASSIGN(const auto saved, retention_file::load(environment.fs, options.folder));
   state_ = std::make_unique<State>(std::move(history), saved, environment.transport.self());
+  state_->upkeep.rollups().load();
   return ok();
 }
 
@@ -160,6 +161,12 @@ void Store::report(Metrics& metrics) const {
   gauge("file_bytes", "Size of the applied span files.", now.file_bytes);
   gauge("cold_files", "Applied files that are in the cold store.", now.cold_files);
   gauge("cold_bytes", "Their size there.", now.cold_bytes);
+  if (state_->history->context().options.compact) {
+    const auto& rollups = state_->upkeep.rollups().figures();
+    gauge("rolled_up_files", "Applied files that a rollup sums up.", rollups.covered_files);
+    gauge("rollup_bytes", "Size of the rollups on this disk.", rollups.local_bytes);
+    gauge("cold_rollup_bytes", "Size of the rollups in the cold store.", rollups.cold_bytes);
+  }
   gauge("live_bytes", "Size of the applied spans that are not sealed yet.", now.live_bytes);
   gauge("held_bytes", "Size of the spans that wait behind a gap.", now.held_bytes);
   gauge("rows", "Applied rows, counting rewrites.", now.row_count);

@@ -48,14 +48,21 @@ const Setting<ByteSize> kTooNewMax{"office.too_new_max", "4GB",
                                    "Disk for files that wait for an upgrade."};
 const Setting<Duration> kScrubPeriod{"office.scrub_period", "168h",
                                      "Each stored byte is checked this often; 0 for never."};
+const Setting<uint64_t> kRollupSeals{
+    "office.rollup_seals", "64",
+    "The seals in the smallest rollup: 8, 64 or 512. 0 makes no more rollups."};
 
 // With an empty `source`, the options of one that the settings do not name.
 Result<ChainOptions> read_chain(const Settings& settings, const std::string& source) {
   ChainOptions chain{.store = {.held_bytes_max = settings.get(kHeldMax).bytes,
-                               .scrub_period = settings.get(kScrubPeriod)},
+                               .scrub_period = settings.get(kScrubPeriod),
+                               .rollup_seals = settings.get(kRollupSeals)},
                      .transit = settings.get(kTransit, source),
                      .silence = settings.get(kSilence),
                      .spool_bytes_max = settings.get(kSpoolMax).bytes};
+  if (!std::set<uint64_t>{0, 8, 64, 512}.contains(chain.store.rollup_seals)) {
+    return invalid("office.rollup_seals must be 8, 64 or 512, or 0 for no more rollups");
+  }
   const Result<RetentionSetting> common = parse_retention(settings.get(kRetention));
   WEIR_TRY(at(settings.where(kRetention.key()), common.status()));
   const auto own = parse_retention(settings.get(kSourceRetention, source), *common);

@@ -17,4 +17,12 @@ inline bool is_filler(std::span<const double> fillers, ValueType type, uint64_t 
   });
 }
 
+// Whether one of some numbers from `least` to `most` may be a filler.
+inline bool may_be_filler(std::span<const double> fillers, double least, double most) {
+  const auto is_between = [&](double value) { return least <= value && value <= most; };
+  return std::ranges::any_of(fillers, [&](double filler) {
+    return is_between(filler) || is_between(static_cast<float>(filler));
+  });
+}
+
 }  // namespace weir

@@ -11,30 +11,36 @@ namespace {
 using Wanted = absl::FunctionRef<bool(const Rows&, size_t)>;
 
 // Appends each series' first wanted row, or its last.
-Status pick_rows(Scan& samples, bool first, Wanted wanted, Rows& picked, PageBuilder& out) {
-  Rows candidate;
-  for (Rows rows;;) {
-    WEIR_ASSIGN(const bool more, samples.next(rows));
-    if (!more) break;
-    for (size_t row = 0; row < rows.size(); ++row) {
-      const bool same = candidate.size() > 0 && candidate.series[0] == rows.series[row];
-      if ((same && first) || !wanted(rows, row)) continue;
-      if (!same) append_rows(picked, candidate, 0, candidate.size());
-      clear_rows(candidate);
-      append_rows(candidate, rows, row, row + 1);
+class PickFold final : public SeriesFold {
+ public:
+  PickFold(bool first, Wanted wanted, Rows& picked)
+      : first_(first), wanted_(wanted), picked_(picked) {}
+
+  void begin(SeriesId /*series*/) override { clear_rows(candidate_); }
+  Status add(const Rows& rows, size_t row, size_t end) override {
+    for (; row < end && !(first_ && candidate_.size() > 0); ++row) {
+      if (!wanted_(rows, row)) continue;
+      clear_rows(candidate_);
+      append_rows(candidate_, rows, row, row + 1);
     }
-    WEIR_TRY(out.pulse());
+    return ok();
   }
-  append_rows(picked, candidate, 0, candidate.size());
-  return ok();
-}
+  Status end() override {
+    append_rows(picked_, candidate_, 0, candidate_.size());
+    return ok();
+  }
+
+ private:
+  const bool first_;
+  const Wanted wanted_;
+  Rows& picked_;
+  Rows candidate_;
+};
 
 // Rows in order of series, given out a series at a time.
 struct Runs {
   Rows rows;
   size_t next = 0;
-
-  bool used_up() const { return next == rows.size(); }
 
   Status feed(SeriesId series, SeriesFold& fold) {
     const size_t begin = next;
@@ -42,6 +48,41 @@ struct Runs {
            rows.series.begin();
     return begin == next ? ok() : fold.add(rows, begin, next);
   }
+};
+
+// Puts each series' neighbours around its rows.
+class FramedFold final : public SeriesFold {
+ public:
+  FramedFold(Neighbours neighbours, SeriesFold& fold)
+      : before_{std::move(neighbours.before)}, after_{std::move(neighbours.after)}, fold_(fold) {}
+
+  void begin(SeriesId series) override {
+    fold_.begin(series_ = series);
+    failure_ = before_.feed(series, fold_);
+  }
+  Status add(const Rows& rows, size_t begin, size_t end) override {
+    return failure_.ok() ? fold_.add(rows, begin, end) : failure_;
+  }
+  Status end() override {
+    WEIR_TRY(failure_);
+    WEIR_TRY(after_.feed(series_, fold_));
+    return fold_.end();
+  }
+  bool can_take(const Summary& summary, bool is_in_rhythm) const override {
+    return fold_.can_take(summary, is_in_rhythm);
+  }
+  Status take(const Summary& summary) override {
+    return failure_.ok() ? fold_.take(summary) : failure_;
+  }
+  bool follows_rhythm() const override { return fold_.follows_rhythm(); }
+  void resume(std::span<const int64_t> last_times_ns) override { fold_.resume(last_times_ns); }
+
+ private:
+  Runs before_;
+  Runs after_;
+  SeriesFold& fold_;
+  SeriesId series_ = 0;
+  Status failure_;
 };
 
 }  // namespace
@@ -62,7 +103,9 @@ Result<Rows> nearest_outside(const Snapshot& snapshot, Selection range, int64_t 
       range.from_ns = std::max(until_ns, add_saturating(range.from_ns, -width_ns));
     }
     const size_t known = found.size();
-    WEIR_TRY(pick_rows(*snapshot.scan(range), forward, wanted, found, out));
+    PickFold fold(forward, wanted, found);
+    WEIR_TRY(fold_rows(snapshot, range, fold));
+    WEIR_TRY(out.pulse());
     std::erase_if(range.series, [&](SeriesId series) {
       return std::binary_search(found.series.begin() + known, found.series.end(), series);
     });
@@ -87,25 +130,9 @@ Result<Neighbours> neighbours_of(const Snapshot& snapshot, const Selection& sele
 
 Status fold_series(const Snapshot& snapshot, const Selection& selection, Neighbours neighbours,
                    SeriesFold& fold, PageBuilder& out) {
-  Runs before{std::move(neighbours.before)};
-  Runs within;
-  Runs after{std::move(neighbours.after)};
-  const auto samples = snapshot.scan(selection);
-  bool more = true;
-  for (const SeriesId series : selection.series) {
-    fold.begin(series);
-    WEIR_TRY(before.feed(series, fold));
-    WEIR_TRY(within.feed(series, fold));
-    while (more && within.used_up()) {
-      WEIR_ASSIGN(more, samples->next(within.rows));
-      within.next = 0;
-      WEIR_TRY(within.feed(series, fold));
-      WEIR_TRY(out.pulse());
-    }
-    WEIR_TRY(after.feed(series, fold));
-    WEIR_TRY(fold.end());
-  }
-  return ok();
+  FramedFold framed(std::move(neighbours), fold);
+  WEIR_TRY(fold_rows(snapshot, selection, framed));
+  return out.pulse();
 }
 
 Status check_edges(const std::vector<int64_t>& edges_ns) {

@@ -4,18 +4,9 @@
 #include <absl/functional/function_ref.h>
 
 #include "query/scan/scans.h"
+#include "store/read/series_fold.h"
 
 namespace weir {
-
-class SeriesFold {
- public:
-  virtual ~SeriesFold() = default;
-
-  // For every selected series, even one without rows: `begin`, its rows in time order, `end`.
-  virtual void begin(SeriesId series) = 0;
-  virtual Status add(const Rows& rows, size_t begin, size_t end) = 0;
-  virtual Status end() = 0;
-};
 
 // Rows from outside a time range, in order of series and time.
 struct Neighbours {

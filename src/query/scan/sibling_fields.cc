@@ -63,12 +63,29 @@ class ChangeFold final : public SeriesFold {
     return ok();
   }
 
+  // Large integers, and the two zeros, may differ though they are equal as doubles.
+  bool can_take(const Summary& run, bool /*is_in_rhythm*/) const override {
+    if (!run.has_numbers()) return run.is_run();
+    const double value = run.min.value;
+    return value == run.max.value &&
+           (run.type == ValueType::float64 ? value != 0 : std::abs(value) < 0x1p53);
+  }
+
+  Status take(const Summary& run) override {
+    clear_rows(first_);
+    run.append_first(first_, 0);
+    WEIR_TRY(add(first_, 0, 1));
+    last_ns_ = run.last_ns;
+    return ok();
+  }
+
  private:
   SiblingFields& siblings_;
   StateOfText state_of_;
   std::vector<SiblingChange>* changes_ = nullptr;
   int64_t last_ns_ = SiblingChange::kNone;
   size_t count_ = 0;
+  Rows first_;  // of a summary
 };
 
 // A scan has one time range, and a silent series may have a neighbour years away. So siblings

@@ -44,6 +44,15 @@ class SiblingCursor {
     }
     return state_;
   }
+  // The last time before the next change.
+  int64_t same_until() const {
+    return rest_.empty() ? INT64_MAX : add_saturating(rest_.front().time_ns, -1);
+  }
+  // Whether it changes after `from_ns`, up to `to_ns`. It must not have passed the first.
+  bool changes_in(int64_t from_ns, int64_t to_ns) const {
+    const auto next = std::ranges::upper_bound(rest_, from_ns, {}, &SiblingChange::time_ns);
+    return next != rest_.end() && next->time_ns <= to_ns;
+  }
 
  private:
   std::span<const SiblingChange> rest_;

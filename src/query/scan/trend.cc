@@ -3,50 +3,34 @@
 
 #include <algorithm>
 
+#include "base/all_equal.h"
 #include "query/billing/fillers.h"
+#include "query/scan/first_gaps.h"
 #include "query/scan/fold.h"
-#include "query/scan/polling_period.h"
 #include "query/scan/sibling_fields.h"
-#include "span/rows.h"
+#include "store/common/gallop.h"
+#include "store/rollup/polling_period.h"
 
 namespace weir {
 namespace {
 
-struct Point {
-  int64_t time_ns = 0;
-  double value = 0;
-};
+using Wide = Totals::Wide;
 
-// A value near 1e308, times a length in nanoseconds, is beyond a double.
-using Wide = long double;
-
+// What a bucket has besides its samples and the steps between them.
 struct Bucket {
-  uint64_t samples = 0;
   int64_t covered_ns = 0;
   Wide step_area = 0;
   Wide linear_area = 0;
-  Point min;
-  Point max;
   // The first sample whose value may or may not have lasted through a silence in the bucket.
   std::optional<int64_t> doubt_ns;
   // The first from which a line leads to the next sample only if its value lasted until then.
   std::optional<int64_t> line_doubt_ns;
 
-  void count(const Point& point) {
-    if (samples == 0 || point.value < min.value) min = point;
-    if (samples == 0 || point.value > max.value) max = point;
-    ++samples;
-  }
   // A value held for `length_ns`, while the line through it had the mean `linear`.
   void cover(int64_t length_ns, Wide held, Wide linear) {
     covered_ns += length_ns;
     step_area += held * static_cast<Wide>(length_ns);
     linear_area += linear * static_cast<Wide>(length_ns);
-  }
-  // From one sample to the next, both in the bucket.
-  void step(Point held, Point point) {
-    cover(point.time_ns - held.time_ns, held.value, (Wide{held.value} + point.value) / 2);
-    count(point);
   }
 };
 
@@ -78,6 +62,7 @@ class TrendFold final : public SeriesFold {
     held_.reset();
     period_ = {};
     first_hold_ns_.reset();
+    taken_hold_ns_.reset();
     Sensor sensor = sensors_.find(snapshot_.source(), snapshot_.catalog().name(series));
     hold_ns_ = kind_.hold_ns;
     if (!hold_ns_ && sensor.hold) hold_ns_ = sensor.hold->count();
@@ -106,6 +91,35 @@ class TrendFold final : public SeriesFold {
     return release(edges_.back());
   }
 
+  bool can_take(const Summary& run, bool is_in_rhythm) const override {
+    if (!run.is_run() || run.last_ns > kind_.horizon_ns ||
+        run.last_ns >= *std::ranges::upper_bound(edges_, run.first_ns) ||
+        (quality_ && quality_->changes_in(run.first_ns, run.last_ns))) {
+      return false;
+    }
+    if (!run.has_numbers()) return hold_ns_ || is_in_rhythm;
+    if (may_be_filler(fillers_, run.min.value, run.max.value)) return false;
+    return hold_ns_ ? run.gap_max_ns <= *hold_ns_
+                    : is_in_rhythm && run.kind == Summary::Kind::polled_run;
+  }
+
+  // The others count as its first sample does.
+  Status take(const Summary& run) override {
+    WEIR_TRY(add_sample(run.first_ns, run.type, run.first_bits));
+    if (held_) {
+      totals_.steps(run);
+      held_ = run.last();
+    }
+    taken_hold_ns_ = run.hold_ns;
+    return ok();
+  }
+
+  bool follows_rhythm() const override { return !hold_ns_; }
+  void resume(std::span<const int64_t> last_times_ns) override {
+    period_ = PollingPeriod(last_times_ns);
+    taken_hold_ns_.reset();
+  }
+
  private:
   Status fold_first(int64_t until_ns) {
     WEIR_ASSIGN(first_hold_ns_, first_hold_ns(snapshot_, series_, first_.time_ns, until_ns));
@@ -115,21 +129,19 @@ class TrendFold final : public SeriesFold {
   }
 
   Status fold(const Rows& rows, size_t row, size_t end) {
-    for (; row < end; ++row) {
-      if (!quality_) row = add_within_bucket(rows, row, end);
-      if (row == end) break;
-      const int64_t time_ns = rows.time_ns[row];
-      const ValueType type = rows.type[row];
-      WEIR_ASSIGN(const bool good, follow_quality(time_ns));
-      if (good && type != ValueType::string && !is_filler(fillers_, type, rows.bits[row])) {
-        WEIR_TRY(reach({time_ns, value_as_double(type, rows.bits[row])}));
-        held_type_ = type;
-      } else {
-        WEIR_TRY(release(time_ns));
-      }
-      period_.note(time_ns);
+    while ((row = add_steps(rows, row, end)) < end) {
+      WEIR_TRY(add_sample(rows.time_ns[row], rows.type[row], rows.bits[row]));
+      period_.note(rows.time_ns[row++]);
     }
     return ok();
+  }
+
+  Status add_sample(int64_t time_ns, ValueType type, uint64_t bits) {
+    WEIR_ASSIGN(const bool good, follow_quality(time_ns));
+    if (!good || type == ValueType::string || is_filler(fillers_, type, bits))
+      return release(time_ns);
+    held_type_ = type;
+    return reach({time_ns, value_as_double(type, bits)});
   }
 
   bool in_period() const { return index_ + 1 < edges_.size(); }
@@ -137,63 +149,63 @@ class TrendFold final : public SeriesFold {
   // Of the held value.
   int64_t hold_ns() const {
     if (hold_ns_) return *hold_ns_;
+    if (taken_hold_ns_) return *taken_hold_ns_;
     return period_.gaps() < PollingPeriod::kFirstGaps ? *first_hold_ns_ : period_.hold_ns();
   }
   bool lasts(int64_t gap_ns) {
-    const bool is_plain = hold_ns_ || period_.gaps() < PollingPeriod::kFirstGaps;
+    const bool is_plain = hold_ns_ || taken_hold_ns_ || period_.gaps() < PollingPeriod::kFirstGaps;
     return is_plain ? gap_ns <= hold_ns() : period_.holds_for(gap_ns);
   }
 
-  // Most samples follow another in their bucket. Returns the first row that does not.
-  size_t add_within_bucket(const Rows& rows, size_t row, size_t end) {
-    if (!held_ || !in_period() || held_->time_ns < edges_[index_]) return row;
-    const int64_t last_ns = std::min(edges_[index_ + 1] - 1, kind_.horizon_ns);
-    if (rows.time_ns[row] > last_ns || !lasts(rows.time_ns[row] - held_->time_ns)) return row;
-    row = add_even_runs(rows, row, end, last_ns);
-    Bucket bucket = bucket_;  // locals stay in registers
-    Point held = *held_;
-    for (; row < end && rows.time_ns[row] <= last_ns && rows.type[row] == held_type_; ++row) {
-      const int64_t gap_ns = rows.time_ns[row] - held.time_ns;
-      if (!lasts(gap_ns) || is_filler(fillers_, held_type_, rows.bits[row])) break;
-      const Point point{rows.time_ns[row], value_as_double(rows.type[row], rows.bits[row])};
-      bucket.step(held, point);
-      period_.note(point.time_ns);
-      held = point;
-    }
-    bucket_ = bucket;
-    held_ = held;
-    return row;
+  // A step from the held sample up to this time lies in its bucket.
+  int64_t steps_end_ns() const {
+    if (!held_ || !in_period() || held_->time_ns < edges_[index_]) return INT64_MIN;
+    return std::min(edges_[index_ + 1] - 1, kind_.horizon_ns);
   }
 
-  // The same sums for long runs in which no sample needs a decision.
-  size_t add_even_runs(const Rows& rows, size_t row, size_t end, int64_t last_ns) {
-    constexpr size_t kRunRowsMin = 48;
-    constexpr size_t kRunRowsMax = 1024;
-    while (fillers_.empty() && end - row >= kRunRowsMin &&
-           rows.time_ns[row + kRunRowsMin - 1] <= last_ns) {
-      auto times_ns = std::span(rows.time_ns).subspan(row, std::min(end - row, kRunRowsMax));
-      times_ns = {times_ns.begin(), std::ranges::upper_bound(times_ns, last_ns)};
-      const auto types = std::span(rows.type).subspan(row, times_ns.size());
-      if (std::ranges::count(types, held_type_) != std::ssize(types)) break;
-      // No gap of an even run is twice as long as another.
-      if (hold_ns_ && times_ns[0] - held_->time_ns > *hold_ns_ / 2) break;
-      if (!period_.note_if_even(times_ns)) break;
-      add_run(times_ns, &rows.bits[row]);
+  // Most samples follow another in their bucket, and need no decision. Returns the first row that
+  // does.
+  size_t add_steps(const Rows& rows, size_t row, size_t end) {
+    // Looking ahead is cheap, but wasted beyond such a row.
+    for (size_t reach = 64; row < end; reach = 1024) {
+      const int64_t end_ns =
+          std::min(steps_end_ns(), quality_ ? quality_->same_until() : INT64_MAX);
+      if (!held_ || rows.time_ns[row] > end_ns || !lasts(rows.time_ns[row] - held_->time_ns)) break;
+      const size_t last = gallop(rows.time_ns, row, std::min(end, row + reach), end_ns + 1);
+      auto times_ns = std::span(rows.time_ns).subspan(row, end_of_numbers(rows, row, last) - row);
+      times_ns = times_ns.first(times_ns.empty() ? 0 : count_held(times_ns));
+      if (times_ns.empty()) break;
+      totals_.steps(*held_, times_ns, held_type_, &rows.bits[row]);
       row += times_ns.size();
+      held_ = {times_ns.back(), value_as_double(held_type_, rows.bits[row - 1])};
+      if (times_ns.size() < reach) break;
     }
     return row;
   }
 
-  // Without a call in the loop, the wide sums stay in registers.
-  void add_run(std::span<const int64_t> times_ns, const uint64_t* bits) {
-    Bucket bucket = bucket_;
-    Point held = *held_;
-    for (const int64_t time_ns : times_ns) {
-      const Point point{time_ns, value_as_double(held_type_, *bits++)};
-      bucket.step(std::exchange(held, point), point);
+  // The first of these rows that has another type than the held one, or is a filler.
+  size_t end_of_numbers(const Rows& rows, size_t row, size_t end) const {
+    if (fillers_.empty() && rows.type[row] == held_type_ &&
+        all_equal(std::span(rows.type).subspan(row, end - row))) {
+      return end;
     }
-    bucket_ = bucket;
-    held_ = held;
+    while (row < end && rows.type[row] == held_type_ &&
+           !is_filler(fillers_, held_type_, rows.bits[row])) {
+      ++row;
+    }
+    return row;
+  }
+
+  // How many of these times the value before lasts to.
+  size_t count_held(std::span<const int64_t> times_ns) {
+    if (!hold_ns_) {
+      return period_.gaps() < PollingPeriod::kFirstGaps ? 0 : period_.note_while_held(times_ns);
+    }
+    if (gap_range(held_->time_ns, times_ns).second <= *hold_ns_) return times_ns.size();
+    const auto is_silence = [&](int64_t from_ns, int64_t to_ns) {
+      return to_ns - from_ns > *hold_ns_;
+    };
+    return std::ranges::adjacent_find(times_ns, is_silence) - times_ns.begin() + 1;
   }
 
   // Whether a sample at `time_ns` is good. A quality that turns bad ends the value in force.
@@ -228,10 +240,14 @@ class TrendFold final : public SeriesFold {
   Status reach(const Point& point) {
     const bool slopes = held_ && point.time_ns <= kind_.horizon_ns && point.value != held_->value;
     WEIR_TRY(expire_before(point.time_ns, slopes));
+    if (held_ && point.time_ns <= steps_end_ns()) {
+      totals_.step(*std::exchange(held_, point), point);
+      return ok();
+    }
     WEIR_TRY(advance(point.time_ns, held_ && slopes ? (Wide{point.value} - held_->value) /
                                                           elapsed_ns(held_->time_ns, point.time_ns)
                                                     : 0));
-    if (in_period() && point.time_ns >= edges_[index_]) bucket_.count(point);
+    if (in_period() && point.time_ns >= edges_[index_]) totals_.count(point);
     held_ = point;
     return ok();
   }
@@ -266,9 +282,16 @@ class TrendFold final : public SeriesFold {
   }
 
   Status emit() {
-    const Bucket bucket = std::exchange(bucket_, {});
-    const auto covered = static_cast<double>(bucket.covered_ns);
-    const bool sampled = bucket.samples > 0;
+    Bucket bucket = std::exchange(bucket_, {});
+    if (totals_.length_ns() > 0) {
+      const Wide held_area = totals_.held_area();
+      bucket.step_area += held_area;
+      bucket.linear_area += (held_area + totals_.reached_area()) / 2;
+    }
+    const auto covered = static_cast<double>(bucket.covered_ns + totals_.length_ns());
+    const bool sampled = totals_.samples() > 0;
+    const Point min = totals_.min();
+    const Point max = totals_.max();
     const auto doubt_ns = bucket.doubt_ns ? bucket.doubt_ns : bucket.line_doubt_ns;
     const auto mean = [&](Wide area, bool is_doubted) {
       return covered > 0 && !is_doubted ? Cell::of(static_cast<double>(area / covered)) : Cell{};
@@ -277,12 +300,13 @@ class TrendFold final : public SeriesFold {
       reason_ = explain_doubt(*doubt_ns);
     }
     WEIR_TRY(out_.begin_row(series_, edges_[index_]));
-    out_.end_row({Cell::of(bucket.samples), mean(bucket.step_area, bucket.doubt_ns.has_value()),
+    out_.end_row({Cell::of(totals_.samples()), mean(bucket.step_area, bucket.doubt_ns.has_value()),
                   mean(bucket.linear_area, doubt_ns.has_value()),
                   Cell::of(covered / elapsed_ns(edges_[index_], edges_[index_ + 1])),
-                  Cell::when(sampled, bucket.min.value), Cell::when(sampled, bucket.min.time_ns),
-                  Cell::when(sampled, bucket.max.value), Cell::when(sampled, bucket.max.time_ns),
+                  Cell::when(sampled, min.value), Cell::when(sampled, min.time_ns),
+                  Cell::when(sampled, max.value), Cell::when(sampled, max.time_ns),
                   doubt_ns ? out_.text(reason_) : Cell{}});
+    totals_.clear();
     return ok();
   }
 
@@ -300,11 +324,13 @@ class TrendFold final : public SeriesFold {
   std::vector<double> fillers_;
   size_t index_ = 0;
   Bucket bucket_;
+  Totals totals_;  // of its samples
   std::optional<Point> held_;
   ValueType held_type_ = ValueType::float64;
   PollingPeriod period_;  // up to the held sample
   std::optional<int64_t> first_hold_ns_;
-  Rows first_;  // that wait for it
+  Rows first_;                            // that wait for it
+  std::optional<int64_t> taken_hold_ns_;  // after a summary, in place of `period_`
   std::optional<SiblingCursor> quality_;
 };
 

@@ -4,9 +4,9 @@
 #include <ranges>
 #include <set>
 
-#include "query/scan/polling_period.h"
 #include "query/test_pages.h"
 #include "query/test_replica.h"
+#include "store/rollup/polling_period.h"
 
 namespace weir::test_query {
 namespace {

@@ -119,6 +119,10 @@ struct StoreOptions {
   // manifest is written anew.
   size_t unlisted_files_max = 64;
 
+  // A store that compacts sums up each this many seals in a rollup, and merges those. Zero makes
+  // no more.
+  uint64_t rollup_seals = 64;
+
   // Where files go whose rows are all older than `hot`. Null keeps them here.
   std::shared_ptr<storage::ColdStore> cold;
   Duration hot{};

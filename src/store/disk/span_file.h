@@ -26,6 +26,8 @@ class SpanFile final : public File {
   static constexpr size_t kOpenMax = 512;
 
   SpanFile(FileSystem& fs, const std::string& folder, const SpanFileName& name);
+  // For a file that is no span, and so has no `name`.
+  SpanFile(FileSystem& fs, std::string path) : fs_(fs), path_(std::move(path)) {}
   SpanFile(const SpanFile&) = delete;
   ~SpanFile() override;
 

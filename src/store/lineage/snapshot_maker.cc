@@ -4,6 +4,7 @@
 
 #include "store/lineage/history.h"
 #include "store/lineage/stretch_resolver.h"
+#include "store/read/cover.h"
 #include "store/read/listed_series.h"
 #include "store/write/merge_plan.h"
 
@@ -15,6 +16,7 @@ SnapshotPtr SnapshotMaker::snapshot() {
   const Era& newest = history_.ingesters()[working]->era();
   const StoreContext& context = history_.context();
   if (!files_.pieces || files_.state != state_of_files()) list_files();
+  if (!files_.covers) files_.covers = find_covers(*files_.pieces, rollups_);
   std::vector<Piece> newer;
   add_pieces(working, {newest.sealed().position(), newest.applied().position()}, newer);
 
@@ -27,6 +29,7 @@ SnapshotPtr SnapshotMaker::snapshot() {
   parts->series_count = parts->has_plant_ids ? newest.applied().series : context.catalog->size();
   parts->registered = newest.applied().series;
   parts->pieces = {files_.pieces, std::move(newer)};
+  parts->covers = files_.covers;
   parts->was_read = was_read_;
   uint64_t rewrites = working;
   uint64_t stages = 0;
@@ -63,6 +66,13 @@ void SnapshotMaker::forget() {
     files_ = {};
     expired_.forget_files();
   }
+}
+
+void SnapshotMaker::set_rollups(std::vector<RollupPtr> rollups) {
+  if (rollups == rollups_) return;
+  rollups_ = std::move(rollups);
+  files_.covers = nullptr;
+  forget();
 }
 
 std::function<void()> SnapshotMaker::stretch_work() {

@@ -8,6 +8,7 @@
 namespace weir::storage {
 
 class History;
+class Rollup;
 class SeamFinder;
 
 class SnapshotMaker {
@@ -17,6 +18,10 @@ class SnapshotMaker {
   // The same object until `forget`, which must follow each change to the history.
   SnapshotPtr snapshot();
   void forget();
+  // Later snapshots use those of them that are of their files.
+  void set_rollups(std::vector<std::shared_ptr<const Rollup>> rollups);
+  // Differs whenever a snapshot's files would.
+  std::vector<uint64_t> state_of_files() const;
 
   // Whether any snapshot's rows were read since the last call.
   bool take_was_read() { return was_read_->exchange(false); }
@@ -35,8 +40,9 @@ class SnapshotMaker {
  private:
   // All pieces up to the working era's `sealed`.
   struct Files {
-    std::vector<uint64_t> state;  // differs whenever the list would
+    std::vector<uint64_t> state;
     PieceList::Shared pieces;
+    std::shared_ptr<const std::vector<Cover>> covers;
   };
 
   // What `list_series` last made of the first two.
@@ -47,7 +53,6 @@ class SnapshotMaker {
     std::shared_ptr<const std::vector<SeriesId>> absent;
   };
 
-  std::vector<uint64_t> state_of_files() const;
   void list_files();
   void add_pieces(size_t era, Range range, std::vector<Piece>& pieces) const;
   EraView view_of(size_t era) const;
@@ -59,6 +64,7 @@ class SnapshotMaker {
   const History& history_;
   ExpiredRows expired_{history_};
   Files files_;
+  std::vector<std::shared_ptr<const Rollup>> rollups_;
   Listing listing_;
   SnapshotPtr snapshot_;
   std::vector<std::function<void()>> stretch_work_;      // for `snapshot_`

@@ -136,4 +136,10 @@ std::span<const Timeline* const> DeletionIndex::of(SeriesId store_id) const {
   return found->second;
 }
 
+bool DeletionIndex::may_hide(SeriesId store_id, int64_t from_ns, int64_t to_ns) const {
+  return std::ranges::any_of(of(store_id), [&](const Timeline* timeline) {
+    return !overlapping(*timeline, from_ns, to_ns).empty();
+  });
+}
+
 }  // namespace weir::storage

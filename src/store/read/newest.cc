@@ -4,6 +4,7 @@
 #include <map>
 
 #include "span/rows.h"
+#include "store/read/cover.h"
 #include "store/read/erased_rows.h"
 #include "store/read/read_ahead.h"
 #include "store/read/write_times.h"
@@ -61,10 +62,23 @@ class Search {
                                    std::min(pieces[i].stored.header().max_time_ns, slice_.to_ns));
     }
     ReadAhead ahead;
+    std::vector<const Cover*> covers = covers_of(parts_, slice_.from_ns, slice_.to_ns);
+    size_t cover_begin = 0;  // of the last one
     for (size_t i = pieces.size(); i-- > 0;) {
       if (latest_through[i] < slice_.from_ns) break;
       const Piece& piece = pieces[i];
-      if (i + 1 == pieces.size() || piece.era != pieces[i + 1].era) open_era(piece.era, seekers);
+      if (i + 1 == pieces.size() || piece.era != pieces[i + 1].era) {
+        open_era(piece.era, seekers);
+      } else if (i + 1 == cover_begin) {
+        resting_.insert(resting_.end(), open_.begin(), open_.end());
+        open_era(piece.era, resting_);
+      }
+      if (!covers.empty() && covers.back()->end == i + 1) {
+        cover_begin = covers.back()->begin;
+        close_settled(piece, latest_through[i]);
+        consult(*covers.back());
+        covers.pop_back();
+      }
       const SpanHeader& header = piece.stored.header();
       if (!may_hold(header, slice_)) continue;
       sure_until_ns_ = sure_until.empty() ? kTimeMax : sure_until[i];
@@ -96,7 +110,7 @@ class Search {
         by_id.emplace_back(*id, seeker);
       }
     }
-    if (!parts_.eras[era].ids->is_identity()) std::ranges::sort(by_id);
+    if (!std::ranges::is_sorted(by_id)) std::ranges::sort(by_id);
     open_.clear();
     slice_.lineage_ids.clear();
     slice_.store_ids.clear();
@@ -126,6 +140,44 @@ class Search {
     slice_.lineage_ids.resize(kept);
     slice_.store_ids.resize(kept);
     unpruned_rows_ = 0;
+  }
+
+  // Those seekers for which the rollup can answer rest while its pieces are read.
+  void consult(const Cover& cover) {
+    RollupReader reader(cover.rollup);
+    std::vector<Seeker*> reading;
+    resting_.clear();
+    for (size_t i = 0; i < open_.size(); ++i) {
+      const Result<const RollupEntry*> entry = reader.find(slice_.lineage_ids[i]);
+      const bool is_answered =
+          entry.ok() && (*entry == nullptr || answer(*open_[i], reader, **entry));
+      (is_answered ? resting_ : reading).push_back(open_[i]);
+    }
+    open_era(cover.era, reading);
+  }
+
+  bool answer(Seeker& seeker, const RollupReader& reader, const RollupEntry& entry) const {
+    // A longer track is of a series that has rows in most files.
+    constexpr uint64_t kTrackBytesMax = 4096;
+    const Summary* last = &entry.whole;
+    if (last->first_ns > slice_.to_ns) return true;
+    Result<Track> track = Track{};
+    if (last->last_ns > slice_.to_ns) {
+      if (entry.track.size > kTrackBytesMax) return false;
+      track = reader.track(entry);
+      if (!track.ok()) return false;
+      last = &*--std::ranges::upper_bound(track->summaries, slice_.to_ns, {}, &Summary::first_ns);
+    }
+    const int64_t time_ns = last->last_ns;
+    if (time_ns < slice_.from_ns || !seeker.beaten_by(time_ns)) return true;
+    const bool counts =
+        counted_ != Counted::plausible || (last == &entry.whole && entry.ends_plausibly);
+    if (!counts || time_ns > slice_.to_ns || last->kind == Summary::Kind::blind_hole ||
+        deletions_.may_hide(seeker.series, time_ns, time_ns)) {
+      return false;
+    }
+    seeker.take({true, last->type, time_ns, last->last_bits, last->text});
+    return true;
   }
 
   Status read(const Piece& piece) {
@@ -197,7 +249,8 @@ class Search {
   const Selection& selection_;
   DeletionIndex deletions_;
   Slice slice_;
-  std::vector<Seeker*> open_;  // in the slice's order
+  std::vector<Seeker*> open_;     // in the slice's order
+  std::vector<Seeker*> resting_;  // through the pieces of one rollup
   size_t unpruned_rows_ = 0;
   Rows rows_;
   int64_t sure_until_ns_ = 0;         // of the piece being read
@@ -266,17 +319,35 @@ PlausibleRows rows_of(const std::vector<Seeker>& seekers) {
   return found;
 }
 
+// Fills `seekers`, and points to each.
+std::vector<Seeker*> seek_all(const Selection& selection, std::vector<Seeker>& seekers) {
+  seekers.reserve(selection.series.size());
+  std::vector<Seeker*> all;
+  all.reserve(selection.series.size());
+  for (const SeriesId series : selection.series)
+    all.push_back(&seekers.emplace_back(Seeker{series}));
+  return all;
+}
+
 }  // namespace
+
+Result<std::vector<std::optional<int64_t>>> storage::latest_plausible_ns(
+    const Snapshot& snapshot, const Selection& selection) {
+  std::vector<Seeker> seekers;
+  WEIR_TRY(Search(snapshot.parts(), selection, Counted::plausible, snapshot.progress())
+               .run(seek_all(selection, seekers)));
+  std::vector<std::optional<int64_t>> times_ns(seekers.size());
+  for (size_t i = 0; i < seekers.size(); ++i) {
+    if (seekers[i].sample.found) times_ns[i] = seekers[i].sample.time_ns;
+  }
+  return times_ns;
+}
 
 Result<PlausibleRows> Snapshot::find_newest(const Selection& selection,
                                             bool plausible_first) const {
   *parts_->was_read = true;
-  std::vector<Seeker> seekers(selection.series.size());
-  std::vector<Seeker*> wanted;
-  for (size_t i = 0; i < seekers.size(); ++i) {
-    seekers[i].series = selection.series[i];
-    wanted.push_back(&seekers[i]);
-  }
+  std::vector<Seeker> seekers;
+  std::vector<Seeker*> wanted = seek_all(selection, seekers);
   const bool open_ended = selection.to_ns == kTimeMax;
   const bool memorable = open_ended && selection.from_ns == kTimeMin && parts_->memo;
   if (memorable) recall(*parts_, seekers);

@@ -84,6 +84,7 @@ struct HiddenAhead {
 };
 
 class ErasedRows;
+struct Cover;
 
 // One sample, or none.
 struct Sample {
@@ -119,6 +120,8 @@ struct SnapshotParts {
   std::vector<EraView> eras;
   std::vector<ShownBreak> breaks;  // one before each era but the first
   PieceList pieces;
+  std::shared_ptr<const std::vector<Cover>> covers;  // its rollups (cover.h); may be null
+  bool prefers_rollups = false;                      // even where raw rows are quicker
   std::vector<Lapse> lapses;
   std::vector<Erased> erased;
   std::vector<HiddenAhead> hidden_ahead;

@@ -14,4 +14,9 @@ inline constexpr std::string_view kClockAction = "clock";
 // For each piece: no row up to this time leads its write by too much.
 std::vector<int64_t> surely_plausible_until(const SnapshotParts& parts);
 
+// For each selected series, the time of its latest row that does not lead its write by too much.
+// It is in newest.cc.
+Result<std::vector<std::optional<int64_t>>> latest_plausible_ns(const Snapshot& snapshot,
+                                                                const Selection& selection);
+
 }  // namespace weir::storage

@@ -29,6 +29,7 @@ class ColdKeeper {
   ColdKeeper(const ColdKeeper&) = delete;
 
   void set_leave(ColdLeave leave) { leave_ = std::move(leave); }
+  const ColdLeave& leave() const { return leave_; }
   // Begins whatever is due.
   void advance();
   // Has the object of the file that ends there checked.

@@ -32,6 +32,7 @@ void Upkeep::tick() {
   merger_.begin_all();
   cold_.advance();
   manifests_.advance();
+  rollups_.advance();
   resolve_stretches();
   context_.runtime.after(kTick, lifetime_.guard([this] { tick(); }));
 }

@@ -5,6 +5,7 @@
 #include "store/upkeep/expiry.h"
 #include "store/upkeep/manifest_keeper.h"
 #include "store/upkeep/merger.h"
+#include "store/upkeep/rollup_keeper.h"
 #include "store/upkeep/scrub.h"
 
 namespace weir::storage {
@@ -24,6 +25,7 @@ class Upkeep {
   Expiry& expiry() { return expiry_; }
   Merger& merger() { return merger_; }
   ColdKeeper& cold() { return cold_; }
+  RollupKeeper& rollups() { return rollups_; }
   const Scrub& scrub() const { return scrub_; }
 
   const DiskSpace& disk() const { return disk_; }
@@ -50,6 +52,7 @@ class Upkeep {
   ColdKeeper cold_{history_, merger_};
   Scrub scrub_;
   ManifestKeeper manifests_{history_};
+  RollupKeeper rollups_{history_, cold_};
   Lifetime lifetime_;
 };
 

@@ -4,25 +4,29 @@
 // a polled series lasts for three times the median of those gaps. Any other value does not last.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cstdint>
 #include <span>
 #include <utility>
-
-#include "query/page.h"
-#include "span/rows.h"
-#include "store/read/snapshot.h"
+#include <vector>
 
 namespace weir {
+
+// The least and the greatest gap from `from_ns` through one or more rising times.
+std::pair<int64_t, int64_t> gap_range(int64_t from_ns, std::span<const int64_t> times_ns);
 
 class PollingPeriod {
  public:
   static constexpr size_t kGaps = 31;
   // The first samples of a series have too few gaps before them, and go by its first gaps.
   static constexpr size_t kFirstGaps = 8;
+
+  PollingPeriod() = default;
+  explicit PollingPeriod(std::span<const int64_t> times_ns) {
+    for (const int64_t time_ns : times_ns) note(time_ns);
+  }
 
   // Times must rise.
   void note(int64_t time_ns) {
@@ -39,6 +43,11 @@ class PollingPeriod {
   // If the series has been polled evenly, and is so through all of `times_ns`, notes them. Each
   // value then lasts until the next. Otherwise false, with nothing noted.
   bool note_if_even(std::span<const int64_t> times_ns);
+
+  // Notes the times until one comes that the value before it does not last to. Gives their count.
+  size_t note_while_held(std::span<const int64_t> times_ns);
+  // Noting these, and nothing else, gives a period that goes on as this one does.
+  std::vector<int64_t> last_times_ns() const;
 
   size_t gaps() const { return std::clamp<size_t>(samples_, 1, kGaps + 1) - 1; }
   // For the last sample that was noted.
@@ -75,15 +84,5 @@ class PollingPeriod {
   int64_t floor_ns_ = 0;
   uint32_t reach_floor_ = 0;  // a bit for each gap
 };
-
-// The hold of a series' first samples, given the times of one or more of them. Later ones are read
-// as needed, up to `horizon_ns`.
-Result<int64_t> first_hold_ns(const Snapshot& snapshot, SeriesId series,
-                              std::span<const int64_t> times_ns, int64_t horizon_ns);
-
-// `last` has each series' last row before some time. For those that are `wanted`, this adds the
-// rows of the PollingPeriod::kGaps gaps before it. The result is in order of series and time.
-Result<Rows> with_last_gaps(const Snapshot& snapshot, const Rows& last,
-                            absl::FunctionRef<bool(SeriesId)> wanted, PageBuilder& out);
 
 }  // namespace weir

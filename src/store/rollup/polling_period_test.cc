@@ -1,4 +1,4 @@
-#include "query/scan/polling_period.h"
+#include "store/rollup/polling_period.h"
 
 #include <gtest/gtest.h>
 

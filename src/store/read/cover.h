@@ -1,0 +1,37 @@
+// Which of a snapshot's pieces a rollup stands for.
+#pragma once
+
+#include "store/read/snapshot_parts.h"
+#include "store/rollup/rollup.h"
+
+namespace weir::storage {
+
+struct Cover {
+  RollupPtr rollup;
+  size_t era = 0;
+  size_t begin = 0;  // of its pieces
+  size_t end = 0;
+  int64_t min_time_ns = INT64_MAX;
+  int64_t max_time_ns = INT64_MIN;
+};
+
+// Of consecutive pieces of one era.
+RollupName name_of(std::span<const Piece> pieces);
+
+// In order and apart: of the sound rollups that have their pieces' name, the largest, and of equal
+// ones the last.
+std::shared_ptr<const std::vector<Cover>> find_covers(std::span<const Piece> pieces,
+                                                      std::span<const RollupPtr> rollups);
+// Those that have any of the pieces [begin, end) of a store's own snapshot.
+std::span<const Cover> covers_in(const SnapshotParts& parts, size_t begin, size_t end);
+
+// A snapshot reads the files of an era that lie in this range whole, and as they are stored.
+Range plainly_read(const EraView& era);
+
+// Those that hold for this snapshot and may have rows in these times, in order.
+std::vector<const Cover*> covers_of(const SnapshotParts& parts, int64_t from_ns, int64_t to_ns);
+
+// The same snapshot, for comparing: it reads only raw rows, or uses rollups whatever that costs.
+Snapshot with_rollups(const Snapshot& snapshot, bool are_used);
+
+}  // namespace weir::storage

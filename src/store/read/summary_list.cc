@@ -1,0 +1,76 @@
+#include "store/read/summary_list.h"
+
+namespace weir::storage {
+
+SummaryLister::SummaryLister(const SnapshotParts& parts, const Selection& selection,
+                             std::span<const Cover* const> covers, const DeletionIndex& deletions)
+    : parts_(parts), selection_(selection), deletions_(deletions) {
+  for (const Cover* cover : covers) sources_.push_back({cover, RollupReader(cover->rollup)});
+}
+
+bool SummaryLister::is_in_range(const Summary& summary) const {
+  return summary.first_ns <= selection_.to_ns && summary.last_ns >= selection_.from_ns;
+}
+
+double SummaryLister::share_in_range(int64_t first_ns, int64_t last_ns) const {
+  const auto length = [](int64_t from_ns, int64_t to_ns) {
+    return static_cast<double>(__int128{to_ns} - from_ns + 1);
+  };
+  return length(std::max(first_ns, selection_.from_ns), std::min(last_ns, selection_.to_ns)) /
+         length(first_ns, last_ns);
+}
+
+auto SummaryLister::seek(SeriesId series) -> Result<Outlook> {
+  series_ = series;
+  Outlook outlook;
+  for (auto& [cover, reader, entry, track] : sources_) {
+    entry = nullptr;
+    const std::optional<SeriesId> id = parts_.eras[cover->era].ids->to_lineage(series);
+    if (!id) continue;
+    outlook.files += static_cast<double>(cover->end - cover->begin) *
+                     share_in_range(cover->min_time_ns, cover->max_time_ns);
+    WEIR_ASSIGN(const RollupEntry* found, reader.find(*id));
+    if (found == nullptr || !is_in_range(found->whole)) continue;
+    entry = found;
+    outlook.rows += static_cast<double>(entry->whole.count) *
+                    share_in_range(entry->whole.first_ns, entry->whole.last_ns);
+    outlook.track_bytes += entry->track.size;
+  }
+  return outlook;
+}
+
+Result<std::span<const ListedSummary>> SummaryLister::list() {
+  constexpr size_t kAhead = 128;
+  listed_.clear();
+  for (size_t index = 0, ahead = 1; index < sources_.size(); ++index) {
+    for (; ahead < std::min(index + kAhead, sources_.size()); ++ahead) {
+      if (const Source& later = sources_[ahead]; later.entry) later.reader.read_ahead(*later.entry);
+    }
+    Source& source = sources_[index];
+    if (source.entry == nullptr) continue;
+    WEIR_ASSIGN(source.track, source.reader.track(*source.entry));
+    for (const Summary& summary : source.track.summaries) {
+      if (is_in_range(summary)) listed_.push_back({&summary, &source.track});
+    }
+  }
+  const auto start_of = [](const ListedSummary& one) { return one.summary->first_ns; };
+  if (!std::ranges::is_sorted(listed_, {}, start_of)) std::ranges::sort(listed_, {}, start_of);
+  find_clean();
+  return std::span<const ListedSummary>(listed_);
+}
+
+void SummaryLister::find_clean() {
+  ListedSummary* furthest = nullptr;  // of those before
+  for (ListedSummary& one : listed_) {
+    const int64_t first_ns = one.summary->first_ns;
+    const int64_t last_ns = one.summary->last_ns;
+    one.is_clean = first_ns >= selection_.from_ns && last_ns <= selection_.to_ns &&
+                   !deletions_.may_hide(series_, first_ns, last_ns);
+    if (furthest != nullptr && first_ns <= furthest->summary->last_ns) {
+      one.is_clean = furthest->is_clean = false;
+    }
+    if (furthest == nullptr || last_ns > furthest->summary->last_ns) furthest = &one;
+  }
+}
+
+}  // namespace weir::storage

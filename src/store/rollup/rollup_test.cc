@@ -1,0 +1,63 @@
+#include "store/rollup/rollup.h"
+
+#include <gtest/gtest.h>
+
+#include "base/test_golden.h"
+#include "store/test_node.h"
+#include "store/upkeep/make_rollup.h"
+
+namespace weir::storage {
+namespace {
+
+using namespace test_store;
+
+// Half an hour of a value each 10 s, which is 0.5 times its number. Number 100 is missing.
+std::vector<Piece> example_files() {
+  Tick tick{.closes_seal = true};
+  for (int64_t number = 0; number < 180; ++number) {
+    if (number == 100) continue;
+    tick.writes.push_back({"m", number * 10 * kSecondNs, ValueType::float64,
+                           std::bit_cast<uint64_t>(0.5 * static_cast<double>(number))});
+  }
+  Chain chain(1);
+  chain.add(tick);
+  return {{{chain.sealed.at(0)}}};
+}
+
+Track track_in(std::shared_ptr<const File> file) {
+  RollupReader reader(std::make_shared<Rollup>(name_of(example_files()), std::move(file), nullptr));
+  EXPECT_EQ(must(reader.find(1)), nullptr);
+  return must(reader.track(*must(reader.find(0))));
+}
+
+Track golden_track() {
+  return track_in(
+      must(posix_file_system().open(golden_path("store-rollup-1.bin"), OpenMode::read)));
+}
+
+TEST(Rollup, ReadsVersion1AsItWouldBeMadeNow) {
+  const Track track = golden_track();
+  ASSERT_EQ(track.summaries.size(), 31 + 2);
+  const Summary& last = track.summaries.back();
+  EXPECT_EQ(last.count, 89);
+  EXPECT_EQ(last.gap_max_ns, 20 * kSecondNs);
+  EXPECT_EQ(last.hold_ns, 30 * kSecondNs);
+  EXPECT_EQ(last.min, (Point{900 * kSecondNs, 45}));
+
+  World world;
+  fake::Disk disk(world.scheduler);
+  ASSERT_EQ(disk.make_folder("data"), ok());
+  const auto file = must(disk.open("data/rollup", OpenMode::replace));
+  ASSERT_EQ(make_rollup(example_files(), {}, *file), ok());
+  EXPECT_EQ(track_in(file), track);
+}
+
+TEST(Rollup, ATrackThatIsCutShortIsRefused) {
+  const std::string bytes = encode_track(golden_track());
+  for (size_t size = 0; size < bytes.size(); ++size) {
+    EXPECT_TRUE(absl::IsDataLoss(decode_track(bytes.substr(0, size)).status())) << size;
+  }
+}
+
+}  // namespace
+}  // namespace weir::storage

@@ -1,0 +1,79 @@
+"""Rollups as docs/operate/rollups.md describes them."""
+
+import shutil
+
+from test_cold import confirm, while_writing
+from test_store import SMALL_BUDGET
+
+from harness import wait_until
+
+SOON = SMALL_BUDGET | {"office.rollup_seals": "8"}
+START_S = 1_700_000_100  # on a quarter hour
+PERIOD = f"to_timestamp({START_S}), to_timestamp({START_S + 6 * 3600})"
+TREND = f"SELECT samples, min, max, mean FROM trend({PERIOD}, '1 hour') WHERE key = 'fast'"
+RAW = f"""SELECT count(*), min(value), max(value), avg(value) FROM samples WHERE key = 'fast'
+    AND time < to_timestamp({START_S + 6 * 3600})
+    GROUP BY (time_ns // 1000000000 - {START_S}) // 3600 ORDER BY min(time)"""
+BREAKER = "SELECT value FROM latest WHERE key = 'breaker'"
+
+
+def metric(node, name):
+    return sum(value for key, value in node.metrics().items() if key.startswith(f"weir_{name}"))
+
+
+def write_and_let_roll_up(cluster):
+    plant = cluster.substations[0]
+    lines = [f"fast v={s * s % 1009} {START_S + s}" for s in range(6 * 3600 + 1)]
+    plant.write("\n".join([f"breaker v=1 {START_S}", *lines]), precision="s")
+    cluster.wait_current(plant)
+    position = cluster.sql(RAW)["sources"]["s01"]["position"]
+
+    def is_rolled_up(node):
+        rollups = node.data.glob("chains/s01/store/rollups/*[0-9]")
+        return any(int(file.name[13:25]) >= position for file in rollups)
+
+    while_writing(cluster, lambda: all(map(is_rolled_up, cluster.replicas())), "rollups")
+
+
+def test_a_trend_uses_rollups_unasked_and_heeds_what_comes_later(start_cluster):
+    cluster = start_cluster(settings=SOON)
+    plant = cluster.substations[0]
+    write_and_let_roll_up(cluster)
+    before = cluster.rows(RAW)
+    [[mark]] = cluster.rows("SELECT mark()")
+
+    def rows_spared():
+        assert cluster.rows(TREND + " ORDER BY time") == cluster.rows(RAW)
+        return sum(metric(node, "rollup_rows_total") for node in cluster.office)
+
+    wait_until(lambda: rows_spared() > 5 * 3600, "the use of rollups")
+    plant.write(f"fast v=5000 {START_S + 7300}", precision="s")
+    cluster.wait_current(plant)
+    assert cluster.rows(RAW) != before and rows_spared()
+    then = TREND.replace("'1 hour'", f"'1 hour', as_of := '{mark}'") + " ORDER BY time"
+    assert cluster.rows(then) == before
+
+    for node in cluster.replicas():
+        node.kill()
+        shutil.rmtree(node.data / "chains/s01/store/rollups")
+        node.start()
+        wait_until(lambda: metric(node, "store_rolled_up_files"), "new rollups")
+    wait_until(rows_spared, "the use of new rollups")
+
+
+def test_a_quiet_breaker_has_its_value_while_the_cold_store_is_down(start_cluster, tmp_path):
+    cold = tmp_path / "cold"
+    cold.mkdir()
+    cluster = start_cluster(settings=SOON | {"office.hot": "2s", "office.cold": str(cold)})
+    confirm(cluster)
+    write_and_let_roll_up(cluster)
+
+    def is_cold():
+        return all(metric(node, "store_cold_bytes") > 5000 for node in cluster.replicas())
+
+    while_writing(cluster, is_cold, "eviction")
+    cold.rename(tmp_path / "away")
+    for node in cluster.replicas():
+        node.restart()
+    wait_until(lambda: "cold store" in cluster.office[0].post("/sql", RAW).text, "the outage")
+    cluster.wait_for_rows(BREAKER, [[1]])
