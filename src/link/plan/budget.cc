@@ -15,7 +15,9 @@ const Setting<std::string> kCatchUp{"budget.catch_up", "10m",
                                     "`fastest` to let repeats take all of link.share."};
 const Setting<double> kMbit{"link.mbit", "1000", "The diode's rate, in Mbit/s."};
 const Setting<double> kShare{"link.share", "0.9", "The share of the link that repeats may fill."};
-const Setting<double> kFilesPerHour{"link.files_per_hour", "50000", "How many files are written."};
+const Setting<double> kFilesPerHour{
+    "link.files_per_hour", "50000",
+    "How many files are written. The default is halved if link.mbit is under 4."};
 const Setting<ByteSize> kFileMax{"link.file_max", "64MiB",
                                  "The largest file that the diode takes."};
 const Setting<ByteSize> kMemory{"link.memory", "1500MB",
@@ -24,6 +26,15 @@ const Setting<ByteSize> kMemory{"link.memory", "1500MB",
 
 constexpr uint64_t kFileBytesMin = 256'000;
 constexpr std::string_view kFastest = "fastest";
+
+// A file costs the office the same however small it is, and a narrow link's are small
+// (journal/a-thousand-chains.md).
+double files_per_hour_from(const Settings& settings) {
+  constexpr double kNarrowMbit = 4;
+  const bool halves =
+      settings.get(kMbit) < kNarrowMbit && !settings.values().contains(kFilesPerHour.key());
+  return settings.get(kFilesPerHour) / (halves ? 2 : 1);
+}
 
 Result<Duration> catch_up_from(const Settings& settings) {
   const std::string text = settings.get(kCatchUp);
@@ -44,7 +55,7 @@ Result<Budget> Budget::from(const Settings& settings) {
                       .catch_up = catch_up,
                       .link_mbit = settings.get(kMbit),
                       .link_share = settings.get(kShare),
-                      .files_per_hour = settings.get(kFilesPerHour),
+                      .files_per_hour = files_per_hour_from(settings),
                       .file_bytes_max = std::min(settings.get(kFileMax).bytes, kFileBytesMax),
                       .memory_bytes = settings.get(kMemory).bytes,
                       .fastest = settings.get(kCatchUp) == kFastest};

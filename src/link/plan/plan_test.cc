@@ -79,6 +79,15 @@ TEST(Plan, TheFastestCatchUpFillsItsShareAndKeepsWholeSeals) {
   EXPECT_EQ(Budget{.catch_up = 100s}.seal_interval(), 60s);
 }
 
+TEST(Plan, ANarrowLinkGetsHalfTheFilesUnlessTheirNumberIsSet) {
+  const auto tick_with = [](const std::vector<std::string>& settings) {
+    return Budget::from(Settings::load("", settings).value()).value().tick();
+  };
+  EXPECT_EQ(tick_with({"link.mbit=4"}), Budget().tick());
+  EXPECT_EQ(tick_with({"link.mbit=2"}), Budget{.files_per_hour = 25'000}.tick());
+  EXPECT_EQ(tick_with({"link.mbit=2", "link.files_per_hour=50000"}), Budget().tick());
+}
+
 TEST(SendingClock, PausesLengthenTheWindowByTheirSumHoweverMany) {
   SendingClock clock;
   for (Duration start = 100s; start < 200s; start += 2s) clock.pause(start, start + 1s);
