@@ -156,6 +156,43 @@ struct PinsReply {
   DirectoryStates directories;
 };
 
+// From a worker to its own node: `statement` for every source (remote/survey.h). It must want
+// names, and have the statement's only scan. Answered by an `end` with a SurveyAnswer.
+struct JoinSurveyRequest {
+  PinRequest statement;
+};
+
+// From that node to each other. Answered by an `end` with a SurveyReply.
+struct SurveyRequest {
+  std::vector<PinRequest> statements;
+  std::vector<std::string> sources;
+};
+
+// All that a statement needs of a source that is live, has no break, and has no series that match.
+struct Sighting {
+  bool is_pinned = false;
+  Position position;
+  std::optional<int64_t> complete_through_ns;
+};
+
+// The pinned sources of which one statement needs more than their Sighting.
+struct SurveyFinds {
+  std::vector<PinsReply::Pin> pins;  // with all names and pages, and without a lease
+  std::vector<uint32_t> left;        // for the worker to pin
+};
+
+struct SurveyReply {
+  std::vector<Sighting> sightings;  // of each source in the request
+  std::vector<SurveyFinds> finds;   // of each statement
+  DirectoryStates directories;
+};
+
+struct SurveyAnswer {
+  std::vector<Sighting> sightings;  // of each source that the node knows, by name
+  SurveyFinds finds;
+  DirectoryStates directories;
+};
+
 inline constexpr const char* kConvertMarkAdvice =
     "If you know that it was taken at this site, of the history that is here now, give it to "
     "convert_mark(), and use the result";
@@ -199,7 +236,8 @@ struct ReleaseRequest {
   std::vector<LeaseId> leases;
 };
 
-using ReplicaRequest = std::variant<PinRequest, ScanRequest, AuditRequest, ReleaseRequest,
-                                    NamesRequest, StrideRequest, PinsRequest, LinksRequest>;
+using ReplicaRequest =
+    std::variant<PinRequest, ScanRequest, AuditRequest, ReleaseRequest, NamesRequest, StrideRequest,
+                 PinsRequest, LinksRequest, JoinSurveyRequest, SurveyRequest>;
 
 }  // namespace weir

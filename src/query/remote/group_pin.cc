@@ -7,61 +7,67 @@ namespace {
 
 constexpr int kRounds = 2;
 
-// The sources that one node is asked for.
-struct Group {
-  std::vector<size_t> members;
+struct Asked {
   std::shared_ptr<const ReplicaLinks::Tether> tether;
   Result<ReplicaLinks::Call> call;
 };
 
-Result<ReplicaLinks::Call> ask(ReplicaLinks& links, const std::string& url, Group& group,
-                               const PinsRequest& wanted) {
-  WEIR_ASSIGN(group.tether, links.tether_to(url, ReplicaLinks::kFirstPatience));
+Status ask(ReplicaLinks& links, const std::string& url, std::span<const size_t> members,
+           const PinsRequest& wanted, Asked& asked) {
+  WEIR_ASSIGN(asked.tether, links.tether_to(url, ReplicaLinks::kFirstPatience));
   PinsRequest request{.common = wanted.common};
-  request.common.tether = group.tether->id;
-  for (const size_t member : group.members) request.sources.push_back(wanted.sources[member]);
-  return links.call(url, std::move(request), ReplicaLinks::kFirstPatience);
+  request.common.tether = asked.tether->id;
+  for (const size_t member : members) request.sources.push_back(wanted.sources[member]);
+  asked.call = links.call(url, std::move(request), ReplicaLinks::kFirstPatience);
+  return ok();
 }
 
-Status take_answer(Group& group, std::vector<GroupPin>& pins) {
-  WEIR_TRY(group.call.status());
-  Frame frame;
-  WEIR_TRY(group.call->next(frame));
-  WEIR_ASSIGN(PinsReply reply, tagged::decode<PinsReply>(frame.body));
+Status take_answer(Asked& asked, std::span<const size_t> members, std::vector<GroupPin>& pins) {
+  WEIR_ASSIGN(PinsReply reply, ReplicaLinks::reply_to<PinsReply>(std::move(asked.call)));
   for (PinsReply::Pin& pinned : reply.pins) {
-    if (pinned.source >= group.members.size()) return corrupt("a pin of an unknown source");
-    GroupPin& pin = pins[group.members[pinned.source]];
+    if (pinned.source >= members.size()) return corrupt("a pin of an unknown source");
+    GroupPin& pin = pins[members[pinned.source]];
     pinned.reply.directories = std::exchange(reply.directories, {});
     pin.pinned = std::move(pinned);
-    pin.tether = group.tether;
+    pin.tether = asked.tether;
   }
   return ok();
 }
 
 }  // namespace
 
+bool NodeGroups::regroup(absl::FunctionRef<bool(size_t)> is_done) {
+  by_url_.clear();
+  if (rounds_++ == kRounds) return false;
+  const std::set<std::string> suspects = links_.suspects();
+  for (size_t index = 0; index < locations_.size(); ++index) {
+    if (is_done(index)) continue;
+    const std::vector<ReplicaAddress>& replicas = locations_[index]->replicas;
+    for (size_t replica = 0; replica < replicas.size(); ++replica) {
+      if (replica == tried_[index] || suspects.contains(replicas[replica].url)) continue;
+      tried_[index] = replica;
+      by_url_[replicas[replica].url].push_back(index);
+      break;
+    }
+  }
+  return !by_url_.empty();
+}
+
 std::vector<GroupPin> pin_in_groups(ReplicaLinks& links,
                                     std::span<const SourceLocation* const> locations,
                                     const PinsRequest& wanted) {
   std::vector<GroupPin> pins(locations.size());
-  for (int round = 0; round < kRounds; ++round) {
-    const std::set<std::string> suspects = links.suspects();
-    std::map<std::string, Group> groups;  // by URL
-    for (size_t index = 0; index < pins.size(); ++index) {
-      if (pins[index].pinned) continue;
-      const std::vector<ReplicaAddress>& replicas = locations[index]->replicas;
-      for (size_t replica = 0; replica < replicas.size(); ++replica) {
-        if (replica == pins[index].replica || suspects.contains(replicas[replica].url)) continue;
-        pins[index].replica = replica;
-        groups[replicas[replica].url].members.push_back(index);
-        break;
-      }
+  NodeGroups groups(links, locations);
+  while (groups.regroup([&](size_t index) { return pins[index].pinned.has_value(); })) {
+    std::map<std::string_view, Asked> asked;
+    for (const auto& [url, members] : groups.by_url()) {
+      ask(links, url, members, wanted, asked[url]).IgnoreError();  // it then has no call
     }
-    for (auto& [url, group] : groups) group.call = ask(links, url, group, wanted);
-    for (auto& [url, group] : groups) {
-      if (!take_answer(group, pins).ok()) links.drop_tether(url);
+    for (const auto& [url, members] : groups.by_url()) {
+      if (!take_answer(asked[url], members, pins).ok()) links.drop_tether(url);
     }
   }
+  for (size_t index = 0; index < pins.size(); ++index) pins[index].replica = groups.tried(index);
   return pins;
 }
 

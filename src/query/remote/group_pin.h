@@ -5,6 +5,25 @@
 
 namespace weir {
 
+// Sorts sources by the node to ask for them. Each is tried at two replicas at most.
+class NodeGroups {
+ public:
+  NodeGroups(ReplicaLinks& links, std::span<const SourceLocation* const> locations)
+      : links_(links), locations_(locations), tried_(locations.size()) {}
+
+  // Turns to the next replica of each source that is not done. False if there is none.
+  bool regroup(absl::FunctionRef<bool(size_t)> is_done);
+  const std::map<std::string, std::vector<size_t>>& by_url() const { return by_url_; }
+  std::optional<size_t> tried(size_t source) const { return tried_[source]; }
+
+ private:
+  ReplicaLinks& links_;
+  std::span<const SourceLocation* const> locations_;
+  std::vector<std::optional<size_t>> tried_;  // last
+  int rounds_ = 0;
+  std::map<std::string, std::vector<size_t>> by_url_;
+};
+
 struct GroupPin {
   // Of the last try.
   std::optional<size_t> replica;
@@ -12,8 +31,8 @@ struct GroupPin {
   std::optional<PinsReply::Pin> pinned;
 };
 
-// One for each of `wanted.sources`, which `locations` are for. Each is tried at two replicas at
-// most, so the caller should try those that are not `pinned` one by one.
+// One for each of `wanted.sources`, which `locations` are for. The caller should try those that
+// are not `pinned` one by one.
 std::vector<GroupPin> pin_in_groups(ReplicaLinks& links,
                                     std::span<const SourceLocation* const> locations,
                                     const PinsRequest& wanted);

@@ -96,7 +96,8 @@ Status ShortScanSink::send(const Page& page) {
 }
 
 Status ShortScanSink::pulse() {
-  if (monotonic_now() - began_ <= kShortScanMax) return pulses_.pulse();
+  if (monotonic_now() - began_ <= kShortScanMax)
+    return pulses_ != nullptr ? pulses_->pulse() : ok();
   // One may have lost the processor for a moment. After a few, the others will be long too.
   bytes_left_ /= 16;
   return too_large("the scan is long");

@@ -55,7 +55,11 @@ class ReplicaLinks {
   // For a request whose answer is one `end` frame.
   template <class Reply>
   Result<Reply> ask(const std::string& url, const ReplicaRequest& request, Duration patience) {
-    WEIR_ASSIGN(Call answer, call(url, request, patience));
+    return reply_to<Reply>(call(url, request, patience));
+  }
+  template <class Reply>
+  static Result<Reply> reply_to(Result<Call> call) {
+    WEIR_ASSIGN(Call answer, std::move(call));
     Frame frame;
     WEIR_TRY(answer.next(frame));
     return tagged::decode<Reply>(frame.body);

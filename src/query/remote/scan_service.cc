@@ -25,6 +25,14 @@ constexpr Duration kSensorsWaitMax = 500ms;  // half of a worker's patience
 constexpr size_t kNamesWorthKeepingMax = 100'000;
 // Of the names and pages in an answer to several pins, which both ends hold whole.
 constexpr size_t kGroupBytesMax = size_t{1} << 20;
+// What one statement may take of a survey at one node, since others wait for it.
+constexpr size_t kSurveyBytesMax = size_t{256} << 10;
+constexpr Duration kSurveyTimeMax = 20ms;
+
+bool sighting_says_all(const PinnedSource& pinned) {
+  return pinned.status.state == "live" && !pinned.status.withholds_time() &&
+         pinned.snapshot->breaks().empty();
+}
 
 std::vector<SeriesId> series_to_scan_early(const PinRequest& request, const PinReply& reply) {
   if (!request.early_scan || !request.names) return {};
@@ -175,11 +183,14 @@ uint64_t ScanService::catalog_id_of(const Snapshot& snapshot) {
   return entry->second;
 }
 
+NameIndex& ScanService::index_of(const std::string& source) {
+  const std::scoped_lock lock(mutex_);
+  return indexes_[source];
+}
+
 Names ScanService::names_of(const std::string& source, const Snapshot& snapshot,
                             const NamesWanted& wanted) {
-  std::unique_lock lock(mutex_);
-  NameIndex& index = indexes_[source];
-  lock.unlock();
+  NameIndex& index = index_of(source);
   Names names{.catalog_id = catalog_id_of(snapshot)};
   const SeriesId known = wanted.catalog_id == names.catalog_id ? wanted.known : 0;
   const size_t lacked = snapshot.series_count() - std::min(known, snapshot.series_count());
@@ -259,23 +270,19 @@ Result<std::string> ScanService::answer(const PinRequest& request, Connection& c
   return "";
 }
 
-Result<PinsReply::Pin> ScanService::answer_in_group(const PinRequest& request,
-                                                    const PinnedSource& pinned, size_t& bytes_left,
-                                                    Connection& connection) {
+PinsReply::Pin ScanService::answer_in_group(const PinRequest& request, const PinnedSource& pinned,
+                                            size_t& bytes_left, PageSink* pulses) {
   PinsReply::Pin pin{.reply = describe(*pinned.snapshot, request)};
   PinReply& reply = pin.reply;
   reply.status = pinned.status;
   pin.has_names = request.names && add_few_names(*pinned.snapshot, reply.names, bytes_left);
   Result<ScanRequest> scan = early_scan_of(request, reply);
-  ShortScanSink sink(scan.ok() ? scan->wanted_cells : 0, bytes_left, connection.writer);
+  ShortScanSink sink(scan.ok() ? scan->wanted_cells : 0, bytes_left, pulses);
   if (scan.ok() && pin.has_names && bytes_left > 0 &&
       scan_into(sink, pinned.snapshot, *scan, sources_, links_).ok()) {
     pin.pages = sink.take_pages();
   } else {
     reply.scanned.clear();  // the worker asks for it, and so hears of any error
-  }
-  if (needs_lease(request, reply)) {
-    WEIR_ASSIGN(reply.lease, grant(request, pinned.snapshot, connection));
   }
   return pin;
 }
@@ -295,11 +302,64 @@ Result<std::string> ScanService::answer(const PinsRequest& request, Connection& 
     if (!pinned) continue;
     WEIR_TRY(connection.writer.pulse());
     request.aim(one, request.sources[index]);
-    Result<PinsReply::Pin> pin = answer_in_group(one, *pinned, bytes_left, connection);
-    if (!pin.ok()) continue;
-    pin->source = index;
-    reply.pins.push_back(*std::move(pin));
+    PinsReply::Pin pin = answer_in_group(one, *pinned, bytes_left, &connection.writer);
+    if (needs_lease(one, pin.reply)) {
+      const Result<LeaseId> lease = grant(one, pinned->snapshot, connection);
+      if (!lease.ok()) continue;
+      pin.reply.lease = *lease;
+    }
+    pin.source = index;
+    reply.pins.push_back(std::move(pin));
     reply.directories.merge(pinned->directories);
+  }
+  return tagged::encode(reply);
+}
+
+Result<std::string> ScanService::answer(const JoinSurveyRequest& request,
+                                        Connection& /*connection*/) {
+  const Locations sources = sources_.published();
+  if (sources == nullptr) return unavailable("this node conducts no surveys");
+  return tagged::encode(surveys_.join(request.statement, sources));
+}
+
+// Its scans send no pulses, which would lower the priority of a thread that many wait for.
+SurveyFinds ScanService::find_for(PinRequest statement, std::span<const Surveyed> sources) {
+  SurveyFinds finds;
+  size_t bytes_left = kSurveyBytesMax;
+  const Duration until = monotonic_now() + kSurveyTimeMax;
+  for (const auto& [place, name, pinned, index] : sources) {
+    const auto matches =
+        index.find(*pinned.snapshot, statement.names.value().match, NameMatch::kSeriesMax);
+    if (matches && matches->empty() && sighting_says_all(pinned)) continue;
+    if (matches && monotonic_now() < until) {
+      statement.source = name;
+      PinsReply::Pin pin = answer_in_group(statement, pinned, bytes_left, nullptr);
+      pin.source = place;
+      if (!needs_lease(statement, pin.reply)) {
+        finds.pins.push_back(std::move(pin));
+        continue;
+      }
+    }
+    finds.left.push_back(place);
+  }
+  return finds;
+}
+
+Result<std::string> ScanService::answer(SurveyRequest& request, Connection& /*connection*/) {
+  std::vector<std::optional<PinnedSource>> all = pin_each(runtime_, pins_, request.sources);
+  SurveyReply reply{std::vector<Sighting>(all.size())};
+  std::vector<Surveyed> sources;
+  for (uint32_t place = 0; place < all.size(); ++place) {
+    std::optional<PinnedSource>& pinned = all[place];
+    if (!pinned) continue;
+    reply.sightings[place] = {true, pinned->snapshot->position(),
+                              pinned->status.complete_through_ns};
+    reply.directories.merge(pinned->directories);
+    sources.push_back({place, request.sources[place], *pinned, index_of(request.sources[place])});
+  }
+  for (PinRequest& statement : request.statements) {
+    if (!statement.names) return invalid("a survey needs the names to look for");
+    reply.finds.push_back(find_for(std::move(statement), sources));
   }
   return tagged::encode(reply);
 }

@@ -11,6 +11,7 @@
 #include "query/remote/answer_writer.h"
 #include "query/remote/replica_links.h"
 #include "query/remote/shared_pins.h"
+#include "query/remote/survey.h"
 
 namespace weir {
 
@@ -43,11 +44,20 @@ class ScanService {
     std::atomic<Duration> deadline = Duration::max();
   };
 
+  struct Surveyed {
+    uint32_t place = 0;  // in the request
+    const std::string& name;
+    const PinnedSource& pinned;
+    NameIndex& index;
+  };
+
   OnInput adopt(Socket& socket, const WorkerId& worker);
   Status serve_while_busy(Connection& connection);
   Status serve_next(Connection& connection, Frame& frame);
   Result<std::string> answer(const PinRequest& request, Connection& connection);
   Result<std::string> answer(const PinsRequest& request, Connection& connection);
+  Result<std::string> answer(const JoinSurveyRequest& request, Connection& connection);
+  Result<std::string> answer(SurveyRequest& request, Connection& connection);
   Result<std::string> answer(ScanRequest& request, Connection& connection);
   Result<std::string> answer(const AuditRequest& request, Connection& connection);
   Result<std::string> answer(const NamesRequest& request, Connection& connection);
@@ -56,9 +66,11 @@ class ScanService {
   // Nothing, with nothing sent, if the pin settles on another snapshot than `expected`.
   std::optional<Status> answer_from(const SnapshotPtr& expected, Pinning& pinning,
                                     const PinRequest& request, Connection& connection);
-  // Takes the bytes of its names and pages off `bytes_left`.
-  Result<PinsReply::Pin> answer_in_group(const PinRequest& request, const PinnedSource& pinned,
-                                         size_t& bytes_left, Connection& connection);
+  // It has no lease yet. Takes the bytes of its names and pages off `bytes_left`.
+  PinsReply::Pin answer_in_group(const PinRequest& request, const PinnedSource& pinned,
+                                 size_t& bytes_left, PageSink* pulses);
+  SurveyFinds find_for(PinRequest statement, std::span<const Surveyed> sources);
+  NameIndex& index_of(const std::string& source);
   PinReply describe(const Snapshot& snapshot, const PinRequest& request);
   uint64_t catalog_id_of(const Snapshot& snapshot);
   Names names_of(const std::string& source, const Snapshot& snapshot, const NamesWanted& wanted);
@@ -72,7 +84,8 @@ class ScanService {
 
   Runtime& runtime_;
   Sources& sources_;
-  ReplicaLinks links_;  // for aliases that name other sources
+  ReplicaLinks links_;  // for surveys, and for aliases that name other sources
+  Surveys surveys_{links_};
   SharedPins pins_{sources_};
   std::mutex mutex_;
   std::map<LeaseId, Lease> leases_;

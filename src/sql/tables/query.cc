@@ -11,7 +11,7 @@ namespace {
 
 constexpr const char* kStateName = "weir";
 constexpr size_t kPinsAtOnce = 16;
-constexpr Duration kAuditPatience = 5s;
+constexpr Duration kOwnNodePatience = 5s;
 
 void add_notices(const std::string& source, const PinReply& facts,
                  std::vector<std::string>& notices) {
@@ -24,6 +24,16 @@ void add_notices(const std::string& source, const PinReply& facts,
     notices.push_back(fmt::format(
         "the history of {} has a break, where samples may be missing: see lineage_breaks", source));
   }
+}
+
+// Whether it is for a few series, and no source can refuse it for what it has yet to deliver.
+bool suits_survey(const PinRequest& request) {
+  if (!request.is_only_scan || !request.early_scan || !request.names) return false;
+  const auto* newest = std::get_if<NewestScan>(&request.early_scan->kind);
+  const NameMatch& match = request.names->match;
+  return (match.keys ||
+          !std::ranges::all_of(match.key_parts, &std::string::empty, &NameMatch::KeyPart::tag)) &&
+         (!depends_on_delivery(request.early_scan->kind) || (newest != nullptr && newest->present));
 }
 
 }  // namespace
@@ -78,6 +88,24 @@ Result<uint64_t> Query::history_at(const SourceLocation& location, Position posi
       .source = location.source, .as_of = position, .lease = world_.setup.time_limit};
   WEIR_ASSIGN(const auto snapshot, RemoteSnapshot::pin(world_.links, location, std::move(request)));
   return snapshot->facts().history;
+}
+
+// What it does not bring is left to `pin_all`.
+void Query::survey(const PinRequest& request) {
+  Result<SurveyAnswer> answer = world_.links.ask<SurveyAnswer>(
+      world_.setup.own_url, JoinSurveyRequest{request}, kOwnNodePatience);
+  // Sources are only ever added.
+  if (!answer.ok() || answer->sightings.size() != sources_.size()) return;
+  sightings_ = std::move(answer->sightings);
+  surveyed_directories_ = std::move(answer->directories);
+  for (const uint32_t source : answer->finds.left) sightings_.at(source) = {};
+  for (PinsReply::Pin& pin : answer->finds.pins) {
+    sightings_.at(pin.source) = {};
+    const SourceLocation& location = sources_[pin.source];
+    views_[location.source].snapshot = RemoteSnapshot::adopt(
+        world_.links, location, request, {.replica = 0, .pinned = std::move(pin)});
+    ++pinned_;
+  }
 }
 
 // A single source has its connection to itself, so its early scan may be of any length.
@@ -182,9 +210,13 @@ std::vector<NamedView> Query::open_whole(const std::vector<std::string>& sources
                                   .early_scan = needs.early_scan(nullptr),
                                   .now_ns = needs.now_ns,
                                   .is_only_scan = has_one_scan}};
-  unpinned.sources.reserve(sources.size());
+  if (sources.size() > 1 && sources.size() == sources_.size() && scope_.is_whole() &&
+      suits_survey(unpinned.common)) {
+    survey(unpinned.common);
+  }
   std::vector<SourceView*> views;
-  for (const std::string& source : sources) {
+  for (size_t index = 0; const std::string& source : sources) {
+    if (is_sighted(index++)) continue;
     if (views.emplace_back(&views_[source])->snapshot) continue;
     PinsRequest::Source& wanted = unpinned.sources.emplace_back(PinsRequest::Source{source});
     const std::shared_ptr<NameTable> known = world_.names.find(source);
@@ -195,9 +227,9 @@ std::vector<NamedView> Query::open_whole(const std::vector<std::string>& sources
   }
   pin_all(std::move(unpinned));
 
-  std::vector<NamedView> opened(sources.size());
+  std::vector<NamedView> opened(views.size());
   std::vector<size_t> nameless;
-  for (size_t index = 0; index < sources.size(); ++index) {
+  for (size_t index = 0; index < views.size(); ++index) {
     SourceView& view = *views[index];
     if (view.all_names) {
       opened[index] = {view.snapshot.get(), view.all_names, view.absent};
@@ -210,7 +242,8 @@ std::vector<NamedView> Query::open_whole(const std::vector<std::string>& sources
   side_by_side(nameless.size(), [&](size_t task) {
     const size_t index = nameless[task];
     NamesWanted wanted{needs.match};
-    if (const std::shared_ptr<NameTable> known = world_.names.find(sources[index])) {
+    if (const std::shared_ptr<NameTable> known =
+            world_.names.find(views[index]->snapshot->source())) {
       wanted = {needs.match, known->catalog_id(), known->size()};
     }
     WEIR_ASSIGN(Names names, views[index]->snapshot->names(wanted));
@@ -223,7 +256,7 @@ std::vector<NamedView> Query::open_whole(const std::vector<std::string>& sources
 std::vector<AuditEvent> Query::office_audit() {
   if (!scope_.is_whole()) return {};
   return take(world_.links.ask<std::vector<AuditEvent>>(world_.setup.own_url, AuditRequest{},
-                                                        kAuditPatience));
+                                                        kOwnNodePatience));
 }
 
 SourceLinks Query::links_in(SensorsVersion version) {
@@ -235,7 +268,7 @@ SourceLinks Query::links_in(SensorsVersion version) {
   if (kept.size() == kVersionsMax) kept.clear();
   const LinksRequest request{version, version != sensors()};
   return kept[version] =
-             take(world_.links.ask<SourceLinks>(world_.setup.own_url, request, kAuditPatience));
+             take(world_.links.ask<SourceLinks>(world_.setup.own_url, request, kOwnNodePatience));
 }
 
 std::vector<std::string> Query::linked_to(const std::string& source, SensorsVersion version) {
@@ -272,7 +305,7 @@ Status Query::failure() {
 
 DirectoryStates Query::directories() {
   const std::scoped_lock lock(pin_mutex_);
-  DirectoryStates all;
+  DirectoryStates all = surveyed_directories_;
   for (const auto& [source, view] : views_) {
     if (!view.snapshot) continue;
     const DirectoryStates& own = view.snapshot->facts().directories;
@@ -284,6 +317,13 @@ DirectoryStates Query::directories() {
 QueryOutcome Query::outcome() {
   QueryOutcome outcome{.notices = notices()};
   const std::scoped_lock lock(pin_mutex_);
+  for (size_t index = 0; index < sightings_.size(); ++index) {
+    const auto& [is_pinned, position, through_ns] = sightings_[index];
+    if (!is_pinned) continue;
+    outcome.sources.emplace_hint(
+        outcome.sources.end(), sources_[index].source,
+        SourceSeen{.position = position, .state = "live", .complete_through_ns = through_ns});
+  }
   for (const auto& [source, view] : views_) {
     if (!view.snapshot) continue;
     const PinReply& facts = view.snapshot->facts();

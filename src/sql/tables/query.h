@@ -68,7 +68,8 @@ class Query final : public duckdb::ClientContextState {
   Result<uint64_t> history_at(const SourceLocation& location, Position position);
   // Pins, side by side, those that the statement has not read yet.
   std::vector<SourceView*> pin(const std::vector<std::string>& sources);
-  // The only way to a source's series. The views have no name outside the scope.
+  // The only way to a source's series. The views have no name outside the scope. A source that has
+  // no series that match may be left out.
   std::vector<NamedView> open(const std::vector<std::string>& sources, const Needs& needs);
   std::vector<AuditEvent> office_audit();
   // The others that a trend or a bill of `source` may need: those that its aliases lead to, and
@@ -106,6 +107,10 @@ class Query final : public duckdb::ClientContextState {
  private:
   SourceLinks links_in(SensorsVersion version);
   std::vector<NamedView> open_whole(const std::vector<std::string>& sources, const Needs& needs);
+  void survey(const PinRequest& request);
+  bool is_sighted(size_t source) const {
+    return source < sightings_.size() && sightings_[source].is_pinned;
+  }
   void pin_all(PinsRequest wanted);
   Result<NamedView> open_one(Names names, SourceView& view);
 
@@ -114,6 +119,9 @@ class Query final : public duckdb::ClientContextState {
   const TokenScope scope_;
   std::mutex pin_mutex_;
   std::map<std::string, SourceView> views_;
+  // From a survey: the sources that need no view, in the order of `sources_`.
+  std::vector<Sighting> sightings_;
+  DirectoryStates surveyed_directories_;
   std::atomic<size_t> pinned_ = 0;
   std::mutex links_mutex_;
   std::mutex failure_mutex_;

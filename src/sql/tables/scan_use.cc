@@ -239,8 +239,9 @@ unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
     if (request) request->wanted_cells = cells;
     return request;
   };
-  for (const NamedView& view :
-       query.open(sources, {filters.name_match(), early_scan, statement_time_ns(context)})) {
+  const std::vector<NamedView> views =
+      query.open(sources, {filters.name_match(), early_scan, statement_time_ns(context)});
+  for (const NamedView& view : views) {
     Result<ScanRequest> request = plan_source(context, use, filters, view);
     if (!request.ok()) query.fail(at(view.snapshot->source(), request.status()));
     if (filters.select_sources(context, {view.snapshot->source()}).empty()) continue;
@@ -256,7 +257,7 @@ unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
       if (request->history || use.since) shared->parts.push_back({view, *std::move(request)});
       continue;
     }
-    const size_t threads = (shared->threads_max - 1) / sources.size() + 1;
+    const size_t threads = (shared->threads_max - 1) / views.size() + 1;
     for (Selection& selection : plan_parts(whole, threads, gives_row_per_series(use))) {
       shared->parts.push_back({view, *request});
       shared->parts.back().request.selection = std::move(selection);
