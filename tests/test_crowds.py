@@ -5,6 +5,7 @@ import contextlib
 import copy
 import os
 
+import psycopg
 from harness import wait_until
 from harness.browser import open_page
 from harness.process import children_of
@@ -34,6 +35,63 @@ def test_idle_connections_keep_no_threads(shared_cluster):
                 client.request("POST", "/sql", "SELECT 1").ok()
             wait_until(lambda: threads_of(node) < before + 150, "few threads")
             assert not any(client.hung_up() for client in clients)
+
+
+def test_idle_postgresql_sessions_keep_no_threads_and_all_their_state(shared_cluster):
+    node = shared_cluster.office[0]
+    before = threads_of(node)
+    with contextlib.ExitStack() as stack:
+        sessions = [stack.enter_context(psycopg.connect(node.pg)) for _ in range(300)]
+        for number, session in enumerate(sessions):
+            session.execute(f"SET application_name = 'client{number}'")
+        wait_until(lambda: threads_of(node) < before + 100, "few threads")
+        for number, session in enumerate(sessions):
+            assert session.execute("SHOW application_name").fetchall() == [(f"client{number}",)]
+
+
+def test_a_statement_that_misses_its_first_trial_gets_a_longer_one(start_cluster):
+    node = start_cluster(settings={"sql.workers": 2}).office[0]
+    with contextlib.ExitStack() as stack:
+        for _ in range(2):
+            hold_a_worker(node, stack)
+        held = set(children_of(node.pid))
+        assert node.sql("SELECT 1")["rows"] == [[1]]
+        [spare] = set(children_of(node.pid)) - held
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            endless = pool.submit(
+                node.post, "/sql", "SELECT sum(hash(range)) FROM range(1e15::BIGINT)"
+            )
+            tried = {spare}
+            while len(tried) < 2 and not endless.done():
+                tried |= set(children_of(node.pid)) - held
+            assert len(tried) > 1
+            assert node.sql("SELECT 2")["rows"] == [[2]]
+            assert endless.result().status == 503
+
+
+def test_a_crowd_without_sources_sees_every_source_and_never_less_than_before(start_cluster):
+    cluster = start_cluster(substations=3)
+    for plant in cluster.substations:
+        plant.write(f"m,site={plant.name} v=0 0\nm,site=all v=1 0")
+        cluster.wait_current(plant)
+    names = {plant.name for plant in cluster.substations}
+
+    def follow(user):
+        plant = cluster.substations[user % 3]
+        key = f"m,site={plant.name},user={user}"
+        count = f"SELECT count(*) FROM samples WHERE key = '{key}'"
+        for turn in range(1, 6):
+            plant.write(f"{key} v=1 {turn}")
+            named = f"{count} AND source = '{plant.name}'"
+            wait_until(lambda: cluster.office[1].sql(named)["rows"] == [[turn]], "the sample")
+            answer = cluster.office[0].sql(count)
+            assert answer["rows"] == [[turn]] and set(answer["sources"]) == names
+            assert all(seen["complete_through"] for seen in answer["sources"].values())
+            everywhere = "SELECT source FROM latest WHERE tags['site'] = 'all' ORDER BY 1"
+            assert cluster.office[0].sql(everywhere)["rows"] == [[name] for name in sorted(names)]
+
+    with concurrent.futures.ThreadPoolExecutor(9) as pool:
+        list(pool.map(follow, range(9)))
 
 
 def test_short_statements_pass_long_ones_that_hold_all_workers(start_cluster):

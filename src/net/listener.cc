@@ -64,6 +64,7 @@ struct Listener::State {
 
   int descriptor;
   size_t connections_max;
+  bool cuts_idle;
   Handler serve;
   Handler refuse;
   const int poller = epoll_create1(EPOLL_CLOEXEC);
@@ -171,7 +172,7 @@ struct Listener::State {
   bool park(Connection& connection) const {
     const int change = std::exchange(connection.is_watched, true) ? EPOLL_CTL_MOD : EPOLL_CTL_ADD;
     const int watched = connection.descriptor;
-    const Duration timeout = connection.socket.timeout();
+    const Duration timeout = cuts_idle ? connection.socket.timeout() : 0s;
     connection.idle_until = timeout > 0s ? monotonic_now() + timeout : Duration::max();
     epoll_event event{.events = EPOLLIN | EPOLLONESHOT, .data = {.ptr = &connection}};
     return epoll_ctl(poller, change, watched, &event) == 0;
@@ -192,8 +193,8 @@ Result<std::unique_ptr<Listener>> Listener::open(const ListenOptions& options, H
                                                  Handler refuse) {
   WEIR_ASSIGN(const int descriptor, listen_on(options.address));
   ::fcntl(descriptor, F_SETFL, O_NONBLOCK);
-  std::unique_ptr<State> state(
-      new State{descriptor, options.connections_max, std::move(serve), std::move(refuse)});
+  std::unique_ptr<State> state(new State{descriptor, options.connections_max, options.cuts_idle,
+                                         std::move(serve), std::move(refuse)});
   WEIR_CHECK(state->poller >= 0);
   state->watcher = std::thread(&State::watch, state.get());
   return std::unique_ptr<Listener>(new Listener(std::move(state)));

@@ -18,13 +18,14 @@ struct ListenOptions {
   std::string address;  // "HOST:PORT"; port 0 takes a free one
   TlsContext tls;       // null for plain text; the protocol above starts the handshake
   size_t connections_max = 1024;
+  bool cuts_idle = true;  // a connection that is silent for its socket's timeout
 };
 
 // Accepts connections. Each has a thread only while it is being served, and for a moment after.
 // Destroying it closes them and waits for those.
 class Listener {
  public:
-  // Gives what to do when the peer sends more. One that is silent for the socket's timeout is cut.
+  // Gives what to do when the peer sends more.
   using Handler = std::function<OnInput(Socket&)>;
 
   // Past `connections_max`, a new connection takes the place of the oldest stranger. If there is

@@ -55,12 +55,39 @@ class Conversation {
     return channel_.flush();
   }
 
-  Status await_message() {
+  // Gives whether the client stays.
+  Result<bool> answer_until_idle(const std::function<Status()>& still_allowed) {
+    for (bool has_message = true; has_message;) {
+      // A cancel that came while the client had all its answers was too late for them.
+      if (answered_) executor_.forget_cancel();
+      WEIR_ASSIGN(const bool stays, answer_next(still_allowed));
+      if (!stays) return false;
+      WEIR_ASSIGN(has_message, await_message());
+    }
+    channel_.rest();
+    return true;
+  }
+
+ private:
+  Result<bool> answer_next(const std::function<Status()>& still_allowed) {
+    Charge charge(executor_.allowance());
+    WEIR_ASSIGN(const Message message, channel_.read(kMessageBytesMax, &charge));
+    if (message.type == 'X') return false;
+    answered_ = message.type == 'Q' || message.type == 'S' || message.type == 'H';
+    WEIR_TRY(still_allowed());
+    WEIR_TRY(handle(message));
+    return true;
+  }
+
+  // False as soon as the session has nothing that could run out while it waits.
+  Result<bool> await_message() {
     const Duration limit =
         executor_.in_transaction() ? variables_.idle_in_transaction_timeout() : 0s;
     const Duration began = monotonic_now();
-    while (!channel_.has_input_within(limit > 0s ? std::min(limit, kIdleCheckInterval)
-                                                 : kIdleCheckInterval)) {
+    while (limit > 0s || executor_.has_open_results()) {
+      if (channel_.has_input_within(limit > 0s ? std::min(limit, kIdleCheckInterval)
+                                               : kIdleCheckInterval))
+        return true;
       if (limit > 0s && monotonic_now() - began >= limit) {
         return absl::CancelledError(
             "the session was ended at its idle_in_transaction_session_timeout");
@@ -68,10 +95,9 @@ class Conversation {
       executor_.drop_failed_results();
       channel_.rest();
     }
-    return ok();
+    return false;
   }
 
- private:
   Status dispatch(char type, ByteReader& in) {
     switch (type) {
       case 'Q':
@@ -193,25 +219,19 @@ class Conversation {
   Executor& executor_;
   Variables& variables_;
   bool failed_ = false;
+  bool answered_ = true;
 };
 
 }  // namespace
 
-Status converse(Channel& channel, Executor& executor, Variables& variables,
-                const std::function<Status()>& still_allowed) {
+Result<AnswerMessages> begin_conversation(Channel& channel, Executor& executor,
+                                          Variables& variables,
+                                          std::function<Status()> still_allowed) {
   Conversation conversation(channel, executor, variables);
   WEIR_TRY(conversation.ready());
-  for (bool answered = true;;) {
-    WEIR_TRY(conversation.await_message());
-    // A cancel that came while the client had all its answers was too late for them.
-    if (answered) executor.forget_cancel();
-    Charge charge(executor.allowance());
-    WEIR_ASSIGN(const Message message, channel.read(kMessageBytesMax, &charge));
-    if (message.type == 'X') return ok();
-    answered = message.type == 'Q' || message.type == 'S' || message.type == 'H';
-    WEIR_TRY(still_allowed());
-    WEIR_TRY(conversation.handle(message));
-  }
+  return AnswerMessages([conversation, still_allowed = std::move(still_allowed)]() mutable {
+    return conversation.answer_until_idle(still_allowed);
+  });
 }
 
 }  // namespace weir::pg

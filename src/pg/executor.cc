@@ -202,6 +202,13 @@ void Executor::drop_failed_results() {
   }
 }
 
+bool Executor::has_open_results() const {
+  return std::ranges::any_of(portals_, [](const auto& portal) {
+    const auto& results = portal.second.value.results;
+    return results && results->is_open();
+  });
+}
+
 Status Executor::apply_time_zone() { return session_.set_time_zone(*variables_.get("timezone")); }
 
 Status Executor::start(Portal& portal, const std::string& sql) {

@@ -67,6 +67,7 @@ class Executor {
   void forget_cancel() { cancelled_ = false; }
   // For a client that is idle: frees what its cursors hold if their queries have been stopped.
   void drop_failed_results();
+  bool has_open_results() const;
 
  private:
   template <class Value>

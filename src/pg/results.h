@@ -46,6 +46,7 @@ class Results {
 
   // Frees the rows of a query that has failed. The next call for rows gives its error.
   void drop_if_failed();
+  bool is_open() const { return cursor_ != nullptr; }
 
  private:
   // Calls `after_row` between rows, which flushes.

@@ -1,7 +1,5 @@
 #include "pg/server.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "node/access_log.h"
 #include "pg/conversation.h"
 #include "pg/login.h"
@@ -27,19 +25,47 @@ class Server {
   }
 
  private:
-  OnInput attend(Socket& socket, bool busy) {
-    Channel channel(socket);
-    if (const Status ended = serve(socket, channel, busy); !ended.ok()) {
-      channel.send_error(ended, "FATAL");
-      if (channel.flush().ok()) socket.linger(1s);
+  // All that lasts from one message of a client to the next.
+  struct Visit {
+    Visit(Server& host, Socket& socket) : server(host), channel(socket) {}
+    ~Visit() {
+      const std::lock_guard lock(server.mutex_);
+      server.sessions_.erase(key);
     }
-    return {};
+
+    Server& server;
+    Channel channel;
+    std::unique_ptr<Session> session;
+    std::optional<Variables> variables;
+    std::optional<Executor> executor;
+    uint64_t key = 0;
+  };
+
+  OnInput attend(Socket& socket, bool busy) {
+    const auto visit = std::make_shared<Visit>(*this, socket);
+    const auto end_with = [visit, &socket](const Status& error) {
+      visit->channel.send_error(error, "FATAL");
+      if (visit->channel.flush().ok()) socket.linger(1s);
+    };
+    Result<AnswerMessages> answer = admit(socket, *visit, busy);
+    if (!answer.ok()) end_with(answer.status());
+    if (!answer.ok() || !*answer) return {};
+    return [end_with, answer = *std::move(answer)] {
+      const Result<bool> stays = answer();
+      if (!stays.ok()) end_with(stays.status());
+      return Served{stays.value_or(false)};
+    };
   }
 
-  Status serve(Socket& socket, Channel& channel, bool busy) {
+  // Empty for a connection that only cancels another's statement.
+  Result<AnswerMessages> admit(Socket& socket, Visit& visit, bool busy) {
+    Channel& channel = visit.channel;
     socket.set_timeout(kLoginTimeout);
     WEIR_ASSIGN(Startup startup, read_startup(socket, channel, tls_));
-    if (startup.cancel_key) return cancel(*startup.cancel_key);
+    if (startup.cancel_key) {
+      cancel(*startup.cancel_key);
+      return AnswerMessages();
+    }
     if (busy) return no_space("too many connections");
     Caller caller{.address = socket.peer_address(), .protocol = "postgresql"};
     const std::string user = startup.parameters["user"];
@@ -53,30 +79,27 @@ class Server {
     socket.set_stranger(false);
     socket.set_timeout(std::max(kStallTimeout, engine_.time_limit()));
 
-    const std::unique_ptr<Session> session = engine_.open_session(caller);
-    Variables variables(token.name);
+    visit.session = engine_.open_session(caller);
+    Variables& variables = visit.variables.emplace(token.name);
     for (const auto& [name, value] : startup.parameters) {
       // Any database name will do: there is one.
       if (name != "user" && name != "database") WEIR_TRY(variables.set(name, value, false));
     }
     variables.keep_as_defaults();
 
-    const auto still_allowed = [&] {
+    const auto still_allowed = [this, token, caller, user] {
       if (tokens_.find(token.name) == token && !token.has_expired()) return ok();
       Status refusal =
           forbidden("this token {}", token.has_expired() ? "has expired" : "was revoked");
       log_.add_attempt(caller, "user " + user, refusal);
       return refusal;
     };
-    Executor executor(
-        channel, *session, variables, [&] { return socket.peer_hung_up(); }, still_allowed);
-    const uint64_t key = enlist(executor);
-    const absl::Cleanup leave = [&] {
-      const std::lock_guard lock(mutex_);
-      sessions_.erase(key);
-    };
-    channel.compose('K', [&](std::string& out) { put(out, key); });
-    return converse(channel, executor, variables, still_allowed);
+    Executor& executor = visit.executor.emplace(
+        channel, *visit.session, variables, [&socket] { return socket.peer_hung_up(); },
+        still_allowed);
+    visit.key = enlist(executor);
+    channel.compose('K', [&](std::string& out) { put(out, visit.key); });
+    return begin_conversation(channel, executor, variables, still_allowed);
   }
 
   // Clients read the key's halves as a process id, which must be positive, and a secret.
@@ -88,10 +111,9 @@ class Server {
     return key;
   }
 
-  Status cancel(uint64_t key) {
+  void cancel(uint64_t key) {
     const std::lock_guard lock(mutex_);
     if (const auto found = sessions_.find(key); found != sessions_.end()) found->second->cancel();
-    return ok();
   }
 
   const TokenTable& tokens_;

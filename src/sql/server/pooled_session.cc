@@ -12,7 +12,6 @@ namespace {
 constexpr size_t kBytesPerWeight = 8;
 constexpr Duration kMemoryWaitMax = 10s;
 constexpr size_t kReadAheadBytesMax = size_t{64} << 10;
-constexpr Duration kTrialMax = 250ms;
 constexpr size_t kTrialBytesMax = size_t{256} << 10;
 
 class PooledSession final : public Session {
@@ -73,7 +72,7 @@ class Exchange {
       WEIR_TRY(sources.status());
       const Locations allowed = session_.within_scope(*sources);
       if (!turn.is_on_trial) return worker_->send(request, allowed);
-      if (take_short_answer(request, allowed).ok()) return ok();
+      if (take_short_answer(turn, request, allowed).ok()) return ok();
     }
   }
 
@@ -104,15 +103,17 @@ class Exchange {
   }
 
   // Takes the whole answer, which may end in an error. Fails, and keeps nothing, if that is long.
-  Status take_short_answer(const WorkerRequest& request, const Locations& sources) {
+  Status take_short_answer(const WorkerPool::Turn& turn, const WorkerRequest& request,
+                           const Locations& sources) {
     Frame frame;
     // The worker may have yet to start, and that time is not the statement's.
     WEIR_TRY(worker_->send({.verb = WorkerRequest::Verb::check_zone}, {}));
     WEIR_TRY(worker_->receive(frame, session_.may_go_on_));
     WEIR_TRY(worker_->send(request, sources));
     size_t bytes = 0;
-    const auto is_short = [&, deadline = monotonic_now() + kTrialMax] {
-      if (monotonic_now() < deadline && bytes <= kTrialBytesMax) return ok();
+    const auto is_short = [&, began = monotonic_now()] {
+      if (!session_.pool_.is_trial_over(turn, monotonic_now() - began) && bytes <= kTrialBytesMax)
+        return ok();
       return absl::DeadlineExceededError("the trial is over");
     };
     std::list<Result<Frame>> answer;

@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <cmath>
 #include <csignal>
 #include <fstream>
 
@@ -21,8 +22,10 @@ constexpr Duration kIdleLife = 2min;
 constexpr size_t kIdleKept = 2;
 constexpr Duration kClientPollInterval = 50ms;
 constexpr Duration kQueuePollInterval = 250ms;
-constexpr Duration kTrialsAfter = 50ms;  // for which no worker has come free
-constexpr size_t kWorkersPerTrial = 8;   // or part of that; a lone worker stays alone
+constexpr Duration kTrialsAfter = 50ms;     // for which no worker has come free
+constexpr Duration kFirstTrialMax = 250ms;  // each further one may take three times the last
+constexpr int kTrialsMax = 3;
+constexpr size_t kWorkersPerTrial = 8;  // or part of that; a lone worker stays alone
 
 Result<pid_t> spawn_worker(int descriptor) {
   posix_spawn_file_actions_t actions;
@@ -174,19 +177,25 @@ void WorkerPool::call_waiters() {
   if (waiters_.empty() || WorkerProcess::Clock::now() - queue_moved_at_ < kTrialsAfter) return;
   // The newest first, so that a short statement does not wait for the trials of a burst of long
   // ones.
-  for (auto after = waiters_.end();
-       after != waiters_.begin() && on_trial_.size() * kWorkersPerTrial + 1 < workers_max_;) {
-    const auto waiter = std::prev(after);
-    if (waiter->second->turn.is_on_trial) {
-      after = waiter;
-    } else {
-      call(waiter, true);
-    }
+  const auto trials = [](const auto& waiter) { return waiter.second->turn.trials; };
+  while (!waiters_.empty() && on_trial_.size() * kWorkersPerTrial + 1 < workers_max_) {
+    const auto next = std::ranges::min_element(waiters_.rbegin(), waiters_.rend(), {}, trials);
+    if (trials(*next) == kTrialsMax) return;
+    call(std::prev(next.base()), true);
   }
+}
+
+bool WorkerPool::is_trial_over(const Turn& turn, Duration has_run_for) {
+  if (has_run_for < kFirstTrialMax) return false;
+  const std::scoped_lock lock(mutex_);
+  return has_run_for >= kFirstTrialMax * std::pow(3, turn.trials - 1) ||
+         std::ranges::any_of(waiters_,
+                             [](const auto& waiter) { return waiter.second->turn.trials == 0; });
 }
 
 void WorkerPool::call(Waiters::iterator waiter, bool on_trial) {
   waiter->second->turn.is_on_trial = on_trial;
+  waiter->second->turn.trials += on_trial ? 1 : 0;
   waiter->second->worker = take_worker(on_trial);
   waiter->second->called.notify_one();
   waiters_.erase(waiter);

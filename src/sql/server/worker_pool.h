@@ -56,13 +56,16 @@ class WorkerProcess {
 // Thread-safe. Statements get workers in the order of their coming.
 //
 // Nothing tells beforehand whether a statement is short. So while long ones hold all workers, a few
-// more workers give each waiting statement one trial. Its holder must end that within a moment.
+// more workers give each waiting statement a trial. Its holder must end that within a moment. A
+// statement may fail its trial only because the machine was busy, so it gets longer ones while no
+// other waits for its first.
 class WorkerPool {
  public:
   // A statement's place in the queue, which it keeps through a trial.
   struct Turn {
     const WorkerProcess::Clock::time_point came_at = WorkerProcess::Clock::now();
     bool is_on_trial = false;  // with the worker that it got last
+    int trials = 0;
   };
 
   WorkerPool(WorkerSetup setup, size_t workers_max);
@@ -77,6 +80,7 @@ class WorkerPool {
                                                  const std::function<Status()>& may_go_on);
   // A worker that has not finished its answer is ended.
   void release(std::shared_ptr<WorkerProcess> worker, bool finished);
+  bool is_trial_over(const Turn& turn, Duration has_run_for);
   // Fails if a statement that began then is past its time limit.
   Status check_time(WorkerProcess::Clock::time_point began) const;
   Duration time_limit() const { return setup_.time_limit; }
