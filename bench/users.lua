@@ -1,5 +1,6 @@
 -- For wrk, in users.py. The arguments are the token, and a file of requests: on each line a path, a
--- body, and the rows of its answer, with tabs between. A # in a body becomes a new number.
+-- body, and the rows of its answer, with tabs between. A # in a body becomes a new number. A third
+-- argument is the mean time for which a user pauses, in milliseconds.
 local threads = {}
 
 function setup(thread)
@@ -13,6 +14,12 @@ function init(arguments)
     local path, body, answer = line:match("(.*)\t(.*)\t(.*)")
     table.insert(requests, { path, body })
     answers[answer] = true
+  end
+  if arguments[3] then
+    math.randomseed(tonumber(wrk.port))
+    delay = function()
+      return math.random(0, 2 * arguments[3])
+    end
   end
 end
 

@@ -1,12 +1,13 @@
 #!/usr/bin/python3
 """A crowd that never pauses: short queries over all substations, and writes of one line.
 
-The clients (Debian's wrk) and all nodes share --cores. A few series are asked for far more often
-than the rest. Each answer must be the right one to one of the queries, and the office must end with
-each write that was acknowledged. WEIR_BINARY chooses the program.
+The clients (Debian's wrk) and all nodes share --cores, unless --alone is given. A few series are
+asked for far more often than the rest. Each answer must be the right one to one of the queries, and
+the office must end with each write that was acknowledged. WEIR_BINARY chooses the program.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import random
@@ -52,24 +53,26 @@ def query(rng: random.Random, plants: int) -> Request:
 
 
 def crowd(
-    cluster: Cluster, targets: list[Node], users: int, requests: list[Request], seconds: int
-) -> int:
-    """Prints how it went, and gives the count of answers."""
+    token: str,
+    nodes: list[Node],
+    targets: list[Node],
+    users: int,
+    requests: list[Request],
+    seconds: int,
+    pause_ms: int = 0,
+) -> tuple[int, int]:
+    """Prints how it went, and counts the answers, and those that failed or were wrong."""
     with tempfile.NamedTemporaryFile("w") as listed:
         listed.writelines("\t".join(request) + "\n" for request in requests)
         listed.flush()
         script = Path(__file__).with_suffix(".lua")
-        wrk = [
-            "wrk",
-            "-t1",
-            f"-c{users // len(targets)}",
-            f"-d{seconds}",
-            "--timeout=20",
-            f"-s{script}",
-        ]
-        meter = Meter(cluster.nodes())
+        each = -(-users // len(targets))
+        threads = -(-each // 1000)  # one makes no more than about 40,000 requests a second
+        wrk = ["wrk", f"-t{threads}", f"-c{each}", f"-d{seconds}", "--timeout=20"]
+        arguments = [token, listed.name, *([str(pause_ms)] if pause_ms else [])]
+        meter = Meter(nodes)
         runs = [
-            subprocess.Popen([*wrk, node.http, cluster.token, listed.name], stdout=subprocess.PIPE)
+            subprocess.Popen([*wrk, f"-s{script}", node.http, *arguments], stdout=subprocess.PIPE)
             for node in targets
         ]
         figures = [map(float, run.communicate()[0].splitlines()[-1].split()) for run in runs]
@@ -78,12 +81,28 @@ def crowd(
     count, (p50, p99, worst) = int(sum(counts)), (max(us) / 1e3 for us in waits_us)
     print(
         f"{users} users: {count / seconds:.0f} a second, p50 {p50:.0f} ms, p99 {p99:.0f} ms, worst "
-        f"{worst:.0f} ms; {sum(map(meter.used_s, meter.nodes)) / count * 1e6:.0f} CPU-us each; "
+        f"{worst:.0f} ms; {sum(map(meter.used_s, nodes)) / count * 1e6:.0f} CPU-us each; "
         f"{threads_of(targets[0])} threads on a node",
         flush=True,
     )
-    assert sum(failures) == 0, f"{sum(failures)} failed, or were wrong"
+    return count, int(sum(failures))
+
+
+def sound_crowd(
+    cluster: Cluster, targets: list[Node], users: int, requests: list[Request], seconds: int
+) -> int:
+    count, failures = crowd(cluster.token, cluster.nodes(), targets, users, requests, seconds)
+    assert failures == 0, f"{failures} failed, or were wrong"
     return count
+
+
+def leave_cores_to(measured: list[Node], cluster: Cluster, cores: int) -> None:
+    """Moves the other nodes, and this program with its clients, to the remaining cores."""
+    os.sched_setaffinity(0, CORES[:-cores])
+    for node in set(cluster.nodes()) - set(measured):
+        for thread in Path(f"/proc/{node.pid}/task").iterdir():
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread.name), CORES[:-cores])
 
 
 def threads_of(node: Node) -> int:
@@ -92,19 +111,23 @@ def threads_of(node: Node) -> int:
 
 def run_queries(cluster: Cluster, options: argparse.Namespace) -> None:
     fill(cluster)
+    if options.alone:
+        leave_cores_to(cluster.office, cluster, options.cores)
     print("asking", flush=True)
     rng = random.Random(1)
     queries = [query(rng, options.substations) for _ in range(5000)]
     # The first starts the workers.
     for users, seconds in ((192, 6), (48, options.seconds), (504, options.seconds)):
-        crowd(cluster, cluster.office, users, queries, seconds)
+        sound_crowd(cluster, cluster.office, users, queries, seconds)
 
 
 def run_writes(cluster: Cluster, options: argparse.Namespace) -> None:
     plant = cluster.substations[0]
     writes = [("/write", f"volts,device=d{device} v=1.5 #", "") for device in range(SERIES)]
+    if options.alone:
+        leave_cores_to(plant.nodes, cluster, options.cores)
     print("writing", flush=True)
-    acknowledged = crowd(cluster, [plant.leader()], 2000, writes, options.seconds)
+    acknowledged = sound_crowd(cluster, [plant.leader()], 2000, writes, options.seconds)
     cluster.wait_current(plant)
     [[count]] = cluster.rows("SELECT count(*) FROM samples")
     assert acknowledged <= count <= acknowledged + 2000, (acknowledged, count)
@@ -115,6 +138,7 @@ def main() -> None:
     parser.add_argument("kind", choices=("queries", "writes"))
     parser.add_argument("--substations", type=int, default=14, help="for queries")
     parser.add_argument("--cores", type=int, default=5)
+    parser.add_argument("--alone", action="store_true", help="only the site asked uses --cores")
     parser.add_argument("--seconds", type=int, default=10)
     parser.add_argument("--dir", help="where to make the run's folder, which is then removed")
     options = parser.parse_args()

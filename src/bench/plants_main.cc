@@ -4,15 +4,21 @@
 //
 //     weir_plants BATCH CONFIG,RATE,SERIES...
 //
-// Each plant takes a write every BATCH. At the first line of standard input, the writes end, and it
-// prints LoadLedger::query and a line for each plant: how many samples it saved, and the XOR of its
-// ledger's checksums. The plants go on sending until standard input ends.
+// Each plant takes a write every BATCH, and sends until standard input ends. That has a command on
+// each line, and each is answered by a line:
+//
+//     probe N VALUE   plant N, counted from 0, saves `probe,site=N v=VALUE`
+//     cut N           its diode loses all files
+//     mend N          and then only one in 500 again
+//     stop            the writes end. The answer is LoadLedger::query, and then a line for each
+//                     plant: how many samples it saved, and the XOR of its ledger's checksums
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include <boost/json/value.hpp>
 #include <deque>
 #include <iostream>
+#include <random>
 #include <thread>
 
 #include "base/await.h"
@@ -46,15 +52,43 @@ class SiteRuntime final : public Runtime {
   std::string number_;
 };
 
+// It takes every file, and turns to another office node whenever one fails.
+class Diode final : public Outbox {
+ public:
+  Diode(std::array<std::shared_ptr<Outbox>, 2> nodes, uint64_t seed)
+      : nodes_(std::move(nodes)), chance_(seed) {}
+
+  Status prepare() override { return ok(); }
+  Result<std::vector<std::string>> waiting() override { return std::vector<std::string>{}; }
+  Status remove(const std::string& /*name*/) override { return ok(); }
+
+  Status put(const std::string& name, const std::vector<SharedBytes>& pieces) override {
+    if (is_cut || std::bernoulli_distribution(Budget().loss)(chance_)) return ok();
+    if (!nodes_[0]->put(name, pieces).ok()) std::swap(nodes_[0], nodes_[1]);
+    return ok();
+  }
+
+  std::atomic<bool> is_cut = false;
+
+ private:
+  std::array<std::shared_ptr<Outbox>, 2> nodes_;
+  std::mt19937_64 chance_;
+};
+
 class Site {
  public:
   Site(Runtime& shared, const LoadShape& shape)
       : runtime_(shared, shape.seed), generator_(shape), written_ns_(shape.start_ns) {}
 
-  Status open(const std::string& path) {
+  // `other_node` is where the last site uploads to, if any, and then becomes this one's.
+  Status open(const std::string& path, std::shared_ptr<Outbox>& other_node) {
     WEIR_ASSIGN(const Settings settings, Settings::load(path, {}));
     WEIR_ASSIGN(const NodeConfig config, read_node_config(settings));
     WEIR_ASSIGN(PlantOptions options, read_plant_options(settings, config));
+    const std::shared_ptr<Outbox> own = options.sender.outbox;
+    const std::array nodes{own, (other_node ? other_node : own)->second_connection()};
+    other_node = own;
+    options.sender.outbox = diode_ = std::make_shared<Diode>(nodes, runtime_.random());
     WEIR_TRY(posix_file_system().make_folder(config.data_folder));
     const Environment environment{runtime_, posix_file_system(), transport_.emplace(config.name)};
     WEIR_ASSIGN(plant_, Plant::open(environment, std::move(options)));
@@ -65,6 +99,14 @@ class Site {
     runtime_.after(delay, [this, batch] {
       plant_->start();
       writes_.emplace(runtime_, batch, [this] { write(); });
+    });
+  }
+
+  Diode& diode() { return *diode_; }
+
+  Status save(const std::string& line) {
+    return await<Status>(runtime_, 1min, [this, line](Callback<Status> done) {
+      plant_->write(encode_entry(plant_->parse(line, {}).value().batch), std::move(done));
     });
   }
 
@@ -110,6 +152,7 @@ class Site {
 
   SiteRuntime runtime_;
   std::optional<NoTransport> transport_;
+  std::shared_ptr<Diode> diode_;
   std::unique_ptr<Plant> plant_;
   Generator generator_;
   LoadLedger ledger_{generator_};
@@ -119,6 +162,29 @@ class Site {
   bool stopped_ = false;
   std::optional<Metronome> writes_;
 };
+
+Status obey(const std::string& command, std::deque<Site>& sites) {
+  const std::vector<std::string> words = absl::StrSplit(command, ' ');
+  if (command == "stop") {
+    fmt::print("{}\n", LoadLedger::query());
+    for (Site& site : sites) {
+      while (!site.stop_writing()) std::this_thread::sleep_for(1ms);
+      site.print_ledger();
+    }
+    return ok();
+  }
+  size_t number = 0;
+  if (words.size() < 2 || !absl::SimpleAtoi(words[1], &number) || number >= sites.size()) {
+    return invalid("{:?} names no plant", command);
+  }
+  if (words[0] == "probe") {
+    WEIR_TRY(sites[number].save(fmt::format("probe,site={0} v={1}i {1}", number, words.back())));
+  } else {
+    sites[number].diode().is_cut = words[0] == "cut";
+  }
+  fmt::print("done\n");
+  return ok();
+}
 
 }  // namespace
 
@@ -132,6 +198,7 @@ Status run_benchmark(const std::vector<std::string>& arguments) {
   WEIR_ASSIGN(const Duration batch, parse_duration(arguments[0]));
   std::deque<Site> sites;
   std::deque<ThreadRuntime> runtimes(arguments.size() / kSitesPerLoop + 1);
+  std::shared_ptr<Outbox> other_node;
   for (size_t number = 1; number < arguments.size(); ++number) {
     const std::vector<std::string> parts = absl::StrSplit(arguments[number], ',');
     ThreadRuntime& runtime = runtimes[number % runtimes.size()];
@@ -140,21 +207,14 @@ Status run_benchmark(const std::vector<std::string>& arguments) {
         !absl::SimpleAtoi(parts[2], &shape.series)) {
       return usage;
     }
-    WEIR_TRY(at(parts[0], sites.emplace_back(runtime, shape).open(parts[0])));
+    WEIR_TRY(at(parts[0], sites.emplace_back(runtime, shape).open(parts[0], other_node)));
   }
   for (ThreadRuntime& runtime : runtimes) runtime.start();
   Duration delay{};
   for (Site& site : sites) site.start(delay += kStartEvery, batch);
 
-  std::string line;
-  std::getline(std::cin, line);
-  fmt::print("{}\n", LoadLedger::query());
-  for (Site& site : sites) {
-    while (!site.stop_writing()) std::this_thread::sleep_for(1ms);
-    site.print_ledger();
-  }
-  std::fflush(stdout);
-  while (std::getline(std::cin, line)) {
+  for (std::string command; std::getline(std::cin, command); std::fflush(stdout)) {
+    if (const Status done = obey(command, sites); !done.ok()) fmt::print("{}\n", message_of(done));
   }
   std::_Exit(0);  // a plant has no shutdown
 }
