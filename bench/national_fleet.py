@@ -94,7 +94,9 @@ class Fleet:
 
     def is_live(self) -> bool:
         time.sleep(1)  # a status of this size is a load of its own
-        return set(self.states()) == {"live"}
+        states = self.states()
+        assert set(states) == {"live"}, dict(states)
+        return True
 
     def start(self, stack: contextlib.ExitStack) -> None:
         for node in self.office:
