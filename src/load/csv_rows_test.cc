@@ -25,15 +25,19 @@ std::string rows_of(const std::string& text, char delimiter) {
   return rows + message_of(status);
 }
 
-// An empty quoted cell on the second line leaves the whole file to libcsv.
-TEST(CsvRows, LinesWithoutQuotesAreReadAsLibcsvReadsThem) {
+// A lone carriage return on the second line leaves the whole file to libcsv.
+TEST(CsvRows, SimpleLinesAreReadAsLibcsvReadsThem) {
   constexpr std::string_view kLetters = "aaab  \t\t,,,\n\n\n\r\"";
   std::mt19937 dice(1);
-  for (int round = 0; round < 2000; ++round) {
+  for (int round = 0; round < 4000; ++round) {
     std::string text;
     for (int i = 0; i < 40; ++i) text += kLetters[dice() % kLetters.size()];
     const char delimiter = std::string_view(",\t ")[round % 3];
-    ASSERT_EQ(rows_of("a\n\n" + text, delimiter), rows_of("a\n\"\"\n" + text, delimiter)) << text;
+    for (size_t at = 36; round >= 2000 && at > 0; at -= 3) {
+      text.insert(at, {'"', dice() % 2 == 0 ? delimiter : '\n', '"'});
+      if (at == 3) text.insert(0, 1, '"');
+    }
+    ASSERT_EQ(rows_of("a\n\n\n" + text, delimiter), rows_of("a\n\r\r\n" + text, delimiter)) << text;
   }
 }
 
