@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <csv.h>
+#include <emmintrin.h>
 
 #include <algorithm>
 #include <vector>
@@ -35,16 +36,45 @@ struct RowBatch {
     size_t cell = 0;
     bool is_unended = false;
   };
-  std::string bytes;              // the cells, joined
-  std::vector<size_t> cell_ends;  // in `bytes`
+  struct Cell {
+    uint32_t begin = 0;  // in `bytes`
+    uint32_t size = 0;
+  };
+  std::string bytes;
+  std::vector<Cell> cells;
   std::vector<End> row_ends;
+  size_t whole_bytes = 0;  // those of the rows that have ended
 
-  void add_cell(std::string_view cell) {
-    bytes += cell;
-    cell_ends.push_back(bytes.size());
+  void add_cell(size_t begin, size_t end) {
+    cells.push_back({static_cast<uint32_t>(begin), static_cast<uint32_t>(end - begin)});
   }
   size_t whole_cells() const { return row_ends.empty() ? 0 : row_ends.back().cell; }
-  size_t whole_bytes() const { return whole_cells() == 0 ? 0 : cell_ends[whole_cells() - 1]; }
+};
+
+// Finds each delimiter, quote and line end of a text, which may be read for 16 bytes past its end.
+class Marks {
+ public:
+  static constexpr size_t kStep = sizeof(__m128i);
+
+  Marks(std::string_view text, size_t first, char delimiter)
+      : text_(text), at_(first - kStep), delimiter_(delimiter) {}
+
+  // At least the text's size, if there is no other.
+  size_t next() {
+    while (bits_ == 0) {
+      if ((at_ += kStep) >= text_.size()) return at_;
+      const __m128i some = _mm_loadu_si128(reinterpret_cast<const __m128i*>(&text_[at_]));
+      const auto is = [&](char mark) { return _mm_cmpeq_epi8(some, _mm_set1_epi8(mark)); };
+      bits_ = _mm_movemask_epi8(is(delimiter_) | is('"') | is('\n') | is('\r'));
+    }
+    return at_ + std::countr_zero(std::exchange(bits_, bits_ & (bits_ - 1)));
+  }
+
+ private:
+  std::string_view text_;
+  size_t at_;
+  char delimiter_;
+  unsigned bits_ = 0;
 };
 
 Result<bool> visit_batch(const RowBatch& batch, Padding padding,
@@ -52,12 +82,12 @@ Result<bool> visit_batch(const RowBatch& batch, Padding padding,
   std::vector<std::string_view> cells;
   std::vector<std::string_view> padded;
   size_t cell = 0;
-  size_t begin = 0;
   for (const RowBatch::End& row : batch.row_ends) {
     cells.clear();
     padded.clear();
-    for (; cell < row.cell; begin = batch.cell_ends[cell++]) {
-      const std::string_view whole(batch.bytes.data() + begin, batch.cell_ends[cell] - begin);
+    for (; cell < row.cell; ++cell) {
+      const std::string_view whole(batch.bytes.data() + batch.cells[cell].begin,
+                                   batch.cells[cell].size);
       cells.push_back(trimmed(whole));
       if (padding == Padding::kept) padded.push_back(whole);
     }
@@ -86,15 +116,16 @@ class RowParser {
     const bool parsed = parse_piece(text);
     ended_a_row_ = !batch_.row_ends.empty();
     // The row that the piece's end has cut goes on in the next batch.
-    const std::string cut_bytes = batch_.bytes.substr(batch_.whole_bytes());
-    std::vector<size_t> cut_ends(batch_.cell_ends.begin() + batch_.whole_cells(),
-                                 batch_.cell_ends.end());
-    for (size_t& end : cut_ends) end -= batch_.whole_bytes();
+    const std::string cut_bytes = batch_.bytes.substr(batch_.whole_bytes);
+    std::vector<RowBatch::Cell> cut_cells(batch_.cells.begin() + batch_.whole_cells(),
+                                          batch_.cells.end());
+    for (RowBatch::Cell& cell : cut_cells) cell.begin -= batch_.whole_bytes;
     WEIR_ASSIGN(const bool wants_more, visitor_.hand_over(batch_));
     batch_.bytes = cut_bytes;
-    batch_.cell_ends = cut_ends;
+    batch_.cells = cut_cells;
     batch_.row_ends.clear();
-    if (!parsed || cut_ends.size() > kCellsMax ||
+    batch_.whole_bytes = 0;
+    if (!parsed || cut_cells.size() > kCellsMax ||
         cut_bytes.size() + csv_get_buffer_size(&parser_) > kRowBytesMax) {
       return invalid("line {} starts a row of more than 8 MiB or {} cells; is a quote left open?",
                      line_, kCellsMax);
@@ -111,8 +142,8 @@ class RowParser {
   }
 
  private:
-  // Lines without a quote are only cut at their delimiters, which is several times faster than
-  // libcsv. It takes the piece's two ends, and all from the line of the first quote on.
+  // Simple lines are only cut at their delimiters, which is several times faster than libcsv. It
+  // takes the piece's two ends, and all from the first other line on.
   bool parse_piece(std::string_view text) {
     const size_t first_end = text.find('\n');
     if (first_end == std::string_view::npos) return parse(text);
@@ -121,33 +152,47 @@ class RowParser {
     if (!parse("\n")) return false;
     text.remove_prefix(first_end + 1);
     const bool in_quotes = batch_.row_ends.size() == rows_before;
-    for (size_t plain = in_quotes ? 0 : text.find('"');;) {
-      const size_t end = text.substr(0, plain).find('\n');
-      if (end == std::string_view::npos || !split_line(text.substr(0, end))) return parse(text);
-      text.remove_prefix(end + 1);
-      plain -= end + 1;
-    }
+    return parse(text.substr(in_quotes ? 0 : split_simple_lines(text)));
   }
 
   bool parse(std::string_view text) {
     return csv_parse(&parser_, text.data(), text.size(), on_cell, on_row_end, this) == text.size();
   }
 
-  // False, with nothing done, if a lone carriage return makes it several rows.
-  bool split_line(std::string_view line) {
-    if (line.ends_with('\r')) line.remove_suffix(1);
-    if (line.find('\r') != std::string_view::npos) return false;
-    for (size_t begin = 0, end = 0; begin < line.size(); begin = end + 1) {
-      end = std::min(line.find(delimiter_, begin), line.size());
-      batch_.add_cell(line.substr(begin, end - begin));
+  // A simple line has no lone carriage return, and quotes only around whole cells that have no
+  // quote or line end inside. Returns how many bytes it has taken.
+  size_t split_simple_lines(std::string_view text) {
+    const size_t first = batch_.bytes.size();
+    (batch_.bytes += text).append(Marks::kStep, '\0');
+    const std::string_view all(batch_.bytes.data(), first + text.size());
+    Marks marks(all, first, delimiter_);
+    const auto is = [&](size_t at, char mark) { return at < all.size() && all[at] == mark; };
+    size_t whole = first;
+    for (size_t begin = first, at = 0; (at = marks.next()) < all.size(); begin = at + 1) {
+      size_t end = at;
+      if (all[at] == '"') {
+        if (at != begin++) break;
+        while (is(end = marks.next(), delimiter_)) {
+        }
+        at = marks.next();
+        if (!is(end, '"') || at != end + 1) break;
+      }
+      batch_.add_cell(begin, end);
+      if (is(at, delimiter_)) continue;
+      if (is(at, '\r') && is(at + 1, '\n')) at = marks.next();
+      if (!is(at, '\n')) break;
+      batch_.row_ends.push_back({line_++, batch_.cells.size()});
+      whole = at + 1;
     }
-    if (line.ends_with(delimiter_)) batch_.add_cell("");
-    batch_.row_ends.push_back({line_++, batch_.cell_ends.size()});
-    return true;
+    batch_.bytes.resize(batch_.whole_bytes = whole);
+    batch_.cells.resize(batch_.whole_cells());
+    return whole - first;
   }
 
   static void on_cell(void* bytes, size_t size, void* self) {
-    static_cast<RowParser*>(self)->batch_.add_cell({static_cast<const char*>(bytes), size});
+    RowBatch& batch = static_cast<RowParser*>(self)->batch_;
+    batch.add_cell(batch.bytes.size(), batch.bytes.size() + size);
+    batch.bytes += std::string_view(static_cast<const char*>(bytes), size);
   }
 
   static void on_row_end(int terminator, void* self) {
@@ -155,10 +200,12 @@ class RowParser {
   }
 
   void end_row(int terminator) {
-    const std::string_view bytes = std::string_view(batch_.bytes).substr(batch_.whole_bytes());
+    const std::string_view bytes =
+        std::string_view(batch_.bytes)
+            .substr(std::exchange(batch_.whole_bytes, batch_.bytes.size()));
     const bool completes_crlf =
-        after_return_ && terminator == '\n' && batch_.whole_cells() == batch_.cell_ends.size();
-    batch_.row_ends.push_back({line_, batch_.cell_ends.size(), is_at_end_});
+        after_return_ && terminator == '\n' && batch_.whole_cells() == batch_.cells.size();
+    batch_.row_ends.push_back({line_, batch_.cells.size(), is_at_end_});
     line_ += count_newlines(bytes) + (completes_crlf ? 0 : 1);
     after_return_ = terminator == '\r';
   }

@@ -15,7 +15,7 @@ constexpr int64_t kNoTimeNs = int64_t{-2'562'047} * 3'600'000'000'000;
 constexpr int64_t kLikelyNsMin = 100'000'000'000'000'000;
 
 constexpr size_t kUntrustedBytes = kLineBytesMax + 1024;
-constexpr size_t kWindowBytes = kUntrustedBytes + (256 << 10);
+constexpr size_t kWindowBytes = 3 * kUntrustedBytes;
 
 // A string may hold newlines, so only the parser knows where a line ends. It is given a window of
 // the file, and trusted for the lines that begin more than a line's limit before the window's end.
@@ -116,15 +116,41 @@ Status check_line(const Line& line, SampleCounter& counter) {
   return counter.add(line);
 }
 
+std::string_view without_end(std::string_view line) {
+  while (!line.empty() &&
+         (line.back() == '\n' || line.back() == '\r' || absl::ascii_isblank(line.back())))
+    line.remove_suffix(1);
+  return line;
+}
+
 Status convert(const TextFile& file, int64_t unit_ns, const LineSink& sink) {
   std::string rewritten;
   return read_lines(file, unit_ns, [&](const Line& line) {
-    const std::string_view source =
-        line.source.substr(0, line.source.find_last_not_of(" \t\r\n") + 1);
+    const std::string_view source = without_end(line.source);
     if (unit_ns == 1) return sink(source);
     rewritten.assign(source.substr(0, source.find_last_not_of("-0123456789") + 1));
     return sink(rewritten.append(fmt::format_int(line.time_ns).c_str()));
   });
+}
+
+// The same for a file in nanoseconds in which no string holds a newline. It need not be parsed
+// again.
+Status pass_on(const TextFile& file, const LineSink& sink) {
+  const auto pass = [&](std::string_view text) {
+    if (!text.empty() && absl::ascii_isalnum(text[0])) return sink(without_end(text));
+    Line line;
+    return LineReader(text, 1, 0).next(line) ? sink(without_end(line.source)) : ok();
+  };
+  std::string cut;
+  WEIR_TRY(file.read([&](std::string_view text) -> Result<bool> {
+    for (size_t end = 0; (end = text.find('\n')) != text.npos; text.remove_prefix(end + 1)) {
+      WEIR_TRY(cut.empty() ? pass(text.substr(0, end)) : pass(cut += text.substr(0, end)));
+      cut.clear();
+    }
+    cut += text;
+    return true;
+  }));
+  return pass(cut);
 }
 
 Result<bool> begins_with_line_protocol(const TextFile& file) {
@@ -164,7 +190,8 @@ Result<Source> survey_line_protocol(const TextFile& file, const Options& options
   uint64_t last_number = 0;
   int64_t last_ns = 0;
   int64_t least_before_ns = 0;
-  std::string other_unit;  // the first line whose time seems to have one
+  std::string other_unit;     // the first line whose time seems to have one
+  bool has_newlines = false;  // in strings
   const auto take = [&](const Line& line) {
     Status status = check_line(line, counter);
     if (status.ok()) status = context.check();
@@ -173,6 +200,10 @@ Result<Source> survey_line_protocol(const TextFile& file, const Options& options
     if (options.precision.empty() && line.time_ns < kLikelyNsMin && other_unit.empty() &&
         is_surely_since_1970(fmt::format_int(line.time_ns).c_str()))
       other_unit = fmt::format("line {}: the time {}", line.number, line.time_ns);
+    has_newlines =
+        has_newlines || std::ranges::any_of(line.fields, [](const Line::Field& field) {
+          return field.type == ValueType::string && field.text.find('\n') != field.text.npos;
+        });
     least_before_ns = last_number == 0 ? 0 : preview.first_ns;
     last_number = line.number;
     last_ns = line.time_ns;
@@ -202,8 +233,10 @@ Result<Source> survey_line_protocol(const TextFile& file, const Options& options
   }
   preview.facts.emplace_back("format", "line protocol, times in " +
                                            (options.precision.empty() ? "ns" : options.precision));
-  return Source{std::move(preview),
-                [&file, unit_ns](const LineSink& sink) { return convert(file, unit_ns, sink); }};
+  return Source{std::move(preview), [&file, unit_ns, has_newlines](const LineSink& sink) {
+                  return unit_ns == 1 && !has_newlines ? pass_on(file, sink)
+                                                       : convert(file, unit_ns, sink);
+                }};
 }
 
 Result<Source> survey(const TextFile& file, const Options& options, Draft& draft) {

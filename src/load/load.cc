@@ -204,12 +204,13 @@ Result<std::vector<Input>> survey_files(const std::vector<std::string>& paths,
 }
 
 Status upload(const std::vector<Input>& inputs, const std::vector<Uploader::Post>& posts,
-              Duration patience) {
+              Duration patience, bool in_any_order = false) {
   uint64_t total_bytes = 0;
   for (const Input& input : inputs) total_bytes += input.file->size_bytes();
   Progress progress("loading", total_bytes);
   Uploader uploader(
       posts, patience, [&](const Status& cause) { progress.show_wait(message_of(cause)); }, kPace);
+  if (in_any_order) uploader.allow_any_order();
   uint64_t done_bytes = 0;
   for (const Input& input : inputs) {
     input.file->on_progress([&](uint64_t bytes) { progress.show(done_bytes + bytes); });
@@ -254,7 +255,7 @@ Status load_files(const std::vector<std::string>& paths, const Options& options,
       return lane->fetch(call).status();
     };
   }
-  WEIR_TRY(upload(inputs, posts, destination.patience));
+  WEIR_TRY(upload(inputs, posts, destination.patience, count.repeated == 0));
   fmt::print("Saved {} samples in {:.1f} s.\n", count.kept,
              to_seconds(std::chrono::steady_clock::now() - started));
   if (count.repeated > 0) {

@@ -21,7 +21,12 @@ Status SampleCounter::split(const Line& line, const RepeatFinder::Visit& visit) 
     const uint64_t series = field.name_has_escapes
                                 ? checksum(unescape_field(field.name), key->second)
                                 : checksum(field.name, key->second);
-    const size_t index = series_indexes_.try_emplace(series, series_indexes_.size()).first->second;
+    // Files go round their series in one order, and the guess saves a miss of the cache.
+    size_t& index = ++last_index_;
+    if (index >= hashes_.size() || hashes_[index] != series) {
+      index = series_indexes_.try_emplace(series, hashes_.size()).first->second;
+      if (index == hashes_.size()) hashes_.push_back(series);
+    }
     if (index >= kFileSeriesMax) return invalid("there are more series than a plant takes");
     const std::string_view value =
         field.type == ValueType::string
@@ -49,9 +54,7 @@ Result<SampleCount> SampleCounter::finish(const Walk& walk) {
 }
 
 std::vector<uint64_t> SampleCounter::series_hashes() const {
-  std::vector<uint64_t> hashes;
-  hashes.reserve(series_indexes_.size());
-  for (const auto& [hash, index] : series_indexes_) hashes.push_back(hash);
+  std::vector<uint64_t> hashes = hashes_;
   std::ranges::sort(hashes);
   return hashes;
 }

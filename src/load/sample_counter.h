@@ -39,6 +39,8 @@ class SampleCounter {
   RepeatFinder repeats_;
   absl::flat_hash_map<uint64_t, uint64_t> canonical_keys_;  // by the key as written; both hashed
   absl::flat_hash_map<uint64_t, size_t> series_indexes_;
+  std::vector<uint64_t> hashes_;  // by index
+  size_t last_index_ = 0;
   uint64_t given_ = 0;
 };
 

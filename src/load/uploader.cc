@@ -44,10 +44,13 @@ Status Uploader::Lane::hand_over() {
 }
 
 Status Uploader::add(std::string_view line) {
-  Lane& lane = lanes_[byte_sum_of_key(line) % lanes_.size()];
+  Lane& lane = lanes_[(turn_ ? *turn_ : byte_sum_of_key(line)) % lanes_.size()];
   lane.filling.line_starts.push_back(lane.filling.text.size());
   lane.filling.text.append(line).push_back('\n');
-  return lane.filling.text.size() < kBatchBytes ? ok() : lane.hand_over();
+  if (lane.filling.text.size() < kBatchBytes) return ok();
+  WEIR_TRY(lane.hand_over());
+  // A plant numbers series as they first come, and finds them fastest if that is the file's order.
+  return turn_ && (*turn_)++ == 0 ? lane.sender.wait().status() : ok();
 }
 
 Status Uploader::flush() {

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/status.h"
@@ -30,6 +31,9 @@ class Uploader {
   Uploader(const std::vector<Post>& posts, Duration patience,
            std::function<void(const Status&)> on_wait, Pace pace = {SIZE_MAX, 1min});
 
+  // No two lines have the same series and time. The lanes then take whole batches in turn, so that
+  // a single key keeps them all busy.
+  void allow_any_order() { turn_ = 0; }
   Status add(std::string_view line);
   // Returns once all that was added is saved.
   Status flush();
@@ -55,6 +59,7 @@ class Uploader {
   Duration patience_;
   std::function<void(const Status&)> on_wait_;
   std::deque<Lane> lanes_;
+  std::optional<size_t> turn_;
 };
 
 }  // namespace weir::load

@@ -28,6 +28,23 @@ TEST(Uploader, TriesAgainWhileThePlantIsBusyAndKeepsTheOrder) {
   EXPECT_EQ(waits, 3);
 }
 
+TEST(Uploader, LinesOfOneKeyShareTheLanesOnlyIfAnyOrderWillDo) {
+  for (const bool any_order : {false, true}) {
+    std::array<size_t, 2> bytes{};
+    const auto post = [&](size_t lane, std::string_view batch) {
+      bytes[lane] += batch.size();
+      return ok();
+    };
+    Uploader uploader({std::bind_front(post, 0), std::bind_front(post, 1)}, 1min,
+                      [](const Status&) {});
+    if (any_order) uploader.allow_any_order();
+    for (int i = 0; i < 9000; ++i) ASSERT_EQ(uploader.add(fmt::format("m {:997}", i)), ok());
+    ASSERT_EQ(uploader.flush(), ok());
+    EXPECT_EQ(bytes[0] + bytes[1], 9'000'000);
+    EXPECT_EQ(bytes[0] > 0 && bytes[1] > 0, any_order);
+  }
+}
+
 TEST(Uploader, HalvesABatchThatIsTooLargeButNeverALine) {
   std::vector<std::string> saved;
   Uploader uploader({[&](std::string_view batch) {
