@@ -141,3 +141,22 @@ def test_accepting_revived_rows_is_audited_and_is_for_the_office_alone(cluster):
     assert "for a day" in wait_until(lambda: admin(cluster.office[0], *words, "revived-rows"))
     audited = "SELECT count(*) > 0 FROM audit WHERE detail LIKE '%takes resent files%'"
     cluster.wait_for_rows(audited, [[True]])
+
+
+def test_expired_series_leave_their_room_at_the_plant_and_stay_at_the_office(start_cluster):
+    cluster = start_cluster(
+        settings=SMALL_BUDGET | {"plant.retention": "3s", "plant.series_max": 50}
+    )
+    plant = cluster.substations[0]
+    old, new = ("\n".join(f"{name},n={n} v=1 1" for n in range(49)) for name in ("old", "new"))
+    plant.write(f"clock v=1 1\n{old}")
+    assert "limit of 50 series" in plant.nodes[0].post("/write", new).text
+    wait_until(
+        lambda: plant.write("clock v=1 1") or plant.nodes[0].post("/write", new).status == 204,
+        "room for new series",
+        120,
+    )
+    plant.write("old,n=7 v=1 2")
+    cluster.wait_current(plant)
+    counts = "SELECT measurement, count(DISTINCT key), count(*) FROM samples GROUP BY 1 ORDER BY 1"
+    assert cluster.rows(counts) == [["clock", 1, 1], ["new", 49, 49], ["old", 49, 50]]

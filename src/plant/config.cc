@@ -14,13 +14,13 @@ const Setting<std::string> kRetention{
     "How long the plant keeps a sample after it was written, disk allowing; 0 is for ever."};
 const Setting<Duration> kScrubPeriod{
     "plant.scrub_period", "168h", "Each stored byte is read and checked this often; 0 is never."};
-const Setting<uint64_t> kSeriesMax{"plant.series_max", "1000000",
-                                   "Lines that would add series beyond this many are refused."};
+const Setting<uint64_t> kSeriesMax{
+    "plant.series_max", "1000000",
+    "New series are refused while this many have samples at the plant."};
 const Setting<uint64_t> kNamesMb{"plant.names_mb", "256",
                                  "The MiB that all series' names may take, in each node's memory."};
 
 constexpr uint64_t kNamesMbLimit = 2048;
-constexpr uint64_t kSeriesMaxLimit = 16'000'000;
 
 }  // namespace
 
@@ -33,8 +33,8 @@ Result<PlantOptions> read_plant_options(const Settings& settings, const NodeConf
                                    .scrub_period = settings.get(kScrubPeriod)},
                        .series_max = settings.get(kSeriesMax)};
   WEIR_TRY(at(settings.where(kSource.key()), check_name(options.replica.source)));
-  if (options.series_max == 0 || options.series_max > kSeriesMaxLimit) {
-    return invalid("{} must be from 1 to {}", settings.where(kSeriesMax.key()), kSeriesMaxLimit);
+  if (options.series_max == 0 || options.series_max > kSeriesEverMax) {
+    return invalid("{} must be from 1 to {}", settings.where(kSeriesMax.key()), kSeriesEverMax);
   }
   if (settings.get(kNamesMb) == 0 || settings.get(kNamesMb) > kNamesMbLimit) {
     return invalid("{} must be from 1 to {}", settings.where(kNamesMb.key()), kNamesMbLimit);

@@ -25,6 +25,7 @@ Plant::Plant(std::unique_ptr<SiteClock> clock, Environment environment, PlantOpt
       sender_(environment.runtime, replica_->store(), *this, options_.sender, options_.twins),
       catalog_(replica_->store().catalog()),
       names_(catalog_),
+      retired_(environment.runtime, *replica_),
       disk_room_(environment, replica_->store(), options_.sender.budget, options_.replica.folder,
                  options_.headroom_bytes_max),
       evictor_(environment.runtime, *replica_, sender_, disk_room_, options_.sender.budget),
@@ -48,9 +49,15 @@ void Plant::start(RegisterListener listener) {
 Result<ParsedWrite> Plant::parse(std::string_view body, WriteOptions options) {
   options.now_ns = wall_ns();
   options.series_max = options_.series_max;
+  options.retired_series = excused_series();
   options.name_bytes_max = options_.name_bytes_max;
   options.census = &names_;
   return parse_write(body, options, catalog_, spellings_);
+}
+
+uint64_t Plant::excused_series() const {
+  return std::min<uint64_t>(
+      {retired_.count(), catalog_.size(), kSeriesEverMax - options_.series_max});
 }
 
 void Plant::write(SharedBytes entry, Callback<Status> done, Asker asker) {
@@ -165,6 +172,8 @@ void Plant::register_changed(const std::string& name, const std::string& value) 
   } else if (name == kFormatsRegister) {
     raise_formats_in_force(parse_setting<uint64_t>(value).value_or(0));
     register_saver_.note_change();
+  } else if (name == kRetiredRegister) {
+    retired_.hear(value);
   } else if (name == kHeldUpRegister) {
     evictor_.restore_hold_ups(value);
   } else if (name == kPassedRegister || name == kFormerPassedRegister || name == kStampsRegister) {
@@ -204,6 +213,9 @@ void Plant::keep_house() {
   replica_->heed_retention();
   replica_->seal_agreement().replace_overruled_files();
   names_.count_some();
+  if (role() == LogRole::leader &&
+      (catalog_.size() >= options_.series_max / 2 || retired_.count() > 0))
+    retired_.tick();
   disk_room_.measure(log_time(), sender_.stats().sending_after);
   replica_->hold_catch_up(!disk_room_.fits_write(0));
   evictor_.tick(lead_.state() == Lead::State::sending);

@@ -17,6 +17,7 @@
 #include "plant/peer_commands.h"
 #include "plant/replica/register_saver.h"
 #include "plant/replica/replica.h"
+#include "plant/retired_series.h"
 #include "plant/room/disk_room.h"
 #include "plant/room/evictor.h"
 #include "plant/time/plant_time.h"
@@ -28,6 +29,9 @@ namespace weir {
 inline constexpr const char* kCursorsRegister = "link";
 // The one with the level of formats in force (base/formats.h), in decimal.
 inline constexpr const char* kFormatsRegister = "formats";
+
+// Of all series that a plant has ever had, the retired ones too.
+inline constexpr uint64_t kSeriesEverMax = 16'000'000;
 
 struct PlantOptions {
   ReplicaOptions replica;  // when it seals is taken from the sender's budget
@@ -123,6 +127,8 @@ class Plant final : private SenderHost {
   void send_report();
   void renew_tickets();
   void keep_house();
+  // The retired series that do not count against `series_max`.
+  uint64_t excused_series() const;
   bool has_room_for(uint64_t entry_bytes) const;
 
   // plant_health.cc
@@ -139,6 +145,7 @@ class Plant final : private SenderHost {
   Senders sender_;
   const Catalog& catalog_;
   mutable NameCensus names_;  // an alarm may finish its count
+  RetiredSeries retired_;
   DiskRoom disk_room_;
   Evictor evictor_;
   DiskJudge disk_judge_;

@@ -33,10 +33,11 @@ std::vector<Alarm> Plant::own_alarms() const {
   if (std::optional<Alarm> alarm = evictor_.alarm()) alarms.push_back(*std::move(alarm));
   if (std::optional<Alarm> alarm = disk_judge_.alarm(environment_.transport.self()))
     alarms.push_back(*std::move(alarm));
-  if (catalog_.size() >= options_.series_max / 10 * 9) {
+  if (const uint64_t series = catalog_.size() - excused_series();
+      series >= options_.series_max / 10 * 9) {
     alarms.push_back({"series_limit",
-                      fmt::format("the plant has {} series; new ones are refused at {}",
-                                  catalog_.size(), options_.series_max),
+                      fmt::format("the plant has {} series; new ones are refused at {}", series,
+                                  options_.series_max),
                       "Look for a collector that puts a changing value in a tag, or raise "
                       "plant.series_max."});
   }
@@ -158,6 +159,8 @@ void Plant::report(Metrics& metrics) const {
   count("weir_plant_copied_spans_total", "Spans taken from a peer, checked, instead of encoded.",
         replica_->copied_spans());
   metrics.gauge("weir_plant_series", "Series that the plant knows.", catalog_.size());
+  metrics.gauge("weir_plant_retired_series", "Those of them whose samples have all expired here.",
+                retired_.count());
   metrics.gauge("weir_plant_nodes_down", "Peers that have been silent for 5 s.",
                 static_cast<double>(nodes_down().size()));
   replica_->log().report(metrics);

@@ -27,6 +27,55 @@ TEST_F(Substation, ANodeThatHasJustStartedShowsNoExpiredRow) {
   EXPECT_TRUE(can_read(late));
 }
 
+TEST_F(Substation, SeriesWhoseSamplesHaveExpiredLeaveTheirRoomAndKeepTheirNumbers) {
+  retention = 15s;
+  series_max = 100;
+  const auto restart = [&] {
+    for (Node& node : nodes) stop(node);
+    for (Node& node : nodes) start(node);
+    leader();
+  };
+  const auto taken_of = [&](const char* measurement, int count) {
+    std::string lines;
+    for (int n = 0; n < count; ++n) lines += fmt::format("{},n={} v=1 1\n", measurement, n);
+    Plant& plant = *follower().plant;
+    const ParsedWrite parsed = *plant.parse(lines, {});
+    std::optional<Status> saved;
+    plant.write(encode_entry(parsed.batch), [&](const Status& status) { saved = status; });
+    EXPECT_TRUE(scheduler.run_until([&] { return saved == ok(); }, 10s));
+    scheduler.run_for(1s);
+    return count - parsed.refused_lines;
+  };
+  const auto keep_writing = [&](Duration length) {
+    for (const Duration end = scheduler.now() + length; scheduler.now() < end;) {
+      ASSERT_EQ(write(leader(), "steady", 1, 1), ok());
+      scheduler.run_for(500ms);
+    }
+  };
+  restart();
+  scheduler.run_for(5s);
+  ASSERT_EQ(store_of(leader()).retention().keep, retention);
+  keep_writing(5s);
+  const uint64_t room = series_max - store_of(leader()).catalog().size();
+  for (const char* measurement : {"first", "second", "third"}) {
+    ASSERT_EQ(taken_of(measurement, 100), room) << measurement;
+    EXPECT_THAT(leader().plant->alarms(),
+                testing::Contains(testing::Field(&Alarm::code, "series_limit")));
+    keep_writing(90s);
+    ASSERT_GT(store_of(leader()).floor().position, Position{});
+    EXPECT_THAT(leader().plant->alarms(), testing::IsEmpty());
+    restart();
+  }
+  const auto number = [&] { return store_of(leader()).catalog().find({"", "first,n=0", "v"}); };
+  const std::optional<SeriesId> before = number();
+  for (int turn = 0; turn < 5; ++turn) {
+    ASSERT_EQ(taken_of("first", 30), 30);
+    keep_writing(3s);
+  }
+  EXPECT_EQ(number(), before);
+  EXPECT_EQ(taken_of("fourth", 100), room - 30);
+}
+
 // The parameter moves the suspension between two of the node's counts, in ms. Every other time,
 // its wall clock stands still too.
 class Suspended : public Substation, public testing::WithParamInterface<int> {};

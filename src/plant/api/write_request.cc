@@ -18,7 +18,8 @@ class RequestParser {
         catalog_(catalog),
         spellings_(spellings),
         finder_(catalog, spellings),
-        parsed_{BatchWriter(options.db, {options.series_max, options.name_bytes_max})} {}
+        parsed_{BatchWriter(
+            options.db, {options.series_max + options.retired_series, options.name_bytes_max})} {}
 
   Result<ParsedWrite> parse(std::string_view body) && {
     for (LineReader lines(body, options_.unit_ns, kUntimedNs); lines.next(line_);) {
@@ -108,7 +109,7 @@ class RequestParser {
       if (catalog_.find(name) || parsed_.batch.has_name(key, name.field)) continue;
       ++count;
       bytes += bytes_of(name);
-      if (catalog_.size() + count > options_.series_max) {
+      if (catalog_.size() + count > options_.series_max + options_.retired_series) {
         return invalid("the plant has reached its limit of {} series", options_.series_max);
       }
       if (bytes > kNewNameBytesMax) {

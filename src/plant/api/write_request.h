@@ -19,6 +19,7 @@ struct WriteOptions {
   // Lines that would take the plant past these are refused. Requests that are in flight together
   // do not see each other's new series, so the log checks again.
   uint64_t series_max = 1'000'000;
+  uint64_t retired_series = 0;  // which do not count against that
   uint64_t name_bytes_max = kNameBytesMaxByDefault;
   NameCensus* census = nullptr;  // if set, keeps the last of the room from the largest measurement
   // The client would throw a refused request away. So it may pass the limits below that only save
