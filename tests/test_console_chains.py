@@ -157,6 +157,11 @@ def test_a_chain_shows_no_figures_that_contradict_its_state(shared_cluster, page
     page.wait_for("#headline.bad", "s02 replicas down")
     assert "46 ms" not in page.text("#chain-rows tr") + page.text("#detail-top")
 
+    copy = {"copied_bytes": 5 * 10**9, "total_bytes": 20 * 10**9, "left_s": 42}
+    moving = {"node": "n", "state": "catching_up", "copy": copy}
+    page.driver.execute_script(CHANGE_STATUS, {"replica_details": [*replicas, moving]})
+    page.wait_for("#detail", "has copied 5 GB of 20 GB; time left: 42 s")
+
 
 def test_the_data_page_says_that_its_node_is_away_and_then_recovers(cluster, page):
     node, plant = cluster.office[0], cluster.substations[0]

@@ -172,11 +172,13 @@ export function showDetail(chain, now) {
     el("h3", isUnreported(chain) ? "Replicas" : `Replicas, ${bytes(chain.stored_bytes)} each`),
     el(
       "p",
-      ...chain.replica_details.flatMap(({ node, state, copies_later: follows }) => [
+      ...chain.replica_details.flatMap(({ node, state, copies_later: follows, copy }) => [
         follows
           ? el("span.pill.warn", `${node} third copy follows`)
           : el(`span.pill.${state === "open" ? "good" : "bad"}`, `${node} ${state}`),
-        " ",
+        copy
+          ? ` has copied ${bytes(copy.copied_bytes)} of ${bytes(copy.total_bytes)}; time left: ${duration(copy.left_s)} `
+          : " ",
       ]),
     ),
   ]);

@@ -61,7 +61,12 @@ interface Chain {
     unsent_bytes: number;
   } | null;
   breaks: { time: string; actor: string; reason: string }[];
-  replica_details: { node: string; state: string; copies_later: boolean }[];
+  replica_details: {
+    node: string;
+    state: string;
+    copies_later: boolean;
+    copy: { copied_bytes: number; total_bytes: number; left_s: number | null } | null;
+  }[];
   stored_bytes: number;
   history?: { step_s: number; lag_s: (number | null)[]; state: string[] };
 }
