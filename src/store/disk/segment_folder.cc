@@ -211,16 +211,31 @@ Result<Draft> SegmentFolder::copy_draft(const std::string& path) {
 void SegmentFolder::discard(const Draft& draft) { fs_.remove(draft.path).IgnoreError(); }
 
 Result<Stored> SegmentFolder::publish(const Draft& draft, Range range) {
-  const SpanFileName name{range, ++serial_, draft.thinned};
-  const std::string path = folder_ + "/" + name.text();
-  const Status published = abandoned ? unavailable("the store is closed")
-                                     : publish_written(fs_, *draft.file, draft.path, path);
-  Result<Stored> stored = published.ok() ? open_span(name) : published;
-  if (!stored.ok()) {
-    discard(draft);
-    fs_.remove(path).IgnoreError();
-  }
-  return stored;
+  WEIR_ASSIGN(const std::vector<Stored> files, publish_all({{draft, range}}));
+  return files[0];
+}
+
+Result<std::vector<Stored>> SegmentFolder::publish_all(
+    const std::vector<std::pair<Draft, Range>>& drafts) {
+  std::vector<SpanFileName> names;
+  std::vector<Stored> files;
+  const Status published = [&] {
+    if (abandoned) return unavailable("the store is closed");
+    for (const auto& [draft, range] : drafts) {
+      names.push_back({range, ++serial_, draft.thinned});
+      if (!draft.is_synced) WEIR_TRY(draft.file->sync());
+      WEIR_TRY(fs_.rename(draft.path, folder_ + "/" + names.back().text()));
+    }
+    WEIR_TRY(fs_.sync_folder(folder_));
+    for (const SpanFileName& name : names) {
+      WEIR_ASSIGN(files.emplace_back(), open_span(name));
+    }
+    return ok();
+  }();
+  if (published.ok()) return files;
+  for (const auto& [draft, range] : drafts) discard(draft);
+  for (const SpanFileName& name : names) fs_.remove(folder_ + "/" + name.text()).IgnoreError();
+  return published;
 }
 
 Result<Stored> SegmentFolder::make_file(Range range, uint64_t thinned,

@@ -14,6 +14,7 @@ struct Draft {
   std::string path;
   std::shared_ptr<File> file;
   uint64_t thinned = 0;  // for its SpanFileName
+  bool is_synced = false;
 };
 
 struct LostFile {
@@ -51,6 +52,8 @@ class SegmentFolder {
   void discard(const Draft& draft);
   // Makes the draft a durable span file, or else discards it.
   Result<Stored> publish(const Draft& draft, Range range);
+  // The same for several, with one sync of the folder. If one fails, all are discarded.
+  Result<std::vector<Stored>> publish_all(const std::vector<std::pair<Draft, Range>>& drafts);
   // A draft, filled by `write`, and published.
   Result<Stored> make_file(Range range, uint64_t thinned, absl::FunctionRef<Status(File&)> write);
 

@@ -8,9 +8,14 @@ namespace {
 constexpr Duration kTick = 100ms;
 // Each holds a descriptor, and is lost if the pull fails.
 constexpr size_t kBegunMax = 8;
+constexpr size_t kBegunStubsMax = 64;
+// A stub costs little but its sync, and a disk serves many of those with one flush.
+constexpr size_t kStubLanes = 16;
 // For a chunk that never comes although others do.
 constexpr size_t kTimesAskedMax = 20;
 constexpr Duration kLatencyMax = 15s;
+
+bool is_small_stub(const Item& item) { return item.is_stub && item.size_bytes <= kChunkBytes; }
 
 Status write_chunk(SegmentFolder& folder, const Item& item, uint64_t offset, std::string_view bytes,
                    Fetched& fetched) {
@@ -22,7 +27,11 @@ Status write_chunk(SegmentFolder& folder, const Item& item, uint64_t offset, std
   if (!fetched.draft) {
     WEIR_ASSIGN(fetched.draft, folder.begin_draft());
   }
-  return fetched.draft->file->write(offset, bytes);
+  WEIR_TRY(fetched.draft->file->write(offset, bytes));
+  if (!is_small_stub(item)) return ok();
+  WEIR_TRY(fetched.draft->file->sync());
+  fetched.draft->is_synced = true;
+  return ok();
 }
 
 }  // namespace
@@ -77,19 +86,28 @@ void Download::advance() {
     asked_[id] = std::move(asked);
     begun->asked_bytes += kChunkBytes;
   }
-  if (handing_over_) return;
-  if (begun_.empty() && listed_.empty()) return finish(ok());
-  if (!begun_.empty() && begun_.front()->written_bytes == begun_.front()->item.size_bytes) {
+  if (handing_over_ == 0 && begun_.empty() && listed_.empty()) return finish(ok());
+  while (!begun_.empty() && begun_.front()->written_bytes == begun_.front()->item.size_bytes) {
+    const bool is_stub = is_small_stub(begun_.front()->item);
+    if (handing_over_ > 0 && !(is_stub && hands_over_stubs_)) return;
+    hands_over_stubs_ = is_stub;
     hand_over();
+    if (!is_stub) return;  // it may have been taken at once, and ended the download
   }
 }
 
 bool Download::begin_item() {
-  while (!listed_.empty() && begun_.size() < kBegunMax) {
+  while (!listed_.empty() &&
+         (is_small_stub(listed_.front()) ? begun_.size() + handing_over_ < kBegunStubsMax
+                                         : begun_.size() < kBegunMax)) {
     const Item item = listed_.front();
     listed_.pop_front();
     if (item.size_bytes == 0 || !listener_.wants(item)) continue;
-    begun_.push_back(std::make_shared<Begun>(item));
+    const Lane lane =
+        is_small_stub(item)
+            ? Lane(fmt::format("pull-stubs{}", listed_.size() % kStubLanes), Priority::bulk)
+            : lane_;
+    begun_.push_back(std::make_shared<Begun>(item, lane));
     return true;
   }
   return false;
@@ -121,7 +139,7 @@ void Download::take_chunk(uint64_t id, std::string message) {
   }
   ++writing_;
   environment_.runtime.offload(
-      lane_,
+      asked.begun->lane,
       [folder = route_.folder, item, offset = asked.offset, fetched = asked.begun->fetched,
        message = std::move(message)] {
         return write_chunk(*folder, item, offset, std::string_view(message).substr(sizeof id),
@@ -145,10 +163,10 @@ void Download::take_gone(uint64_t id) {
 void Download::hand_over() {
   const std::shared_ptr<Begun> whole = begun_.front();
   begun_.pop_front();
-  handing_over_ = true;
+  ++handing_over_;
   listener_.take(whole->item, std::move(*whole->fetched),
                  lifetime_.guard([this](const Status& taken) {
-                   handing_over_ = false;
+                   --handing_over_;
                    taken.ok() ? advance() : finish(taken);
                  }));
 }
@@ -158,9 +176,10 @@ void Download::drop_last_begun() {
     const auto& [id, asked] = *next++;
     if (asked.begun == begun_.back()) forget(id);
   }
-  environment_.runtime.on_lane(lane_, [folder = route_.folder, fetched = begun_.back()->fetched] {
-    if (fetched->draft) folder->discard(*fetched->draft);
-  });
+  environment_.runtime.on_lane(begun_.back()->lane,
+                               [folder = route_.folder, fetched = begun_.back()->fetched] {
+                                 if (fetched->draft) folder->discard(*fetched->draft);
+                               });
   begun_.pop_back();
 }
 

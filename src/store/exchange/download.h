@@ -38,7 +38,7 @@ class Download {
   struct Listener {
     // Asked just before an item is begun.
     std::function<bool(const Item&)> wants;
-    // One at a time, each after the last has called back.
+    // One at a time, each after the last has called back. Only a stub does not wait for stubs.
     std::function<void(const Item&, Fetched, Callback<Status>)> take;
     // Once, last thing; it may destroy the download. Success does not mean that all items came: the
     // peer may have replaced one, and then the rest are left for the next listing.
@@ -59,6 +59,7 @@ class Download {
  private:
   struct Begun {
     Item item;
+    Lane lane;
     uint64_t asked_bytes = 0;
     uint64_t written_bytes = 0;
     std::shared_ptr<Fetched> fetched = std::make_shared<Fetched>();  // the lane's until whole
@@ -95,8 +96,9 @@ class Download {
   std::map<uint64_t, Asked> asked_;    // by the id of the first request
   std::map<uint64_t, Sent> requests_;  // for those chunks, by id
   Duration probed_at_ = Duration::min();
-  size_t writing_ = 0;  // chunks
-  bool handing_over_ = false;
+  size_t writing_ = 0;       // chunks
+  size_t handing_over_ = 0;  // items
+  bool hands_over_stubs_ = false;
   Lifetime lifetime_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/test_golden.h"
 #include "store/cold/claims.h"
 #include "store/cold/cold_file.h"
 #include "store/cold/object_name.h"
@@ -125,6 +126,37 @@ TEST_F(ColdFiles, WhileTheStoreIsDownANodeStartsCopiesAndReadsWhatIsRecent) {
   EXPECT_FALSE(fresh.alarmed("span_damaged") || fresh.alarmed("cold_damaged"));
   set_down(false);
   EXPECT_EQ(fresh.table(), all());
+}
+
+TEST_F(ColdFiles, APowerCutAtAnyStepOfCopyingStubsTakesBackNothingThatWasApplied) {
+  fill(node);
+  for (uint64_t steps = 0; steps < 5 * objects().size(); steps += 3) {
+    SCOPED_TRACE(steps);
+    Node fresh(world, "b");
+    start(fresh);
+    fresh.machine.disk.faults.changes_until_frozen = steps;
+    fresh.pull("a").IgnoreError();
+    const Position applied = fresh.store->position();
+    fresh.machine.disk.faults.changes_until_frozen.reset();
+    start(fresh);
+    ASSERT_GE(fresh.store->position(), applied);
+    ASSERT_FALSE(fresh.alarmed("span_damaged"));
+    ASSERT_EQ(fresh.pull("a"), ok());
+    ASSERT_EQ(fresh.table(), all());
+  }
+}
+
+TEST(StubFormat, TheFirstVersionReadsAsItWasWritten) {
+  const SpanPtr span = must(Span::open(share(golden("span-2-sealed.bin"))));
+  const std::string bytes = golden("store-stub-1.bin");
+  const storage::Stub stub = must(storage::Stub::decode(bytes));
+  EXPECT_EQ(stub.key, "spans/first/s01/a.span");
+  const auto file = must(posix_file_system().open(golden_path("store-stub-1.bin"), OpenMode::read));
+  const SpanPtr cold = must(storage::open_span_or_stub(file, nullptr)).span;
+  EXPECT_EQ(cold->header(), span->header());
+  EXPECT_EQ(cold->fingerprint(), span->fingerprint());
+  EXPECT_EQ(must(cold->notes()), must(span->notes()));
+  EXPECT_EQ(must(cold->names()), must(span->names()));
 }
 
 TEST_F(ColdFiles, AReplicaThatStoppedInsideAFileTakesItsStub) {

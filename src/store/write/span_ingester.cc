@@ -68,8 +68,9 @@ void SpanIngester::offer(SharedBytes bytes, Position vouched, Done done) {
 }
 
 void SpanIngester::offer(Draft draft, Position vouched, Done done, std::optional<Range> range) {
+  const Lane& lane = draft.is_synced ? context_.lanes.install[0] : next_install_lane();
   context_.runtime.offload(
-      next_install_lane(),
+      lane,
       [draft = std::move(draft), folder = folder_, setting = setting(),
        with_inner = !range || era_.needs_inner_boundaries(*range)] {
         auto candidate = Candidate::examine(draft, *folder, setting, with_inner);
@@ -246,24 +247,63 @@ void SpanIngester::refuse(Candidate candidate, Done done) {
 
 void SpanIngester::install(Candidate candidate, Done done) {
   era_.expect(candidate.arrival.stored.header());
+  if (candidate.draft && candidate.draft->is_synced) {
+    synced_.emplace_back(std::move(candidate), std::move(done));
+    if (synced_.size() == 1) publish_synced();
+    return;
+  }
   const auto shared = std::make_shared<Candidate>(std::move(candidate));
   context_.runtime.offload(
       next_install_lane(), [shared, folder = folder_] { return shared->publish(*folder); },
       lifetime_.guard([this, shared, done = std::move(done)](const Result<Stored>& file) mutable {
-        const Stored offered = shared->arrival.stored;
-        era_.stop_expecting(offered.header());
-        context_.disk_failure = file.status();
-        if (file.ok()) {
-          shared->arrival.stored = *file;
-          era_.insert(std::move(shared->arrival), true);
-        } else if (absl::IsResourceExhausted(file.status())) {
-          // Spans further on give way, so that the next copy of this one lands.
-          evict_held_files(offered.range().last, offered.local_bytes());
-        }
+        land(*shared, file);
         settle();
-        if (!file.ok()) return done(file.status());
-        done(offered.range().last <= era_.applied().position() ? Verdict::apply : Verdict::hold);
+        done(verdict_on(file));
       }));
+}
+
+void SpanIngester::publish_synced() {
+  std::vector<std::pair<Draft, Range>> drafts;
+  drafts.reserve(synced_.size());
+  for (const auto& [candidate, done] : synced_)
+    drafts.emplace_back(*candidate.draft, candidate.arrival.stored.range());
+  context_.runtime.offload(
+      context_.lanes.install[1],
+      [drafts = std::move(drafts), folder = folder_] { return folder->publish_all(drafts); },
+      lifetime_.guard([this, count = synced_.size()](const Result<std::vector<Stored>>& files) {
+        std::vector<std::pair<Done, Result<Stored>>> landed;
+        for (auto& [candidate, done] : std::span(synced_).first(count)) {
+          const Result<Stored> file =
+              files.ok() ? Result<Stored>((*files)[landed.size()]) : files.status();
+          land(candidate, file);
+          landed.emplace_back(std::move(done), file);
+        }
+        synced_.erase(synced_.begin(), synced_.begin() + std::ssize(landed));
+        if (!synced_.empty()) publish_synced();
+        settle();
+        for (auto& [done, file] : landed) {
+          context_.runtime.post(lifetime_.guard(
+              [done = std::move(done), verdict = verdict_on(file)]() mutable { done(verdict); }));
+        }
+      }));
+}
+
+void SpanIngester::land(Candidate& candidate, const Result<Stored>& file) {
+  const Stored offered = candidate.arrival.stored;
+  era_.stop_expecting(offered.header());
+  context_.disk_failure = file.status();
+  if (file.ok()) {
+    candidate.arrival.stored = *file;
+    era_.insert(std::move(candidate.arrival), true);
+  } else if (absl::IsResourceExhausted(file.status())) {
+    // Spans further on give way, so that the next copy of this one lands.
+    evict_held_files(offered.range().last, offered.local_bytes());
+  }
+}
+
+Result<Verdict> SpanIngester::verdict_on(const Result<Stored>& file) const {
+  WEIR_TRY(file.status());
+  return file->range().last <= era_.applied().position() ? Verdict::apply : Verdict::hold;
 }
 
 void SpanIngester::evict_held_files(Position last, uint64_t bytes) {

@@ -38,6 +38,8 @@ class SpanIngester {
   void offer(SharedBytes bytes, Position vouched, Done done);
   // The same for a sealed span that the caller has written to a draft, which this call takes over.
   // It may be a stub, which costs no read of the cold store if its `range` is given.
+  // Drafts that are synced already may be offered many at a time. They land in order, and share the
+  // syncs of the folder.
   void offer(Draft draft, Position vouched, Done done, std::optional<Range> range = {});
   // The same, but if the draft's `range` is applied and still in memory, the draft takes the place
   // of those live spans, provided that it holds exactly what they do (span/copy_check.h).
@@ -84,6 +86,9 @@ class SpanIngester {
   void discard_draft(const Candidate& candidate);
   void refuse(Candidate candidate, Done done);
   void install(Candidate candidate, Done done);
+  void publish_synced();
+  void land(Candidate& candidate, const Result<Stored>& file);
+  Result<Verdict> verdict_on(const Result<Stored>& file) const;
   bool make_room(bool for_file, Position last, uint64_t bytes, uint64_t limit_bytes);
   void settle();
   void write_ledger(absl::AnyInvocable<Result<Ledger>()> make, Callback<Status> done);
@@ -93,6 +98,7 @@ class SpanIngester {
   std::shared_ptr<SegmentFolder> folder_;
   JournalWriter journal_;
   FileSweeper sweeper_;
+  std::vector<std::pair<Candidate, Done>> synced_;  // until they have landed
   bool ledger_busy_ = false;
   uint64_t installs_ = 0;
   uint64_t announced_version_ = 0;
