@@ -157,6 +157,5 @@ def test_expired_series_leave_their_room_at_the_plant_and_stay_at_the_office(sta
         120,
     )
     plant.write("old,n=7 v=1 2")
-    cluster.wait_current(plant)
     counts = "SELECT measurement, count(DISTINCT key), count(*) FROM samples GROUP BY 1 ORDER BY 1"
-    assert cluster.rows(counts) == [["clock", 1, 1], ["new", 49, 49], ["old", 49, 50]]
+    cluster.wait_for_rows(counts, [["clock", 1, 1], ["new", 49, 49], ["old", 49, 50]])

@@ -71,7 +71,8 @@ void PhasorReader::take_fragment(Stream& stream, std::string_view body, std::str
   } else if (before == 0 || (number != before + 1 && number != UINT16_MAX)) {
     return;
   }
-  if ((joined += in.rest()).size() > kConfigurationBytesMax) {
+  joined += in.rest();
+  if (joined.size() > kConfigurationBytesMax) {
     problem = too_large("its configuration has over {} MiB", kConfigurationBytesMax >> 20);
   } else if (number == 0 || number == UINT16_MAX) {
     take_configuration(stream, joined, lines);

@@ -89,7 +89,8 @@ Status begin_line_output() {
 Status write_lines(std::string_view lines) {
   is_settled = false;
   Pieces& all = pieces();
-  if ((all.next += lines).size() < kPieceBytes) return ok();
+  all.next += lines;
+  if (all.next.size() < kPieceBytes) return ok();
   WEIR_TRY(all.wait());
   all.current.swap(all.next);
   all.next.clear();

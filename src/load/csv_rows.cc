@@ -62,7 +62,8 @@ class Marks {
   // At least the text's size, if there is no other.
   size_t next() {
     while (bits_ == 0) {
-      if ((at_ += kStep) >= text_.size()) return at_;
+      at_ += kStep;
+      if (at_ >= text_.size()) return at_;
       const __m128i some = _mm_loadu_si128(reinterpret_cast<const __m128i*>(&text_[at_]));
       const auto is = [&](char mark) { return _mm_cmpeq_epi8(some, _mm_set1_epi8(mark)); };
       bits_ = _mm_movemask_epi8(is(delimiter_) | is('"') | is('\n') | is('\r'));

@@ -63,7 +63,8 @@ void SpelledRows::add(const Batch& batch, std::string& out) {
     return (json_ ? append_rows<true> : append_rows<false>)(batch, spellers_, before == 0, out);
   }
   append_batch(batch, waiting_.batches.emplace_back());
-  if ((waiting_.weight += weight) < kShareWeight) return;
+  waiting_.weight += weight;
+  if (waiting_.weight < kShareWeight) return;
   if (spelling_.size() == kSharesAtOnce) waiting_.text = take_share(out);
   begin_share();
 }

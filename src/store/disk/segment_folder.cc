@@ -219,7 +219,7 @@ Result<std::vector<Stored>> SegmentFolder::publish_all(
     const std::vector<std::pair<Draft, Range>>& drafts) {
   std::vector<SpanFileName> names;
   std::vector<Stored> files;
-  const Status published = [&] {
+  Status published = [&] {
     if (abandoned) return unavailable("the store is closed");
     for (const auto& [draft, range] : drafts) {
       names.push_back({range, ++serial_, draft.thinned});
