@@ -124,7 +124,8 @@ def measure_rollups(folder: Path, files: Path, count: int, against: Path | None)
             if binary != BINARY:
                 continue
             node.restart(NO_SCRUB, ROLLUPS)
-            wait_until(lambda: metric(node, "rolled_up_files") >= count - 1, "rollups", 3600)
+            while metric(node, "rolled_up_files") < count - 1:
+                time.sleep(0.5)  # since asking costs the node time too
             share = metric(node, "rollup_bytes") / metric(node, "file_bytes")
             each_ns = cpu_s(node) / metric(node, "rows") * 1e9
             print(f"with rollups, which took {share:.2%} more disk and {each_ns:.1f} ns a row:")
@@ -197,6 +198,7 @@ def main() -> None:
     parser.add_argument("--cold", action="store_true")
     parser.add_argument("--phasor", action="store_true")
     parser.add_argument("--meters", type=int, default=0, help="a bill needs --years 0.25")
+    parser.add_argument("--meter-seconds", type=int, default=1, help="between readings")
     parser.add_argument("--threads", type=int, default=4, help="that make the files")
     options = parser.parse_args()
 
@@ -205,6 +207,7 @@ def main() -> None:
         count = round(options.years * FILES_A_YEAR)
         is_whole = options.cold or options.phasor or options.meters > 0
         series = ["--whole", f"--meters={options.meters}", *["--phasor"] * options.phasor]
+        series += [f"--meter-seconds={options.meter_seconds}"]
         make_files(files, count, f"--threads={options.threads}", *series * is_whole)
         if options.cold:
             return measure_cold(Path(folder), files, count)

@@ -34,6 +34,7 @@ struct Plan {
   bool whole = false;
   bool phasor = false;
   SeriesId meters = 0;
+  int64_t meter_period_s = 1;
   uint64_t threads = 4;
   int64_t start_ns = 1'262'304'000'000'000'000;  // 2010
 
@@ -64,16 +65,17 @@ void add_phasor(uint64_t index, int64_t from_ns, Position written, Rows& rows) {
   }
 }
 
-// Read each second, with a load that follows the day. A quarter of the meters are so small that
+// Its load follows the day. A quarter of the meters are so small that
 // their values repeat, and one in 50 reads zero once in ten days.
 void add_meter(SeriesId meter, int64_t from_s, const Plan& plan, Position written, Rows& rows) {
   constexpr double kDayS = 86'400;
   const double wh_per_s = meter % 4 == 0 ? 0.4 : 5.0 + meter % 200;
   for (int64_t second = from_s; second < from_s + kFileLength / 1s; ++second) {
+    if (second % plan.meter_period_s != 0) continue;
     const auto time_s = static_cast<double>(second + 997 * int64_t{meter});
     const double wh = wh_per_s * (1e6 + time_s + kDayS / 12 * std::sin(time_s * 2 * M_PI / kDayS) +
                                   4 * std::sin(time_s / 23));
-    const bool is_stray = meter % 50 == 1 && second % 864'000 == 4000;
+    const bool is_stray = meter % 50 == 1 && second % 864'000 == 3600;
     append_row(rows, kProbes + meter, plan.start_ns + Duration(second * 1s).count(),
                ValueType::integer, is_stray ? 0 : static_cast<uint64_t>(wh), written);
   }
@@ -152,7 +154,8 @@ int main(int argc, char** argv) {
   app.add_option("--files", plan.files, "8219 are a year");
   auto* whole = app.add_flag("--whole", plan.whole, "Small files without holes");
   app.add_flag("--phasor", plan.phasor, "With a series of 50 Hz")->needs(whole);
-  app.add_option("--meters", plan.meters, "Registers of 1 Hz")->needs(whole);
+  app.add_option("--meters", plan.meters, "How many registers")->needs(whole);
+  app.add_option("--meter-seconds", plan.meter_period_s, "Between their readings");
   app.add_option("--threads", plan.threads);
   CLI11_PARSE(app, argc, argv);
   const weir::Status status = weir::write_files(plan);

@@ -133,7 +133,7 @@ Status scan(const Snapshot& snapshot, const Selection& selection, const EnergySc
   };
   return judge_meters(
       {snapshot, kind.metering, sensors, 1, kind.metering.edges_ns, out, notes.amendments},
-      selection, bill);
+      selection, Verdicts::of_all_readings, bill);
 }
 
 }  // namespace weir

@@ -234,7 +234,7 @@ Status scan(const Snapshot& snapshot, const Selection& selection, const EnergyTo
     return Bill(history, kind.metering, notes).emit(history.series, out);
   };
   return judge_meters({snapshot, kind.metering, sensors, kFraction, {}, out, notes.amendments},
-                      selection, bill);
+                      selection, Verdicts::for_a_total, bill);
 }
 
 }  // namespace weir

@@ -9,9 +9,6 @@ namespace {
 
 // A meter that is otherwise idle may creep by this many of its last digit.
 constexpr int kCreep = 10;
-// A glitch may last for any time, but not count like a meter: that would be a temporary one.
-constexpr size_t kGlitchStretchesMax = 8;
-constexpr size_t kGlitchRisesMax = 3;
 
 // Readings `first` to `last`, without a break between them.
 struct Stretch {

@@ -17,6 +17,10 @@
 
 namespace weir {
 
+// A glitch may last for any time, but not count like a meter: that would be a temporary one.
+inline constexpr size_t kGlitchStretchesMax = 8;
+inline constexpr size_t kGlitchRisesMax = 3;
+
 // Gives the readings their verdict, and returns the standstills that make some of them lag.
 // `is_cut` is as in meter_standstills.h.
 std::vector<Stop> check_readings(std::span<Reading> readings, std::span<const Exchange> exchanges,

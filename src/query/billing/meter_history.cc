@@ -14,9 +14,6 @@
 namespace weir {
 namespace {
 
-// From this scale on, a float is rounded: what is left is finer than any meter measures.
-constexpr uint64_t kRoundingScale = 1000;
-constexpr int64_t kThinningNs = Duration(1min).count();
 // 200 MB, and four years of a fast meter. Only a series that keeps falling thins out less.
 constexpr size_t kReadingsMax = size_t{4} << 20;
 
@@ -34,15 +31,6 @@ std::optional<Amount> amount_of_float(uint64_t bits, uint64_t scale, uint64_t fr
   // The rounding of a float32 register, or of two operations on a double.
   const double slack = 1e-6 + std::abs(scaled) * (is_narrow(bits) ? 0x1p-24 : 0x1p-51);
   return std::abs(scaled - whole) <= slack ? std::optional(amount) : std::nullopt;
-}
-
-std::optional<Amount> amount_of(ValueType type, uint64_t bits, uint64_t scale, uint64_t fraction) {
-  if (type == ValueType::float64) return amount_of_float(bits, scale, fraction);
-  if (type != ValueType::integer && type != ValueType::unsigned_integer) return {};
-  Amount value = value_as_integer(type, bits);
-  if (__builtin_mul_overflow(value, Amount{scale}, &value)) return {};
-  if (value < INT64_MIN || value > UINT64_MAX) return {};
-  return value * fraction;
 }
 
 // Tells a leap from a meter's ordinary steps before its load is known. A glitch departs by several
@@ -78,27 +66,21 @@ class ReadingFold final : public SeriesFold {
       : scan_(scan), metering_(scan.metering), edges_(metering_.edges_ns), visit_(visit) {}
 
   Status run(const Selection& range) {
-    WEIR_TRY(
-        declared_.read(scan_.snapshot, range, {}, metering_.quality, scan_.sensors, scan_.out));
-    Selection others = range;
-    std::erase_if(others.series, [&](SeriesId series) { return declared_.of(series).has_value(); });
-    WEIR_ASSIGN(undeclared_, read_undeclared_quality(scan_.snapshot, others, scan_.out));
+    WEIR_TRY(qualities_.read(scan_, range));
     return fold_series(scan_.snapshot, range, {}, *this, scan_.out);
   }
 
   void begin(SeriesId series) override {
     history_.series = series;
-    const Sensor sensor =
-        scan_.sensors.find(scan_.snapshot.source(), scan_.snapshot.catalog().name(series));
-    history_.rules = rules_of(metering_, sensor, scan_.fraction, scan_.steps_ns);
+    history_.rules = rules_for(scan_, series);
     history_.stops.clear();
     history_.hitches.clear();
     hitches_.emplace(history_.rules, history_.hitches);
     history_.readings.clear();
     history_.beside_edges.clear();
     history_.left_out.assign(edges_.size() + 1, 0);
-    is_filtered_ = declared_.of(series).has_value();
-    quality_ = declared_.of(series).value_or(undeclared_.of(series));
+    is_filtered_ = qualities_.filters(series);
+    quality_ = qualities_.of(series);
     slot_ = last_slot_ = 0;
     week_ = INT64_MIN;
   }
@@ -188,8 +170,7 @@ class ReadingFold final : public SeriesFold {
   const Metering& metering_;
   const std::vector<int64_t>& edges_;
   const Visit visit_;
-  DeclaredQualities declared_;
-  SiblingFields undeclared_;
+  MeterQualities qualities_;
 
   MeterHistory history_;
   SiblingCursor quality_;
@@ -206,6 +187,29 @@ class ReadingFold final : public SeriesFold {
 };
 
 }  // namespace
+
+std::optional<Amount> amount_of(ValueType type, uint64_t bits, uint64_t scale, uint64_t fraction) {
+  if (type == ValueType::float64) return amount_of_float(bits, scale, fraction);
+  if (type != ValueType::integer && type != ValueType::unsigned_integer) return {};
+  Amount value = value_as_integer(type, bits);
+  if (__builtin_mul_overflow(value, Amount{scale}, &value)) return {};
+  if (value < INT64_MIN || value > UINT64_MAX) return {};
+  return value * fraction;
+}
+
+MeterRules rules_for(const MeterScan& scan, SeriesId meter) {
+  const Sensor sensor =
+      scan.sensors.find(scan.snapshot.source(), scan.snapshot.catalog().name(meter));
+  return rules_of(scan.metering, sensor, scan.fraction, scan.steps_ns);
+}
+
+Status MeterQualities::read(const MeterScan& scan, const Selection& range) {
+  WEIR_TRY(declared_.read(scan.snapshot, range, {}, scan.metering.quality, scan.sensors, scan.out));
+  Selection others = range;
+  std::erase_if(others.series, [&](SeriesId series) { return filters(series); });
+  WEIR_ASSIGN(undeclared_, read_undeclared_quality(scan.snapshot, others, scan.out));
+  return ok();
+}
 
 std::string spell_flags(uint32_t flags) {
   static constexpr std::array kNames{

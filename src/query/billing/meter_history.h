@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "query/billing/meter_rules.h"
+#include "query/scan/sibling_fields.h"
 
 namespace weir {
 
@@ -46,6 +47,13 @@ inline int64_t week_of(int64_t time_ns) { return time_ns / kWeekNs - (time_ns % 
 inline int64_t start_of_week(int64_t week) {
   return static_cast<int64_t>(std::clamp<Amount>(Amount{week} * kWeekNs, INT64_MIN, INT64_MAX));
 }
+
+inline constexpr int64_t kThinningNs = Duration(1min).count();
+// From this scale on, a float is rounded: what is left is finer than any meter measures.
+inline constexpr uint64_t kRoundingScale = 1000;
+
+// Empty if the sample is unreadable. See MeterScan.
+std::optional<Amount> amount_of(ValueType type, uint64_t bits, uint64_t scale, uint64_t fraction);
 
 struct Reading {
   Amount value = 0;
@@ -114,6 +122,23 @@ struct MeterScan {
   std::span<const int64_t> steps_ns;  // see `rules_of`
   PageBuilder& out;
   std::span<const Amendment> amendments;  // as in MeterNotes
+};
+
+MeterRules rules_for(const MeterScan& scan, SeriesId meter);
+
+// Each meter's declared quality, or else the one that its key has anyway.
+class MeterQualities {
+ public:
+  Status read(const MeterScan& scan, const Selection& range);
+  SiblingCursor of(SeriesId meter) const {
+    return declared_.of(meter).value_or(undeclared_.of(meter));
+  }
+  // Whether only good samples count.
+  bool filters(SeriesId meter) const { return declared_.of(meter).has_value(); }
+
+ private:
+  DeclaredQualities declared_;
+  SiblingFields undeclared_;
 };
 
 // Visits each selected series in turn.

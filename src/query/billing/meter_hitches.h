@@ -16,6 +16,8 @@ namespace weir {
 
 class HitchFinder {
  public:
+  static constexpr size_t kChanges = 8;  // that tell what is usual
+
   // It adds to `hitches`, in time order. Both must outlive it.
   HitchFinder(const MeterRules& rules, std::vector<Stop>& hitches)
       : rules_(rules), hitches_(hitches) {}
@@ -26,8 +28,6 @@ class HitchFinder {
   void finish();
 
  private:
-  static constexpr size_t kChanges = 8;  // that tell what is usual
-
   struct Change {
     double rise = 0;  // zero for a fall
     double gap_ns = 0;

@@ -3,9 +3,6 @@
 namespace weir {
 namespace {
 
-// The peak is the load that this many other steps reach too, so that no leap vouches for itself.
-constexpr size_t kWitnesses = 2;
-
 // Whether the two readings are surely of different meters.
 bool is_exchange(std::span<const Exchange> exchanges, const Reading& from, const Reading& to) {
   const auto next = std::ranges::partition_point(

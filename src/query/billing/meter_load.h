@@ -10,6 +10,8 @@
 
 namespace weir {
 
+// The peak is the load that this many other steps reach too, so that no leap vouches for itself.
+inline constexpr size_t kWitnesses = 2;
 // A rise may be this many times the meter's peak.
 inline constexpr double kPeakRatio = 4;
 // Through a silence, a meter is believed to have run at no more than this many times its peak.

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "query/billing/calm_meters.h"
 #include "query/billing/meter_checks.h"
 #include "query/billing/meter_conflicts.h"
 #include "query/billing/meter_load.h"
@@ -11,9 +12,6 @@
 namespace weir {
 namespace {
 
-constexpr int64_t kSideWeeks = 3;
-// A meter has been seen at work after this many changes.
-constexpr size_t kWorkingChanges = 16;
 // The search for the meter at work gives up after a year, unless the register has shown next to
 // nothing but zero.
 constexpr int64_t kSideWeeksMax = 53;
@@ -66,14 +64,20 @@ std::optional<int64_t> last_good_ns(std::span<const Reading> readings) {
   return last != readings.rend() ? std::optional(last->time_ns) : std::nullopt;
 }
 
+int64_t horizon_of(const Metering& metering) {
+  return std::max(metering.horizon_ns,
+                  add_saturating(metering.edges_ns.back(), metering.tolerance_ns));
+}
+
+Selection weeks_of(const Metering& metering, std::vector<SeriesId> series, int64_t first,
+                   int64_t last) {
+  const int64_t end_ns = start_of_week(last + 1);
+  return {std::move(series), start_of_week(first),
+          std::min(end_ns == INT64_MAX ? end_ns : end_ns - 1, horizon_of(metering))};
+}
+
 struct Inquiry : MeterScan {
   int64_t horizon_ns;
-
-  Selection weeks(std::vector<SeriesId> series, int64_t first, int64_t last) const {
-    const int64_t end_ns = start_of_week(last + 1);
-    return {std::move(series), start_of_week(first),
-            std::min(end_ns == INT64_MAX ? end_ns : end_ns - 1, horizon_ns)};
-  }
 };
 
 class Judge {
@@ -148,7 +152,7 @@ class Judge {
     range_.to_ns = inquiry_.horizon_ns;
     if (next.size() == 0) return ok();
     const int64_t week = week_of(next.time_ns[0]);
-    const Selection more = inquiry_.weeks(range_.series, week, week + kFurtherWeeks);
+    const Selection more = weeks_of(inquiry_.metering, range_.series, week, week + kFurtherWeeks);
     range_.to_ns = more.to_ns;
     return read(more, readings_.size());
   }
@@ -159,7 +163,7 @@ class Judge {
     range_.from_ns = INT64_MIN;
     if (last.size() == 0) return ok();
     const int64_t week = week_of(last.time_ns[0]);
-    const Selection more = inquiry_.weeks(range_.series, week - kSideWeeks, week);
+    const Selection more = weeks_of(inquiry_.metering, range_.series, week - kSideWeeks, week);
     range_.from_ns = more.from_ns;
     return read(more, 0);
   }
@@ -304,31 +308,50 @@ class Judge {
 
 }  // namespace
 
-Status judge_meters(const MeterScan& scan, const Selection& selection,
+// Most meters have a good reading within a day of each edge.
+Selection weeks_around(const Metering& metering, std::vector<SeriesId> meters) {
+  const int64_t stop_ns = add_saturating(metering.edges_ns.back(), metering.tolerance_ns);
+  return weeks_of(metering, std::move(meters),
+                  week_of(add_saturating(metering.edges_ns.front(), -kWeekNs / 7)) - kSideWeeks,
+                  week_of(add_saturating(stop_ns, kWeekNs / 7)) + kSideWeeks);
+}
+
+Status judge_meters(const MeterScan& scan, const Selection& selection, Verdicts verdicts,
                     absl::FunctionRef<Status(MeterHistory&)> visit) {
   const Metering& metering = scan.metering;
   WEIR_TRY(check_edges(metering.edges_ns));
   if (metering.tolerance_ns < 0 || metering.step_ns <= 0 || metering.scale == 0) {
     return invalid("a tolerance is not negative, and a step and a scale are positive");
   }
-  const int64_t stop_ns = add_saturating(metering.edges_ns.back(), metering.tolerance_ns);
-  const Inquiry inquiry{scan, std::max(metering.horizon_ns, stop_ns)};
-  // Most meters have a good reading within a day of each edge, and need no more than this.
-  const int64_t first =
-      week_of(add_saturating(metering.edges_ns.front(), -kWeekNs / 7)) - kSideWeeks;
-  const int64_t last = week_of(add_saturating(stop_ns, kWeekNs / 7)) + kSideWeeks;
+  const Inquiry inquiry{scan, horizon_of(metering)};
   for (Selection& part : split(selection, selection.series.size() / kMetersAtOnce + 1)) {
-    const Selection range = inquiry.weeks(std::move(part.series), first, last);
+    Selection range = weeks_around(metering, std::move(part.series));
     WEIR_ASSIGN(const SiblingFields serials,
                 read_serials(scan.snapshot, range, metering, scan.out));
     WEIR_ASSIGN(MeterConflicts conflicts, read_conflicts(scan, range.series));
+    std::map<SeriesId, MeterHistory> calm;
+    if (verdicts == Verdicts::for_a_total && metering.edges_ns.size() == 2 &&
+        !scan.snapshot.is_overlaid()) {
+      WEIR_ASSIGN(calm, read_calm_meters(scan, range, range.to_ns == inquiry.horizon_ns, serials));
+      std::erase_if(range.series, [&](SeriesId series) { return calm.contains(series); });
+    }
+    const auto visit_calm_before = [&](SeriesId end) {
+      for (auto next = calm.begin(); next != calm.end() && next->first < end;
+           next = calm.erase(next)) {
+        next->second.conflicts = std::move(conflicts[next->first]);
+        WEIR_TRY(visit(next->second));
+      }
+      return ok();
+    };
     const auto judge = [&](MeterHistory& history) {
+      WEIR_TRY(visit_calm_before(history.series));
       history.conflicts = std::move(conflicts[history.series]);
       WEIR_TRY(
           Judge(inquiry, history, exchanges_of(serials, history.series, metering), range).run());
       return visit(history);
     };
     WEIR_TRY(read_meters(scan, range, judge));
+    WEIR_TRY(visit_calm_before(UINT32_MAX));
   }
   return ok();
 }

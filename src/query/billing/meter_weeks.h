@@ -13,9 +13,19 @@
 
 namespace weir {
 
+inline constexpr int64_t kSideWeeks = 3;
+// A meter has been seen at work after this many changes.
+inline constexpr size_t kWorkingChanges = 16;
+
+// Most meters need no more than this.
+Selection weeks_around(const Metering& metering, std::vector<SeriesId> meters);
+
+// For a total, a calm meter (calm_meters.h) comes with only the readings beside the edges.
+enum class Verdicts : uint8_t { of_all_readings, for_a_total };
+
 // Visits each selected series in turn. Its `readings` have their flags, include those beside the
 // edges, and reach to a good one on each side of the period if there is one.
-Status judge_meters(const MeterScan& scan, const Selection& selection,
+Status judge_meters(const MeterScan& scan, const Selection& selection, Verdicts verdicts,
                     absl::FunctionRef<Status(MeterHistory&)> visit);
 
 }  // namespace weir

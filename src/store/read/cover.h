@@ -13,6 +13,11 @@ struct Cover {
   size_t end = 0;
   int64_t min_time_ns = INT64_MAX;
   int64_t max_time_ns = INT64_MIN;
+
+  Range shown_in(const SnapshotParts& parts) const {
+    const Range range = rollup->name().range;
+    return {parts.eras[era].shown(range.after), parts.eras[era].shown(range.last)};
+  }
 };
 
 // Of consecutive pieces of one era.

@@ -136,10 +136,18 @@ std::span<const Timeline* const> DeletionIndex::of(SeriesId store_id) const {
   return found->second;
 }
 
-bool DeletionIndex::may_hide(SeriesId store_id, int64_t from_ns, int64_t to_ns) const {
-  return std::ranges::any_of(of(store_id), [&](const Timeline* timeline) {
-    return !overlapping(*timeline, from_ns, to_ns).empty();
-  });
+auto DeletionIndex::hidden(SeriesId store_id, int64_t from_ns, int64_t to_ns, Range written) const
+    -> Hidden {
+  Hidden found = Hidden::none;
+  for (const Timeline* timeline : of(store_id)) {
+    for (const DeletedRange& range : overlapping(*timeline, from_ns, to_ns)) {
+      if (range.position <= written.after) continue;
+      if (range.position >= written.last && range.from_ns <= from_ns && range.to_ns >= to_ns)
+        return Hidden::all;
+      found = Hidden::perhaps;
+    }
+  }
+  return found;
 }
 
 }  // namespace weir::storage

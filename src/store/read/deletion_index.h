@@ -42,8 +42,9 @@ class DeletionIndex {
   // All timelines in one, to rule a block out without looking at its series.
   const Timeline& of_any_series() const { return of_any_series_; }
   std::span<const Timeline* const> of(SeriesId store_id) const;
-  // Whether any deletion of the series reaches into these times.
-  bool may_hide(SeriesId store_id, int64_t from_ns, int64_t to_ns) const;
+  // Of a series' rows at these times, which were written in this range of shown positions.
+  enum class Hidden : uint8_t { none, perhaps, all };
+  Hidden hidden(SeriesId store_id, int64_t from_ns, int64_t to_ns, Range written) const;
 
  private:
   // Gives the shown position at which a deletion of one era takes effect.

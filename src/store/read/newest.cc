@@ -150,13 +150,15 @@ class Search {
     for (size_t i = 0; i < open_.size(); ++i) {
       const Result<const RollupEntry*> entry = reader.find(slice_.lineage_ids[i]);
       const bool is_answered =
-          entry.ok() && (*entry == nullptr || answer(*open_[i], reader, **entry));
+          entry.ok() &&
+          (*entry == nullptr || answer(*open_[i], reader, **entry, cover.shown_in(parts_)));
       (is_answered ? resting_ : reading).push_back(open_[i]);
     }
     open_era(cover.era, reading);
   }
 
-  bool answer(Seeker& seeker, const RollupReader& reader, const RollupEntry& entry) const {
+  bool answer(Seeker& seeker, const RollupReader& reader, const RollupEntry& entry,
+              Range written) const {
     // A longer track is of a series that has rows in most files.
     constexpr uint64_t kTrackBytesMax = 4096;
     const Summary* last = &entry.whole;
@@ -173,7 +175,8 @@ class Search {
     const bool counts =
         counted_ != Counted::plausible || (last == &entry.whole && entry.ends_plausibly);
     if (!counts || time_ns > slice_.to_ns || last->kind == Summary::Kind::blind_hole ||
-        deletions_.may_hide(seeker.series, time_ns, time_ns)) {
+        deletions_.hidden(seeker.series, time_ns, time_ns, written) !=
+            DeletionIndex::Hidden::none) {
       return false;
     }
     seeker.take({true, last->type, time_ns, last->last_bits, last->text});

@@ -49,23 +49,27 @@ Result<std::span<const ListedSummary>> SummaryLister::list() {
     Source& source = sources_[index];
     if (source.entry == nullptr) continue;
     WEIR_ASSIGN(source.track, source.reader.track(*source.entry));
+    const Range written = source.cover->shown_in(parts_);
     for (const Summary& summary : source.track.summaries) {
-      if (is_in_range(summary)) listed_.push_back({&summary, &source.track});
+      if (!is_in_range(summary)) continue;
+      using enum DeletionIndex::Hidden;
+      const auto hidden = deletions_.hidden(series_, summary.first_ns, summary.last_ns, written);
+      const bool is_inside =
+          summary.first_ns >= selection_.from_ns && summary.last_ns <= selection_.to_ns;
+      if (hidden != all) listed_.push_back({&summary, &source.track, is_inside && hidden == none});
     }
   }
   const auto start_of = [](const ListedSummary& one) { return one.summary->first_ns; };
   if (!std::ranges::is_sorted(listed_, {}, start_of)) std::ranges::sort(listed_, {}, start_of);
-  find_clean();
+  find_overlaps();
   return std::span<const ListedSummary>(listed_);
 }
 
-void SummaryLister::find_clean() {
+void SummaryLister::find_overlaps() {
   ListedSummary* furthest = nullptr;  // of those before
   for (ListedSummary& one : listed_) {
     const int64_t first_ns = one.summary->first_ns;
     const int64_t last_ns = one.summary->last_ns;
-    one.is_clean = first_ns >= selection_.from_ns && last_ns <= selection_.to_ns &&
-                   !deletions_.may_hide(series_, first_ns, last_ns);
     if (furthest != nullptr && first_ns <= furthest->summary->last_ns) {
       one.is_clean = furthest->is_clean = false;
     }

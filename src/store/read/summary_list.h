@@ -39,7 +39,7 @@ class SummaryLister {
 
   bool is_in_range(const Summary& summary) const;
   double share_in_range(int64_t first_ns, int64_t last_ns) const;
-  void find_clean();
+  void find_overlaps();
 
   const SnapshotParts& parts_;
   const Selection& selection_;

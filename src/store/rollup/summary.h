@@ -13,6 +13,19 @@ struct Point {
   bool operator==(const Point&) const = default;
 };
 
+// Of a run that never falls (climb.h). Its *rises* are those from a minute's first sample to its
+// last, and from there to the next.
+struct Climb {
+  static constexpr size_t kWitnesses = 3;
+
+  double rise_max = 0;        // no rise is greater
+  double witnessed_rise = 0;  // three rises without a leap reach this, in a minute
+  double step_min = std::numeric_limits<double>::infinity();  // no change of value is less
+  int64_t still_max_ns = 0;                                   // no equal samples are further apart
+
+  bool operator==(const Climb&) const = default;
+};
+
 // Of consecutive samples of one series.
 struct Summary {
   static constexpr int64_t kGrainNs = Duration(15min).count();
@@ -46,6 +59,7 @@ struct Summary {
   Exact sum;
   Exact held_area;
   Exact reached_area;
+  std::optional<Climb> climb;
 
   bool is_run() const { return kind == Kind::polled_run || kind == Kind::other_run; }
   bool has_numbers() const { return is_run() && type != ValueType::string; }

@@ -13,6 +13,7 @@ using Kind = Summary::Kind;
 
 constexpr uint64_t kKinds = 5;
 constexpr uint64_t kTypes = 5;
+constexpr int kBoundShift = 48;  // which leaves a bound within a sixteenth
 constexpr uint64_t kPlainBytesMax = uint64_t{1} << 28;
 
 // Each field is described once, for these three: `number` finds the unit, writes, or reads.
@@ -109,10 +110,34 @@ class Fields {
       value(ValueType::float64, bits);
       extreme->value = std::bit_cast<double>(bits);
     }
+    if (run.min.time_ns == run.first_ns && run.max.value == run.last().value) climb(run);
     exact(run.sum);
     if (run.is_even()) return;
     exact(run.held_area);
     exact(run.reached_area);
+  }
+
+  void climb(Summary& run) {
+    if (run.min.value == run.max.value) {
+      if (run.first_ns >= 0) run.climb = {.still_max_ns = run.last_ns - run.first_ns};
+      return;
+    }
+    uint64_t climbs = run.climb ? 1 : 0;
+    way_.number(climbs, 2);
+    if (climbs == 0) return;
+    Climb& climb = run.climb ? *run.climb : run.climb.emplace();
+    int64_t rank = std::bit_cast<int64_t>(1.0) >> kBoundShift;
+    bound(climb.rise_max, (int64_t{1} << kBoundShift) - 1, rank);
+    bound(climb.witnessed_rise, 0, rank);
+    bound(climb.step_min, 0, rank);
+    time(climb.still_max_ns, 0);
+  }
+
+  // Only the highest bits, after adding `rounding` to the others.
+  void bound(double& value, int64_t rounding, int64_t& rank) {
+    int64_t step = ((std::bit_cast<int64_t>(std::abs(value)) + rounding) >> kBoundShift) - rank;
+    signed_number(step, uint64_t{1} << (64 - kBoundShift));
+    value = std::bit_cast<double>((rank += step) << kBoundShift);
   }
 
   void exact(Exact& sum) {

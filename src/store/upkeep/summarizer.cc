@@ -63,9 +63,24 @@ size_t end_of_alike(const Summary& run, const Rows& rows, size_t row, size_t end
   return row;
 }
 
+}  // namespace
+
+void Summarizer::open_run(const Summary& first) {
+  open_ = {Kind::polled_run, first.type,       1,         first.first_ns, first.first_ns,
+           first.first_bits, first.first_bits, first.text};
+  if (!open_->has_numbers()) return;
+  totals_.clear();
+  totals_.count(first.first());
+  climber_ = Climber(first.first());
+}
+
 // Adds the step to the first sample of `next`.
-void step_to(const Summary& next, Summary& run, Totals& totals) {
-  if (run.has_numbers()) totals.step(run.last(), next.first());
+void Summarizer::step_to(const Summary& next) {
+  Summary& run = *open_;
+  if (run.has_numbers()) {
+    totals_.step(run.last(), next.first());
+    climber_.step(next.first());
+  }
   run.gap_max_ns = std::max(run.gap_max_ns, next.first_ns - run.last_ns);
   run.last_ns = next.first_ns;
   run.last_bits = next.first_bits;
@@ -73,22 +88,17 @@ void step_to(const Summary& next, Summary& run, Totals& totals) {
 }
 
 // Adds the samples of `next` after its first.
-void go_through(const Summary& next, Summary& run, Totals& totals) {
-  if (run.has_numbers()) totals.steps(next);
+void Summarizer::go_through(const Summary& next) {
+  Summary& run = *open_;
+  if (run.has_numbers()) {
+    totals_.steps(next);
+    climber_.steps(next);
+  }
   run.gap_max_ns = std::max(run.gap_max_ns, next.gap_max_ns);
   run.last_ns = next.last_ns;
   run.last_bits = next.last_bits;
   run.count += next.count - 1;
 }
-
-Summary run_from(const Summary& first, Totals& totals) {
-  totals.clear();
-  if (first.type != ValueType::string) totals.count(first.first());
-  return {Kind::polled_run, first.type,       1,         first.first_ns, first.first_ns,
-          first.first_bits, first.first_bits, first.text};
-}
-
-}  // namespace
 
 void Summarizer::begin(SeriesId series) {
   series_ = series;
@@ -136,6 +146,7 @@ size_t Summarizer::extend(const Rows& rows, size_t row, size_t end) {
   if (times_ns.empty()) return row;
   if (run.has_numbers()) {
     totals_.steps(run.last(), times_ns, run.type, &rows.bits[row]);
+    climber_.steps(times_ns, run.type, &rows.bits[row]);
     run.last_bits = rows.bits[row + times_ns.size() - 1];
   }
   run.gap_max_ns = std::max(run.gap_max_ns, gap_range(run.last_ns, times_ns).second);
@@ -154,7 +165,7 @@ void Summarizer::reach(const Summary& next) {
     const bool is_alike = open_->is_run() && may_be_in_a_run(next) && are_alike(*open_, next);
     const bool goes_on =
         is_alike && (open_->kind == Kind::other_run || next.first_ns - open_->last_ns <= hold_ns());
-    if (goes_on) return step_to(next, *open_, totals_);
+    if (goes_on) return step_to(next);
     if (open_->is_run() &&
         grain_runs_ >= kGrainRunsMax + (samples_ - samples_before_grain_) / kRowsPerFurtherRun) {
       join_grain();
@@ -164,7 +175,7 @@ void Summarizer::reach(const Summary& next) {
   }
   if (!may_be_in_a_run(next)) return add_hole(next);
   close();
-  open_ = run_from(next, totals_);
+  open_run(next);
   ++grain_runs_;
 }
 
@@ -182,7 +193,10 @@ void Summarizer::add_hole(const Summary& next) {
 void Summarizer::close() {
   if (!open_) return;
   open_->hold_ns = hold_ns();
-  if (open_->has_numbers()) totals_.describe(*open_);
+  if (open_->has_numbers()) {
+    totals_.describe(*open_);
+    open_->climb = climber_.climb();
+  }
   track_.summaries.push_back(*std::exchange(open_, {}));
 }
 
@@ -191,11 +205,11 @@ void Summarizer::join_grain() {
   close();
   const auto runs = std::span(track_.summaries).last(std::exchange(grain_runs_, 1));
   if (std::ranges::all_of(runs, std::bind_front(are_alike, std::cref(runs.front())))) {
-    open_ = run_from(runs.front(), totals_);
+    open_run(runs.front());
     open_->kind = Kind::other_run;
     for (const Summary& run : runs) {
-      if (&run != runs.data()) step_to(run, *open_, totals_);
-      go_through(run, *open_, totals_);
+      if (&run != runs.data()) step_to(run);
+      go_through(run);
     }
   } else {
     open_ = hole_for(runs);
@@ -206,7 +220,7 @@ void Summarizer::join_grain() {
 Status Summarizer::take(const Summary& summary) {
   summary.is_run() ? reach(summary) : add_hole(summary);
   if (open_->is_run()) {
-    go_through(summary, *open_, totals_);
+    go_through(summary);
     if (summary.kind == Kind::other_run) open_->kind = Kind::other_run;
   }
   samples_ += summary.count;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "store/read/series_fold.h"
+#include "store/rollup/climb.h"
 #include "store/rollup/polling_period.h"
 #include "store/rollup/track.h"
 
@@ -29,6 +30,9 @@ class Summarizer final : public SeriesFold {
   int64_t hold_ns() const { return taken_hold_ns_ ? *taken_hold_ns_ : period_.hold_ns(); }
   size_t extend(const Rows& rows, size_t row, size_t end);
   void reach(const Summary& next);
+  void open_run(const Summary& first);
+  void step_to(const Summary& next);
+  void go_through(const Summary& next);
   void close();
   void join_grain();
   void add_hole(const Summary& next);
@@ -41,6 +45,7 @@ class Summarizer final : public SeriesFold {
   std::optional<int64_t> taken_hold_ns_;  // after a summary, until `resume`
   std::optional<Summary> open_;           // the last run or hole, which may go on
   Totals totals_;                         // of that run
+  Climber climber_;
   // The runs of the last quarter hour, if no hole has come since.
   size_t grain_runs_ = 0;
   uint64_t samples_before_grain_ = 0;
