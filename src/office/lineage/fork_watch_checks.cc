@@ -8,13 +8,16 @@ namespace {
 
 // A leader that cannot commit an entry gives up sooner.
 constexpr Duration kSavedWithin = 5s;
+// A leader that was paused and deposed sends a few more files. So many looks take 10 s.
+constexpr size_t kLooksOfNoDeposedLeader = 20;
 constexpr Duration kCheckEvery = 500ms;
 constexpr std::string_view kLane = "office-partings";
 
 }  // namespace
 
 // A leader would long have saved a span that it wrote itself. So if it has yet to come that far, it
-// is another history, though no boundary of the two may ever meet.
+// is another history, though no boundary of the two may ever meet. So it is if it goes on leading
+// long after a later leader wrote the span.
 void ForkWatch::look_for_overdue_spans() {
   const auto head = std::ranges::find(heads_.all(), last_heard_, &Head::id);
   if (head == heads_.all().end() || head->is_aside || head->is_off) return;
@@ -25,8 +28,13 @@ void ForkWatch::look_for_overdue_spans() {
       beyond->second.stored.header().last.log_time + kSavedWithin > head->manifest.log_time) {
     return;
   }
+  if (beyond->second.stored.header().last.wall_ns < head->manifest.wall_ns &&
+      head->overdue_at.size() < kLooksOfNoDeposedLeader) {
+    head->overdue_at.insert(head->manifest.log_time);
+  }
+  const bool may_be_deposed = head->overdue_at.size() < kLooksOfNoDeposedLeader;
   for (Head& other : heads_.all()) {
-    if (other.epoch() != head->epoch() || other.contradicts(*head) ||
+    if ((other.epoch() != head->epoch() && may_be_deposed) || other.contradicts(*head) ||
         !tree_.proved_by(other.landmarks).contains(beyond->first) || &other == &*head) {
       continue;
     }

@@ -31,6 +31,7 @@ struct Head : SignedHead {
   uint64_t place = 0;  // in the order in which this replica learnt of the histories
   std::optional<Duration> heard_at;
   std::optional<Duration> rival_since;
+  std::set<Duration> overdue_at;  // its first few log times that lay well beyond a held span
 
   // How it stands to the store and the rulings, as ForkWatch has last found.
   std::optional<Parting> parting;

@@ -167,6 +167,24 @@ TEST(ResumedPlant, OneThatRestsInsideAGapIsFoundByItsTime) {
       world.eventually([&] { return world.chain().report.state == ChainState::forked; }, 40s));
 }
 
+TEST(ResumedPlant, SoItIsIfTheOldHistoryHadAnElectionInThatGap) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  world.link().loss = 1;
+  world.run_for(2s);
+  const std::vector<SpanPtr> snapshot = world.plant().history();
+  world.run_for(10s);
+  world.plant().stop();
+  world.start_plant("s01", world.plant().history());
+  world.run_for(40s);
+  world.link().loss = 0;
+  world.run_for(3s);
+  world.plant().stop();
+  world.start_plant("s01", snapshot, kWithMemory).idle = true;
+  EXPECT_TRUE(
+      world.eventually([&] { return world.chain().report.state == ChainState::forked; }, 60s));
+}
+
 TEST(ResumedPlant, ItsWordOnASealOfTheSameRangeCondemnsNoFile) {
   World world({.nodes = 3});
   world.run_for(8s);
