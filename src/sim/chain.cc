@@ -10,7 +10,6 @@ namespace {
 constexpr Duration kSettleLimit = 30s;
 constexpr Duration kHealLimit = 60s;
 constexpr Duration kLagPromised = 10s;
-constexpr double kCalmLoss = 0.02;
 
 Budget budget_for(Run& run, Chain::Fate fate) {
   const bool small = fate == Chain::Fate::beyond_budget || fate == Chain::Fate::beyond_disk ||
@@ -107,7 +106,7 @@ void Chain::keep_copies() {
   if (twin_follows_ && run_.chance(0.015)) take_snapshot();
   if (run_.chance(0.01)) office_.import(old_export_);
   if (run_.chance(0.05)) {
-    office_.back_up(source_, [this, shown = shown_through_] { backed_up_through_ = shown; });
+    office_.back_up(source_, [this, shown = shown_last_] { backed_up_last_ = shown; });
   }
 }
 
@@ -133,8 +132,7 @@ void Chain::restore_office() {
   if (census_) census_.emplace(source_);
   office_.restore();
   shown_.forget();
-  shown_through_ = backed_up_through_;
-  shown_last_ = {};
+  shown_last_ = backed_up_last_;
   original_heard_.reset();
   advice_followed_ = 0;
 }
@@ -178,9 +176,9 @@ void Chain::work() {
   if (run_.theme == Theme::forks) keep_copies();
 }
 
-void Chain::regain_link() {
+void Chain::regain_link(double loss) {
   if (run_.now() < link_dead_until_) return;
-  act_on(plant(), [](Substation&, Crossing& link) { link.heal(kCalmLoss); });
+  act_on(plant(), [&](Substation&, Crossing& link) { link.heal(loss); });
 }
 
 void Chain::stop_writing() { last_written_ = settle_plant(); }
@@ -192,7 +190,9 @@ void Chain::require_all_written() {
 }
 
 void Chain::require_all_heard() {
-  for (const Range& span : listener_.value().solve()) {
+  for (const Listener::Solved& solved : listener_.value().solve()) {
+    const Range span = solved.range;
+    if (solved.needed_mixes) run_.mark("span heard only in mixes");
     if (run_.await([&] { return office_.has_span(source_, span); }, kHealLimit)) continue;
     return fail(fmt::format("the packets of positions {} to {} crossed, and the office lost some",
                             span.after + 1, span.last));
@@ -202,7 +202,7 @@ void Chain::require_all_heard() {
 // ---- Judging reads ----
 
 void Chain::read_at_office() {
-  office_.read(source_, [this, floor = shown_through_, began = run_.now()](
+  office_.read(source_, [this, floor = shown_last_.position, began = run_.now()](
                             const Server& node, const PinnedSource& pinned) {
     judge(node, pinned, floor, began);
   });
@@ -234,8 +234,7 @@ std::optional<View> Chain::judge(const Server& node, const PinnedSource& pinned,
     if (!office_.has_confirmed_retention(source_)) fail("rows expired, and nobody confirmed it");
   }
   if (pinned.status.state == "forked" && !has_rival()) fail("a false alarm of a fork");
-  if (view->position > shown_through_) shown_last_ = pinned.snapshot->last();
-  shown_through_ = std::max(shown_through_, view->position);
+  if (view->position > shown_last_.position) shown_last_ = pinned.snapshot->last();
   if (!pinned.snapshot->breaks().empty()) {
     run_.mark(has_rival() ? "office read after a fork" : "office read after a lost range");
     if (!view->conflicts.empty()) run_.mark("office read with a conflict");
@@ -258,6 +257,7 @@ void Chain::require_recovery() {
   if (fate_ == Fate::supplanted && has_rival()) return_to_original();
   plant().site().heal();
   if (fate_ == Fate::beyond_disk) run_out_of_disk();
+  if (run_.chooses("election in a stall", 0.05)) elect_in_a_stall();
   // A plant takes writes whatever the state of its link.
   if (!settle_plant()) return;
   if (link_dead_until_ > run_.now()) run_.run_for(link_dead_until_ - run_.now());
@@ -284,6 +284,15 @@ void Chain::run_out_of_disk() {
   plant().site().heal();
 }
 
+void Chain::elect_in_a_stall() {
+  run_.mark("election in a stall");
+  if (run_.now() >= link_dead_until_) crossing_->set_mode(DiodeMode::stall);
+  plant().site().shut_down();
+  plant().site().heal();
+  run_.run_for(run_.between(0s, 3s));
+  loses_last_files_ = true;
+}
+
 std::optional<View> Chain::settle_plant() {
   std::optional<View> whole = plant().settle(kSettleLimit);
   if (!whole) fail("P4, P9: the plant does not take writes again");
@@ -302,6 +311,11 @@ void Chain::require_convergence() {
                             : "P1: the office does not catch up");
   }
   whole = settle_plant();
+  if (loses_last_files_) {
+    lose_link();
+    run_.run_for(2 * budget_.tick());
+    regain_link();
+  }
   if (whole && !office_comes_to(is_whole, kLagPromised)) return fail("P3: the office lags in calm");
   // The plant has since shown positions that the office showed first.
   run_.require(at(source_, shown_.judge_again()));
@@ -347,7 +361,7 @@ bool Chain::office_comes_to(const std::function<bool(const View&)>& wanted, Dura
       if (latest->contains(replica.node) && wanted(latest->at(replica.node))) continue;
       done = false;
       office_.read_on(replica.node, source_,
-                      [this, latest, floor = shown_through_, began = run_.now()](
+                      [this, latest, floor = shown_last_.position, began = run_.now()](
                           const Server& node, const PinnedSource& pinned) {
                         if (auto view = judge(node, pinned, floor, began))
                           (*latest)[node.name()] = *view;

@@ -19,6 +19,8 @@ class Chain {
     resumed,        // or it goes back to a snapshot of its machines with their memory
   };
 
+  static constexpr double kCalmLoss = 0.02;
+
   Chain(Run& run, std::string source, Fate fate, Headquarters& office);
 
   // While faults rage: clients work, and this chain's plant and link may be struck.
@@ -37,7 +39,7 @@ class Chain {
   // The parts of an outage of which the plant is not told.
   void lose_link();
   void work();
-  void regain_link();
+  void regain_link(double loss = kCalmLoss);
   bool has_lost_too_much() const { return crossing_->loss_since_healed() > budget_.loss; }
   bool keeps_its_budget() { return plant().keeps_its_budget(); }
   const Budget& budget() const { return budget_; }
@@ -71,6 +73,7 @@ class Chain {
                             Duration began);
 
   void run_out_of_disk();
+  void elect_in_a_stall();
   void return_to_original();
   std::optional<View> settle_plant();
   // Whether every replica comes to show something that `wanted` accepts, and the chain is `live`.
@@ -96,14 +99,13 @@ class Chain {
   std::unique_ptr<Substation> twin_;
   bool twin_follows_ = false;
   std::vector<SharedBytes> old_export_;  // of the original, for the operator to find later
-  Position backed_up_through_;
+  Boundary backed_up_last_;
   std::optional<Census> census_;  // if the chain is to have a second history
   Substation::Backup backup_;
   Duration link_dead_until_{};
   std::optional<View> last_written_;
   std::optional<Listener> listener_;
   Shown shown_;
-  Position shown_through_;
   Boundary shown_last_;
   bool has_shown_rows_ = false;
   bool waited_too_long_ = false;  // for other chains to heal, with its own link still broken
@@ -114,6 +116,7 @@ class Chain {
   // ruling has named their loss.
   std::optional<Position> original_heard_;
   bool break_allowed_ = false;
+  bool loses_last_files_ = false;  // those with the first copy of the very last writes
 };
 
 }  // namespace weir::sim

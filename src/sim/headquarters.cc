@@ -13,6 +13,8 @@ namespace {
 
 // Longer than a node takes to pass on a file, or to finish one in its landing folder.
 constexpr Duration kFilesTakenWithin = 800ms;
+// A node solves a file itself if it cannot hand it to another within this time.
+constexpr Duration kHandOverMax = 2500ms;
 // What a diode's buffer holds.
 constexpr Duration kUploadWaitMax = 2s;
 constexpr const char* kBackupFolder = "/backup";
@@ -25,7 +27,7 @@ Headquarters::Headquarters(Run& run, const std::vector<std::string>& sources, bo
     : run_(run), site_(run), by_folder_(run.chance(0.3)), to_fixed_nodes_(run.chance(0.5)) {
   site_.network().tap = office_wiretap(run);
   std::vector<Peer> peers(moving || run.chance(0.2) ? 4 : 3);
-  if (run.chance(0.25)) {
+  if (run.chooses("witnesses", 0.25)) {
     run.mark("office with witnesses");
     peers.resize(office::kMembersForWitnessesMin);
   }
@@ -42,7 +44,7 @@ Headquarters::Headquarters(Run& run, const std::vector<std::string>& sources, bo
   office::OfficeOptions options{.data_folder = "/data",
                                 .seed = office::seed_directory(peers, enrolled)};
   options.chain.store.scrub_period = kScrubPeriod;
-  if (run.chance(0.2)) options.chain.store.held_live_bytes_max = 1000;
+  if (run.chooses("little memory", 0.2)) options.chain.store.held_live_bytes_max = 1000;
   if (run.scale == Scale::cramped) {
     run.mark("cramped office");
     options.chain.spool_bytes_max = 12'000;
@@ -54,7 +56,7 @@ Headquarters::Headquarters(Run& run, const std::vector<std::string>& sources, bo
     site_.add(*nodes_.emplace_back(
         std::make_unique<OfficeNode>(run, site_.network(), peer.name, options)));
   }
-  if (run.chance(0.35)) outposts_.emplace(run, nodes_);
+  if (run.chooses("gateways", 0.35)) outposts_.emplace(run, nodes_);
   if (run.chance(0.1)) {
     run.mark("mistyped retention at the office");
     StoreOptions& store = run.pick(nodes_)->options.chain.store;
@@ -276,6 +278,12 @@ void Headquarters::spoil_kept_files() {
   for (const auto& node : nodes_) node->spoil_kept_files(1, rot);
 }
 
+void Headquarters::fill_caches() {
+  run_.note("no node has room for packets");
+  run_.mark("no room for packets");
+  for (const auto& node : nodes_) node->machine.disk.faults.full_under = "/cache/";
+}
+
 bool Headquarters::keeps_every_packet() const {
   return run_.scale != Scale::cramped && !kept_files_spoilt_ && !site_.has_lost_disk() &&
          !(outposts_ && outposts_->have_had_rot());
@@ -295,7 +303,7 @@ void Headquarters::restart_all(bool without_kept_files) {
 
 void Headquarters::prepare_for_one_turn() {
   if (run_.chance(0.25)) restart_all(true);
-  if (run_.chance(0.15)) {
+  if (run_.chooses("cut off for a turn", 0.15)) {
     run_.note("the office's nodes cannot reach each other");
     for (const auto& node : nodes_) site_.network().isolate(node->name());
   }
@@ -305,44 +313,48 @@ void Headquarters::prepare_for_one_turn() {
   site_.crash(node, true);
 }
 
-void Headquarters::struggle_for(Duration length) {
-  const Duration end = run_.now() + length;
-  const bool slow = run_.chance(0.35);
-  if (slow) {
-    run_.note("the office is slow");
-    run_.mark("office too slow for a turn");
-    for (const auto& node : nodes_) {
-      for (const auto& [source, target] : targets_) {
-        node->machine.block({"solve-" + source, Priority::bulk}, run_.between(0s, 3 * length));
-      }
+void Headquarters::slow_solvers(Duration length_max) {
+  run_.note("the office is slow");
+  run_.mark("office too slow for a turn");
+  for (const auto& node : nodes_) {
+    for (const auto& [source, target] : targets_) {
+      node->machine.block({"solve-" + source, Priority::bulk}, run_.between(0s, length_max));
     }
   }
+}
+
+void Headquarters::struggle_for(Duration length) {
+  const Duration end = run_.now() + length;
+  const bool slow = run_.chooses("slow office", 0.35);
   const bool lossy = run_.chance(0.3);
   if (lossy) site_.network().faults.loss = 0.25;
-  const bool full = run_.chance(0.2);
-  if (full) {
+  if (run_.chance(0.2)) {
     run_.note("no replica has room for spans");
     for (const auto& node : nodes_) node->machine.disk.faults.full_under = "/chains/";
   }
-  const bool held_back = run_.chance(0.25);
-  if (held_back) slow_uploads_for(length);
+  if (run_.chance(0.25)) slow_uploads_for(length);
   const bool overtaking = run_.chance(0.25);
   if (overtaking) site_.network().faults.bulk_spread = run_.between(0s, 3s);
-  if (site_.network().faults.cut.empty() && run_.chance(0.3)) {
-    watch_for(run_.between(0s, length));
+
+  // What waits in a node's memory is lost with it, so the diode holds its files back before a
+  // restart. It would also repeat an upload that a node which is cut off left unanswered.
+  const Duration quiet = kFilesTakenWithin + (slow || lossy || overtaking ? kHandOverMax : 0s);
+  const bool is_whole = site_.network().faults.cut.empty();
+  const bool splits = is_whole && run_.chooses("split office", 0.3);
+  const bool restarts =
+      is_whole && !splits && length > quiet && run_.chooses("restart in a turn", slow ? 0.3 : 0.8);
+  const Duration calm = run_.between(0s, length - (restarts ? quiet : 0s));
+  if (slow) slow_solvers(restarts ? calm + kHandOverMax : 3 * length);
+  watch_for(calm);
+  if (splits) {
     run_.note("the office's nodes lose each other");
     run_.mark("office split within a turn");
     for (const auto& node : nodes_) site_.network().isolate(node->name());
-  }
-  // A diode would repeat an upload that a restart left unanswered, and this one does not.
-  if (!site_.network().faults.cut.empty()) return watch_for(end - run_.now());
-  // What waits in a node's memory is lost with it.
-  const bool packets_wait = slow || lossy || held_back || overtaking;
-  if (run_.chance(0.8) && !packets_wait) {
-    watch_for(run_.between(0s, length - kFilesTakenWithin));
-    files_wait_until_ = run_.now() + kFilesTakenWithin + 1ms;
-    watch_for(kFilesTakenWithin);
-    run_.mark("office restarted within a turn");
+  } else if (restarts) {
+    files_wait_until_ = run_.now() + quiet + 1ms;
+    watch_for(quiet);
+    run_.mark(quiet > kFilesTakenWithin ? "struggling office restarted within a turn"
+                                        : "office restarted within a turn");
     restart_all(false);
   }
   watch_for(end - run_.now());
@@ -382,12 +394,12 @@ void Headquarters::watch_for(Duration length) {
 
 void Headquarters::watch() {
   for (const auto& node : nodes_) {
-    if (node->running()) node->process->check_invariants();
-  }
-  const OfficeNode* node = any_running();
-  for (const auto& [source, target] : targets_) {
-    const office::Replica* replica = node != nullptr ? node->process->replica(source) : nullptr;
-    if (replica != nullptr && replica->report().copies_later) run_.mark("third copy waits");
+    if (!node->running()) continue;
+    node->process->check_invariants();
+    for (const auto& [source, target] : targets_) {
+      const office::Replica* replica = node->process->replica(source);
+      if (replica != nullptr && replica->report().copies_later) run_.mark("third copy waits");
+    }
   }
 }
 

@@ -61,6 +61,8 @@ class Headquarters {
 
   // Removes or rots some of the plant's files that nodes keep for solving packets.
   void spoil_kept_files();
+  // Until the disks are next mended.
+  void fill_caches();
   // Whether nothing has happened that may cost a catch-up a further turn.
   bool keeps_every_packet() const;
   // Faults that cost a catch-up no packet, before it begins and while it lasts.
@@ -95,6 +97,7 @@ class Headquarters {
   void hand_to(OfficeNode& node, const Arrival& file, Task elsewhere) const;
   // Those that run.
   void restart_all(bool without_kept_files);
+  void slow_solvers(Duration length_max);
   void watch_for(Duration length);
 
   Run& run_;

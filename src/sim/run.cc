@@ -11,19 +11,21 @@ constexpr uint64_t kDrawsMax = 4'000'000;
 
 }  // namespace
 
-Run::Run(uint64_t seed, Theme theme)
+Run::Run(uint64_t seed, const Story& story)
     : Scheduler(seed),
-      theme(theme),
-      scale(chance(0.4)   ? Scale::wide_link
-            : chance(0.8) ? Scale::narrow_link
-                          : Scale::cramped),
+      story(story),
+      scale(chooses("cramped office", 0.12) ? Scale::cramped
+            : chooses("wide link", 0.45)    ? Scale::wide_link
+                                            : Scale::narrow_link),
+      heavy_writes(scale != Scale::cramped && chooses("heavy writes", 0.05)),
       two_diodes(seed % 4 == 2),
       trunk_(*this) {}
 
 Run::Run(uint64_t seed, Run& trunk)
     : Scheduler(seed),
-      theme(trunk.theme),
+      story(trunk.story),
       scale(trunk.scale),
+      heavy_writes(trunk.heavy_writes),
       two_diodes(trunk.two_diodes),
       trunk_(trunk) {}
 
@@ -46,6 +48,10 @@ void Run::diverge() {
 void Run::run_for(Duration length) {
   trunk_.Scheduler::run_for(length);
   for (const auto& branch : trunk_.branches_) branch->catch_up();
+}
+
+bool Run::chooses(std::string_view what, double share) {
+  return story.with.contains(what) || (!story.without.contains(what) && chance(share));
 }
 
 void Run::require(const Status& kept) {

@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "fake/scheduler.h"
 #include "link/format/manifest.h"
+#include "sim/story.h"
 
 namespace weir::sim {
 
@@ -20,11 +21,6 @@ struct Outcome {
   uint64_t digest = 0;  // of all that was noted: equal in two runs of one seed
 };
 
-enum class Theme : uint8_t {
-  mixed,  // every kind of fault, and now and then a second history
-  forks,  // always a second history, amid gaps, exports and restores of the office
-};
-
 // How large a world's spans are beside its limits.
 enum class Scale : uint8_t {
   wide_link,    // most are a single shard
@@ -35,7 +31,8 @@ enum class Scale : uint8_t {
 // What the parts of one simulated world share: time, chance and the verdict.
 class Run : public fake::Scheduler {
  public:
-  Run(uint64_t seed, Theme theme);
+  // `story` must outlive it.
+  Run(uint64_t seed, const Story& story);
 
   // A part of this world with a chance of its own. Two branches of one seed that are given the same
   // calls at the same times stay alike in every byte, which is how a running plant is copied.
@@ -45,6 +42,9 @@ class Run : public fake::Scheduler {
 
   // The whole world runs, whichever branch is asked.
   void run_for(Duration length);
+
+  // As `chance`, unless the story has a say in it.
+  bool chooses(std::string_view what, double share);
 
   // Counts from 1.
   uint64_t next_id() { return ++ids_; }
@@ -79,9 +79,11 @@ class Run : public fake::Scheduler {
     return items[below(items.size())];
   }
 
-  const Theme theme;
+  const Story& story;
+  const Theme theme = story.theme;
   const Scale scale;
-  const bool two_diodes;  // for each plant
+  const bool heavy_writes;  // so that a turn is too short to bring each byte plain
+  const bool two_diodes;    // for each plant
 
  private:
   Run(uint64_t seed, Run& trunk);

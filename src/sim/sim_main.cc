@@ -21,7 +21,7 @@ struct Mailbox {
 
 class Farm {
  public:
-  Farm(size_t jobs, Theme theme) : theme_(theme) {
+  Farm(size_t jobs, Story story) : story_(std::move(story)) {
     for (size_t i = 0; i < jobs; ++i) {
       void* shared = ::mmap(nullptr, sizeof(Mailbox), PROT_READ | PROT_WRITE,
                             MAP_SHARED | MAP_ANONYMOUS, -1, 0);
@@ -40,7 +40,7 @@ class Farm {
     if (child == 0) {
       ::alarm(kSecondsPerSeedMax);
       mailbox->size =
-          wire::encode(simulate(seed, theme_)).copy(mailbox->bytes.data(), mailbox->bytes.size());
+          wire::encode(simulate(seed, story_)).copy(mailbox->bytes.data(), mailbox->bytes.size());
       std::_Exit(0);
     }
     busy_[child] = {seed, mailbox};
@@ -68,7 +68,7 @@ class Farm {
     static_cast<void>(std::fflush(stdout));
   }
 
-  Theme theme_;
+  Story story_;
   std::vector<Mailbox*> idle_;
   std::map<pid_t, std::pair<uint64_t, Mailbox*>> busy_;
   Marks marks_;
@@ -87,14 +87,21 @@ int run(int argc, char** argv) {
   app.add_option("--jobs", jobs, "How many to run at once")->check(CLI::Range(1, 1024));
   app.add_flag("--trace", trace, "Replay one seed in this process, and log all that happens");
   app.add_flag("--forks", forks, "Give every world a second history, amid gaps and restores");
+  std::map<std::string, Story> named;
+  for (const Story& one : stories()) named[one.name] = one;
+  std::string name;
+  app.add_option("--story", name, "Stage one case in every world")
+      ->check(CLI::IsMember(named))
+      ->excludes("--forks");
   CLI11_PARSE(app, argc, argv);
-  const Theme theme = forks ? Theme::forks : Theme::mixed;
+  const Story story =
+      name.empty() ? Story{.theme = forks ? Theme::forks : Theme::mixed} : named[name];
 
   if (trace) {
     log::start(log::Level::debug, "sim", false);
-    return simulate(first, theme).violation.empty() ? 0 : 1;
+    return simulate(first, story).violation.empty() ? 0 : 1;
   }
-  Farm farm(jobs, theme);
+  Farm farm(jobs, story);
   for (uint64_t i = 0; i < count; ++i) farm.start(first + i);
   const uint64_t failures = farm.finish();
   fmt::print("{} of {} seeds failed\n", failures, count);

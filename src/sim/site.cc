@@ -32,6 +32,8 @@ void Site::choose_weather(bool losing_disks) {
       Fault{"failing syncs", &Site::fail_syncs},
       Fault{"full disk", &Site::fill_disk},
       Fault{"slow or hung disk", &Site::slow_disk},
+      Fault{"hung reads or writes", &Site::hang_some_lanes},
+      Fault{"hung outbox", &Site::hang_outbox},
       Fault{"large packets lost", &Site::narrow_port},
       Fault{"restore beside a death", &Site::die_and_forget},
       Fault{"leaders toppled", &Site::topple_leaders},
@@ -41,7 +43,7 @@ void Site::choose_weather(bool losing_disks) {
       Fault{"restore with the witness away", &Site::forget_with_the_witness_away}};
   // A few kinds at a time reach deeper than all at once, which mostly keep the cluster down.
   for (const Fault& fault : kFaults) {
-    if (run_.chance(0.4)) faults_.push_back(fault);
+    if (run_.chooses(fault.name, 0.4)) faults_.push_back(fault);
   }
   // The longest outlasts a door's patience.
   static constexpr std::array<Duration, 4> kBulkSpreads{0s, 20ms, 500ms, 3s};
@@ -210,6 +212,18 @@ void Site::slow_disk(Server& server) {
   const Duration usual = std::exchange(delay, run_.chance(0.7) ? 300ms : 2s);
   run_.at(run_.now() + (delay == 2s ? 200ms : run_.between(0s, 2s)),
           [&delay, usual] { delay = std::min(delay, usual); });
+}
+
+// As a bad sector does: some work hangs, and the rest of the node seems well.
+void Site::hang_some_lanes(Server& server) {
+  server.machine.hang_lanes([this](const Lane&) { return run_.chance(0.25); },
+                            run_.between(0s, 8s));
+}
+
+void Site::hang_outbox(Server& server) {
+  const auto is_outbox = [](const Lane& lane) { return lane.name.starts_with("outbox"); };
+  if (server.machine.hang_lanes(is_outbox, run_.between(0s, 15s)) > 0 && server.leading_term())
+    run_.mark("leader with a hung outbox");
 }
 
 // Entries are tiny here, so the limit may be as low as a heartbeat's size.

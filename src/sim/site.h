@@ -99,6 +99,8 @@ class Site {
   void fail_syncs(Server& server);
   void fill_disk(Server& server);
   void slow_disk(Server& server);
+  void hang_some_lanes(Server& server);
+  void hang_outbox(Server& server);
   void narrow_port(Server& server);
   void die_and_forget(Server& server);
   void wipe(Server& server);

@@ -377,7 +377,7 @@ void Substation::suspend() {
   ledger_.doubt_since(run_.now());
   ledger_.keep_epoch();
   run_.diverge();
-  site_.suspend(run_.chance(0.2));
+  site_.suspend(run_.chooses("stopped clocks", 0.2));
 }
 
 }  // namespace weir::sim

@@ -83,7 +83,8 @@ void inspect_file(Run& run, std::string_view file) {
       run.require(violation("P7: the span that ends at {} has changed after byte {}",
                             span.range.last, bytes.from));
     }
-    if (!is_first && manifest.sending_after > Position{}) run.mark("plain repeat in a full window");
+    if (!is_first && span.range.after > Position{} && span.range.after <= manifest.sending_after)
+      run.mark("plain repeat of the window's oldest span");
   }
 }
 

@@ -17,9 +17,9 @@ constexpr std::string_view kActor = "simulator";
 std::string hot_key(Run& run) { return fmt::format("hot,n={}", run.below(kHotSeries)); }
 
 // Makes spans that need several shards, and files that take several messages.
-std::string long_text(Run& run) {
+std::string long_text(Run& run, uint64_t words_max) {
   std::string text = "\"";
-  for (uint64_t words = run.below(4000); words > 0; --words) {
+  for (uint64_t words = run.below(words_max); words > 0; --words) {
     text += fmt::format("{:x}", run.random());
   }
   return text + "\"";
@@ -50,8 +50,9 @@ Effects random_write(Run& run, RequestId id) {
   if (run.scale != Scale::cramped && run.chance(wide ? 0.001 : 0.002)) {
     run.mark("large request");
     for (uint64_t time = 1 + run.below(wide ? 16 : 3); time > 0; --time)
-      effects[{"long", time}] = long_text(run);
+      effects[{"long", time}] = long_text(run, 4000);
   }
+  if (run.heavy_writes) effects[{"heavy", id}] = long_text(run, 400);
   for (uint64_t count = 1 + run.below(3); count > 0; --count) {
     const std::string key = run.chance(0.1) ? fmt::format("new,n={}", id) : hot_key(run);
     const Cell cell{key, run.below(kHotTimes)};

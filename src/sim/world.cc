@@ -10,6 +10,8 @@ namespace {
 constexpr int kStormSteps = 120;
 constexpr Duration kStepMax = 300ms;
 constexpr Duration kOutageMax = 30s;
+// After this, the office gives a backlog to two replicas first.
+constexpr Duration kLongOutage = 65s;
 // For the last writes to be sealed, and the seal to have its first flight.
 constexpr Duration kSealedWithin = 3s;
 
@@ -18,39 +20,39 @@ Chain::Fate random_fate(Run& run) {
                                          Chain::Fate::beyond_disk,   Chain::Fate::restored,
                                          Chain::Fate::rebuilt,       Chain::Fate::cloned,
                                          Chain::Fate::supplanted};
-  return run.chance(0.42) ? run.pick(kRareFates) : Chain::Fate::within_budget;
+  return run.chooses("within budget", 0.58) ? Chain::Fate::within_budget : run.pick(kRareFates);
 }
 
 Chain::Fate random_second_history(Run& run) {
-  static constexpr std::array kFates{
-      Chain::Fate::resumed,  Chain::Fate::resumed, Chain::Fate::resumed, Chain::Fate::restored,
-      Chain::Fate::restored, Chain::Fate::rebuilt, Chain::Fate::cloned,  Chain::Fate::supplanted};
-  return run.pick(kFates);
+  static constexpr std::array kFates{Chain::Fate::restored, Chain::Fate::restored,
+                                     Chain::Fate::rebuilt, Chain::Fate::cloned,
+                                     Chain::Fate::supplanted};
+  return run.chooses("resumed", 0.4) ? Chain::Fate::resumed : run.pick(kFates);
 }
 
 std::vector<std::string> random_sources(Run& run) {
   if (run.theme == Theme::forks) return {"s1"};
   std::vector<std::string> sources{"s1", "s2", "s3"};
-  sources.resize(run.chance(0.8) ? 1 : run.chance(0.8) ? 2 : 3);
+  sources.resize(!run.chooses("several plants", 0.2) ? 1 : run.chance(0.8) ? 2 : 3);
   return sources;
 }
 
 class World {
  public:
-  World(uint64_t seed, Theme theme)
-      : run_(seed, theme),
+  World(uint64_t seed, const Story& story)
+      : run_(seed, story),
         sources_(random_sources(run_)),
-        moving_(run_.chance(0.2)),
+        moving_(run_.chooses("moves", 0.2)),
         office_(run_, sources_, moving_) {
-    has_cold_store_ = seed % 5 == 3;
+    has_cold_store_ = run_.chooses("cold store", 0.2);
     if (has_cold_store_) office_.use_cold_store();
     // A move without the old replica is the office's one lost disk.
     office_.site().choose_weather(!moving_);
     office_.site().start_all();
     for (const std::string& source : sources_) {
-      const Chain::Fate fate = theme == Theme::forks ? random_second_history(run_)
-                               : chains_.empty()     ? random_fate(run_)
-                                                     : Chain::Fate::within_budget;
+      const Chain::Fate fate = run_.theme == Theme::forks ? random_second_history(run_)
+                               : chains_.empty()          ? random_fate(run_)
+                                                          : Chain::Fate::within_budget;
       chains_.emplace_back(run_, source, fate, office_);
     }
   }
@@ -68,7 +70,7 @@ class World {
   void go_through_a_fork() {
     Chain& chain = chains_.front();
     // Beyond a small budget each outage leaves a gap, and what follows waits behind it.
-    for (int outages = 0; outages < 2 && run_.chance(0.5); ++outages) {
+    for (int outages = 0; outages < 2 && run_.chooses("gap", 0.5); ++outages) {
       work_blind(kOutageMax);
       chain.regain_link();
       rage(false);
@@ -92,13 +94,15 @@ class World {
   }
 
   void go_through_anything() {
-    if (run_.chance(0.1) && std::ranges::all_of(chains_, &Chain::has_shown_rows)) {
+    if (run_.chooses("shorter retention", 0.1) &&
+        std::ranges::all_of(chains_, &Chain::has_shown_rows)) {
       office_.shorten_retention();
     }
-    const bool catching_up = run_.chance(chains_.size() > 1 ? 0.5 : 0.2);
+    const bool catching_up = run_.chooses("catch-up", chains_.size() > 1 ? 0.5 : 0.2);
     if (catching_up) {
       run_.mark("storm during a catch-up");
       work_blind(kOutageMax / 2);
+      if (chains_.size() == 1 && run_.chooses("long outage", 0.05)) work_for(kLongOutage);
       for (Chain& chain : chains_) chain.regain_link();
     }
     for (Chain& chain : chains_) chain.meet_fate();
@@ -110,7 +114,7 @@ class World {
       if (!run_.failed()) chain.require_recovery();
     }
     const auto outlasts = [](const Chain& chain) { return chain.budget().outage > 2 * kOutageMax; };
-    if (!run_.failed() && run_.chance(0.6) && office_.keeps_every_packet() &&
+    if (!run_.failed() && run_.chooses("one turn", 0.6) && office_.keeps_every_packet() &&
         std::ranges::all_of(chains_, outlasts)) {
       hear_one_turn();
     }
@@ -136,11 +140,13 @@ class World {
     for (Chain& chain : chains_) chain.stop_writing();
     office_.prepare_for_one_turn();
     run_.run_for(kSealedWithin);
-    const bool whole = run_.chance(0.4) && std::ranges::all_of(chains_, &Chain::keeps_its_budget);
+    const bool whole =
+        run_.chooses("whole turn", 0.4) && std::ranges::all_of(chains_, &Chain::keeps_its_budget);
     run_.mark(whole ? "one turn heard" : "part of a turn heard");
+    const double loss = run_.chooses("lossy turn", 0.15) ? 0.3 : Chain::kCalmLoss;
     for (Chain& chain : chains_) {
       chain.listen();
-      chain.regain_link();
+      chain.regain_link(loss);
     }
     const Duration catch_up = chains_.front().budget().catch_up;
     office_.struggle_for(whole ? catch_up : run_.between(1s, catch_up * 2 / 3));
@@ -168,12 +174,13 @@ class World {
     static constexpr std::array kFaultShares{0.02, 0.06, 0.15};
     const double plant_share = run_.pick(kFaultShares);
     const double office_share = catching_up ? kFaultShares.back() : run_.pick(kFaultShares);
-    const bool spoiling = run_.chance(catching_up ? 0.3 : 0.05);
+    const bool spoiling = run_.chooses("spoilt files", catching_up ? 0.3 : 0.05);
     if (run_.chance(catching_up ? 0.4 : 0.1)) office_.slow_uploads_for(run_.between(2s, 7s));
     for (int step = 0; step < kStormSteps / 2 && !run_.failed(); ++step) {
       for (Chain& chain : chains_) chain.step(plant_share);
       if (run_.chance(office_share)) office_.site().strike();
       if (spoiling && run_.chance(0.15)) office_.spoil_kept_files();
+      if (catching_up && run_.chance(0.01)) office_.fill_caches();
       office_.tend(office_share);
       office_.watch();
       if (has_cold_store_) office_.cold().stir();
@@ -193,6 +200,6 @@ class World {
 
 }  // namespace
 
-Outcome simulate(uint64_t seed, Theme theme) { return World(seed, theme).live(); }
+Outcome simulate(uint64_t seed, const Story& story) { return World(seed, story).live(); }
 
 }  // namespace weir::sim

@@ -7,6 +7,6 @@ namespace weir::sim {
 
 // Builds plants, diodes and an office. Checks the promises while faults rage; then ends the faults
 // and requires that the office comes to show exactly what the plants saved.
-Outcome simulate(uint64_t seed, Theme theme = Theme::mixed);
+Outcome simulate(uint64_t seed, const Story& story = {});
 
 }  // namespace weir::sim

@@ -57,7 +57,11 @@ TEST(CatchUps, EachRarePathIsTaken) {
                                "packets handed over",
                                "start with deferred uploads",
                                "peers held back for a diode",
-                               "plain repeat in a full window",
+                               "plain repeat of the window's oldest span",
+                               "struggling office restarted within a turn",
+                               "no room for packets",
+                               "leader with a hung outbox",
+                               "hung reads or writes",
                                "wrong span refused",
                                "office with witnesses",
                                "slow or hung disk",
@@ -70,37 +74,13 @@ TEST(CatchUps, EachRarePathIsTaken) {
   EXPECT_EQ(unseen, std::set<std::string>{});
 }
 
-TEST(ColdWorlds, NodesCrashAtEachStepOfAnEviction) {
-  std::set<std::string> unseen{"crash at a cold search", "crash at a cold upload",
-                               "crash at a cold reading back", "cold read refused",
-                               "cold deletion"};
-  for (uint64_t seed = 3; seed < 2500 && !unseen.empty(); seed += 5) {
-    const Outcome outcome = simulate(seed);
-    EXPECT_EQ(outcome.violation, "") << "seed " << seed;
-    for (const auto& [name, count] : outcome.marks) unseen.erase(name);
-  }
-  EXPECT_EQ(unseen, std::set<std::string>{});
-}
-
-// The seed once showed a run of lost files that took nearly all of one span's shards.
-TEST(CatchUps, OneWholeTurnLeavesNoGap) { EXPECT_EQ(simulate(14005949).violation, ""); }
-
-// KnownBug: about one world of forks in 300 still ends in one of these ways.
-bool is_known(const Outcome& outcome) {
-  const auto says = [&](const char* text) {
-    return outcome.violation.find(text) != std::string::npos;
-  };
-  return outcome.marks.contains("plant resumed with its memory") && says("cannot resolve the fork");
-}
-
 class WorldsOfForks : public ::testing::TestWithParam<uint64_t> {};
 
 TEST_P(WorldsOfForks, KeepEveryPromiseAndEverySpan) {
   Marks marks;
   for (uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
-    const Outcome outcome = simulate(seed, Theme::forks);
-    EXPECT_TRUE(outcome.violation.empty() || is_known(outcome))
-        << "--forks, seed " << seed << ": " << outcome.violation;
+    const Outcome outcome = simulate(seed, {.theme = Theme::forks});
+    EXPECT_EQ(outcome.violation, "") << "--forks, seed " << seed;
     for (const auto& [name, count] : outcome.marks) marks[name] += count;
   }
   for (const char* name : {"plant resumed with its memory", "snapshot with a request under way",
@@ -112,28 +92,31 @@ TEST_P(WorldsOfForks, KeepEveryPromiseAndEverySpan) {
 INSTANTIATE_TEST_SUITE_P(FromSeed, WorldsOfForks,
                          ::testing::Range<uint64_t>(0, 2 * kSeedsPerTest, kSeedsPerTest));
 
-// The first seed once had a rotten file pooled. The others had one evicted just before the fork.
-TEST(Forks, AFullOfficeKeepsTheLastCopyOfEachTick) {
-  for (const uint64_t seed : {6421, 201447, 750037})
-    EXPECT_EQ(simulate(seed, Theme::forks).violation, "") << "seed " << seed;
+class Stories : public ::testing::TestWithParam<size_t> {};
+
+TEST_P(Stories, AreStagedAndKeepEveryPromise) {
+  constexpr uint64_t kSeedsMin = 10;
+  constexpr uint64_t kSeedsMax = 300;
+  const Story& story = stories()[GetParam()];
+  std::set<std::string> unseen(story.shows.begin(), story.shows.end());
+  for (uint64_t seed = 0; seed < (unseen.empty() ? kSeedsMin : kSeedsMax); ++seed) {
+    const Outcome outcome = simulate(seed, story);
+    EXPECT_EQ(outcome.violation, "") << "--story " << story.name << ", seed " << seed;
+    for (const auto& [name, count] : outcome.marks) unseen.erase(name);
+  }
+  EXPECT_EQ(unseen, std::set<std::string>{});
 }
 
-// The ruling once waited for a pooled tick that found no room until the next gap was given up.
-TEST(Forks, ARulingWaitsForNoSpanBeyondAGap) {
-  EXPECT_EQ(simulate(201279, Theme::forks).violation, "");
-}
-
-// The seed once showed a replica take the time of a peer that stood on the other history.
-TEST(Forks, AGateTakesNoTimeFromTheOtherHistory) {
-  EXPECT_EQ(simulate(5385, Theme::forks).violation.find("complete through"), std::string::npos);
-}
+INSTANTIATE_TEST_SUITE_P(Each, Stories, ::testing::Range<size_t>(0, stories().size()),
+                         [](const auto& test) { return stories()[test.param].name; });
 
 TEST(Replay, ASeedTakesTheSameCourseEveryTime) {
   for (uint64_t seed = 1000; seed < 1010; ++seed) {
     EXPECT_EQ(simulate(seed).digest, simulate(seed).digest) << "seed " << seed;
   }
   for (uint64_t seed = 1000; seed < 1003; ++seed) {
-    EXPECT_EQ(simulate(seed, Theme::forks).digest, simulate(seed, Theme::forks).digest);
+    const Story forks{.theme = Theme::forks};
+    EXPECT_EQ(simulate(seed, forks).digest, simulate(seed, forks).digest);
   }
   EXPECT_NE(simulate(1).digest, simulate(2).digest);
 }

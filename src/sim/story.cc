@@ -1,0 +1,70 @@
+#include "sim/story.h"
+
+namespace weir::sim {
+namespace {
+
+// After the storm, the link goes dead, and then returns for one catch-up time at most.
+Story in_one_turn(Story story) {
+  story.with.insert({"within budget", "one turn"});
+  story.without.insert({"cramped office", "spoilt files", "bit rot", "several plants"});
+  return story;
+}
+
+}  // namespace
+
+std::span<const Story> stories() {
+  static const std::vector<Story> kStories{
+      in_one_turn({.name = "slow_office",
+                   .with = {"slow office", "whole turn"},
+                   .without = {"gateways"},
+                   .shows = {"office too slow for a turn", "packets handed over"}}),
+      in_one_turn({.name = "restart_in_a_turn",
+                   .with = {"restart in a turn", "heavy writes"},
+                   .without = {"wide link", "split office", "cut off for a turn", "gateways"},
+                   .shows = {"start with unsolved packets", "start with a partial span"}}),
+      in_one_turn({.name = "mixes",
+                   .with = {"heavy writes", "whole turn", "lossy turn"},
+                   .without = {"wide link"},
+                   .shows = {"span heard only in mixes"}}),
+      in_one_turn({.name = "cut_off_for_a_turn",
+                   .with = {"cut off for a turn", "heavy writes"},
+                   .without = {"wide link", "gateways"},
+                   .shows = {"span heard only in mixes"}}),
+      in_one_turn({.name = "gateway_in_a_turn",
+                   .with = {"gateways", "catch-up"},
+                   .shows = {"span forged by a gateway", "gateway emptied"}}),
+      {.name = "cold_store",
+       .with = {"cold store", "shorter retention"},
+       .without = {"several plants"},
+       .shows = {"crash at a cold search", "crash at a cold upload", "crash at a cold reading back",
+                 "cold read refused", "cold deletion"}},
+      {.name = "third_copy",
+       .with = {"within budget", "catch-up", "long outage"},
+       .without = {"several plants"},
+       .shows = {"third copy waits"}},
+      {.name = "election_in_a_stall",
+       .with = {"within budget", "election in a stall"},
+       .without = {"several plants"},
+       .shows = {"election in a stall"}},
+      {.name = "witnesses",
+       .with = {"witnesses", "restore beside a death", "long death", "partition"},
+       .without = {"moves", "several plants"},
+       .shows = {"office with witnesses", "restore beside a death"}},
+      {.name = "full_office_at_a_fork",
+       .theme = Theme::forks,
+       .with = {"cramped office", "small budget", "gap", "full disk", "spoilt files"},
+       .shows = {"cramped office", "new-lineage", "accepted old-gap"}},
+      {.name = "ruling_over_gaps",
+       .theme = Theme::forks,
+       .with = {"small budget", "gap", "little memory", "bit rot"},
+       .shows = {"accepted old-gap", "bit rot"}},
+      {.name = "resumed_plant",
+       .theme = Theme::forks,
+       .with = {"resumed", "kill", "partition"},
+       .without = {"clock step", "stopped clocks"},
+       .shows = {"plant resumed with its memory", "office read, forked"}},
+  };
+  return kStories;
+}
+
+}  // namespace weir::sim
