@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """Shows that the simulations find known bugs.
 
-Copies the sources to a scratch folder, plants one bug at a time there, and counts the seeds that
-fail. Exits with 1 if a bug goes unnoticed, or a seed fails with no bug planted. The checkout itself
-is never changed.
+Copies the sources to a scratch folder, and plants all bugs there, each behind a switch, so that one
+build serves them all. Then it turns on one at a time, and counts the seeds that fail. Exits with 1
+if a bug goes unnoticed, or no longer fits the code. The checkout itself is never changed.
 """
 
 import argparse
@@ -11,24 +11,51 @@ import os
 import shutil
 import subprocess
 import sys
-import tempfile
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
+TREE = ROOT / "build/planted"
+BUILD = TREE / "build/release"
 PROGRAMS = {"log": "consensus_test", "system": "weir_sim"}
+SWITCH = '[] { static const bool on = !__builtin_strcmp(getenv("WEIR_BUG"), "%s"); return on; }()'
+
+Bug = dict[str, Any]
 
 
-def run_seed(build: Path, simulation: str, seed: int) -> str | None:
-    """How the seed fails, if it does."""
-    program = str(build / PROGRAMS[simulation])
-    if simulation == "log":
-        command = [program, "--gtest_filter=Simulation.*", "--gtest_brief=1"]
+def plant(bug: Bug) -> bool:
+    """Says whether the bug still fits its file."""
+    path = TREE / bug["file"]
+    text = path.read_text() if path.exists() else ""
+    old, new, within = bug["old"], bug["new"], bug.get("within", bug["old"])
+    if text.count(within) != 1 or within.count(old) != 1:
+        print(f"{bug['name']}: its text no longer occurs exactly once in {bug['file']}")
+        return False
+    is_on = SWITCH % bug["name"]
+    if old.endswith(";"):
+        either = f"{{ if ({is_on}) {{ {new} }} else {{ {old} }} }}"
     else:
-        command = [program, "--seed", str(seed)]
-    environment = os.environ | {"WEIR_SEEDS": f"{seed}:1"}
+        either = f"({is_on} ? ({new}) : ({old}))"
+    path.write_text(text.replace(within, within.replace(old, either)))
+    return True
+
+
+def copy_sources() -> None:
+    shutil.rmtree(TREE, ignore_errors=True)
+    shutil.copytree(ROOT, TREE, ignore=shutil.ignore_patterns("build", ".*", "dist"))
+    (TREE / ".deps").symlink_to(ROOT / ".deps")
+
+
+def run_seed(simulation: str, story: str | None, seed: int, bug_name: str) -> str | None:
+    """How the seed fails, if it does."""
+    command = [str(BUILD / PROGRAMS[simulation])]
+    if simulation == "log":
+        command += ["--gtest_filter=Simulation.*", "--gtest_brief=1"]
+    else:
+        command += ["--seed", str(seed), *(["--story", story] if story else [])]
+    environment = os.environ | {"WEIR_SEEDS": f"{seed}:1", "WEIR_BUG": bug_name}
     result = subprocess.run(command, env=environment, capture_output=True, text=True)
     if result.returncode == 0:
         return None
@@ -36,35 +63,27 @@ def run_seed(build: Path, simulation: str, seed: int) -> str | None:
     return (lines[0] if simulation == "system" else f"seed {seed}: " + " ".join(lines[1:]))[:200]
 
 
-def report(name: str, tree: Path, simulation: str, options: argparse.Namespace) -> bool:
-    """Builds the tree, runs the seeds, and says whether any failed."""
-    build = tree / "build/release"
-    ninja = ["ninja", "-C", str(build), f"-j{options.jobs}", PROGRAMS[simulation]]
-    subprocess.run(ninja, check=True, stdout=subprocess.DEVNULL)
+def is_found(bug: Bug, simulation: str, options: argparse.Namespace) -> bool:
+    def failure(seed: int) -> str | None:
+        outcome = run_seed(simulation, bug.get("story"), seed, bug["name"])
+        if outcome is None or run_seed(simulation, bug.get("story"), seed, "") is None:
+            return outcome
+        print(f"{bug['name']}: {simulation} seed {seed} fails without it too", flush=True)
+        return None
+
     failed: list[str] = []
     seeds = 0
     with ThreadPoolExecutor(options.jobs) as pool:
-        for outcome in pool.map(lambda s: run_seed(build, simulation, s), range(options.seeds)):
+        for outcome in pool.map(failure, range(options.seeds)):
             seeds += 1
             failed += [] if outcome is None else [outcome]
             if failed and options.first:
                 pool.shutdown(cancel_futures=True)
                 break
-    print(f"{name}: {len(failed)} of {seeds} {simulation} seeds fail", flush=True)
+    print(f"{bug['name']}: {len(failed)} of {seeds} {simulation} seeds fail", flush=True)
     for outcome in failed[:3]:
         print(f"    {outcome}", flush=True)
     return bool(failed)
-
-
-def is_found(tree: Path, bug: dict[str, Any], simulation: str, options: argparse.Namespace) -> bool:
-    path = tree / bug["file"]
-    original = path.read_text()
-    if original.count(bug["old"]) != 1:
-        sys.exit(f"{bug['name']}: its text no longer occurs exactly once in {bug['file']}")
-    path.write_text(original.replace(bug["old"], bug["new"]))
-    found = report(bug["name"], tree, simulation, options)
-    path.write_text(original)
-    return found
 
 
 def main() -> int:
@@ -74,26 +93,28 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--only", choices=PROGRAMS, help="run only this simulation")
     parser.add_argument("--first", action="store_true", help="stop at the first seed that fails")
+    parser.add_argument("--fit", action="store_true", help="only check that each can be planted")
     options = parser.parse_args()
-    bugs = tomllib.loads((ROOT / "tests/planted_bugs.toml").read_text())["bug"]
-    bugs = [bug for bug in bugs if not options.names or bug["name"] in options.names]
+    simulations = [options.only] if options.only else list(PROGRAMS)
+    bugs = [
+        bug
+        for bug in tomllib.loads((ROOT / "tests/planted_bugs.toml").read_text())["bug"]
+        if set(bug["simulations"]) & set(simulations)
+        and (not options.names or bug["name"] in options.names)
+    ]
 
-    found: dict[str, bool] = {}
-    clean = True
-    with tempfile.TemporaryDirectory() as scratch:
-        tree = Path(scratch) / "weir"
-        shutil.copytree(ROOT, tree, ignore=shutil.ignore_patterns("build", ".*", "dist"))
-        (tree / ".deps").symlink_to(ROOT / ".deps")
-        subprocess.run(["cmake", "--preset", "release"], cwd=tree, check=True, capture_output=True)
-        for simulation in [options.only] if options.only else PROGRAMS:
-            clean = not report("no bug", tree, simulation, options) and clean
-            for bug in bugs:
-                if simulation in bug["simulations"] and not (
-                    options.first and found.get(bug["name"])
-                ):
-                    noticed = is_found(tree, bug, simulation, options)
-                    found[bug["name"]] = noticed or found.get(bug["name"], False)
-    return 0 if clean and all(found.values()) else 1
+    copy_sources()
+    planted = [bug for bug in bugs if plant(bug)]
+    if options.fit:
+        return 0 if planted == bugs else 1
+    subprocess.run(["cmake", "--preset", "release"], cwd=TREE, check=True, capture_output=True)
+    programs = [PROGRAMS[simulation] for simulation in simulations]
+    subprocess.run(["ninja", "--quiet", f"-j{options.jobs}", *programs], cwd=BUILD, check=True)
+    found = 0
+    for bug in planted:
+        outcomes = (is_found(bug, one, options) for one in simulations if one in bug["simulations"])
+        found += any(outcomes if options.first else list(outcomes))
+    return 0 if found == len(bugs) else 1
 
 
 if __name__ == "__main__":
