@@ -233,6 +233,7 @@ struct ReplicaReport {
   Position signed_through;
   uint64_t cold_bytes = 0;
   uint64_t erasure_digest = 0;  // as ColdKeeper gives it
+  Position served;              // by its last read. `agreed` also counts a gated peer's
 };
 
 // A replica that has just restarted may not have heard both histories, so this is the best

@@ -185,6 +185,29 @@ TEST(ResumedPlant, SoItIsIfTheOldHistoryHadAnElectionInThatGap) {
       world.eventually([&] { return world.chain().report.state == ChainState::forked; }, 60s));
 }
 
+// No epoch tells the gates that the two histories differ.
+TEST(ResumedPlant, AReplicaThatTookItsHistoryUnshownHoldsUpNoGate) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  world.network.isolate("o3");
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o1"); };
+  const std::vector<SpanPtr> snapshot = world.plant().history();
+  world.run_for(1500ms);
+  world.plant().stop();
+  world.run_for(1s);
+  const Boundary shown = world.read_on("o1").value().snapshot->last();
+  world.link().loss = 1;
+  world.start_plant("s01", snapshot, kWithMemory);
+  world.run_for(15s);
+  world.plant().stop();
+  world.give_history_to("o3");
+  world.run_for(3min);  // until it has sealed that
+  for (const char* node : {"o2", "o3"}) world.restart(node);
+  world.network.faults.cut.clear();
+  ASSERT_TRUE(world.eventually([&] { return world.read_on("o3").ok(); }));
+  EXPECT_EQ(world.read_on("o3").value().snapshot->last(), shown);
+}
+
 TEST(ResumedPlant, ItsWordOnASealOfTheSameRangeCondemnsNoFile) {
   World world({.nodes = 3});
   world.run_for(8s);

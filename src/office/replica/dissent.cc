@@ -51,7 +51,27 @@ std::set<NodeName> Dissent::dissenters() const {
   return found;
 }
 
+// A read has shown all that the peer has. So a history that differs from the peer's was
+// never shown beyond the parting. This goes by hashes, since a resumed plant keeps its epoch.
+bool Dissent::has_shown_another_history(const NodeName& peer) const {
+  const ReplicaReport* own = peers_.report_of(peers_.self);
+  const ReplicaReport* theirs = peers_.report_of(peer);
+  if (own == nullptr || theirs == nullptr || theirs->state != ReplicaState::open) return false;
+  // The peer's word may be of a former copy, while this one is being filled.
+  const bool differs = own->position >= theirs->position ? theirs->dissenters.contains(peers_.self)
+                                                         : repair_.contradicting().contains(peer);
+  return differs && theirs->served == theirs->position && own->served < own->position &&
+         own->served < theirs->served && own->hash != theirs->hash &&
+         own->placement_version == theirs->placement_version &&
+         own->holdings.breaks == theirs->holdings.breaks &&
+         own->holdings.era == theirs->holdings.era;
+}
+
 bool Dissent::is_outvoted() const {
+  if (std::ranges::any_of(peers_.replicas(),
+                          std::bind_front(&Dissent::has_shown_another_history, this))) {
+    return true;
+  }
   const std::set<NodeName> against = dissenters();
   const size_t votes = std::ranges::count_if(against, [&](const NodeName& peer) {
     return peers_.roster.is_open(peer, peers_.source) &&

@@ -18,13 +18,14 @@ class Dissent {
   void tick(Duration now);
 
   std::set<NodeName> dissenters() const;
-  // Whether a majority is open on one history, and this copy holds another.
+  // Whether a majority is open on one history, or has shown it, and this copy holds another.
   bool is_outvoted() const;
   // The same, once the peers have had time to compare with each other as well.
   bool is_outvoted_for_good(Duration now) const;
 
  private:
   bool is_calm() const;
+  bool has_shown_another_history(const NodeName& peer) const;
   bool leads_a_laggard() const;
 
   const ChainPeers& peers_;

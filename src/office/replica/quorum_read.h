@@ -92,6 +92,7 @@ class QuorumRead {
 
   // No read that it took part in since it started has shown more.
   Landmark agreed() const;
+  Position served() const { return finished_at_.position; }
   // What a peer has shown with its help, if it has yet to come so far.
   const std::optional<ReadPoint>& pledged() const { return shown_.pledged(); }
   // The peer has started again. An agreement with its earlier run, still on its way, no longer

@@ -34,7 +34,9 @@ std::vector<Alarm> Replica::alarms() const {
   const std::string& source = store_->source();
   if (state() != ReplicaState::gated || now() - gated_since_ < kGateAlarmAfter) return alarms;
   if (!gate_.silent_peers().empty()) alarms.push_back(gate_alarm(source, self(), gate_));
-  if (const std::vector<NodeName> peers = gate_.dissenting_peers(); !peers.empty()) {
+  std::set<NodeName> peers = dissent_.dissenters();
+  for (const NodeName& peer : gate_.dissenting_peers()) peers.insert(peer);
+  if (!peers.empty()) {
     alarms.push_back(
         {"replicas_disagree",
          fmt::format("{} holds another history of {} than {}, and does not answer", self(), source,
@@ -147,6 +149,7 @@ ReplicaReport Replica::report() const {
                        .hears_nothing = diagnosis_.is_long_silent(manifests_, now())};
   report.rows_per_second = stats.rows_per_second;
   report.copied_bytes_per_second = stats.copied_bytes_per_second;
+  report.served = quorum_read_.served();
   report.trails = trail_.trails(now());
   report.sealed = inlet_.sealed(report.holdings);
   report.signed_with = signed_with_;
