@@ -176,15 +176,19 @@ void Headquarters::remove_unshown_copies(const std::string& source, const Bounda
     office::Replica* replica = node->process ? node->process->replica(source) : nullptr;
     if (replica != nullptr) stores[node->name()] = &replica->store();
   }
-  const auto kept = std::ranges::find_if(stores, [&](const auto& copy) {
-    const Result<SnapshotPtr> then = copy.second->snapshot()->as_of(shown.position);
-    return shown.position == Position{} || (then.ok() && (*then)->last() == shown);
-  });
+  const auto has = [](const OfficeStore& store, const Boundary& boundary) {
+    const Result<SnapshotPtr> then = store.snapshot()->as_of(boundary.position);
+    return boundary.hash == 0 || (then.ok() && (*then)->last() == boundary);
+  };
+  const auto kept =
+      std::ranges::find_if(stores, [&](const auto& copy) { return has(*copy.second, shown); });
   if (kept == stores.end()) return;
-  const auto differs = [&](const auto& node) {
+  const auto differs = [&, &good = *kept->second](const auto& node) {
     if (!stores.contains(node->name())) return false;
     const OfficeStore& copy = *stores.at(node->name());
-    return kept->second->contradicts(copy.lineage(), copy.epochs(), copy.applied());
+    const auto [shorter, longer] = std::ranges::minmax({&good, &copy}, {}, &OfficeStore::position);
+    return good.contradicts(copy.lineage(), copy.epochs(), copy.applied()) ||
+           !has(*longer, shorter->snapshot()->last());
   };
   for (const auto& node : nodes_ | std::views::filter(differs)) {
     run_.note("{}: the operator removes its copy of {}", node->name(), source);
