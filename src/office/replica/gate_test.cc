@@ -144,13 +144,13 @@ TEST(Gate, AReplicaOnAnEmptyDiskDoesNotSideWithAHistoryThatWasNeverShown) {
   }
 }
 
-TEST(Gate, KnownBugTwoRestartsDuringAForkWaitForAnOperator) {
+TEST(Gate, TwoThatRestartDuringAForkGoByTheHistoryThatTheThirdHasServed) {
   World world({.nodes = 3});
   split_histories(world);
   for (const char* node : {"o2", "o3"}) world.restart(node);
   world.network.faults.cut.clear();
-  const bool answers = comes_to_answer(world);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answers), "");
+  EXPECT_TRUE(comes_to_answer(world));
+  EXPECT_TRUE(world.eventually([&] { return world.read_on("o3").ok(); }));
 }
 
 }  // namespace
