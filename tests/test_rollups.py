@@ -77,3 +77,31 @@ def test_a_quiet_breaker_has_its_value_while_the_cold_store_is_down(start_cluste
         node.restart()
     wait_until(lambda: "cold store" in cluster.office[0].post("/sql", RAW).text, "the outage")
     cluster.wait_for_rows(BREAKER, [[1]])
+
+
+def test_a_rule_keeps_rollups_through_a_replaced_node_and_refuses_the_rest(start_cluster):
+    cluster = start_cluster(settings=SOON | {"office.retention": "fast *=5s+rollups"})
+    plant = cluster.substations[0]
+    write_and_let_roll_up(cluster)
+    hours = [[s * s % 1009 for s in range(h * 3600, (h + 1) * 3600)] for h in range(6)]
+    expected = [[3600, min(hour), max(hour), sum(hour) / 3600] for hour in hours]
+    assert cluster.rows(TREND + " ORDER BY time") == expected
+
+    def is_erased():
+        return all(metric(node, "store_rows") < 6 * 3600 for node in cluster.replicas())
+
+    while_writing(cluster, is_erased, "thinning")
+    for node in cluster.replicas():
+        node.wipe()
+        node.start()
+        wait_until(lambda: node.replica_states() == ["open"] * 3, "a new copy")
+    assert cluster.rows(RAW) == []
+    assert cluster.rows(TREND + " ORDER BY time") == expected
+
+    def is_refused(query):
+        return "has only its rollups left" in cluster.office[0].post("/sql", query).text
+
+    wait_until(lambda: is_refused(TREND.replace("1 hour", "1 minute")), "a refusal")
+    plant.write(f"fast v=5000 {START_S + 7300}", precision="s")
+    cluster.wait_current(plant)
+    wait_until(lambda: is_refused(TREND), "a refusal after a late write")

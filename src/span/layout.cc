@@ -212,7 +212,9 @@ Result<std::vector<Boundary>> read_boundary_section(const Span& span) {
 }
 
 std::string encode_note_section(const NoteSection& section) {
-  if (!section.erased_ahead.empty()) return encode_section(section);
+  if (section.annex != AnnexNote{}) return encode_section(section);
+  if (!section.erased_ahead.empty())
+    return encode_section(std::pair(section.notes, section.erased_ahead));
   return section.notes == SpanNotes{} ? std::string() : encode_section(section.notes);
 }
 
@@ -222,6 +224,7 @@ Result<NoteSection> read_note_section(const Span& span) {
     NoteSection section;
     wire::read(in, section.notes);
     if (!in.finished()) wire::read(in, section.erased_ahead);
+    if (!in.finished()) wire::read(in, section.annex);
     if (!in.finished()) return corrupt("a span's notes are malformed");
     return section;
   };

@@ -51,6 +51,21 @@ struct SpanOutline {
   std::vector<PageInfo> chapters;  // see chapters.h
 };
 
+// See annex.h. The times are those of the rows that it stands in for.
+struct Annex {
+  int64_t min_time_ns = INT64_MAX;
+  int64_t max_time_ns = INT64_MIN;
+  std::string bytes;  // empty for none
+};
+
+struct AnnexNote {
+  int64_t min_time_ns = 0;
+  int64_t max_time_ns = 0;
+  uint64_t checksum = 0;
+
+  bool operator==(const AnnexNote&) const = default;
+};
+
 namespace codec {
 
 // Everything in a span but its header and rows.
@@ -59,11 +74,13 @@ struct Sections {
   SpanNotes notes;
   std::vector<NamedSeries> names;
   std::vector<StampedAhead> erased_ahead;
+  Annex annex;
 };
 
 struct NoteSection {
   SpanNotes notes;
-  std::vector<StampedAhead> erased_ahead;  // stored only if there are any
+  std::vector<StampedAhead> erased_ahead;  // stored only if there are any, or an annex
+  AnnexNote annex;                         // stored only if there is one
 };
 
 std::string span_prefix();

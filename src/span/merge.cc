@@ -59,6 +59,7 @@ class Merger {
                      header.last.position);
     }
     WEIR_TRY(collect_names(header, writer.audit().used_series()));
+    if (options_.annex != nullptr) sections_.annex = *options_.annex;
     return writer.finish(sections_, expired_checksum);
   }
 

@@ -9,6 +9,8 @@
 
 namespace weir {
 
+struct Annex;
+
 struct MergeOptions {
   SpanKind kind = SpanKind::sealed;
   // Names a series of a row or a deletion that no input names; sealing live spans needs it. Called
@@ -23,6 +25,8 @@ struct MergeOptions {
   std::function<Result<std::vector<size_t>>(const Rows&)> left_out;
   // Once this is true, the merge soon fails with `unavailable`.
   const std::atomic<bool>* cancelled = nullptr;
+  // For the merger (annex.h). Those of the inputs are left out.
+  const Annex* annex = nullptr;
 };
 
 // `inputs` are one or more spans of one lineage, each beginning where the one before ends

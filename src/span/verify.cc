@@ -1,4 +1,5 @@
 #include "base/hash.h"
+#include "span/annex.h"
 #include "span/audit.h"
 #include "span/chapters.h"
 
@@ -105,7 +106,12 @@ Status check_bytes(const Span& span, const SpanLayout& layout, bool with_blocks)
     for (const BlockInfo& block : blocks) WEIR_TRY(check(codec::extent_of(block), with_blocks));
     WEIR_TRY(check(page.extent));
   }
-  for (const Extent& extent : {layout.ticks, layout.boundaries, layout.notes, layout.names}) {
+  OpenAnnex annex;
+  if (has_annex(span)) {
+    WEIR_ASSIGN(annex, open_annex(span));
+  }
+  for (const Extent& extent :
+       {layout.ticks, layout.boundaries, layout.notes, annex.extent, layout.names}) {
     WEIR_TRY(check(extent));
   }
   // The file may have been damaged since it was opened. The fingerprint covers the prefix too.

@@ -173,7 +173,11 @@ Result<SpanHeader> SpanWriter::finish(const Sections& sections, uint64_t expired
   header.audit_count = sections.notes.audit.size();
   layout_.ticks = append(encode_tick_section(table_.ticks()));
   layout_.boundaries = append(encode_boundary_section(sections.inner_boundaries));
-  layout_.notes = append(encode_note_section({sections.notes, sections.erased_ahead}));
+  const auto& [min_time_ns, max_time_ns, annex] = sections.annex;
+  const AnnexNote note =
+      annex.empty() ? AnnexNote{} : AnnexNote{min_time_ns, max_time_ns, checksum(annex)};
+  layout_.notes = append(encode_note_section({sections.notes, sections.erased_ahead, note}));
+  append(annex);
   layout_.names = append(encode_name_section(sections.names));
   pending_.append(encode_trailer(layout_));
   WEIR_TRY(drain());

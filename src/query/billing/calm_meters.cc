@@ -265,7 +265,7 @@ class CalmProof {
         finder_.emplace(rules_, hitches_);
         finder_knows_from_ = changes_ + HitchFinder::kChanges + 3;
       }
-      finder_->note(reading_of(sample));
+      finder_->note(reading_of(sample).value, sample.time_ns);
     }
     if (sample.point().value == last_.point().value) {
       repeats_ = may_repeat_ = true;

@@ -63,12 +63,12 @@ class Checker {
 
   double rise_max(const Reading& from, const Reading& to) const {
     if (limit_.is_stated()) return limit_.between(from.time_ns, to.time_ns);
-    return std::max(load_.rise_max(from, to), static_cast<double>(creep_));
+    return std::max(load_.rise_max(from, to), to_double(creep_));
   }
 
   bool continues(const Reading& from, const Reading& to) const {
     const Amount rise = to.value - from.value + (wraps(from, to, modulus_) ? modulus_ : 0);
-    return rise >= 0 && static_cast<double>(rise) <= rise_max(from, to);
+    return rise >= 0 && to_double(rise) <= rise_max(from, to);
   }
 
   // The step to `at` is unknown if there was time for a whole turn more than it shows, since the

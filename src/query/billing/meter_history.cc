@@ -85,7 +85,7 @@ class ReadingFold final : public SeriesFold {
     week_ = INT64_MIN;
   }
 
-  Status add(const Rows& rows, size_t row, size_t end) override {
+  [[gnu::flatten]] Status add(const Rows& rows, size_t row, size_t end) override {
     for (; row < end; ++row) {
       const int64_t time_ns = rows.time_ns[row];
       while (slot_ < edges_.size() && time_ns > edges_[slot_]) ++slot_;
@@ -119,7 +119,7 @@ class ReadingFold final : public SeriesFold {
   }
 
   void append(Reading reading) {
-    hitches_->note(reading);
+    hitches_->note(reading.value, reading.time_ns);
     std::vector<Reading>& readings = history_.readings;
     if (const int64_t week = week_of(reading.time_ns); std::exchange(week_, week) != week) {
       week_first_ = readings.size();
@@ -135,11 +135,11 @@ class ReadingFold final : public SeriesFold {
     const bool passes_edge = std::exchange(last_slot_, slot_) != slot_;
     const bool beside_edge = std::exchange(passed_edge_, passes_edge) || passes_edge;
     if (readings.size() < week_first_ + 2 || !adds_nothing(reading, beside_leap)) {
-      readings.push_back(reading);
-      return;
+      readings.emplace_back();
+    } else {
+      if (beside_edge) history_.beside_edges.push_back(readings.back());
+      reading.count += readings.back().count;
     }
-    if (beside_edge) history_.beside_edges.push_back(readings.back());
-    reading.count += readings.back().count;
     readings.back() = reading;
   }
 

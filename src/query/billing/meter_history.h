@@ -52,6 +52,12 @@ inline constexpr int64_t kThinningNs = Duration(1min).count();
 // From this scale on, a float is rounded: what is left is finer than any meter measures.
 inline constexpr uint64_t kRoundingScale = 1000;
 
+// As a cast does, which for 128 bits is a slow call.
+inline double to_double(Amount amount) {
+  const auto narrow = static_cast<int64_t>(amount);
+  return narrow == amount ? static_cast<double>(narrow) : static_cast<double>(amount);
+}
+
 // Empty if the sample is unreadable. See MeterScan.
 std::optional<Amount> amount_of(ValueType type, uint64_t bits, uint64_t scale, uint64_t fraction);
 

@@ -9,31 +9,29 @@ namespace {
 constexpr double kUsualGapRatio = 1.5;
 constexpr double kLeastRiseRatio = 1.25;
 
-double ns_between(int64_t from_ns, int64_t to_ns) {
-  return static_cast<double>(Amount{to_ns} - from_ns);
-}
+double ns_between(int64_t from_ns, int64_t to_ns) { return to_double(Amount{to_ns} - from_ns); }
 
 }  // namespace
 
-void HitchFinder::note(const Reading& reading) {
-  if (run_ && reading.value == run_->value) {
-    run_->last_ns = reading.time_ns;
+void HitchFinder::note(Amount value, int64_t time_ns) {
+  if (run_ && value == run_->value) {
+    run_->last_ns = time_ns;
     return;
   }
   if (run_) {
-    const bool rolls = wraps({.value = run_->value}, reading, rules_.modulus);
-    const Amount rise = reading.value - run_->value + (rolls ? rules_.modulus : 0);
-    const Change change{static_cast<double>(std::max<Amount>(rise, 0)),
-                        ns_between(run_->first_ns, reading.time_ns)};
+    const bool rolls =
+        rules_.modulus != 0 && wraps({.value = run_->value}, {.value = value}, rules_.modulus);
+    const Amount rise = value - run_->value + (rolls ? rules_.modulus : 0);
+    const Change change{to_double(std::max<Amount>(rise, 0)), ns_between(run_->first_ns, time_ns)};
     if (lagging_ > 0) {
       if (change.rise > load_max_ * change.gap_ns) hitches_.back().lags_through_ns = run_->last_ns;
       --lagging_;
     }
-    judge(change);
+    if (run_->last_ns != run_->first_ns) judge(change);
     changes_[count_++ % kChanges] = change;
     moved_ns_ = run_->last_ns;
   }
-  run_ = {reading.value, reading.time_ns, reading.time_ns};
+  run_ = {value, time_ns, time_ns};
 }
 
 void HitchFinder::finish() {

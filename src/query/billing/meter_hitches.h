@@ -23,7 +23,7 @@ class HitchFinder {
       : rules_(rules), hitches_(hitches) {}
 
   // Readings must come in time order.
-  void note(const Reading& reading);
+  void note(Amount value, int64_t time_ns);
   // Call it once, after the last reading.
   void finish();
 

@@ -60,7 +60,7 @@ MeterLoad learn_load(std::span<Reading> all, std::span<const Exchange> exchanges
     const Amount rise = to.value - from.value + (wraps(from, to, modulus) ? modulus : 0);
     falls += rise < 0 ? 1 : 0;
     steps += rise < 0 ? 0 : to.count;
-    if (rise > 0) rises.push_back({static_cast<double>(rise), elapsed_ns(from, to)});
+    if (rise > 0) rises.push_back({to_double(rise), elapsed_ns(from, to)});
   }
   MeterLoad load;
   // A fall that is still here may undo a leap that was far before it.

@@ -37,35 +37,28 @@ class PickFold final : public SeriesFold {
   Rows candidate_;
 };
 
-// Rows in order of series, given out a series at a time.
-struct Runs {
-  Rows rows;
-  size_t next = 0;
-
-  Status feed(SeriesId series, SeriesFold& fold) {
-    const size_t begin = next;
-    next = std::upper_bound(rows.series.begin() + begin, rows.series.end(), series) -
-           rows.series.begin();
-    return begin == next ? ok() : fold.add(rows, begin, next);
-  }
-};
+Status feed(const Rows& rows, SeriesId series, SeriesFold& fold) {
+  const auto own = std::ranges::equal_range(rows.series, series);
+  const size_t begin = own.begin() - rows.series.begin();
+  return own.empty() ? ok() : fold.add(rows, begin, begin + own.size());
+}
 
 // Puts each series' neighbours around its rows.
 class FramedFold final : public SeriesFold {
  public:
-  FramedFold(Neighbours neighbours, SeriesFold& fold)
-      : before_{std::move(neighbours.before)}, after_{std::move(neighbours.after)}, fold_(fold) {}
+  FramedFold(const Neighbours& neighbours, SeriesFold& fold)
+      : neighbours_(neighbours), fold_(fold) {}
 
   void begin(SeriesId series) override {
     fold_.begin(series_ = series);
-    failure_ = before_.feed(series, fold_);
+    failure_ = feed(neighbours_.before, series, fold_);
   }
   Status add(const Rows& rows, size_t begin, size_t end) override {
     return failure_.ok() ? fold_.add(rows, begin, end) : failure_;
   }
   Status end() override {
     WEIR_TRY(failure_);
-    WEIR_TRY(after_.feed(series_, fold_));
+    WEIR_TRY(feed(neighbours_.after, series_, fold_));
     return fold_.end();
   }
   bool can_take(const Summary& summary, bool is_in_rhythm) const override {
@@ -78,8 +71,7 @@ class FramedFold final : public SeriesFold {
   void resume(std::span<const int64_t> last_times_ns) override { fold_.resume(last_times_ns); }
 
  private:
-  Runs before_;
-  Runs after_;
+  const Neighbours& neighbours_;
   SeriesFold& fold_;
   SeriesId series_ = 0;
   Status failure_;
@@ -128,9 +120,9 @@ Result<Neighbours> neighbours_of(const Snapshot& snapshot, const Selection& sele
   return neighbours;
 }
 
-Status fold_series(const Snapshot& snapshot, const Selection& selection, Neighbours neighbours,
-                   SeriesFold& fold, PageBuilder& out) {
-  FramedFold framed(std::move(neighbours), fold);
+Status fold_series(const Snapshot& snapshot, const Selection& selection,
+                   const Neighbours& neighbours, SeriesFold& fold, PageBuilder& out) {
+  FramedFold framed(neighbours, fold);
   WEIR_TRY(fold_rows(snapshot, selection, framed));
   return out.pulse();
 }

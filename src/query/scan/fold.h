@@ -25,8 +25,8 @@ Result<Rows> nearest_outside(const Snapshot& snapshot, Selection range, int64_t 
                              absl::FunctionRef<bool(const Rows&, size_t row)> wanted,
                              PageBuilder& out);
 
-Status fold_series(const Snapshot& snapshot, const Selection& selection, Neighbours neighbours,
-                   SeriesFold& fold, PageBuilder& out);
+Status fold_series(const Snapshot& snapshot, const Selection& selection,
+                   const Neighbours& neighbours, SeriesFold& fold, PageBuilder& out);
 
 // Whether there are at least two, and each is later than the one before.
 Status check_edges(const std::vector<int64_t>& edges_ns);

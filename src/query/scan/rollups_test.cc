@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "query/scan/test_rollups.h"
+#include "store/common/retention_setting.h"
 
 namespace weir::test_query {
 namespace {
@@ -13,7 +14,7 @@ constexpr size_t kSensors = 6;
 // Sensors of random habits, with outages, late writes, corrections and deletions.
 class Site {
  public:
-  explicit Site(Chain& chain) : chain_(&chain) {
+  explicit Site(Chain& chain, int64_t lead_ns = 100 * kHourNs) : chain_(&chain), lead_ns_(lead_ns) {
     for (size_t index = 0; index < kSensors; ++index) {
       sensors_.push_back({.key = fmt::format("m{}", index),
                           .period_ns = kSecondNs * pick({1, 2, 5, 5, 10, 60, 900, 5000}),
@@ -97,7 +98,7 @@ class Site {
   }
 
   void write_late(std::vector<Write>& writes) {
-    const int64_t shift_ns = pick({0, 0, 1'000'000, -kStartNs, 100 * kHourNs});
+    const int64_t shift_ns = pick({0, 0, 1'000'000, -kStartNs, lead_ns_});
     const auto first = written_.begin() + below(std::ssize(written_));
     const int64_t count = std::min(pick({1, 1, 5, 2000}), written_.end() - first);
     for (const Write& old : std::span(first, first + count)) {
@@ -106,6 +107,7 @@ class Site {
   }
 
   Chain* chain_;
+  int64_t lead_ns_;  // of a device whose clock is wrong
   int64_t now_ns_ = kStartNs;
   std::vector<Habits> sensors_;
   std::vector<Write> written_{whole("m0", kStartNs, 0)};
@@ -188,6 +190,49 @@ TEST_P(Rollups, GiveTheAnswersOfRawRows) {
     go_on(restored, kTicks / 2);
   }
   EXPECT_GT(rows_taken_from_rollups(), taken_before);
+}
+
+// One store keeps all rows. Another thins its files in two stages, and a third copies those.
+TEST(KeptRollups, GiveTheTrendOfTheRowsOrNone) {
+  const int seeds = rollup_seeds(8);
+  int answered = 0;
+  int refused = 0;
+  for (int seed = 1; seed <= seeds && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    test_store::World world;
+    StoreOptions options = test_store::office_options();
+    test_store::Node whole(world, "c", options);
+    options.rollup_seals = std::array{0, 1, 8}[seed % 3];
+    options.retention_rules =
+        must(parse_retention({"m[0-2] v=20s+rollups", "m[3-5] v=60s + rollups", "* q=90s"})).rules;
+    test_store::Node thinned(world, "a", options);
+    test_store::Node copy(world, "b", options);
+    Chain chain(seed);
+    Site site(chain, kHourNs);
+    site.add_ticks(kTicks);
+    for (const SpanPtr& span : chain.live) {
+      whole.offer(span);
+      thinned.offer(span);
+      world.scheduler.run_for(seed % 4 == 0 ? 10ms : 1s);
+    }
+    ASSERT_EQ(copy.pull("a"), ok());
+    ASSERT_LT(copy.store->stats().row_count, whole.store->stats().row_count);
+    for (int query = 0; query < 100; ++query) {
+      const TrendScan trend = random_trend(chain.random, site.now_ns());
+      const SnapshotPtr snapshot = (query % 2 == 0 ? thinned : copy).store->snapshot();
+      const std::string key = fmt::format("m{}", chain.random() % kSensors);
+      const Selection one{{snapshot->catalog().find({"", key, "v"}).value()}};
+      const auto lines = lines_of(*snapshot, one, trend);
+      ++(lines.ok() ? answered : refused);
+      if (lines.ok()) {
+        expect_same_lines(*lines, must(lines_of(*whole.store->snapshot(), one, trend)));
+      } else {
+        ASSERT_THAT(message_of(lines.status()), testing::HasSubstr("has only its rollups left"));
+      }
+    }
+  }
+  fmt::print("{} answered, {} refused\n", answered, refused);
+  EXPECT_GT(answered, refused / 4);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Rollups, testing::Range(1, 1 + rollup_seeds(18)));

@@ -127,8 +127,8 @@ Result<SiblingFields> read_siblings(const Snapshot& snapshot, const Selection& s
   }
   ChangeFold fold(siblings, state_of);
   for (const auto& [size, read] : plan_reads(siblings, selection, neighbours)) {
-    WEIR_ASSIGN(Neighbours in_force, neighbours_of(snapshot, read, look_until_ns, out));
-    WEIR_TRY(fold_series(snapshot, read, std::move(in_force), fold, out));
+    WEIR_ASSIGN(const Neighbours in_force, neighbours_of(snapshot, read, look_until_ns, out));
+    WEIR_TRY(fold_series(snapshot, read, in_force, fold, out));
   }
   return siblings;
 }

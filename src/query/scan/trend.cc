@@ -7,8 +7,10 @@
 #include "query/billing/fillers.h"
 #include "query/scan/first_gaps.h"
 #include "query/scan/fold.h"
+#include "query/scan/kept_trend.h"
 #include "query/scan/sibling_fields.h"
 #include "store/common/gallop.h"
+#include "store/read/kept_rollups.h"
 #include "store/rollup/polling_period.h"
 
 namespace weir {
@@ -105,8 +107,10 @@ class TrendFold final : public SeriesFold {
 
   // The others count as its first sample does.
   Status take(const Summary& run) override {
+    clear_rows(first_);
+    first_hold_ns_ = run.hold_ns;
     WEIR_TRY(add_sample(run.first_ns, run.type, run.first_bits));
-    if (held_) {
+    if (held_ && run.count > 1) {
       totals_.steps(run);
       held_ = run.last();
     }
@@ -132,6 +136,7 @@ class TrendFold final : public SeriesFold {
     while ((row = add_steps(rows, row, end)) < end) {
       WEIR_TRY(add_sample(rows.time_ns[row], rows.type[row], rows.bits[row]));
       period_.note(rows.time_ns[row++]);
+      taken_hold_ns_.reset();
     }
     return ok();
   }
@@ -334,6 +339,12 @@ class TrendFold final : public SeriesFold {
   std::optional<SiblingCursor> quality_;
 };
 
+// Whether the series has this many rows, and all are after that time.
+bool has_rows_after(const Rows& rows, SeriesId series, int64_t time_ns, size_t count) {
+  const auto own = std::ranges::equal_range(rows.series, series);
+  return own.size() >= count && rows.time_ns[own.begin() - rows.series.begin()] > time_ns;
+}
+
 }  // namespace
 
 Status scan(const Snapshot& snapshot, Selection selection, const TrendScan& kind,
@@ -347,14 +358,37 @@ Status scan(const Snapshot& snapshot, Selection selection, const TrendScan& kind
   DeclaredQualities qualities;
   WEIR_TRY(qualities.read(snapshot, selection, neighbours, kind.quality, sensors, out));
   // The older rows only tell the polling period, so their quality does not matter.
+  const auto is_undeclared = [&](SeriesId series) {
+    return !kind.hold_ns && !sensors.find(snapshot.source(), snapshot.catalog().name(series)).hold;
+  };
   if (!kind.hold_ns) {
-    const auto is_undeclared = [&](SeriesId series) {
-      return !sensors.find(snapshot.source(), snapshot.catalog().name(series)).hold;
-    };
     WEIR_ASSIGN(neighbours.before, with_last_gaps(snapshot, neighbours.before, is_undeclared, out));
   }
   TrendFold fold(snapshot, kind, sensors, qualities, out);
-  return fold_series(snapshot, selection, std::move(neighbours), fold, out);
+  Selection plain{{}, selection.from_ns, selection.to_ns};
+  for (const SeriesId series : selection.series) {
+    const std::optional<int64_t> kept_ns = rolled_up_through_ns(snapshot, series);
+    const bool needs_rows = snapshot.is_overlaid() || qualities.of(series);
+    if (!kept_ns ||
+        (needs_rows ? *kept_ns < selection.from_ns
+                    : has_rows_after(neighbours.before, series, *kept_ns,
+                                     is_undeclared(series) ? PollingPeriod::kGaps + 1 : 1))) {
+      plain.series.push_back(series);
+      continue;
+    }
+    if (needs_rows) {
+      const SeriesView name = snapshot.catalog().name(series);
+      return refused(
+          "'{} {}' has only its rollups left up to {}, and they know of no quality and no alias. "
+          "Begin later",
+          name.key, name.field, format_wall(*kept_ns));
+    }
+    if (!plain.series.empty()) WEIR_TRY(fold_series(snapshot, plain, neighbours, fold, out));
+    plain.series = {series};
+    WEIR_TRY(fold_kept_trend(snapshot, plain, kind.horizon_ns, fold));
+    plain.series.clear();
+  }
+  return fold_series(snapshot, plain, neighbours, fold, out);
 }
 
 }  // namespace weir

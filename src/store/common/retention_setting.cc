@@ -13,6 +13,8 @@ std::string stripped(std::string text) {
   return text;
 }
 
+constexpr std::string_view kRollups = "+rollups";
+constexpr std::string_view kRollupsLine = "\n+rollups";
 constexpr Duration kDay = 24h;
 constexpr Duration kYear = 366 * kDay;
 constexpr double kYearsMax = 199;
@@ -33,12 +35,39 @@ std::vector<RetentionRule> all_rules(const RetentionSetting& setting) {
   return rules;
 }
 
+// Rollups stay for as long as the files do that hold them.
+Result<RetentionSetting> checked(RetentionSetting setting) {
+  const std::vector<RetentionRule> rules = all_rules(setting);
+  const Duration longest = std::ranges::max(rules, {}, &RetentionRule::keep).keep;
+  for (const RetentionRule& rule : rules) {
+    if (!keeps_rollups(rule)) continue;
+    if (rule.keep == longest) {
+      return invalid(
+          "the rollups of '{}' would stay no longer than its rows: end the list with a longer "
+          "length",
+          pattern_of(rule));
+    }
+    if (matches_every_series(pattern_of(rule)) && &rule + 1 != &rules.back()) {
+      return invalid("'{}' is for all series, so only a length may follow it", pattern_of(rule));
+    }
+  }
+  return setting;
+}
+
 }  // namespace
+
+bool keeps_rollups(const RetentionRule& rule) { return rule.pattern.ends_with(kRollupsLine); }
+
+std::string pattern_of(const RetentionRule& rule) {
+  return rule.pattern.substr(0,
+                             rule.pattern.size() - (keeps_rollups(rule) ? kRollupsLine.size() : 0));
+}
 
 std::string describe(const RetentionSetting& setting) {
   std::string text;
   for (const RetentionRule& rule : setting.rules) {
-    text += fmt::format("'{}' {}, ", rule.pattern, describe_keep(rule.keep));
+    text += fmt::format("'{}' {}{}, ", pattern_of(rule), describe_keep(rule.keep),
+                        keeps_rollups(rule) ? kRollups : "");
   }
   return text + (text.empty() ? "" : "the rest ") + describe_keep(setting.keep);
 }
@@ -88,19 +117,29 @@ Result<RetentionSetting> parse_retention(const std::vector<std::string>& rules,
   for (const std::string& rule : rules) {
     const size_t equals = rule.rfind('=');
     const std::string pattern = equals == rule.npos ? "*" : stripped(rule.substr(0, equals));
-    WEIR_ASSIGN(const Duration keep, parse_keep(stripped(rule.substr(equals + 1))));
+    std::string length = stripped(rule.substr(equals + 1));
+    const size_t plus = length.rfind('+');
+    const bool with_rollups =
+        plus != length.npos && stripped(length.substr(plus + 1)) == kRollups.substr(1);
+    if (with_rollups) length = stripped(length.substr(0, plus));
+    WEIR_ASSIGN(const Duration keep, parse_keep(length));
+    if (with_rollups) {
+      WEIR_TRY(check_pattern(pattern));
+      setting.rules.push_back({pattern + std::string(kRollupsLine), keep});
+      continue;
+    }
     if (&rule != &rules.back() && matches_every_series(pattern)) {
       return invalid("'{}' is for all series, so no rule after it would count: put it last", rule);
     }
     if (pattern == "*" || pattern == "* *") {
       setting.keep = keep;
-      return setting;
+      return checked(std::move(setting));
     }
     WEIR_TRY(check_pattern(pattern));
     setting.rules.push_back({pattern, keep});
   }
   std::ranges::copy(otherwise.rules, std::back_inserter(setting.rules));
-  return setting;
+  return checked(std::move(setting));
 }
 
 }  // namespace weir

@@ -11,8 +11,13 @@ namespace weir {
 // months. A year is 366 days, so that no run of calendar years is cut short.
 Result<Duration> parse_keep(std::string_view text);
 
-// Each of `rules` is "PATTERN=KEEP", or last of all just "KEEP". Whatever `rules` do not match goes
-// by `otherwise`.
+// Whether a rule's series keep their rollups once their rows have expired. A stored pattern says so
+// in a second line, so that a change to it counts wherever one to the pattern does.
+bool keeps_rollups(const RetentionRule& rule);
+std::string pattern_of(const RetentionRule& rule);
+
+// Each of `rules` is "PATTERN=KEEP" or "PATTERN=KEEP+rollups", or last of all just "KEEP". Whatever
+// `rules` do not match goes by `otherwise`.
 Result<RetentionSetting> parse_retention(const std::vector<std::string>& rules,
                                          const RetentionSetting& otherwise = {});
 

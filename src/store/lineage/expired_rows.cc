@@ -14,6 +14,10 @@ auto expired_at(const Retention& retention, Duration age) {
   return [retention, age](const SeriesView& name) { return retention.expired(name, age); };
 }
 
+auto rolled_up_at(const Retention& retention, Duration age) {
+  return [retention, age](const SeriesView& name) { return retention.has_only_rollups(name, age); };
+}
+
 bool is_thinned(const Stored& stored, const std::set<uint64_t>& stages) {
   return stored.file && stages.contains(stored.file->name().thinned);
 }
@@ -46,6 +50,11 @@ void ExpiredRows::add_to(SnapshotParts& parts) {
   if (files_.thinned_count > 0) {
     parts.thinned_through = shown_end(parts.pieces[files_.thinned_count - 1]);
     raise(parts.stamp.by_rules, parts.thinned_through);
+  }
+  for (const HiddenRows& rows : facts_.hidden) {
+    if (std::ranges::none_of(rows.setting.rules, keeps_rollups)) continue;
+    parts.rolled_up.push_back({plausible_until(rows.wall_ns), parts.series_count,
+                               rolled_up_at(Retention(rows.setting), rows.age)});
   }
   parts.revived_through = facts_.revived_through;
   // Two settings may have reached the same positions.
@@ -113,7 +122,8 @@ void ExpiredRows::add_lapses(SnapshotParts& parts) {
     const size_t count = count_hidden(parts.pieces, age);
     if (count == (ends.empty() ? 0 : ends.back().first)) continue;
     ends.emplace_back(count, retention.stage(age));
-    parts.lapses.push_back({shown_end(parts.pieces[count - 1]), expired_at(retention, age)});
+    parts.lapses.push_back({shown_end(parts.pieces[count - 1]), expired_at(retention, age),
+                            rolled_up_at(retention, age)});
   }
   if (ends != files_.lapse_ends) {
     files_.overdue = false;
@@ -215,7 +225,7 @@ void ExpiredRows::add_formerly_hidden(SnapshotParts& parts) const {
     // A peer with smaller files moves the floor on inside this one.
     if (through < shown_end(*last)) parts.erasure = hash_erased_end(0, through, parts.erasure);
     raise(rows.age == retention.longest() ? parts.stamp.of_all : parts.stamp.by_rules, through);
-    parts.lapses.push_back({through, expired});
+    parts.lapses.push_back({through, expired, rolled_up_at(retention, rows.age)});
     parts.formerly_hidden.push_back({{through, expired}, retention.stage(rows.age)});
   }
 }

@@ -6,7 +6,7 @@
 #include "base/damage.h"
 #include "span/merge.h"
 #include "span/thinned.h"
-#include "store/read/snapshot_parts.h"
+#include "store/read/make_rollup.h"
 
 namespace weir::storage {
 namespace {
@@ -65,8 +65,16 @@ Result<std::set<SeriesId>> erased_series(const PastThinning& past, const Span& s
 Status write_thinned(const PastThinning& past, const Draft& whole, File& out) {
   WEIR_ASSIGN(const SpanPtr span, Span::open(whole.file));
   WEIR_ASSIGN(const std::set<SeriesId> erased, erased_series(past, *span));
+  const auto fate_of = [&](const NamedSeries& series) {
+    const auto keeps = [&](const auto& rules) {
+      return rules.first.has_only_rollups(SeriesView::of(series.name), rules.second);
+    };
+    return std::ranges::any_of(past.named, keeps) ? RollupFate::kept : RollupFate::erased;
+  };
+  WEIR_ASSIGN(const Annex annex, make_annex({span}, fate_of));
   const MergeOptions options{.expired = [&](SeriesId id) { return erased.contains(id); },
-                             .ahead_after_ns = plausible_until(span->header().last.wall_ns)};
+                             .ahead_after_ns = plausible_until(span->header().last.wall_ns),
+                             .annex = &annex};
   return merge_spans({&span, 1}, options, out).status();
 }
 

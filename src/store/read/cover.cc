@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "span/annex.h"
+
 namespace weir::storage {
 
 RollupName name_of(std::span<const Piece> pieces) {
@@ -10,6 +12,7 @@ RollupName name_of(std::span<const Piece> pieces) {
   for (const Piece& piece : pieces) {
     name.row_checksum +=
         piece.stored.header().row_checksum - piece.stored.header().expired_checksum;
+    if (has_annex(*piece.stored.span)) name.row_checksum += 1 + piece.stored.file->name().thinned;
   }
   return name;
 }
@@ -34,6 +37,10 @@ std::shared_ptr<const std::vector<Cover>> find_covers(std::span<const Piece> pie
       for (const Piece& piece : own) {
         cover.min_time_ns = std::min(cover.min_time_ns, piece.stored.header().min_time_ns);
         cover.max_time_ns = std::max(cover.max_time_ns, piece.stored.header().max_time_ns);
+        if (!has_annex(*piece.stored.span)) continue;
+        cover.min_time_ns = INT64_MIN;
+        cover.max_time_ns =
+            std::max(cover.max_time_ns, plausible_until(piece.stored.header().last.wall_ns));
       }
       found.push_back(std::move(cover));
     }
@@ -75,6 +82,39 @@ std::vector<const Cover*> covers_of(const SnapshotParts& parts, int64_t from_ns,
     }
   }
   return found;
+}
+
+RollupName annex_name_of(const SpanHeader& header) {
+  return {range_of(header), header.last.hash, header.row_checksum};
+}
+
+Result<std::vector<Cover>> annexes_of(const SnapshotParts& parts,
+                                      std::span<const Cover* const> covers, int64_t from_ns,
+                                      int64_t to_ns) {
+  std::vector<Cover> found;
+  for (const size_t index : pieces_outside(parts, covers)) {
+    const auto& [stored, era] = parts.pieces[index];
+    if (!has_annex(*stored.span) || plausible_until(stored.header().last.wall_ns) < from_ns)
+      continue;
+    const Result<OpenAnnex> annex = open_annex(*stored.span);
+    if (!annex.ok()) return stored.blame(annex.status());
+    if (annex->note.min_time_ns > to_ns || annex->note.max_time_ns < from_ns) continue;
+    found.push_back({std::make_shared<Rollup>(annex_name_of(stored.header()), annex->file, nullptr),
+                     era, index, index, annex->note.min_time_ns, annex->note.max_time_ns});
+  }
+  return found;
+}
+
+std::vector<size_t> pieces_outside(const SnapshotParts& parts,
+                                   std::span<const Cover* const> covers) {
+  std::vector<size_t> indexes;
+  size_t next = 0;
+  for (const Cover* cover : covers) {
+    while (next < cover->begin) indexes.push_back(next++);
+    next = cover->end;
+  }
+  while (next < parts.pieces.size()) indexes.push_back(next++);
+  return indexes;
 }
 
 Snapshot with_rollups(const Snapshot& snapshot, bool are_used) {

@@ -36,6 +36,15 @@ Range plainly_read(const EraView& era);
 // Those that hold for this snapshot and may have rows in these times, in order.
 std::vector<const Cover*> covers_of(const SnapshotParts& parts, int64_t from_ns, int64_t to_ns);
 
+std::vector<size_t> pieces_outside(const SnapshotParts& parts,
+                                   std::span<const Cover* const> covers);
+
+// For the annexes with rows in these times, of the pieces outside `covers`. They cover no piece.
+Result<std::vector<Cover>> annexes_of(const SnapshotParts& parts,
+                                      std::span<const Cover* const> covers, int64_t from_ns,
+                                      int64_t to_ns);
+RollupName annex_name_of(const SpanHeader& header);
+
 // The same snapshot, for comparing: it reads only raw rows, or uses rollups whatever that costs.
 Snapshot with_rollups(const Snapshot& snapshot, bool are_used);
 

@@ -161,6 +161,7 @@ class Search {
               Range written) const {
     // A longer track is of a series that has rows in most files.
     constexpr uint64_t kTrackBytesMax = 4096;
+    if (entry.kept != RollupEntry::Kept::none) return entry.kept == RollupEntry::Kept::all;
     const Summary* last = &entry.whole;
     if (last->first_ns > slice_.to_ns) return true;
     Result<Track> track = Track{};

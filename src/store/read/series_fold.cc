@@ -59,6 +59,7 @@ class Feeder {
       } else {
         WEIR_TRY(others.feed(series_, summary.last_ns, nullptr));
         defer(summary);
+        lacks_deferred_ = lacks_deferred_ || one.is_kept;
       }
     }
     if (is_after_a_rollup()) WEIR_TRY(resume());
@@ -78,6 +79,11 @@ class Feeder {
   Status add_deferred() {
     if (!deferred_) return ok();
     WEIR_TRY(resume());
+    if (std::exchange(lacks_deferred_, false)) {
+      const Selection gone = *std::exchange(deferred_, {});
+      return fold_.lack(
+          {.kind = Summary::Kind::blind_hole, .first_ns = gone.from_ns, .last_ns = gone.to_ns});
+    }
     return RowStream(raw_.scan(*std::exchange(deferred_, {}))).feed(series_, INT64_MAX, &fold_);
   }
 
@@ -114,6 +120,11 @@ class Feeder {
       fold_.resume(std::exchange(taken_, nullptr)->track->last_times_ns);
       return ok();
     }
+    if (taken_->is_kept) {
+      taken_ = nullptr;
+      fold_.resume({});
+      return ok();
+    }
     const Summary* last = std::exchange(taken_, nullptr)->summary;
     const Summary* first = last;
     for (uint64_t samples = last->count; samples <= PollingPeriod::kGaps;)
@@ -138,6 +149,7 @@ class Feeder {
   const SeriesId series_;
   SeriesFold& fold_;
   std::optional<Selection> deferred_;
+  bool lacks_deferred_ = false;
   const ListedSummary* taken_ = nullptr;  // if the fold has had no rows since
   uint64_t rows_taken_ = 0;
   Rows rows_;
@@ -148,14 +160,10 @@ Snapshot narrowed_to(const Snapshot& snapshot, const Selection& selection,
                      std::span<const Cover* const> left_out) {
   const PieceList& all = snapshot.parts().pieces;
   const auto pieces = std::make_shared<std::vector<Piece>>();
-  for (size_t index = 0; index < all.size(); ++index) {
-    if (!left_out.empty() && index == left_out.front()->begin) {
-      index = left_out.front()->end - 1;
-      left_out = left_out.subspan(1);
-    } else if (const SpanHeader& header = all[index].stored.header();
-               header.min_time_ns <= selection.to_ns && header.max_time_ns >= selection.from_ns) {
+  for (const size_t index : pieces_outside(snapshot.parts(), left_out)) {
+    const SpanHeader& header = all[index].stored.header();
+    if (header.min_time_ns <= selection.to_ns && header.max_time_ns >= selection.from_ns)
       pieces->push_back(all[index]);
-    }
   }
   auto parts = std::make_shared<SnapshotParts>(snapshot.parts());
   parts->pieces = {pieces, {}};
@@ -166,19 +174,19 @@ Snapshot narrowed_to(const Snapshot& snapshot, const Selection& selection,
 class RolledReader {
  public:
   RolledReader(const Snapshot& snapshot, const Selection& selection,
-               std::span<const Cover* const> covers, const DeletionIndex& deletions,
-               SeriesFold& fold)
+               std::span<const Cover* const> covers, SummaryLister& lister, SeriesFold& fold)
       : snapshot_(snapshot),
         selection_(selection),
         fold_(fold),
-        lister_(snapshot.parts(), selection, covers, deletions),
+        lister_(lister),
         uncovered_(narrowed_to(snapshot, selection, covers)) {}
 
   Status run() {
     for (size_t index = 0; index < selection_.series.size(); ++index) {
       const SeriesId series = selection_.series[index];
       fold_.begin(series);
-      if (const auto listed = summaries_worth_using(series)) {
+      WEIR_ASSIGN(const auto listed, summaries_worth_using(series));
+      if (listed) {
         WEIR_TRY(Feeder(snapshot_, selection_, series, fold_)
                      .run(*listed, others_.from(uncovered_, selection_, index)));
         all_.pass(outlook_);
@@ -213,10 +221,16 @@ class RolledReader {
     double rows_behind_ = 0;
   };
 
-  std::optional<std::span<const ListedSummary>> summaries_worth_using(SeriesId series) {
+  Result<std::optional<std::span<const ListedSummary>>> summaries_worth_using(SeriesId series) {
     const Result<SummaryLister::Outlook> outlook = lister_.seek(series);
-    if (!outlook.ok()) return std::nullopt;
-    outlook_ = *outlook;
+    outlook_ = outlook.value_or(SummaryLister::Outlook{});
+    if (!outlook.ok() || outlook->has_kept) {
+      if (!snapshot_.parts().reads_kept_rollups) return std::nullopt;
+      WEIR_TRY(outlook.status());
+      fold_.meet_kept_rollups();
+      WEIR_ASSIGN(const auto all, lister_.list());
+      return all;
+    }
     const double raw_cost = outlook_.rows + (kScanCost + kFileCost * outlook_.files) /
                                                 static_cast<double>(selection_.series.size());
     if (kTrackByteCost * static_cast<double>(outlook_.track_bytes) > raw_cost + kScanCost) {
@@ -249,7 +263,7 @@ class RolledReader {
   const Snapshot& snapshot_;
   const Selection& selection_;
   SeriesFold& fold_;
-  SummaryLister lister_;
+  SummaryLister& lister_;
   SummaryLister::Outlook outlook_;  // of the present series
   const Snapshot uncovered_;
   SharedScan all_;
@@ -263,10 +277,18 @@ Status fold_rows(const Snapshot& snapshot, const Selection& selection, SeriesFol
   const std::vector<const Cover*> covers = covers_of(parts, selection.from_ns, selection.to_ns);
   // In less time, a scan looks into no more files than the rollups have.
   const bool is_long = __int128{selection.to_ns} - selection.from_ns > 4 * Summary::kGrainNs;
-  if (!covers.empty() && (is_long || parts.prefers_rollups) && !snapshot.is_overlaid()) {
+  std::vector<const Cover*> sources = covers;
+  std::vector<Cover> annexes;
+  if (parts.reads_kept_rollups) {
+    WEIR_ASSIGN(annexes, annexes_of(parts, covers, selection.from_ns, selection.to_ns));
+    for (const Cover& annex : annexes) sources.push_back(&annex);
+  }
+  if (!sources.empty() && (is_long || parts.prefers_rollups || parts.reads_kept_rollups) &&
+      !snapshot.is_overlaid()) {
     WEIR_ASSIGN(const DeletionIndex deletions,
                 DeletionIndex::of_all(parts, selection, snapshot.progress()));
-    return RolledReader(snapshot, selection, covers, deletions, fold).run();
+    SummaryLister lister(parts, selection, sources, deletions);
+    return RolledReader(snapshot, selection, covers, lister, fold).run();
   }
   RowStream rows(snapshot.scan(selection));
   for (const SeriesId series : selection.series) {

@@ -30,6 +30,12 @@ class SeriesFold {
   // they were the last of a rollup.
   virtual bool follows_rhythm() const { return false; }
   virtual void resume(std::span<const int64_t> /*last_times_ns*/) {}
+
+  // These two are only for a snapshot that reads kept rollups (kept_rollups.h), where `resume` may
+  // also get no times. The first says that the series has some. The second takes the place of rows
+  // that were needed, and are gone.
+  virtual void meet_kept_rollups() {}
+  virtual Status lack(const Summary& /*hole*/) { return refused("those rows have expired"); }
 };
 
 // A rollup that cannot be read is done without.

@@ -68,6 +68,7 @@ struct EraView {
 struct Lapse {
   Position through;
   std::function<bool(const SeriesView&)> expired;
+  std::function<bool(const SeriesView&)> keeps_rollups;  // may be null
 };
 
 // Rows that retention may have erased: those of some series, up to a time.
@@ -124,6 +125,8 @@ struct SnapshotParts {
   bool prefers_rollups = false;                      // even where raw rows are quicker
   std::vector<Lapse> lapses;
   std::vector<Erased> erased;
+  std::vector<Erased> rolled_up;  // those whose rollups a rule keeps (kept_rollups.h)
+  bool reads_kept_rollups = false;
   std::vector<HiddenAhead> hidden_ahead;
   uint64_t erasure = 0;  // a hash of where `erased` ends, which is all that a mark of 0.2.0 has
   ErasureStamp stamp;

@@ -20,6 +20,12 @@ double SummaryLister::share_in_range(int64_t first_ns, int64_t last_ns) const {
          length(first_ns, last_ns);
 }
 
+// An annex is mended with its file.
+Status SummaryLister::blame(const Cover& cover, const Status& failure) const {
+  return cover.begin == cover.end ? parts_.pieces[cover.begin].stored.blame(failure)
+                                  : unavailable("{}", message_of(failure));
+}
+
 auto SummaryLister::seek(SeriesId series) -> Result<Outlook> {
   series_ = series;
   Outlook outlook;
@@ -29,9 +35,13 @@ auto SummaryLister::seek(SeriesId series) -> Result<Outlook> {
     if (!id) continue;
     outlook.files += static_cast<double>(cover->end - cover->begin) *
                      share_in_range(cover->min_time_ns, cover->max_time_ns);
-    WEIR_ASSIGN(const RollupEntry* found, reader.find(*id));
+    const Result<const RollupEntry*> sought = reader.find(*id);
+    if (!sought.ok()) return blame(*cover, sought.status());
+    const RollupEntry* found = *sought;
     if (found == nullptr || !is_in_range(found->whole)) continue;
+    if (found->kept == RollupEntry::Kept::all && !parts_.reads_kept_rollups) continue;
     entry = found;
+    outlook.has_kept = outlook.has_kept || entry->kept != RollupEntry::Kept::none;
     outlook.rows += static_cast<double>(entry->whole.count) *
                     share_in_range(entry->whole.first_ns, entry->whole.last_ns);
     outlook.track_bytes += entry->track.size;
@@ -48,7 +58,12 @@ Result<std::span<const ListedSummary>> SummaryLister::list() {
     }
     Source& source = sources_[index];
     if (source.entry == nullptr) continue;
-    WEIR_ASSIGN(source.track, source.reader.track(*source.entry));
+    Result<Track> track = source.reader.track(*source.entry);
+    if (!track.ok()) return blame(*source.cover, track.status());
+    source.track = *std::move(track);
+    // Only an annex can fail this.
+    const bool is_plain =
+        plainly_read(parts_.eras[source.cover->era]).covers(source.cover->rollup->name().range);
     const Range written = source.cover->shown_in(parts_);
     for (const Summary& summary : source.track.summaries) {
       if (!is_in_range(summary)) continue;
@@ -56,7 +71,9 @@ Result<std::span<const ListedSummary>> SummaryLister::list() {
       const auto hidden = deletions_.hidden(series_, summary.first_ns, summary.last_ns, written);
       const bool is_inside =
           summary.first_ns >= selection_.from_ns && summary.last_ns <= selection_.to_ns;
-      if (hidden != all) listed_.push_back({&summary, &source.track, is_inside && hidden == none});
+      if (hidden != all)
+        listed_.push_back({&summary, &source.track, is_plain && is_inside && hidden == none,
+                           source.entry->kept != RollupEntry::Kept::none});
     }
   }
   const auto start_of = [](const ListedSummary& one) { return one.summary->first_ns; };

@@ -10,6 +10,7 @@ struct ListedSummary {
   const Summary* summary = nullptr;
   const Track* track = nullptr;
   bool is_clean = true;  // as in series_fold.h, but for rows outside the rollups
+  bool is_kept = false;  // its rows may be gone
 };
 
 class SummaryLister {
@@ -19,6 +20,7 @@ class SummaryLister {
     double rows = 0;
     double files = 0;  // that a scan would look into
     uint64_t track_bytes = 0;
+    bool has_kept = false;  // this is sure
   };
 
   // The arguments must outlive it.
@@ -39,6 +41,7 @@ class SummaryLister {
 
   bool is_in_range(const Summary& summary) const;
   double share_in_range(int64_t first_ns, int64_t last_ns) const;
+  Status blame(const Cover& cover, const Status& failure) const;
   void find_overlaps();
 
   const SnapshotParts& parts_;

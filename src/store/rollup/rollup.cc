@@ -32,9 +32,10 @@ Result<std::vector<RollupEntry>> decode_page(std::string_view bytes) {
   uint64_t offset = in.varint();
   for (Summary& whole : wholes.summaries) {
     const uint64_t step = in.varint();
-    series += step / 2;
+    series += step / 6;
     const Extent track{offset, static_cast<uint32_t>(in.varint()), in.fixed<uint64_t>()};
-    entries.push_back({series, std::move(whole), track, step % 2 == 1});
+    entries.push_back({series, std::move(whole), track, step % 2 == 1,
+                       static_cast<RollupEntry::Kept>(step / 2 % 3)});
     offset += track.size;
   }
   if (!in.finished()) return corrupt("a rollup's index does not decode");
@@ -128,13 +129,15 @@ void RollupReader::read_ahead(const RollupEntry& entry) const {
   });
 }
 
-Status RollupWriter::add(SeriesId series, Track track, bool ends_plausibly) {
+Status RollupWriter::add(SeriesId series, Track track, bool ends_plausibly,
+                         RollupEntry::Kept kept) {
   Summary whole = hole_for(track.summaries);
   const std::string bytes = encode_track(std::move(track));
   entries_.push_back({series,
                       std::move(whole),
                       {written_bytes_ + unwritten_.size(), bytes.size(), checksum(bytes)},
-                      ends_plausibly});
+                      ends_plausibly,
+                      kept});
   unwritten_ += bytes;
   if (entries_.size() == kPageEntries) end_page();
   return unwritten_.size() >= kWriteBytes ? flush() : ok();
@@ -149,8 +152,8 @@ void RollupWriter::end_page() {
   out.sized(encode_track(std::move(wholes)));
   out.varint(entries_.front().track.offset);
   for (SeriesId before = 0; const RollupEntry& entry : entries_) {
-    out.varint(2 * (entry.series - std::exchange(before, entry.series)) +
-               (entry.ends_plausibly ? 1 : 0));
+    out.varint(uint64_t{6} * (entry.series - std::exchange(before, entry.series)) +
+               2 * static_cast<uint64_t>(entry.kept) + (entry.ends_plausibly ? 1 : 0));
     out.varint(entry.track.size);
     out.fixed(entry.track.checksum);
   }
@@ -160,7 +163,8 @@ void RollupWriter::end_page() {
 }
 
 Status RollupWriter::flush() {
-  WEIR_TRY(file_.write(written_bytes_, unwritten_));
+  if (file_ == nullptr) return ok();
+  WEIR_TRY(file_->write(written_bytes_, unwritten_));
   written_bytes_ += unwritten_.size();
   unwritten_.clear();
   return ok();

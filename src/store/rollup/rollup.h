@@ -75,10 +75,14 @@ using RollupPtr = std::shared_ptr<const Rollup>;
 
 // What a rollup's index has for each series with rows. It is never in the cold store.
 struct RollupEntry {
+  // Whether the files still have the rows, or only an annex for them (read/kept_rollups.h).
+  enum class Kept : uint8_t { none, some, all };
+
   SeriesId series = 0;  // in the lineage's ids
   Summary whole;        // a hole, and so the checkpoint of the series' last value
   Extent track;
   bool ends_plausibly = false;  // that value does not lead its write by too much
+  Kept kept = Kept::none;
 };
 
 // Keeps the index page that it read last. Its calls block, and blame the rollup if they fail.
@@ -105,17 +109,19 @@ class RollupReader {
 
 class RollupWriter {
  public:
-  explicit RollupWriter(File& file) : file_(file) {}
+  // Without a `file`, it keeps the bytes.
+  explicit RollupWriter(File* file) : file_(file) {}
 
   // In order of series. The track is not empty.
-  Status add(SeriesId series, Track track, bool ends_plausibly);
+  Status add(SeriesId series, Track track, bool ends_plausibly, RollupEntry::Kept kept);
   Status finish(const RollupName& name);
+  std::string take_bytes() { return std::move(unwritten_); }
 
  private:
   void end_page();
   Status flush();
 
-  File& file_;
+  File* file_;
   uint64_t written_bytes_ = 0;
   std::string unwritten_;
   std::vector<RollupEntry> entries_;  // of the open page

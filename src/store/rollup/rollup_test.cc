@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "base/test_golden.h"
+#include "store/read/make_rollup.h"
 #include "store/test_node.h"
-#include "store/upkeep/make_rollup.h"
 
 namespace weir::storage {
 namespace {

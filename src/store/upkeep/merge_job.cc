@@ -1,6 +1,7 @@
 #include "store/upkeep/merge_job.h"
 
 #include "span/merge.h"
+#include "store/read/make_rollup.h"
 #include "store/write/candidate.h"
 
 namespace weir::storage {
@@ -63,10 +64,20 @@ Result<Stored> MergeJob::perform(SegmentFolder& folder, const Catalog& catalog,
 
 Result<MergedDraft> MergeJob::make_draft(SegmentFolder& folder, const Catalog& catalog,
                                          const IdMap& ids) const {
+  MergeOptions options = options_of(*this, folder, catalog, ids);
+  Annex annex;
+  if (keeps_rollups) {
+    const auto fate_of = [&](const NamedSeries& series) {
+      if (!options.expired(series.id)) return RollupFate::as_before;
+      return keeps_rollups(SeriesView::of(series.name)) ? RollupFate::kept : RollupFate::erased;
+    };
+    WEIR_ASSIGN(annex, make_annex(inputs.front(), fate_of));
+    options.annex = &annex;
+  }
   WEIR_ASSIGN(Draft draft, folder.begin_draft());
   draft.thinned = thinned;
-  const Result<uint64_t> fingerprint = write_and_check(
-      draft, spans_of(inputs), options_of(*this, folder, catalog, ids), catalog, ids);
+  const Result<uint64_t> fingerprint =
+      write_and_check(draft, spans_of(inputs), options, catalog, ids);
   if (fingerprint.ok()) return MergedDraft{draft, *fingerprint};
   folder.discard(draft);
   return fingerprint.status();

@@ -28,6 +28,7 @@ struct MergeJob {
   // For thinning: the series to leave out.
   std::function<bool(const SeriesView&)> expired;
   int64_t ahead_after_ns = std::numeric_limits<int64_t>::max();  // as in MergeOptions
+  std::function<bool(const SeriesView&)> keeps_rollups;          // of those series; may be null
 };
 
 }  // namespace weir::storage

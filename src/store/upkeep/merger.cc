@@ -1,6 +1,7 @@
 #include "store/upkeep/merger.h"
 
 #include "base/log.h"
+#include "span/annex.h"
 #include "store/cold/cold_store.h"
 #include "store/write/merge_plan.h"
 
@@ -47,6 +48,9 @@ bool are_thinned_alike(const std::vector<Stored>& run,
   const auto lacks_rows = [](const Stored& stored) {
     return stored.header().expired_checksum != 0;
   };
+  // A merger would lose the rollups that a rule has kept.
+  if (std::ranges::any_of(run, [](const Stored& stored) { return has_annex(*stored.span); }))
+    return false;
   std::vector<RetentionSetting> with_rules;
   for (const RetentionSetting& setting : settings) {
     if (!setting.rules.empty() && std::ranges::count(with_rules, setting) == 0) {
@@ -200,9 +204,12 @@ void Merger::thin() {
       const auto expired = [rules, age](const SeriesView& name) {
         return rules.expired(name, age);
       };
+      const auto keeps_rollups = [rules, age](const SeriesView& name) {
+        return rules.has_only_rollups(name, age);
+      };
       const int64_t ahead_after_ns = ingester.era().ahead_after_ns(entry.stored.header().last);
       return run(tidying_, context_.lanes.tidy, ingester,
-                 {{entry.stored}, SpanKind::sealed, stage, expired, ahead_after_ns});
+                 {{entry.stored}, SpanKind::sealed, stage, expired, ahead_after_ns, keeps_rollups});
     }
   }
 }

@@ -3,7 +3,7 @@
 #include "base/log.h"
 #include "store/cold/cold_file.h"
 #include "store/cold/object_name.h"
-#include "store/upkeep/make_rollup.h"
+#include "store/read/make_rollup.h"
 
 namespace weir::storage {
 namespace {

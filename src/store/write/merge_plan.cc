@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "base/series_pattern.h"
 #include "base/wire.h"
+#include "store/common/retention_setting.h"
 
 namespace weir::storage {
 namespace {
@@ -109,12 +110,21 @@ std::set<Duration, std::greater<>> Retention::lengths() const {
   return lengths;
 }
 
-Duration Retention::keep_of(const SeriesView& name) const {
+const RetentionRule& Retention::rule_of(const SeriesView& name) const {
   const std::string text = fmt::format("{} {}", name.key, name.field);
-  const auto rule = std::ranges::find_if(rules_, [&](const RetentionRule& candidate) {
-    return pattern_matches(candidate.pattern, text);
+  return *std::find_if(rules_.begin(), rules_.end() - 1, [&](const RetentionRule& rule) {
+    return pattern_matches(pattern_of(rule), text);
   });
-  return rule != rules_.end() && rule->keep > 0ns ? rule->keep : Duration::max();
+}
+
+Duration Retention::keep_of(const SeriesView& name) const {
+  const Duration keep = rule_of(name).keep;
+  return keep > 0ns ? keep : Duration::max();
+}
+
+bool Retention::has_only_rollups(const SeriesView& name, Duration age) const {
+  const RetentionRule& rule = rule_of(name);
+  return keeps_rollups(rule) && age >= rule.keep && age < longest().value_or(Duration::max());
 }
 
 uint64_t Retention::stage(Duration age) const {

@@ -34,10 +34,14 @@ class Retention {
   // Duration::max() is for ever.
   Duration keep_of(const SeriesView& name) const;
   bool expired(const SeriesView& name, Duration age) const { return age >= keep_of(name); }
+  // Whether its rows have expired, but not its rollups.
+  bool has_only_rollups(const SeriesView& name, Duration age) const;
   // Changes whenever `expired` may; 0 while it is false for every series.
   uint64_t stage(Duration age) const;
 
  private:
+  const RetentionRule& rule_of(const SeriesView& name) const;
+
   std::vector<RetentionRule> rules_;  // the last one matches everything
 };
 

@@ -1,4 +1,4 @@
-#include "store/upkeep/summarizer.h"
+#include "store/read/summarizer.h"
 
 #include <cmath>
 
@@ -104,8 +104,8 @@ void Summarizer::begin(SeriesId series) {
   series_ = series;
   track_ = {};
   samples_ = 0;
-  period_ = {};
-  taken_hold_ns_.reset();
+  has_kept_ = false;
+  resume({});
   grain_runs_ = 0;
 }
 
@@ -116,7 +116,8 @@ Status Summarizer::add(const Rows& rows, size_t row, size_t end) {
       continue;
     }
     const Summary sample = sample_at(rows, row++);
-    if (samples_ < PollingPeriod::kGaps) {
+    if (singles_left_ > 0) {
+      --singles_left_;
       track_.summaries.push_back(sample);
     } else {
       reach(sample);
@@ -229,8 +230,17 @@ Status Summarizer::take(const Summary& summary) {
 }
 
 void Summarizer::resume(std::span<const int64_t> last_times_ns) {
+  if (last_times_ns.size() < PollingPeriod::kGaps) close();
+  singles_left_ = PollingPeriod::kGaps - std::min(last_times_ns.size(), PollingPeriod::kGaps);
   period_ = PollingPeriod(last_times_ns);
   taken_hold_ns_.reset();
+}
+
+Status Summarizer::lack(const Summary& hole) {
+  resume({});
+  track_.summaries.push_back(hole);
+  samples_ += hole.count;
+  return ok();
 }
 
 Status Summarizer::end() {
@@ -238,12 +248,12 @@ Status Summarizer::end() {
   WEIR_CHECK(!taken_hold_ns_);
   close();
   std::vector<Summary>& all = track_.summaries;
-  if (all.size() > kFewSummaries + samples_ / kRowsPerSummaryMin) {
+  if (!are_going_ && !has_kept_ && all.size() > kFewSummaries + samples_ / kRowsPerSummaryMin) {
     all[PollingPeriod::kGaps] = hole_for(std::span(all).subspan(PollingPeriod::kGaps));
     all.resize(PollingPeriod::kGaps + 1);
   }
   if (samples_ > PollingPeriod::kGaps) track_.last_times_ns = period_.last_times_ns();
-  return sink_(series_, std::move(track_));
+  return sink_(series_, std::move(track_), has_kept_);
 }
 
 }  // namespace weir::storage

@@ -10,10 +10,11 @@ namespace weir::storage {
 
 class Summarizer final : public SeriesFold {
  public:
-  // Gets the track of each series that has rows.
-  using Sink = std::function<Status(SeriesId, Track)>;
+  // Gets the track of each series that has rows, and whether any of it comes from kept rollups.
+  using Sink = std::function<Status(SeriesId, Track, bool has_kept)>;
 
-  explicit Summarizer(Sink sink) : sink_(std::move(sink)) {}
+  // If the rows `are_going`, even a slow series keeps its summaries.
+  Summarizer(Sink sink, bool are_going) : sink_(std::move(sink)), are_going_(are_going) {}
 
   void begin(SeriesId series) override;
   Status add(const Rows& rows, size_t row, size_t end) override;
@@ -25,6 +26,8 @@ class Summarizer final : public SeriesFold {
   Status take(const Summary& summary) override;
   bool follows_rhythm() const override { return true; }
   void resume(std::span<const int64_t> last_times_ns) override;
+  void meet_kept_rollups() override { has_kept_ = true; }
+  Status lack(const Summary& hole) override;
 
  private:
   int64_t hold_ns() const { return taken_hold_ns_ ? *taken_hold_ns_ : period_.hold_ns(); }
@@ -38,7 +41,10 @@ class Summarizer final : public SeriesFold {
   void add_hole(const Summary& next);
 
   Sink sink_;
+  const bool are_going_;
   SeriesId series_ = 0;
+  bool has_kept_ = false;
+  size_t singles_left_ = 0;  // until the polling period is known
   Track track_;
   uint64_t samples_ = 0;
   PollingPeriod period_;

@@ -9,4 +9,11 @@ namespace weir::storage {
 Status make_rollup(std::vector<Piece> files, std::span<const RollupPtr> smaller, File& out,
                    Progress progress = {});
 
+// What thinning does to a series' rollups in one file.
+enum class RollupFate : uint8_t { as_before, kept, erased };
+
+// Blocks. The annex that the file gets when it is thinned (kept_rollups.h).
+Result<Annex> make_annex(const Stored& file,
+                         absl::FunctionRef<RollupFate(const NamedSeries&)> fate_of);
+
 }  // namespace weir::storage

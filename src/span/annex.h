@@ -1,0 +1,22 @@
+// The **annex** of a thinned span: bytes that stand in for rows that retention has taken out. They
+// travel with the span, and its checksums cover them. What they mean is up to the store.
+#pragma once
+
+#include "span/layout.h"
+
+namespace weir {
+
+// Reads nothing.
+bool has_annex(const Span& span);
+
+struct OpenAnnex {
+  AnnexNote note;
+  Extent extent;
+  std::shared_ptr<const File>
+      file;  // of those bytes. It checks nothing, and `span` must outlive it
+};
+
+// Of a span that has one.
+Result<OpenAnnex> open_annex(const Span& span);
+
+}  // namespace weir
