@@ -20,11 +20,11 @@ void learn(std::vector<bool>& known, ByteRange bytes) {
 }
 
 // The parts of a mix that are not known, one for each layer at most.
-std::vector<ByteRange> unknowns_of(const StreamColumn& column, ByteRange extent,
-                                   const std::vector<bool>& known) {
+std::vector<ByteRange> unknowns_of(const Slice& mix, const std::vector<bool>& known) {
   std::vector<ByteRange> parts;
-  for (uint64_t layer = 0; layer * column.layer_bytes < extent.to; ++layer) {
-    ByteRange part = column.shard(layer).within(extent);
+  for (uint64_t layer = 0; layer * mix.column.layer_bytes < mix.extent.to; ++layer) {
+    if (mix.is_thin() && std::ranges::count(mix.layers, layer) == 0) continue;
+    ByteRange part = mix.column.shard(layer).within(mix.extent);
     while (!part.empty() && known[part.from]) ++part.from;
     while (!part.empty() && known[part.to - 1]) --part.to;
     if (!part.empty()) parts.push_back(part);
@@ -43,7 +43,7 @@ void Listener::hear(std::string_view file) {
     for (const auto& [span, offset] : slice.spans)
       stream.is_ambiguous |= stream.spans.emplace(offset, span).first->second != span;
     if (slice.is_mix()) {
-      stream.mixes[{slice.column, slice.seed}] = slice.extent;
+      stream.mixes[{slice.column, slice.seed}] = slice;
     } else if (slice.spans[0].span.range.last > stored_) {
       plain_[slice.spans[0].span].push_back(slice.in_its_span());
     }
@@ -71,9 +71,9 @@ std::set<SpanId> Listener::unmixed_in(const Stream& stream) const {
     listed.resize(known.size(), true);
   }
   std::map<std::pair<StreamColumn, std::vector<ByteRange>>, size_t> equations;
-  for (const auto& [mix, extent] : stream.mixes) {
-    if (extent.to <= listed.size() && knows(listed, extent))
-      ++equations[{mix.first, unknowns_of(mix.first, extent, known)}];
+  for (const auto& [id, mix] : stream.mixes) {
+    if (mix.extent.to <= listed.size() && knows(listed, mix.extent))
+      ++equations[{mix.column, unknowns_of(mix, known)}];
   }
   for (const auto& [system, count] : equations) {
     if (count < system.second.size() + kSpareMixes) continue;

@@ -29,8 +29,8 @@ class Listener {
   using Known = std::vector<bool>;  // for each byte
 
   struct Stream {
-    std::map<uint64_t, SpanId> spans;                              // by offset
-    std::map<std::pair<StreamColumn, uint32_t>, ByteRange> mixes;  // by column and seed
+    std::map<uint64_t, SpanId> spans;                          // by offset
+    std::map<std::pair<StreamColumn, uint32_t>, Slice> mixes;  // by column and seed
     bool is_ambiguous = false;  // two senders have placed its spans differently
   };
 
