@@ -120,7 +120,9 @@ const Target kMessages("postgresql_connection", conversations, [](std::string_vi
     pg::Variables variables("user");
     const auto still_allowed = [] { return ok(); };
     pg::Executor executor(channel, session, variables, [] { return false; }, still_allowed);
-    pg::converse(channel, executor, variables, still_allowed).IgnoreError();
+    const auto answer = pg::begin_conversation(channel, executor, variables, still_allowed);
+    while (answer.ok() && (*answer)().value_or(false)) {
+    }
   });
 });
 
