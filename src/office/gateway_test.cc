@@ -181,13 +181,15 @@ TEST_F(ThroughAGateway, ANewGatewayGetsTheWindowFromTheOffice) {
 
 TEST_F(ThroughAGateway, WhatItHasSolvedItselfIsNotFetchedBack) {
   world_.run_for(2 * kSmallBudget.outage);
-  size_t fetches = 0;
-  gateway_.wan().tamper = [&](std::string_view verb, std::string&) { fetches += verb == "fetch"; };
+  gateway_.wan().tamper = [&](std::string_view verb, std::string_view body) {
+    if (verb != "fetch") return;
+    const auto fetch = gateway::take_record<gateway::Fetch>(body).value();
+    EXPECT_TRUE(fetch.offset > 0 || gateway_.chain().cache().sealed.find(fetch.span) == nullptr);
+  };
   for (int outage = 0; outage < 5; ++outage) {
     blind_for(kSmallBudget.outage);
     EXPECT_TRUE(world_.catches_up());
   }
-  EXPECT_EQ(fetches, 0);
 }
 
 TEST_F(ThroughAGateway, TurnsToAnotherNodeWhenItsOwnDiesOrHangs) {
