@@ -1,8 +1,11 @@
 // A gateway's requests to a running office node. An input is a byte that picks the verb, then the
 // body. Whatever it says, the office may store only what the plant has signed.
+//
+// And what one office node hands over to another: a byte that picks the message, then its record.
 
 #include "fake/machine.h"
 #include "fuzz/target.h"
+#include "link/format/galois.h"
 #include "link/format/packet_hash.h"
 #include "link/test_key.h"
 #include "office/office.h"
@@ -30,6 +33,11 @@ const std::vector<SpanPtr>& spans() {
 
 const std::string& source() { return spans().front()->header().source; }
 
+Manifest first_manifest() {
+  const SpanHeader& whole = spans().back()->header();
+  return {.lineage = whole.lineage, .session = 1, .counter = 1, .head = whole.last};
+}
+
 template <class Request>
 std::string input_of(const Request& request, const std::string& bytes = "") {
   const auto verb = static_cast<char>(std::ranges::find(kVerbs, Request::kVerb) - kVerbs.begin());
@@ -38,8 +46,7 @@ std::string input_of(const Request& request, const std::string& bytes = "") {
 
 std::vector<std::string> requests() {
   const std::array keys{test_key(source())};
-  const SpanHeader& whole = spans().back()->header();
-  const Manifest manifest{.lineage = whole.lineage, .session = 1, .counter = 1, .head = whole.last};
+  const Manifest manifest = first_manifest();
   const std::string head = write_head(source(), manifest, keys);
   const gateway::Progress progress{"g", 1s, 1s, Position{1},
                                    1,   1,  1,  {{"code", "message", "action"}}};
@@ -60,6 +67,38 @@ std::vector<std::string> requests() {
   return made;
 }
 
+// The sealed span as a stream of two layers: its first shard plain, and mixes of the one column.
+std::vector<std::string> handed() {
+  const SpanPtr& span = spans().back();
+  const auto width = static_cast<uint32_t>(std::bit_ceil(span->size_bytes()) / 2);
+  const std::string bytes = **span->bytes() + std::string(width, '\0');
+  const SpanDigest digest{id_of(*span), packet_hash(**span->bytes())};
+  Manifest manifest = first_manifest();
+  std::vector<Packet> packets;
+  for (uint32_t seed = 0; seed < 3; ++seed) {
+    Slice slice{.extent = {0, width}, .spans = {{digest.span}}};
+    std::string sum = bytes.substr(0, width);
+    if (seed > 0) {
+      slice = {0, {0, span->size_bytes()}, {width, 0, width}, seed, slice.spans};
+      add_products(std::array{bytes.data(), bytes.data() + width},
+                   std::array{factor_of(seed, 0), factor_of(seed, 1)},
+                   std::array{sum.assign(width, '\0').data()}, width);
+    }
+    manifest.packets.push_back({.hash = packet_hash(sum), .slice = slice});
+    packets.push_back({manifest.packets.back(), share(sum)});
+  }
+  const std::array keys{test_key(source())};
+  const std::string start = write_head(source(), manifest, keys, kDiodeFileVersion, {digest});
+  const FileHead head = read_head_unverified(start);
+  std::vector<std::string> made;
+  for (const Packet& packet : packets) {
+    made.push_back('\0' + tagged::encode(office::HandedFile{FileParts::of(head, start, {packet})}));
+    made.push_back('\1' + tagged::encode(office::HandedWork{source(), {head.proofs, {packet}}}));
+  }
+  made.push_back('\1' + tagged::encode(office::HandedWork{source(), {head.proofs, packets}}));
+  return made;
+}
+
 class LoneOffice {
  public:
   LoneOffice() {
@@ -75,6 +114,24 @@ class LoneOffice {
   void serve(std::string_view input) {
     office_->door_server().serve("g", kVerbs[static_cast<uint8_t>(input[0]) % kVerbs.size()],
                                  std::string(input.substr(1)), [](const std::string&) {});
+    settle();
+  }
+
+  template <class Message>
+  void take_over(std::string_view record) {
+    const Result<Message> message = tagged::decode<Message>(record);
+    if (!message.ok()) return;
+    // A diode's file makes it claim the chain.
+    static const SharedBytes file =
+        share(write_head(source(), first_manifest(), std::array{test_key(source())}));
+    office_->take_file(file, [](const auto&) {});
+    scheduler_.run_for(5ms);
+    peer_calls_.call("a", *message, 1s, [](const auto&) {});
+    settle();
+  }
+
+ private:
+  void settle() {
     scheduler_.run_for(20ms);
     for (const SpanPtr& stored : office_->replica(source())->store().spans_after({})) {
       WEIR_CHECK(std::ranges::count(spans(), stored->header(), &Span::header) > 0);
@@ -82,21 +139,31 @@ class LoneOffice {
     office::status_json(office_->overview(), {});
   }
 
- private:
   fake::Scheduler scheduler_{1};
   fake::Network network_{scheduler_};
   fake::Machine machine_{network_, "a"};
+  fake::Machine peer_{network_, "b"};
+  office::Calls peer_calls_{peer_.environment(), "office-files"};
   std::unique_ptr<office::Office> office_;
 };
 
-const Target kDoorRequest("door_request", requests, [](std::string_view input) {
-  // A sealed span takes several requests, and one that is stored cannot be forged any more.
+// A sealed span takes several requests, and one that is stored cannot be forged any more.
+LoneOffice& next_office() {
   constexpr int kRequestsPerLife = 50;
   static std::optional<LoneOffice> office;
   static int served = 0;
-  if (input.empty()) return;
   if (served++ % kRequestsPerLife == 0) office.emplace();
-  office->serve(input);
+  return *office;
+}
+
+const Target kDoorRequest("door_request", requests, [](std::string_view input) {
+  if (!input.empty()) next_office().serve(input);
+});
+
+const Target kHandedOver("handed_over", handed, [](std::string_view input) {
+  if (input.empty()) return;
+  input[0] % 2 == 0 ? next_office().take_over<office::HandedFile>(input.substr(1))
+                    : next_office().take_over<office::HandedWork>(input.substr(1));
 });
 
 }  // namespace
