@@ -83,8 +83,12 @@ function catchUp({ catch_up: up, state, gap_details: gaps }) {
  */
 function legs({ at_fault: fault, gateways = [] }) {
   const names = ["plant", "diode", ...(gateways.length > 0 ? ["gateway", "WAN"] : []), "office"];
+  const suspects = fault?.split("_or_") ?? [];
+  const verdict = suspects.length > 1 ? "may be at fault" : "at fault";
   const pills = names.map((name) =>
-    name.toLowerCase() === fault ? el("span.pill.bad", `${name} at fault`) : el("span.dim", name),
+    suspects.includes(name.toLowerCase())
+      ? el("span.pill.bad", `${name} ${verdict}`)
+      : el("span.dim", name),
   );
   return [
     el("p", ...pills.flatMap((pill, index) => (index > 0 ? [" → ", pill] : [pill]))),

@@ -81,7 +81,9 @@ void print_chains(const json::array& chains) {
       if (newer(up, "limited_by") == "office") gaps += " (the office is slower than the link)";
     }
     if (const json::value leg = newer(chain, "at_fault"); !leg.is_null()) {
-      gaps += "; at fault: " + (leg == "wan" ? "WAN" : text(leg));
+      gaps += "; at fault: " + (leg == "wan"              ? "WAN"
+                                : leg == "gateway_or_wan" ? "gateway or WAN"
+                                                          : text(leg));
     }
     for (const json::value& replica : chain.at("replica_details").as_array()) {
       if (newer(replica, "copies_later") == true)

@@ -32,8 +32,9 @@ std::string_view name_of(LagBasis basis) {
 }
 
 std::string_view name_of(Leg leg) {
-  return name_in(
-      std::to_array<std::string_view>({"none", "plant", "diode", "gateway", "wan", "office"}), leg);
+  return name_in(std::to_array<std::string_view>(
+                     {"none", "plant", "diode", "gateway", "wan", "office", "gateway_or_wan"}),
+                 leg);
 }
 
 std::string describe(const std::vector<LeftRun>& runs) {

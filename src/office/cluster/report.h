@@ -79,7 +79,7 @@ struct GatewayReport {
 };
 
 // The parts of a chain's way, in order.
-enum class Leg : uint8_t { none, plant, diode, gateway, wan, office };
+enum class Leg : uint8_t { none, plant, diode, gateway, wan, office, gateway_or_wan };
 std::string_view name_of(Leg leg);
 
 // One of a plant's several diodes.

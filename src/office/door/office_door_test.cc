@@ -80,7 +80,10 @@ class AtTheDoor : public testing::Test {
     return world_.chain().report.at_fault;
   }
 
-  World world_{{.nodes = 3}};
+  StoreOptions store_options_ = OfficeOptions().chain.store;  // from each node's next start
+  World world_{{.nodes = 3, .adjust = [this](const NodeName&, OfficeOptions& options) {
+                  options.chain.store = store_options_;
+                }}};
   Manifest newest_;
   std::vector<SigningKey> signers_ = {kKey};  // of the heads; with none, no head is passed on
   std::optional<gateway::Progress> progress_;
@@ -209,6 +212,33 @@ TEST_F(AtTheDoor, AGatewayThatWithholdsSpansShowsAsLagWhateverItClaims) {
   EXPECT_EQ(world_.chain().report.state, ChainState::halted);
 }
 
+TEST_F(AtTheDoor, AReplicaThatRefusesLiveSpansWaitsNoLongerForThePlantsSeal) {
+  store_options_.held_live_bytes_max = 1000;
+  for (const NodeName& node : world_.up()) world_.restart(node);
+  progress_ = {.waiting_bytes = 1};  // as if the file were on its way
+  world_.run_for(3s);
+  const Duration began = world_.scheduler.now();
+  for (const SpanPtr& span : std::vector(world_.plant().history())) {
+    ASSERT_TRUE(world_.eventually([&] { return put(span).value_or(Need::later) == Need::has; }));
+  }
+  EXPECT_LT(world_.scheduler.now() - began, 30s);
+}
+
+TEST_F(AtTheDoor, AGapHaltsOnceOnlySpansBeyondItWaitAtTheGateway) {
+  store_options_.held_bytes_max = 1;
+  for (const NodeName& node : world_.up()) world_.restart(node);
+  progress_ = {.gateway = "g", .diode_silent_for = 0s, .waiting_bytes = 1};
+  world_.run_for(3s);
+  ASSERT_EQ(ask(seals().front()), Need::lacks);  // and then the gateway loses it
+  const SpanPtr beyond = seals().at(2);
+  EXPECT_TRUE(world_.eventually(
+      [&] {
+        EXPECT_NE(put(beyond).value_or(Need::later), Need::has);
+        return world_.chain().report.state == ChainState::halted;
+      },
+      1min));
+}
+
 TEST_F(AtTheDoor, ARivalsSpansAreKeptAndNotAskedForAgain) {
   const std::vector<SpanPtr> own = seals();
   for (const SpanPtr& span : own) ASSERT_TRUE(put(span).ok());
@@ -256,9 +286,9 @@ TEST_F(AtTheDoor, TheStatusNamesTheLegAtFault) {
   EXPECT_THAT(world_.alarm_codes(), Not(Contains("gateway_silent")));
 
   progress_.reset();
-  EXPECT_EQ(leg_after(12s), Leg::wan);
+  EXPECT_EQ(leg_after(12s), Leg::gateway_or_wan);
   for (const NodeName& node : world_.up()) world_.restart(node);
-  EXPECT_EQ(leg_after(12s), Leg::wan);
+  EXPECT_EQ(leg_after(12s), Leg::gateway_or_wan);
   EXPECT_THAT(world_.alarm_codes(), Contains("gateway_silent"));
 
   ASSERT_EQ(ask(seals().front()), Need::lacks);

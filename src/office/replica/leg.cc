@@ -17,7 +17,7 @@ bool is_heard(const GatewayReport& gateway) { return gateway.silent_for < kGatew
 Leg silent_leg(const ChainReport& chain) {
   if (has_alarm(chain, "plant_no_quorum")) return Leg::plant;
   if (chain.gateways.empty()) return Leg::diode;
-  if (std::ranges::none_of(chain.gateways, is_heard)) return Leg::wan;
+  if (std::ranges::none_of(chain.gateways, is_heard)) return Leg::gateway_or_wan;
   const auto takes_files = [](const GatewayReport& gateway) {
     return is_heard(gateway) && gateway.diode_silent_for.value_or(kGatewayQuiet) < kGatewayQuiet;
   };
@@ -33,7 +33,7 @@ Leg leg_at_fault(const ChainReport& chain, const Supply& supply) {
   if (is_late && supply.wan_is_slower) return Leg::wan;
   if (chain.catch_up && chain.catch_up->office_is_slower) return Leg::office;
   if (std::ranges::any_of(chain.gateways, &GatewayReport::has_alarms)) return Leg::gateway;
-  if (has_alarm(chain, "gateway_silent")) return Leg::wan;
+  if (has_alarm(chain, "gateway_silent")) return Leg::gateway_or_wan;
   if (chain.plant && !chain.plant->alarms.empty()) return Leg::plant;
   const bool loses = has_alarm(chain, "loss_over_budget") || has_alarm(chain, "files_too_large");
   return loses || has_alarm(chain, "behind") || chain.state == ChainState::halted ? Leg::diode
@@ -41,7 +41,7 @@ Leg leg_at_fault(const ChainReport& chain, const Supply& supply) {
 }
 
 std::string silence_remedy(Leg leg, const std::vector<GatewayReport>& gateways) {
-  if (leg == Leg::wan) {
+  if (leg == Leg::gateway_or_wan) {
     return "No gateway of this chain is heard either. Check that it runs, and then its network to "
            "the office.";
   }
