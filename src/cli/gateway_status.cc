@@ -29,6 +29,11 @@ void print_gateway_status(const json::object& status) {
   constexpr std::string_view kRow = "{:<12} {:<12} {:>12} {:>12}  {:<10} {:>12}  {}\n";
   fmt::print(kRow, "SOURCE", "LAST FILE", "CACHED", "REACH", "OFFICE", "WAITING", "THROUGH");
   for (const json::value& chain : status.at("sources").as_array()) {
+    if (chain.at("offices").as_array().empty()) {
+      fmt::print(kRow, printable(chain.at("source").as_string()), "",
+                 megabytes(chain.at("cache_bytes")), "", "", megabytes(chain.at("solving_bytes")),
+                 "NONE: no office is known to take it");
+    }
     for (const json::value& office : chain.at("offices").as_array()) {
       const json::value& refusal = office.at("refusal");
       fmt::print(kRow, printable(chain.at("source").as_string()), last_file(chain.at("silent_s")),

@@ -40,6 +40,8 @@ void drop(Chain& chain, const SpanId& span, Losses& losses) {
 }
 
 void expire(Chain& chain, Duration keep) {
+  // A retired plant's log time stands still.
+  if (chain.retired_for() >= keep) keep = 0s;
   std::vector<SpanId> expired;
   for (const auto& [span, entry] : chain.cache().sealed.spans() | std::views::take(kLooksMax)) {
     if (span.range.last > chain.cancels_after()) break;

@@ -77,6 +77,16 @@ bool Chain::is_settled(const SpanId& span) const {
   return std::ranges::all_of(couriers_, [&](const Courier& one) { return one.is_settled(span); });
 }
 
+std::optional<Duration> Chain::retired_for() const {
+  std::optional<int64_t> ended_ns;
+  for (const Courier& courier : couriers_) {
+    if (courier.stock() == nullptr) continue;
+    if (!courier.stock()->ended_ns) return std::nullopt;
+    ended_ns = std::max(ended_ns, courier.stock()->ended_ns);
+  }
+  return ended_ns ? std::optional(Duration(runtime_.wall_ns() - *ended_ns)) : std::nullopt;
+}
+
 bool Chain::has_gap() const {
   const Range due = plant_.due(runtime_.now());
   return due.after < due.last && std::ranges::any_of(
@@ -122,6 +132,7 @@ bool Chain::is_idle() const {
 }
 
 Position Chain::cancels_after() const {
+  if (retired_for()) return Position{UINT64_MAX};
   Position window_after = plant_.window_after();
   // Another node may be solving the chain now, and the replicas know how far the window has moved.
   if (const Stock* stock = couriers_.front().stock();

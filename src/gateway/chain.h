@@ -73,6 +73,8 @@ class Chain {
   bool is_failing() const { return runtime_.now() < failing_until_; }
   // At every office.
   bool is_settled(const SpanId& span) const;
+  // If every office has retired the chain: how old its last data is.
+  std::optional<Duration> retired_for() const;
   // Empty if no file has come since the start.
   std::optional<Duration> silent_for() const;
   uint64_t wanted_bytes() const { return live_bytes_ + solving().taken_bytes; }

@@ -29,6 +29,8 @@ struct Stock {
   bool by_hash = false;
   // Changes whenever an earlier `has` may have stopped being true for another reason than above.
   uint64_t generation = 0;
+  // If the chain is retired: the time of its last data.
+  std::optional<int64_t> ended_ns;
 
   bool covers(const SpanId& span) const {
     return !by_hash && (span.kind == SpanKind::live ? rows : sealed).covers(span.range);

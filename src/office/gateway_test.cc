@@ -299,6 +299,53 @@ TEST_F(ThroughAGateway, ASpanThatRotsInTheCacheIsSolvedAgain) {
   EXPECT_TRUE(world_.eventually([&] { return gateway_.alarm_codes().empty(); }));
 }
 
+TEST_F(ThroughAGateway, AProofThatRotsInTheCacheIsTakenAgainFromTheRepeats) {
+  gateway_.wan().is_cut = true;
+  world_.run_for(8s);
+  world_.plant().idle = true;
+  world_.run_for(3s);
+  size_t rotten = 0;
+  for (const auto& [path, bytes] : gateway_.machine.disk.image()) {
+    if (!path.starts_with("/data/cache/s01/proofs/")) continue;
+    gateway_.machine.disk.flip_bit(path, 8 * (bytes.size() - 30));  // in the signature
+    ++rotten;
+  }
+  ASSERT_GT(rotten, 0);
+  gateway_.wan().is_cut = false;
+  EXPECT_TRUE(world_.catches_up());
+  EXPECT_EQ(gateway_.chain().couriers().front().last_refusal(), ok());
+}
+
+TEST_F(ThroughAGateway, SpansWhoseSyncHasFailedAreWrittenAnew) {
+  stop_office_for(0s);
+  gateway_.machine.disk.faults.sync_failure = 1;
+  world_.run_for(3 * kSmallBudget.outage);
+  const Position written = world_.plant().store().sealed().position;
+  world_.run_for(kSmallBudget.catch_up);
+  end_link();
+  const uint64_t cached = gateway_.chain().cache().sealed.bytes();
+  EXPECT_GT(cached, 1'000'000);
+  gateway_.machine.disk.faults = {};
+  world_.run_for(3s);
+  gateway_.crash();
+  gateway_.start();
+  start_office();
+  EXPECT_TRUE(comes_to_show(written));
+  EXPECT_EQ(gateway_.chain().cache().sealed.bytes(), cached);
+}
+
+TEST_F(ThroughAGateway, AnEmptyOneThatReachesNoOfficeKeepsTheFilesAndSaysSo) {
+  gateway_.wan().is_cut = true;
+  gateway_.crash();
+  gateway_.machine.disk.restore({});
+  gateway_.start();
+  world_.run_for(4 * kSmallBudget.outage);
+  EXPECT_GT(gateway_.node().status().chains.at("s01").solving_bytes, 0);
+  const Position written = end_link();
+  gateway_.wan().is_cut = false;
+  EXPECT_TRUE(comes_to_show(written));
+}
+
 class ThroughAGatewayWithAShortKeep : public ThroughAGateway {
  protected:
   ThroughAGatewayWithAShortKeep() : ThroughAGateway({.keep = 60s}) {}
@@ -313,6 +360,22 @@ TEST_F(ThroughAGatewayWithAShortKeep, OnlyDeliveredSpansExpire) {
   ASSERT_TRUE(world_.catches_up());
   world_.run_for(5s);
   EXPECT_NEAR(to_seconds(reach()), 60, 3);
+}
+
+TEST_F(ThroughAGatewayWithAShortKeep, ARetiredChainRaisesNoAlarmAndLeavesInTime) {
+  world_.plant().idle = true;
+  world_.run_for(5s);
+  world_.plant().stop();
+  ASSERT_TRUE(world_.eventually([&] { return !gateway_.alarm_codes().empty(); }));
+  ASSERT_TRUE(world_.eventually([&] { return world_.run("retire", kRuling).ok(); }));
+  world_.run_for(3s);
+  EXPECT_THAT(gateway_.alarm_codes(), IsEmpty());
+  EXPECT_GT(gateway_.node().status().chains.at("s01").cache_bytes, 0);
+  gateway_.crash();
+  gateway_.start();
+  world_.run_for(60s);
+  EXPECT_THAT(gateway_.node().status().chains, IsEmpty());
+  EXPECT_THAT(gateway_.machine.disk.list("/data/cache/s01/spans").value(), IsEmpty());
 }
 
 // The second office has one node.

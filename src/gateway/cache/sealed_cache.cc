@@ -20,6 +20,20 @@ Status sync_file(FileSystem& fs, const std::string& path) {
   return file->sync();
 }
 
+// A second sync would succeed, and write nothing. The kernel may have dropped the bytes, too.
+// A start removes any `draft`, since that is no proof's name.
+Status write_anew(FileSystem& fs, const std::string& span, const std::string& proof) {
+  WEIR_ASSIGN(std::string read, read_file(fs, span));
+  const SharedBytes bytes = share(std::move(read));
+  WEIR_ASSIGN(const SpanPtr opened, Span::open(bytes));
+  WEIR_TRY(verify_bytes(*opened));
+  WEIR_ASSIGN(const std::string proof_bytes, read_file(fs, proof));
+  WEIR_TRY(publish_file(fs, proof, proof_bytes));
+  const std::string draft = folder_of(proof) + "/draft";
+  WEIR_TRY(publish_file(fs, draft, *bytes));
+  return fs.rename(draft, span);
+}
+
 Status write_unsynced(FileSystem& fs, const std::string& path, std::string_view bytes) {
   auto file = fs.open(path, OpenMode::replace);
   if (absl::IsNotFound(file.status())) {
@@ -222,26 +236,31 @@ void SealedCache::check_if_torn(const SpanId& span) {
 
 void SealedCache::sync(SpanFilter chosen) {
   if (syncing_) return;
-  std::map<SpanId, std::string> proofs;
+  std::vector<std::tuple<SpanId, std::string, bool>> proofs;
   for (const SpanId& span : unsynced_) {
-    if (chosen(span)) proofs[span] = proof_path(span);
+    if (chosen(span))
+      proofs.emplace_back(span, proof_path(span), spans_.at(span).has_failed_a_sync);
   }
   if (proofs.empty()) return;
   syncing_ = true;
   struct Outcome {
     std::vector<SpanId> synced;
     std::vector<SpanId> failed;  // what the disk has of these is unknown
+    std::vector<SpanId> damaged;
   };
   environment_.runtime.offload(
       Lane(lane_.name + "-sync", Priority::bulk),
       [&fs = environment_.fs, shelf = shelf_, folder = folder_, proofs = std::move(proofs)] {
         Outcome outcome;
-        for (const auto& [span, proof] : proofs) {
-          if (!sync_file(fs, shelf->path_of(span).value_or("")).ok()) {
-            outcome.failed.push_back(span);
-          } else if (sync_file(fs, proof).ok()) {
-            outcome.synced.push_back(span);
-          }
+        bool can_write = true;
+        for (const auto& [span, proof, has_failed] : proofs) {
+          if (has_failed && !can_write) continue;
+          const std::string path = shelf->path_of(span).value_or("");
+          Status synced = has_failed ? write_anew(fs, path, proof) : sync_file(fs, path);
+          if (synced.ok() && !has_failed) synced = sync_file(fs, proof);
+          if (absl::IsDataLoss(synced)) outcome.damaged.push_back(span);
+          (synced.ok() ? outcome.synced : outcome.failed).push_back(span);
+          can_write = synced.ok();
         }
         if (!fs.sync_folder(folder + "/spans").ok() || !fs.sync_folder(folder + "/proofs").ok()) {
           outcome.synced.clear();
@@ -250,7 +269,10 @@ void SealedCache::sync(SpanFilter chosen) {
       },
       [this](const Outcome& outcome) {
         syncing_ = false;
-        for (const SpanId& span : outcome.failed) remove(span);
+        for (const SpanId& span : outcome.failed) {
+          if (spans_.contains(span)) spans_.at(span).has_failed_a_sync = true;
+        }
+        for (const SpanId& span : outcome.damaged) remove(span);
         for (const SpanId& span : outcome.synced) {
           if (unsynced_.erase(span) > 0) spans_.at(span).is_synced = true;
         }

@@ -20,6 +20,7 @@ class SealedCache {
     bool has_proof = false;
     bool is_whole = false;
     bool is_synced = false;
+    bool has_failed_a_sync = false;
     bool is_writing = false;
     bool may_be_torn = false;  // an earlier process wrote it, and may not have synced it
 
@@ -56,7 +57,7 @@ class SealedCache {
   // The same, once, for one that a power cut may have torn. Call it while the plant repeats it.
   void check_if_torn(const SpanId& span);
 
-  // Syncs the chosen ones of those that are ready.
+  // Syncs the chosen ones of those that are ready. One whose sync has failed is written anew.
   void sync(SpanFilter chosen);
   // The boundaries at which the live spans of this one end.
   void read_ends(const SpanId& span, Callback<std::set<Landmark>> done);

@@ -34,10 +34,11 @@ struct GatewayStatus {
   struct Chain {
     std::optional<Duration> silent_for;
     bool passes_packets = false;  // its plant is of release 0.3 or earlier
+    bool is_retired = false;
     Position newest;
     uint64_t cache_bytes = 0;
-    Duration cache_reach{};  // in the plant's log time
-    uint64_t solving_bytes = 0;
+    Duration cache_reach{};      // in the plant's log time
+    uint64_t solving_bytes = 0;  // with the files that wait for an office to know their key
     std::map<std::string, Delivery> offices;  // those that have enrolled it
   };
   struct Office {

@@ -25,6 +25,7 @@ GatewayStatus::Chain status_of(const Chain& chain) {
   const SolverStats& solver = chain.solving().solver;
   GatewayStatus::Chain status{
       .silent_for = chain.silent_for(),
+      .is_retired = chain.retired_for().has_value(),
       .newest = chain.plant().head(),
       .cache_bytes = chain.cache().sealed.bytes() + chain.cache().live.disk_bytes(),
       .solving_bytes = solver.partial_bytes + solver.unsolved_bytes};
@@ -50,6 +51,7 @@ GatewayStatus Gateway::status() const {
     offices[office].waiting_bytes += bytes;
   };
   for (const auto& [source, chain] : engine_.chains()) {
+    if (chain.retired_for() && status_of(chain).cache_bytes == 0) continue;
     status.chains[source] = status_of(chain);
     for (const Courier& courier : chain.couriers()) {
       if (courier.stock()) add_waiting(source, courier.office().name, courier.waiting_bytes());
@@ -62,6 +64,10 @@ GatewayStatus Gateway::status() const {
     if (!silent_for || silent_for > chain.silent_for.value_or(Duration::max())) continue;
     chain.silent_for = silent_for;
     chain.passes_packets = true;
+  }
+  for (const auto& [source, deferred] : reception_.deferred()) {
+    if (deferred.files().bytes() > 0)
+      status.chains[source].solving_bytes += deferred.files().bytes();
   }
   return status;
 }
@@ -95,7 +101,7 @@ std::vector<std::pair<std::string, Alarm>> Gateway::alarms() const {
   }
   for (const auto& [source, chain] : now.chains) {
     const Duration silent_for = chain.silent_for.value_or(environment_.runtime.now() - started_at_);
-    if (silent_for < options_.silence || chain.offices.empty()) continue;
+    if (silent_for < options_.silence || chain.offices.empty() || chain.is_retired) continue;
     alarms.emplace_back(
         source, Alarm{"diode_silent", fmt::format("no file of {} reaches this gateway", source),
                       "Check the diode, and then the plant."});

@@ -42,6 +42,7 @@ class Reception {
   // By outcome.
   const std::map<std::string, uint64_t>& files() const { return files_; }
   uint64_t received_bytes() const { return received_bytes_; }
+  const std::map<std::string, DeferredUploads>& deferred() const { return deferred_; }
   uint64_t deferred_bytes() const;
   uint64_t landing_files() const { return landing_.waiting_files(); }
   std::vector<Alarm> alarms() const;

@@ -68,6 +68,9 @@ Stock stock_on(const NodeName& node, const ChainPeers& chain, const SourceRecord
   const ReplicaReport* report = chain.roster.last_replica_on(node, chain.source);
   if (report == nullptr) return {};
   Stock stock{.window = report->window, .by_hash = report->takes_all};
+  if (is_in_force(record.retirement, name_of(report->chain.state), report->position,
+                  report->chain.newest))
+    stock.ended_ns = report->chain.complete_through_ns.value_or(0);
   // A replica that is still completing an earlier lineage counts in that one's positions.
   const Holdings& holdings = report->holdings;
   if (holdings.breaks != record.breaks.size() || holdings.era != holdings.breaks) return stock;
@@ -101,6 +104,7 @@ Stock stock_of(const ChainPeers& chain, const Directory& directory) {
   }
   stock.window = among(up, 1, &Stock::window);
   stock.by_hash = std::ranges::any_of(up, &Stock::by_hash);
+  if (!up.empty()) stock.ended_ns = std::ranges::min_element(up, {}, &Stock::ended_ns)->ended_ns;
   stock.generation = checksum(wire::encode(record.keys), record.rulings);
   return stock;
 }
