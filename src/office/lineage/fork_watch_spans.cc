@@ -38,7 +38,8 @@ std::optional<ForkWatch::Claim> ForkWatch::judge(const SpanOrigin& origin) {
     const Duration since = unheard_epochs_.try_emplace(origin.epoch, runtime_.now()).first->second;
     if (runtime_.now() - since < kManifestPatience) return std::nullopt;
   }
-  return is_shared || is_anothers || fork_ ? Claim::retired : Claim::own;
+  const bool has_had_a_rival = fork_ || record_.path.head.head.position > Position{};
+  return is_shared || is_anothers || has_had_a_rival ? Claim::retired : Claim::own;
 }
 
 void ForkWatch::note_sent(const SpanId& span, const SpanOrigin& origin) {

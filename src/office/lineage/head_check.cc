@@ -89,7 +89,11 @@ absl::AnyInvocable<Result<HeadFinding>()> check_head(
     const auto beyond = proved.lower_bound({last.position + 1, 0});
     if (beyond == proved.begin() || question.others.size() >= kSpansReadMax) continue;
     const Landmark& own = *std::prev(beyond);
-    if (own.position >= span.after.position && !proved.contains(span.after) && in_doubt(span)) {
+    // Two histories that share the span's start may still have parted inside it.
+    const bool ends_inside = span.file && own.position > span.after.position &&
+                             (own == head.tip() || tree.spans().contains(own));
+    if (own.position >= span.after.position && (ends_inside || !proved.contains(span.after)) &&
+        in_doubt(span)) {
       question.others.emplace_back(span, own);
     }
   }

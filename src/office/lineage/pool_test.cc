@@ -233,6 +233,19 @@ TEST(Pool, AFileThatHasRottedInTheSpoolTakesThePlaceOfNoSoundCopy) {
 }
 
 // A gateway may keep spans of an old history for longer than their heads.
+void expect_kept_without_its_head(World& world, const Span& span) {
+  const Landmark last = span.header().last.landmark();
+  const SpanQuestion question{id_of(span), {7, last}};
+  Inlet& inlet = world.office("o1").replica("s01")->inlet();
+  ASSERT_TRUE(world.eventually([&] {
+    inlet.take_live(question, *span.bytes());
+    return inlet.holding(question) == Holding::has;
+  }));
+  ASSERT_TRUE(world.eventually([&] { return has_alarm(world, "spans_left_out"); }));
+  EXPECT_EQ(world.chain().report.state, ChainState::live);
+  EXPECT_EQ(pooled_on(world, "o2"), Landmarks{last});
+}
+
 TEST(Pool, ASpanOfAnotherHistoryWhoseHeadNeverCameIsKeptAndStopsNothing) {
   World world({.nodes = 3});
   world.link().loss = 1;
@@ -242,15 +255,25 @@ TEST(Pool, ASpanOfAnotherHistoryWhoseHeadNeverCameIsKeptAndStopsNothing) {
   world.link().loss = 0;
   world.start_plant("s01");
   world.run_for(5s);
-  const SpanQuestion question{id_of(*span), {7, span->header().last.landmark()}};
-  Inlet& inlet = world.office("o1").replica("s01")->inlet();
-  ASSERT_TRUE(world.eventually([&] {
-    inlet.take_live(question, *span->bytes());
-    return inlet.holding(question) == Holding::has;
-  }));
-  ASSERT_TRUE(world.eventually([&] { return has_alarm(world, "spans_left_out"); }));
-  EXPECT_EQ(world.chain().report.state, ChainState::live);
-  EXPECT_EQ(pooled_on(world, "o2"), Landmarks{span->header().last.landmark()});
+  expect_kept_without_its_head(world, *span);
+}
+
+TEST(Pool, AfterARulingSuchASpanIsNotHeldAsThePlantsFuture) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(3s);
+  world.plant().stop();
+  world.link().loss = 1;
+  world.start_plant("s01", world.plant().history());
+  world.run_for(60s);
+  world.plant().stop();
+  const SpanPtr span = world.plant().history().back();
+  world.link().loss = 0;
+  world.start_plant("s01", backup);
+  ASSERT_TRUE(world.eventually([&] { return rule(world, "new-lineage").ok(); }));
+  ASSERT_TRUE(world.catches_up());
+  expect_kept_without_its_head(world, *span);
 }
 
 TEST(Pool, AFullOneTurnsAnotherHistoryAwayAndThePlantSendsItAgain) {

@@ -1,5 +1,7 @@
 // A plant that was resumed with its memory shares its epoch with the history that it left.
 #include "office/lineage/test_pool.h"
+#include "store/lineage/history.h"
+#include "store/test_node.h"
 
 namespace weir::office {
 namespace {
@@ -183,6 +185,29 @@ TEST(ResumedPlant, SoItIsIfTheOldHistoryHadAnElectionInThatGap) {
   world.start_plant("s01", snapshot, kWithMemory).idle = true;
   EXPECT_TRUE(
       world.eventually([&] { return world.chain().report.state == ChainState::forked; }, 60s));
+}
+
+TEST(ResumedPlant, AHeadThatEndsInsideItsSealedSpanIsFoundToDiffer) {
+  test_store::World world;
+  test_store::Node node(world, "a");
+  test_store::Chain old(1);
+  old.add_seals(1);
+  node.offer(old.sealed);
+  test_store::Chain resumed = old;
+  old.add({.writes = {{"a", 7}}});
+  for (const int64_t time : {8, 9, 10})
+    resumed.add({.writes = {{"b", time}}, .closes_seal = time == 10});
+  const SpanPtr span = resumed.sealed.back();
+  storage::PoolFolder& folder = *node.office().history().context().pool;
+  ASSERT_EQ(folder.keep(std::vector<storage::Stored>{{.span = span}}), ok());
+  const Pool pool(node.machine, node.office(), Pool::read(folder).value(), 1 << 20);
+
+  Head head{head_of(Descent{.lineage = old.lineage(), .head = old.last()})};
+  ++head.manifest.head.hash;  // the copy has drawn the same hashes
+  head.landmarks = {span->header().after.landmark(), head.tip()};
+  const auto all = [](const TreeSpan& /*span*/) { return true; };
+  EXPECT_EQ(check_head(head, node.office(), pool.tree(), all)()->lacks,
+            Landmarks{resumed.last().landmark()});
 }
 
 // No epoch tells the gates that the two histories differ.
