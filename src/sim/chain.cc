@@ -137,6 +137,23 @@ void Chain::restore_office() {
   advice_followed_ = 0;
 }
 
+void Chain::leave_it_to_the_witnesses() {
+  const auto write_and_read = [this] {
+    for (int step = 0; step < 15; ++step) {
+      work();
+      read_at_office();
+      run_.run_for(200ms);
+    }
+  };
+  regain_link();
+  office_.leave_it_to_the_witnesses(source_, [&] {
+    write_and_read();
+    lose_link();
+  });
+  write_and_read();
+  regain_link();
+}
+
 void Chain::meet_fate() {
   if (fate_ == Fate::within_budget) return;
   if (fate_ == Fate::beyond_budget || fate_ == Fate::beyond_disk) {

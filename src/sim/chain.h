@@ -31,6 +31,8 @@ class Chain {
   // The whole office goes back to its last backup, and with it all that this chain has shown.
   void restore_office();
 
+  void leave_it_to_the_witnesses();
+
   // Ends this chain's faults. The office must then come to show just what the plant saved.
   void require_recovery();
   // The same, where the faults have ended already.

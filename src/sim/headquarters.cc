@@ -211,6 +211,31 @@ void Headquarters::drain_or_restore_a_node() {
   command({"drain-node", {{"node", run_.pick(nodes_)->name()}}});
 }
 
+void Headquarters::leave_it_to_the_witnesses(const std::string& source,
+                                             const std::function<void()>& meanwhile) {
+  heal();
+  run_.run_for(3s);
+  std::vector<OfficeNode*> replicas;
+  for (const auto& node : nodes_) {
+    if (node->running() && node->process->replica(source) != nullptr)
+      replicas.push_back(node.get());
+  }
+  if (replicas.size() != 3) return;
+  run_.mark("left to the witnesses");
+  std::ranges::rotate(replicas, replicas.begin() + run_.below(3));
+  site_.network().isolate(replicas[0]->name());
+  meanwhile();
+  run_.note("{} forgets, and {} dies", replicas[1]->name(), replicas[2]->name());
+  site_.forget_beside_a_death(*replicas[1], *replicas[2]);
+  site_.network().faults.cut.clear();
+  if (run_.chance(0.5)) return;
+  for (const auto& node : nodes_) {
+    if (std::ranges::count(replicas, node.get()) > 0) continue;
+    site_.crash(*node, false);
+    run_.require(node->launch());
+  }
+}
+
 void Headquarters::import(const std::vector<SharedBytes>& files) {
   OfficeNode* node = any_running();
   if (node == nullptr || files.empty()) return;

@@ -45,6 +45,9 @@ class Headquarters {
   // and starts the nodes again.
   void remove_unshown_copies(const std::string& source, const Boundary& shown);
   void drain_or_restore_a_node();
+  // One replica is cut off `meanwhile`. Then one of the others dies and one forgets, so that only
+  // the witnesses know what was shown.
+  void leave_it_to_the_witnesses(const std::string& source, const std::function<void()>& meanwhile);
   // As `weir import` uploads them, to any node that runs.
   void import(const std::vector<SharedBytes>& files);
   // Brings the office's one backup up to date. `done` runs only if that succeeds.

@@ -232,11 +232,13 @@ void Site::narrow_port(Server& server) {
   network_.faults.narrow_bytes = run_.chance(0.5) ? 1400 : 200 + run_.below(200);
 }
 
-void Site::die_and_forget(Server& server) {
-  long_dead_ = run_.pick(servers_);
-  crash(*long_dead_, true);
-  restore(server);
-  start(server);
+void Site::die_and_forget(Server& server) { forget_beside_a_death(server, *run_.pick(servers_)); }
+
+void Site::forget_beside_a_death(Server& forgetful, Server& dead) {
+  long_dead_ = &dead;
+  crash(dead, true);
+  restore(forgetful);
+  start(forgetful);
 }
 
 bool Site::has_full_disk() { return std::exchange(disk_was_full_, disk_is_full_); }

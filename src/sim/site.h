@@ -63,6 +63,8 @@ class Site {
 
   void crash(Server& server, bool power_cut);
   void crash_within_a_write(Server& server);
+  // One stays dead, and the other goes back to an old disk, unless a third has lost data already.
+  void forget_beside_a_death(Server& forgetful, Server& dead);
   Images images() const;
   void restore_all(const Images& images);
   bool has_lost_disk() const { return amnesiac_ != nullptr; }
