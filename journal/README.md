@@ -119,6 +119,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 ## Testing and measuring
 
 - [The simulator](simulator.md)
+- [Stories in place of seeds](stories-in-place-of-seeds.md)
 - [The history checker](history-checker.md)
 - [Made-up load, and proving that a billion samples arrived](generator.md)
 - [140 chains through an outage](scale.md)
