@@ -8,6 +8,8 @@ one that keeps a manifest has to write it. Figures are of the second.
 With --phasor or --meters, one chain has whole files of only the series that are queried. The node
 makes their rollups, and queries are timed before and after that. A year of the phasor takes 1.5 GB.
 
+With --real, `weir history` makes that much of a whole substation, to show what its rollups cost.
+
 With --cold, such a chain goes to a MinIO. Queries are then timed with 20 ms added to each request,
 and so is the return of a node with an empty disk.
 """
@@ -114,6 +116,46 @@ def metric(node: Node, name: str) -> float:
     return float(node.metrics().get(f'weir_store_{name}{{source="s01"}}', 0))
 
 
+def roll_up(node: Node, files: float) -> None:
+    node.restart(NO_SCRUB, ROLLUPS)
+    while metric(node, "rolled_up_files") < files:
+        time.sleep(0.5)  # since asking costs the node time too
+    share = metric(node, "rollup_bytes") / metric(node, "file_bytes")
+    each_ns = cpu_s(node) / metric(node, "rows") * 1e9
+    print(f"with rollups, which took {share:.2%} more disk and {each_ns:.1f} ns a row:")
+
+
+def wait_until_idle(node: Node) -> None:
+    wait_until_open(node)
+    before_s = -1.0
+    while cpu_s(node) > before_s + 0.2:
+        before_s = cpu_s(node)
+        time.sleep(5)
+
+
+def measure_cost(folder: Path, length: str, threads: int) -> None:
+    command = [BINARY, "history", folder / "plant", "--source=s01", f"--length={length}"]
+    subprocess.run(
+        [*command, f"--threads={threads}", "--set=link.files_per_hour=48000"], check=True
+    )
+    [node] = make_office(folder, BINARY, 1, 1)
+    [era] = link_files(next(folder.glob("plant/**/era-0")), node, 1)
+    shutil.rmtree(folder / "plant")
+    try:
+        for settings in ([NO_SCRUB, NO_ROLLUPS], [NO_SCRUB]):  # the first run compacts
+            node.restart(*settings)
+            wait_until_idle(node)
+        files = sorted(era.glob("*.span"))[: int(metric(node, "rolled_up_files"))]
+        size = sum(file.stat().st_size for file in files)
+        rows = metric(node, "rows") * size / metric(node, "file_bytes")
+        print(
+            f"the rollups of {size / 1e9:.1f} GB took {metric(node, 'rollup_bytes') / size:.2%} "
+            f"more disk, and {cpu_s(node) / rows * 1e9:.1f} ns a row on one replica"
+        )
+    finally:
+        node.kill()
+
+
 def measure_rollups(folder: Path, files: Path, count: int, against: Path | None) -> None:
     for binary in filter(None, [against, BINARY]):
         [node] = make_office(folder / str(binary == BINARY), binary.absolute(), 1, 1)
@@ -123,12 +165,7 @@ def measure_rollups(folder: Path, files: Path, count: int, against: Path | None)
             time_queries([node], count, [NO_SCRUB] + [NO_ROLLUPS] * (binary == BINARY), 1)
             if binary != BINARY:
                 continue
-            node.restart(NO_SCRUB, ROLLUPS)
-            while metric(node, "rolled_up_files") < count - 1:
-                time.sleep(0.5)  # since asking costs the node time too
-            share = metric(node, "rollup_bytes") / metric(node, "file_bytes")
-            each_ns = cpu_s(node) / metric(node, "rows") * 1e9
-            print(f"with rollups, which took {share:.2%} more disk and {each_ns:.1f} ns a row:")
+            roll_up(node, count - 1)
             time_queries([node], count, [NO_SCRUB, ROLLUPS])
         finally:
             node.kill()
@@ -196,6 +233,9 @@ def main() -> None:
     parser.add_argument("--against", type=Path, help="another program, to run in turn")
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--cold", action="store_true")
+    parser.add_argument(
+        "--real", metavar="LENGTH", help="75m gives one rollup, and 9h a merged one"
+    )
     parser.add_argument("--phasor", action="store_true")
     parser.add_argument("--meters", type=int, default=0, help="a bill needs --years 0.25")
     parser.add_argument("--meter-seconds", type=int, default=1, help="between readings")
@@ -203,6 +243,8 @@ def main() -> None:
     options = parser.parse_args()
 
     with tempfile.TemporaryDirectory() as folder:
+        if options.real:
+            return measure_cost(Path(folder), options.real, options.threads)
         files = Path(folder) / "files"
         count = round(options.years * FILES_A_YEAR)
         is_whole = options.cold or options.phasor or options.meters > 0

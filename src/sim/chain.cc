@@ -2,6 +2,7 @@
 
 #include "link/format/diode_file.h"
 #include "link/test_key.h"
+#include "sim/rollup_check.h"
 #include "sim/workload.h"
 
 namespace weir::sim {
@@ -241,6 +242,7 @@ std::optional<View> Chain::judge(const Server& node, const PinnedSource& pinned,
   if (!view.ok()) return std::nullopt;
   run_.note("{}: shows position {}, {}", where, view->position, pinned.status.state);
   run_.mark("office read, " + pinned.status.state);
+  check_rollups(run_, *pinned.snapshot);
 
   if (view->position < floor) {
     run_.require(violation("{}: P2: shows {} after {} was shown", where, view->position, floor));

@@ -44,6 +44,7 @@ Headquarters::Headquarters(Run& run, const std::vector<std::string>& sources, bo
   office::OfficeOptions options{.data_folder = "/data",
                                 .seed = office::seed_directory(peers, enrolled)};
   options.chain.store.scrub_period = kScrubPeriod;
+  if (run.story.with.contains("rollups")) options.chain.store.rollup_seals = 1;
   if (run.chooses("little memory", 0.2)) options.chain.store.held_live_bytes_max = 1000;
   if (run.scale == Scale::cramped) {
     run.mark("cramped office");

@@ -7,6 +7,7 @@
 #include "query/scan/spread.h"
 #include "span/rows.h"
 #include "store/common/gallop.h"
+#include "store/read/series_fold.h"
 
 namespace weir {
 namespace {
@@ -206,6 +207,54 @@ class Summer {
   Spread spread_;
 };
 
+// Gives a Summer the summaries of rollups, in the form of those of blocks.
+class RolledSummer final : public SeriesFold {
+ public:
+  explicit RolledSummer(Summer& summer) : summer_(summer) {}
+
+  void begin(SeriesId series) override { series_ = series; }
+  Status add(const Rows& rows, size_t begin, size_t end) override {
+    return summer_.add(rows, begin, end);
+  }
+  Status end() override { return ok(); }
+
+  // A rollup's extremes are doubles, which larger integers do not fit.
+  bool can_take(const Summary& run, bool /*is_in_rhythm*/) const override {
+    return run.is_run() &&
+           (!is_whole(run.type) || std::max(-run.min.value, run.max.value) < 0x1p53) &&
+           summer_.can_take(as_of_a_block(run, 0));
+  }
+  Status take(const Summary& run) override {
+    return summer_.add(as_of_a_block(run, static_cast<double>(run.sum.rounded())));
+  }
+
+ private:
+  RunSummary as_of_a_block(const Summary& run, double sum) const {
+    const auto bits_of = [&](Point point) {
+      return is_whole(run.type) ? static_cast<uint64_t>(static_cast<int64_t>(point.value))
+                                : std::bit_cast<uint64_t>(point.value);
+    };
+    return {
+        series_,
+        run.first_ns,
+        run.last_ns,
+        run.count,
+        {true, run.type, bits_of(run.min), bits_of(run.max), run.first_bits, run.last_bits, sum}};
+  }
+
+  Summer& summer_;
+  SeriesId series_ = 0;
+};
+
+// Rows outside the rollups are then decoded, where a block's summary might have served.
+bool gains_by_rollups(const Snapshot& snapshot, const Selection& selection,
+                      const PartialScan& kind) {
+  constexpr int64_t kLengthMinNs = Duration(7 * 24h).count();
+  return !kind.of_spread && kind.grain_ns % Summary::kGrainNs == 0 &&
+         add_saturating(selection.from_ns, kLengthMinNs) < selection.to_ns &&
+         is_mostly_rolled_up(snapshot, selection.from_ns, selection.to_ns);
+}
+
 // The first row from `row` on that comes after `run`.
 size_t first_row_after(const Rows& rows, size_t row, const RunSummary& run) {
   row = gallop(rows.series, row, rows.size(), run.series);
@@ -218,6 +267,11 @@ size_t first_row_after(const Rows& rows, size_t row, const RunSummary& run) {
 Status scan(const Snapshot& snapshot, const Selection& selection, const PartialScan& kind,
             PageBuilder& out) {
   Summer summer(kind, out);
+  if (gains_by_rollups(snapshot, selection, kind)) {
+    RolledSummer fold(summer);
+    WEIR_TRY(fold_rows(snapshot, selection, fold));
+    return summer.emit();
+  }
   const auto can_take = [&](const RunSummary& run) { return summer.can_take(run); };
   const auto samples = snapshot.scan(selection, {.summarizes = can_take, .values = kind.of_values});
   for (Rows rows;;) {

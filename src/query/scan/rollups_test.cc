@@ -143,6 +143,8 @@ void compare(const Snapshot& whole, std::mt19937_64& random, int64_t end_ns) {
     std::erase_if(selection.series, [&](SeriesId) { return random() % 4 == 0; });
     const TrendScan trend = random_trend(random, end_ns);
     expect_same_with_rollups(snapshot, selection, trend);
+    expect_same_with_rollups(snapshot, selection,
+                             PartialScan{.of_integers = true, .grain_ns = query % 3 * kHourNs});
     expect_same_with_rollups(snapshot, selection, NewestScan{.present = true});
     selection.to_ns =
         trend.edges_ns.back() - static_cast<int64_t>(random() % 2 * (random() % kHourNs));

@@ -28,6 +28,10 @@ inline Result<std::vector<std::string>> lines_of(const Snapshot& snapshot,
       std::string& line = lines.emplace_back(
           fmt::format("{} {}", snapshot.catalog().name(page.series[row]).key, page.time_ns[row]));
       for (const auto& [types, bits] : page.cells) {
+        // Its floats are added in no fixed order.
+        if (std::holds_alternative<PartialScan>(kind) &&
+            &bits == &page.cells[PartialScan::sum].bits)
+          continue;
         const auto value = std::bit_cast<double>(bits[row]);
         if (types[row] == ValueType::float64) {
           line += fmt::format(" | {}", std::isnan(value) ? NAN : value);

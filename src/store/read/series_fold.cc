@@ -299,6 +299,22 @@ Status fold_rows(const Snapshot& snapshot, const Selection& selection, SeriesFol
   return ok();
 }
 
+bool is_mostly_rolled_up(const Snapshot& snapshot, int64_t from_ns, int64_t to_ns) {
+  constexpr uint64_t kRatioMin = 50;
+  const SnapshotParts& parts = snapshot.parts();
+  const std::vector<const Cover*> covers = covers_of(parts, from_ns, to_ns);
+  if (covers.empty()) return false;
+  const auto rows_of = [&](const Piece& piece) {
+    const SpanHeader& header = piece.stored.header();
+    return header.min_time_ns <= to_ns && header.max_time_ns >= from_ns ? header.row_count : 0;
+  };
+  uint64_t outside = 0;
+  for (const size_t index : pieces_outside(parts, covers)) outside += rows_of(parts.pieces[index]);
+  uint64_t all = 0;
+  for (const Piece& piece : parts.pieces) all += rows_of(piece);
+  return all > kRatioMin * outside;
+}
+
 uint64_t rows_taken_from_rollups() { return rows_taken; }
 
 }  // namespace weir

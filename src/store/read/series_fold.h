@@ -41,6 +41,9 @@ class SeriesFold {
 // A rollup that cannot be read is done without.
 Status fold_rows(const Snapshot& snapshot, const Selection& selection, SeriesFold& fold);
 
+// Whether rollups have all but a few of the rows in these times.
+bool is_mostly_rolled_up(const Snapshot& snapshot, int64_t from_ns, int64_t to_ns);
+
 // How many rows all folds of this process were spared by summaries.
 uint64_t rows_taken_from_rollups();
 

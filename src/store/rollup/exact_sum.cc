@@ -74,12 +74,11 @@ Exact ExactSum::value() const {
   return sum;
 }
 
-long double ExactSum::rounded() const {
-  const Exact sum = value();
+long double Exact::rounded() const {
   long double scaled = 0;
-  for (const int64_t limb : sum.limbs) scaled = scaled / kLimb + static_cast<long double>(limb);
-  const int top = static_cast<int>(sum.limbs.size()) - 1;
-  return std::ldexp(scaled, 8 * sum.place + kLimbBits * top - kBias);
+  for (const int64_t limb : limbs) scaled = scaled / kLimb + static_cast<long double>(limb);
+  const int top = static_cast<int>(limbs.size()) - 1;
+  return std::ldexp(scaled, 8 * place + kLimbBits * top - kBias);
 }
 
 }  // namespace weir

@@ -21,6 +21,7 @@ struct Exact {
   int place = 0;
   absl::InlinedVector<int64_t, 3> limbs;
 
+  long double rounded() const;
   bool operator==(const Exact&) const = default;
 };
 
@@ -51,7 +52,7 @@ class ExactSum {
 
   // Equal sums give equal results.
   Exact value() const;
-  long double rounded() const;
+  long double rounded() const { return value().rounded(); }
 
  private:
   void add_at(int place, __int128 term) {
