@@ -71,6 +71,23 @@ TEST_F(Fitness, ALeaderThatGetsNoForwardsHandsOver) {
   EXPECT_TRUE(third->is(LogRole::leader));
 }
 
+TEST_F(Fitness, IfEveryLeaderLosesForwardsOnlyTheLeaderSaysThatItSaves) {
+  cluster.network.tap = [](auto, std::string& bytes) {
+    const raft::Message message = tagged::decode<raft::Message>(bytes).value();
+    if (std::holds_alternative<raft::Forward>(message.body)) bytes.clear();
+  };
+  EXPECT_FALSE(cluster.write(*second));
+  EXPECT_FALSE(second->log->status().saves);
+  ASSERT_TRUE(third->is(LogRole::leader));
+  EXPECT_TRUE(third->log->status().saves);
+  EXPECT_TRUE(cluster.write(*third));
+  EXPECT_FALSE(second->log->status().saves);
+
+  cluster.network.tap = {};
+  EXPECT_TRUE(cluster.write(*second));
+  EXPECT_TRUE(second->log->status().saves);
+}
+
 TEST_F(Fitness, IfNoPathCarriesEntriesNoNodeSaysThatItSavesAndElectionsStayRare) {
   for (Member& member : cluster.members) deafen_to_entries(member);
   const uint64_t term = leader->log->status().term;

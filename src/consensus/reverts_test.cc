@@ -11,7 +11,6 @@ class Reverts : public ::testing::TestWithParam<uint64_t> {
   static constexpr Duration kLost = 20s;
 
   void SetUp() override {
-    cluster.options.vote_out_after = 3 * kLost;  // these stories need all three votes
     cluster.start();
     a = cluster.await_leader();
     ASSERT_NE(a, nullptr);
@@ -93,6 +92,32 @@ class Reverts : public ::testing::TestWithParam<uint64_t> {
     EXPECT_TRUE(cluster.write(*b));
     EXPECT_TRUE(cluster.write(*c));
   }
+  // C has been away for so long that it is voted out. B still trusts its disk, and has all that was
+  // saved: the group goes on once any node has A's name.
+  void expect_no_doubt_and_no_loss_without_a() {
+    ASSERT_TRUE(cluster.write(*b));
+    a->kill();
+    cluster.network.faults.cut.clear();
+    EXPECT_FALSE(cluster.scheduler.run_until(
+        [&] { return b->is(LogRole::gated) || c->is(LogRole::gated); }, 15s));
+    EXPECT_TRUE(b->has_alarm("log_no_leader"));
+    a->machine.disk.restore({});
+    a->start();
+    ASSERT_NE(cluster.await_leader(), nullptr);
+    EXPECT_TRUE(cluster.write(*b));
+    EXPECT_TRUE(cluster.write(*c));
+    EXPECT_TRUE(cluster.converges());
+  }
+  void step_wall_clocks() {
+    b->machine.wall_origin_ns += Duration(1h).count();
+    c->machine.wall_origin_ns -= Duration(1h).count();
+  }
+  void suspend_b_among_peers() {
+    suspend_b();
+    wake_b();
+    wait(2s);
+  }
+  void wait_short_of_a_vote_out() { wait(cluster.options.vote_out_after - 500ms); }
 
   Cluster cluster{GetParam()};
   Member* a = nullptr;  // leads at first
@@ -200,10 +225,16 @@ TEST_P(Reverts, APauseIsNone) {
 
 TEST_P(Reverts, NorIsAStepOfAWallClock) {
   cut_off_c();
-  b->machine.wall_origin_ns += Duration(1h).count();
-  c->machine.wall_origin_ns -= Duration(1h).count();
-  wait(kLost);
+  step_wall_clocks();
+  wait_short_of_a_vote_out();
   expect_to_go_on_without_a();
+}
+
+TEST_P(Reverts, NorSuchAStepBesideAPeerThatIsVotedOut) {
+  cut_off_c();
+  step_wall_clocks();
+  wait(kLost);
+  expect_no_doubt_and_no_loss_without_a();
 }
 
 TEST_P(Reverts, NorASlowNetwork) {
@@ -218,12 +249,17 @@ TEST_P(Reverts, NorASlowNetwork) {
 }
 
 TEST_P(Reverts, NorASuspendAmongPeersEvenIfTheyAreLaterOutOfTouch) {
-  suspend_b();
-  wake_b();
-  wait(2s);
+  suspend_b_among_peers();
+  cut_off_c();
+  wait_short_of_a_vote_out();
+  expect_to_go_on_without_a();
+}
+
+TEST_P(Reverts, NorIfOneOfThemIsThenVotedOut) {
+  suspend_b_among_peers();
   cut_off_c();
   wait(10s);
-  expect_to_go_on_without_a();
+  expect_no_doubt_and_no_loss_without_a();
 }
 
 // To B and C, this run is the same as one in which B's machine goes on, saves writes with A, and is
