@@ -22,6 +22,8 @@ constexpr size_t kBufferBytesMax = size_t{64} << 10;
 constexpr size_t kSparesMax = 6;
 // A disk with room for fewer segments than this gets its space back.
 constexpr uint64_t kFreeSegmentsMin = 128;
+// On a fuller disk the log takes no more room, and stays in the segment that has some.
+constexpr uint64_t kFreeRoomsMin = 4;
 
 constexpr uint32_t kRecordTag = 0x43455257;  // "WREC"
 constexpr uint32_t kMarkTag = 0x4e595357;    // "WSYN": follows a sync, until a record replaces it
@@ -121,7 +123,31 @@ Status RecordLog::recover(Visitor visit) {
   for (; firsts.size() > segments_.size(); firsts.pop_back()) {
     WEIR_TRY(remove_segment(firsts.back()));
   }
-  return segments_.empty() ? begin_segment(1) : cut_newest();
+  if (segments_.empty()) return begin_segment(1);
+  return ends_in_room() ? sync_newest() : cut_newest();
+}
+
+bool RecordLog::has_free(uint64_t bytes) const {
+  return bytes == 0 || fs_.space(options_.folder).value_or(DiskSpace{}).free_bytes >= bytes;
+}
+
+void RecordLog::hold_room() {
+  const Segment& segment = segments_.back();
+  const uint64_t wanted = segment.end + options_.room_bytes;
+  const uint64_t size = segment.file->size().value_or(wanted);
+  if (size >= wanted || !has_free(kFreeRoomsMin * options_.room_bytes)) return;
+  const std::string zeros(wanted - size + options_.room_bytes / 4, '\0');
+  segment.file->write(size, zeros).IgnoreError();  // tried again after the next sync
+}
+
+// Whether only a mark and zeros follow the last record. Cutting those off would give the room away.
+bool RecordLog::ends_in_room() const {
+  const Segment& segment = segments_.back();
+  const uint64_t from = segment.end + sizeof(Frame);
+  const uint64_t size = options_.room_bytes == 0 ? 0 : segment.file->size().value_or(0);
+  if (size <= from || !damage_.ok()) return false;
+  const Result<std::string> rest = segment.file->read(from, size - from);
+  return rest.ok() && rest->find_first_not_of('\0') == std::string::npos;
 }
 
 Result<std::vector<uint64_t>> RecordLog::list_segments() {
@@ -176,7 +202,8 @@ Status RecordLog::append(std::string_view head, std::string_view body) {
   const size_t size = head.size() + body.size();
   if (size > kRecordBytesMax) return too_large("a record of {} bytes", size);
   return attempt([&] {
-    if (segments_.back().end >= options_.segment_bytes && !segments_.back().offsets.empty()) {
+    if (segments_.back().end >= options_.segment_bytes && !segments_.back().offsets.empty() &&
+        has_free(kFreeRoomsMin * options_.room_bytes)) {
       WEIR_TRY(sync_newest());
       WEIR_TRY(begin_segment(next()));
     }
@@ -246,8 +273,7 @@ Status RecordLog::trim_before(uint64_t number) {
 }
 
 Status RecordLog::retire_oldest_segment() {
-  const bool has_room = fs_.space(options_.folder).value_or(DiskSpace{}).free_bytes >=
-                        kFreeSegmentsMin * options_.segment_bytes;
+  const bool has_room = has_free(kFreeSegmentsMin * options_.segment_bytes);
   if (has_room && spares_.size() < kSparesMax) {
     const std::string path = path_of(first()) + std::string(kTemporarySuffix);
     WEIR_TRY(fs_.rename(path_of(first()), path));
@@ -316,6 +342,7 @@ Status RecordLog::sync_newest() {
   write_frame(mark, {.tag = kMarkTag, .synced_end = static_cast<uint32_t>(synced_end_)},
               segment.first, segment.end);
   segment.file->write(segment.end, mark).IgnoreError();
+  if (options_.room_bytes > 0) hold_room();
   return ok();
 }
 

@@ -54,8 +54,8 @@ ReplicatedLog::Node::Node(Environment environment, Options options, Application&
       replaced_at_(group_.voters.size()),
       data_channel_(options_.channel + "-data"),
       lane_("log " + options_.channel),
-      storage_(
-          std::make_shared<raft::Storage>(environment, options_.folder, options_.segment_bytes)),
+      storage_(std::make_shared<raft::Storage>(environment, options_.folder, options_.segment_bytes,
+                                               options_.room_bytes)),
       proposals_(environment.runtime.random() | 1),
       reverts_(environment.runtime, proposals_.proposer()),
       applied_at_(environment.runtime.now()),

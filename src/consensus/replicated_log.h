@@ -34,6 +34,7 @@ class ReplicatedLog {
     size_t cache_bytes_max = size_t{16} << 20;     // synced entries that stay in memory
     size_t append_bytes_max = size_t{1} << 20;     // entries that share a message
     uint64_t segment_bytes = uint64_t{16} << 20;
+    uint64_t room_bytes = 0;  // as for RecordLog
   };
 
   class Application {

@@ -56,7 +56,7 @@ class Disk::OpenFile final : public File {
 
   Status write(uint64_t offset, std::string_view bytes) override {
     WEIR_TRY(disk_.begin_change());
-    const uint64_t size = contents_->visible.size();
+    const uint64_t size = disk_.faults.capacity_bytes == 0 ? 0 : contents_->visible.size();
     const std::optional<std::string>& full = disk_.faults.full_under;
     const bool over_quota = full && path_.find(*full) != std::string::npos;
     const uint64_t end_max = size + (over_quota ? 0 : disk_.space("")->free_bytes);

@@ -13,6 +13,7 @@ namespace weir::fake {
 class Disk final : public FileSystem {
  public:
   struct Faults {
+    // At 0 not even a file's own bytes can be written over, as on a full disk that copies on write.
     uint64_t capacity_bytes = uint64_t{1} << 40;
     // Files with this in their path cannot grow, as under a quota of their own.
     std::optional<std::string> full_under;

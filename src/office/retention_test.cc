@@ -98,10 +98,9 @@ void fill_disk(World& world, const NodeName& name) {
   disk.faults.capacity_bytes = disk.used_bytes();
 }
 
-// No room that is freed comes to its replicas. The directory has its own.
-void stop_replicas(World& world, const NodeName& name) {
-  fill_disk(world, name);
-  world.machine(name).disk.faults.full_under = "/data/c";  // chains and cache
+// No file can grow, and what is freed gives no room: as when root has used its reserved blocks.
+void overfill_disk(World& world, const NodeName& name) {
+  world.machine(name).disk.faults.capacity_bytes = 1;
 }
 
 TEST(Retention, TheRowsOfAFullOfficeGoOnAgeingAndNoneGoesEarly) {
@@ -146,7 +145,7 @@ TEST(Retention, WhatExpiresWhileAllDisksAreFullStaysGoneUnderALongerOne) {
   const auto rows = [&] { return test_store::table_of(world.read().value().snapshot).size(); };
   world.run_for(15s);
   // So not even the ledger can be written, and the rows stay in their files.
-  for (const NodeName& name : world.up()) stop_replicas(world, name);
+  for (const NodeName& name : world.up()) overfill_disk(world, name);
   world.run_for(2s);
   const size_t all = rows();
   world.run_for(10s);
@@ -158,9 +157,9 @@ TEST(Retention, WhatExpiresWhileAllDisksAreFullStaysGoneUnderALongerOne) {
   EXPECT_LE(rows(), left);
 }
 
-void hang_disk(World& world, const NodeName& node) {
+void hang_disk(World& world, const NodeName& node, Duration length = 20s) {
   for (const char* lane : {"store-files", "office-directory"})
-    world.machine(node).block(Lane(lane), 20s);
+    world.machine(node).block(Lane(lane), length);
 }
 
 // Until `node` has just taken a higher floor.
@@ -181,6 +180,8 @@ TEST(Retention, TwoDisksThatHangJustAsAFileExpiresStopNoRead) {
     EXPECT_EQ(world.read_on("o1").status(), ok());
     world.run_for(1s);
   }
+  world.run_for(15s);
+  EXPECT_EQ(world.read_on("o1").status(), ok());
 }
 
 TEST(Retention, ADeathBesideADiskThatHangsStopsNoReadAndBringsNoRowBack) {
@@ -189,10 +190,15 @@ TEST(Retention, ADeathBesideADiskThatHangsStopsNoReadAndBringsNoRowBack) {
                  options.chain.store.retention = keep;
                }});
   world.run_for(25s);
-  hang_disk(world, "o3");
+  hang_disk(world, "o3", 1min);
   world.run_for(5s);
   world.plant().stop();
   world.run_for(3s);
+  const auto saved_on = [&](const NodeName& node) {
+    const Directory copy = DirectoryCopy::load(world.machine(node).disk, "/data", {}).value();
+    return copy.sources.at("s01").retention.value().hidden;
+  };
+  ASSERT_FALSE(storage::covers(saved_on("o3"), saved_on("o1")));
   const size_t left = rows_on(world, "o2");
   world.crash("o2");
   world.run_for(5s);
@@ -212,7 +218,7 @@ TEST(Retention, ADeathJustAsAFileExpiresBesideADiskThatHangsStopsNoRead) {
                  options.chain.store.retention = 20s;
                }});
   world.run_for(25s);
-  world.machine("o3").block(Lane("store-files"), 20s);
+  hang_disk(world, "o3");
   world.run_for(5s);
   ASSERT_TRUE(floor_rises_on(world, "o1"));
   world.crash("o2");
@@ -414,7 +420,7 @@ TEST(Retention, TwoReplicasThatAreStuckBehindItDoNotOutvoteTheThird) {
                  options.chain.store.retention = 20s;
                }});
   world.run_for(3s);
-  for (const char* name : {"o1", "o2"}) stop_replicas(world, name);
+  for (const char* name : {"o1", "o2"}) overfill_disk(world, name);
   for (int second = 0; second < 60; ++second) {
     world.run_for(1s);
     ASSERT_EQ(world.open_replicas(), 3) << second;
@@ -430,7 +436,7 @@ TEST(Retention, ReplicasThatFellBehindItCatchUpOnceTheyCan) {
                    options.chain.store.retention = 20s;
                  }});
     world.run_for(3s);
-    for (const NodeName& node : behind) stop_replicas(world, node);
+    for (const NodeName& node : behind) overfill_disk(world, node);
     world.run_for(60s);
     for (const NodeName& node : behind) world.machine(node).disk.faults = {};
     const Position reached = world.office("o3").replica("s01")->store().position();

@@ -14,9 +14,9 @@ TEST(StateFile, ThatCannotBeReadIsNotTakenForAMissingOne) {
   ASSERT_EQ(disk.make_folder("/data"), ok());
   ASSERT_EQ(publish_file(disk, "/data/state", frame_state("TEST", "body", 1)), ok());
   disk.faults.read_fails = [](auto&&...) { return true; };
-  EXPECT_FALSE(read_state(disk, "/data/state", "TEST", 1).ok());
+  EXPECT_FALSE(read_state(disk, "/data/state", "TEST").ok());
   disk.faults.reads_fail_as_bad_sectors = true;
-  EXPECT_FALSE(read_state(disk, "/data/state", "TEST", 1).ok());
+  EXPECT_FALSE(read_state(disk, "/data/state", "TEST").ok());
 }
 
 // The file is one whose path has this text.

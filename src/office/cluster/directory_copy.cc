@@ -61,7 +61,7 @@ Result<Directory> DirectoryCopy::load(FileSystem& fs, const std::string& folder,
 }
 
 Status DirectoryCopy::save(FileSystem& fs, const std::string& folder, const Directory& directory) {
-  return save_directory(fs, path_in(folder), directory);
+  return publish_file(fs, path_in(folder), frame_directory(directory));
 }
 
 Status DirectoryCopy::save(FileSystem& fs, const std::string& folder,
@@ -201,9 +201,8 @@ void DirectoryCopy::save_next() {
         outcome.withheld_note = awaits_kept || (!current && has_other_note());
         if (!outcome.withheld_note)
           outcome.access_saved = save_state(fs, options_.access_file, access);
-        outcome.saved = storage::replace_in_held_room(fs, path_in(options_.data_folder), [&] {
-          return save(fs, options_.data_folder, outcome.directory);
-        });
+        outcome.saved = storage::publish_with_spares(fs, path_in(options_.data_folder),
+                                                     frame_directory(outcome.directory));
         if (outcome.saved.ok() && outcome.settled_kept) {
           outcome.saved = save(fs, options_.data_folder, std::nullopt);
         }

@@ -1,6 +1,7 @@
 #include "office/cluster/directory_file.h"
 
 #include "office/cluster/state_file.h"
+#include "store/disk/spare_files.h"
 
 namespace weir::office {
 namespace version_1 {
@@ -171,7 +172,12 @@ Result<Directory> upgraded(std::string_view body) {
 
 Result<Directory> load_directory(FileSystem& fs, const std::string& path,
                                  const Directory& fallback) {
-  WEIR_ASSIGN(const std::optional<StoredState> stored, read_state(fs, path, kMagic, kVersion));
+  Result<std::string> bytes = read_file(fs, path);
+  if (absl::IsNotFound(bytes.status())) return fallback;
+  WEIR_TRY(bytes.status());
+  WEIR_ASSIGN(const std::string newest, storage::or_later_spare(fs, path, *std::move(bytes)));
+  WEIR_ASSIGN(const std::optional<StoredState> stored,
+              unframe_state(newest, path, kMagic, kVersion));
   if (!stored) return fallback;
   switch (stored->version) {
     case 1:
@@ -203,8 +209,8 @@ Result<DirectoryEntry> decode_entry(std::string_view bytes) {
       stored);
 }
 
-Status save_directory(FileSystem& fs, const std::string& path, const Directory& directory) {
-  return publish_file(fs, path, frame_state(kMagic, tagged::encode(directory), kVersion));
+std::string frame_directory(const Directory& directory) {
+  return frame_state(kMagic, tagged::encode(directory), kVersion);
 }
 
 }  // namespace weir::office

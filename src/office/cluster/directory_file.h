@@ -9,7 +9,8 @@ namespace weir::office {
 // Reads either version. Gives `fallback` if the file is missing or damaged.
 Result<Directory> load_directory(FileSystem& fs, const std::string& path,
                                  const Directory& fallback);
-Status save_directory(FileSystem& fs, const std::string& path, const Directory& directory);
+// The bytes of such a file.
+std::string frame_directory(const Directory& directory);
 
 // Entries that release 0.2.0 wrote to the log are upgraded as they are read.
 std::string encode_entry(const DirectoryEntry& entry);

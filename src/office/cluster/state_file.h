@@ -24,8 +24,10 @@ std::string frame_state(std::string_view magic, std::string_view body, uint32_t 
 
 // Empty if the file is missing or damaged: all such state is also on other nodes.
 Result<std::optional<StoredState>> read_state(FileSystem& fs, const std::string& path,
-                                              std::string_view magic,
-                                              uint32_t version_max = kStateVersion);
+                                              std::string_view magic);
+// The same, from the file's bytes.
+Result<std::optional<StoredState>> unframe_state(std::string_view bytes, const std::string& path,
+                                                 std::string_view magic, uint32_t version_max);
 
 // T is a tagged struct with a `kMagic` of eight characters.
 template <class T>

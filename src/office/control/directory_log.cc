@@ -28,7 +28,8 @@ ReplicatedLog::Options log_options(const OfficeOptions& office, const Directory&
                                  .tick = 100ms,
                                  .idle_heartbeat_ticks = 3,
                                  .detects_reverts = false,
-                                 .segment_bytes = kLogSegmentBytes};
+                                 .segment_bytes = kLogSegmentBytes,
+                                 .room_bytes = 128 << 10};
   for (const auto& [name, holder] : directory.seats) options.voters.push_back(name);
   return options;
 }

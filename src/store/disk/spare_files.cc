@@ -37,6 +37,25 @@ Result<Spare> newest_of(FileSystem& fs, const std::string& path, std::string byt
   return newest;
 }
 
+Status write_to_spare(FileSystem& fs, const std::string& path, std::string_view contents) {
+  const Result<std::string> present = read_file(fs, path);
+  if (absl::IsNotFound(present.status())) return no_space("the disk has no room for {}", path);
+  WEIR_TRY(present.status());
+  WEIR_ASSIGN(Spare spare, newest_of(fs, path, *present));
+  ++spare.serial;
+  spare.contents = contents;
+  std::string bytes;
+  ByteWriter(bytes).sized(kFraming.wrap(wire::encode(spare)));
+
+  WEIR_ASSIGN(const auto file, fs.open(path_of_spare(path, spare.serial), OpenMode::update));
+  WEIR_TRY(fs.sync_folder(folder_of(path)));
+  Status written = file->write(0, bytes);
+  if (written.ok()) written = file->sync();
+  // It may still read as sound, and the next try would then write over the one that is.
+  if (!written.ok()) file->write(0, std::string(1, '\0')).IgnoreError();
+  return written;
+}
+
 }  // namespace
 
 Status hold_room(FileSystem& fs, const std::string& path, uint64_t bytes) {
@@ -45,28 +64,22 @@ Status hold_room(FileSystem& fs, const std::string& path, uint64_t bytes) {
   return size >= bytes ? ok() : file->write(size, std::string(bytes - size, '\0'));
 }
 
-Status replace_in_held_room(FileSystem& fs, const std::string& path,
-                            absl::FunctionRef<Status()> replace) {
-  const auto size_of = [&](const std::string& of) -> uint64_t {
-    const Result<std::shared_ptr<File>> file = fs.open(of, OpenMode::read);
-    return file.ok() ? (*file)->size().value_or(0) : 0;
-  };
-  const std::string room = path + ".room";
-  Status status = replace();
-  if (absl::IsResourceExhausted(status)) {
-    const uint64_t both_bytes = size_of(path) + size_of(room);
-    WEIR_TRY(fs.remove(room));
-    status = replace();
-    // At once, or other writers would have it.
-    hold_room(fs, room, both_bytes - std::min(both_bytes, size_of(path))).IgnoreError();
-  } else {
-    hold_room(fs, room, 2 * size_of(path) + (8 << 10)).IgnoreError();
+Status publish_with_spares(FileSystem& fs, const std::string& path, std::string_view contents) {
+  const Status published = publish_file(fs, path, contents);
+  if (absl::IsResourceExhausted(published)) return write_to_spare(fs, path, contents);
+  WEIR_TRY(published);
+  for (const uint64_t serial : {0, 1}) {
+    hold_room(fs, path_of_spare(path, serial), contents.size() * 5 / 4 + (8 << 10)).IgnoreError();
   }
-  return status;
+  return ok();
 }
 
 Result<std::string> read_with_spares(FileSystem& fs, const std::string& path) {
   WEIR_ASSIGN(std::string bytes, read_replicated_file(fs, path));
+  return or_later_spare(fs, path, std::move(bytes));
+}
+
+Result<std::string> or_later_spare(FileSystem& fs, const std::string& path, std::string bytes) {
   WEIR_ASSIGN(Spare newest, newest_of(fs, path, std::move(bytes)));
   if (newest.serial > 0) {
     // A process that was killed may have left it unsynced.

@@ -23,5 +23,18 @@ TEST(SpareFiles, OneStandsInForItsFileUntilThatIsReplacedUnlessItIsTorn) {
   EXPECT_EQ(read_beside("first"), "first");
 }
 
+TEST(SpareFiles, TheyTakeOneCopyAfterAnotherWhereNoFileCanGrow) {
+  fake::Scheduler scheduler(1);
+  fake::Disk disk(scheduler);
+  ASSERT_EQ(disk.make_folder("data"), ok());
+  for (const char* contents : {"first", "second", "third", "fourth"}) {
+    ASSERT_EQ(publish_with_spares(disk, "data/file", contents), ok());
+    EXPECT_EQ(must(read_with_spares(disk, "data/file")), contents);
+    disk.faults.capacity_bytes = 1;
+  }
+  disk.lose_power();
+  EXPECT_EQ(must(read_with_spares(disk, "data/file")), "fourth");
+}
+
 }  // namespace
 }  // namespace weir::test_store
