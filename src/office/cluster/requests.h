@@ -29,6 +29,10 @@ struct Probe {
     std::optional<Landmark> shown;
     std::optional<int64_t> complete_through_ns;  // at `position`
     std::vector<HiddenRows> expired;             // as RetentionControl::hidden
+    // These go with `shown`.
+    std::optional<int64_t> shown_through_ns;
+    Position offered;  // no peer can have agreed with it on more
+    Position served;   // where its own last read ended, if that was in this era
   };
 
   ChainRef chain;
@@ -65,7 +69,8 @@ struct Confirm {
   std::vector<HiddenRows> expired;  // what the read leaves out
   // Two disks have the point already. Answer at once, and take part in no read that shows less.
   bool is_pledge = false;
-  bool will_attest = false;  // the reader knows that the office has witnesses
+  // The answer only says where the peer stands, and is no agreement. So it binds no gate.
+  bool is_inquiry = false;
 };
 
 // To a witness (replica/witness.h): two replicas have agreed on `point`, and a read is to show it.

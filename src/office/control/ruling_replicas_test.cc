@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -78,8 +76,8 @@ TEST_P(RulingBesideABadDisk, ThatFailedJustBeforeTheRuling) {
 
 class RulingBesideAFullDisk : public RulingBesideABadDisk {};
 
-// It cannot store the break, and a replica that is between two lineages confirms no read.
-TEST_P(RulingBesideAFullDisk, KnownBugOneDeathThenStopsReads) {
+// It cannot store the break, but can still pledge what the other has shown.
+TEST_P(RulingBesideAFullDisk, OneDeathThenStopsNoRead) {
   world.run_for(3s);
   spoil();
   restore_the_plant();
@@ -89,8 +87,9 @@ TEST_P(RulingBesideAFullDisk, KnownBugOneDeathThenStopsReads) {
   world.resend_what_alarms_ask_for();
   ASSERT_TRUE(world.catches_up());
   world.crash(world.replicas().at(1));
-  const bool is_read = world.eventually([&] { return world.read().ok(); }, 10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_read), "is_read");
+  EXPECT_TRUE(world.eventually([&] { return world.read().ok(); }, 10s));
+  bad().disk.faults = {};
+  EXPECT_TRUE(world.catches_up());
 }
 
 INSTANTIATE_TEST_SUITE_P(Office, RulingBesideABadDisk, testing::Values(Fault::hung, Fault::full));

@@ -9,6 +9,12 @@ namespace {
 
 constexpr Duration kProbeTimeout = 500ms;
 constexpr size_t kEpochsComparedMax = 256;
+// Longer than a peer takes to begin filling a sound replica.
+constexpr Duration kStandsStillAfter = 2s;
+
+Position most_shown(const Probe::Reply& peer) {
+  return peer.shown ? std::max(peer.shown->position, peer.offered) : peer.position;
+}
 
 }  // namespace
 
@@ -28,6 +34,7 @@ void Gate::probe(const ChainRef& chain, const std::vector<NodeName>& peers) {
   if (!peers_ || peers_->size() != peers.size() || !std::ranges::all_of(peers, is_known)) {
     close();
     peers_.emplace();
+    moved_at_ = runtime_.now();
   }
   for (const NodeName& peer : peers) {
     PeerState& state = (*peers_)[peer];
@@ -35,28 +42,32 @@ void Gate::probe(const ChainRef& chain, const std::vector<NodeName>& peers) {
     auto answered = [this, &state, version = chain.placement_version](Result<Probe::Reply> reply) {
       state.asking = false;
       state.has_failed = !reply.ok();
-      if (reply.ok()) store_.retention_control().hide(reply->expired);
-      // Any answer since the boot will do. A later one is lower only if the peer has lost its
-      // disk, and then the earlier one might never be reached. A dissenter may come round.
-      if (reply.ok() &&
-          (!state.answer || reply->position < state.answer->position || dissents(state))) {
-        state.answer = *std::move(reply);
-        state.placement_version = version;
-        if (dissents(state) && state.answer->shown != state.shared) look_up_shown(state);
-      }
+      if (reply.ok()) take_answer(state, *std::move(reply), version);
     };
     calls_.call(peer, Probe{chain, forced_}, kProbeTimeout, lifetime_.guard(std::move(answered)));
   }
+}
+
+// Any answer since the boot will do. A later one is lower only if the peer has lost its disk or has
+// had an offer declined, and then the earlier one might never be reached. A dissenter may come
+// round.
+void Gate::take_answer(PeerState& peer, Probe::Reply reply, uint64_t placement_version) {
+  store_.retention_control().hide(reply.expired);
+  if (!peer.answer || reply.position < peer.answer->position ||
+      most_shown(reply) < most_shown(*peer.answer) || dissents(peer)) {
+    peer.answer = std::move(reply);
+    peer.placement_version = placement_version;
+  }
+  if ((!dissenting_peers().empty() || still_for() >= kStandsStillAfter) &&
+      peer.answer->shown != peer.shared)
+    look_up_shown(peer);
 }
 
 void Gate::ask_witnesses(const ChainRef& chain, const std::vector<NodeName>& members,
                          const NodeName& self) {
   const std::vector<NodeName> silent = is_open() ? std::vector<NodeName>() : silent_peers();
   if (silent.size() != 1 || !peers_->at(silent.front()).has_failed) return;
-  std::vector<NodeName> witnesses = members;
-  std::erase(witnesses, self);
-  std::erase(witnesses, silent.front());
-  testimony_.gather({chain, members}, witnesses);
+  testimony_.gather({chain, members}, self, silent.front());
 }
 
 bool Gate::dissents(const PeerState& peer) const {
@@ -67,7 +78,7 @@ bool Gate::dissents(const PeerState& peer) const {
 }
 
 void Gate::look_up_shown(PeerState& peer) {
-  if (!peer.answer->shown) return;
+  if (!peer.answer->shown || peer.answer->shown->position > store_.position()) return;
   const Landmark shown = *peer.answer->shown;
   runtime_.offload(
       "office-witness",
@@ -82,18 +93,44 @@ bool Gate::is_outranked(const PeerState& peer) const {
   return dissents(peer) && peer.shared && peer.shared == peer.answer->shown;
 }
 
+// The other peer has served a read that this one's history contradicts. So that history has never
+// been shown beyond the parting, and must not be.
+bool Gate::is_overtaken(const PeerState& peer) const {
+  const auto has_overtaken = [&](const auto& named) {
+    const auto& [other, shared] = std::tie(named.second.answer, named.second.shared);
+    if (!other || !shared || shared != other->shown || other->served == Position{} ||
+        other->served > shared->position || other->era != store_.breaks().size() ||
+        dissents(named.second))
+      return false;
+    const Probe::Reply own = answer_for(store_);
+    const uint64_t beyond = own.position.value - other->served.value;
+    Descent served{own.lineage, own.epochs, {.position = own.applied.position - beyond}};
+    std::erase_if(served.epochs,
+                  [&](const Epoch& one) { return one.first > served.head.position; });
+    return served.contradicts({peer.answer->lineage, peer.answer->epochs, peer.answer->applied});
+  };
+  return dissents(peer) && std::ranges::any_of(*peers_, has_overtaken);
+}
+
+bool Gate::has_all_shown_by(const PeerState& peer) const {
+  return peer.answer && peer.shared && peer.shared == peer.answer->shown && !dissents(peer) &&
+         store_.position() >= most_shown(*peer.answer);
+}
+
 void Gate::open() { opened_at_ = Landmark{store_.position(), store_.hash_at_position()}; }
 
 void Gate::advance() {
+  if (std::exchange(position_, store_.position()) != store_.position()) moved_at_ = runtime_.now();
   // Its peers may be unable to read the same file.
   if (is_open() || !peers_ || (!forced_ && store_.stops_at_unread_file())) return;
   const auto is_reached = [&](const auto& entry) {
     const PeerState& peer = entry.second;
+    if (has_all_shown_by(peer)) return true;
     return peer.answer ? store_.position() >= peer.answer->position && !dissents(peer)
                        : forced_ || testimony_.is_met();
   };
   const auto is_passed = [&](const auto& entry) {
-    return is_reached(entry) || is_outranked(entry.second);
+    return is_reached(entry) || is_outranked(entry.second) || is_overtaken(entry.second);
   };
   // The witnesses vouch for what was shown, and not for what follows it.
   if (!forced_ && !silent_peers().empty() && !dissenting_peers().empty()) return;
@@ -112,6 +149,10 @@ std::optional<int64_t> Gate::take_through_ns(uint64_t placement_version, bool is
   for (auto& [name, peer] : *peers_) {
     if (!peer.answer || !peer.answer->complete_through_ns) continue;
     const std::optional<int64_t> ns = std::exchange(peer.answer->complete_through_ns, std::nullopt);
+    if (peer.placement_version == placement_version && has_all_shown_by(peer) &&
+        store_.position() < peer.answer->position) {
+      latest = std::max(latest, peer.answer->shown_through_ns);
+    }
     const bool may_be_rivals =
         is_forked && store_.position() > peer.answer->position && ns > store_.applied().wall_ns;
     if (peer.placement_version == placement_version && !dissents(peer) && !may_be_rivals &&
@@ -148,6 +189,12 @@ std::vector<NodeName> Gate::peers_that(Test test) const {
 
 std::vector<NodeName> Gate::silent_peers() const {
   return peers_that([](const PeerState& peer) { return !peer.answer; });
+}
+
+std::vector<NodeName> Gate::peers_ahead() const {
+  return peers_that([this](const PeerState& peer) {
+    return peer.answer && !dissents(peer) && store_.position() < most_shown(*peer.answer);
+  });
 }
 
 std::vector<NodeName> Gate::dissenting_peers() const {

@@ -1,7 +1,11 @@
 // A starting replica cannot tell that its disk is old or empty. So it asks both peers how far they
 // have come, and answers no read until it has come as far as either, by the same way. If the peers
 // hold different histories, it cannot know which of them it once served. It then waits, unless the
-// one that differs from it has been open, and has shown only what both have.
+// one that differs from it has been open, and has shown only what both have, or the one that agrees
+// with it has served a read beyond the parting.
+//
+// A replica that has stood still for a while, as on a full disk, need only reach what an open peer
+// may have shown (gate_model_test.cc).
 //
 // If one peer is silent, the witnesses speak in its place (witness.h).
 #pragma once
@@ -40,6 +44,8 @@ class Gate {
   // have saved. A ruling changes the placement's version, and may have lowered it. In a fork, a
   // peer that is behind may be on the other history, which nothing in its answer need show.
   std::optional<int64_t> take_through_ns(uint64_t placement_version, bool is_forked);
+  Duration still_for() const { return runtime_.now() - moved_at_; }
+  std::vector<NodeName> peers_ahead() const;
   std::vector<NodeName> silent_peers() const;
   std::vector<NodeName> silent_witnesses() const { return testimony_.silent_witnesses(); }
   // Those that hold another history. No override passes them.
@@ -57,6 +63,9 @@ class Gate {
   void open();
   bool dissents(const PeerState& peer) const;
   bool is_outranked(const PeerState& peer) const;
+  bool is_overtaken(const PeerState& peer) const;
+  bool has_all_shown_by(const PeerState& peer) const;
+  void take_answer(PeerState& peer, Probe::Reply reply, uint64_t placement_version);
   void look_up_shown(PeerState& peer);
   template <class Test>
   std::vector<NodeName> peers_that(Test test) const;
@@ -67,6 +76,8 @@ class Gate {
   std::optional<std::map<NodeName, PeerState>> peers_;  // empty before the first probe
   Testimony testimony_;
   bool forced_ = false;
+  Position position_;  // of the store, since `moved_at_`
+  Duration moved_at_{};
   std::optional<Landmark> opened_at_;
   Lifetime lifetime_;
 };

@@ -1,6 +1,4 @@
 // One fault must not leave replicas waiting at their gates for each other.
-#include <gtest/gtest-spi.h>
-
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -151,6 +149,18 @@ TEST(Gate, TwoThatRestartDuringAForkGoByTheHistoryThatTheThirdHasServed) {
   world.network.faults.cut.clear();
   EXPECT_TRUE(comes_to_answer(world));
   EXPECT_TRUE(world.eventually([&] { return world.read_on("o3").ok(); }));
+}
+
+// To them, o2 may have shown the clone's history with o3, lost its disk, and copied from o1.
+TEST(Gate, IfAllRestartDuringAForkTheyShowNothingAndAskForAnOperator) {
+  World world({.nodes = 3});
+  split_histories(world);
+  for (const NodeName& node : world.up()) world.restart(node);
+  world.network.faults.cut.clear();
+  EXPECT_FALSE(comes_to_answer(world));
+  EXPECT_THAT(world.alarm_codes(), testing::Contains("replicas_disagree"));
+  world.restart_from("o3", {});
+  EXPECT_TRUE(comes_to_answer(world));
 }
 
 }  // namespace

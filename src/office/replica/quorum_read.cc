@@ -168,16 +168,25 @@ void QuorumRead::hurry() {
 
 void QuorumRead::ask(uint64_t id, const NodeName& peer, const Pin& pinned, Asking asking) {
   const bool is_pledge = asking == Asking::pledge;
-  auto answered = [this, id, peer, pinned, asking, is_pledge,
+  const bool goes_back = asking >= Asking::earlier;
+  // An offer that is never answered would hold a stuck peer at its gate.
+  const bool is_inquiry = id == kNoRead || (!goes_back && wanting_.contains(peer));
+  if (!is_inquiry) shown_.offer(pinned.source.snapshot->position());
+  auto answered = [this, id, peer, pinned, asking, goes_back, is_inquiry,
                    version = reader_.chain().placement_version,
                    start = starts_[peer]](const Result<Confirm::Reply>& reply) {
-    if (reply.ok() && !reply->stuck_at && !is_pledge) {
-      note_opinion(peer, reply->agrees, pinned.source.snapshot->position());
+    const Position position = pinned.source.snapshot->position();
+    if (!is_inquiry) shown_.end_offer(position, !reply.ok() || (reply->agrees && reply->open_at));
+    if (!reply.ok() || reply->stuck_at) {
+      wanting_.insert(peer);
+    } else if (!goes_back) {
+      wanting_.erase(peer);
+      note_opinion(peer, reply->agrees, position);
     }
     const auto found = reads_.find(id);
     if (found == reads_.end()) return;
     Read& read = found->second;
-    if (is_pledge) {
+    if (goes_back) {
       read.asking_for_pledge = false;
     } else {
       read.asking.erase(peer);
@@ -188,12 +197,12 @@ void QuorumRead::ask(uint64_t id, const NodeName& peer, const Pin& pinned, Askin
     if (reply->stuck_at) return take_floor(id, peer, *reply, pinned.source.snapshot);
     // A floor is only a position, and a gated peer may have passed it on a rival's history.
     if (!reply->agrees || !reply->open_at || start != starts_[peer]) return;
-    take_agreement(id, peer, pinned, asking, *reply);
+    is_inquiry ? advance_read(id) : take_agreement(id, peer, pinned, asking, *reply);
   };
-  calls_.call(peer,
-              Confirm{reader_.chain(), point_of(pinned.source), pinned.expired, is_pledge,
-                      attester_.is_needed()},
-              kConfirmTimeout, lifetime_.guard(std::move(answered)));
+  calls_.call(
+      peer,
+      Confirm{reader_.chain(), point_of(pinned.source), pinned.expired, is_pledge, is_inquiry},
+      kConfirmTimeout, lifetime_.guard(std::move(answered)));
 }
 
 void QuorumRead::take_agreement(uint64_t id, const NodeName& peer, const Pin& pinned, Asking asking,
@@ -205,7 +214,7 @@ void QuorumRead::take_agreement(uint64_t id, const NodeName& peer, const Pin& pi
   const bool is_no_further = !is_ahead && asking != Asking::pledge;
   if (is_no_further) point = later_of(theirs, point);
   reader_.vouch(point.complete_through_ns);
-  shown_.agree(point, true);
+  agree(peer, point, true);
   const bool hides_enough = take_expired(reads_.at(id), pinned, reply);
   if (is_ahead) reads_.at(id).ahead.insert(peer);
   if (is_ahead && asking == Asking::first) return lower_floor(id, {peer, theirs});
@@ -213,7 +222,7 @@ void QuorumRead::take_agreement(uint64_t id, const NodeName& peer, const Pin& pi
   if (pinned.is_short_of_pledge) return;
   quickest_ = peer;
   held_at_.reset();
-  if (asking == Asking::pledge) {
+  if (asking >= Asking::earlier) {
     held_at_ = {pinned.source.snapshot->last(), point.complete_through_ns.value_or(0)};
   }
   PinnedSource confirmed = pinned.source;
@@ -248,6 +257,7 @@ void QuorumRead::attest(uint64_t id, const NodeName& peer, const ReadPoint& poin
     reads_.at(id).lacked_witness = outcome == Attester::Outcome::unheard;
     if (outcome == Attester::Outcome::noted && fact.first == reader_.chain().placement_version) {
       attested_ = fact;
+      witnessed_ = std::max(witnessed_, fact.second.position);
       finished_at_ = fact.second;
       return finish(id, std::move(confirmed));
     }
@@ -269,64 +279,12 @@ uint64_t QuorumRead::renumber(uint64_t id) {
   return reads_begun_;
 }
 
-// By now a peer that could confirm the present would have done so.
-void QuorumRead::go_back_if_stuck(uint64_t id) {
-  Read& read = reads_.at(id);
-  if (!read.stuck || read.asking_for_pledge || runtime_.now() - read.began < kConfirmTimeout)
-    return;
-  const ReadPoint point = later_of(shown_.furthest(), read.stuck->point);
-  if (!shown_.is_complete() || !point.complete_through_ns) return;
-  read.asking_for_pledge = true;
-  const Pin present = pin();
-  auto rewound = [this, id, peer = read.stuck->peer, point, expired = present.expired,
-                  caveat = present.caveat,
-                  version = read.placement_version](const Result<SnapshotPtr>& snapshot) {
-    const auto found = reads_.find(id);
-    if (found == reads_.end()) return;
-    if (!snapshot.ok() || version != reader_.chain().placement_version ||
-        (*snapshot)->last().landmark() != Landmark{point.position, point.hash}) {
-      found->second.asking_for_pledge = false;
-      return found->second.stuck.reset();
-    }
-    const SourceStatus status = reader_.status_at((*snapshot)->last(), *point.complete_through_ns);
-    // What is sure of the present need not be of that point.
-    const Pin earlier{
-        {status, *snapshot}, {std::nullopt, caveat.doubted_ns, caveat.doubt}, expired};
-    ask(id, peer, earlier, Asking::pledge);
-  };
-  runtime_.offload(
-      "office-witness",
-      [snapshot = present.source.snapshot, point] {
-        return snapshot->rewound(point.position, point.registered);
-      },
-      lifetime_.guard(std::move(rewound)));
-}
-
 // Returns whether `pinned` leaves out enough. Only the first peer's floors count, or a read might
 // never catch up with them.
 bool QuorumRead::take_expired(Read& read, const Pin& pinned, const Confirm::Reply& open) {
   if (!std::exchange(read.has_peers_expired, true)) storage::merge(read.expired, open.expired);
   reader_.retention().hide(read.expired);
   return storage::covers(pinned.expired, read.expired);
-}
-
-// A peer on another history gives no floor, however short that history is: it may be the only one
-// left that has served a read.
-void QuorumRead::take_floor(uint64_t id, const NodeName& peer, const Confirm::Reply& stuck,
-                            SnapshotPtr snapshot) {
-  if (!stuck.open_at || !stuck.stuck_at) return;
-  const auto [position, hash] = *stuck.stuck_at;
-  if (position > snapshot->position()) return;
-  auto compared = [this, id, open = PeersPoint{peer, *stuck.open_at},
-                   version = reader_.chain().placement_version](const Result<Confirm::Reply>& own) {
-    const auto read = reads_.find(id);
-    if (read == reads_.end() || version != reader_.chain().placement_version) return;
-    if (!own.ok() || !own->agrees) return;
-    std::optional<PeersPoint>& furthest = read->second.stuck;
-    if (!furthest || open.point.position > furthest->point.position) furthest = open;
-    lower_floor(id, open);
-  };
-  compare({peer, {reader_.chain(), {position, hash}}, std::move(compared)}, std::move(snapshot));
 }
 
 void QuorumRead::lower_floor(uint64_t id, const PeersPoint& open) {

@@ -12,7 +12,8 @@
 // Every read that has ended had one of the two. The stuck peer pledges to count that point as its
 // own position from then on, so every later read knows of it too. Say that A and C agreed on 90
 // before C died, A has gone on to 100, and B's disk is full at 40. A then answers as of 90, and B
-// tells every later reader 90.
+// tells every later reader 90. In an office with witnesses, A first asks those for the point,
+// unless it knows that one has noted it.
 //
 // Each side also takes over the other's `complete_through` once it has the position that goes with
 // it. So a majority knows the time that a read gave, and no later read gives an earlier one.
@@ -31,6 +32,7 @@
 #include "office/lag/complete_through.h"
 #include "office/replica/attester.h"
 #include "office/replica/shown_points.h"
+#include "office/replica/testimony.h"
 #include "query/sources.h"
 #include "store/read/snapshot.h"
 #include "store/upkeep/retention_control.h"
@@ -64,8 +66,13 @@ class QuorumRead {
 
   static constexpr Duration kReadTimeout = 3s;
 
-  QuorumRead(Runtime& runtime, Calls& calls, Attester& attester, Reader& reader)
-      : runtime_(runtime), calls_(calls), attester_(attester), reader_(reader) {}
+  QuorumRead(Runtime& runtime, Calls& calls, Attester& attester, Reader& reader,
+             const OfficeStore& store)
+      : runtime_(runtime),
+        calls_(calls),
+        attester_(attester),
+        reader_(reader),
+        testimony_(runtime, calls, store) {}
   // Reads in progress end with `unavailable`.
   ~QuorumRead();
 
@@ -74,6 +81,8 @@ class QuorumRead {
   void read_for_witness(Calls::Respond<ReadForWitness> respond);
   // The request's placement version is this replica's.
   void answer(const NodeName& from, const Confirm& request, Calls::Respond<Confirm> respond);
+  // The same, while the store lacks a break that has been ruled. It can only pledge.
+  Confirm::Reply answer_before_break(const Confirm& request);
   // Asks the second peer too, for the reads that have waited Sources::kHurryEvery.
   void hurry();
   // Call it when the store has advanced, and every tick.
@@ -90,6 +99,9 @@ class QuorumRead {
   // Those whose hash differed from this replica's at the last comparison.
   const std::set<NodeName>& dissenters() const { return dissenters_; }
 
+  // Adds what its reads have shown to its answer to a peer's gate. It has been open since
+  // `opened_at`.
+  void tell_gate(const Landmark& opened_at, Probe::Reply& reply) const;
   // No read that it took part in since it started has shown more.
   Landmark agreed() const;
   Position served() const { return finished_at_.position; }
@@ -99,16 +111,17 @@ class QuorumRead {
   // counts.
   void forget_run_of(const NodeName& peer);
   // As ShownPoints::start_over.
-  void start_over() { shown_.start_over(); }
+  void start_over();
 
  private:
   // Short enough to ask again within a read, in case a message was lost.
   static constexpr Duration kConfirmTimeout = 1s;
 
-  enum class Asking : uint8_t { first, above_floor, pledge };
+  enum class Asking : uint8_t { first, above_floor, earlier, pledge };
   struct PeersPoint {
     NodeName peer;
     ReadPoint point;
+    Position on_disk;  // of one that is stuck
   };
   // All are of one moment, since the store may move on before a peer answers.
   struct Pin {
@@ -159,6 +172,8 @@ class QuorumRead {
   void attest(uint64_t id, const NodeName& peer, const ReadPoint& point, PinnedSource confirmed);
   uint64_t renumber(uint64_t id);
   void go_back_if_stuck(uint64_t id);
+  std::optional<ReadPoint> point_to_go_back_to(const PeersPoint& stuck);
+  void agree(const NodeName& peer, const ReadPoint& point, bool is_own_read);
   bool take_expired(Read& read, const Pin& pinned, const Confirm::Reply& open);
   bool expects_quick_answer(const std::vector<NodeName>& peers, Position position) const;
   void take_floor(uint64_t id, const NodeName& peer, const Confirm::Reply& stuck,
@@ -178,6 +193,10 @@ class QuorumRead {
   Attester& attester_;
   Reader& reader_;
   ShownPoints shown_;
+  Testimony testimony_;
+  NodeName spoken_for_;         // by that testimony
+  Position witnessed_;          // a witness has noted so much
+  std::set<NodeName> wanting_;  // the peers whose last answer could complete no read
   std::map<NodeName, uint64_t> starts_;
   std::pair<uint64_t, ReadPoint> attested_;  // last, and under which placement
   ReadPoint finished_at_;                    // of the read whose `done` is running

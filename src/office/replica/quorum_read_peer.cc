@@ -21,8 +21,19 @@ void QuorumRead::answer(const NodeName& from, const Confirm& request,
   if (!try_to_answer(question)) questions_.push_back(std::move(question));
 }
 
+// The ruling covers all that was shown before it, and the reader has the break.
+Confirm::Reply QuorumRead::answer_before_break(const Confirm& request) {
+  if (request.is_pledge) shown_.pledge(request.point);
+  reader_.retention().hide(request.expired);
+  Confirm::Reply reply =
+      reply_to({.open_at = shown_.pledged().value_or(ReadPoint{})}, request.is_pledge);
+  if (!request.is_pledge) reply.stuck_at.emplace();
+  return reply;
+}
+
 // The hash is not compared. If this replica came by another way, no read will ever agree with it.
 void QuorumRead::redeem_pledge() {
+  if (!shown_.pledged() || reader_.is_frozen()) return;  // its position may be of an ended lineage
   if (const std::optional<ReadPoint> point = shown_.redeem(reader_.position())) {
     reader_.vouch(point->complete_through_ns);
   }
@@ -77,9 +88,11 @@ void QuorumRead::compare(Question question, SnapshotPtr snapshot) {
       return question.respond(unavailable("the placement has changed"));
     }
     if (agrees && reader_.position() >= point.position) reader_.vouch(point.complete_through_ns);
-    if (const std::optional<ReadPoint>& open_at = question.open_at; agrees && open_at) {
+    if (const std::optional<ReadPoint>& open_at = question.open_at;
+        agrees && open_at && !question.request.is_inquiry) {
       // The reader takes this replica's time too, if the answer arrives.
-      shown_.agree(open_at->position <= point.position ? later_of(*open_at, point) : point, false);
+      agree(question.from, open_at->position <= point.position ? later_of(*open_at, point) : point,
+            false);
     }
     question.respond(reply_to(question, agrees));
   };
@@ -107,6 +120,27 @@ void QuorumRead::note_opinion(const NodeName& peer, bool agrees, Position positi
 Landmark QuorumRead::agreed() const {
   const ReadPoint furthest = shown_.furthest();
   return {furthest.position, furthest.hash};
+}
+
+void QuorumRead::agree(const NodeName& peer, const ReadPoint& point, bool is_own_read) {
+  shown_.agree(point, is_own_read);
+  if (peer == spoken_for_) testimony_.clear();
+}
+
+void QuorumRead::tell_gate(const Landmark& opened_at, Probe::Reply& reply) const {
+  reply.shown = std::max(opened_at, agreed());
+  // Times from before its start are known only together with its position.
+  reply.offered = shown_.is_complete() ? shown_.offered() : reply.position;
+  reply.shown_through_ns =
+      shown_.is_complete() ? shown_.furthest().complete_through_ns : reply.complete_through_ns;
+  reply.served = finished_at_.position;
+}
+
+void QuorumRead::start_over() {
+  shown_.start_over();
+  testimony_.clear();
+  finished_at_ = {};
+  witnessed_ = {};
 }
 
 // Its disk may no longer have what it asked about.

@@ -57,7 +57,7 @@ Replica::Replica(Node node, Calls& transfers, Disk disk, const ChainOptions& opt
       repair_(node.environment.runtime, node.exchange, *store_),
       third_copy_(peers_),
       gate_(node.environment.runtime, node.calls, *store_),
-      quorum_read_(node.environment.runtime, node.calls, node.attester, *this),
+      quorum_read_(node.environment.runtime, node.calls, node.attester, *this, *store_),
       dissent_(peers_, quorum_read_, repair_),
       lone_damage_(*store_, peers_),
       manifests_(options.transit, std::move(disk.memory.hearing), disk.through),
@@ -398,14 +398,16 @@ Result<Probe::Reply> Replica::answer(const NodeName& from, const Probe& probe) {
     reply.position = pledged->position;
     reply.complete_through_ns = std::max(reply.complete_through_ns, pledged->complete_through_ns);
   }
-  if (is_open() && gate_.opened_at())
-    reply.shown = std::max(*gate_.opened_at(), quorum_read_.agreed());
+  if (is_open() && gate_.opened_at()) quorum_read_.tell_gate(*gate_.opened_at(), reply);
+  if (!record_.breaks.empty() && reply.served <= record_.breaks.back().ended_at) reply.served = {};
   return reply;
 }
 
 void Replica::answer(const NodeName& from, const Confirm& confirm,
                      Calls::Respond<Confirm> respond) {
   if (const Status checked = check(from, confirm.chain); !checked.ok()) return respond(checked);
+  if (eras_.phase() == Eras::Phase::breaking && !record_.pending_break && is_open())
+    return respond(quorum_read_.answer_before_break(confirm));
   if (is_frozen()) return respond(unavailable("{} is starting a new lineage", store_->source()));
   if (!retention().may_answer()) return respond(unavailable("its retention is not settled"));
   quorum_read_.answer(from, confirm, std::move(respond));

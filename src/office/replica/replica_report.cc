@@ -34,6 +34,14 @@ std::vector<Alarm> Replica::alarms() const {
   const std::string& source = store_->source();
   if (state() != ReplicaState::gated || now() - gated_since_ < kGateAlarmAfter) return alarms;
   if (!gate_.silent_peers().empty()) alarms.push_back(gate_alarm(source, self(), gate_));
+  if (gate_.still_for() >= Roster::kStuckAfter && !gate_.peers_ahead().empty()) {
+    alarms.push_back(
+        {"replica_gated",
+         fmt::format(
+             "{} does not answer for {} until it has caught up with {}, and is not advancing",
+             self(), source, fmt::join(gate_.peers_ahead(), " and ")),
+         "Check that its disk has room, and that it reaches that node."});
+  }
   std::set<NodeName> peers = dissent_.dissenters();
   for (const NodeName& peer : gate_.dissenting_peers()) peers.insert(peer);
   if (!peers.empty()) {

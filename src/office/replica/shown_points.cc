@@ -20,6 +20,22 @@ void ShownPoints::pledge(const ReadPoint& point) {
   pledged_ = later_of(pledged_.value_or(ReadPoint{}), point);
 }
 
+void ShownPoints::end_offer(Position position, bool may_have_agreed) {
+  offers_.erase(offers_.find(position));
+  if (may_have_agreed) offered_ = std::max(offered_, position);
+}
+
+Position ShownPoints::offered() const {
+  return std::max(
+      {offered_, furthest().position, offers_.empty() ? Position{} : *offers_.rbegin()});
+}
+
+void ShownPoints::settle(const ReadPoint& point) {
+  offered_ = std::max(offered_, agreed_.position);
+  agreed_ = point;
+  is_complete_ = true;
+}
+
 std::optional<ReadPoint> ShownPoints::redeem(Position position) {
   if (!pledged_ || position < pledged_->position) return std::nullopt;
   agreed_ = furthest();

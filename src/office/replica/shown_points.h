@@ -1,8 +1,12 @@
 // The most that reads with one replica may have shown, since it started.
 //
-// Every such point is on two disks. So none of this needs saving: after a restart, the gate keeps
-// the replica shut until it has come as far as either peer.
+// Every such point was on two disks. So none of this needs saving: after a restart, the gate keeps
+// the replica shut until it has come as far. A gate that is opened by the witnesses knows only the
+// points that they have noted, so any other may since be on one disk. gate_model_test.cc tries
+// this.
 #pragma once
+
+#include <set>
 
 #include "office/cluster/requests.h"
 
@@ -18,6 +22,11 @@ class ShownPoints {
   void agree(const ReadPoint& point, bool is_own_read);
   // A peer shows the point, which this replica may lack.
   void pledge(const ReadPoint& point);
+  // A peer is asked to agree on the position, and may do so though its answer is lost.
+  void offer(Position position) { offers_.insert(position); }
+  void end_offer(Position position, bool may_have_agreed);
+  // The witnesses and a peer say that no read has shown more than the point.
+  void settle(const ReadPoint& point);
   // Gives a pledge once the replica has come to it.
   std::optional<ReadPoint> redeem(Position position);
 
@@ -30,8 +39,12 @@ class ShownPoints {
   ReadPoint furthest() const { return later_of(agreed_, pledged_.value_or(ReadPoint{})); }
   // Whether no read with this replica has ever shown more than `furthest`.
   bool is_complete() const { return is_complete_; }
+  // No peer has agreed with this replica on more, or is about to.
+  Position offered() const;
 
  private:
+  std::multiset<Position> offers_;  // that await their answers
+  Position offered_;
   ReadPoint agreed_;
   std::optional<ReadPoint> pledged_;
   bool is_complete_ = false;

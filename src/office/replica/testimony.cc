@@ -3,11 +3,15 @@
 #include <algorithm>
 #include <ranges>
 
+#include "office/replica/shown_points.h"
 #include "store/upkeep/retention_control.h"
 
 namespace weir::office {
 
-void Testimony::gather(const Testify& question, const std::vector<NodeName>& witnesses) {
+void Testimony::gather(const Testify& question, const NodeName& self, const NodeName& silent) {
+  std::vector<NodeName> witnesses = question.members;
+  std::erase(witnesses, self);
+  std::erase(witnesses, silent);
   const uint64_t version = question.chain.placement_version;
   if (std::exchange(placement_version_, version) != version ||
       !std::ranges::equal(words_ | std::views::keys, witnesses)) {
@@ -56,11 +60,15 @@ bool Testimony::is_met() const {
   });
 }
 
+ReadPoint Testimony::furthest() const {
+  ReadPoint point;
+  for (const auto& [node, word] : words_) point = later_of(point, word.point);
+  return point;
+}
+
 std::optional<int64_t> Testimony::through_ns(uint64_t placement_version) const {
-  std::optional<int64_t> latest;
-  if (placement_version != placement_version_ || !is_met()) return latest;
-  for (const auto& [node, word] : words_) latest = std::max(latest, word.point.complete_through_ns);
-  return latest;
+  if (placement_version != placement_version_ || !is_met()) return std::nullopt;
+  return furthest().complete_through_ns;
 }
 
 std::vector<NodeName> Testimony::silent_witnesses() const {

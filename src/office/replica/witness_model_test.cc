@@ -1,13 +1,11 @@
 // The rules of witness.h, with no code of the office's: every order of events in a small world.
 // Three replicas and a fourth node, one new span, some restarts, and one slow read
 // beside any number that take no time.
-#include <absl/container/flat_hash_set.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <array>
-#include <bit>
-#include <vector>
+
+#include "office/replica/test_model.h"
 
 namespace weir::office {
 namespace {
@@ -24,8 +22,6 @@ enum class Shortcut : uint8_t {
   restart_keeps_the_round,
   gate_hears_any_witness,
 };
-
-constexpr uint8_t bit(unsigned node) { return static_cast<uint8_t>(1U << node); }
 
 struct Copy {
   uint8_t position = 0;
@@ -52,16 +48,14 @@ struct State {
   uint8_t restarts = 0;
 };
 
-class Model {
+class Model : public StateSearch<State> {
  public:
   Model(Shortcut shortcut, int restarts_max) : shortcut_(shortcut), restarts_max_(restarts_max) {}
 
   // Whether two open replicas can ever both lack what was shown.
   bool can_go_back() {
-    visit({});
-    while (!pending_.empty()) {
-      const State state = pending_.back();
-      pending_.pop_back();
+    while (const std::optional<State> found = next()) {
+      const State& state = *found;
       const auto lacks = [&](const Copy& one) { return one.is_open && one.position < state.shown; };
       if (std::ranges::count_if(state.copies, lacks) >= 2) return true;
       for (uint8_t node = 0; node < kNodes; ++node) restart(state, node);
@@ -73,19 +67,9 @@ class Model {
     }
     return false;
   }
-  size_t states() const { return seen_.size(); }
   size_t openings_by_witnesses() const { return openings_by_witnesses_; }
 
  private:
-  using Key = std::array<uint8_t, sizeof(State)>;
-
-  void visit(const State& state) {
-    if (seen_.insert(std::bit_cast<Key>(state)).second) pending_.push_back(state);
-  }
-  void step(State state, const auto& change) {
-    change(state);
-    visit(state);
-  }
   static void begin_round(State& state, uint8_t witness) {
     state.read.in_same_round &= kEveryone ^ bit(witness);
   }
@@ -174,8 +158,6 @@ class Model {
 
   Shortcut shortcut_;
   int restarts_max_;
-  absl::flat_hash_set<Key> seen_;
-  std::vector<State> pending_;
   size_t openings_by_witnesses_ = 0;
 };
 
