@@ -12,7 +12,7 @@ int64_t through_ns(const PinnedSource& pinned) { return pinned.status.complete_t
 // The chain is on o1, o2 and o3. World checks each read's position against all that ended before.
 class EarlierRead : public testing::Test {
  protected:
-  EarlierRead() {
+  explicit EarlierRead(size_t nodes = 6) : world({.nodes = nodes}) {
     world.run_for(2s);
     world.machine("o2").disk.faults.capacity_bytes = 1;
     world.run_for(2s);
@@ -27,8 +27,33 @@ class EarlierRead : public testing::Test {
       if (node != one && node != other) world.network.isolate(node);
     }
   }
+  // o3 agrees with o1 on all that the plant has written, and its answer is lost.
+  void lose_a_confirmation() {
+    world.plant().idle = true;
+    world.run_for(3s);
+    ASSERT_TRUE(world.read_on("o3").ok());
+    hear_only("o2", "o3");
+    world.plant().idle = false;
+    world.link().loss = 1;
+    world.run_for(1s);
+    world.plant().stop();
+    for (const char* node : {"o1", "o3"}) world.give_history_to(node);
+    world.network.faults.cut.clear();
+    world.begin_read("o1", "s01", [](const auto&) {});
+    ASSERT_TRUE(world.scheduler.run_until(
+        [&] { return world.office("o3").replica("s01")->report().agreed == position_on("o1"); },
+        1s));
+    world.machine("o1").leave_network();
+    world.run_for(50ms);
+    world.machine("o1").join_network();
+  }
 
-  World world{{}};
+  World world;
+};
+
+class EarlierReadWithoutWitnesses : public EarlierRead {
+ protected:
+  EarlierReadWithoutWitnesses() : EarlierRead(3) {}
 };
 
 TEST_F(EarlierRead, ADeathWhileTheThirdCopyIsBehindStopsNoRead) {
@@ -64,24 +89,25 @@ TEST_F(EarlierRead, SoDoesAPeerThatWaitsAtItsGate) {
 }
 
 // o3 cannot know whether o1 got its answer, and o1 not whether o3 got its question.
-TEST_F(EarlierRead, ThePledgeCoversAConfirmationThatWasLost) {
-  world.plant().idle = true;
-  world.run_for(3s);
-  ASSERT_TRUE(world.read_on("o3").ok());
-  hear_only("o2", "o3");
-  world.plant().idle = false;
-  world.run_for(1s);
-  world.plant().stop();
-  for (const char* node : {"o1", "o3"}) world.give_history_to(node);
-  world.network.faults.cut = {{"o3", "o1"}};
-  world.begin_read("o1", "s01", [](const auto&) {});
-  world.run_for(50ms);
-
+TEST_F(EarlierReadWithoutWitnesses, ThePledgeCoversAConfirmationThatWasLost) {
+  lose_a_confirmation();
   hear_only("o2", "o3");
   const PinnedSource shown = world.read_on("o3").value();
   ASSERT_EQ(shown.snapshot->position(), position_on("o1"));
   hear_only("o1", "o2");
   EXPECT_GE(through_ns(world.read_on("o1").value()), through_ns(shown));
+}
+
+// The witnesses let o1 open without that point, which is then on o3's disk alone.
+TEST_F(EarlierRead, AConfirmationThatNoWitnessHasNotedIsNotShown) {
+  const fake::Disk::Image old = world.machine("o1").disk.image();
+  lose_a_confirmation();
+  hear_only("o1", "o2");
+  world.restart_from("o1", old);
+  ASSERT_TRUE(world.eventually([&] { return world.read_on("o1").ok(); }));
+  ASSERT_LT(position_on("o1"), position_on("o3"));
+  hear_only("o2", "o3");
+  EXPECT_LE(world.read_on("o3").value().snapshot->position(), position_on("o1"));
 }
 
 void expect_no_fast_time_without_o1(World& world) {
@@ -144,8 +170,10 @@ TEST(EarlierReadsPledge, AnOverrideLiftsIt) {
   world.run_for(2s);
   world.machine("o2").disk.faults.capacity_bytes = 1;
   world.run_for(3s);
+  ASSERT_TRUE(world.read_on("o1").ok());
   world.crash("o1");
-  ASSERT_TRUE(world.read_on("o3").ok());
+  ASSERT_GT(world.read_on("o3").value().snapshot->position(),
+            world.office("o2").peek("s01")->position());
   world.link().loss = 1;
   world.restart_from("o3", {});
   world.machine("o2").disk.faults.capacity_bytes = kRoom;

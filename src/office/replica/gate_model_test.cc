@@ -212,8 +212,8 @@ void expect_no_read_to_go_back(uint8_t spans) {
   for (const bool has_witnesses : {false, true}) {
     Model model(Shortcut::none, has_witnesses, spans);
     EXPECT_FALSE(model.can_go_back()) << has_witnesses;
-    RecordProperty(has_witnesses ? "states_with_witnesses" : "states",
-                   std::to_string(model.states()));
+    testing::Test::RecordProperty(has_witnesses ? "states_with_witnesses" : "states",
+                                  std::to_string(model.states()));
   }
 }
 

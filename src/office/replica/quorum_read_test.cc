@@ -61,7 +61,7 @@ TEST(QuorumRead, ReplicasWhoseDisksFillOneAfterAnotherStillAnswer) {
   EXPECT_EQ(world.read_on("o2").value().snapshot->position(), applied("o2"));
 }
 
-// Until its first read, it cannot know how much it showed before.
+// Until its first read, only witnesses could tell it how much it showed before.
 void restart_until_open(World& world, const NodeName& node) {
   world.restart(node);
   const auto is_open = [&] {
@@ -72,7 +72,7 @@ void restart_until_open(World& world, const NodeName& node) {
 }
 
 TEST(QuorumRead, OneReplicaDownOneFullAndOneRestartedRaiseAnAlarmThoughNobodyReads) {
-  World world({});
+  World world({.nodes = 3});
   world.run_for(2s);
   const auto room = std::exchange(world.machine("o2").disk.faults.capacity_bytes, 1);
   EXPECT_EQ(why_unreadable(world), "");
@@ -94,7 +94,7 @@ TEST(QuorumRead, OneReplicaDownOneFullAndOneRestartedRaiseAnAlarmThoughNobodyRea
 }
 
 TEST(QuorumRead, OneReplicaGatedOneFullAndOneRestartedRaiseAnAlarm) {
-  World world({});
+  World world({.nodes = 3});
   world.run_for(2s);
   for (const char* name : {"o1", "o2"}) {
     world.machine(name).disk.faults.capacity_bytes = 1;
