@@ -29,7 +29,7 @@ Headquarters::Headquarters(Run& run, const std::vector<std::string>& sources, bo
   std::vector<Peer> peers(moving || run.chance(0.2) ? 4 : 3);
   if (run.chooses("witnesses", 0.25)) {
     run.mark("office with witnesses");
-    peers.resize(office::kMembersForWitnessesMin);
+    peers.resize(5);
   }
   for (size_t i = 0; i < peers.size(); ++i) {
     peers[i].name = fmt::format("o{}", i + 1);

@@ -43,10 +43,13 @@ uint64_t Directory::tenure_of(const NodeName& seat) const {
   return moved == seated_at.end() ? 0 : moved->second;
 }
 
+bool Directory::holds_a_replica(const NodeName& node) const {
+  return std::ranges::any_of(
+      sources, [&](const auto& source) { return source.second.placement.is_replica(node); });
+}
+
 bool Directory::is_retired(const NodeName& node) const {
-  return nodes.at(node).draining && !seat_of(node) &&
-         std::ranges::none_of(
-             sources, [&](const auto& source) { return source.second.placement.is_replica(node); });
+  return nodes.at(node).draining && !seat_of(node) && !holds_a_replica(node);
 }
 
 std::vector<NodeName> Directory::members() const {
@@ -60,6 +63,13 @@ std::vector<NodeName> Directory::members() const {
 Electorate Directory::electorate() const {
   Electorate electorate{.members = members()};
   for (const auto& [seat, holder] : seats) electorate.voters.push_back(holder);
+  const auto is_in_service = [this](const NodeName& node) {
+    return !nodes.at(node).draining && holds_a_replica(node);
+  };
+  const size_t count = electorate.members.size();
+  electorate.has_witnesses = count == kReplicasPerChain + 1
+                                 ? std::ranges::all_of(electorate.members, is_in_service)
+                                 : count > kReplicasPerChain;
   return electorate;
 }
 

@@ -113,6 +113,11 @@ struct ColdRecord {
 struct Electorate {
   std::vector<NodeName> members;
   std::vector<NodeName> voters;
+  // Reads need a third node (replica/witness.h). An office of four could spare none while one is
+  // draining, or has lost its chains.
+  bool has_witnesses = false;
+
+  static constexpr size_t kPackedFields = 2;
 
   bool operator==(const Electorate&) const = default;
 };
@@ -149,6 +154,7 @@ struct Directory {
   std::optional<NodeName> seat_of(const NodeName& node) const;
   // Changes whenever the seat changes hands.
   uint64_t tenure_of(const NodeName& seat) const;
+  bool holds_a_replica(const NodeName& node) const;
   // Drained: it may be switched off for good.
   bool is_retired(const NodeName& node) const;
   // All nodes but the retired.

@@ -27,6 +27,12 @@ bool is_quorum(const Electorate& electorate, const std::function<bool(const Node
   return most_of(electorate.voters) || most_of(electorate.members);
 }
 
+bool can_vouch(const Electorate& electorate, const std::function<bool(const NodeName&)>& counts) {
+  return is_quorum(electorate, counts) ||
+         (electorate.has_witnesses &&
+          std::ranges::count_if(electorate.members, counts) + 2 >= std::ssize(electorate.members));
+}
+
 bool has_directory(const NodeName& node, uint64_t version, const Roster& roster) {
   return roster.keeps_directory(node) && roster.report_of(node)->directory_version >= version;
 }
@@ -38,7 +44,7 @@ Status check_settled(uint64_t version, const Directory& directory, const Roster&
   std::erase_if(lacking,
                 [&](const NodeName& node) { return has_directory(node, version, roster); });
   const auto could_answer = [&](const Electorate& electorate) {
-    return is_quorum(electorate,
+    return can_vouch(electorate,
                      [&](const NodeName& node) { return std::ranges::count(lacking, node) > 0; });
   };
   if (!could_answer(present) && std::ranges::none_of(directory.earlier, could_answer)) return ok();

@@ -16,6 +16,9 @@
 namespace weir::office {
 
 bool is_quorum(const Electorate& electorate, const std::function<bool(const NodeName&)>& counts);
+// Whether those nodes can tell a starting one that it has missed nothing. In an office of four, two
+// can, so that a node may restart beside a dead one. A version is then settled only on three.
+bool can_vouch(const Electorate& electorate, const std::function<bool(const NodeName&)>& counts);
 
 // Whether the node is up, and has that version of the directory, or a later one, on its disk.
 bool has_directory(const NodeName& node, uint64_t version, const Roster& roster);

@@ -111,7 +111,8 @@ bool RollCall::is_confirmed(const Request& request) const {
   // An override must get through while the office grows, since it is what ends that wait.
   return directory_.version > 0 && copy_.check_takes_part().ok() &&
          (request.voices == Voices::all || copy_.check_not_growing().ok()) &&
-         is_quorum(electorate_, counts);
+         (request.voices == Voices::others ? can_vouch(electorate_, counts)
+                                           : is_quorum(electorate_, counts));
 }
 
 Status RollCall::why_unconfirmed(const Request& request) const {

@@ -1,7 +1,5 @@
 #include "office/replica/attester.h"
 
-#include "office/replica/witness.h"
-
 namespace weir::office {
 
 // Until a change of members is settled, a gate may go by the earlier ones, and ask no newcomer.
@@ -9,8 +7,7 @@ void Attester::adopt() {
   std::vector<Electorate> electorates = directory_.earlier;
   electorates.push_back(directory_.electorate());
   witnesses_ = members_ = electorates.back().members;
-  std::erase_if(electorates,
-                [](const Electorate& one) { return one.members.size() < kMembersForWitnessesMin; });
+  std::erase_if(electorates, [](const Electorate& one) { return !one.has_witnesses; });
   std::erase_if(witnesses_, [&](const NodeName& node) {
     const auto lacks_it = [&](const Electorate& one) {
       return std::ranges::count(one.members, node) == 0;
@@ -21,7 +18,7 @@ void Attester::adopt() {
   // Each node begins with another, the one before it.
   std::ranges::rotate(witnesses_,
                       std::ranges::upper_bound(witnesses_, environment_.transport.self()));
-  if (members_.size() < kMembersForWitnessesMin) members_.clear();
+  if (!directory_.electorate().has_witnesses) members_.clear();
 }
 
 uint64_t Attester::attest(Read read, Callback<Outcome> done) {

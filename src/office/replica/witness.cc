@@ -23,6 +23,8 @@ Witness::Witness(Environment environment, Calls& calls, const Directory& directo
 void Witness::adopt() {
   const std::vector<NodeName> members = directory_.members();
   if (std::exchange(members_, members) != members) chains_.clear();
+  const bool is_needed = directory_.electorate().has_witnesses;
+  if (std::exchange(is_needed_, is_needed) != is_needed) chains_.clear();
   if (directory_.version == 0 || std::ranges::count(members, environment_.transport.self()) == 0)
     return;
   for (const auto& [source, record] : directory_.sources) {
@@ -41,7 +43,7 @@ void Witness::forget() {
 }
 
 void Witness::tick() {
-  if (members_.size() < kMembersForWitnessesMin) return;
+  if (!is_needed_) return;
   int asked = 0;
   for (auto& [source, chain] : chains_) {
     if (chain.state != Chain::State::unknown || environment_.runtime.now() < chain.ask_at) continue;
@@ -60,12 +62,9 @@ std::vector<NodeName> Witness::readers_of(const std::string& source) const {
 }
 
 bool Witness::is_ready() const {
-  return members_.size() < kMembersForWitnessesMin ||
-         std::ranges::all_of(
-             chains_,
-             [&](const auto& named) {
-               return named.second.state == Chain::State::known || readers_of(named.first).empty();
-             });
+  return !is_needed_ || std::ranges::all_of(chains_, [&](const auto& named) {
+    return named.second.state == Chain::State::known || readers_of(named.first).empty();
+  });
 }
 
 void Witness::ask_for_read(const std::string& source, Chain& chain) {

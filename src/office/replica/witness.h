@@ -15,9 +15,6 @@
 
 namespace weir::office {
 
-// With fewer, the nodes that a gate hears are no majority, and might all have missed a newcomer.
-inline constexpr size_t kMembersForWitnessesMin = 5;
-
 class Witness {
  public:
   // `directory` is the node's copy, which outlives this.
@@ -66,6 +63,7 @@ class Witness {
   Calls& calls_;
   const Directory& directory_;
   const Roster& roster_;
+  bool is_needed_ = false;
   std::vector<NodeName> members_;
   std::map<std::string, Chain> chains_;
   uint64_t round_ = 0;

@@ -49,6 +49,44 @@ TEST(Witness, EveryOtherNodeMayRestartInTurnWhileOneIsDead) {
   }
 }
 
+TEST(Witness, SoMayTheThreeThatAreLeftOfFour) {
+  const std::vector<std::string> sources{"s01", "s02", "s03", "s04"};
+  World world({.nodes = 4, .sources = sources});
+  world.run_for(5s);
+  world.crash("o1");
+  for (const char* node : {"o2", "o4", "o3"}) {
+    world.restart(node);
+    world.run_for(4s);
+    for (const std::string& source : sources) EXPECT_EQ(world.read(source).status(), ok()) << node;
+    EXPECT_EQ(
+        world.outcome_of<Status>([&](auto done) { world.office(node).confirm_sources(done); }),
+        ok())
+        << node;
+  }
+}
+
+// o3 and o4 would both tell a gate that the office has four nodes, and that none has noted more.
+TEST(Witness, ANewcomerIsNoneWhileTwoOfFourHaveNotHeardOfIt) {
+  World world({.nodes = 4, .sources = {"s01", "s02"}});
+  world.run_for(5s);
+  for (const char* node : {"o3", "o4"}) world.network.isolate(node);
+  world.run_for(4s);
+  world.start("o5");
+  for (const char* node : {"o3", "o4"}) world.network.isolate(node);
+  const Peer added = World::peer("o5");
+  const OfficeCommand add{"add-node",
+                          {{"node", "o5"}, {"peer_url", added.url}, {"http", added.http}}};
+  ASSERT_TRUE(
+      world.outcome_of<Result<std::string>>([&](auto done) { world.office("o1").run(add, done); })
+          .ok());
+  EXPECT_FALSE(answers_within(world, 10s));
+  world.network.faults.cut.clear();
+  world.crash("o3");
+  world.run_for(5s);
+  world.crash("o4");
+  EXPECT_TRUE(world.catches_up());
+}
+
 TEST(Witness, TheRestartedReplicaMayBeTheOnlyOneWithAllThatWasShown) {
   World world({});
   show_more_than_o3_has(world);
@@ -58,11 +96,12 @@ TEST(Witness, TheRestartedReplicaMayBeTheOnlyOneWithAllThatWasShown) {
 }
 
 TEST(Witness, NothingIsReadWhileOnlyTheDeadNodeHasWhatWasShown) {
-  for (const bool witnesses_restart : {false, true}) {
-    World world({});
+  for (const auto& [nodes, witnesses_restart] :
+       {std::pair(6U, false), {6, true}, {4, false}, {4, true}}) {
+    World world({.nodes = nodes, .sources = {"s01", "s02"}});
     world.restart_from("o2", show_more_than_o3_has(world));
     if (witnesses_restart) {
-      for (const char* node : {"o4", "o5", "o6"}) world.restart(node);
+      for (size_t node = 4; node <= nodes; ++node) world.restart(fmt::format("o{}", node));
     }
     world.network.faults.cut.clear();
     EXPECT_FALSE(answers_within(world, 20s));
