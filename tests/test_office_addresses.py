@@ -8,11 +8,10 @@ import tomllib
 import pytest
 
 from harness import free_hosts, site_nodes, wait_until, weir
-from harness.known import expect, known_bug
 
 
 class Office:
-    """Runs its nodes in the site's folder. A node reads its settings only as it starts."""
+    """Runs its nodes in the site's folder."""
 
     def __init__(self, folder, stack):
         plant, self.site, self.stack = folder / "s01", folder / "office", stack
@@ -184,23 +183,13 @@ def test_a_backup_from_before_a_replacement_is_restored(office, tmp_path):
         wait_until(lambda: node.sql("SELECT count(*) FROM samples"), "an answer")
 
 
-@known_bug("a node cannot tell peers at unknown addresses from a copy of the office")
 def test_a_node_that_keeps_running_finds_two_that_have_moved(replaced):
     replaced.stop(2, 3)
     replaced.configure(0, 4, 5)
     replaced.start(2, 3)
-    advice = "put its new address in this node's settings"
-    staying = replaced.running[1]
-    wait_until(lambda: replaced.is_whole() or advice in str(staying.status()), "an outcome")
-    found = replaced.is_whole()
-
-    replaced.stop(1)
-    replaced.start(1)
     replaced.wait_until_whole()
-    expect(found, "the office answered only once office1 had restarted")
 
 
-@known_bug("a restored node cannot tell whether its settings are newer than the backup")
 def test_a_restored_office_finds_a_replaced_node_that_has_moved_since(replaced, tmp_path):
     backup = tmp_path / "backup"
     wait_until(lambda: weir("backup", backup, *target_of(replaced.running[1])), "a backup")
@@ -211,20 +200,4 @@ def test_a_restored_office_finds_a_replaced_node_that_has_moved_since(replaced, 
         config = replaced.site / f"office{number}/weir.toml"
         weir("restore", backup, "--confirm", "--keep", "admin,s01", "--config", config)
     replaced.start(1, 2, 3)
-    first = replaced.running[1]
-
-    def calls_old_address():
-        return "in the name of office3" in str(first.status())
-
-    wait_until(lambda: calls_old_address() or replaced.is_whole(), "an alarm or answers")
-    found = replaced.is_whole()
-
-    for host in (2, 5):
-        replaced.stop(1, 2)
-        replaced.configure(0, 1, host)
-        replaced.start(1, 2)
-        url = tomllib.loads((first.folder / "weir.toml").read_text())["peers"]["office3"]["url"]
-        notes = [replaced.running[number].data / "addresses" for number in (1, 2)]
-        wait_until(lambda: all(url.encode() in path.read_bytes() for path in notes), "the notes")
     replaced.wait_until_whole()
-    expect(found, "the office answered only once its settings had changed twice")

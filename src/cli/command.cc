@@ -86,8 +86,8 @@ std::function<Result<Settings>()> Arguments::settings() {
 std::function<Result<Settings>()> Arguments::node_settings() {
   auto file = option<std::string>("--config", "The node's TOML file", kInstalledConfig);
   auto overrides = option<std::vector<std::string>>("--set", kSetHelp);
-  return [=]() -> Result<Settings> {
-    WEIR_TRY(become_owner_of(*file));
+  return [=, is_first = true]() mutable -> Result<Settings> {
+    if (std::exchange(is_first, false)) WEIR_TRY(become_owner_of(*file));
     return Settings::load(*file, *overrides);
   };
 }

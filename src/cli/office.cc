@@ -9,7 +9,29 @@
 namespace weir {
 namespace {
 
-Status run_office(const Result<Settings>& settings) {
+using LoadSettings = std::function<Result<Settings>()>;
+
+// So that a node which keeps running finds peers that have moved.
+void watch_addresses(Runtime& runtime, const LoadSettings& load, office::Office& node,
+                     Status last = {}) {
+  auto take = [&, last = std::move(last)](const Result<std::vector<Peer>>& peers) {
+    if (peers.ok()) node.take_addresses(*peers);
+    if (!peers.ok() && peers.status() != last)
+      log::warning("keeping the earlier addresses: {}", message_of(peers.status()));
+    runtime.after(2s,
+                  [&, status = peers.status()] { watch_addresses(runtime, load, node, status); });
+  };
+  runtime.offload(
+      "settings",
+      [&load]() -> Result<std::vector<Peer>> {
+        WEIR_ASSIGN(const Settings settings, load());
+        return read_peers(settings);
+      },
+      std::move(take));
+}
+
+Status run_office(const LoadSettings& load) {
+  const Result<Settings> settings = load();
   WEIR_TRY(settings.status());
   if (settings->values().contains("plant.source"))
     return invalid("this config is a plant's: run `weir plant`");
@@ -25,13 +47,14 @@ Status run_office(const Result<Settings>& settings) {
   office::mount_amendment_routes(*host, *node, *sql);
   mount_postgresql(*host, *sql);
   mount_console(host->http());
+  if (host->peers().size() > 1) watch_addresses(host->environment().runtime, load, *node);
   host->on_stop([&node] { return node->prepare_to_stop(); });
   return host->run();
 }
 
 const Command kOffice("office", "Run one node of the office's cluster", [](Arguments& arguments) {
   auto settings = arguments.node_settings();
-  return [=] { return run_office(settings()); };
+  return [=] { return run_office(settings); };
 });
 
 }  // namespace

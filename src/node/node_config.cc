@@ -68,6 +68,11 @@ class Reader {
     return config_;
   }
 
+  Result<std::vector<Peer>> peers() {
+    WEIR_TRY(read_peers());
+    return config_.peers;
+  }
+
  private:
   Status about(const Text& setting, const Status& status) const {
     return at(settings_.where(setting.key()), status);
@@ -108,13 +113,17 @@ class Reader {
       WEIR_TRY(about(kAuthority, mutual.status()));
       config_.peer_port.tls = *mutual;
     }
+    return read_peers();
+  }
+
+  Status read_peers() {
     for (const std::string& name : settings_.names("peers")) {
       const Peer peer{name, settings_.get(kPeerUrl, name), settings_.get(kPeerHttp, name)};
       WEIR_TRY(at(settings_.where("peers." + name + ".url"), check_peer(peer)));
       config_.peers.push_back(peer);
     }
-    if (std::ranges::count(config_.peers, config_.name, &Peer::name) == 1) return ok();
-    return about(kName, invalid("'{}' is not listed under [peers]", config_.name));
+    if (std::ranges::count(config_.peers, settings_.get(kName), &Peer::name) == 1) return ok();
+    return about(kName, invalid("'{}' is not listed under [peers]", settings_.get(kName)));
   }
 
   Status read_cluster_secret() {
@@ -129,7 +138,7 @@ class Reader {
 
   Status check_peer(const Peer& peer) const {
     WEIR_ASSIGN(const Address address, parse_address(peer.url));
-    const std::string_view scheme = config_.clients.tls ? "https://" : "http://";
+    const std::string_view scheme = settings_.get(kCertificate).empty() ? "http://" : "https://";
     if (!peer.url.starts_with(scheme))
       return invalid("must start with {}, as tls.certificate implies", scheme);
     if (address.port == 0) return invalid("needs a port");
@@ -144,5 +153,7 @@ class Reader {
 }  // namespace
 
 Result<NodeConfig> read_node_config(const Settings& settings) { return Reader(settings).read(); }
+
+Result<std::vector<Peer>> read_peers(const Settings& settings) { return Reader(settings).peers(); }
 
 }  // namespace weir

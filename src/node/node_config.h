@@ -37,5 +37,7 @@ struct NodeConfig {
 // Reads the secrets and certificates that the settings name, and changes nothing. An error says
 // which key and line to look at.
 Result<NodeConfig> read_node_config(const Settings& settings);
+// Only its `peers`. This opens no file.
+Result<std::vector<Peer>> read_peers(const Settings& settings);
 
 }  // namespace weir

@@ -34,8 +34,8 @@ Alarm deaf_alarm(const NodeName& node, const std::string& url, bool is_up) {
   return {"office_node_unreachable",
           fmt::format("reports come in the name of {}, but nothing answers at {}", node, url),
           action +
-              " If that node has moved, put its new address in this node's settings, and restart "
-              "this one. If it is down, a copy of it is running elsewhere."};
+              " If that node has moved, put its new address in this node's settings. If it is "
+              "down, a copy of it is running elsewhere."};
 }
 
 }  // namespace
@@ -110,7 +110,6 @@ void Office::tick() {
   publish_readers(false);
   if (directory_.is_current()) cold_.tick(replicas_, nodes_);
   directory_.tick();
-  if (directory_.knows_all_commands()) addresses_.note_current(directory());
   roll_call_.advance();
   seat_.tick(directory_.is_current());
   if (ticks_ % kTicksPerDiskCheck == 0) disk_.check();
@@ -120,6 +119,14 @@ void Office::tick() {
 void Office::watch_directory(std::function<void(const Directory&)> listener) {
   directory_listener_ = std::move(listener);
   directory_listener_(directory());
+}
+
+void Office::take_addresses(std::vector<Peer> peers) {
+  // The settings may be handed out some time before the move.
+  std::erase_if(peers, [this](const Peer& peer) { return roster_.is_up(peer.name); });
+  if (!addresses_.take_settings(peers)) return;
+  log::info("the addresses under [peers] have changed");
+  directory_changed();
 }
 
 void Office::directory_changed() {
@@ -210,6 +217,7 @@ void Office::send_report() {
                     .room = intake_.room(),
                     .failing_reads = replicas_.failing_reads()};
   report.formats = format_levels();
+  report.other_addresses = addresses_.differing_from(directory());
   report.can_stand_in = roll_call_.state().vouched_for && witness_.is_ready() &&
                         (log == nullptr || log->is_complete());
   report.disk_is_slow = disk_judge_.is_slow();

@@ -39,6 +39,8 @@ class Office final : public Sources {
   void report_too(std::function<std::vector<Alarm>()> alarms) { more_alarms_ = std::move(alarms); }
   // `listener` runs now, and after each change to the directory.
   void watch_directory(std::function<void(const Directory&)> listener);
+  // Those of the settings, which have been read again.
+  void take_addresses(std::vector<Peer> peers);
 
   // An error means that no replica took the file; a bad file has a receipt that says why.
   void take_file(SharedBytes bytes, Callback<Result<Receipt>> done, Duration upload_took = {},

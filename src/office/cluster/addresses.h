@@ -1,10 +1,10 @@
 // Where this node reaches each of the office's nodes.
 //
-// A founder is where the settings say. A node that was added or replaced is where the directory
-// says, since the settings may be older than that command. But only a majority can change the
-// directory, and it may be unable to meet at the old addresses. So an address in the settings that
-// has changed since that command counts, until the next command for that node. A command that
-// this node hears of while it catches up after the change was given while it was down, so before.
+// The settings say where a node is, and the directory does for one that they do not name. A command
+// that gives a node its address also lists those that it *overrules*: the former ones, and what any
+// node's settings said then. Such an address in the settings is out of date, unless this node has
+// seen it put there since. Only a majority can give a command, and it may be unable to meet at the
+// old addresses.
 //
 // The other address is never tried: a machine that the node has left may answer there under its
 // name, and two such machines could each be part of a quorum.
@@ -12,18 +12,19 @@
 
 #include "base/environment.h"
 #include "office/cluster/options.h"
+#include "office/cluster/roster.h"
 
 namespace weir::office {
 
-// How the audit trail begins the detail of a command that gives a node its address.
-inline std::string joining_words(const NodeName& name) { return name + " joins the office at "; }
+// The record of `name` after a command that puts it where `place` says.
+NodeRecord after_command(const NodeName& name, NodeRecord place, const Directory& directory,
+                         const Roster& roster);
 
 class Addresses {
  public:
   struct Entry {
-    std::string
-        in_settings;  // the peer URL, as last seen; before they name it, the directory's first
-    std::string outranked;  // the last command when that changed; empty after the next
+    std::string in_settings;  // the peer URL, as last seen; before they name it, the directory's
+    std::string outranked;    // the last command when that changed
 
     bool operator==(const Entry&) const = default;
   };
@@ -33,22 +34,23 @@ class Addresses {
     std::map<NodeName, Entry> entries;
   };
 
-  // Blocks on the disk. Without its file, no address counts as changed. `options` must outlive it.
+  // Blocks on the disk. Without its file, no address counts as changed.
   Addresses(Environment environment, const OfficeOptions& options);
 
-  // The directory's nodes, at the addresses to use. Call it with each new directory.
+  // The settings have been read again. False if they say the same.
+  bool take_settings(const std::vector<Peer>& peers);
+  // The directory's nodes, at the addresses to use. Call it after each change to either.
   std::map<NodeName, NodeRecord> nodes_of(const Directory& directory);
-  // This node has caught up with the office, so any further command is a new one.
-  void note_current(const Directory& directory);
+  // The peer URLs in the settings that are not the directory's.
+  std::map<NodeName, std::string> differing_from(const Directory& directory) const;
 
  private:
-  bool settings_count_for(const NodeName& name, const Directory& directory);
-  std::string path() const { return options_.data_folder + "/addresses"; }
+  bool settings_count_for(const NodeName& name, const NodeRecord& record);
 
   Environment environment_;
-  const OfficeOptions& options_;
+  std::string path_;
+  std::map<NodeName, NodeRecord> in_settings_;
   Saved saved_;
-  bool is_current_ = false;
 };
 
 }  // namespace weir::office

@@ -1,6 +1,5 @@
 #include "office/cluster/addresses.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "fake/machine.h"
@@ -17,16 +16,17 @@ class AddressesTest : public testing::Test {
     if (!url.empty()) options.seed.nodes["o2"] = {.url = url, .founder = true};
     addresses.emplace(machine.environment(), options);
   }
-  std::string url_if_directory_has(const std::string& url, bool founder = false) {
-    const Directory directory{.nodes = {{"o2", {.url = url, .founder = founder}}}, .audit = audit};
-    const std::string used = addresses->nodes_of(directory).at("o2").url;
-    if (is_current) addresses->note_current(directory);
-    EXPECT_EQ(addresses->nodes_of(directory).at("o2").url, used);
-    return used;
+  std::string url_used() { return addresses->nodes_of(directory).at("o2").url; }
+  // Another node is up, whose settings have `in_use`.
+  void command(const std::string& url, const std::string& in_use) {
+    Roster roster(0s);
+    roster.record("o3", {.sequence = 1, .other_addresses = {{"o2", in_use}}});
+    NodeRecord record = after_command("o2", {.url = url}, directory, roster);
+    directory.nodes["o2"] = std::move(record);
   }
-
-  void command(const NodeName& name, const std::string& url) {
-    audit.push_back({.detail = joining_words(name) + url});
+  std::string url_after_command(const std::string& url, const std::string& in_use = "a") {
+    command(url, in_use);
+    return url_used();
   }
 
   fake::Scheduler scheduler{1};
@@ -34,89 +34,93 @@ class AddressesTest : public testing::Test {
   fake::Machine machine{network, "o1"};
   OfficeOptions options{.data_folder = "/data"};
   std::optional<Addresses> addresses;
-  std::vector<AuditEvent> audit;
-  bool is_current = true;  // whether no other node has a later directory
+  Directory directory{.nodes = {{"o2", {.url = "first", .founder = true}}}};
 };
 
 TEST_F(AddressesTest, SettingsThatAreOlderThanACommandDoNotCount) {
   start_with_settings("a");
-  EXPECT_EQ(url_if_directory_has("first", true), "a");
-  EXPECT_EQ(url_if_directory_has("b"), "b");
+  EXPECT_EQ(url_used(), "a");
+  EXPECT_EQ(url_after_command("b"), "b");
   start_with_settings("a");
-  EXPECT_EQ(url_if_directory_has("b"), "b");
+  EXPECT_EQ(url_used(), "b");
 }
 
 TEST_F(AddressesTest, ChangedSettingsCountUntilTheNextCommand) {
   start_with_settings("a");
-  EXPECT_EQ(url_if_directory_has("a"), "a");
-  for (int start = 0; start < 2; ++start) {
-    start_with_settings("b");
-    EXPECT_EQ(url_if_directory_has("a"), "b");
+  EXPECT_EQ(url_after_command("a"), "a");
+  for (const char* url : {"b", "b", "first", "first", "b"}) {
+    start_with_settings(url);
+    EXPECT_EQ(url_used(), url);
   }
-  EXPECT_EQ(url_if_directory_has("b"), "b");
-  EXPECT_EQ(url_if_directory_has("a"), "a");
+  EXPECT_EQ(url_after_command("b"), "b");
+  EXPECT_EQ(url_after_command("a"), "a");
   start_with_settings("b");
-  EXPECT_EQ(url_if_directory_has("a"), "a");
+  EXPECT_EQ(url_used(), "a");
 }
 
 TEST_F(AddressesTest, ACommandThatRepeatsTheAddressOutranksWrongSettings) {
   start_with_settings("a");
-  EXPECT_EQ(url_if_directory_has("a"), "a");
+  EXPECT_EQ(url_after_command("a"), "a");
   start_with_settings("x");
-  EXPECT_EQ(url_if_directory_has("a"), "x");
-  command("o3", "c");
-  EXPECT_EQ(url_if_directory_has("a"), "x");
-  command("o2", "a");
-  EXPECT_EQ(url_if_directory_has("a"), "a");
+  EXPECT_EQ(url_used(), "x");
+  EXPECT_EQ(url_after_command("a", addresses->differing_from(directory).at("o2")), "a");
   start_with_settings("x");
-  EXPECT_EQ(url_if_directory_has("a"), "a");
+  EXPECT_EQ(url_used(), "a");
 }
 
 TEST_F(AddressesTest, ACommandThatIsOlderThanTheChangeDoesNotThoughItIsHeardLater) {
-  for (const bool founder : {false, true}) {
+  for (const bool founder : {true, false}) {
     options.data_folder = founder ? "/data" : "/data/other";
     ASSERT_EQ(machine.disk.make_folder(options.data_folder), ok());
-    audit.clear();
+    directory.nodes["o2"] = {.url = "a", .founder = true};
+    if (!founder) command("a", "a");
     start_with_settings("a");
-    EXPECT_EQ(url_if_directory_has("a", founder), "a");
-    is_current = false;
+    EXPECT_EQ(url_used(), "a");
     start_with_settings("c");
-    EXPECT_EQ(url_if_directory_has("a", founder), "c");
+    EXPECT_EQ(url_used(), "c");
     start_with_settings("c");
-    command("o2", "b");
-    is_current = true;
-    EXPECT_EQ(url_if_directory_has("b"), "c") << founder;
-    scheduler.run_for(1s);
-    command("o2", "d");
+    EXPECT_EQ(url_after_command("b"), "c") << founder;
+    command("d", "c");
     start_with_settings("c");
-    EXPECT_EQ(url_if_directory_has("d"), "d") << founder;
+    EXPECT_EQ(url_used(), "d") << founder;
     scheduler.run_for(1s);
   }
 }
 
-TEST_F(AddressesTest, KnownBugARestoredNodeTakesOldSettingsForChangedOnes) {
+TEST_F(AddressesTest, ARestoredNodeGivesUpAnAddressThatOnlyTheSettingsEverHad) {
   start_with_settings("b");
-  is_current = false;
-  EXPECT_EQ(url_if_directory_has("a", true), "b");
-  command("o2", "c");
-  is_current = true;
-  const std::string used = url_if_directory_has("c");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(used, "c"), "used");
+  EXPECT_EQ(url_used(), "b");
+  EXPECT_EQ(url_after_command("c", "b"), "c");
+}
+
+TEST_F(AddressesTest, ARestoredNodeGoesBySettingsThatAreNewerThanItsDirectory) {
+  command("a", "a");
+  start_with_settings("b");
+  EXPECT_EQ(url_used(), "b");
+}
+
+TEST_F(AddressesTest, AnEarlierReleasesCommandHoldsUntilTheSettingsChange) {
+  directory.nodes["o2"] = {.url = "b"};
+  start_with_settings("a");
+  EXPECT_EQ(url_used(), "b");
+  EXPECT_FALSE(addresses->take_settings({{"o2", "a"}}));
+  EXPECT_TRUE(addresses->take_settings({{"o2", "c"}}));
+  EXPECT_EQ(url_used(), "c");
 }
 
 TEST_F(AddressesTest, TheSettingsMayFirstNameAnAddedNodeWhenItMoves) {
   start_with_settings("");
-  EXPECT_EQ(url_if_directory_has("a"), "a");
+  EXPECT_EQ(url_after_command("a"), "a");
   start_with_settings("b");
-  EXPECT_EQ(url_if_directory_has("a"), "b");
+  EXPECT_EQ(url_used(), "b");
 }
 
 TEST_F(AddressesTest, TheAddressAtWhichANodeWasAddedIsNoChange) {
   start_with_settings("");
-  EXPECT_EQ(url_if_directory_has("a"), "a");
-  EXPECT_EQ(url_if_directory_has("b"), "b");
+  EXPECT_EQ(url_after_command("a"), "a");
+  EXPECT_EQ(url_after_command("b"), "b");
   start_with_settings("a");
-  EXPECT_EQ(url_if_directory_has("b"), "b");
+  EXPECT_EQ(url_used(), "b");
 }
 
 }  // namespace

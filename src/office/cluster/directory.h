@@ -31,6 +31,11 @@ struct NodeRecord {
   bool draining = false;
   // Named in the settings at the first start, so each node's own settings say where it is.
   bool founder = false;
+  // These two as in addresses.h.
+  uint64_t commands = 0;
+  std::set<std::string> overruled;
+
+  static constexpr size_t kPackedFields = 4;
 };
 
 // `joining` copies the chain first. Then `leaving`, if it is alive, stops; `joining` copies up to

@@ -382,11 +382,6 @@ bool DirectoryCopy::has_heard_enough() const {
   return directory_.version == 0 ? 2 * heard > members.size() : 2 * heard >= members.size();
 }
 
-bool DirectoryCopy::knows_all_commands() const {
-  return current_ && !peers_.hears_of_later_copy() &&
-         is_quorum(directory_.electorate(), std::bind_front(&Roster::is_up, &roster_));
-}
-
 // Branches that have parted still share their revocations.
 bool DirectoryCopy::lacks_this_copy(const NodeName& node) const {
   const CopyReport* copy = peers_.of(node);

@@ -57,9 +57,6 @@ class DirectoryCopy {
 
   // Whether this node has, since it started, heard enough of the office to open its replicas.
   bool is_current() const { return current_; }
-  // Whether it hears a quorum, none of which has a later copy. Half of the nodes may have missed
-  // one.
-  bool knows_all_commands() const;
   // Whether the disk has an older copy. The save is tried again until it succeeds.
   bool is_unsaved() const { return unsaved_; }
 

@@ -273,6 +273,7 @@ struct NodeReport {
   bool is_partial = false;  // `replicas` lacks some that have not changed (report_parts.h)
   FormatLevels formats;
   bool can_stand_in = false;  // for another node: in a quorum, and as a witness
+  std::map<NodeName, std::string> other_addresses;  // as Addresses::differing_from
 };
 
 }  // namespace weir::office

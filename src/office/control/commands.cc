@@ -116,11 +116,11 @@ class Planner {
       return refused("{} already listens at {}. To move it, replace it with itself", other,
                      known.url);
     }
-    patch_.nodes[name] = record;
+    patch_.nodes[name] = after_command(name, record, directory_, roster_);
     for (const auto& [source, known] : directory_.sources) {
       if (known.pinned) (patch_.sources[source] = known).pinned = false;
     }
-    return joining_words(name) + record.http;
+    return fmt::format("{} joins the office at {}", name, record.http);
   }
 
   Result<std::string> drain(const NodeName& name) {
