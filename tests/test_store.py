@@ -270,6 +270,27 @@ def test_a_typo_made_with_the_upgrade_erases_nothing_when_it_comes_due(start_clu
     assert [count_on(node) for node in nodes] == [100] * 3
 
 
+def erase_all_that_is_due(cluster, plant):
+    """Under release 0.1, whose retention of 3 s advances only with a write. One last write makes
+    every earlier file due, in both eras, and none falls due later."""
+    cluster.wait_current(plant)
+    last = plant.leader().status()["applied"]
+
+    def files_of(node):
+        """Each as its last position and its stage of thinning."""
+        return [path.stem.split("-")[1::2] for path in node.data.glob("**/era-*/*.span")]
+
+    for node in cluster.replicas():
+        wait_until(lambda: last in (int(end) for end, _ in files_of(node)), f"seals on {node}")
+    time.sleep(4)
+    plant.write("clock v=1")
+    for node in cluster.replicas():
+        wait_until(
+            lambda: all(stage != "0" for end, stage in files_of(node) if int(end) <= last),
+            f"thinned files on {node}",
+        )
+
+
 @pytest.mark.parametrize("erased", [False, True], ids=["at once", "once erased"])
 def test_a_released_store_keeps_its_lineage_break_and_its_retention(
     start_cluster, tmp_path, erased
@@ -295,14 +316,8 @@ def test_a_released_store_keeps_its_lineage_break_and_its_retention(
     query = "SELECT value FROM samples WHERE key IN ('old', 'm') ORDER BY time"
     wait_until(lambda: plant.write("clock v=1") or cluster.rows(query) == [[110], [2]], "expiry")
 
-    def has_erased(node):
-        plant.write("clock v=1")
-        files = span_files(node)
-        return files and not any(path.name.endswith("-0.span") for path in files)
-
-    for node in cluster.replicas() if erased else []:
-        wait_until(lambda: has_erased(node), f"thinned files on {node}")
-
+    if erased:
+        erase_all_that_is_due(cluster, plant)
     upgrade(cluster.office)
     answer = wait_until(lambda: (answer := office.post("/sql", query)).status != 503 and answer)
     if erased or answer.status == 200:
