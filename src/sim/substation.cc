@@ -315,12 +315,15 @@ std::optional<View> Substation::settle(Duration limit) {
   retries_.renew();
   const Duration deadline = run_.now() + limit;
   std::optional<View> whole;
-  for (const auto& node : nodes_) {
+  std::deque<Node*> left;
+  for (const auto& node : nodes_) left.push_back(node.get());
+  for (Node* showing = nullptr; !left.empty(); left.pop_front()) {
+    Node* const node = left.front();
     const auto shown = std::make_shared<std::optional<View>>();
     const auto saved = std::make_shared<bool>(false);
     refused_for_damage_ = nullptr;
     const auto must_refuse = [&] {
-      return *saved && refused_for_damage_ == node.get() && has_rotten_last_copy(*node);
+      return *saved && refused_for_damage_ == node && has_rotten_last_copy(*node);
     };
     while (!*shown && !must_refuse() && run_.now() < deadline && !run_.failed()) {
       node->machine.post([this, &node = *node, shown, saved] {
@@ -332,9 +335,14 @@ std::optional<View> Substation::settle(Duration limit) {
       });
       run_.await([&] { return shown->has_value(); }, 5s);
     }
-    if (!*shown && must_refuse()) continue;
-    if (!*shown) return std::nullopt;
-    whole = **shown;
+    if (*shown) {
+      whole = **shown;
+      showing = node;
+    } else if (!must_refuse()) {
+      return std::nullopt;
+    } else if (left.size() == 1 && showing != nullptr) {
+      left.push_back(std::exchange(showing, nullptr));  // to show this node's writes too
+    }
   }
   return whole;
 }
