@@ -67,6 +67,8 @@ class ForkWatch {
   // Whether the store contradicts the history that the last ruling chose.
   bool is_astray() const;
   Paths paths() const;
+  // The held spans that the plant which is being heard would long have reached, were they its own.
+  Landmarks overdue() const;
   // Empty unless a rival is known, and has been checked. While a new lineage is pending, it is for
   // the history that was chosen.
   std::optional<Successor> successor() const;

@@ -15,19 +15,30 @@ constexpr std::string_view kLane = "office-partings";
 
 }  // namespace
 
+Landmarks ForkWatch::overdue() const {
+  Landmarks spans;
+  const auto head = std::ranges::find(heads_.all(), last_heard_, &Head::id);
+  if (head == heads_.all().end() || head->is_aside || head->is_off) return spans;
+  for (auto next = tree_.spans().lower_bound({head->tip().position + 1, 0});
+       next != tree_.spans().end(); ++next) {
+    const TreeSpan& span = next->second;
+    if (span.is_held &&
+        span.stored.header().last.log_time + kSavedWithin <= head->manifest.log_time)
+      spans.insert(span.last);
+  }
+  return spans;
+}
+
 // A leader would long have saved a span that it wrote itself. So if it has yet to come that far, it
 // is another history, though no boundary of the two may ever meet. So it is if it goes on leading
 // long after a later leader wrote the span.
 void ForkWatch::look_for_overdue_spans() {
+  const Landmarks spans = overdue();
+  if (spans.empty()) return;
   const auto head = std::ranges::find(heads_.all(), last_heard_, &Head::id);
-  if (head == heads_.all().end() || head->is_aside || head->is_off) return;
-  const auto beyond = std::ranges::find_if(tree_.spans().lower_bound({head->tip().position + 1, 0}),
-                                           tree_.spans().end(),
-                                           [](const auto& span) { return span.second.is_held; });
-  if (beyond == tree_.spans().end() ||
-      beyond->second.stored.header().last.log_time + kSavedWithin > head->manifest.log_time) {
-    return;
-  }
+  const auto beyond =
+      std::ranges::find_if(tree_.spans().lower_bound(*spans.begin()), tree_.spans().end(),
+                           [](const auto& span) { return span.second.is_held; });
   if (beyond->second.stored.header().last.wall_ns < head->manifest.wall_ns &&
       head->overdue_at.size() < kLooksOfNoDeposedLeader) {
     head->overdue_at.insert(head->manifest.log_time);

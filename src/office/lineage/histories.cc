@@ -75,7 +75,7 @@ void Histories::note_refusal(Range range) {
 void Histories::note_refused_span(const SpanId& span, const SpanOrigin& origin) {
   if (forks_.heads().with(origin.head) != nullptr) return note_refusal(span.range);
   if (strays_.size() >= kStraysMax) strays_.clear();
-  strays_.insert(span);
+  strays_.insert(span.last());
 }
 
 void Histories::heed_rulings() {
@@ -114,7 +114,12 @@ void Histories::sort(bool is_closed) {
 
   const bool has_unapplied = !pool_.tree().spans().empty();
   unapplied_since_ = has_unapplied ? unapplied_since_.value_or(now) : std::optional<Duration>();
-  const ForkWatch::Paths paths = has_unapplied ? forks_.paths() : ForkWatch::Paths{};
+  ForkWatch::Paths paths = has_unapplied ? forks_.paths() : ForkWatch::Paths{};
+  for (const Landmark& last : forks_.overdue()) {
+    if (paths.followed.contains(last)) continue;
+    paths.others.insert(last);
+    strays_.insert(last);
+  }
   sorted_at_position_.reset();
   if (!is_closed && (is_choosing() ? forks_.is_settled() : !forks_.fork())) {
     if (!drain_.clear_store(paths, is_choosing())) {

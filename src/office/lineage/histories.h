@@ -49,8 +49,8 @@ class Histories {
   bool admits_others();
   // The store has refused a span as a fork.
   void note_refused_span(const SpanId& span, const SpanOrigin& origin);
-  // Whether it was refused, and no head says whose it is. It belongs in the pool.
-  bool is_stray(const SpanId& span) const { return strays_.contains(span); }
+  // Whether it was refused or is overdue, and no head says whose it is. It belongs in the pool.
+  bool is_stray(const SpanId& span) const { return strays_.contains(span.last()); }
 
   // Call it when the record has changed.
   void heed_rulings();
@@ -91,7 +91,7 @@ class Histories {
   PoolDrain drain_;
   PoolCopier copier_;
 
-  std::set<SpanId> strays_;
+  Landmarks strays_;
   std::optional<Successor> successor_;
   std::vector<Choice> choices_;
   std::vector<LeftRun> left_;

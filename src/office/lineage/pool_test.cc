@@ -276,6 +276,21 @@ TEST(Pool, AfterARulingSuchASpanIsNotHeldAsThePlantsFuture) {
   expect_kept_without_its_head(world, *span);
 }
 
+TEST(Pool, NorIsItForLongInAnOfficeThatKnowsOfNoRuling) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  world.plant().stop();
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.link().loss = 1;
+  world.start_plant("s01", backup);
+  world.run_for(5s);
+  world.plant().stop();
+  const SpanPtr span = world.plant().history().back();
+  world.link().loss = 0;
+  world.start_plant("s01", backup).idle = true;
+  expect_kept_without_its_head(world, *span);
+}
+
 TEST(Pool, AFullOneTurnsAnotherHistoryAwayAndThePlantSendsItAgain) {
   World world({.nodes = 3, .office = {.chain = {.store = {.held_bytes_max = 20'000}}}});
   world.run_for(3s);
