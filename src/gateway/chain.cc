@@ -178,17 +178,19 @@ void Chain::take_live(const UploadPtr& upload, PacketFilter chosen, Task done) {
     pass_on(*upload, {});
     return done();
   }
-  runtime_.offload(
-      upload->patient() ? Lane("live-pile", Priority::bulk)
-                        : Lane(fmt::format("live-in-{}", checksum(source_) % kLiveLanes)),
-      [upload, wanted = std::move(wanted)] {
-        return upload->unpack([&](const PacketLabel& label) { return wanted.contains(&label); });
-      },
-      [this, upload, done = std::move(done)](const Unpacked& unpacked) mutable {
-        upload->note_faults(unpacked);
-        pass_on(*upload, unpacked.packets);
-        done();
-      });
+  const auto unpack = [upload, wanted = std::move(wanted)] {
+    return upload->unpack([&](const PacketLabel& label) { return wanted.contains(&label); });
+  };
+  auto take = [this, upload, done = std::move(done)](const Unpacked& unpacked) mutable {
+    upload->note_faults(unpacked);
+    pass_on(*upload, unpacked.packets);
+    done();
+  };
+  if (upload->is_small()) return take(unpack());
+  runtime_.offload(upload->patient()
+                       ? Lane("live-pile", Priority::bulk)
+                       : Lane(fmt::format("live-in-{}", checksum(source_) % kLiveLanes)),
+                   unpack, std::move(take));
 }
 
 void Chain::pass_on(const Upload& upload, const std::vector<Packet>& packets) {

@@ -31,6 +31,12 @@ class PartsFile final : public File {
 
 }  // namespace
 
+bool Upload::is_small() const {
+  constexpr size_t kBytesMax = 64 << 10;
+  const auto* bytes = std::get_if<SharedBytes>(&offer.file);
+  return !patient() && bytes != nullptr && (*bytes)->size() <= kBytesMax;
+}
+
 Unpacked Upload::unpack(const PacketFilter& wanted) const {
   const auto chosen = [&](const PacketLabel& label) {
     return (!left_here || left_here->contains(&label)) && wanted(label);

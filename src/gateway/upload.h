@@ -70,6 +70,9 @@ struct Upload {
   // Plants up to release 0.3 sign packets, and no spans.
   bool has_proofs() const { return head.version >= 3; }
 
+  // It is in memory, and checking it takes the loop less time than it takes to wake a thread.
+  bool is_small() const;
+
   // Blocks.
   Unpacked unpack(const PacketFilter& wanted) const;
   void note_faults(const Unpacked& unpacked);

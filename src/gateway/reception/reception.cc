@@ -109,19 +109,27 @@ void Reception::retry(const UploadPtr& upload, Duration delay) {
 }
 
 void Reception::verify(const UploadPtr& upload) {
+  if (upload->is_small() && verifying_ == 0) {
+    return take_verified(upload, read_head_of(*upload, *keyring_));
+  }
+  ++verifying_;
   environment_.runtime.offload(
       lane_for(upload->offer),
       [upload, keyring = keyring_] { return read_head_of(*upload, *keyring); },
       [this, upload, keyring = keyring_](const Status& read) {
-        if (keyring != keyring_) return verify(upload);
-        upload->unread = read;
-        if (!read.ok()) return finish(upload, ok());
-        if (upload->size < upload->head.file_bytes && !upload->asks_if_stored()) {
-          upload->damage = Rejection::truncated;
-        }
-        if (upload->is_export()) upload->offer.pace = Pace::patient;
-        route_(upload);
+        --verifying_;
+        keyring == keyring_ ? take_verified(upload, read) : verify(upload);
       });
+}
+
+void Reception::take_verified(const UploadPtr& upload, const Status& read) {
+  upload->unread = read;
+  if (!read.ok()) return finish(upload, ok());
+  if (upload->size < upload->head.file_bytes && !upload->asks_if_stored()) {
+    upload->damage = Rejection::truncated;
+  }
+  if (upload->is_export()) upload->offer.pace = Pace::patient;
+  route_(upload);
 }
 
 void Reception::defer(const UploadPtr& upload, const Status& why) {

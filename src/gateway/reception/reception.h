@@ -50,6 +50,7 @@ class Reception {
 
  private:
   void verify(const UploadPtr& upload);
+  void take_verified(const UploadPtr& upload, const Status& read);
   DeferredUploads& deferred_of(const std::string& source);
   void take_deferred(std::shared_ptr<const File> file, Callback<Result<bool>> done);
 
@@ -57,6 +58,7 @@ class Reception {
   Options options_;
   Route route_;
   std::shared_ptr<const Keyring> keyring_ = std::make_shared<Keyring>();
+  size_t verifying_ = 0;                             // on lanes, and not to be overtaken
   std::map<std::string, DeferredUploads> deferred_;  // by source
   TooNewFiles too_new_;
   Landing landing_;

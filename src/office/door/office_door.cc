@@ -4,6 +4,7 @@
 #include <boost/locale/encoding_utf.hpp>
 
 #include "office/cluster/key_witnesses.h"
+#include "office/cluster/report_parts.h"
 #include "office/door/window_fetch.h"
 
 namespace weir::office {
@@ -19,6 +20,8 @@ constexpr Duration kQuestionTimeout = 1s;
 constexpr Duration kLandingFor = 2s;
 constexpr Duration kHamperedFor = 2s;
 constexpr Duration kRefusalShownFor = 1min;
+// The files of many chains share their messages, and the replicas' wake-ups.
+constexpr Duration kManyChainsTidingsEvery = 25ms;
 constexpr size_t kAlarmsMax = 8;
 constexpr size_t kTextBytesMax = 1000;
 
@@ -194,11 +197,15 @@ void OfficeDoor::note(const std::string& source, gateway::Progress progress) {
 
 Tidings& OfficeDoor::tidings_for(const NodeName& node) {
   if (unsent_.empty()) {
-    environment_.runtime.post([this] {
+    const auto send = [this] {
+      tidings_sent_at_ = now();
       for (const auto& [to, tidings] : std::exchange(unsent_, {})) {
         environment_.transport.send(to, kTidingsChannel, tagged::encode(tidings));
       }
-    });
+    };
+    const Duration wait = tidings_sent_at_ + kManyChainsTidingsEvery - now();
+    chains_.size() > kFewReplicas&& wait > 0s ? environment_.runtime.after(wait, send)
+                                              : environment_.runtime.post(send);
   }
   return unsent_[node];
 }

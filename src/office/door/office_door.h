@@ -68,6 +68,7 @@ class OfficeDoor final : public gateway::Door {
   Deliveries deliveries_;
   std::map<std::string, Chain> chains_;
   std::map<NodeName, Tidings> unsent_;
+  Duration tidings_sent_at_{};
   uint64_t puts_ = 0;
   uint64_t passed_bytes_ = 0;
   uint64_t refusals_ = 0;

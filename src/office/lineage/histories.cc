@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kSortEvery = 500ms;
 constexpr Duration kSortForARulingEvery = 200ms;
 constexpr Duration kSaveEvery = 5s;
+constexpr Duration kSaveSeldomEvery = 1min;  // the store itself then has the only history
 constexpr Duration kSaveBesideSpansEvery = 1s;
 // Longer than an echo takes to fill a gap.
 constexpr Duration kSharedAfter = 1s;
@@ -95,12 +96,14 @@ void Histories::heed_rulings() {
   }
 }
 
-void Histories::tick(bool is_closed, const std::map<NodeName, uint64_t>& digests) {
+void Histories::tick(bool is_closed, const std::map<NodeName, uint64_t>& digests, bool seldom) {
   const Duration now = environment_.runtime.now();
   if (is_closed || (forks_.fork() && !is_choosing())) drain_.stop();
   if (now >= next_sort_at_ || (forks_.fork() && !successor_ && choices_.empty())) sort(is_closed);
   copier_.tick({store_.source(), record_.placement.version}, digests);
-  if (!saved_at_ || now - *saved_at_ >= (digest_ != 0 ? kSaveBesideSpansEvery : kSaveEvery)) save();
+  const Duration usually =
+      seldom && forks_.heads().all().size() <= 1 ? kSaveSeldomEvery : kSaveEvery;
+  if (!saved_at_ || now - *saved_at_ >= (digest_ != 0 ? kSaveBesideSpansEvery : usually)) save();
 }
 
 void Histories::sort(bool is_closed) {

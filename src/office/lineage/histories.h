@@ -55,8 +55,8 @@ class Histories {
   // Call it when the record has changed.
   void heed_rulings();
   // The store takes spans from the pool unless it `is_closed`, or the chain is forked. `digests`
-  // are as for PoolCopier.
-  void tick(bool is_closed, const std::map<NodeName, uint64_t>& digests);
+  // are as for PoolCopier. A replica at ease saves its heads `seldom`.
+  void tick(bool is_closed, const std::map<NodeName, uint64_t>& digests, bool seldom = false);
   // Whether no span is on its way into the store, or will be before the next ruling.
   bool at_rest() const;
   // As ForkWatch's, and as of a moment ago.

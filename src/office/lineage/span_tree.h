@@ -2,6 +2,8 @@
 // that it follows, so they form a tree, whichever histories they are of.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <map>
 #include <set>
 
@@ -22,7 +24,7 @@ struct TreeSpan {
   Result<std::vector<Boundary>> boundaries(const storage::PoolFolder& pool) const;
 };
 
-using Landmarks = std::set<Landmark>;
+using Landmarks = absl::btree_set<Landmark>;
 
 class SpanTree {
  public:

@@ -17,6 +17,7 @@ constexpr Duration kLivePatience = 100ms;
 constexpr Duration kAwaitedPatience = 1s;
 constexpr Duration kCatchUpPatience = 5s;
 constexpr Duration kRememberEvery = 5s;
+constexpr Duration kRememberAtEaseEvery = 30s;
 constexpr Duration kFillingFor = 2s;
 constexpr int kCompactionHeldCatchUpsMax = 3;
 
@@ -221,7 +222,7 @@ void Replica::tick(bool may_open, bool node_is_busy) {
   mend();
   clock_.heed_peers(diagnosis_.is_long_silent(manifests_, now()));
   diagnose(supply);
-  if (now() - remembered_at_ >= kRememberEvery) remember();
+  if (now() - remembered_at_ >= (has_rested_ ? kRememberAtEaseEvery : kRememberEvery)) remember();
   clock_.remember(std::exchange(has_rested_, false));
 }
 
@@ -243,7 +244,7 @@ void Replica::tend_pool() {
     if (node_.roster.is_stuck(peer)) continue;
     if (const ReplicaReport* report = peers_.report_of(peer)) digests[peer] = report->pool_digest;
   }
-  histories_.tick(inlet_.mode() == Inlet::Mode::closed, digests);
+  histories_.tick(inlet_.mode() == Inlet::Mode::closed, digests, has_rested_);
   const std::optional<Manifest>& newest = manifests_.newest();
   const bool is_heard =
       newest && !eras_.is_stopped() && !diagnosis_.is_long_silent(manifests_, now());
