@@ -40,9 +40,7 @@ class PlacementPlanner {
       return Patch{
           .based_on = directory_.version, .settles_electorate = true, .settles_sensors = true};
     }
-    for (const auto& [name, source] : directory_.sources) {
-      if (std::optional<Patch> patch = admit(name, source)) return patch;
-    }
+    if (std::optional<Patch> patch = admit()) return patch;
     if (!all_have_this_version()) return std::nullopt;
     for (const auto step : {&PlacementPlanner::place_again, &PlacementPlanner::finish_break,
                             &PlacementPlanner::advance_move, &PlacementPlanner::mend}) {
@@ -170,13 +168,17 @@ class PlacementPlanner {
     return std::nullopt;
   }
 
-  std::optional<Patch> admit(const std::string& name, const SourceRecord& source) const {
-    if (!source.awaited || !is_settled() || !others_open(name, source.placement, {})) {
-      return std::nullopt;
+  // All at once, since each change of the directory costs every node time for each chain.
+  std::optional<Patch> admit() const {
+    Patch all{.based_on = directory_.version};
+    for (const auto& [name, source] : directory_.sources) {
+      if (!source.awaited || !others_open(name, source.placement, {})) continue;
+      if (all.sources.empty() && !is_settled()) break;
+      SourceRecord next = source;
+      next.awaited = false;
+      all.sources.merge(change(name, std::move(next)).sources);
     }
-    SourceRecord next = source;
-    next.awaited = false;
-    return change(name, std::move(next));
+    return all.sources.empty() ? std::nullopt : std::optional(std::move(all));
   }
 
   // A majority at rest at one position covers every read that was ever served.
