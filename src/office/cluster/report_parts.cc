@@ -9,15 +9,26 @@ namespace {
 constexpr uint64_t kSharedTicks = 4;
 constexpr uint64_t kWholeTicks = 24;
 constexpr uint64_t kNewsTicks = 8;  // so that it is in two reports at least
-constexpr Duration kLagAtEaseMax = 1s;
+constexpr Duration kLagWorthTelling = 1s;
 
 using Entry = std::pair<std::string, ReplicaReport>;
+
+std::string news_of(const ReplicaReport& replica) {
+  return gist_of(replica) + static_cast<char>(replica.state) + (is_at_ease(replica) ? 'e' : '-') +
+         (replica.chain.lag >= kLagWorthTelling ? 'l' : '-');
+}
+
+bool acts_on(const std::string& source, const SourceRecord& record, const NodeName& node,
+             const NodeReport& its) {
+  const std::optional<Move>& move = record.placement.move;
+  return record.placement.is_replica(node) || its.landing.contains(source) ||
+         (move && move->joining == node) || (its.leads && (move || record.pending_break));
+}
 
 }  // namespace
 
 bool is_at_ease(const ReplicaReport& replica) {
-  return is_calm(&replica) && replica.chain.state == ChainState::live && !replica.withheld &&
-         replica.pool_digest == 0 && replica.chain.lag.value_or(Duration::max()) < kLagAtEaseMax;
+  return is_calm(&replica) && !replica.withheld && replica.pool_digest == 0;
 }
 
 bool is_at_ease(const std::string& source, const Placement& placement, const Roster& roster) {
@@ -39,8 +50,9 @@ Status ReportPart::add_to(NodeReport& report) const {
 void ReportParts::note(const NodeReport& report) {
   for (const auto& [source, replica] : report.replicas) {
     OwnReplica& own = replicas_[source];
-    const std::string before = std::exchange(own.gist, gist_of(replica));
-    if (own.gist != before || !is_at_ease(replica)) own.news_until = report.sequence + kNewsTicks;
+    const std::string before = std::exchange(own.gist, news_of(replica));
+    if (own.gist != before) own.news_until = report.sequence + kNewsTicks;
+    own.is_at_work = !is_at_ease(replica);
   }
   const auto has_gone = [&](const auto& own) { return !report.replicas.contains(own.first); };
   // Only a whole report can say so.
@@ -59,14 +71,15 @@ ReportPart ReportParts::part_for(const NodeName& node, const NodeName& self, con
   const bool with_shared = !part.is_partial || now >= receiver.shared_at + kSharedTicks;
   if (!part.is_partial) receiver.whole_at = now;
   if (with_shared) receiver.shared_at = now;
-  const auto is_shared = [&](const std::string& source) {
+  const auto is_due = [&](const std::string& source, const OwnReplica& replica) {
+    const bool is_news = now <= replica.news_until;
+    if (with_shared && is_news) return true;
+    if (!with_shared && !is_news && !replica.is_at_work) return false;
     const auto record = directory.sources.find(source);
-    return record == directory.sources.end() || record->second.placement.move ||
-           record->second.placement.is_replica(node) || theirs->landing.contains(source);
+    return record == directory.sources.end() || acts_on(source, record->second, node, *theirs);
   };
   for (auto& [source, replica] : replicas_) {
-    if (part.is_partial && now > replica.news_until && !(with_shared && is_shared(source)))
-      continue;
+    if (part.is_partial && !is_due(source, replica)) continue;
     if (std::exchange(replica.encoded_at, now) != now) {
       replica.encoded = share(tagged::encode(*own.replicas.find(source)));
     }

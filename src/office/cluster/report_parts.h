@@ -3,11 +3,12 @@
 //
 // A node with only a few replicas always tells of all. Any other tells
 //
-//     in every report    of those that are not at ease, or have just changed
-//     every 4 ticks      of those whose chain the receiver holds, or takes the files of
+//     in every report    of those that the receiver acts on, if they are at work or have changed
+//     every 4 ticks      of all that it acts on, and of all that have just changed
 //     every 24 ticks     of all
 //
-// The receiver keeps the others from the earlier reports (Roster::record).
+// A receiver acts on the chains that it holds or takes the files of, and the leader on those that
+// it moves. It keeps the others from the earlier reports (Roster::record).
 #pragma once
 
 #include "office/cluster/directory.h"
@@ -17,7 +18,8 @@ namespace weir::office {
 
 inline constexpr size_t kFewReplicas = 16;
 
-// Whether it is open, current, and has nothing that another replica should act on.
+// Whether it is open, and has nothing that another replica should act on. It may be silent or
+// lag: if that woke it, an overloaded office would add to its own load.
 bool is_at_ease(const ReplicaReport& replica);
 // Whether that is so of all the chain's replicas that are up, and none is moving.
 bool is_at_ease(const std::string& source, const Placement& placement, const Roster& roster);
@@ -40,6 +42,7 @@ class ReportParts {
  private:
   struct OwnReplica {
     std::string gist;
+    bool is_at_work = false;
     uint64_t news_until = 0;  // this and those below are sequence numbers
     uint64_t encoded_at = 0;
     SharedBytes encoded;

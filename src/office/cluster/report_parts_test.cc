@@ -50,10 +50,19 @@ TEST_F(ReportPartsTest, AReplicaAtEaseIsToldSeldomAndItsTroubleAtOnce) {
   EXPECT_EQ(at_b.replica_on("a", "s02")->wall_ns, own.made_at.count());
   times_told(1);
   own.replicas.at("s02").chain.lag = 2s;
-  EXPECT_EQ(times_told(5).second, 5);
+  times_told(4);
+  EXPECT_EQ(at_b.replica_on("a", "s02")->chain.lag, 2s);
   own.replicas.erase("s02");
   times_told(1);
   EXPECT_EQ(at_b.replica_on("a", "s02"), nullptr);
+}
+
+TEST_F(ReportPartsTest, AReplicaAtWorkIsToldOftenOnlyToThoseThatActOnIt) {
+  for (auto& [source, replica] : own.replicas) replica.chain.gaps.emplace_back();
+  times_told(4);
+  EXPECT_EQ(at_b.replica_on("a", "s02")->chain.gaps.size(), 1);
+  times_told(8);
+  EXPECT_THAT(times_told(24), testing::Pair(24, 1));
 }
 
 TEST_F(ReportPartsTest, ANodeThatHasRestartedTakesNoPartForTheWhole) {

@@ -36,10 +36,36 @@ void Roster::record(const NodeName& node, NodeReport report, uint64_t echo) {
     const ReplicaReport* last = replica_on(node, source);
     const bool is_still =
         last != nullptr && last->position == replica.position && last->state == replica.state;
-    if (!is_still) moved_at_[{node, source}] = now_;
+    if (!is_still) entry.replicas[source].moved_at = now_;
   }
-  if (report.is_partial) carry_over(entry.report, report);
-  entry = {std::move(report), now_, echo};
+  const size_t count_before = entry.report.replicas.size();
+  const bool is_partial = report.is_partial;
+  if (is_partial) carry_over(entry.report, report);
+  entry.report = std::move(report);
+  entry.heard = now_;
+  entry.echo = echo;
+  by_name_[node] = &entry;
+  // `carry_over` leaves each replica where it was.
+  if (is_partial && entry.report.replicas.size() == count_before) return;
+  for (auto& [source, listed] : entry.replicas) listed.replica = nullptr;
+  for (const auto& [source, replica] : entry.report.replicas)
+    entry.replicas[source].replica = &replica;
+}
+
+auto Roster::find(const NodeName& node) const -> const Entry* {
+  const auto entry = by_name_.find(node);
+  return entry == by_name_.end() ? nullptr : entry->second;
+}
+
+auto Roster::find_up(const NodeName& node) const -> const Entry* {
+  const Entry* entry = find(node);
+  return entry != nullptr && now_ - entry->heard < kDownAfter ? entry : nullptr;
+}
+
+auto Roster::listed_in(const Entry* entry, const std::string& source) -> Listed {
+  if (entry == nullptr) return {};
+  const auto listed = entry->replicas.find(source);
+  return listed == entry->replicas.end() ? Listed() : listed->second;
 }
 
 std::map<NodeName, uint64_t> Roster::echoes() const {
@@ -73,21 +99,17 @@ uint64_t Roster::latest_directory_version() const {
 }
 
 const NodeReport* Roster::report_of(const NodeName& node) const {
-  const auto entry = entries_.find(node);
-  if (entry == entries_.end() || now_ - entry->second.heard >= kDownAfter) return nullptr;
-  return &entry->second.report;
+  const Entry* entry = find_up(node);
+  return entry == nullptr ? nullptr : &entry->report;
 }
 
 const ReplicaReport* Roster::last_replica_on(const NodeName& node,
                                              const std::string& source) const {
-  const auto entry = entries_.find(node);
-  if (entry == entries_.end()) return nullptr;
-  const auto replica = entry->second.report.replicas.find(source);
-  return replica == entry->second.report.replicas.end() ? nullptr : &replica->second;
+  return listed_in(find(node), source).replica;
 }
 
 const ReplicaReport* Roster::replica_on(const NodeName& node, const std::string& source) const {
-  return is_up(node) ? last_replica_on(node, source) : nullptr;
+  return listed_in(find_up(node), source).replica;
 }
 
 bool Roster::is_open(const NodeName& node, const std::string& source) const {
@@ -127,7 +149,8 @@ bool Roster::is_stuck_in_fork(const NodeName& node, const std::string& source,
 }
 
 Duration Roster::still_for(const NodeName& node, const std::string& source) const {
-  return replica_on(node, source) != nullptr ? now_ - moved_at_.at({node, source}) : 0s;
+  const Listed listed = listed_in(find_up(node), source);
+  return listed.replica != nullptr ? now_ - listed.moved_at : 0s;
 }
 
 Duration Roster::silent_for(const NodeName& node) const {

@@ -1,6 +1,8 @@
 // The other nodes, as far as their reports show them.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 
 #include "base/runtime.h"
@@ -61,13 +63,26 @@ class Roster {
   Duration still_for(const NodeName& node, const std::string& source) const;
 
  private:
+  struct Listed {
+    const ReplicaReport* replica = nullptr;
+    Duration moved_at{};
+  };
   struct Entry {
+    Entry() = default;
+    Entry(const Entry&) = delete;
+
     NodeReport report;
     Duration heard{};
     uint64_t echo = 0;
+    // Those of `report`. Each replica looks its peers up dozens of times in a tick.
+    absl::flat_hash_map<std::string, Listed> replicas;
   };
 
   static constexpr Duration kAbsentAfter = 5 * kReportEvery;
+
+  const Entry* find(const NodeName& node) const;
+  const Entry* find_up(const NodeName& node) const;
+  static Listed listed_in(const Entry* entry, const std::string& source);
 
   const Runtime* clock_ = nullptr;
   Duration started_;
@@ -75,7 +90,7 @@ class Roster {
   std::map<uint64_t, Duration> sent_at_;  // this node's last reports, by number
   uint64_t woke_before_ = 0;  // the number of this node's first report since it stood still
   std::map<NodeName, Entry> entries_;
-  std::map<std::pair<NodeName, std::string>, Duration> moved_at_;  // by node and source
+  absl::flat_hash_map<NodeName, const Entry*> by_name_;  // the same
   std::map<NodeName, Duration> lagging_since_;
 };
 
