@@ -20,6 +20,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 from harness import BINARY, wait_until  # noqa: E402
+from harness.process import process_stat  # noqa: E402
 from national_fault import lose_node_in_catch_up  # noqa: E402
 from national_fleet import Fleet  # noqa: E402
 from trial import Meter  # noqa: E402
@@ -50,7 +51,10 @@ def parse_arguments() -> argparse.Namespace:
 
 def measure_cost(fleet: Fleet, seconds: int) -> None:
     meter, began = Meter(fleet.office), time.monotonic()
+    before = process_stat(fleet.process.pid)
     time.sleep(seconds)
+    after = process_stat(fleet.process.pid)
+    plants_s = after.user_s + after.system_s - before.user_s - before.system_s
     meter.look()
     cores = sum(map(meter.used_s, fleet.office)) / (time.monotonic() - began)
     size_mb = sum(meter.own_peak_bytes.values()) / 1e6
@@ -59,7 +63,7 @@ def measure_cost(fleet: Fleet, seconds: int) -> None:
     lags = [chain["lag_s"] or 0 for chain in chains]
     print(f"{dict(fleet.states())}; lag {statistics.median(lags):.2f} s, at most {max(lags):.2f}")
     files, mbit = (sum(chain["link"][key] for chain in chains) for key in ("files_per_s", "mbit"))
-    print(f"{files:.0f} files and {mbit:.0f} Mbit a second")
+    print(f"{files:.0f} files and {mbit:.0f} Mbit a second; plants: {plants_s / seconds:.1f} cores")
     count = len(chains)
     print(
         f"a chain costs the office {cores / count:.4f} cores, {size_mb / count:.1f} MB and "
@@ -112,10 +116,8 @@ def check(fleet: Fleet) -> None:
 
 
 def run(options: argparse.Namespace, fleet: Fleet) -> None:
-    began = time.monotonic()
     print("started", flush=True)
-    wait_until(fleet.is_live, "live chains", 300)
-    print(f"all were live after {time.monotonic() - began:.0f} s", flush=True)
+    fleet.await_live(120)
     time.sleep(options.settle)  # the office compacts the history that it has just been sent
     measure_cost(fleet, options.seconds)
     series = common_series(fleet)

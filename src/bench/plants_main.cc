@@ -85,6 +85,7 @@ class Site {
     WEIR_ASSIGN(const Settings settings, Settings::load(path, {}));
     WEIR_ASSIGN(const NodeConfig config, read_node_config(settings));
     WEIR_ASSIGN(PlantOptions options, read_plant_options(settings, config));
+    options.headroom_bytes_max = 0;  // a thousand would hold 16 GB
     const std::shared_ptr<Outbox> own = options.sender.outbox;
     const std::array nodes{own, (other_node ? other_node : own)->second_connection()};
     other_node = own;
