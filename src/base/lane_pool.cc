@@ -12,6 +12,7 @@ constexpr Duration kWaitMax = 500us;
 constexpr Duration kYieldingWaitMax = 10ms;
 // Eight lanes that begin within this time follow each other quickly.
 constexpr Duration kBrisk = 300us;
+constexpr size_t kDoublingsMax = 30;
 // With this many threads and waiting lanes, more threads mostly mean that each waits longer for a
 // processor.
 constexpr size_t kCrowdThreads = 256;
@@ -43,6 +44,7 @@ void LanePool::run(const Lane& lane, Task work) {
     crew.note_begin(now);
     return wake_worker(crew, found, lock);
   }
+  if (crew.waiting.empty()) std::tie(crew.queued_since, crew.reinforced) = std::pair(now, 0);
   crew.waiting.push_back({found, now});
   if (next_due(crew) < manager_wakes_at_) {
     manager_wakes_at_ = Duration::min();
@@ -60,7 +62,10 @@ Duration LanePool::next_due(const Crew& crew) const {
   const bool yields = crew.waiting.front().lane->first.priority != Priority::normal;
   Duration wait = is_crowded ? kWaitInCrowdMax : 0s;
   if (!is_crowded && crew.idle.empty()) wait = yields ? kYieldingWaitMax : kWaitMax;
-  return std::max(crew.waiting.front().since + wait, crew.brisk_until());
+  // A queue that lasts gets more threads, however quickly it moves: each after twice as long.
+  const Duration lasts =
+      crew.queued_since + kBrisk * (int64_t{1} << std::min(crew.reinforced, kDoublingsMax));
+  return std::max(crew.waiting.front().since + wait, std::min(crew.brisk_until(), lasts));
 }
 
 // Releases the lock.
@@ -110,8 +115,10 @@ void LanePool::manage() {
     } else if (now < manager_wakes_at_) {
       manager_woken_.wait_for(lock, manager_wakes_at_ - now);
     } else if (first->idle.empty()) {
+      ++first->reinforced;
       start_worker(first->take_next(now), lock);
     } else {
+      ++first->reinforced;
       wake_worker(*first, first->take_next(now), lock);
       lock.lock();
     }
@@ -161,7 +168,7 @@ void LanePool::work(const std::shared_ptr<Worker>& worker, Priority priority) {
 }
 
 void LanePool::drain(Lanes::iterator lane, Lock& lock) {
-  for (std::deque<Task>& tasks = lane->second; !tasks.empty();) {
+  for (std::list<Task>& tasks = lane->second; !tasks.empty();) {
     if (stopped_) return;
     Task task = std::move(tasks.front());
     tasks.pop_front();

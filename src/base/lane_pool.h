@@ -1,8 +1,9 @@
 // Runs lanes on borrowed threads, so that a node's threads follow its work and not its chains.
 //
 // A lane has a thread only while it has work. While lanes follow each other quickly, it waits for
-// the next thread that comes free, which saves waking one. Otherwise it gets an idle thread, or a
-// new one after a moment. So lanes that hang, as on a dead disk, stop no other.
+// the next thread that comes free, which saves waking one, unless the queue lasts. Otherwise it
+// gets an idle thread, or a new one after a moment. So lanes that hang, as on a dead disk, stop no
+// other.
 #pragma once
 
 #include <array>
@@ -32,7 +33,7 @@ class LanePool {
 
  private:
   using Lock = std::unique_lock<std::mutex>;
-  using Lanes = std::map<Lane, std::deque<Task>>;
+  using Lanes = std::map<Lane, std::list<Task>>;
 
   struct Worker {
     std::optional<Lanes::iterator> lane;
@@ -49,6 +50,8 @@ class LanePool {
     std::deque<Waiting> waiting;
     std::array<Duration, 8> began_at{};  // when the last lanes got their threads, as a ring
     size_t begun = 0;
+    Duration queued_since{};  // `waiting` has not been empty
+    size_t reinforced = 0;    // by so many threads, since then
 
     void note_begin(Duration now) { began_at[begun++ % began_at.size()] = now; }
     Duration brisk_until() const;
