@@ -46,6 +46,7 @@ TEST(Diagnosis, LostFilesAreRebuiltWithoutAnAlarm) {
   World world({});
   world.link().loss = 0.003;
   world.run_for(120s);
+  ASSERT_TRUE(world.eventually([&] { return world.chain().report.link.files_lost > 0; }, 20min));
   world.link().loss = 0;
   world.run_for(2s);
   const ChainReport report = world.chain().report;
