@@ -24,6 +24,7 @@ import sys
 import tempfile
 import time
 import zlib
+from collections.abc import Callable
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
@@ -118,23 +119,20 @@ def metric(node: Node, name: str) -> float:
 
 def roll_up(node: Node, files: float) -> None:
     node.restart(NO_SCRUB, ROLLUPS)
-    while metric(node, "rolled_up_files") < files:
-        time.sleep(0.5)  # since asking costs the node time too
+    wait_quietly(lambda: metric(node, "rolled_up_files") >= files)
     share = metric(node, "rollup_bytes") / metric(node, "file_bytes")
     each_ns = cpu_s(node) / metric(node, "rows") * 1e9
     print(f"with rollups, which took {share:.2%} more disk and {each_ns:.1f} ns a row:")
 
 
-def wait_until_idle(node: Node) -> None:
-    wait_until_open(node)
-    before_s = -1.0
-    while cpu_s(node) > before_s + 0.2:
-        before_s = cpu_s(node)
-        time.sleep(5)
+def wait_quietly(condition: Callable[[], bool]) -> None:
+    """Asks seldom, since that costs the node time too."""
+    while not condition():
+        time.sleep(0.5)
 
 
 def measure_cost(folder: Path, length: str, threads: int) -> None:
-    command = [BINARY, "history", folder / "plant", "--source=s01", f"--length={length}"]
+    command = [str(BINARY), "history", f"{folder}/plant", "--source=s01", f"--length={length}"]
     subprocess.run(
         [*command, f"--threads={threads}", "--set=link.files_per_hour=48000"], check=True
     )
@@ -142,9 +140,15 @@ def measure_cost(folder: Path, length: str, threads: int) -> None:
     [era] = link_files(next(folder.glob("plant/**/era-0")), node, 1)
     shutil.rmtree(folder / "plant")
     try:
-        for settings in ([NO_SCRUB, NO_ROLLUPS], [NO_SCRUB]):  # the first run compacts
-            node.restart(*settings)
-            wait_until_idle(node)
+        large = (len(list(era.glob("*.span"))) - 9) // 64  # files, once they are compacted
+        node.start(NO_SCRUB, NO_ROLLUPS)
+        wait_quietly(lambda: len(list(era.glob("*.span"))) < large + 8)
+        node.restart(NO_SCRUB)
+        made = (era.parent / "rollups").glob
+        wait_quietly(
+            lambda: metric(node, "rolled_up_files") >= large
+            and len(list(made("*"))) <= sum(divmod(large, 8))
+        )
         files = sorted(era.glob("*.span"))[: int(metric(node, "rolled_up_files"))]
         size = sum(file.stat().st_size for file in files)
         rows = metric(node, "rows") * size / metric(node, "file_bytes")
@@ -234,11 +238,12 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--cold", action="store_true")
     parser.add_argument(
-        "--real", metavar="LENGTH", help="75m gives one rollup, and 9h a merged one"
+        "--real", choices=["75m", "523m"], help="75m gives one rollup, and 523m a merged one"
     )
     parser.add_argument("--phasor", action="store_true")
     parser.add_argument("--meters", type=int, default=0, help="a bill needs --years 0.25")
     parser.add_argument("--meter-seconds", type=int, default=1, help="between readings")
+    parser.add_argument("--file-minutes", type=int, default=64, help="a slow chain has 512")
     parser.add_argument("--threads", type=int, default=4, help="that make the files")
     options = parser.parse_args()
 
@@ -246,10 +251,11 @@ def main() -> None:
         if options.real:
             return measure_cost(Path(folder), options.real, options.threads)
         files = Path(folder) / "files"
-        count = round(options.years * FILES_A_YEAR)
+        count = round(options.years * FILES_A_YEAR * 64 / options.file_minutes)
         is_whole = options.cold or options.phasor or options.meters > 0
         series = ["--whole", f"--meters={options.meters}", *["--phasor"] * options.phasor]
         series += [f"--meter-seconds={options.meter_seconds}"]
+        series += [f"--file-minutes={options.file_minutes}"]
         make_files(files, count, f"--threads={options.threads}", *series * is_whole)
         if options.cold:
             return measure_cold(Path(folder), files, count)

@@ -80,6 +80,9 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [Nothing is erased by accident](erasing.md)
 - [Retention as a floor in the log](retention-in-the-log.md)
 - [The cold tier](cold-tier.md)
+- [Rollups](rollups.md)
+- [Bills without reading every sample](calm-meters.md)
+- [Rollups that outlast their rows](kept-rollups.md)
 - [Where a series first showed](where-a-series-first-showed.md)
 
 ## Queries

@@ -3,9 +3,9 @@
 import shutil
 
 from test_cold import confirm, while_writing
-from test_store import SMALL_BUDGET
+from test_store import SMALL_BUDGET, admin
 
-from harness import wait_until
+from harness import wait_until, weir
 
 SOON = SMALL_BUDGET | {"office.rollup_seals": "8"}
 START_S = 1_700_000_100  # on a quarter hour
@@ -79,8 +79,12 @@ def test_a_quiet_breaker_has_its_value_while_the_cold_store_is_down(start_cluste
     cluster.wait_for_rows(BREAKER, [[1]])
 
 
-def test_a_rule_keeps_rollups_through_a_replaced_node_and_refuses_the_rest(start_cluster):
-    cluster = start_cluster(settings=SOON | {"office.retention": "fast *=5s+rollups"})
+def test_a_rule_keeps_rollups_through_copies_and_a_restore(start_cluster, tmp_path):
+    cold, backup = tmp_path / "cold", tmp_path / "backup"
+    cold.mkdir()
+    rule = {"office.retention": "fast *=5s+rollups", "office.hot": "2s", "office.cold": cold}
+    cluster = start_cluster(settings=SOON | rule)
+    confirm(cluster)
     plant = cluster.substations[0]
     write_and_let_roll_up(cluster)
     hours = [[s * s % 1009 for s in range(h * 3600, (h + 1) * 3600)] for h in range(6)]
@@ -91,11 +95,24 @@ def test_a_rule_keeps_rollups_through_a_replaced_node_and_refuses_the_rest(start
         return all(metric(node, "store_rows") < 6 * 3600 for node in cluster.replicas())
 
     while_writing(cluster, is_erased, "thinning")
+    while_writing(
+        cluster,
+        lambda: any(b"WEIRROLL" in f.read_bytes() for f in cold.rglob("*.span")),
+        "eviction",
+    )
     for node in cluster.replicas():
         node.wipe()
         node.start()
         wait_until(lambda: node.replica_states() == ["open"] * 3, "a new copy")
     assert cluster.rows(RAW) == []
+    assert cluster.rows(TREND + " ORDER BY time") == expected
+    admin(cluster.office[0], "backup", backup)
+    for node in cluster.office:
+        node.wipe()
+    for node in cluster.office:
+        weir("restore", backup, "--confirm", "--config", node.folder / "weir.toml")
+        node.start()
+    admin(cluster.office[0], "retention", "s01", "--confirm")
     assert cluster.rows(TREND + " ORDER BY time") == expected
 
     def is_refused(query):

@@ -19,7 +19,6 @@ namespace weir {
 namespace {
 
 // Measured on a file of 64 seals from `weir history`.
-constexpr Duration kFileLength = 64min;
 constexpr uint64_t kPositions = 102'400;
 constexpr uint64_t kRows = 576'000'000;
 constexpr uint64_t kBytes = 1'261'000'000;
@@ -31,6 +30,7 @@ enum Probe : uint8_t { kAnalog, kBreaker, kPhasor, kProbes };  // any meters fol
 struct Plan {
   std::string folder;
   uint64_t files = 8219;
+  int64_t file_minutes = 64;
   bool whole = false;
   bool phasor = false;
   SeriesId meters = 0;
@@ -38,9 +38,10 @@ struct Plan {
   uint64_t threads = 4;
   int64_t start_ns = 1'262'304'000'000'000'000;  // 2010
 
+  Duration file_length() const { return file_minutes * 1min; }
   Boundary boundary(uint64_t index) const {
     if (index == 0) return {};
-    const Duration log_time = static_cast<int64_t>(index) * kFileLength;
+    const Duration log_time = static_cast<int64_t>(index) * file_length();
     return {Position{index * kPositions}, checksum("boundary", index), log_time,
             start_ns + log_time.count()};
   }
@@ -53,10 +54,10 @@ SeriesName name_of(const Plan& plan, SeriesId id) {
 }
 
 // 50 frames a second. One in 10,000 is lost, and so is a minute in each week.
-void add_phasor(uint64_t index, int64_t from_ns, Position written, Rows& rows) {
+void add_phasor(const Plan& plan, uint64_t index, int64_t from_ns, Position written, Rows& rows) {
   std::mt19937_64 random(index);
   float volts = 230'000;
-  for (Duration since{}; since < kFileLength; since += 20ms) {
+  for (Duration since{}; since < plan.file_length(); since += 20ms) {
     const uint64_t chance = random();
     volts += static_cast<float>(chance % 65) / 64 - 0.5F;
     if ((chance >> 32) % 10'000 == 0 || (index % 157 == 0 && since / 1min == 20)) continue;
@@ -70,7 +71,7 @@ void add_phasor(uint64_t index, int64_t from_ns, Position written, Rows& rows) {
 void add_meter(SeriesId meter, int64_t from_s, const Plan& plan, Position written, Rows& rows) {
   constexpr double kDayS = 86'400;
   const double wh_per_s = meter % 4 == 0 ? 0.4 : 5.0 + meter % 200;
-  for (int64_t second = from_s; second < from_s + kFileLength / 1s; ++second) {
+  for (int64_t second = from_s; second < from_s + plan.file_length() / 1s; ++second) {
     if (second % plan.meter_period_s != 0) continue;
     const auto time_s = static_cast<double>(second + 997 * int64_t{meter});
     const double wh = wh_per_s * (1e6 + time_s + kDayS / 12 * std::sin(time_s * 2 * M_PI / kDayS) +
@@ -93,14 +94,14 @@ Result<SpanPtr> encode_probes(const Plan& plan, uint64_t index) {
   }
   Rows rows;
   const Position written = contents.header.last.position;
-  const int64_t from_ns = contents.header.last.wall_ns - kFileLength.count();
-  for (Duration since{}; since < kFileLength; since += 10s) {
+  const int64_t from_ns = contents.header.last.wall_ns - plan.file_length().count();
+  for (Duration since{}; since < plan.file_length(); since += 10s) {
     const int64_t time_ns = from_ns + since.count();
     append_row(rows, kAnalog, time_ns, ValueType::integer, checksum("value", time_ns) % 1000,
                written);
   }
   if (index == 0) append_row(rows, kBreaker, from_ns, ValueType::boolean, 1, written);
-  if (plan.phasor) add_phasor(index, from_ns, written, rows);
+  if (plan.phasor) add_phasor(plan, index, from_ns, written, rows);
   for (SeriesId meter = 0; meter < plan.meters; ++meter) {
     add_meter(meter, Duration(from_ns - plan.start_ns) / 1s, plan, written, rows);
   }
@@ -156,6 +157,7 @@ int main(int argc, char** argv) {
   app.add_flag("--phasor", plan.phasor, "With a series of 50 Hz")->needs(whole);
   app.add_option("--meters", plan.meters, "How many registers")->needs(whole);
   app.add_option("--meter-seconds", plan.meter_period_s, "Between their readings");
+  app.add_option("--file-minutes", plan.file_minutes);
   app.add_option("--threads", plan.threads);
   CLI11_PARSE(app, argc, argv);
   const weir::Status status = weir::write_files(plan);

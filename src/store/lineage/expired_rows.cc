@@ -18,6 +18,14 @@ auto rolled_up_at(const Retention& retention, Duration age) {
   return [retention, age](const SeriesView& name) { return retention.has_only_rollups(name, age); };
 }
 
+void add_rolled_up(const std::vector<HiddenRows>& floors, SnapshotParts& parts) {
+  for (const HiddenRows& rows : floors) {
+    if (std::ranges::none_of(rows.setting.rules, keeps_rollups)) continue;
+    parts.rolled_up.push_back({plausible_until(rows.wall_ns), parts.series_count,
+                               rolled_up_at(Retention(rows.setting), rows.age)});
+  }
+}
+
 bool is_thinned(const Stored& stored, const std::set<uint64_t>& stages) {
   return stored.file && stages.contains(stored.file->name().thinned);
 }
@@ -51,11 +59,7 @@ void ExpiredRows::add_to(SnapshotParts& parts) {
     parts.thinned_through = shown_end(parts.pieces[files_.thinned_count - 1]);
     raise(parts.stamp.by_rules, parts.thinned_through);
   }
-  for (const HiddenRows& rows : facts_.hidden) {
-    if (std::ranges::none_of(rows.setting.rules, keeps_rollups)) continue;
-    parts.rolled_up.push_back({plausible_until(rows.wall_ns), parts.series_count,
-                               rolled_up_at(Retention(rows.setting), rows.age)});
-  }
+  add_rolled_up(facts_.hidden, parts);
   parts.revived_through = facts_.revived_through;
   // Two settings may have reached the same positions.
   parts.known_stages = known_stages_;
@@ -236,6 +240,7 @@ void ExpiredRows::add_unconfirmed(SnapshotParts& parts) const {
   const RetentionSetting& setting = *facts_.unconfirmed;
   const std::vector<HiddenRows> hidden =
       facts_.restored ? expired_by(parts.pieces, setting, Reach::whole_seals) : facts_.hidden;
+  add_rolled_up(hidden, parts);
   const Retention retention(setting);
   for (const Duration age : retention.lengths()) {
     for (const HiddenRows& rows : hidden) {

@@ -159,14 +159,14 @@ class Search {
 
   bool answer(Seeker& seeker, const RollupReader& reader, const RollupEntry& entry,
               Range written) const {
-    // A longer track is of a series that has rows in most files.
-    constexpr uint64_t kTrackBytesMax = 4096;
+    // A busier series has rows in most files.
+    constexpr uint64_t kRowsMax = 1000;
     if (entry.kept != RollupEntry::Kept::none) return entry.kept == RollupEntry::Kept::all;
     const Summary* last = &entry.whole;
     if (last->first_ns > slice_.to_ns) return true;
     Result<Track> track = Track{};
     if (last->last_ns > slice_.to_ns) {
-      if (entry.track.size > kTrackBytesMax) return false;
+      if (entry.whole.count > kRowsMax) return false;
       track = reader.track(entry);
       if (!track.ok()) return false;
       last = &*--std::ranges::upper_bound(track->summaries, slice_.to_ns, {}, &Summary::first_ns);

@@ -10,10 +10,10 @@ using namespace storage;
 
 namespace {
 
-// What things cost, in raw rows: to begin a scan, to look into a file, and a byte of a track.
+// What things cost, in raw rows: to begin a scan, to look into a file, and to decode a summary.
 constexpr double kScanCost = 4000;
 constexpr double kFileCost = 4000;
-constexpr double kTrackByteCost = 0.5;
+constexpr double kSummaryCost = 25;
 
 std::atomic<uint64_t> rows_taken = 0;
 
@@ -233,7 +233,7 @@ class RolledReader {
     }
     const double raw_cost = outlook_.rows + (kScanCost + kFileCost * outlook_.files) /
                                                 static_cast<double>(selection_.series.size());
-    if (kTrackByteCost * static_cast<double>(outlook_.track_bytes) > raw_cost + kScanCost) {
+    if (kSummaryCost * outlook_.summaries > raw_cost + kScanCost) {
       return std::nullopt;
     }
     const auto listed = lister_.list();

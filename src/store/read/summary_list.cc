@@ -44,7 +44,11 @@ auto SummaryLister::seek(SeriesId series) -> Result<Outlook> {
     outlook.has_kept = outlook.has_kept || entry->kept != RollupEntry::Kept::none;
     outlook.rows += static_cast<double>(entry->whole.count) *
                     share_in_range(entry->whole.first_ns, entry->whole.last_ns);
-    outlook.track_bytes += entry->track.size;
+    const Duration length =
+        parts_.pieces[std::max(cover->begin + 1, cover->end) - 1].stored.header().last.log_time -
+        parts_.pieces[cover->begin].stored.header().after.log_time;
+    outlook.summaries += static_cast<double>(
+        std::min<uint64_t>(length.count() / Summary::kGrainNs, entry->whole.count));
   }
   return outlook;
 }

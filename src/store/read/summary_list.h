@@ -18,8 +18,8 @@ class SummaryLister {
   // What the rollups' indexes tell of a series in the time range. These are guesses.
   struct Outlook {
     double rows = 0;
-    double files = 0;  // that a scan would look into
-    uint64_t track_bytes = 0;
+    double files = 0;       // that a scan would look into
+    double summaries = 0;   // in its tracks, also outside that range
     bool has_kept = false;  // this is sure
   };
 

@@ -28,6 +28,8 @@ class Merger {
   void hold_sealing(bool held);
   void approve_seals_with(SealApprover approve) { approve_ = std::move(approve); }
 
+  // While a chain is catching up or being copied, but not for ever.
+  bool compaction_is_delayed();
   // Whether files are being rewritten, or are about to be.
   bool is_tidying() const { return tidying_.busy || waiting_since_ || delayed_since_; }
 
@@ -38,7 +40,6 @@ class Merger {
   bool is_free(const WorkSlot& slot) const { return slot.is_free(context_.runtime.now()); }
   void seal();
   void bundle();
-  bool compaction_is_delayed();
   void compact();
   void copy_compacted(size_t era, Range range);
   void thin();

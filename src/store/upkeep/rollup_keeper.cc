@@ -4,6 +4,7 @@
 #include "store/cold/cold_file.h"
 #include "store/cold/object_name.h"
 #include "store/read/make_rollup.h"
+#include "store/upkeep/merger.h"
 
 namespace weir::storage {
 namespace {
@@ -15,9 +16,10 @@ bool is_cold(const Piece& piece) { return piece.stored.cold != nullptr; }
 }  // namespace
 
 // Two threads serve all chains of a node.
-RollupKeeper::RollupKeeper(History& history, const ColdKeeper& cold)
+RollupKeeper::RollupKeeper(History& history, Merger& merger, const ColdKeeper& cold)
     : history_(history),
       context_(history.context()),
+      merger_(merger),
       cold_(cold),
       lane_(fmt::format("rollup{}", checksum(context_.options.source) % 2), Priority::tidy),
       folder_(std::make_shared<RollupFolder>(context_.fs, context_.options.folder,
@@ -48,7 +50,8 @@ void RollupKeeper::advance() {
   });
   std::vector<uint64_t> state = history_.snapshots().state_of_files();
   const auto is_damaged = [](const RollupFile& file) { return file.rollup->is_damaged(); };
-  state.insert(state.end(), {has_cold_store(), cold_.leave().may_delete, context_.disk_is_low,
+  const bool waits = context_.disk_is_low || merger_.compaction_is_delayed();
+  state.insert(state.end(), {has_cold_store(), cold_.leave().may_delete, waits,
                              std::ranges::any_of(files_, is_damaged)});
   if (state == searched_state_ && now() < search_anyway_at_) return;
   searched_state_ = std::move(state);
@@ -57,7 +60,7 @@ void RollupKeeper::advance() {
   for (const auto& [range, time] : retry_at_) search_anyway_at_ = std::min(search_anyway_at_, time);
 
   retire_needless();
-  if (context_.options.rollup_seals == 0 || context_.disk_is_low) return;
+  if (context_.options.rollup_seals == 0 || waits) return;
   const SnapshotPtr snapshot = history_.snapshot();
   const auto bytes_of = [this](const Cover& cover) {
     return std::max(file_of(cover).local_bytes, file_of(cover).cold_bytes);

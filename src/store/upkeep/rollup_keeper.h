@@ -15,7 +15,7 @@ class RollupKeeper {
     uint64_t covered_files = 0;
   };
 
-  RollupKeeper(History& history, const ColdKeeper& cold);
+  RollupKeeper(History& history, Merger& merger, const ColdKeeper& cold);
   RollupKeeper(const RollupKeeper&) = delete;
 
   // Blocks, before the store starts. Rollups that cannot be read are made again.
@@ -39,6 +39,7 @@ class RollupKeeper {
 
   History& history_;
   StoreContext& context_;
+  Merger& merger_;
   const ColdKeeper& cold_;
   const Lane lane_;
   std::shared_ptr<RollupFolder> folder_;

@@ -52,7 +52,7 @@ class Upkeep {
   ColdKeeper cold_{history_, merger_};
   Scrub scrub_;
   ManifestKeeper manifests_{history_};
-  RollupKeeper rollups_{history_, cold_};
+  RollupKeeper rollups_{history_, merger_, cold_};
   Lifetime lifetime_;
 };
 
