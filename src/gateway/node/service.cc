@@ -1,5 +1,7 @@
 #include "gateway/node/service.h"
 
+#include <malloc.h>
+
 #include <boost/json.hpp>
 
 #include "base/await.h"
@@ -77,10 +79,18 @@ void mount_json(Host& host, const std::string& path, std::function<json::object(
   });
 }
 
+// Each file of a full gigabit has 9 MB. Faulting those in anew would cost as much as decrypting
+// them.
+void keep_large_buffers() {
+  mallopt(M_MMAP_THRESHOLD, 16 << 20);
+  mallopt(M_TRIM_THRESHOLD, 64 << 20);
+}
+
 }  // namespace
 
 Status run_gateway(Settings settings) {
   WEIR_ASSIGN(const std::unique_ptr<Host> host, Host::create(std::move(settings)));
+  keep_large_buffers();
   WEIR_ASSIGN(const GatewaySettings read,
               read_gateway_settings(host->settings(), host->data_folder()));
   Runtime& runtime = host->environment().runtime;
