@@ -8,11 +8,6 @@
 
 namespace weir::gateway {
 
-// The lesser, of those that there are.
-inline std::optional<Position> nearer(std::optional<Position> one, std::optional<Position> other) {
-  return one && other ? std::min(one, other) : std::max(one, other);
-}
-
 // Which sealed spans are worth solving.
 struct Demand {
   Runs stored;              // every office has these as sealed files

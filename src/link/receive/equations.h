@@ -16,7 +16,8 @@ struct WaitingMix {
   uint32_t seed = 0;
   std::vector<uint64_t> layers;  // as in Slice
   Spool::Place place;
-  uint32_t equations = 1;  // that are still waiting
+  uint32_t equations = 1;      // that are still waiting
+  std::string_view in_memory;  // its bytes, if it has no place
 };
 
 // A mix, or as much of it as lies in a narrower column.

@@ -6,6 +6,11 @@
 
 namespace weir {
 
+// The lesser, of those that there are.
+inline std::optional<Position> nearer(std::optional<Position> one, std::optional<Position> other) {
+  return one && other ? std::min(one, other) : std::max(one, other);
+}
+
 struct SolverStats {
   uint64_t partial_spans = 0;
   uint64_t partial_bytes = 0;

@@ -46,8 +46,8 @@ void Unmixing::run(FileSystem& fs, Spool& spool, const KnownBytes& known,
 Status Unmixing::read_mixes(Spool& spool, std::span<std::string> memory) {
   for (const auto& [mix, start, width] : solution_.equations) {
     std::string& sum = memory[sums_.size()];
-    sum.clear();
-    if (Status read = spool.read(mix->place, sum); !read.ok()) {
+    sum = mix->in_memory;
+    if (Status read = sum.empty() ? spool.read(mix->place, sum) : ok(); !read.ok()) {
       unreadable_mix = mix;
       return read;
     }

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <ranges>
+#include <semaphore>
 #include <thread>
 
 #include "base/hash.h"
@@ -22,17 +23,19 @@ constexpr uint32_t kActiveTidies = 30;
 
 using SavedMaps = std::map<uint32_t, std::vector<PlacedSpan>>;
 
-Status spool_is_full() { return too_large("unfinished spans have reached their bound"); }
-
 // Calls `work(job, thread)` for each job. The caller is thread 0.
 void in_parallel(size_t jobs, size_t threads, absl::FunctionRef<void(size_t, size_t)> work) {
   std::atomic<size_t> next = 0;
   const auto take_jobs = [&](size_t thread) {
     for (size_t job = next++; job < jobs; job = next++) work(job, thread);
   };
+  static std::counting_semaphore<> free_cores(std::thread::hardware_concurrency());
   std::vector<std::jthread> helpers;
-  for (size_t thread = 1; thread < std::min(jobs, threads); ++thread) {
-    helpers.emplace_back(take_jobs, thread);
+  for (size_t thread = 1; thread < std::min(jobs, threads) && free_cores.try_acquire(); ++thread) {
+    helpers.emplace_back([&, thread] {
+      take_jobs(thread);
+      free_cores.release();
+    });
   }
   take_jobs(0);
 }
@@ -211,10 +214,26 @@ Status WindowSolver::add_mix(Stream& stream, const Slice& slice, std::string_vie
     stats_.dropped_bytes += stream.mixes.bytes();
     stream.mixes.clear(releaser());
   }
-  WEIR_ASSIGN(const Spool::Place place, spool_.append(tagged::encode(slice), bytes));
-  stream.mixes.add(slice, place);
+  if (!peels || !peel(stream, slice, bytes)) {
+    WEIR_ASSIGN(const Spool::Place place, spool_.append(tagged::encode(slice), bytes));
+    stream.mixes.add(slice, place);
+  }
   stats_.gained_bytes += bytes.size();
   return ok();
+}
+
+// Spares a thin mix the way through the spool. Says whether it has nothing more to give.
+bool WindowSolver::peel(Stream& stream, const Slice& thin, std::string_view bytes) {
+  const auto mix =
+      std::make_shared<WaitingMix>(WaitingMix{thin.extent, thin.column, thin.seed, thin.layers});
+  mix->in_memory = bytes;
+  std::vector<Unmixing> jobs;
+  for (Solution& solution :
+       solutions_of(thin.column, {{mix, thin.column.start, thin.column.width}}, stream.map)) {
+    jobs.emplace_back(std::move(solution), stream.map, known_).run(fs_, spool_, known_, memory_[0]);
+  }
+  learn_from(stream, jobs);
+  return unknown_layers(thin, stream.map.known) == 0;
 }
 
 Status WindowSolver::learn(const SpanId& span, const GrowingSpan::Receipt& receipt,
@@ -272,8 +291,11 @@ void WindowSolver::unmix(Stream& stream, uint64_t bytes_max) {
   in_parallel(jobs.size(), memory_.size(), [&](size_t job, size_t thread) {
     jobs[job].run(fs_, spool_, known_, memory_[thread]);
   });
+  learn_from(stream, jobs);
+}
 
-  // After a failure to write, the mixes stay, and the column's next one brings a new attempt.
+// After a failure to write, the mixes stay, and the column's next one brings a new attempt.
+void WindowSolver::learn_from(Stream& stream, std::span<const Unmixing> jobs) {
   for (const Unmixing& job : jobs) {
     for (const auto& [span, receipt] : job.written) learn(span, receipt, true).IgnoreError();
     stats_.rebuilt_shards += job.written.size();
@@ -389,25 +411,16 @@ Leftovers WindowSolver::leftovers() const {
   return {fs_, std::move(plain), folder_of(maps_path_) + "/mixes"};
 }
 
-SolverStats WindowSolver::stats(SolverStats stats) const {
-  const auto lower = [](std::optional<Position>& least, std::optional<Position> other) {
-    if (other) least = std::min(*other, least.value_or(*other));
-  };
-  stats.partial_spans += known_.growing_spans();
-  stats.partial_bytes += known_.growing_bytes();
-  stats.rebuilt_shards += stats_.rebuilt_shards;
-  stats.solved_late += stats_.solved_late;
-  stats.dropped_shards += stats_.dropped_shards;
-  stats.dropped_bytes += stats_.dropped_bytes;
-  stats.failed_spans += stats_.failed_spans;
-  stats.gained_bytes += stats_.gained_bytes;
-  lower(stats.unsolved_after, stats_.unsolved_after);
+SolverStats WindowSolver::stats() const {
+  SolverStats stats = stats_;
+  stats.partial_spans = known_.growing_spans();
+  stats.partial_bytes = known_.growing_bytes();
   for (const auto& [map, mixes, mixed, solving, idle_tidies] : streams_ | std::views::values) {
     stats.unsolved_bytes += mixes.bytes();
     if (idle_tidies > kActiveTidies && mixes.empty()) continue;
     const uint64_t from = mixes.empty() ? mixed.from : mixes.extent().from;
     for (const PlacedSpan& oldest : map.spans_in({from, from + 1})) {
-      lower(stats.cancels_after, oldest.span.range.after);
+      stats.cancels_after = nearer(stats.cancels_after, oldest.span.range.after);
     }
     if (!solving) continue;
     const uint64_t unknown = map.known.missing_in(mixed);

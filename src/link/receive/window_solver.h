@@ -1,38 +1,40 @@
-// Turns one chain's slices, of any streams and in any order, into the plant's sealed files
-// (docs/internals/link.md).
+// The solver for the window code (docs/internals/link.md). It takes slices of any streams.
 //
 // A plain slice goes into its place in the span's file. A mix waits on the disk until its column
 // has as many mixes as unknown shards. The known shards are then cancelled out, and the rest
 // solved.
-//
-// Blocks, and belongs to one lane. All that it holds outlasts a restart. A wrong byte can spoil
-// others, but no span reaches the shelf before it has passed its checksums.
 #pragma once
 
 #include "link/receive/leftovers.h"
-#include "link/receive/solver_stats.h"
+#include "link/receive/span_solver.h"
 #include "link/receive/unmix.h"
 #include "link/receive/waiting_mixes.h"
 
 namespace weir {
 
-class WindowSolver {
+class WindowSolver final : public SpanSolver {
  public:
-  // See Solver, whose methods these are.
+  // It uses up to `threads`, as far as the solvers of other chains leave it cores.
   WindowSolver(FileSystem& fs, SpanShelf& shelf, const std::string& folder, uint64_t bytes_max,
                size_t threads = 1);
 
-  Status recover();
+  Status recover() override;
+  bool wants(const PacketLabel& label, SpanFilter needed) override {
+    return wants(*label.slice, needed);
+  }
+  Status add(const PacketLabel& label, std::string_view bytes) override {
+    return add(*label.slice, bytes);
+  }
   bool wants(const Slice& slice, SpanFilter needed);
   Status add(const Slice& slice, std::string_view bytes);
-  void note_whole(const SpanId& span);
-  void solve(uint64_t bytes_max);
-  bool has_work() const;
-  void tidy(SpanFilter needed, Position window_after);
-  std::vector<SpanId> lacking() const;
+  void note_whole(const SpanId& span) override;
+  void solve(uint64_t bytes_max) override;
+  bool has_work() const override;
+  void tidy(SpanFilter needed, Position window_after) override;
+  std::vector<SpanId> lacking() const override;
+  SolverStats stats() const override;
+
   Leftovers leftovers() const;
-  // Adds its own to those of another solver.
-  SolverStats stats(SolverStats stats = {}) const;
 
  private:
   struct Stream {
@@ -51,6 +53,8 @@ class WindowSolver {
   Status learn(const SpanId& span, const GrowingSpan::Receipt& receipt, bool was_solved);
   void tell_streams(const SpanId& span, ByteRange bytes);
   void unmix(Stream& stream, uint64_t bytes_max);
+  bool peel(Stream& stream, const Slice& thin, std::string_view bytes);
+  void learn_from(Stream& stream, std::span<const Unmixing> jobs);
   void finish_spans();
   void find_wrong_bytes();
   void review_known();
