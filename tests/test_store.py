@@ -274,14 +274,18 @@ def erase_all_that_is_due(cluster, plant):
     """Under release 0.1, whose retention of 3 s advances only with a write. One last write makes
     every earlier file due, in both eras, and none falls due later."""
     cluster.wait_current(plant)
-    last = plant.leader().status()["applied"]
 
     def files_of(node):
         """Each as its last position and its stage of thinning."""
         return [path.stem.split("-")[1::2] for path in node.data.glob("**/era-*/*.span")]
 
-    for node in cluster.replicas():
-        wait_until(lambda: last in (int(end) for end, _ in files_of(node)), f"seals on {node}")
+    def sealed_everywhere():
+        """The last seal takes a position of its own."""
+        applied = plant.leader().status()["applied"]
+        ends = [{int(end) for end, _ in files_of(node)} for node in cluster.replicas()]
+        return all(applied in own for own in ends) and applied
+
+    last = wait_until(sealed_everywhere, "the last seal")
     time.sleep(4)
     plant.write("clock v=1")
     for node in cluster.replicas():
