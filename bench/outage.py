@@ -52,8 +52,10 @@ CHECKS_AT_ONCE = 4
 MOVED = {
     "wanted": "weir_office_wanted_bytes_total",
     "dropped": "weir_office_dropped_bytes_total",
+    "handed over": "weir_office_handed_over_bytes_total",
     "through the door": "weir_office_door_bytes_total",
-    "stored from it": "weir_office_installed_bytes_total",
+    "fed to other nodes": "weir_office_fed_bytes_total",
+    "copied from peers": "weir_office_copied_bytes_total",
 }
 Run = Callable[[argparse.Namespace, Cluster, contextlib.ExitStack], None]
 

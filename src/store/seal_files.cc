@@ -56,6 +56,12 @@ void SealFiles::offer(const std::string& path, Range range, By by, Callback<Resu
           }));
 }
 
+void SealFiles::expect(std::set<Range> ranges) {
+  store_.history().context().expected = std::move(ranges);
+}
+
+uint64_t SealFiles::copied_bytes() const { return store_.history().context().copied.total_bytes(); }
+
 void SealFiles::evict_held(Position position, uint64_t bytes) {
   store_.history().newest().evict_held_files(position, bytes);
 }

@@ -3,6 +3,8 @@
 // written twice. On the loop. The store must outlive it.
 #pragma once
 
+#include <set>
+
 #include "store/office_store.h"
 
 namespace weir {
@@ -31,6 +33,11 @@ class SealFiles {
   // nothing.
   enum class By : uint8_t { link, copy };
   void offer(const std::string& path, Range range, By by, Callback<Result<Verdict>> done);
+
+  // The spans of the newest lineage that will be offered soon. A pull leaves them out.
+  void expect(std::set<Range> ranges);
+  // Running total of the files that pulls have brought.
+  uint64_t copied_bytes() const;
 
   // Removes the furthest files beyond a gap, up to about `bytes`, if they end after `position`.
   void evict_held(Position position, uint64_t bytes);

@@ -8,9 +8,10 @@ namespace {
 
 constexpr Duration kBacklogEndsAfter = 10s;
 constexpr Duration kBusyAfter = 2s;
-// Once one replica has a span, the third is tried if the second takes this much longer.
+// Once one replica has a span, the second is late if it takes this much longer.
 constexpr Duration kSpareAfterMin = 2s;
 constexpr int kSpareAfterTimes = 3;
+constexpr double kFarFasterTimes = 3;
 
 }  // namespace
 
@@ -23,6 +24,7 @@ struct Deliveries::Delivery {
   std::deque<NodeName> spares;
   size_t copies = 0;
   size_t unanswered = 0;
+  bool is_backlog = false;
   bool is_kept = false;  // by some holder, or is about to be
   Status failure;
 };
@@ -82,6 +84,7 @@ void Deliveries::deliver(Parcel parcel, Done done) {
     const bool is_new = span.kind == SpanKind::live || own.by_hash ||
                         own.rows.covers({span.range.after, span.range.after + 1});
     if (!is_new) chain.backlog_at = now();
+    delivery->is_backlog |= !is_new;
     if (is_new || std::ranges::count(first, node) > 0) {
       send_to(node, delivery);
     } else if (record.placement.is_replica(node)) {
@@ -94,8 +97,50 @@ void Deliveries::deliver(Parcel parcel, Done done) {
 
 void Deliveries::send_to(const NodeName& node, const DeliveryPtr& delivery) {
   delivery->awaited.insert(node);
-  PieceSender& sender = senders_.try_emplace(node, environment_, pieces_, node).first->second;
-  sender.send(delivery->parcel, std::bind_front(&Deliveries::answered, this, node, delivery));
+  const Parcel& parcel = *delivery->parcel;
+  std::optional<std::multiset<Range>::iterator> listed;
+  if (delivery->is_backlog) {
+    listed = chains_[parcel.source].coming[node].insert(parcel.of.span.range);
+    tell_coming(parcel.source, node);
+  }
+  sender_to(node).send(delivery->parcel, [=, this](const Result<Holding>& answer) {
+    if (listed) {
+      chains_[delivery->parcel->source].coming[node].erase(*listed);
+      tell_coming(delivery->parcel->source, node);
+    }
+    answered(node, delivery, answer);
+  });
+}
+
+PieceSender& Deliveries::sender_to(const NodeName& node) {
+  return senders_.try_emplace(node, environment_, pieces_, node).first->second;
+}
+
+void Deliveries::tell_coming(const std::string& source, const NodeName& node) {
+  const std::multiset<Range>& ranges = chains_[source].coming[node];
+  const Tidings tidings{.coming = {{source, {ranges.begin(), ranges.end()}}}};
+  environment_.transport.send(node, kTidingsChannel, tagged::encode(tidings));
+}
+
+void Deliveries::watch_second(const DeliveryPtr& delivery, Duration period) {
+  std::map<NodeName, uint64_t> taken_before;
+  for (const NodeName& node : delivery->awaited) taken_before[node] = sender_to(node).taken_bytes();
+  environment_.runtime.after(period, [=, this, weak = std::weak_ptr(delivery)] {
+    const DeliveryPtr late = weak.lock();
+    if (!late || !late->done || late->spares.empty()) return;
+    const PieceSender& spare = sender_to(late->spares.front());
+    // One span shows how fast the third is, and it needs that one anyway.
+    bool is_spare_needed = !spare.bytes_per_s() && spare.is_idle();
+    for (const auto& [node, before] : taken_before) {
+      const auto taken = static_cast<double>(sender_to(node).taken_bytes() - before);
+      if (late->awaited.contains(node) &&
+          kFarFasterTimes * taken <= spare.bytes_per_s().value_or(0) * to_seconds(period)) {
+        chains_[late->parcel->source].failed_at[node] = now();
+        is_spare_needed = true;
+      }
+    }
+    is_spare_needed ? send_to_spare(late) : watch_second(late, period);
+  });
 }
 
 void Deliveries::send_to_spare(const DeliveryPtr& delivery) {
@@ -122,14 +167,7 @@ void Deliveries::answered(const NodeName& node, const DeliveryPtr& delivery,
     send_to_spare(delivery);
   } else if (delivery->placement.is_replica(node) && ++delivery->copies == 1 &&
              !delivery->spares.empty()) {
-    const Duration delay = std::max(kSpareAfterMin, kSpareAfterTimes * (now() - delivery->began));
-    environment_.runtime.after(delay, [this, weak = std::weak_ptr(delivery)] {
-      const DeliveryPtr late = weak.lock();
-      if (!late || !late->done) return;
-      for (const NodeName& slow : late->awaited)
-        chains_[late->parcel->source].failed_at[slow] = now();
-      send_to_spare(late);
-    });
+    watch_second(delivery, std::max(kSpareAfterMin, kSpareAfterTimes * (now() - delivery->began)));
   }
   settle(*delivery);
 }
@@ -146,6 +184,10 @@ void Deliveries::settle(Delivery& delivery) {
 }
 
 void Deliveries::tick() {
+  for (auto& [source, chain] : chains_) {
+    std::erase_if(chain.coming, [](const auto& to_node) { return to_node.second.empty(); });
+    for (const auto& [node, ranges] : chain.coming) tell_coming(source, node);
+  }
   for (auto& [node, sender] : senders_) {
     if (!roster_.is_up(node)) sender.give_up(unavailable("{} is down", node));
     sender.limit(roster_.room_of(node).now);

@@ -1,7 +1,8 @@
 // Gets each span to a majority of its chain's replicas.
 //
 // New data goes to all of them. A backlog goes to two, and the third copies it from those when the
-// office has room. The door stays with its two until one fails or falls behind.
+// office has room. The door stays with its two until one fails, or the third is far faster: the
+// third must first copy all that it has missed, so a change costs a slow office dearly.
 #pragma once
 
 #include "office/door/piece_sender.h"
@@ -35,6 +36,7 @@ class Deliveries {
   using DeliveryPtr = std::shared_ptr<Delivery>;
   struct Chain {
     std::map<NodeName, Duration> failed_at;  // in this backlog
+    std::map<NodeName, std::multiset<Range>> coming;
     Duration backlog_at = Duration::min();
     Duration unanswered_at = Duration::min();
     Duration busy_since{};
@@ -46,6 +48,9 @@ class Deliveries {
   std::vector<NodeName> ranked_takers(const std::string& source) const;
   void send_to(const NodeName& node, const DeliveryPtr& delivery);
   void send_to_spare(const DeliveryPtr& delivery);
+  void watch_second(const DeliveryPtr& delivery, Duration period);
+  void tell_coming(const std::string& source, const NodeName& node);
+  PieceSender& sender_to(const NodeName& node);
   void answered(const NodeName& node, const DeliveryPtr& delivery, const Result<Holding>& answer);
   void settle(Delivery& delivery);
 

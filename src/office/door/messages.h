@@ -40,10 +40,18 @@ struct GatewayNote {
   bool office_is_slower = false;  // spans are waiting at this door
 };
 
+// The spans of a backlog that a door is sending to this replica, or has queued for it. The door
+// says so ten times a second, so that the replica does not also copy them from a peer.
+struct Coming {
+  std::string source;
+  std::set<Range> ranges;
+};
+
 // All that a door has heard since its last such message, of all chains. It has no answer.
 struct Tidings {
   std::vector<GatewayNote> notes;
   std::vector<HeardFile> files;
+  std::vector<Coming> coming;
 };
 
 // How one replica stands to a span.

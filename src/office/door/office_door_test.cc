@@ -45,10 +45,29 @@ class AtTheDoor : public testing::Test {
     return SpanProof::sign("s01", {id_of(*span), packet_hash(**span->bytes())}, origin_of(newest_),
                            {&key, 1});
   }
-  Result<Need> put(const SpanPtr& span) { return put(span, proof_of(span)); }
-  Result<Need> put(const SpanPtr& span, const SpanProof& proof) {
+  std::string file_of(const SpanPtr& span) {
     const std::string path = fmt::format("/span{}", ++files_);
     EXPECT_TRUE(publish_file(world_.machine("o1").disk, path, **span->bytes()).ok());
+    return path;
+  }
+  // Puts about 20 MB at once. Gives their spans, once two replicas have them all.
+  std::vector<SpanPtr> put_a_backlog() {
+    world_.plant().rows_per_tick = 10'000;
+    world_.run_for(18s);
+    world_.plant().idle = true;
+    const std::vector<SpanPtr> spans = seals();
+    began_ = world_.scheduler.now();
+    for (const SpanPtr& span : spans)
+      door().put("s01", proof_of(span), file_of(span), Checked::no, [](const auto&) {});
+    EXPECT_TRUE(world_.eventually([&] { return copies_of(spans.back()) >= 2; }));
+    return spans;
+  }
+  NodeName second_fed() {
+    return door().stock("s01")->best_nodes.at(1).substr(std::size("http://") - 1);
+  }
+  Result<Need> put(const SpanPtr& span) { return put(span, proof_of(span)); }
+  Result<Need> put(const SpanPtr& span, const SpanProof& proof) {
+    const std::string path = file_of(span);
     return world_.outcome_of<Result<Need>>([&](const auto& done) {
       if (span->header().kind == SpanKind::sealed)
         return door().put("s01", proof, path, Checked::no, done);
@@ -88,6 +107,7 @@ class AtTheDoor : public testing::Test {
   std::vector<SigningKey> signers_ = {kKey};  // of the heads; with none, no head is passed on
   std::optional<gateway::Progress> progress_;
   int files_ = 0;
+  Duration began_{};
 };
 
 TEST_F(AtTheDoor, ASpanIsDeliveredOnceTwoReplicasHaveSyncedIt) {
@@ -125,6 +145,34 @@ TEST_F(AtTheDoor, ABacklogGoesToTwoReplicasAndTheThirdCopiesIt) {
   world_.network.tap = nullptr;
 }
 
+TEST_F(AtTheDoor, OnASlowNetworkTheSecondReplicaStaysAndGetsEachByteOnce) {
+  world_.network.faults.bulk_spread = 600ms;
+  uint64_t sent_bytes = 0;
+  world_.network.tap = [&](std::string_view channel, const std::string& message) {
+    if (channel == "office-pieces") sent_bytes += message.size();
+  };
+  const NodeName second = second_fed();
+  const std::vector<SpanPtr> spans = put_a_backlog();
+  EXPECT_TRUE(world_.eventually([&] { return copies_of(spans.back()) == 3; }));
+  ASSERT_GT(world_.scheduler.now() - began_, 10s);
+  EXPECT_EQ(second_fed(), second);
+  uint64_t span_bytes = 0;
+  for (const SpanPtr& span : spans) span_bytes += span->size_bytes();
+  EXPECT_LT(sent_bytes, span_bytes + 2 * spans.back()->size_bytes());  // the third's trial
+  Metrics metrics;
+  world_.office(second).report(metrics);
+  EXPECT_THAT(metrics.prometheus_text(),
+              testing::HasSubstr("weir_office_copied_bytes_total{source=\"s01\"} 0\n"));
+  world_.network.tap = nullptr;
+}
+
+TEST_F(AtTheDoor, AThirdReplicaThatIsFarFasterTakesTheSecondsPlace) {
+  const NodeName second = second_fed();
+  world_.machine(second).lane_delay_max = 800ms;
+  put_a_backlog();
+  EXPECT_TRUE(world_.eventually([&] { return second_fed() != second; }, 7s));
+}
+
 TEST_F(AtTheDoor, OneReplicaIsNotEnoughAndItsPeerFetchesTheSpanFromIt) {
   world_.crash("o3");
   world_.machine("o2").disk.faults.capacity_bytes = 1;
@@ -138,7 +186,7 @@ TEST_F(AtTheDoor, OneReplicaIsNotEnoughAndItsPeerFetchesTheSpanFromIt) {
 }
 
 TEST_F(AtTheDoor, AReplicaWhoseDiskHangsDelaysOnlyTheFirstSpan) {
-  const std::string second = door().stock("s01")->best_nodes.at(1).substr(std::size("http://") - 1);
+  const std::string second = second_fed();
   world_.machine(second).block({"incoming-s01", Priority::bulk}, 1h);
   world_.machine(second).block({"pull-s01", Priority::bulk}, 1h);
   const Duration began = world_.scheduler.now();

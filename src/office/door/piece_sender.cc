@@ -1,6 +1,7 @@
 #include "office/door/piece_sender.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "office/cluster/roster.h"
 
@@ -13,6 +14,7 @@ static_assert(kUnderWayMax * kPieceBytes < Transport::kQueueBytesMax / 2);
 constexpr Duration kPrompt = 100ms;
 constexpr Duration kPatienceMax = 1min;
 constexpr int kAttemptsMax = 3;
+constexpr Duration kRateMemory = 10s;
 
 }  // namespace
 
@@ -28,6 +30,7 @@ Duration PieceSender::patience() const {
 
 void PieceSender::send(std::shared_ptr<const Parcel> parcel, Done done) {
   const bool is_whole = parcel->file == nullptr || peer_ == environment_.transport.self();
+  if (parcel->file && is_idle()) busy_since_ = environment_.runtime.now();
   transfers_.push_back(std::make_shared<Transfer>(Transfer{std::move(parcel), std::move(done)}));
   is_whole ? send_whole(transfers_.back()) : advance();
 }
@@ -38,8 +41,10 @@ void PieceSender::send_whole(const TransferPtr& transfer) {
   calls_.call(
       peer_,
       SpanPiece{parcel.source, parcel.of, 0, parcel.live_bytes, parcel.path, parcel.may_be_old},
-      parcel.file ? kPatienceMax : patience(),
-      std::bind_front(&PieceSender::finish, this, transfer));
+      parcel.file ? kPatienceMax : patience(), [this, transfer](const Result<Holding>& answer) {
+        if (answer.ok() && transfer->parcel->file) note_taken(transfer->next_offset);
+        finish(transfer, answer);
+      });
 }
 
 void PieceSender::advance() {
@@ -69,18 +74,20 @@ void PieceSender::send_piece(const TransferPtr& transfer, uint64_t offset, int a
                               *std::move(bytes)};
         const Duration sent_at = runtime.now();
         const Duration timeout = patience();
-        calls_.call(peer_, piece, timeout, [=, this, &runtime](const Result<Holding>& answer) {
-          const Duration latency = runtime.now() - sent_at;
-          const bool is_lost = !answer.ok() && latency >= timeout;
-          // A span's last piece is answered only after the sync.
-          if (is_lost || (answer.ok() && *answer == Holding::lacks)) {
-            note_latency(is_lost ? latency / 2 : latency);
-          }
-          if (is_lost && transfer->done && attempt < kAttemptsMax) {
-            return send_piece(transfer, offset, attempt + 1);
-          }
-          answered(transfer, answer);
-        });
+        calls_.call(peer_, piece, timeout,
+                    [=, this, &runtime, size = piece.bytes.size()](const Result<Holding>& answer) {
+                      if (answer.ok()) note_taken(size);
+                      const Duration latency = runtime.now() - sent_at;
+                      const bool is_lost = !answer.ok() && latency >= timeout;
+                      // A span's last piece is answered only after the sync.
+                      if (is_lost || (answer.ok() && *answer == Holding::lacks)) {
+                        note_latency(is_lost ? latency / 2 : latency);
+                      }
+                      if (is_lost && transfer->done && attempt < kAttemptsMax) {
+                        return send_piece(transfer, offset, attempt + 1);
+                      }
+                      answered(transfer, answer);
+                    });
       });
 }
 
@@ -88,6 +95,26 @@ void PieceSender::note_latency(Duration latency) {
   latency_ = std::max(latency, latency_ * 7 / 8);
   under_way_max_ = std::clamp(latency <= kPrompt ? under_way_max_ + 1 : under_way_max_ - 1,
                               kUnderWayMin, kUnderWayMax);
+}
+
+void PieceSender::note_taken(uint64_t bytes) {
+  const Duration now = environment_.runtime.now();
+  const double kept =
+      bytes_per_s() ? std::exp(-to_seconds(now - taken_at_) / to_seconds(kRateMemory)) : 0;
+  recent_bytes_ = kept * recent_bytes_ + static_cast<double>(bytes);
+  recent_s_ = kept * recent_s_ + to_seconds(now - std::max(taken_at_, busy_since_));
+  taken_at_ = now;
+  taken_bytes_ += bytes;
+}
+
+bool PieceSender::is_idle() const {
+  return std::ranges::none_of(transfers_,
+                              [](const TransferPtr& one) { return one->parcel->file != nullptr; });
+}
+
+std::optional<double> PieceSender::bytes_per_s() const {
+  if (recent_s_ <= 0 || taken_at_ < environment_.runtime.now() - 6 * kRateMemory) return {};
+  return recent_bytes_ / recent_s_;
 }
 
 void PieceSender::answered(const TransferPtr& transfer, const Result<Holding>& answer) {

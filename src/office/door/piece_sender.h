@@ -35,6 +35,12 @@ class PieceSender {
   void limit(std::optional<double> bytes_per_s);
   void give_up(const Status& why);
 
+  // These three are of sealed spans.
+  bool is_idle() const;
+  uint64_t taken_bytes() const { return taken_bytes_; }
+  // Of late, while any were under way. Empty if none were.
+  std::optional<double> bytes_per_s() const;
+
  private:
   struct Transfer {
     std::shared_ptr<const Parcel> parcel;
@@ -49,6 +55,7 @@ class PieceSender {
   void send_piece(const TransferPtr& transfer, uint64_t offset, int attempt);
   void answered(const TransferPtr& transfer, const Result<Holding>& answer);
   void note_latency(Duration latency);
+  void note_taken(uint64_t bytes);
   void finish(const TransferPtr& transfer, const Result<Holding>& outcome);
   Duration patience() const;
 
@@ -60,6 +67,11 @@ class PieceSender {
   size_t under_way_max_;
   std::optional<double> credit_bytes_;  // under a limit
   Duration latency_{};                  // the longest of the last few
+  uint64_t taken_bytes_ = 0;
+  double recent_bytes_ = 0;
+  double recent_s_ = 0;
+  Duration taken_at_ = Duration::min();
+  Duration busy_since_{};
 };
 
 }  // namespace weir::office

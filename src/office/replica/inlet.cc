@@ -9,6 +9,7 @@ constexpr uint64_t kOfferedLiveBytesMax = 128 << 20;
 constexpr size_t kRememberedMax = 100'000;
 constexpr Duration kRetryAfter = 2s;
 constexpr Duration kRetrySoonAfter = 200ms;
+constexpr Duration kExpectedFor = 1s;
 constexpr Duration kShownFor = 1min;
 
 const char* remedy_for(const Status& refusal) {
@@ -37,7 +38,21 @@ Inlet::Inlet(Parts parts, const std::string& folder, std::function<void()> forke
       incoming_(parts.environment, store_.source(), folder + "/incoming",
                 std::bind_front(&Inlet::take_file, this, SealFiles::By::link)) {}
 
+void Inlet::expect(const NodeName& door, std::set<Range> ranges) {
+  expected_[door] = {now(), std::move(ranges)};
+  tell_store_what_comes();
+}
+
+void Inlet::tell_store_what_comes() {
+  std::erase_if(expected_,
+                [&](const auto& one) { return now() - one.second.first > kExpectedFor; });
+  std::set<Range> all;
+  for (const auto& [door, said] : expected_) all.insert(said.second.begin(), said.second.end());
+  seal_files_.expect(mode_ == Mode::open ? std::move(all) : std::set<Range>());
+}
+
 void Inlet::tick() {
+  if (!expected_.empty()) tell_store_what_comes();
   incoming_.tick();
   while (!asked_.empty() && asked_.begin()->last <= store_.applied().position)
     asked_.erase(asked_.begin());
@@ -102,6 +117,7 @@ void Inlet::take(SpanPiece piece, Done done) {
   if (span.kind == SpanKind::live) {
     return take_live(piece.of, share(std::move(piece.bytes)), std::move(done));
   }
+  piece_bytes_ += piece.bytes.size();
   const Holding now_holding = holding(piece.of);
   // A piece that has come twice waits for the same answer as the first.
   const bool is_repeat = piece.path.empty() && incoming_.is_whole(span);
@@ -259,6 +275,10 @@ void Inlet::report(Metrics& metrics) const {
   };
   count("weir_office_installed_bytes_total", "Span bytes stored from the diode.",
         live_bytes_ + sealed_bytes_);
+  count("weir_office_fed_bytes_total", "Bytes of sealed spans that other nodes' doors have sent.",
+        piece_bytes_);
+  count("weir_office_copied_bytes_total", "Bytes of the files that were copied from peers.",
+        seal_files_.copied_bytes());
   count("weir_office_refused_spans_total", "Spans that could not be stored.", refused_spans_);
   count("weir_office_adopted_seals_total", "The plant's files that took the place of live spans.",
         adopted_seals_);

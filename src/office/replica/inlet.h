@@ -35,6 +35,8 @@ class Inlet {
   // What does not fit in memory is dropped, for the gateway or a peer to bring again.
   void take_live(const SpanQuestion& of, SharedBytes bytes);
   void take(SpanPiece piece, Done done);
+  // What that node's door has on its way here. No peer is asked for it meanwhile.
+  void expect(const NodeName& door, std::set<Range> ranges);
 
   // As sound sealed files, or expired.
   Runs sealed(const Holdings& holdings) const;
@@ -59,6 +61,7 @@ class Inlet {
   };
 
   Duration now() const { return runtime_.now(); }
+  void tell_store_what_comes();
   Route route(const SpanQuestion& question);
   bool store_wants(const SpanId& span) const;
   Holding holding_in_store(const SpanId& span) const;
@@ -82,6 +85,7 @@ class Inlet {
   // The pool removes what the store has, or an operator discards. That must not come again.
   std::set<SpanId> pooled_;
   std::map<SpanId, Duration> failed_at_;
+  std::map<NodeName, std::pair<Duration, std::set<Range>>> expected_;  // and when each door said so
   std::set<Range> asked_;  // the lacking ranges that gateways say they have
   // When a span found no room behind a gap, and where it began. Those further on would find none.
   std::optional<std::pair<Duration, Position>> full_;
@@ -91,6 +95,7 @@ class Inlet {
 
   uint64_t live_bytes_ = 0;
   uint64_t sealed_bytes_ = 0;
+  uint64_t piece_bytes_ = 0;
   uint64_t adopted_seals_ = 0;
   uint64_t refused_spans_ = 0;
   std::optional<std::pair<Duration, Status>> last_refusal_;

@@ -109,6 +109,10 @@ void ReplicaSet::take_tidings(const NodeName& from, const std::string& message) 
   for (GatewayNote& note : tidings->notes) {
     if (Replica* replica = find(note.source)) replica->take(from, std::move(note));
   }
+  for (Coming& coming : tidings->coming) {
+    if (Replica* replica = find(coming.source))
+      replica->inlet().expect(from, std::move(coming.ranges));
+  }
   for (const HeardFile& file : tidings->files) {
     if (Replica* replica = find(file.source)) replica->take(file);
   }

@@ -18,7 +18,10 @@ class CopyMeter {
     bytes_ = goes_on ? kept * bytes_ + static_cast<double>(bytes) : 0;
     seconds_ = kept * seconds_ + elapsed_s;
     last_ = now;
+    total_bytes_ += bytes;
   }
+
+  uint64_t total_bytes() const { return total_bytes_; }
 
   // 0 if that is not known.
   double bytes_per_second(Duration now) const {
@@ -33,6 +36,7 @@ class CopyMeter {
   Duration last_ = Duration::min();
   double bytes_ = 0;
   double seconds_ = 0;
+  uint64_t total_bytes_ = 0;
 };
 
 }  // namespace weir::storage

@@ -38,7 +38,13 @@ std::vector<Need> Pull::needs() const {
     needs.push_back({{have, *goal_.through}, true});
   } else if (!goal_.repair_only && !era.complete()) {
     for (const Gap& gap : era.gaps({.position = era.end().value_or(Position{UINT64_MAX})})) {
-      needs.push_back({{gap.after.position, gap.last.position}, false});
+      Range rest{gap.after.position, gap.last.position};
+      for (const Range& expected : history_.context().expected) {
+        if (era_ + 1 < history_.ingesters().size() || !expected.overlaps(rest)) continue;
+        needs.push_back({{rest.after, expected.after}, false});
+        rest.after = expected.last;
+      }
+      needs.push_back({rest, false});
     }
   }
   for (Need& need : needs) need.range.after = std::max(need.range.after, passed_);

@@ -56,6 +56,7 @@ struct StoreContext {
   Duration compaction_delay_max = 30min;
   Duration copied_at = Duration::min();  // when a file last went to or came from a peer
   CopyMeter copied;
+  std::set<Range> expected;  // as in SealFiles::expect
   uint64_t evicted_held_spans = 0;
   bool disk_is_low = false;  // as of a moment ago
   Status disk_failure;       // of the latest write
