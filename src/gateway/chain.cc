@@ -386,13 +386,15 @@ void Chain::tell_progress(const Courier& courier) const {
   if (options_.is_in_office() && is_idle() && courier.waiting_bytes() == 0) return;
   if (courier.stock() == nullptr) return;
   courier.office().door.note(
-      source_, {.gateway = options_.name,
-                .diode_silent_for = silent_for(),
-                .running_for = runtime_.now() - started_at_,
-                .filling_after = nearer(solving().filling_after, courier.waiting_after()),
-                .missing_bytes = solving().missing_bytes,
-                .taken_bytes = solving().taken_bytes,
-                .waiting_bytes = courier.waiting_bytes()});
+      source_,
+      {.gateway = options_.name,
+       .diode_silent_for = silent_for(),
+       .running_for = runtime_.now() - started_at_,
+       .filling_after = nearer(solving().filling_after, courier.waiting_after()),
+       .missing_bytes = solving().missing_bytes,
+       .taken_bytes = solving().taken_bytes,
+       .waiting_bytes = courier.waiting_bytes(),
+       .unfinished_bytes = solving().solver.partial_bytes + solving().solver.unsolved_bytes});
 }
 
 }  // namespace weir::gateway

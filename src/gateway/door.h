@@ -77,6 +77,7 @@ struct Progress {
   uint64_t taken_bytes = 0;               // running total of the useful packets
   uint64_t waiting_bytes = 0;             // of sealed spans that have crossed, and it `lacks`
   std::vector<Alarm> alarms;
+  uint64_t unfinished_bytes = 0;  // that have crossed, and are not yet part of a whole span
 };
 
 // Whether the caller is the office's own process, and has compared the bytes with their proof or

@@ -79,6 +79,7 @@ class Receiver final : gateway::Door {
   }
   void note(const std::string& /*source*/, gateway::Progress progress) override {
     filling_after_ = progress.filling_after;
+    noted = std::move(progress);
   }
   void ask(const std::string& /*source*/, std::vector<gateway::SpanQuestion> spans,
            Callback<Result<std::vector<gateway::Need>>> done) override {
@@ -92,6 +93,7 @@ class Receiver final : gateway::Door {
   }
   void put(const std::string& /*source*/, SpanProof proof, std::string path,
            gateway::Checked /*checked*/, Put done) override {
+    sealed_bytes += proof.span.size_bytes;
     seal_files_.offer(path, proof.span.range, SealFiles::By::link, then(then_has(std::move(done))));
   }
   void fetch(const std::string& /*source*/, SpanId span, std::string path,
@@ -108,6 +110,8 @@ class Receiver final : gateway::Door {
  public:
   std::unique_ptr<OfficeStore> store;
   Manifest newest;
+  gateway::Progress noted;
+  uint64_t sealed_bytes = 0;  // that the gateway has put
 
  private:
   Keyring keyring_ = {{kSource, {test_key(kSource).public_key()}}};

@@ -14,6 +14,9 @@ constexpr Duration kLastingQueue = 2s;
 constexpr Duration kInstalling = 1s;
 constexpr Duration kStalledAfterMin = 3s;
 constexpr Duration kSteadyForMin = 3s;
+// A span that comes alone is checked, sent, and then checked and synced. In a queue, these overlap.
+constexpr double kSteps = 3;
+constexpr double kOverlappedSecondsPerByte = 4e-9;
 
 Duration bounded(double seconds) { return from_seconds(std::min(seconds, 1e9)); }
 
@@ -22,7 +25,7 @@ Duration bounded(double seconds) { return from_seconds(std::min(seconds, 1e9)); 
 void CatchUpMeter::observe(const Reading& reading) {
   if (entries_.empty()) {
     entries_.push_back(first_ = {reading});
-    gained_at_ = lacked_at_ = reading.now;
+    gained_at_ = lacked_at_ = idle_at_ = reading.now;
   }
   const Entry last = entries_.back();
   if (reading.missing < last.missing || reading.waiting_bytes < last.waiting_bytes ||
@@ -31,11 +34,9 @@ void CatchUpMeter::observe(const Reading& reading) {
   }
   if (reading.missing_bytes != 0) lacked_at_ = reading.now;
   missing_max_ = std::max(missing_max_, reading.missing);
-  entries_.push_back({reading, last.busy_for, last.busy_bytes});
-  if (last.waiting_bytes > 0) {
-    entries_.back().busy_for += reading.now - last.now;
-    entries_.back().busy_bytes += reading.installed_bytes - last.installed_bytes;
-  }
+  entries_.push_back({reading, last.busy_for});
+  if (last.waiting_bytes > 0) entries_.back().busy_for += reading.now - last.now;
+  if (reading.waiting_bytes == 0) idle_at_ = reading.now;
   while (entries_.front().now < reading.now - kRemembered) entries_.pop_front();
 }
 
@@ -44,6 +45,21 @@ bool CatchUpMeter::is_installing() const {
   const Duration now = entries_.back().now;
   return entries_.back().waiting_bytes == 0 && now - lacked_at_ > kLastingQueue &&
          now - gained_at_ <= kLastingQueue;
+}
+
+const CatchUpMeter::Entry& CatchUpMeter::half_way() const {
+  return *std::ranges::lower_bound(entries_, first_.now + elapsed() / 2, {}, &Entry::now);
+}
+
+// A gateway that is new to the chain counts the whole window as missing. That shrinks faster than
+// packets come while it finds out which spans the office has.
+bool CatchUpMeter::is_learning() const {
+  const Entry& newest = entries_.back();
+  const Entry& earlier = half_way();
+  const auto taken = static_cast<double>(newest.taken_bytes - earlier.taken_bytes);
+  return newest.is_mixed && newest.missing_bytes > 0 &&
+         static_cast<double>(earlier.missing_bytes.value_or(0)) >
+             static_cast<double>(*newest.missing_bytes) + kCodedShare * taken;
 }
 
 CatchUp CatchUpMeter::estimate(std::optional<Duration> pass) const {
@@ -57,7 +73,10 @@ CatchUp CatchUpMeter::estimate(std::optional<Duration> pass) const {
     if (link) *link += kInstalling;
     const std::optional<Duration> crossing = std::max(link, work_left());
     result.left = std::max(crossing, delivery);
-    result.office_is_slower |= delivery > crossing.value_or(0s) + kLastingQueue;
+    result.office_is_slower |=
+        delivery >
+        crossing.value_or(0s) +
+            std::max(kLastingQueue, (lacked_at_ - first_.now + crossing.value_or(0s)) / 10);
   }
   if (!result.left) result.left = extrapolated();
 
@@ -75,17 +94,18 @@ CatchUp CatchUpMeter::forecast(std::optional<Duration> pass, bool is_foreseeable
   const Duration now = entries_.back().now;
   const Duration end = now + *result.left;
   ends_.emplace_back(now, end);
-  const Duration judged = std::clamp<Duration>(elapsed() / 10, kSteadyForMin, kRemembered);
+  const Duration judged =
+      std::clamp<Duration>(std::min(elapsed() / 10, *result.left / 5), kSteadyForMin, kRemembered);
   while (ends_.front().first < now - judged) ends_.pop_front();
   const bool steady = std::ranges::all_of(ends_, [&](const auto& earlier) {
     return abs(earlier.second - end) <= std::max(*result.left / 10, kInstalling);
   });
-  const bool is_measured = result.office_is_slower
-                               ? entries_.back().waiting_bytes > 0 && !entries_.back().copies_later
-                               : is_foreseeable;
+  const bool is_measured =
+      result.office_is_slower ? delivery_left() && !is_installing() && !entries_.back().copies_later
+                              : is_foreseeable;
   const bool is_early = entries_.back().is_mixed && !pass && elapsed() < kInstalling;
   if (is_early) ends_.clear();
-  if (is_measured && steady && !is_early) return result;
+  if (is_measured && steady && !is_early && !is_learning()) return result;
   result.left.reset();
   result.progress = share_done();
   return result;
@@ -118,28 +138,39 @@ std::optional<Duration> CatchUpMeter::work_left() const {
   return newest.is_mixed ? bounded(crossing_s) + kInstalling : bounded(kCodedShare * crossing_s);
 }
 
-// The rate of a WAN or an office changes as other chains come and go, so only its later half
-// counts.
-std::optional<Duration> CatchUpMeter::delivery_left() const {
+// That delivering takes. It changes as other chains come and go, so only the later half counts.
+std::optional<double> CatchUpMeter::seconds_per_byte() const {
   const Entry& newest = entries_.back();
   const Duration since = newest.busy_for - std::max(newest.busy_for / 2, kRateWindowMin);
   const Entry& oldest = *std::ranges::lower_bound(entries_, since, {}, &Entry::busy_for);
-  if (newest.waiting_bytes == 0 || newest.busy_for < kLastingQueue ||
-      newest.busy_bytes <= oldest.busy_bytes)
-    return std::nullopt;
-  const double bytes_per_s = static_cast<double>(newest.busy_bytes - oldest.busy_bytes) /
-                             to_seconds(newest.busy_for - oldest.busy_for);
+  // From one stored span to another, since each may take seconds.
+  const auto first_with = [&](const Entry& entry) -> const Entry& {
+    return *std::ranges::lower_bound(entries_, entry.installed_bytes, {}, &Entry::installed_bytes);
+  };
+  const Entry& from = first_with(oldest);
+  const Entry& to = first_with(newest);
+  if (to.installed_bytes <= from.installed_bytes) return std::nullopt;
+  const double seconds = to_seconds(to.busy_for - from.busy_for) /
+                         static_cast<double>(to.installed_bytes - from.installed_bytes);
+  if (newest.now - idle_at_ >= kLastingQueue) return seconds;
+  return std::max(seconds - kOverlappedSecondsPerByte, seconds / kSteps);
+}
+
+std::optional<Duration> CatchUpMeter::delivery_left() const {
+  const Entry& newest = entries_.back();
+  const std::optional<double> seconds = seconds_per_byte();
   const auto missing = static_cast<double>(newest.missing_bytes.value_or(0));
   const auto waiting = static_cast<double>(newest.waiting_bytes);
-  if (!newest.is_mixed || missing == 0 || newest.taken_bytes <= first_.taken_bytes) {
-    return bounded((waiting + missing) / bytes_per_s);
-  }
-  const auto taken = static_cast<double>(newest.taken_bytes - first_.taken_bytes);
-  const auto installed = static_cast<double>(newest.installed_bytes - first_.installed_bytes);
-  const double unsolved = std::max(taken - installed - waiting, 0.0);
-  const Duration rush = bounded(unsolved * (1 + missing / taken) / bytes_per_s);
-  return std::max(bounded((waiting + unsolved + missing) / bytes_per_s),
-                  work_left().value_or(0s) + rush);
+  const auto unfinished = static_cast<double>(newest.unfinished_bytes);
+  if (!seconds || (waiting == 0 && !newest.is_mixed)) return std::nullopt;
+  const Duration all = bounded((waiting + unfinished + missing) * *seconds);
+  const Entry& earlier = half_way();
+  if (!newest.is_mixed || newest.taken_bytes <= earlier.taken_bytes) return all;
+  // What is unfinished goes on growing until the last packet comes.
+  const double growth = (unfinished - static_cast<double>(earlier.unfinished_bytes)) /
+                        static_cast<double>(newest.taken_bytes - earlier.taken_bytes);
+  const double rush = unfinished + missing * std::clamp(growth, 0.0, 1.0);
+  return std::max(all + kInstalling, work_left().value_or(0s) + bounded(rush * *seconds));
 }
 
 // For a replica that gets its spans from its peers, or is slow to install them.

@@ -27,6 +27,7 @@ class CatchUpMeter {
     bool copies_later = false;     // it is the third copy, and waits for its peers
     // By the window code: each packet helps, but those that wait unsolved give their spans last.
     bool is_mixed = false;
+    uint64_t unfinished_bytes = 0;  // as in gateway::Progress
   };
 
   // Several times a second, from when files arrive again until no gap is left.
@@ -39,16 +40,17 @@ class CatchUpMeter {
 
  private:
   struct Entry : Reading {
-    // While spans were waiting at the gateway, and what the replica stored meanwhile.
-    Duration busy_for{};
-    uint64_t busy_bytes = 0;
+    Duration busy_for{};  // in all, while spans were waiting at the gateway
   };
 
   Duration elapsed() const { return entries_.back().now - first_.now; }
   double share_done() const;
   bool is_installing() const;
+  bool is_learning() const;
+  const Entry& half_way() const;
   std::optional<Duration> link_time_left(std::optional<Duration> pass) const;
   std::optional<Duration> work_left() const;
+  std::optional<double> seconds_per_byte() const;
   std::optional<Duration> delivery_left() const;
   std::optional<Duration> extrapolated() const;
 
@@ -57,6 +59,7 @@ class CatchUpMeter {
   Duration missing_max_{};
   std::deque<std::pair<Duration, Duration>> ends_;  // when each was forecast, and for when
   Duration lacked_at_{};                            // when it last lacked a shard
+  Duration idle_at_{};                              // when no span was last waiting
   Duration gained_at_{};                            // when less was last missing
 };
 

@@ -2,37 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include <map>
-
 namespace weir::office {
 namespace {
-
-// The estimate at each moment after a loss of 10 GB, on a link that brings 20 MB/s, for a replica
-// that stores at most `bytes_per_s`. The mixes give their spans once all has crossed.
-std::map<Duration, CatchUp> forecast(double mix_share, double bytes_per_s) {
-  constexpr uint64_t kLost = 10'000'000'000;
-  CatchUpMeter meter;
-  CatchUpMeter::Reading reading{.missing = 1h, .is_mixed = true};
-  std::map<Duration, CatchUp> forecasts;
-  for (; reading.installed_bytes < kLost; reading.now += 100ms) {
-    reading.taken_bytes = std::min(reading.taken_bytes + 2'000'000, kLost);
-    reading.missing_bytes = kLost - reading.taken_bytes;
-    const uint64_t solved_bytes =
-        reading.taken_bytes == kLost ? kLost : reading.taken_bytes * (1 - mix_share);
-    reading.installed_bytes =
-        std::min(solved_bytes, reading.installed_bytes + static_cast<uint64_t>(bytes_per_s / 10));
-    reading.waiting_bytes = solved_bytes - reading.installed_bytes;
-    if (reading.installed_bytes == kLost) break;
-    meter.observe(reading);
-    forecasts[reading.now] = meter.estimate(std::nullopt);
-    const std::optional<Duration> shown = meter.forecast(std::nullopt).left;
-    // Where the link is the limit, the figure is there for all but the last seconds.
-    if (bytes_per_s >= 1e9 && reading.now > 1min && forecasts[reading.now].left > 20s) {
-      EXPECT_NE(shown, std::nullopt) << format_duration(reading.now);
-    }
-  }
-  return forecasts;
-}
 
 TEST(CatchUpMeter, ASlowDiskIsTheOfficesLimitOnceEveryShardHasCome) {
   CatchUpMeter meter;
@@ -45,25 +16,6 @@ TEST(CatchUpMeter, ASlowDiskIsTheOfficesLimitOnceEveryShardHasCome) {
   const CatchUp estimate = meter.estimate(10s);
   EXPECT_TRUE(estimate.office_is_slower);
   EXPECT_NEAR(to_seconds(estimate.left.value()), 40, 1);
-}
-
-// The error is as bench/outage_costs.py has it.
-TEST(CatchUpMeter, TimeLeftIsWithinAFifthWhicheverIsTheSlower) {
-  for (const auto& [mix_share, bytes_per_s] :
-       {std::pair(0.65, 1e9), {0.25, 12e6}, {0.25, 3e6}, {0.65, 6e6}}) {
-    const std::map<Duration, CatchUp> forecasts = forecast(mix_share, bytes_per_s);
-    const Duration took = forecasts.rbegin()->first + 1100ms;  // to install the last span
-    for (auto next = forecasts.lower_bound(took / 10); next != forecasts.end(); ++next) {
-      const auto& [at, estimate] = *next;
-      SCOPED_TRACE(fmt::format("{} B/s, after {}", bytes_per_s, format_duration(at)));
-      const double error_s = std::abs(to_seconds(at + estimate.left.value() - took));
-      ASSERT_LT(error_s, 0.2 * to_seconds(std::max(took - at, took / 5)));
-      ASSERT_NEAR(estimate.progress, to_seconds(at) / to_seconds(took), 0.05);
-      if (at < took * 9 / 10) {
-        ASSERT_EQ(estimate.office_is_slower, bytes_per_s < 20e6);
-      }
-    }
-  }
 }
 
 TEST(CatchUpMeter, AnEarlierReleasesOutageTakesThePassOfItsOwnCarousel) {

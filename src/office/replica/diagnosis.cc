@@ -264,7 +264,8 @@ CatchUp Diagnosis::catch_up(const std::vector<Gap>& gaps, const Facts& facts, bo
                            .waiting_bytes = supply.waiting_bytes,
                            .installed_bytes = facts.installed_bytes,
                            .copies_later = facts.copies_later,
-                           .is_mixed = manifest.budget.mixes()});
+                           .is_mixed = manifest.budget.mixes(),
+                           .unfinished_bytes = supply.unfinished_bytes});
   const std::optional<Duration> pass = link_time(gaps.front(), manifest);
   return progress_.meter.forecast(pass, progress_.backlog_time ||
                                             is_being_resent(gaps.front(), manifest) ||

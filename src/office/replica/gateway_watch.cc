@@ -49,6 +49,8 @@ Supply GatewayWatch::supply(Duration now) const {
     const auto& [source, progress, fed, office_is_slower] = heard.note;
     lower(supply.filling_after, progress.filling_after);
     lower(supply.missing_bytes, progress.missing_bytes);
+    if (supply.missing_bytes == progress.missing_bytes)
+      supply.unfinished_bytes = progress.unfinished_bytes;
     supply.waiting_bytes = std::max(supply.waiting_bytes, progress.waiting_bytes);
     supply.wan_is_slower |= !progress.gateway.empty() && progress.waiting_bytes > 0 &&
                             now - heard.waiting_since >= kLastingWait && !office_is_slower;

@@ -55,6 +55,8 @@ void show_as_read(const HeldReads& held, Position applied, ChainReport& chain) {
   if (chain.gaps.empty()) chain.gaps = held.stuck->chain.gaps;
   if (chain.gaps.empty()) return;
   chain.state = std::max(chain.state, ChainState::repairing);
+  // Reads wait for the second replica, and not for a third copy.
+  if (held.stuck->copies_later && chain.catch_up) return;
   chain.catch_up = held.stuck->chain.catch_up.value_or(own.catch_up.value_or(CatchUp{}));
 }
 
