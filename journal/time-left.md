@@ -1,6 +1,6 @@
 # The time left of a catch-up
 
-The aim is 20%, once a tenth of the catch-up has passed. The error below is that of `bench/fleet_catch_up.py`: the worst from a tenth of the way on, as a share
+The aim is 20%, once a tenth of the catch-up has passed. The error below is that of `bench/outage_costs.py`: the worst from a tenth of the way on, as a share
 of the true time left, where the last fifth counts as a fifth. So in the last fifth, the end must be right to 4% of the whole.
 
 ## What came before
@@ -83,3 +83,26 @@ Seven minutes under the default budget (`bench/outage.py`, 3,000 samples/s) took
 
 The 1.28 and 1.19 are the same chain, whose second replica gets half the rate until half way. No measured rate foresees that. In the overloaded run of four chains the plants even lost their quorum. All chains there showed 1 s
 for their last 25 s, and we did not find what they waited for. A stall now shows the next pass even while packets are queued, which has not been run on real processes.
+
+## With the window code
+
+Every useful packet now helps, so the link needs the missing bytes over their rate. The office needs all that it lacks over its own rate, or the link's time plus that of what is solved last, whichever is longer.
+
+The first version knew the office's rate only while spans were waiting. Its forecast flickered, and was withheld in nearly all of a slow office's catch-up.
+The rate is now all stored bytes over all the time in which any span waited. `time_left_test.cc` runs the real sender and gateway at a 128th of the bytes, under the default budget:
+
+| Outage | The office's rate, over the link's | Took, s | The end foreseen at a tenth, and half way |
+|---|---|---|---|
+| 8 h | 40 | 533 | 507, 509 |
+| 8 h | 1.2 | 660 | 790, 729 |
+| 8 h | 0.7 | 864 | 966, 862 |
+| 8 h | 0.3 | 1,782 | 1,759, 1,781 |
+| 4 h 40 min | 40 | 350 | 306, 318 |
+| 2 h | 40 | 209 | 155 to 167 for much of the way |
+| 1 h 20 min | 40 | 120 | 119, 105 |
+
+An office that is just faster than the link is off by 22% at first. A shorter outage ends when its unluckiest column does, which the sum of the missing bytes does not show.
+The solver could report that column's need instead; we have not tried it.
+
+The real stream showed what a made-up one had hidden. A gateway that is new to a chain counts the whole window as missing, and showed 541 s for a catch-up of 131.
+No time is now shown while the missing bytes fall faster than packets come.
