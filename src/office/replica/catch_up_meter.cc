@@ -94,11 +94,12 @@ CatchUp CatchUpMeter::forecast(std::optional<Duration> pass, bool is_foreseeable
   const Duration now = entries_.back().now;
   const Duration end = now + *result.left;
   ends_.emplace_back(now, end);
-  const Duration judged =
-      std::clamp<Duration>(std::min(elapsed() / 10, *result.left / 5), kSteadyForMin, kRemembered);
+  const Duration judged = std::clamp<Duration>(elapsed() / 10, kSteadyForMin, kRemembered);
   while (ends_.front().first < now - judged) ends_.pop_front();
+  // The last columns take this much longer than most.
+  const Duration straggle = entries_.back().is_mixed ? elapsed() / 25 : 0s;
   const bool steady = std::ranges::all_of(ends_, [&](const auto& earlier) {
-    return abs(earlier.second - end) <= std::max(*result.left / 10, kInstalling);
+    return abs(earlier.second - end) <= std::max({*result.left / 10, kInstalling, straggle});
   });
   const bool is_measured =
       result.office_is_slower ? delivery_left() && !is_installing() && !entries_.back().copies_later

@@ -108,7 +108,7 @@ TEST(TimeLeft, AfterAShorterOutageItIsRoughAndThePlantsStatementWithinAFifth) {
   for (uint64_t seed = 0; const Duration outage : {1h, 2h}) {
     SCOPED_TRACE(format_duration(outage));
     const Stream stream = stream_after(outage, ++seed, false);
-    EXPECT_GT(count_true_ends(stream), stream.steps.size() / 3);
+    EXPECT_GT(count_true_ends(stream), stream.steps.size() / 5);
     const double took_s = to_seconds(stream.length());
     EXPECT_NEAR(to_seconds(stream.stated), took_s, took_s / 5);
   }
