@@ -15,6 +15,7 @@ constexpr double kVisitSpeedUp = 3;
 constexpr Duration kLongPause = 3s;
 constexpr size_t kFilesAfterLongPause = 3;
 constexpr Duration kPromptForMin = 3s;
+constexpr uint64_t kPromptFiles = 8;
 
 }  // namespace
 
@@ -27,6 +28,8 @@ void TakenFiles::add(const TakenFiles& more) {
 void PickUpMeter::observe(const TakenFiles& taken, Duration wait, bool emptied, Duration now) {
   if (wait > std::max(pick_up_ / 4, 2 * tick_)) waited_at_ = now;
   if (taken.files > 0 && now - waited_at_ > std::max(2 * pick_up_, kPromptForMin)) visits_.clear();
+  if (taken.files > 0) prompt_files_ = emptied && !quiet_since_ ? prompt_files_ + 1 : 0;
+  if (prompt_files_ == kPromptFiles) visits_.clear();
   judge(now);
   if (taken.files == 0) {
     quiet_since_ = emptied ? std::nullopt : std::optional(quiet_since_.value_or(now));

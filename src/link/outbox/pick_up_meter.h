@@ -10,6 +10,7 @@
 // much faster than one of them would have in that time. Two visits make a poller. After a long
 // pause, one is given the benefit of the doubt, until a new file leaves without waiting for
 // another. A diode for which no file has waited for two rounds does not poll, or no longer does.
+// Nor does one that has taken several files in a row, each before the next was written.
 #pragma once
 
 #include <deque>
@@ -67,7 +68,8 @@ class PickUpMeter {
 
   Duration tick_;
   std::optional<Duration> quiet_since_;
-  Duration waited_at_{};  // when a file was last seen to wait for a good part of a round
+  Duration waited_at_{};       // when a file was last seen to wait for a good part of a round
+  uint64_t prompt_files_ = 0;  // in a row
   uint64_t last_largest_bytes_ = 0;
   std::optional<Run> candidate_;  // until it is as long as its pause
   std::optional<Run> visit_;      // the newest
