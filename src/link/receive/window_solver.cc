@@ -206,7 +206,7 @@ Status WindowSolver::add_mix(Stream& stream, const Slice& slice, std::string_vie
   if (slice.is_thin()) {
     for (const PlacedSpan& placed : stream.map.spans_in(slice.column.shard(slice.layers[0]))) {
       if (peels) held_up_.erase(placed.span);
-      if (!peels && !fits) held_up_.insert(placed.span);
+      if (!peels) held_up_.insert(placed.span);
     }
   }
   if (!fits) {

@@ -71,7 +71,7 @@ class WindowSolver final : public SpanSolver {
   KnownBytes known_;
   Spool spool_;
   std::map<uint32_t, Stream> streams_;
-  // Spans that a thin mix found no room for. They wait for its riders, so they give way to those.
+  // Spans that wait for the riders of a thin mix. At a bound, they give way to those.
   std::set<SpanId> held_up_;
   bool maps_changed_ = false;
   bool has_wrong_bytes_ = false;

@@ -18,9 +18,9 @@ using Spans = std::vector<SpanPtr>;
 bool all_needed(const SpanId& /*span*/) { return true; }
 
 // Of very different sizes, over a megabyte in all.
-Spans history(uint64_t seed = 0) {
+Spans history(uint64_t seed = 0, uint64_t count = 60) {
   Spans spans;
-  for (uint64_t tick = 1; tick <= 60; ++tick) {
+  for (uint64_t tick = 1; tick <= count; ++tick) {
     SpanContents contents = test_spans::contents(tick - 1, tick, 20);
     contents.header.kind = SpanKind::sealed;
     contents.names = test_spans::contents(0, tick, 20).names;
@@ -47,8 +47,9 @@ class Source {
     feed_.take(window, {});
     feed_.expire(window.front()->header().after.position);
     feed_.count_as_flown(window.back()->header().last.position);
-    feed_.set_pace({.mix_share = mix_share_, .listings_per_mix = 8, .batch = 9},
-                   [](Duration) { return Duration{}; });
+    feed_.set_pace(
+        {.mix_share = mix_share_, .listings_per_mix = window.size() > 100 ? 32.0 : 8.0, .batch = 9},
+        [](Duration) { return Duration{}; });
   }
   CutPackets cut() { return slicer_.cut({feed_.next(true).value()}, random_()); }
   Packet next() { return cut().packets.at(0); }
@@ -63,7 +64,7 @@ class Source {
 
 class WindowSolverTest : public testing::Test {
  protected:
-  WindowSolverTest() { start(); }
+  explicit WindowSolverTest(uint64_t spans = 60) : spans_(history(0, spans)) { start(); }
 
   void start() {
     shelf_.emplace(disk_, "/shelf");
@@ -117,7 +118,7 @@ class WindowSolverTest : public testing::Test {
   fake::Disk disk_{scheduler_};
   std::optional<FolderShelf> shelf_;
   std::optional<WindowSolver> solver_;
-  const Spans spans_ = history();
+  const Spans spans_;
   const uint64_t all_bytes_ = bytes_of(spans_);
 };
 
@@ -132,11 +133,17 @@ TEST_F(WindowSolverTest, MixesHealAnOutageOfAnyLengthInAboutItsOwnBytes) {
   }
 }
 
-TEST_F(WindowSolverTest, RidersHealAShortOutageSoonThoughMixesAreFew) {
-  for (const size_t lost : {8, 22}) {
-    for (int tenths = 10; tenths < 30; tenths += 3) {
+// As many spans as 8 hours have.
+class FullWindow : public WindowSolverTest {
+ protected:
+  FullWindow() : WindowSolverTest(480) {}
+};
+
+TEST_F(FullWindow, RidersHealAShortOutageSoonThoughMixesAreFew) {
+  for (const size_t lost : {7, 60, 180}) {
+    for (int tenths = 10; tenths < 30; tenths += 7) {
       start_empty();
-      give(std::span(spans_).first(60 - lost));
+      give(std::span(spans_).first(spans_.size() - lost));
       Source source(spans_, 0.18, lost);
       // It hears where the spans lie, and none of their bytes.
       for (uint64_t sent = 0; sent < all_bytes_ * tenths / 10;) {
@@ -150,7 +157,7 @@ TEST_F(WindowSolverTest, RidersHealAShortOutageSoonThoughMixesAreFew) {
   }
 }
 
-TEST_F(WindowSolverTest, ThinMixesAreSolvedAsTheirRidersComeAndCostTheLongestOutageNothing) {
+TEST_F(FullWindow, ThinMixesAreSolvedAsTheirRidersComeAndCostTheLongestOutageNothing) {
   Source source(spans_, 0.05);
   hear(source, all_bytes_ * 9 / 10);
   EXPECT_LT(solver_->stats().unsolved_bytes, all_bytes_ / 3);
@@ -232,6 +239,11 @@ TEST_F(WindowSolverTest, APowerCutOrAFullDiskCostsOnlyTime) {
   hear(source, all_bytes_ / 2);
   disk_.lose_power();
   start();
+  // The shelf's owner looks for files that the power cut has torn.
+  for (const SpanPtr& span : spans_) {
+    const std::optional<std::string> path = shelf_->path_of(id_of(*span));
+    if (path && *read_file(disk_, *path) != **span->bytes()) shelf_->doubt(id_of(*span));
+  }
   disk_.faults.capacity_bytes = all_bytes_ / 2;
   hear(source, all_bytes_);
   EXPECT_GT(solver_->stats().dropped_bytes, 0);

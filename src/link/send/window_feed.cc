@@ -1,5 +1,6 @@
 #include "link/send/window_feed.h"
 
+#include <bit>
 #include <ranges>
 
 namespace weir {
@@ -7,9 +8,11 @@ namespace {
 
 constexpr Duration kRetryAfterMax = 10s;
 constexpr int kSealsRemembered = 4;
-// The sweep sends every layer of this many, and then the ones that follow those. So it gives any
-// outage its share, and takes as much from each column as from any other.
+// The sweep sends a run of layers out of every so many, and then the runs that follow those. So it
+// gives any outage its share, and takes as much from each column as from any other.
 constexpr uint64_t kSweepStride = 32;
+// A run should hold several spans, so that the office can store most of them as they come.
+constexpr uint64_t kSpansInARun = 8;
 // The columns' order moves after this many rounds, or a link that fails once a round would always
 // lose the same ones.
 constexpr uint64_t kRoundsInOneOrder = 16;
@@ -17,6 +20,16 @@ constexpr uint64_t kRoundsInOneOrder = 16;
 constexpr uint64_t kListingsForEachYoung = 4;
 constexpr size_t kYoungPart = 8;
 constexpr uint64_t kOffsetMax = uint64_t{1} << 59;
+
+// The `present` length stays if it is nearly right, since a change makes the sweep repeat itself.
+uint64_t run_bytes(const Stream& stream, uint64_t layer_bytes, uint64_t present) {
+  const uint64_t wanted = kSpansInARun * stream.extent().size() / (stream.spans.size() + 1);
+  const auto near = [&](uint64_t bytes) {
+    return std::clamp(std::bit_floor(bytes), layer_bytes, kSweepStride / 4 * layer_bytes);
+  };
+  return present == near(wanted / 3 * 4) || present == near(wanted / 4 * 3) ? present
+                                                                            : near(wanted);
+}
 
 }  // namespace
 
@@ -82,6 +95,7 @@ void WindowFeed::expire(Position position) {
     if (span->failed()) readable_from_ = span->extent().to;
   }
   const StreamColumn column = plan_.first_column(stream_->extent().size(), cursor_.layer_bytes);
+  cursor_.run_bytes = run_bytes(*stream_, column.layer_bytes, cursor_.run_bytes);
   if (std::exchange(first_column_, column) == column && stock_) return;
   cursor_.layer_bytes = column.layer_bytes;
   stock_ = std::make_shared<MixStock>();
@@ -183,21 +197,21 @@ std::optional<SliceOrder> WindowFeed::repeat(bool may_mix) {
 }
 
 SliceOrder WindowFeed::sweep(ByteRange bytes) {
-  const uint64_t layer_bytes = first_column_.layer_bytes;
-  const uint64_t stride = kSweepStride * layer_bytes;
+  const uint64_t stride = kSweepStride * first_column_.layer_bytes;
+  const uint64_t run = cursor_.run_bytes;
   uint64_t& at = cursor_.swept;
   while (at < bytes.from || at >= bytes.to) {
-    const uint64_t layer_start = at - at % layer_bytes;
-    if (at < bytes.from && bytes.from < layer_start + layer_bytes) break;
-    const uint64_t phase = (layer_start + (at >= bytes.to ? layer_bytes : 0)) % stride;
+    const uint64_t run_start = at - at % run;
+    if (at < bytes.from && bytes.from < run_start + run) break;
+    const uint64_t phase = (run_start + (at >= bytes.to ? run : 0)) % stride;
     at = bytes.from - bytes.from % stride + phase;
-    if (at + layer_bytes <= bytes.from) at += stride;
+    if (at + run <= bytes.from) at += stride;
   }
   SliceOrder order = SliceOrder::plain(stream_, std::max(at, bytes.from), first_column_.width);
   at = order.slice.extent.to;
   if (readable_from_ == 0) order = with_riders(std::move(order), bytes);
   if (order.slice.is_thin()) at = order.slice.column.shard(order.slice.layers.front()).to;
-  if (at % layer_bytes == 0) at += stride - layer_bytes;
+  if (at % run == 0) at += stride - run;
   return order;
 }
 

@@ -28,6 +28,7 @@ class WindowFeed {
     // The offsets of the next spans to list: among all, and among the youngest.
     uint64_t listed = 0;
     uint64_t listed_young = 0;
+    uint64_t run_bytes = 0;  // that the sweep sends in order
   };
   // How much sending there has been since a log time.
   using Age = std::function<Duration(Duration)>;
