@@ -24,7 +24,7 @@ SMALLEST = ["link.mbit=7.05", "link.files_per_hour=1560"]  # 2.5 times the live 
 
 # The shape, bytes a sample, the divisor of bytes and link rate, and settings.
 CASES: dict[str, tuple[str, float, int, list[str]]] = {
-    **{f"{length}m": (f"{length}m", 2.35, 64, []) for length in (2, 7, 15, 25, 60, 100)},
+    **{f"{length}m": (f"{length}m", 2.35, 64, []) for length in (2, 7, 15, 25, 60, 100, 180)},
     "vanish": ("blackhole", 2.35, 64, []),
     "vanish-independent-loss": ("blackhole", 2.35, 64, ["budget.burst=1"]),
     "vanish-failover": ("failover", 2.35, 64, []),
@@ -36,8 +36,8 @@ CASES: dict[str, tuple[str, float, int, list[str]]] = {
     "100Mbit": ("slow", 2.5, 32, []),
     **{f"fastest-{shape}": (shape, 2.35, 16, FASTEST) for shape in HARD_SHAPES},
     **{f"100Mbit-{shape}": (shape, 2.35, 16, [*FASTEST, *SLOW]) for shape in HARD_SHAPES},
-    "smallest": ("blackhole", 2.35, 32, [*SMALLEST, "link.share=1"]),
-    "smallest-resend": ("resend", 2.35, 32, [*SMALLEST, "link.share=1"]),
+    "smallest": ("blackhole", 2.35, 32, SMALLEST),
+    "smallest-resend": ("resend", 2.35, 32, SMALLEST),
 }
 LAG_CASES = {"steady", "100Mbit"}  # which go on for 20 minutes after they are current
 

@@ -113,7 +113,8 @@ struct Run {
         bytes += span->size_bytes();
     }
     return bytes /
-           (budget.link_bytes_per_s() * budget.link_share * delivered - link.plant.bytes_per_s);
+           (budget.link_bytes_per_s() * budget.share_beside(link.plant.bytes_per_s) * delivered -
+            link.plant.bytes_per_s);
   }
 
   void stall() {

@@ -26,7 +26,7 @@ def outlast_budget(storm: LinkStorm, office: Desk, record: Recorder, stop: Flag)
         return [chain["budget"] for chain in office.chains(source) if chain["budget"]]
 
     budget = wait_until(budgets, f"budget of {source}", office.patience_s)[0]
-    start, overdue_s = time.monotonic(), 2 * budget["catch_up_s"]
+    start, overdue_s = time.monotonic(), 2 * max(budget["catch_up_s"], budget["catch_up_wanted_s"])
     with storm.own_turn(record) as what, storm.spoil({"mode": "blackhole"}):
         what.append("outage")
         time.sleep(1.5 * (budget["outage_s"] + overdue_s))

@@ -109,7 +109,7 @@ struct KeptBudget {
   // Whether it is of a plant that sends the window code.
   bool mixes() const { return passes.empty() && !steps.empty(); }
   // What people are told that the longest outage takes.
-  Duration stated_catch_up() const { return fastest ? catch_up_after(outage) : catch_up; }
+  Duration stated_catch_up() const { return mixes() ? catch_up_after(outage) : catch_up; }
   // How long after a blind outage of this length the office should be current, if the link loses
   // no more than planned. Never more than `catch_up`, which also allows for a failover.
   Duration catch_up_after(Duration outage_length) const;

@@ -1,16 +1,17 @@
 #include "link/plan/bands.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace weir {
 
-double part_swept(double part, double turns) {
+double layers_swept(double lost, double layers, double sent) {
   double swept = 0;
   double from = 0;
   const auto add = [&](Band band) {
-    const double to = std::min(band.part, part);
-    swept += (to - std::exchange(from, to)) * std::min(band.times * turns, 1.0);
+    const double to = std::min(std::ceil(band.part * layers), lost);
+    swept += (to - std::exchange(from, to)) * std::min(band.times * sent / layers, 1.0);
   };
   std::ranges::for_each(kBands, add);
   add({1, 1});

@@ -16,8 +16,8 @@ struct Band {
 // longest outage to be solved at its very end.
 inline constexpr std::array<Band, 3> kBands = {{{1.0 / 60, 20}, {1.0 / 8, 6}, {3.0 / 8, 2}}};
 
-// How much of the youngest `part` has left after this many `turns` of the sweep, as a part of all.
-double part_swept(double part, double turns);
+// How many of the youngest `lost` of so many `layers` have left, once the sweep has sent `sent`.
+double layers_swept(double lost, double layers, double sent);
 // The shards that are read for each one that the sweep sends.
 double shards_per_swept_packet();
 

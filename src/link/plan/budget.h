@@ -1,6 +1,8 @@
 // What the operator asks of the link: the settings `budget.*` and `link.*` (docs/operate/link.md).
 #pragma once
 
+#include <optional>
+
 #include "base/settings.h"
 
 namespace weir {
@@ -12,7 +14,7 @@ struct Budget {
   Duration catch_up = 10min;
 
   double link_mbit = 1000;
-  double link_share = 0.9;
+  std::optional<double> link_share;  // see `share_beside`
   double files_per_hour = 50'000;
   uint64_t file_bytes_max = 64 << 20;
   uint64_t memory_bytes = 1'500'000'000;  // for mixes that are ready to leave
@@ -27,6 +29,10 @@ struct Budget {
   Duration tick() const;
   // What files of the allowed size and number can carry, at most.
   double link_bytes_per_s() const;
+
+  // The share of the link that live data and repeats may fill: `link_share`, or else nine tenths,
+  // and more on a link that would then leave too little for repeats.
+  double share_beside(double live_bytes_per_s) const;
 
   // A plant closes a seal no later than this after the first boundary in it, even if it has gone
   // idle since, and sooner if its live spans reach `seal_bytes_max`.

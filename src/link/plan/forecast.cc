@@ -52,11 +52,13 @@ Forecast forecast(const Plan& plan, const Workload& workload) {
   // Slower turns need a longer window, which may slow them further.
   for (double before = 0; made.stretch > before * 1.0001;) {
     before = made.stretch;
-    made.window = plan.window(before);
+    made.window = plan.window(
+        made.shares.can_heal ? before : std::min(before, plan.stretch(plan.usual_turn_max)));
     made.demand = demand_of(plan, workload, made.window);
     made.shares = share_out(
         plan, made.demand,
-        plan.repeatable(plan.budget.link_bytes_per_s() - kUsualHeadBytes / to_seconds(plan.tick)));
+        plan.repeatable(plan.budget.link_bytes_per_s() - kUsualHeadBytes / to_seconds(plan.tick),
+                        made.demand.live_bytes_per_s));
     made.stretch = plan.stretch(made.shares.turn);
   }
   made.keeps_up = made.shares.can_heal;
@@ -78,10 +80,11 @@ std::vector<std::string> remedies(const Budget& budget, const Workload& workload
     return unit * static_cast<int64_t>(length / unit * factor + (factor > 1 ? 1 : 0));
   };
   std::vector<std::string> found;
-  if (const auto met = first_met(budget, workload, [](Budget& tried) {
-        return (tried.link_share = std::round(tried.link_share * 100 + 1) / 100) <= 1;
+  if (const auto met = first_met(budget, workload, [&](Budget& tried) {
+        return (tried.link_share =
+                    std::round(tried.share_beside(workload.bytes_per_s()) * 100 + 1) / 100) <= 1;
       })) {
-    found.push_back(fmt::format("link.share={}", met->link_share));
+    found.push_back(fmt::format("link.share={}", *met->link_share));
   }
   if (const auto met = first_met(budget, workload, [&](Budget& tried) {
         return !tried.fastest && (tried.catch_up = longer(tried.catch_up, 1.05)) <= 24h * 30;

@@ -18,6 +18,9 @@ constexpr double kTurnShare = 0.85;
 // sixth more.
 constexpr int kUsefulOutages = 3;
 constexpr int kUsefulCatchUps = 4;
+// On any other link the window holds the outage, and at most so many more.
+constexpr int kUsualOutages = 2;
+constexpr int kUsualCatchUps = 9;
 
 // A catch-up ends about two layers after its bound, and each mix takes a product for each layer.
 // Layers double when there are more than this, and are halved when there are a third as many.
@@ -53,6 +56,8 @@ Plan::Plan(const Budget& asked)
   turn_max = std::min(catch_up * 9 / 10, std::max(catch_up - 1s, catch_up / 2));
   turn = std::min(scaled(catch_up, kTurnShare), turn_max);
   useful_turn_max = kUsefulOutages * budget.outage + kUsefulCatchUps * catch_up;
+  usual_turn_max = std::min((kUsualOutages * budget.outage + kUsualCatchUps * catch_up) / 7 * 6,
+                            useful_turn_max);
   hiccup_turn = std::min(budget.fastest ? kFastestHiccupTurn : kHiccupTurn, turn / 2);
 }
 
@@ -85,7 +90,8 @@ Duration Plan::window(double stretch) const {
   // A span's age is that of its newest row, and is looked at now and then. The margin keeps even
   // its oldest row from staying longer than it should.
   const Duration margin = budget.seal_interval() + replan_interval + 3 * tick;
-  const Duration for_turns = std::min(2 * catch_up(stretch), useful_turn_max / 6 * 7);
+  const Duration for_turns =
+      std::min(2 * catch_up(stretch), std::max(usual_turn_max, scaled(turn_max, stretch)) / 6 * 7);
   return budget.outage + std::max(3 * budget.catch_up, for_turns) -
          std::min(margin, budget.catch_up / 2);
 }

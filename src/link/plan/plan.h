@@ -42,13 +42,16 @@ struct Plan {
   Duration turn_max;
   // With a slower turn than this, the outage's first spans leave the longest window too soon.
   Duration useful_turn_max;
+  // The window grows for a slower turn than this only if the longest outage then heals.
+  Duration usual_turn_max;
 
   LossModel losses() const { return {budget.loss, budget.burst}; }
   // How much of a delay by a slow disk or a busy outbox is made up for, so that a turn holds.
   Duration arrears_max() const { return std::max(std::min<Duration>(turn / 8, 10s), 2 * tick); }
   // How much of a link's capacity live data and repeats may fill.
-  double repeatable(double capacity_bytes_per_s) const {
-    return std::clamp(capacity_bytes_per_s, 1.0, budget.link_bytes_per_s() * budget.link_share);
+  double repeatable(double capacity_bytes_per_s, double live_bytes_per_s) const {
+    return std::clamp(capacity_bytes_per_s, 1.0,
+                      budget.link_bytes_per_s() * budget.share_beside(live_bytes_per_s));
   }
 
   // How a stream of this size is folded. Layers of `present_layer_bytes` stay if they are nearly

@@ -57,12 +57,13 @@ TEST(Plan, MoreLossBuysMoreRepeats) {
 }
 
 TEST(Plan, DataThatOutrunsTheLinkIsSaidToDoSo) {
-  EXPECT_FALSE(forecast(Plan(Budget{.link_mbit = 7.5}), {}).keeps_up);
+  EXPECT_FALSE(forecast(Plan(Budget{.link_mbit = 7}), {}).keeps_up);
+  EXPECT_FALSE(forecast(Plan(Budget{.link_mbit = 7.5, .link_share = 0.9}), {}).keeps_up);
   EXPECT_TRUE(forecast(Plan(Budget{.link_mbit = 8.5}), {}).keeps_up);
 }
 
-TEST(Plan, AWholeLinkOfTwoAndAHalfTimesTheLiveDataHealsEightHoursInADay) {
-  const Forecast made = forecast(Plan(Budget{.link_mbit = 7.5, .link_share = 1}), {});
+TEST(Plan, ALinkOfTwoAndAHalfTimesTheLiveDataHealsEightHoursInADay) {
+  const Forecast made = forecast(Plan(Budget{.link_mbit = 7.5}), {});
   EXPECT_TRUE(made.keeps_up);
   EXPECT_LT(made.shares.turn, 24h);
 }

@@ -32,7 +32,7 @@ constexpr double kCheapShare = 0.005;
 // up for a second outage. A link with room has fewer mixes, to spare the plant's memory.
 constexpr double kMixedCopies = 9;
 constexpr double kMixShareMin = 0.18;
-constexpr double kMixShareWithRoom = 0.18;
+constexpr double kMixShareWithRoom = 0.3;
 constexpr double kMixShareMax = 0.9;
 // With fewer copies than this, the sweep would mostly bring spans from after the outage.
 constexpr double kSweptCopiesMin = 2;
@@ -49,7 +49,7 @@ constexpr Duration kBatchLife = 100s;
 constexpr int kBatchesInATurn = 5;
 
 // The unluckiest column is this many shards behind, beside what losses scatter.
-constexpr double kLayersBehind = 2;
+constexpr double kLayersBehind = 1;
 
 // What a pace costs and brings.
 struct Repeats {
@@ -78,7 +78,8 @@ struct Repeats {
     double enough = needed / mix_share;
     for (double step = enough / 2; step > needed * 1e-4; step /= 2) {
       const double bytes = enough - step;
-      const double of_sweep = swept * part_swept(lost / swept, (1 - mix_share) * bytes / swept);
+      const double of_sweep =
+          layer * layers_swept(lost / layer, swept / layer, (1 - mix_share) * bytes / layer);
       if (mix_share * bytes + of_sweep >= needed) enough = bytes;
     }
     return enough / (1 - loss);

@@ -37,6 +37,9 @@ struct Cursors {
   SendingClock clock;
   std::vector<Range> resends;  // passes still to be made, in order
   ResendLimit resend_limit;
+  // As in the leader's KeptBudget, for the status of the other nodes.
+  Duration catch_up{};
+  Duration stated_catch_up{};
 
   std::string encode() const;
   // Also takes earlier versions, after which the window is a new stream.

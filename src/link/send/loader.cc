@@ -112,11 +112,13 @@ Cursors Loader::cursors() const {
 void Loader::prefetch() {
   if (plain_.ordered_bytes > 0 || ready_bytes_ >= ready_bytes_max_) return;
   // A large file is cut in parts, so that the next to leave need not wait for the whole.
+  // Each part must last until the next is ready.
+  const uint64_t part_bytes = plan_.file_bytes_max / 4 * (1 + 2 * plain_.took / plan_.tick);
   const Hold before = hold();
   std::vector<SliceOrder> plain;
   std::vector<SliceOrder> mixes;
   for (SliceOrder& order :
-       schedule_.order_sealed(std::min(ready_bytes_max_ - ready_bytes_, plan_.file_bytes_max / 4),
+       schedule_.order_sealed(std::min(ready_bytes_max_ - ready_bytes_, part_bytes),
                               mixer_.ordered_bytes < ready_bytes_max_)) {
     (order.stock ? mixes : plain).push_back(std::move(order));
   }
@@ -134,8 +136,9 @@ void Loader::cut_on(Cutter& cutter, std::vector<SliceOrder> orders, const Hold& 
       [orders = std::move(orders), slicer = cutter.slicer, random = runtime_.random()] {
         return slicer->cut(orders, random);
       },
-      lifetime_.guard([this, &cutter, bytes, hold](CutPackets made) {
+      lifetime_.guard([this, &cutter, bytes, hold, began = runtime_.now()](CutPackets made) {
         cutter.ordered_bytes -= bytes;
+        cutter.took = runtime_.now() - began;
         prefetched(std::move(made), hold);
       }));
 }

@@ -33,6 +33,7 @@ class Loader {
     Lane lane;
     std::shared_ptr<Slicer> slicer = std::make_shared<Slicer>();
     uint64_t ordered_bytes = 0;  // that it has yet to deliver
+    Duration took{};             // for its last job
   };
 
   double head_bytes_per_s() const { return head_bytes_ / to_seconds(interval_); }

@@ -126,7 +126,8 @@ void Schedule::advance(Duration log_time, bool flowing, double capacity_bytes_pe
   } else {
     packets_due_ += shares_.pace.bytes_per_s * to_seconds(now_ - before) / window_.shard_bytes();
   }
-  if (now_ - replanned_at_ >= plan_.replan_interval || sealed_ > sealed_before) {
+  const bool resend_waits = is_resending() && !resend_;
+  if (now_ - replanned_at_ >= plan_.replan_interval || resend_waits || sealed_ > sealed_before) {
     replan(capacity_bytes_per_s);
   }
   if (backlog_) backlog_->earn(now_ - before);
@@ -150,8 +151,8 @@ void Schedule::earn_next_file(Duration since_last, Duration interval,
   live_.earn(
       {.echoes = shares_.echoes, .echo = shares_.echo, .hiccup = shares_.hiccup + hiccup_surplus_},
       earned);
-  const double planned = plan_.repeatable(capacity_bytes_per_s_);
-  const double spare = plan_.repeatable(kSurplus * allowance_bytes_per_s) - planned;
+  const double planned = repeatable(capacity_bytes_per_s_);
+  const double spare = repeatable(kSurplus * allowance_bytes_per_s) - planned;
   window_.earn(!resend_ && is_short() ? hastened(1 + spare / shares_.pace.bytes_per_s) : earned);
 }
 
@@ -198,13 +199,13 @@ void Schedule::replan(double capacity_bytes_per_s) {
   const double resend_min =
       is_on_first_pass() ? resend_max : std::min(resend_max, kSecondPassShare * spare);
   const Shares before = std::exchange(
-      shares_, share_out(plan_, demand, plan_.repeatable(capacity_bytes_per_s - resend_min)));
+      shares_, share_out(plan_, demand, repeatable(capacity_bytes_per_s - resend_min)));
   if (elapsed > Duration{}) {
     const auto grown = [&](double rate) {
       return rate + kLiveRepeatGrowth * std::max(rate, live_bytes_per_s_);
     };
     shares_.echo = std::min(shares_.echo, grown(before.echo));
-    if (before.total > kShortAbove * plan_.repeatable(capacity_bytes_per_s_) / 2)
+    if (before.total > kShortAbove * repeatable(capacity_bytes_per_s_) / 2)
       shares_.hiccup = std::min(shares_.hiccup, grown(before.hiccup));
   }
   capacity_bytes_per_s_ = capacity_bytes_per_s;
@@ -212,8 +213,7 @@ void Schedule::replan(double capacity_bytes_per_s) {
   if (resend_) {
     const double taken = backlog_ ? 0 : shares_.total - live_bytes_per_s_;
     resend_->set_rate(std::clamp(kFirstPassShare * spare - taken, resend_min, resend_max));
-    const Shares alone =
-        share_out(plan_, demand, plan_.repeatable(plan_.budget.link_bytes_per_s()));
+    const Shares alone = share_out(plan_, demand, repeatable(plan_.budget.link_bytes_per_s()));
     resend_starves_ = alone.can_heal && shares_.turn > std::max(alone.turn * 9 / 8, plan_.turn_max);
   }
   choose_backlog_way(demand.sealed, capacity_bytes_per_s);
@@ -237,7 +237,7 @@ void Schedule::follow_hiccup(double fill) {
 }
 
 bool Schedule::is_short() const {
-  return shares_.total > kShortAbove * plan_.repeatable(capacity_bytes_per_s_);
+  return shares_.total > kShortAbove * repeatable(capacity_bytes_per_s_);
 }
 
 // The window holds over two turns, so it stands still while the slowest turn grows by half a second
@@ -245,8 +245,9 @@ bool Schedule::is_short() const {
 void Schedule::follow_turn(Duration elapsed) {
   kept_turn_ = measured_turn(elapsed);
   const Duration fits_any_window = plan_.turn_max * 3 / 2;
-  const Duration longest =
-      std::min(std::max(slowest_turn_, fits_any_window) + elapsed / 2, plan_.useful_turn_max);
+  const Duration top =
+      shares_.can_heal ? plan_.useful_turn_max : std::max(plan_.usual_turn_max, slowest_turn_);
+  const Duration longest = std::min(std::max(slowest_turn_, fits_any_window) + elapsed / 2, top);
   slowest_turn_ = std::min(std::max(kept_turn_, slowest_turn_ - elapsed / 3), longest);
 }
 

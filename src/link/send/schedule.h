@@ -54,6 +54,9 @@ class Schedule {
 
   void replan(double capacity_bytes_per_s);
   void follow_hiccup(double fill);
+  double repeatable(double capacity_bytes_per_s) const {
+    return plan_.repeatable(capacity_bytes_per_s, live_bytes_per_s_);
+  }
   bool is_short() const;
   void begin_backlog(Range range);
   void choose_backlog_way(const SealedDemand& sealed, double capacity_bytes_per_s);

@@ -192,7 +192,10 @@ void Sender::State::send(Cargo cargo) {
 
 void Sender::State::note() {
   next_note = runtime.now() + std::min(kNoteIntervalMax, plan.budget.catch_up / 4);
-  const Cursors now = cursors();
+  Cursors now = cursors();
+  const KeptBudget kept = kept_budget();
+  now.catch_up = kept.catch_up;
+  now.stated_catch_up = kept.stated_catch_up();
   // Once all has left the windows, an idle plant's log stays still.
   const Position head = store.applied().position;
   if (now.needed_after() < head || noted.needed_after() < head) host.note(now.encode());
@@ -269,7 +272,8 @@ std::vector<Alarm> Sender::State::alarms() const {
                      "{:.0f} Mbit/s, and repeats may fill {:.0f}% of the configured {} Mbit/s",
                      format_duration(std::chrono::ceil<std::chrono::seconds>(kept.catch_up)),
                      format_duration(kept.catch_up_wanted), kept.link_bytes_per_s * 8e-6,
-                     plan.budget.link_share * 100, plan.budget.link_mbit),
+                     plan.budget.share_beside(loader->schedule().live_bytes_per_s()) * 100,
+                     plan.budget.link_mbit),
          "Check link.mbit and link.files_per_hour against the diode; `weir plan` shows what "
          "fits."});
   }
@@ -346,6 +350,11 @@ SenderStats Sender::stats() const {
   const State& state = *state_;
   const Cursors cursors = state.cursors();
   const std::optional<double> limit = state.resend_limit.bytes_per_s();
+  KeptBudget budget = state.kept_budget();
+  if (!state.loader && cursors.catch_up > 0s) {
+    budget.catch_up = cursors.catch_up;
+    budget.steps = {{budget.outage, cursors.stated_catch_up}};
+  }
   return {.files = state.dispatcher.files(),
           .bytes = state.dispatcher.bytes(),
           .failed_files = state.dispatcher.failed_files(),
@@ -355,7 +364,7 @@ SenderStats Sender::stats() const {
           .resending = cursors.resends,
           .resend_mbit = limit ? std::optional(*limit * 8e-6) : std::nullopt,
           .stalled = state.loader && !state.dispatcher.flowing(),
-          .budget = state.kept_budget()};
+          .budget = std::move(budget)};
 }
 
 std::vector<Alarm> Sender::alarms() const { return state_->alarms(); }

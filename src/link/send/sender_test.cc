@@ -125,6 +125,49 @@ TEST(Sender, AnOutageHealsAsStatedThoughEachReadTakesUpToTwoSeconds) {
   EXPECT_GE(link.office.store->applied().position, sealed);
 }
 
+TEST(Sender, TwoStallsOfAQuietPlantAreNotTakenForASlowDiode) {
+  Link link(27, kSmall, 0);
+  link.faults.drop = 0;
+  link.plant.start_sender();
+  for (int stall = 0; stall < 2; ++stall) {
+    link.scheduler.run_for(5s);
+    link.suffer(DiodeMode::stall, 8s);
+  }
+  link.scheduler.run_for(1s);
+  link.plant.bytes_per_s = 50'000;
+  link.suffer(DiodeMode::blackhole, 150ms);
+  link.plant.bytes_per_s = 0;
+  link.suffer(DiodeMode::blackhole, 150ms);
+  link.scheduler.run_for(2s);
+  EXPECT_EQ(link.office.store->applied().position, link.plant.store->applied().position);
+}
+
+TEST(Sender, EachStatedCatchUpIsWithinAFifthOfTheTruthAlsoOnAFollower) {
+  for (const bool fastest : {false, true}) {
+    Link link(28,
+              {.outage = 2h,
+               .catch_up = 150s,
+               .link_mbit = 1,
+               .files_per_hour = 7200,
+               .fastest = fastest},
+              1000);
+    link.faults.drop = 0;
+    link.share_history(130min);
+    link.plant.start_sender();
+    link.scheduler.run_for(3min);
+    for (const Duration outage : {15min, 45min, 120min}) {
+      const double stated_s = to_seconds(link.office.newest.budget.catch_up_after(outage));
+      link.suffer(DiodeMode::blackhole, outage);
+      const double took_s = to_seconds(link.time_to_current(10min));
+      EXPECT_NEAR(stated_s, took_s, 0.2 * took_s) << fastest << " " << format_duration(outage);
+    }
+    const double leaders_s = to_seconds(link.plant.sender->stats().budget.stated_catch_up());
+    EXPECT_NEAR(leaders_s, to_seconds(link.office.newest.budget.catch_up_after(2h)), 2);
+    link.plant.sender->follow();
+    EXPECT_NEAR(to_seconds(link.plant.sender->stats().budget.stated_catch_up()), leaders_s, 2);
+  }
+}
+
 TEST(Sender, OneFileASecondHealsAShortOutageInAboutAMinute) {
   Link link(21, Budget{.link_mbit = 4, .files_per_hour = 3600}, 1500);
   link.share_history(1h);
@@ -302,21 +345,31 @@ TEST(Sender, SlowerLinkThanConfiguredKeepsLiveLagAndSaysThatCatchUpStretches) {
   EXPECT_NEAR(stated_s, took_s, 0.2 * took_s);
 }
 
-TEST(Sender, StormSlowsTheCarouselsButNeitherLiveDataNorTheWindow) {
+// The parameter is how many times the usual data the storm brings. Up to 10, the repeats still fit.
+class Storm : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Times, Storm, testing::Values(10, 15));
+
+TEST_P(Storm, SlowsTheRepeatsOnlyAsStatedAndNeitherLiveDataNorTheWindow) {
   Budget half = kSmall;
   half.link_share = 0.5;
   Link link(13, half, kSmallBytesPerS);
   link.share_history(25min);
   link.plant.start_sender();
-  link.plant.bytes_per_s *= 15;
+  link.plant.bytes_per_s *= GetParam();
   link.scheduler.run_for(2min);
   const uint64_t bytes = link.diode.stats().bytes_in;
   EXPECT_LT(percentile(link.sample_lag(2min), 0.99), 250ms);
   EXPECT_LT((link.diode.stats().bytes_in - bytes) / 120.0, 0.55 * kSmall.link_bytes_per_s());
-  EXPECT_GT(link.office.newest.budget.catch_up, kSmall.catch_up);
+  EXPECT_EQ(link.office.newest.budget.catch_up > kSmall.catch_up, GetParam() > 10);
   const SpanPtr oldest = link.plant.store->spans_after(link.office.newest.sending_after, 1).at(0);
   EXPECT_GT(link.scheduler.now() - oldest->header().last.log_time,
             kSmall.outage + 2 * kSmall.catch_up);
+
+  link.suffer(DiodeMode::blackhole, 4min);
+  link.plant.bytes_per_s = kSmallBytesPerS;
+  link.suffer(DiodeMode::blackhole, kSmall.outage - 4min);
+  const Duration stated = link.plant.sender->stats().budget.catch_up;
+  EXPECT_LT(link.time_to_current(stated), stated);
 }
 
 TEST(Sender, AFailoverOnASlowLinkDoesNotShortenTheWindow) {

@@ -72,7 +72,7 @@ TEST_P(SmallLink, TheLongestOutageHealsAsStatedOrThePlantSaysSoAndTheCodeWorks) 
     const Duration limit = 2 * time_to_carry(budget_.outage);
     EXPECT_LT(link_.time_to_current(limit), limit);
   }
-  EXPECT_LE(window_of(link_), 9 * budget_.outage / 2 + 5 * budget_.catch_up);
+  EXPECT_LE(window_of(link_), 3 * budget_.outage + 9 * budget_.catch_up);
 }
 
 TEST_P(SmallLink, TheBacklogOfAStallLeaves) {
@@ -85,8 +85,7 @@ INSTANTIATE_TEST_SUITE_P(TimesTheLiveData, SmallLink,
                          testing::Values(1.5, 2.3, 2.9, 3.3, 3.7, 4.5, 7, 10, 20));
 
 TEST(SmallestLink, HealsWithinThreeTimesTheOutageThoughFilesAreLostAndLeadersChange) {
-  Budget budget = budget_of(2.6);
-  budget.link_share = 1;
+  const Budget budget = budget_of(2.6);
   Link link(4, budget, kLiveBytesPerS);
   link.share_history(3min);
   link.plant.start_sender();
@@ -99,8 +98,7 @@ TEST(SmallestLink, HealsWithinThreeTimesTheOutageThoughFilesAreLostAndLeadersCha
   EXPECT_LT(105s + link.time_to_current(10min), 3 * budget.outage);
 }
 
-// Where no file is lost, first flights could wait, and stand in for the repeats.
-TEST(SmallestLink, KnownBugOneThatLosesNoFilesHealsNoSooner) {
+TEST(SmallestLink, HealsOnUnderThreeTimesTheLiveDataWhereNoFilesAreLost) {
   Budget budget = budget_of(2.9);
   budget.loss = 0;
   Link link(4, budget, kLiveBytesPerS);
@@ -112,9 +110,7 @@ TEST(SmallestLink, KnownBugOneThatLosesNoFilesHealsNoSooner) {
     link.scheduler.run_for(21s);
     link.plant.start_sender();
   }
-  const Duration took = link.time_to_current(6min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(took, 2min), "took");
-  EXPECT_LT(took, 6min);
+  EXPECT_LT(link.time_to_current(2min), 2min);
 }
 
 class NarrowLink : public testing::Test {
