@@ -4,6 +4,7 @@
 #include "fake/machine.h"
 #include "fuzz/target.h"
 #include "link/format/cut_span.h"
+#include "link/format/test_old_packets.h"
 #include "link/receive/solver.h"
 #include "link/send/cursors.h"
 #include "office/cluster/directory_file.h"
@@ -119,17 +120,15 @@ constexpr std::array<std::string_view, 3> kFolders = {"/spool/partial/", "/spool
 
 // Three spans: the first plain, the second XORed with it, and the third with both.
 std::vector<Packet> make_packets() {
-  std::vector<PacketOrder> orders;
-  std::vector<std::shared_ptr<CutSpan>> spans;
+  std::vector<Packet> packets;
+  std::vector<std::vector<Packet>> earlier;
   for (const SpanPtr& live : test_spans::make_chain(1, 2, 3, 8).spans) {
-    spans.push_back(
-        std::make_shared<CutSpan>(merge_spans({&live, 1}, test_spans::sealing()).value(), 512, 2));
-    for (uint32_t shard = spans.back()->shards_per_stripe(); shard-- > 0;) {
-      PacketOrder& order = orders.emplace_back();
-      for (const auto& span : spans) order.push_back({span, 0, shard % span->shards_per_stripe()});
-    }
+    const SpanPtr sealed = merge_spans({&live, 1}, test_spans::sealing()).value();
+    const std::vector<Packet> own = test_old_packets::shards_of(sealed, 64, 2);
+    std::ranges::reverse_copy(test_old_packets::overlay(own, earlier), std::back_inserter(packets));
+    earlier.push_back(own);
   }
-  return cut(orders).packets;
+  return packets;
 }
 
 const std::vector<Packet>& packets() {

@@ -21,7 +21,7 @@ class CutSpanTest : public testing::Test {
     const SpanPtr span = *encode_span(contents, test_spans::History(tick, 20).tick(tick, 2000));
     const std::string path = fmt::format("/{}", tick);
     EXPECT_EQ(publish_file(disk_, path, **span->bytes()), ok());
-    return std::make_shared<CutSpan>(*Span::open(*disk_.open(path, OpenMode::read)), 512, 2);
+    return std::make_shared<CutSpan>(*Span::open(*disk_.open(path, OpenMode::read)), 512);
   }
 
   fake::Scheduler scheduler_{1};
@@ -32,24 +32,20 @@ TEST_F(CutSpanTest, ASpanThatIsDamagedAnywhereGivesNoShard) {
   const auto span = stored(1);
   disk_.flip_bit("/1", 4 * span->shape().size_bytes);
   EXPECT_FALSE(gives(span, 0));
-  EXPECT_TRUE(span->failed());
 }
 
-TEST_F(CutSpanTest, DamageAfterTheFirstReadIsNeitherSentNorCoded) {
-  for (const bool parity : {false, true}) {
-    const auto span = stored(1);
-    ASSERT_TRUE(gives(span, 1));
-    disk_.flip_bit("/1", 8 * (span->shape().shard_bytes + 3));
-    EXPECT_FALSE(gives(span, parity ? span->shape().data_shards : 1));
-  }
+TEST_F(CutSpanTest, DamageAfterTheFirstReadIsNotSent) {
+  const auto span = stored(1);
+  ASSERT_TRUE(gives(span, 1));
+  disk_.flip_bit("/1", 8 * (span->shape().shard_bytes + 3));
+  EXPECT_FALSE(gives(span, 1));
 }
 
-TEST_F(CutSpanTest, ADamagedSpanDoesNotHoldUpThoseThatRideWithIt) {
+TEST_F(CutSpanTest, ADamagedSpanDoesNotHoldUpOthers) {
   const auto sound = stored(1);
   const auto damaged = stored(2);
   disk_.flip_bit("/2", 800);
-  const CutPackets made =
-      cut(std::vector<PacketOrder>{{{sound, 0, 0}, {damaged, 0, 0}}, {{damaged, 0, 1}}});
+  const CutPackets made = cut({{damaged, 0, 0}, {sound, 0, 0}, {damaged, 0, 1}});
   ASSERT_EQ(made.packets.size(), 1);
   EXPECT_EQ(made.packets[0].label.terms, (std::vector<Term>{{sound->shape(), 0, 0}}));
   EXPECT_EQ(*made.packets[0].bytes, *sound->span()->read(0, sound->shape().shard_bytes));

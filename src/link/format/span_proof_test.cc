@@ -27,7 +27,7 @@ std::string file_of(const std::vector<ShardOrder>& orders) {
 }
 
 SpanProof whole_spans_proof() {
-  const std::string file = file_of({{std::make_shared<CutSpan>(sealed_span(), kShardBytesMax, 0)}});
+  const std::string file = file_of({{std::make_shared<CutSpan>(sealed_span(), kShardBytesMax)}});
   return read_head(file, {{"s01", kOld}}).proofs.at(0);
 }
 
@@ -64,12 +64,10 @@ TEST(SpanProof, NoChangedBitOfTheProofOrTheSpanPasses) {
   }
 }
 
-TEST(SpanProof, ComesWithAnyShardsThatGiveTheSpan) {
-  constexpr uint32_t kParity = 2;
-  const auto span =
-      std::make_shared<CutSpan>(sealed_span(), sealed_span()->size_bytes() / 6, kParity);
+TEST(SpanProof, ComesWithOneShardOfTheSpan) {
+  const auto span = std::make_shared<CutSpan>(sealed_span(), sealed_span()->size_bytes() / 6);
   uint32_t shards_without = 0;
-  for (uint32_t shard = 0; shard < span->shards_per_stripe(); ++shard) {
+  for (uint32_t shard = 0; shard < span->shape().data_shards; ++shard) {
     const FileHead head = read_head(file_of({{span, 0, shard}}), {{"s01", kNew}});
     shards_without += head.proofs.empty() ? 1 : 0;
     for (const SpanProof& proof : head.proofs) EXPECT_EQ(proof, whole_spans_proof());
@@ -90,7 +88,7 @@ TEST(SpanProof, AFileHashesAsItsBytesDo) {
 }
 
 TEST(SignedHead, IsReadWithoutTheListOfPackets) {
-  const std::string file = file_of({{std::make_shared<CutSpan>(sealed_span(), kShardBytesMax, 0)}});
+  const std::string file = file_of({{std::make_shared<CutSpan>(sealed_span(), kShardBytesMax)}});
   const FileHead whole = read_head(file, {{"s01", kOld}});
   ASSERT_LT(whole.signed_bytes, whole.head_bytes);
   const FileHead alone = read_signed_head(file.substr(0, whole.signed_bytes), {{"s01", kOld}});

@@ -3,14 +3,15 @@
 #include <gtest/gtest.h>
 
 #include "fake/disk.h"
-#include "link/format/cut_span.h"
+#include "link/format/test_old_packets.h"
 #include "span/test_spans.h"
 
 namespace weir {
 namespace {
 
 constexpr uint32_t kParity = 4;
-using Shards = std::vector<ShardOrder>;
+using Shards = std::vector<Packet>;
+using test_old_packets::overlay;
 
 class SolverTest : public testing::Test {
  protected:
@@ -33,24 +34,7 @@ class SolverTest : public testing::Test {
   // By stripe, then shard.
   static Shards shards_of(const SpanPtr& span, uint32_t parity = kParity) {
     const uint32_t shard_bytes = std::min<uint64_t>((span->size_bytes() + 31) / 32, 256);
-    const auto cut_span = std::make_shared<CutSpan>(span, shard_bytes, parity);
-    Shards shards;
-    for (uint32_t stripe = 0; stripe < cut_span->shape().stripes(); ++stripe) {
-      for (uint32_t shard = 0; shard < cut_span->shards_per_stripe(); ++shard) {
-        shards.push_back({cut_span, stripe, shard});
-      }
-    }
-    return shards;
-  }
-
-  // Each shard of `top`, XORed with the shards of each of `below` in turn.
-  static std::vector<Packet> overlay(const Shards& top, const std::vector<Shards>& below = {}) {
-    std::vector<PacketOrder> orders;
-    for (size_t index = 0; index < top.size(); ++index) {
-      PacketOrder& order = orders.emplace_back(PacketOrder{top[index]});
-      for (const Shards& shards : below) order.push_back(shards[index % shards.size()]);
-    }
-    return cut(orders).packets;
+    return test_old_packets::shards_of(span, shard_bytes, parity);
   }
 
   void add(std::span<const Packet> packets) {

@@ -216,11 +216,8 @@ void Dispatcher::send(Cargo cargo, Task done) {
   auto shared = std::make_shared<Cargo>(std::move(cargo));
   runtime_.offload(
       connection->lane,
-      [outbox = connection->outbox, cutting = cutting_, source = source_, keys = keys_, name,
-       shared] {
-        std::unique_lock lock(*cutting);
+      [outbox = connection->outbox, source = source_, keys = keys_, name, shared] {
         CutPackets made = cut(shared->live);
-        lock.unlock();
         for (const auto& [span, error] : made.failures) {
           log::error("a live span cannot be sent: {}", message_of(error));
         }

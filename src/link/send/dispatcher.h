@@ -4,7 +4,6 @@
 #pragma once
 
 #include <list>
-#include <mutex>
 
 #include "base/alarm.h"
 #include "base/runtime.h"
@@ -100,7 +99,6 @@ class Dispatcher {
   Runtime& runtime_;
   const Plan& plan_;
   Connections connections_;  // the one that last wrote promptly comes first
-  std::shared_ptr<std::mutex> cutting_ = std::make_shared<std::mutex>();
   std::string source_;
   std::vector<SigningKey> keys_;
   Duration remove_after_;

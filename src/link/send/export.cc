@@ -53,7 +53,7 @@ Status Export::write(const std::function<Status(std::string_view piece)>& sink,
   };
 
   for (const SpanPtr& span : spans_) {
-    const auto cut_span = std::make_shared<CutSpan>(span, kShardBytesMax, 0);
+    const auto cut_span = std::make_shared<CutSpan>(span, kShardBytesMax);
     const SpanLabel& shape = cut_span->shape();
     for (uint32_t shard = 0; shard < shape.stripes() * shape.data_shards; ++shard) {
       while (!room.take(shape.shard_bytes + kLabelBytes)) WEIR_TRY(flush());

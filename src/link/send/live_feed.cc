@@ -13,7 +13,7 @@ constexpr uint32_t kEchoAgeMax = 2 * std::ranges::max(kEchoes);
 }  // namespace
 
 void LiveFeed::add(SpanPtr span, bool sent) {
-  const auto cut_span = std::make_shared<CutSpan>(std::move(span), plan_.live_shard_bytes_max, 0);
+  const auto cut_span = std::make_shared<CutSpan>(std::move(span), plan_.live_shard_bytes_max);
   for (uint32_t stripe = 0; stripe < cut_span->shape().stripes(); ++stripe) {
     const ShardOrder order{cut_span, stripe};
     (sent ? carousel_ : unsent_).push_back(order);

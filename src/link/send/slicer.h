@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "link/send/stream.h"
+#include "link/format/cut_span.h"
 
 namespace weir {
 

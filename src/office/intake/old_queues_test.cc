@@ -33,7 +33,7 @@ TEST(OldQueues, QueuedPacketsFinishTheSpansThatAnEarlierReleaseHadBegun) {
     if (span->header().kind != SpanKind::sealed || span->header().last.landmark() > origin.head)
       break;
     last = span->header().last.position;
-    const auto shards = std::make_shared<CutSpan>(span, 1024, 0);
+    const auto shards = std::make_shared<CutSpan>(span, 1024);
     for (uint32_t stripe = 0; stripe < shards->shape().stripes(); ++stripe) {
       for (uint32_t shard = 0; shard < shards->shape().data_shards; ++shard) {
         const Packet packet = cut(std::vector{ShardOrder{shards, stripe, shard}}).packets.at(0);

@@ -1,12 +1,18 @@
-// Sealed spans on their way out, laid back to back as one stream of bytes (format/slice.h).
+// Sealed spans on their way out, laid back to back as one stream of bytes (slice.h).
 #pragma once
 
 #include <atomic>
 #include <mutex>
 
-#include "link/format/cut_span.h"
+#include "link/format/span_proof.h"
 
 namespace weir {
+
+// What shards are read into. Fresh memory costs more than the reading, so a sender keeps these.
+struct CutBuffers {
+  std::string shard;
+  std::shared_ptr<std::string> span = std::make_shared<std::string>();
+};
 
 // Safe on any thread. `read` and `digest` block.
 class StreamSpan {

@@ -1,4 +1,4 @@
-#include "link/send/stream.h"
+#include "link/format/stream.h"
 
 #include "link/format/packet_hash.h"
 
@@ -6,6 +6,21 @@ namespace weir {
 namespace {
 
 constexpr uint64_t kPageBytes = 4096;
+constexpr uint64_t kKeptBufferBytes = 32 << 20;
+
+// Reads the whole span once, verifies that copy, and passes it to `use`.
+Status use_verified(const SpanPtr& span, CutBuffers& buffers,
+                    absl::FunctionRef<void(std::string_view)> use) {
+  const auto buffer =
+      span->size_bytes() <= kKeptBufferBytes ? buffers.span : std::make_shared<std::string>();
+  WEIR_ASSIGN(const std::string_view bytes, span->view(0, span->size_bytes(), *buffer));
+  const bool copied = bytes.data() == buffer->data();
+  WEIR_ASSIGN(const SpanPtr copy, copied ? Span::open(SharedBytes(buffer)) : span);
+  if (copy->fingerprint() != span->fingerprint()) return corrupt("the span's file has changed");
+  WEIR_TRY(verify_bytes(*copy));
+  use(bytes);
+  return ok();
+}
 
 // `bytes` lie at `extent` in the stream.
 std::vector<uint32_t> page_checksums(ByteRange extent, std::string_view bytes) {
