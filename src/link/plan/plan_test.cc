@@ -56,6 +56,17 @@ TEST(Plan, MoreLossBuysMoreRepeats) {
   EXPECT_GT(Plan(Budget{.loss = 0.05}).mending_share(30s), Plan(Budget()).mending_share(30s) + 0.1);
 }
 
+TEST(Plan, NoStatedCatchUpIsShorterThanTheLostBytesTakeToCross) {
+  for (const double mbit : {10, 30, 100, 300, 1000}) {
+    for (const bool fastest : {false, true}) {
+      const Forecast made = forecast(Plan({.link_mbit = mbit, .fastest = fastest}), {});
+      const double per_s = Workload().bytes_per_s() / made.shares.repeats;
+      EXPECT_GT(made.shares.turn, scaled(8h, per_s));
+      for (const auto& [outage, catch_up] : made.steps) EXPECT_GT(catch_up, scaled(outage, per_s));
+    }
+  }
+}
+
 TEST(Plan, DataThatOutrunsTheLinkIsSaidToDoSo) {
   EXPECT_FALSE(forecast(Plan(Budget{.link_mbit = 7}), {}).keeps_up);
   EXPECT_FALSE(forecast(Plan(Budget{.link_mbit = 7.5, .link_share = 0.9}), {}).keeps_up);

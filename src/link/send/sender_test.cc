@@ -333,6 +333,7 @@ TEST(Sender, SlowerLinkThanConfiguredKeepsLiveLagAndSaysThatCatchUpStretches) {
   link.plant.start_sender();
   link.scheduler.run_for(2min);
   EXPECT_LT(percentile(link.sample_lag(2min), 0.99), 250ms);
+  EXPECT_GT(link.office.newest.budget.catch_up, 100s);
   EXPECT_THAT(link.office.newest.health.alarms,
               Contains(Field(&Alarm::code, "catch_up_stretched")));
 
