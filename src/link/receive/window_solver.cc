@@ -396,8 +396,10 @@ Leftovers WindowSolver::leftovers() const {
   for (const auto& [id, stream] : streams_) {
     for (const PlacedSpan& placed : stream.map.spans_in()) {
       const std::optional<std::string> path = known_.path_of(placed.span);
-      if (!path || shelf_.has(placed.span)) continue;
+      if (!path) continue;
       std::vector<ByteRange> gaps = stream.map.known.gaps_in(placed.extent());
+      // A whole span goes by way of the office. One byte of it tells where it lies in the stream.
+      if (shelf_.has(placed.span)) gaps = {{placed.offset + 1, placed.extent().to}};
       gaps.push_back({placed.extent().to, placed.extent().to});
       for (uint64_t from = placed.offset; const ByteRange& gap : gaps) {
         for (; from < gap.from; from += kShardBytesMax) {
