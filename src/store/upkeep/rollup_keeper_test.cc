@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "store/cold/object_name.h"
+#include "store/common/retention_setting.h"
+#include "store/read/kept_rollups.h"
 #include "store/read/series_fold.h"
 #include "store/test_node.h"
 
@@ -163,6 +165,38 @@ TEST_F(RollupFiles, AColdOneThatIsLostOrDamagedIsPutBack) {
     expect_rolled_up(node);
     EXPECT_THAT(rollups_on(volume), SizeIs(1));
   }
+}
+
+TEST_F(RollupFiles, ThoseThatARuleKeepsAreScrubbedAndMendedWithTheirFile) {
+  node.options.retention_rules = must(parse_retention({"fast *=100s+rollups"})).rules;
+  node.options.scrub_period = 5s;
+  start(node);
+  fill();
+  Node peer(world, "b", node.options);
+  ASSERT_EQ(peer.pull("a"), ok());
+  const std::string path = node.span_files().front();
+  node.machine.disk.flip_bit(path, 8 * (node.machine.disk.image().at(path).find("WEIRROLL") - 60));
+  ASSERT_TRUE(world.scheduler.run_until([&] { return node.alarmed("span_damaged"); }, 20s));
+  ASSERT_EQ(node.pull("b"), ok());
+  ASSERT_EQ(node.machine.disk.remove("data/rollups"), ok());
+  node.start();
+  world.scheduler.run_for(10s);
+  EXPECT_FALSE(node.alarmed("span_damaged"));
+
+  Counter kept;
+  ASSERT_EQ(fold_rows(with_kept_rollups(*node.store->snapshot(), 0), {{0}}, kept), ok());
+  EXPECT_EQ(kept.raw + kept.summed, 1 + 600 * kRowsPerSeal);
+  const Counter left = count(node);
+  EXPECT_LT(left.raw + left.summed, 120 * kRowsPerSeal);
+}
+
+TEST(RollupRule, NeedsALongerLengthAndAConfirmationToGo) {
+  const RetentionSetting kept = must(parse_retention({"*=90d + rollups", "10y"}));
+  EXPECT_EQ(describe(kept), "'*' 90d+rollups, the rest 10y");
+  EXPECT_TRUE(shortens(kept, must(parse_retention({"90d"}))));
+  EXPECT_TRUE(shortens(kept, must(parse_retention({"*=90d+rollups", "5y"}))));
+  EXPECT_FALSE(parse_retention({"a *=90d+rollups", "90d"}).ok());
+  EXPECT_FALSE(parse_retention({"*=90d+rollups", "a *=1y", "10y"}).ok());
 }
 
 TEST_F(RollupFiles, GoWhenTheirRowsExpire) {
