@@ -1,5 +1,6 @@
 // One fault must not leave replicas waiting at their gates for each other.
 #include "office/test_world.h"
+#include "store/test_node.h"
 
 namespace weir::office {
 namespace {
@@ -96,6 +97,31 @@ TEST(Gate, EmptyNodesUnderTheNamesOfTwoLostVotersBringAChainBack) {
     for (const char* node : {"o1", "o2"}) world.restart_from(node, {});
     EXPECT_TRUE(world.catches_up()) << nodes;
     EXPECT_TRUE(world.eventually([&] { return enrol(world).ok(); })) << nodes;
+  }
+}
+
+// A peer that is behind may have its time from a resumed plant, which nothing in its answer shows.
+TEST(Gate, InAForkItTakesNoLaterTimeFromAPeerThatIsBehind) {
+  for (const bool is_forked : {false, true}) {
+    test_store::World world;
+    test_store::Node own(world, "a");
+    test_store::Node peer(world, "b");
+    test_store::Chain chain(1);
+    chain.add_seals(2);
+    own.offer(chain.sealed);
+    peer.offer(chain.sealed[0]);
+    Probe::Reply reply = Gate::answer_for(peer.office());
+    reply.complete_through_ns = chain.last().wall_ns + 1;
+    Calls theirs(peer.machine.environment(), "gate");
+    theirs.serve<Probe>([&](const NodeName&, const Probe&, auto respond) { respond(reply); });
+    Calls calls(own.machine.environment(), "gate");
+    Gate gate(own.machine, calls, own.office());
+    gate.probe({"s01", 1}, {"b"});
+    world.scheduler.run_for(1s);
+    gate.advance();
+    ASSERT_TRUE(gate.is_open());
+    EXPECT_EQ(gate.take_through_ns(1, is_forked),
+              is_forked ? std::nullopt : reply.complete_through_ns);
   }
 }
 
