@@ -69,7 +69,7 @@ def test_every_format_reads_as_in_tshark_also_after_changes(shared_cluster, udp)
             for [fields], (*numbers, word) in zip(rows, units):
                 ours = [math.degrees(fields[n]) if "_ang" in n else fields[n] for n in FIELDS]
                 assert ours == pytest.approx([*map(float, numbers), int(word, 16)], 1e-7, 1e-3)
-                assert fields["stat"] == status
+                assert (fields["stat"], fields["valid"]) == (status, 1)
     assert dissect(pmu.commands[:2]).count("Command Frame [correct]") == 2
 
 
@@ -85,7 +85,7 @@ def test_a_cfg_3_gives_long_names_scales_and_offsets_also_in_fragments(shared_cl
             wait_until(lambda: pmu.send(data) or count_frames(site, db) == count)
         rows = site.rows(f"SELECT DISTINCT field, value FROM samples WHERE db = '{db}'")
         phasor = {f"{name}_mag": 2500, f"{name}_ang": 2 * math.pi - 3.5}
-        others = dict(stat=0, time_quality=0, freq=50.01, rocof=0, MW=17, digital1=1)
+        others = dict(stat=0, valid=1, time_quality=0, freq=50.01, rocof=0, MW=17, digital1=1)
         assert len(rows) == 8 and dict(rows) == pytest.approx(phasor | others)
         if count == 1:  # tshark joins no fragments, and leaves an angle beyond half a turn
             assert re.search(r"2500.000V ∠ *-200.535°", dissect([*pmu.configuration_3(), data]))
@@ -104,7 +104,7 @@ def test_unasked_datagrams_wait_for_their_configuration_and_lose_only_a_nan(shar
             return dict(site.rows("SELECT field, value FROM samples WHERE db = 'nan'"))
 
         assert wait_until(fields) == dict(
-            stat=0, time_quality=0, VA_mag=230.1, freq=50, MW=3, digital1=1
+            stat=0, valid=1, time_quality=0, VA_mag=230.1, freq=50, MW=3, digital1=1
         )
 
 

@@ -24,6 +24,7 @@ constexpr uint16_t kChangeFlag = 1 << 10;
 // With either bit of the status, a concentrator may have put this in place of integers.
 constexpr uint16_t kDataErrorBits = 3 << 14;
 constexpr uint16_t kAbsent = 0x8000;
+constexpr uint16_t kOutOfSyncBit = 1 << 13;
 
 template <class T>
 T take(ByteReader& in) {
@@ -59,7 +60,7 @@ std::string take_name(ConfigurationReader& in) {
 }
 
 void take_channel_names(ConfigurationReader& in, PmuLayout& pmu) {
-  std::set<std::string> used{"stat", "time_quality", "freq", "rocof", "time"};
+  std::set<std::string> used{"stat", "valid", "time_quality", "freq", "rocof", "time"};
   const auto field = [&](std::string name, const char* kind, size_t number, const char* ending) {
     if (name.empty()) name = fmt::format("{}{}", kind, number);
     while (!used.insert(name + ending).second) name += fmt::format("_{}", number);
@@ -133,6 +134,7 @@ class LineWriter {
   void write(uint8_t time_quality) {
     line_ += pmu_.key;
     add(" stat=", status_);
+    line_ += (status_ & (kDataErrorBits | kOutOfSyncBit)) == 0 ? ",valid=t" : ",valid=f";
     add(",time_quality=", time_quality);
     for (const PmuLayout::Phasor& phasor : pmu_.phasors) add_phasor(phasor);
     if (pmu_.has_float_frequency) {

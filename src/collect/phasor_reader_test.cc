@@ -33,9 +33,10 @@ class PhasorReaderTest : public testing::Test {
 TEST_F(PhasorReaderTest, ADamagedFrameCostsOnlyItself) {
   std::string damaged = data_frame(0);
   damaged[17] ^= 1;
-  EXPECT_EQ(lines_of(configuration_frame(150'000) + damaged + data_frame(20)),
-            "pmu,id=7,station=North stat=0i,time_quality=0i,V_mag=150,V_ang=1,freq=50.01,rocof=0 "
-            "20000000\n");
+  EXPECT_EQ(
+      lines_of(configuration_frame(150'000) + damaged + data_frame(20)),
+      "pmu,id=7,station=North stat=0i,valid=t,time_quality=0i,V_mag=150,V_ang=1,freq=50.01,rocof=0 "
+      "20000000\n");
   EXPECT_EQ(reader.skipped_bytes, damaged.size());
 }
 
@@ -43,6 +44,7 @@ TEST_F(PhasorReaderTest, AnIntegerIsAbsentOnlyIfTheStatusSaysSo) {
   EXPECT_THAT(magnitudes_of(configuration_frame(100'000) + data_frame(0, 0, 0x8000) +
                             data_frame(20, 0x8000, 0x8000)),
               ElementsAre(32768));
+  EXPECT_THAT(lines_of(data_frame(40, 0x8000)), testing::HasSubstr("valid=f"));
 }
 
 TEST_F(PhasorReaderTest, ANewScaleCountsFromTheFrameInWhichTheFlagFlips) {
