@@ -13,6 +13,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
@@ -78,6 +79,19 @@ def run(cluster: Cluster, file: Path, db: str, samples: int, total: int) -> None
     print(f"loader {cpu_ns:4.0f} CPU-ns a sample, {usage.ru_maxrss / 1024:3.0f} MB", flush=True)
 
 
+def post_prepared(cluster: Cluster, file: Path, db: str, samples: int) -> None:
+    """The plant's own limit: the loader's requests, with nothing to read or check."""
+    with file.open() as lines:
+        requests = list(iter(lambda: lines.read(2 << 20) + lines.readline(), ""))
+    bodies = [request.encode() for request in requests]
+    node = cluster.substations[0].leader()
+    started = time.monotonic()
+    with ThreadPoolExecutor(4) as lanes:
+        answers = lanes.map(lambda body: node.post(f"/write?db={db}", body).status, bodies)
+        assert set(answers) == {204}
+    print(f"prepared  {samples / (time.monotonic() - started) / 1e6:5.2f}M samples/s", flush=True)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--samples", type=int, default=10_000_000)
@@ -89,6 +103,7 @@ def main() -> None:
         for turn in range(options.runs):
             for file in ("wide.csv", "long.csv", "lines.lp"):
                 run(cluster, Path(name) / file, f"{file}{turn}", samples, total)
+            post_prepared(cluster, Path(name) / "lines.lp", f"prepared{turn}", samples)
 
 
 if __name__ == "__main__":

@@ -3,6 +3,7 @@
 
 #include <variant>
 
+#include "query/scan/scan_extent.h"
 #include "query/scan/scans.h"
 #include "query/sources.h"
 #include "store/read/changes.h"
@@ -51,6 +52,8 @@ struct ScanRequest {
   // It is a mark's, and no longer in force. So a replica that lacks it is not merely behind.
   bool sensors_are_past = false;
   std::vector<OtherSource> others;
+  // The worker would share a long one among threads, so it is then not run as an early scan.
+  bool may_be_cut = false;
 };
 
 // The series whose db, key, field, measurement and tags are each in their list, where there is one.
@@ -224,6 +227,12 @@ struct StrideReply {
   int64_t wall_ns = 0;   // when that was written
 };
 
+// Answered by an `end` with a ScanExtent.
+struct ExtentRequest {
+  LeaseId lease = 0;
+  Selection selection;
+};
+
 // Answered by an `end` with SourceLinks, as SensorCatalog::linked_sources gives them.
 struct LinksRequest {
   SensorsVersion sensors = kNoSensors;
@@ -238,6 +247,6 @@ struct ReleaseRequest {
 
 using ReplicaRequest =
     std::variant<PinRequest, ScanRequest, AuditRequest, ReleaseRequest, NamesRequest, StrideRequest,
-                 PinsRequest, LinksRequest, JoinSurveyRequest, SurveyRequest>;
+                 PinsRequest, LinksRequest, JoinSurveyRequest, SurveyRequest, ExtentRequest>;
 
 }  // namespace weir

@@ -182,6 +182,34 @@ Result<StrideReply> RemoteSnapshot::stride(const ChangesScan& from, uint64_t row
   });
 }
 
+ScanExtent RemoteSnapshot::extent(const Selection& selection) {
+  return ask_holder<ScanExtent>([&](const Holder& at) {
+           return links_.ask<ScanExtent>(url_of(at), ExtentRequest{at.lease, selection}, kPatience);
+         })
+      .value_or(ScanExtent());
+}
+
+std::vector<RemoteSnapshot*> RemoteSnapshot::with_twins() {
+  std::call_once(twins_pinned_, [&] {
+    for (size_t replica = 0; replica < location_.replicas.size(); ++replica) {
+      if (replica == holder().replica || links_.failed_lately(location_.replicas[replica].url))
+        continue;
+      std::unique_ptr<RemoteSnapshot> twin(new RemoteSnapshot(
+          links_, location_,
+          {.source = source(), .as_of = facts_.position, .lease = request_.lease}));
+      const Result<PinReply> reply = twin->pin_at(replica, ReplicaLinks::kFirstPatience);
+      if (!reply.ok()) continue;
+      twin->holder_ = {replica, reply->lease, reply->catalog_id};
+      twin->facts_ = *reply;
+      if (reply->erasure == facts_.erasure && reply->history == facts_.history)
+        twins_.push_back(std::move(twin));
+    }
+  });
+  std::vector<RemoteSnapshot*> all{this};
+  for (const auto& twin : twins_) all.push_back(twin.get());
+  return all;
+}
+
 bool RemoteSnapshot::has_begun(const ScanRequest& request, uint64_t catalog_id) {
   const std::scoped_lock lock(mutex_);
   return early_ && early_->holder.catalog_id == catalog_id &&

@@ -32,6 +32,10 @@ class RemoteSnapshot {
   Result<Names> names(const NamesWanted& wanted);
   Result<std::vector<AuditEvent>> audit();
   Result<StrideReply> stride(const ChangesScan& from, uint64_t rows);
+  // Empty if the replica does not tell.
+  ScanExtent extent(const Selection& selection);
+  // This one, and the same snapshot on each other replica that can show it. They live as long.
+  std::vector<RemoteSnapshot*> with_twins();
 
   // Whether the answer to `request` is on its way already, for the first RemoteScan that asks.
   bool has_begun(const ScanRequest& request, uint64_t catalog_id);
@@ -76,6 +80,8 @@ class RemoteSnapshot {
   std::vector<std::shared_ptr<const ReplicaLinks::Tether>> tethers_;  // of each pin
   std::optional<Holder> holder_;
   std::optional<EarlyScan> early_;
+  std::once_flag twins_pinned_;
+  std::vector<std::unique_ptr<RemoteSnapshot>> twins_;
 };
 
 // Gives each row of a scan exactly once, or an error, whatever happens to the replicas.

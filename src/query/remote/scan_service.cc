@@ -212,6 +212,11 @@ PinReply ScanService::describe(const Snapshot& snapshot, const PinRequest& reque
   reply.absent_count = snapshot.absent().size();
   if (request.names) reply.names = names_of(request.source, snapshot, *request.names);
   reply.scanned = series_to_scan_early(request, reply);
+  if (const auto& scan = request.early_scan; scan && scan->may_be_cut) {
+    const Selection selection{reply.scanned, scan->selection.from_ns, scan->selection.to_ns};
+    if (may_be_long(selection) && !measure_scan(snapshot, selection).cuts_ns.empty())
+      reply.scanned.clear();
+  }
   return reply;
 }
 
@@ -398,6 +403,12 @@ Result<std::string> ScanService::answer(const LinksRequest& request, Connection&
   connection.writer.expect_long();
   WEIR_ASSIGN(const SensorHistory::CatalogPtr sensors, sensors_for(request, sources_));
   return tagged::encode(sensors->linked_sources());
+}
+
+Result<std::string> ScanService::answer(const ExtentRequest& request, Connection& connection) {
+  WEIR_ASSIGN(const Lease lease, leased(request.lease, connection));
+  if (!std::ranges::is_sorted(request.selection.series)) return invalid("series must be sorted");
+  return tagged::encode(measure_scan(*lease.snapshot, request.selection));
 }
 
 Result<std::string> ScanService::answer(const StrideRequest& request, Connection& connection) {

@@ -62,6 +62,7 @@ class ScanService {
   Result<std::string> answer(const AuditRequest& request, Connection& connection);
   Result<std::string> answer(const NamesRequest& request, Connection& connection);
   Result<std::string> answer(const LinksRequest& request, Connection& connection);
+  Result<std::string> answer(const ExtentRequest& request, Connection& connection);
   Result<std::string> answer(const StrideRequest& request, Connection& connection);
   // Nothing, with nothing sent, if the pin settles on another snapshot than `expected`.
   std::optional<Status> answer_from(const SnapshotPtr& expected, Pinning& pinning,

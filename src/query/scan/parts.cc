@@ -30,6 +30,19 @@ std::vector<Selection> plan_parts(const Selection& whole, size_t threads, bool e
   return parts;
 }
 
+std::vector<Selection> cut_by_time(const Selection& whole, const std::vector<int64_t>& cuts_ns,
+                                   size_t count) {
+  std::vector<Selection> parts{whole};
+  count = std::min(count, cuts_ns.size() + 1);
+  for (size_t part = 1; part < count; ++part) {
+    const int64_t cut_ns = cuts_ns[part * (cuts_ns.size() + 1) / count - 1];
+    if (cut_ns <= parts.back().from_ns || cut_ns > whole.to_ns) continue;
+    parts.back().to_ns = cut_ns - 1;
+    parts.push_back({whole.series, cut_ns, whole.to_ns});
+  }
+  return parts;
+}
+
 double partial_rows_max(const Selection& selection, const ScanKind& kind) {
   const auto* partial = std::get_if<PartialScan>(&kind);
   if (partial == nullptr || selection.from_ns < partial->merge_from_ns ||

@@ -32,6 +32,7 @@
 #include "sql/engine/spill_files.h"
 #include "sql/engine/thrifty_allocator.h"
 #include "sql/postgresql/postgresql.h"
+#include "sql/pushdown/percentiles.h"
 #include "sql/pushdown/planning.h"
 #include "sql/tables/conversion.h"
 #include "sql/tables/literals.h"
@@ -253,6 +254,7 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
     mend_intervals(loader);
     keep_equal_lengths_apart(state->database->instance->config);
     mend_aggregates(*state->database->instance);
+    note_percentiles(*state->database->instance);
     mend_casts(state->database->instance->config);
     register_argument_checks(loader);
     mend_inner_statements(loader);

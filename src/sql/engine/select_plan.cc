@@ -11,6 +11,7 @@
 #include <set>
 
 #include "sql/duckdb_repairs/comparisons.h"
+#include "sql/engine/time_groups.h"
 #include "sql/tables/query.h"
 #include "sql/tables/scan_use.h"
 #include "sql/tables/volatility.h"
@@ -126,6 +127,24 @@ void SelectPlan::trace_chain() {
   scan_ = &scan;
   planned_filters_ = scan.bind_data->Cast<TableUse>().filters;
   prepare_to_skip_sort();
+  prepare_to_stream_groups();
+}
+
+void SelectPlan::prepare_to_stream_groups() {
+  if (chain_.size() < 2) return;
+  groups_index_ = chain_.size() - 2;
+  while (groups_index_ > 0 && chain_[groups_index_]->type == Type::PROJECTION) --groups_index_;
+  PhysicalOperator& step = *chain_[groups_index_];
+  const std::optional<size_t> column =
+      trace_column(std::span(chain_).subspan(groups_index_ + 1), TimeGroups::group_column(step));
+  if (column != kTimeColumn && column != kTimeNsColumn) return;
+  time_groups_ = &static_cast<TimeGroups&>(
+      prepared_->physical_plan->Make<TimeGroups>(step.Cast<PhysicalHashAggregate>()));
+}
+
+void SelectPlan::put_at(size_t index, PhysicalOperator& step) {
+  if (index == 0) return prepared_->physical_plan->SetRoot(step);
+  chain_[index - 1]->children[0] = step;
 }
 
 void SelectPlan::prepare_to_skip_sort() {
@@ -148,9 +167,7 @@ void SelectPlan::prepare_to_skip_sort() {
 
 void SelectPlan::skip_sort(bool skip) {
   skips_sort_ = skip;
-  PhysicalOperator& step = skip ? *instead_of_sort_ : *chain_[sort_index_];
-  if (sort_index_ == 0) return prepared_->physical_plan->SetRoot(step);
-  chain_[sort_index_ - 1]->children[0] = step;
+  put_at(sort_index_, skip ? *instead_of_sort_ : *chain_[sort_index_]);
 }
 
 bool SelectPlan::is_reusable() const {
@@ -178,6 +195,10 @@ bool SelectPlan::open(ClientContext& context) {
   const ScanSize size =
       open_scan(context, input, can_run_serially_ && std::ranges::all_of(chain_, only_passes_on));
   if (instead_of_sort_ != nullptr) skip_sort(size.series <= 1);
+  if (time_groups_ != nullptr) {
+    time_groups_->set_cuts(size.cuts_ns);
+    put_at(groups_index_, size.cuts_ns.empty() ? *chain_[groups_index_] : *time_groups_);
+  }
   return size.parts > 1;
 }
 

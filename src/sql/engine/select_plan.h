@@ -9,6 +9,8 @@
 
 namespace weir {
 
+class TimeGroups;
+
 using Bindings = duckdb::case_insensitive_map_t<duckdb::BoundParameterData>;
 
 // It belongs to one connection. Its methods run in the statement's transaction, and may throw.
@@ -38,6 +40,9 @@ class SelectPlan {
  private:
   void trace_chain();
   void prepare_to_skip_sort();
+  void prepare_to_stream_groups();
+  // In the place of that step of `chain_`, for DuckDB's executor.
+  void put_at(size_t index, duckdb::PhysicalOperator& step);
   void skip_sort(bool skip);
 
   std::string key_;
@@ -52,6 +57,8 @@ class SelectPlan {
   duckdb::PhysicalTableScan* scan_ = nullptr;  // the source, if it is one of Weir's tables
   std::optional<Filters> planned_filters_;     // the scan's, without the lifted conditions
   // A sort by the scan's times, and what stands in for it while the scan has one series.
+  size_t groups_index_ = 0;
+  TimeGroups* time_groups_ = nullptr;
   size_t sort_index_ = 0;
   duckdb::PhysicalOperator* instead_of_sort_ = nullptr;
   bool skips_sort_ = false;

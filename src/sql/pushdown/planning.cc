@@ -12,6 +12,7 @@
 #include <duckdb/planner/operator/logical_get.hpp>
 #include <duckdb/planner/operator/logical_order.hpp>
 
+#include "sql/pushdown/percentiles.h"
 #include "sql/pushdown/scan_order.h"
 #include "sql/pushdown/scan_views.h"
 #include "sql/tables/scan_use.h"
@@ -104,7 +105,9 @@ void drop_faulty_rules(Optimizer& optimizer) {
 void push_down_work(ClientContext& context, LogicalOperator& plan) {
   for (auto& child : plan.children) push_down_work(context, *child);
   if (plan.type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) {
+    allow_cuts(plan);
     push_down_aggregate(context, plan);
+    speed_up_percentiles(plan);
   }
   push_down_sieve(plan);
 }

@@ -17,10 +17,13 @@ namespace {
 
 using namespace duckdb;
 
-// Consecutive series of one source, for one thread.
+constexpr size_t kReplicas = 3;
+
+// Consecutive series or times of one source, for one thread.
 struct Part {
   NamedView view;
   ScanRequest request;
+  bool has_begun = false;  // with the pin
   std::unique_ptr<RemoteScan> scan;
 
   RemoteScan& begin() {
@@ -42,6 +45,8 @@ struct SharedScan final : GlobalTableFunctionState {
   std::vector<Part> parts;
   size_t parts_at_hand = 0;  // their few rows came with the pin, and are worth no thread
   size_t parts_ahead = 0;    // if one thread reads: so many are under way at the replicas
+  bool has_twins = false;
+  std::vector<int64_t> cuts_ns;
   std::atomic<size_t> next_part = 0;
 };
 
@@ -84,7 +89,9 @@ int64_t statement_time_ns(ClientContext& context) {
 }
 
 ScanRequest request_for(const Query& query, const ScanUse& use, Selection selection) {
-  ScanRequest request{.selection = std::move(selection), .kind = use.kind.value_or(SampleScan{})};
+  ScanRequest request{.selection = std::move(selection),
+                      .kind = use.kind.value_or(SampleScan{}),
+                      .may_be_cut = use.may_be_cut && query.threads() > 1};
   if (heeds_sensors(request.kind)) {
     request.sensors = use.mark ? use.mark->sensors : query.sensors();
     request.sensors_are_past = request.sensors != query.sensors();
@@ -164,11 +171,33 @@ void ask_ahead_if_small(SharedScan& shared, size_t threads) {
 }
 
 // Each failure may cost a wait, so the first ends the asking.
-void ask_ahead(SharedScan& shared, size_t first) {
-  const size_t end = std::min(shared.parts.size(), first + shared.parts_ahead);
-  for (size_t index = first; index < end && shared.parts_ahead > 1; ++index) {
-    Part& part = shared.parts[index];
-    if (!part.scan && !part.begin().ask_ahead()) shared.parts_ahead = 1;
+bool ask_ahead(SharedScan& shared, size_t first, size_t count) {
+  return std::ranges::all_of(shared.parts | std::views::drop(first) | std::views::take(count),
+                             [](Part& part) { return part.scan || part.begin().ask_ahead(); });
+}
+
+// The work of a PartialScan is at the replica, so a long one is shared among all replicas, and each
+// gets as many parts as the worker has threads.
+void share_out(Part whole, const ScanUse& use, size_t sources, SharedScan& shared) {
+  constexpr uint64_t kTwinRowsMin = 10'000'000;
+  const Selection selection = std::exchange(whole.request.selection, {});
+  const bool measures = whole.request.may_be_cut && sources <= kReplicas && may_be_long(selection);
+  const ScanExtent extent = measures ? whole.view.snapshot->extent(selection) : ScanExtent();
+  const bool is_partial = std::holds_alternative<PartialScan>(whole.request.kind);
+  const std::vector<RemoteSnapshot*> copies = is_partial && extent.rows >= kTwinRowsMin
+                                                  ? whole.view.snapshot->with_twins()
+                                                  : std::vector{whole.view.snapshot};
+  shared.has_twins = shared.has_twins || copies.size() > 1;
+  const size_t threads = ((shared.threads_max - 1) / sources + 1) * copies.size();
+  // Many small parts keep a thread's groups of one time together, and few.
+  for (Selection& some :
+       extent.cuts_ns.empty()
+           ? plan_parts(selection, threads, gives_row_per_series(use))
+           : cut_by_time(selection, extent.cuts_ns, is_partial ? threads : SIZE_MAX)) {
+    if (some.from_ns > selection.from_ns) shared.cuts_ns.push_back(some.from_ns);
+    whole.view.snapshot = copies[shared.parts.size() % copies.size()];
+    shared.parts.push_back({whole.view, whole.request});
+    shared.parts.back().request.selection = std::move(some);
   }
 }
 
@@ -241,6 +270,7 @@ unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
   };
   const std::vector<NamedView> views =
       query.open(sources, {filters.name_match(), early_scan, statement_time_ns(context)});
+  size_t sources_to_share = 0;
   for (const NamedView& view : views) {
     Result<ScanRequest> request = plan_source(context, use, filters, view);
     if (!request.ok()) query.fail(at(view.snapshot->source(), request.status()));
@@ -248,21 +278,25 @@ unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
     request->wanted_cells = cells;
     if (view.snapshot->has_begun(*request, view.names->catalog_id())) {
       shared->parts_at_hand += view.snapshot->has_pages_at_hand() ? 1 : 0;
+      shared->parts.push_back({view, *std::move(request), true});
+      continue;
+    }
+    if (!request->selection.series.empty()) {
+      ++sources_to_share;
       shared->parts.push_back({view, *std::move(request)});
-      continue;
-    }
-    const Selection whole = std::exchange(request->selection, {});
-    if (whole.series.empty()) {
+    } else if (request->history || use.since) {
       // The mark's history may have had the series, and only a replica can tell if this is it.
-      if (request->history || use.since) shared->parts.push_back({view, *std::move(request)});
-      continue;
-    }
-    const size_t threads = (shared->threads_max - 1) / views.size() + 1;
-    for (Selection& selection : plan_parts(whole, threads, gives_row_per_series(use))) {
-      shared->parts.push_back({view, *request});
-      shared->parts.back().request.selection = std::move(selection);
+      shared->parts.push_back({view, *std::move(request)});
     }
   }
+  for (Part& whole : std::exchange(shared->parts, {})) {
+    if (whole.has_begun || whole.request.selection.series.empty()) {
+      shared->parts.push_back(std::move(whole));
+    } else {
+      share_out(std::move(whole), use, sources_to_share, *shared);
+    }
+  }
+  if (shared->has_twins) ask_ahead(*shared, 0, kReplicas * shared->threads_max);
   ask_ahead_if_small(*shared, query.threads());
   return shared;
 }
@@ -287,7 +321,8 @@ bool next_page(Query& query, const ScanUse& use, SharedScan& shared, ThreadScan&
       thread.row = 0;
       return true;
     }
-    ask_ahead(shared, index);
+    if (shared.parts_ahead > 1 && !ask_ahead(shared, index, shared.parts_ahead))
+      shared.parts_ahead = 1;
     part.begin();
     thread.scan = std::move(part.scan);
   }
@@ -339,6 +374,7 @@ InsertionOrderPreservingMap<std::string> explain(TableFunctionToStringInput& inp
   }
   if (use.kind && std::holds_alternative<PartialScan>(*use.kind))
     lines["Aggregates"] = "at replicas";
+  if (use.may_be_cut) lines["Cuts"] = "by time, if long";
   if (const auto* samples = use.kind ? std::get_if<SampleScan>(&*use.kind) : nullptr) {
     if (!samples->sieve.values.empty()) lines["Sifts"] = "by value";
     if (samples->sieve.extremes > 0) lines["Sifts"] = "by rank";
@@ -397,6 +433,7 @@ ScanSize open_scan(ClientContext& context, TableFunctionInitInput& input, bool o
   for (const Part& part : scan.parts) {
     size.series += part.request.selection.series.size();
   }
+  if (scan.cuts_ns.size() + 1 == scan.parts.size()) size.cuts_ns = scan.cuts_ns;
   Query::of(context).opened_scan = std::move(shared);
   return size;
 }
