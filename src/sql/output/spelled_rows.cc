@@ -9,6 +9,8 @@ namespace {
 // About a millisecond of work, which is thirty times what a thread costs to start.
 constexpr size_t kShareWeight = kBatchWeightMax / 2;
 constexpr size_t kSharesAtOnce = 4;
+// Long texts are mostly copied, which threads do not speed up, and may grow sixfold in each share.
+constexpr size_t kValueWeightMax = 32;
 // Of the whole process, which bounds their memory. Beyond that, each answer spells its own rows.
 constexpr size_t kAllSharesMax = 16;
 std::atomic<size_t> all_shares = 0;
@@ -58,7 +60,8 @@ SpelledRows::~SpelledRows() { all_shares -= spelling_.size(); }
 void SpelledRows::add(const Batch& batch, std::string& out) {
   const size_t weight = batch.weight();
   const size_t before = std::exchange(weight_, weight_ + weight);
-  if (before < kShareWeight || weight > kBatchWeightMax || all_shares >= kAllSharesMax) {
+  const bool has_long_texts = weight > kValueWeightMax * batch.rows * columns_.size();
+  if (before < kShareWeight || has_long_texts || all_shares >= kAllSharesMax) {
     flush(out);
     return (json_ ? append_rows<true> : append_rows<false>)(batch, spellers_, before == 0, out);
   }
