@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Long scans of a few series: percentiles, a pivot, aggregates and an export.
 
-The series are three phasors' magnitudes at 50 Hz. Each statement runs four times, and the last three
-are printed, with its answer. WEIR_BINARY chooses the program.
+The series are three phasors' magnitudes at 50 Hz. Each statement runs four times, and the last
+three are printed, with its answer. WEIR_BINARY chooses the program.
 """
 
 import argparse

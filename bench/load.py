@@ -103,6 +103,8 @@ def main() -> None:
         for turn in range(options.runs):
             for file in ("wide.csv", "long.csv", "lines.lp"):
                 run(cluster, Path(name) / file, f"{file}{turn}", samples, total)
+        # Last, since a child inherits this process as its peak of memory.
+        for turn in range(options.runs):
             post_prepared(cluster, Path(name) / "lines.lp", f"prepared{turn}", samples)
 
 

@@ -86,7 +86,7 @@ def test_a_cfg_3_gives_long_names_scales_and_offsets_also_in_fragments(shared_cl
         rows = site.rows(f"SELECT DISTINCT field, value FROM samples WHERE db = '{db}'")
         phasor = {f"{name}_mag": 2500, f"{name}_ang": 2 * math.pi - 3.5}
         others = dict(stat=0, valid=1, time_quality=0, freq=50.01, rocof=0, MW=17, digital1=1)
-        assert len(rows) == 8 and dict(rows) == pytest.approx(phasor | others)
+        assert len(rows) == 9 and dict(rows) == pytest.approx(phasor | others)
         if count == 1:  # tshark joins no fragments, and leaves an angle beyond half a turn
             assert re.search(r"2500.000V ∠ *-200.535°", dissect([*pmu.configuration_3(), data]))
 
