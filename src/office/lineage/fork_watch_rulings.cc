@@ -1,11 +1,26 @@
 // Which histories a ruling can choose between, and which way through the spans it has chosen.
 #include <algorithm>
 
+#include "office/cluster/requests.h"
 #include "office/lineage/choice.h"
 #include "office/lineage/fork_watch.h"
 #include "office/lineage/succession.h"
 
 namespace weir::office {
+namespace {
+
+// A rival's later head takes an earlier one's place, even if no hash links it to that one's tip.
+const Head* head_for(const Descent& chosen, const Heads& heads) {
+  if (const Head* head = heads.with(chosen.head.landmark())) return head;
+  const auto later = std::ranges::find_if(heads.all(), [&](const Head& head) {
+    return head.is_off && !head.is_aside && head.tip().position > chosen.head.position &&
+           std::ranges::count(head.manifest.epochs, newest_epoch(chosen), &Epoch::id) > 0 &&
+           !descent_of(head.manifest).contradicts(chosen);
+  });
+  return later == heads.all().end() ? nullptr : &*later;
+}
+
+}  // namespace
 
 void ForkWatch::note_beginning(const Head& rival) {
   const Descent history = descent_of(rival.manifest);
@@ -27,7 +42,7 @@ const Head* ForkWatch::own() const {
 }
 
 const Head* ForkWatch::rival() const {
-  if (is_choosing()) return heads_.with(record_.pending_break->followed->head.landmark());
+  if (is_choosing()) return head_for(*record_.pending_break->followed, heads_);
   const Head* first = own();
   const Head* latest = nullptr;
   const auto recency = [](const Head& head) { return std::pair(head.heard_at, head.place); };

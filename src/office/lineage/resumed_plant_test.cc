@@ -210,6 +210,34 @@ TEST(ResumedPlant, AHeadThatEndsInsideItsSealedSpanIsFoundToDiffer) {
             Landmarks{resumed.last().landmark()});
 }
 
+TEST(ChosenPlant, StaysTheSuccessorThoughNoHashLinksItsNextHeadToTheChosenOne) {
+  test_store::World world;
+  test_store::Node node(world, "a");
+  test_store::Chain old(1);
+  old.add_seals(3);
+  node.offer(old.sealed);
+  const Landmark shared = old.live[0]->header().last.landmark();
+  Manifest manifest{.lineage = old.lineage(),
+                    .epochs = old.epochs,
+                    .head = {{100}, 1},
+                    .landmarks = {{shared.position + 1, 2}}};
+  manifest.epochs.push_back({shared.position + 1, 7, shared});
+  SourceRecord record;
+  const ManifestTracker hearing(0s, {});
+  const SpanTree tree;
+  ForkWatch forks(node.machine, node.office(), record, hearing, tree);
+  const auto hear = [&] {
+    forks.judge(manifest, false);
+    for (int round = 0; round < 3; ++round, world.scheduler.run_for(1s)) forks.look();
+  };
+  hear();
+  record.pending_break = BreakRecord{.followed = forks.successor().value().rival};
+  forks.heed_rulings();
+  manifest.head = {{200}, 3};
+  hear();
+  EXPECT_EQ(forks.successor().value().rival->head, manifest.head);
+}
+
 // No epoch tells the gates that the two histories differ.
 TEST(ResumedPlant, AReplicaThatTookItsHistoryUnshownHoldsUpNoGate) {
   World world({.nodes = 3});
