@@ -78,8 +78,10 @@ void DirectoryLog::apply(const CommittedEntry& entry) {
   if (!change.ok()) return log::error("directory entry {} is unreadable", entry.position);
   const bool takes_effect = apply_entry(*change, agreed_);
   patch_bytes_ += entry.payload->size();
+  // Two leaders may each have proposed a first directory. A replay must begin with the one that
+  // won.
   if (const auto* whole = std::get_if<Directory>(&*change);
-      whole && whole->version == agreed_.version) {
+      whole && (takes_effect || tagged::encode(*whole) == tagged::encode(agreed_))) {
     patch_bytes_ = 0;
     whole_bytes_ = entry.payload->size();
     log_.trim(entry.position - 1);
