@@ -140,7 +140,8 @@ def run_on_fleet(options: argparse.Namespace, run: Run) -> None:
             for gateway in add_gateways(cluster, data, [f"{host}:{port}" for port in ports]):
                 gateway.pid = None
                 stack.callback(gateway.kill)
-        start(gateways_of(cluster) + [plant.relay for plant in cluster.substations])
+                gateway.start()
+        start([plant.relay for plant in cluster.substations])
         run(options, cluster, stack)
 
 
