@@ -54,6 +54,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [From the diode to the replicas](intake.md)
 - [Whole spans to two replicas](door.md)
 - [Solving once, in a gateway](gateway.md)
+- [What a gateway costs, and what it sends](gateway-costs.md)
 - [Office replicas without a leader](office-replicas.md)
 - [Moves that go by what they cost](moves-by-weight.md)
 - [Which nodes a query must ask, and what a restore may trust](office-quorum.md)

@@ -53,4 +53,13 @@ Cores are those of the whole process, at 150,000 samples/s.
 | A folder in memory, at `link.mbit=870` | 868 | 0.34 | 0.12 | |
 | Debian's udpcast, 8x8/128, asked for 970 | 434 | 0.45 | 0.17 | 0 of 1 |
 
-The pace allows 879. Each slower run wrote fewer files than it had ticks, as when threads are held up; a quiet machine has not been tried. With its default socket buffer, udpcast gave up in its first megabytes, so it got 16 MB.
+The pace allows 879. Each slower run wrote fewer files than it had ticks, as when threads are held up. With its default socket buffer, udpcast gave up in its first megabytes, so it got 16 MB.
+
+On 32 cores that ran only one other benchmark, three runs each at 0.2% loss broke no file:
+
+| MTU | Weir, Mbit/s of files | udpcast |
+|---|---|---|
+| 1,500 | 880, 877, 877 | 566, 617, 603 |
+| 9,000 | 924, 919, 924 | 536, 576, 485 |
+
+udpcast's sender used 0.9 of its one core, and it was not told of the larger MTU.

@@ -34,7 +34,18 @@ At first it then stayed there, and the simulator found catch-ups that lay half o
 | 2 s in, as the catch-up ends | 2.7 s |
 
 At this size the time to notice the death, about 1 s, cannot be told from the packets that were lost. The limit of the older test still holds: a node lost after 1 s, and all replicas whole within 6 s.
-The same comparison on real processes, and against release 0.3, has not been run. With two gateways, losing either in mid catch-up keeps the budget.
+With two gateways that both get all files, losing either in mid catch-up keeps the budget.
+
+On real processes: 8 blind hours of one chain into six nodes, at a 25th of both rate and link, with `bench/outage.py --lose-node` and `--lose-gateway`. The bound is 81 s. One run each, on a busy machine, with all rows equal.
+
+| Lost for good | Release 0.3, `budget.catch_up=120s` | One solver, `fastest` |
+|---|---|---|
+| nothing | 118 s | 95 s |
+| the node that takes the files, and its replica, after 18 s | 119 s | 117 s |
+| the same after 64 s | 116 s | 138 s |
+| the gateway after 18 s; the diode turns to an empty one | | 103 s |
+
+So three solvers made a death free, and one loses what is not yet a whole span. It is as quick after an early death, and slower after a late one.
 
 ## Wrong guesses
 

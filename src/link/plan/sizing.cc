@@ -42,7 +42,7 @@ Sizing::PlantNode size_plant(const Workload& workload, const Forecast& made, con
 
 Sizing::Gateway size_gateway(const Workload& workload, const Forecast& made) {
   constexpr double kCacheDays = 30;
-  constexpr double kWanBytesPerByte = 3;  // a sample crosses in a live span, and in a sealed one
+  constexpr double kWanBytesPerByte = 3;  // live spans take 1.4, and sealed ones cross in a catch-up
   const double unsolved = made.window_bytes * made.shares.pace.mix_share;
   const double cached = workload.bytes_per_s() * kCacheDays * kSecondsPerDay;
   return {.disk = (std::max(cached, made.window_bytes) + unsolved) * kDiskHeadroom,
