@@ -89,6 +89,12 @@ CatchUp CatchUpMeter::estimate(std::optional<Duration> pass) const {
 }
 
 CatchUp CatchUpMeter::forecast(std::optional<Duration> pass, bool is_foreseeable) {
+  CatchUp result = reliable(pass, is_foreseeable);
+  result.progress = progress_max_ = std::max(progress_max_, result.progress);
+  return result;
+}
+
+CatchUp CatchUpMeter::reliable(std::optional<Duration> pass, bool is_foreseeable) {
   CatchUp result = estimate(pass);
   if (!result.left) return result;
   const Duration now = entries_.back().now;

@@ -35,7 +35,7 @@ class CatchUpMeter {
   // `pass` is how long the link needs from the first reading, if the plant says so.
   CatchUp estimate(std::optional<Duration> pass) const;
   // The same, but with a time left only where that can be relied on: the link sets it, and the end
-  // that it names has stood still of late. Call it after each reading.
+  // that it names has stood still of late. Its progress never falls. Call it after each reading.
   CatchUp forecast(std::optional<Duration> pass, bool is_foreseeable = true);
 
  private:
@@ -44,6 +44,7 @@ class CatchUpMeter {
   };
 
   Duration elapsed() const { return entries_.back().now - first_.now; }
+  CatchUp reliable(std::optional<Duration> pass, bool is_foreseeable);
   double share_done() const;
   bool is_installing() const;
   bool is_learning() const;
@@ -57,6 +58,7 @@ class CatchUpMeter {
   Entry first_;
   std::deque<Entry> entries_;  // of the last two minutes
   Duration missing_max_{};
+  double progress_max_ = 0;
   std::deque<std::pair<Duration, Duration>> ends_;  // when each was forecast, and for when
   Duration lacked_at_{};                            // when it last lacked a shard
   Duration idle_at_{};                              // when no span was last waiting

@@ -66,6 +66,7 @@ TEST(CatchUpMeter, NoTimeLeftIsShownOnceItsEndKeepsMoving) {
     const CatchUp shown = meter.forecast(120s);
     if (second >= 123) {
       EXPECT_EQ(shown.left, std::nullopt) << second;
+      EXPECT_GT(shown.progress, 0.9);
     }
   }
 }

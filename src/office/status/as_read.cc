@@ -56,7 +56,10 @@ void show_as_read(const HeldReads& held, Position applied, ChainReport& chain) {
   if (chain.gaps.empty()) return;
   chain.state = std::max(chain.state, ChainState::repairing);
   // Reads wait for the second replica, and not for a third copy.
-  if (held.stuck->copies_later && chain.catch_up) return;
+  if (held.stuck->copies_later) {
+    chain.catch_up = chain.catch_up.value_or(CatchUp{.progress = 1});
+    return;
+  }
   chain.catch_up = held.stuck->chain.catch_up.value_or(own.catch_up.value_or(CatchUp{}));
 }
 
