@@ -32,6 +32,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [Carousels that are XORed over each other](overlay.md)
 - [The smallest link that can keep the promises](the-smallest-link.md)
 - [One code for the window: a sweep and fresh mixes](window-code.md)
+- [Riders: short outages on a full link](riders.md)
 - [Many chains catching up at once](fleet-catch-up.md)
 - [What each byte across the diode costs](byte-cost.md)
 - [A proof for each span](span-proofs.md)

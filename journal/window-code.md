@@ -32,7 +32,7 @@ Spans that lie across two layers finish late too, and here a span is longer than
 So the rateless code is at the bound on the link, and loses behind it. Solving 10 GB and giving them to two replicas takes 20 s or more, and on a full gigabit only 7 s are to spare. On 100 Mbit/s the same 20 s do not count.
 **The share therefore follows the link:** a quarter where it carries 400 copies of the data, and nine tenths at 30. It goes by copies and not by bytes a second, so that a trial at a smaller scale behaves like the real thing.
 
-The price is that on a full gigabit, an outage of one or three hours takes two to three times its bound. The longest outage was put first.
+The price is that on a full gigabit, an outage of one or three hours takes two to three times its bound. The longest outage was put first. [Riders](riders.md) have since removed that price.
 
 ## Results
 

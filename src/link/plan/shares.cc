@@ -37,9 +37,9 @@ constexpr double kMixShareMax = 0.9;
 // With fewer copies than this, the sweep would mostly bring spans from after the outage.
 constexpr double kSweptCopiesMin = 2;
 
-// How often each span is listed in a turn. The least holds even if that takes a larger share of the
-// repeats, as it does where spans are tiny.
-constexpr double kListingsInATurn = 128;
+// How often each span is listed in a turn, each time for a signature. The least holds even if that
+// takes a larger share of the repeats, as it does where spans are tiny.
+constexpr double kListingsInATurn = 32;
 constexpr double kListingsInATurnMin = 6;
 constexpr double kListingShare = 0.01;
 constexpr double kListedSpanBytes = kListingBytes + kProofBytes;

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "link/plan/bands.h"
+
 namespace weir {
 namespace {
 
@@ -23,13 +25,19 @@ constexpr double kQueryMemory = 2e9;
 constexpr double kReplicaMemory = 330e6;
 constexpr double kReplicasPerCore = 2;  // in a catch-up, seven replicas take up to 2.5 cores
 
+// Of the longest outage, what waits on the receiver's disk before it is solved: the full mixes, and
+// the thin ones that come before their riders.
+double waiting_share(const Forecast& made) {
+  return std::lerp(0.4, 1.0, made.shares.pace.mix_share);
+}
+
 Sizing::PlantNode size_plant(const Workload& workload, const Forecast& made, const Fleet& fleet) {
   const double kept = workload.bytes_per_s() * fleet.plant_days * kSecondsPerDay;
   // Each batch of mixes takes one read of the window, and half of each is still in memory.
   const SealedPace& pace = made.shares.pace;
   const double batch_bytes = 1.0 * pace.batch * made.demand.sealed.column.layer_bytes;
-  const double reads_per_byte =
-      1 - pace.mix_share + pace.mix_share * made.window_bytes / batch_bytes;
+  const double reads_per_byte = (1 - pace.mix_share) * shards_per_swept_packet() +
+                                pace.mix_share * made.window_bytes / batch_bytes;
   return {.disk = std::max(kept, made.window_bytes) * kDiskHeadroom,
           .memory = kPlantMemory * std::max(1.0, workload.samples_per_s / kPlantMemorySamplesPerS) +
                     batch_bytes / 2,
@@ -42,8 +50,9 @@ Sizing::PlantNode size_plant(const Workload& workload, const Forecast& made, con
 
 Sizing::Gateway size_gateway(const Workload& workload, const Forecast& made) {
   constexpr double kCacheDays = 30;
-  constexpr double kWanBytesPerByte = 3;  // live spans take 1.4, and sealed ones cross in a catch-up
-  const double unsolved = made.window_bytes * made.shares.pace.mix_share;
+  constexpr double kWanBytesPerByte =
+      3;  // live spans take 1.4, and sealed ones cross in a catch-up
+  const double unsolved = made.window_bytes * waiting_share(made);
   const double cached = workload.bytes_per_s() * kCacheDays * kSecondsPerDay;
   return {.disk = (std::max(cached, made.window_bytes) + unsolved) * kDiskHeadroom,
           .least_disk = (made.window_bytes + unsolved) * kDiskHeadroom,
@@ -58,9 +67,9 @@ Sizing::OfficeNode size_office(const Workload& workload, const Forecast& made, c
                      fleet.office_nodes);
   };
   Sizing::OfficeNode node{.diodes = most_of(1), .replicas = most_of(kCopies)};
-  const double mix_share = made.shares.pace.mix_share;
+  const double waiting = waiting_share(made);
   const double kept = workload.bytes_per_s() * fleet.office_years * kSecondsPerYear;
-  node.disk_for_link = made.window_bytes * (node.replicas + node.diodes * mix_share);
+  node.disk_for_link = made.window_bytes * (node.replicas + node.diodes * waiting);
   const double each = kept * kDiskHeadroom + node.disk_for_link / node.replicas;
   const double survivors = fleet.office_nodes - 1;
   if (survivors >= kCopies) {
@@ -81,7 +90,7 @@ Sizing::OfficeNode size_office(const Workload& workload, const Forecast& made, c
   node.catch_up_out = second_copies * made.shares.repeats;
   node.catch_up_in = node.from_diodes + node.catch_up_out;
   const double catching_up = node.diodes + second_copies;
-  node.catch_up_writes = catching_up * made.shares.repeats * (1 + mix_share);
+  node.catch_up_writes = catching_up * made.shares.repeats * (1 + waiting);
   node.page_cache = node.diodes * made.window_bytes;
   return node;
 }
