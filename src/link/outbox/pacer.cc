@@ -82,7 +82,9 @@ void Pacer::step_back() {
 void Pacer::grow() {
   const int quick_files = std::max(on_time_ - kSlowGrowthFiles, 0);
   const double growth = std::min(kGrowthMin * std::pow(kSpeedUp, quick_files), kGrowthMax);
-  size_.bytes = std::min(size_.bytes * (1 + growth), top_.file_bytes);
+  // Files that are on time because they are far below the size do not show that a limit has gone.
+  const double believed = std::max({size_.bytes, kept_tick_bytes(), kFileSlack * mean_bytes_});
+  size_.bytes = std::min({size_.bytes * (1 + growth), believed, top_.file_bytes});
   if (quick_files == 0 || search_.is_trying()) return;
   meter_.restart();  // the next round begins with the next late file
   if (mean_bytes_ > kClearly * kept_tick_bytes()) search_.forget();
