@@ -40,7 +40,7 @@ std::vector<Case> cases() {
       all.push_back({fmt::format("{} Mbit/s + {} ms", mbit, ms), {mbit / 100, 0, ms * 1ms}});
     }
   }
-  for (const int ms : {250, 1000, 3000, 10'000}) {
+  for (const int ms : {250, 750, 1000, 2000, 3000, 10'000}) {
     for (const auto& [mbit, files] : {std::pair(1000, 50), {1000, 15}, {1000, 8}, {100, 50}}) {
       all.push_back({fmt::format("scan {} ms, {} Mbit/s, {} files/s", ms, mbit, files),
                      {mbit / 100.0, static_cast<double>(files), 0s, ms * 1ms}});

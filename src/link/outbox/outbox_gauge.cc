@@ -18,6 +18,9 @@ constexpr size_t kQueuedFilesMax = 2;
 constexpr Duration kSlowPickUp = 1s;
 constexpr double kVisitShare = 0.92;
 constexpr double kFallenTo = 0.7;  // of its best visit
+constexpr int kFilesInAVisitMin = 2;
+// In this time the pacer regains its rate, if fewer files are what a quick poller needs.
+constexpr int kSpacingTrialTicks = 140;
 // Of the outbox, what files may fill that wait for link.remove_after.
 constexpr double kHeldShare = 0.9;
 
@@ -119,16 +122,19 @@ bool OutboxGauge::polls_seldom() const { return pick_up() >= kSlowPickUp; }
 // smaller, and each visit shows a lower rate than the last. Fewer files end that. If no spacing
 // does, it is the diode's own rate that has fallen.
 void OutboxGauge::space_files(Duration now) {
-  if (!polls_seldom() && now < polled_at_ + kStallAfter) return;
-  if (polls_seldom()) polled_at_ = now;
-  const double rate = polls_seldom() ? pick_ups_.visit_bytes_per_s() : 0;
+  const bool polls = pick_up() >= 2 * kFilesInAVisitMin * plan_.tick || polls_seldom();
+  if (!polls && now < polled_at_ + kStallAfter) return;
+  if (polls) polled_at_ = now;
+  double rate = polls ? mean_allowance_bytes_per_s() : 0;
+  if (polls_seldom()) rate = pick_ups_.visit_bytes_per_s();
   best_visit_bytes_per_s_ =
       std::max(best_visit_bytes_per_s_, std::min(rate, rate_max_bytes_per_s()));
   const bool has_fallen = rate < kFallenTo * best_visit_bytes_per_s_;
-  if (polls_seldom() && (!has_fallen || now < spaced_at_ + 3 * pick_up())) return;
+  const Duration trial = polls_seldom() ? 3 * pick_up() : kSpacingTrialTicks * plan_.tick;
+  if (polls && (!has_fallen || now < spaced_at_ + trial)) return;
   spaced_at_ = now;
   spacing_ *= 2;
-  if (polls_seldom() && 3 * spacing_ <= pick_up()) return;
+  if (polls && kFilesInAVisitMin * spacing_ <= pick_up()) return;
   spacing_ = plan_.tick;
   best_visit_bytes_per_s_ = rate;
 }

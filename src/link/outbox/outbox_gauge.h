@@ -87,7 +87,7 @@ class OutboxGauge {
   // The time between the last two takes, if the diode has left files waiting at the last.
   std::optional<Duration> take_gap_;
   double taken_bytes_per_s_ = 0;
-  Duration spacing_;  // between files, for a diode that polls seldom
+  Duration spacing_;  // between files, for a diode that polls
   Duration spaced_at_{};
   Duration polled_at_{};  // when it last counted as one
   double best_visit_bytes_per_s_ = 0;

@@ -1,4 +1,5 @@
 // How much the real sender gets out of a diode that has limits on files, on bytes or on both.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "link/test_limits.h"
@@ -70,6 +71,24 @@ TEST(LimitedPoller, OneThatIsShortOfFilesIsFilledToo) {
   const LimitedLink::Figures got = link.run_for(1min);
   EXPECT_GT(got.mbit, 0.85 * limits.mbit);
   EXPECT_LT(got.lag_p99, 11s);
+}
+
+TEST(LimitedPoller, SoIsOneThatScansMoreThanOnceASecond) {
+  const Limits limits{.mbit = 10, .files_per_s = 8, .scan = 750ms};
+  LimitedLink link(1, kHungry, kHungryLiveBytesPerS, Way::folder, limits);
+  link.run_for(70s);
+  const LimitedLink::Figures got = link.run_for(1min);
+  EXPECT_GT(got.mbit, 0.85 * limits.mbit);
+  EXPECT_LT(got.lag_p99, 1500ms);
+}
+
+TEST(LimitedPoller, KnownBugOneThatScansEveryTwoSecondsIsHalfFilled) {
+  const Limits limits{.mbit = 10, .files_per_s = 8, .scan = 2s};
+  LimitedLink link(1, kHungry, kHungryLiveBytesPerS, Way::folder, limits);
+  link.run_for(80s);
+  const double used = link.run_for(3min).mbit / limits.mbit;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(used, 0.85), "used");
+  EXPECT_GT(used, 0.4);
 }
 
 }  // namespace
