@@ -77,3 +77,6 @@ The gauge is no shorter than before. It is now four parts, of which only one kno
 | is as slow as `link.mbit=100` or 200 says, and takes 3 files a second | 81 to 85%. The plan leaves that much of `link.share` unspent at this scale |
 
 A visit of a second has too few files to measure a rate by, and the diode passes in and out of counting as one that polls.
+
+A poller of 750 ms with 8 files a second got 2%, until quick pollers had their files spaced too. It now gets 90%. For pollers of 1 to 2 s, none of these helped, one run each:
+judging by visits from 0.4 s (46 to 75%), only from 2.5 s (90% at 15 files a second, but 1 to 30% at 8), or spacing the files once the rate has fallen to 85% (12 to 86%).
