@@ -48,7 +48,7 @@ def run(options: argparse.Namespace, cluster: Cluster, _: contextlib.ExitStack) 
     write_series(plant, options.rows)
     cluster.wait_current(plant)
     written = plant.leader().status()["applied"]
-    wait_until(lambda: plant.leader().status()["sealed"] >= written, "a seal", 120)
+    wait_until(lambda: bool(plant.leader().status()["sealed"] >= written), "a seal", 120)
     cluster.wait_current(plant)
     answer = cluster.folder / "answer"
     for name, statement in STATEMENTS.items():

@@ -101,9 +101,10 @@ def run(options: argparse.Namespace, cluster: Cluster, stack: contextlib.ExitSta
     seconds = max(load.wait()["seconds"] for load in loads)
     stat = process_stat(follower.process.pid)
     print(f"acknowledged: {samples:,} samples, {samples / seconds:,.0f} a second")
+    acknowledged_at = dict(enumerate(saved_at))
     for name, begins, ends in (
-        ("the office behind the plants", saved_at, shown_at),
-        ("the follower behind the plants", saved_at, follower.seen_at),
+        ("the office behind the plants", acknowledged_at, shown_at),
+        ("the follower behind the plants", acknowledged_at, follower.seen_at),
         ("the follower behind the office", shown_at, follower.seen_at),
     ):
         print(f"{name}: {describe_lags([ends[n] - begins[n] for n in range(timed)])}")
