@@ -1,5 +1,6 @@
 #include <poll.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -59,6 +60,9 @@ Result<std::string> answer(Database& database, WorkerRequest request, Translate 
 
 Status run_sql_worker(Translate translate) {
   yield_to_node();
+  // So that it goes on while the node sends a piece of the answer to its client.
+  constexpr int kSendBufferBytes = 512 << 10;
+  setsockopt(kWorkerDescriptor, SOL_SOCKET, SO_SNDBUF, &kSendBufferBytes, sizeof kSendBufferBytes);
   Socket socket(kWorkerDescriptor);
   Frame frame;
   WEIR_TRY(at("sql-worker is started by a node", read_frame(socket, frame)));

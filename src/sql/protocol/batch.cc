@@ -85,6 +85,9 @@ Status decode_batch(std::string_view bytes, const std::vector<ColumnInfo>& colum
     if (is_textual(info.type) && column.values.empty() && batch.rows > 0) {
       column.values = in.sized();
       column.run_ends = in.sized();
+    } else if (column.values.empty() && !column.nulls.empty()) {
+      static const std::string kZeros(kNullRowsMax * sizeof(__int128), 0);
+      column.values = std::string_view(kZeros).substr(0, batch.rows * value_width(info.type));
     }
     sound = sound && (column.nulls.empty() || column.nulls.size() == batch.rows) &&
             (is_textual(info.type) ? has_sound_texts(column, batch.rows)

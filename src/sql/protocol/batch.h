@@ -106,6 +106,8 @@ inline size_t batch_weight(size_t bytes, size_t values) { return bytes + 8 * val
 inline constexpr size_t kBatchWeightMax = size_t{1} << 20;
 inline constexpr size_t kRowWeightMax = size_t{16} << 20;
 
+inline constexpr size_t kNullRowsMax = 2048;
+
 // How many bytes a row takes in `Column::values`.
 size_t value_width(SqlType type);
 // Whether a column of this type is read with `Column::text`.
@@ -113,7 +115,8 @@ bool is_textual(SqlType type);
 
 // `bytes` hold a row count, then each column's nulls, values and heap, each after its length. A
 // column with runs has nothing in the place of its values; they and `run_ends` follow the heap.
-// The batch points into `bytes`.
+// A column of a fixed width may leave its values out if they are all null, and at most
+// `kNullRowsMax`. The batch points into `bytes`.
 Status decode_batch(std::string_view bytes, const std::vector<ColumnInfo>& columns, Batch& batch);
 void append_batch(const Batch& batch, std::string& bytes);
 void append_batch_without_runs(const Batch& batch, std::string& bytes);

@@ -14,6 +14,7 @@ namespace {
 
 using namespace duckdb;
 
+static_assert(STANDARD_VECTOR_SIZE <= kNullRowsMax);
 constexpr uint8_t kDecimalDigitsMax = 38;
 
 SqlType sql_type(const LogicalType& type) {
@@ -170,7 +171,7 @@ void ChunkEncoder::add_column(Vector& vector, size_t rows) {
   const ColumnInfo info = describe_result(context_, "", vector.GetType());
   const size_t width = value_width(info.type);
   if (is_constant(vector) && !nulls_.empty() && !is_textual(info.type)) {
-    return append_column({nulls_, heap_.assign(rows * width, 0), {}}, bytes_);
+    return append_column({.nulls = nulls_}, bytes_);
   }
   // Names come as a constant or as a selection, and flattening those would copy each.
   if (vector.GetType() != LogicalType::VARCHAR) vector.Flatten(rows);
