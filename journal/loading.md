@@ -133,3 +133,21 @@ three alternate runs on an overloaded machine, that file's 4.4M rows went from 5
 benchmark's from 1,071 to 1,099 CPU-ns a sample to 766 to 782. A file that quotes every row gains only from the zone.
 Going further means cutting the file at row ends and parsing the parts in parallel, which quoted newlines and
 the repeated hour both make order-dependent.
+
+### Against the plant's own limit
+
+On five quiet cores that the whole cluster shares (`bench/load.py --samples 5000000`, three runs), in millions of samples a second, and the loader's CPU-ns a sample:
+
+| | 0.3.0 | Now |
+|---|---|---|
+| wide CSV | 4.5 to 4.7; 230 | 6.1 to 6.8; 140 |
+| long CSV | 1.6 to 1.9; 1,020 | 2.1; 570 |
+| line protocol | 2.4 to 2.7; 670 | 3.0 to 3.2; 295 |
+| prepared requests, with no loader | 8.3 to 9.7 | 8.9 to 10.1 |
+
+Simple lines are now split with vector instructions, quoted ones too. Line protocol in nanoseconds is parsed once. A file without repeats fills all four lanes, even with one key.
+We expected the time to fall with the processor's. It fell by a fifth, since splitting had a thread of its own.
+
+The aims were 8.3M for long CSV and 7.6M for line protocol. The plant alone takes 110 ns a sample, and a file is checked whole before its first write, so the two times add.
+That leaves 10 and 22 ns a row for the check, or 50 and 110 CPU-ns on five cores, where it takes 220 and 130. A check on all five cores would reach about 6.5M and 7.4M.
+Today it runs on one thread, as does the spelling, and its profile is flat: no function has over 7%.
