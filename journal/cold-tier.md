@@ -15,3 +15,11 @@
 | A cache on disk | More state to damage and to size. Reading ahead hides most of a request's delay |
 
 **The price.** A stub takes an inode and a block on each replica. Replicas that compacted differently upload different files. Nothing comes back from the store for good.
+
+## Copying stubs
+
+Each stub took two syncs and four hand-overs between threads, one stub at a time: 28 s for a year of one chain, on a busy machine. Now 64 are under way at once, 16 threads sync them,
+and they share the folder's sync. On a busy machine a stub went from 5.8 to 1.9 ms, with the hot files counted in. On a quiet one, an emptied node had a year's 8,219 in 2.3 s and 4.5 CPU-s
+(`bench/aged.py --cold --years 1`, one run). Seven chains of ten years extrapolate to at most 160 s, and the hot files come on top.
+
+The time still grows with the history. One file for many stubs would end that, but backup, repair and expiry could no longer treat a stub as any other file. We did not build it.
