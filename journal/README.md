@@ -83,8 +83,8 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [Nothing is erased by accident](erasing.md)
 - [Retention as a floor in the log](retention-in-the-log.md)
 - [The cold tier](cold-tier.md)
-| [long-answers](long-answers.md) | exports, the change feed, percentiles and pivots |
-| [retired-series](retired-series.md) | why an expired series keeps its name and number |
+- [Long answers and long aggregates](long-answers.md)
+- [Retiring series](retired-series.md)
 - [Rollups](rollups.md)
 - [Bills without reading every sample](calm-meters.md)
 - [Rollups that outlast their rows](kept-rollups.md)
