@@ -68,6 +68,21 @@ TEST_F(RemoteSnapshotTest, AScanResumesElsewhereAtItsOwnPosition) {
   EXPECT_EQ(second.pin_count, 1);
 }
 
+TEST_F(RemoteSnapshotTest, ATwinShowsTheSamePositionAndOutlastsItsReplica) {
+  const auto snapshot = must(pin());
+  const std::vector<RemoteSnapshot*> copies = snapshot->with_twins();
+  ASSERT_EQ(copies.size(), 2);
+  EXPECT_EQ(must(count_rows(*copies[1], [] {})), 3 * kRowsPerSeries);
+  EXPECT_EQ(must(count_rows(*copies[1], [&] { second.crash(); })), 3 * kRowsPerSeries);
+  EXPECT_EQ(must(pin())->with_twins().size(), 1);
+}
+
+TEST_F(RemoteSnapshotTest, AReplicaThatIsBehindIsNoTwin) {
+  const auto snapshot =
+      must(RemoteSnapshot::pin(links, {"s01", {second.address(), first.address()}}, request));
+  EXPECT_EQ(snapshot->with_twins().size(), 1);
+}
+
 TEST_F(RemoteSnapshotTest, ScansThatWereAskedForAheadFollowTheFirstToAnotherReplica) {
   const auto snapshot = must(pin());
   RemoteScan later(*snapshot, all_rows(), {snapshot->facts().catalog_id});

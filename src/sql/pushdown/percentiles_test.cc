@@ -93,6 +93,20 @@ TEST_F(ScanCutsTest, APivotHasEachTimeOnceWhetherOrNotItsSeriesShareIt) {
   EXPECT_EQ(std::ranges::count(rows, '1'), kRows);
 }
 
+TEST_F(ScanCutsTest, APivotFeedsLimitsSortsAndWindows) {
+  const std::string pivot = " FROM (SELECT time, max(int_value) AS v" + from + " GROUP BY time)";
+  for (int turn = 0; turn < 2; ++turn) {
+    EXPECT_EQ(run("SELECT v >= 0" + pivot + " LIMIT 2"), "[true],[true]");
+    EXPECT_EQ(run("SELECT v" + pivot + " ORDER BY time DESC LIMIT 2"), "[599999],[599998]");
+    EXPECT_EQ(run("SELECT v" + pivot + " ORDER BY time OFFSET 599999"), "[599999]");
+    EXPECT_EQ(run("SELECT v" + pivot + " WHERE v = 300000"), "[300000]");
+    EXPECT_EQ(run("SELECT max(n), sum(v) FROM (SELECT v, row_number() OVER () AS n" + pivot + ")"),
+              "[600000,179999700000]");
+    EXPECT_EQ(run("SELECT sum(d) FROM (SELECT v - lag(v) OVER (ORDER BY time) AS d" + pivot + ")"),
+              "[599999]");
+  }
+}
+
 TEST_F(ScanCutsTest, AnAggregateThatGoesByOrderIsCutOnlyBetweenItsGroups) {
   EXPECT_FALSE(is_cut("SELECT first(value), last(value), count(*)" + from));
   EXPECT_FALSE(is_cut("SELECT list(value)" + from + " GROUP BY key"));
