@@ -109,6 +109,12 @@ TEST(DeferredUploads, RepeatsTakeNoRoom) {
   }
   EXPECT_EQ(deferred_bytes(world, "o6"), kept);
   EXPECT_LT(kept, head_bytes + (sent_bytes - head_bytes) / 3);
+  // Once live and once sealed, however often the plant has repeated it.
+  uint64_t span_bytes = 0;
+  for (const auto& spans : {world.plant().history(), world.plant().store().spans_after({})}) {
+    for (const SpanPtr& span : spans) span_bytes += span->size_bytes();
+  }
+  EXPECT_LT(kept, head_bytes + span_bytes);
 }
 
 TEST(DeferredUploads, UnderAKeyRevokedMeanwhileChangeNothing) {
