@@ -115,8 +115,12 @@ class LoneOffice {
     office_->door_server().serve("g", kVerbs[static_cast<uint8_t>(input[0]) % kVerbs.size()],
                                  std::string(input.substr(1)), [](const std::string&) {});
     settle();
+    for (const SpanPtr& stored : office_->replica(source())->store().spans_after({})) {
+      WEIR_CHECK(std::ranges::count(spans(), stored->header(), &Span::header) > 0);
+    }
   }
 
+  // A peer is believed, and the checksums that would find its damage are switched off here.
   template <class Message>
   void take_over(std::string_view record) {
     const Result<Message> message = tagged::decode<Message>(record);
@@ -133,9 +137,6 @@ class LoneOffice {
  private:
   void settle() {
     scheduler_.run_for(20ms);
-    for (const SpanPtr& stored : office_->replica(source())->store().spans_after({})) {
-      WEIR_CHECK(std::ranges::count(spans(), stored->header(), &Span::header) > 0);
-    }
     office::status_json(office_->overview(), {});
   }
 
