@@ -25,7 +25,8 @@ SpanPtr forged(const SpanPtr& span) {
 
 class AtTheDoor : public testing::Test {
  protected:
-  AtTheDoor() {
+  explicit AtTheDoor(StoreOptions store_options = OfficeOptions().chain.store)
+      : store_options_(std::move(store_options)) {
     world_.link().divert = [this](const SharedBytes& file) {
       newest_ = read_head_unverified(*file).manifest;
       newest_.packets.clear();
@@ -99,7 +100,7 @@ class AtTheDoor : public testing::Test {
     return world_.chain().report.at_fault;
   }
 
-  StoreOptions store_options_ = OfficeOptions().chain.store;  // from each node's next start
+  StoreOptions store_options_;  // from each node's next start
   World world_{{.nodes = 3, .adjust = [this](const NodeName&, OfficeOptions& options) {
                   options.chain.store = store_options_;
                 }}};
@@ -272,13 +273,19 @@ TEST_F(AtTheDoor, AReplicaThatRefusesLiveSpansWaitsNoLongerForThePlantsSeal) {
   EXPECT_LT(world_.scheduler.now() - began, 30s);
 }
 
-TEST_F(AtTheDoor, AGapHaltsOnceOnlySpansBeyondItWaitAtTheGateway) {
-  store_options_.held_bytes_max = 1;
-  for (const NodeName& node : world_.up()) world_.restart(node);
+class AtTheDoorWithNoRoomBeyondAGap : public AtTheDoor {
+ protected:
+  AtTheDoorWithNoRoomBeyondAGap() : AtTheDoor({.held_bytes_max = 1}) {}
+};
+
+TEST_F(AtTheDoorWithNoRoomBeyondAGap, AGapHaltsOnceOnlySpansBeyondItWaitAtTheGateway) {
   progress_ = {.gateway = "g", .diode_silent_for = 0s, .waiting_bytes = 1};
-  world_.run_for(3s);
-  ASSERT_EQ(ask(seals().front()), Need::lacks);  // and then the gateway loses it
-  const SpanPtr beyond = seals().at(2);
+  ASSERT_TRUE(put(seals().front()).ok());
+  ASSERT_EQ(ask(seals().at(1)), Need::lacks);  // and then the gateway loses it
+  const SpanPtr beyond = seals().at(3);
+  world_.plant().idle = true;
+  world_.run_for(30s);
+  ASSERT_EQ(world_.chain().report.state, ChainState::repairing);
   EXPECT_TRUE(world_.eventually(
       [&] {
         EXPECT_NE(put(beyond).value_or(Need::later), Need::has);
