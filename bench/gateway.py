@@ -17,7 +17,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 import outage  # noqa: E402
 from harness import Cluster, Load, Node, Probe, wait_until  # noqa: E402
-from harness.throttle import Wan  # noqa: E402
+from harness.throttle import Proxy, Wan  # noqa: E402
 from trial import Meter, check_history, print_lag  # noqa: E402
 
 
@@ -32,7 +32,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 class Stretch:
     """What a gateway takes, sends and uses from now until `end`."""
 
-    def __init__(self, gateway: Node, wan: Wan | None):
+    def __init__(self, gateway: Node, wan: Proxy | None):
         self.meter = Meter([gateway])
         self._gateway = gateway
         self._wan = wan
@@ -86,7 +86,8 @@ def run(options: argparse.Namespace, cluster: Cluster, stack: contextlib.ExitSta
     gateway.wipe()
     bytes_per_s = outage.prepare(options, cluster)
     gateway.start(*settings)
-    shape = {"rate": options.rate} | ({"incompressible": True} if options.incompressible else {})
+    shape = {"rate": options.rate}
+    shape |= {"incompressible": True} if options.incompressible else {}
     load = stack.enter_context(Load(plant, seed=options.seed, duration="24h", **shape))
     time.sleep(options.running)
 
