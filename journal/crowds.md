@@ -1,7 +1,7 @@
 # Crowds: connections without threads, and workers in order
 
 With 500 users, a statement that had waited raced each newcomer for a worker, and some lost for seconds. Each connection also had a thread for life.
-The aims were a p99 of 300 ms there, and 65,000 one-line writes a second on 2,000 connections. **Both are missed.**
+The aims were a p99 of 300 ms there, and 65,000 one-line writes a second on 2,000 connections. The first is met since [surveys](many-sources.md#surveys), with a p99 of 197 ms and a worst of 235. **The second is missed.**
 
 `bench/users.py` on five cores of a quiet machine, three alternating runs of 5 or 6 s. The queries go to 14 chains, so they also gain from [one exchange with each node](many-sources.md).
 
@@ -26,10 +26,11 @@ Users who never pause wait for their number over the rate, so 300 ms needs a hig
 | **The same, and a small write waits for the log without a thread.** No thread is woken while lanes follow each other quickly | 70 µs and 144 threads. The quiet machine gave 71 to 95, against 98 to 123 |
 | Handlers that never block | Not built. Every route would have to change |
 
-A large write still keeps its thread, which bounds its memory. A session on PostgreSQL's port keeps one too.
+A large write still keeps its thread, which bounds its memory. A session on PostgreSQL's port keeps one only while a cursor or its own time limit must be watched.
 
 ## Short statements beside long ones
 
 Nothing tells beforehand whether a statement is short. An estimate from its plan would be a guess, and pausing long ones would keep their memory.
 So while no worker comes free, a few more give each waiting statement a trial of 0.25 s. One that fails has sent nothing, and keeps its place in the queue.
-The price is a worker's restart for each long statement that is tried.
+A short statement could miss its one trial on a busy machine, and then got 503. So it gets two more, of 0.75 and 2.25 s, which give way to any newcomer.
+The price is up to three restarts of a worker for each long statement that is tried.
