@@ -48,7 +48,10 @@ class Backups:
     def read_each(self, record: Recorder, chance: random.Random) -> None:
         """Each counts as a read that lasted as long as its run. No plant adds to it."""
         for plant in self.cluster.substations:
-            plant.faults(mode="blackhole")
+            for diode in range(1, len(plant.relays) + 1):
+                plant.faults(diode, mode="blackhole")
+            if plant.gateway:
+                plant.gateway.kill()
         for copy, start, end in self.taken:
             weir("verify-backup", copy)
             with self.storm.down(self.storm.nodes):
