@@ -155,7 +155,6 @@ def test_a_token_made_again_after_a_rollback_outlasts_the_next_upgrade(
     assert [verdict(node, secret) for node in plant.nodes] == [204] * 3
 
 
-@known_bug("an earlier release's tokens do not say which history their positions are of")
 def test_a_token_made_in_a_plant_that_was_rebuilt_between_two_upgrades_works(start_cluster):
     plant = start_cluster(binary=FIRST.program).substations[0]
     for _ in range(2000):
@@ -170,7 +169,7 @@ def test_a_token_made_in_a_plant_that_was_rebuilt_between_two_upgrades_works(sta
     switch(plant, BINARY)
     verdicts = [verdict(node, secret) for node in plant.nodes]
     assert verdict(plant.leader(), renew(plant)) == 204
-    expect(verdicts == [204] * 3, verdicts)
+    assert verdicts == [204] * 3
 
 
 def test_a_secret_that_the_first_release_replaced_stays_dead(start_cluster, tmp_path):

@@ -1,6 +1,7 @@
 #include "plant/token_keeper.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <thread>
 
@@ -78,8 +79,8 @@ void TokenKeeper::register_changed(const std::string& name, const std::string& v
   host_.tokens().set_changes(changes_);
 }
 
-// Earlier releases kept no hash of a revoked secret. So the node also notes "NAME:POSITION" of each
-// change of theirs, and bars a secret of theirs that a restore brings back from before that
+// Earlier releases kept no hash of a revoked secret. So the node also notes "NAME:POSITION:LINEAGE"
+// of each change of theirs, and bars a secret of theirs that a restore brings back from before that
 // position. A rollback would forget the position of a later change, and could give a new secret an
 // earlier one.
 void TokenKeeper::bar_by_name(const std::string& name, const std::optional<TokenRecord>& record) {
@@ -90,13 +91,18 @@ void TokenKeeper::bar_by_name(const std::string& name, const std::optional<Token
     return;
   }
   const Position set_at = registers.set_at(std::string(kTokenPrefix) + name);
-  const std::string prefix = name + ":";
-  host_.tokens().bar(fmt::format("{}{}", prefix, set_at));
+  const uint64_t lineage = plant_.replica().registers_lineage();
+  const std::string history = lineage == 0 ? "" : fmt::format("{:x}", lineage);
+  if (lineage != 0) host_.tokens().bar(fmt::format("{}:{}:{}", name, set_at, history));
   if (!record) return;
   for (const std::string& barred : host_.tokens().barred()) {
+    std::vector<std::string> parts = absl::StrSplit(barred, ':');
+    parts.resize(3);
+    const bool is_of_another_history = !history.empty() && !parts[2].empty() && parts[2] != history;
     Position changed_at;
-    if (barred.starts_with(prefix) &&
-        absl::SimpleAtoi(barred.substr(prefix.size()), &changed_at.value) && changed_at > set_at) {
+    if (parts[0] == name && !is_of_another_history &&
+        absl::SimpleAtoi(parts[1], &changed_at.value) && changed_at > set_at) {
+      if (lineage == 0) return changes_[name].reset();  // until it is announced again
       log::warning(
           "the token '{}' is from before a change that a restore has undone, and does not work",
           name);

@@ -39,6 +39,7 @@ class StateMachine {
   Result<std::optional<ClosedTick>> apply(const CommittedEntry& entry, const PlantEntry* decoded);
 
   const Boundary& last_boundary() const { return open_.contents.header.after; }
+  uint64_t lineage() const { return open_.contents.header.lineage; }
   bool tick_is_empty() const { return tick_bytes_ == 0; }
   uint64_t open_seal() const { return open_.contents.header.seals_before + 1; }
   // The log time of the open seal's first boundary, if it has one.

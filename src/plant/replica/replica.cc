@@ -116,6 +116,15 @@ void Replica::restart_machine() {
                    store_->catalog());
   applied_ = store_->applied().position;
   catching_up_ = false;
+  heed_lineage();
+}
+
+void Replica::heed_lineage() {
+  if (std::exchange(knows_lineage_, machine_->lineage() != 0) || !listener_.register_changed)
+    return;
+  for (const auto& [name, value] : registers_.values) {
+    if (name.starts_with(kTokenPrefix)) register_changed(name, value.bytes);
+  }
 }
 
 // ---- Proposing ----
@@ -234,6 +243,7 @@ Status Replica::apply_to_history(const CommittedEntry& entry, const PlantEntry* 
   if (entry.position <= applied_) return ok();
   applied_ = entry.position;
   WEIR_ASSIGN(std::optional<ClosedTick> closed, machine_->apply(entry, decoded));
+  heed_lineage();
   if (closed) {
     listener_.tick_closed(*closed);
     spans_.add(*std::move(closed));

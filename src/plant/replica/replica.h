@@ -78,6 +78,9 @@ class Replica final : private ReplicatedLog::Application {
   const PeerReports& reports() const { return reports_; }
   SealAgreement& seal_agreement() { return agreement_; }
   const Registers& registers() const { return registers_; }
+  // The history in which their positions count. While that is unknown it is 0, and the tokens are
+  // announced again afterward.
+  uint64_t registers_lineage() const { return machine_->lineage(); }
   // Up to here a restart needs no entry of the log.
   Position checkpointed() const { return checkpointed_.position; }
   // How many of a peer's spans have passed their check, and spared this node the making.
@@ -118,6 +121,7 @@ class Replica final : private ReplicatedLog::Application {
   void merge_registers(const Registers& theirs);
   void give_snapshot(Duration deadline, Callback<Result<SnapshotPtr>> done);
   void restart_machine();
+  void heed_lineage();
   bool damage_parts_last_copies(const NodeReport& peer) const;
   void finish_catch_up(LogMark target, Callback<Result<LogMark>> done);
   bool seal_is_due() const;
@@ -144,6 +148,7 @@ class Replica final : private ReplicatedLog::Application {
   Listener listener_;
   std::optional<StateMachine> machine_;
   Registers registers_;
+  bool knows_lineage_ = false;
   Duration floors_raised_at_ = environment_.runtime.now() - 24h;
   bool is_proposing_retention_ = false;
   LogMark checkpointed_;
