@@ -81,7 +81,7 @@ function catchUp({ catch_up: up, state, gap_details: gaps }) {
  * The chain's way, with the leg at fault marked.
  * @param {Chain} chain
  */
-function legs({ at_fault: fault, gateways = [] }) {
+function legs({ at_fault: fault, gateways = [], diodes = [] }) {
   const names = ["plant", "diode", ...(gateways.length > 0 ? ["gateway", "WAN"] : []), "office"];
   const suspects = fault?.split("_or_") ?? [];
   const verdict = suspects.length > 1 ? "may be at fault" : "at fault";
@@ -92,6 +92,16 @@ function legs({ at_fault: fault, gateways = [] }) {
   );
   return [
     el("p", ...pills.flatMap((pill, index) => (index > 0 ? [" → ", pill] : [pill]))),
+    ...diodes.map(({ state, lag_s: lag, loss, mbit }, index) =>
+      el(
+        "p.dim",
+        `Diode ${index + 1}: `,
+        state === "silent"
+          ? el("span.toned.bad", "silent")
+          : `lag ${duration(lag)}, loss ${percent(loss)}, ${+mbit.toPrecision(3)} Mbit/s`,
+        ".",
+      ),
+    ),
     ...gateways.map(({ name, silent_s: silent, waiting_bytes: waiting }) =>
       el("p.dim", `Gateway ${name}: heard ${duration(silent)} ago, ${bytes(waiting)} waiting.`),
     ),

@@ -41,6 +41,7 @@ interface Chain {
     diode_silent_s: number | null;
     waiting_bytes: number;
   }[];
+  diodes: { state: "live" | "silent"; lag_s: number | null; loss: number; mbit: number }[];
   link: {
     files: number;
     files_lost: number;
