@@ -72,6 +72,9 @@ VICTIMS: dict[str, Callable[[Cluster], Node]] = {
     # It takes the diode's files, and is the first to be read.
     "An office replica": lambda cluster: cluster.replicas()[0],
 }
+GATEWAY: dict[str, Callable[[Cluster], Node]] = {
+    "A gateway": lambda cluster: cluster.substations[0].link_nodes[-1]
+}
 
 
 @contextlib.contextmanager
@@ -124,7 +127,8 @@ def measure(
                 alarms = alarm_codes(sound.office[-1])
             time.sleep(AROUND_S)
         lag_s = max(probe.finish().lags_s)
-    weir("upgrade", "wait", *victim.target, "--ca", victim.authority)
+    if victim is not plant.gateway:
+        weir("upgrade", "wait", *victim.target, "--ca", victim.authority)
     return f"{max(writes_s):.2f} | {max(queries_s):.2f} | {lag_s:.1f} | {alarms}"
 
 
@@ -134,13 +138,20 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=19, help="that each fault lasts")
     parser.add_argument("--only", default="", help="a regular expression for the rows to measure")
     parser.add_argument("--dir", help="where to make the run's folder, which is then removed")
+    parser.add_argument(
+        "--gateway",
+        action="store_true",
+        help="the faults of a chain's only gateway, whose peers are the office's nodes",
+    )
     options = parser.parse_args()
     if not isolate():
         sys.exit("This needs network namespaces.")
-    with (
-        tempfile.TemporaryDirectory(dir=options.dir) as folder,
-        Machines(Path(folder), 1, 0, [], isolated=True) as machines,
-    ):
+    with contextlib.ExitStack() as stack:
+        folder = stack.enter_context(tempfile.TemporaryDirectory(dir=options.dir))
+        machines = Machines(Path(folder), 1, 0, [], isolated=True)
+        if options.gateway:
+            machines.use_gateways()
+        stack.enter_context(machines)
         cluster, plant = machines.cluster, machines.cluster.substations[0]
         cluster.wait_current(plant)
         plant.faults(drop=0.002)
@@ -148,7 +159,7 @@ def main() -> None:
             time.sleep(SEALED_AFTER_S)  # so that queries read the disk
             keys = [key for (key,) in cluster.rows("SELECT DISTINCT key FROM series LIMIT 2000")]
             print("| Fault | Write, s | Query, s | Lag, s | Alarms |\n|---|---|---|---|---|")
-            for who, choose in VICTIMS.items():
+            for who, choose in (GATEWAY if options.gateway else VICTIMS).items():
                 for what, fault in FAULTS.items():
                     if re.search(options.only, f"{who} {what}"):
                         row = measure(machines, choose(cluster), fault, options.seconds, keys)

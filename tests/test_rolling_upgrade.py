@@ -61,6 +61,33 @@ def test_a_site_is_upgraded_under_load_and_can_go_back_until_that_is_finished(
     assert cluster.rows("SELECT count(*) FROM audit WHERE action = 'upgrade'") == [[1]]
 
 
+def test_a_gateway_works_with_an_office_of_the_release_before_or_after_its_own(
+    start_cluster, start_load
+):
+    cluster = start_cluster(options=["--gateways"])
+    plant, first = cluster.substations[0], cluster.office[0]
+    load = start_load(plant, rate=5000)
+
+    def install_on_gateway(binary):
+        plant.gateway.command[0] = str(binary)
+        plant.gateway.restart()
+        cluster.wait_current(plant)
+
+    install_on_gateway(NEXT)
+    install_on_gateway(BINARY)
+    for node in cluster.office:
+        install(node, NEXT)
+        cluster.wait_current(plant)
+    cluster.office[-1].kill()
+    assert "is not heard" in weir("upgrade", "finish", *first.target, check=False).stderr
+    cluster.office[-1].start()
+    wait_until(lambda: weir("upgrade", "finish", *first.target), "the end of the upgrade")
+    cluster.wait_current(plant)
+    install_on_gateway(NEXT)
+    load.stop()
+    load.check(cluster)
+
+
 def test_the_status_says_when_it_is_safe_to_stop_the_next_node(cluster):
     for stopped, asked, *_ in (cluster.substations[0].nodes, cluster.office[::-1]):
         wait_until(lambda: "safe to stop" in weir("status", *asked.target).stdout, "consent")
