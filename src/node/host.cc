@@ -13,6 +13,7 @@
 #include "node/access_log.h"
 #include "node/alarm_watch.h"
 #include "node/process.h"
+#include "node/read_probe.h"
 #include "node/tokens.h"
 
 namespace weir {
@@ -134,6 +135,7 @@ struct Host::State {
     WEIR_TRY(read_tokens());
     if (!config.peers.empty()) WEIR_TRY(peer_http.serve(config.peer_port).status());
     runtime.start();
+    start_read_probe(runtime, config.data_folder);
     for (const auto& start : starters) WEIR_TRY(start());
     WEIR_ASSIGN(const uint16_t port, http.serve(config.clients));
     if (is_ready_to_stop) before_stopping([this] { wind_down(); });

@@ -66,7 +66,7 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
       roll_call_(environment, calls_, directory_, roster_),
       witness_(environment, calls_, directory_.get(), roster_),
       attester_(environment, calls_, directory_.get()),
-      paths_(environment, directory_.get()),
+      paths_(environment, directory_.get(), roster_),
       door_calls_(environment),
       replicas_({environment, calls_, exchange_, roster_, roll_call_, attester_}, door_calls_,
                 options_, directory_.get()),
@@ -105,6 +105,7 @@ void Office::tick() {
   paths_.tick();
   disk_judge_.tick(now, data_disk_delays());
   send_report();
+  door_.set_choked(paths_.is_choked());
   door_.tick();
   intake_.tick();
   publish_readers(false);

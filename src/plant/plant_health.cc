@@ -9,6 +9,24 @@ namespace {
 
 constexpr Duration kDownAfter = 5s;
 constexpr Duration kBackFillAlarmFor = 1min;
+constexpr Duration kPathAlarmAfter = 10s;
+
+// A peer is silent here, and the other one hears it.
+std::optional<Alarm> path_alarm(const NodeName& self, const PeerReports& reports) {
+  for (const NodeName& third : reports.peers()) {
+    const NodeReport* report = reports.current(third);
+    if (report == nullptr || !report->sightings) continue;
+    for (const auto& [peer, urls] : *report->sightings) {
+      if (urls.empty() || std::ranges::count(reports.peers(), peer) == 0 ||
+          reports.silence(peer) < kPathAlarmAfter)
+        continue;
+      return Alarm{"plant_path_bad",
+                   fmt::format("{} does not hear {}, though {} does", self, peer, third),
+                   "Check the network and the firewalls between those two."};
+    }
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -30,6 +48,8 @@ std::vector<Alarm> Plant::own_alarms() const {
         "machine, run `weir replace {0} {2}` here.",
         peer, url_of(peer), report->url);
   }
+  if (std::optional<Alarm> alarm = path_alarm(environment_.transport.self(), replica_->reports()))
+    alarms.push_back(*std::move(alarm));
   if (std::optional<Alarm> alarm = evictor_.alarm()) alarms.push_back(*std::move(alarm));
   if (std::optional<Alarm> alarm = disk_judge_.alarm(environment_.transport.self()))
     alarms.push_back(*std::move(alarm));
@@ -81,6 +101,10 @@ std::vector<Alarm> Plant::alarms() const {
 
 NodeReport Plant::own_report() const {
   const NodeName& self = environment_.transport.self();
+  std::vector<Alarm> alarms = own_alarms();
+  // The office can learn of it only through another node.
+  std::ranges::copy_if(sender_.alarms(), std::back_inserter(alarms),
+                       [](const Alarm& alarm) { return alarm.code == "outbox_unwritable"; });
   return {.version = std::string(version()),
           .url = options_.peer_urls.contains(self) ? options_.peer_urls.at(self) : "",
           .sightings = replica_->reports().sightings(),
@@ -102,7 +126,7 @@ NodeReport Plant::own_report() const {
           .refused_writes = counters_.refused_writes,
           .refused_lines = counters_.refused_lines,
           .evicted_spans = evictor_.evicted_spans(),
-          .alarms = own_alarms()};
+          .alarms = std::move(alarms)};
 }
 
 PlantHealth Plant::health() const {

@@ -208,6 +208,21 @@ TEST_F(Strangers, KnownBugASuspendedNodeKeepsWhatWasLeftOfItsLease) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(suspended.plant->hears_leader()), "hears_leader");
 }
 
+TEST_F(Strangers, TheOfficeIsToldOfOneCutPathAndOfAFollowerWithoutItsDiode) {
+  Node& first = leader();
+  Node& second = follower();
+  scheduler.run_for(4s);
+  network.faults.cut = {{first.machine.self(), second.machine.self()},
+                        {second.machine.self(), first.machine.self()}};
+  second.outbox_works = false;
+  scheduler.run_for(15s);
+  const auto has = [](const char* code) {
+    return testing::Contains(testing::Field(&Alarm::code, code));
+  };
+  EXPECT_THAT(leader().plant->health().alarms,
+              testing::AllOf(has("plant_path_bad"), has("outbox_unwritable")));
+}
+
 TEST_F(Strangers, AnOverrideByATokenWhoseRevocationTheNodeMissedDoesNothing) {
   Node& lone = follower();
   Node& witness = leader();

@@ -11,6 +11,11 @@ constexpr int kSlowAfterTries = 2;
 // A connection that was cut takes up to two seconds to come back.
 constexpr int kLossAlarmAfterTries = 4;
 constexpr int kDelayAlarmAfterTries = 15;
+// A live span's last echo comes about 2 s after it, and should find the diode at another node.
+constexpr int kHurryAfterTicks = 6;
+constexpr int kTriesInAHurry = 2;
+constexpr Duration kLostInAHurryAfter = 300ms;
+constexpr int kCutAlarmAfterTicks = 70;
 
 struct Echo {
   static constexpr uint8_t kId = 1;
@@ -21,9 +26,10 @@ struct Echo {
 
 }  // namespace
 
-PathWatch::PathWatch(Environment environment, const Directory& directory)
+PathWatch::PathWatch(Environment environment, const Directory& directory, const Roster& roster)
     : environment_(environment),
       directory_(directory),
+      roster_(roster),
       large_(environment, "office-paths"),
       small_(environment, "office-paths-small") {
   for (Calls* calls : {&large_, &small_}) {
@@ -34,19 +40,60 @@ PathWatch::PathWatch(Environment environment, const Directory& directory)
 
 void PathWatch::tick() {
   const Duration now = environment_.runtime.now();
-  if (now < try_at_ || directory_.nodes.empty()) return;
+  if (directory_.nodes.empty()) return;
+  count_cuts();
+  if (ticks_since_echo_ && ++*ticks_since_echo_ >= kHurryAfterTicks) {
+    for (int tries = 0; tries < kTriesInAHurry; ++tries) try_both_sizes(next_after(last_hurried_));
+  }
+  if (now < try_at_) return;
   try_at_ = now + kTryEvery;
-  const auto next = directory_.nodes.upper_bound(last_tried_);
-  last_tried_ = (next == directory_.nodes.end() ? directory_.nodes.begin() : next)->first;
-  if (last_tried_ != environment_.transport.self()) try_path(last_tried_);
+  try_path(next_after(last_tried_));
+}
+
+bool PathWatch::is_choked() const { return only_small_passed_ >= kTriesInAHurry; }
+
+void PathWatch::try_both_sizes(const NodeName& node) {
+  if (node == environment_.transport.self()) return;
+  const auto small_passed = std::make_shared<bool>();
+  large_.call(node, Echo{std::string(kLargeBytes, ' ')}, kLostInAHurryAfter,
+              [this, small_passed](const Result<std::string>& echo) {
+                if (echo.ok()) ticks_since_echo_ = only_small_passed_ = 0;
+                if (!echo.ok() && *small_passed && ticks_since_echo_ >= kHurryAfterTicks)
+                  ++only_small_passed_;
+              });
+  small_.call(node, Echo{}, kSlowFrom,
+              [small_passed](const Result<std::string>& echo) { *small_passed = echo.ok(); });
+}
+
+void PathWatch::count_cuts() {
+  for (const auto& [node, record] : directory_.nodes) {
+    const auto hears_it = [&, &node = node](const auto& other) {
+      const NodeReport* report = roster_.report_of(other.first);
+      return report != nullptr && report->directory_version >= directory_.version &&
+             !report->unheard.contains(node);
+    };
+    if (!roster_.is_up(node) && !record.draining &&
+        std::ranges::any_of(directory_.nodes, hears_it)) {
+      ++ticks_cut_[node];
+    } else {
+      ticks_cut_.erase(node);
+    }
+  }
+}
+
+const NodeName& PathWatch::next_after(NodeName& cursor) const {
+  const auto next = directory_.nodes.upper_bound(cursor);
+  return cursor = (next == directory_.nodes.end() ? directory_.nodes.begin() : next)->first;
 }
 
 void PathWatch::try_path(const NodeName& node) {
+  if (node == environment_.transport.self()) return;
   Path& path = paths_[node];
   if (std::exchange(path.is_trying, true)) return;
   auto tried = [this, node, &path,
                 began = environment_.runtime.now()](const Result<std::string>& echo) {
     if (echo.ok()) {
+      ticks_since_echo_ = only_small_passed_ = 0;
       const bool is_late = environment_.runtime.now() - began >= kSlowFrom;
       path = is_late
                  ? Path{.slow_tries = path.slow_tries + 1, .late_answers = path.late_answers + 1}
@@ -88,6 +135,11 @@ std::vector<Alarm> PathWatch::alarms() const {
              fmt::format("packets to {} and back take over {}", fmt::join(nodes, ", "),
                          format_duration(kSlowFrom)),
              "Check the speed and the load of the ports on the way. " + action}};
+  }
+  for (const auto& [node, ticks] : ticks_cut_) {
+    if (ticks < kCutAlarmAfterTicks) continue;
+    return {{"office_path_bad", fmt::format("it does not hear {}, though other nodes do", node),
+             "Check the network and the firewalls between those two."}};
   }
   return {};
 }

@@ -130,6 +130,7 @@ const Stock* OfficeDoor::stock(const std::string& source) const {
       stock.best_nodes.push_back(directory_.nodes.at(node).http);
     }
     const Duration unanswered_at = std::max(chain.unanswered_at, deliveries_.unanswered_at(source));
+    stock.is_hampered |= is_choked_;
     stock.is_hampered |= now() < unanswered_at + kHamperedFor &&
                          stock.best_nodes.size() >= peers_of(source).placement.majority();
   }

@@ -18,6 +18,8 @@ class OfficeDoor final : public gateway::Door {
   // Call it as soon as the directory has changed.
   void adopt();
   void tick();
+  // As PathWatch::is_choked.
+  void set_choked(bool is_choked) { is_choked_ = is_choked; }
 
   std::vector<std::string> sources() const override;
   const gateway::Stock* stock(const std::string& source) const override;
@@ -66,6 +68,7 @@ class OfficeDoor final : public gateway::Door {
   const Roster& roster_;
   DoorCalls& calls_;
   Deliveries deliveries_;
+  bool is_choked_ = false;
   std::map<std::string, Chain> chains_;
   std::map<NodeName, Tidings> unsent_;
   Duration tidings_sent_at_{};
