@@ -19,11 +19,19 @@ void carry_over(NodeReport& earlier, NodeReport& later) {
 
 }  // namespace
 
+bool Roster::may_have_slept() const {
+  return wall_ns_ && clock_->wall_ns() >
+                         add_saturating(*wall_ns_, (clock_->now() - now_ + kAbsentAfter).count());
+}
+
 void Roster::tick(Duration now) {
   const Duration absent = now - now_ - kAbsentAfter;
+  const bool has_slept = may_have_slept();
   now_ = now;
+  if (clock_ != nullptr) wall_ns_ = clock_->wall_ns();
+  if ((has_slept || absent > 0s) && !sent_at_.empty()) woke_before_ = sent_at_.rbegin()->first + 1;
+  if (has_slept) sent_at_.clear();
   if (absent <= 0s) return;
-  woke_before_ = sent_at_.empty() ? 0 : sent_at_.rbegin()->first + 1;
   started_ += absent;
   for (auto& [node, entry] : entries_) entry.heard += absent;
 }
@@ -81,7 +89,7 @@ void Roster::note_own_report(uint64_t sequence) {
 
 bool Roster::is_heard_since_waking(const NodeName& node) const {
   const auto entry = entries_.find(node);
-  if (entry == entries_.end()) return false;
+  if (entry == entries_.end() || may_have_slept()) return false;
   const uint64_t echo = entry->second.echo;
   const Duration now = clock_ == nullptr ? now_ : clock_->now();
   if (now - now_ <= kAbsentAfter && echo >= woke_before_) return true;

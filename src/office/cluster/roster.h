@@ -83,8 +83,11 @@ class Roster {
   const Entry* find(const NodeName& node) const;
   const Entry* find_up(const NodeName& node) const;
   static Listed listed_in(const Entry* entry, const std::string& source);
+  // The monotonic clock stands still in a suspended machine, but the wall clock mostly goes on.
+  bool may_have_slept() const;
 
   const Runtime* clock_ = nullptr;
+  std::optional<int64_t> wall_ns_;  // at `now_`
   Duration started_;
   Duration now_;
   std::map<uint64_t, Duration> sent_at_;  // this node's last reports, by number
