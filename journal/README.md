@@ -52,6 +52,8 @@ A page says what was true when it was written. [The manual](../README.md) descri
 ## The office
 
 - [Witnesses for a dead replica](witnesses.md)
+- [Restarts beside stuck replicas](stuck-replicas.md)
+- [Where an office node's peers are](addresses.md)
 - [From the diode to the replicas](intake.md)
 - [Whole spans to two replicas](door.md)
 - [Solving once, in a gateway](gateway.md)

@@ -162,6 +162,12 @@ def test_a_chain_shows_no_figures_that_contradict_its_state(shared_cluster, page
     page.driver.execute_script(CHANGE_STATUS, {"replica_details": [*replicas, moving]})
     page.wait_for("#detail", "has copied 5 GB of 20 GB; time left: 42 s")
 
+    live = {"state": "live", "lag_s": 0.05, "loss": 0.002, "mbit": 12.34}
+    change = {"state": "repairing", "diodes": [live, live | {"state": "silent"}]}
+    page.driver.execute_script(CHANGE_STATUS, change)
+    page.wait_for("#detail", "Diode 1: lag 50 ms, loss 0.2%, 12.3 Mbit/s.")
+    page.wait_for("#detail", "Diode 2: silent.")
+
 
 def test_the_data_page_says_that_its_node_is_away_and_then_recovers(cluster, page):
     node, plant = cluster.office[0], cluster.substations[0]
