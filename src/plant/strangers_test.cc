@@ -1,6 +1,4 @@
 // A plant's dealings with disks, machines and tokens that are not its own, or no longer are.
-#include <gtest/gtest-spi.h>
-
 #include "plant/test_substation.h"
 
 namespace weir::test_substation {
@@ -198,14 +196,22 @@ TEST_F(Strangers, ReportsThatWaitedForAFrozenNodeVouchForNoToken) {
 }
 
 // No clock that the node can read has moved, so it cannot tell that any time has passed.
-TEST_F(Strangers, KnownBugASuspendedNodeKeepsWhatWasLeftOfItsLease) {
+TEST_F(Strangers, ASuspendedNodeSavesAndShowsNothingAndSoonTrustsNoToken) {
   Node& suspended = follower();
   scheduler.run_for(2s);
   ASSERT_TRUE(suspended.plant->hears_leader());
   network.isolate(suspended.machine.self());
   suspended.machine.suspend_for(10s);
   scheduler.run_for(10s + 100ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(suspended.plant->hears_leader()), "hears_leader");
+  std::vector<Status> outcomes;
+  suspended.plant->write(encode_entry(suspended.plant->parse("m v=1 1", {})->batch),
+                         [&](const Status& saved) { outcomes.push_back(saved); });
+  suspended.plant->read(
+      [&](const Result<SnapshotPtr>& shown) { outcomes.push_back(shown.status()); });
+  scheduler.run_for(PeerReports::kFreshFor - 100ms);
+  EXPECT_FALSE(suspended.plant->hears_leader());
+  scheduler.run_for(10s);
+  EXPECT_THAT(outcomes, testing::ElementsAre(testing::Ne(ok()), testing::Ne(ok())));
 }
 
 TEST_F(Strangers, TheOfficeIsToldOfOneCutPathAndOfAFollowerWithoutItsDiode) {

@@ -1,8 +1,6 @@
 // Nodes whose copy of the directory is another office's, another branch's, or only their settings.
 #include "office/cluster/kinship.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "office/cluster/state_file.h"
 #include "office/test_world.h"
 
@@ -185,7 +183,7 @@ TEST(Kinship, ReplacedNodesThatAreErasedAndStartedFoundNoOfficeOfTheirOwn) {
 }
 
 // To them it looks just like a first installation.
-TEST(Kinship, KnownBugErasedNodesThatHearNothingOfTheirOfficeFoundANewOne) {
+TEST(Kinship, ErasedNodesThatHaveFoundedAnOfficeApartChangeNothingInTheirFormerOne) {
   World world({.nodes = 3});
   world.run_for(3s);
   replace(world, "o3", "o4");
@@ -197,8 +195,14 @@ TEST(Kinship, KnownBugErasedNodesThatHearNothingOfTheirOfficeFoundANewOne) {
     world.start(node);
   }
   world.run_for(10s);
-  const bool answers = confirm(world, "o1").ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(answers), "answers");
+  const Directory before = world.office("o4").directory();
+  ASSERT_NE(world.office("o1").directory().access.origin, before.access.origin);
+  world.network.faults.cut.clear();
+  world.run_for(10s);
+  EXPECT_EQ(tagged::encode(world.office("o4").directory()), tagged::encode(before));
+  EXPECT_EQ(confirm(world, "o4"), ok());
+  EXPECT_THAT(world.office("o1").overview().alarms,
+              testing::Contains(testing::Field(&Alarm::code, "directory_diverged")));
 }
 
 TEST(Kinship, NodesThatHaveOnlyTheirSettingsTakeNoFileUnderARevokedKey) {

@@ -58,9 +58,9 @@ TEST(Witness, SoMayTheThreeThatAreLeftOfFour) {
     world.restart(node);
     world.run_for(4s);
     for (const std::string& source : sources) EXPECT_EQ(world.read(source).status(), ok()) << node;
-    EXPECT_EQ(
-        world.outcome_of<Status>([&](auto done) { world.office(node).confirm_sources(done); }),
-        ok())
+    EXPECT_EQ(world.outcome_of<Status>(
+                  [&](const auto& done) { world.office(node).confirm_sources(done); }),
+              ok())
         << node;
   }
 }
@@ -76,9 +76,10 @@ TEST(Witness, ANewcomerIsNoneWhileTwoOfFourHaveNotHeardOfIt) {
   const Peer added = World::peer("o5");
   const OfficeCommand add{"add-node",
                           {{"node", "o5"}, {"peer_url", added.url}, {"http", added.http}}};
-  ASSERT_TRUE(
-      world.outcome_of<Result<std::string>>([&](auto done) { world.office("o1").run(add, done); })
-          .ok());
+  ASSERT_TRUE(world
+                  .outcome_of<Result<std::string>>(
+                      [&](const auto& done) { world.office("o1").run(add, done); })
+                  .ok());
   EXPECT_FALSE(answers_within(world, 10s));
   world.network.faults.cut.clear();
   world.crash("o3");
