@@ -63,6 +63,8 @@ uint64_t Plant::excused_series() const {
 void Plant::write(SharedBytes entry, Callback<Status> done, Asker asker) {
   if (asker.ticket_end) renew_tickets();  // a refusal must bring a good one
   if (holds_samples(*entry) && !has_room_for(entry->size())) {
+    refused_bytes_ = entry->size();
+    refused_at_ = environment_.runtime.now();
     return environment_.runtime.post(lifetime_.guard([done = std::move(done)]() mutable {
       done(unavailable("the disk is full of data that the link still needs; nothing was saved"));
     }));

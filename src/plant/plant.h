@@ -150,6 +150,8 @@ class Plant final : private SenderHost {
   Evictor evictor_;
   DiskJudge disk_judge_;
   PlantTime time_;
+  uint64_t refused_bytes_ = 0;  // of the last write that found no room, at `refused_at_`
+  Duration refused_at_{};
   std::optional<Duration> back_fill_held_at_;
   Status revocations_saved_;
   Spellings spellings_;

@@ -8,7 +8,7 @@ namespace weir {
 namespace {
 
 constexpr Duration kDownAfter = 5s;
-constexpr Duration kBackFillAlarmFor = 1min;
+constexpr Duration kRefusalAlarmFor = 1min;
 constexpr Duration kPathAlarmAfter = 10s;
 
 // A peer is silent here, and the other one hears it.
@@ -75,11 +75,13 @@ std::vector<Alarm> Plant::own_alarms() const {
              printable(largest.measurement), largest.name_bytes * 100 / options_.name_bytes_max),
          "Look for a collector that puts a changing text in a tag, then raise plant.names_mb."});
   }
-  if (!disk_room_.fits_write(0) && std::ranges::count(alarms, "disk_filling", &Alarm::code) == 0) {
+  const bool has_refused = environment_.runtime.now() - refused_at_ < kRefusalAlarmFor;
+  if (!disk_room_.fits_write(has_refused ? refused_bytes_ : 0) &&
+      std::ranges::count(alarms, "disk_filling", &Alarm::code) == 0) {
     alarms.push_back(
         {"disk_filling", "the data disk has no room for further writes", "Add disk space."});
   }
-  if (back_fill_held_at_ && environment_.runtime.now() - *back_fill_held_at_ < kBackFillAlarmFor) {
+  if (back_fill_held_at_ && environment_.runtime.now() - *back_fill_held_at_ < kRefusalAlarmFor) {
     alarms.push_back(
         {"back_fill_held", "writes of old samples get 503, to keep room on the disks for live data",
          "Add disk space, or go on with the back-fill once the outage budget has passed."});
