@@ -23,6 +23,18 @@ Evenly spaced values are cut into two 48-bit limbs in vectors, which is quicker 
 How long a value lasts depends on the 31 gaps before it, which may lie outside the rollup. A hash of that context in each summary costs 8 bytes of about 40. Bounds on the gaps fail at each lost frame.
 We keep a track's first 31 samples as they are, and its last 32 times, and end a run at each silence. The reader counts how many samples before a summary were undisturbed.
 
+## What it gained
+
+`bench/aged.py --years 1 --phasor`, on a busy machine. With `--cold`, each request takes 20 ms more, and the cache is empty.
+
+| | 0.3.0 | Raw rows | Rollups | Cold rollups |
+|---|---|---|---|---|
+| A year by day | 51 CPU-s | 9.6 CPU-s | 54 to 78 ms | 130 ms |
+| A year by hour | 48 CPU-s | 8.7 CPU-s | 52 to 67 ms | 158 ms |
+| The quiet breaker | 210 ms | 214 ms | 13 to 17 ms | 18 ms |
+
+On 512 seals of `weir history`, the merged rollup took 0.67% of the files' size, and the hourly ones 1.3 to 1.6%. Making them took 9.5 ns a row, and merging them 3.4.
+
 ## Wrong guesses
 
 - The first vector loops were not vectorised, since only the codec is built with `-O3`. Doing so here took a raw trend of 395M rows from 4.4 to 2.7 CPU-s. Release 0.3.0 took 11.3 to 12.4. Over half of what is left is decoding.
