@@ -18,7 +18,7 @@ constexpr size_t kQueuedFilesMax = 2;
 constexpr Duration kSlowPickUp = 1s;
 constexpr double kVisitShare = 0.92;
 constexpr double kFallenTo = 0.7;  // of its best visit
-constexpr int kFilesInAVisitMin = 2;
+constexpr int kFilesInAVisitMin = 3;
 // In this time the pacer regains its rate, if fewer files are what a quick poller needs.
 constexpr int kSpacingTrialTicks = 140;
 // Of the outbox, what files may fill that wait for link.remove_after.
@@ -109,6 +109,9 @@ void OutboxGauge::learn_pick_up(const TakenFiles& taken, Duration wait, Duration
   const Duration before = pick_up();
   const bool polled_seldom = polls_seldom();
   pick_ups_.observe(taken, wait, files_.longest_wait(now) == Duration{}, now);
+  if (polls_seldom() && !polled_seldom) before_polling_ = pacer_;
+  // The visits were stalls, so the rate that they gave was never the diode's.
+  if (polled_seldom && !polls_seldom() && pick_ups_.is_prompt()) pacer_ = *before_polling_;
   // A stall says nothing about the rate, and what looked like a slow link may have been a rhythm.
   const bool learnt = pick_up() > 2 * before + 4 * plan_.tick;
   if (learnt || polls_seldom() != polled_seldom || pick_ups_.quiet_for(now) > kStallAfter) {

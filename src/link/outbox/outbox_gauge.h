@@ -92,6 +92,7 @@ class OutboxGauge {
   Duration polled_at_{};  // when it last counted as one
   double best_visit_bytes_per_s_ = 0;
   Pacer pacer_;
+  std::optional<Pacer> before_polling_;  // as it was when the diode began to count as a slow poller
 };
 
 }  // namespace weir

@@ -61,6 +61,8 @@ void PickUpMeter::observe(const TakenFiles& taken, Duration wait, bool emptied, 
   if (on_trial_ && !visited && !after_pause && now - wait >= visit_->began) on_trial_ = false;
 }
 
+bool PickUpMeter::is_prompt() const { return prompt_files_ > 0; }
+
 // One file crossed before the run began, or after it ended.
 double PickUpMeter::bytes_per_s(const Run& run) const {
   return static_cast<double>(run.taken.bytes - run.taken.largest_bytes) /

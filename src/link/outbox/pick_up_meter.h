@@ -39,6 +39,8 @@ class PickUpMeter {
 
   // How long a file waits for the diode when there is no queue. Zero unless it polls.
   Duration pick_up() const { return pick_up_; }
+  // Whether the last file has left before the next was written.
+  bool is_prompt() const;
   // A longer wait is a queue or a stall.
   Duration wait_max() const;
   // How fast files left during the visit before the newest, or else during that one.
