@@ -43,6 +43,8 @@ void CatchUpMeter::observe(const Reading& reading) {
 // Every shard came a while ago, and the gap is still closing.
 bool CatchUpMeter::is_installing() const {
   const Duration now = entries_.back().now;
+  // Mixes can be enough in all while the last columns still wait for the link.
+  if (entries_.back().is_mixed && entries_.back().unfinished_bytes > 0) return false;
   return entries_.back().waiting_bytes == 0 && now - lacked_at_ > kLastingQueue &&
          now - gained_at_ <= kLastingQueue;
 }
