@@ -67,6 +67,7 @@ def parse_arguments(
     add_cluster_arguments(parser, substations=1)
     parser.add_argument("--spared", type=int, default=0, help="further chains, with no outage")
     parser.add_argument("--plant-nodes", type=int, default=3, choices=(1, 3))
+    parser.add_argument("--plant-dir", help="like --dir, for the plants' data")
     parser.add_argument("--office", type=int, default=6, help="nodes")
     parser.add_argument("--gateways", type=int, default=0, help="between diodes and office")
     parser.add_argument("--peer-mbit", type=float, help="from its peers to each node; needs root")
@@ -131,6 +132,10 @@ def run_on_fleet(options: argparse.Namespace, run: Run) -> None:
             folder, data, office, plants * (options.substations + options.spared), options.set
         )
         cluster = read_fleet(folder)
+        Path(data).mkdir(exist_ok=True)
+        for plant in cluster.substations if options.plant_dir else ():
+            elsewhere = stack.enter_context(tempfile.TemporaryDirectory(dir=options.plant_dir))
+            Path(data, plant.name).symlink_to(Path(elsewhere).resolve())
         for node in cluster.nodes():
             node.pid = None
         stack.callback(cluster.stop)

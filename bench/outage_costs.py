@@ -63,7 +63,7 @@ class Course:
                 self.forecasts.append((elapsed, chain["catch_up"]["left_s"]))
         elif self.whole_s is None:
             applied = [one["applied"] for one in chain["replica_details"] if one["state"] == "open"]
-            if len(applied) >= 2 and min(applied) > chain["applied"] - 1000:
+            if 2 * len(applied) > len(chain["replicas"]) and min(applied) > chain["applied"] - 1000:
                 self.whole_s = elapsed
 
     def time_left_error(self) -> float:
