@@ -170,8 +170,19 @@ std::optional<Duration> CatchUpMeter::delivery_left() const {
   const std::optional<double> seconds = seconds_per_byte();
   const auto missing = static_cast<double>(newest.missing_bytes.value_or(0));
   const auto waiting = static_cast<double>(newest.waiting_bytes);
-  const auto unfinished = static_cast<double>(newest.unfinished_bytes);
   if (!seconds || (waiting == 0 && !newest.is_mixed)) return std::nullopt;
+  // Bytes that are being solved count twice or not at all for a moment. The sum of all hardly
+  // changes, so its median tells how much is really unfinished.
+  const Duration since = newest.now - (newest.is_mixed ? elapsed() / 20 : 0s);
+  std::vector<double> sums;
+  for (auto entry = entries_.rbegin(); entry != entries_.rend() && entry->now >= since; ++entry) {
+    sums.push_back(static_cast<double>(entry->installed_bytes + entry->waiting_bytes +
+                                       entry->unfinished_bytes + entry->missing_bytes.value_or(0)));
+  }
+  const auto median = sums.begin() + std::ssize(sums) / 2;
+  std::ranges::nth_element(sums, median);
+  const double unfinished =
+      std::max(*median - static_cast<double>(newest.installed_bytes) - waiting - missing, 0.0);
   const Duration all = bounded((waiting + unfinished + missing) * *seconds);
   const Entry& earlier = half_way();
   if (!newest.is_mixed || newest.taken_bytes <= earlier.taken_bytes) return all;
