@@ -43,3 +43,21 @@ At first a similar sweep was slower at 400 Mbit/s than at 100 (33.8 s against 26
   So the door names the spans that are coming, and only those are left out.
 - **A diode that turned to another node doubled the work.** With 1 MiB under way, handing its files over could not keep up with a gigabit. The second node solved them too, fetched the window for that,
   and passed all that it held on again each second. With 14 full links on 32 cores, the office wanted 1.97 times its backlog.
+
+## Fourteen chains into six nodes
+
+All plants, relays and office nodes shared one quiet machine of 32 cores, with their folders in memory and `link.share=0.98`. A fifteenth chain had no outage.
+
+| Each chain | Bound, s | Current after, s | Wanted, for each byte | The office's CPU-s a GB | The other chain's lag, p99 |
+|---|---|---|---|---|---|
+| 8 hours at a 25th of rate and link, before these changes | 79.8 | 85.6 | 1.01 | | 107 ms |
+| the same, with a node lost after 17 s | 79.8 | 91.4 | | | 105 ms |
+| 0.81 GB on a gigabit, before | 6.6 | 20.3 | 1.97 | 31.0 | 891 ms |
+| the same, after | 6.6 | 13.1 | 1.22 | 19.5 | 183 ms |
+| 1.11 GB, after | 9.1 | 17.3 | 1.23 | 19.5 | 225 ms |
+
+The later runs also have a quicker hiccup carousel, a sweep in runs of layers, and a solver that takes files during its rush. One pass of that carousel had taken 17 s.
+They still miss their aims of 12.9 and 15.9 s. The nodes used 25 of the 32 cores on average, so only separate machines can show what an office would do.
+
+Two wrong guesses: keeping a file's 9 MB on the heap saved the office no page faults, and AES-128 would save only 7% of the cipher's time.
+On this virtual machine the first touch of memory costs 5.4 CPU-s a GB and the second 0.9, so we filled and freed its memory before these runs.
