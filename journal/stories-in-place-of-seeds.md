@@ -35,4 +35,6 @@ A third copy was seen to wait in none of 400 ordinary seeds. Its story showed th
 Each bug used to cost a build. Now all are planted at once, each behind a switch. A failing seed is run again with the switch off, so that a real bug cannot pass for a planted one.
 
 With writes of up to 3 kB and 30% loss, a catch-up needs its mixes. The seven bugs in the window code are then found within 1, 1, 2, 3, 9, 38 and 69 seeds.
-Three bugs in the witnesses survived 150 seeds of deaths and restores at random, so that case is now staged step by step.
+Three bugs in the witnesses survived 150 seeds of deaths and restores at random, so that case is now staged step by step. They are then found within 5 seeds.
+Those figures were taken before thin mixes. With those, mixes that all had one seed survived 400 worlds, until the model of a receiver counted every mix as new.
+Showing the rows of a gap that was given up survived 400 worlds too, so only a unit test guards that.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "link/format/diode_file.h"
 
 namespace weir::sim {
@@ -35,6 +36,7 @@ std::vector<ByteRange> unknowns_of(const Slice& mix, const std::vector<bool>& kn
 }  // namespace
 
 void Listener::hear(std::string_view file) {
+  if (!heard_.insert(checksum(file)).second) return;
   const FileHead head = read_head_unverified(file);
   for (const PacketLabel& packet : head.manifest.packets) {
     if (!packet.slice) continue;
@@ -43,7 +45,7 @@ void Listener::hear(std::string_view file) {
     for (const auto& [span, offset] : slice.spans)
       stream.is_ambiguous |= stream.spans.emplace(offset, span).first->second != span;
     if (slice.is_mix()) {
-      stream.mixes[{slice.column, slice.seed}] = slice;
+      stream.mixes.push_back(slice);
     } else if (slice.spans[0].span.range.last > stored_) {
       plain_[slice.spans[0].span].push_back(slice.in_its_span());
     }
@@ -71,7 +73,7 @@ std::set<SpanId> Listener::unmixed_in(const Stream& stream) const {
     listed.resize(known.size(), true);
   }
   std::map<std::pair<StreamColumn, std::vector<ByteRange>>, size_t> equations;
-  for (const auto& [id, mix] : stream.mixes) {
+  for (const Slice& mix : stream.mixes) {
     if (mix.extent.to <= listed.size() && knows(listed, mix.extent))
       ++equations[{mix.column, unknowns_of(mix, known)}];
   }

@@ -29,9 +29,9 @@ class Listener {
   using Known = std::vector<bool>;  // for each byte
 
   struct Stream {
-    std::map<uint64_t, SpanId> spans;                          // by offset
-    std::map<std::pair<StreamColumn, uint32_t>, Slice> mixes;  // by column and seed
-    bool is_ambiguous = false;  // two senders have placed its spans differently
+    std::map<uint64_t, SpanId> spans;  // by offset
+    std::vector<Slice> mixes;          // a sender must make each anew
+    bool is_ambiguous = false;         // two senders have placed its spans differently
   };
 
   Known plain_bytes_of(const SpanId& span) const;
@@ -42,6 +42,7 @@ class Listener {
   std::map<SpanId, std::vector<ByteRange>> plain_;
   std::map<uint32_t, Stream> streams_;
   std::set<SpanId> proved_;
+  std::set<uint64_t> heard_;  // a hash of each file
 };
 
 }  // namespace weir::sim

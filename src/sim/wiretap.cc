@@ -74,6 +74,10 @@ fake::Network::Tap office_wiretap(Run& run) {
 
 void inspect_file(Run& run, std::string_view file) {
   const Manifest manifest = read_head_unverified(file).manifest;
+  if (manifest.log_time > run.now()) {
+    run.require(violation("log time has come to {:.1f} s, and so is no measure of age",
+                          to_seconds(manifest.log_time)));
+  }
   for (const PacketLabel& packet : manifest.packets) {
     if (!packet.slice || packet.slice->is_mix()) continue;
     const SpanId& span = packet.slice->spans.front().span;
