@@ -93,7 +93,12 @@ class Receiver final : gateway::Door {
   }
   void put(const std::string& /*source*/, SpanProof proof, std::string path,
            gateway::Checked /*checked*/, Put done) override {
-    sealed_bytes += proof.span.size_bytes;
+    if (put_.insert(proof.span).second) {
+      sealed_bytes += proof.span.size_bytes;
+      // Solving takes no time here, so a whole rush may come before the next note.
+      uint64_t& noted_as = noted.waiting_bytes > 0 ? noted.waiting_bytes : noted.unfinished_bytes;
+      noted_as -= std::min(noted_as, proof.span.size_bytes);
+    }
     seal_files_.offer(path, proof.span.range, SealFiles::By::link, then(then_has(std::move(done))));
   }
   void fetch(const std::string& /*source*/, SpanId span, std::string path,
@@ -116,6 +121,7 @@ class Receiver final : gateway::Door {
  private:
   Keyring keyring_ = {{kSource, {test_key(kSource).public_key()}}};
   SealFiles seal_files_;
+  std::set<SpanId> put_;  // some come twice, since `ask` never says that it has one
   gateway::Stock stock_;
   std::optional<Position> filling_after_;
   Duration seal_coming_at_{};
