@@ -14,7 +14,7 @@ constexpr Duration kLagPromised = 10s;
 
 Budget budget_for(Run& run, Chain::Fate fate) {
   const bool small = fate == Chain::Fate::beyond_budget || fate == Chain::Fate::beyond_disk ||
-                     (run.theme == Theme::forks && run.chance(0.5));
+                     (run.theme == Theme::forks && run.chooses("small budget", 0.5));
   return {.loss = 0.1,
           .burst = 2,
           .outage = small ? 5s : 120s,
