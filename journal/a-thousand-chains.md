@@ -70,3 +70,10 @@ One disk cannot stand in for 24. With 200 chains on a shared one, 1,250 threads 
 One machine cannot carry the fleet's 23.5M samples a second, or even its 14,000 files. So this is open: with 24 office nodes on machines of their own,
 and one lost in a catch-up, do the other chains keep a lag p99 of 1 s, and 1,000 readers a p99 of 2 s? The doubt is the loop. In a catch-up
 no replica is at ease, so each node ticks 125 of them ten times a second, and decodes 3,000.
+
+## The whole fleet on one machine
+
+One run of 8e282afb, `bench/national.py --outage 240 --settle 10 --seconds 10 --lose-node 60`, with its data in memory. All 1,000 chains were live after 86 s, at 9,010 files a second.
+A chain cost 0.0145 cores and 13.1 MB, so **the aim is missed**, though 300 of the sites are not small. A query over all took 86 ms, or 251 ms if each had the series.
+The plants took 11 of the 32 cores. With 1,000 readers the machine was full: 40 queries a second ended, 2,955 failed, and the lag's p99 was 46 s. I did not trace that.
+The run was cut off before it had judged the lost node, or checked the rows.
