@@ -10,6 +10,7 @@ end
 
 function init(arguments)
   headers, requests, answers, sent, wrong = { Authorization = "Token " .. arguments[1] }, {}, {}, 0, 0
+  refused = 0
   for line in io.lines(arguments[2]) do
     local path, body, answer = line:match("(.*)\t(.*)\t(.*)")
     table.insert(requests, { path, body })
@@ -30,15 +31,19 @@ function request()
 end
 
 function response(status, _, body)
-  if status >= 300 or not answers[body:match('"rows":(.*),"sources"') or ""] then
+  if status >= 300 then
+    refused = refused + 1
+  elseif not answers[body:match('"rows":(.*),"sources"') or ""] then
     wrong = wrong + 1
   end
 end
 
 function done(summary, latency)
   local failed = summary.errors.connect + summary.errors.read + summary.errors.timeout
+  local all_wrong = 0
   for _, thread in ipairs(threads) do
-    failed = failed + thread:get("wrong")
+    failed = failed + thread:get("refused")
+    all_wrong = all_wrong + thread:get("wrong")
   end
-  print(summary.requests, failed, latency:percentile(50), latency:percentile(99), latency.max)
+  print(summary.requests, failed, all_wrong, latency:percentile(50), latency:percentile(99), latency.max)
 end

@@ -61,7 +61,7 @@ def crowd(
     seconds: int,
     pause_ms: int = 0,
 ) -> tuple[int, int]:
-    """Prints how it went, and counts the answers, and those that failed or were wrong."""
+    """Prints how it went, and counts the answers, and those that failed. None may be wrong."""
     with tempfile.NamedTemporaryFile("w") as listed:
         listed.writelines("\t".join(request) + "\n" for request in requests)
         listed.flush()
@@ -77,7 +77,8 @@ def crowd(
         ]
         figures = [map(float, run.communicate()[0].splitlines()[-1].split()) for run in runs]
     meter.look()
-    counts, failures, *waits_us = zip(*figures)
+    counts, failures, wrong, *waits_us = zip(*figures)
+    assert sum(wrong) == 0, f"{sum(wrong):.0f} answers were wrong"
     count, (p50, p99, worst) = int(sum(counts)), (max(us) / 1e3 for us in waits_us)
     print(
         f"{users} users: {count / seconds:.0f} a second, p50 {p50:.0f} ms, p99 {p99:.0f} ms, worst "
@@ -92,7 +93,7 @@ def sound_crowd(
     cluster: Cluster, targets: list[Node], users: int, requests: list[Request], seconds: int
 ) -> int:
     count, failures = crowd(cluster.token, cluster.nodes(), targets, users, requests, seconds)
-    assert failures == 0, f"{failures} failed, or were wrong"
+    assert failures == 0, f"{failures} failed"
     return count
 
 

@@ -76,4 +76,5 @@ no replica is at ease, so each node ticks 125 of them ten times a second, and de
 One run of 8e282afb, `bench/national.py --outage 240 --settle 10 --seconds 10 --lose-node 60`, with its data in memory. All 1,000 chains were live after 86 s, at 9,010 files a second.
 A chain cost 0.0145 cores and 13.1 MB, so **the aim is missed**, though 300 of the sites are not small. A query over all took 86 ms, or 251 ms if each had the series.
 The plants took 11 of the 32 cores. With 1,000 readers the machine was full: 40 queries a second ended, 2,955 failed, and the lag's p99 was 46 s. I did not trace that.
-The run was cut off before it had judged the lost node, or checked the rows.
+The run was cut off before it had judged the lost node, or checked the rows. It also counted a wrong answer like a refused one.
+With the two told apart, 60 chains and 3,000 readers on four busy cores gave 5,061 failures, no wrong answer, and a lag p99 of 31 s. No chain halted when a node was lost, and all rows were equal.
