@@ -90,9 +90,8 @@ void TcpTransport::send_over(bool bulk, const NodeName& to, std::string_view cha
   const auto destination = destinations_.find(to);
   if (destination == destinations_.end()) return;
   auto& [url, process, channels] = destination->second;
-  auto found = channels.find(channel);
-  if (found == channels.end()) found = channels.try_emplace(std::string(channel)).first;
-  auto& links = found->second;
+  // A channel's other messages neither wait behind its bulk ones, nor lend them an unpaced link.
+  auto& links = channels[std::string(channel) + (bulk ? "/bulk" : "")];
   const size_t links_max = bulk ? kBulkLinksMax : 1;
   auto link = std::ranges::min_element(links, {}, &PeerLink::unsent_bytes);
   const auto are_all_busy = [&] {

@@ -22,6 +22,8 @@ constexpr Duration kHamperedFor = 2s;
 constexpr Duration kRefusalShownFor = 1min;
 // The files of many chains share their messages, and the replicas' wake-ups.
 constexpr Duration kManyChainsTidingsEvery = 25ms;
+// More live spans than this are paced. It takes 32 ms at a port of 2 MB/s.
+constexpr size_t kUnpacedBytesMax = size_t{64} << 10;
 constexpr size_t kAlarmsMax = 8;
 constexpr size_t kTextBytesMax = 1000;
 
@@ -65,6 +67,21 @@ void bound_texts(gateway::Progress& progress) {
   for (Alarm& alarm : progress.alarms) {
     for (std::string* text : {&alarm.code, &alarm.message, &alarm.action}) bound(*text);
   }
+}
+
+// A plant that has fallen behind sends its live spans as fast as its link allows. Passed on at that
+// rate, they would fill the queue before a slow port, where reads and reports then wait too.
+void send_tidings(Transport& transport, const NodeName& to, Tidings tidings) {
+  size_t live_bytes = 0;
+  for (const HeardFile& file : tidings.files) {
+    for (const auto& [span, bytes] : file.live_spans) live_bytes += bytes->size();
+  }
+  if (live_bytes > kUnpacedBytesMax) {
+    transport.send_bulk(to, kTidingsChannel,
+                        tagged::encode(Tidings{.files = std::exchange(tidings.files, {})}));
+    if (tidings.notes.empty()) return;
+  }
+  transport.send(to, kTidingsChannel, tagged::encode(tidings));
 }
 
 template <class Done>
@@ -200,8 +217,8 @@ Tidings& OfficeDoor::tidings_for(const NodeName& node) {
   if (unsent_.empty()) {
     const auto send = [this] {
       tidings_sent_at_ = now();
-      for (const auto& [to, tidings] : std::exchange(unsent_, {})) {
-        environment_.transport.send(to, kTidingsChannel, tagged::encode(tidings));
+      for (auto& [to, tidings] : std::exchange(unsent_, {})) {
+        send_tidings(environment_.transport, to, std::move(tidings));
       }
     };
     const Duration wait = tidings_sent_at_ + kManyChainsTidingsEvery - now();

@@ -10,7 +10,8 @@ namespace {
 
 constexpr Duration kAskEvery = 1s;
 constexpr Duration kTimeout = 3s;
-constexpr uint64_t kChunkBytes = 1 << 20;
+// A chunk is not paced, so reads wait behind it at a slow port.
+constexpr uint64_t kChunkBytes = 128 << 10;
 const Lane kLane("office-pool-copies", Priority::bulk);
 
 }  // namespace

@@ -24,7 +24,7 @@ inline constexpr size_t kChunkBytes = size_t{1} << 20;
 inline constexpr size_t kChunksInFlightMax = 32;
 static_assert(2 * kChunksInFlightMax * kChunkBytes <= Transport::kQueueBytesMax,
               "the peer's queue must hold each chunk and a repeat of it");
-// A reply's live spans end once they pass a chunk's size, and none is larger than a chunk.
+// A reply's live spans are smaller than a chunk.
 static_assert(4 * kChunkBytes <= Transport::kMessageBytesMax);
 
 inline constexpr size_t kNeedsMax = 1024;

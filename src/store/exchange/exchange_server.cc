@@ -8,6 +8,9 @@
 namespace weir::storage::exchange {
 namespace {
 
+// A reply is not paced, and goes again for each repeat of its request. So it must pass a slow port
+// well within kRepeatAfter. Larger live spans go as chunks.
+constexpr size_t kLiveBytesInReply = size_t{128} << 10;
 constexpr Duration kKeepLedgerFor = 30s;
 // Beyond this a request is dropped, and its sender repeats it.
 constexpr size_t kReadsWaitingMax = 4 * kChunksInFlightMax;
@@ -28,7 +31,7 @@ Answer first_for(const Era& era, const std::vector<Need>& needs) {
   size_t live_bytes = 0;
   Position passed;
   const auto take = [&](const Stored& stored) {
-    if (stored.file || stored.span->size_bytes() > kChunkBytes) {
+    if (stored.file || stored.span->size_bytes() > kLiveBytesInReply) {
       if (!live.spans.empty()) return false;
       listing.items.push_back(item_of(stored));
       return listing.items.size() < kItemsMax;
@@ -37,7 +40,7 @@ Answer first_for(const Era& era, const std::vector<Need>& needs) {
     live.spans.push_back(*stored.span->bytes());
     live.last = stored.range().last;
     live_bytes += stored.span->size_bytes();
-    return live_bytes < kChunkBytes;
+    return live_bytes < kLiveBytesInReply;
   };
   bool more = true;
   for (const Need& need : needs) {

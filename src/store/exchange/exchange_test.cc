@@ -136,6 +136,19 @@ TEST_F(TappedExchangeTest, NoMessageGrowsWithALedgerOrALiveSpan) {
   EXPECT_TRUE(b.table() == a.table());
 }
 
+TEST_F(TappedExchangeTest, ARunOfLiveSpansComesInRepliesThatPassASlowPortQuickly) {
+  tap_a();
+  for (int i = 0; i < 20; ++i) {
+    Tick tick;
+    tick.writes.push_back({"text", chain.now_ns(), ValueType::string, 0, noise(chain, 100'000)});
+    chain.add(tick);
+  }
+  a.offer(chain.live);
+  EXPECT_EQ(b.pull("a"), ok());
+  EXPECT_LT(tap.largest_bytes, 300'000);
+  EXPECT_TRUE(b.table() == a.table());
+}
+
 TEST_F(TappedExchangeTest, ManyChunksShareARoundTripAndNoneIsSentTwice) {
   tap_a();
   for (int i = 0; i < 6; ++i) chain.add(large_tick(chain, 4, true));
