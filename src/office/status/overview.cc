@@ -54,6 +54,13 @@ std::optional<Duration> lag_by_now(const ReplicaReport& report, const Lateness& 
   return *report.chain.lag + late->second;
 }
 
+// Only a replica that the door feeds raises this alarm, and the figures may be the third one's.
+void add_too_slow_alarm(const ChainReport& replica, ChainReport& chain) {
+  const auto is_it = [](const ChainAlarm& one) { return one.alarm.code == "office_too_slow"; };
+  if (chain.catch_up && std::ranges::none_of(chain.alarms, is_it))
+    std::ranges::copy_if(replica.alarms, std::back_inserter(chain.alarms), is_it);
+}
+
 // A replica that has just restarted has the data, but not yet the figures.
 ChainReport merge(const std::vector<const ReplicaReport*>& reports, const ReplicaReport& best,
                   const Lateness& lateness) {
@@ -87,6 +94,7 @@ ChainReport merge(const std::vector<const ReplicaReport*>& reports, const Replic
     chain.newest = std::max(chain.newest, report->chain.newest);
   }
   for (const ReplicaReport* report : reports) {
+    add_too_slow_alarm(report->chain, chain);
     for (const Alarm& alarm : report->alarms) {
       if (std::ranges::count(chain.alarms, alarm, &ChainAlarm::alarm) == 0) {
         chain.alarms.push_back({alarm});
