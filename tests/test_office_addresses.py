@@ -132,6 +132,26 @@ def test_two_nodes_that_missed_a_command_find_those_that_moved_after_it(tmp_path
         office.wait_until_whole()
 
 
+def test_a_command_outranks_a_wrong_address_of_the_directorys_leader(replaced):
+    replaced.stop(1)
+
+    def new_leader():
+        names = {replaced.running[n].status()["directory"]["leader"] for n in (2, 3)}
+        return names in ({"office2"}, {"office3"}) and int(names.pop()[-1])
+
+    leader = wait_until(new_leader, "a leader")
+    replaced.configure(*(9 if host == leader - 1 else host for host in range(3)))
+    replaced.start(1)
+    words = f"in the name of office{leader}"
+    wait_until(lambda: words in str(replaced.running[1].status()), "an alarm")
+    listen = replaced.hosts[leader - 1]
+    host, port = listen.split(":")
+    command = ("node", "replace", f"office{leader}", f"office{leader}")
+    command += ("--peer-url", f"https://{host}:{int(port) + 1}", "--http", f"https://{listen}")
+    wait_until(lambda: weir(*command, *target_of(replaced.running[2])), "a command")
+    replaced.wait_until_whole()
+
+
 def test_a_command_outranks_a_wrong_address_in_the_settings(replaced):
     command = replaced.command("replace", "office3", number=3)
     replaced.stop(1)
