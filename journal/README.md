@@ -67,6 +67,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [When a replica has no room, or almost no network](no-room.md)
 - [Catching up when the links nearly fill the office's network](full-links.md)
 - [What the office spends on a sample](office-cost.md)
+- [What keeps a sample from 900 and 550 ns](cost-of-a-sample.md)
 - [What a chain costs, with a thousand of them](a-thousand-chains.md)
 
 ## Forks

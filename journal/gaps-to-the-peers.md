@@ -14,7 +14,9 @@ One pass with a rising bound would decode all of a counter.
 **Trends.** Where the gaps of a run are even, no sample needs a decision, and the sums stay in registers. Doubles in vectors would be faster.
 But their rounding would depend on where blocks end, which differs between replicas, and a mark must repeat its answer.
 
-## Left as they were
+## Left for later
+
+[Loading](loading.md#against-the-plants-own-limit) and [bills](calm-meters.md) have what was done next.
 
 - **Loading.** Converting UTF-8 to itself was 24% of the loader's time for line protocol and 5% for CSV, and is gone. With 20,000 sensors in no order, most of the rest is
   looking up each row's key and its state, on one thread. Five times would need the checks shared among threads by key.
