@@ -74,11 +74,11 @@ void refuse_far_dates(ExtensionLoader& loader) {
     }
   }
   for (const char* name : {"date_trunc", "datetrunc"}) {
-    for (const LogicalType& type : {LogicalType::DATE, LogicalType::TIMESTAMP}) {
+    for (const LogicalTypeId type : {LogicalType::DATE, LogicalType::TIMESTAMP}) {
       check_once_bound(overload_of(loader, name, {LogicalType::VARCHAR, type}));
     }
   }
-  for (const LogicalType& clock : {LogicalType::TIME, LogicalType::TIME_TZ}) {
+  for (const LogicalTypeId clock : {LogicalType::TIME, LogicalType::TIME_TZ}) {
     check_arguments(overload_of(loader, "-", {clock, LogicalType::INTERVAL}));
   }
 }
