@@ -6,9 +6,10 @@ plants on it with live load, while the links still lose everything. Then the lin
 their usual loss. Prints the time until every chain is current, and fails unless the office then
 equals the plants. Eight hours of one substation need about 45 GB of disk.
 
-With --history the office first gets that much, and the whole outage then passes in real time. The
-shapes "queue" and "landing" need this, since what they keep is the outage's first part. So does a
-short outage under the default budget: --history 30600 --budget 28800 --outage 420.
+With --history the office first gets that much. An outage that is shorter than the budget needs
+this: --history 27000 --budget 28800 --outage 3600. So do the shapes "queue" and "landing", since
+what they keep is the outage's first part. With any shape but "blackhole", the whole outage then
+passes in real time.
 """
 
 import argparse
@@ -101,9 +102,8 @@ def parse_arguments(
     options.catch_up = options.catch_up or options.budget // 48
     options.patience = options.patience or 10 * options.catch_up
     # The outage's last part passes in real time, so that the senders are in full swing.
-    options.running = (
-        options.outage if options.history else min(options.running, options.outage // 4)
-    )
+    is_built = options.shape == "blackhole" or not options.history
+    options.running = min(options.running, options.outage // 4) if is_built else options.outage
     options.built = window - options.running
     catch_up = "fastest" if options.fastest else f"{options.catch_up}s"
     options.set += [f"budget.outage={options.budget}s", f"budget.catch_up={catch_up}"]
@@ -175,8 +175,31 @@ def set_link(options: argparse.Namespace, plant: Substation, seed: int) -> None:
     plant.faults(mbit=options.mbit, queue_mb=options.room_mb)
 
 
+def share_history(options: argparse.Namespace, cluster: Cluster, last: int) -> None:
+    """The plants send all that was built, up to position `last`, and each link goes blind once the
+    office has the history. That is a little late, so this sets the outage to what is missing."""
+
+    def missing_s(plant: Substation) -> float:
+        return float(options.built * (1 - cluster.chain(plant.name)["applied"] / last))
+
+    def unsent_bytes(plant: Substation) -> float:
+        return float(plant.leader().metrics()["weir_sender_unsent_bytes"])
+
+    def share(plant: Substation) -> float:
+        wanted_s, patience = float(options.built - options.history), options.patience
+        plant.faults(mode="pass", drop=0)
+        wait_until(lambda: missing_s(plant) <= wanted_s, "the history", patience)
+        plant.faults(mode="blackhole", drop=options.drop)
+        wait_until(lambda: unsent_bytes(plant) < 100_000, "the end of the backlog", patience)
+        return missing_s(plant)
+
+    with concurrent.futures.ThreadPoolExecutor(options.substations) as pool:
+        options.outage = min(pool.map(share, cut_off(options, cluster))) + options.running
+    print(f"the outage will have lasted {options.outage:.0f} s", flush=True)
+
+
 def prepare(options: argparse.Namespace, cluster: Cluster) -> float:
-    """Leaves an empty office, and plants with a history. Returns a plant's bytes a second."""
+    """Leaves the plants with what the office has missed. Returns a plant's bytes a second."""
     plants, began = cut_off(options, cluster), time.monotonic()
     for seed, plant in enumerate(cluster.substations, options.seed * 1000):
         set_link(options, plant, seed)
@@ -197,6 +220,8 @@ def prepare(options: argparse.Namespace, cluster: Cluster) -> float:
     start(stores)
     for plant in cluster.substations:
         plant.leader()
+    if 0 < options.history < options.built:
+        share_history(options, cluster, histories[0]["last"])
     return float(size / options.built)
 
 
@@ -327,7 +352,8 @@ def measure(options: argparse.Namespace, cluster: Cluster, bytes_per_s: float) -
     took = until_current(watching)
     seconds, sent = max(took.values()), link_total(cluster, "bytes_in") - sent
     print(f"current after {seconds:.1f} s (first chain {min(took.values()):.1f} s)")
-    each, stated = backlog / len(plants), cluster.chain()["budget"]["catch_up_s"]
+    each, steps = backlog / len(plants), cluster.chain()["budget"]["catch_ups"]
+    stated = next((s for s in steps if s["outage_s"] >= options.outage), steps[-1])["catch_up_s"]
     print(
         f"{each / 1e9:.2f} GB: bound {bound_s(options, bytes_per_s):.1f} s, stated {stated:.1f} s"
     )
@@ -367,7 +393,7 @@ def run(options: argparse.Namespace, cluster: Cluster, stack: contextlib.ExitSta
     shape = {"rate": options.rate, "duration": "24h"}
     shape |= {"incompressible": True} if options.incompressible else {}
     loads = [stack.enter_context(Load(plant, seed=options.seed, **shape)) for plant in plants]
-    if options.history:
+    if options.history == options.built:
         begin_outage(options, cluster)
     time.sleep(options.running)
 
