@@ -10,6 +10,7 @@ and --plants its weir_plants.
 
 import argparse
 import contextlib
+import random
 import statistics
 import sys
 import tempfile
@@ -19,10 +20,10 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
-from harness import BINARY, wait_until  # noqa: E402
+from harness import wait_until  # noqa: E402
 from harness.process import process_stat  # noqa: E402
-from national_fault import lose_node_in_catch_up  # noqa: E402
-from national_fleet import Fleet  # noqa: E402
+from national_fault import lose_node_in_catch_up, write_first_probes  # noqa: E402
+from national_fleet import Fleet, add_fleet_arguments  # noqa: E402
 from trial import Meter  # noqa: E402
 from users import threads_of  # noqa: E402
 
@@ -33,19 +34,12 @@ NEWEST = (
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--chains", type=int, default=1000)
+    add_fleet_arguments(parser)
     parser.add_argument("--office", type=int, default=24, help="nodes")
-    parser.add_argument("--cut", type=int, default=50, help="divides the sizes; 0: all small")
-    parser.add_argument("--batch", default="1s", help="the time in one write")
-    parser.add_argument("--outage", type=int, default=960, help="the budget, in seconds")
-    parser.add_argument("--seconds", type=int, default=30, help="to measure for")
-    parser.add_argument("--plants", type=Path, default=BINARY.with_name("weir_plants"))
-    parser.add_argument("--settle", type=int, default=45, help="seconds to wait before that")
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--settle", type=int, default=45, help="seconds to wait before measuring")
     parser.add_argument("--dir", help="where to make the run's folder, which is then removed")
     parser.add_argument("--plants-dir", help="the same for the plants' data, if elsewhere")
     parser.add_argument("--lose-node", type=int, metavar="SECONDS", help="of the outage before it")
-    parser.add_argument("--readers", type=int, default=1000)
     return parser.parse_args()
 
 
@@ -106,12 +100,13 @@ def measure_reads(fleet: Fleet, series: list[str]) -> None:
 
 
 def check(fleet: Fleet) -> None:
-    by_series, *ledgers = fleet.tell_plants("stop", 1 + len(fleet.names))
+    by_series, *ledgers = fleet.tell_plants("stop", 1 + len(fleet.sites))
     saved = [list(map(int, ledger.split())) for ledger in ledgers]
-    for name, expected in zip(fleet.names, saved):
+    for site, expected in zip(fleet.sites, saved):
+        name, node = fleet.names[site], fleet.office[site % (len(fleet.office) - 1)]
         series = by_series.replace("{where}", f"source = '{name}' AND db = 'load'")
         total = f"SELECT sum(n), bit_xor(x) FROM ({series}) AS each(key, field, type, n, x)"
-        wait_until(lambda: bool(fleet.office[0].sql(total)["rows"] == [expected]), name)
+        wait_until(lambda: bool(node.sql(total)["rows"] == [expected]), name)
     print(f"{sum(count for count, _ in saved):,} samples, all checked")
 
 
@@ -123,7 +118,8 @@ def run(options: argparse.Namespace, fleet: Fleet) -> None:
     series = common_series(fleet)
     measure_reads(fleet, series)
     if options.lose_node:
-        lose_node_in_catch_up(fleet, series, options.lose_node, options.readers)
+        write_first_probes(fleet)
+        lose_node_in_catch_up(fleet, series, time.time() + options.lose_node, options.readers)
     check(fleet)
 
 
@@ -131,9 +127,15 @@ def main() -> None:
     options = parse_arguments()
     with contextlib.ExitStack() as stack:
         places = (options.dir, options.plants_dir or options.dir)
-        folders = (stack.enter_context(tempfile.TemporaryDirectory(dir=one)) for one in places)
-        fleet = Fleet(options, *map(Path, folders))
-        fleet.start(stack)
+        folder, plants_data = (
+            Path(stack.enter_context(tempfile.TemporaryDirectory(dir=one))) for one in places
+        )
+        fleet = Fleet(options, folder, range(options.chains))
+        # A loopback address of its own keeps this run off the ports of any other.
+        host = "127.{}.{}.1".format(*random.SystemRandom().sample(range(1, 250), 2))
+        fleet.write_sites([host] * options.office, folder, plants_data)
+        fleet.start_office(stack, fleet.office)
+        fleet.start_plants(stack)
         run(options, fleet)
 
 

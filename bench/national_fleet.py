@@ -4,16 +4,20 @@ import argparse
 import collections
 import concurrent.futures
 import contextlib
+import functools
+import itertools
 import os
-import random
 import subprocess
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 from fleet_site import FIRST_PORT, nodes_of
-from harness import Node, weir
+from harness import BINARY, Node, weir
+
+T = TypeVar("T")
 
 
 class Kind(NamedTuple):
@@ -33,6 +37,18 @@ FLEET = [
 ]
 
 
+def add_fleet_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--chains", type=int, default=1000)
+    parser.add_argument("--cut", type=int, default=50, help="divides the sizes; 0: all small")
+    parser.add_argument("--mbit", type=int, default=1000, help="no link is faster")
+    parser.add_argument("--batch", default="1s", help="the time in one write")
+    parser.add_argument("--outage", type=int, default=960, help="the budget, in seconds")
+    parser.add_argument("--seconds", type=int, default=30, help="to measure the cost for")
+    parser.add_argument("--plants", default=str(BINARY.with_name("weir_plants")))
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--readers", type=int, default=1000)
+
+
 def kind_of(number: int, cut: int) -> Kind:
     """Each hundred sites have the fleet's mix. None is cut to less than a small one."""
     kind = [kind for kind in FLEET for _ in range(kind.in_a_hundred)][number * 37 % 100]
@@ -40,49 +56,60 @@ def kind_of(number: int, cut: int) -> Kind:
     return Kind(0, *(max(size // cut, floor) for size, floor in zip(kind[1:], least[1:])))
 
 
+def at_once(work: Callable[[int], T], sites: range) -> list[T]:
+    with concurrent.futures.ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        return list(pool.map(work, sites))
+
+
 class Fleet:
-    def __init__(self, options: argparse.Namespace, folder: Path, plants_folder: Path):
-        self.options, self.folder, self.telling = options, folder, threading.Lock()
-        self.data_folders = {"office": folder, "plant": plants_folder}
-        # A loopback address of its own keeps this run off the ports of any other.
-        self.host = "127.{}.{}.1".format(*random.SystemRandom().sample(range(1, 250), 2))
+    """`sites` are the numbers of the plants that run on this machine."""
+
+    def __init__(self, options: argparse.Namespace, folder: Path, sites: range):
+        self.options, self.folder, self.sites = options, folder, sites
         self.names = [f"s{number:04}" for number in range(1, options.chains + 1)]
-        with concurrent.futures.ThreadPoolExecutor(len(os.sched_getaffinity(0)) // 2) as pool:
-            self.plants = list(pool.map(self.make_plant, range(options.chains)))
-        sources = [f"--source={folder / name / name}.pub" for name in self.names]
-        for number, name in enumerate(self.names):
-            sources.append(f"--set=sources.{name}.lands_on=office{number % options.office + 1}")
-        self.office = self.init("office", "office", range(options.office), *sources)
+        self.telling = threading.Lock()
 
-    def address(self, place: int) -> str:
-        return f"{self.host}:{FIRST_PORT + 3 * place}"
+    @functools.cached_property
+    def office(self) -> list[Node]:
+        return nodes_of(self.folder / "office", "office")
 
-    def init(self, role: str, name: str, places: range, *options: str) -> list[Node]:
-        site, hosts = self.folder / name, list(map(self.address, places))
-        data = self.data_folders[role] / f"{name}-data"
+    def kind(self, site: int) -> Kind:
+        return kind_of(site, self.options.cut) if self.options.cut else SMALL
+
+    def write_sites(self, hosts: list[str], office_data: Path, plants_data: Path) -> None:
+        """`hosts` has one for each office node."""
+        office = [f"{host}:{FIRST_PORT + 3 * place}" for place, host in enumerate(hosts)]
+
+        def write_plant(site: int) -> list[str]:
+            name, place = self.names[site], site % len(office)
+            self.init(
+                *("plant", name, plants_data),
+                [f"127.0.0.1:{FIRST_PORT}"],  # it opens no port
+                *(f"--source={name}", f"--outbox=https://{office[place]}/files/"),
+                f"--set=link.mbit={min(self.kind(site).mbit, self.options.mbit)}",
+                f"--set=link.outbox_token_file={self.folder}/office/write.token",
+                f"--set=link.outbox_authority={self.folder}/office/authority.crt",
+            )
+            landing = f"--set=sources.{name}.lands_on=office{place + 1}"
+            return [f"--source={self.folder / name / name}.pub", landing]
+
+        sources = itertools.chain(*at_once(write_plant, self.sites))
+        self.init("office", "office", office_data, office, *sources)
+
+    def init(self, role: str, name: str, data: Path, hosts: list[str], *options: str) -> None:
+        site = self.folder / name
         settings = [f"budget.outage={self.options.outage}s", "budget.catch_up=fastest"]
         weir(
-            *("init", role, f"--dir={site}", f"--data={data}", f"--hosts={','.join(hosts)}"),
+            *("init", role, f"--dir={site}", f"--data={data / name}-data"),
+            f"--hosts={','.join(hosts)}",
             *(*options, *(f"--set={setting}" for setting in settings + self.options.set)),
         )
         (site / "addresses").write_text(" ".join(hosts))
-        return nodes_of(site, role)
 
-    def make_plant(self, number: int) -> str:
-        """Gives its argument to weir_plants."""
-        name, kind = (
-            self.names[number],
-            kind_of(number, self.options.cut) if self.options.cut else SMALL,
-        )
-        place = self.options.office
-        outbox = f"https://{self.address(number % place)}/files/"
-        [node] = self.init(
-            *("plant", name),
-            range(place, place + 1),
-            *(f"--source={name}", f"--outbox={outbox}", f"--set=link.mbit={kind.mbit}"),
-            f"--set=link.outbox_token_file={self.folder}/office/write.token",
-            f"--set=link.outbox_authority={self.folder}/office/authority.crt",
-        )
+    def write_history(self, site: int) -> str:
+        """Gives the plant's argument to weir_plants."""
+        name, kind = self.names[site], self.kind(site)
+        [node] = nodes_of(self.folder / name, "plant")
         weir(
             *("history", node.data, f"--source={name}", f"--config={node.folder}/weir.toml"),
             *(f"--length={self.options.outage}s", f"--rate={kind.rate}", f"--series={kind.series}"),
@@ -105,12 +132,15 @@ class Fleet:
         for chain in late[:2]:
             print({key: chain.get(key) for key in ("source", "gaps", "catch_up", "at_fault")})
 
-    def start(self, stack: contextlib.ExitStack) -> None:
-        for node in self.office:
+    def start_office(self, stack: contextlib.ExitStack, nodes: list[Node]) -> None:
+        for node in nodes:
             node.pid = None
             stack.callback(node.kill)
             node.start()
-        command = [str(self.options.plants), self.options.batch, *self.plants]
+
+    def start_plants(self, stack: contextlib.ExitStack) -> None:
+        plants = at_once(self.write_history, self.sites)
+        command = [str(self.options.plants), self.options.batch, *plants]
         pipe = subprocess.PIPE
         self.process = subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True)
         stack.enter_context(self.process)
@@ -122,6 +152,6 @@ class Fleet:
             print(command, file=self.process.stdin, flush=True)
             return [self.process.stdout.readline().strip() for _ in range(lines)]
 
-    def order(self, command: str) -> None:
-        [answer] = self.tell_plants(command)
+    def order(self, verb: str, site: int, *values: int) -> None:
+        [answer] = self.tell_plants(" ".join(map(str, (verb, self.sites.index(site), *values))))
         assert answer == "done", answer

@@ -17,7 +17,7 @@ function init(arguments)
     answers[answer] = true
   end
   if arguments[3] then
-    math.randomseed(tonumber(wrk.port))
+    math.randomseed(tonumber(wrk.port) + tonumber(arguments[2]:sub(-4):gsub("_", "0"), 36))
     delay = function()
       return math.random(0, 2 * arguments[3])
     end
@@ -33,8 +33,12 @@ end
 function response(status, _, body)
   if status >= 300 then
     refused = refused + 1
+    if refused == 1 then
+      io.stderr:write("the first refusal: ", body:sub(1, 200), "\n")
+    end
   elseif not answers[body:match('"rows":(.*),"sources"') or ""] then
     wrong = wrong + 1
+    io.stderr:write("a wrong answer: ", body:sub(1, 400), "\n")
   end
 end
 

@@ -80,10 +80,15 @@ def crowd(
     counts, failures, wrong, *waits_us = zip(*figures)
     assert sum(wrong) == 0, f"{sum(wrong):.0f} answers were wrong"
     count, (p50, p99, worst) = int(sum(counts)), (max(us) / 1e3 for us in waits_us)
+    cost_us = sum(map(meter.used_s, nodes)) / max(count, 1) * 1e6
     print(
         f"{users} users: {count / seconds:.0f} a second, p50 {p50:.0f} ms, p99 {p99:.0f} ms, worst "
-        f"{worst:.0f} ms; {sum(map(meter.used_s, nodes)) / count * 1e6:.0f} CPU-us each; "
-        f"{threads_of(targets[0])} threads on a node",
+        f"{worst:.0f} ms"
+        + (
+            f"; {cost_us:.0f} CPU-us each; {threads_of(targets[0])} threads on a node"
+            if nodes
+            else ""
+        ),
         flush=True,
     )
     return count, int(sum(failures))

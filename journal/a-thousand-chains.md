@@ -70,6 +70,7 @@ One disk cannot stand in for 24. With 200 chains on a shared one, 1,250 threads 
 One machine cannot carry the fleet's 23.5M samples a second, or even its 14,000 files. So this is open: with 24 office nodes on machines of their own,
 and one lost in a catch-up, do the other chains keep a lag p99 of 1 s, and 1,000 readers a p99 of 2 s? The doubt is the loop. In a catch-up
 no replica is at ease, so each node ticks 125 of them ten times a second, and decodes 3,000.
+The smallest cluster that answers it has the 24 office machines, and ten that each run a hundred plants and a hundred readers (`bench/national_apart.py`).
 
 ## The whole fleet on one machine
 
