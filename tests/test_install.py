@@ -176,7 +176,7 @@ def test_the_deb_has_the_program_its_services_and_its_licences(packages):
     # These would hide an outbox in /home, and erase a data folder in /tmp at each restart.
     assert "ProtectHome" not in unit and "PrivateTmp" not in unit
     listed = [line.split("\t")[0] for line in (tree / "DEPENDENCIES").read_text().splitlines()]
-    assert {"duckdb", "libssl3", "libisal2"} <= set(listed)
+    assert {"duckdb", "libssl3", "libisal2", "libprotozero-dev"} <= set(listed)
     assert all((tree / "licenses" / name).stat().st_size > 0 for name in listed)
 
 
