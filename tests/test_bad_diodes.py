@@ -115,8 +115,13 @@ def test_a_seal_that_differs_from_the_plants_alarms_and_is_replaced(start_cluste
     def total(metric):
         return [node.metrics()[f'{metric}{{source="s01"}}'] for node in cluster.replicas()]
 
+    def received():
+        installed = total("weir_office_installed_bytes_total")
+        copied = total("weir_office_copied_bytes_total")
+        return dict(zip(cluster.replicas(), zip(installed, copied)))
+
     wait_until(lambda: total("weir_store_live_bytes") == [0, 0, 0], "seals")
-    installed = total("weir_office_installed_bytes_total")
+    before = received()
     plant.faults(mode="stall")
     outbox = plant.leader().folder / "outbox"
     path = wait_until(lambda: sorted(outbox.glob("*.weir"))[2:], "waiting files")[0]
@@ -126,15 +131,18 @@ def test_a_seal_that_differs_from_the_plants_alarms_and_is_replaced(start_cluste
     checksum = next(filter(None, (int(text, 16) for text in listed)))
     plant.faults(mode="pass")
 
-    # Every replica then differs from the plant, so that none can mend another.
+    # Every replica then differs from the plant, so that the plant must mend them. But they do not
+    # hear of it in the same instant, and one may just copy the file from another in between.
     wrong = flipped(file, file.index(varint(checksum)))
     wrong = signed_again(wrong, plant.nodes[0].folder / "link.key")
     cluster.office[0].request("PUT", "/files/wrong.weir", wrong).ok()
     wait_until(lambda: "seal_mismatch" in cluster.office[0].get("/status").text, "alarm")
 
     def replaced():
-        now = total("weir_office_installed_bytes_total")
-        return now != installed and total("weir_store_damaged_spans") == [0, 0, 0]
+        now = received()
+        told = [node for node in now if any(node.data.glob("chains/s01/store/*/*.differs"))]
+        assert told and all(now[node] != before[node] for node in told), (told, before, now)
+        return total("weir_store_damaged_spans") == [0, 0, 0]
 
     wait_until(replaced, "repair", timeout=30)
     load.check(cluster)
