@@ -52,20 +52,19 @@ def test_verifying_finds_that_a_folder_of_earlier_is_missing(start_cluster, tmp_
     def back_up():
         return wait_until(lambda: weir("backup", backup, *cluster.office[0].target), "a backup")
 
-    def write_until_erased(key):
-        plant.write(f"{key} v=1 1")
-        cluster.wait_current(plant)
-        query = f"SELECT count(*) FROM samples WHERE key = '{key}'"
-        wait_until(lambda: plant.write("clock v=1") or cluster.rows(query) == [[0]], "expiry")
-
     cluster.wait_current(plant)
     back_up()
+    plant.write("missed v=1 1")
+    missed = plant.leader().status()["committed"]
 
-    def has_set_aside():
-        write_until_erased("missed")
-        return "earlier" in back_up().stdout
+    def has_erased_it(node):
+        plant.write("clock v=1")
+        starts = [int(file.name.split("-")[0]) for file in span_files(node)]
+        return min(starts, default=0) > missed
 
-    wait_until(has_set_aside, "a folder in earlier/", 120)
+    for node in cluster.replicas():
+        wait_until(lambda: has_erased_it(node), "expiry")
+    assert "earlier" in back_up().stdout
     weir("verify-backup", backup)
     shutil.rmtree(backup / "earlier")
     verdict = weir("verify-backup", backup, check=False)
