@@ -55,11 +55,18 @@ def test_halted_chain_is_named_with_its_resend_code(start_cluster, page):
         time.sleep(1)
     plant.faults(mode="pass")
     page.wait_for("#headline", "s02 halted")
-    (code,) = {a["resend_code"] for a in cluster.chain("s02")["alarms"] if a.get("resend_code")}
-    page.wait_for("#detail .resend", code)
+
+    def all_show_one_code():
+        """It changes while the plant's repeats fill the end of the gap."""
+        alarms = cluster.chain("s02")["alarms"]
+        codes = {alarm["resend_code"] for alarm in alarms if alarm.get("resend_code")}
+        exit_code, printed = status(node)
+        assert len(codes) == 1 and exit_code == 2, (codes, printed)
+        [code] = codes
+        return code in printed and code in page.text("#detail .resend")
+
+    wait_until(all_show_one_code, "the resend code")
     page.wait_for("#detail", "no longer sent")
-    exit_code, printed = status(node)
-    assert exit_code == 2 and code in printed
 
     node.kill()
     page.wait_for("#unreachable", "does not answer")
