@@ -23,7 +23,7 @@ def write_until(plant, is_done, what):
 
 
 def outlast_the_repeats(plant):
-    written = plant.leader().status()["applied"]
+    written = plant.position()
     write_until(
         plant, lambda: plant.leader().status()["link"]["sending_after"] >= written, "the window"
     )

@@ -24,7 +24,7 @@ def halt_behind_a_large_span(cluster):
     lines = [f'log text="{text}" {time}' for time, text in enumerate(texts)]
     for first in range(0, len(lines), 1500):
         plant.write("\n".join(lines[first : first + 1500]))
-    written = plant.leader().status()["applied"]
+    written = plant.position()
     wait_until(
         lambda: plant.leader().status()["link"]["sending_after"] >= written, "the window", 90
     )

@@ -52,6 +52,11 @@ class Substation:
 
         return wait_until(find, f"leader of {self.name}")
 
+    def position(self) -> int:
+        """The end of a span, with every saved sample at or before it."""
+        answer = _first_verdict(self.nodes, "/sql", "SELECT position FROM chains", 60)
+        return int(answer.ok().json()["rows"][0][0])
+
     def followers(self) -> list[Node]:
         leader = self.leader()
         return [node for node in self.nodes if node is not leader]
