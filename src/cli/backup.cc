@@ -172,7 +172,7 @@ Status restore(const Result<Settings>& settings, const std::string& folder, cons
       fmt::print("  the backup is damaged: {}\n", fault);
   }
   fmt::print(
-      "Start {}. It takes what is newer from the other nodes and the plants' carousels.\n"
+      "Start {}. It takes what is newer from the other nodes and the plants' repeats.\n"
       "For any range that those lack, `weir status` then prints a resend code.\n",
       host->name());
   return ok();
