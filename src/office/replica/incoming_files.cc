@@ -33,13 +33,17 @@ void IncomingFiles::add(SpanPiece piece, Done done) {
   }
   environment_.runtime.offload(
       lane_,
-      [&fs = environment_.fs, path = incoming.path, file = incoming.file, offset = piece.offset,
-       bytes = std::move(piece.bytes)] {
-        if (!*file) {
+      [&fs = environment_.fs, path = incoming.path, on_disk = incoming.on_disk,
+       offset = piece.offset, bytes = std::move(piece.bytes)] {
+        // A second copy may have waited behind the first, and the store may have the file by now.
+        if (on_disk->offsets.contains(offset)) return ok();
+        if (!on_disk->file) {
           if (!fs.list(folder_of(path)).ok()) WEIR_TRY(fs.make_folder(folder_of(path)));
-          WEIR_ASSIGN(*file, fs.open(path, OpenMode::stream));
+          WEIR_ASSIGN(on_disk->file, fs.open(path, OpenMode::stream));
         }
-        return (*file)->write(offset, bytes);
+        WEIR_TRY(on_disk->file->write(offset, bytes));
+        on_disk->offsets.insert(offset);
+        return ok();
       },
       lifetime_.guard([this, of = piece.of, offset = piece.offset, path = incoming.path,
                        done = std::move(done)](const Status& written) mutable {
@@ -71,7 +75,7 @@ void IncomingFiles::drop(const SpanId& span) {
   Incoming incoming = std::move(spans_.extract(span).mapped());
   environment_.runtime.on_lane(
       lane_, [&fs = environment_.fs, path = std::move(incoming.path),
-              file = std::move(incoming.file)] { fs.remove(path).IgnoreError(); });
+              on_disk = std::move(incoming.on_disk)] { fs.remove(path).IgnoreError(); });
 }
 
 void IncomingFiles::tick() {

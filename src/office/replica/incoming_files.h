@@ -29,10 +29,14 @@ class IncomingFiles {
   void tick();
 
  private:
+  // Used on the lane alone.
+  struct OnDisk {
+    std::shared_ptr<File> file;
+    std::set<uint64_t> offsets;
+  };
   struct Incoming {
     std::string path;
-    // Used on the lane alone.
-    std::shared_ptr<std::shared_ptr<File>> file = std::make_shared<std::shared_ptr<File>>();
+    std::shared_ptr<OnDisk> on_disk = std::make_shared<OnDisk>();
     std::set<uint64_t> written;  // offsets
     std::vector<Done> waiting;   // for the taker
     Duration used_at{};
