@@ -68,6 +68,19 @@ TEST_P(NamesTest, AHeldSpanOfACloneNamesNoSeriesOfThePlant) {
   EXPECT_EQ(node.table(), expected);
 }
 
+TEST_P(NamesTest, TheNextSpanWaitsForItsNamesEvenIfItExceedsTheRoomForHeldSpans) {
+  node.options.held_live_bytes_max = 1;
+  node.power_cycle();
+  real.add({.writes = {{"quiet", 1}}, .closes_seal = true});
+  ASSERT_EQ(node.start_lineage({Position{}, real.lineage(), real.last().position}), ok());
+  real.add_seals(1);
+  ASSERT_EQ(node.offer(real.sealed.back()), Verdict::apply);
+  if (GetParam()) node.power_cycle();
+
+  EXPECT_EQ(node.offer(real.add({.writes = {{"quiet", 2}}})), Verdict::hold);
+  EXPECT_EQ(node.offer(real.add({.writes = {{"quiet", 3}}})), Verdict::discard);
+}
+
 TEST_P(NamesTest, AfterABreakASeriesFromBeyondAGapIsListedOnceTheGapCloses) {
   real.add_seals(2);
   node.offer(real.live);

@@ -190,7 +190,8 @@ void SpanIngester::admit(Candidate candidate, Done done) {
   const Position last = header.last.position;
   const bool sealed = header.kind == SpanKind::sealed;
   Verdict verdict = era_.judge(header, candidate.inner);
-  if (verdict == Verdict::apply && !sealed) era_.name_by_forerunner(candidate.arrival.unnamed);
+  const bool is_next_live = verdict == Verdict::apply && !sealed;
+  if (is_next_live) era_.name_by_forerunner(candidate.arrival.unnamed);
   if (verdict == Verdict::apply && !candidate.arrival.unnamed.empty()) verdict = Verdict::hold;
   if (verdict == Verdict::apply && era_.repeats_a_name(candidate.arrival.names)) {
     discard_draft(candidate);
@@ -200,9 +201,12 @@ void SpanIngester::admit(Candidate candidate, Done done) {
     return done(unavailable("sealing has fallen behind"));
   }
   const StoreOptions& options = context_.options;
+  // The next span is taken whatever its size, even if it must wait for names: a ruling waits for
+  // it.
   if (verdict == Verdict::hold &&
       !make_room(sealed, last, candidate.arrival.stored.local_bytes(),
-                 sealed ? options.held_bytes_max : options.held_live_bytes_max)) {
+                 sealed ? options.held_bytes_max : options.held_live_bytes_max) &&
+      !is_next_live) {
     verdict = Verdict::discard;
   }
 
