@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/test_golden.h"
+#include "span/annex.h"
 #include "store/read/make_rollup.h"
 #include "store/test_node.h"
 
@@ -50,6 +51,23 @@ TEST(Rollup, ReadsVersion1AsItWouldBeMadeNow) {
   const auto file = must(disk.open("data/rollup", OpenMode::replace));
   ASSERT_EQ(make_rollup(example_files(), {}, *file), ok());
   EXPECT_EQ(track_in(file), track);
+}
+
+// The file of `example_files`, thinned by a rule that keeps rollups.
+TEST(Rollup, TheAnnexOfAThinnedSpanOfVersion2HasTheTrackOfItsLostRows) {
+  const SpanPtr span = must(Span::open(share(golden("span-2-annex.bin"))));
+  EXPECT_EQ(verify(*span), ok());
+  EXPECT_EQ(span->header().row_count, 0);
+  ASSERT_TRUE(has_annex(*span));
+  const OpenAnnex annex = must(open_annex(*span));
+  EXPECT_EQ(annex.note.min_time_ns, 0);
+  EXPECT_EQ(annex.note.max_time_ns, 1790 * kSecondNs);
+
+  RollupReader reader(std::make_shared<Rollup>(annex_name_of(span->header()), annex.file, nullptr));
+  const RollupEntry* entry = must(reader.find(0));
+  ASSERT_NE(entry, nullptr);
+  EXPECT_EQ(entry->kept, RollupEntry::Kept::all);
+  EXPECT_EQ(must(reader.track(*entry)), golden_track());
 }
 
 TEST(Rollup, ATrackThatIsCutShortIsRefused) {
