@@ -327,7 +327,10 @@ void Headquarters::restart_all(bool without_kept_files) {
     for (const std::string& path : node->window_files()) {
       if (without_kept_files) WEIR_CHECK(node->machine.disk.remove(path).ok());
     }
+    // A node rightly refuses to start on a disk whose syncs fail.
+    const double sync_failure = std::exchange(node->machine.disk.faults.sync_failure, 0);
     run_.require(node->launch());
+    node->machine.disk.faults.sync_failure = sync_failure;
   }
 }
 
