@@ -74,6 +74,8 @@ void Chain::rule(const office::ChainReport& report) {
   const auto outcome = std::make_shared<std::optional<Status>>();
   office_.command(command, [outcome](const Status& status) { *outcome = status; });
   run_.await([&] { return outcome->has_value(); }, kOperatorPatience);
+  // The operator has set the other history aside, so no later break is what leaves it out.
+  if (command.verb == "dismiss-fork" && *outcome == ok()) original_heard_.reset();
   if (absl::IsFailedPrecondition(outcome->value_or(ok()))) refusal_ = message_of(**outcome);
   if (refusal_.empty()) run_.run_for(kOperatorPatience);
 }
