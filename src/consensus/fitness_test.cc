@@ -100,7 +100,10 @@ TEST_F(Fitness, IfNoPathCarriesEntriesNoNodeSaysThatItSavesAndElectionsStayRare)
 TEST_F(Fitness, AFollowerWhoseOwnPortIsNarrowMovesTheLeadOnlyOnce) {
   cluster.network.faults.narrow = {second->machine.self()};
   const uint64_t term = leader->log->status().term;
-  for (int write = 0; write < 10; ++write) EXPECT_FALSE(cluster.write(*second, 2000));
+  for (const Duration end = cluster.scheduler.now() + 40s; cluster.scheduler.now() < end;) {
+    EXPECT_FALSE(cluster.write(*second, 2000));
+    wait(20ms);
+  }
   EXPECT_FALSE(second->log->status().saves);
   EXPECT_EQ(leader->log->status().term, term + 1);
 }
