@@ -138,6 +138,8 @@ void Leadership::tick(bool disk_well, Condition own) {
   const std::vector<VoterHealth> health = voters();
   for (auto& [name, follower] : followers_) {
     ++follower.silent_ticks;
+    follower.resent_after.reset();
+    follower.rests = false;
     judge(name, follower);
     const bool has_all_sent = follower.synced == follower.sent;
     const bool held_back = holds_back(name, follower);
@@ -205,6 +207,7 @@ void Leadership::on(const NodeName& from, const Reject& reject) {
       reject.committed ? hint.position : log_.newest_within(hint.position, hint.term).position;
   const Position retry = std::min(shared, sendable_to(from));
   ++follower.round;
+  follower.rests = std::exchange(follower.resent_after, retry) == retry;
   follower.flights.clear();
   follower.streaming = false;
   if (std::exchange(follower.sent, retry) != retry) send_append(from, follower, {});
@@ -382,7 +385,7 @@ void Leadership::replicate(const NodeName& name, Follower& follower) {
   if (follower.sent < log_.base().position) follower.streaming = false;
   const Position limit = sendable_to(name);
   const bool waits =
-      holds_back(name, follower) ||
+      follower.rests || holds_back(name, follower) ||
       (follower.synced < follower.sent && gathers(log_.bytes_between(follower.sent, limit)));
   while (follower.streaming && !waits && follower.sent < limit &&
          log_.bytes_between(follower.synced, follower.sent) < kWindowBytes) {

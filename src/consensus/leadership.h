@@ -86,6 +86,8 @@ class Leadership {
     Position due;            // the newest entry that may not be held back from it
     bool streaming = false;  // it was known to hold `sent`, before what is in flight
     uint64_t round = 0;
+    std::optional<Position> resent_after;  // since the last tick
+    bool rests = false;                    // until the next tick, since that resend was lost too
     int64_t silent_ticks = 0;
     int heartbeats_skipped = 0;
     int held_back_ticks = 0;
