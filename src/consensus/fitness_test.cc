@@ -65,6 +65,26 @@ TEST_F(Fitness, ALeaderWhoseEntriesReachNobodyStandsAside) {
   EXPECT_TRUE(second->is(LogRole::leader) || third->is(LogRole::leader));
 }
 
+// Each small entry that follows it is rejected at once.
+TEST_F(Fitness, AnEntryThatIsLostEachTimeIsSentAtMostTwiceATick) {
+  int sent = 0;
+  cluster.network.tap = [&](auto, std::string& bytes) {
+    const raft::Message message = tagged::decode<raft::Message>(bytes).value();
+    if (!std::holds_alternative<raft::Append>(message.body) || bytes.size() < 2000) return;
+    ++sent;
+    bytes.clear();
+  };
+  cluster.propose(*leader, cluster.options.append_bytes_max);
+  cluster.propose(*leader);
+  constexpr int kTicks = 6;
+  constexpr int kFollowers = 2;
+  wait((kTicks - 1) * cluster.options.tick);
+  EXPECT_GE(sent, kTicks);
+  EXPECT_LE(sent, 2 * kTicks * kFollowers);
+  cluster.network.tap = {};
+  EXPECT_LT(time_to_write(*leader), 200ms);
+}
+
 TEST_F(Fitness, ALeaderThatGetsNoForwardsHandsOver) {
   lose_in_this_term<raft::Forward>();
   EXPECT_LT(time_to_write(*second), 800ms);
@@ -106,6 +126,26 @@ TEST_F(Fitness, AFollowerWhoseOwnPortIsNarrowMovesTheLeadOnlyOnce) {
   }
   EXPECT_FALSE(second->log->status().saves);
   EXPECT_EQ(leader->log->status().term, term + 1);
+}
+
+TEST_F(Fitness, AfterOneWriteHasWaitedInVainAFaultyNodeRefusesTheNextAtOnceUntilItIsMended) {
+  const NodeName& faulty = second->machine.self();
+  for (const bool is_cut_off : {true, false}) {
+    if (!is_cut_off) cluster.network.faults.narrow = {faulty};
+    for (const Member* other : {leader, third}) {
+      const NodeName& peer = other->machine.self();
+      if (is_cut_off) cluster.network.faults.cut.insert({{faulty, peer}, {peer, faulty}});
+    }
+    EXPECT_TRUE(cluster.write(*third, 2000));
+    EXPECT_FALSE(cluster.write(*second, 2000));
+    const Duration began = cluster.scheduler.now();
+    EXPECT_FALSE(cluster.write(*second, 2000));
+    EXPECT_LT(cluster.scheduler.now() - began, 10ms) << is_cut_off;
+    cluster.network.faults.cut.clear();
+    cluster.network.faults.narrow.clear();
+    wait(500ms);
+    EXPECT_TRUE(cluster.write(*second, 2000)) << is_cut_off;
+  }
 }
 
 TEST_F(Fitness, TheLeadGoesToTheNodeThatReachesBothOthers) {

@@ -93,6 +93,13 @@ bool ReplicatedLog::Node::keeps_up() const {
   return !catch_up_target_ && behind_ticks_ < kStandStillTicks;
 }
 
+bool ReplicatedLog::Node::gets_no_entries() const {
+  if (!core_ || core_->leads()) return false;
+  if (!core_->leader().empty()) return core_->received() < core_->saved();
+  // Two nodes that hear each other may elect a leader at any moment.
+  return environment_.runtime.now() - heard_at_ >= kStandStillTicks * options_.tick;
+}
+
 bool ReplicatedLog::Node::saves_proposals() const {
   const bool in_step = role() == LogRole::leader || role() == LogRole::follower;
   if (!in_step || core_->leader().empty() || !disk_error_.ok() || !keeps_up() ||

@@ -212,6 +212,7 @@ void ReplicatedLog::Node::receive(const NodeName& from, std::string_view bytes) 
   if (const auto* forward = std::get_if<raft::Forward>(&body); forward && core_->leads()) {
     application_.proposal_came(from, *forward->payload);
   }
+  heard_at_ = environment_.runtime.now();
   core_->receive(from, *std::move(message));
   if (core_->diverged()) stop_diverged();
 }
@@ -252,6 +253,8 @@ void ReplicatedLog::Node::propose(SharedBytes payload, Callback<Result<Position>
     refusal = unavailable("{}", stopped_->message);
   } else if (!disk_error_.ok()) {
     refusal = unavailable("this node's disk is failing: {}", message_of(disk_error_));
+  } else if (proposals_.have_waited_in_vain() && gets_no_entries()) {
+    refusal = unavailable("this node reaches no quorum, and nothing was saved; try another node");
   } else if (waiting > 0 && waiting + payload->size() > options_.proposed_bytes_max) {
     refusal = unavailable("{} bytes of writes are already waiting for a quorum", waiting);
   }

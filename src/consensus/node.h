@@ -87,6 +87,7 @@ class ReplicatedLog::Node {
   void watch_progress();
   bool is_ill_served();
   bool keeps_up() const;
+  bool gets_no_entries() const;
   bool saves_proposals() const;
   std::vector<Alarm> alarms() const;
 
@@ -145,6 +146,7 @@ class ReplicatedLog::Node {
   std::optional<Duration> repair_at_;  // the log is damaged, and will be cut then
   std::optional<Alarm> stopped_;
   Duration served_at_{};  // when this node last had an open gate and a leader
+  Duration heard_at_{};   // from any peer
   uint64_t repairs_ = 0;
   uint64_t catch_ups_ = 0;
   uint64_t bad_messages_ = 0;

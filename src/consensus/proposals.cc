@@ -48,6 +48,7 @@ std::vector<Forward> Proposals::take_forwards(
 
 void Proposals::tick(Duration now, ProposalId taken) {
   while (!waiting_.empty() && waiting_.front().deadline <= now) {
+    have_waited_in_vain_ = true;
     finish_oldest(
         unavailable("no quorum confirmed the write in time; it may be saved nonetheless"));
   }
@@ -75,6 +76,7 @@ bool Proposals::has_forgotten(ProposalId id, std::string_view payload) const {
 }
 
 void Proposals::applied(const EntryHead& head) {
+  have_waited_in_vain_ = false;
   if (head.epoch != 0) {
     sent_ = resume_ = taken_ = unheard_ticks_left_ = 0;
     for (Waiting& waiting : waiting_) waiting.expires_at_leader.reset();

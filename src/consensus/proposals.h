@@ -31,6 +31,8 @@ class Proposals {
 
   // Whether the leader has lately taken nothing for 3 s, of all that was sent to it.
   bool are_unheard() const { return unheard_ticks_left_ > 0; }
+  // Whether one has waited out its whole life, and no entry has been applied since.
+  bool have_waited_in_vain() const { return have_waited_in_vain_; }
   bool has_unsent() const { return resume_ < newest_; }
   // What to send now to the leader whose opening was applied last. Log time is `log_time_lead`
   // ahead of that leader's clock.
@@ -78,6 +80,7 @@ class Proposals {
   uint64_t taken_ = 0;
   unsigned stalled_ticks_ = 0;
   unsigned unheard_ticks_left_ = 0;
+  bool have_waited_in_vain_ = false;
 };
 
 }  // namespace weir::raft
