@@ -289,6 +289,7 @@ TEST_F(Substation, TwoDisksWithoutAFreeByteRaiseAnAlarmAndLoseNothing) {
   // More entries than the log's files have room for.
   bool answers = true;
   for (int reads = 0; reads < 1000 && answers; ++reads) answers = can_read(nodes[0]);
+  ASSERT_FALSE(answers) << "the logs never ran out of room";
   EXPECT_THAT(nodes[1].plant->alarms(),
               testing::Contains(testing::Field(&Alarm::code, "disk_filling")));
   nodes[1].machine.disk.faults = {};
