@@ -15,8 +15,10 @@ using Clock = std::chrono::steady_clock;
 
 // How long a replica may be silent at first. It doubles with each failure, so that a replica that
 // is merely slow gets to finish.
-constexpr Duration kPatience = 1s;
-constexpr int kScanFailuresMax = 6;
+constexpr Duration kPatience = ReplicaLinks::kFirstPatience;
+constexpr int kScanFailuresMax = 7;
+// For what is not tried so often.
+constexpr Duration kSecondPatience = 2s;
 // Long enough for an election at a plant; short enough that a client hears 503 before it gives up.
 constexpr Duration kPinEffort = 2s;
 
@@ -99,8 +101,7 @@ Result<PinReply> RemoteSnapshot::pin_somewhere(std::optional<size_t> try_last) {
   std::vector<size_t> order(replicas.size());
   std::iota(order.begin(), order.end(), 0);
   const auto give_up = Clock::now() + kPinEffort;
-  for (Duration pause = 5ms, patience = ReplicaLinks::kFirstPatience;;
-       pause *= 2, patience = 2 * kPatience) {
+  for (Duration pause = 5ms, patience = kPatience;; pause *= 2, patience = kSecondPatience) {
     std::ranges::stable_partition(order, [&](size_t replica) {
       return replica != try_last && !links_.failed_lately(replicas[replica].url);
     });
@@ -144,11 +145,12 @@ Status RemoteSnapshot::move_from(const Holder& failed) {
 }
 
 template <class Reply>
-Result<Reply> RemoteSnapshot::ask_holder(const std::function<Result<Reply>(const Holder&)>& ask) {
+Result<Reply> RemoteSnapshot::ask_holder(
+    const std::function<Result<Reply>(const Holder&, Duration)>& ask) {
   const Holder first = holder();
-  if (auto reply = ask(first); reply.ok()) return reply;
+  if (auto reply = ask(first, kPatience); reply.ok()) return reply;
   WEIR_TRY(move_from(first));
-  return ask(holder());
+  return ask(holder(), kSecondPatience);
 }
 
 std::optional<Names> RemoteSnapshot::take_names() {
@@ -157,9 +159,9 @@ std::optional<Names> RemoteSnapshot::take_names() {
 }
 
 Result<Names> RemoteSnapshot::names(const NamesWanted& wanted) {
-  return ask_holder<Names>([&](const Holder& at) -> Result<Names> {
+  return ask_holder<Names>([&](const Holder& at, Duration patience) -> Result<Names> {
     WEIR_ASSIGN(ReplicaLinks::Call call,
-                links_.call(url_of(at), NamesRequest{at.lease, wanted}, kPatience));
+                links_.call(url_of(at), NamesRequest{at.lease, wanted}, patience));
     Frame frame;
     WEIR_TRY(call.next(frame));
     if (frame.kind != FrameKind::head) return corrupt("series names are missing");
@@ -171,20 +173,20 @@ Result<Names> RemoteSnapshot::names(const NamesWanted& wanted) {
 }
 
 Result<std::vector<AuditEvent>> RemoteSnapshot::audit() {
-  return ask_holder<std::vector<AuditEvent>>([&](const Holder& at) {
-    return links_.ask<std::vector<AuditEvent>>(url_of(at), AuditRequest{at.lease}, kPatience);
+  return ask_holder<std::vector<AuditEvent>>([&](const Holder& at, Duration patience) {
+    return links_.ask<std::vector<AuditEvent>>(url_of(at), AuditRequest{at.lease}, patience);
   });
 }
 
 Result<StrideReply> RemoteSnapshot::stride(const ChangesScan& from, uint64_t rows) {
-  return ask_holder<StrideReply>([&](const Holder& at) {
-    return links_.ask<StrideReply>(url_of(at), StrideRequest{at.lease, from, rows}, kPatience);
+  return ask_holder<StrideReply>([&](const Holder& at, Duration patience) {
+    return links_.ask<StrideReply>(url_of(at), StrideRequest{at.lease, from, rows}, patience);
   });
 }
 
 ScanExtent RemoteSnapshot::extent(const Selection& selection) {
-  return ask_holder<ScanExtent>([&](const Holder& at) {
-           return links_.ask<ScanExtent>(url_of(at), ExtentRequest{at.lease, selection}, kPatience);
+  return ask_holder<ScanExtent>([&](const Holder& at, Duration patience) {
+           return links_.ask<ScanExtent>(url_of(at), ExtentRequest{at.lease, selection}, patience);
          })
       .value_or(ScanExtent());
 }
@@ -197,7 +199,7 @@ std::vector<RemoteSnapshot*> RemoteSnapshot::with_twins() {
       std::unique_ptr<RemoteSnapshot> twin(new RemoteSnapshot(
           links_, location_,
           {.source = source(), .as_of = facts_.position, .lease = request_.lease}));
-      const Result<PinReply> reply = twin->pin_at(replica, ReplicaLinks::kFirstPatience);
+      const Result<PinReply> reply = twin->pin_at(replica, kPatience);
       if (!reply.ok()) continue;
       twin->holder_ = {replica, reply->lease, reply->catalog_id};
       twin->facts_ = *reply;

@@ -69,7 +69,8 @@ class RemoteSnapshot {
   std::optional<EarlyScan> take_early_scan(const ScanRequest& request, uint64_t catalog_id);
   // Tries a second replica if the first fails.
   template <class Reply>
-  Result<Reply> ask_holder(const std::function<Result<Reply>(const Holder&)>& ask);
+  Result<Reply> ask_holder(
+      const std::function<Result<Reply>(const Holder&, Duration patience)>& ask);
 
   ReplicaLinks& links_;
   SourceLocation location_;
