@@ -4,7 +4,8 @@ import contextlib
 
 import pytest
 
-from harness import wait_until, weir
+from harness import ROOT, wait_until, weir
+from harness.program import preloadable
 from harness.site import free_hosts, site_nodes
 
 VALUES = "SELECT value FROM samples WHERE key = 'm' ORDER BY time"
@@ -84,6 +85,33 @@ def test_a_seeded_second_office_carries_on_and_the_first_needs_no_resend(tmp_pat
         comes_to_show(standby, 1, 2)
         main.start()
         comes_to_show(main, 1, 2)
+
+
+def test_the_office_names_a_gateway_whose_disk_hangs(tmp_path):
+    diode = tmp_path / "diode"
+    diode.mkdir()
+    init("plant", tmp_path / "s01", free_hosts(1), "--source", "s01", "--outbox", diode)
+    init("office", tmp_path / "main", free_hosts(1), "--source", tmp_path / "s01/s01.pub")
+    [plant], [main] = site_nodes(tmp_path / "s01", "plant"), site_nodes(tmp_path / "main", "office")
+
+    def is_named(node):
+        alarms = main.status()["chains"][0]["alarms"]
+        return any(a["code"] == "disk_slow" and node.name in a["message"] for a in alarms)
+
+    with contextlib.ExitStack() as stack:
+        for node in (plant, main):
+            stack.callback(node.kill)
+            node.start()
+        options = ["--set", f"gateway.landing={diode}", *options_for("main", main, tmp_path)]
+        init("gateway", tmp_path / "g1", free_hosts(1), *options)
+        [gateway] = site_nodes(tmp_path / "g1", "gateway")
+        stack.callback(gateway.kill)
+        library = preloadable(ROOT / "tests/harness/bad_disk.c", tmp_path)
+        gateway.start(env={"LD_PRELOAD": str(library), "BAD_DISK": str(tmp_path)})
+        wait_until(lambda: plant.post("/write", "m value=1 1").ok())
+        wait_until(lambda: main.sql(VALUES)["rows"] == [[1]], "the sample")
+        (tmp_path / "hung-reads").touch()
+        wait_until(lambda: is_named(gateway), "the alarm")
 
 
 @pytest.mark.parametrize(

@@ -73,6 +73,7 @@ void Gateway::tick() {
     return reaches_one && (reception_.keys().contains(source) || reaches_every_office());
   });
   for (auto& [names, courier] : packet_couriers_) courier.tick();
+  disk_judge_.tick(environment_.runtime.now(), data_disk_delays());
   const std::vector<Alarm> alarms = own_alarms();
   for (auto& [office, door] : doors_) door.set_alarms(alarms);
 }

@@ -7,6 +7,7 @@
 // tasks.
 #pragma once
 
+#include "base/disk_delays.h"
 #include "gateway/engine.h"
 #include "gateway/node/packet_courier.h"
 #include "gateway/reception/reception.h"
@@ -88,6 +89,7 @@ class Gateway {
   Doors doors_;
   Reception reception_;
   Engine engine_;
+  DiskJudge disk_judge_;
   // By source, then office.
   std::map<std::pair<std::string, std::string>, PacketCourier> packet_couriers_;
   std::vector<uint64_t> keys_digests_;

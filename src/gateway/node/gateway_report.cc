@@ -75,6 +75,12 @@ GatewayStatus Gateway::status() const {
 std::vector<Alarm> Gateway::own_alarms() const {
   std::vector<Alarm> alarms = engine_.alarms();
   std::ranges::move(reception_.alarms(), std::back_inserter(alarms));
+  if (std::optional<Alarm> alarm = disk_judge_.alarm(environment_.transport.self())) {
+    alarm->action =
+        "Check that disk, and what else uses it. New data still passes, but a catch-up needs the "
+        "disk.";
+    alarms.push_back(*std::move(alarm));
+  }
   if (more_alarms_) std::ranges::move(more_alarms_(), std::back_inserter(alarms));
   for (const auto& [names, courier] : packet_couriers_) {
     if (!courier.queue().is_dropping()) continue;
