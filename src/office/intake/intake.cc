@@ -52,6 +52,7 @@ void Intake::start() {
 
 void Intake::tick() {
   diodes_.tick(environment_.runtime.now());
+  turns_.tick(engine_, *directory_);
   hand_over_.tick();
   const auto ready = std::bind_front(&Intake::is_ready, this);
   reception_.offer_deferred(ready);
@@ -134,6 +135,7 @@ std::vector<Alarm> Intake::alarms() const {
   const NodeName& self = environment_.transport.self();
   std::vector<Alarm> alarms = engine_.alarms();
   std::ranges::move(reception_.alarms(), std::back_inserter(alarms));
+  if (std::optional<Alarm> alarm = turns_.alarm()) alarms.push_back(*std::move(alarm));
   if (const Duration wait = diodes_.wait(); wait > kDiodeWaitMax) {
     alarms.push_back(
         {"diode_held_up",

@@ -6,6 +6,7 @@
 #include "gateway/wan/door_server.h"
 #include "office/cluster/options.h"
 #include "office/intake/diode_queues.h"
+#include "office/intake/diode_turns.h"
 #include "office/intake/exports.h"
 #include "office/intake/hand_over.h"
 #include "office/intake/old_queues.h"
@@ -54,6 +55,7 @@ class Intake {
   Exports exports_;
   OldQueues old_queues_;
   DiodeQueues diodes_;
+  DiodeTurns turns_{environment_.transport.self(), roster_};
   std::optional<std::pair<Duration, std::string>> last_cut_off_;
 };
 
