@@ -218,16 +218,7 @@ void Office::send_report() {
                     .room = intake_.room(),
                     .failing_reads = replicas_.failing_reads()};
   report.formats = format_levels();
-  report.other_addresses = addresses_.differing_from(directory());
-  // A node with a wrong address for the directory's leader cannot tell it so. This one can.
-  for (const NodeName& node : roster_.nodes()) {
-    const NodeReport* theirs = roster_.report_of(node);
-    if (theirs == nullptr || node == self()) continue;
-    for (const auto& [name, url] : theirs->other_addresses) {
-      if (theirs->unheard.contains(name) && roster_.is_up(name))
-        report.other_addresses.try_emplace(name, url);
-    }
-  }
+  report.other_addresses = addresses_.to_report(directory(), roster_);
   report.can_stand_in = roll_call_.state().vouched_for && witness_.is_ready() &&
                         (log == nullptr || log->is_complete());
   report.disk_is_slow = disk_judge_.is_slow();

@@ -26,7 +26,7 @@ NodeRecord after_command(const NodeName& name, NodeRecord place, const Directory
     place.overruled.insert(known->second.url);
   }
   for (const NodeName& node : roster.nodes()) {
-    const NodeReport* report = roster.report_of(node);
+    const NodeReport* report = roster.last_report_of(node);
     if (report != nullptr && report->other_addresses.contains(name))
       place.overruled.insert(report->other_addresses.at(name));
   }
@@ -64,11 +64,24 @@ bool Addresses::settings_count_for(const NodeName& name, const NodeRecord& recor
   return !record.overruled.contains(url) || entry.outranked == last_command_of(record);
 }
 
-std::map<NodeName, std::string> Addresses::differing_from(const Directory& directory) const {
+std::map<NodeName, std::string> Addresses::to_report(const Directory& directory,
+                                                     const Roster& roster) const {
   std::map<NodeName, std::string> urls;
   for (const auto& [name, named] : in_settings_) {
     const auto known = directory.nodes.find(name);
     if (known == directory.nodes.end() || known->second.url != named.url) urls[name] = named.url;
+  }
+  for (const NodeName& node : roster.nodes()) {
+    if (node == environment_.transport.self()) continue;
+    const NodeReport& theirs = *roster.last_report_of(node);
+    for (const auto& [name, url] : theirs.other_addresses) {
+      const auto known = directory.nodes.find(name);
+      if (known != directory.nodes.end() && known->second.url != url &&
+          !known->second.overruled.contains(url) && theirs.unheard.contains(name) &&
+          roster.is_up(name)) {
+        urls.try_emplace(name, url);
+      }
+    }
   }
   return urls;
 }

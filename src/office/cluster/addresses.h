@@ -2,9 +2,9 @@
 //
 // The settings say where a node is, and the directory does for one that they do not name. A command
 // that gives a node its address also lists those that it *overrules*: the former ones, and what any
-// node's settings said then. Such an address in the settings is out of date, unless this node has
-// seen it put there since. Only a majority can give a command, and it may be unable to meet at the
-// old addresses.
+// node's settings said when it was last heard. Such an address in the settings is out of date,
+// unless this node has seen it put there since. Only a majority can give a command, and it may be
+// unable to meet at the old addresses.
 //
 // The other address is never tried: a machine that the node has left may answer there under its
 // name, and two such machines could each be part of a quorum.
@@ -41,8 +41,9 @@ class Addresses {
   bool take_settings(const std::vector<Peer>& peers);
   // The directory's nodes, at the addresses to use. Call it after each change to either.
   std::map<NodeName, NodeRecord> nodes_of(const Directory& directory);
-  // The peer URLs in the settings that are not the directory's.
-  std::map<NodeName, std::string> differing_from(const Directory& directory) const;
+  // The peer URLs in the settings that are not the directory's. A node with a wrong address for the
+  // directory's leader cannot tell it so, and therefore each node passes such addresses on too.
+  std::map<NodeName, std::string> to_report(const Directory& directory, const Roster& roster) const;
 
  private:
   bool settings_count_for(const NodeName& name, const NodeRecord& record);

@@ -63,9 +63,34 @@ TEST_F(AddressesTest, ACommandThatRepeatsTheAddressOutranksWrongSettings) {
   EXPECT_EQ(url_after_command("a"), "a");
   start_with_settings("x");
   EXPECT_EQ(url_used(), "x");
-  EXPECT_EQ(url_after_command("a", addresses->differing_from(directory).at("o2")), "a");
+  directory.nodes["o3"] = after_command("o3", {.url = "c"}, directory, Roster(0s));
+  EXPECT_EQ(url_used(), "x");
+  EXPECT_EQ(url_after_command("a", addresses->to_report(directory, Roster(0s)).at("o2")), "a");
   start_with_settings("x");
   EXPECT_EQ(url_used(), "a");
+}
+
+TEST_F(AddressesTest, ACommandOverrulesTheSettingsOfANodeThatHasSinceGoneDown) {
+  start_with_settings("x");
+  Roster leaders(0s);
+  leaders.record("o1",
+                 {.sequence = 1, .other_addresses = addresses->to_report(directory, Roster(0s))});
+  for (Duration now{}; leaders.is_up("o1"); now += Roster::kReportEvery) leaders.tick(now);
+  directory.nodes["o2"] = after_command("o2", {.url = "a"}, directory, leaders);
+  start_with_settings("x");
+  EXPECT_EQ(url_used(), "a");
+}
+
+TEST_F(AddressesTest, APeersWrongAddressOfANodeIsPassedOnUntilItIsOverruled) {
+  start_with_settings("first");
+  NodeReport misled{.sequence = 1, .other_addresses = {{"o2", "x"}}};
+  misled.unheard = {"o2"};
+  Roster roster(0s);
+  roster.record("o2", {.sequence = 1});
+  roster.record("o3", misled);
+  EXPECT_EQ(addresses->to_report(directory, roster), misled.other_addresses);
+  command("first", "x");
+  EXPECT_TRUE(addresses->to_report(directory, roster).empty());
 }
 
 TEST_F(AddressesTest, ACommandThatIsOlderThanTheChangeDoesNotThoughItIsHeardLater) {

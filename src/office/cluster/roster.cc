@@ -111,6 +111,11 @@ const NodeReport* Roster::report_of(const NodeName& node) const {
   return entry == nullptr ? nullptr : &entry->report;
 }
 
+const NodeReport* Roster::last_report_of(const NodeName& node) const {
+  const Entry* entry = find(node);
+  return entry == nullptr ? nullptr : &entry->report;
+}
+
 const ReplicaReport* Roster::last_replica_on(const NodeName& node,
                                              const std::string& source) const {
   return listed_in(find(node), source).replica;

@@ -39,6 +39,7 @@ class Roster {
   const NodeReport* report_of(const NodeName& node) const;
   const ReplicaReport* replica_on(const NodeName& node, const std::string& source) const;
   // The same, however long ago that report came.
+  const NodeReport* last_report_of(const NodeName& node) const;
   const ReplicaReport* last_replica_on(const NodeName& node, const std::string& source) const;
   bool is_up(const NodeName& node) const { return report_of(node) != nullptr; }
   // Whether the node is up, and has on its disk the directory that it reports.
