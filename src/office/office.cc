@@ -105,7 +105,13 @@ void Office::tick() {
   paths_.tick();
   disk_judge_.tick(now, data_disk_delays());
   send_report();
-  door_.set_choked(paths_.is_choked());
+  door_.set_choked(paths_.is_choked() || paths_.is_alone());
+  if (paths_.is_choked()) {
+    for (const auto& [source, record] : directory().sources) {
+      if (Replica* replica = replicas_.find(source))
+        replica->give_way("its large packets do not reach the other nodes");
+    }
+  }
   door_.tick();
   intake_.tick();
   publish_readers(false);

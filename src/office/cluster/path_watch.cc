@@ -11,10 +11,13 @@ constexpr int kSlowAfterTries = 2;
 // A connection that was cut takes up to two seconds to come back.
 constexpr int kLossAlarmAfterTries = 4;
 constexpr int kDelayAlarmAfterTries = 15;
-// A live span's last echo comes about 2 s after it, and should find the diode at another node.
-constexpr int kHurryAfterTicks = 6;
+// With kLostInAHurryAfter and one more tick, a query turns to another replica within 0.9 s.
+constexpr int kHurryAfterTicks = 4;
 constexpr int kTriesInAHurry = 2;
 constexpr Duration kLostInAHurryAfter = 300ms;
+// Each node reports at least every 0.8 s. A live span's last echo comes about 2 s after it, and
+// should find the diode at another node.
+constexpr Duration kAloneAfter = 1s;
 constexpr int kCutAlarmAfterTicks = 70;
 
 struct Echo {
@@ -42,7 +45,9 @@ void PathWatch::tick() {
   const Duration now = environment_.runtime.now();
   if (directory_.nodes.empty()) return;
   count_cuts();
-  if (ticks_since_echo_ && ++*ticks_since_echo_ >= kHurryAfterTicks) {
+  const auto is_tried = [](const auto& path) { return path.second.is_trying; };
+  if (ticks_since_echo_ && ++*ticks_since_echo_ >= kHurryAfterTicks &&
+      std::ranges::any_of(paths_, is_tried)) {
     for (int tries = 0; tries < kTriesInAHurry; ++tries) try_both_sizes(next_after(last_hurried_));
   }
   if (now < try_at_) return;
@@ -51,6 +56,14 @@ void PathWatch::tick() {
 }
 
 bool PathWatch::is_choked() const { return only_small_passed_ >= kTriesInAHurry; }
+
+bool PathWatch::is_alone() const {
+  return ticks_since_echo_ >= kAloneAfter / Roster::kReportEvery &&
+         std::ranges::all_of(directory_.nodes, [this](const auto& node) {
+           return node.first == environment_.transport.self() ||
+                  roster_.silent_for(node.first) >= kAloneAfter;
+         });
+}
 
 void PathWatch::try_both_sizes(const NodeName& node) {
   if (node == environment_.transport.self()) return;

@@ -17,9 +17,11 @@ class PathWatch {
 
   // Whether the last large packets to that node and back took long, or were lost.
   bool is_slow(const NodeName& node) const;
-  // Whether none has come back from any node for a second, though small ones do at once. A diode
+  // Whether none has come back from any node for 0.7 s, though small ones do at once. A diode
   // should then turn elsewhere. Behind a long queue, that would only fill the other nodes' too.
   bool is_choked() const;
+  // Whether nothing at all has come from any node for a second, after something did.
+  bool is_alone() const;
   std::vector<Alarm> alarms() const;
 
  private:

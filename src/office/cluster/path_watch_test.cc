@@ -24,6 +24,42 @@ TEST(PathWatch, ANodeWhoseLargePacketsAreLostTurnsTheDiodeAwayWithinASecond) {
   EXPECT_TRUE(takes_a_file(world, "o1"));
 }
 
+TEST(PathWatch, ANodeThatIsWhollyCutOffTurnsTheDiodeAwayBeforeTheLastEchoes) {
+  World world({});
+  world.run_for(5s);
+  for (const char* peer : {"o2", "o3", "o4", "o5", "o6"})
+    world.network.faults.cut.insert({{"o1", peer}, {peer, "o1"}});
+  world.run_for(1200ms);
+  EXPECT_FALSE(takes_a_file(world, "o1"));
+  EXPECT_TRUE(takes_a_file(world, "o2"));
+  world.network.faults.cut = {};
+  EXPECT_TRUE(world.eventually([&] { return takes_a_file(world, "o1"); }, 15s));
+}
+
+// It is first ahead of its peers, and behind them once the diode has turned away.
+TEST(PathWatch, NoReadWaitsASecondAtAReplicaWhoseLargePacketsAreLost) {
+  World world({});
+  world.run_for(5s);
+  const std::vector<NodeName> replicas = world.replicas();
+  NodeName landing = replicas[0];
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, landing); };
+  ASSERT_EQ(world.read_on(replicas[0]).status(), ok());
+  world.network.faults.narrow = {replicas[0]};
+  world.network.faults.narrow_bytes = 300;  // this plant's spans are small
+  std::vector<Duration> waits;
+  for (int read = 0; read < 50; ++read) {
+    if (read == 10) landing = replicas[1];
+    world.begin_read(replicas[0], "s01", [&, began = world.scheduler.now()](const auto&) {
+      waits.push_back(world.scheduler.now() - began);
+    });
+    world.run_for(100ms);
+  }
+  world.run_for(4s);
+  ASSERT_EQ(waits.size(), 50U);
+  EXPECT_LT(to_seconds(std::ranges::max(waits)), 0.9);
+  EXPECT_EQ(world.read_on(replicas[1]).status(), ok());
+}
+
 TEST(PathWatch, DeadPeersTurnNoDiodeAwayAndAreNoBadPath) {
   World world({});
   world.run_for(5s);

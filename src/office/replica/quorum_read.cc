@@ -63,6 +63,17 @@ void QuorumRead::read(Callback<Result<PinnedSource>> done, bool may_give_way) {
   advance_read(id);
 }
 
+void QuorumRead::give_way(std::string_view why) {
+  const auto is_late = [now = runtime_.now()](const auto& read) {
+    return read.second.may_give_way && now - read.second.began >= kGiveWayAfter;
+  };
+  // An answer may begin another read.
+  for (auto late = std::ranges::find_if(reads_, is_late); late != reads_.end();
+       late = std::ranges::find_if(reads_, is_late)) {
+    reads_.extract(late).mapped().done(unavailable("{}", why));
+  }
+}
+
 void QuorumRead::read_for_witness(Calls::Respond<ReadForWitness> respond) {
   read([this, version = reader_.chain().placement_version,
         respond = std::move(respond)](const Result<PinnedSource>& pinned) mutable {
@@ -197,6 +208,7 @@ void QuorumRead::ask(uint64_t id, const NodeName& peer, const Pin& pinned, Askin
     if (reply->stuck_at) return take_floor(id, peer, *reply, pinned.source.snapshot);
     // A floor is only a position, and a gated peer may have passed it on a rival's history.
     if (!reply->agrees || !reply->open_at || start != starts_[peer]) return;
+    if (reply->open_at->position > position) read.ahead.insert(peer);
     is_inquiry ? advance_read(id) : take_agreement(id, peer, pinned, asking, *reply);
   };
   calls_.call(
@@ -216,7 +228,6 @@ void QuorumRead::take_agreement(uint64_t id, const NodeName& peer, const Pin& pi
   reader_.vouch(point.complete_through_ns);
   agree(peer, point, true);
   const bool hides_enough = take_expired(reads_.at(id), pinned, reply);
-  if (is_ahead) reads_.at(id).ahead.insert(peer);
   if (is_ahead && asking == Asking::first) return lower_floor(id, {peer, theirs});
   if (!hides_enough) return advance_read(id);
   if (pinned.is_short_of_pledge) return;

@@ -78,6 +78,8 @@ class QuorumRead {
 
   // A read that `may_give_way` fails early if both peers could answer sooner.
   void read(Callback<Result<PinnedSource>> done, bool may_give_way = false);
+  // Fails each such read that has waited longer than a sound one does.
+  void give_way(std::string_view why);
   void read_for_witness(Calls::Respond<ReadForWitness> respond);
   // The request's placement version is this replica's.
   void answer(const NodeName& from, const Confirm& request, Calls::Respond<Confirm> respond);

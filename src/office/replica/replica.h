@@ -82,6 +82,7 @@ class Replica final : QuorumRead::Reader {
     gateways_.hear(door, std::move(note), now());
   }
   void take(OldExport file, OldImport::Done done);
+  void give_way(std::string_view why) { quorum_read_.give_way(why); }
   void read(Callback<Result<PinnedSource>> done, bool may_give_way) {
     quorum_read_.read(std::move(done), may_give_way);
   }
