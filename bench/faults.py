@@ -26,6 +26,10 @@ from harness import Cluster, Load, Node, Probe, Substation, wait_until, weir  # 
 
 AROUND_S = 1
 SEALED_AFTER_S = 70
+# It goes by the last 2,000 files, and so outlasts its cause by minutes.
+LOSS_ALARM = "loss_over_budget"
+FILES_LOST_BY_CHANCE = 4  # of about 200, at 0.2%
+DIODE_RETURNS_AFTER_S = 6
 # It starts the fault at a node, beside the others of that site, and ends it on leaving.
 Fault = Callable[[Machines, Node, list[Node]], contextlib.AbstractContextManager[object]]
 
@@ -99,10 +103,13 @@ def asking(nodes: list[Node], path: str, body: Callable[[], str]) -> Iterator[li
         future.result()
 
 
-def alarm_codes(node: Node) -> str:
+def alarm_codes(node: Node) -> set[str]:
     status = node.status()
-    alarms = status["alarms"] + status["chains"][0]["alarms"]
-    return ", ".join(sorted({f"`{alarm['code']}`" for alarm in alarms}))
+    return {alarm["code"] for alarm in status["alarms"] + status["chains"][0]["alarms"]}
+
+
+def files_lost(node: Node) -> int:
+    return int(node.status()["chains"][0]["link"]["files_lost"])
 
 
 def measure(
@@ -116,6 +123,9 @@ def measure(
     def query() -> str:
         return f"SELECT count(*), sum(value) FROM samples WHERE key = '{random.choice(keys)}'"
 
+    observer = sound.office[-1]
+    wait_until(lambda: alarm_codes(observer) <= {LOSS_ALARM}, "end of the last alarms", 120)
+    lost_before = files_lost(observer)
     with Probe(sound, writers, marks_per_s=10) as probe:
         with (
             asking(writers.nodes, "/write", lambda: "t v=1 1") as writes_s,
@@ -124,12 +134,17 @@ def measure(
             time.sleep(AROUND_S)
             with fault(machines, victim, writers.nodes if victim in plant.nodes else sound.office):
                 time.sleep(length_s)
-                alarms = alarm_codes(sound.office[-1])
+                alarms = alarm_codes(observer)
+                if files_lost(observer) <= lost_before + FILES_LOST_BY_CHANCE:
+                    alarms.discard(LOSS_ALARM)
             time.sleep(AROUND_S)
         lag_s = max(probe.finish().lags_s)
     if victim is not plant.gateway:
         weir("upgrade", "wait", *victim.target, "--ca", victim.authority)
-    return f"{max(writes_s):.2f} | {max(queries_s):.2f} | {lag_s:.1f} | {alarms}"
+    if victim in cluster.office:
+        time.sleep(DIODE_RETURNS_AFTER_S)
+    codes = ", ".join(f"`{code}`" for code in sorted(alarms))
+    return f"{max(writes_s):.2f} | {max(queries_s):.2f} | {lag_s:.1f} | {codes}"
 
 
 def main() -> None:
