@@ -87,7 +87,8 @@ def test_a_seeded_second_office_carries_on_and_the_first_needs_no_resend(tmp_pat
         comes_to_show(main, 1, 2)
 
 
-def test_the_office_names_a_gateway_whose_disk_hangs(tmp_path):
+@pytest.mark.parametrize("fault", ["slow", "hung-reads"])
+def test_the_office_names_a_gateway_whose_disk_is_bad(tmp_path, fault):
     diode = tmp_path / "diode"
     diode.mkdir()
     init("plant", tmp_path / "s01", free_hosts(1), "--source", "s01", "--outbox", diode)
@@ -110,7 +111,7 @@ def test_the_office_names_a_gateway_whose_disk_hangs(tmp_path):
         gateway.start(env={"LD_PRELOAD": str(library), "BAD_DISK": str(tmp_path)})
         wait_until(lambda: plant.post("/write", "m value=1 1").ok())
         wait_until(lambda: main.sql(VALUES)["rows"] == [[1]], "the sample")
-        (tmp_path / "hung-reads").touch()
+        (tmp_path / fault).touch()
         wait_until(lambda: is_named(gateway), "the alarm")
 
 

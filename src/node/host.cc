@@ -12,8 +12,8 @@
 #include "net/tcp_transport.h"
 #include "node/access_log.h"
 #include "node/alarm_watch.h"
+#include "node/disk_probe.h"
 #include "node/process.h"
-#include "node/read_probe.h"
 #include "node/tokens.h"
 
 namespace weir {

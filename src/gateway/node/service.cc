@@ -9,6 +9,7 @@
 #include "gateway/node/settings.h"
 #include "gateway/reception/udp_listeners.h"
 #include "gateway/wan/http_line.h"
+#include "node/disk_probe.h"
 #include "node/host.h"
 
 namespace weir::gateway {
@@ -100,6 +101,8 @@ Status run_gateway(Settings settings) {
     lines[name] = &owned.emplace_back(runtime, name, office.urls, office.credentials);
   }
   Gateway gateway(host->environment(), read.options, lines);
+  // Outside a catch-up, a gateway syncs only once for each sealed span.
+  runtime.post([&] { start_sync_probe(runtime, host->data_folder()); });
 
   mount_uploads(host->http(), runtime, std::bind_front(&Gateway::take, &gateway));
   WEIR_ASSIGN(const auto udp,
