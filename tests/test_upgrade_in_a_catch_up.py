@@ -1,5 +1,6 @@
 """An office of release 0.3 is upgraded with packets in its queue and in its solvers."""
 
+import shutil
 import subprocess
 
 import pytest
@@ -64,6 +65,8 @@ def test_what_it_had_not_solved_is_taken_over(start_cluster, case):
         one.kill()
     plant.relay.kill()
     for one in cluster.office:
+        # Uploads that it kept while out of touch would be a second source of packets.
+        shutil.rmtree(one.data / "deferred", ignore_errors=True)
         one.command[0] = str(BINARY)
         one.start("--set", "office.spool_max=1GB")
     wait_until(lambda: not bytes_in(node, folder), "end of the old folder")
