@@ -186,6 +186,8 @@ def test_the_data_page_says_that_its_node_is_away_and_then_recovers(cluster, pag
     page.find("#sensors input").click()
     page.wait_for("#trend-note", "1 samples")
     node.kill()
+    # This banner pushes the buttons down, away from a click that is on its way.
+    wait_until(page.find("#unreachable").is_displayed, "the banner")
     for button, note in (("#trend-refresh", "#trend-note"), ("#run", "#sql-note")):
         page.find(button).click()
         page.wait_for(note, "This node does not answer")
