@@ -7,6 +7,7 @@ from checker.backups import Backups
 from checker.faults import FOLDER_FAULTS, SCRUB_PERIOD_S, ClusterStorm, LinkStorm, Storm
 from checker.history import Recorder
 from checker.operators import Desk, OfficeOperator, PlantOperator
+from checker.pools import PoolStorm
 from checker.run import Plan, Script
 from checker.tokens import SCOPE, Tokens
 from harness import Cluster
@@ -31,6 +32,7 @@ ON_ONE_MACHINE = {
     "backups": "the office is backed up again and again, and in the end each is restored and read",
     "disks": "a node's disk hangs, or fails each sync, write or read",
     "rot": "bits flip in stored files",
+    "pool-rot": "bits flip in the replicas' pools, which have files during a gap or a fork",
     "folders": "the diode takes files from a folder, and puts them in one",
     "gateways": "each diode delivers to a gateway, which is killed, emptied, reverted and cut off",
     "liars": "those gateways also alter, splice and replay what they tell the office",
@@ -46,7 +48,7 @@ ON_ONE_MACHINE = {
 
 
 def settings_for(also: list[str]) -> list[str]:
-    sides = ("plant", "office") if "rot" in also else ()
+    sides = ("plant", "office") if {"rot", "pool-rot"} & set(also) else ()
     settings = [f"{side}.scrub_period={SCRUB_PERIOD_S}s" for side in sides]
     return settings + [f"office.spool_max={CRAMPED_SPOOL}"] * ("cramped" in also)
 
@@ -87,6 +89,8 @@ def write_script(
     if "cold" in also:
         office.insist("", ["cold", "confirm", "--redundant"], plan.chance("confirmation"))
         script.in_storm.append(partial(cold.interrupt, cluster.folder, plan.chance("cold")))
+    if "pool-rot" in also:
+        script.storms.append(PoolStorm(storms["office"], plan.chance("pools")))
     if "cramped" in also:
         with storms["office"].own_turn(record) as what:
             what.append("cramped")

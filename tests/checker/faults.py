@@ -5,7 +5,7 @@ import random
 import shutil
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from threading import Event as Flag
 
@@ -45,6 +45,11 @@ def is_superseded(span: Path) -> bool:
     after, last, serial = numbers(span)
     others = map(numbers, span.parent.glob("*.span"))
     return any(a <= after and last <= b and serial < later for a, b, later in others)
+
+
+def spans_in_use(folder: Path) -> list[Path]:
+    spans = [path for path in folder.rglob("*.span") if path.parent.name != "pool"]
+    return [path for path in spans if not is_superseded(path)]
 
 
 class Storm:
@@ -234,7 +239,7 @@ class ClusterStorm(Storm):
             file.write(bytes([byte ^ 1 << self.chance.randrange(8)]))
 
     @contextlib.contextmanager
-    def rot(self, node: Node) -> Fault:
+    def rot(self, node: Node, files_in: Callable[[Path], list[Path]] = spans_in_use) -> Fault:
         """Of a span file, under a running node. Its disk counts as lost until that is mended."""
         allowed = self.may_lose_disk(node) and self.has_recovered(node)
         folders = [node.data / "store"]
@@ -243,20 +248,22 @@ class ClusterStorm(Storm):
             kept = [chain["source"] for chain in chains if node.http in chain["replicas"]]
             folders += [node.data / "chains" / source for source in kept]
         node.pause()
-        spans = sorted(path for folder in folders for path in folder.rglob("*.span"))
-        spans = [path for path in spans if "pool" not in path.parts and not is_superseded(path)]
+        spans = sorted(path for folder in folders for path in files_in(folder))
         rotten = self.chance.choice(spans) if allowed and spans else None
-        if rotten:
-            self.flip_a_bit(rotten)
-            damaged = rotten.read_bytes()
+        try:
+            if rotten:
+                self.flip_a_bit(rotten)
+                damaged = rotten.read_bytes()
+        except FileNotFoundError:  # a removal that had begun ends in spite of the pause
+            rotten = None
         node.resume()
-        yield f"rot {node} {rotten.name}" if rotten else f"pause {node}"
+        yield f"rot {node} {rotten.relative_to(node.data)}" if rotten else f"pause {node}"
 
         def mended() -> bool:
             """A read may keep it beside its replacement, and a chain that moves leaves it."""
             if not rotten or not rotten.exists() or rotten.read_bytes() != damaged:
                 return True
-            if is_superseded(rotten):
+            if rotten.parent.name != "pool" and is_superseded(rotten):
                 return True
             chains = [c for c in node.status().get("chains", []) if c["source"] in rotten.parts]
             return any(node.http not in chain["replicas"] for chain in chains)

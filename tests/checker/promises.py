@@ -28,7 +28,8 @@ HARM |= {"spans_evicted", "gap_lost", "merge_wrong"}
 
 
 def spoils_spans(fault: Event) -> bool:
-    return any(what.startswith("rot ") or what.endswith(" reads") for what in fault["what"])
+    rots = ("rot ", "rot_pool ")
+    return any(what.startswith(rots) or what.endswith(" reads") for what in fault["what"])
 
 
 class Record:
