@@ -35,20 +35,39 @@ class MarksTest : public testing::Test {
     node.offer(chain.live);
   }
 
+  static void put_in_force(Node& site, const RetentionSetting& setting) {
+    site.options.retention = setting.keep;
+    site.options.retention_rules = setting.rules;
+    site.start();
+    site.decide_alone();
+    ASSERT_EQ(site.control().confirm(setting), ok());
+    site.decide_alone();
+  }
+
   void keep(const RetentionSetting& setting, Duration wait = 5s) {
-    node.options.retention = setting.keep;
-    node.options.retention_rules = setting.rules;
-    node.start();
-    node.decide_alone();
-    ASSERT_EQ(node.control().confirm(setting), ok());
-    node.decide_alone();
+    put_in_force(node, setting);
     if (wait > 0s) world.scheduler.run_for(wait);
+  }
+
+  void take_mark_at(Node& site) {
+    marked = site.store->snapshot()->erasure();
+    rule_sets = site.store->snapshot()->rule_sets();
+  }
+
+  void take_mark_at_another_office(const RetentionSetting& setting) {
+    other.options.retention_awaited = true;
+    put_in_force(other, {});
+    other.offer(chain.live);
+    put_in_force(other, setting);
+    take_mark_at(other);
+    ASSERT_FALSE(other.table().contains({"a", 1}));
+    ASSERT_TRUE(node.table().contains({"a", 1}));
   }
 
   bool passes(const Selection& selection, const ScanKind& kind = SampleScan{}) const {
     CollectedPages pages;
     const SnapshotPtr snapshot = must(node.store->snapshot()->for_query(
-        MarkedErasure{marked, of_earlier_release, is_of_this_site}));
+        MarkedErasure{marked, of_earlier_release, is_of_this_site, rule_sets}));
     const Status status = run_scan(*snapshot, selection, kind, pages);
     EXPECT_TRUE(status.ok() || absl::IsFailedPrecondition(status)) << status;
     return status.ok();
@@ -65,9 +84,11 @@ class MarksTest : public testing::Test {
   World world;
   Chain chain{1};
   Node node{world, "a"};
+  Node other{world, "b"};
   uint64_t marked = 0;
   bool of_earlier_release = false;
   bool is_of_this_site = true;
+  std::vector<uint32_t> rule_sets;
 };
 
 TEST_F(MarksTest, AfterExpiryOnlyLaterTimesOrANewerMarkPass) {
@@ -127,6 +148,35 @@ TEST_F(MarksTest, RowsThatHadExpiredAtTheMarkDoNotComeBackFromABackup) {
     EXPECT_EQ(passes({{1}, late.from_ns, late.to_ns}), !setting.rules.empty());
     EXPECT_TRUE(passes({{0, 1}, kLaterNs + 1}));
   }
+}
+
+TEST_F(MarksTest, RowsThatHadExpiredDoNotShowAtAnOfficeWithOtherRules) {
+  take_mark_at_another_office({.rules = {{"a *", 10s}}});
+  for (const RetentionRule& rule : {RetentionRule{"a *", 1h}, {"b *", 10s}, {"b *", 1s}}) {
+    keep({.rules = {rule}});
+    EXPECT_FALSE(passes({{0}}));
+    EXPECT_TRUE(passes({{0, 1}, kLaterNs}));
+  }
+}
+
+TEST_F(MarksTest, UnderTheSameRulesOnlyTheirSeriesAreRefusedThoughExpiryIsBehind) {
+  const RetentionSetting setting{.rules = {{"a *", 50s}}};
+  keep(setting);
+  node.start();
+  Node::decide({&node}, 1);  // for the last time
+  chain.add_seals(40);
+  node.offer(chain.live);
+  take_mark_at_another_office(setting);
+  EXPECT_FALSE(passes({{0}}));
+  EXPECT_TRUE(passes({{1, 2, 3}}));
+}
+
+TEST_F(MarksTest, ASiteKnowsTheRulesOfItsOwnMarksOnceTheyAreReplaced) {
+  keep({.rules = {{"a *", 10s}}});
+  take_mark_at(node);
+  ASSERT_EQ(rule_sets.size(), 1);
+  keep({.rules = {{"b *", 1h}}});
+  EXPECT_TRUE(passes({{1, 2, 3}}));
 }
 
 TEST_F(MarksTest, ARuleThatMatchedNothingRefusesNothingOnceItIsGone) {

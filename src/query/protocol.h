@@ -125,10 +125,11 @@ struct PinReply {
   uint64_t erasure = 0;     // as Snapshot::erasure
   uint64_t catalog_id = 0;  // as in Names
   Names names;
-  std::vector<SeriesId> scanned;  // by the early scan
-  DirectoryStates directories;    // as in PinnedSource
-  uint64_t history = 0;           // differs if `position` was reached by another way
-  SeriesId absent_count = 0;      // of the ids below `series_count`
+  std::vector<SeriesId> scanned;    // by the early scan
+  DirectoryStates directories;      // as in PinnedSource
+  uint64_t history = 0;             // differs if `position` was reached by another way
+  SeriesId absent_count = 0;        // of the ids below `series_count`
+  std::vector<uint32_t> rule_sets;  // as Snapshot::rule_sets
 };
 
 // Several pins at one node. Answered by an `end` with a PinsReply.

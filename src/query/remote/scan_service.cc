@@ -210,6 +210,7 @@ PinReply ScanService::describe(const Snapshot& snapshot, const PinRequest& reque
                  .catalog_id = catalog_id_of(snapshot),
                  .history = history_of(snapshot)};
   reply.absent_count = snapshot.absent().size();
+  reply.rule_sets = snapshot.rule_sets();
   if (request.names) reply.names = names_of(request.source, snapshot, *request.names);
   reply.scanned = series_to_scan_early(request, reply);
   if (const auto& scan = request.early_scan; scan && scan->may_be_cut) {

@@ -3,6 +3,7 @@
 //
 //     SOURCE:POSITION:REGISTERED[:COMPLETE_THROUGH_NS[:TAKEN_BACK_NS]][~ERASURE][@HISTORY[SITE][r]]
 //
+// ERASURE is Snapshot::erasure, and then each of Snapshot::rule_sets after a dot.
 // SITE is an "o" or a "p", in a mark that was converted at the office or at a plant.
 // An "r" says that the source was retired.
 #include "sql/tables/marks.h"
@@ -34,15 +35,20 @@ bool read_entry(absl::string_view text, Mark& mark) {
   std::pair<absl::string_view, absl::string_view> named = absl::StrSplit(text, '@');
   const std::pair<std::string, std::string> halves = absl::StrSplit(named.first, '~');
   const std::vector<std::string> parts = absl::StrSplit(halves.first, ':');
-  auto& [delivered, origin] = mark.entries[parts[0]];
+  auto& [delivered, origin, rule_sets] = mark.entries[parts[0]];
   if (named.second.empty()) origin = Origin::old;
   delivered.is_retired = absl::ConsumeSuffix(&named.second, "r");
   if (absl::ConsumeSuffix(&named.second, "o")) origin = Origin::old_of_office;
   if (absl::ConsumeSuffix(&named.second, "p")) origin = Origin::old_of_plant;
   delivered.erasure = 0;
+  const std::vector<std::string> erasure = absl::StrSplit(halves.second, '.');
+  for (const std::string& hash : std::span(erasure).subspan(1)) {
+    if (!absl::SimpleAtoi(hash, &rule_sets.emplace_back())) return false;
+  }
+  std::ranges::sort(rule_sets);
   return parts.size() >= 3 && parts.size() <= 5 &&
          (origin == Origin::old || absl::SimpleAtoi(named.second, &delivered.history.emplace())) &&
-         (halves.second.empty() || absl::SimpleAtoi(halves.second, &*delivered.erasure)) &&
+         (halves.second.empty() || absl::SimpleAtoi(erasure[0], &*delivered.erasure)) &&
          absl::SimpleAtoi(parts[1], &delivered.as_of.emplace().value) &&
          absl::SimpleAtoi(parts[2], &delivered.registered.emplace()) &&
          (parts.size() < 4 ||
@@ -61,7 +67,10 @@ std::string spell(const Mark& mark) {
       text += fmt::format(":{}", delivered.complete_through_ns.value_or(0));
     }
     if (delivered.taken_back_ns) text += fmt::format(":{}", *delivered.taken_back_ns);
-    if (delivered.erasure != 0) text += fmt::format("~{}", *delivered.erasure);
+    if (delivered.erasure != 0) {
+      text += fmt::format("~{}", *delivered.erasure);
+      for (const uint32_t hash : entry.rule_sets) text += fmt::format(".{}", hash);
+    }
     text += fmt::format("@{}", *delivered.history);
     if (entry.origin != Origin::recent) text += entry.origin == Origin::old_of_office ? 'o' : 'p';
     if (delivered.is_retired) text += 'r';
@@ -83,14 +92,15 @@ Mark take_mark(Query& query) {
   for (const SourceView* view : query.pin(query.source_names())) {
     const PinReply& facts = view->snapshot->facts();
     const Delivered now = delivered_now(facts.status, 0);
-    mark.entries[view->snapshot->source()].delivered = {
-        .as_of = facts.position,
-        .registered = facts.registered,
-        .complete_through_ns = now.complete_through_ns,
-        .taken_back_ns = now.taken_back_ns,
-        .erasure = facts.erasure,
-        .history = facts.history,
-        .is_retired = now.is_retired};
+    MarkEntry& entry = mark.entries[view->snapshot->source()];
+    entry.rule_sets = facts.rule_sets;
+    entry.delivered = {.as_of = facts.position,
+                       .registered = facts.registered,
+                       .complete_through_ns = now.complete_through_ns,
+                       .taken_back_ns = now.taken_back_ns,
+                       .erasure = facts.erasure,
+                       .history = facts.history,
+                       .is_retired = now.is_retired};
   }
   return mark;
 }
@@ -244,7 +254,8 @@ Status aim_at(const MarkEntry& entry, const SourceLocation& location, const PinR
   request.history = delivered.history;
   request.erasure = MarkedErasure{.erasure = *delivered.erasure,
                                   .of_earlier_release = entry.origin != Origin::recent,
-                                  .is_of_this_site = entry.origin == origin_at(location)};
+                                  .is_of_this_site = entry.origin == origin_at(location),
+                                  .rule_sets = entry.rule_sets};
   if (entry.origin != Origin::old) return ok();
   request.marked_ns = delivered.complete_through_ns;
   if (delivered.as_of <= location.unforked_through && facts.status.state != "forked") return ok();

@@ -18,6 +18,7 @@ struct MarkEntry {
 
   Delivered delivered;
   Origin origin = Origin::recent;
+  std::vector<uint32_t> rule_sets;  // as in MarkedErasure
 };
 
 struct Mark {

@@ -41,6 +41,27 @@ void ExpiredRows::set_facts(Facts facts) {
     const Retention retention(setting);
     for (const Duration age : retention.lengths()) known_stages_.push_back(retention.stage(age));
   }
+  list_rule_sets();
+}
+
+// A restore forgets the floors of former settings, but not the files that they have thinned.
+void ExpiredRows::list_rule_sets() {
+  std::set<uint32_t> used;
+  const auto add = [](const RetentionSetting& setting, std::set<uint32_t>& hashes) {
+    if (!setting.rules.empty())
+      hashes.insert(static_cast<uint32_t>(checksum(wire::encode(setting))));
+  };
+  for (const HiddenRows& rows : facts_.hidden) add(rows.setting, used);
+  for (const RetentionSetting& setting : history_.context().retention_so_far) {
+    const Retention retention(setting);
+    for (const Duration age : retention.lengths()) {
+      if (files_.stages.contains(retention.stage(age))) add(setting, used);
+    }
+  }
+  std::set<uint32_t> known = used;
+  for (const RetentionSetting& setting : facts_.so_far) add(setting, known);
+  rule_sets_used_.assign(used.begin(), used.end());
+  rule_sets_known_.assign(known.begin(), known.end());
 }
 
 void ExpiredRows::note_files(const std::vector<Piece>& files) {
@@ -48,6 +69,11 @@ void ExpiredRows::note_files(const std::vector<Piece>& files) {
     return piece.stored.header().expired_checksum != 0;
   });
   files_ = {.thinned_count = static_cast<size_t>(files.rend() - last_thinned)};
+  for (const Piece& piece : std::span(files).first(files_.thinned_count)) {
+    if (piece.stored.file && piece.stored.header().expired_checksum != 0)
+      files_.stages.insert(piece.stored.file->name().thinned);
+  }
+  list_rule_sets();
 }
 
 void ExpiredRows::add_to(SnapshotParts& parts) {
@@ -61,6 +87,8 @@ void ExpiredRows::add_to(SnapshotParts& parts) {
   }
   add_rolled_up(facts_.hidden, parts);
   parts.revived_through = facts_.revived_through;
+  parts.rule_sets_used = rule_sets_used_;
+  parts.rule_sets_known = rule_sets_known_;
   // Two settings may have reached the same positions.
   parts.known_stages = known_stages_;
   parts.stamp.hash = checksum(wire::encode(own_setting().rules), parts.erasure);
@@ -287,6 +315,11 @@ void ExpiredRows::add_erasures(SnapshotParts& parts) const {
     const Retention retention(own);
     for (const Duration age : retention.lengths()) {
       const size_t count = count_hidden(parts.pieces, age);
+      if (const size_t due = count_as_old_as(parts.pieces, age);
+          due > count && age != retention.longest()) {
+        parts.due.push_back(
+            {{shown_end(parts.pieces[due - 1]), expired_at(retention, age)}, retention.stage(age)});
+      }
       if (count == 0) continue;
       const Piece& last = parts.pieces[count - 1];
       add_erased(parts, last.era, end_of(last.stored.header()), expired_at(retention, age));

@@ -4,6 +4,8 @@
 // readers hide whatever lies under the floors, and all replicas answer alike.
 #pragma once
 
+#include <set>
+
 #include "store/common/options.h"
 #include "store/read/snapshot_parts.h"
 #include "store/write/merge_plan.h"
@@ -56,7 +58,8 @@ class ExpiredRows {
 
  private:
   struct Files {
-    size_t thinned_count = 0;  // up to the last that lacks rows
+    size_t thinned_count = 0;   // up to the last that lacks rows
+    std::set<uint64_t> stages;  // in the names of those that do
     // How many pieces each lapse covered when last asked, and whether any was still to be thinned.
     std::vector<std::pair<size_t, uint64_t>> lapse_ends;
     bool overdue = false;
@@ -80,10 +83,13 @@ class ExpiredRows {
   void add_floor(SnapshotParts& parts) const;
   void add_erasures(SnapshotParts& parts) const;
   void add_lifted(const RetentionSetting& setting, SnapshotParts& parts) const;
+  void list_rule_sets();
 
   const History& history_;
   Facts facts_;
   std::vector<uint64_t> known_stages_;
+  std::vector<uint32_t> rule_sets_used_;
+  std::vector<uint32_t> rule_sets_known_;
   Files files_;
 };
 

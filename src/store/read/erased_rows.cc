@@ -60,6 +60,10 @@ bool is_unchanged(const SnapshotParts& parts, const MarkedErasure& marked) {
          (marked.erasure != 0 || parts.thinned_through == Position{});
 }
 
+bool knows_rules_of(const MarkedErasure& marked, const SnapshotParts& parts) {
+  return std::ranges::includes(parts.rule_sets_known, marked.rule_sets);
+}
+
 }  // namespace
 
 ErasedRows::ErasedRows(const SnapshotParts& parts, Status lack, std::string remedy)
@@ -86,7 +90,9 @@ Result<ErasedRows::Ptr> ErasedRows::for_query(const SnapshotParts& parts,
 
   auto rows = std::make_shared<ErasedRows>(
       parts, refused("retention has erased rows since the mark was taken, or was hiding some then"),
-      "restore a backup");
+      has_changed && !knows_rules_of(*marked, parts)
+          ? "ask the office that gave the mark, since this site has never had its retention rules"
+          : "restore a backup");
   rows->add_unconfirmed(parts);
   if (has_changed) {
     WEIR_TRY(rows->add_erased(parts, may_be_first_release));
@@ -163,6 +169,15 @@ Status ErasedRows::add_missing_at_mark(const SnapshotParts& parts, const MarkedE
       ErasureStamp::unpack(ErasureStamp{parts.stamp.of_all, parts.thinned_through}.pack());
   if (then.of_all > gone.of_all) {
     WEIR_TRY(add_stored(parts, {parts.stamp.of_all, then.of_all}, nullptr));
+  }
+  // Rules that this site has never had may have matched any series.
+  if (!knows_rules_of(marked, parts)) {
+    return add_stored(parts, {parts.stamp.of_all, then.by_rules}, nullptr);
+  }
+  // Under the same rules, another office may have expired what this one has not yet.
+  for (const auto& [lapse, stage] : parts.due) {
+    if (marked.rule_sets.empty()) break;
+    WEIR_TRY(add_stored(parts, {{}, std::min(lapse.through, then.by_rules)}, lapse.expired, stage));
   }
   if (then.by_rules <= gone.by_rules) return ok();
   if (!parts.has_had_rules) {

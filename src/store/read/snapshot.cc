@@ -95,6 +95,7 @@ bool Snapshot::has_series(SeriesId id) const {
 }
 
 uint64_t Snapshot::erasure() const { return parts_->stamp.pack(); }
+const std::vector<uint32_t>& Snapshot::rule_sets() const { return parts_->rule_sets_used; }
 
 Result<SnapshotPtr> Snapshot::for_query(const std::optional<MarkedErasure>& marked) const {
   WEIR_ASSIGN(ErasedRows::Ptr guard, ErasedRows::for_query(*parts_, marked));

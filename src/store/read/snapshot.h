@@ -80,6 +80,7 @@ struct MarkedErasure {
   uint64_t erasure = 0;
   bool of_earlier_release = false;  // 0.2.0 gave a mere hash, and 0.1.0 always 0
   bool is_of_this_site = false;     // of such a mark, by its user's word
+  std::vector<uint32_t> rule_sets;  // as Snapshot::rule_sets. Marks up to 0.3.0 name none
 };
 
 struct PlausibleRows {
@@ -147,6 +148,8 @@ class Snapshot {
   // Says what retention has taken out (erasure_stamp.h), and is 0 until it has. Replicas may differ
   // in it.
   uint64_t erasure() const;
+  // A hash of each retention setting that has rules and has taken rows out. Sorted.
+  const std::vector<uint32_t>& rule_sets() const;
   // A read of the result is `refused` if it may reach a stored row that has expired by
   // a retention that is not confirmed. With `marked`, the reader wants the answers that it got
   // under that erasure. If that has changed, a read is also refused if it may reach a row that was

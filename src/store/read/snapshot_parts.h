@@ -134,8 +134,11 @@ struct SnapshotParts {
   Position revived_through;  // as in RetentionRecord
   bool has_had_rules = false;
   std::vector<Lapse> lifted;  // what settings with rules would hide that are not in force
-  // These two have each lapse with the stage that is in the name of a file that it has thinned.
+  std::vector<uint32_t> rule_sets_used;   // as Snapshot::rule_sets
+  std::vector<uint32_t> rule_sets_known;  // those, and all others that are on record
+  // These three have each lapse with the stage that is in the name of a file that it has thinned.
   std::vector<std::pair<Lapse, uint64_t>> formerly_hidden;  // among `lapses`, by former settings
+  std::vector<std::pair<Lapse, uint64_t>> due;  // by the setting in force, beyond its floors
   // What a retention that waits to be confirmed may have hidden before. Longest first.
   std::vector<std::pair<Lapse, uint64_t>> unconfirmed;
   std::vector<uint64_t> known_stages;           // of all settings that are on record
