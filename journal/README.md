@@ -34,6 +34,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [One code for the window: a sweep and fresh mixes](window-code.md)
 - [Riders: short outages on a full link](riders.md)
 - [Many chains catching up at once](fleet-catch-up.md)
+- [What stops a catch-up's last targets](catch-up-costs.md)
 - [What each byte across the diode costs](byte-cost.md)
 - [A proof for each span](span-proofs.md)
 - [The relay, and what its sending side may know](relay.md)
