@@ -1,5 +1,6 @@
 #include "link/receive/solver.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "fake/disk.h"
@@ -229,6 +230,23 @@ TEST_F(SolverTest, UnwantedSpansLeaveTheSpool) {
   solver_->tidy([](const SpanId&) { return false; }, {});
   EXPECT_EQ(solver_->stats().partial_spans, 0);
   EXPECT_TRUE(disk_.list("/spool/partial")->empty());
+}
+
+// Each of two nodes has taken half of a span's shards, and the first then passes on what it holds.
+TEST_F(SolverTest, KnownBugAnEarlierReleasesPacketsOnTwoNodesDoNotAddUp) {
+  const std::vector<Packet> packets = shards_of(a_, 0);
+  FolderShelf other_shelf(disk_, "/other/kept");
+  ASSERT_EQ(other_shelf.recover(), ok());
+  Solver other(disk_, other_shelf, "/other", 1 << 30);
+  ASSERT_EQ(other.recover(), ok());
+  for (const Packet& packet : std::span(packets).first(packets.size() / 2))
+    ASSERT_EQ(other.add(packet.label, *packet.bytes), ok());
+  add(std::span(packets).subspan(packets.size() / 2));
+  add(other.leftovers().next(UINT64_MAX));
+  const bool is_whole = has(a_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_whole), "is_whole");
+  add(std::span(packets).first(packets.size() / 2));
+  EXPECT_TRUE(has(a_));
 }
 
 }  // namespace

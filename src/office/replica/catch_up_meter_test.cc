@@ -1,5 +1,6 @@
 #include "office/replica/catch_up_meter.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace weir::office {
@@ -100,6 +101,24 @@ TEST(CatchUpMeter, AGapThatEndsBeforeItBeginsHasNoForecast) {
     meter.observe({.now = now, .missing = -56ms});
     EXPECT_EQ(meter.forecast(std::nullopt).left, std::nullopt);
   }
+}
+
+// A backlog of a few large spans crosses the diode in 12 s, and then needs 30 s on the WAN.
+TEST(CatchUpMeter, KnownBugAThinWanIsLeftOutUntilSpansHaveCrossedIt) {
+  CatchUpMeter meter;
+  std::optional<Duration> shown;
+  for (uint64_t second = 0; second <= 10; ++second) {
+    const uint64_t taken_bytes = second * 5'000'000;
+    meter.observe({.now = second * 1s,
+                   .missing = 90s,
+                   .missing_bytes = 60'000'000 - taken_bytes,
+                   .taken_bytes = taken_bytes,
+                   .is_mixed = true,
+                   .unfinished_bytes = taken_bytes});
+    shown = meter.forecast(std::nullopt).left;
+  }
+  const double left_s = to_seconds(shown.value_or(32s));  // to show none would be no fault
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(left_s, 32, 0.2 * 32), "left_s");
 }
 
 }  // namespace

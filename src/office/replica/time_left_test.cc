@@ -1,4 +1,5 @@
 // The time left against the truth, for what a real sender and a real gateway make of an outage.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "link/test_link.h"
@@ -22,6 +23,17 @@ struct Stream {
   double bytes_per_s() const { return steps.back().solved_bytes / to_seconds(length()); }
 };
 
+Stream stream_until_current(test_link::Link& link, Duration outage) {
+  link.office.sealed_bytes = 0;
+  Stream stream;
+  for (; link.lag() > 1s && stream.length() < 1h; link.scheduler.run_for(kStep))
+    stream.steps.push_back({link.office.noted, link.office.sealed_bytes});
+  stream.steps.push_back({{.missing_bytes = 0, .taken_bytes = link.office.noted.taken_bytes},
+                          link.office.sealed_bytes});
+  stream.stated = link.office.newest.budget.catch_up_after(outage);
+  return stream;
+}
+
 // Under the default budget, into an office that takes no time.
 Stream stream_after(Duration outage, uint64_t seed, bool is_gateway_new) {
   const Budget budget{.link_mbit = 1000 * kScale, .files_per_hour = 10'000};
@@ -33,14 +45,7 @@ Stream stream_after(Duration outage, uint64_t seed, bool is_gateway_new) {
   link.plant.start_sender();
   if (!is_gateway_new) link.scheduler.run_for(10min);
   link.suffer(DiodeMode::blackhole, running);
-  link.office.sealed_bytes = 0;
-  Stream stream;
-  for (; link.lag() > 1s && stream.length() < 1h; link.scheduler.run_for(kStep))
-    stream.steps.push_back({link.office.noted, link.office.sealed_bytes});
-  stream.steps.push_back({{.missing_bytes = 0, .taken_bytes = link.office.noted.taken_bytes},
-                          link.office.sealed_bytes});
-  stream.stated = link.office.newest.budget.catch_up_after(outage);
-  return stream;
+  return stream_until_current(link, outage);
 }
 
 struct Forecast {
@@ -117,6 +122,47 @@ TEST(TimeLeft, AfterAShorterOutageItIsRoughAndThePlantsStatementWithinAFifth) {
 TEST(TimeLeft, NoWrongOneIsShownWhileAGatewayLearnsWhatTheOfficeHas) {
   for (uint64_t seed = 0; const Duration outage : {35min, 80min, 140min})
     count_true_ends(stream_after(outage, ++seed, true));
+}
+
+// Of the times that are shown from a tenth of the way on, where the link is the limit.
+double worst_error(const Stream& stream) {
+  const Duration took = stream.length();
+  double worst = 0;
+  for (const auto& [at, forecast] : forecasts_of(stream, 40 * stream.bytes_per_s())) {
+    if (!forecast.is_shown || at < took / 10) continue;
+    const double error_s = std::abs(to_seconds(at + *forecast.estimate.left - took));
+    worst = std::max(worst, error_s / to_seconds(std::max(took - at, took / 5)));
+  }
+  return worst;
+}
+
+TEST(TimeLeft, KnownBugAfterAShorterOutageItIsOffByMoreThanAFifth) {
+  const double error = worst_error(stream_after(2h, 2, false));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 0.2), "error");
+}
+
+TEST(TimeLeft, KnownBugAfterARestartHalfWayTheShareDoneBeginsAnew) {
+  Stream rest = stream_after(1h, 1, false);
+  rest.steps.erase(rest.steps.begin(), rest.steps.begin() + std::ssize(rest.steps) / 2);
+  const double progress = forecasts_of(rest, 40 * rest.bytes_per_s()).at(2s).estimate.progress;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(progress, 0.4), "progress");
+}
+
+TEST(TimeLeft, KnownBugOnASmallLinkItIsFarTooShort) {
+  constexpr double kLiveBytesPerS = 60'000;
+  const Budget budget{.outage = 2min,
+                      .catch_up = 16s,
+                      .link_mbit = 3 * kLiveBytesPerS * 8e-6,
+                      .files_per_hour = 18'000};
+  test_link::Link link(1, budget, kLiveBytesPerS);
+  link.share_history(3min);
+  link.plant.start_sender();
+  link.scheduler.run_for(1min);
+  link.suffer(DiodeMode::blackhole, budget.outage);
+  const Stream stream = stream_until_current(link, budget.outage);
+  ASSERT_LT(stream.length(), 10min);
+  const double error = worst_error(stream);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 0.2), "error");
 }
 
 }  // namespace
