@@ -199,7 +199,17 @@ LagBasis ManifestTracker::lag_basis(Instant now) const {
   return complete_->office_time ? complete_->basis : estimator_.basis();
 }
 
+void ManifestTracker::heed_fork(bool is_forked, Instant now) {
+  doubts_baseline_ = false;
+  if (!is_forked || !complete_) return;
+  const Result<Duration> known = lag(now.monotonic);
+  doubts_baseline_ = known.ok() && now.wall_ns > add_saturating(complete_->plant.wall_ns,
+                                                                (*known + kLagTolerance).count());
+}
+
 Result<Duration> ManifestTracker::lag(Duration now) const {
+  if (doubts_baseline_)
+    return unavailable("it may have been measured on the other history's files");
   if (is_contradicted_) return unavailable("the other replicas have long heard nothing");
   if (!complete_) {
     return unavailable("{}", newest_ ? "none of the history has arrived yet"

@@ -51,6 +51,9 @@ class ManifestTracker {
   // file. This machine may then have stood still, so it tells neither the silence nor the lag.
   void set_contradicted(bool is_contradicted) { is_contradicted_ = is_contradicted; }
   bool is_contradicted() const { return is_contradicted_; }
+  // In a fork, the baseline may stem from the other history's files. So the lag is then told only
+  // if the plant's wall time does not make it longer.
+  void heed_fork(bool is_forked, Instant now);
 
   // The newest manifest of the sending plant node, and when it came. What it says of repeats
   // holds for all diodes together.
@@ -112,6 +115,7 @@ class ManifestTracker {
   std::optional<Moment> complete_;
   CompleteThrough through_;
   bool is_contradicted_ = false;
+  bool doubts_baseline_ = false;
 };
 
 }  // namespace weir::office

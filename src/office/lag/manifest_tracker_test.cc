@@ -69,6 +69,17 @@ class CopyOfThePlant : public testing::Test {
         .counter = 1, .log_time = log_time, .wall_ns = kNowNs, .head = boundary(6, 1)};
     manifests.heard(heartbeat, 1000, {0s, kNowNs}, applied);
   }
+  // Enough for a baseline. The last file comes at 0 s, with a log time of 8 s.
+  void hear_it_for_two_seconds(const Boundary& applied) {
+    uint64_t counter = 0;
+    for (Duration at = -2s; at <= 0s; at += 100ms) {
+      const Manifest heartbeat{.counter = ++counter,
+                               .log_time = 8s + at,
+                               .wall_ns = kNowNs + at.count(),
+                               .head = boundary(6, 1)};
+      manifests.heard(heartbeat, 1000, {at, heartbeat.wall_ns}, applied);
+    }
+  }
   SourceStatus status_at(const Boundary& applied) {
     manifests.applied(applied, kNowNs);
     manifests.through().begin_saving();
@@ -116,6 +127,22 @@ TEST_F(CopyOfThePlant, SoItIsIfThoseWritesShowTheFork) {
   status_at(boundary(6, 1));
   manifests.start_over(true);
   EXPECT_EQ(status_at(boundary(9, 2)).shown_through_ns(), std::nullopt);
+}
+
+TEST_F(CopyOfThePlant, InAForkItsBaselineGivesNoLagToTheOtherHistory) {
+  hear_it_for_two_seconds(boundary(2, 1));
+  manifests.applied(boundary(8, 2), kNowNs);
+  ASSERT_LT(manifests.lag(0s).value(), 1s);  // though those writes are 22 s old
+  manifests.heed_fork(true, {0s, kNowNs});
+  EXPECT_FALSE(manifests.lag(0s).ok());
+  manifests.heed_fork(false, {0s, kNowNs});
+  EXPECT_TRUE(manifests.lag(0s).ok());
+}
+
+TEST_F(CopyOfThePlant, ItsOwnLagStaysKnownInAFork) {
+  hear_it_for_two_seconds(boundary(6, 1));
+  manifests.heed_fork(true, {5s, kNowNs + Duration(5s).count()});
+  EXPECT_EQ(manifests.lag(5s).value(), 5s);
 }
 
 TEST_F(CopyOfThePlant, APlantWhoseClockIsSetBackIsNotTakenForOne) {

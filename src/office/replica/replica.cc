@@ -330,6 +330,7 @@ void Replica::heed_peers() {
   }
   clock_.hear_clocks();
   if (eras_.heed_fork()) remember();
+  manifests_.heed_fork(eras_.is_forked(), {now(), node_.environment.runtime.wall_ns()});
   update_inlet();
 }
 
