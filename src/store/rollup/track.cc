@@ -92,7 +92,12 @@ class Fields {
     last_ns_ = one.last_ns;
     time(one.hold_ns, 0);
     if (one.is_run()) time(one.gap_max_ns, 0);
-    if (one.has_numbers()) numbers(one);
+    if (!one.has_numbers()) return;
+    if constexpr (Way::kReads) {
+      int64_t length_ns = 0;
+      if (__builtin_sub_overflow(one.last_ns, one.first_ns, &length_ns)) return way_.in.fail();
+    }
+    numbers(one);
   }
 
   void numbers(Summary& run) {
