@@ -78,7 +78,10 @@ class Diode final : public Outbox {
 class Site {
  public:
   Site(Runtime& shared, const LoadShape& shape)
-      : runtime_(shared, shape.seed), generator_(shape), written_ns_(shape.start_ns) {}
+      : runtime_(shared, shape.seed),
+        generator_(shape),
+        written_ns_(shape.start_ns),
+        write_ns_max_(static_cast<int64_t>(kWriteSamplesMax / shape.rate * 1e9)) {}
 
   // `other_node` is where the last site uploads to, if any, and then becomes this one's.
   Status open(const std::string& path, std::shared_ptr<Outbox>& other_node) {
@@ -127,6 +130,8 @@ class Site {
   }
 
  private:
+  static constexpr double kWriteSamplesMax = 500'000;  // a plant refuses four times as many
+
   // One that failed is sent again.
   void write() {
     if (is_writing_ || (entry_ == nullptr && !make_entry())) return;
@@ -141,7 +146,8 @@ class Site {
     if (stopped_) return false;
     Rows rows;
     Rows replaced;
-    const int64_t from_ns = std::exchange(written_ns_, runtime_.wall_ns());
+    const int64_t from_ns = written_ns_;
+    written_ns_ = std::min(runtime_.wall_ns(), from_ns + write_ns_max_);
     generator_.rows(from_ns, written_ns_, rows, &replaced);
     if (rows.size() == 0) return false;
     ledger_.add(rows, replaced);
@@ -158,6 +164,7 @@ class Site {
   Generator generator_;
   LoadLedger ledger_{generator_};
   int64_t written_ns_;
+  int64_t write_ns_max_;
   SharedBytes entry_;  // until it is saved
   bool is_writing_ = false;
   bool stopped_ = false;
