@@ -99,7 +99,10 @@ def write_first_probes(fleet: Fleet) -> None:
     """The readers ask for these."""
     with concurrent.futures.ThreadPoolExecutor(8) as pool:
         lags = pool.map(LagProbe(fleet, fleet.office).lag_s, fleet.sites, fleet.sites)
-        assert max(lags) < PROBE_PATIENCE_S, "a chain is not current"
+        late = [
+            fleet.names[site] for site, lag in zip(fleet.sites, lags) if lag >= PROBE_PATIENCE_S
+        ]
+    assert not late, f"the office does not show the probes of {late}"
 
 
 def lose_node_in_catch_up(fleet: Fleet, series: list[str], mend_at: float, readers: int) -> None:

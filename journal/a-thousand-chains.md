@@ -79,3 +79,39 @@ A chain cost 0.0145 cores and 13.1 MB, so **the aim is missed**, though 300 of t
 The plants took 11 of the 32 cores. With 1,000 readers the machine was full: 40 queries a second ended, 2,955 failed, and the lag's p99 was 46 s. I did not trace that.
 The run was cut off before it had judged the lost node, or checked the rows. It also counted a wrong answer like a refused one.
 With the two told apart, 60 chains and 3,000 readers on four busy cores gave 5,061 failures, no wrong answer, and a lag p99 of 31 s. No chain halted when a node was lost, and all rows were equal.
+
+## Do readers starve the chains?
+
+That lag was timed by queries, so it included their wait for a SQL worker. The run now also reads the lag in the status.
+Both rows are `bench/national.py --chains 60 --office 6 --cut 0 --readers 3000` on four cores, at 84efd57e. The readers ask for 600 queries a second.
+
+| The rest of the machine | Queries a second | Lag p99 in the status: in the outage, and with a node lost | Lag p99 by query |
+|---|---|---|---|
+| Fairly quiet | 247, then 317 | 0.46 s, 0.91 s | 8.9 s, 10.5 s |
+| Busy, on the same cores too | 66, and one crowd got no answer | 14 s, 77 s | 51 to 52 s |
+
+In the quiet run 339 queries failed, none was wrong, no chain halted, and all rows were equal. So at twice the load that the office can answer, the readers wait and the chains do not.
+In the busy run the chains did fall behind, the two phases overlapped, and the rows were not checked. I did not separate the readers' part in that from the other programs'.
+Workers already run at nice 10, and took 0.6 cores. Connection threads took 1.1 at the node's own priority, since short scans run there. I changed neither.
+
+## The whole fleet on 34 machines
+
+`bench/national_apart.py` with `--cut 1 --mbit 200 --batch 250ms --outage 240` offered the full 23.5M samples a second to 24 office nodes, at 2cfc7eb2.
+Each virtual machine had eight cores. Its network ran through a tunnel on those cores, and up to 41% of its time was stolen.
+
+| One office node | Cores | Memory, GB | Its loop |
+|---|---|---|---|
+| Near the end of the first catch-up, in one run | 1.7 to 2.8 | 1.2 to 2.6 | about 80% busy, on the two that I read |
+| With all chains live, in the next run | 0.8 to 1.9, mean 1.2 | 1.3 to 2.6 | 20 to 77% |
+| With all plants stopped | 0.2 to 0.5, mean 0.3 | 1.0 to 2.3 | 13 to 33% |
+
+All 1,000 chains were live 124 s after the plants started, each with 240 s of history. The large sites had stated 32.5 s.
+The loop is the nearest limit, so more cores would not help. On the one node profiled, a third of its time was in `malloc` and `free`.
+A silent chain costs 0.007 cores, which leaves little of the aim of 0.01. Two thirds of the loop's time is then the office's tick, and a sixth is the watch for alarms.
+
+**The question about readers and a lost node is still open.** No run got that far, and none checked its rows.
+In the first, the made-up plants passed the limit on one write. In the next two, on each of the ten plant machines, some site's first probe was not shown within 30 s, and the script gave up.
+I blamed the unfinished catch-up, which was wrong: the third run had all chains live, and failed alike. The script named neither the site nor the answer, so the cause is not known.
+On one machine, one site of each kind at its full size showed its probe, and all rows were equal. I should have tried a hundred sites at full size before I took the machines.
+
+For this fleet, `weir plan`'s rule gives about 12 cores and 9.4 GB a node. That is four times what was used, but without readers or a lost node, so the rule stays.

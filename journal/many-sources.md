@@ -44,7 +44,10 @@ A profile with 48 users, on a busy machine, has no peak left. The nodes' connect
 Only the statements in a node's 16 workers can share a survey, and with 48 users a node has eight.
 
 One small query of one chain costs 18% more processor time than in release 0.3.0: 1.33 ms against 1.13, in turns on a busy machine (`bench/small_query.py --against`).
-Its median wait was the same there, and 18% longer under a profiler. 7b891655, before surveys, had 1.29 ms. A ninth of the rise is a `poll` before each read. The rest is spread over nodes and workers, and I did not trace it.
+Its median wait was the same there, and 18% longer under a profiler. 7b891655, before surveys, had 1.29 ms.
+A later pair gave 2.10 ms against 1.80, partly under a profiler. Its profiles, which include the idle office's work, differ by 2,940 samples of 17,810.
+Tagged records account for 23% of that, waking threads for 22%, and a `poll` before each read for 14%. The rest has no peak.
+The first is the price of records that can gain fields, and the last of connections that give up their threads. Each is at most 4% of the whole, so **the slowdown stays**.
 
 ## Not built
 
