@@ -87,6 +87,7 @@ class Fleet:
                 [f"127.0.0.1:{FIRST_PORT}"],  # it opens no port
                 *(f"--source={name}", f"--outbox=https://{office[place]}/files/"),
                 f"--set=link.mbit={min(self.kind(site).mbit, self.options.mbit)}",
+                "--set=plant.series_max=2000000",  # the history has series of its own
                 f"--set=link.outbox_token_file={self.folder}/office/write.token",
                 f"--set=link.outbox_authority={self.folder}/office/authority.crt",
             )

@@ -111,7 +111,9 @@ A silent chain costs 0.007 cores, which leaves little of the aim of 0.01. Two th
 
 **The question about readers and a lost node is still open.** No run got that far, and none checked its rows.
 In the first, the made-up plants passed the limit on one write. In the next two, on each of the ten plant machines, some site's first probe was not shown within 30 s, and the script gave up.
-I blamed the unfinished catch-up, which was wrong: the third run had all chains live, and failed alike. The script named neither the site nor the answer, so the cause is not known.
-On one machine, one site of each kind at its full size showed its probe, and all rows were equal. I should have tried a hundred sites at full size before I took the machines.
+I blamed the unfinished catch-up, which was wrong: the third run had all chains live, and failed alike.
+The likely cause is the benchmark's. A site's history and its live load have different series, so a site of 500,000 reaches `plant.series_max`, and each machine has one such site.
+The plant then refuses the probe's new series, which `weir_plants` does not report. A smaller site at a lower limit showed just that. The benchmark now raises the limit, but has not run on many machines since.
+I should have tried a hundred sites at full size before I took the machines.
 
 For this fleet, `weir plan`'s rule gives about 12 cores and 9.4 GB a node. That is four times what was used, but without readers or a lost node, so the rule stays.
