@@ -32,16 +32,11 @@ def test_a_retired_source_keeps_its_history_and_holds_nothing_up(start_cluster):
     def is_well():
         return weir("status", *node.target, check=False).returncode == 0
 
-    def retired_and_readable():
-        chain = cluster.chain("s02")
-        assert chain["state"] == "retired" and "chain_unreadable" not in str(chain["alarms"]), chain
-        return chain
-
     [[before]] = cluster.rows("SELECT mark()")
     wait_until(lambda: "s02: this period needs" in bill().text)
     wait_until(lambda: retire(node).returncode == 0)
     for _ in ("before a restart", "after it"):
-        assert wait_until(retired_and_readable, "open replicas")["alarms"] == []
+        assert cluster.wait_for_state("s02", "retired")["alarms"] == []
         wait_until(is_well)
         assert wait_until(lambda: bill().ok()).json()["rows"] == [[2], [None]]
         assert cluster.rows("SELECT value FROM samples WHERE time_ns = 1") == [[1]]
