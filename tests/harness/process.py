@@ -1,5 +1,7 @@
 """What the kernel says about a process. One that has gone raises an OSError."""
 
+import contextlib
+import glob
 import os
 from dataclasses import dataclass
 from pathlib import Path
@@ -46,5 +48,8 @@ def peak_memory_bytes(pid: int | None) -> int:
 
 
 def children_of(pid: int | None) -> list[int]:
-    tasks = Path(f"/proc/{pid}/task").glob("*/children")
-    return [int(child) for task in tasks for child in task.read_text().split()]
+    children: list[int] = []
+    for task in glob.glob(f"/proc/{pid}/task/*"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # the thread has ended
+            children += map(int, Path(task, "children").read_text().split())
+    return children
