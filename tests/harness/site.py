@@ -8,12 +8,13 @@ from pathlib import Path
 from harness.node import Node
 from harness.program import BINARY
 
+_BLOCKS = range(2100, 8000, 20)
 _HOSTS_PER_BLOCK = 6
 _guards: list[socket.socket] = []
 
 
 def _free_block() -> list[str]:
-    for first in random.SystemRandom().sample(range(6100, 8000, 20), 95):
+    for first in random.SystemRandom().sample(_BLOCKS, len(_BLOCKS)):
         try:
             # Listening on a block's first port keeps other tests off it, until `release_hosts`.
             _guards.append(socket.create_server(("127.0.0.1", first)))
