@@ -142,8 +142,9 @@ void Replica::submit(SharedBytes entry, Callback<Status> done, Asker asker) {
 
 void Replica::close_tick(Task done) {
   const Tick tick{.seal = seal_is_due() ? machine_->open_seal() : 0};
-  // If applying is paused, or another node leads by now, there may be saved writes not seen here.
-  const bool sees_all = !paused_ && log_.holds_lease();
+  // Followers acknowledge what is committed, while applying here may be paused or wait for the
+  // disk. And another node may lead by now.
+  const bool sees_all = !paused_ && applied_ >= log_.status().committed && log_.holds_lease();
   if (tick.seal == 0 && machine_->tick_is_empty() && sees_all) return when_stored(std::move(done));
   submit(encode_entry(tick), [this, done = std::move(done)](const Status& saved) mutable {
     if (saved.ok()) when_stored(std::move(done));
