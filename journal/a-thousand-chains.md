@@ -109,11 +109,31 @@ All 1,000 chains were live 124 s after the plants started, each with 240 s of hi
 The loop is the nearest limit, so more cores would not help. On the one node profiled, a third of its time was in `malloc` and `free`.
 A silent chain costs 0.007 cores, which leaves little of the aim of 0.01. Two thirds of the loop's time is then the office's tick, and a sixth is the watch for alarms.
 
-**The question about readers and a lost node is still open.** No run got that far, and none checked its rows.
+Three runs ended before the readers began.
 In the first, the made-up plants passed the limit on one write. In the next two, on each of the ten plant machines, some site's first probe was not shown within 30 s, and the script gave up.
 I blamed the unfinished catch-up, which was wrong: the third run had all chains live, and failed alike.
-The likely cause is the benchmark's. A site's history and its live load have different series, so a site of 500,000 reaches `plant.series_max`, and each machine has one such site.
-The plant then refuses the probe's new series, which `weir_plants` does not report. A smaller site at a lower limit showed just that. The benchmark now raises the limit, but has not run on many machines since.
+The cause was the benchmark's. A site's history and its live load have different series, so a site of 500,000 reaches `plant.series_max`, and each machine has one such site.
+The plant then refuses the probe's new series, which `weir_plants` does not report. A smaller site at a lower limit showed just that. With the limit raised, every probe showed.
 I should have tried a hundred sites at full size before I took the machines.
 
-For this fleet, `weir plan`'s rule gives about 12 cores and 9.4 GB a node. That is four times what was used, but without readers or a lost node, so the rule stays.
+### With readers, and a node lost
+
+The fourth run answered the question: **the office carries the fleet's samples, and not its readers.** All 1,000 chains were live after 99 s.
+Then a single reader's query for one series of each chain timed out. That ended the script on one machine, with its hundred plants, so the rest ran with 900 live sites and 900 readers.
+One query in ten named no source. The ranges are over the nine machines, or the office's nodes.
+
+| | While a tenth of the diodes were cut | In their catch-up, with an office node lost | Aim |
+|---|---|---|---|
+| A reader's median wait | 10 s | 10 s | |
+| A reader's p99 | 18 to 20 s | 10 to 19 s | 2 s |
+| Refused queries, for each hundred readers in a minute | 315 to 333 | 352 to 383, which is nearly all | none |
+| Cores of an office node | 2.0 to 2.9 | 2.5 to 3.0 | |
+| Its memory without the workers, GB | 2.1 to 3.3 | 2.6 to 4.1 | |
+
+A probe showed after 0.7 to 1.5 s at the median, and 43 to 56 s at p99, for an aim of 1 s. Probes wait for the same SQL workers, so the chains' own lag is not known.
+No answer was wrong, and all 8.97 billion samples of those 900 sites were equal at the end, so none of their chains had halted.
+
+Most refusals said that all 16 SQL workers were busy, and the others that the node reached too few peers. The processors were not the limit, at three cores of eight.
+With the large sites cut to a fiftieth, a query over all chains takes 86 to 251 ms. So my guess is that each worker fetches the names of all chains, which here are some 20 million. I did not trace it.
+
+For this fleet, `weir plan`'s rule gives about 12 cores and 9.4 GB a node. That is more than was used, but the readers were not served, so the rule stays.
