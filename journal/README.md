@@ -138,6 +138,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 - [What separate machines showed](separate-machines.md)
 - [Measurements of release 0.1](release-0.1-figures.md)
 - [Timing release 0.2](release-timing.md)
+- [Timing release 0.4](release-0.4-timing.md)
 - [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
 - [What the simulator found before 0.4.0](release-check-0.4.md)
 

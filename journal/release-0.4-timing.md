@@ -1,0 +1,29 @@
+# Timing release 0.4
+
+84efd57e and 1b5ef562 (release 0.3) ran in turn on a fresh 32-core AMD EPYC VM, with no warm-up. Both used the newer scripts, with `WEIR_BINARY`.
+The figures and commands are in [performance](../docs/reference/performance.md). Every check of rows and answers passed.
+
+| Script | Runs | Beside it |
+|---|---|---|
+| `cost.py`, `ingest.py` at two sizes, `small_query.py` | three of each build | each other, on 8 cores each |
+| `load.py` | three of each build | nothing |
+| `analysis.py` | one of each build, with three timings | nothing |
+| `gateway.py` on a full gigabit | three of 84efd57e | nothing |
+| `follow.py` | two of 84efd57e | nothing |
+| `formats.py`, `udp.py` | one of 84efd57e | nothing |
+
+Stored sizes are Weir's column of `size.py` at 84efd57e. UDP carried 880 Mbit/s and udpcast 603, both within the earlier runs' ranges.
+
+## Odd runs
+
+- The office's cost in `cost.py` was 858, 1,622 and 1,200 ns, against a steady 786 to 859. A guess, not tested: the history's compaction falls into the 20 s that are measured.
+- In the second run of `follow.py`, the VM's processors waited 1,225 s for the host in 148 s. The office stayed within 0.34 s of the plants, but the follower fell up to 85 s behind. It was not profiled.
+- `gateway.py` printed 1.07, 3.29 and 1.08 bytes sent for each byte stored while current. It sent 2.9 Mbit/s in all three, so the divisor, one seal's growth of the cache, is what varied.
+
+## Not timed again
+
+The page's other figures are from earlier builds of this release: 14 chains at a6854a1d and, on full links, 6daecbb6; one chain's 8 hours at 72d8c31f and its parent;
+the thin WAN and UDP at 0333b243. So are the sweeps in virtual time, the crowds, the years of history, the sensors and the faults.
+
+`main_job.py`, `queries.py`, `awkward_queries.py`, `query_kinds.py` and the peak of `ingest.py` were not run, so their older figures have left the page.
+They are in that page at 1b5ef562.
