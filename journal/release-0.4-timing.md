@@ -14,6 +14,14 @@ The figures and commands are in [performance](../docs/reference/performance.md).
 
 Stored sizes are Weir's column of `size.py` at 84efd57e. UDP carried 880 Mbit/s and udpcast 603, both within the earlier runs' ranges.
 
+## The finished code
+
+On a second such VM, `main_job.py` ran three times in turn at 0c853311 and 1b5ef562. It was not run against c6a43c8. In 0c853311's first and worst run,
+the VM's processors waited 20 s for the host, and in each of the other build's under 2 s.
+
+`outage.py` ran once at 0c853311 for 14 chains (88.1 s), and once for one chain on a full gigabit (93.0 s). In the latter, the printed forecasts from the 13th to the 83rd second
+put the end at 85 to 87 s. So the extra 6 s seem to lie at the very end. Their cause was not traced. Both runs showed the alarm `retention_unconfirmed`.
+
 ## Odd runs
 
 - The office's cost in `cost.py` was 858, 1,622 and 1,200 ns, against a steady 786 to 859. A guess, not tested: the history's compaction falls into the 20 s that are measured.
@@ -25,5 +33,5 @@ Stored sizes are Weir's column of `size.py` at 84efd57e. UDP carried 880 Mbit/s 
 The page's other figures are from earlier builds of this release: 14 chains at a6854a1d and, on full links, 6daecbb6; one chain's 8 hours at 72d8c31f and its parent;
 the thin WAN and UDP at 0333b243. So are the sweeps in virtual time, the crowds, the years of history, the sensors and the faults.
 
-`main_job.py`, `queries.py`, `awkward_queries.py`, `query_kinds.py` and the peak of `ingest.py` were not run, so their older figures have left the page.
+`queries.py`, `awkward_queries.py`, `query_kinds.py` and the peak of `ingest.py` were not run, so their older figures have left the page.
 They are in that page at 1b5ef562.
