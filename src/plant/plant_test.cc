@@ -1,4 +1,5 @@
 
+#include "link/format/diode_file.h"
 #include "link/format/resend_code.h"
 #include "plant/log/deletion.h"
 #include "plant/test_substation.h"
@@ -44,6 +45,27 @@ TEST_F(Substation, ALeaderWhoseOutboxHangsHandsOverToo) {
               testing::Contains(testing::Field(&Alarm::code, "outbox_unwritable")));
   stop(first);
   EXPECT_TRUE(files_leave_within(5s));
+}
+
+TEST_F(Substation, NoHeartbeatPassesAWriteThatItsLeaderHasNotApplied) {
+  log_cache_bytes_max = 0;
+  for (Node& node : nodes) stop(node);
+  for (Node& node : nodes) start(node);
+  Node& first = leader();
+  scheduler.run_for(5s);
+  // The leader syncs the write first and drops it from its cache, and then cannot read it back.
+  first.machine.environment().runtime.after(20ms, [&] { first.machine.block("log log", 1h); });
+  for (Node& node : nodes) node.machine.block("log log", &node == &first ? 0ms : 30ms);
+  ASSERT_EQ(write(follower(), "m", 1, 1), ok());
+  const int64_t saved_ns = first.machine.environment().runtime.wall_ns();
+  const Position stored = store_of(first).applied().position;
+  for (int look = 0; look < 100; ++look) {
+    scheduler.run_for(20ms);
+    std::string file;
+    for (const SharedBytes& piece : first.last_file) file += *piece;
+    const Manifest said = read_head_unverified(file).manifest;
+    ASSERT_TRUE(said.wall_ns <= saved_ns || said.head.position > stored) << look;
+  }
 }
 
 TEST_F(Substation, TheLeaderKnowsOfItsPeersRefusalsAndDeaths) {

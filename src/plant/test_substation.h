@@ -29,14 +29,16 @@ class Substation : public testing::Test {
     bool outbox_works = true;
     bool diode_stalled = false;
     uint64_t files = 0;
+    std::vector<SharedBytes> last_file;
   };
 
   struct CountingOutbox final : Outbox {
     explicit CountingOutbox(Node& owner) : node(owner) {}
     Status prepare() override { return node.outbox_works ? ok() : io_error("not mounted"); }
-    Status put(const std::string& /*name*/, const std::vector<SharedBytes>& /*pieces*/) override {
+    Status put(const std::string& /*name*/, const std::vector<SharedBytes>& pieces) override {
       WEIR_TRY(node.diode_stalled ? refused("full") : prepare());
       ++node.files;
+      node.last_file = pieces;
       return ok();
     }
     Result<std::vector<std::string>> waiting() override { return std::vector<std::string>(); }
@@ -62,6 +64,7 @@ class Substation : public testing::Test {
     options.peer_urls[node.machine.self()] = node.url;
     options.replica.log.voters = names;
     options.replica.log.segment_bytes = 4096;
+    options.replica.log.cache_bytes_max = log_cache_bytes_max;
     node.plant = Plant::open(node.machine.environment(), options).value();
     node.plant->start([&node](const std::string& name, const std::string& value) {
       node.registers[name] = value;
@@ -143,6 +146,7 @@ class Substation : public testing::Test {
   Budget budget{.outage = 10s, .catch_up = 4s};
   Duration retention = ReplicaOptions{}.retention;
   uint64_t series_max = kSeriesMax;
+  uint64_t log_cache_bytes_max = ReplicaOptions{}.log.cache_bytes_max;
   uint64_t name_bytes_max = PlantOptions{}.name_bytes_max;
   const std::vector<NodeName> names = {"a", "b", "c"};
   fake::Scheduler scheduler{7};
