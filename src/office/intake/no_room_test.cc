@@ -81,6 +81,7 @@ TEST(NoRoom, OneReplicaWithRoomIsEnoughForAnImport) {
   world.crash("o6");
   for (const NodeName& node : kReplicas) world.machine(node).disk.faults = {};
   EXPECT_TRUE(world.eventually([&] { return world.chain().applied >= gap_end; }));
+  EXPECT_TRUE(world.catches_up());
 }
 
 TEST(NoRoom, PacketsWaitWhereTheyLandedUntilAReplicaHasRoom) {
