@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "link/plan/plan.h"
+
 namespace weir {
 namespace {
 
@@ -12,7 +14,6 @@ namespace {
 constexpr double kSizePenalty = 0.1;
 // A diode that takes each file on time stands idle now and then, which is no fault of their size.
 constexpr double kOnTimeBonus = 1.06;
-constexpr double kHeartbeatBytesMax = 1024;
 
 // How long a trial that has lost is not repeated. Larger files cost only lag, but much of it if the
 // diode otherwise takes a file each tick.
@@ -43,7 +44,7 @@ FileSize SizeSearch::next(const Takes& takes, FileSize size, Duration now) {
   // Such a round shows only that the diode can take more than it got.
   if (!takes.is_held && !(takes.any_late && was_filled)) return size;
   // Bare heartbeats have no bytes to spare, so their being late is no measure of the diode's rate.
-  if (takes.file_bytes < kHeartbeatBytesMax) return size;
+  if (takes.file_bytes < kUsualHeadBytes) return size;
   if (differ_clearly(takes.bytes_per_s, steady_bytes_per_s_)) {
     lost_at_ = {};
     steady_bytes_per_s_ = takes.bytes_per_s;
