@@ -38,6 +38,7 @@ def test_a_node_whose_disk_hangs_while_data_arrives_can_be_drained(cluster, star
     def trails():
         replicas = other.status()["chains"][0]["replica_details"]
         applied = [replica["applied"] for replica in replicas]
+        assert None not in applied, replicas
         return max(applied) - min(applied) > 100
 
     (tmp_path / "hung").touch()
