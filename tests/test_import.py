@@ -24,10 +24,7 @@ def halt_behind_a_large_span(cluster):
     lines = [f'log text="{text}" {time}' for time, text in enumerate(texts)]
     for first in range(0, len(lines), 1500):
         plant.write("\n".join(lines[first : first + 1500]))
-    written = plant.position()
-    wait_until(
-        lambda: plant.leader().status()["link"]["sending_after"] >= written, "the window", 90
-    )
+    plant.outlast_repeats(90)
     plant.faults(mode="pass")
     return resend_code(cluster)
 
@@ -74,7 +71,6 @@ def test_an_import_at_an_office_of_an_earlier_release_succeeds(released, start_c
 def test_an_export_that_meets_a_damaged_file_has_it_repaired(start_cluster, tmp_path):
     cluster = start_cluster(settings=TINY)
     code, node = halt_behind_a_large_span(cluster), cluster.substations[0].followers()[0]
-    # The newest may not be in the gap: its last repeat can be on its way when the link returns.
     file = min(file for file in node.folder.rglob("*.span") if file.stat().st_size > 1e6)
     with file.open("r+b") as opened:
         opened.seek(file.stat().st_size // 2)

@@ -59,8 +59,7 @@ def test_a_source_with_a_gap_is_retired_only_if_the_loss_is_accepted(start_clust
     cluster.wait_current(closed)
     closed.faults(mode="blackhole")
     closed.write("meter wh=1")
-    lost = closed.position()
-    wait_until(lambda: closed.leader().status()["link"]["sending_after"] >= lost, "its last repeat")
+    closed.outlast_repeats()
     closed.faults(mode="pass")
     cluster.wait_for_state("s02", "halted")
     for each in (*closed.nodes, closed.gateway):

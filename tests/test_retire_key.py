@@ -32,6 +32,7 @@ def test_a_retired_key_proves_the_spans_that_a_gateway_has_kept(start_cluster, t
         node.kill()
     written = save("m value=1 1")["applied"]
     wait_until(lambda: save("filler value=1")["link"]["sending_after"] > written + 10, timeout=90)
+    plant.wait_for_relay()
     plant.gateway.back_up(tmp_path / "gateway")
     plant.gateway.wipe()
     for node in (*cluster.office, plant.gateway):

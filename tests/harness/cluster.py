@@ -57,6 +57,20 @@ class Substation:
         answer = _first_verdict(self.nodes, "/sql", "SELECT position FROM chains", 60)
         return int(answer.ok().json()["rows"][0][0])
 
+    def outlast_repeats(self, timeout: float = 60) -> None:
+        """Waits until the relay has taken the last file that repeats anything saved so far."""
+        saved = self.position()
+        wait_until(
+            lambda: self.leader().status()["link"]["sending_after"] >= saved, "the window", timeout
+        )
+        self.wait_for_relay()
+
+    def wait_for_relay(self) -> None:
+        """Waits until it has taken the files that wait in the outboxes, and one being written."""
+        waiting = sum(len(list(node.folder.glob("outbox/*.weir"))) for node in self.nodes)
+        taken = self.stats()["files_in"]
+        wait_until(lambda: self.stats()["files_in"] > taken + waiting, "the relay")
+
     def followers(self) -> list[Node]:
         leader = self.leader()
         return [node for node in self.nodes if node is not leader]
