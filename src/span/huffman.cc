@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/copy.h"
 #include "base/vectorized.h"
 #include "span/bits.h"
 #include "span/numbers.h"
@@ -271,7 +272,7 @@ bool get_lanes(ByteReader& in, const Table& table, std::span<char> tokens) {
   if (!in.ok() || edges[Lanes - 1] > edges[Lanes] || edges[Lanes] > kCodeBytesMax) return false;
   // A forged lane may run on past its end, and is refused for that whatever it finds there.
   std::array<char, 2 * kCodeBytesMax + sizeof(uint64_t)> bytes;
-  std::fill_n(std::ranges::copy(in.rest(), bytes.begin()).out, sizeof(uint64_t), 0);
+  std::fill_n(copy_to(in.rest(), bytes.begin()), sizeof(uint64_t), 0);
 
   std::array<size_t, Lanes> offsets;
   for (size_t lane = 0; lane < Lanes; ++lane) offsets[lane] = 8 * edges[lane];

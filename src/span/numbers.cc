@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/all_equal.h"
+#include "base/copy.h"
 #include "base/vectorized.h"
 #include "span/bits.h"
 #include "span/compress.h"
@@ -69,7 +70,7 @@ void read_tokens(ByteReader& in, uint64_t form, std::span<char> tokens) {
   if (form == kOneToken) {
     std::ranges::fill(tokens, in.fixed<char>());
   } else if (form == kPlainTokens) {
-    std::ranges::copy(in.raw(tokens.size()), tokens.begin());
+    copy_to(in.raw(tokens.size()), tokens.begin());
   } else if (form == kRepeatedTokens) {
     decode_repeats(in, tokens);
   } else {
@@ -229,7 +230,7 @@ NumberWriter::NumberWriter() : held_(std::make_unique_for_overwrite<Held>()) {}
 
 void NumberWriter::put_all(std::span<const uint64_t> numbers, unsigned shift) {
   WEIR_CHECK(count_ + numbers.size() <= kBlockRowsMax);
-  std::ranges::copy(numbers, held_->numbers.begin() + count_);
+  copy_to(numbers, held_->numbers.begin() + count_);
   std::fill_n(held_->shifts.begin() + count_, numbers.size(), static_cast<uint8_t>(shift));
   count_ += numbers.size();
 }
@@ -268,7 +269,7 @@ void NumberReader::load(ByteReader& in) {
     in.fail();
     return;
   }
-  std::ranges::copy(bits, bit_bytes_.begin());
+  copy_to(bits, bit_bytes_.begin());
   count_ = count;
   bit_byte_count_ = bits.size();
 }

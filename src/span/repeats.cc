@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/copy.h"
+
 namespace weir::codec {
 namespace {
 
@@ -101,7 +103,7 @@ void decode_repeats(ByteReader& in, std::span<char> out) {
   while (done < out.size()) {
     const std::string_view literals = in.sized();
     if (literals.size() > out.size() - done) return in.fail();
-    std::ranges::copy(literals, &out[done]);
+    copy_to(literals, &out[done]);
     done += literals.size();
     if (done == out.size()) return;
     const uint64_t length = in.varint();

@@ -5,6 +5,7 @@
 
 #include <utility>
 
+#include "base/copy.h"
 #include "base/vectorized.h"
 #include "span/scan.h"
 
@@ -95,7 +96,7 @@ WEIR_VECTORIZED bool booleans_are_valid(Slice slice, const uint64_t* labels) {
 
 void list_hashed_values(Slice slice, uint64_t* values) {
   const auto bits = slice.of(slice.rows.bits);
-  std::ranges::copy(bits, values);
+  copy_to(bits, values);
   uint64_t text_index = slice.rows.texts.size();
   uint64_t text_value = 0;
   for_each_of_type(slice.of(slice.rows.type), ValueType::string, [&](size_t i) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/copy.h"
 #include "span/decimal.h"
 #include "span/numbers.h"
 
@@ -54,7 +55,7 @@ unsigned significant_digits(std::span<const uint64_t> numbers) {
   }
   // A sequence divides out the common zeros anyway, and grades would bend a straight line.
   Scratch grades;
-  std::ranges::copy(numbers, &grades[0]);
+  copy_to(numbers, &grades[0]);
   numbers_to_grades(digits, grades.first(numbers.size()));
   const size_t graded_bits = bend_bits(grades.first(numbers.size()), 1) + numbers.size() / 2;
   return graded_bits < bend_bits(numbers, kTens[common_zeros % kTens.size()]) ? digits : 0;

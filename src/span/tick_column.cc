@@ -1,5 +1,6 @@
 #include <utility>
 
+#include "base/copy.h"
 #include "base/vectorized.h"
 #include "span/columns.h"
 #include "span/residuals.h"
@@ -141,7 +142,7 @@ WEIR_VECTORIZED bool decode_ticks(Runs runs, std::span<const int64_t> times_ns,
     const auto guide = static_cast<Guide>(streams.guides.get());
     if (guide == Guide::as_before) {
       if (before.size() != run.size) return false;
-      std::ranges::copy(before, own.begin());
+      copy_to(before, own.begin());
       continue;
     }
     if (guide == Guide::time) lag_ms = add_difference(lag_ms, streams.lags_ms.get());

@@ -1,5 +1,6 @@
 #include "span/timing.h"
 
+#include "base/copy.h"
 #include "span/residuals.h"
 
 namespace weir::codec {
@@ -131,8 +132,8 @@ bool decode_clock(size_t size, const BlockParts& parts, int64_t least_ns, const 
 
 bool get_moments(SharingStreams<NumberReader>& in, Moments clock, Room room) {
   if (clock.size() == room.times_ns.size()) {
-    std::ranges::copy(clock.times_ns, room.times_ns.begin());
-    if (!room.ticks.empty()) std::ranges::copy(clock.ticks, room.ticks.begin());
+    copy_to(clock.times_ns, room.times_ns.begin());
+    if (!room.ticks.empty()) copy_to(clock.ticks, room.ticks.begin());
     return true;
   }
   Scratch scratch;
@@ -334,7 +335,7 @@ Status TimingDecoder::decode(Runs runs, const BlockParts& parts, int64_t least_n
   } else if (sharing.what == Borrowed::ticks) {
     sound =
         clock.ticks.size() == ticks.size() && decode_times(runs, least_ns, parts.times, times_ns);
-    if (sound) std::ranges::copy(clock.ticks, ticks.begin());
+    if (sound) copy_to(clock.ticks, ticks.begin());
   } else {
     sound = decode_shared(runs, streams, parts, least_ns, table, room);
   }

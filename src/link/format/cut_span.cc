@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/copy.h"
 #include "link/format/packet_hash.h"
 
 namespace weir {
@@ -45,7 +46,7 @@ Result<Packet> CutSpan::packet_of(uint32_t stripe, uint32_t shard) {
   std::string bytes(shape_.shard_bytes, '\0');
   if (!own.empty()) {
     WEIR_ASSIGN(const std::string_view read, bytes_.read(own, buffers.shard, buffers));
-    std::ranges::copy(read, bytes.begin());
+    copy_to(read, bytes.begin());
   }
   const bool is_whole = packet.label.is_whole_span();
   packet.label.hash = is_whole ? digest.digest : packet_hash(bytes);

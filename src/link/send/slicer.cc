@@ -3,6 +3,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "base/copy.h"
 #include "link/format/galois.h"
 #include "link/format/packet_hash.h"
 
@@ -140,7 +141,7 @@ Result<std::string_view> Slicer::read(const Stream& stream, ByteRange shard, Byt
   for (const auto& span : spans) {
     const ByteRange part = bytes.within(span->extent());
     WEIR_ASSIGN(const auto own, noting_failure(*span, span->read(part, buffers_.shard, buffers_)));
-    std::ranges::copy(own, &buffer[part.from - shard.from]);
+    copy_to(own, &buffer[part.from - shard.from]);
   }
   return buffer;
 }
