@@ -4,7 +4,10 @@
 The budget has the default's ratio of outage to catch-up, and the plant starts on a history that
 fills it. The last line has CPU-ns a sample, each site's nodes summed. Fails unless the office ends
 with exactly what was acknowledged. WEIR_BINARY names another build.
-Takes about 90 s and 3 GB of disk.
+
+The office compacts and sums up each 64 seals in two bursts of several CPU-seconds, and this budget
+seals every 12 s. So by default it measures for 64 seals. A short run shows either none of that work
+or many times its share. Takes about 14 minutes and 6 GB of disk.
 """
 
 import argparse
@@ -21,12 +24,12 @@ from fleet_site import read_fleet, write_sites  # noqa: E402
 from harness import Cluster, Load, Node, wait_until, weir  # noqa: E402
 from trial import Meter, link_total  # noqa: E402
 
-SETTLE_S = 20  # the office compacts the history that it has just been sent
+SETTLE_S = 20  # the office compacts the history that it has just been sent, by eight seals
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seconds", type=int, default=40, help="to measure for")
+    parser.add_argument("--seconds", type=int, default=64 * 12, help="to measure for")
     parser.add_argument("--rate", type=int, default=150_000, help="samples a second")
     parser.add_argument("--collectors", type=int, default=1)
     parser.add_argument("--outage", type=int, default=720, help="the budget, in seconds")
