@@ -29,13 +29,24 @@ def outlast_the_repeats(plant):
     )
 
 
+def has_file_through(node, position):
+    return any(int(path.name.split("-")[1]) >= position for path in span_files(node))
+
+
 def halt_and_restore_the_plant(cluster, tmp_path, copy_after, meanwhile=lambda: None):
     """2 is in the gap, 3 and 4 behind it. The plant loses all after `copy_after`, and saves 5."""
     plant = cluster.substations[0]
 
     def save(value):
         plant.write(f"m value={value} {value}")
+        written = plant.position()
         outlast_the_repeats(plant)
+        if value > 2:
+            write_until(
+                plant,
+                lambda: all(has_file_through(node, written) for node in cluster.replicas()),
+                "a file behind the gap on each replica",
+            )
         if value == copy_after:
             with_all_stopped(plant.nodes, lambda node: node.back_up(tmp_path / node.name))
 
@@ -48,7 +59,7 @@ def halt_and_restore_the_plant(cluster, tmp_path, copy_after, meanwhile=lambda: 
     cluster.wait_for_state("s01", "halted")
     save(3)
     save(4)
-    assert cluster.rows(VALUES) == [[1]] and all(map(span_files, cluster.replicas()))
+    assert cluster.rows(VALUES) == [[1]]
     plant.faults(mode="blackhole")
     meanwhile()
     with_all_stopped(plant.nodes, lambda node: node.restore(tmp_path / node.name))

@@ -72,6 +72,8 @@ struct Placement {
 };
 
 struct BreakRecord {
+  static constexpr size_t kPackedFields = 6;
+
   LineageBreak facts;
   Position ended_at;                // `facts.old_last` as a shown position
   std::optional<Descent> followed;  // if it is another history, and not the same one past a gap
@@ -81,6 +83,8 @@ struct BreakRecord {
   std::optional<int64_t> began_ns;
   // No read before the break gave a later `complete_through`.
   std::optional<int64_t> given_ns;
+  // While it is pending and follows another history: the risks that the operator has accepted.
+  std::string accepted;
 };
 
 // The chain record. `breaks` and `path` say which of the spans that it has received it shows.

@@ -60,27 +60,48 @@ std::optional<Successor> successor_among(const std::vector<const ReplicaReport*>
   const Successor& latest = *std::ranges::min(all, {}, [](const Successor* one) {
     return std::pair(!one->rival, one->silent_for.value_or(Duration::max()));
   });
-  const size_t others = std::erase_if(all, [&](const Successor* one) {
+  const size_t count = all.size();
+  std::erase_if(all, [&](const Successor* one) {
     return one->rival.has_value() != latest.rival.has_value() ||
-           one->silent_for.has_value() != latest.silent_for.has_value() ||
            (one->rival && one->rival->contradicts(*latest.rival));
   });
-  Successor best = *std::ranges::max(all, {}, [](const Successor* one) {
+  std::vector<const Successor*> alike = all;
+  std::erase_if(alike, [&](const Successor* one) {
+    return one->silent_for.has_value() != latest.silent_for.has_value();
+  });
+  Successor best = *std::ranges::max(alike, {}, [](const Successor* one) {
     return std::tuple(one->old ? one->old->head.position : Position{}, !one->old_gaps,
                       one->facts.shared_through, one->retired_epochs.size());
   });
-  best.contested |= best.rival && others > 0 && !best.silent_for;
-  for (const Successor* other : all) {
+  best.contested |= best.rival && alike.size() < count && !best.silent_for;
+  for (const Successor* other : alike) {
     best.contested |= other->contested;
     // One that has heard the rival for longer may know better when it began.
     best.began_ns = std::max(best.began_ns, other->began_ns);
     best.set_aside.insert(other->set_aside.begin(), other->set_aside.end());
+  }
+  // A replica that lacks the spans behind a gap cannot tell where that ends, nor who has it.
+  for (const Successor* other : all) {
+    if (other->plant_has_gap && !best.plant_has_gap && (best.old_gaps || !best.rival)) {
+      best.plant_has_gap = true;
+      best.resend_code = other->resend_code;
+    }
     if (other->past_gap &&
         (!best.past_gap || other->past_gap->new_after < best.past_gap->new_after)) {
       best.past_gap = other->past_gap;
     }
   }
+  if (!best.rival) best.facts.new_after = sparing_held_files(best.facts.new_after, reports);
   return best;
+}
+
+Position sparing_held_files(Position new_after, const std::vector<const ReplicaReport*>& reports) {
+  for (const ReplicaReport* report : reports) {
+    for (const Range& run : report->holdings.held_files) {
+      if (run.after > report->holdings.applied) new_after = std::min(new_after, run.after);
+    }
+  }
+  return new_after;
 }
 
 }  // namespace weir::office

@@ -215,7 +215,7 @@ struct ReplicaReport {
   std::optional<Fork> fork;
   bool takes_all = false;       // another history's positions mean other spans, so it wants all
   uint64_t pool_digest = 0;     // changes with what its peers should copy; 0 if that is nothing
-  bool lacks_pools = false;     // it has yet to copy a peer's for the first time
+  bool lacks_pools = false;     // it has yet to copy a peer's for the first time, and weigh it
   std::vector<Choice> choices;  // while forked, as ForkWatch::choices
   Runs pooled;                  // while forked, of whichever history
   std::vector<LeftRun> left_out;
@@ -236,9 +236,12 @@ struct ReplicaReport {
   Position served;              // by its last read. `agreed` also counts a gated peer's
 };
 
-// A replica that has just restarted may not have heard both histories, so this is the best
-// informed of theirs.
+// A replica that has just restarted may not have heard both histories, or may lack what its peers
+// hold. So this is the best informed of theirs, with what any of them knows of the gaps.
 std::optional<Successor> successor_among(const std::vector<const ReplicaReport*>& reports);
+// Where to go on past a gap: at `new_after`, or sooner if any of these replicas, which are at one
+// position, holds a sealed span before it.
+Position sparing_held_files(Position new_after, const std::vector<const ReplicaReport*>& reports);
 
 // What a node's diodes leave of its network.
 struct Room {

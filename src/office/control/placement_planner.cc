@@ -191,15 +191,10 @@ class PlacementPlanner {
     });
     if (open.size() < source.placement.majority() || !agreed) return std::nullopt;
 
-    const BreakRecord& record = *source.pending_break;
-    const Holdings& holdings = open.front()->holdings;
-    if (holdings.era != record.splits_era.value_or(source.breaks.size()) ||
-        (record.splits_era && holdings.applied >= record.facts.new_after)) {
+    if (const std::optional<std::string> reason = reason_to_drop_ruling(name, source, open)) {
       SourceRecord next = source;
       next.pending_break.reset();
-      return change(name, std::move(next),
-                    event("new-lineage dropped",
-                          fmt::format("the gaps of {} have changed since the ruling", name)));
+      return change(name, std::move(next), event("new-lineage dropped", *reason));
     }
     std::optional<SourceRecord> next = after_next_break(source, open);
     return next ? std::optional(change(name, *std::move(next))) : std::nullopt;

@@ -75,13 +75,16 @@ void retire(const auto& epochs, const Descent& chosen, SourceRecord& source) {
 Result<std::string> rule_new_lineage(const OfficeCommand& command, const Witnesses& witnesses,
                                      int64_t wall_ns, SourceRecord& source) {
   const std::string name = argument(command, "source");
+  const auto waits = [](const ReplicaReport* one) {
+    return one->chain.state >= ChainState::halted;
+  };
+  if (std::ranges::none_of(witnesses, waits))
+    return refused("{} is neither halted nor forked", name);
+  if (std::ranges::any_of(witnesses, &ReplicaReport::lacks_pools)) {
+    return unavailable("a replica of {} has yet to copy what the others have received", name);
+  }
   const std::optional<Successor> successor = successor_among(witnesses);
   if (!successor) {
-    const auto waits = [](const ReplicaReport* one) {
-      return one->chain.state >= ChainState::halted;
-    };
-    if (std::ranges::none_of(witnesses, waits))
-      return refused("{} is neither halted nor forked", name);
     return refused("no plant has been heard for {} to follow; try again when its files arrive",
                    name);
   }
@@ -105,11 +108,30 @@ Result<std::string> rule_new_lineage(const OfficeCommand& command, const Witness
   source.pending_break = BreakRecord{
       .facts = facts, .followed = successor->rival, .splits_era = successor->splits_era};
   // Until the break is made, the replicas apply what they have of the old history.
-  if (successor->rival) source.path.head = successor->old.value_or(Descent());
+  if (successor->rival) {
+    source.path.head = successor->old.value_or(Descent());
+    source.pending_break->accepted = argument(command, "accept");
+  }
   ++source.placement.version;
   return fmt::format("{} goes on with lineage {:016x}{}{}: {}", name, facts.lineage,
                      successor->rival ? "" : fmt::format(" after its position {}", facts.new_after),
                      accepted.empty() ? "" : ", accepting " + accepted, facts.reason);
+}
+
+std::optional<std::string> reason_to_drop_ruling(const std::string& name,
+                                                 const SourceRecord& source,
+                                                 const Witnesses& witnesses) {
+  const BreakRecord& ruled = *source.pending_break;
+  const Holdings& holdings = witnesses.front()->holdings;
+  if (holdings.era != ruled.splits_era.value_or(source.breaks.size()) ||
+      (ruled.splits_era && holdings.applied >= ruled.facts.new_after)) {
+    return fmt::format("the gaps of {} have changed since the ruling", name);
+  }
+  const std::optional<Successor> successor = successor_among(witnesses);
+  if (!ruled.followed || !successor || !successor->past_gap) return std::nullopt;
+  const Status accepted = accept(risks_of_gaps(*successor, name), ruled.accepted).status();
+  if (accepted.ok()) return std::nullopt;
+  return fmt::format("a risk has shown since the ruling on {}. {}", name, message_of(accepted));
 }
 
 std::optional<SourceRecord> after_next_break(SourceRecord source, const Witnesses& witnesses) {
@@ -117,6 +139,7 @@ std::optional<SourceRecord> after_next_break(SourceRecord source, const Witnesse
   BreakRecord record;
   if (!source.pending_break->followed) {
     record = *source.pending_break;
+    record.facts.new_after = sparing_held_files(record.facts.new_after, witnesses);
     source.pending_break.reset();
   } else {
     const std::optional<Successor> successor = successor_among(witnesses);

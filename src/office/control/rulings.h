@@ -18,6 +18,11 @@ Result<std::string> rule_dismissal(const OfficeCommand& command, const Witnesses
 Result<std::string> rule_discard(const OfficeCommand& command, const Witnesses& witnesses,
                                  SourceRecord& source);
 
+// Why the pending break must not take its next step, for witnesses that are at rest. They may know
+// more than those of the ruling did, and no gap is given up at a risk that nobody has accepted.
+std::optional<std::string> reason_to_drop_ruling(const std::string& name,
+                                                 const SourceRecord& source,
+                                                 const Witnesses& witnesses);
 // The record after the pending break's next step, for witnesses that are at rest. Before it follows
 // another history, it passes each gap of the old one with a break of its own. Empty if the
 // witnesses cannot tell that step yet.

@@ -25,6 +25,7 @@ std::vector<Range> gaps_in(const std::vector<Range>& runs, Position after, Posit
   return gaps;
 }
 
+// Whether the rival has the gap, or a part of it that reaches to its end.
 // Only a hash proves that, so this may be wrong until the plant has sent the gap's end.
 bool may_fill(const Head& rival, const std::vector<Range>& sent, const Head& old, Range gap) {
   const auto through_the_gap = [&](const Head& head) {
@@ -32,7 +33,7 @@ bool may_fill(const Head& rival, const std::vector<Range>& sent, const Head& old
   };
   const auto has_its_end = [&](Range run) { return run.covers({gap.last - 1, gap.last}); };
   return !rival.is_off && rival.manifest.lineage == old.manifest.lineage &&
-         rival.manifest.kept_after.position <= gap.after && rival.tip().position > gap.last &&
+         rival.manifest.kept_after.position < gap.last && rival.tip().position > gap.last &&
          gap.last < old.tip().position &&
          !through_the_gap(rival).contradicts(through_the_gap(old)) &&
          std::ranges::none_of(sent, has_its_end);
@@ -97,7 +98,8 @@ Successor successor_of_head(const OfficeStore& store, const Heads& heads, const 
   successor.old_gaps = {store.shown(gaps.front().after), store.shown(gaps.back().last)};
   std::optional<Range> fillable;
   for (const Range& gap : gaps) {
-    if (may_fill(rival, sent, *old, gap)) fillable = {fillable.value_or(gap).after, gap.last};
+    const Range kept{std::max(gap.after, rival.manifest.kept_after.position), gap.last};
+    if (may_fill(rival, sent, *old, gap)) fillable = {fillable.value_or(kept).after, gap.last};
   }
   if (fillable) successor.resend_code = resend_code(store.source(), manifest.lineage, *fillable);
   successor.plant_has_gap = fillable.has_value();

@@ -265,6 +265,37 @@ TEST_F(HeldData, ADismissedCloneThatRestartsDoesNotPassForThePlant) {
   EXPECT_EQ(world.read().value().snapshot->position(), shown);
 }
 
+TEST(PartlyKeptGap, ARulingAsksForThePartThatThePlantStillHas) {
+  World world({.nodes = 3, .plant_retention = 150s});
+  world.run_for(3s);
+  world.link().loss = 1;
+  world.run_for(150s);
+  world.link().loss = 0;
+  world.run_for(10s);
+  const Position held = world.office("o1").replica("s01")->store().first_held_seal().value();
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(5s);
+  world.plant().stop();
+  world.link().loss = 1;
+  world.start_plant("s01", backup);
+  world.run_for(60s);
+  world.link().loss = 0;
+  world.run_for(5s);
+  const Position floor = world.plant().store().floor().position;
+  ASSERT_GT(floor, world.read().value().snapshot->position());
+  ASSERT_LT(floor, held);
+
+  const std::string said = message_of(rule(world, "new-lineage", "lost-start,old-gap"));
+  const std::vector<std::string> quoted = absl::StrSplit(said, '`');
+  ASSERT_EQ(quoted.size(), 3) << said;
+  ASSERT_EQ(world.plant().sender().resend(quoted[1].substr(strlen("weir resend "))).status(), ok());
+  world.run_for(20s);
+  ASSERT_EQ(rule(world, "new-lineage", "lost-start,old-gap"), ok());
+  world.resend_what_alarms_ask_for();
+  ASSERT_TRUE(world.catches_up());
+  EXPECT_LT(world.read().value().snapshot->breaks().at(0).facts.new_after, held);
+}
+
 TEST(LostStart, ARulingNamesWhatTheNewPlantHasAlreadyDropped) {
   World world({.nodes = 3, .plant_retention = 10s});
   world.run_for(3s);

@@ -101,6 +101,7 @@ void Histories::tick(bool is_closed, const std::map<NodeName, uint64_t>& digests
   if (is_closed || (forks_.fork() && !is_choosing())) drain_.stop();
   if (now >= next_sort_at_ || (forks_.fork() && !successor_ && choices_.empty())) sort(is_closed);
   copier_.tick({store_.source(), record_.placement.version}, digests);
+  lacks_pools_ |= copier_.lacks_a_copy();
   const Duration usually =
       seldom && forks_.heads().all().size() <= 1 ? kSaveSeldomEvery : kSaveEvery;
   if (!saved_at_ || now - *saved_at_ >= (digest_ != 0 ? kSaveBesideSpansEvery : usually)) save();
@@ -112,6 +113,7 @@ void Histories::sort(bool is_closed) {
   next_sort_at_ = now + (awaits_ruling ? kSortForARulingEvery : kSortEvery);
   pool_.refresh();
   forks_.look();
+  lacks_pools_ = copier_.lacks_a_copy();
   successor_ = forks_.successor();
   choices_ = forks_.choices();
 
@@ -252,7 +254,7 @@ void Histories::add_to(ReplicaReport& report) const {
   report.fork = forks_.fork();
   report.takes_all = forks_.fork() || is_choosing() || forks_.hears_another();
   report.pool_digest = digest_;
-  report.lacks_pools = copier_.lacks_a_copy();
+  report.lacks_pools = lacks_pools_;
   report.choices = choices_;
   if (forks_.fork()) {
     std::vector<Range> ranges;

@@ -104,6 +104,7 @@ class Histories {
   std::optional<Position> sorted_at_position_;
   Duration next_sort_at_ = Duration::min();
   std::optional<Duration> saved_at_;
+  bool lacks_pools_ = false;  // or did at the last sorting
   bool saving_ = false;
   std::string saved_;
   Lifetime lifetime_;

@@ -28,6 +28,12 @@ std::vector<Risk> risks_of(const Successor& successor, const std::string& source
                      "them. What it saved there is left out for good",
                      facts.shared_through + 1, facts.new_after, source)});
   }
+  std::ranges::move(risks_of_gaps(successor, source), std::back_inserter(risks));
+  return risks;
+}
+
+std::vector<Risk> risks_of_gaps(const Successor& successor, const std::string& source) {
+  std::vector<Risk> risks;
   if (successor.plant_has_gap && successor.rival) {
     risks.push_back(
         {"needless-loss",

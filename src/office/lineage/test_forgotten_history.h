@@ -15,6 +15,7 @@ class ForgottenHistory : public testing::Test {
   explicit ForgottenHistory(Duration second_gap = 0s, Duration last_run = 10s) {
     world.run_for(3s);
     go_unheard_for(40s);
+    disk_in_the_gap = world.machine("o1").disk.image();
     EXPECT_TRUE(world.reaches(ChainState::halted));
     world.run_for(10s);
     backup = world.plant().history();
@@ -124,6 +125,7 @@ class ForgottenHistory : public testing::Test {
   }
 
   World world{{.nodes = 3}};
+  fake::Disk::Image disk_in_the_gap;
   std::vector<SpanPtr> backup;
   test_store::Table saved;
   Position held_after;
