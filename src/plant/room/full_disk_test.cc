@@ -1,4 +1,6 @@
 // What a plant keeps, and what it goes on doing, when its disks fill or rot.
+#include <gtest/gtest-spi.h>
+
 #include "link/format/resend_code.h"
 #include "plant/room/test_full_disk.h"
 
@@ -275,20 +277,32 @@ TEST_P(UnreadableEverywhere, AFileThatNoNodeCouldReadAtItsStartIsTriedAgain) {
 
 INSTANTIATE_TEST_SUITE_P(Files, UnreadableEverywhere, testing::Values(0, 0.5, 1));
 
-// As after an upgrade from a release that kept none.
-TEST_F(Substation, TwoDisksWithoutAFreeByteRaiseAnAlarmAndLoseNothing) {
-  write_for(2s);
-  for (Node& node : nodes) stop(node);
-  for (Node& node : nodes) {
-    fake::Disk& disk = node.machine.disk;
-    disk.remove("/data/headroom").IgnoreError();
-    if (&node != &nodes[0]) disk.faults.capacity_bytes = disk.used_bytes();
-    start(node);
+// As after an upgrade from a release that kept no headroom.
+class TwoDisksWithoutAFreeByte : public Substation {
+ protected:
+  void SetUp() override {
+    Substation::SetUp();
+    write_for(2s);
+    for (Node& node : nodes) stop(node);
+    for (Node& node : nodes) {
+      fake::Disk& disk = node.machine.disk;
+      disk.remove("/data/headroom").IgnoreError();
+      if (&node != &nodes[0]) disk.faults.capacity_bytes = disk.used_bytes();
+      start(node);
+    }
+    scheduler.run_for(30s);
+    // Each read is an entry, and these are more than the log's files have room for.
+    for (int reads = 0; reads < 1000 && answers; ++reads) answers = can_read(nodes[0]);
   }
-  scheduler.run_for(30s);
-  // More entries than the log's files have room for.
+
   bool answers = true;
-  for (int reads = 0; reads < 1000 && answers; ++reads) answers = can_read(nodes[0]);
+};
+
+TEST_F(TwoDisksWithoutAFreeByte, KnownBugTheyStopQueries) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answers), "answers");
+}
+
+TEST_F(TwoDisksWithoutAFreeByte, RaiseAnAlarmAndLoseNothing) {
   ASSERT_FALSE(answers) << "the logs never ran out of room";
   EXPECT_THAT(nodes[1].plant->alarms(),
               testing::Contains(testing::Field(&Alarm::code, "disk_filling")));
