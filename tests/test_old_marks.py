@@ -5,6 +5,7 @@ import time
 
 import pytest
 from test_forks import at_most, rule, with_all_stopped
+from test_marks_at_two_offices import SEALS_EACH_SECOND
 
 from harness import BINARY, wait_until, weir
 from harness.releases import FIRST, SECOND, THIRD
@@ -64,6 +65,36 @@ def test_a_mark_of_release_0_3_0_holds_at_both_sites(start_cluster):
     with_all_stopped(cluster.office + plant.nodes, upgrade)
     cluster.wait_current(plant)
     assert [value_at(n, mark) for n in (office, plant.nodes[0]) for mark in marks] == [[[1]]] * 4
+
+
+def test_a_mark_of_release_0_3_0_gets_the_names_of_its_rules_by_conversion(start_cluster):
+    settings = SEALS_EACH_SECOND | {"office.retention": "pmu*=2s"}
+    cluster = start_cluster(settings=settings, binary=THIRD.program)
+    plant, office = cluster.substations[0], cluster.office[0]
+
+    def let_a_row_expire():
+        def has_expired():
+            cluster.wait_current(plant)
+            return cluster.rows("SELECT key FROM samples WHERE db = ''") == [["m"]]
+
+        plant.write("pmu hz=50 1")
+        wait_until(has_expired, "expiry")
+
+    def rules_in(mark):
+        return mark.partition("@")[0].split(".")[1:]
+
+    plant.write("m value=1 1")
+    let_a_row_expire()
+    mark = mark_at(office)
+    with_all_stopped(cluster.office + plant.nodes, upgrade)
+    let_a_row_expire()
+
+    # It may be another office's, whose rules had expired this series.
+    assert "convert_mark() at the office that gave it" in value_at(office, mark)
+    assert "convert_mark()" in value_at(office, converted(plant.nodes[0], mark))
+    new = converted(office, mark)
+    assert value_at(office, new) == [[1]]
+    assert rules_in(new) == rules_in(mark_at(office)) != []
 
 
 def test_an_invoice_of_release_0_3_0_reproduces_once_its_mark_has_a_catalog(start_cluster):

@@ -159,6 +159,24 @@ TEST_F(MarksTest, RowsThatHadExpiredDoNotShowAtAnOfficeWithOtherRules) {
   }
 }
 
+TEST_F(MarksTest, NorDoTheyUnderAMarkThatDoesNotNameItsRules) {
+  take_mark_at_another_office({.rules = {{"a *", 10s}}});
+  rule_sets = {kUnnamedRules};
+  for (const RetentionRule& rule : {RetentionRule{"a *", 1h}, {"b *", 10s}, {"b *", 1s}}) {
+    keep({.rules = {rule}});
+    EXPECT_FALSE(passes({{0}}));
+    EXPECT_TRUE(passes({{0, 1}, kLaterNs}));
+  }
+}
+
+TEST_F(MarksTest, NorUnderOneOfRelease020ThatWasConvertedAtTheOtherOffice) {
+  take_mark_at_another_office({.rules = {{"a *", 10s}}});
+  marked = other.store->snapshot()->parts().erasure;
+  of_earlier_release = true;
+  keep({.rules = {{"b *", 10s}}});
+  EXPECT_FALSE(passes({{0}}));
+}
+
 TEST_F(MarksTest, UnderTheSameRulesOnlyTheirSeriesAreRefusedThoughExpiryIsBehind) {
   const RetentionSetting setting{.rules = {{"a *", 50s}}};
   keep(setting);

@@ -18,6 +18,14 @@ Rows that are due under the setting in force count as missing, as far as the mar
 | Some bits of the erasure number | Marks of 0.3.0 use them all, and could not be told from new ones |
 | A hash of the patterns without their lengths | The mark has one position for all rules. A site would refuse its own marks for a long-lived series, as far as the shortest rule had come |
 
-**Left.** A mark of 0.3.0 names no setting, and is read as before. That release had no second office.
+**Marks of 0.3.0** name no setting, and at first were read as before, since that release had no second office. But they outlive the upgrade, and then had the same fault.
+Such a mark now counts as naming rules that no site has had, if its number shows that a rule had expired rows. `convert_mark` at an office writes that office's settings into it, as it now does for a mark of 0.2.0.
+The cost is one conversion at the mark's own office, which a bill that needs a declaration asks for anyway.
 
-**Tests.** `src/query/marks_test.cc`, `tests/test_marks_at_two_offices.py`.
+| Option | Why not |
+|---|---|
+| Check the number's hash against the site's own rules | It also covers where each length had come, which the mark does not say. With two lengths, nearly any 27 bits could be the site's own |
+| Refuse only if no rule of this site has come as far | A short rule for other series hides the difference |
+| Record whether the site ever ran 0.3.0 | It needs a new stored fact that outlasts restores, and still misses an office that was rebuilt under 0.3.0 |
+
+**Tests.** `src/query/marks_test.cc`, `tests/test_marks_at_two_offices.py`, `tests/test_old_marks.py`.

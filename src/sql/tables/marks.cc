@@ -18,6 +18,7 @@
 #include "query/sensors/sensor_history.h"
 #include "sql/tables/query.h"
 #include "sql/tables/tables.h"
+#include "store/read/erasure_stamp.h"
 
 namespace weir {
 namespace {
@@ -114,10 +115,14 @@ Result<Mark> convert(Query& query, const std::string& text, const Value& sensors
     WEIR_ASSIGN(mark.sensors, read_version(version));
   }
   for (auto& [source, entry] : mark.entries) {
-    if (entry.origin != Origin::old) continue;
+    if (entry.origin != Origin::old && entry.rule_sets != std::vector{kUnnamedRules}) continue;
     WEIR_ASSIGN(const SourceLocation* location, query.location_of(source));
-    const Position reached = query.pin({source})[0]->snapshot->facts().position;
-    WEIR_TRY(at(source, check_reached(*entry.delivered.as_of, reached)));
+    const PinReply& facts = query.pin({source})[0]->snapshot->facts();
+    WEIR_TRY(at(source, check_reached(*entry.delivered.as_of, facts.position)));
+    // A plant has no rules, so that mark is an office's.
+    if (entry.origin != Origin::old && origin_at(*location) == Origin::old_of_plant) continue;
+    entry.rule_sets = facts.rule_sets;
+    if (entry.origin != Origin::old) continue;
     WEIR_ASSIGN(entry.delivered.history, query.history_at(*location, *entry.delivered.as_of));
     entry.origin = origin_at(*location);
   }
@@ -222,6 +227,11 @@ Result<Mark> parse_mark(const std::string& text) {
   }
   for (const absl::string_view entry : absl::StrSplit(halves.first, ',')) {
     if (!read_entry(entry, mark)) return invalid("as_of takes a text that mark() gave");
+  }
+  for (auto& [source, entry] : mark.entries) {
+    const bool is_of_0_3_0 = halves.second.empty() && entry.origin == Origin::recent;
+    if (is_of_0_3_0 && storage::ErasureStamp::unpack(*entry.delivered.erasure).by_rules.value > 0)
+      entry.rule_sets = {kUnnamedRules};
   }
   return mark;
 }

@@ -35,6 +35,10 @@ Range shown_range(const SnapshotParts& parts, const Piece& piece) {
   return {era.shown(piece.stored.range().after), era.shown(piece.stored.range().last)};
 }
 
+bool knows_rules_of(const MarkedErasure& marked, const SnapshotParts& parts) {
+  return std::ranges::includes(parts.rule_sets_known, marked.rule_sets);
+}
+
 // A mark of 0.2.0 has only a hash of what was missing. The end of a single length is found again by
 // trying each file. Otherwise anything may have been missing. Only at the mark's own site is that
 // limited to what a rule on record reaches, and what a restore has brought back.
@@ -45,7 +49,7 @@ ErasureStamp stamp_of_earlier_release(const SnapshotParts& parts, const MarkedEr
   });
   const bool is_found = found != parts.pieces.end();
   const Position end = is_found ? shown_range(parts, *found).last : parts.last.position;
-  if (!marked.is_of_this_site) return {.of_all = end};
+  if (!marked.is_of_this_site || !knows_rules_of(marked, parts)) return {.of_all = end};
   const Position revived = std::min(end, parts.revived_through);
   if (parts.has_had_rules) return {.of_all = revived, .by_rules = end};
   // Otherwise this copy has since erased more.
@@ -56,12 +60,17 @@ ErasureStamp stamp_of_earlier_release(const SnapshotParts& parts, const MarkedEr
 // The hash of 0.2.0 does not tell two settings apart, and has nothing of a rule that is unknown.
 bool is_unchanged(const SnapshotParts& parts, const MarkedErasure& marked) {
   if (!marked.of_earlier_release) return marked.erasure == parts.stamp.pack();
-  return marked.erasure == parts.erasure && parts.lifted.empty() &&
+  return marked.erasure == parts.erasure && parts.lifted.empty() && knows_rules_of(marked, parts) &&
          (marked.erasure != 0 || parts.thinned_through == Position{});
 }
 
-bool knows_rules_of(const MarkedErasure& marked, const SnapshotParts& parts) {
-  return std::ranges::includes(parts.rule_sets_known, marked.rule_sets);
+const char* remedy_for(const MarkedErasure& marked, const SnapshotParts& parts) {
+  if (knows_rules_of(marked, parts)) return "restore a backup";
+  if (marked.rule_sets.front() == kUnnamedRules) {
+    return "give the mark to convert_mark() at the office that gave it, and use the result. "
+           "Release 0.3.0 did not name its retention rules";
+  }
+  return "ask the office that gave the mark, since this site has never had its retention rules";
 }
 
 }  // namespace
@@ -90,9 +99,7 @@ Result<ErasedRows::Ptr> ErasedRows::for_query(const SnapshotParts& parts,
 
   auto rows = std::make_shared<ErasedRows>(
       parts, refused("retention has erased rows since the mark was taken, or was hiding some then"),
-      has_changed && !knows_rules_of(*marked, parts)
-          ? "ask the office that gave the mark, since this site has never had its retention rules"
-          : "restore a backup");
+      remedy_for(has_changed ? *marked : MarkedErasure{}, parts));
   rows->add_unconfirmed(parts);
   if (has_changed) {
     WEIR_TRY(rows->add_erased(parts, may_be_first_release));

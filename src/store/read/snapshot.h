@@ -75,12 +75,16 @@ struct ShownBreak {
   LineageBreak facts;
 };
 
+// In place of the rule sets of a mark that release 0.3.0 gave after a rule had expired rows. No
+// site can tell whether those rules were its own.
+inline constexpr uint32_t kUnnamedRules = 0;
+
 // What Snapshot::erasure was when a mark was taken.
 struct MarkedErasure {
   uint64_t erasure = 0;
   bool of_earlier_release = false;  // 0.2.0 gave a mere hash, and 0.1.0 always 0
   bool is_of_this_site = false;     // of such a mark, by its user's word
-  std::vector<uint32_t> rule_sets;  // as Snapshot::rule_sets. Marks up to 0.3.0 name none
+  std::vector<uint32_t> rule_sets;  // as Snapshot::rule_sets, or just kUnnamedRules
 };
 
 struct PlausibleRows {
