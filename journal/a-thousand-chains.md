@@ -137,3 +137,9 @@ Most refusals said that all 16 SQL workers were busy, and the others that the no
 With the large sites cut to a fiftieth, a query over all chains takes 86 to 251 ms. So my guess is that each worker fetches the names of all chains, which here are some 20 million. I did not trace it.
 
 For this fleet, `weir plan`'s rule gives about 12 cores and 9.4 GB a node. That is more than was used, but the readers were not served, so the rule stays.
+
+### The second question for many machines
+
+The guess about names does not explain that run. With 200 chains and their full four million series on one machine, the fleet's own queries took 8 to 32 ms, and fetched no other names.
+Both of the fleet's refusals, and queries of 40 s, came back only when the nodes' loops had no processor time to spare. But 24 nodes on shared cores starve for another reason than 24 machines do.
+So this is open: what holds a statement up on 24 machines that have idle cores? The smallest cluster that answers it has those 24 with four cores each, and the ten with plants.
