@@ -40,6 +40,7 @@ FLEET = [
 def add_fleet_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--chains", type=int, default=1000)
     parser.add_argument("--cut", type=int, default=50, help="divides the sizes; 0: all small")
+    parser.add_argument("--all-series", action="store_true", help="cuts rates and links only")
     parser.add_argument("--mbit", type=int, default=1000, help="no link is faster")
     parser.add_argument("--batch", default="1s", help="the time in one write")
     parser.add_argument("--outage", type=int, default=960, help="the budget, in seconds")
@@ -74,7 +75,8 @@ class Fleet:
         return nodes_of(self.folder / "office", "office")
 
     def kind(self, site: int) -> Kind:
-        return kind_of(site, self.options.cut) if self.options.cut else SMALL
+        kind = kind_of(site, self.options.cut) if self.options.cut else SMALL
+        return kind._replace(series=kind_of(site, 1).series) if self.options.all_series else kind
 
     def write_sites(self, hosts: list[str], office_data: Path, plants_data: Path) -> None:
         """`hosts` has one for each office node."""

@@ -46,7 +46,10 @@ std::vector<std::string> requests() {
                           .horizon_ns = 400 * kSecondNs,
                           .modulus = 1000,
                           .step_ns = 100 * kSecondNs};
-  const NamesWanted names{.match = {.key_parts = {{"bay", {"1", "2"}}}, .key_prefix = "m"}};
+  const NamesWanted names{.match = {.key_parts = {{"bay", {"1", "2"}}},
+                                    .key_prefix = "m",
+                                    .clues = {{{"bay", "1"}, {"v"}}}},
+                          .share = 1};
   Selection all;
   for (SeriesId id = 0; id < site().snapshot->series_count(); ++id) all.series.push_back(id);
   std::vector<ReplicaRequest> made{NamesRequest{.wanted = names}, AuditRequest{.lease = 1}};

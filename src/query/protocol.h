@@ -63,11 +63,14 @@ struct NameMatch {
     std::string tag;  // empty for the measurement
     std::vector<std::string> values;
   };
+  // A series fits if, for one of the lists, each text is part of its key or of its field.
+  using Clue = std::vector<std::vector<std::string>>;
   // Beyond this, a worker that can keep all names does better to search those itself.
   static constexpr size_t kSeriesMax = 256;
 
   // Whether a replica can find the series without reading all names.
-  bool is_indexed() const { return dbs || keys || !key_parts.empty(); }
+  bool is_indexed() const { return dbs || keys || fields || !key_parts.empty(); }
+  bool has_hints() const { return !key_prefix.empty() || !clues.empty(); }
 
   Texts dbs;
   Texts keys;
@@ -75,6 +78,8 @@ struct NameMatch {
   std::vector<KeyPart> key_parts;
   // A hint: a replica may leave out the keys that begin otherwise. The worker checks again.
   std::string key_prefix;
+  // Hints too: it may leave out the series that do not fit each.
+  std::vector<Clue> clues;
 };
 
 // The names that match, if they are few, or far fewer than those that the worker lacks. Otherwise
@@ -83,6 +88,8 @@ struct NamesWanted {
   NameMatch match;
   uint64_t catalog_id = 0;  // of those that it has
   SeriesId known = 0;
+  // This source's part of the names that the worker can keep, if the statement reads several.
+  std::optional<uint64_t> share;
 };
 
 struct Names {

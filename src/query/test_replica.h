@@ -71,6 +71,7 @@ class Replica final : public Sources {
   }
 
   ReplicaAddress address() const { return {url_, url_}; }
+  uint64_t names_given() const { return service_.names_given(); }
   void crash() { http_.reset(); }
 
   std::vector<SourceLocation> locate() const override { return {}; }

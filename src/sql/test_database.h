@@ -50,13 +50,17 @@ class DatabaseTest : public testing::Test {
       after_batch();
       return ok();
     };
-    WEIR_ASSIGN(const std::string outcome,
-                database->answer({.statement = statement,
-                                  .parameters = std::move(parameters),
-                                  .time_zone = time_zone,
-                                  .sources = {{"s01", addresses},
-                                              {"s02", addresses_of_s02.value_or(addresses)}}},
-                                 send));
+    std::vector<SourceLocation> sources{{"s01", addresses},
+                                        {"s02", addresses_of_s02.value_or(addresses)}};
+    for (size_t more = 0; more < more_sources; ++more) {
+      sources.push_back({fmt::format("t{:04}", more), addresses});
+    }
+    WEIR_ASSIGN(const std::string outcome, database->answer({.statement = statement,
+                                                             .parameters = std::move(parameters),
+                                                             .time_zone = time_zone,
+                                                             .sources = std::move(sources),
+                                                             .scope = scope},
+                                                            send));
     seen = must(tagged::decode<QueryOutcome>(outcome));
     format->end({}, json);
     json.resize(json.rfind(R"(],"sources":)"));
@@ -109,6 +113,8 @@ class DatabaseTest : public testing::Test {
                            .threads = 4,
                            .time_limit = 10min}));
   std::string time_zone = "UTC";
+  size_t more_sources = 0;  // with the samples of the first
+  TokenScope scope;
   QueryOutcome seen;
 };
 

@@ -40,6 +40,15 @@ bool lists(const std::vector<std::string>& texts, std::string_view text) {
   return std::ranges::find(texts, text) != texts.end();
 }
 
+// A measurement or a tag's value that has escapes is not part of its key.
+bool fits(const NameMatch::Clue& clue, const SeriesView& name) {
+  const auto has = [&](const std::string& text) {
+    return name.key.find(text) != name.key.npos || name.field.find(text) != name.field.npos;
+  };
+  const auto has_all = [&](const auto& texts) { return std::ranges::all_of(texts, has); };
+  return std::ranges::any_of(clue, has_all) || name.key.find('\\') != name.key.npos;
+}
+
 bool matches(const NameMatch& match, const SeriesView& name) {
   const auto allows = [](const NameMatch::Texts& texts, std::string_view text) {
     return !texts || lists(*texts, text);
@@ -53,6 +62,7 @@ bool matches(const NameMatch& match, const SeriesView& name) {
   };
   return allows(match.dbs, name.db) && allows(match.fields, name.field) &&
          allows(match.keys, name.key) && name.key.starts_with(match.key_prefix) &&
+         std::ranges::all_of(match.clues, [&](const auto& clue) { return fits(clue, name); }) &&
          std::ranges::all_of(match.key_parts, has_part);
 }
 
@@ -91,10 +101,10 @@ std::optional<std::vector<SeriesId>> NameIndex::candidates(const Snapshot& snaps
   const std::scoped_lock lock(mutex_);
   if (indexed_.lock().get() != &catalog) {
     indexed_ = snapshot.shared_catalog();
-    by_key_ = by_db_ = {};
+    by_key_ = by_field_ = by_db_ = {};
     by_tag_ = {};
   }
-  if (!match.keys && (!match.dbs || !match.key_parts.empty())) {
+  if (!match.keys && !match.key_parts.empty()) {
     while (by_tag_.size() < snapshot.series_count()) {
       by_tag_.add_series();
       visit_parts(catalog.name(by_tag_.size() - 1).key,
@@ -102,27 +112,30 @@ std::optional<std::vector<SeriesId>> NameIndex::candidates(const Snapshot& snaps
     }
     return by_tag_.find(match.key_parts, count_max);
   }
-  Lists& index = match.keys ? by_key_ : by_db_;
-  while (index.size() < snapshot.series_count()) {
-    const SeriesView name = catalog.name(index.size());
-    index.add(match.keys ? name.key : name.db);
-  }
-  std::vector<SeriesId> series;
-  for (const std::string& text : match.keys ? *match.keys : *match.dbs) {
-    if (!index.gather(text, count_max, series)) return {};
-  }
-  std::ranges::sort(series);
-  series.erase(std::ranges::unique(series).begin(), series.end());
-  return series;
+  const auto look_up = [&](Lists& index, std::string_view SeriesView::* part,
+                           const NameMatch::Texts& texts) -> std::optional<std::vector<SeriesId>> {
+    if (!texts) return {};
+    while (index.size() < snapshot.series_count()) index.add(catalog.name(index.size()).*part);
+    std::vector<SeriesId> series;
+    for (const std::string& text : *texts) {
+      if (!index.gather(text, count_max, series)) return {};
+    }
+    std::ranges::sort(series);
+    series.erase(std::ranges::unique(series).begin(), series.end());
+    return series;
+  };
+  if (match.keys) return look_up(by_key_, &SeriesView::key, match.keys);
+  if (auto series = look_up(by_field_, &SeriesView::field, match.fields)) return series;
+  return look_up(by_db_, &SeriesView::db, match.dbs);
 }
 
 std::optional<std::vector<SeriesId>> NameIndex::find(const Snapshot& snapshot,
                                                      const NameMatch& match, size_t count_max) {
-  // Reading all names is worth it only if the worker would otherwise get very many.
-  if (!match.is_indexed() && !match.key_prefix.empty() && count_max > NameMatch::kSeriesMax) {
+  if (!match.is_indexed()) {
+    // Reading all names is worth it only if the worker would otherwise get very many.
+    if (!match.has_hints() || count_max <= NameMatch::kSeriesMax) return {};
     return read_all_names(snapshot, match, count_max);
   }
-  if (!match.is_indexed() && !match.fields) return {};
   std::optional<std::vector<SeriesId>> series =
       candidates(snapshot, match, kCandidatesPerMatch * count_max);
   if (!series) return {};

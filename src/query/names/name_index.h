@@ -39,6 +39,7 @@ class NameIndex {
   // Its lineage would not do: an outvoted replica gets other names under the same one.
   std::weak_ptr<const Catalog> indexed_;
   Lists by_key_;
+  Lists by_field_;
   Lists by_db_;
   TagSignatures by_tag_;
 };

@@ -194,9 +194,12 @@ Names ScanService::names_of(const std::string& source, const Snapshot& snapshot,
   Names names{.catalog_id = catalog_id_of(snapshot)};
   const SeriesId known = wanted.catalog_id == names.catalog_id ? wanted.known : 0;
   const size_t lacked = snapshot.series_count() - std::min(known, snapshot.series_count());
+  const bool are_too_many =
+      lacked > kNamesWorthKeepingMax || lacked > wanted.share.value_or(lacked);
   names.matches = index.find(snapshot, wanted.match,
-                             lacked > kNamesWorthKeepingMax ? lacked / 2 : NameMatch::kSeriesMax);
+                             std::max(are_too_many ? lacked / 2 : 0, NameMatch::kSeriesMax));
   if (!names.matches) names.first = known;
+  names_given_ += names.matches ? names.matches->size() : lacked;
   names.absent.assign(snapshot.absent().begin(), snapshot.absent().end());
   return names;
 }
@@ -229,7 +232,7 @@ std::optional<Status> ScanService::answer_from(const SnapshotPtr& expected, Pinn
     snapshot = expected->as_of(*request.as_of);
   }
   if (!snapshot.ok()) return snapshot.status();
-  if (request.names && !request.names->match.key_prefix.empty()) writer.expect_long();
+  if (request.names && request.names->match.has_hints()) writer.expect_long();
   PinReply reply = describe(**snapshot, request);
   if (needs_status_first(request)) reply.status = pinning.outcome()->status;
   Result<ScanRequest> scan = early_scan_of(request, reply);

@@ -26,6 +26,9 @@ class ScanService {
   ScanService(Runtime& runtime, Sources& sources, HttpServer& peer_http,
               Credentials peer_credentials);
 
+  // How many series' names its answers have stood for.
+  uint64_t names_given() const { return names_given_; }
+
  private:
   struct Lease {
     std::string source;
@@ -88,6 +91,7 @@ class ScanService {
   ReplicaLinks links_;  // for surveys, and for aliases that name other sources
   Surveys surveys_{links_};
   SharedPins pins_{sources_};
+  std::atomic<uint64_t> names_given_ = 0;
   std::mutex mutex_;
   std::map<LeaseId, Lease> leases_;
   std::set<Connection*> connections_;

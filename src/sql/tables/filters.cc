@@ -201,8 +201,9 @@ std::vector<std::string> Filters::select_sources(ClientContext& context,
 NameMatch Filters::name_match() const {
   NameMatch names;
   for (const Condition& condition : on_series_) {
-    add_to_match(*condition, names);
+    if (add_to_match(*condition, names)) continue;
     if (names.key_prefix.empty()) names.key_prefix = key_prefix_in(*condition);
+    if (auto clue = clue_in(*condition)) names.clues.push_back(*std::move(clue));
   }
   return names;
 }

@@ -37,7 +37,7 @@ class Filters {
 
   std::vector<std::string> select_sources(duckdb::ClientContext& context,
                                           const std::vector<std::string>& sources) const;
-  // The conditions that list names, which a replica can apply by itself.
+  // The conditions that list names, which a replica can apply by itself, and hints at the others.
   NameMatch name_match() const;
   // Whether those are all the conditions on series.
   bool match_is_exact() const;

@@ -14,13 +14,16 @@ Result<std::shared_ptr<NameTable>> NameCache::add(const std::string& source, Nam
   if (!table) table = std::make_shared<NameTable>(source, names.catalog_id);
   if (whole && names.first != table->size()) return corrupt("{}: series names are missing", source);
   const Status extended = table->extend(std::move(names));
-  if (whole) {
-    const std::scoped_lock lock(mutex_);
-    if (const auto old = by_source_.extract(source)) tables_.erase(old.mapped());
-    if (extended.ok()) by_source_[source] = tables_.emplace(tables_.begin(), source, table);
-  }
+  if (whole) drop(source);
   WEIR_TRY(extended);
+  const std::scoped_lock lock(mutex_);
+  if (whole) by_source_[source] = tables_.emplace(tables_.begin(), source, table);
   return table;
+}
+
+void NameCache::drop(const std::string& source) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto old = by_source_.extract(source)) tables_.erase(old.mapped());
 }
 
 void NameCache::trim() {

@@ -12,10 +12,13 @@ class NameCache {
  public:
   explicit NameCache(size_t bytes_max) : bytes_max_(bytes_max) {}
 
+  // Roughly how many names it can keep, with their tags.
+  size_t names_max() const { return bytes_max_ / 256; }
   // Null if it has none.
   std::shared_ptr<NameTable> find(const std::string& source);
   // The source's whole table, brought up to date; or, for matches, a table that is not kept.
   Result<std::shared_ptr<NameTable>> add(const std::string& source, Names names);
+  void drop(const std::string& source);
   // Between statements: drops the tables that were used longest ago, down to the limit.
   void trim();
 

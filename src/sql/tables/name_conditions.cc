@@ -1,12 +1,14 @@
 #include "sql/tables/name_conditions.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_split.h>
 
 #include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <numeric>
 
+#include "base/series_pattern.h"
 #include "sql/tables/expressions.h"
 
 namespace weir {
@@ -62,6 +64,41 @@ std::optional<std::string_view> tag_value_in(const Expression& condition) {
   const std::optional<TextMatch> match = text_match(condition);
   if (!match || match->texts.size() != 1 || !tag_named_by(*match->subject)) return {};
   return *match->texts.begin();
+}
+
+// Whether its value is part of a series' key or field, escapes aside.
+bool is_in_names(const Expression& subject) {
+  const auto column = NameColumn(column_of(subject).value_or(0));
+  return is_plain_text(subject.return_type) &&
+         (tag_named_by(subject) || column == NameColumn::key || column == NameColumn::field ||
+          column == NameColumn::measurement);
+}
+
+std::vector<std::string> split_at_any_of(const std::string& marks, const std::string& text) {
+  return absl::StrSplit(text, absl::ByAnyChar(marks), absl::SkipEmpty());
+}
+
+// What stands before its value in a key, if it is a tag.
+std::string lead_in_of(const Expression& subject) {
+  const std::optional<std::string_view> tag = tag_named_by(subject);
+  return tag ? fmt::format(",{}=", *tag) : "";
+}
+
+// The texts that a call such as `LIKE` needs its subject to contain.
+std::vector<std::string> texts_needed_by(const BoundFunctionExpression& call) {
+  static const std::set<std::string> kSearches{"prefix", "starts_with", "suffix", "ends_with",
+                                               "contains"};
+  if (call.children.size() < 2 || !is_in_names(*call.children[0])) return {};
+  std::vector<std::string> texts;
+  for (const auto& child : std::span(call.children).subspan(1)) {
+    const Value* text = constant_of(*child);
+    if (text == nullptr || !is_plain_text(text->type())) return {};
+    texts.push_back(StringValue::Get(*text));
+  }
+  const std::string& name = call.function.name;
+  if (name == "~~") return split_at_any_of("%_", texts.front());
+  if (name == "like_escape") return split_at_any_of("%_" + texts.back(), texts.front());
+  return kSearches.contains(name) ? texts : std::vector<std::string>();
 }
 
 idx_t select_matches(ExpressionExecutor& executor, DataChunk& chunk, const TextMatch& match,
@@ -142,6 +179,42 @@ std::string key_prefix_in(const Expression& condition) {
   }
   const Value* text = constant_of(*call.children[1]);
   return text != nullptr && is_plain_text(text->type()) ? StringValue::Get(*text) : "";
+}
+
+std::optional<NameMatch::Clue> clue_in(const Expression& condition) {
+  constexpr size_t kListsMax = 16;  // a replica tries each on every name
+  NameMatch::Clue clue;
+  if (condition.GetExpressionClass() == ExpressionClass::BOUND_CONJUNCTION) {
+    const bool needs_all = condition.GetExpressionType() == ExpressionType::CONJUNCTION_AND;
+    for (const auto& child : condition.Cast<BoundConjunctionExpression>().children) {
+      std::optional<NameMatch::Clue> own = clue_in(*child);
+      if (needs_all == own.has_value()) return own;  // one clue will do, and one lack spoils all
+      if (own) clue.insert(clue.end(), own->begin(), own->end());
+    }
+  } else if (const auto match = text_match(condition); match && is_in_names(*match->subject)) {
+    const std::string lead_in = lead_in_of(*match->subject);
+    for (const std::string_view text : match->texts) clue.push_back({lead_in + std::string(text)});
+  } else if (const BoundFunctionExpression* call = call_of(condition)) {
+    std::vector<std::string> texts = texts_needed_by(*call);
+    if (texts.empty()) return {};
+    const bool is_prefix = call->function.name == "prefix";
+    texts.push_back(lead_in_of(*call->children[0]) + (is_prefix ? texts.front() : ""));
+    clue.push_back(std::move(texts));
+  }
+  if (clue.empty() || clue.size() > kListsMax) return {};
+  return clue;
+}
+
+// A space in a pattern may be the one between key and field.
+NameMatch::Clue clue_in(const std::vector<std::string>& patterns) {
+  NameMatch::Clue clue;
+  for (const std::string& pattern : patterns) {
+    std::vector<std::string>& texts = clue.emplace_back();
+    for (const std::string& run : literal_runs(pattern)) {
+      std::ranges::move(split_at_any_of(" ", run), std::back_inserter(texts));
+    }
+  }
+  return clue;
 }
 
 bool keep_listed_sources(const Expression& condition, std::vector<std::string>& sources) {

@@ -13,6 +13,11 @@ bool add_to_match(const duckdb::Expression& condition, NameMatch& names);
 // The text in `key LIKE 'text%'`. Empty for any other condition.
 std::string key_prefix_in(const duckdb::Expression& condition);
 
+// What every series that passes has in its names, if the condition tells.
+std::optional<NameMatch::Clue> clue_in(const duckdb::Expression& condition);
+// The same for a series that one of a token's patterns matches.
+NameMatch::Clue clue_in(const std::vector<std::string>& patterns);
+
 // Applies a condition that lists sources. False, with nothing dropped, for any other.
 bool keep_listed_sources(const duckdb::Expression& condition, std::vector<std::string>& sources);
 

@@ -83,16 +83,20 @@ std::shared_ptr<NameTable> NameTable::within(const std::vector<std::string>& pat
   const std::scoped_lock lock(mutex_);
   std::shared_ptr<NameTable>& table = by_patterns_[patterns];
   if (table) return table;
-  Names names{.matches = std::vector<SeriesId>()};
+  std::vector<SeriesId> series;
   for (SeriesId row = 0; row < size(); ++row) {
-    const SeriesView name{view_of(dbs_[row]), view_of(keys_[row]), view_of(fields_[row])};
-    const std::string text = fmt::format("{} {}", name.key, name.field);
+    const std::string text = fmt::format("{} {}", view_of(keys_[row]), view_of(fields_[row]));
     const auto fits = [&](const std::string& pattern) { return pattern_matches(pattern, text); };
-    if (std::ranges::none_of(patterns, fits)) continue;
-    names.matches->push_back(matches_ ? (*matches_)[row] : row);
-    append_name(names.bytes, name);
+    if (std::ranges::any_of(patterns, fits)) series.push_back(matches_ ? (*matches_)[row] : row);
   }
-  table = std::make_shared<NameTable>(source_.ToString(), catalog_id_);
+  return table = only(std::move(series));
+}
+
+std::shared_ptr<NameTable> NameTable::only(std::vector<SeriesId> series) const {
+  Names names{.matches = std::move(series)};
+  const Numbering own = numbering();
+  for (const SeriesId id : *names.matches) append_name(names.bytes, own.name(id));
+  auto table = std::make_shared<NameTable>(source_.ToString(), catalog_id_);
   table->was_matched_ = was_matched();
   WEIR_CHECK(table->extend(std::move(names)).ok());
   return table;

@@ -51,6 +51,8 @@ class NameTable {
   bool was_matched() const { return matches_ && was_matched_; }
   // A table of those of its series that one of the patterns matches.
   std::shared_ptr<NameTable> within(const std::vector<std::string>& patterns);
+  // A table of these of its series.
+  std::shared_ptr<NameTable> only(std::vector<SeriesId> series) const;
 
   // Matches go into a table of their own.
   Status extend(Names names);

@@ -5,6 +5,7 @@
 #include <latch>
 
 #include "query/delivery.h"
+#include "sql/tables/name_conditions.h"
 
 namespace weir {
 namespace {
@@ -195,19 +196,30 @@ std::vector<SourceView*> Query::pin(const std::vector<std::string>& sources) {
 }
 
 std::vector<NamedView> Query::open(const std::vector<std::string>& sources, const Needs& needs) {
-  if (scope_.patterns.empty()) return open_whole(sources, needs);
-  // To foresee a scan is to try its conditions on all names, and an error would quote one.
-  const auto no_early_scan = [](NameTable*) { return std::nullopt; };
-  std::vector<NamedView> views = open_whole(sources, {needs.match, no_early_scan, needs.now_ns});
+  NamesWanted wanted{needs.match};
+  if (sources.size() > 1) {
+    wanted.share = world_.names.names_max() / sources.size();
+    if (!scope_.patterns.empty()) wanted.match.clues.push_back(clue_in(scope_.patterns));
+  } else {
+    wanted.match.clues.clear();  // the names of one source are worth keeping for the next search
+  }
+  const std::scoped_lock lock(pin_mutex_);
+  std::vector<NamedView> views = pin_with_names(sources, wanted, needs);
+  fetch_names(views, wanted, needs);
+  if (scope_.patterns.empty()) return views;
   for (NamedView& view : views) view.names = view.names->within(scope_.patterns);
   return views;
 }
 
-std::vector<NamedView> Query::open_whole(const std::vector<std::string>& sources,
-                                         const Needs& needs) {
-  const std::scoped_lock lock(pin_mutex_);
-  PinsRequest unpinned{.common = {.names = NamesWanted{needs.match},
-                                  .early_scan = needs.early_scan(nullptr),
+// A view has no names if they were too many to come with its pin.
+std::vector<NamedView> Query::pin_with_names(const std::vector<std::string>& sources,
+                                             const NamesWanted& names, const Needs& needs) {
+  // To foresee a scan is to try its conditions on all names, and an error would quote one.
+  const auto early_scan = [&](NameTable* known) {
+    return scope_.patterns.empty() ? needs.early_scan(known) : std::nullopt;
+  };
+  PinsRequest unpinned{.common = {.names = names,
+                                  .early_scan = early_scan(nullptr),
                                   .now_ns = needs.now_ns,
                                   .is_only_scan = has_one_scan}};
   if (sources.size() > 1 && sources.size() == sources_.size() && scope_.is_whole() &&
@@ -223,34 +235,63 @@ std::vector<NamedView> Query::open_whole(const std::vector<std::string>& sources
     if (!known) continue;
     wanted.catalog_id = known->catalog_id();
     wanted.known = known->size();
-    if (!unpinned.common.early_scan) wanted.early_scan = needs.early_scan(known.get());
+    if (!unpinned.common.early_scan) wanted.early_scan = early_scan(known.get());
   }
   pin_all(std::move(unpinned));
 
-  std::vector<NamedView> opened(views.size());
-  std::vector<size_t> nameless;
-  for (size_t index = 0; index < views.size(); ++index) {
-    SourceView& view = *views[index];
-    if (view.all_names) {
-      opened[index] = {view.snapshot.get(), view.all_names, view.absent};
-    } else if (std::optional<Names> names = view.snapshot->take_names()) {
-      opened[index] = take(open_one(*std::move(names), view));
-    } else {
-      nameless.push_back(index);
-    }
+  std::vector<NamedView> opened;
+  for (SourceView* view : views) {
+    std::optional<Names> given = view->all_names ? std::nullopt : view->snapshot->take_names();
+    opened.push_back(given ? take(open_one(*std::move(given), *view))
+                           : NamedView{view->snapshot.get(), view->all_names, view->absent});
   }
+  return opened;
+}
+
+// If the sources have far more names than the worker can keep, it holds only a few tables whole at
+// a time.
+void Query::fetch_names(std::vector<NamedView>& views, const NamesWanted& wanted,
+                        const Needs& needs) {
+  std::vector<NamedView*> nameless;
+  size_t series_count = 0;
+  for (NamedView& view : views) {
+    if (view.names == nullptr) nameless.push_back(&view);
+    series_count += view.snapshot->facts().series_count;
+  }
+  const bool narrows = views.size() > 1 && series_count > 2 * world_.names.names_max();
+  std::atomic<bool> has_thrown = false;
+  std::exception_ptr thrown;
   side_by_side(nameless.size(), [&](size_t task) {
-    const size_t index = nameless[task];
-    NamesWanted wanted{needs.match};
-    if (const std::shared_ptr<NameTable> known =
-            world_.names.find(views[index]->snapshot->source())) {
-      wanted = {needs.match, known->catalog_id(), known->size()};
+    if (has_thrown) return ok();
+    NamedView& view = *nameless[task];
+    const std::string& source = view.snapshot->source();
+    NamesWanted own = wanted;
+    if (const std::shared_ptr<NameTable> known = world_.names.find(source)) {
+      own.catalog_id = known->catalog_id();
+      own.known = known->size();
     }
-    WEIR_ASSIGN(Names names, views[index]->snapshot->names(wanted));
-    WEIR_ASSIGN(opened[index], open_one(std::move(names), *views[index]));
+    WEIR_ASSIGN(Names names, view.snapshot->names(own));
+    WEIR_ASSIGN(view, open_one(std::move(names), views_.at(source)));
+    try {
+      if (narrows && view.names->size() > wanted.share) narrow(view, needs);
+    } catch (...) {
+      if (!has_thrown.exchange(true)) thrown = std::current_exception();
+    }
     return ok();
   });
-  return opened;
+  if (thrown) std::rethrow_exception(thrown);
+}
+
+// A condition must meet no name outside the scope, since an error would quote it.
+void Query::narrow(NamedView& view, const Needs& needs) {
+  const SeriesId count = view.series_count();
+  const std::shared_ptr<NameTable> seen =
+      scope_.patterns.empty() ? view.names : view.names->within(scope_.patterns);
+  std::vector<SeriesId> series = needs.select(*seen, count);
+  if (series.size() > view.names->size() / 2) return;
+  view.names = seen->only(std::move(series));
+  views_.at(view.snapshot->source()).all_names.reset();
+  world_.names.drop(view.snapshot->source());
 }
 
 std::vector<AuditEvent> Query::office_audit() {

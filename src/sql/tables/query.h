@@ -36,6 +36,8 @@ struct Needs {
   NameMatch match;
   // The scan that will probably follow, given the names that the worker has, if any.
   std::function<std::optional<ScanRequest>(NameTable*)> early_scan;
+  // Those of a table's series, below a count, that the scan will read. From any thread.
+  std::function<std::vector<SeriesId>(NameTable&, SeriesId)> select;
   int64_t now_ns = 0;  // as in PinRequest
 };
 
@@ -106,7 +108,10 @@ class Query final : public duckdb::ClientContextState {
 
  private:
   SourceLinks links_in(SensorsVersion version);
-  std::vector<NamedView> open_whole(const std::vector<std::string>& sources, const Needs& needs);
+  std::vector<NamedView> pin_with_names(const std::vector<std::string>& sources,
+                                        const NamesWanted& names, const Needs& needs);
+  void fetch_names(std::vector<NamedView>& views, const NamesWanted& wanted, const Needs& needs);
+  void narrow(NamedView& view, const Needs& needs);
   void survey(const PinRequest& request);
   bool is_sighted(size_t source) const {
     return source < sightings_.size() && sightings_[source].is_pinned;

@@ -268,8 +268,11 @@ unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
     if (request) request->wanted_cells = cells;
     return request;
   };
+  const auto select = [&](NameTable& names, SeriesId count) {
+    return filters.select(context, names, count).series;
+  };
   const std::vector<NamedView> views =
-      query.open(sources, {filters.name_match(), early_scan, statement_time_ns(context)});
+      query.open(sources, {filters.name_match(), early_scan, select, statement_time_ns(context)});
   size_t sources_to_share = 0;
   for (const NamedView& view : views) {
     Result<ScanRequest> request = plan_source(context, use, filters, view);
