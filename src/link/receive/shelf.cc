@@ -8,7 +8,8 @@ namespace {
 uint64_t key_of(const SpanId& span) {
   const std::array parts{span.range.after.value, span.range.last.value, span.last_hash,
                          span.size_bytes, span.fingerprint};
-  return checksum({reinterpret_cast<const char*>(parts.data()), sizeof parts});
+  // Not `checksum`, which the fuzzers make a constant.
+  return std::hash<std::string_view>()({reinterpret_cast<const char*>(parts.data()), sizeof parts});
 }
 
 }  // namespace
