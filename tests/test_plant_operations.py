@@ -6,7 +6,6 @@ import threading
 import pytest
 
 from harness import free_hosts, wait_until, weir
-from harness.known import expect, known_bug
 from harness.lone_plant import LonePlant
 
 SMALL_BUDGET = {"budget.outage": "10s", "budget.catch_up": "4s"}
@@ -216,7 +215,6 @@ def test_nodes_start_on_a_built_history_and_an_emptied_one_copies_its_spans(plan
     assert rows(empty, query) == rows(plant.nodes[0], query)
 
 
-@known_bug("`weir history` records no retention, so the plant's own counts as a shorter one")
 def test_a_plant_that_starts_on_a_built_history_has_no_retention_to_confirm(plant):
     folders = [node.data for node in plant.nodes]
     weir("history", *folders, "--source", "s01", "--length", "5s", "--rate", 100)
@@ -227,7 +225,9 @@ def test_a_plant_that_starts_on_a_built_history_has_no_retention_to_confirm(plan
         return "30d" in said and said
 
     said = wait_until(review_once_the_nodes_agree)
-    expect("--confirm" not in said, said)
+    assert "--confirm" not in said
+    for node in plant.nodes:
+        assert "retention_unconfirmed" not in [alarm["code"] for alarm in node.status()["alarms"]]
 
 
 def test_a_delete_is_a_dry_run_until_confirmed_and_then_crosses_in_order(cluster):

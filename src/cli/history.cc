@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "demo/driver.h"
 #include "demo/generator.h"
+#include "plant/config.h"
 
 namespace weir {
 namespace {
@@ -52,6 +53,7 @@ Action declare(Arguments& arguments) {
         .source = *source, .folders = *folders, .sent = !*unsent, .threads = *threads};
     WEIR_ASSIGN(const Settings loaded, settings());
     WEIR_ASSIGN(options.budget, Budget::from(loaded));
+    WEIR_ASSIGN(options.retention, read_plant_retention(loaded, options.budget));
     WEIR_ASSIGN(options.length, parse_duration(*length));
     return build(options,
                  {*seed, *rate, static_cast<uint32_t>(*series), *incompressible, *start_ns});

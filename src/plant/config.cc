@@ -24,12 +24,16 @@ constexpr uint64_t kNamesMbLimit = 2048;
 
 }  // namespace
 
-Result<PlantOptions> read_plant_options(const Settings& settings, const NodeConfig& node) {
+Result<Duration> read_plant_retention(const Settings& settings, const Budget& budget) {
   const Result<Duration> keep = parse_keep(settings.get(kRetention));
   WEIR_TRY(at(settings.where(kRetention.key()), keep.status()));
+  // The link keeps that much in any case, so a shorter budget too must wait to be confirmed.
+  return *keep > 0s ? std::max(*keep, budget.outage) : *keep;
+}
+
+Result<PlantOptions> read_plant_options(const Settings& settings, const NodeConfig& node) {
   PlantOptions options{.replica = {.source = settings.get(kSource),
                                    .folder = node.data_folder,
-                                   .retention = *keep,
                                    .scrub_period = settings.get(kScrubPeriod)},
                        .series_max = settings.get(kSeriesMax)};
   WEIR_TRY(at(settings.where(kSource.key()), check_name(options.replica.source)));
@@ -50,8 +54,7 @@ Result<PlantOptions> read_plant_options(const Settings& settings, const NodeConf
   WEIR_ASSIGN(const auto paths, read_paths(settings, posix_file_system(), node.name));
   options.sender = paths.front();
   options.twins.assign(paths.begin() + 1, paths.end());
-  // The link keeps that much in any case, so a shorter budget too must wait to be confirmed.
-  if (*keep > 0s) options.replica.retention = std::max(*keep, options.sender.budget.outage);
+  WEIR_ASSIGN(options.replica.retention, read_plant_retention(settings, options.sender.budget));
   return options;
 }
 

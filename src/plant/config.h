@@ -8,5 +8,7 @@ namespace weir {
 
 // Reads the keys that the settings name, and changes nothing. An error says where to look.
 Result<PlantOptions> read_plant_options(const Settings& settings, const NodeConfig& node);
+// As for ReplicaOptions, on a link with this budget.
+Result<Duration> read_plant_retention(const Settings& settings, const Budget& budget);
 
 }  // namespace weir

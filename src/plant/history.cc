@@ -8,6 +8,7 @@
 #include "base/thread_runtime.h"
 #include "plant/plant.h"
 #include "span/rows.h"
+#include "store/upkeep/retention_control.h"
 
 namespace weir {
 namespace {
@@ -86,6 +87,7 @@ class Builder {
                            .folder = options_.folders.front(),
                            .encode_lanes = options_.threads,
                            .seal_lanes = options_.threads};
+    replica.retention = options_.retention;
     replica.log.voters = {transport_.self()};
     replica.log.proposal_timeout = options_.length + kPatience;
     replica.log.proposed_bytes_max = 2 * kUnsavedBytesMax;
@@ -93,7 +95,12 @@ class Builder {
     WEIR_ASSIGN(replica_, Replica::open({runtime_, posix_file_system(), transport_}, replica));
     replica_->start({});
     runtime_.threads.start();
-    return wait_until([this] { return replica_->log().role() == LogRole::leader; });
+    WEIR_TRY(wait_until([this] { return replica_->log().role() == LogRole::leader; }));
+    // Once there are rows, it would wait to be confirmed.
+    return wait_until([this] {
+      replica_->heed_retention();
+      return options_.retention == 0s || replica_->store().retention_control().logged();
+    });
   }
 
   Status write_all() {

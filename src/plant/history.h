@@ -16,6 +16,7 @@ struct HistoryOptions {
   // The data folders of the plant's nodes, missing or empty. They share their spans by hard links.
   std::vector<std::string> folders;
   Budget budget;         // for the length of ticks and seals
+  Duration retention{};  // the log puts it in force, and the nodes expire by it once they run
   int64_t start_ns = 0;  // wall time
   Duration length{};
   // Whether the sender believes that all of it left on time, as after a blind outage. If not, it
