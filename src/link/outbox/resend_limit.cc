@@ -1,6 +1,7 @@
 #include "link/outbox/resend_limit.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace weir {
 namespace {
@@ -11,6 +12,11 @@ constexpr double kSlowDown = 4;
 constexpr double kLinkShareMin = 1.0 / 64;
 // Live spans and their repeats go first, and must leave the resend some room.
 constexpr double kLiveMultipleMin = 6;
+
+constexpr double kRoomyLiveMultiple = 1.5;
+constexpr Duration kShortForMax = 30s;
+// It makes up for the shortfall, and is still less than any link on which outages heal.
+constexpr double kRaisedLiveMultiple = 2;
 
 }  // namespace
 
@@ -35,6 +41,28 @@ void ResendLimit::end(Duration now) { ended_at = ended_at.value_or(now); }
 std::optional<double> ResendLimit::bytes_per_s() const {
   if (ended_at || last_bytes_per_s == 0) return std::nullopt;
   return last_bytes_per_s;
+}
+
+double ResendRoom::least_bytes_per_s(double live_bytes_per_s) {
+  return kRoomyLiveMultiple * live_bytes_per_s;
+}
+
+void ResendRoom::follow(std::optional<double> limit_bytes_per_s, double live_bytes_per_s,
+                        Duration now) {
+  const Duration elapsed = now - std::exchange(followed_at_, now);
+  if (const std::optional<double> rate = held_to(limit_bytes_per_s)) {
+    const double lacking_bytes_per_s = least_bytes_per_s(live_bytes_per_s) - *rate;
+    shortfall_bytes_ = std::max(shortfall_bytes_ + lacking_bytes_per_s * to_seconds(elapsed), 0.0);
+  } else {
+    shortfall_bytes_ = 0;
+  }
+  short_for_ = shortfall_bytes_ > 0 ? short_for_ + elapsed : 0s;
+  raised_bytes_per_s_ = short_for_ >= kShortForMax ? kRaisedLiveMultiple * live_bytes_per_s : 0;
+}
+
+std::optional<double> ResendRoom::held_to(std::optional<double> limit_bytes_per_s) const {
+  if (!limit_bytes_per_s) return std::nullopt;
+  return std::max(*limit_bytes_per_s, raised_bytes_per_s_);
 }
 
 }  // namespace weir

@@ -31,4 +31,24 @@ struct ResendLimit {
   std::optional<Duration> ended_at = Duration{};
 };
 
+// Live data goes first, so it can crowd a resend out of its limit. This counts the bytes that the
+// resend is short of. The limit holds through a burst, but gives way to a shortfall that lasts. So
+// a resend has a third of the link in the long run, however the live data grows.
+class ResendRoom {
+ public:
+  // The least limit that leaves a resend its room.
+  static double least_bytes_per_s(double live_bytes_per_s);
+
+  // Once a tick.
+  void follow(std::optional<double> limit_bytes_per_s, double live_bytes_per_s, Duration now);
+  // What the link is held to under that limit.
+  std::optional<double> held_to(std::optional<double> limit_bytes_per_s) const;
+
+ private:
+  double shortfall_bytes_ = 0;
+  Duration short_for_{};
+  Duration followed_at_{};
+  double raised_bytes_per_s_ = 0;  // zero while the limit holds
+};
+
 }  // namespace weir

@@ -12,10 +12,6 @@ namespace {
 constexpr Duration kHealthInterval = 1s;  // without a quorum
 constexpr Duration kHandOverInterval = 3s;
 constexpr Duration kNoteIntervalMax = 2s;
-// A resend then has over a third of the rate of the live data.
-constexpr double kResendLiveMultipleMin = 1.5;
-constexpr Duration kOutgrownLimitLife = 30s;
-constexpr double kOutgrownLimitMultiple = 4;
 constexpr size_t kSealsListed = 4;
 constexpr uint64_t kHeadFrameBytes = 200;  // around the manifest: the preamble and two signatures
 // Catch-up may be this much slower than the budget, for this long, before a person is told.
@@ -50,7 +46,6 @@ struct Sender::State {
         dispatcher(on, plan, spans.source(), options) {}
 
   Task tick();
-  void raise_outgrown_limit();
   void tick_following();
   Task tick_leading();
   void send_owed_file();
@@ -61,6 +56,7 @@ struct Sender::State {
   bool has_lasted(std::optional<Duration> since) const {
     return since && runtime.now() - *since > kStretchAlarmAfter;
   }
+  std::optional<double> held_to() const { return resend_room.held_to(resend_limit.bytes_per_s()); }
   Cursors cursors() const;
   KeptBudget kept_budget() const;
   PlantHealth health() const;
@@ -75,6 +71,7 @@ struct Sender::State {
   Dispatcher dispatcher;
   ResendLimit resend_limit;        // while leading
   std::unique_ptr<Loader> loader;  // while leading
+  ResendRoom resend_room;
   Cursors noted;
   std::vector<SealSum> seals;
   uint64_t session = 0;
@@ -84,7 +81,6 @@ struct Sender::State {
   Duration next_note{};
   Duration next_health{};
   Duration next_hand_over{};
-  std::optional<Duration> limit_outgrown_at;
   std::optional<Duration> stretched_since;
   std::optional<Duration> too_small_since;
   Lifetime lifetime;
@@ -97,22 +93,12 @@ Cursors Sender::State::cursors() const {
   return now;
 }
 
-// A limit holds through a burst. One that live data stays above would only put the office behind.
-void Sender::State::raise_outgrown_limit() {
-  const double live = loader->live_bytes_per_s();
-  if (live <= resend_limit.bytes_per_s().value_or(live)) return limit_outgrown_at.reset();
-  if (!limit_outgrown_at) limit_outgrown_at = runtime.now();
-  if (runtime.now() - *limit_outgrown_at < kOutgrownLimitLife) return;
-  resend_limit.last_bytes_per_s = static_cast<uint64_t>(kOutgrownLimitMultiple * live);
-  log::warning("live data has outgrown the limit of a resend, which is now {:.1f} Mbit/s",
-               kOutgrownLimitMultiple * live * 8e-6);
-}
-
 Task Sender::State::tick() {
   dispatcher.check();
   if (!loader || !loader->schedule().is_resending()) resend_limit.end(host.log_time());
-  if (loader) raise_outgrown_limit();
-  dispatcher.limit(resend_limit.bytes_per_s());
+  resend_room.follow(resend_limit.bytes_per_s(), loader ? loader->live_bytes_per_s() : 0,
+                     runtime.now());
+  dispatcher.limit(held_to());
   if (loader) return tick_leading();
   tick_following();
   return [] {};
@@ -329,7 +315,7 @@ Result<Range> Sender::resend(std::string_view code, std::optional<double> mbit) 
   if (!state_->loader) return refused("this node is not the one that sends");
   WEIR_ASSIGN(const Range range, range_asked(state_->store, code));
   const double live_bytes_per_s = state_->loader->live_bytes_per_s();
-  const double mbit_min = std::max(kResendLiveMultipleMin * live_bytes_per_s * 8e-6, 0.1);
+  const double mbit_min = std::max(ResendRoom::least_bytes_per_s(live_bytes_per_s) * 8e-6, 0.1);
   if (mbit && *mbit < mbit_min) {
     return invalid("{} Mbit/s leaves no room beside the live data; give at least {:.1f}", *mbit,
                    mbit_min + 0.05);
@@ -349,7 +335,7 @@ bool Sender::outbox_writable() const { return state_->dispatcher.writable(); }
 SenderStats Sender::stats() const {
   const State& state = *state_;
   const Cursors cursors = state.cursors();
-  const std::optional<double> limit = state.resend_limit.bytes_per_s();
+  const std::optional<double> limit = state.held_to();
   KeptBudget budget = state.kept_budget();
   if (!state.loader && cursors.catch_up > 0s) {
     budget.catch_up = cursors.catch_up;

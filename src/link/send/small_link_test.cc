@@ -296,16 +296,55 @@ class LimitedResend : public testing::Test {
     link_.scheduler.run_for(10s);
   }
 
+  void resend_at_the_least_rate() {
+    const std::string code = code_of_all_gaps(link_);
+    double mbit = 0.1;
+    while (!link_.plant.sender->resend(code, mbit).ok()) mbit += 0.01;
+  }
+
   Link link_{
       3, {.burst = 1, .outage = 5s, .catch_up = 4s, .files_per_hour = 18'000}, kLiveBytesPerS};
 };
 
 TEST_F(LimitedResend, HealsAtTheLeastRateThatIsAccepted) {
-  const std::string code = code_of_all_gaps(link_);
-  double mbit = 0.1;
-  while (!link_.plant.sender->resend(code, mbit).ok()) mbit += 0.01;
+  resend_at_the_least_rate();
   EXPECT_LT(link_.time_to_current(4min), 4min);
 }
+
+class CrowdedResend : public LimitedResend, public testing::WithParamInterface<double> {
+ protected:
+  bool has_ended() const { return link_.plant.sender->stats().resending.empty(); }
+};
+
+TEST_P(CrowdedResend, EndsThoughTheLiveDataGrowsAndTakesLittleMoreOfTheLink) {
+  resend_at_the_least_rate();
+  link_.plant.bytes_per_s *= GetParam();
+  const Duration began = link_.scheduler.now();
+  link_.scheduler.run_for(1s);
+  for (uint64_t before = link_.diode.stats().bytes_in;;) {
+    link_.scheduler.run_for(5s);
+    if (has_ended()) break;
+    const uint64_t bytes = link_.diode.stats().bytes_in - before;
+    before += bytes;
+    ASSERT_LT(bytes / 5, 2.5 * link_.plant.bytes_per_s);
+    ASSERT_LT(link_.scheduler.now() - began, 3min);
+  }
+  EXPECT_LT(link_.time_to_current(10s), 10s);
+}
+
+TEST_P(CrowdedResend, EndsThoughTheLiveDataComesInBursts) {
+  resend_at_the_least_rate();
+  for (int burst = 0; burst < 5 && !has_ended(); ++burst) {
+    link_.plant.bytes_per_s = kLiveBytesPerS * (4 * GetParam() - 3);
+    link_.scheduler.run_for(10s);
+    link_.plant.bytes_per_s = kLiveBytesPerS;
+    link_.scheduler.run_for(30s);
+  }
+  EXPECT_TRUE(has_ended());
+  EXPECT_LT(link_.time_to_current(10s), 10s);
+}
+
+INSTANTIATE_TEST_SUITE_P(ByThisMultiple, CrowdedResend, testing::Values(1.2, 1.4, 1.5, 1.6, 2, 5));
 
 TEST_F(LimitedResend, AFileThatIsLostMeanwhileNeedsNoSecondCode) {
   ASSERT_TRUE(link_.plant.sender->resend(code_of_all_gaps(link_), 0.8).ok());
