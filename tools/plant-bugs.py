@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Shows that the simulations find known bugs.
+"""Shows that the simulations, or else the unit tests, find known bugs.
 
 Copies the sources to a scratch folder, and plants all bugs there, each behind a switch, so that one
 build serves them all. Then it turns on one at a time, and counts the seeds that fail. Exits with 1
@@ -86,6 +86,21 @@ def is_found(bug: Bug, simulation: str, options: argparse.Namespace) -> bool:
     return bool(failed)
 
 
+def fails_its_unit_test(bug: Bug) -> bool:
+    def passes(bug_name: str) -> bool:
+        command = [str(BUILD / program_of(bug)), f"--gtest_filter={bug['test'].split('.', 1)[1]}"]
+        environment = os.environ | {"WEIR_BUG": bug_name}
+        return subprocess.run(command, env=environment, capture_output=True).returncode == 0
+
+    found = passes("") and not passes(bug["name"])
+    print(f"{bug['name']}: {bug['test']} {'finds' if found else 'does not find'} it", flush=True)
+    return found
+
+
+def program_of(bug: Bug) -> str:
+    return f"{bug['test'].split('.')[0]}_test"
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="bugs to plant; default all")
@@ -99,7 +114,7 @@ def main() -> int:
     bugs = [
         bug
         for bug in tomllib.loads((ROOT / "tests/planted_bugs.toml").read_text())["bug"]
-        if set(bug["simulations"]) & set(simulations)
+        if (not options.only or options.only in bug["simulations"])
         and (not options.names or bug["name"] in options.names)
     ]
 
@@ -108,10 +123,16 @@ def main() -> int:
     if options.fit:
         return 0 if planted == bugs else 1
     subprocess.run(["cmake", "--preset", "release"], cwd=TREE, check=True, capture_output=True)
-    programs = [PROGRAMS[simulation] for simulation in simulations]
+    programs = {program_of(bug) for bug in planted if "test" in bug}
+    programs |= {
+        PROGRAMS[one] for bug in planted for one in simulations if one in bug["simulations"]
+    }
     subprocess.run(["ninja", "--quiet", f"-j{options.jobs}", *programs], cwd=BUILD, check=True)
     found = 0
     for bug in planted:
+        if "test" in bug:
+            found += fails_its_unit_test(bug)
+            continue
         outcomes = (is_found(bug, one, options) for one in simulations if one in bug["simulations"])
         found += any(outcomes if options.first else list(outcomes))
     return 0 if found == len(bugs) else 1

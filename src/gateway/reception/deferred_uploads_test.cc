@@ -1,0 +1,48 @@
+// Those of this release's plants are tested with a whole office, in office/intake.
+#include "gateway/reception/deferred_uploads.h"
+
+#include <gtest/gtest.h>
+
+#include "fake/machine.h"
+#include "link/format/test_old_packets.h"
+#include "link/test_key.h"
+#include "span/test_spans.h"
+
+namespace weir::gateway {
+namespace {
+
+class DeferredOldPackets : public testing::Test {
+ protected:
+  // Says whether a file with just this packet is kept.
+  bool keeps(const Packet& packet) {
+    const Manifest manifest{.log_time = scheduler_.now(), .packets = {packet.label}};
+    const std::string start = write_head("s01", manifest, std::array{test_key("s01")});
+    const uint64_t before = deferred_.files().files();
+    deferred_.keep({.offer = {share(start + *packet.bytes)}, .start = start}, 0,
+                   [](const Status& kept) { EXPECT_EQ(kept, ok()); });
+    scheduler_.run_for(1s);
+    return deferred_.files().files() > before;
+  }
+
+  fake::Scheduler scheduler_{1};
+  fake::Network network_{scheduler_};
+  fake::Machine machine_{network_, "a"};
+  DeferredUploads deferred_{machine_.environment(), {"/deferred", 1 << 20}, nullptr};
+};
+
+TEST_F(DeferredOldPackets, OneThatCannotBeSolvedYetIsKeptAndARepeatOfASolvedOneIsNot) {
+  std::vector<std::vector<Packet>> shards;
+  for (const SpanPtr& live : test_spans::make_chain(1, 2, 2, 8).spans) {
+    const SpanPtr sealed = merge_spans({&live, 1}, test_spans::sealing()).value();
+    shards.push_back(test_old_packets::shards_of(sealed, 64, 2));
+  }
+  const Packet sum = test_old_packets::overlay(shards[0], {shards[1]}).front();
+  EXPECT_TRUE(keeps(sum));
+  EXPECT_TRUE(keeps(shards[0].front()));
+  EXPECT_FALSE(keeps(shards[0].front()));
+  EXPECT_TRUE(keeps(shards[1].front()));
+  EXPECT_FALSE(keeps(sum));
+}
+
+}  // namespace
+}  // namespace weir::gateway
