@@ -190,7 +190,9 @@ TEST(CompleteThrough, DoesNotGoBackAtARulingForARestoredPlant) {
     world.run_for(20s);
     world.plant().stop();
     world.run_for(1s);
-    const int64_t before_ns = through_ns(world.read());
+    const Result<PinnedSource> before = world.read();
+    const int64_t before_ns = through_ns(before);
+    const Position the_break = before->snapshot->position() + 1;
     world.start_plant("s01", backup, start);
     world.run_for(3s);
     // An election that comes once the office has heard the plant hides nothing.
@@ -205,7 +207,8 @@ TEST(CompleteThrough, DoesNotGoBackAtARulingForARestoredPlant) {
          world.run_for(100ms)) {
       const Result<PinnedSource> read = world.read();
       EXPECT_GE(through_ns(read), std::exchange(last_ns, through_ns(read)));
-      EXPECT_LE(last_ns, std::max(before_ns, read->snapshot->last().wall_ns));
+      const Boundary last = read->snapshot->last();
+      EXPECT_EQ(last_ns, read->snapshot->position() > the_break ? last.wall_ns : before_ns);
     }
   }
 }

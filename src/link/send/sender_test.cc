@@ -105,12 +105,14 @@ TEST(Sender, AShortOutageHealsInAFractionOfTheTurnAndAsStated) {
 }
 
 TEST(Sender, RepeatsThatASlowDiskHoldsBackShowInTheStatedCatchUp) {
-  Link link(25, kSmall, kSmallBytesPerS);
-  link.share_history(25min);
-  link.plant.slow_lanes(8s);
-  link.plant.start_sender();
-  link.scheduler.run_for(3min);
-  EXPECT_GT(link.office.newest.budget.catch_up, 2 * kSmall.catch_up);
+  for (const Duration delay_max : {2s, 8s}) {
+    Link link(25, kSmall, kSmallBytesPerS);
+    link.share_history(25min);
+    link.plant.slow_lanes(delay_max);
+    link.plant.start_sender();
+    link.scheduler.run_for(3min);
+    EXPECT_GT(link.office.newest.budget.catch_up, 2 * kSmall.catch_up) << to_seconds(delay_max);
+  }
 }
 
 TEST(Sender, AnOutageHealsAsStatedThoughEachReadTakesUpToTwoSeconds) {
