@@ -34,7 +34,7 @@ std::optional<SpanId> span_named(std::string_view name) {
 Status FolderShelf::recover() {
   WEIR_TRY(fs_.make_folder(folder_));
   WEIR_TRY(fs_.list(folder_).status());
-  for (const SpanId& span : spans()) note(span, true);
+  for (const SpanId& span : spans()) note(span, true, true);
   return ok();
 }
 
@@ -73,9 +73,16 @@ void FolderShelf::remove(const SpanId& span) {
   note(span, false);
 }
 
-void FolderShelf::note(const SpanId& span, bool is_here) {
+bool FolderShelf::take_inherited(const SpanId& span) {
   const std::lock_guard lock(mutex_);
-  const bool changed = is_here ? keys_.insert(key_of(span)).second : keys_.erase(key_of(span)) > 0;
+  const auto found = keys_.find(key_of(span));
+  return found != keys_.end() && std::exchange(found->second, false);
+}
+
+void FolderShelf::note(const SpanId& span, bool is_here, bool is_inherited) {
+  const std::lock_guard lock(mutex_);
+  const uint64_t key = key_of(span);
+  const bool changed = is_here ? keys_.emplace(key, is_inherited).second : keys_.erase(key) > 0;
   if (changed) changes_.push_back(span);
 }
 

@@ -5,7 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <mutex>
-#include <unordered_set>
+#include <unordered_map>
 
 #include "link/format/span_proof.h"
 
@@ -24,6 +24,8 @@ class SpanShelf {
   virtual Status keep(const SpanId& span, const std::string& finished_file) = 0;
   // Its file cannot be read, or is damaged. The shelf no longer has it.
   virtual void doubt(const SpanId& span) = 0;
+  // True once for each span that an earlier process left, since a power cut may have torn it.
+  virtual bool take_inherited(const SpanId& span) = 0;
 };
 
 // One file for each span, in a folder of its own. Thread-safe.
@@ -38,6 +40,7 @@ class FolderShelf final : public SpanShelf {
   std::optional<std::string> path_of(const SpanId& span) const override;
   Status keep(const SpanId& span, const std::string& finished_file) override;
   void doubt(const SpanId& span) override { remove(span); }
+  bool take_inherited(const SpanId& span) override;
   void remove(const SpanId& span);
 
   // The spans that have come or gone since the last call.
@@ -47,12 +50,13 @@ class FolderShelf final : public SpanShelf {
 
  private:
   std::string path_for(const SpanId& span) const;
-  void note(const SpanId& span, bool is_here);
+  void note(const SpanId& span, bool is_here, bool is_inherited = false);
 
   FileSystem& fs_;
   const std::string folder_;
   mutable std::mutex mutex_;
-  std::unordered_set<uint64_t> keys_;  // a month of one chain has 43,000
+  // With whether the span is inherited. A month of one chain has 43,000.
+  std::unordered_map<uint64_t, bool> keys_;
   std::vector<SpanId> changes_;
 };
 

@@ -135,6 +135,7 @@ void WindowSolver::list(Stream& stream, const PlacedSpan& placed) {
     stream = {};
     stream.map.list(placed);
   }
+  if (shelf_.take_inherited(placed.span)) inherited_.insert(placed.span);
   known_.add_to(stream.map.known, placed);
   stream.mixes.wake(placed.extent());
   maps_changed_ = true;
@@ -214,7 +215,7 @@ Status WindowSolver::add_mix(Stream& stream, const Slice& slice, std::string_vie
     stats_.dropped_bytes += stream.mixes.bytes();
     stream.mixes.clear(releaser());
   }
-  if (!peels || !peel(stream, slice, bytes)) {
+  if (!peels || !inherited_.empty() || !peel(stream, slice, bytes)) {
     WEIR_ASSIGN(const Spool::Place place, spool_.append(tagged::encode(slice), bytes));
     stream.mixes.add(slice, place);
   }
@@ -276,6 +277,7 @@ bool WindowSolver::has_work() const {
 void WindowSolver::solve(uint64_t bytes_max) {
   if (!known_.complete().empty()) return finish_spans();
   if (std::exchange(has_wrong_bytes_, false)) return find_wrong_bytes();
+  if (!inherited_.empty() && has_work()) return check_inherited(bytes_max);
   for (Stream& stream : streams_ | std::views::values) unmix(stream, bytes_max);
 }
 
@@ -330,21 +332,32 @@ void WindowSolver::finish_spans() {
   }
 }
 
+void WindowSolver::check_inherited(uint64_t bytes_max) {
+  for (uint64_t bytes = 0; !inherited_.empty() && bytes <= bytes_max;) {
+    const SpanId span = inherited_.extract(inherited_.begin()).value();
+    doubt_if_damaged(span);
+    bytes += span.size_bytes;
+  }
+  review_known();
+}
+
 // A file that has rotted on the shelf would otherwise spoil every column that it lies in, for good.
 void WindowSolver::find_wrong_bytes() {
   known_.drop_solved();
-  const auto check = [&](const std::string& path) -> Status {
-    WEIR_ASSIGN(const auto file, fs_.open(path, OpenMode::read));
-    WEIR_ASSIGN(const SpanPtr span, Span::open(file));
-    return verify_bytes(*span);
-  };
   for (const Stream& stream : streams_ | std::views::values) {
-    for (const PlacedSpan& placed : stream.map.spans_in()) {
-      const std::optional<std::string> path = shelf_.path_of(placed.span);
-      if (path && !check(*path).ok()) shelf_.doubt(placed.span);
-    }
+    for (const PlacedSpan& placed : stream.map.spans_in()) doubt_if_damaged(placed.span);
   }
   review_known();
+}
+
+void WindowSolver::doubt_if_damaged(const SpanId& span) {
+  const auto check = [&](const std::string& path) -> Status {
+    WEIR_ASSIGN(const auto file, fs_.open(path, OpenMode::read));
+    WEIR_ASSIGN(const SpanPtr opened, Span::open(file));
+    return verify_bytes(*opened);
+  };
+  const std::optional<std::string> path = shelf_.path_of(span);
+  if (path && !check(*path).ok()) shelf_.doubt(span);
 }
 
 void WindowSolver::tidy(SpanFilter needed, Position window_after) {

@@ -56,7 +56,9 @@ class WindowSolver final : public SpanSolver {
   bool peel(Stream& stream, const Slice& thin, std::string_view bytes);
   void learn_from(Stream& stream, std::span<const Unmixing> jobs);
   void finish_spans();
+  void check_inherited(uint64_t bytes_max);
   void find_wrong_bytes();
+  void doubt_if_damaged(const SpanId& span);
   void review_known();
   void save_maps();
   void load_maps();
@@ -73,6 +75,8 @@ class WindowSolver final : public SpanSolver {
   std::map<uint32_t, Stream> streams_;
   // Spans that wait for the riders of a thin mix. At a bound, they give way to those.
   std::set<SpanId> held_up_;
+  // Listed spans that a power cut may have torn. No mix is solved until they have been checked.
+  std::set<SpanId> inherited_;
   bool maps_changed_ = false;
   bool has_wrong_bytes_ = false;
   std::vector<std::vector<std::string>> memory_;  // of each thread

@@ -239,11 +239,6 @@ TEST_F(WindowSolverTest, APowerCutOrAFullDiskCostsOnlyTime) {
   hear(source, all_bytes_ / 2);
   disk_.lose_power();
   start();
-  // The shelf's owner looks for files that the power cut has torn.
-  for (const SpanPtr& span : spans_) {
-    const std::optional<std::string> path = shelf_->path_of(id_of(*span));
-    if (path && *read_file(disk_, *path) != **span->bytes()) shelf_->doubt(id_of(*span));
-  }
   disk_.faults.capacity_bytes = all_bytes_ / 2;
   hear(source, all_bytes_);
   EXPECT_GT(solver_->stats().dropped_bytes, 0);
