@@ -243,10 +243,10 @@ void Chain::take_sealed(const UploadPtr& upload, Callback<Status> done) {
   if (std::ranges::count(packets, SpanKind::sealed, &PacketLabel::kind) == 0) return done(ok());
   const DemandPtr wants = demand();
   for (const SpanProof& proof : proofs_in(*upload, SpanKind::sealed)) note_proof(proof, *wants);
-  solver_.take(upload, wants, [this, done = std::move(done)](const Status& kept) mutable {
+  solver_.take(upload, wants, [this, upload, done = std::move(done)](const Status& kept) mutable {
     // The bound is the same on every node.
-    if (!kept.ok() && !absl::IsOutOfRange(kept))
-      failing_until_ = runtime_.now() + kSolvingLapsesAfter;
+    upload->found_no_room = !kept.ok() && !absl::IsOutOfRange(kept);
+    if (upload->found_no_room) failing_until_ = runtime_.now() + kSolvingLapsesAfter;
     done(kept);
   });
 }
@@ -338,6 +338,7 @@ void Chain::tidy() {
   solver_.tidy(solved_at_ ? wants : std::make_shared<Demand>(Demand{.stored = wants->stored}));
   if (solved_at_)
     cache_.sealed.retain_proofs([&](const SpanId& span) { return wants->needs(span); });
+  cache_.sealed.write_waiting_proofs();
   // In an office node, the replicas sync what they take within a moment.
   cache_.sealed.sync(
       [&](const SpanId& span) { return !options_.is_in_office() || !is_settled(span); });

@@ -39,7 +39,7 @@ bool Upload::is_small() const {
 
 Unpacked Upload::unpack(const PacketFilter& wanted) const {
   const auto chosen = [&](const PacketLabel& label) {
-    return (!left_here || left_here->contains(&label)) && wanted(label);
+    return is_left_here(label) && wanted(label);
   };
   return std::visit([&](const auto& file) { return weir::unpack(head, *file, chosen); },
                     offer.file);

@@ -47,6 +47,7 @@ struct Offer {
   std::string uploader;    // the name of its token; empty for a folder
   // Another office node has counted it and told its head, and left the solving to this one.
   bool is_handed_over = false;
+  bool is_from_a_full_node = false;  // so this one should solve the chain from now on
 };
 
 struct Upload {
@@ -58,9 +59,13 @@ struct Upload {
   bool cut_off = false;
   std::optional<Rejection> damage;
   Status unread;
+  bool found_no_room = false;  // a full or failing disk has dropped some of its sealed packets
   std::optional<std::set<const PacketLabel*>> left_here;  // if another node has taken the others
 
   bool patient() const { return offer.pace == Pace::patient; }
+  bool is_left_here(const PacketLabel& label) const {
+    return !left_here || left_here->contains(&label);
+  }
   bool is_export() const { return head.manifest.standing == Standing::exported; }
   // The head of an exported file, uploaded alone.
   bool asks_if_stored() const {

@@ -356,6 +356,26 @@ void Headquarters::slow_solvers(Duration length_max) {
   }
 }
 
+// Gateways keep the packets themselves. Without them, each chain keeps one replica that has room.
+void Headquarters::fill_caches_in_a_turn() {
+  std::set<const OfficeNode*> spared;
+  for (const auto& [source, target] : targets_) {
+    std::vector<const OfficeNode*> replicas;
+    for (const auto& node : nodes_) {
+      if (node->running() && node->process->replica(source) != nullptr)
+        replicas.push_back(node.get());
+    }
+    if (!outposts_) spared.insert(run_.pick(replicas));
+  }
+  for (const auto& node : nodes_) {
+    if (spared.contains(node.get())) continue;
+    run_.note("{}: has no room for packets", node->name());
+    run_.mark("full cache within a turn");
+    std::optional<std::string>& full_under = node->machine.disk.faults.full_under;
+    full_under = full_under ? "/data/c" : "/cache/";  // chains too, if those are full
+  }
+}
+
 void Headquarters::struggle_for(Duration length) {
   const Duration end = run_.now() + length;
   const bool slow = run_.chooses("slow office", 0.35);
@@ -369,13 +389,20 @@ void Headquarters::struggle_for(Duration length) {
   const bool overtaking = run_.chance(0.25);
   if (overtaking) site_.network().faults.bulk_spread = run_.between(0s, 3s);
 
-  // What waits in a node's memory is lost with it, so the diode holds its files back before a
-  // restart. It would also repeat an upload that a node which is cut off left unanswered.
-  const Duration quiet = kFilesTakenWithin + (slow || lossy || overtaking ? kHandOverMax : 0s);
   const bool is_whole = site_.network().faults.cut.empty();
   const bool splits = is_whole && run_.chooses("split office", 0.3);
-  const bool restarts =
-      is_whole && !splits && length > quiet && run_.chooses("restart in a turn", slow ? 0.3 : 0.8);
+  // A node without room must reach one that has some.
+  const bool is_full =
+      run_.chooses("full cache in a turn", 0.3) && (outposts_ || (is_whole && !splits && !lossy));
+  if (is_full) fill_caches_in_a_turn();
+
+  // What waits in a node's memory is lost with it, so the diode holds its files back before a
+  // restart. It would also repeat an upload that a node which is cut off left unanswered.
+  const Duration quiet =
+      kFilesTakenWithin + (slow || lossy || overtaking || is_full ? kHandOverMax : 0s);
+  const bool seeks_room_for_long = is_full && (slow || overtaking);  // each node asked adds to it
+  const bool restarts = is_whole && !splits && !seeks_room_for_long && length > quiet &&
+                        run_.chooses("restart in a turn", slow ? 0.3 : 0.8);
   const Duration calm = run_.between(0s, length - (restarts ? quiet : 0s));
   if (slow) slow_solvers(restarts ? calm + kHandOverMax : 3 * length);
   watch_for(calm);

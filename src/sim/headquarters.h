@@ -100,6 +100,7 @@ class Headquarters {
   void hand_to(OfficeNode& node, const Arrival& file, Task elsewhere) const;
   // Those that run.
   void restart_all(bool without_kept_files);
+  void fill_caches_in_a_turn();
   void slow_solvers(Duration length_max);
   void watch_for(Duration length);
 

@@ -147,15 +147,24 @@ void SealedCache::note(const SpanProof& proof, Duration log_time, bool renews) {
        bytes = kProofFraming.wrap(tagged::encode(proof)), replaces = entry.has_proof] {
         return replaces ? publish_file(fs, path, bytes) : write_unsynced(fs, path, bytes);
       },
-      [this, span = proof.span, name](const Status& written) {
+      [this, proof, name](const Status& written) {
+        const SpanId& span = proof.span;
         Entry& entry = spans_.at(span);
         entry.is_writing = false;
+        unwritten_.erase(span);
+        if (!written.ok() && !entry.has_proof && unwritten_.size() < kUnsolvedMax)
+          unwritten_[span] = {proof, name.log_time};
         if (!written.ok()) return changed(span);
         if (entry.has_proof && proof_path(span) != path_of(span, name)) {
           remove_file(proof_path(span));
         }
         list_proof(span, name);
       });
+}
+
+void SealedCache::write_waiting_proofs() {
+  for (const auto& [proof, log_time] : unwritten_ | std::views::values)
+    note(proof, log_time, false);
 }
 
 void SealedCache::remove_file(std::string path) {
@@ -165,6 +174,7 @@ void SealedCache::remove_file(std::string path) {
 }
 
 void SealedCache::remove_proof(const SpanId& span) {
+  unwritten_.erase(span);
   const auto found = spans_.find(span);
   if (found == spans_.end()) return;
   if (found->second.has_proof) remove_file(proof_path(span));
@@ -186,6 +196,7 @@ void SealedCache::retain_proofs(SpanFilter needed) {
   std::ranges::copy_if(unsolved_, std::back_inserter(stale),
                        [&](const SpanId& span) { return !needed(span); });
   for (const SpanId& span : stale) remove_proof(span);
+  std::erase_if(unwritten_, [&](const auto& waiting) { return !needed(waiting.first); });
 }
 
 void SealedCache::read_proof(const SpanId& span, Callback<Result<SpanProof>> done) {

@@ -47,6 +47,8 @@ class SealedCache {
   void look();
   // Keeps the proof if it is the first, or has a further key, or `renews`.
   void note(const SpanProof& proof, Duration log_time, bool renews);
+  // Tries again to write the first proofs that found no room, since their packets may have.
+  void write_waiting_proofs();
   void remove(const SpanId& span);
   // Of the proofs that have no span.
   void retain_proofs(SpanFilter needed);
@@ -90,8 +92,9 @@ class SealedCache {
   std::shared_ptr<FolderShelf> shelf_;
   std::map<SpanId, Entry> spans_;
   std::vector<Signers> signers_;
-  std::set<SpanId> unsynced_;  // and ready
-  std::set<SpanId> unsolved_;  // with a proof
+  std::set<SpanId> unsynced_;                                   // and ready
+  std::set<SpanId> unsolved_;                                   // with a proof
+  std::map<SpanId, std::pair<SpanProof, Duration>> unwritten_;  // with their log times
   uint64_t bytes_ = 0;
   bool syncing_ = false;
 };

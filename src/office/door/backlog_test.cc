@@ -56,6 +56,9 @@ class Backlog : public testing::Test {
     world_.machine(node).block({"pull-s01", Priority::bulk}, each);
     world_.machine(node).after(each + 50ms, [=, this] { slow_down(node, each); });
   }
+  void fill_disk_of(const NodeName& node) {
+    world_.machine(node).disk.faults.full_under = "/data/c";  // chains and cache
+  }
   uint64_t backlog_bytes() {
     uint64_t bytes = 0;
     for (const SpanPtr& span : world_.plant().store().spans_after({})) bytes += span->size_bytes();
@@ -143,10 +146,45 @@ TEST_F(Backlog, ReplicasThatWereFullAreAskedAgain) {
   EXPECT_TRUE(comes_to_have(2, 5s));
 }
 
-TEST_F(Backlog, AFullDiskWhereItLandsIsAnAlarm) {
-  world_.machine(landing_).disk.faults.full_under = "/cache/";
+TEST_F(Backlog, AFullDiskWhereItLandsIsAnAlarmAndCostsNoPacket) {
+  fill_disk_of(landing_);
   hear_one_turn();
   EXPECT_THAT(alarms(), Contains("packets_dropped"));
+  EXPECT_TRUE(comes_to_have(2, 5s));
+}
+
+TEST_F(Backlog, OneReplicaWithRoomIsEnough) {
+  fill_disk_of(landing_);
+  fill_disk_of(replicas_[1]);
+  hear_one_turn();
+  for (const NodeName& node : replicas_) world_.machine(node).disk.faults = {};
+  EXPECT_TRUE(comes_to_have(2, 5s));
+}
+
+TEST_F(Backlog, ADiskThatFillsInMidTurnCostsNoPacket) {
+  world_.link().loss = 0;
+  world_.run_for(kSmallBudget.catch_up / 4);
+  ASSERT_EQ(copies(), 0);
+  fill_disk_of(landing_);
+  world_.run_for(kSmallBudget.catch_up * 3 / 4);
+  world_.link().loss = 1;
+  EXPECT_TRUE(comes_to_have(2, 5s));
+}
+
+TEST_F(Backlog, WithNoRoomAnywhereNoFileGoesRoundAndTheRepeatsHealIt) {
+  for (const NodeName& node : replicas_) fill_disk_of(node);
+  hear_one_turn();
+  world_.run_for(1s);
+  size_t messages = 0;
+  world_.network.tap = [&](std::string_view channel, std::string&) {
+    messages += channel == "office-files" ? 1 : 0;
+  };
+  world_.run_for(2s);
+  world_.network.tap = nullptr;
+  EXPECT_EQ(messages, 0);
+  for (const NodeName& node : replicas_) world_.machine(node).disk.faults = {};
+  hear_one_turn();
+  EXPECT_TRUE(comes_to_have(2, 5s));
 }
 
 class BacklogAtItsBound : public Backlog {

@@ -73,7 +73,8 @@ HandOver::HandOver(Environment environment, const Roster& roster, gateway::Engin
                   [respond = std::move(respond)](const Result<gateway::Receipt>& taken) mutable {
                     taken.ok() ? respond(Done{}) : respond(taken.status());
                   },
-              .is_handed_over = true});
+              .is_handed_over = true,
+              .is_from_a_full_node = file.is_from_a_full_node});
       });
 }
 
@@ -83,15 +84,18 @@ std::set<std::string> HandOver::claimed_sources() const {
   return sources;
 }
 
+bool HandOver::can_reach(const NodeName& node) const {
+  const NodeName& self = environment_.transport.self();
+  const NodeReport* report = node == self ? nullptr : roster_.report_of(node);
+  return report != nullptr && roster_.silent_for(node) <= kSilenceMax &&
+         !report->unheard.contains(self);
+}
+
 std::optional<NodeName> HandOver::other_solver_of(const std::string& source) const {
   const NodeName& self = environment_.transport.self();
   for (const NodeName& node : roster_.nodes()) {
     if (node == self && claims_.contains(source)) break;
-    const NodeReport* report = node == self ? nullptr : roster_.report_of(node);
-    if (report != nullptr && report->solving.contains(source) &&
-        roster_.silent_for(node) <= kSilenceMax && !report->unheard.contains(self)) {
-      return node;
-    }
+    if (can_reach(node) && roster_.report_of(node)->solving.contains(source)) return node;
   }
   return std::nullopt;
 }
@@ -155,11 +159,14 @@ bool HandOver::claim_lapses(const gateway::Chain& chain, std::optional<Duration>
   return !landed_at || !chain.has_gap() || held_bytes < stats.missing_bytes.value_or(0);
 }
 
-void HandOver::solve(const UploadPtr& upload, Callback<Status> done) {
+void HandOver::solve(const UploadPtr& upload, std::vector<NodeName> replicas,
+                     Callback<Status> done) {
   const std::string& source = upload->head.source;
   gateway::Chain& chain = engine_.chain(source);
   const Duration now = environment_.runtime.now();
   if (upload->offer.is_handed_over) {
+    if (chain.is_failing()) return done(unavailable("no room for packets"));
+    if (upload->offer.is_from_a_full_node) claims_[source] = now;
     const auto claim = claims_.find(source);
     if (claim != claims_.end() && claim_lapses(chain, claim->second)) claims_.erase(claim);
   } else if (const std::optional<NodeName> node = other_solver_of(source); !node) {
@@ -168,35 +175,55 @@ void HandOver::solve(const UploadPtr& upload, Callback<Status> done) {
     claims_.erase(source);
     // These need no solving, and should not wait for another node.
     return chain.take_live(upload, is_whole_live_span,
-                           [this, upload, node, done = std::move(done)]() mutable {
+                           [this, upload, node, replicas, done = std::move(done)]() mutable {
                              upload->accept(upload->receipt());
-                             send(upload, *node, std::move(done));
+                             send(upload, *node, std::move(replicas), std::move(done));
                            });
   }
   // One that drops packets leaves the chain to any other that gets its files.
   if (chain.is_failing()) claims_.erase(source);
-  engine_.take(upload, std::move(done));
+  engine_.take(
+      upload, [this, upload, replicas, done = std::move(done)](const Status& taken) mutable {
+        upload->patient() ? done(taken) : find_room(upload, std::move(replicas), std::move(done));
+      });
 }
 
-void HandOver::send(const UploadPtr& upload, const NodeName& node, Callback<Status> done) {
+void HandOver::find_room(const UploadPtr& upload, std::vector<NodeName> stand_ins,
+                         Callback<Status> done) {
+  if (!upload->found_no_room) return done(ok());
+  claims_.erase(upload->head.source);
+  std::erase(stand_ins, environment_.transport.self());
+  if (stand_ins.empty()) return done(ok());
+  // One that has just started may answer, though it has yet to report.
+  const auto reached = std::ranges::find_if(stand_ins, std::bind_front(&HandOver::can_reach, this));
+  const NodeName node = reached != stand_ins.end() ? *reached : stand_ins.front();
+  send(upload, node, std::move(stand_ins), std::move(done));
+}
+
+void HandOver::send(const UploadPtr& upload, const NodeName& node, std::vector<NodeName> stand_ins,
+                    Callback<Status> done) {
   gateway::Chain& chain = engine_.chain(upload->head.source);
+  std::erase(stand_ins, node);
   const PacketFilter is_useful = chain.useful_packets();
   std::vector<Part> parts;
   for (const PacketLabel& label : upload->head.manifest.packets) {
-    if (is_whole_live_span(label) || !is_useful(label)) continue;
+    if (is_whole_live_span(label) || !upload->is_left_here(label) || !is_useful(label)) continue;
     if (parts.empty() || parts.back().bytes >= kBytesUnderWayMin / 2) parts.emplace_back();
     parts.back().labels.insert(&label);
     parts.back().bytes += upload->size / upload->head.manifest.packets.size();
   }
   if (parts.empty()) return done(ok());
-  const auto finish =
-      std::make_shared<Callback<Labels>>([&chain, upload, left = parts.size(), kept = Labels(),
-                                          done = std::move(done)](Labels not_taken) mutable {
+  const auto finish = std::make_shared<Callback<Labels>>(
+      [this, &chain, upload, stand_ins, left = parts.size(), kept = Labels(),
+       done = std::move(done)](Labels not_taken) mutable {
         kept.merge(not_taken);
         if (--left > 0) return;
         if (kept.empty()) return done(ok());
         upload->left_here = std::move(kept);
-        chain.take_sealed(upload, [done = std::move(done)](const Status&) mutable { done(ok()); });
+        chain.take_sealed(upload,
+                          [this, upload, stand_ins, done = std::move(done)](const Status&) mutable {
+                            find_room(upload, std::move(stand_ins), std::move(done));
+                          });
       });
   Runtime& runtime = environment_.runtime;
   Flow& flow = flows_[node];
@@ -204,15 +231,16 @@ void HandOver::send(const UploadPtr& upload, const NodeName& node, Callback<Stat
     const auto unpack = [upload, part] {
       return upload->unpack([&](const PacketLabel& label) { return part.labels.contains(&label); });
     };
-    const auto call = [=, this, &flow, &runtime](const Unpacked& unpacked) {
+    const auto call = [=, this, &flow, &runtime,
+                       is_full = chain.is_failing()](const Unpacked& unpacked) {
       upload->note_faults(unpacked);
       for (const Packet& packet : unpacked.packets) sent_bytes_ += packet.bytes->size();
-      calls_.call(node, HandedFile{FileParts::of(upload->head, upload->start, unpacked.packets)},
-                  kTimeout,
-                  [=, &flow, &runtime, sent_at = runtime.now()](const Result<Done>& taken) {
-                    flow.note_answer(part.bytes, runtime.now() - sent_at <= kPrompt);
-                    (*finish)(taken.ok() ? Labels{} : part.labels);
-                  });
+      calls_.call(
+          node, HandedFile{FileParts::of(upload->head, upload->start, unpacked.packets), is_full},
+          kTimeout, [=, &flow, &runtime, sent_at = runtime.now()](const Result<Done>& taken) {
+            flow.note_answer(part.bytes, runtime.now() - sent_at <= kPrompt);
+            (*finish)(taken.ok() ? Labels{} : part.labels);
+          });
     };
     flow.waiting.emplace_back(runtime.now() + kTurnWithin, [=, this, &flow](bool has_room) {
       if (!has_room) return (*finish)(part.labels);

@@ -6,6 +6,7 @@
 // node: one that cannot be handed over is solved where it is. What stays unfinished there is
 // passed on once the claiming node can be reached, and only once (journal/fleet-catch-up.md).
 // If no diode delivers, a node that has unfinished packets claims the chain, to get the others'.
+// A node whose disk cannot keep a file's packets asks the chain's replicas in turn to stand in.
 #pragma once
 
 #include <deque>
@@ -21,6 +22,7 @@ struct HandedFile {
   using Reply = Done;
 
   gateway::FileParts parts;
+  bool is_from_a_full_node = false;
 };
 
 struct HandedWork {
@@ -38,7 +40,8 @@ class HandOver {
            std::function<void(gateway::Offer)> take);
 
   // As Engine::take, here or on the node that has claimed the chain.
-  void solve(const gateway::UploadPtr& upload, Callback<Status> done);
+  void solve(const gateway::UploadPtr& upload, std::vector<NodeName> replicas,
+             Callback<Status> done);
 
   void tick();
 
@@ -59,8 +62,13 @@ class HandOver {
   };
 
   bool claim_lapses(const gateway::Chain& chain, std::optional<Duration> landed_at) const;
+  bool can_reach(const NodeName& node) const;
   std::optional<NodeName> other_solver_of(const std::string& source) const;
-  void send(const gateway::UploadPtr& upload, const NodeName& node, Callback<Status> done);
+  // After a file has been taken here. The `stand_ins` have not been asked yet.
+  void find_room(const gateway::UploadPtr& upload, std::vector<NodeName> stand_ins,
+                 Callback<Status> done);
+  void send(const gateway::UploadPtr& upload, const NodeName& node, std::vector<NodeName> stand_ins,
+            Callback<Status> done);
   void pass_unfinished(const std::string& source, const NodeName& node);
 
   Environment environment_;

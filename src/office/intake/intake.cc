@@ -128,7 +128,8 @@ void Intake::route(const gateway::UploadPtr& upload) {
     if (std::holds_alternative<SharedBytes>(upload->offer.file)) upload->accept(why);
   }
   const auto finish = std::bind_front(&gateway::Reception::finish, &reception_, upload);
-  upload->is_export() ? exports_.take(upload, record, finish) : hand_over_.solve(upload, finish);
+  upload->is_export() ? exports_.take(upload, record, finish)
+                      : hand_over_.solve(upload, record.placement.replicas, finish);
 }
 
 std::vector<Alarm> Intake::alarms() const {
