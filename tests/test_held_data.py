@@ -104,11 +104,12 @@ def follow_the_advice(cluster):
     write_until(plant, step, "both histories")
 
 
-def test_replicas_that_are_emptied_during_the_fork_lose_nothing(start_cluster, tmp_path):
+@pytest.mark.parametrize("emptied", [2, 3])
+def test_replicas_that_are_emptied_during_the_fork_lose_nothing(start_cluster, tmp_path, emptied):
     cluster = start_cluster(settings=SMALL_BUDGET)
     halt_and_restore_the_plant(cluster, tmp_path, copy_after=3)
     cluster.wait_for_state("s01", "forked")
-    for node in cluster.replicas()[:2]:
+    for node in cluster.replicas()[:emptied]:
         node.wipe()
         node.start()
         wait_until(lambda: node.replica_states() == ["open"] * 3, "its gate")

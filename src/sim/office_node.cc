@@ -50,7 +50,8 @@ bool OfficeNode::recovered() const {
   if (!running()) return false;
   for (const auto& [source, record] : process->directory().sources) {
     const office::Replica* replica = process->replica(source);
-    const bool open = replica != nullptr && replica->report().state == office::ReplicaState::open;
+    const bool open =
+        replica != nullptr && replica->report().shown_state() == office::ReplicaState::open;
     if (record.placement.is_replica(name()) && !open) return false;
   }
   const std::vector<office::NodeView> nodes = process->overview().nodes;

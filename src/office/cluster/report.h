@@ -234,6 +234,14 @@ struct ReplicaReport {
   uint64_t cold_bytes = 0;
   uint64_t erasure_digest = 0;  // as ColdKeeper gives it
   Position served;              // by its last read. `agreed` also counts a gated peer's
+  // Since its start, it has yet to copy what its peers have and do not show: the spans behind a
+  // gap, and their pools. Reads need none of that, but it may be the only copy.
+  bool lacks_copies = false;
+
+  // For people, who may empty the next disk once no replica is `gated`.
+  ReplicaState shown_state() const {
+    return state == ReplicaState::open && lacks_copies ? ReplicaState::gated : state;
+  }
 };
 
 // A replica that has just restarted may not have heard both histories, or may lack what its peers

@@ -70,7 +70,7 @@ std::map<NodeName, uint64_t> partners_of(const NodeReport& report, const Directo
 }  // namespace
 
 bool is_calm(const ReplicaReport* replica) {
-  return replica != nullptr && replica->state == ReplicaState::open &&
+  return replica != nullptr && replica->shown_state() == ReplicaState::open &&
          replica->chain.gaps.empty() && !replica->copies_later && !replica->leans_on_peers &&
          !replica->fork && replica->dissenters.empty();
 }

@@ -60,6 +60,11 @@ void ForkWatch::learn(const std::vector<SignedHead>& heads) {
   }
 }
 
+void ForkWatch::learn_from_peer(const std::vector<SignedHead>& heads) {
+  learn(heads);
+  if (!trusts_own_order_) heads_.defer_to(heads);
+}
+
 Head& ForkWatch::add(SignedHead signed_head) {
   if (breaks_ != store_.breaks().size()) heed_rulings();
   const auto [closest, shared] = heads_.closest_to(signed_head.landmarks);
@@ -169,6 +174,7 @@ bool ForkWatch::is_still_sent(const Manifest& retired) {
 ForkWatch::Claim ForkWatch::judge(const Manifest& manifest, bool waited) {
   if (manifest.head.position == Position{}) return fork_ ? Claim::rival : Claim::own;
   Head& head = add(head_of(manifest));
+  head.has_come = true;
   if (!head.may_be_ended) unheard_epochs_.erase(head.epoch());
   weigh(head);
   Claim claim = claim_of(head);

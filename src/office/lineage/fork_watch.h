@@ -50,6 +50,10 @@ class ForkWatch {
   // A proof shows that the history at `origin` has that span.
   void note_sent(const SpanId& span, const SpanOrigin& origin);
   void learn(const std::vector<SignedHead>& heads);
+  // Until `trust_own_order`, a replica that has just started takes its peers' word for which
+  // history came first. Its disk may have lost the one that they had heard.
+  void learn_from_peer(const std::vector<SignedHead>& heads);
+  void trust_own_order() { trusts_own_order_ = true; }
   // Call it when the tree has changed, and at least twice a second. May read the disk.
   void look();
   void declare(std::string evidence);
@@ -129,6 +133,7 @@ class ForkWatch {
   uint64_t rulings_ = 0;
   size_t breaks_ = 0;
   bool checking_ = false;
+  bool trusts_own_order_ = false;
   Duration next_check_at_ = Duration::min();
   Lifetime lifetime_;
 };

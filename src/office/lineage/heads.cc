@@ -179,9 +179,23 @@ void Heads::absorb(Head& head, const Head& earlier) const {
   head.landmarks.insert(earlier.landmarks.begin(), earlier.landmarks.end());
   head.lacks.insert(earlier.lacks.begin(), earlier.lacks.end());
   head.ran_beside |= earlier.ran_beside;
+  head.has_come |= earlier.has_come;
   head.has_returned |= earlier.has_returned;
   if (earlier.rival_since) head.rival_since = earlier.rival_since;
   head.heard_at = std::max(head.heard_at, earlier.heard_at);
+}
+
+void Heads::defer_to(const std::vector<SignedHead>& theirs) {
+  std::vector<const Head*> order;
+  order.reserve(theirs.size());
+  for (const SignedHead& head : theirs) order.push_back(with(head.manifest.head.landmark()));
+  for (Head& head : heads_) {
+    const auto goes_before = [&](const Head* other) {
+      return other != nullptr && other->place > head.place && other->contradicts(head);
+    };
+    if (head.has_come && std::any_of(order.begin(), std::ranges::find(order, &head), goes_before))
+      head.place = ++added_;
+  }
 }
 
 void Heads::join(const SpanTree& tree) {

@@ -28,7 +28,8 @@ struct Head : SignedHead {
   bool contradicts(const Head& other) const;
 
   uint64_t id = 0;
-  uint64_t place = 0;  // in the order in which this replica learnt of the histories
+  uint64_t place = 0;     // in the order in which this replica learnt of the histories
+  bool has_come = false;  // in a file since this replica started, and not only from a peer
   std::optional<Duration> heard_at;
   std::optional<Duration> rival_since;
   std::set<Duration> overdue_at;  // its first few log times that lay well beyond a held span
@@ -58,6 +59,8 @@ class Heads {
 
   // Gives the head that `head` leads to or goes on from, or else adds it.
   Head& add(SignedHead head);
+  // Puts each head that `has_come` behind those that it contradicts and that `theirs` has first.
+  void defer_to(const std::vector<SignedHead>& theirs);
   // Joins the heads that the tree's spans now link.
   void join(const SpanTree& tree);
   void drop_those_without_spans(const SpanTree& tree);

@@ -50,7 +50,8 @@ Histories::Histories(Parts parts, Disk disk)
       forks_(environment_.runtime, store_, record_, parts.hearing, pool_.tree()),
       drain_(environment_.runtime, store_, parts.seal_files, pool_,
              std::bind_front(&Histories::note_refusal, this)),
-      copier_(environment_, parts.calls, pool_, std::bind_front(&ForkWatch::learn, &forks_)) {}
+      copier_(environment_, parts.calls, pool_,
+              std::bind_front(&ForkWatch::learn_from_peer, &forks_)) {}
 
 void Histories::start(ForkMemory memory) {
   dismissals_ = dismissals();
@@ -100,7 +101,8 @@ void Histories::tick(bool is_closed, const std::map<NodeName, uint64_t>& digests
   const Duration now = environment_.runtime.now();
   if (is_closed || (forks_.fork() && !is_choosing())) drain_.stop();
   if (now >= next_sort_at_ || (forks_.fork() && !successor_ && choices_.empty())) sort(is_closed);
-  copier_.tick({store_.source(), record_.placement.version}, digests);
+  const bool with_held = forks_.fork() && !record_.pending_break;
+  copier_.tick({store_.source(), record_.placement.version, with_held}, digests);
   lacks_pools_ |= copier_.lacks_a_copy();
   const Duration usually =
       seldom && forks_.heads().all().size() <= 1 ? kSaveSeldomEvery : kSaveEvery;
@@ -194,7 +196,9 @@ Result<PoolSurvey::Reply> Histories::answer(const PoolSurvey& survey) const {
   if (survey.placement_version != record_.placement.version) {
     return unavailable("it has another placement of {}", store_.source());
   }
-  return PoolSurvey::Reply{forks_.signed_heads(), shared_names()};
+  PoolSurvey::Reply reply{forks_.signed_heads(), shared_names()};
+  if (survey.with_held) std::ranges::copy(pool_.held_names(), std::back_inserter(reply.names));
+  return reply;
 }
 
 PoolMemory Histories::memory() const {

@@ -59,6 +59,7 @@ class Histories {
   void tick(bool is_closed, const std::map<NodeName, uint64_t>& digests, bool seldom = false);
   // Whether no span is on its way into the store, or will be before the next ruling.
   bool at_rest() const;
+  bool lacks_pools() const { return lacks_pools_; }
   // As ForkWatch's, and as of a moment ago.
   const std::optional<Successor>& successor() const { return successor_; }
 

@@ -129,6 +129,23 @@ bool Pool::has_synced(const SpanId& span) const {
   });
 }
 
+std::vector<PoolName> Pool::held_names() const {
+  std::vector<PoolName> names;
+  for (const auto& [last, span] : tree_.spans()) {
+    if (span.is_held && span.stored.file) names.push_back({span.after, last, SpanKind::sealed});
+  }
+  return names;
+}
+
+std::string Pool::path_of(const PoolName& name) const {
+  const auto [begin, end] = tree_.spans().equal_range(name.last);
+  for (auto next = begin; next != end && !files_.contains(name); ++next) {
+    const TreeSpan& span = next->second;
+    if (span.stored.file && span.after == name.after) return span.stored.file->path();
+  }
+  return folder_->path_of(name);
+}
+
 bool Pool::is_current() const {
   return writes_ == 0 && !flushing_ && !reading_ && read_version_ == folder_->version();
 }

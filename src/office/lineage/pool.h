@@ -35,6 +35,10 @@ class Pool {
   // The pool's spans, and those that the store holds, as of the last `refresh`.
   const SpanTree& tree() const { return tree_; }
   const Files& files() const { return files_; }
+  // The sealed spans that the store holds, by the names that they would have here.
+  std::vector<storage::PoolName> held_names() const;
+  // Of a file here, or else of one of those.
+  std::string path_of(const storage::PoolName& name) const;
   const std::shared_ptr<storage::PoolFolder>& folder() const { return folder_; }
   // Also makes live spans durable that have been held for a while, removes what the store has, and
   // scrubs.

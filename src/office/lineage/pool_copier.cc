@@ -24,6 +24,7 @@ void PoolCopier::tick(const PoolSurvey& survey, const std::map<NodeName, uint64_
   if (std::exchange(losses_, pool_.losses()) != pool_.losses()) {
     for (auto& [name, peer] : peers_) peer.copied.reset();
   }
+  if (!std::exchange(with_held_, survey.with_held) && with_held_) peers_.clear();
   has_new_peer_ = false;
   for (const auto& [name, digest] : digests) {
     if (digest == 0) continue;
@@ -33,7 +34,7 @@ void PoolCopier::tick(const PoolSurvey& survey, const std::map<NodeName, uint64_
       continue;
     peer.asked_at = now;
     busy_ = true;
-    const auto job = std::make_shared<Job>(Job{name, digest, survey.source});
+    const auto job = std::make_shared<Job>(Job{name, digest, survey.source, survey.with_held});
     calls_.call(
         name, survey, kTimeout, lifetime_.guard([this, job](Result<PoolSurvey::Reply> reply) {
           job->is_whole = job->was_answered = reply.ok();
@@ -60,7 +61,7 @@ void PoolCopier::copy_next(const JobPtr& job) {
   is_fetching_ = !job->names.empty() && !pool_.is_full();
   if (is_fetching_) return fetch(job, 0);
   busy_ = false;
-  if (!peers_.contains(job->peer)) return;
+  if (!peers_.contains(job->peer) || (with_held_ && !job->with_held)) return;
   Peer& peer = peers_[job->peer];
   peer.asked_at = environment_.runtime.now();
   peer.was_surveyed = true;
@@ -114,8 +115,9 @@ void PoolCopier::fetch(const JobPtr& job, uint64_t offset) {
 void PoolCopier::answer(const PoolChunk& request, Calls::Respond<PoolChunk> respond) {
   environment_.runtime.offload(
       kLane,
-      [folder = pool_.folder(), request]() -> Result<PoolChunk::Reply> {
-        WEIR_ASSIGN(const auto file, folder->open_file(request.name));
+      [&fs = environment_.fs, path = pool_.path_of(request.name),
+       request]() -> Result<PoolChunk::Reply> {
+        WEIR_ASSIGN(const auto file, fs.open(path, OpenMode::read));
         WEIR_ASSIGN(const uint64_t size, file->size());
         const uint64_t offset = std::min(request.offset, size);
         WEIR_ASSIGN(std::string bytes, file->read(offset, std::min(kChunkBytes, size - offset)));

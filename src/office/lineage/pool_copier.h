@@ -12,11 +12,14 @@ struct PoolSurvey {
   static constexpr uint8_t kId = 2;
   struct Reply {
     std::vector<SignedHead> heads;
-    std::vector<storage::PoolName> names;  // but for those that its store holds, and passes on
+    std::vector<storage::PoolName> names;
   };
 
   std::string source;
   uint64_t placement_version = 0;  // so that a peer which has missed a `discard` undoes nothing
+  // Stores pass on what they hold by its positions, which two histories may both have. So during a
+  // fork, those files are named and copied as if they were in the pool.
+  bool with_held = false;
 };
 
 struct PoolChunk {
@@ -60,6 +63,7 @@ class PoolCopier {
     NodeName peer;
     uint64_t digest = 0;
     std::string source;
+    bool with_held = false;
     std::set<storage::PoolName> names;
     std::string draft;
     bool is_whole = true;
@@ -77,6 +81,7 @@ class PoolCopier {
   Learn learn_;
   std::map<NodeName, Peer> peers_;
   uint64_t losses_ = 0;
+  bool with_held_ = false;
   bool busy_ = false;
   bool is_fetching_ = false;
   bool has_new_peer_ = false;

@@ -43,7 +43,11 @@ void PeerRepair::tick(const std::map<NodeName, Peer>& peers, Duration patience) 
     return !peers.contains(need.first) || !store_.lacks(need.second.holdings);
   });
   for (const auto& [name, peer] : peers) {
-    if (lacks_from(name)) needs_.try_emplace(name, Need{peer.holdings, runtime_.now()});
+    if (lacks_from(name)) {
+      needs_.try_emplace(name, Need{peer.holdings, runtime_.now()});
+    } else {
+      level_with_.insert(name);
+    }
   }
   const std::vector<NodeName> due = due_peers(peers, patience);
   if (exchange_.pulling(store_.source())) {
@@ -68,6 +72,7 @@ void PeerRepair::pull(const NodeName& peer, const Holdings& holdings) {
   auto pulled = [this, peer,
                  theirs = std::pair(holdings.era, holdings.applied)](const Status& status) {
     contradicting_.erase(peer);
+    if (status.ok() || absl::IsResourceExhausted(status)) level_with_.insert(peer);
     if (status.ok()) return static_cast<void>(needs_.erase(peer));
     failed_at_[peer] = runtime_.now();
     log::debug("copying {} from {}: {}", store_.source(), peer, message_of(status));

@@ -25,6 +25,9 @@ class PeerRepair {
   void tick(const std::map<NodeName, Peer>& peers, Duration patience);
 
   bool has_pulled_lately() const;
+  // Whether the store has at some time had all that this peer had, or all that it could take of it.
+  bool was_level_with(const NodeName& peer) const { return level_with_.contains(peer); }
+  void forget_levels() { level_with_.clear(); }
   // Those whose spans did not continue this store's applied history, at the last try.
   const std::set<NodeName>& contradicting() const { return contradicting_; }
 
@@ -45,6 +48,7 @@ class PeerRepair {
   NodeName pulling_from_;
   Duration pulled_at_ = Duration::min();  // when the last pull began
   std::set<NodeName> contradicting_;
+  std::set<NodeName> level_with_;
   Lifetime lifetime_;
 };
 

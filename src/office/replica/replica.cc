@@ -78,7 +78,8 @@ Replica::Replica(Node node, Calls& transfers, Disk disk, const ChainOptions& opt
       old_import_(node.environment, *store_, folder_ + "/spool/import", options.spool_bytes_max),
       diagnosis_(options.silence, now()),
       memory_(node.environment, memory_path(folder_)),
-      gated_since_(now()) {
+      gated_since_(now()),
+      last_gated_at_(now()) {
   store_->on_change([this] { store_changed(); });
   store_->start();
   // The heads stand by the rulings, and the first `adopt` by having had no placement.
@@ -152,6 +153,8 @@ void Replica::doubt_disk() {
   manifests_.start_over(true);  // its clock may have stood still
   close_gate();
   gated_since_ = now();
+  lacks_copies_ = true;
+  repair_.forget_levels();
   for (const NodeName& peer : peers()) quorum_read_.forget_run_of(peer);
   quorum_read_.advance();
 }
@@ -220,6 +223,7 @@ void Replica::tick(bool may_open, bool node_is_busy) {
   third_copy_.tick(now(), chain_report_, supply.feeds_others, node_is_busy);
   tend_files(supply, node_is_busy);
   mend();
+  note_copies();
   clock_.heed_peers(diagnosis_.is_long_silent(manifests_, now()));
   diagnose(supply);
   if (now() - remembered_at_ >= (has_rested_ ? kRememberAtEaseEvery : kRememberEvery)) remember();
@@ -266,6 +270,27 @@ bool Replica::is_catching_up() const {
          (chain_report_.state == ChainState::repairing && supply.filling_after);
 }
 
+const ReplicaReport* Replica::source_of_repairs(const NodeName& peer) const {
+  const ReplicaReport* report = peers_.report_of(peer);
+  const bool is_unfit = report == nullptr || report->state == ReplicaState::diverged ||
+                        report->state == ReplicaState::failed ||
+                        quorum_read_.dissenters().contains(peer);
+  return is_unfit ? nullptr : report;
+}
+
+void Replica::note_copies() {
+  if (!gate_.is_open()) last_gated_at_ = now();
+  if (!lacks_copies_ || !gate_.is_open()) return;
+  const auto may_have_more = [this](const NodeName& peer) {
+    if (node_.roster.is_stuck(peer)) return false;
+    // A peer may answer the gate before its first report has come.
+    if (peers_.report_of(peer) == nullptr) return now() - last_gated_at_ < Roster::kDownAfter;
+    return source_of_repairs(peer) != nullptr && !repair_.was_level_with(peer);
+  };
+  lacks_copies_ = histories_.lacks_pools() || std::ranges::any_of(peers(), may_have_more);
+  if (!lacks_copies_) forks_.trust_own_order();
+}
+
 void Replica::mend() {
   // A ruling waits for the replicas to be level.
   const bool stopped = eras_.is_forked() || record_.pending_break;
@@ -273,11 +298,8 @@ void Replica::mend() {
   if (state() == ReplicaState::leaving) return;
   std::map<NodeName, PeerRepair::Peer> holdings;
   for (const NodeName& peer : peers_.holders()) {
-    const ReplicaReport* report = peers_.report_of(peer);
-    if (report == nullptr || report->state == ReplicaState::diverged ||
-        report->state == ReplicaState::failed || quorum_read_.dissenters().contains(peer)) {
-      continue;
-    }
+    const ReplicaReport* report = source_of_repairs(peer);
+    if (report == nullptr) continue;
     holdings[peer] = {report->holdings, report->state == ReplicaState::open,
                       node_.roster.silent_for(peer)};
     // Held spans may be of two histories and never fit, and a ruling waits for pulls to end.

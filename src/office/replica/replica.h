@@ -160,7 +160,9 @@ class Replica final : QuorumRead::Reader {
   Diagnosis::Facts facts_for_diagnosis(const Supply& supply) const;
   void diagnose(const Supply& supply);
   bool is_being_filled() const;
+  const ReplicaReport* source_of_repairs(const NodeName& peer) const;
   void mend();
+  void note_copies();
   void hear(const HeardFile& file);
   void heed_peers();
   void heed_retention();
@@ -202,8 +204,10 @@ class Replica final : QuorumRead::Reader {
   std::vector<KeyId> signed_with_;  // the newest file
   Position position_;
   Duration gated_since_;
+  Duration last_gated_at_;
   Duration remembered_at_{};
-  bool has_rested_ = false;  // since the last tick
+  bool lacks_copies_ = true;  // as in ReplicaReport
+  bool has_rested_ = false;   // since the last tick
 };
 
 }  // namespace weir::office

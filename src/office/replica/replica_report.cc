@@ -157,6 +157,7 @@ ReplicaReport Replica::report() const {
                        .hears_nothing = diagnosis_.is_long_silent(manifests_, now())};
   report.rows_per_second = stats.rows_per_second;
   report.copied_bytes_per_second = stats.copied_bytes_per_second;
+  report.lacks_copies = lacks_copies_;
   report.served = quorum_read_.served();
   report.trails = trail_.trails(now());
   report.sealed = inlet_.sealed(report.holdings);

@@ -243,7 +243,7 @@ ChainView chain_view(const std::string& source, const SourceRecord& record,
     ReplicaView& replica = chain.replicas.emplace_back(ReplicaView{node, nodes.at(node).http});
     replica.joining = !record.placement.is_replica(node);
     if (const ReplicaReport* report = roster.replica_on(node, source)) {
-      replica.state = report->state;
+      replica.state = report->shown_state();
       replica.position = report->position;
       replica.copies_later = report->copies_later;
       replica.copy = copy_progress(*report, source, record.placement, roster);
