@@ -34,3 +34,18 @@ Nothing tells beforehand whether a statement is short. An estimate from its plan
 So while no worker comes free, a few more give each waiting statement a trial of 0.25 s. One that fails has sent nothing, and keeps its place in the queue.
 A short statement could miss its one trial on a busy machine, and then got 503. So it gets two more, of 0.75 and 2.25 s, which give way to any newcomer.
 The price is up to three restarts of a worker for each long statement that is tried.
+
+## What keeps one-line writes from 65,000
+
+Five cores have 77 CPU-µs for each of 65,000 writes a second, and the client and the office share them with the plant.
+`bench/users.py writes` ran once at 4d5cd1a4 under `perf record`, on a busy machine. The plant had 73% of the samples, the client 22% and the office 4%. That leaves the plant 56 µs, and it took 102.
+
+| Share of the plant's time | |
+|---|---|
+| The kernel: sending and receiving | 20% |
+| The rest of the kernel | 24% |
+| The C library, chiefly `malloc` and `free` | 23% |
+| Weir's own code, where no function has over 2% | 28% |
+
+By thread, connections take 69%, the loop 19% and the listener 6%. The log takes 3%, so it is not the syncs that cost.
+Each write passes from the listener to a connection's thread, to the loop, and back. Ending those hand-overs needs the handlers that never block.

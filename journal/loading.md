@@ -151,3 +151,6 @@ We expected the time to fall with the processor's. It fell by a fifth, since spl
 The aims were 8.3M for long CSV and 7.6M for line protocol. The plant alone takes 110 ns a sample, and a file is checked whole before its first write, so the two times add.
 That leaves 10 and 22 ns a row for the check, or 50 and 110 CPU-ns on five cores, where it takes 220 and 130. A check on all five cores would reach about 6.5M and 7.4M.
 Today it runs on one thread, as does the spelling, and its profile is flat: no function has over 7%.
+
+A profile of 4d5cd1a4, on five busy cores, shows the same limit. The loader took 615 CPU-ns a sample of long CSV, of which the thread that reads and splits had 86.
+For line protocol it had 112 of 370. The rest is in the threads that check, spell and send, and each step works on one piece at a time. The aims allow 120 and 132 ns from start to end.
