@@ -297,7 +297,11 @@ void ForkWatch::heed_rulings() {
   std::vector<SignedHead> chosen{head_of(record_.path.head)};
   if (is_choosing()) chosen.push_back(head_of(*record_.pending_break->followed));
   learn(chosen);
-  for (const Head& head : heads_.all()) weigh(head);
+  const Head* named = is_choosing() ? heads_.with(chosen.back().manifest.head.landmark()) : nullptr;
+  for (Head& head : heads_.all()) {
+    head.is_chosen = &head == named;
+    weigh(head);
+  }
 }
 
 bool ForkWatch::hears_another() const {

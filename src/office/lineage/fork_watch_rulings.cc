@@ -12,11 +12,7 @@ namespace {
 // A rival's later head takes an earlier one's place, even if no hash links it to that one's tip.
 const Head* head_for(const Descent& chosen, const Heads& heads) {
   if (const Head* head = heads.with(chosen.head.landmark())) return head;
-  const auto later = std::ranges::find_if(heads.all(), [&](const Head& head) {
-    return head.is_off && !head.is_aside && head.tip().position > chosen.head.position &&
-           std::ranges::count(head.manifest.epochs, newest_epoch(chosen), &Epoch::id) > 0 &&
-           !descent_of(head.manifest).contradicts(chosen);
-  });
+  const auto later = std::ranges::find_if(heads.all(), &Head::is_chosen);
   return later == heads.all().end() ? nullptr : &*later;
 }
 

@@ -181,6 +181,7 @@ void Heads::absorb(Head& head, const Head& earlier) const {
   head.ran_beside |= earlier.ran_beside;
   head.has_come |= earlier.has_come;
   head.has_returned |= earlier.has_returned;
+  head.is_chosen |= earlier.is_chosen;
   if (earlier.rival_since) head.rival_since = earlier.rival_since;
   head.heard_at = std::max(head.heard_at, earlier.heard_at);
 }

@@ -45,6 +45,7 @@ struct Head : SignedHead {
   std::optional<Position> own_from;
   std::optional<bool> is_own;  // during a fork; empty until the next look
   bool has_returned = false;   // it was set aside, and has since been the only one to be sent
+  bool is_chosen = false;      // the pending ruling follows it, or a head whose place it has taken
 };
 
 class Heads {

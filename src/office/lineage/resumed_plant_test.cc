@@ -238,6 +238,37 @@ TEST(ChosenPlant, StaysTheSuccessorThoughNoHashLinksItsNextHeadToTheChosenOne) {
   EXPECT_EQ(forks.successor().value().rival->head, manifest.head);
 }
 
+// While the ruling is pending, the heads of an epoch that the old history has left are set aside.
+TEST(ChosenPlant, StaysTheSuccessorThoughTheOldHistoryHasLeftItsEpoch) {
+  test_store::World world;
+  test_store::Node node(world, "a");
+  test_store::Chain old(1);
+  old.add_seals(3);
+  node.offer(old.sealed);
+  const Position parted = old.live[1]->header().last.position;
+  Manifest manifest{.lineage = old.lineage(),
+                    .epochs = old.epochs,
+                    .head = {{100}, 1},
+                    .landmarks = {{parted, 2}}};
+  SourceRecord record;
+  const ManifestTracker hearing(0s, {});
+  const SpanTree tree;
+  ForkWatch forks(node.machine, node.office(), record, hearing, tree);
+  const auto hear = [&] {
+    forks.judge(manifest, false);
+    for (int round = 0; round < 3; ++round, world.scheduler.run_for(1s)) forks.look();
+  };
+  hear();
+  record.pending_break = BreakRecord{.followed = forks.successor().value().rival};
+  record.path.head = {old.lineage(), old.epochs, {old.last().position + 2, 4}};
+  record.path.head.epochs.push_back({old.last().position + 1, 7, old.last().landmark()});
+  forks.heed_rulings();
+  manifest.head = {{200}, 3};
+  hear();
+  ASSERT_TRUE(forks.successor());
+  EXPECT_EQ(forks.successor()->rival->head, manifest.head);
+}
+
 // No epoch tells the gates that the two histories differ.
 TEST(ResumedPlant, AReplicaThatTookItsHistoryUnshownHoldsUpNoGate) {
   World world({.nodes = 3});
