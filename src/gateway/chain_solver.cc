@@ -51,9 +51,11 @@ struct ChainSolver::Worker {
     missing.retain(is_missing(demand));
     filled = std::exchange(filling, std::nullopt);
     lacking = solver->lacking();
+    if (!solver->has_work()) exhausted_through = demand.window_after;
     if (solver->stats().unsolved_bytes == 0) return;
     for (const SpanId& span : *lacking) {
-      if (demand.lacks(span)) filled = nearer(filled, span.range.after);
+      if (demand.lacks(span) && span.range.last > exhausted_through)
+        filled = nearer(filled, span.range.after);
     }
   }
 
@@ -64,6 +66,8 @@ struct ChainSolver::Worker {
   MissingShards missing;
   std::vector<Range> gaps;
   uint64_t taken_bytes = 0;
+  // The plant repeats nothing up to here, and the mixes that wait have given all that they can.
+  Position exhausted_through;
   std::optional<Position> filling;             // since the last tidying
   std::optional<Position> filled;              // and before it
   std::optional<std::vector<SpanId>> lacking;  // until the loop has been told
