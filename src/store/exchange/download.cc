@@ -36,6 +36,13 @@ Status write_chunk(SegmentFolder& folder, const Item& item, uint64_t offset, std
 
 }  // namespace
 
+// Only a chunk that comes too late shows that the peer is slow.
+void PeerFlow::hear_chunk(Duration now, bool is_awaited) {
+  if (silent_since && !is_awaited) latency = std::min(now - *silent_since, kLatencyMax);
+  silent_since.reset();
+  heard_at = now;
+}
+
 Download::Download(Environment environment, PeerFlow& flow, Route route, std::vector<Item> items,
                    Listener listener)
     : environment_(environment),
@@ -61,10 +68,10 @@ void Download::tick() {
   for (auto& [id, asked] : asked_) {
     const Duration silence = now - std::max(asked.first_at, flow_.heard_at);
     if (silence >= std::max(kSilenceMax, 2 * patience) || asked.requests.size() > kTimesAskedMax) {
-      // The peer may only be slow. One that is down fails the next pull before it gets this far.
-      flow_.latency = std::min(silence, kLatencyMax);
+      if (!flow_.silent_since) flow_.silent_since = now - silence;
       return finish(unavailable("{} does not answer", route_.peer));
     }
+    if (flow_.silent_since) continue;
     const bool probes = now >= std::max({flow_.heard_at, asked.last_at, probed_at_}) + patience;
     if (probes) probed_at_ = now;
     if (probes || flow_.answered_through >= asked.last_at + patience) ask(asked);
@@ -74,7 +81,8 @@ void Download::tick() {
 }
 
 void Download::advance() {
-  const size_t window = std::max<size_t>(kChunksInFlightMax / flow_.downloads, 1);
+  const size_t window =
+      flow_.silent_since ? 1 : std::max<size_t>(kChunksInFlightMax / flow_.downloads, 1);
   while (asked_.size() + writing_ < window) {
     const bool all_asked =
         begun_.empty() || begun_.back()->asked_bytes >= begun_.back()->item.size_bytes;

@@ -19,6 +19,11 @@ struct PeerFlow {
   Duration heard_at = Duration::min();
   Duration answered_through = Duration::min();  // when the newest answered request was sent
   Duration latency{};                           // of the slowest recent answers
+  // Since when nothing has come, once a download has failed for that. The path may be broken, or
+  // only slow, so each download then asks for a single chunk, once.
+  std::optional<Duration> silent_since;
+
+  void hear_chunk(Duration now, bool is_awaited);
 };
 
 // A whole item: a file is in a draft, which its taker must publish or discard.

@@ -42,15 +42,20 @@ struct SpanExchange::State {
         tagged::encode(exchange::Reply{request.source, request.id, {}, failure}));
   }
 
-  void receive_chunk(const NodeName& from, std::string message) {
-    flows[from].heard_at = environment.runtime.now();
-    const auto id = ByteReader(message).fixed<uint64_t>();
+  exchange::Download* awaiting(const NodeName& from, uint64_t id) const {
     for (const auto& [source, chain] : attached) {
       for (const exchange::Pull* pull : {chain.pull.get(), chain.compacted_pull.get()}) {
-        exchange::Download* download = pull ? pull->awaiting(from, id) : nullptr;
-        if (download) return download->take_chunk(id, std::move(message));
+        if (exchange::Download* found = pull ? pull->awaiting(from, id) : nullptr) return found;
       }
     }
+    return nullptr;
+  }
+
+  void receive_chunk(const NodeName& from, std::string message) {
+    const auto id = ByteReader(message).fixed<uint64_t>();
+    exchange::Download* download = awaiting(from, id);
+    flows[from].hear_chunk(environment.runtime.now(), download != nullptr);
+    if (download) download->take_chunk(id, std::move(message));
   }
 
   void receive(const NodeName& from, exchange::Reply reply) {

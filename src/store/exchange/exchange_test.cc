@@ -171,6 +171,31 @@ TEST_F(TappedExchangeTest, ASlowNetworkDoesNotFillWithRepeats) {
   EXPECT_TRUE(b.table() == a.table());
 }
 
+TEST_F(TappedExchangeTest, PullsThatTimeOutOnAVerySlowNetworkLearnToWait) {
+  tap_a();
+  for (int i = 0; i < 6; ++i) chain.add(large_tick(chain, 4, true));
+  a.offer(chain.sealed);
+  tap.bytes_per_s = 1e5;
+  std::optional<Status> outcome = unavailable("it has not begun");
+  for (int second = 0; second < 1000 && outcome != ok(); ++second, world.scheduler.run_for(1s)) {
+    if (!std::exchange(outcome, std::nullopt)) continue;
+    b.exchange->pull("s01", "a", {}, [&](const Status& status) { outcome = status; });
+  }
+  EXPECT_EQ(outcome, ok());
+  EXPECT_LT(tap.total_bytes, a.store->stats().file_bytes * 5 / 2);
+}
+
+TEST_F(ExchangeTest, APathThatLostAllChunksIsUsedAgainWithinSecondsOfMending) {
+  chain.add(large_tick(chain, 2, true));
+  a.offer(chain.sealed);
+  world.network.faults.narrow = {"a"};
+  for (int second = 0; second < 25; ++second, world.scheduler.run_for(1s)) {
+    if (second == 20) world.network.faults.narrow.clear();
+    if (!b.exchange->pulling("s01")) b.exchange->pull("s01", "a", {}, [](const Status&) {});
+  }
+  EXPECT_TRUE(b.table() == a.table());
+}
+
 TEST_F(ExchangeTest, APullOutlastsTheCompactionOfWhatWasListed) {
   chain.add_seals(8);
   a.offer(chain.sealed);
