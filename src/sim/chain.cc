@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kSettleLimit = 30s;
 constexpr Duration kHealLimit = 60s;
 constexpr Duration kLagPromised = 10s;
+constexpr Duration kSlowWorkMax = 5min;
 
 Budget budget_for(Run& run, Chain::Fate fate) {
   const bool small = fate == Chain::Fate::beyond_budget || fate == Chain::Fate::beyond_disk ||
@@ -329,6 +330,8 @@ void Chain::require_convergence() {
     return fail(has_rival() ? "the operator cannot resolve the fork"
                             : "P1: the office does not catch up");
   }
+  if (!run_.await([&] { return !office_.site().has_slow_work(); }, kSlowWorkMax))
+    return fail("a slow disk of the office never finishes its work");
   whole = settle_plant();
   if (loses_last_files_) {
     lose_link();

@@ -211,7 +211,21 @@ void Site::slow_disk(Server& server) {
   if (delay >= 300ms) return;
   const Duration usual = std::exchange(delay, run_.chance(0.7) ? 300ms : 2s);
   run_.at(run_.now() + (delay == 2s ? 200ms : run_.between(0s, 2s)),
-          [&delay, usual] { delay = std::min(delay, usual); });
+          [this, &server, &delay, usual] {
+            delay = std::min(delay, usual);
+            watch_queued_work(server);
+          });
+}
+
+// Each piece of work keeps the delay that it was queued with, so a burst outlasts the slow spell.
+void Site::watch_queued_work(Server& server) {
+  std::vector<Lane> lanes;
+  const auto list = [&](const Lane& lane) {
+    lanes.push_back(lane);
+    return false;
+  };
+  server.machine.hang_lanes(list, 0s);
+  for (const Lane& lane : lanes) server.machine.on_lane(lane, [share = slow_work_] {});
 }
 
 // As a bad sector does: some work hangs, and the rest of the node seems well.

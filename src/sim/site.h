@@ -72,6 +72,8 @@ class Site {
   bool has_filled_disk() const { return disk_filled_; }
   // Or had one at the last call.
   bool has_full_disk();
+  // Whether work that was queued on a slow disk is still under way.
+  bool has_slow_work() const { return slow_work_.use_count() > 1; }
   bool has_had_rot() const { return rotten_; }
   // By rot, by a power cut that tore unsynced writes, or as `note_damaged_files` was told.
   bool may_have_damaged_files() const { return rotten_ || files_damaged_; }
@@ -101,6 +103,7 @@ class Site {
   void fail_syncs(Server& server);
   void fill_disk(Server& server);
   void slow_disk(Server& server);
+  void watch_queued_work(Server& server);
   void hang_some_lanes(Server& server);
   void hang_outbox(Server& server);
   void narrow_port(Server& server);
@@ -128,6 +131,7 @@ class Site {
   bool rotten_ = false;  // the amnesiac may have damage that nobody has met yet
   Server* long_dead_ = nullptr;
   std::map<const Server*, std::string> traced_;
+  std::shared_ptr<int> slow_work_ = std::make_shared<int>();  // each such lane holds a share
   Lifetime suspension_;
 };
 

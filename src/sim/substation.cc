@@ -11,6 +11,8 @@ namespace weir::sim {
 namespace {
 
 constexpr Duration kClientPatience = 5s;
+// How long a node that catches up waits for the only peer that may have what the other has dropped.
+constexpr Duration kLastCopyPatience = 30s;
 
 // Tiny, so that a short run trims, evicts and votes out.
 ReplicatedLog::Options small_log_options(Run& run, std::vector<NodeName> voters) {
@@ -311,9 +313,48 @@ bool Substation::read_above_damage(const Node& node, const Snapshot& snapshot, D
   return true;
 }
 
+// Whether it lacks what one peer has dropped, and the other has kept with damage.
+bool Substation::awaits_rotten_last_copy(const Node& node) const {
+  const Position dropped = *floors().rbegin();
+  const auto keeps_it = [&](const auto& peer) {
+    if (peer.get() == &node || !peer->running() || !site_.has_rot(*peer)) return false;
+    const std::vector<Range> damage = peer->plant->replica().store().proved_damage();
+    return !damage.empty() && damage.front().last <= dropped;
+  };
+  return node.plant->replica().store().sealed().position < dropped &&
+         std::ranges::any_of(nodes_, keeps_it);
+}
+
+// As the runbook says, where there is no sound copy.
+void Substation::remove_damaged_last_copies(Node& node) {
+  if (!std::ranges::all_of(nodes_, &Node::running)) return;
+  const std::vector<Alarm> alarms = node.plant->replica().alarms();
+  if (std::ranges::count(alarms, "last_copy_damaged", &Alarm::code) == 0) return;
+  const std::vector<Range> unopened = node.plant->replica().store().stats().unopened;
+  const auto has_dropped_one = [&](const auto& peer) {
+    const Position floor = peer->plant->replica().store().floor().position;
+    return peer.get() == &node ||
+           std::ranges::any_of(unopened, [&](const Range& file) { return file.after < floor; });
+  };
+  if (!site_.has_rot(node) || !std::ranges::all_of(nodes_, has_dropped_one)) {
+    return run_.require(violation("{}: P9: waits for a last copy, and has none", node.name()));
+  }
+  run_.note("{}: the operator removes the files that it cannot open", node.name());
+  run_.mark("damaged last copy removed");
+  site_.crash(node, false);
+  for (const auto& [path, bytes] : node.machine.disk.image()) {
+    for (const Range& file : unopened) {
+      const std::string name = fmt::format("/{:012}-{:012}-", file.after.value, file.last.value);
+      if (path.find(name) != std::string::npos) node.machine.disk.remove(path).IgnoreError();
+    }
+  }
+  site_.start_all();
+}
+
 std::optional<View> Substation::settle(Duration limit) {
   retries_.renew();
-  const Duration deadline = run_.now() + limit;
+  const Duration began = run_.now();
+  Duration deadline = began + limit;
   std::optional<View> whole;
   std::deque<Node*> left;
   for (const auto& node : nodes_) left.push_back(node.get());
@@ -326,6 +367,8 @@ std::optional<View> Substation::settle(Duration limit) {
       return *saved && refused_for_damage_ == node && has_rotten_last_copy(*node);
     };
     while (!*shown && !must_refuse() && run_.now() < deadline && !run_.failed()) {
+      remove_damaged_last_copies(*node);
+      if (awaits_rotten_last_copy(*node)) deadline = began + kLastCopyPatience + limit;
       node->machine.post([this, &node = *node, shown, saved] {
         const RequestId id = run_.next_id();
         write(node, id, random_write(run_, id), [this, &node, shown, saved] {

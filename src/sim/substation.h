@@ -65,6 +65,8 @@ class Substation {
   void erase(Node& node);
   void submit(Node& node, RequestId id, Effects effects, SharedBytes entry, Callback<> saved);
   bool has_rotten_last_copy(const Node& node) const;
+  bool awaits_rotten_last_copy(const Node& node) const;
+  void remove_damaged_last_copies(Node& node);
   bool read_above_damage(const Node& node, const Snapshot& snapshot, Duration began);
   void read(Node& node, Callback<const View&> seen);
 
