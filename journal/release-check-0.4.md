@@ -17,16 +17,30 @@ Any change of a protocol changes each seed's course, so a seed replays only on i
 | 1006421 | A second, rotten copy of a piece was written into a file that the store had already checked | 573a1652 |
 | 1004471, 1005039 | A ruling waited for a span that was larger than the room for held spans | 066654c9 |
 | 1006376, 1020648 | An idle plant's heartbeats were late, and their few hundred bytes were taken for the diode's rate. It then needed over 10 s to grow from 8 bytes a second. An earlier guess, that stalls passed for polling, had mended something else | e143a753 |
+| `--forks` 1110588 | A ruling never ended. The plant had been resumed in an epoch that the old history had since left, so its heads counted as set aside. A file was lost just then, and the search for the head that had replaced the chosen one passed over all those | The chosen head carries a mark, which its successors keep |
+| 1102572, `--story cold_store` 1116948, and by its message 1006828 | The alarm with the resend code came only once the gap was overdue. We first blamed partly arrived spans. In fact any mix that waited counted as filling its spans, long after the plant had stopped repeating them | It counts only while the plant repeats the span, or the solver still has work |
+
+## The simulator's own demand was wrong
+
+| Seeds | What happened | The demand now |
+|---|---|---|
+| 1108973, `--forks` 1111622, and by their messages 1002907 and 1007580 | A plant node waited with `last_copy_damaged`, as it should | The alarm must be true. The operator then removes the file, as the runbook says, and the node must save and show a write within the same 30 s |
+| `--forks` 1112660 | A plant node waited its 30 s for the only peer that had kept some files, of which two had rotted. The limit was 30 s too | That wait is added to the limit, in this case alone |
+| 1114644 | A replica took 53 live spans from a peer while its disk was slow for 0.2 s. Each kept the delay of up to 2 s that it was queued with, so that disk was busy for 53 s, far into the calm | The 10 s for a write in calm begin once such work is done |
+
+We first blamed 1114644 on a pull's patience, which was wrong, but that was a stall too. Each download that failed in silence made the next wait four times as long, up to a minute, since the peer might only be slow.
+So a path that had lost large messages stayed unused for up to 30 s after it mended. Now only a chunk that arrives late lengthens the patience, and until any arrives a download asks for a single one.
+`APathThatLostAllChunksIsUsedAgainWithinSecondsOfMending` shows it. On a path of 100 kB/s, the old rule also sent 98 MB to copy 24 MB, and the new one sends under 60 MB.
+
+With the fixes, or for 1114644 and 1113351 with longer limits, each of those seeds of the second sweep ran to its end and passed every other check. So none hid a loss or a wrong answer.
 
 ## Not fixed
 
 | Seeds | What is known |
 |---|---|
-| 1006828, 1102572, 1105663 | The alarm with the resend code comes late. By reading, a partly arrived span counts as filling until it is overdue |
-| 1002907, 1007580, 1108973 | A plant node waits with `last_copy_damaged`, as it should. The simulator demands writes through every node |
+| `--story third_copy` 1113351 and 1105663 | The office had room for 12 kB of a backlog of 30 kB. Old shards cross with young ones riding on them, and the node drops the youngest spans first, so it can rarely solve the oldest. The first seed caught up after 60 s. In the second the window moved on, and the chain halted with its resend code. A cure would keep the thin mixes next to the gap, and just their riders. It is a known issue |
 | 1019381 | The stated limit of an idle copy |
 | `--story cut_off_for_a_turn` 1018225 | A span whose packets had crossed was not solved, and needed a second turn. The cause was not found |
-| `--forks` 1110588, 1111622 and 1112660; `--story third_copy` 1113351; 1114644; `--story cold_store` 1116948 | Stalls, by their messages. Not traced |
 
 ## Planted bugs
 

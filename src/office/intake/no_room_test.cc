@@ -1,4 +1,6 @@
 // What becomes of packets that a replica cannot keep.
+#include <gtest/gtest-spi.h>
+
 #include "link/format/resend_code.h"
 #include "link/send/export.h"
 #include "office/test_world.h"
@@ -132,6 +134,28 @@ TEST(NoRoom, SpansBeyondAGapStayIfTheDiskHasRoomAgain) {
   EXPECT_EQ(import_file(world, share(gap->substr(0, gap->size() / 2))), ok());
   world.run_for(3s);
   EXPECT_GE(held().empty() ? world.chain().applied : held().back().last, held_through);
+}
+
+// The backlog has about 90 kB. Its old shards cross with young ones riding on them, and the node
+// drops those young ones for room.
+TEST(NoRoom, KnownBugWithRoomForHalfOfABacklogItNeedsAResend) {
+  World world(
+      {.nodes = 3,
+       .office = {.chain = {.store = {.held_bytes_max = 10'000}, .spool_bytes_max = 40'000}}});
+  world.plant().rows_per_tick = 40;
+  world.run_for(3s);
+  world.link().divert = [](const SharedBytes&) {};
+  world.run_for(kSmallBudget.outage - 2s);
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o1"); };
+  const bool heals_unaided = world.catches_up();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals_unaided), "heals_unaided");
+  EXPECT_TRUE(world.eventually(
+      [&] {
+        world.resend_what_alarms_ask_for();
+        return world.chain().report.state == ChainState::live;
+      },
+      3min));
+  EXPECT_TRUE(world.catches_up());
 }
 
 }  // namespace
