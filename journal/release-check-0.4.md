@@ -19,6 +19,7 @@ Any change of a protocol changes each seed's course, so a seed replays only on i
 | 1006376, 1020648 | An idle plant's heartbeats were late, and their few hundred bytes were taken for the diode's rate. It then needed over 10 s to grow from 8 bytes a second. An earlier guess, that stalls passed for polling, had mended something else | e143a753 |
 | `--forks` 1110588 | A ruling never ended. The plant had been resumed in an epoch that the old history had since left, so its heads counted as set aside. A file was lost just then, and the search for the head that had replaced the chosen one passed over all those | The chosen head carries a mark, which its successors keep |
 | 1102572, `--story cold_store` 1116948, and by its message 1006828 | The alarm with the resend code came only once the gap was overdue. We first blamed partly arrived spans. In fact any mix that waited counted as filling its spans, long after the plant had stopped repeating them | It counts only while the plant repeats the span, or the solver still has work |
+| `--story resumed_plant` 2, once other fixes had changed its course | After a ruling, a gateway kept the gap's first span for good. One replica had missed that span's head, and had it in its pool. The door took that for a copy which the other two could fetch, and they took the offer for a reason not to halt | A replica says whether it has a span in its history, or only aside |
 
 ## The simulator's own demand was wrong
 

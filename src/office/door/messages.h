@@ -60,6 +60,7 @@ enum class Holding : uint8_t {
   lacks_rows,  // so it copies the span by itself, once a peer has it
   waits,       // it is storing the span, or cannot take it yet
   has,         // synced, or it has no use for it
+  has_aside,   // likewise, but its history lacks those rows, so no peer can copy them from it
 };
 
 struct SpanQuery {

@@ -279,6 +279,7 @@ void OfficeDoor::conclude(Poll& poll) {
                !report->unheard.contains(peer.first);
       };
       answers.push_back(holdings[needs.size()]);
+      if (answers.back() == Holding::has_aside) answers.back() = Holding::has;
       if (answers.back() == Holding::lacks_rows && std::ranges::none_of(poll.answers, can_give_it))
         answers.back() = Holding::lacks;
     }

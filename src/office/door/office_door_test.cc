@@ -186,6 +186,19 @@ TEST_F(AtTheDoor, OneReplicaIsNotEnoughAndItsPeerFetchesTheSpanFromIt) {
   EXPECT_TRUE(world_.eventually([&] { return ask(span) == Need::has; }));
 }
 
+// Replicas that have heard different heads may take one span for different histories'.
+TEST_F(AtTheDoor, NoReplicaWaitsToCopyASpanThatItsPeerHasOnlySetAside) {
+  Holding of_o3 = Holding::has;
+  Calls o3(world_.machine("o3").environment(), "office-questions");
+  o3.serve<SpanQuery>([&](const NodeName&, const SpanQuery&, Calls::Respond<SpanQuery> respond) {
+    respond(SpanQuery::Reply{of_o3});
+  });
+  world_.crash("o2");
+  EXPECT_EQ(ask(seals().front()), Need::later);
+  of_o3 = Holding::has_aside;
+  EXPECT_EQ(ask(seals().front()), Need::lacks);
+}
+
 TEST_F(AtTheDoor, AReplicaWhoseDiskHangsDelaysOnlyTheFirstSpan) {
   const std::string second = second_fed();
   world_.machine(second).block({"incoming-s01", Priority::bulk}, 1h);

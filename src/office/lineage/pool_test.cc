@@ -244,6 +244,7 @@ void expect_kept_without_its_head(World& world, const Span& span) {
   ASSERT_TRUE(world.eventually([&] { return has_alarm(world, "spans_left_out"); }));
   EXPECT_EQ(world.chain().report.state, ChainState::live);
   EXPECT_EQ(pooled_on(world, "o2"), Landmarks{last});
+  EXPECT_EQ(inlet.answer(question), Holding::has_aside);
 }
 
 TEST(Pool, ASpanOfAnotherHistoryWhoseHeadNeverCameIsKeptAndStopsNothing) {

@@ -106,6 +106,12 @@ Holding Inlet::holding(const SpanQuestion& question) {
   return found;
 }
 
+Holding Inlet::answer(const SpanQuestion& question) {
+  const Holding found = holding(question);
+  const SpanId& span = question.span;
+  return found == Holding::has && store_.wants(span.range, span.kind) ? Holding::has_aside : found;
+}
+
 bool Inlet::is_gap_offered() const {
   // What waits at a gateway may then all be another history's.
   if (histories_.pool().is_full_for_others() && filled_at_ < now() - kRetryAfter) return false;

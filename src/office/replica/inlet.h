@@ -32,6 +32,8 @@ class Inlet {
   void tick();
 
   Holding holding(const SpanQuestion& question);
+  // The same for a door's question, which also tells `has_aside` from `has`.
+  Holding answer(const SpanQuestion& question);
   // What does not fit in memory is dropped, for the gateway or a peer to bring again.
   void take_live(const SpanQuestion& of, SharedBytes bytes);
   void take(SpanPiece piece, Done done);

@@ -86,7 +86,7 @@ void ReplicaSet::serve_doors(DoorCalls& calls) {
     Replica* replica = find(query.source);
     if (replica == nullptr) return respond(not_here(query.source));
     SpanQuery::Reply holdings;
-    for (const SpanQuestion& span : query.spans) holdings.push_back(replica->inlet().holding(span));
+    for (const SpanQuestion& span : query.spans) holdings.push_back(replica->inlet().answer(span));
     respond(std::move(holdings));
   });
   calls.pieces.serve<SpanPiece>([this](const NodeName& from, SpanPiece piece, auto respond) {
