@@ -10,6 +10,8 @@ With --history the office first gets that much. An outage that is shorter than t
 this: --history 27000 --budget 28800 --outage 3600. So do the shapes "queue" and "landing", since
 what they keep is the outage's first part. With any shape but "blackhole", the whole outage then
 passes in real time.
+
+With --resend the outage must be longer than the budget. The time then runs from the resend's order.
 """
 
 import argparse
@@ -91,12 +93,15 @@ def parse_arguments(
     parser.add_argument("--lose-gateway", type=float, metavar="S", help="for good")
     parser.add_argument("--flap", type=float, metavar="S", help="down for a quarter of each period")
     parser.add_argument("--relapse", type=float, metavar="S", help="down again, for half as long")
+    parser.add_argument("--resend", action="store_true", help="what the budget did not cover")
     parser.add_argument("--threads", type=int, default=8, help="for building the histories")
     parser.add_argument("--patience", type=float, help="seconds; by default ten catch-ups")
     add_more(parser)
     options = parser.parse_args()
     if options.shape in ("queue", "landing") and not options.history:
         parser.error(f"--shape {options.shape} needs --history")
+    if options.resend and (options.budget or math.inf) >= options.outage:
+        parser.error("--resend needs a --budget that is shorter than the outage")
     window = options.history + options.outage
     options.budget = options.budget or window
     options.catch_up = options.catch_up or options.budget // 48
@@ -258,6 +263,26 @@ def end_outage(options: argparse.Namespace, cluster: Cluster) -> None:
         wait_until(lambda: all(node.status() for node in cluster.office), "office")
 
 
+def order_resend(options: argparse.Namespace, cluster: Cluster) -> None:
+    """As soon as the office asks for it. This sets the outage to what is missing then."""
+
+    def code_of(plant: Substation) -> str:
+        def shown() -> list[str]:
+            alarms = cluster.chain(plant.name)["alarms"]
+            return [alarm["resend_code"] for alarm in alarms if alarm.get("resend_code")]
+
+        return str(wait_until(shown, "a resend code", options.patience)[0])
+
+    end_outage(options, cluster)
+    plants = cut_off(options, cluster)
+    codes = [code_of(plant) for plant in plants]
+    options.outage = min(cluster.chain(plant.name)["catch_up"]["missing_s"] for plant in plants)
+    print(f"the resend is of {options.outage:.0f} s", flush=True)
+    for plant, code in zip(plants, codes, strict=True):
+        leader = plant.leader()
+        weir("resend", code, "--ca", leader.authority, *leader.target)
+
+
 def is_current(cluster: Cluster, chain: Any, mark: int) -> bool:
     """Whether a query sees the mark, and the chain is within a second of its plant."""
     if chain["gaps"] or chain["lag_s"] is None or chain["lag_s"] > 1:
@@ -378,8 +403,10 @@ def measure(options: argparse.Namespace, cluster: Cluster, bytes_per_s: float) -
     moved = (f"{what} {counted[name] / backlog:.2f}" for what, name in MOVED.items())
     print("for each byte of it:", ", ".join(moved))
     worst = max(courses.values(), key=Course.time_left_error)
+    shown = sum(len(c.forecasts) / max(c.looks, 1) for c in courses.values()) / len(courses)
     print(
-        f"time left: off by {worst.time_left_error():.0%} at worst; at:end", worst.forecast_ends()
+        f"time left: shown {shown:.0%} of the time, off by {worst.time_left_error():.0%} at worst;",
+        f"at:end {worst.forecast_ends()}",
     )
     print("alarms:", *sorted({code for c in courses.values() for code in c.alarms}), flush=True)
 
@@ -396,6 +423,8 @@ def run(options: argparse.Namespace, cluster: Cluster, stack: contextlib.ExitSta
     if options.history == options.built:
         begin_outage(options, cluster)
     time.sleep(options.running)
+    if options.resend:
+        order_resend(options, cluster)
 
     def probe(some: list[Substation]) -> list[Probe]:
         return [stack.enter_context(Probe(cluster, plant, marks_per_s=10)) for plant in some]

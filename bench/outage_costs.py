@@ -53,12 +53,14 @@ class Course:
     current_s: float | None = None
     whole_s: float | None = None  # each replica that is up has the backlog
     forecasts: list[tuple[float, float]] = field(default_factory=list)
+    looks: int = 0  # until it was current, with or without a forecast
     alarms: set[str] = field(default_factory=set)
 
     def note(self, chain: Any, elapsed: float) -> None:
         self.alarms |= {alarm["code"] for alarm in chain["alarms"]}
         self.alarms |= {"halted"} & {chain["state"]}
         if self.current_s is None:
+            self.looks += 1
             if chain["catch_up"] and chain["catch_up"]["left_s"] is not None:
                 self.forecasts.append((elapsed, chain["catch_up"]["left_s"]))
         elif self.whole_s is None:
