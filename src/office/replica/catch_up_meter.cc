@@ -17,6 +17,12 @@ constexpr Duration kSteadyForMin = 3s;
 // A span that comes alone is checked, sent, and then checked and synced. In a queue, these overlap.
 constexpr double kSteps = 3;
 constexpr double kOverlappedSecondsPerByte = 4e-9;
+// So do its syncs and round trips, which take as long for a small span as for a large one.
+constexpr Duration kOverlappedWait = 80ms;
+// For what is unfinished when the last packet comes. Nothing earlier shows this pace.
+constexpr double kSolvingSecondsPerByte = 0.7e-9;
+// Until the link has gained this many new spans' worth, its pace jumps with each seal.
+constexpr double kSpansGainedMin = 5;
 
 Duration bounded(double seconds) { return from_seconds(std::min(seconds, 1e9)); }
 
@@ -24,7 +30,7 @@ Duration bounded(double seconds) { return from_seconds(std::min(seconds, 1e9)); 
 
 void CatchUpMeter::observe(const Reading& reading) {
   if (entries_.empty()) {
-    entries_.push_back(first_ = {reading});
+    entries_.push_back(first_ = least_needed_ = {reading});
     gained_at_ = lacked_at_ = idle_at_ = reading.now;
   }
   const Entry last = entries_.back();
@@ -34,10 +40,28 @@ void CatchUpMeter::observe(const Reading& reading) {
   }
   if (reading.missing_bytes != 0) lacked_at_ = reading.now;
   missing_max_ = std::max(missing_max_, reading.missing);
-  entries_.push_back({reading, last.busy_for});
+  entries_.push_back({reading, last.busy_for, last.emptied});
   if (last.waiting_bytes > 0) entries_.back().busy_for += reading.now - last.now;
-  if (reading.waiting_bytes == 0) idle_at_ = reading.now;
+  if (reading.waiting_bytes == 0) {
+    idle_at_ = reading.now;
+    entries_.back().emptied += reading.installed_bytes > last.installed_bytes;
+  }
+  note_new_spans(last);
   while (entries_.front().now < reading.now - kRemembered) entries_.pop_front();
+}
+
+void CatchUpMeter::note_new_spans(const Entry& last) {
+  const Entry& newest = entries_.back();
+  const uint64_t needed = newest.needed_bytes();
+  const uint64_t added = needed - std::min(needed, last.needed_bytes());
+  // So much at once is no new span. The solver has changed, or has only now learnt of the gap.
+  const bool leaps = !last.missing_bytes || added > (needed - first_.taken_bytes) / 10;
+  if (leaps || needed < least_needed_.needed_bytes()) {
+    least_needed_ = newest;
+    new_span_bytes_ = 0;
+  } else {
+    new_span_bytes_ = std::max(new_span_bytes_, added);
+  }
 }
 
 // Every shard came a while ago, and the gap is still closing.
@@ -64,6 +88,16 @@ bool CatchUpMeter::is_learning() const {
              static_cast<double>(*newest.missing_bytes) + kCodedShare * taken;
 }
 
+// Each of the two legs may be the slower by far, so both must have shown what they can do.
+bool CatchUpMeter::lacks_a_pace(std::optional<Duration> pass) const {
+  const Entry& newest = entries_.back();
+  if (!newest.is_mixed || pass) return false;
+  const double gained_bytes = gained_bytes_per_s() * to_seconds(elapsed());
+  if (newest.missing_bytes > 0 && gained_bytes <= kSpansGainedMin * new_span_bytes_) return true;
+  return newest.unfinished_bytes + newest.waiting_bytes > 0 &&
+         newest.installed_bytes == first_.installed_bytes;
+}
+
 CatchUp CatchUpMeter::estimate(std::optional<Duration> pass) const {
   const Reading& newest = entries_.back();
   CatchUp result{.missing = newest.missing, .office_is_slower = newest.copies_later};
@@ -73,7 +107,7 @@ CatchUp CatchUpMeter::estimate(std::optional<Duration> pass) const {
     const std::optional<Duration> delivery = delivery_left();
     std::optional<Duration> link = link_time_left(pass);
     if (link) *link += kInstalling;
-    const std::optional<Duration> crossing = std::max(link, work_left());
+    const std::optional<Duration> crossing = std::max(link, solving_left());
     result.left = std::max(crossing, delivery);
     result.office_is_slower |=
         delivery >
@@ -114,7 +148,7 @@ CatchUp CatchUpMeter::reliable(std::optional<Duration> pass, bool is_foreseeable
                               : is_foreseeable;
   const bool is_early = entries_.back().is_mixed && !pass && elapsed() < kInstalling;
   if (is_early) ends_.clear();
-  if (is_measured && steady && !is_early && !is_learning()) return result;
+  if (is_measured && steady && !is_early && !is_learning() && !lacks_a_pace(pass)) return result;
   result.left.reset();
   result.progress = share_done();
   return result;
@@ -136,15 +170,36 @@ std::optional<Duration> CatchUpMeter::link_time_left(std::optional<Duration> pas
   return stalled ? *pass - elapsed() % *pass : 0s;
 }
 
+// Packets are wanted more in some stretches of a pass than in others, so all of it counts.
+double CatchUpMeter::taken_bytes_per_s() const {
+  const Entry& newest = entries_.back();
+  if (newest.taken_bytes <= first_.taken_bytes || elapsed() <= 0s) return 0;
+  return static_cast<double>(newest.taken_bytes - first_.taken_bytes) / to_seconds(elapsed());
+}
+
+// The spans that the plant seals meanwhile must cross too. On a small link they take most of it.
+double CatchUpMeter::gained_bytes_per_s() const {
+  const Entry& newest = entries_.back();
+  if (elapsed() <= 0s) return 0;
+  const auto new_bytes = static_cast<double>(newest.needed_bytes() - least_needed_.needed_bytes());
+  return taken_bytes_per_s() - new_bytes / std::max(to_seconds(newest.now - least_needed_.now),
+                                                    to_seconds(elapsed()) / 2);
+}
+
 std::optional<Duration> CatchUpMeter::work_left() const {
   const Entry& newest = entries_.back();
-  if (!newest.missing_bytes) return std::nullopt;
-  // Packets are wanted more in some stretches of a pass than in others, so all of it counts.
-  if (newest.taken_bytes <= first_.taken_bytes || elapsed() <= 0s) return std::nullopt;
-  const double bytes_per_s =
-      static_cast<double>(newest.taken_bytes - first_.taken_bytes) / to_seconds(elapsed());
+  const double bytes_per_s = newest.is_mixed ? gained_bytes_per_s() : taken_bytes_per_s();
+  if (!newest.missing_bytes || bytes_per_s <= 0) return std::nullopt;
   const double crossing_s = static_cast<double>(*newest.missing_bytes) / bytes_per_s;
   return newest.is_mixed ? bounded(crossing_s) + kInstalling : bounded(kCodedShare * crossing_s);
+}
+
+// Spans are delivered while later ones are being solved, so this does not add to their time.
+std::optional<Duration> CatchUpMeter::solving_left() const {
+  const Entry& newest = entries_.back();
+  const std::optional<Duration> crossing = work_left();
+  if (!crossing || !newest.is_mixed) return crossing;
+  return *crossing + bounded(static_cast<double>(newest.unfinished_bytes) * kSolvingSecondsPerByte);
 }
 
 // That delivering takes. It changes as other chains come and go, so only the later half counts.
@@ -159,10 +214,12 @@ std::optional<double> CatchUpMeter::seconds_per_byte() const {
   const Entry& from = first_with(oldest);
   const Entry& to = first_with(newest);
   if (to.installed_bytes <= from.installed_bytes) return std::nullopt;
-  const double seconds = to_seconds(to.busy_for - from.busy_for) /
-                         static_cast<double>(to.installed_bytes - from.installed_bytes);
+  const auto bytes = static_cast<double>(to.installed_bytes - from.installed_bytes);
+  const double seconds = to_seconds(to.busy_for - from.busy_for) / bytes;
   if (newest.now - idle_at_ >= kLastingQueue) return seconds;
-  return std::max(seconds - kOverlappedSecondsPerByte, seconds / kSteps);
+  const double waits_s =
+      static_cast<double>(to.emptied - from.emptied) * to_seconds(kOverlappedWait);
+  return std::max(seconds - std::max(kOverlappedSecondsPerByte, waits_s / bytes), seconds / kSteps);
 }
 
 std::optional<Duration> CatchUpMeter::delivery_left() const {

@@ -1,9 +1,9 @@
 // Estimates how long a replica's catch-up will still take (journal/time-left.md).
 //
 // It is the latest of three times. The gateway needs the bytes that it still lacks, at the rate at
-// which useful packets have come. All must pass from there to the replica. And a plant up to
-// release 0.3 needs one pass of the smallest carousel that holds the whole gap, and says how long
-// that is.
+// which useful packets have outrun new data. All must pass from there to the replica. And a plant
+// up to release 0.3 needs one pass of the smallest carousel that holds the whole gap, and says how
+// long that is.
 #pragma once
 
 #include <deque>
@@ -40,7 +40,10 @@ class CatchUpMeter {
 
  private:
   struct Entry : Reading {
-    Duration busy_for{};  // in all, while spans were waiting at the gateway
+    Duration busy_for{};   // in all, while spans were waiting at the gateway
+    uint64_t emptied = 0;  // how often it has stored spans and left none waiting
+
+    uint64_t needed_bytes() const { return taken_bytes + missing_bytes.value_or(0); }
   };
 
   Duration elapsed() const { return entries_.back().now - first_.now; }
@@ -48,15 +51,22 @@ class CatchUpMeter {
   double share_done() const;
   bool is_installing() const;
   bool is_learning() const;
+  bool lacks_a_pace(std::optional<Duration> pass) const;
   const Entry& half_way() const;
   std::optional<Duration> link_time_left(std::optional<Duration> pass) const;
+  void note_new_spans(const Entry& last);
+  double taken_bytes_per_s() const;
+  double gained_bytes_per_s() const;
   std::optional<Duration> work_left() const;
+  std::optional<Duration> solving_left() const;
   std::optional<double> seconds_per_byte() const;
   std::optional<Duration> delivery_left() const;
   std::optional<Duration> extrapolated() const;
 
   Entry first_;
-  std::deque<Entry> entries_;  // of the last two minutes
+  Entry least_needed_;  // since which only new spans have added to what the link must bring
+  uint64_t new_span_bytes_ = 0;  // the most that they have added at once
+  std::deque<Entry> entries_;    // of the last two minutes
   Duration missing_max_{};
   double progress_max_ = 0;
   std::deque<std::pair<Duration, Duration>> ends_;  // when each was forecast, and for when

@@ -1,6 +1,5 @@
 #include "office/replica/catch_up_meter.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace weir::office {
@@ -104,21 +103,63 @@ TEST(CatchUpMeter, AGapThatEndsBeforeItBeginsHasNoForecast) {
 }
 
 // A backlog of a few large spans crosses the diode in 12 s, and then needs 30 s on the WAN.
-TEST(CatchUpMeter, KnownBugAThinWanIsLeftOutUntilSpansHaveCrossedIt) {
+TEST(CatchUpMeter, NoTimeIsShownBehindAThinWanUntilASpanHasCrossedIt) {
   CatchUpMeter meter;
-  std::optional<Duration> shown;
-  for (uint64_t second = 0; second <= 10; ++second) {
-    const uint64_t taken_bytes = second * 5'000'000;
+  for (uint64_t second = 0; second < 42; ++second) {
+    const uint64_t taken_bytes = std::min<uint64_t>(second, 12) * 5'000'000;
+    const uint64_t solved_bytes = second < 12 ? 0 : taken_bytes;
+    const uint64_t stored_bytes = second < 12 ? 0 : (second - 12) / 3 * 6'000'000;
     meter.observe({.now = second * 1s,
                    .missing = 90s,
                    .missing_bytes = 60'000'000 - taken_bytes,
                    .taken_bytes = taken_bytes,
+                   .waiting_bytes = solved_bytes - stored_bytes,
+                   .installed_bytes = stored_bytes,
                    .is_mixed = true,
-                   .unfinished_bytes = taken_bytes});
-    shown = meter.forecast(std::nullopt).left;
+                   .unfinished_bytes = taken_bytes - solved_bytes});
+    const std::optional<Duration> shown = meter.forecast(std::nullopt).left;
+    if (stored_bytes == 0) {
+      EXPECT_EQ(shown, std::nullopt) << second;
+    } else if (shown || second == 21) {
+      EXPECT_NEAR(second + to_seconds(shown.value()), 42, 3) << second;
+    }
   }
-  const double left_s = to_seconds(shown.value_or(32s));  // to show none would be no fault
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(left_s, 32, 0.2 * 32), "left_s");
+}
+
+// The link needs 80 s, and leaves two fifths of the backlog to be solved and stored at the end.
+// Until then each span is stored alone, in `alone`.
+Duration end_foreseen_half_way(uint64_t span_bytes, Duration alone) {
+  CatchUpMeter meter;
+  const uint64_t all_bytes = 500 * span_bytes;
+  const Duration between = Duration(80s) / 300;
+  for (Duration now{}; now <= 40s; now += 10ms) {
+    const uint64_t taken_bytes = all_bytes * (now / 10ms) / 8000;
+    const uint64_t solved_bytes = now / between * span_bytes;
+    const uint64_t stored_bytes = (now - alone) / between * span_bytes;
+    meter.observe({.now = now,
+                   .missing = 8h,
+                   .missing_bytes = all_bytes - taken_bytes,
+                   .taken_bytes = taken_bytes,
+                   .waiting_bytes = solved_bytes - stored_bytes,
+                   .installed_bytes = stored_bytes,
+                   .is_mixed = true,
+                   .unfinished_bytes = taken_bytes - solved_bytes});
+  }
+  return 40s + meter.estimate(std::nullopt).left.value();
+}
+
+TEST(CatchUpMeter, TheSyncsOfALoneSpanDoNotSetThePaceOfTheLastRush) {
+  // Three spans at a time are then under way, so 200 take 4 s.
+  EXPECT_NEAR(to_seconds(end_foreseen_half_way(800'000, 60ms)), 85, 1);
+}
+
+TEST(CatchUpMeter, SolvingTheLastGigabytesTakesTimeEvenIfStoringTakesNone) {
+  EXPECT_GT(end_foreseen_half_way(20'000'000, 0ms), 82s);
+}
+
+TEST(CatchUpMeter, TheLastSpansAreStoredWhileOthersAreSolved) {
+  // Storing 200 takes 4 s, as it does for small ones, and solving them takes less.
+  EXPECT_NEAR(to_seconds(end_foreseen_half_way(20'000'000, 60ms)), 85, 1);
 }
 
 }  // namespace

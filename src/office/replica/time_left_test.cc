@@ -148,7 +148,7 @@ TEST(TimeLeft, KnownBugAfterARestartHalfWayTheShareDoneBeginsAnew) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(progress, 0.4), "progress");
 }
 
-TEST(TimeLeft, KnownBugOnASmallLinkItIsFarTooShort) {
+TEST(TimeLeft, OnASmallLinkItAllowsForTheNewData) {
   constexpr double kLiveBytesPerS = 60'000;
   const Budget budget{.outage = 2min,
                       .catch_up = 16s,
@@ -161,8 +161,8 @@ TEST(TimeLeft, KnownBugOnASmallLinkItIsFarTooShort) {
   link.suffer(DiodeMode::blackhole, budget.outage);
   const Stream stream = stream_until_current(link, budget.outage);
   ASSERT_LT(stream.length(), 10min);
-  const double error = worst_error(stream);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 0.2), "error");
+  EXPECT_LT(worst_error(stream), 0.2);
+  EXPECT_GT(count_true_ends(stream), stream.steps.size() * 2 / 3);
 }
 
 }  // namespace
