@@ -4,13 +4,15 @@ import csv
 import http.client
 import json
 import random
+import select
 import struct
+import time
 import urllib.parse
 
 import pytest
 
 from harness import wait_until, weir
-from harness.process import children_of, process_stat
+from harness.process import children_of, process_stat, waited_for_a_core_s
 from harness.times import rfc3339
 
 ENDLESS = "SELECT count(*) FROM range(1000000000000000)"
@@ -35,6 +37,17 @@ def send(node, statement):
     connection = http.client.HTTPConnection(urllib.parse.urlsplit(node.http).netloc, timeout=60)
     connection.request("POST", "/sql", statement, {"Authorization": f"Token {node.token}"})
     return connection
+
+
+def wait_for_work(node, connection):
+    """Until it has an answer. A worker yields to all others, so its waits for a core are free."""
+    began, waited_s, answered = time.monotonic(), 0, select.poll()
+    answered.register(connection.sock, select.POLLIN)
+    before_s = {pid: waited_for_a_core_s(pid) for pid in workers(node)}
+    while not answered.poll(100):
+        for pid in workers(node):
+            waited_s = max(waited_s, waited_for_a_core_s(pid) - before_s.get(pid, 0))
+        assert time.monotonic() - began - waited_s < connection.timeout, waited_s
 
 
 def busy_worker(node):
@@ -134,6 +147,8 @@ def test_a_runaway_is_killed_and_replication_goes_on(start_cluster, limit, value
     for statement in statements:
         connection = send(node, statement)
         cluster.wait_current(cluster.substations[0])
+        if limit == "sql.memory":  # filling it and the spill files takes 10 s of processor time
+            wait_for_work(node, connection)
         response = connection.getresponse()
         assert response.status == 413 and limit in json.load(response)["error"]
         assert node.sql("SELECT 1")["rows"] == [[1]]

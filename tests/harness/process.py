@@ -47,9 +47,18 @@ def peak_memory_bytes(pid: int | None) -> int:
     return int(status.partition("VmHWM:")[2].split()[0]) * 1024
 
 
-def children_of(pid: int | None) -> list[int]:
-    children: list[int] = []
+def _of_each_thread(pid: int | None, file: str) -> list[list[str]]:
+    words = []
     for task in glob.glob(f"/proc/{pid}/task/*"):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # the thread has ended
-            children += map(int, Path(task, "children").read_text().split())
-    return children
+            words.append(Path(task, file).read_text().split())
+    return words
+
+
+def children_of(pid: int | None) -> list[int]:
+    return [int(child) for children in _of_each_thread(pid, "children") for child in children]
+
+
+def waited_for_a_core_s(pid: int | None) -> float:
+    """In all, by the thread that has waited longest."""
+    return max((int(stat[1]) for stat in _of_each_thread(pid, "schedstat")), default=0) / 1e9
