@@ -319,8 +319,16 @@ def check_drops(record: Record) -> Iterator[Violation]:
         named = [f for f in faults if any(what.startswith(kinds) for what in f["what"])]
         return [fault for fault in named if fault["start"] <= by]
 
+    def repeats_a_full_gateway(status: Event) -> bool:
+        return any(
+            alarm["code"] == "packets_dropped" and alarm["message"].startswith("at gateway ")
+            for chain in status.get("chains", [])
+            if begun(("fill",), status["end"], f"{chain['source']} gateway")
+            for alarm in chain["alarms"]
+        )
+
     for status in record.of["status"]:
-        if "packets_dropped" in status["alarms"]:
+        if "packets_dropped" in status["alarms"] and not repeats_a_full_gateway(status):
             site = "standby" if status["node"].startswith("standby") else "office"
             if not begun(("fill", "cramp", "bad_disk"), status["end"], site):
                 yield "dropped", f"{status['node']} tells of drops at {status['start']:.3f}"
