@@ -1,6 +1,14 @@
 #include "office/replica/attester.h"
 
 namespace weir::office {
+namespace {
+
+constexpr Duration kAnswerTimeout = 1s;
+constexpr Duration kPatienceMax = kAnswerTimeout / 2;
+constexpr Duration kAskForMax = 3s;  // no read lasts longer
+constexpr int kAnswersRemembered = 8;
+
+}  // namespace
 
 // Until a change of members is settled, a gate may go by the earlier ones, and ask no newcomer.
 void Attester::adopt() {
@@ -24,30 +32,33 @@ void Attester::adopt() {
 uint64_t Attester::attest(Read read, Callback<Outcome> done) {
   Waiting& waiting = waiting_[++begun_] = {std::move(read), std::move(done), witnesses_};
   std::erase(waiting.unasked, waiting.read.peer);
-  ask_more(begun_, waiting);
+  waiting.began = environment_.runtime.now();
+  ask_more(begun_, waiting, 1);
   return begun_;
 }
 
 void Attester::hurry(uint64_t number) {
   const auto found = waiting_.find(number);
-  if (found != waiting_.end() &&
-      environment_.runtime.now() - found->second.asked_at >= Sources::kHurryEvery) {
-    ask_more(number, found->second);
+  const Duration patience = std::clamp(3 * usual_wait_, Sources::kHurryEvery, kPatienceMax);
+  if (found != waiting_.end() && environment_.runtime.now() - found->second.asked_at >= patience) {
+    // One more than are silent, so that a large office is soon through.
+    ask_more(number, found->second, found->second.unanswered + 1);
   }
 }
 
-// One more than are silent, so that a large office is soon through.
-void Attester::ask_more(uint64_t number, Waiting& waiting) {
+void Attester::ask_more(uint64_t number, Waiting& waiting, size_t count) {
   waiting.asked_at = environment_.runtime.now();
-  for (size_t left = std::min(waiting.unanswered + 1, waiting.unasked.size()); left > 0; --left) {
+  if (waiting.asked_at - waiting.began >= kAskForMax) waiting.unasked.clear();
+  for (size_t left = std::min(count, waiting.unasked.size()); left > 0; --left) {
     const NodeName node = std::move(waiting.unasked.back());
     waiting.unasked.pop_back();
     ++waiting.unanswered;
     const Round& known = rounds_[node];
     const uint64_t round = known.learned_at <= waiting.read.began ? known.number : 0;
     waiting.read.request.round = round;
-    calls_.call(node, waiting.read.request, 1s,
-                std::bind_front(&Attester::take_answer, this, number, node, round));
+    calls_.call(
+        node, waiting.read.request, kAnswerTimeout,
+        std::bind_front(&Attester::take_answer, this, number, node, round, waiting.asked_at));
   }
   if (waiting.unanswered > 0) return;
   environment_.runtime.post([done = std::move(waiting.done)]() mutable { done(Outcome::unheard); });
@@ -55,14 +66,15 @@ void Attester::ask_more(uint64_t number, Waiting& waiting) {
 }
 
 void Attester::take_answer(uint64_t number, const NodeName& node, uint64_t asked_in,
-                           const Result<Attest::Reply>& reply) {
+                           Duration asked_at, const Result<Attest::Reply>& reply) {
   if (reply.ok() && rounds_[node].number != reply->round)
     rounds_[node] = {reply->round, ++rounds_learned_};
   const auto found = waiting_.find(number);
   if (found == waiting_.end()) return;
+  usual_wait_ += (environment_.runtime.now() - asked_at - usual_wait_) / kAnswersRemembered;
   if (!reply.ok()) {
     --found->second.unanswered;
-    return ask_more(number, found->second);
+    return ask_more(number, found->second, 1);
   }
   std::ranges::stable_partition(witnesses_, [&](const NodeName& other) { return other != node; });
   waiting_.extract(found).mapped().done(reply->round == asked_in ? Outcome::noted

@@ -34,7 +34,8 @@ class Attester {
   uint64_t moment() const { return rounds_learned_; }
   // Gives a number for `hurry`. `done` runs once, later.
   uint64_t attest(Read read, Callback<Outcome> done);
-  // Asks more nodes, if the read has waited Sources::kHurryEvery for the last.
+  // Asks more nodes, if the read has waited for the last much longer than is usual. Where all
+  // answers are slow, as in an overloaded office, more questions would only add to the load.
   void hurry(uint64_t number);
 
  private:
@@ -47,11 +48,12 @@ class Attester {
     Callback<Outcome> done;
     std::vector<NodeName> unasked;  // the likeliest last
     size_t unanswered = 0;
+    Duration began{};
     Duration asked_at{};
   };
 
-  void ask_more(uint64_t number, Waiting& waiting);
-  void take_answer(uint64_t number, const NodeName& node, uint64_t asked_in,
+  void ask_more(uint64_t number, Waiting& waiting, size_t count);
+  void take_answer(uint64_t number, const NodeName& node, uint64_t asked_in, Duration asked_at,
                    const Result<Attest::Reply>& reply);
 
   Environment environment_;
@@ -62,6 +64,7 @@ class Attester {
   std::map<NodeName, Round> rounds_;
   uint64_t rounds_learned_ = 0;
   uint64_t begun_ = 0;
+  Duration usual_wait_{};  // for an answer that a read still needs
   std::map<uint64_t, Waiting> waiting_;
 };
 

@@ -142,12 +142,15 @@ void QuorumRead::advance_read(uint64_t id) {
   }
   if (read.checking_floor || (read.floor && reader_.position() < read.floor->point.position))
     return;
+  const std::vector<NodeName> peers = reader_.peers();
+  const auto is_asked = [&](const NodeName& peer) { return read.asking.contains(peer); };
+  // A pin takes time for each live span, and a slow read comes by here with each that is applied.
+  if (!read.floor && !read.stuck && !peers.empty() && std::ranges::all_of(peers, is_asked)) return;
   const Pin pinned = pin();
   if (read.floor &&
       read.floor->point.complete_through_ns > pinned.source.status.complete_through_ns) {
     return check_floor(id, pinned.source.snapshot);
   }
-  const std::vector<NodeName> peers = reader_.peers();
   if (peers.empty()) return finish(id, with_caveat(pinned.source, pinned.caveat));
   const bool is_first_try = read.done && read.asking.empty() && read.obstacles.empty();
   const bool one_will_do =
@@ -328,7 +331,12 @@ bool QuorumRead::is_awaited() const {
 }
 
 void QuorumRead::try_a_read() {
-  read({});
+  const auto is_slow_trial = [now = runtime_.now()](const auto& read) {
+    return !read.second.done && now - read.second.began >= kConfirmTimeout;
+  };
+  // That one goes on asking. More would pile up, each with witnesses to ask, just when the office
+  // is overloaded.
+  if (!attester_.is_needed() || std::ranges::none_of(reads_, is_slow_trial)) read({});
   if (reader_.is_open() || reader_.is_frozen()) return;
   const Pin pinned = pin();
   for (const NodeName& peer : reader_.peers()) ask(kNoRead, peer, pinned, Asking::first);

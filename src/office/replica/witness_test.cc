@@ -125,5 +125,31 @@ TEST(Witness, TwoReplicasShowNothingNewWithoutAThirdNode) {
   EXPECT_THAT(message_of(world.read_on("o1").status()), testing::HasSubstr("no third node"));
 }
 
+// Nobody reads, but each replica tries a read every few seconds.
+TEST(Witness, AnOfficeWhoseAnswersAreAllSlowDoesNotAskEverMoreNodes) {
+  World world({.nodes = 16, .sources = {"s01", "s02", "s03", "s04"}});
+  size_t attests = 0;
+  world.network.tap = [&](std::string_view channel, const std::string& message) {
+    if (channel != "office") return;
+    ByteReader in(message);
+    Stamp stamp;
+    tagged::read_head(in, stamp);
+    if (in.fixed<uint8_t>() == Attest::kId) ++attests;
+  };
+  const auto attests_in_a_while = [&] {
+    world.run_for(20s);
+    attests = 0;
+    world.run_for(15s);
+    return attests;
+  };
+  const size_t while_quick = attests_in_a_while();
+  ASSERT_GT(while_quick, 0);
+  world.network.faults.delay_min = 200ms;
+  world.network.faults.delay_max = 220ms;
+  EXPECT_LE(attests_in_a_while(), 2 * while_quick);
+  EXPECT_TRUE(answers_within(world, 10s));
+  world.network.tap = nullptr;
+}
+
 }  // namespace
 }  // namespace weir::office

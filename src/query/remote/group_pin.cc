@@ -1,11 +1,13 @@
 #include "query/remote/group_pin.h"
 
+#include <ranges>
 #include <set>
 
 namespace weir {
 namespace {
 
 constexpr int kRounds = 2;
+constexpr size_t kFewSources = 16;  // a worker pins so many side by side
 
 struct Asked {
   std::shared_ptr<const ReplicaLinks::Tether> tether;
@@ -13,12 +15,12 @@ struct Asked {
 };
 
 Status ask(ReplicaLinks& links, const std::string& url, std::span<const size_t> members,
-           const PinsRequest& wanted, Asked& asked) {
-  WEIR_ASSIGN(asked.tether, links.tether_to(url, ReplicaLinks::kFirstPatience));
+           const PinsRequest& wanted, Duration patience, Asked& asked) {
+  WEIR_ASSIGN(asked.tether, links.tether_to(url, patience));
   PinsRequest request{.common = wanted.common};
   request.common.tether = asked.tether->id;
   for (const size_t member : members) request.sources.push_back(wanted.sources[member]);
-  asked.call = links.call(url, std::move(request), ReplicaLinks::kFirstPatience);
+  asked.call = links.call(url, std::move(request), patience);
   return ok();
 }
 
@@ -38,19 +40,33 @@ Status take_answer(Asked& asked, std::span<const size_t> members, std::vector<Gr
 
 bool NodeGroups::regroup(absl::FunctionRef<bool(size_t)> is_done) {
   by_url_.clear();
-  if (rounds_++ == kRounds) return false;
-  const std::set<std::string> suspects = links_.suspects();
+  std::vector<size_t> left;
   for (size_t index = 0; index < locations_.size(); ++index) {
-    if (is_done(index)) continue;
+    if (!is_done(index)) left.push_back(index);
+  }
+  const bool are_many = left.size() > kFewSources;
+  if (++rounds_ > kRounds + (are_many ? 1 : 0)) return false;
+  const std::set<std::string> suspects = links_.suspects();
+  for (const size_t index : left) {
     const std::vector<ReplicaAddress>& replicas = locations_[index]->replicas;
-    for (size_t replica = 0; replica < replicas.size(); ++replica) {
-      if (replica == tried_[index] || suspects.contains(replicas[replica].url)) continue;
-      tried_[index] = replica;
-      by_url_[replicas[replica].url].push_back(index);
-      break;
-    }
+    Tried& tried = tried_[index];
+    const auto handicap = [&](size_t replica) {
+      return std::tuple(suspects.contains(replicas[replica].url), replica == tried.last,
+                        replica == tried.before);
+    };
+    if (replicas.empty()) continue;
+    const size_t best =
+        std::ranges::min(std::views::iota(size_t{0}, replicas.size()), {}, handicap);
+    const auto [is_suspect, was_last, was_before] = handicap(best);
+    if (is_suspect ? !are_many : was_last) continue;
+    tried = {best, tried.last};
+    by_url_[replicas[best].url].push_back(index);
   }
   return !by_url_.empty();
+}
+
+Duration NodeGroups::patience() const {
+  return rounds_ > kRounds ? ReplicaLinks::kSecondPatience : ReplicaLinks::kFirstPatience;
 }
 
 std::vector<GroupPin> pin_in_groups(ReplicaLinks& links,
@@ -61,7 +77,8 @@ std::vector<GroupPin> pin_in_groups(ReplicaLinks& links,
   while (groups.regroup([&](size_t index) { return pins[index].pinned.has_value(); })) {
     std::map<std::string_view, Asked> asked;
     for (const auto& [url, members] : groups.by_url()) {
-      ask(links, url, members, wanted, asked[url]).IgnoreError();  // it then has no call
+      ask(links, url, members, wanted, groups.patience(), asked[url])
+          .IgnoreError();  // it then has no call
     }
     for (const auto& [url, members] : groups.by_url()) {
       if (!take_answer(asked[url], members, pins).ok()) links.drop_tether(url);

@@ -5,7 +5,8 @@
 
 namespace weir {
 
-// Sorts sources by the node to ask for them. Each is tried at two replicas at most.
+// Sorts sources by the node to ask for them. Each is tried at two replicas, and at a third if
+// many are left: to pin those one by one would flood an office that is slow already.
 class NodeGroups {
  public:
   NodeGroups(ReplicaLinks& links, std::span<const SourceLocation* const> locations)
@@ -14,12 +15,18 @@ class NodeGroups {
   // Turns to the next replica of each source that is not done. False if there is none.
   bool regroup(absl::FunctionRef<bool(size_t)> is_done);
   const std::map<std::string, std::vector<size_t>>& by_url() const { return by_url_; }
-  std::optional<size_t> tried(size_t source) const { return tried_[source]; }
+  Duration patience() const;
+  std::optional<size_t> tried(size_t source) const { return tried_[source].last; }
 
  private:
+  struct Tried {
+    std::optional<size_t> last;
+    std::optional<size_t> before;
+  };
+
   ReplicaLinks& links_;
   std::span<const SourceLocation* const> locations_;
-  std::vector<std::optional<size_t>> tried_;  // last
+  std::vector<Tried> tried_;
   int rounds_ = 0;
   std::map<std::string, std::vector<size_t>> by_url_;
 };

@@ -22,7 +22,6 @@ struct GroupPinTest : testing::Test {
   static constexpr int kSources = 40;
 
   std::vector<std::unique_ptr<RemoteSnapshot>> pin_for(const std::string& key) {
-    const SourceLocation location{"any", {first.address(), second.address()}};
     PinsRequest wanted{.common = {.lease = 10min,
                                   .names = NamesWanted{.match = {.keys = {{key}}}},
                                   .early_scan = ScanRequest{.wanted_cells = 1},
@@ -31,7 +30,8 @@ struct GroupPinTest : testing::Test {
       wanted.sources.push_back({std::to_string(source)});
     }
     std::vector<std::unique_ptr<RemoteSnapshot>> snapshots;
-    for (GroupPin& pin : pin_in_groups(links, std::vector(kSources, &location), wanted)) {
+    for (GroupPin& pin :
+         pin_in_groups(links, std::vector(kSources, &std::as_const(location)), wanted)) {
       if (!pin.pinned) continue;
       snapshots.push_back(RemoteSnapshot::adopt(links, location, wanted.common, std::move(pin)));
     }
@@ -50,6 +50,7 @@ struct GroupPinTest : testing::Test {
   Holding holding{uneven_chain()};
   Replica first{holding.snapshot()};
   Replica second{holding.snapshot()};
+  SourceLocation location{"any", {first.address(), second.address()}};
   ReplicaLinks links{{.token = Replica::kSecret}};
 };
 
@@ -83,6 +84,14 @@ TEST_F(GroupPinTest, ADeadNodesSourcesGoToTheNext) {
   EXPECT_EQ(pin_for("short").size(), kSources);
 }
 
+TEST_F(GroupPinTest, ManySourcesThatTwoNodesRefuseGoToTheThirdTogether) {
+  Replica third{holding.snapshot()};
+  location.replicas.push_back(third.address());
+  first.gated = second.gated = true;
+  EXPECT_EQ(pin_for("short").size(), kSources);
+  EXPECT_EQ(first.pin_count + second.pin_count + third.pin_count, 3 * kSources);
+}
+
 // Its pins end when the test says so, each with its own number as the newest position.
 struct SlowSources final : Sources {
   std::vector<SourceLocation> locate() const override { return {}; }
@@ -112,6 +121,21 @@ TEST(SharedPins, AStatementIsServedOnlyByAPinThatBeganAfterIt) {
   EXPECT_EQ(served_by,
             (std::map<char, uint64_t>{{'a', 0}, {'b', 1}, {'c', 1}, {'d', 2}, {'e', 3}}));
   EXPECT_EQ(sources.pins.size(), 4);
+}
+
+TEST(SharedPins, StatementsOverManySourcesOvertakeASlowPinOnlyOnce) {
+  SlowSources sources;
+  SharedPins shared(sources);
+  std::vector<uint64_t> served_by;
+  for (int statement = 0; statement < 5; ++statement) {
+    shared.pin("s01", [&](const Result<PinnedSource>& pinned) {
+      served_by.push_back(pinned->status.newest.value);
+    });
+    shared.hurry_among_many("s01");
+  }
+  EXPECT_EQ(sources.pins.size(), 2);
+  for (const uint64_t number : {1, 2, 0}) sources.end(number);
+  EXPECT_EQ(served_by, (std::vector<uint64_t>{1, 2, 2, 2, 0}));
 }
 
 }  // namespace

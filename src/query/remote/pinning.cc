@@ -82,7 +82,7 @@ std::vector<std::optional<PinnedSource>> pin_each(Runtime& runtime, SharedPins& 
   }));
   hurried_outcome_of(
       ended, std::chrono::steady_clock::now(), kPinWaitMax, runtime,
-      for_each_pending([&pins, all](size_t index) { pins.hurry(all->sources[index]); }),
+      for_each_pending([&pins, all](size_t index) { pins.hurry_among_many(all->sources[index]); }),
       pins.slack() + kEachPinTakesMax * std::ssize(all->sources))
       .IgnoreError();
   const std::scoped_lock lock(all->mutex);

@@ -16,9 +16,8 @@ using Clock = std::chrono::steady_clock;
 // How long a replica may be silent at first. It doubles with each failure, so that a replica that
 // is merely slow gets to finish.
 constexpr Duration kPatience = ReplicaLinks::kFirstPatience;
+constexpr Duration kSecondPatience = ReplicaLinks::kSecondPatience;
 constexpr int kScanFailuresMax = 7;
-// For what is not tried so often.
-constexpr Duration kSecondPatience = 2s;
 // Long enough for an election at a plant; short enough that a client hears 503 before it gives up.
 constexpr Duration kPinEffort = 2s;
 

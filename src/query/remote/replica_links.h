@@ -18,6 +18,8 @@ class ReplicaLinks {
  public:
   // How long a node may be silent before a pin turns to another. A busy one sends pulses.
   static constexpr Duration kFirstPatience = 500ms;
+  // For what is not tried so often.
+  static constexpr Duration kSecondPatience = 2s;
 
   // One request and its answer. The connection is kept only if the answer was read to its end.
   class Call {

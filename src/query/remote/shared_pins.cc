@@ -20,11 +20,20 @@ void SharedPins::pin(const std::string& source, Callback<Result<PinnedSource>> d
 void SharedPins::hurry(const std::string& source) {
   sources_.hurry_pin(source);
   const auto queue = queues_.find(source);
-  if (queue != queues_.end() && !queue->second.waiting.empty()) begin_round(source, queue->second);
+  if (queue != queues_.end() && !queue->second.waiting.empty()) {
+    begin_round(source, queue->second, true);
+  }
 }
 
-void SharedPins::begin_round(const std::string& source, Queue& queue) {
+void SharedPins::hurry_among_many(const std::string& source) {
+  const auto queue = queues_.find(source);
+  if (queue != queues_.end() && queue->second.began_in_a_hurry) return sources_.hurry_pin(source);
+  hurry(source);
+}
+
+void SharedPins::begin_round(const std::string& source, Queue& queue, bool in_a_hurry) {
   queue.round = ++rounds_;
+  queue.began_in_a_hurry = in_a_hurry;
   sources_.pin(source, [this, source, round = rounds_, began = monotonic_now(),
                         served = std::exchange(queue.waiting, {})](
                            const Result<PinnedSource>& pinned) mutable {

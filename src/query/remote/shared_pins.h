@@ -19,6 +19,9 @@ class SharedPins {
   void pin(const std::string& source, Callback<Result<PinnedSource>> done);
   // As Sources::hurry_pin. Nobody waits any longer for an earlier pin to end.
   void hurry(const std::string& source);
+  // The same for a statement that pins many sources. It still waits for a pin that hurrying has
+  // begun, or such statements would swamp a slow loop with reads.
+  void hurry_among_many(const std::string& source);
   // From any thread: how much later than usual to hurry. Where all pins are slow, as on a node that
   // is overloaded, hurrying each would only add to the load.
   Duration slack() const;
@@ -27,10 +30,11 @@ class SharedPins {
   using Waiters = std::vector<Callback<Result<PinnedSource>>>;
   struct Queue {
     uint64_t round = 0;  // the last to begin
+    bool began_in_a_hurry = false;
     Waiters waiting;
   };
 
-  void begin_round(const std::string& source, Queue& queue);
+  void begin_round(const std::string& source, Queue& queue, bool in_a_hurry = false);
   void end_round(const std::string& source, uint64_t round);
 
   Sources& sources_;

@@ -9,6 +9,8 @@ namespace {
 
 // A survey that is held up by one node or one chain does not hold up the next for longer.
 constexpr Duration kWaitMax = 50ms;
+// But each has a connection to every node, so where all are slow, statements must share more.
+constexpr int kSurveysAtOnce = 2;
 
 }  // namespace
 
@@ -57,15 +59,16 @@ SurveyAnswer Surveys::join(const PinRequest& statement, const Locations& sources
   const size_t place = round->statements.size();
   round->statements.push_back(statement);
   if (conducts) {
-    way_is_free_.wait_for(lock, kWaitMax, [&] { return under_way_ == nullptr; });
+    way_is_free_.wait_for(lock, kWaitMax, [&] { return under_way_ == 0; });
+    way_is_free_.wait(lock, [&] { return under_way_ < kSurveysAtOnce; });
     if (gathering_ == round) gathering_.reset();
-    under_way_ = round.get();
+    ++under_way_;
     lock.unlock();
     conduct(*round);
     round->end.set_value();
     lock.lock();
-    if (under_way_ == round.get()) under_way_ = nullptr;
-    way_is_free_.notify_one();
+    --under_way_;
+    way_is_free_.notify_all();
   }
   lock.unlock();
   round->ended.wait();
@@ -88,7 +91,7 @@ void Surveys::conduct(Round& round) {
     for (const auto& [url, members] : groups.by_url()) {
       names.clear();
       for (const size_t member : members) names.push_back(locations[member]->source);
-      calls.emplace(url, links_.call(url, request, ReplicaLinks::kFirstPatience));
+      calls.emplace(url, links_.call(url, request, groups.patience()));
     }
     for (const auto& [url, members] : groups.by_url()) {
       Result<SurveyReply> reply = ReplicaLinks::reply_to<SurveyReply>(std::move(calls.at(url)));

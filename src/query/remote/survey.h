@@ -27,7 +27,7 @@ class Surveys {
   ReplicaLinks& links_;
   std::mutex mutex_;
   std::shared_ptr<Round> gathering_;
-  const Round* under_way_ = nullptr;  // the last to begin
+  int under_way_ = 0;
   std::condition_variable way_is_free_;
 };
 
