@@ -49,5 +49,9 @@ function done(summary, latency)
     failed = failed + thread:get("refused")
     all_wrong = all_wrong + thread:get("wrong")
   end
-  print(summary.requests, failed, all_wrong, latency:percentile(50), latency:percentile(99), latency.max)
+  local waits = {}
+  for percent = 1, 99 do
+    waits[percent] = latency:percentile(percent)
+  end
+  print(summary.requests, failed, all_wrong, table.concat(waits, " "), latency.max)
 end

@@ -7,7 +7,9 @@ the office must end with each write that was acknowledged. WEIR_BINARY chooses t
 """
 
 import argparse
+import bisect
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -52,6 +54,13 @@ def query(rng: random.Random, plants: int) -> Request:
     return "/sql", statement, json.dumps(rows, separators=(",", ":"))
 
 
+def percentile_us(figures: list[list[float]], percent: int) -> float:
+    """Of all clients together. Each wait is rounded up to a percentile of its own client."""
+    waits = sorted((wait_us, count) for count, _, _, *waits_us in figures for wait_us in waits_us)
+    ranks = list(itertools.accumulate(count for _, count in waits))
+    return waits[bisect.bisect_left(ranks, ranks[-1] * percent / 100)][0]
+
+
 def crowd(
     token: str,
     nodes: list[Node],
@@ -75,11 +84,12 @@ def crowd(
             subprocess.Popen([*wrk, f"-s{script}", node.http, *arguments], stdout=subprocess.PIPE)
             for node in targets
         ]
-        figures = [map(float, run.communicate()[0].splitlines()[-1].split()) for run in runs]
+        figures = [[*map(float, run.communicate()[0].splitlines()[-1].split())] for run in runs]
     meter.look()
-    counts, failures, wrong, *waits_us = zip(*figures)
+    counts, failures, wrong, *_ = zip(*figures)
     assert sum(wrong) == 0, f"{sum(wrong):.0f} answers were wrong"
-    count, (p50, p99, worst) = int(sum(counts)), (max(us) / 1e3 for us in waits_us)
+    count = int(sum(counts))
+    p50, p99, worst = (percentile_us(figures, percent) / 1e3 for percent in (50, 99, 100))
     cost_us = sum(map(meter.used_s, nodes)) / max(count, 1) * 1e6
     print(
         f"{users} users: {count / seconds:.0f} a second, p50 {p50:.0f} ms, p99 {p99:.0f} ms, worst "
