@@ -143,3 +143,17 @@ For this fleet, `weir plan`'s rule gives about 12 cores and 9.4 GB a node. That 
 The guess about names does not explain that run. With 200 chains and their full four million series on one machine, the fleet's own queries took 8 to 32 ms, and fetched no other names.
 Both of the fleet's refusals, and queries of 40 s, came back only when the nodes' loops had no processor time to spare. But 24 nodes on shared cores starve for another reason than 24 machines do.
 So this is open: what holds a statement up on 24 machines that have idle cores? The smallest cluster that answers it has those 24 with four cores each, and the ten with plants.
+
+### The answer: a slow office gave itself more work
+
+On those 176 cores, every node's loop stayed at 100% even when nobody read. Each replica tries a read every few seconds, to compare its history with its peers', and each read needs a witness.
+A read that had waited 2 ms asked more witnesses, up to all 22, and new trials began beside the slow ones. So once answers were slow, they stayed slow.
+Those rules suit one silent node among quick ones. I had not asked what they do when all are slow.
+
+With [limits on both](../docs/internals/office.md), all 1,000 chains were live, and a query over all took 0.3 to 1.1 s. Nodes of four cores were too small for 1,000 readers.
+The limits were not timed apart. The output of those runs was lost, so these figures are from a summary.
+
+### The third question for many machines
+
+Do 24 nodes of eight cores now serve 1,000 readers with a p99 of 2 s, and keep a lag p99 of 1 s, when one is lost in a catch-up?
+One machine is full before the readers begin, and four cores a node were too few. So the smallest cluster has 34 machines of eight cores.
