@@ -28,7 +28,10 @@ void Witness::adopt() {
   if (directory_.version == 0 || std::ranges::count(members, environment_.transport.self()) == 0)
     return;
   for (const auto& [source, record] : directory_.sources) {
-    const Terms terms{record.placement.replicas.size(), record.rulings, record.breaks.size(),
+    const std::vector<NodeName>& replicas = record.placement.replicas;
+    const Terms terms{{replicas.begin(), replicas.end()},
+                      record.rulings,
+                      record.breaks.size(),
                       record.clocks.count};
     Chain& chain = chains_[source];
     if (chain.terms == terms) continue;

@@ -9,6 +9,8 @@
 // find its witness after the gate had asked. witness_model_test.cc tries these rules.
 #pragma once
 
+#include <set>
+
 #include "office/cluster/directory.h"
 #include "office/cluster/requests.h"
 #include "office/cluster/roster.h"
@@ -31,9 +33,9 @@ class Witness {
 
  private:
   // A point holds only while all this stays the same: a node that leaves takes its memory along,
-  // and a ruling may lower the time.
+  // one that becomes a replica is no longer a third node, and a ruling may lower the time.
   struct Terms {
-    size_t replicas = 0;
+    std::set<NodeName> replicas;
     uint64_t rulings = 0;
     size_t breaks = 0;
     uint64_t clock_acceptances = 0;

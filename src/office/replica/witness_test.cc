@@ -111,6 +111,27 @@ TEST(Witness, NothingIsReadWhileOnlyTheDeadNodeHasWhatWasShown) {
   }
 }
 
+// o1 and o2 show more than o3 has, and o5 notes that. Then the chain follows its diode to o5.
+TEST(Witness, NothingGoesBackAfterAChainHasMovedToItsWitness) {
+  World world({.nodes = 5});
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o5"); };
+  world.run_for(3s);
+  world.machine("o3").disk.faults.full_under = "/chains/";
+  world.run_for(1500ms);
+  ASSERT_EQ(world.read_on("o1").status(), ok());
+  const auto has_moved = [&] {
+    return !world.office("o1").directory().sources.at("s01").placement.is_replica("o1");
+  };
+  world.scheduler.run_until(has_moved, 30s);
+  ASSERT_TRUE(has_moved());
+  world.link().loss = 1;
+  world.crash("o2");
+  world.restart_from("o5", {});
+  EXPECT_FALSE(answers_within(world, 20s));
+  world.start("o2");
+  EXPECT_TRUE(answers_within(world, 10s));
+}
+
 TEST(Witness, TwoReplicasShowNothingNewWithoutAThirdNode) {
   World world({});
   world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o1"); };
