@@ -145,7 +145,7 @@ def run_writes(cluster: Cluster, options: argparse.Namespace) -> None:
     print("writing", flush=True)
     acknowledged = sound_crowd(cluster, [plant.leader()], 2000, writes, options.seconds)
     cluster.wait_current(plant)
-    [[count]] = cluster.rows("SELECT count(*) FROM samples")
+    [[count]] = cluster.rows("SELECT count(*) FROM samples WHERE db <> 'harness'")
     assert acknowledged <= count <= acknowledged + 2000, (acknowledged, count)
 
 
