@@ -26,7 +26,8 @@ Three replicas and a fourth node, one new span, one slow read beside any number 
 With up to four restarts, none of 69,598,796 states has two open replicas that lack what was shown. The test keeps two restarts, for time. Each of four shortcuts fails within two:
 a witness without a gate, a testimony that keeps the round, a restart that keeps the round, and a gate that hears just any witness.
 
-A first model had two slow reads, and did not finish. Changes of members, rulings and forks are argued and not modelled. The simulator has them.
+A first model had two slow reads, and did not finish. Moves, changes of members, rulings and forks are argued and not modelled. The simulator has them, and
+it showed that [moves were not safe](bugs/office/a-read-went-back-after-a-move-to-its-witness.md).
 
 ## The price
 
