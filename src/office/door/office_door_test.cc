@@ -344,6 +344,34 @@ TEST_F(AtTheDoor, TheWindowIsFetchedBackFromAnyReplicaThatKeepsIt) {
   EXPECT_TRUE(fetch("/copied").value() == **span->bytes());
 }
 
+TEST_F(AtTheDoor, ARottenFileOfTheWindowIsNeverFetchedAndOneSoundCopyIsEnough) {
+  world_.plant().rows_per_tick = 10'000;
+  world_.run_for(2s);
+  world_.plant().idle = true;
+  const SpanPtr span = seals().back();
+  ASSERT_TRUE(put(span).ok());
+  world_.run_for(1s);
+  const auto flip_a_bit_on = [&](const NodeName& node) {
+    fake::Disk& disk = world_.machine(node).disk;
+    const std::string folder = "/data/chains/s01/window";
+    disk.flip_bit(folder + "/" + disk.list(folder).value().at(0), span->size_bytes() / 2 * 8);
+  };
+  const auto fetch = [&](const std::string& path) {
+    return world_.outcome_of<Status>(
+        [&](const auto& done) { door().fetch("s01", id_of(*span), path, done); });
+  };
+  fake::Disk& disk = world_.machine("o1").disk;
+  for (const NodeName& node : world_.up()) flip_a_bit_on(node);
+  EXPECT_TRUE(absl::IsNotFound(fetch("/rotten")));
+  EXPECT_FALSE(read_file(disk, "/rotten").ok());
+  for (const NodeName& sound : world_.up()) {
+    flip_a_bit_on(sound);
+    ASSERT_EQ(fetch("/" + sound), ok());
+    EXPECT_TRUE(read_file(disk, "/" + sound).value() == **span->bytes()) << sound;
+    flip_a_bit_on(sound);
+  }
+}
+
 TEST_F(AtTheDoor, TheStatusNamesTheLegAtFault) {
   signers_ = {};
   EXPECT_EQ(leg_after(12s), Leg::diode);

@@ -1,10 +1,18 @@
 #include "office/door/window_fetch.h"
 
+#include "span/span.h"
+
 namespace weir::office {
 namespace {
 
 constexpr size_t kUnderWayMax = 4;
 constexpr Duration kTimeout = 5s;
+
+Status check_file(FileSystem& fs, const std::string& path) {
+  WEIR_ASSIGN(const auto file, fs.open(path, OpenMode::read));
+  WEIR_ASSIGN(const SpanPtr span, Span::open(file));
+  return verify_bytes(*span);
+}
 
 struct Fetch : std::enable_shared_from_this<Fetch> {
   Fetch(Environment environment, Calls& pieces) : environment(environment), pieces(pieces) {}
@@ -37,7 +45,24 @@ struct Fetch : std::enable_shared_from_this<Fetch> {
                   std::bind_front(&Fetch::write, shared_from_this(), next_offset));
     }
     if (under_way > 0) return;
-    failure.ok() ? done(ok()) : try_next_node();
+    failure.ok() ? check_copy() : try_next_node();
+  }
+
+  // A rotten copy would spoil every mix that it is cancelled out of, and then be fetched again.
+  void check_copy() {
+    environment.runtime.offload(
+        lane(),
+        [&fs = environment.fs, file = file, path = wanted.path] {
+          file->reset();
+          Status checked = check_file(fs, path);
+          if (!checked.ok()) fs.remove(path).IgnoreError();
+          return checked;
+        },
+        [self = shared_from_this()](const Status& checked) {
+          if (checked.ok()) return self->done(checked);
+          self->failure = not_found("the copy on {}: {}", self->node, message_of(checked));
+          self->try_next_node();
+        });
   }
 
   void write(uint64_t offset, Result<std::string> bytes) {
