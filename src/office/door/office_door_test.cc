@@ -307,6 +307,25 @@ TEST_F(AtTheDoorWithNoRoomBeyondAGap, AGapHaltsOnceOnlySpansBeyondItWaitAtTheGat
       1min));
 }
 
+TEST_F(AtTheDoor, AGapHaltsOnceTheGatewayHasLostTheSpanThatItOffered) {
+  const auto waits_with = [this](const SpanPtr& span) {
+    progress_ = {.gateway = "g",
+                 .diode_silent_for = 0s,
+                 .filling_after = id_of(*span).range.after,
+                 .waiting_bytes = 1};
+  };
+  waits_with(seals().at(1));
+  ASSERT_TRUE(put(seals().front()).ok());
+  ASSERT_EQ(ask(seals().at(1)), Need::lacks);
+  const SpanPtr beyond = seals().at(3);
+  world_.plant().idle = true;
+  world_.run_for(30s);
+  ASSERT_EQ(world_.chain().report.state, ChainState::repairing);
+  waits_with(beyond);
+  EXPECT_TRUE(
+      world_.eventually([&] { return world_.chain().report.state == ChainState::halted; }, 1min));
+}
+
 TEST_F(AtTheDoor, ARivalsSpansAreKeptAndNotAskedForAgain) {
   const std::vector<SpanPtr> own = seals();
   for (const SpanPtr& span : own) ASSERT_TRUE(put(span).ok());

@@ -150,7 +150,10 @@ std::vector<Gap> Diagnosis::gaps_of(const Facts& facts) const {
 
 void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool silent) {
   // While spans that have crossed are still on their way, a gap says nothing about the diode.
-  const bool is_offered = facts.supply.waiting_bytes > 0 && facts.is_gap_offered;
+  // But a gateway may lose what it has offered, and then waits only with spans beyond the gap.
+  const bool is_withdrawn =
+      !gaps.empty() && facts.supply.filling_after > gaps.front().after.position;
+  const bool is_offered = facts.supply.waiting_bytes > 0 && facts.is_gap_offered && !is_withdrawn;
   if (!is_offered) none_waited_at_ = facts.now;
   const bool spans_wait =
       is_offered && facts.now - std::max(none_waited_at_, facts.filled_at) < kGatewayBelievedFor;
