@@ -175,7 +175,9 @@ void Headquarters::remove_unshown_copies(const std::string& source, const Bounda
   std::map<NodeName, const OfficeStore*> stores;
   for (const auto& node : nodes_) {
     office::Replica* replica = node->process ? node->process->replica(source) : nullptr;
-    if (replica != nullptr) stores[node->name()] = &replica->store();
+    // An empty copy differs from none, so it cannot show which one to remove.
+    if (replica != nullptr && replica->store().lineage() != 0)
+      stores[node->name()] = &replica->store();
   }
   const auto has = [](const OfficeStore& store, const Boundary& boundary) {
     const Result<SnapshotPtr> then = store.snapshot()->as_of(boundary.position);
