@@ -157,3 +157,22 @@ The limits were not timed apart. The output of those runs was lost, so these fig
 
 Do 24 nodes of eight cores now serve 1,000 readers with a p99 of 2 s, and keep a lag p99 of 1 s, when one is lost in a catch-up?
 One machine is full before the readers begin, and four cores a node were too few. So the smallest cluster has 34 machines of eight cores.
+
+### The answer: the readers are served, but too slowly with a node lost
+
+[Performance](../docs/reference/performance.md#a-thousand-sites) has the two runs, which had d45c30a3 and 107c40f6. While all nodes were up, no query failed, where thousands had before, and a reader's median fell from 10 s to about 40 ms.
+
+In the first run, the host withheld over half of one node's time. Of 230 refusals that were printed, 202 named that node, and 27 said that all workers were busy.
+A query over all chains needs those that the slow node shared with the dead one. So that run had two faults, and I ran it again with that machine replaced.
+
+The second run refused nothing, but its p99 was 7.3 to 8.1 s. I had expected the loop to be the limit. It was 32 to 66% busy over that minute.
+My guess is that a query over all waits for the slowest of the chains that are catching up, for up to 3 s at each replica. The readers do not time the two kinds of query apart, so that is not shown.
+In that run's first catch-up, of all 1,000 chains at once, 80 also raised `chain_unreadable`, all within 20 s.
+
+| Option | Verdict |
+|---|---|
+| At most two reads of a chain at once, for all statements | Dropped on reading it again. A plant's read that is lost with its leader can last 4 s, and two would have held up every query there. Only statements over many sources have the limit |
+| No trial beside a slow one, in every office | Only in those with witnesses, where the pile-up was seen. In an office of three, it changed the course of `OnASlowNetworkTheSecondReplicaStaysAndGetsEachByteOnce`, which then failed. That test fails for 4 of 12 seeds without the limit, and 5 with it: the second replica also copies a span that it is being sent. That waste is still there |
+| A short statement that waits for its survey gives up its worker | Not built. It would keep one unreadable chain from refusing queries of the others |
+
+The change also gave the simulator's seeds new courses, and one found [a read that went back](bugs/office/a-read-went-back-after-a-move-to-its-witness.md).
