@@ -3,6 +3,19 @@
 #include <algorithm>
 
 namespace weir::office {
+namespace {
+
+// With nothing between them, two gaps that fare alike are one.
+void put_first(const GapReport& gap, std::vector<GapReport>& gaps) {
+  if (gaps.empty() || gaps[0].first != gap.last + 1 || gaps[0].being_sent != gap.being_sent) {
+    gaps.insert(gaps.begin(), gap);
+    return;
+  }
+  gaps[0].first = gap.first;
+  gaps[0].from_ns = gap.from_ns;
+}
+
+}  // namespace
 
 std::optional<Position> position_as_read(const std::string& source, const Placement& placement,
                                          const Roster& roster) {
@@ -48,8 +61,9 @@ void show_as_read(const HeldReads& held, Position applied, ChainReport& chain) {
   chain.gaps = own.gaps;
   if (applied < held.reader->position) {
     const int64_t from_ns = read.complete_through_ns.value_or(0);
-    chain.gaps.insert(chain.gaps.begin(), {applied + 1, held.reader->position, from_ns,
-                                           own.complete_through_ns.value_or(from_ns), true});
+    put_first({applied + 1, held.reader->position, from_ns,
+               own.complete_through_ns.value_or(from_ns), true},
+              chain.gaps);
   }
   // Queries then lack no rows, but their time stands still.
   if (chain.gaps.empty()) chain.gaps = held.stuck->chain.gaps;

@@ -22,7 +22,7 @@ class StatusBesideAStuckReplica : public testing::Test {
         const ChainView chain = world.office(node).overview().chains.at(0);
         shown = std::max(shown, chain.applied);
         if (chain.report.state != ChainState::repairing) continue;
-        EXPECT_FALSE(chain.report.gaps.empty()) << node << " after " << format_duration(passed);
+        EXPECT_EQ(chain.report.gaps.size(), 1) << node << " after " << format_duration(passed);
       }
     }
     return shown;
