@@ -70,12 +70,12 @@ Each cell has the first of these profiles, and then the floor: the bytes that th
 
 | Aim | Is it stopped? |
 |---|---|
-| The leader's 1.1 CPU-s | **Yes, in practice.** The floor leaves 0.05 for signatures, HTTP and the plant's other work, or 0.18 with the earlier profile's products. Still, over half of today's cost is above the floor. The 3.6 to 4.5 of a whole window have not been profiled |
+| The leader's 1.1 CPU-s | **Yes, in practice.** The floor leaves 0.05 for signatures, HTTP and the plant's other work, or 0.18 with the earlier profile's products. Still, over half of today's cost is above the floor. With [a whole window](#a-whole-window), the floor is 1.23 |
 | Its 1.5 bytes read | **Yes, by a choice** and not by the hardware: riders pay reads for quicker short outages. Both runs read 1.95. That counts system calls, so a disk sees it only when nothing is cached |
 | The gateway's 4 CPU-s | **No.** Of the 2.9 above the floor, 1.1 are in files and 1.4 in copies and the rest. An [earlier run with its cache on ext4](gateway-costs.md) took 4.7 |
 | A replica's 2 CPU-s | **Only for one that feeds both others.** A first replica that feeds one has a floor of 1.5, and took 4.3 in the profile. One that only receives misses narrowly, at well over twice its floor |
 | Its 1.2 bytes written | It is met, at 1.01. The benchmark's count rises by one for each copy that a node sends, while its time in writing files stays at 0.6 to 0.7 |
-| Fourteen backlogs in 15.9 s | **Not shown.** That run was not profiled. It was probably short of cores, but here the three replicas took 10.8 for floors of 3.5, so a cheaper office might meet it on the same machine |
+| Fourteen backlogs in 15.9 s | **By the cores, at today's cost**, as [later runs](#fourteen-full-links-again) show. But here the three replicas took 10.8 for floors of 3.5, so a cheaper office might meet it on the same machine |
 
 ## Where the time goes
 
@@ -94,6 +94,41 @@ That points to the one shared machine, of which plants and relays take two fifth
 The gateway's first run took 28.4 s, for a bound of 19.8. The gateway's work peaked at 1.9 cores after 20 s, and the first two replicas' after 26 s.
 So the last 8 s went to solving what [riders](riders.md) leave for the end, and to passing it through two more nodes. Fewer riders would shorten that, and lengthen the outages of one and three hours.
 
+## A whole window
+
+The profiles above had a quarter of the window. This one is of a01ff65f, with all 9.65 GB, a gateway and one office node, at a load of 45 to 130. It covers 102 of the catch-up's 107 s, in which the leader sent 12.4 GB.
+
+| The leader, CPU-s a GB | Reading files | Products | TLS | Hashes | TCP | Copies and page faults | The rest | In all |
+|---|---|---|---|---|---|---|---|---|
+| Measured | 0.64 | 0.52 | 0.40 | 0.36 | 0.34 | 0.42 | 0.42 | 3.10 |
+| Floor | 0.14 | 0.52 | 0.24 | 0.22 | 0.11 | 0 | 0 | 1.23 |
+
+So with a whole window the floor is above the aim of 1.1. The benchmark counted 3.16 here, for a plant of one node. On a quiet machine it counted 4.3 to 4.9 for the leader of three, and we did not profile that difference.
+Nor did we profile the gateway's 10.5 there, which was 6.5 here.
+
+## Fourteen full links again
+
+Three more runs of 14 backlogs of 1.11 GB, on machines that ran nothing else. The first was just before a01ff65f, and the others at it.
+
+| | The earlier run | First | Second | Third |
+|---|---|---|---|---|
+| Current after, s | 17.3 | 29.6 | 26.7 | 24.0 |
+| Cores that Weir's nodes used, of 32 | 25 | 29.4 | 23.5 | 26.6 |
+| Cores that the machine's host withheld, as a mean of the whole benchmark | not known | 0.4 | 6.0 | 2.1 |
+| CPU-s, over 32 cores | 13.5 | 27.2 | 19.6 | 20.0 |
+| The office's CPU-s a GB | 19.5 | 32.0 | 26.4 | 26.1 |
+| Wanted, for each byte | 1.23 | 1.47 | 1.38 | 1.35 |
+| Handed over | | 0.25 | 0.03 | 0.10 |
+
+The machine was full in all three, and their processor time alone rules out 15.9 s. A full machine also makes more work. Leaders and relays go on sending while the office lags, and a diode that turns away from a busy node causes hand-overs.
+We do not know why the earlier run was cheaper. One chain took as long at 739031b8 as at 84efd57e, in three runs each in turn, but these 14 were not run in turn.
+
+## Forty gigabytes
+
+At a tenth of rate and link, they took 403 s on 0.4 cores, for an aim of 400 and a bound of 331. The plant had stated 410. The bound counts the live data once, at 1.1% of the link.
+By `weir plan`, the repeats of sealed spans get only 85% of it, since live spans, their echoes and their own repeats grow with the rate. That makes 377 s, and 388 with the 1.03 bytes that the office wanted for each.
+A longer turn for the repeats of live spans would meet the aim, and slow the shortest outages. We did not try it.
+
 ## Not tried
 
 | Change | It could save, CPU-s a GB |
@@ -108,3 +143,4 @@ Neither would reach its aim alone.
 - **Two real runs of one and three hours had hung.** The benchmark let an outage that follows a history pass in real time. It now builds that outage too.
   At a 25th of the scale on a busy machine, 56 minutes then healed in 18.3 s, which misses its limit of 17.7.
 - **The time left is right wherever the link is the limit.** On a link of 2.5 times the live data, an outage of 70 s healed in 171 s, within its limit of 210. But after 20 s, the office foresaw the end at 63 s.
+  It now [allows for new data](time-left.md#the-last-rush-and-new-data).

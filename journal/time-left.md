@@ -106,3 +106,34 @@ The solver could report that column's need instead; we have not tried it.
 
 The real stream showed what a made-up one had hidden. A gateway that is new to a chain counts the whole window as missing, and showed 541 s for a catch-up of 131.
 No time is now shown while the missing bytes fall faster than packets come.
+
+## The last rush, and new data
+
+On real processes, eight hours were then off by 43% for one chain and by 30% for 14. On a link of three times the live data, the time was under a third of the true one. We changed four things at once (a01ff65f), each with its own unit test:
+
+- A span that comes alone waits for syncs and round trips, which overlap in the last rush. So 80 ms are taken off each time that the queue runs empty.
+- Solving what is unfinished takes 0.7 ns a byte after the last packet. Like the 80 ms, that is fitted to our machines.
+- The link's pace is less the spans that the plant seals meanwhile.
+- No time is shown until a span has been stored, since a thin WAN may be the slower leg by far.
+
+| Quiet machine, one run each | Took, s | The ends that were shown, s | Error |
+|---|---|---|---|
+| 14 chains, with the times for solving and storing added | 88 to 91 | 88 to 90 | 16% |
+| The same, with a gateway lost | 89 to 101 | | 17% |
+| One chain on a full gigabit, with those times added | 86.8 | 86 to 92 | 23% |
+| **The same with the longer of the two**, since they overlap | 89.3 | 86 to 93 | 25% |
+| That through a gateway | 90.7 | 88 to 92 | 26% |
+
+We had expected the overlap to bring one chain within 20%, and were wrong. The forecast wanders by 7 s and equal runs differ by 2.5, where the aim leaves 3.5 s either way. Fourteen chains were not run again with the overlap.
+At a tenth of the bytes the rush is short, and the error is 6%. On a link of 2.5 times the live data, the end was shown at 1,530 to 1,560 s, and came between 1,509 and 1,660.
+
+Two faults remain, and the builds before and after this change have them alike:
+
+| At a 25th of the scale | Took, s | The end shown before | and after |
+|---|---|---|---|
+| A resend of 8 hours | 83 | 145 to 158 | 125 to 156 |
+| A backlog of 8 hours, after a diode that took no files | 84 | 91 to 92 | 90 to 92 |
+
+A resend goes in blocks, each a stream of its own. The solver counts only what it lacks of streams that it has heard of: half way through one in virtual time, 6 MB where 42 were to come.
+In another real resend the end was shown at 47 s, and came at 75. The plant time that is missing fell evenly in both, and would be the better measure there. We have not built that.
+A backlog's time still has the factor of 1.15 for parity and labels, which is too much for the window code.
