@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "link/format/resend_code.h"
 #include "link/test_link.h"
 #include "office/replica/catch_up_meter.h"
 
@@ -146,6 +147,23 @@ TEST(TimeLeft, KnownBugAfterARestartHalfWayTheShareDoneBeginsAnew) {
   rest.steps.erase(rest.steps.begin(), rest.steps.begin() + std::ssize(rest.steps) / 2);
   const double progress = forecasts_of(rest, 40 * rest.bytes_per_s()).at(2s).estimate.progress;
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(progress, 0.4), "progress");
+}
+
+// The solver counts what it lacks of the streams that it has heard of, which is not the resend.
+TEST(TimeLeft, KnownBugInAResendItIsFarOff) {
+  Budget budget{.outage = 1h, .link_mbit = 1000 * kScale, .files_per_hour = 10'000};
+  budget.fastest = true;
+  test_link::Link link(1, budget, 335'000 * kScale);
+  link.plant.build_history(8h);
+  const Range gap{{}, link.plant.store->applied().position};
+  link.plant.start_sender();
+  link.scheduler.run_for(5s);
+  ASSERT_TRUE(
+      link.plant.sender->resend(resend_code(test_link::kSource, test_link::kLineage, gap)).ok());
+  const Stream stream = stream_until_current(link, 8h);
+  ASSERT_LT(stream.length(), 3min);
+  const double error = worst_error(stream);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 0.2), "error");
 }
 
 TEST(TimeLeft, OnASmallLinkItAllowsForTheNewData) {
