@@ -1,4 +1,6 @@
 // The test is the gateway here: it passes on what it likes, and lies when it wants to.
+#include <gtest/gtest-spi.h>
+
 #include "link/format/packet_hash.h"
 #include "office/test_world.h"
 #include "span/reader.h"
@@ -25,8 +27,8 @@ SpanPtr forged(const SpanPtr& span) {
 
 class AtTheDoor : public testing::Test {
  protected:
-  explicit AtTheDoor(StoreOptions store_options = OfficeOptions().chain.store)
-      : store_options_(std::move(store_options)) {
+  explicit AtTheDoor(StoreOptions store_options = OfficeOptions().chain.store, uint64_t seed = 1)
+      : store_options_(std::move(store_options)), seed_(seed) {
     world_.link().divert = [this](const SharedBytes& file) {
       newest_ = read_head_unverified(*file).manifest;
       newest_.packets.clear();
@@ -101,9 +103,11 @@ class AtTheDoor : public testing::Test {
   }
 
   StoreOptions store_options_;  // from each node's next start
-  World world_{{.nodes = 3, .adjust = [this](const NodeName&, OfficeOptions& options) {
-                  options.chain.store = store_options_;
-                }}};
+  uint64_t seed_;
+  World world_{
+      {.seed = seed_, .nodes = 3, .adjust = [this](const NodeName&, OfficeOptions& options) {
+         options.chain.store = store_options_;
+       }}};
   Manifest newest_;
   std::vector<SigningKey> signers_ = {kKey};  // of the heads; with none, no head is passed on
   std::optional<gateway::Progress> progress_;
@@ -165,6 +169,27 @@ TEST_F(AtTheDoor, OnASlowNetworkTheSecondReplicaStaysAndGetsEachByteOnce) {
   EXPECT_THAT(metrics.prometheus_text(),
               testing::HasSubstr("weir_office_copied_bytes_total{source=\"s01\"} 0\n"));
   world_.network.tap = nullptr;
+}
+
+// Seven of the first twenty seeds show the bug.
+class UnluckyAtTheDoor : public AtTheDoor {
+ protected:
+  UnluckyAtTheDoor() : AtTheDoor(OfficeOptions().chain.store, /*seed=*/4) {}
+};
+
+TEST_F(UnluckyAtTheDoor, KnownBugOnASlowNetworkPartOfABacklogTravelsTwice) {
+  world_.network.faults.bulk_spread = 600ms;
+  const NodeName second = second_fed();
+  const std::vector<SpanPtr> spans = put_a_backlog();
+  EXPECT_TRUE(world_.eventually([&] { return copies_of(spans.back()) == 3; }));
+  EXPECT_EQ(second_fed(), second);
+  Metrics metrics;
+  world_.office(second).report(metrics);
+  const std::string text = metrics.prometheus_text();
+  const std::string copied = "weir_office_copied_bytes_total{source=\"s01\"} ";
+  ASSERT_THAT(text, testing::HasSubstr(copied));
+  const bool copies_nothing = text.find(copied + "0\n") != std::string::npos;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(copies_nothing), "copies_nothing");
 }
 
 TEST_F(AtTheDoor, AThirdReplicaThatIsFarFasterTakesTheSecondsPlace) {
