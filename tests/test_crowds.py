@@ -3,12 +3,14 @@
 import concurrent.futures
 import contextlib
 import copy
+import json
 import os
 
 import psycopg
 from harness import wait_until
 from harness.browser import open_page
 from harness.process import children_of
+from harness.workers import wait_for_work
 from test_sql import send
 from test_status_command import show
 
@@ -119,9 +121,17 @@ def test_windows_and_joins_that_outgrow_their_memory_use_the_disk(start_cluster)
     count = 6_000_000
     rows = f"(SELECT range % 100 AS key, range // 100 AS time, range AS value FROM range({count}))"
     step = "value - lag(value) OVER (PARTITION BY key ORDER BY time)"
-    steps = node.sql(f"SELECT sum(step)::BIGINT FROM (SELECT {step} AS step FROM {rows})")
+
+    def answer(statement):
+        connection = send(node, statement)
+        wait_for_work(node, connection)
+        response = connection.getresponse()
+        assert response.status == 200, response.read()
+        return json.load(response)
+
+    steps = answer(f"SELECT sum(step)::BIGINT FROM (SELECT {step} AS step FROM {rows})")
     assert steps["rows"] == [[100 * (count - 100)]]
-    joined = node.sql(
+    joined = answer(
         f"SELECT sum(a.value - b.value)::BIGINT FROM {rows} a ASOF JOIN {rows} b"
         " ON a.key = b.key AND a.time > b.time"
     )

@@ -4,16 +4,15 @@ import csv
 import http.client
 import json
 import random
-import select
 import struct
-import time
 import urllib.parse
 
 import pytest
 
 from harness import wait_until, weir
-from harness.process import children_of, process_stat, waited_for_a_core_s
+from harness.process import children_of, process_stat
 from harness.times import rfc3339
+from harness.workers import wait_for_work
 
 ENDLESS = "SELECT count(*) FROM range(1000000000000000)"
 GREEDY = [
@@ -37,17 +36,6 @@ def send(node, statement):
     connection = http.client.HTTPConnection(urllib.parse.urlsplit(node.http).netloc, timeout=60)
     connection.request("POST", "/sql", statement, {"Authorization": f"Token {node.token}"})
     return connection
-
-
-def wait_for_work(node, connection):
-    """Until it has an answer. A worker yields to all others, so its waits for a core are free."""
-    began, waited_s, answered = time.monotonic(), 0, select.poll()
-    answered.register(connection.sock, select.POLLIN)
-    before_s = {pid: waited_for_a_core_s(pid) for pid in workers(node)}
-    while not answered.poll(100):
-        for pid in workers(node):
-            waited_s = max(waited_s, waited_for_a_core_s(pid) - before_s.get(pid, 0))
-        assert time.monotonic() - began - waited_s < connection.timeout, waited_s
 
 
 def busy_worker(node):
