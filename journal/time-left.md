@@ -125,7 +125,7 @@ On real processes, eight hours were then off by 43% for one chain and by 30% for
 | That through a gateway | 90.7 | 88 to 92 | 26% |
 
 We had expected the overlap to bring one chain within 20%, and were wrong. The forecast wanders by 7 s and equal runs differ by 2.5, where the aim leaves 3.5 s either way. Fourteen chains were not run again with the overlap.
-At a tenth of the bytes the rush is short, and the error is 6%. On a link of 2.5 times the live data, the end was shown at 1,530 to 1,560 s, and came between 1,509 and 1,660.
+At a tenth of the bytes the rush is short, and the error is 6%. On a link of 2.5 times the live data, it was 11% and 16% in two runs.
 
 Two faults remain, and the builds before and after this change have them alike:
 
