@@ -45,4 +45,25 @@ With the fixes, or for 1114644 and 1113351 with longer limits, each of those see
 
 ## Planted bugs
 
-48 of 49 were found at 84efd57e. `never-look-at-a-new-mix` survived 2,000 seeds.
+All 50 were found with `tools/plant-bugs.py --first`: 47 by a simulation, and three only by a unit test. Each failing seed passes without its bug.
+The run was at 15ac236c. Two bugs in the gate no longer fitted its code, and `show-the-rows-of-a-given-up-gap` was stopped early. Those three were found at 3a7873c9.
+
+| Rarest | Seeds needed |
+|---|---|
+| `take-a-full-size-file-as-finished` | 1,587 |
+| `show-the-rows-of-a-given-up-gap` | 942 |
+| `install-a-file-unchecked` | 497 |
+| `drop-a-file-that-was-not-handed-over` | 148 |
+
+The others needed under 100. The three that only a unit test finds are blind spots of the simulator:
+
+| Bug | In the simulator |
+|---|---|
+| `never-look-at-a-new-mix` | It survived 2,000 seeds at 84efd57e. The windows have so few columns that any plain slice wakes them all |
+| `forget-mixes-at-a-restart` | It survived 2,500 seeds at 39efe63f, though earlier versions of the simulator found it. The cause was not traced |
+| `defer-only-packets-that-solve-at-once` | Only plants up to release 0.3.0 make such packets, and none is simulated |
+
+## Fuzzers
+
+`tools/fuzz 60` ran all 28 targets at 9b6ef165, under ASan and UBSan, and none failed. A minute on a busy machine is a shallow search for the slowest:
+`round_trip` tried 508 inputs, `loaded_file` 1,889 and `peer_message` 4,602. The others tried 18,000 to 670,000 each.
