@@ -121,7 +121,14 @@ Three more runs of 14 backlogs of 1.11 GB, on machines that ran nothing else. Th
 | Handed over | | 0.25 | 0.03 | 0.10 |
 
 The machine was full in all three, and their processor time alone rules out 15.9 s. A full machine also makes more work. Leaders and relays go on sending while the office lags, and a diode that turns away from a busy node causes hand-overs.
-We do not know why the earlier run was cheaper. One chain took as long at 739031b8 as at 84efd57e, in three runs each in turn, but these 14 were not run in turn.
+We do not know why the earlier run was cheaper. One chain took as long at 739031b8 as at 84efd57e, in three runs each in turn.
+
+We suspected the code, and ran 14 backlogs of 0.81 GB (`--outage 2400 --running 30`) on both builds in turn. That was a wrong guess: the earlier build did not repeat its own 13.1 s and 19.5 CPU-s a GB.
+
+| | fd3f0f81 | 84604ed4 |
+|---|---|---|
+| Current after, s | 30.7, 18.2, 19.6 | 17.0, 18.3, 18.8 |
+| The office's CPU-s a GB | 57.5, 28.3, 27.8 | 25.4, 27.3, 28.9 |
 
 ## Forty gigabytes
 

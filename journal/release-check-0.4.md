@@ -11,8 +11,9 @@ Any change of a protocol changes each seed's course, so a seed replays only on i
 | 3efc4657 | 5,350, between 1,304,000 and 1,314,000 | 1 |
 | 06eea996 | 3,882, from 1,400,000 | 1 |
 | 15ac236c | 15,250, from 1,420,000 | 2 |
+| 84604ed4, which has the release's program | 5,008, from 1,500,000 | 0 |
 
-The last sweep was meant to have 20,000 seeds, and was stopped for lack of time. After it only 82021dd2 changed the program, in how the status lists gaps; 30 seeds gave the same counts of events with that.
+Between the last two sweeps only 82021dd2 changed the program, in how the status lists gaps; 30 seeds gave the same counts of events with that.
 The numbers from 1,400,000 had been used once [on far older code](partings.md), where they took other courses.
 
 ## Fixed
