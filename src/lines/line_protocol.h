@@ -59,6 +59,7 @@ class LineReader {
   bool is_sound();
   const char* read_time(int64_t& time_ns);
   void skip_remaining_strings();
+  bool skip_rest_of_text(const char* start);
 
   std::string_view body_;
   const char* at_;
@@ -70,6 +71,7 @@ class LineReader {
   // The lines of one scan share their time.
   std::string_view last_time_text_;
   int64_t last_time_ns_ = 0;
+  const char* searched_to_;  // no row before this ends a text that was left open
   bool trusts_quotes_ = false;
   std::optional<bool> is_sound_;
 };
