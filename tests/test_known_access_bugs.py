@@ -1,12 +1,9 @@
 """Known bugs in which a restore or a wrong clock revives a token, or ends one."""
 
-import contextlib
-
 from test_scoped_tokens import add
 from test_token_ends import final_status, renew_machines, restore
 
 from harness import wait_until, weir
-from harness.clocks import Clocks
 from harness.known import expect, known_bug
 
 
@@ -54,28 +51,3 @@ def test_the_note_of_a_drill_at_the_same_addresses_revokes_nothing(cluster, tmp_
         one.start()
     assert final_status(node, cluster.token) == 200
     expect(final_status(node, token) == 200, "the drill has revoked a token of the real office")
-
-
-@known_bug("a node that starts while all clocks are far ahead ends read and admin tokens for good")
-def test_a_start_under_fast_clocks_ends_no_token(cluster, tmp_path):
-    node = cluster.office[0]
-    tokens = [add(node, f"{role}s", "--expires", "30d", role=role) for role in ("read", "admin")]
-    clocks = Clocks(cluster.office, tmp_path)
-    assert [final_status(node, token) for token in tokens] == [200, 200]
-    for one in cluster.office:
-        one.kill()
-    clocks.set(cluster.office, 365 * 86400)
-    for one in cluster.office:
-        one.start(env=clocks.environment(one))
-    assert final_status(node, cluster.token) == 200
-
-    def statuses():
-        return {node.get("/status", token=token).status for token in tokens}
-
-    assert statuses() <= {401, 503}
-    # An office that only doubts the tokens answers 503 until the time is up.
-    with contextlib.suppress(AssertionError):
-        wait_until(lambda: statuses() == {401}, "the expiry", 30)
-    clocks.set(cluster.office, 0)
-    after = [final_status(node, token) for token in tokens]
-    expect(after == [200, 200], f"with the clocks put right, the tokens get {after}")

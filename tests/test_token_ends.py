@@ -1,5 +1,6 @@
 """A token that has been revoked or has expired stays so, whatever was under way."""
 
+import contextlib
 import http.client
 import shutil
 import threading
@@ -90,6 +91,37 @@ def test_one_clock_neither_ends_a_token_nor_revives_it(cluster, tmp_path, site):
         lambda: node.get("/status", token=distant).status == 403, "the token beyond the leap"
     )
     assert node.get("/status", token=token).status == 401
+
+
+def test_a_start_under_fast_clocks_ends_no_token(cluster, tmp_path):
+    node = cluster.office[0]
+    tokens = [add(node, f"{role}s", "--expires", "30d", role=role) for role in ("read", "admin")]
+    clocks = Clocks(cluster.office, tmp_path)
+    assert [final_status(node, token) for token in tokens] == [200, 200]
+    for one in cluster.office:
+        one.kill()
+    clocks.set(cluster.office, 365 * 86400)
+    for one in cluster.office:
+        one.start(env=clocks.environment(one))
+    assert final_status(node, cluster.token) == 200
+
+    def statuses():
+        return {node.get("/status", token=token).status for token in tokens}
+
+    assert statuses() <= {401, 503}
+    # An office that only doubts the tokens answers 503 until the time is up.
+    with contextlib.suppress(AssertionError):
+        wait_until(lambda: statuses() == {401}, "the expiry", 30)
+    clocks.set(cluster.office, 0)
+    assert [final_status(node, token) for token in tokens] == [200, 200]
+
+
+@pytest.mark.parametrize("site", ["office", "plant"])
+def test_a_slow_clock_serves_no_token_whose_end_is_yet_to_be_recorded(cluster, tmp_path, site):
+    slow, *others = nodes = cluster.office if site == "office" else cluster.substations[0].nodes
+    token = add(slow, "locum", "--expires", "5h", role="admin")
+    Clocks(nodes, tmp_path).set(others, 10 * 3600)
+    wait_until(lambda: "site's clocks" in slow.get("/status", token=token).text, "the refusal")
 
 
 def test_an_alarm_comes_before_a_writers_token_expires(shared_cluster):

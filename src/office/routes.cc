@@ -236,6 +236,7 @@ void mount_office(Host& host, Office& office) {
 
   office.watch_directory(
       [&host](const Directory& directory) { host.tokens().set_changes(directory.tokens); });
+  office.watch_time(std::bind_front(&TokenTable::note_site_time, &host.tokens()));
   host.add_metrics([&office](Metrics& metrics) { office.report(metrics); });
   host.add_alarms([&office] { return office.own_alarms(); },
                   [&office](const std::string& subject, const Alarm& alarm) {

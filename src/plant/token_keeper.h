@@ -34,7 +34,7 @@ class TokenKeeper {
   void keep_revocations();
   void save_and_raise_alarms();
   std::vector<std::string> unspread_revocations() const;
-  void note_expiries();
+  void note_expiries(int64_t agreed_ns);
 
   // Each of these blocks.
   Status learn_tokens();

@@ -263,8 +263,10 @@ CopyReport DirectoryCopy::report(bool vouched_for) const {
 bool DirectoryCopy::hear(const NodeName& node, CopyReport copy) {
   const int64_t wall_ns = copy.wall_ns;
   peers_.record(node, std::move(copy));
-  if (wall_ns != 0 && peers_.is_partner(node))
+  if (wall_ns != 0 && peers_.is_partner(node)) {
     clocks_.hear(node, wall_ns, environment_.runtime.now());
+    read_clocks();  // before this report can confirm a request
+  }
   return !stands_aside() && peers_.is_partner(node);
 }
 
@@ -312,12 +314,18 @@ void DirectoryCopy::settle_keep_list() {
   save_next();
 }
 
-void DirectoryCopy::note_expiries() {
-  if (!current_ || stands_aside()) return;
+std::optional<TimeRange> DirectoryCopy::read_clocks() {
   const int64_t own_ns = environment_.runtime.wall_ns();
   const std::optional<TimeRange> now = directory_.nodes.size() == 1
                                            ? TimeRange{own_ns, own_ns}
                                            : clocks_.read(own_ns, environment_.runtime.now());
+  if (now) time_listener_(now->earliest_ns);
+  return now;
+}
+
+void DirectoryCopy::note_expiries() {
+  if (!current_ || stands_aside()) return;
+  const std::optional<TimeRange> now = read_clocks();
   if (!now) return;
   Access expiries = newest_.access.expiries_at(now->earliest_ns);
   std::vector<TokenRecord> due;

@@ -48,6 +48,8 @@ class DirectoryCopy {
   // Adopts what is newer in `directory`, once that is on disk or has failed to get there.
   void offer(const Directory& directory);
   void tick();
+  // `listener` gets the time that has come by the office's clocks, whenever those are read.
+  void watch_time(std::function<void(int64_t)> listener) { time_listener_ = std::move(listener); }
 
   // `vouched_for` is as in RollCall.
   CopyReport report(bool vouched_for) const;
@@ -88,6 +90,7 @@ class DirectoryCopy {
   bool has_heard_enough() const;
   bool is_outvoted() const;
   void settle_keep_list();
+  std::optional<TimeRange> read_clocks();
   void note_expiries();
   Alarm rivals_alarm() const;
   bool lacks_this_copy(const NodeName& node) const;
@@ -96,6 +99,7 @@ class DirectoryCopy {
   const OfficeOptions& options_;
   const Roster& roster_;
   std::function<void()> changed_;
+  std::function<void(int64_t)> time_listener_ = [](int64_t) {};
   Directory directory_;
   PeerCopies peers_;
   PeerClocks clocks_;
