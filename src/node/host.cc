@@ -92,7 +92,9 @@ struct Host::State {
   TokenTable tokens;
   TokenUse token_use;
   AccessLog access_log{posix_file_system(), config.data_folder + "/access-log", config.name,
-                       settings.get(kAccessLogSize).bytes};
+                       settings.get(kAccessLogSize).bytes, [this](const std::string& secret) {
+                         return tokens.authenticate(secret).has_value();
+                       }};
   HttpServer http{std::bind_front(&State::authenticate, this), held_bytes_max};
   HttpServer peer_http{cluster_members_only(config.cluster_secret)};
   TcpTransport transport{config.name, runtime, peer_http, peer_credentials};
@@ -199,7 +201,7 @@ TokenTable& Host::tokens() { return state_->tokens; }
 std::vector<Alarm> Host::access_alarms() const {
   std::vector<Alarm> alarms =
       state_->token_use.alarms(state_->tokens, monotonic_now(), state_->runtime.wall_ns());
-  if (std::optional<Alarm> alarm = state_->access_log.alarm()) alarms.push_back(*std::move(alarm));
+  std::ranges::move(state_->access_log.alarms(), std::back_inserter(alarms));
   return alarms;
 }
 
