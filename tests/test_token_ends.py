@@ -13,7 +13,6 @@ from test_scoped_tokens import add, ask
 
 from harness import BINARY, free_hosts, wait_until, weir
 from harness.clocks import Clocks
-from harness.known import expect, known_bug
 from harness.releases import SECOND, THIRD
 
 LONG = "SELECT 'long', range FROM range(20000000)"
@@ -274,7 +273,6 @@ def test_newer_data_does_not_start_over_what_was_revoked_during_a_rollback(start
     assert "revoked the token eve" in refusal.stderr
 
 
-@known_bug("a plant's copy from 0.2.0 on new machines looks like its first upgrade")
 def test_a_copy_of_an_early_release_on_new_machines_revives_no_token(start_cluster, tmp_path):
     nodes = start_cluster(binary=SECOND.program).substations[0].nodes
     token = add(nodes[0], "eve", role="write")
@@ -287,6 +285,10 @@ def test_a_copy_of_an_early_release_on_new_machines_revives_no_token(start_clust
     for node in nodes:
         node.restore(tmp_path / node.name)
         (node.folder / "revoked").unlink()
+        config = ("--config", node.folder / "weir.toml")
+        assert "weir token keep" in weir("plant", *config, check=False, timeout=60).stderr
+        assert "revoked eve" in weir("token", "keep", "demo", *config).stdout
     for node in nodes:
         node.start()
-    expect(verdict(nodes[0], token) == 401, "the revoked token writes")
+    assert verdict(nodes[0], token) == 401
+    assert verdict(nodes[0], nodes[0].token) == 204
