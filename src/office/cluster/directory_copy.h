@@ -27,6 +27,9 @@ class DirectoryCopy {
     Status unread;            // a file could not be read, and was taken for missing
     bool was_erased = false;  // it is a founder with no copy, and its machine remembers an office
     AccessNote note;
+    // What the note's list left out, if the data never had that list. Like the list of a restore,
+    // it counts unless a quorum remembers. `kept` then has no names.
+    Access left_out;
   };
 
   // These block on the disk. `load` gives `seed` if the folder has no copy yet.
@@ -106,6 +109,7 @@ class DirectoryCopy {
   ExpiryWatch expiries_;
   AccessNote note_;  // as the node found it
   std::optional<KeptAccess> kept_;
+  Access left_out_;
   Status unread_;
   std::set<NodeName> offered_by_;  // while a file is unread
   uint64_t list_count_ = 0;        // for `kept_`
