@@ -237,7 +237,7 @@ class Planner {
       if (report != nullptr &&
           std::ranges::any_of(report->signed_with,
                               std::bind_front(&SourceKeys::is_current, &others))) {
-        through = std::max(through.value_or(Position{}), report->signed_through);
+        through = std::max(through.value_or(Position{}), furthest_position(*source, *report));
       }
     }
     if (!through) {

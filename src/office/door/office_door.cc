@@ -50,10 +50,14 @@ HeardFile heard_file(gateway::Arrival arrival, const FileHead& head) {
 
 Result<HeardFile> check_arrival(gateway::Arrival arrival, const SourceKeys& keys) {
   FileHead head = keys.read_head(arrival.head);
-  if (head.rejection) {
-    const Keyring retired{{arrival.source, keys.retired_after({})}};
-    if (arrival.waited && !read_signed_head(arrival.head, retired).rejection)
+  if (head.rejection && arrival.waited) {
+    FileHead old = read_signed_head(arrival.head, {{arrival.source, keys.retired_after({})}});
+    // Only the heads in a gateway's cache tell a restored office of the histories before this one.
+    if (!old.rejection && !arrival.passage.is_retold)
       return unavailable("it has waited since before its key was retired");
+    if (!old.rejection) head = std::move(old);
+  }
+  if (head.rejection) {
     return forbidden("a head of {} is {}: {}", arrival.source, name_of(*head.rejection),
                      head.detail);
   }
