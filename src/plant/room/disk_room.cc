@@ -112,9 +112,17 @@ bool DiskRoom::fits_write(uint64_t entry_bytes) const {
 bool DiskRoom::fits_beside(uint64_t entry_bytes, uint64_t kept_bytes) const {
   const StoreStats stats = store_.stats();
   if (stats.disk.total_bytes == 0) return true;
-  const uint64_t taken = owed_bytes(stats) + entry_bytes + reserve_of(stats.disk) / 4;
+  // At its peak, what is owed counts twice more: a seal's file is there before its log has gone.
+  const uint64_t taken = owed_bytes(stats) + stats.live_bytes + 3 * (saved_.bytes + entry_bytes) +
+                         reserve_of(stats.disk) / 4;
   const uint64_t room = stats.disk.free_bytes + stats.file_bytes + store_.stranded().bytes();
-  return held_.bytes() + taken + std::min(kept_bytes, room / 10) <= room;
+  // Files pack far better than entries, so all is kept only if the disk is going to fill.
+  uint64_t kept = std::min(kept_bytes, room / 10);
+  if (held_.bytes() + held_.coming_bytes() > room) {
+    kept = std::max(kept, std::min(room / 2, static_cast<uint64_t>(static_cast<double>(kept_bytes) *
+                                                                   held_.share_to_wait())));
+  }
+  return held_.bytes() + taken + kept <= room;
 }
 
 bool DiskRoom::fits_back_fill(uint64_t entry_bytes) const {

@@ -44,7 +44,7 @@ class DiskRoom {
   bool is_exhausted() const;
   bool fits_write(uint64_t entry_bytes) const;
   bool fits_back_fill(uint64_t entry_bytes) const;
-  // Whether `kept_bytes`, or a tenth of the room if that is less, would be left for other writers.
+  // Whether room would be left for other writers, who send `kept_bytes` while a file is held.
   bool fits_beside(uint64_t entry_bytes, uint64_t kept_bytes) const;
   // Each counts an entry until the store's view of the disk has caught up with it: one that this
   // node has let in, and one from any node that has been saved.

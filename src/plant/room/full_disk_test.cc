@@ -173,7 +173,12 @@ TEST_F(FullDisk, AfterAFloodWritesAreRefusedOnlyUntilItsFilesMayGo) {
   EXPECT_EQ(write_live(), ok());
 }
 
-TEST_F(FullDisk, AFloodAtOneNodeLeavesRoomForAnotherTokenAtAnother) {
+// The other token's samples in a second.
+class Flood : public FullDisk, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Samples, Flood, testing::Values(500, 2000));
+
+TEST_P(Flood, AtOneNodeLeavesRoomForAnotherTokenAtAnother) {
   for (Node& node : nodes) node.machine.disk.faults.capacity_bytes = 1'000'000;
   int64_t time_ns = 0;
   const auto send = [&](Node& node, const std::string& writer, int count) -> Status {
@@ -188,7 +193,7 @@ TEST_F(FullDisk, AFloodAtOneNodeLeavesRoomForAnotherTokenAtAnother) {
   for (int round = 0; round < 1500; ++round, scheduler.run_for(10ms)) {
     if (round >= 200 && !send(leader(), "flood", 100).ok()) ++refusals;
     if (round % 100 == 0) {
-      ASSERT_EQ(send(follower(), "meter", 500), ok()) << round;
+      ASSERT_EQ(send(follower(), "meter", GetParam()), ok()) << round;
     }
   }
   EXPECT_GT(refusals, 100);

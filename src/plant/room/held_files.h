@@ -26,6 +26,8 @@ class HeldFiles {
   // The live data that will have come, less what will have gone, by the time that the newest of
   // them may go. That is later on a link that is small for the data.
   uint64_t coming_bytes() const { return coming_bytes_; }
+  // The share of the link's window that must pass before the oldest of them may go.
+  double share_to_wait() const { return share_to_wait_; }
 
  private:
   struct Sum {
@@ -63,6 +65,7 @@ class HeldFiles {
   Sum live_files_;
   Duration window_ = kept_for_;
   uint64_t coming_bytes_ = 0;
+  double share_to_wait_ = 1;
 };
 
 }  // namespace weir
