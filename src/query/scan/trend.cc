@@ -373,7 +373,7 @@ Status scan(const Snapshot& snapshot, Selection selection, const TrendScan& kind
   WEIR_ASSIGN(Neighbours neighbours,
               neighbours_of(snapshot, selection, kind.horizon_ns, out, Texts::emptied));
   if (kind.hold_ns.value_or(0) < 0) return invalid("a value cannot be held for a negative time");
-  DeclaredQualities qualities;
+  DeclaredQualities qualities(/*heeds_marks=*/true);
   WEIR_TRY(qualities.read(snapshot, selection, neighbours, kind.quality, sensors, out));
   // The older rows only tell the polling period, so their quality does not matter.
   const auto is_undeclared = [&](SeriesId series) {
@@ -386,7 +386,7 @@ Status scan(const Snapshot& snapshot, Selection selection, const TrendScan& kind
   Selection plain{{}, selection.from_ns, selection.to_ns};
   for (const SeriesId series : selection.series) {
     const auto rows_before = [&] { return is_undeclared(series) ? PollingPeriod::kGaps + 1 : 1; };
-    const bool needs_rows = snapshot.is_overlaid() || qualities.of(series);
+    const bool needs_rows = snapshot.is_overlaid() || qualities.has_filter(series);
     if (needs_rows && !snapshot.is_overlaid()) {  // an overlay checks what it reads
       WEIR_TRY(check_rows_with_quality(snapshot, {{series}, selection.from_ns, selection.to_ns},
                                        neighbours.before, rows_before(),
