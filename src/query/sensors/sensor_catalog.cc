@@ -212,6 +212,11 @@ Sensor SensorCatalog::find(std::string_view source, const SeriesView& series) co
   return sensor;
 }
 
+void SensorCatalog::note_matches(std::string_view source, const SeriesView& series,
+                                 std::vector<bool>& matched) const {
+  for (const uint32_t rank : matches(source, text_of(series))) matched[rank] = true;
+}
+
 std::optional<Renaming> SensorCatalog::former_name(const SourcedName& name) const {
   if (!has_aliases()) return std::nullopt;
   const std::string text = text_of(SeriesView::of(name.series));
