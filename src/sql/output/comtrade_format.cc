@@ -34,6 +34,7 @@ std::string as_field(std::string text, size_t bytes_max = kNameBytesMax) {
 }
 
 std::string as_number(double value) {
+  if (value == 99999) return "99999.0";  // by the edition of 1999, 99999 stands for no value
   std::string text = fmt::format("{}", value);
   for (int digits = 12; text.size() > kNumberCharactersMax; --digits)
     text = fmt::format("{:.{}g}", value, digits);

@@ -19,6 +19,7 @@
 #include "sql/pushdown/percentiles.h"
 #include "sql/pushdown/scan_order.h"
 #include "sql/pushdown/scan_views.h"
+#include "sql/tables/query.h"
 #include "sql/tables/scan_use.h"
 
 namespace weir {
@@ -63,6 +64,18 @@ void note_joins_with_constants(LogicalOperator& plan, bool only_constants) {
     note_joins_with_constants(
         *plan.children[side],
         only_constants && (!is_join || is_constant(*plan.children[1 - side])));
+  }
+}
+
+// A scan that a join may narrow is left out, since it may never need most of its sources.
+void note_sources_to_come(ClientContext& context, LogicalOperator& plan, bool below_union) {
+  below_union = below_union || plan.type == LogicalOperatorType::LOGICAL_UNION;
+  for (auto& child : plan.children) note_sources_to_come(context, *child, below_union);
+  const ScanUse* use = scan_use_of(plan);
+  if (!below_union || use == nullptr || plan.Cast<LogicalGet>().dynamic_filters) return;
+  Query& query = Query::of(context);
+  for (const std::string& source : use->filters.select_sources(context, query.source_names())) {
+    if (!use->mark || use->mark->entries.contains(source)) query.sources_to_come.insert(source);
   }
 }
 
@@ -171,6 +184,7 @@ void add_planning(DBConfig& config) {
     note_joins_with_constants(*plan, true);
     open_to_join_filters(*plan, false);
     JoinFilterPushdownOptimizer(input.optimizer).VisitOperator(*plan);
+    note_sources_to_come(input.context, *plan, false);
     keep_order_promises(static_cast<Notes&>(*input.info).promises, input.optimizer.binder, plan);
     gather_rows_of_windows(input.optimizer.binder, *plan);
   };
