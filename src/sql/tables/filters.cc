@@ -100,7 +100,9 @@ bool Filters::add(Condition condition) {
   if (columns.empty()) return false;
   const size_t last = *columns.rbegin();
   // A scan cuts a deleted range to its bounds, so they hold for such a row too.
-  if (last >= name_columns_) return timed_ && add_time_condition(without_opening(*condition));
+  const Expression* test = without_opening(*condition);
+  if (last >= name_columns_)
+    return timed_ && add_time_condition(test != nullptr ? *test : *condition);
   (last == 0 ? on_source_ : on_series_).push_back(std::move(condition));
   return true;
 }

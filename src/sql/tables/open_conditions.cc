@@ -76,9 +76,9 @@ void register_open_conditions(ExtensionLoader& loader) {
   loader.RegisterFunction(or_open());
 }
 
-const Expression& without_opening(const Expression& condition) {
+const Expression* without_opening(const Expression& condition) {
   const BoundFunctionExpression* call = call_of(condition);
-  return call != nullptr && call->function.name == kOrOpen ? *call->children[0] : condition;
+  return call != nullptr && call->function.name == kOrOpen ? call->children[0].get() : nullptr;
 }
 
 }  // namespace weir

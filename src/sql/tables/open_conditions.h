@@ -12,7 +12,7 @@ namespace weir {
 
 void register_open_conditions(duckdb::ExtensionLoader& loader);
 
-// The test itself, if `condition` is one that open rows pass. Otherwise `condition`.
-const duckdb::Expression& without_opening(const duckdb::Expression& condition);
+// The test itself, if `condition` is one that open rows pass. Otherwise null.
+const duckdb::Expression* without_opening(const duckdb::Expression& condition);
 
 }  // namespace weir
