@@ -319,19 +319,42 @@ class TwoDisksWithoutAFreeByte : public Substation {
       start(node);
     }
     scheduler.run_for(30s);
-    // Each read is an entry, and these are more than the log's files have room for.
-    for (int reads = 0; reads < 1000 && answers; ++reads) answers = can_read(nodes[0]);
   }
 
-  bool answers = true;
+  void fill_the_logs() {
+    int acts = 0;
+    while (acts < kMany && act(nodes[0], {.action = "test"}).ok()) ++acts;
+    ASSERT_LT(acts, kMany) << "the logs never ran out of room";
+  }
+
+  // More entries than the log's files have room for.
+  static constexpr int kMany = 1000;
 };
 
-TEST_F(TwoDisksWithoutAFreeByte, KnownBugTheyStopQueries) {
+TEST_F(TwoDisksWithoutAFreeByte, StopNoQueries) {
+  for (int reads = 0; reads < kMany; ++reads) {
+    const auto pin = [&](auto done) { leader().plant->pin(std::move(done)); };
+    ASSERT_EQ(outcome_of<Result<PinnedSource>>(pin).status(), ok()) << reads;
+  }
+  EXPECT_EQ(read(leader()), saved);
+}
+
+TEST_F(TwoDisksWithoutAFreeByte, ALeaderThatHearsNoPeerAnswersNone) {
+  Node& alone = leader();
+  for (Node& node : nodes) {
+    if (&node != &alone) stop(node);
+  }
+  EXPECT_FALSE(can_read(alone));
+}
+
+TEST_F(TwoDisksWithoutAFreeByte, KnownBugLogsThatTakeNoEntryAtAllStopQueries) {
+  ASSERT_NO_FATAL_FAILURE(fill_the_logs());
+  const bool answers = std::ranges::any_of(nodes, [this](Node& node) { return can_read(node); });
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answers), "answers");
 }
 
 TEST_F(TwoDisksWithoutAFreeByte, RaiseAnAlarmAndLoseNothing) {
-  ASSERT_FALSE(answers) << "the logs never ran out of room";
+  ASSERT_NO_FATAL_FAILURE(fill_the_logs());
   EXPECT_THAT(nodes[1].plant->alarms(),
               testing::Contains(testing::Field(&Alarm::code, "disk_filling")));
   nodes[1].machine.disk.faults = {};
