@@ -121,8 +121,9 @@ Status RecordLog::peek(FileSystem& fs, const std::string& folder, Visitor visit)
   for (const std::string& name : names) {
     if (!name.ends_with(kSuffix)) continue;
     const uint64_t first = number_in(name);
-    WEIR_ASSIGN(const std::string bytes, read_file(fs, folder + "/" + name));
-    WEIR_TRY(at(folder + "/" + name, check_segment_header(bytes, first)));
+    const std::string path = fmt::format("{}/{}", folder, name);
+    WEIR_ASSIGN(const std::string bytes, read_file(fs, path));
+    WEIR_TRY(at(path, check_segment_header(bytes, first)));
     uint64_t offset = kSegmentHeaderBytes;
     uint64_t number = first;
     while (const auto record = read_record(std::string_view(bytes).substr(offset), first, offset)) {

@@ -152,7 +152,7 @@ class WorkerCursor final : public Cursor {
       WEIR_TRY(exchange_.begin(request, locate, waits == kWaitsOutsideMax));
       began_at_ = WorkerProcess::Clock::now();
       loan_.emplace(session_.common_, monotonic_now() + pool_.time_limit(), session_.hang_up_);
-      const Status received = exchange_.receive(frame_);
+      Status received = exchange_.receive(frame_);
       if (received.ok()) break;
       if (!absl::IsAborted(received)) return received;
       loan_.reset();
