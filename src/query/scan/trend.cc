@@ -345,21 +345,27 @@ bool has_rows_after(const Rows& rows, SeriesId series, int64_t time_ns, size_t c
   return own.size() >= count && rows.time_ns[own.begin() - rows.series.begin()] > time_ns;
 }
 
-// The trend of the one series of `period` needs `count` rows before it, and the quality that was in
-// force at the last of those.
+// The trend of the one series of `period` needs `count` rows before it, the one after it, and the
+// quality from the last before to that one.
 Status check_rows_with_quality(const Snapshot& snapshot, const Selection& period,
-                               const Rows& before, size_t count, std::optional<SeriesId> quality) {
+                               const Neighbours& neighbours, size_t count, int64_t horizon_ns,
+                               std::optional<SeriesId> quality) {
   const SeriesId series = period.series.front();
+  const Rows& before = neighbours.before;
+  const Rows& after = neighbours.after;
+  const auto next = std::ranges::equal_range(after.series, series);
+  const int64_t last_ns = next.empty() ? std::max(period.to_ns, horizon_ns)
+                                       : after.time_ns[next.begin() - after.series.begin()];
   const auto own = std::ranges::equal_range(before.series, series);
   const auto times_ns =
       std::span(before.time_ns).subspan(own.begin() - before.series.begin(), own.size());
   WEIR_TRY(check_rows_are_left(snapshot, series, own.size() >= count ? times_ns.front() : INT64_MIN,
-                               period.to_ns));
+                               last_ns));
   if (!quality || !rolled_up_through_ns(snapshot, *quality)) return ok();
   const int64_t first_ns = own.empty() ? period.from_ns : times_ns.back();
   WEIR_ASSIGN(const Rows in_force, snapshot.newest({.series = {*quality}, .to_ns = first_ns}));
   return check_rows_are_left(snapshot, *quality,
-                             in_force.size() > 0 ? in_force.time_ns[0] : INT64_MIN, period.to_ns);
+                             in_force.size() > 0 ? in_force.time_ns[0] : INT64_MIN, last_ns);
 }
 
 }  // namespace
@@ -389,7 +395,7 @@ Status scan(const Snapshot& snapshot, Selection selection, const TrendScan& kind
     const bool needs_rows = snapshot.is_overlaid() || qualities.has_filter(series);
     if (needs_rows && !snapshot.is_overlaid()) {  // an overlay checks what it reads
       WEIR_TRY(check_rows_with_quality(snapshot, {{series}, selection.from_ns, selection.to_ns},
-                                       neighbours.before, rows_before(),
+                                       neighbours, rows_before(), kind.horizon_ns,
                                        qualities.field_of(series)));
     }
     const std::optional<int64_t> kept_ns = rolled_up_through_ns(snapshot, series);
