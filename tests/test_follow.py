@@ -7,7 +7,6 @@ import socket
 import subprocess
 import time
 
-import pytest
 from test_forks import rule, with_all_stopped
 
 from harness import BINARY, wait_until, weir
@@ -249,6 +248,7 @@ def test_an_expired_cursor_is_refused_with_what_to_do(start_cluster, tmp_path):
     cursor.write_text(mark := mark_of(cluster))
     plant.write("m v=1 1")
     cluster.wait_current(plant)
+    begun = mark_of(cluster)
 
     def has_expired():
         plant.write("clock v=1")
@@ -264,6 +264,13 @@ def test_an_expired_cursor_is_refused_with_what_to_do(start_cluster, tmp_path):
         or "some changes" in cluster.office[0].post("/sql", since).text
     )
     assert follow_once(cluster.office[0], "--cursor", cursor, "--where", "source = 's02'") == []
+    office = cluster.office[0]
+    assert follow_once(office, "--since", mark, "--where", "key = 'meter'") == []
+    as_of = f"FROM read_samples(as_of := '{begun}') WHERE key = "
+    wait_until(
+        lambda: plant.write("clock v=1") or "has expired" in office.post("/sql", as_of + "'m'").text
+    )
+    assert cluster.rows(as_of + "'meter'") == cluster.rows(as_of + "'clock'") == []
 
 
 def test_a_delete_of_expired_samples_comes_as_a_range(start_cluster):

@@ -85,9 +85,19 @@ Result<SensorHistory::CatalogPtr> sensors_for(const auto& request, const Sources
       message_of(sensors.status()));
 }
 
+// Whether the mark's position has expired, but none of the series had begun by then.
+bool needs_nothing_of_expired_mark(const Snapshot& snapshot, const ScanRequest& request) {
+  const std::vector<SeriesId>& series = request.selection.series;
+  return request.as_of && request.registered && snapshot.has_plant_ids() &&
+         *request.registered <= snapshot.registered() &&
+         (series.empty() || (!request.names && series.front() >= *request.registered)) &&
+         !has_all_changes_after(snapshot, *request.as_of);
+}
+
 Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request, const Sources& sources,
                  ReplicaLinks& links) {
   WEIR_ASSIGN(const SensorHistory::CatalogPtr sensors, sensors_for(request, sources));
+  if (needs_nothing_of_expired_mark(*snapshot, request)) return ok();
   if (request.as_of) {
     WEIR_ASSIGN(snapshot, request.registered
                               ? snapshot->rewound(*request.as_of, *request.registered)
