@@ -6,6 +6,6 @@
 
 **Cause:** Only commands at level 5 noted a fate.
 
-**Fix:** A node derives the end of a key from its audit rows, or from the keys that its backup has and its note lacks. Such an end yields to a later entry under the same list, since 0.4.0 may have added the key again. Deriving ordinary fates was rejected for that reason.
+**Fix:** A node derives the end of a key from its audit rows, or from the keys that its backup has and its note lacks. Such an end yields to a later entry under the same list, since 0.4.0 may have added the key again. Deriving ordinary fates was rejected for that reason. An independent test broke the first form twice. An end stayed after 0.4.0 had added the key again, so that is now noted too. And 0.4.0 erased the retired form that an end held, so all is now in the entry's name.
 
-**Test:** `test_a_key_added_after_a_restore_revives_none_that_the_last_release_revoked`.
+**Test:** `test_a_key_added_after_a_restore_revives_none_that_the_last_release_revoked`, and `access_ends_test.cc`.

@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "base/tagged.h"
 #include "link/format/keys.h"
+#include "office/door/source_keys.h"
 
 namespace weir::office {
 namespace {
@@ -57,20 +58,28 @@ void heed_fates(Access& access) {
 
 std::string key_id(const std::string& key) { return key.substr(0, 2 * sizeof(KeyId)); }
 
-std::string Access::end_of_key(const std::string& source, const std::string& key) {
-  return fate_name(source + ':', key);
+std::string Access::event_of_key(const std::string& source, const std::string& key,
+                                 KeyEvent event) {
+  return fate_name(source, key) + static_cast<char>(event);
+}
+
+uint64_t Access::ended_at(const std::string& source, const std::string& key, KeyEvent end) const {
+  const auto count_of = [&](KeyEvent event) {
+    const auto noted = keys.find(event_of_key(source, key, event));
+    return noted == keys.end() ? 0 : noted->second.changes;
+  };
+  return count_of(KeyEvent::added_again) > count_of(end) ? 0 : count_of(end);
 }
 
 bool Access::bars_key(const std::string& source, uint64_t changes, const std::string& key) const {
-  auto last = keys.find(fate_name(source, key));
-  if (last == keys.end()) {
-    last = keys.find(end_of_key(source, key));
-    if (last == keys.end()) return false;
-    // A later entry under the same list knew of that end, so the key was added again.
-    const uint64_t ended_at = last->second.changes;
-    if (changes > ended_at && changes / kChangesMax == ended_at / kChangesMax) return false;
-  }
-  return std::ranges::count(last->second.value, key) == 0;
+  if (const auto fate = keys.find(fate_name(source, key)); fate != keys.end())
+    return std::ranges::count(fate->second.value, key) == 0;
+  // A later entry under the same list knew of that end, so the key was added again.
+  const auto stands = [&](KeyEvent end) {
+    const uint64_t count = ended_at(source, key, end);
+    return count > 0 && (changes <= count || changes / kChangesMax != count / kChangesMax);
+  };
+  return stands(KeyEvent::revoked) || (!SourceKeys::is_retired(key) && stands(KeyEvent::retired));
 }
 
 bool Access::leaves_out(const std::string& word, uint64_t changes) const {
@@ -100,21 +109,20 @@ void Access::merge(const Access& other) {
 decltype(Access::keys) Access::fates_after(const std::string& source,
                                            const std::vector<std::string>& before,
                                            const std::vector<std::string>& after,
-                                           bool of_all) const {
-  const auto has_ended = [&](const std::string& key) {
-    return keys.contains(fate_name(source, key)) || keys.contains(end_of_key(source, key));
-  };
+                                           bool with_fates) const {
   decltype(keys) fates;
   for (const std::string& key : before) {
     const std::string name = fate_name(source, key);
-    if (std::ranges::count(after, key) == 0 && (of_all || has_ended(key)))
-      fates[name] = next_entry(keys, name, {});
+    if (with_fates && std::ranges::count(after, key) == 0) fates[name] = next_entry(keys, name, {});
   }
   for (const std::string& key : after) {
+    if (std::ranges::count(before, key) > 0) continue;
     const std::string name = fate_name(source, key);
-    if (std::ranges::count(before, key) == 0 && (has_ended(key) || fates.contains(name))) {
-      fates[name] = next_entry(keys, name, {key});
-    }
+    if (keys.contains(name) || fates.contains(name)) fates[name] = next_entry(keys, name, {key});
+    const uint64_t count = std::max(ended_at(source, key, KeyEvent::revoked),
+                                    ended_at(source, key, KeyEvent::retired));
+    if (count > 0 && !SourceKeys::is_retired(key))
+      fates[event_of_key(source, key, KeyEvent::added_again)] = {count + 1, {}};
   }
   return fates;
 }

@@ -46,16 +46,19 @@ struct Access {
   static bool names_a_source(const std::string& name) {
     return name != kListName && name.find(':') == std::string::npos;
   }
-  // The fates that change with a source's keys. Unless `of_all`, only of keys with a fate or an
-  // end.
+  // The fates that change with a source's keys. Unless `with_fates`, it only lifts their ends.
   decltype(keys) fates_after(const std::string& source, const std::vector<std::string>& before,
-                             const std::vector<std::string>& after, bool of_all) const;
+                             const std::vector<std::string>& after, bool with_fates) const;
 
   // A list ends what it leaves out, and so hides what a command had ended before it. Nor did 0.4.0
   // note fates. So `keys` also has each such end (access_ends.h), under these names, with the count
-  // that its token's or source's entry then had. That of a key has its retired form, if any.
+  // that its token's or source's entry then had. They have no value, since 0.4.0 would erase it.
+  enum class KeyEvent : char { revoked = '-', retired = '@', added_again = '+' };
   static std::string end_of_token(const std::string& name) { return ':' + name; }
-  static std::string end_of_key(const std::string& source, const std::string& key);
+  static std::string event_of_key(const std::string& source, const std::string& key,
+                                  KeyEvent event);
+  // The count of that end. 0 if there is none, or the key has been added again since.
+  uint64_t ended_at(const std::string& source, const std::string& key, KeyEvent end) const;
   // By its fate or its end, for an entry of the source with that count.
   bool bars_key(const std::string& source, uint64_t changes, const std::string& key) const;
 

@@ -12,11 +12,19 @@ namespace {
 void add_end_of_key(const Access& access, const std::string& source, const std::string& key,
                     Access& ends) {
   const auto entry = access.keys.find(source);
-  const std::string name = Access::end_of_key(source, key);
-  if (entry == access.keys.end() || access.keys.contains(name)) return;
-  auto end = entry->second;
-  std::erase_if(end.value, [&](const std::string& other) { return key_id(other) != key_id(key); });
-  if (std::ranges::all_of(end.value, SourceKeys::is_retired)) ends.keys[name] = std::move(end);
+  if (entry == access.keys.end()) return;
+  using enum Access::KeyEvent;
+  const auto has_ended = [&](Access::KeyEvent end) {
+    return access.ended_at(source, key, end) > 0;
+  };
+  const auto note = [&](Access::KeyEvent event) {
+    ends.keys[Access::event_of_key(source, key, event)] = {entry->second.changes, {}};
+  };
+  std::vector<std::string> forms = entry->second.value;
+  std::erase_if(forms, [&](const std::string& other) { return key_id(other) != key_id(key); });
+  const bool signs = !std::ranges::all_of(forms, SourceKeys::is_retired);
+  if (!forms.empty() && (has_ended(revoked) || (signs && has_ended(retired)))) note(added_again);
+  if (const auto end = forms.empty() ? revoked : retired; !signs && !has_ended(end)) note(end);
 }
 
 }  // namespace
