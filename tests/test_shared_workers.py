@@ -1,5 +1,6 @@
 """No SQL worker serves two scopes, and no token or chain keeps them all."""
 
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from test_scoped_tokens import add, ask
@@ -28,6 +29,25 @@ def test_a_token_that_holds_all_workers_keeps_no_other_out(start_cluster):
     greedy = add(node, "greedy")
     with begin_long_answer(node, greedy), begin_long_answer(node, greedy):
         assert ask(node, node.token, f"FROM {MANY_ROWS}").status == 200
+
+
+def test_a_token_that_holds_half_of_the_workers_is_not_passed_for_ever(start_cluster):
+    node = start_cluster(settings={"sql.workers": 4}).office[0]
+    loader, done, answers = add(node, "loader"), threading.Event(), []
+
+    def keep_asking():
+        while not done.is_set():
+            answers.append(ask(node, node.token, "SELECT sum(hash(range)) FROM range(2000000)"))
+
+    with begin_long_answer(node, loader), begin_long_answer(node, loader):
+        with ThreadPoolExecutor(8) as threads:
+            try:
+                for _ in range(8):
+                    threads.submit(keep_asking)
+                wait_until(lambda: len(answers) > 30, "a steady queue")
+                assert ask(node, loader, f"FROM {MANY_ROWS}").status == 200
+            finally:
+                done.set()
 
 
 def test_statements_that_wait_for_one_chain_leave_workers_for_another(start_cluster):

@@ -172,6 +172,7 @@ Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire(
 WorkerPool::Waiters::iterator WorkerPool::next_for_a_worker() {
   const size_t taken = busy_.size() - on_trial_.size();
   if (waiters_.empty() || taken > workers_max_) return waiters_.end();
+  if (taken < workers_max_ && oldest_was_passed_) return waiters_.begin();
   std::map<std::string_view, size_t> held;
   for (const auto& worker : busy_) {
     if (!on_trial_.contains(worker)) ++held[worker->token];
@@ -185,6 +186,7 @@ WorkerPool::Waiters::iterator WorkerPool::next_for_a_worker() {
 void WorkerPool::call_waiters() {
   for (auto next = next_for_a_worker(); next != waiters_.end(); next = next_for_a_worker()) {
     queue_moved_at_ = WorkerProcess::Clock::now();
+    oldest_was_passed_ = next != waiters_.begin();
     call(next, false);
   }
   if (waiters_.empty() || WorkerProcess::Clock::now() - queue_moved_at_ < kTrialsAfter) return;

@@ -55,8 +55,8 @@ class WorkerProcess {
   Status fate_;
 };
 
-// Thread-safe. A free worker goes to the token that holds fewest, and to its oldest statement. If
-// one token holds them all, another gets one more.
+// Thread-safe. Free workers go in turn to the oldest statement, and to the token that holds fewest.
+// If one token holds them all, another gets one more.
 //
 // Nothing tells beforehand whether a statement is short. So while long ones hold all workers, a few
 // more workers give each waiting statement a trial. Its holder must end that within a moment. A
@@ -114,6 +114,7 @@ class WorkerPool {
   const size_t workers_max_;
   std::mutex mutex_;
   Waiters waiters_;
+  bool oldest_was_passed_ = false;
   WorkerProcess::Clock::time_point queue_moved_at_;
   // The last used is at the back, and is used next: it has the series names cached.
   std::deque<std::shared_ptr<WorkerProcess>> idle_;
