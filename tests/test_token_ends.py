@@ -119,8 +119,15 @@ def test_a_start_under_fast_clocks_ends_no_token(cluster, tmp_path):
 def test_a_slow_clock_serves_no_token_whose_end_is_yet_to_be_recorded(cluster, tmp_path, site):
     slow, *others = nodes = cluster.office if site == "office" else cluster.substations[0].nodes
     token = add(slow, "locum", "--expires", "5h", role="admin")
-    Clocks(nodes, tmp_path).set(others, 10 * 3600)
+    clocks = Clocks(nodes, tmp_path)
+    clocks.set(others, 10 * 3600)
     wait_until(lambda: "site's clocks" in slow.get("/status", token=token).text, "the refusal")
+    for node in [slow, *others[1:]]:
+        node.kill()
+    slow.start(env=clocks.environment(slow))
+    if site == "plant":
+        assert slow.get("/status", token=token).status == 503
+    wait_until(lambda: "site's clocks" in slow.get("/status", token=token).text, "one peer's word")
 
 
 def test_an_alarm_comes_before_a_writers_token_expires(shared_cluster):

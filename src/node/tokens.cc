@@ -180,6 +180,9 @@ void TokenTable::combine() {
 Status TokenTable::standing_of(const TokenRecord& token) const {
   if (token.has_expired())
     return absl::UnauthenticatedError(fmt::format("the token '{}' has expired", token.name));
+  if (site_ns_ == kAwaited && token.expires_ns.value != 0 && token.role != Role::read)
+    return unavailable("this node has heard no peer's clock, so the token '{}' may have expired",
+                       token.name);
   const bool site_says_so = token.is_due_at(site_ns_);
   if (!site_says_so && !token.is_due_at(absl::GetCurrentTimeNanos())) return ok();
   return unavailable("the time of the token '{}' is over by {}", token.name,

@@ -88,8 +88,10 @@ class TokenTable {
   std::set<std::string> barred() const;
 
   void note_expired(const std::string& hash);
-  // The time that has come by the site's clocks, which outvote this machine's if that is slow.
+  // The latest time that it may be by the site's clocks, since this machine's may be slow.
   void note_site_time(int64_t wall_ns) { site_ns_ = wall_ns; }
+  // Until the next such note, a token with an expiry works only if it is a reader's.
+  void await_site_time() { site_ns_ = kAwaited; }
   // Fails once the token has expired, and is `unavailable` while only clocks say so.
   Status standing_of(const TokenRecord& token) const;
 
@@ -101,6 +103,8 @@ class TokenTable {
  private:
   void combine();
   void bar_replaced(const TokenChanges& earlier);
+
+  static constexpr int64_t kAwaited = INT64_MIN;
 
   std::atomic<int64_t> site_ns_ = 0;
   mutable std::mutex mutex_;

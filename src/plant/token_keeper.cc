@@ -47,6 +47,7 @@ std::optional<TokenRecord> token_in_register(const std::string& value) {
 
 TokenKeeper::TokenKeeper(Host& host, Plant& plant)
     : host_(host), runtime_(host.environment().runtime), plant_(plant) {
+  if (host.peers().size() > 1) host.tokens().await_site_time();
   mount_token_routes(host, [this](const std::string& actor, const std::string& name,
                                   const std::optional<TokenRecord>& record) {
     return commit({actor, name, record});
@@ -65,10 +66,15 @@ TokenKeeper::TokenKeeper(Host& host, Plant& plant)
   runtime_.post(lifetime_.guard([this] { keep_revocations(); }));
 }
 
+std::optional<TimeRange> TokenKeeper::read_clocks() {
+  const std::optional<TimeRange> now = plant_.read_clocks();
+  if (now) host_.tokens().note_site_time(now->latest_ns);
+  return now;
+}
+
 void TokenKeeper::keep_revocations() {
   save_and_raise_alarms();
-  const std::optional<TimeRange> now = plant_.read_clocks();
-  if (now) host_.tokens().note_site_time(now->earliest_ns);
+  const std::optional<TimeRange> now = read_clocks();
   const bool can_tell = plant_.knows_registers();
   if (can_tell) {
     for (const std::string& hash : unspread_revocations()) {

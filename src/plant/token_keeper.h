@@ -21,6 +21,8 @@ class TokenKeeper {
 
   // On the loop.
   void register_changed(const std::string& name, const std::string& value);
+  // Reads the plant's clocks, and has tokens judged by them.
+  std::optional<TimeRange> read_clocks();
   const TokenChanges& changes() const { return changes_; }
 
  private:

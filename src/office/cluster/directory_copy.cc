@@ -353,7 +353,7 @@ std::optional<TimeRange> DirectoryCopy::read_clocks() {
   const std::optional<TimeRange> now = directory_.nodes.size() == 1
                                            ? TimeRange{own_ns, own_ns}
                                            : clocks_.read(own_ns, environment_.runtime.now());
-  if (now) time_listener_(now->earliest_ns);
+  if (now) time_listener_(now->latest_ns);
   return now;
 }
 

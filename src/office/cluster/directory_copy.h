@@ -51,7 +51,7 @@ class DirectoryCopy {
   // Adopts what is newer in `directory`, once that is on disk or has failed to get there.
   void offer(const Directory& directory);
   void tick();
-  // `listener` gets the time that has come by the office's clocks, whenever those are read.
+  // `listener` gets the latest time that it may be by the office's clocks, whenever those are read.
   void watch_time(std::function<void(int64_t)> listener) { time_listener_ = std::move(listener); }
 
   // `vouched_for` is as in RollCall.
