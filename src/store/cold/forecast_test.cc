@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/formats.h"
 #include "store/cold/claims.h"
 #include "store/cold/cold_store.h"
 #include "store/cold/object_name.h"
@@ -10,6 +11,7 @@ namespace weir::test_store {
 namespace {
 
 TEST(ColdForecast, MakesOnlyItsOwnSeriesNeedTheStore) {
+  raise_formats_in_force(kFormatsOf041);
   World world;
   fake::Disk share{world.scheduler};
   ASSERT_EQ(share.make_folder("cold"), ok());
@@ -39,7 +41,7 @@ TEST(ColdForecast, MakesOnlyItsOwnSeriesNeedTheStore) {
   EXPECT_THAT(must(read_recent({0, 1})), testing::SizeIs(3));
 
   share.faults.read_fails = [](const std::string&, auto /*offset*/) { return true; };
-  EXPECT_THAT(read_recent({0}).value_or(Table{}), testing::SizeIs(2));
+  EXPECT_THAT(must(read_recent({0})), testing::SizeIs(2));
   EXPECT_TRUE(absl::IsUnavailable(read_recent({0, 1}).status()));
 }
 
