@@ -1,4 +1,4 @@
-"""Bills of meters of which retention has expired some fields."""
+"""No answer leans on the absence of rows that retention has expired."""
 
 import pytest
 from test_cold import while_writing
@@ -6,12 +6,10 @@ from test_store import SMALL_BUDGET, admin
 
 from harness import wait_until
 from harness.examples import SECOND, ns
-from harness.known import expect, known_bug
 
 EDGES = [ns("2024-10-01T00:00Z") + quarter * 900 * SECOND for quarter in range(5)]
 
 
-@known_bug("a total is given once the quality or serial number that withheld it has expired")
 @pytest.mark.parametrize(
     "field, usual, last, flag",
     [("quality", "good", "bad", "unknown_quality"), ("serial", "A1", "B2", "exchange")],
@@ -35,6 +33,47 @@ def test_expiry_releases_no_withheld_total(start_cluster, field, usual, last, fl
         lambda: all(one.sql(fields)["rows"] == [["wh"]] for one in cluster.office),
         "expiry",
     )
-    answer = wait_until(lambda: (reply := node.post("/sql", bill)).status < 500 and reply)
-    rows = answer.json()["rows"] if answer.status == 200 else []
-    expect(all(total is None for total, _ in rows), f"the bill is now {rows}")
+    cluster.wait_for_rows(bill, [[None, flag]])
+    [[reason]] = cluster.rows(bill.replace("total, flags", "reason"))
+    assert "have expired" in reason
+
+
+def test_rows_that_outlive_older_writes_give_no_wrong_answer(start_cluster):
+    cluster = start_cluster(settings=SMALL_BUDGET | {"office.retention": "3s"})
+    plant = cluster.substations[0]
+
+    def at(quarter):
+        return EDGES[0] + quarter * 900 * SECOND
+
+    def readings(meter, quarters, start=0):
+        return [f"{meter} wh={start + 10 * quarter}i {at(quarter)}" for quarter in quarters]
+
+    first = [f'poor Quality="bad" {at(0)}', f'swapped serial="A" {at(0)}', f"breaker v=0 {at(4)}"]
+    first += readings("reset", range(200, 500), -2000) + readings("sound", [-1])
+    plant.write("\n".join(first))
+    cluster.wait_current(plant)
+    left = "SELECT count(*) FROM samples WHERE key = 'breaker'"
+    while_writing(cluster, lambda: cluster.rows(left) == [[0]], "expiry")
+    for replica in cluster.replicas():
+        replica.restart("--set", "office.retention=1d")
+
+    later = [f'swapped serial="B" {at(400)}', f"breaker v=1 {at(0)}", f"new v=1 {at(0)}"]
+    later += readings("reset", range(150)) + readings("reset", range(500, 960), -2000)
+    for meter in ("poor", "swapped", "sound"):
+        later += readings(meter, range(960))
+    plant.write("\n".join(later))
+    cluster.wait_current(plant)
+    bill = f"SELECT key, total, flags FROM energy_total({at(96)}, {at(864)}) WHERE field = 'wh'"
+    assert cluster.rows(bill + " ORDER BY key") == [
+        ["poor", None, "unknown_quality"],
+        ["reset", None, "suspect"],
+        ["sound", 7680, "ok"],
+        ["swapped", None, "exchange"],
+    ]
+    for value in (
+        "value FROM latest",
+        f"value FROM values_at({at(12)})",
+        f"mean FROM trend({at(8)}, {at(24)}, '4h', hold := 'forever')",
+    ):
+        query = f"SELECT {value} WHERE key IN ('breaker', 'new') ORDER BY key"
+        assert cluster.rows(query) == [[None], [1]], query

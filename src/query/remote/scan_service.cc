@@ -13,6 +13,7 @@
 #include "query/names/numbering.h"
 #include "query/remote/other_sources.h"
 #include "query/remote/pinning.h"
+#include "query/scan/expired_samples.h"
 #include "query/sensors/sensor_history.h"
 #include "store/read/kept_rollups.h"
 
@@ -128,7 +129,8 @@ Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request, con
     for (const SeriesId id : request.needs_rows ? selection.series : std::vector<SeriesId>()) {
       WEIR_TRY(check_rows_are_left(*snapshot, id, selection.from_ns, selection.to_ns));
     }
-    return run_scan(*snapshot, selection, request.kind, pages, *sensors, others, viewer);
+    WEIR_TRY(run_scan(*snapshot, selection, request.kind, pages, *sensors, others, viewer));
+    return request.asks_expiry ? send_expiry(*snapshot, selection, pages) : ok();
   };
   if (!request.names) return scan(std::move(series), sink);
   return scan_by_name(snapshot->catalog(), series, *request.names, scan, sink);

@@ -5,6 +5,7 @@
 
 #include "base/all_equal.h"
 #include "query/billing/fillers.h"
+#include "query/scan/expired_samples.h"
 #include "query/scan/first_gaps.h"
 #include "query/scan/fold.h"
 #include "query/scan/kept_trend.h"
@@ -47,6 +48,11 @@ std::string explain_doubt(int64_t sample_ns) {
       format_wall(sample_ns));
 }
 
+std::string explain_back_fill(int64_t sample_ns) {
+  return fmt::format("the sample of {} was written late, and later ones may have expired",
+                     format_wall(sample_ns));
+}
+
 class TrendFold final : public SeriesFold {
  public:
   TrendFold(const Snapshot& snapshot, const TrendScan& kind, const SensorCatalog& sensors,
@@ -58,8 +64,19 @@ class TrendFold final : public SeriesFold {
         qualities_(qualities),
         out_(out) {}
 
+  // A declared hold would carry a back-filled value over later ones that have expired.
+  Status find_expired(const Selection& selection) {
+    for (const SeriesId series : selection.series) {
+      WEIR_ASSIGN(const auto until_ns,
+                  samples_expired_until_ns(snapshot_, series, selection.from_ns));
+      if (until_ns > rolled_up_through_ns(snapshot_, series)) expired_until_ns_[series] = *until_ns;
+    }
+    return ok();
+  }
+
   void begin(SeriesId series) override {
     series_ = series;
+    explained_ns_.reset();
     index_ = 0;
     held_.reset();
     period_ = {};
@@ -234,6 +251,7 @@ class TrendFold final : public SeriesFold {
     if (time_ns <= expiry_ns) return ok();
     WEIR_TRY(walk(sample_ns, expiry_ns, [&](int64_t from_ns, int64_t to_ns) {
       bucket_.cover(to_ns - from_ns, held_->value, held_->value);
+      doubt_if_back_filled(sample_ns);
       if (!hold_ns_ && slopes && !bucket_.line_doubt_ns) bucket_.line_doubt_ns = sample_ns;
     }));
     held_.reset();
@@ -252,7 +270,10 @@ class TrendFold final : public SeriesFold {
     WEIR_TRY(advance(point.time_ns, held_ && slopes ? (Wide{point.value} - held_->value) /
                                                           elapsed_ns(held_->time_ns, point.time_ns)
                                                     : 0));
-    if (in_period() && point.time_ns >= edges_[index_]) totals_.count(point);
+    if (in_period() && point.time_ns >= edges_[index_]) {
+      totals_.count(point);
+      doubt_if_back_filled(point.time_ns);
+    }
     held_ = point;
     return ok();
   }
@@ -270,7 +291,15 @@ class TrendFold final : public SeriesFold {
       const double middle_ns =
           (elapsed_ns(held_->time_ns, from_ns) + elapsed_ns(held_->time_ns, to_ns)) / 2;
       bucket_.cover(to_ns - from_ns, held_->value, held_->value + slope * middle_ns);
+      doubt_if_back_filled(held_->time_ns);
     });
+  }
+
+  void doubt_if_back_filled(int64_t sample_ns) {
+    if (!hold_ns_ || bucket_.doubt_ns) return;
+    const auto until = expired_until_ns_.find(series_);
+    if (until != expired_until_ns_.end() && sample_ns <= until->second)
+      bucket_.doubt_ns = sample_ns;
   }
 
   // Visits each bucket's part of this time, up to the horizon, and emits those that end in it.
@@ -302,7 +331,7 @@ class TrendFold final : public SeriesFold {
       return covered > 0 && !is_doubted ? Cell::of(static_cast<double>(area / covered)) : Cell{};
     };
     if (doubt_ns && std::exchange(explained_ns_, doubt_ns) != doubt_ns) {
-      reason_ = explain_doubt(*doubt_ns);
+      reason_ = hold_ns_ ? explain_back_fill(*doubt_ns) : explain_doubt(*doubt_ns);
     }
     WEIR_TRY(out_.begin_row(series_, edges_[index_]));
     out_.end_row({Cell::of(totals_.samples()), mean(bucket.step_area, bucket.doubt_ns.has_value()),
@@ -321,6 +350,7 @@ class TrendFold final : public SeriesFold {
   const SensorCatalog& sensors_;
   const DeclaredQualities& qualities_;
   PageBuilder& out_;
+  std::map<SeriesId, int64_t> expired_until_ns_;
   std::optional<int64_t> explained_ns_;
   std::string reason_;  // for the silence after that time
 
@@ -389,6 +419,7 @@ Status scan(const Snapshot& snapshot, Selection selection, const TrendScan& kind
     WEIR_ASSIGN(neighbours.before, with_last_gaps(snapshot, neighbours.before, is_undeclared, out));
   }
   TrendFold fold(snapshot, kind, sensors, qualities, out);
+  WEIR_TRY(fold.find_expired(selection));
   Selection plain{{}, selection.from_ns, selection.to_ns};
   for (const SeriesId series : selection.series) {
     const auto rows_before = [&] { return is_undeclared(series) ? PollingPeriod::kGaps + 1 : 1; };
