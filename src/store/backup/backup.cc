@@ -89,8 +89,19 @@ struct Backup::State {
     return false;
   }
 
+  bool has_only_expired_rows() const {
+    const std::optional<storage::Extent> noted = noted_extent();
+    if (has_other_eras() || !noted || noted->pool != storage::Extent::PoolList{}) return false;
+    for (size_t index = 0; index < eras.size(); ++index) {
+      if (!has_all_expired(*backed_up[index], eras[index])) return false;
+    }
+    return true;
+  }
+
   // The old backup stays in its place until the new one is whole.
   Status begin_again() {
+    std::optional<storage::Extent> expired =
+        has_only_expired_rows() ? noted_extent() : std::nullopt;
     const std::string own = std::exchange(folder, draft_of_backup(folder));
     WEIR_TRY(fs->remove(folder));
     WEIR_TRY(read_all());
@@ -100,6 +111,10 @@ struct Backup::State {
     WEIR_TRY(rename_backup(*fs, own, path));
     WEIR_TRY(rename_backup(*fs, folder, own));
     report.set_aside.push_back(path);
+    if (expired) {
+      expired->has_expired = true;
+      WEIR_TRY(write_extent(*fs, path, *expired));
+    }
     WEIR_ASSIGN(Split split, split_at_holes(*fs, path, {}, aside));
     std::ranges::move(split.set_aside, std::back_inserter(report.set_aside));
     report.had_lost_spans = split.had_lost_spans;
@@ -427,6 +442,11 @@ bool includes_breaks(std::span<const LineageBreak> all, std::span<const LineageB
     if (!some.empty() && is_same_break(facts, some.front())) some = some.subspan(1);
   }
   return some.empty();
+}
+
+bool has_only_expired_rows(FileSystem& fs, const std::string& aside) {
+  const std::optional<storage::Extent> extent = read_extent(fs, aside).value_or(std::nullopt);
+  return extent && extent->has_expired;
 }
 
 Status Backup::check_history(FileSystem& fs, const std::string& folder) {

@@ -32,6 +32,12 @@ bool has_expired_past(const Present& present, const EraCopy& era) {
   return era.floor.position() > present.reach(era.read.after);
 }
 
+bool has_all_expired(const Present& present, const EraCopy& era) {
+  const Position erased_through = std::min(era.floor.position(), era.read.last);
+  return present.strays.empty() && present.recovered.lost.empty() &&
+         present.inside({erased_through, Position{UINT64_MAX}}).empty();
+}
+
 std::vector<Stored> with_more_rows_than(const Present& present, const EraCopy& era,
                                         const Stored& stored) {
   const Stored* cover = present.file_covering(stored.range());

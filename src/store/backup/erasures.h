@@ -26,6 +26,9 @@ bool has_forgotten_shown_rows(const Present& present, const EraCopy& era);
 // Whether the store has erased what follows the backup's files.
 bool has_expired_past(const Present& present, const EraCopy& era);
 
+// Whether the store has erased all that the backup has.
+bool has_all_expired(const Present& present, const EraCopy& era);
+
 // The backup's spans that `stored` would take the place of, if a rule has erased rows of theirs.
 std::vector<Stored> with_more_rows_than(const Present& present, const EraCopy& era,
                                         const Stored& stored);
