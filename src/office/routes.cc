@@ -190,7 +190,7 @@ void mount_office(Host& host, Office& office) {
   gateway::mount_door(host.http(), runtime, office.door_server());
   host.http().route("POST", std::string(kCommandPath) + "*", Role::admin,
                     taking({.texts = {"source", "key", "lands_on", "reason", "accept", "keep",
-                                      "node", "old", "peer_url", "http"},
+                                      "only", "node", "old", "peer_url", "http"},
                             .flags = {"force"}},
                            std::bind_front(command, std::ref(host), std::ref(office))));
   host.http().route("POST", kOverridePath, Role::admin,

@@ -85,6 +85,7 @@ struct BreakRecord {
   std::optional<int64_t> given_ns;
   // While it is pending and follows another history: the risks that the operator has accepted.
   std::string accepted;
+  std::vector<Admission> admissions;  // while it is pending: the runs that are to show
 };
 
 // The chain record. `breaks` and `path` say which of the spans that it has received it shows.

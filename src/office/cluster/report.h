@@ -135,6 +135,12 @@ struct LeftRun {
 };
 std::string describe(const std::vector<LeftRun>& runs);
 
+// One unbroken run of such spans, and the break that would show it.
+struct Admission {
+  LineageBreak facts;  // less the old lineage's end, and who ruled when and why
+  Boundary last;
+};
+
 // The history that a new lineage would follow.
 struct Successor {
   LineageBreak facts;                    // less the old lineage's end, and who ruled when and why
@@ -241,6 +247,7 @@ struct ReplicaReport {
   bool lacks_copies = false;
   std::set<NodeName>
       copied_from;  // in a move, and of old copies: the nodes of which it has all that
+  std::vector<Admission> admissible;  // of `left_out`, once it has been read
 
   bool keeps_unshown() const {
     return pool_digest != 0 || !holdings.held.empty() || holdings.era < holdings.breaks;

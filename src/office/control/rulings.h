@@ -15,6 +15,8 @@ Result<std::string> rule_new_lineage(const OfficeCommand& command, const Witness
                                      int64_t wall_ns, SourceRecord& source);
 Result<std::string> rule_dismissal(const OfficeCommand& command, const Witnesses& witnesses,
                                    SourceRecord& source);
+Result<std::string> rule_admission(const OfficeCommand& command, const Witnesses& witnesses,
+                                   int64_t wall_ns, SourceRecord& source);
 Result<std::string> rule_discard(const OfficeCommand& command, const Witnesses& witnesses,
                                  SourceRecord& source);
 

@@ -225,6 +225,9 @@ void ForkWatch::tidy() {
                            (head.parting->shared == head.tip() ||
                             (!head.is_off && !head.is_aside && !needs_a_check(head) &&
                              head.tip().position <= store_.applied().position));
+    // Without its head, a replayed file of an admitted history would pass for the chain's own.
+    const size_t era = head.parting.value_or(Parting{}).era;
+    if (head.is_aside && era > 0 && store_.breaks()[era - 1].admitted) return false;
     return is_passed && head.id != last_heard_ && !record_.pending_break &&
            head.tip() != store_.applied().landmark();
   });

@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "office/cluster/state_file.h"
+#include "office/lineage/admission_plan.h"
 #include "office/lineage/succession.h"
 #include "store/lineage/history.h"
 
@@ -101,6 +102,8 @@ void Histories::heed_rulings() {
   drain_.start_over();
   successor_.reset();
   choices_.clear();
+  admissible_.clear();
+  planned_for_.clear();
   sorted_at_position_.reset();
   next_sort_at_ = Duration::min();
   saved_at_.reset();
@@ -117,7 +120,7 @@ void Histories::tick(bool is_closed, const PoolCopier::Sources& sources,
   const Duration now = environment_.runtime.now();
   is_closed_ = is_closed;
   newest_ = newest;
-  if (is_closed || (forks_.fork() && !is_choosing())) drain_.stop();
+  if ((is_closed || (forks_.fork() && !is_choosing())) && !drain_.is_admitting()) drain_.stop();
   if (now >= next_sort_at_ || (forks_.fork() && !successor_ && choices_.empty())) sort();
   const bool with_held = forks_.fork() && !record_.pending_break;
   copier_.tick({store_.source(), record_.placement.version, with_held}, sources);
@@ -151,7 +154,8 @@ void Histories::sort() {
       record_.path.head.head.position == Position{})
     follow_what_continues(store_.applied().landmark(), pool_.tree(), paths);
   sorted_at_position_.reset();
-  if (!is_closed_ && (is_choosing() ? forks_.is_settled() : !forks_.fork())) {
+  const bool is_admitting = drain_.drain_admitted();
+  if (!is_admitting && !is_closed_ && (is_choosing() ? forks_.is_settled() : !forks_.fork())) {
     if (!drain_.clear_store(paths, is_choosing())) {
       drain_.drain(paths.followed);
       if (drain_.is_done() && !has_unsaved(paths.followed)) sorted_at_position_ = store_.position();
@@ -163,7 +167,9 @@ void Histories::sort() {
     if (const Position next = drain_.sparing_the_pool(held, false); next < held)
       successor_->past_gap = {.lineage = store_.lineage(), .new_after = next};
   }
-  if (!awaits_ruling) note_left_out(paths);
+  // Nothing that an admission is about to show may expire or be discarded.
+  const bool is_breaking = record_.pending_break || store_.breaks().size() < record_.breaks.size();
+  if (!awaits_ruling && !is_admitting && !is_breaking) note_left_out(paths);
 
   if (std::exchange(digest_, 0) == 0 && awaits_ruling) saved_at_.reset();
   if (awaits_ruling || !left_.empty() ||
@@ -228,6 +234,25 @@ void Histories::note_left_out(const ForkWatch::Paths& paths) {
   for (const auto& [last, run] : runs) {
     if (left_.size() < kLeftRunsMax) left_.push_back(run);
   }
+  plan_admission_of(std::move(left), paths.followed);
+}
+
+void Histories::plan_admission_of(std::vector<PoolName> left, const Landmarks& followed) {
+  if (left == planned_for_) return;
+  admissible_.clear();
+  planned_for_.clear();
+  if (left.empty() || planning_ || forks_.hears_another() || !may_admit(store_)) return;
+  planning_ = true;
+  planned_for_ = left;
+  environment_.runtime.offload(
+      {"office-admissions", Priority::bulk},
+      plan_admission(std::move(left), store_, forks_.heads(), pool_.tree(), followed),
+      lifetime_.guard([this](Result<AdmissionPlan> plan) {
+        planning_ = false;
+        if (!plan.ok() || planned_for_.empty()) return planned_for_.clear();
+        admissible_ = std::move(plan->runs);
+        pool_.remove(std::move(plan->needless));
+      }));
 }
 
 bool Histories::at_rest() const {
@@ -301,10 +326,10 @@ std::optional<Alarm> Histories::left_out_alarm() const {
       "spans_left_out",
       fmt::format("{} keeps {} from a history that it does not show", store_.source(),
                   describe(left_)),
-      fmt::format("To see those samples, back up the office, and restore what that puts in "
-                  "earlier/ on a spare office, with as many nodes as this one and no way to reach "
-                  "it. If nobody needs them, run `weir source discard "
-                  "{} --reason ...`.",
+      fmt::format("To have queries show those samples, run `weir source admit {0} --reason ...`. "
+                  "If nobody needs them, run `weir source discard {0} --reason ...`. To look at "
+                  "them first, back up the office, and restore what that puts in earlier/ on a "
+                  "spare office, with as many nodes as this one and no way to reach it.",
                   store_.source())};
 }
 
@@ -323,6 +348,7 @@ void Histories::add_to(ReplicaReport& report) const {
     for (const Range& run : joined(std::move(ranges))) report.pooled.append(run);
   } else if (has_left_out()) {
     report.left_out = left_;
+    report.admissible = admissible_;
   }
   if (full_at_ && now - *full_at_ < kFullShownFor) {
     report.alarms.push_back(

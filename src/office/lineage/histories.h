@@ -84,6 +84,7 @@ class Histories {
   void note_refusal(Range range);
   void sort();
   void note_left_out(const ForkWatch::Paths& paths);
+  void plan_admission_of(std::vector<storage::PoolName> left, const Landmarks& followed);
   bool has_unsaved(const Landmarks& followed) const;
   void note_stall();
   std::vector<storage::PoolName> shared_names(bool with_held = false) const;
@@ -103,6 +104,9 @@ class Histories {
   std::optional<Successor> successor_;
   std::vector<Choice> choices_;
   std::vector<LeftRun> left_;
+  std::vector<Admission> admissible_;
+  std::vector<storage::PoolName> planned_for_;
+  bool planning_ = false;
   std::optional<Duration> left_since_;
   std::optional<Duration> unapplied_since_;
   std::optional<Duration> full_at_;

@@ -32,6 +32,7 @@ bool may_be_shared(const Epoch& epoch, uint64_t lineage, const OfficeStore& stor
   if (std::ranges::count(listed, epoch) > 0) return true;
   bool would_be_listed = !listed.empty() && listed.front().first <= epoch.first;
   for (const LineageBreak& gap : store.breaks() | std::views::reverse) {
+    if (gap.is_of_an_admission()) continue;
     would_be_listed &= gap.skips_a_gap();
     const Position after = gap.skips_a_gap() ? gap.old_last : gap.shared_through;
     if (!would_be_listed && gap.lineage == lineage && Range{after, gap.new_after}.has(epoch.first))
