@@ -61,7 +61,8 @@ class TestPlant final : SenderHost {
   std::optional<uint32_t> stalled_link;
   bool idle = false;
   size_t rows_per_tick = 4;
-  bool has_second_series = false;  // from the next tick on, and for good
+  std::optional<int64_t> sample_time_ns;  // of a tick's first row; by default, the log time
+  bool has_second_series = false;         // from the next tick on, and for good
 
  private:
   struct DiodeOutbox final : Outbox {
@@ -114,8 +115,8 @@ class TestPlant final : SenderHost {
     Rows rows;
     for (size_t row = 0; row < rows_per_tick && !idle; ++row) {
       append_row(rows, has_second_series && row > 0 ? 1 : 0,
-                 log_time().count() + static_cast<int64_t>(row), ValueType::integer,
-                 machine_.random(), contents.header.last.position);
+                 sample_time_ns.value_or(log_time().count()) + static_cast<int64_t>(row),
+                 ValueType::integer, machine_.random(), contents.header.last.position);
     }
     append(encode_span(contents, rows).value());
   }

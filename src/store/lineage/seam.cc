@@ -181,13 +181,18 @@ struct SeamFinder::Walk {
     } else if (!found.apart_at) {
       WEIR_TRY(compare(boundary));
     }
+    const std::optional<OldLastWrite>& old_write = facts.seam->old_last_write;
+    const Position through = old_write ? old_write->otherwise_through : facts.seam->through;
     if (found.place.parted >= doubt.last_shown) {
       found.place.end = found.place.shared;  // it has nothing to lose to
     } else if (found.apart_at && facts.seam->is_exact) {
       found.place.end = facts.seam->through;
-    } else if (found.apart_at && boundary.log_time > *found.apart_at + kUnderWayFor) {
+    } else if (old_write && old_write->follows(boundary)) {
+      if (boundary.position >= facts.seam->through) found.place.end = boundary.position;
+    } else if (before.position >= through ||
+               (found.apart_at && boundary.log_time > *found.apart_at + kUnderWayFor)) {
       found.place.end = before.position;
-    } else if (boundary.position >= facts.seam->through) {
+    } else if (boundary.position >= through) {
       found.place.end = boundary.position;
     }
     found.seen = boundary.position;
