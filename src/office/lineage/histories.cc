@@ -137,6 +137,7 @@ void Histories::sort() {
                                            pool_.tree().spans().size() * kSortPausePerSpan);
   pool_.refresh();
   forks_.look();
+  conflicts_.look();
   lacks_pools_ = copier_.lacks_a_copy();
   successor_ = forks_.successor();
   choices_ = forks_.choices();

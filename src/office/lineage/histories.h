@@ -2,6 +2,7 @@
 // the pool and the store (docs/internals/office.md).
 #pragma once
 
+#include "office/lineage/conflict_watch.h"
 #include "office/lineage/fork_watch.h"
 #include "office/lineage/pool_copier.h"
 #include "office/lineage/pool_drain.h"
@@ -71,6 +72,7 @@ class Histories {
   // The pool's files that the chain's path leaves out.
   std::vector<storage::PoolName> left_out() const;
   std::optional<Alarm> left_out_alarm() const;
+  std::optional<Alarm> conflicts_alarm() const { return conflicts_.alarm(); }
   void add_to(ReplicaReport& report) const;
   PoolMemory memory() const;
   Result<PoolSurvey::Reply> answer(const PoolSurvey& survey);
@@ -99,6 +101,7 @@ class Histories {
   ForkWatch forks_;
   PoolDrain drain_;
   PoolCopier copier_;
+  ConflictWatch conflicts_{environment_.runtime, store_};
 
   Landmarks strays_;
   std::optional<Successor> successor_;

@@ -293,6 +293,18 @@ TEST_F(UnheardCopy, NorIfTheOfficeHasForgottenTheOldPlantsClock) {
   expect_the_later_writes_to_win();
 }
 
+TEST_F(UnheardCopy, ItsConflictsRaiseAnAlarmUntilTheLastIsSettled) {
+  TestPlant& copy = run_one_beside_the_plant(TestPlant::Start::from_disk);
+  copy.stalled_link.reset();
+  last_seam(world);
+  copy.sample_time_ns = 0;
+  copy.rows_per_tick = 20;
+  world.run_for(12s);
+  ASSERT_TRUE(has_alarm(world, "conflicts"));
+  copy.rows_per_tick = 30;
+  EXPECT_TRUE(world.eventually([&] { return !has_alarm(world, "conflicts"); }));
+}
+
 TEST_F(UnheardCopy, NorDoesOneThatHasBeenOffSince) {
   TestPlant& copy = run_one_beside_the_plant(TestPlant::Start::from_disk);
   copy.stop();

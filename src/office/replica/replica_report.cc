@@ -106,8 +106,8 @@ void Replica::diagnose(const Supply& supply) {
                        chain_report_);
   if (chain_report_.state >= ChainState::silent && !chain_report_.gaps.empty())
     chain_report_.newest = std::max(chain_report_.newest, chain_report_.gaps.front().last);
-  if (const std::optional<Alarm> alarm = histories_.left_out_alarm()) {
-    chain_report_.alarms.push_back({*alarm});
+  for (const auto& alarm : {histories_.left_out_alarm(), histories_.conflicts_alarm()}) {
+    if (alarm) chain_report_.alarms.push_back({*alarm});
   }
   clock_.report(status(), is_open(), chain_report_);
 }
