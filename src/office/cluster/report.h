@@ -252,6 +252,10 @@ struct ReplicaReport {
   bool keeps_unshown() const {
     return pool_digest != 0 || !holdings.held.empty() || holdings.era < holdings.breaks;
   }
+  // Whether its holdings describe all that, as they do in a chain with one history.
+  bool keeps_only_held() const {
+    return !takes_all && left_out.empty() && holdings.era == holdings.breaks;
+  }
   bool has_unshown_of(const NodeName& node, const ReplicaReport& its) const {
     return !its.keeps_unshown() || copied_from.contains(node);
   }

@@ -250,8 +250,8 @@ class PlacementPlanner {
     if (joining.has_unshown_of(move.leaving, leaving)) return true;
     // Release 0.4.0 makes no audit. Its holdings will do for a chain with one history.
     const Holdings& wanted = leaving.holdings;
-    return roster_.report_of(move.joining)->formats.known < kFormatsOf041 && !leaving.takes_all &&
-           leaving.left_out.empty() && wanted.era == wanted.breaks && !joining.lacks_pools &&
+    return roster_.report_of(move.joining)->formats.known < kFormatsOf041 &&
+           leaving.keeps_only_held() && !joining.lacks_pools &&
            covers(joining.holdings.held, wanted.held) &&
            covers(joining.holdings.held_files, wanted.held_files);
   }
