@@ -139,6 +139,7 @@ std::string describe(const std::vector<LeftRun>& runs);
 struct Admission {
   LineageBreak facts;  // less the old lineage's end, and who ruled when and why
   Boundary last;
+  uint64_t epoch = 0;  // of the head that leads to it, if one does
 };
 
 // The history that a new lineage would follow.
@@ -161,6 +162,8 @@ struct Successor {
   std::optional<LineageBreak> past_gap;
   // The plant positions of received spans that neither history is proved to have.
   std::optional<Range> left_out;
+  // The rival had ended before its files came, so the chain follows the new history already.
+  bool came_late = false;
 };
 
 // A chain as one replica sees it.

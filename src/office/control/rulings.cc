@@ -97,6 +97,32 @@ std::string describe(const std::vector<Admission>& runs) {
   return fmt::format("{}", fmt::join(texts, "; "));
 }
 
+std::vector<Admission> agreed_runs(const Witnesses& witnesses) {
+  const std::vector<Admission>& runs = witnesses.front()->admissible;
+  const auto agrees = [&](const ReplicaReport* report) {
+    return std::ranges::equal(report->admissible, runs, {}, &Admission::last, &Admission::last);
+  };
+  return std::ranges::all_of(witnesses, agrees) ? runs : std::vector<Admission>();
+}
+
+// The chain has the new history already. So it keeps to that, and then admits the old one.
+Result<std::string> rule_on_late_history(OfficeCommand command, const Witnesses& witnesses,
+                                         int64_t wall_ns, SourceRecord& source) {
+  for (const ReplicaReport* report : witnesses) {
+    if (report->chain.successor && report->chain.successor->came_late && !report->choices.empty())
+      command.arguments["keep"] = name_of(report->choices.front());
+  }
+  const std::set<uint64_t> retired_before = source.retired_epochs;
+  WEIR_TRY(rule_dismissal(command, witnesses, source).status());
+  const std::string reason = argument(command, "reason");
+  source.due_admission = {{.wall_ns = wall_ns, .actor = command.actor, .reason = reason}, {}};
+  for (const Tip& tip : source.path.set_aside) {
+    if (!retired_before.contains(tip.epoch)) source.due_admission->epochs.insert(tip.epoch);
+  }
+  return fmt::format("{} has the new history already, and will admit the old one: {}",
+                     argument(command, "source"), reason);
+}
+
 // An era for each run, and one in which the followed history goes on from where `replica` stands.
 SourceRecord after_admission(SourceRecord source, const ReplicaReport& replica) {
   BreakRecord ruled = *std::exchange(source.pending_break, std::nullopt);
@@ -109,7 +135,7 @@ SourceRecord after_admission(SourceRecord source, const ReplicaReport& replica) 
                                         .resumes = true}});
   Landmark end{applied, replica.hash};
   Position shown_end = replica.position;
-  for (const auto& [facts, last] : ruled.admissions) {
+  for (const auto& [facts, last, epoch] : ruled.admissions) {
     BreakRecord record{.facts = facts, .ended_at = shown_end};
     sign(record.facts, ruled.facts);
     record.facts.old_last = end.position;
@@ -154,6 +180,8 @@ Result<std::string> rule_new_lineage(const OfficeCommand& command, const Witness
     return refused("no plant has been heard for {} to follow; try again when its files arrive",
                    name);
   }
+  if (successor->came_late && weir::is_in_force(kFormatsOf041))
+    return rule_on_late_history(command, witnesses, wall_ns, source);
   if (successor->contested) {
     return refused(
         "the old history of {} is still being sent. Stop one of the two plants first; to keep the "
@@ -183,6 +211,15 @@ Result<std::string> rule_new_lineage(const OfficeCommand& command, const Witness
   return fmt::format("{} goes on with lineage {:016x}{}{}: {}", name, facts.lineage,
                      successor->rival ? "" : fmt::format(" after its position {}", facts.new_after),
                      accepted.empty() ? "" : ", accepting " + accepted, facts.reason);
+}
+
+std::optional<SourceRecord> after_due_admission(SourceRecord source, const Witnesses& witnesses) {
+  std::vector<Admission> runs = agreed_runs(witnesses);
+  if (runs.empty()) return std::nullopt;
+  const DueAdmission due = *std::exchange(source.due_admission, std::nullopt);
+  std::erase_if(runs, [&](const Admission& run) { return !due.epochs.contains(run.epoch); });
+  if (!runs.empty()) source.pending_break = BreakRecord{.facts = due.ruled, .admissions = runs};
+  return source;
 }
 
 std::optional<std::string> reason_to_drop_ruling(const std::string& name,
@@ -280,6 +317,7 @@ Result<std::string> rule_dismissal(const OfficeCommand& command, const Witnesses
         list_of(all));
   }
   source.path = {kept->path.head};
+  source.due_admission.reset();
   std::set<uint64_t> retired;
   for (const Choice* choice : all) {
     if (differs(choice)) continue;
@@ -301,11 +339,8 @@ Result<std::string> rule_admission(const OfficeCommand& command, const Witnesses
     return refused(
         "release 0.4.0 could not read what this stores. Run `weir upgrade finish` first");
   WEIR_TRY(check_has_left_out(name, witnesses));
-  std::vector<Admission> runs = witnesses.front()->admissible;
-  const auto agrees = [&](const ReplicaReport* report) {
-    return std::ranges::equal(report->admissible, runs, {}, &Admission::last, &Admission::last);
-  };
-  if (runs.empty() || !std::ranges::all_of(witnesses, agrees)) {
+  std::vector<Admission> runs = agreed_runs(witnesses);
+  if (runs.empty()) {
     return unavailable(
         "the replicas of {} have not settled on what they can admit. That waits until no file of "
         "another history has come for 10 s, and the chain has caught up since its last ruling. "

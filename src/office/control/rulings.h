@@ -20,6 +20,10 @@ Result<std::string> rule_admission(const OfficeCommand& command, const Witnesses
 Result<std::string> rule_discard(const OfficeCommand& command, const Witnesses& witnesses,
                                  SourceRecord& source);
 
+// The record with its due admission pending or, if that has nothing to show, without it. Empty if
+// the witnesses cannot tell yet.
+std::optional<SourceRecord> after_due_admission(SourceRecord source, const Witnesses& witnesses);
+
 // Why the pending break must not take its next step, for witnesses that are at rest. They may know
 // more than those of the ruling did, and no break is made at a risk that nobody has accepted.
 std::optional<std::string> reason_to_drop_ruling(const std::string& name,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "office/cluster/requests.h"
 #include "office/lineage/succession.h"
 #include "store/lineage/history.h"
 #include "store/lineage/parting.h"
@@ -57,10 +58,13 @@ class Planner {
     }
     std::erase_if(unshown, [this](const LeftSpan& span) { return has_expired(span.header); });
     WEIR_ASSIGN(std::vector<Run> runs, runs_of(std::move(unshown)));
+    std::ranges::stable_sort(runs, std::greater(), [](const Run& run) { return run.last.wall_ns; });
     runs.resize(std::min(runs.size(), kRunsMax));
     for (const Run& run : runs) {
       WEIR_ASSIGN(LineageBreak facts, break_before(run));
-      plan.runs.push_back({std::move(facts), run.last});
+      const Claim* claim = claim_to(run);
+      plan.runs.push_back(
+          {std::move(facts), run.last, claim != nullptr ? newest_epoch(claim->history) : 0});
     }
     return plan;
   }
@@ -133,19 +137,24 @@ class Planner {
            !claim.history.contradicts({era.lineage, era.notes->epochs, {.position = era.limit}});
   }
 
+  const Claim* claim_to(const Run& run) const {
+    const auto claim = std::ranges::find_if(
+        claims_, [&](const Claim& one) { return one.proved.contains(run.last.landmark()); });
+    return claim == claims_.end() ? nullptr : &*claim;
+  }
+
   Result<EraPosition> last_shared_by(const Run& run) const {
     const SpanHeader& first = run.first.header;
     WEIR_ASSIGN(std::vector<Landmark> landmarks, landmarks_in(run.first));
     landmarks.push_back(first.after.landmark());
-    const auto claim = std::ranges::find_if(
-        claims_, [&](const Claim& one) { return one.proved.contains(run.last.landmark()); });
-    if (claim != claims_.end()) {
+    const Claim* claim = claim_to(run);
+    if (claim != nullptr) {
       landmarks.insert(landmarks.end(), claim->proved.begin(),
                        claim->proved.lower_bound(first.after.landmark()));
     }
     WEIR_ASSIGN(const Parting parting, parting_of(first, std::move(landmarks)));
     const Position end = snapshot_->parts().eras[parting.era].limit;
-    const bool has_all = claim != claims_.end() && end < first.after.position &&
+    const bool has_all = claim != nullptr && end < first.after.position &&
                          has_all_of(parting.era, *claim, parting.shared.position);
     return EraPosition{parting.era, has_all ? end : parting.shared.position};
   }

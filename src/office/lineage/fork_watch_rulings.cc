@@ -17,6 +17,13 @@ const Head* head_for(const Descent& chosen, const Heads& heads) {
   return later == heads.all().end() ? nullptr : &*later;
 }
 
+// Whether its plant had sent its last file before the office heard of it. Such files have waited
+// somewhere, so the order in which the histories came says nothing.
+bool had_ended_by(const Fork& fork, const Head& head, const ManifestTracker& hearing) {
+  const Duration offset = hearing.memory().lag.clock_offset.value_or(0s);
+  return add_saturating(head.manifest.wall_ns, std::min(offset, 0ns).count()) < fork.found_ns;
+}
+
 }  // namespace
 
 void ForkWatch::note_beginning(const Head& rival) {
@@ -125,6 +132,9 @@ std::optional<Successor> ForkWatch::successor() const {
   if (next->heard_at) successor.silent_for = runtime_.now() - *next->heard_at;
   successor.contested =
       own_heard_at && (!next->heard_at || *own_heard_at > *next->heard_at - kContestedWithin);
+  successor.came_late = fork_ && own_heard_at &&
+                        next->heard_at < *own_heard_at - kContestedWithin &&
+                        had_ended_by(*fork_, *next, manifests_);
   return successor;
 }
 

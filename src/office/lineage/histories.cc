@@ -349,8 +349,8 @@ void Histories::add_to(ReplicaReport& report) const {
     for (const Range& run : joined(std::move(ranges))) report.pooled.append(run);
   } else if (has_left_out()) {
     report.left_out = left_;
-    report.admissible = admissible_;
   }
+  if (!forks_.fork()) report.admissible = admissible_;
   if (full_at_ && now - *full_at_ < kFullShownFor) {
     report.alarms.push_back(
         {"pool_full",

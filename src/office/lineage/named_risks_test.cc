@@ -1,6 +1,4 @@
 // A ruling hides only what was accepted by name, and a chain that has stopped has a way on.
-#include <gtest/gtest-spi.h>
-
 #include "office/lineage/test_held_data.h"
 #include "store/lineage/test_conflicts.h"
 
@@ -174,7 +172,7 @@ TEST_F(NamedRisks, ALateRulingNeedsNoResendOfWhatBothHistoriesHave) {
 }
 
 // Deferred uploads are taken in by log time, and new ones go ahead of them.
-TEST_F(NamedRisks, KnownBugDeferredUploadsMakeARestoredPlantTheOldHistory) {
+TEST_F(NamedRisks, DeferredUploadsDoNotMakeARestoredPlantTheOldHistory) {
   world.link().divert = [this](const SharedBytes& file) { world.deliver(file, "o1"); };
   world.network.isolate("o1");
   world.run_for(5s);
@@ -183,13 +181,22 @@ TEST_F(NamedRisks, KnownBugDeferredUploadsMakeARestoredPlantTheOldHistory) {
   world.run_for(1s);
   world.plant().stalled_link.reset();
   world.run_for(5s);
+  saved = test_store::table_of(world.plant().store().snapshot());
+  world.run_for(200ms);
   world.plant().stop();
   world.start_plant("s01", backup);
   world.run_for(8s);
   world.network.faults.cut.clear();
   ASSERT_TRUE(world.reaches(ChainState::forked));
   world.run_for(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal(), ""), "is still being sent");
+  ASSERT_EQ(refusal(), "");
+  ASSERT_TRUE(world.catches_up());
+  world.run_for(15s);
+  const test_store::Table shown = test_store::table_with_lost_writes(world.read().value().snapshot);
+  const Position parted = backup.back()->header().last.position;
+  for (const auto& [sample, write] : saved)
+    ASSERT_TRUE(write.position <= parted || shown.at(sample).bits == write.bits);
+  EXPECT_FALSE(has_alarm(world, "spans_left_out"));
 }
 
 SeamBounds last_seam(World& world) {
