@@ -200,6 +200,7 @@ void Chain::take_live(const UploadPtr& upload, PacketFilter chosen, Task done) {
   }
   if (!upload->patient()) heard_at_ = runtime_.now();
   plant_.hear(upload->head.manifest, runtime_.now());
+  for (Courier& courier : couriers_) courier.note_live_spans(upload->head.manifest);
   std::set<const PacketLabel*> wanted;
   for (const PacketLabel& label : upload->head.manifest.packets) {
     if (wants_live(label) && chosen(label)) wanted.insert(&label);

@@ -186,9 +186,12 @@ TEST(CompleteThrough, OutlastsARulingAndARestartWhileTheNewHistoryIsAwaited) {
   world.run_for(3s);
   world.plant().stop();
   world.run_for(10s);
-  world.start_plant("s01");
-  ASSERT_TRUE(world.reaches(ChainState::forked));
+  // Only one of the new plant's files crosses, and that lacks its first ticks.
   world.link().loss = 1;
+  world.start_plant("s01");
+  world.run_for(700ms);
+  world.deliver(world.link().sent.back());
+  ASSERT_TRUE(world.reaches(ChainState::forked));
   world.run_for(1s);
   const PinnedSource before = world.read().value();
   ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
