@@ -320,11 +320,7 @@ Status aim_at(const MarkEntry& entry, const SourceLocation& location, const PinR
                                   .is_of_this_site = entry.origin == origin_at(location),
                                   .rule_sets = entry.rule_sets};
   if (entry.origin != Origin::old) return ok();
-  request.marked_ns = delivered.complete_through_ns;
-  if (delivered.as_of <= location.unforked_through && facts.status.state != "forked") return ok();
-  return refused("the mark is from release 0.2.0 or earlier and names no history, and {}. {}",
-                 location.sensors ? "this chain has had more than one at that position"
-                                  : "a plant cannot tell whether it has had another",
+  return refused("the mark is from release 0.2.0 or earlier, and names no history. {}",
                  kConvertMarkAdvice);
 }
 
