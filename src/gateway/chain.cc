@@ -312,7 +312,7 @@ void Chain::take_unfinished(Unfinished unfinished, Callback<Status> done) {
   const DemandPtr wants = demand();
   for (const SpanProof& proof : unfinished.proofs) note_proof(proof, *wants);
   std::erase_if(unfinished.packets, [](const Packet& one) {
-    return !one.label.slice || !one.label.well_formed() ||
+    return !one.label.well_formed() || one.label.kind() != SpanKind::sealed ||
            one.bytes->size() != one.label.size_bytes();
   });
   solver_.take(std::move(unfinished.packets), std::move(done));

@@ -404,8 +404,7 @@ std::vector<SpanId> WindowSolver::lacking() const {
   return spans;
 }
 
-Leftovers WindowSolver::leftovers() const {
-  std::vector<Leftovers::Plain> plain;
+void WindowSolver::add_to(Leftovers& leftovers) const {
   for (const auto& [id, stream] : streams_) {
     for (const PlacedSpan& placed : stream.map.spans_in()) {
       const std::optional<std::string> path = known_.path_of(placed.span);
@@ -417,13 +416,17 @@ Leftovers WindowSolver::leftovers() const {
       for (uint64_t from = placed.offset; const ByteRange& gap : gaps) {
         for (; from < gap.from; from += kShardBytesMax) {
           const ByteRange extent{from, std::min(from + kShardBytesMax, gap.from)};
-          plain.emplace_back(Slice{.stream = id, .extent = extent, .spans = {placed}}, *path);
+          leftovers.add({.slice = Slice{.stream = id, .extent = extent, .spans = {placed}}}, *path,
+                        from - placed.offset);
         }
         from = gap.to;
       }
     }
   }
-  return {fs_, std::move(plain), folder_of(maps_path_) + "/mixes"};
+  leftovers.add_spool(spool_.folder(), [](std::string_view head) -> Result<PacketLabel> {
+    WEIR_ASSIGN(Slice mix, tagged::decode<Slice>(head));
+    return PacketLabel{.slice = std::move(mix)};
+  });
 }
 
 SolverStats WindowSolver::stats() const {

@@ -34,7 +34,7 @@ class WindowSolver final : public SpanSolver {
   std::vector<SpanId> lacking() const override;
   SolverStats stats() const override;
 
-  Leftovers leftovers() const;
+  void add_to(Leftovers& leftovers) const;
 
  private:
   struct Stream {
