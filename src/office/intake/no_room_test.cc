@@ -177,13 +177,7 @@ TEST(SlowSolver, KnownBugARestartLosesThePacketsThatWaitForIt) {
       world.kill("o1");
       world.start("o1");
     }
-    const bool needs_no_second_turn =
-        world.eventually([&] { return world.chain().applied >= sealed; }, 10s);
-    if (restarts) {
-      EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(needs_no_second_turn), "needs_no_second_turn");
-    } else {
-      EXPECT_TRUE(needs_no_second_turn);
-    }
+    EXPECT_TRUE(world.eventually([&] { return world.chain().applied >= sealed; }, 10s)) << restarts;
   }
 }
 
