@@ -24,6 +24,8 @@ constexpr Duration kTooSlowAfter = 10s;
 constexpr Duration kLagUnknownAfter = 1min;
 // By then a replica that has just started has had its peers' reports.
 constexpr Duration kInheritsFor = 5s;
+// What a backlog costs on the link, with its labels and the mixes that follow each block.
+constexpr double kPassShare = 1.05;
 
 Range range_of(const Gap& gap) { return {gap.after.position, gap.last.position}; }
 
@@ -272,9 +274,9 @@ std::optional<Duration> Diagnosis::link_time(const Gap& first, const Manifest& m
   if (bytes_per_s > 0 && manifest.health.unsent_bytes > bytes_per_s) {
     // Spans count as unsent until their last shard has left, so the figure falls late.
     progress_.backlog_bytes = std::max(progress_.backlog_bytes, manifest.health.unsent_bytes);
-    const double total_s = CatchUpMeter::kCodedShare *
-                           static_cast<double>(progress_.backlog_bytes) /
-                           static_cast<double>(bytes_per_s);
+    const double total_s =
+        (manifest.budget.passes.empty() ? kPassShare : CatchUpMeter::kCodedShare) *
+        static_cast<double>(progress_.backlog_bytes) / static_cast<double>(bytes_per_s);
     progress_.backlog_time = from_seconds(std::min(total_s, 1e9));
   }
   if (progress_.backlog_time) return progress_.backlog_time;
@@ -290,15 +292,17 @@ CatchUp Diagnosis::catch_up(const std::vector<Gap>& gaps, const Facts& facts, bo
   }
   const Supply& supply = facts.supply;
   const Manifest& manifest = *facts.hearing.newest();
-  progress_.meter.observe({.now = facts.now,
-                           .missing = missing,
-                           .missing_bytes = supply.missing_bytes,
-                           .taken_bytes = supply.taken_bytes,
-                           .waiting_bytes = supply.waiting_bytes,
-                           .installed_bytes = facts.installed_bytes,
-                           .copies_later = facts.copies_later,
-                           .is_mixed = manifest.budget.mixes(),
-                           .unfinished_bytes = supply.unfinished_bytes});
+  progress_.meter.observe(
+      {.now = facts.now,
+       .missing = missing,
+       .missing_bytes = supply.missing_bytes,
+       .taken_bytes = supply.taken_bytes,
+       .waiting_bytes = supply.waiting_bytes,
+       .installed_bytes = facts.installed_bytes,
+       .copies_later = facts.copies_later,
+       .is_mixed = manifest.budget.mixes(),
+       .unfinished_bytes = supply.unfinished_bytes,
+       .inherited_progress = facts.now - started_ < kInheritsFor ? facts.peers_progress : 0});
   const std::optional<Duration> pass = link_time(gaps.front(), manifest);
   return progress_.meter.forecast(pass, progress_.backlog_time ||
                                             is_being_resent(gaps.front(), manifest) ||

@@ -67,12 +67,15 @@ Diagnosis::Facts Replica::facts_for_diagnosis(const Supply& supply) const {
            std::ranges::none_of(report.holdings.damaged, blocks);
   };
   std::optional<ChainAlarm> peers_halt;
+  double peers_progress = 0;
   for (const NodeName& peer : peers()) {
     const ReplicaReport* report = node_.roster.replica_on(peer, source);
     if (report != nullptr && report->chain.state == ChainState::halted &&
         report->position == store_->position() && !report->chain.alarms.empty()) {
       peers_halt = report->chain.alarms.front();
     }
+    if (report != nullptr && report->chain.catch_up)
+      peers_progress = std::max(peers_progress, report->chain.catch_up->progress);
   }
   return {.store = *store_,
           .hearing = manifests_,
@@ -86,7 +89,8 @@ Diagnosis::Facts Replica::facts_for_diagnosis(const Supply& supply) const {
           .is_gap_offered = inlet_.is_gap_offered(),
           .peer_is_ahead = std::ranges::any_of(peers(), is_ahead),
           .copies_later = third_copy_.is_this(),
-          .peers_halt = std::move(peers_halt)};
+          .peers_halt = std::move(peers_halt),
+          .peers_progress = peers_progress};
 }
 
 void Replica::diagnose(const Supply& supply) {
