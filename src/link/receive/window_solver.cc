@@ -70,6 +70,10 @@ WindowSolver::WindowSolver(FileSystem& fs, SpanShelf& shelf, const std::string& 
       spool_(fs, folder + "/mixes"),
       memory_(threads) {}
 
+bool WindowSolver::Stream::is_active() const {
+  return !mixes.empty() || (idle_tidies <= kActiveTidies && (has_given || solving));
+}
+
 Status WindowSolver::recover() {
   WEIR_TRY(known_.recover());
   load_maps();
@@ -153,6 +157,7 @@ bool WindowSolver::wants(const Slice& slice, SpanFilter needed) {
 
 Status WindowSolver::add(const Slice& slice, std::string_view bytes) {
   Stream& stream = hear(slice);
+  stream.has_given |= !slice.is_mix();
   Status added = slice.is_mix() ? add_mix(stream, slice, bytes) : add_plain(slice, bytes);
   if (!added.ok()) {
     ++stats_.dropped_shards;
@@ -364,7 +369,7 @@ void WindowSolver::tidy(SpanFilter needed, Position window_after) {
   stats_.unsolved_after.reset();
   bool solving = false;
   for (auto next = streams_.begin(); next != streams_.end();) {
-    auto& [map, mixes, mixed, its_solving, idle_tidies] = next->second;
+    auto& [map, mixes, mixed, its_solving, idle_tidies, has_given] = next->second;
     const bool has_ended = ++idle_tidies > kIdleTidiesMax && streams_.size() > 1;
     if (has_ended || !may_lack_needed(map, mixes.extent(), needed)) mixes.clear(releaser());
     mixes.drop_before(mixed.from, releaser());
@@ -397,7 +402,7 @@ void WindowSolver::tidy(SpanFilter needed, Position window_after) {
 std::vector<SpanId> WindowSolver::lacking() const {
   std::vector<SpanId> spans;
   for (const Stream& stream : streams_ | std::views::values) {
-    if (stream.idle_tidies > kActiveTidies && stream.mixes.empty()) continue;
+    if (!stream.is_active()) continue;
     const uint64_t from = stream.mixes.empty() ? stream.mixed.from : stream.mixes.extent().from;
     std::ranges::copy(lacking_in(stream.map, {from, stream.mixed.to}), std::back_inserter(spans));
   }
@@ -433,17 +438,19 @@ SolverStats WindowSolver::stats() const {
   SolverStats stats = stats_;
   stats.partial_spans = known_.growing_spans();
   stats.partial_bytes = known_.growing_bytes();
-  for (const auto& [map, mixes, mixed, solving, idle_tidies] : streams_ | std::views::values) {
+  for (const Stream& stream : streams_ | std::views::values) {
+    const auto& [map, mixes, mixed, solving, idle_tidies, has_given] = stream;
     stats.unsolved_bytes += mixes.bytes();
-    if (idle_tidies > kActiveTidies && mixes.empty()) continue;
+    if (!stream.is_active()) continue;
     const uint64_t from = mixes.empty() ? mixed.from : mixes.extent().from;
     for (const PlacedSpan& oldest : map.spans_in({from, from + 1})) {
       stats.cancels_after = nearer(stats.cancels_after, oldest.span.range.after);
     }
     if (!solving) continue;
     const uint64_t unknown = map.known.missing_in(mixed);
+    // A pass through the tail has spans that the window has too.
     stats.missing_bytes =
-        stats.missing_bytes.value_or(0) + unknown - std::min(unknown, mixes.bytes());
+        std::max(stats.missing_bytes.value_or(0), unknown - std::min(unknown, mixes.bytes()));
   }
   return stats;
 }

@@ -43,6 +43,10 @@ class WindowSolver final : public SpanSolver {
     ByteRange mixed;       // the extent of the last mix
     bool solving = false;  // that has bytes which may be needed, so all of its others help
     uint32_t idle_tidies = 0;
+    bool has_given = false;  // any bytes; most blocks of a plant's tail never do
+
+    // Whether its spans may yet have to be cancelled out of mixes.
+    bool is_active() const;
   };
 
   Stream& stream_of(uint32_t id);

@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kGapsReportedMax = 32;
 // A head that has just been announced is still on its way into the store.
 constexpr Duration kArrivalGrace = 1s;
+constexpr Duration kFilesPauseAfter = 2s;
 // Files in flight, or a peer, may yet fill a gap that the plant has stopped sending.
 constexpr Duration kUnsentGrace = 1s;
 // The files that waited through a stall arrive late too, but all at once.
@@ -171,7 +172,12 @@ void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool sil
   if (!is_offered) none_waited_at_ = facts.now;
   const bool spans_wait =
       is_offered && facts.now - std::max(none_waited_at_, facts.filled_at) < kGatewayBelievedFor;
-  const bool excused = silent || spans_wait || facts.awaits_peers();
+  // Nor does it in an outage that is too young to count as a silence.
+  const std::optional<Manifest>& manifest = facts.hearing.newest();
+  const bool files_pause =
+      manifest && facts.now - facts.hearing.heard_at().value_or(started_) >
+                      kFilesPauseAfter + 2 * (manifest->budget.tick + manifest->budget.pick_up);
+  const bool excused = silent || files_pause || spans_wait || facts.awaits_peers();
   const Duration passed = excused ? 0s : std::min<Duration>(facts.now - last_seen_, 1s);
   last_seen_ = facts.now;
   if (gaps.empty()) {
@@ -190,7 +196,6 @@ void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool sil
   stopped_for_ = first.after != first_gap_.after ? 0s : stopped_for_ + passed;
   first_gap_ = first;
   // A resend keeps its own pace, so the wait begins anew when one starts, moves on or ends.
-  const std::optional<Manifest>& manifest = facts.hearing.newest();
   const bool resend_moved = manifest && manifest->resending != resending_;
   if (resend_moved) resending_ = manifest->resending;
   open_for_ = resend_moved ? 0s : open_for_ + passed;
@@ -239,8 +244,14 @@ std::optional<ChainAlarm> Diagnosis::halt_alarm(const std::vector<Gap>& gaps,
     return lost_alarm(facts.store, *manifest, *unsent);
   }
   if (unsent) {
-    return resend_alarm("gap_unsent", "which the plant no longer sends unasked", facts,
-                        with_lasting_gaps(*unsent, gaps, *manifest));
+    const bool is_in_tail = manifest->tail_after && unsent->after.position >= *manifest->tail_after;
+    const std::string why =
+        is_in_tail
+            ? fmt::format(
+                  "which the plant now sends only about every {} unasked",
+                  format_duration(std::chrono::ceil<std::chrono::seconds>(manifest->tail_turn)))
+            : "which the plant no longer sends unasked";
+    return resend_alarm("gap_unsent", why, facts, with_lasting_gaps(*unsent, gaps, *manifest));
   }
   if (overdue) {
     return resend_alarm("gap_overdue", "which should have arrived by now", facts,
