@@ -2,6 +2,7 @@
 
 import pytest
 from test_cold import while_writing
+from test_sensors import declare
 from test_store import SMALL_BUDGET, admin
 
 from harness import wait_until
@@ -77,3 +78,19 @@ def test_rows_that_outlive_older_writes_give_no_wrong_answer(start_cluster):
     ):
         query = f"SELECT {value} WHERE key IN ('breaker', 'new') ORDER BY key"
         assert cluster.rows(query) == [[None], [1]], query
+
+
+def test_the_expired_quality_of_a_former_source_withholds_a_total(start_cluster):
+    rule = {"sources.s01.retention": "meter quality=2s"}
+    cluster = start_cluster(substations=2, settings=SMALL_BUDGET | rule)
+    lines = [f"meter wh={7000 + 500 * index}i {time}" for index, time in enumerate(EDGES)]
+    parts = [[f'meter quality="bad" {EDGES[0]}', *lines[:2]], lines[2:]]
+    parts[1].append(f'meter quality="good" {EDGES[2]}')
+    for plant, part in zip(cluster.substations, parts):
+        plant.write("\n".join(part))
+        cluster.wait_current(plant)
+    declare(cluster.office[0], "source,pattern,alias_source\ns02,meter wh,s01\n")
+    left = "SELECT count(*) FROM samples WHERE source = 's01' AND field = 'quality'"
+    while_writing(cluster, lambda: cluster.rows(left) == [[0]], "expiry")
+    bill = f"SELECT total, flags FROM energy_total({EDGES[0]}, {EDGES[-1]}) WHERE field = 'wh'"
+    cluster.wait_for_rows(bill + " AND source = 's02'", [[None, "unknown_quality"]])

@@ -197,6 +197,13 @@ TEST_P(Rollups, GiveTheAnswersOfRawRows) {
   EXPECT_GT(rows_taken_from_rollups(), taken_before);
 }
 
+StoreOptions thinning(int seed, const std::vector<std::string>& rules) {
+  StoreOptions options = test_store::office_options();
+  options.rollup_seals = std::array{0, 1, 8}[seed % 3];
+  options.retention_rules = must(parse_retention(rules)).rules;
+  return options;
+}
+
 // One store keeps all rows. Another thins its files in two stages, and a third copies those.
 TEST(KeptRollups, GiveTheTrendOfTheRowsOrNone) {
   const int seeds = rollup_seeds(8);
@@ -205,11 +212,9 @@ TEST(KeptRollups, GiveTheTrendOfTheRowsOrNone) {
   for (int seed = 1; seed <= seeds && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     test_store::World world;
-    StoreOptions options = test_store::office_options();
-    test_store::Node whole(world, "c", options);
-    options.rollup_seals = std::array{0, 1, 8}[seed % 3];
-    options.retention_rules =
-        must(parse_retention({"m[0-2] v=20s+rollups", "m[3-5] v=60s + rollups", "* q=90s"})).rules;
+    test_store::Node whole(world, "c");
+    const StoreOptions options =
+        thinning(seed, {"m[0-2] v=20s+rollups", "m[3-5] v=60s + rollups", "* q=90s"});
     test_store::Node thinned(world, "a", options);
     test_store::Node copy(world, "b", options);
     Chain chain(seed);
@@ -245,12 +250,9 @@ TEST(KeptRollups, GiveEveryTrendOfWholeQuarterHours) {
   for (int seed = 1; seed <= rollup_seeds(6) && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     test_store::World world;
-    StoreOptions options = test_store::office_options();
-    test_store::Node whole(world, "c", options);
-    options.rollup_seals = std::array{0, 1, 8}[seed % 3];
-    options.retention_rules =
-        must(parse_retention({"m[0-2] v=200s+rollups", "m[3-5] v=240s+rollups"})).rules;
-    test_store::Node thinned(world, "a", options);
+    test_store::Node whole(world, "c");
+    test_store::Node thinned(world, "a",
+                             thinning(seed, {"m[0-2] v=200s+rollups", "m[3-5] v=240s+rollups"}));
     Chain chain(seed);
     Site site(chain, kHourNs);
     site.add_ticks(kTicks);
