@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import shutil
 import threading
+import time
 import urllib.parse
 
 import psycopg
@@ -299,3 +300,16 @@ def test_a_copy_of_an_early_release_on_new_machines_revives_no_token(start_clust
         node.start()
     assert verdict(nodes[0], token) == 401
     assert verdict(nodes[0], nodes[0].token) == 204
+
+
+def test_nor_does_a_mirror_whose_folders_are_older_than_its_data(start_cluster):
+    plant = start_cluster(binary=SECOND.program).substations[0]
+    node = plant.nodes[0]
+    plant.write("m v=1 1")
+    node.kill()
+    config = ("--config", node.folder / "weir.toml")
+    assert "starts without a list" in weir("token", "keep", "demo", *config, check=False).stderr
+    time.sleep(0.1)
+    for segment in list((node.data / "log/entries").iterdir()):
+        shutil.copy(segment, segment.with_suffix(".new")).rename(segment)
+    assert "weir token keep" in weir("plant", *config, check=False, timeout=60).stderr

@@ -40,7 +40,21 @@ std::optional<int64_t> birth_ns_of(const std::string& path) {
   return facts.stx_btime.tv_sec * 1'000'000'000 + facts.stx_btime.tv_nsec;
 }
 
-// Data of 0.2.0 or earlier names no file, and needs none where it was written. But a folder that is
+// A copy that is brought up to date keeps its folders, and gets new files. The node itself may make
+// a file just after the entry that it is for.
+bool was_made_after(int64_t written_ns, const NodeConfig& node) {
+  constexpr Duration kStoredWithin = 20ms;
+  const auto birth = [](const std::string& path) { return birth_ns_of(path).value_or(INT64_MAX); };
+  const std::string folder = log_folder(node) + "/entries/";
+  const auto is_new = [&](const std::string& name) {
+    return birth(folder + name) - kStoredWithin.count() > written_ns;
+  };
+  return birth(log_folder(node)) > written_ns ||
+         std::ranges::any_of(posix_file_system().list(folder).value_or(std::vector<std::string>()),
+                             is_new);
+}
+
+// Data of 0.2.0 or earlier names no file, and needs none where it was written. But a log that is
 // younger than all its entries is a copy, and its original may have revoked tokens since.
 void judge_unmarked_data(const NodeConfig& node, RevokedFile& file) {
   std::optional<int64_t> written_ns;
@@ -50,7 +64,7 @@ void judge_unmarked_data(const NodeConfig& node, RevokedFile& file) {
   raft::Storage::peek(posix_file_system(), log_folder(node), note)
       .IgnoreError();  // the log's to report
   if (!written_ns) return;
-  const bool is_a_copy = birth_ns_of(log_folder(node)).value_or(INT64_MAX) > *written_ns;
+  const bool is_a_copy = was_made_after(*written_ns, node);
   file.is_the_wrong_one = is_a_copy && std::ranges::all_of(file.items, [](const std::string& item) {
                             return item.starts_with(kIdPrefix);
                           });
@@ -135,6 +149,10 @@ Result<RevokedFile> load_the_right_one(const NodeConfig& node) {
 }  // namespace
 
 Status check_revoked_file(const NodeConfig& node) { return load_the_right_one(node).status(); }
+
+Status mark_as_unused(const std::string& data_folder) {
+  return publish_file(posix_file_system(), mark_path({.data_folder = data_folder}), "");
+}
 
 Status remember_revoked_tokens(TokenTable& tokens, const NodeConfig& node) {
   WEIR_ASSIGN(RevokedFile file, load_the_right_one(node));
