@@ -287,15 +287,30 @@ class ChangeOfKey : public AtTheDoor {
 };
 
 TEST_F(ChangeOfKey, AHeadInAGatewaysCacheStillShowsAnotherHistory) {
+  const Directory backup = world_.any().directory();
   change_key();
   signers_.clear();
   rebuild_plant();
-  const std::string head = write_head("s01", newest_, {&kKey, 1});
-  door().hear({"s01", head}, nullptr);
-  world_.run_for(3s);
-  EXPECT_NE(world_.chain().report.state, ChainState::forked);
-  door().hear({"s01", head, head.size(), true, {}, {.is_retold = true}}, nullptr);
-  EXPECT_TRUE(world_.reaches(ChainState::forked));
+  const auto forks = [&, head = write_head("s01", newest_, {&kKey, 1})](bool is_retold) {
+    door().hear({"s01", head, head.size(), true, {}, {.is_retold = is_retold}}, nullptr);
+    world_.run_for(3s);
+    return world_.chain().report.state == ChainState::forked;
+  };
+  EXPECT_FALSE(forks(true)) << "in the office that retired the key";
+
+  for (const NodeName node : {"o1", "o2", "o3"}) {
+    world_.crash(node);
+    FileSystem& disk = world_.machine(node).disk;
+    const std::vector<std::string> names = disk.list("/data").value();
+    for (const std::string& name : names) {
+      if (name != "chains") disk.remove("/data/" + name).IgnoreError();
+    }
+    ASSERT_EQ(DirectoryCopy::save(disk, "/data", backup), ok());
+  }
+  for (const NodeName node : {"o1", "o2", "o3"}) world_.start(node);
+  world_.run_for(5s);
+  EXPECT_FALSE(forks(false));
+  EXPECT_TRUE(forks(true));
 }
 
 TEST_F(ChangeOfKey, TheOldKeyStillProvesALongerHistoryFromBeforeARuling) {
