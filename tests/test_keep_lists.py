@@ -50,6 +50,24 @@ def test_the_note_of_a_drill_at_the_same_addresses_revokes_nothing(cluster, tmp_
     assert final_status(node, token) == 200
 
 
+def test_old_data_on_new_machines_does_not_outvote_the_notes_of_a_restore(cluster, tmp_path):
+    node = cluster.office[0]
+    token = add(node, "eve")
+    wait_until(lambda: weir("backup", tmp_path / "backup", *node.target), "a backup")
+    for one in cluster.office:
+        one.back_up(tmp_path / one.name)
+    renew_machines(cluster.office)
+    restore(cluster.office, tmp_path / "backup", "demo,s01")
+    wait_until(lambda: b"token:demo" in (node.folder / "access").read_bytes(), "the list's note")
+    for one in cluster.office:
+        one.restore(tmp_path / one.name)
+    for one in cluster.office[1:]:
+        (one.folder / "access").unlink(missing_ok=True)
+    for one in cluster.office:
+        one.start()
+    wait_until(lambda: final_status(node, token) == 401, "the end of the token")
+
+
 def test_a_drill_with_the_offices_own_list_changes_nothing_in_it(start_cluster, tmp_path):
     site, drill = start_cluster(), start_cluster()
     node, spare = site.office[0], drill.office[0]

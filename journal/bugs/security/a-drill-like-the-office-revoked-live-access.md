@@ -6,7 +6,7 @@
 
 **Cause:** One note at the office's addresses was enough to impose its list. And two lists with the same names passed for one restore.
 
-**Fix:** A list that the data never had is weighed like that of a restore: it is dropped if a quorum remembers the office without it. What an earlier list left out is never taken from a note. A list names the addresses at which it came into force.
+**Fix:** A list that the data never had is weighed like that of a restore: it is dropped if a quorum remembers the office without it. An independent test showed that data which was copied without its note must not count toward that. What an earlier list left out is never taken from a note. A list names the addresses at which it came into force.
 
 **Cost:** Such a node counts as down until it has heard enough of the others, which in an office of three is both.
 

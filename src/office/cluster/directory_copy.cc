@@ -147,6 +147,7 @@ void DirectoryCopy::begin_with(Opened opened) {
   note_ = std::move(opened.note);
   list_count_ = opened.directory.access.count_above_all();
   remembers_access_ = opened.directory.access.origin != 0;
+  lacked_note_ = remembers_access_ && note_.access.origin == 0;
   newest_ = opened.directory;
   adopt(std::move(opened.directory));
   // The data folder and the access file may each have what the other lacks.
@@ -278,7 +279,8 @@ CopyReport DirectoryCopy::report(bool vouched_for) const {
           .remembers_access = !stands_aside() && (remembers_access_ || vouched_for),
           .stands_aside = stands_aside(),
           .has_unread_file = !unread_.ok(),
-          .wall_ns = environment_.runtime.wall_ns()};
+          .wall_ns = environment_.runtime.wall_ns(),
+          .lacked_note = lacked_note_};
 }
 
 bool DirectoryCopy::hear(const NodeName& node, CopyReport copy) {
@@ -328,9 +330,10 @@ void DirectoryCopy::settle_keep_list() {
   };
   const auto remembers = [&](const NodeName& node) {
     const CopyReport* copy = copy_on(node);
-    // The note of a node on an empty disk may have the same list as this one's.
+    // The note of a node on an empty disk may have the same list as this one's. And so may one
+    // that was left behind when the data was copied.
     return copy != nullptr && copy->remembers_access &&
-           (!is_of_the_note || copy->pedigree.version > 0);
+           (!is_of_the_note || (copy->pedigree.version > 0 && !copy->lacked_note));
   };
   const auto may_remember = [&](const NodeName& node) {
     return node != environment_.transport.self() && (copy_on(node) == nullptr || remembers(node));

@@ -115,6 +115,7 @@ class DirectoryCopy {
   uint64_t list_count_ = 0;        // for `kept_`
   bool kept_is_settled_ = false;   // in `newest_`
   bool remembers_access_ = false;
+  bool lacked_note_ = false;
   bool note_is_withheld_ = false;
   uint64_t access_digest_ = 0;
   std::optional<Directory> grown_;
