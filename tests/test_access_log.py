@@ -57,6 +57,15 @@ def test_a_statement_with_what_may_be_another_sites_secret_is_not_run(shared_clu
     assert secret not in node.get("/admin/access-log?name=trudy").ok().text
 
 
+def test_nor_is_one_with_its_own_secret_even_if_that_is_broken_over_lines(shared_cluster):
+    node = shared_cluster.office[0]
+    token = add(node, "paster")
+    for text in (token, token[:45], f"{token[:25]}\n  {token[25:]}"):
+        assert "cannot show" in ask(node, token, f"SELECT '{text}'").text
+    log = node.get("/admin/access-log?name=paster").ok().text
+    assert token[:25] not in log and token[25:] not in log
+
+
 def test_a_log_that_cannot_be_written_raises_an_alarm(cluster):
     node = cluster.office[0]
     folder = node.data / "access-log"

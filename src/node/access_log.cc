@@ -1,6 +1,7 @@
 #include "node/access_log.h"
 
 #include <absl/functional/function_ref.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/time/clock.h>
 #include <fmt/ranges.h>
@@ -27,15 +28,17 @@ std::string spell_time(absl::Time time) {
 
 std::string line_start_at(absl::Time time) { return std::string(kLineStart) + spell_time(time); }
 
-// Leaves out the digits of each word that begins as a secret does, if it `hides` that word.
-std::string censor(std::string_view rest, absl::FunctionRef<bool(std::string_view)> hides) {
+// Leaves out the digits of each word that begins as a secret does, if it `hides` so many. A secret
+// that was pasted may be broken over lines.
+std::string censor(std::string_view rest, absl::FunctionRef<bool(size_t digits)> hides) {
   std::string text;
   for (size_t at = 0; (at = rest.find(kSecretStart)) != rest.npos;) {
-    const size_t digits_at = at + kSecretStart.size();
-    const size_t end = std::min(rest.find_first_not_of("0123456789abcdef", digits_at), rest.size());
-    text += rest.substr(0, digits_at);
-    text += hides(rest.substr(at, end - at)) ? "..." : rest.substr(digits_at, end - digits_at);
-    rest.remove_prefix(end);
+    text += rest.substr(0, at + kSecretStart.size());
+    rest.remove_prefix(at + kSecretStart.size());
+    std::string_view word = rest.substr(0, rest.find_first_not_of("0123456789abcdef \t\r\n"));
+    word = word.substr(0, word.find_last_not_of(" \t\r\n") + 1);
+    text += hides(std::ranges::count_if(word, absl::ascii_isxdigit)) ? "..." : word;
+    rest.remove_prefix(word.size());
   }
   text += rest;
   return boost::locale::conv::utf_to_utf<char>(text);  // drops what is not UTF-8
@@ -43,9 +46,7 @@ std::string censor(std::string_view rest, absl::FunctionRef<bool(std::string_vie
 
 std::string safe_text(std::string_view given) {
   constexpr size_t kDigitsOfNoSecret = 8;
-  const auto is_long = [](std::string_view word) {
-    return word.size() > kSecretStart.size() + kDigitsOfNoSecret;
-  };
+  const auto is_long = [](size_t digits) { return digits > kDigitsOfNoSecret; };
   return censor(given.substr(0, AccessLog::kTextBytesMax), is_long) +
          (given.size() > AccessLog::kTextBytesMax ? "..." : "");
 }
@@ -62,19 +63,14 @@ AccessLog::Statement::Statement(AccessLog& log, const Caller& caller, std::strin
   log_.statements_.insert(this);
 }
 
-// A reader cannot choose the digits of this site's secrets. Any others may be another site's
-// secret, which must not be logged, or may spell what is read, which must.
+// What looks like a secret must not be logged, yet may spell what is read, alone or as a key.
 std::string AccessLog::Statement::without_secrets(std::string_view text) {
-  return censor(text, [this](std::string_view word) {
-    // A secret has 48, give or take a slip in pasting it. Names made from hashes have 40 or 64.
-    const size_t digits = word.size() - kSecretStart.size();
-    if (digits <= 40 || digits >= 64) return false;
-    if (!log_.knows_secret_(std::string(word))) {
-      is_shown_ = invalid(
-          "the statement has a text that looks like a token's secret, so the access log cannot "
-          "show "
-          "it. If it is none, write it in two parts, as in 'weir_' || '0123'");
-    }
+  return censor(text, [this](size_t digits) {
+    // A secret has 48, give or take a slip in pasting it. Names made from ids have 32 or 64.
+    if (digits <= 32 || digits >= 64) return false;
+    is_shown_ = invalid(
+        "the statement has a text that looks like a token's secret, so the access log cannot show "
+        "it. If it is none, write it in two parts, as in 'weir_' || '0123'");
     return true;
   });
 }
@@ -93,13 +89,11 @@ void AccessLog::Statement::write(const Status& outcome) {
   log_.add_whole(caller_, "statement", std::exchange(details_, {}));
 }
 
-AccessLog::AccessLog(FileSystem& fs, std::string folder, std::string node, uint64_t bytes_max,
-                     KnowsSecret knows_secret)
+AccessLog::AccessLog(FileSystem& fs, std::string folder, std::string node, uint64_t bytes_max)
     : fs_(fs),
       folder_(std::move(folder)),
       node_(std::move(node)),
       bytes_max_(bytes_max),
-      knows_secret_(std::move(knows_secret)),
       writer_([this](const std::stop_token& stop) { keep_writing(stop); }) {}
 
 void AccessLog::add(const Caller& caller, std::string_view event,

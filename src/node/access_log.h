@@ -51,12 +51,7 @@ class AccessLog {
     std::atomic<uint64_t> rows_ = 0;
   };
 
-  // Whether this site has given out that secret.
-  using KnowsSecret = std::function<bool(const std::string&)>;
-
-  AccessLog(
-      FileSystem& fs, std::string folder, std::string node, uint64_t bytes_max,
-      KnowsSecret knows_secret = [](const std::string&) { return false; });
+  AccessLog(FileSystem& fs, std::string folder, std::string node, uint64_t bytes_max);
 
   // Texts are cut to kTextBytesMax, and lose whatever looks like a token's secret.
   void add(const Caller& caller, std::string_view event, const boost::json::object& details = {});
@@ -92,7 +87,6 @@ class AccessLog {
   const std::string folder_;
   const std::string node_;
   const uint64_t bytes_max_;
-  const KnowsSecret knows_secret_;
   std::atomic<uint64_t> lost_lines_ = 0;
 
   std::mutex statements_mutex_;

@@ -92,9 +92,7 @@ struct Host::State {
   TokenTable tokens;
   TokenUse token_use;
   AccessLog access_log{posix_file_system(), config.data_folder + "/access-log", config.name,
-                       settings.get(kAccessLogSize).bytes, [this](const std::string& secret) {
-                         return tokens.authenticate(secret).has_value();
-                       }};
+                       settings.get(kAccessLogSize).bytes};
   HttpServer http{std::bind_front(&State::authenticate, this), held_bytes_max};
   HttpServer peer_http{cluster_members_only(config.cluster_secret)};
   TcpTransport transport{config.name, runtime, peer_http, peer_credentials};
