@@ -113,7 +113,7 @@ Status BodyRoom::Holding::grow_to(size_t bytes) {
     if (spare == this) return ok();
     if (bytes > kSmallBytesMax) return no_room();
   }
-  if (keeps_another_waiting(bytes)) return no_room();
+  if (bytes > kSmallBytesMax && keeps_another_waiting(bytes)) return no_room();
   while (!fits(bytes)) {
     const bool has_less = std::ranges::any_of(room_.shares_, holds_more);
     const bool has_waited = monotonic_now() >= wait_until;
