@@ -9,7 +9,7 @@ import time
 
 from test_forks import rule, with_all_stopped
 
-from harness import BINARY, wait_until, weir
+from harness import BINARY, ROOT, wait_until, weir
 from harness.examples import Examples
 
 STATE = "SELECT source, key, field, time_ns, value, text_value FROM samples WHERE db = '{}'"
@@ -334,3 +334,46 @@ def test_a_cursor_does_not_pass_a_source_that_was_left_out(shared_cluster, tmp_p
     assert "leaves this source out" in answer.text
     lines = follow_once(node, "--cursor", cursor, "--where", "db = 'left_out'")
     assert replay(lines) == state_of(shared_cluster, "left_out") != {}
+
+
+def test_since_now_holds_for_a_source_that_passes_only_later(shared_cluster, tmp_path):
+    node, plant = shared_cluster.office[0], shared_cluster.substations[0]
+    condition = "source IN (SELECT source FROM series WHERE db = 'later' AND key = 'pmu')"
+    options = (
+        "--cursor",
+        tmp_path / "c",
+        "--since",
+        "now",
+        "--where",
+        condition + " AND db = 'later'",
+    )
+    for key, printed in (("old", []), ("pmu", ["pmu"])):
+        plant.write(f"{key} v=1 1", db="later")
+        shared_cluster.wait_current(plant)
+        assert [json.loads(line)["key"] for line in follow_once(node, *options)] == printed
+
+
+def test_a_source_that_was_not_asked_at_now_is_not_read_from_its_start(shared_cluster):
+    node, plant = shared_cluster.office[0], shared_cluster.substations[0]
+    shared_cluster.wait_current(plant)
+    [[mark]] = shared_cluster.rows("SELECT mark FROM weir_step_without('now', 1, ['s01'])")
+    assert follow_once(node, "--since", mark, "--where", "source = 's02'") == []
+    run = weir("follow", "--once", "--since", mark, "--where", "true", *node.target, check=False)
+    assert run.stdout == "" and "its place is unknown" in run.stderr
+
+
+def test_a_cursor_that_leaves_out_a_source_serves_at_a_node_of_0_4_0(start_cluster, tmp_path):
+    cluster = start_cluster(substations=2, binary=ROOT / "build/released/0.4.0/weir")
+    new, old, plant = cluster.office[0], cluster.office[1], cluster.substations[0]
+    for each in cluster.substations:
+        each.write("m v=1 1")
+        cluster.wait_current(each)
+    new.stop()
+    new.command[0] = str(BINARY)
+    new.start()
+    wait_until(lambda: new.sql("SELECT mark()"))
+    options = ("--cursor", tmp_path / "c", "--where", "source = 's01' AND key = 'm'")
+    assert len(follow_once(new, *options)) == 1
+    plant.write("m v=2 2")
+    cluster.wait_current(plant)
+    assert [json.loads(line)["time_ns"] for line in follow_once(old, *options)] == [2]

@@ -13,6 +13,7 @@
 #include "feed/any_node.h"
 #include "feed/change_lines.h"
 #include "feed/line_output.h"
+#include "sql/tables/marks.h"
 
 namespace weir {
 namespace {
@@ -136,16 +137,18 @@ class Follower {
     const bool is_old =
         message_of(asked).find("weir_source_names does not exist") != std::string::npos;
     if (!is_old) WEIR_TRY(asked);
+    if (is_old) mark_ = without_unread_sources(mark_);
     left_out_ = is_old ? std::nullopt
                        : std::optional(fmt::format("[{}]::VARCHAR[]", fmt::join(names, ", ")));
     choose_at_ = monotonic_now() + kChooseSourcesEvery;
     return ok();
   }
 
-  std::string goal_statement() const {
+  std::string goal_statement(bool asks_all) const {
     const std::string from =
         fmt::format("{}, {}", sql_text(mark_), takes_one_tick_ ? 1 : step_rows_);
-    if (left_out_) return fmt::format("FROM weir_step_without({}, {})", from, *left_out_);
+    if (left_out_ && !asks_all)
+      return fmt::format("FROM weir_step_without({}, {})", from, *left_out_);
     return fmt::format("SELECT goal, goal = mark() FROM (SELECT {} AS goal)",
                        mark_ == "now" ? "mark()" : "next_mark(" + from + ")");
   }
@@ -157,7 +160,9 @@ class Follower {
       goal = {std::string(batch.columns[0].text(0)), batch.columns[1].at<uint8_t>(0) != 0};
       return ok();
     };
-    WEIR_ASSIGN(const QueryOutcome outcome, ask(goal_statement(), take));
+    // A source that is left out may pass later, and so needs its place at "now". It gets one try.
+    const bool asks_all = !std::exchange(has_asked_, true) && mark_ == "now";
+    WEIR_ASSIGN(const QueryOutcome outcome, ask(goal_statement(asks_all), take));
     has_answered_ = true;
     for (const std::string& notice : outcome.notices) {
       if (std::ranges::count(notices_, notice) == 0) fmt::print(stderr, "notice: {}\n", notice);
@@ -291,6 +296,7 @@ class Follower {
   std::optional<std::string> left_out_;
   Duration choose_at_{};
   bool has_cursor_ = false;
+  bool has_asked_ = false;  // for a goal
   bool has_answered_ = false;
   bool takes_one_tick_ = false;  // after a step that was too large, which that tick alone may be
   uint64_t step_rows_ = kFirstStepRows;

@@ -6,7 +6,8 @@
 // ERASURE is Snapshot::erasure, and then each of Snapshot::rule_sets after a dot.
 // SITE is an "o" or a "p", in a mark that was converted at the office or at a plant.
 // An "r" says that the source was retired.
-// "SOURCE:0:0@0" stands for one that a follower has never read.
+// "SOURCE:0:0@0" stands for one that a follower has never read, and "SOURCE:0:1@0" for one that
+// it could not ask when it began at "now".
 #include "sql/tables/marks.h"
 
 #include <absl/strings/numbers.h>
@@ -93,6 +94,10 @@ Origin origin_at(const SourceLocation& location) {
 
 bool is_unread(const MarkEntry& entry) {
   return entry.delivered.as_of == Position{} && entry.delivered.history == 0;
+}
+
+bool has_no_beginning(const MarkEntry& entry) {
+  return is_unread(entry) && *entry.delivered.registered != 0;
 }
 
 Mark take_mark(Query& query, const std::vector<std::string>& sources) {
@@ -201,8 +206,16 @@ Result<vector<Value>> step_without(Query& query, const Value& since, const Value
     WEIR_ASSIGN(mark, next_after(query, since, rows_max, sources));
     WEIR_ASSIGN(before, parse_since(since.ToString()));
   }
+  for (const auto& [source, entry] : before.entries) {
+    if (!has_no_beginning(entry) || !present.entries.contains(source)) continue;
+    return refused(
+        "{} could not be read when the follower began at 'now', so its place is unknown. Leave it "
+        "out, and follow it with a cursor of its own",
+        source);
+  }
   const bool is_current = spell(mark) == spell(present);
-  const MarkEntry unread{{.as_of = Position{}, .registered = 0, .erasure = 0, .history = 0}};
+  MarkEntry unread{{.as_of = Position{}, .registered = 0, .erasure = 0, .history = 0}};
+  if (since.ToString() == "now") unread.delivered.registered = 1;
   for (const std::string& source : query.source_names()) {
     mark.entries.try_emplace(source, before.entries.try_emplace(source, unread).first->second);
   }
@@ -299,6 +312,15 @@ Result<Mark> parse_since(const std::string& text) {
     return refused("the mark is from release 0.2.0 or earlier. {}", kConvertMarkAdvice);
   }
   return mark;
+}
+
+std::string without_unread_sources(const std::string& text) {
+  Result<Mark> mark = parse_since(text);
+  const auto is_at_start = [](const auto& entry) {
+    return is_unread(entry.second) && !has_no_beginning(entry.second);
+  };
+  if (!mark.ok() || std::erase_if(mark->entries, is_at_start) == 0) return text;
+  return mark->entries.empty() ? "start" : spell(*mark);
 }
 
 ChangesScan changes_since(const Mark& since, const std::string& source) {
