@@ -17,8 +17,6 @@ namespace weir {
 namespace {
 
 constexpr const char* kUnbalanced = "unbalanced quotes";
-constexpr const char* kEndsBadly =
-    "a string of several lines ends badly; none of those lines was saved";
 
 const char* find_byte(const char* from, const char* end, char wanted) {
   const void* found = std::memchr(from, wanted, end - from);
@@ -356,18 +354,24 @@ void LineReader::skip_remaining_strings() {
 
 // A faulty line that leaves a string open may be the start of a text with bare quotes, whose rows
 // can read as lines. It is, if a later row makes no sense by itself and has the missing quote.
+// But many sound lines on end are a batch, and no text.
 bool LineReader::skip_rest_of_text(const char* start) {
+  constexpr size_t kSoundRowsMax = 16;
   const std::string_view faulty(start, line_end_);
   if (line_end_ < searched_to_ || faulty.find("=\"") == faulty.npos ||
       find_odd_quote(faulty) == nullptr || ends_as_a_line(faulty)) {
     return false;
   }
   Line line;
+  size_t sound_rows = 0;
   for (searched_to_ = line_end_; searched_to_ != end_;) {
     const std::string_view row(searched_to_, find_byte(searched_to_ + 1, end_, '\n'));
     searched_to_ = row.end();
+    if (!LineReader(row, 1, 0).next(line)) continue;
+    sound_rows = line.fault == nullptr ? sound_rows + 1 : 0;
+    if (sound_rows > kSoundRowsMax) return false;
     const char* quote = find_odd_quote(row);
-    if (quote == nullptr || !LineReader(row, 1, 0).next(line) || line.fault == nullptr) continue;
+    if (quote == nullptr || line.fault == nullptr) continue;
     if (quote[-1] == '=') return false;  // it opens a string of its own
     number_ += std::count(line_end_, searched_to_, '\n');
     line_end_ = searched_to_;

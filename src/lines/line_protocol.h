@@ -17,6 +17,10 @@ inline constexpr size_t kNameBytesMax = 65535;  // key plus field, as in InfluxD
 // Windows editors begin a file with it, so it also begins a line where such files were joined.
 inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
+// The fault of rows that are refused together, each of which may have been meant as a line.
+inline constexpr const char* kEndsBadly =
+    "a string of several lines ends badly; none of those lines was saved";
+
 // Nanoseconds in one unit of a `precision` parameter. Empty means nanoseconds.
 Result<int64_t> parse_precision(std::string_view text);
 
