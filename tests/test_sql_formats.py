@@ -135,6 +135,8 @@ def test_a_header_has_the_notices(cluster):
     late = "SELECT hash(range) FROM range(2000000) UNION ALL SELECT hash(value) FROM samples"
     answer = cluster.office[0].post("/sql?format=csv", late).ok()
     assert json.loads(answer.headers["Weir-Notices"])[0].startswith("s01 is silent")
+    keyed = late + " WHERE key IN (SELECT 'm')"
+    assert b"s01 is silent" in fetch(cluster.office[0], "csv", keyed, "--include").stdout[:1000]
     joined = late + " JOIN (VALUES ('s01'), ('s02')) wanted(source) USING (source)"
     run = fetch(cluster.office[0], "csv", joined, "--include")
     is_cut = run.returncode != 0 and run.stdout.endswith(b"too late for the header")
