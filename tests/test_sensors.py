@@ -296,3 +296,14 @@ def test_an_import_removes_nothing_unasked_and_names_rules_that_match_nothing(si
     done = weir("sensors", "import", file, "--replace", *node.target)
     assert "1 removed" in done.stdout
     assert done.stderr == "notice: 'metre* wh' matches no series of any source yet\n"
+
+
+@pytest.mark.parametrize(
+    "column, cell",
+    [("alias_until", "2024-05-01T00:00:00Z"), ("alias_db", "pi"), ("alias_source", "s02")],
+)
+def test_an_import_removes_no_part_of_an_alias_unasked(site, column, cell):
+    node, bare = site.office[0], "source,pattern,alias\ns01,new v,old v\n"
+    version = declare(node, f"source,pattern,alias,{column}\ns01,new v,old v,{cell}\n")
+    assert "Add --merge" in node.request("PUT", "/admin/sensors", bare).text
+    assert declare(node, bare, merge="true") == version

@@ -99,6 +99,12 @@ std::vector<SensorRule> merged(std::vector<SensorRule> rules, const std::vector<
     const auto [place, is_new] = places.try_emplace({rule.source, rule.pattern}, rules.size());
     if (is_new) rules.push_back(rule);
     fill_in(rules[place->second].sensor, rule.sensor);
+    std::optional<Alias>& alias = rules[place->second].sensor.alias;
+    const std::optional<Alias>& other = rule.sensor.alias;
+    if (!other || alias->name != other->name) continue;
+    if (alias->source.empty()) alias->source = other->source;
+    if (!alias->db) alias->db = other->db;
+    if (!alias->until_ns) alias->until_ns = other->until_ns;
   }
   return rules;
 }
