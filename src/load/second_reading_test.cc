@@ -31,6 +31,12 @@ TEST(Draft, AsksBeforeItMakesNumbersOfWhatWereCodes) {
               StartsWith("m,Tag=P Value=42 "));
 }
 
+TEST(Draft, KnowsACodeWithoutDigits) {
+  EXPECT_THAT(under_draft_of("time,kW,Status\n1700000000,1.5,FFFF\n",
+                             "time,kW,Status\n1700000001,1.5,0042\n"),
+              stops_at("was-text"));
+}
+
 TEST(Layout, AnOptionSettlesWhatWasText) {
   const std::string layout = "columns={time='time',Status='was-text'}";
   const std::string text = "time,Status\n1700000000,0042\n";

@@ -307,7 +307,9 @@ void TypeFinder::draft(size_t column, ColumnLayout& layout,
 
 bool TypeFinder::Tally::has_codes() const {
   return said == nullptr && !is_doubted && type.is_text() &&
-         (has_other_text || std::ranges::any_of(text, absl::ascii_isdigit));
+         (has_other_text || std::ranges::any_of(text, absl::ascii_isdigit) ||
+          (text.size() % 2 == 0 &&
+           std::ranges::all_of(text, absl::ascii_isxdigit)));  // FF, but not Bad
 }
 
 uint64_t TypeFinder::Tally::stored() const {
