@@ -34,11 +34,10 @@ std::string as_field(std::string text, size_t bytes_max = kNameBytesMax) {
 }
 
 std::string as_number(double value) {
-  if (value == 99999) return "99999.0";  // by the edition of 1999, 99999 stands for no value
   std::string text = fmt::format("{}", value);
   for (int digits = 12; text.size() > kNumberCharactersMax; --digits)
     text = fmt::format("{:.{}g}", value, digits);
-  return text;
+  return text == "99999" ? "99999.0" : text;  // by the edition of 1999, 99999 stands for no value
 }
 
 struct Channel {
