@@ -8,6 +8,8 @@ import asyncpg
 import psycopg
 import pytest
 
+from harness.known import expect, known_bug
+
 
 @pytest.fixture(scope="module")
 def session(shared_cluster):
@@ -625,3 +627,16 @@ def test_readings_and_duckdbs_macros_keep_their_fractions(shared_cluster, sessio
     assert session.execute(statement).fetchall() == [(Decimal("0.007"),)]
     statement = "SELECT wavg(n, 1), fdiv(-7, 2) FROM (VALUES (3), (4)) v(n)"
     assert session.execute(statement).fetchall() == [(3.5, -4)]
+
+
+def test_a_sum_of_lengths_or_days_is_divided_as_an_integer(agree):
+    counts = ["length(t)", "char_length(t)", "strpos(t, 'c')", "position('c' IN t)"]
+    counts += ["array_length(ARRAY[t, t, t], 1)", "d - date '2024-05-04'"]
+    rows = "FROM (VALUES ('abc', date '2024-05-07')) v(t, d)"
+    agree([f"SELECT sum({count}) / 2 {rows}" for count in counts])
+
+
+@known_bug("generate_series gives bigint, whose sum is a numeric")
+def test_a_sum_of_a_series_is_divided_as_an_integer(session):
+    rows = session.execute("SELECT sum(n) / count(*) FROM generate_series(1, 4) n").fetchall()
+    expect(rows == [(2,)], rows)

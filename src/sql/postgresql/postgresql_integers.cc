@@ -58,13 +58,9 @@ ExpressionPtr bind_quotient(FunctionBindExpressionInput& input) {
   return make_uniq<BoundFunctionExpression>(type, std::move(whole), std::move(operands), nullptr);
 }
 
-// PostgreSQL rounds an integer as a float, or as a `numeric` if it is told the decimals.
-BoundData bind_as_fraction(BoundCall& call) {
+BoundData bind_as(BoundCall& call, const LogicalType& type) {
   BoundData bound = call.own();
-  const LogicalType own = call.function.return_type;
-  const bool is_float = call.operands.size() == 1 && (is_integer(call.operands[0]) ||
-                                                      call.operands[0]->return_type.IsFloating());
-  call.function.return_type = is_float ? LogicalType::DOUBLE : LogicalType::HUGEINT;
+  const LogicalType own = std::exchange(call.function.return_type, type);
   call.function.function = [own, plain = call.function.function](
                                DataChunk& given, ExpressionState& state, Vector& result) {
     Vector wholes(own, given.size());
@@ -74,6 +70,16 @@ BoundData bind_as_fraction(BoundCall& call) {
   forbid_copies(call.function);
   return bound;
 }
+
+// PostgreSQL rounds an integer as a float, or as a `numeric` if it is told the decimals.
+BoundData bind_as_fraction(BoundCall& call) {
+  const bool is_float = call.operands.size() == 1 && (is_integer(call.operands[0]) ||
+                                                      call.operands[0]->return_type.IsFloating());
+  return bind_as(call, is_float ? LogicalType::DOUBLE : LogicalType::HUGEINT);
+}
+
+// A sum of `bigint` is a `numeric`, and would keep its fraction.
+BoundData bind_as_short(BoundCall& call) { return bind_as(call, LogicalType::INTEGER); }
 
 }  // namespace
 
@@ -88,6 +94,14 @@ void mend_postgresql_integers(ExtensionLoader& loader) {
       if (overload.return_type.IsIntegral()) bind_for_postgresql(overload, bind_as_fraction);
     }
   }
+  for (const char* name : {"length", "char_length", "character_length", "bit_length", "strpos",
+                           "position", "array_length"}) {
+    for (ScalarFunction& overload : loader.GetFunction(name).functions.functions) {
+      bind_for_postgresql(overload, bind_as_short);
+    }
+  }
+  bind_for_postgresql(overload_of(loader, "-", {LogicalType::DATE, LogicalType::DATE}),
+                      bind_as_short);
 }
 
 }  // namespace weir
