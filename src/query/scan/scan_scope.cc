@@ -46,7 +46,8 @@ class ScopeCheck {
     for (const std::string_view field : kQualityFields) {
       if (!quality) WEIR_TRY(check_field(field, true));
     }
-    if (is_trend) return quality ? ok() : check_field(kValidField, true);
+    if (!quality) WEIR_TRY(check_field(kValidField, true));
+    if (is_trend) return ok();
     const std::string& serial = metering->serial_field;
     return serial.empty() ? ok() : check_field(serial, serial == kSerialField);
   }

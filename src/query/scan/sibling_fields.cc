@@ -225,11 +225,29 @@ void add_field(SiblingFields& all, SiblingFields more) {
 // A number means one thing to one vendor and another to the next.
 bool says_bad(const std::string& quality) {
   constexpr size_t kStatusBytes = std::string_view("(0x80000000)").size();
-  if (quality.size() >= kStatusBytes && quality.rfind("(0x") == quality.size() - kStatusBytes)
-    return quality[quality.size() - kStatusBytes + 3] >= '4';
+  if (quality.size() >= kStatusBytes && quality.rfind("(0x") == quality.size() - kStatusBytes &&
+      quality[quality.size() - kStatusBytes + 3] >= '4')
+    return true;
   return std::ranges::any_of(
       std::array{"bad", "uncertain", "invalid", "questionable"},
       [&](const char* word) { return absl::StartsWithIgnoreCase(quality, word); });
+}
+
+SiblingState judge_validity(const std::string& valid) {
+  return valid == "false" ? kPoorQuality : kGoodQuality;
+}
+
+// A mark says nothing against the samples before its first.
+Status presume_good(SiblingFields& marks) {
+  for (auto& [sibling, changes] : marks.changes) {
+    const std::vector<SiblingChange> said = std::exchange(changes, {{INT64_MIN, kGoodQuality}});
+    for (const SiblingChange& change : said)
+      add_change(changes, change.time_ns, std::max(change.state, kGoodQuality));
+    WEIR_TRY(marks.memory.keep(changes.capacity() * sizeof(SiblingChange)));
+  }
+  absl::erase_if(marks.sibling_of,
+                 [&](const auto& each) { return marks.changes.at(each.second).size() == 1; });
+  return ok();
 }
 
 // `read` has one sibling, of which only the rollups may be left.
@@ -293,8 +311,8 @@ Result<SiblingFields> read_marks(const Snapshot& snapshot, const Selection& sele
   SiblingFields all;
   const auto read = [&](std::string_view field) -> Status {
     const auto judge = [&](const std::string& text) {
-      return (field == kValidField ? text == "false" : says_bad(text)) ? kPoorQuality
-                                                                       : kGoodQuality;
+      if (field == kValidField) return judge_validity(text);
+      return says_bad(text) ? kPoorQuality : kGoodQuality;
     };
     Selection rest = selection;
     WEIR_ASSIGN(SiblingFields kept, read_kept_marks(snapshot, rest, neighbours, field, judge, out));
@@ -305,14 +323,7 @@ Result<SiblingFields> read_marks(const Snapshot& snapshot, const Selection& sele
   };
   for (const std::string_view field : kQualityFields) WEIR_TRY(read(field));
   WEIR_TRY(read(kValidField));
-  for (auto& [sibling, changes] : all.changes) {
-    const std::vector<SiblingChange> said = std::exchange(changes, {{INT64_MIN, kGoodQuality}});
-    for (const SiblingChange& change : said)
-      add_change(changes, change.time_ns, std::max(change.state, kGoodQuality));
-    WEIR_TRY(all.memory.keep(changes.capacity() * sizeof(SiblingChange)));
-  }
-  absl::erase_if(all.sibling_of,
-                 [&](const auto& each) { return all.changes.at(each.second).size() == 1; });
+  WEIR_TRY(presume_good(all));
   return all;
 }
 
@@ -405,6 +416,10 @@ Result<SiblingFields> read_undeclared_quality(const Snapshot& snapshot, const Se
     WEIR_ASSIGN(SiblingFields more, read_qualities(snapshot, selection, {}, field, judge, out));
     add_field(all, std::move(more));
   }
+  WEIR_ASSIGN(SiblingFields valid,
+              read_qualities(snapshot, selection, {}, kValidField, judge_validity, out));
+  WEIR_TRY(presume_good(valid));
+  add_field(all, std::move(valid));
   return all;
 }
 
