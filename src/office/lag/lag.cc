@@ -272,7 +272,8 @@ Duration LagEstimator::delay() const {
 }
 
 Duration LagEstimator::delay_at_most() const {
-  if (session_.baseline || !earlier_) return delay();
+  if (session_.baseline) return delay();
+  if (!earlier_) return std::max(delay(), offset_ ? expected_delay(last_sent_, last_arrived_) : 0s);
   return std::max(delay(), last_arrived_.monotonic - last_sent_.monotonic - earlier_->difference);
 }
 
