@@ -20,6 +20,7 @@ constexpr uint64_t kEquationsMax = 2'000'000;
 constexpr size_t kStreamsMax = 16;
 constexpr uint32_t kIdleTidiesMax = 3600;
 constexpr uint32_t kActiveTidies = 30;
+constexpr size_t kWrongOutcomesMax = 3;
 
 using SavedMaps = std::map<uint32_t, std::vector<PlacedSpan>>;
 
@@ -333,7 +334,19 @@ void WindowSolver::finish_spans() {
     ++stats_.failed_spans;
     has_wrong_bytes_ |= absl::IsDataLoss(outcomes[job]);
     known_.drop(spans[job]);
+    if (absl::IsDataLoss(outcomes[job])) note_wrong(spans[job]);
     review_known();
+  }
+}
+
+// A span that comes out wrong again, after the shelf was checked, has met the mixes of another
+// history: a copy of a plant keeps the stream's id. They would give the same bytes for ever.
+void WindowSolver::note_wrong(const SpanId& span) {
+  if (wrong_.size() >= kGrowingSpansMax) wrong_.clear();
+  if (++wrong_[span] < kWrongOutcomesMax) return;
+  wrong_.clear();
+  for (Stream& stream : streams_ | std::views::values) {
+    if (stream.map.offset_of(span)) stream.mixes.clear(releaser());
   }
 }
 

@@ -61,6 +61,7 @@ class WindowSolver final : public SpanSolver {
   void learn_from(Stream& stream, std::span<const Unmixing> jobs);
   void finish_spans();
   void check_inherited(uint64_t bytes_max);
+  void note_wrong(const SpanId& span);
   void find_wrong_bytes();
   void doubt_if_damaged(const SpanId& span);
   void review_known();
@@ -82,6 +83,7 @@ class WindowSolver final : public SpanSolver {
   // Listed spans that a power cut may have torn. No mix is solved until they have been checked.
   std::set<SpanId> inherited_;
   bool maps_changed_ = false;
+  std::map<SpanId, size_t> wrong_;  // how often each has failed its checksums
   bool has_wrong_bytes_ = false;
   std::vector<std::vector<std::string>> memory_;  // of each thread
   SolverStats stats_;
