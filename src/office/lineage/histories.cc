@@ -205,6 +205,10 @@ void Histories::note_stall() {
     successor_->old_gaps = {store_.shown(rest.after), store_.shown(rest.last)};
 }
 
+Landmarks Histories::discarded_ends() const {
+  return pool_.tree().proved_by({record_.discarded.begin(), record_.discarded.end()});
+}
+
 void Histories::note_left_out(const ForkWatch::Paths& paths) {
   std::vector<PoolName> left = drain_.left_out(paths.followed);
   // They expire with what was newest when the last of them came. A replica that is still copying
@@ -213,8 +217,7 @@ void Histories::note_left_out(const ForkWatch::Paths& paths) {
   if (memory_.left_at == kNoEnd && newest_) memory_.left_at = *newest_;
   const Boundary& floor = store_.floor();
   const bool have_expired = floor.hash != 0 && store_.shown(floor.position) > memory_.left_at;
-  const Landmarks discarded =
-      pool_.tree().proved_by({record_.discarded.begin(), record_.discarded.end()});
+  const Landmarks discarded = discarded_ends();
   const auto doomed = std::ranges::stable_partition(
       left, [&](const PoolName& name) { return !have_expired && !discarded.contains(name.last); });
   pool_.remove({doomed.begin(), doomed.end()});
@@ -274,6 +277,15 @@ Result<PoolSurvey::Reply> Histories::answer(const PoolSurvey& survey) {
     return unavailable("it has another placement of {}", store_.source());
   }
   PoolSurvey::Reply reply{forks_.signed_heads(), shared_names(survey.with_held)};
+  // A peer that has deleted the rest of a run could not tell that this part was discarded.
+  if (!record_.discarded.empty() && !forks_.fork() && !record_.pending_break) {
+    const Landmarks discarded = discarded_ends();
+    const Landmarks followed = forks_.paths().followed;
+    std::erase_if(reply.names, [&](const PoolName& name) {
+      return discarded.contains(name.last) && !followed.contains(name.last) &&
+             !pool_.tree().is_held(name.last);
+    });
+  }
   if (!survey.with_held) return reply;
   // A replica that has stopped to leave must name the last of what it took.
   if (is_closed_ && !pool_.is_current()) return unavailable("its pool is being written");

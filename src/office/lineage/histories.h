@@ -85,6 +85,7 @@ class Histories {
   uint64_t dismissals() const { return record_.rulings - record_.breaks.size(); }
   void note_refusal(Range range);
   void sort();
+  Landmarks discarded_ends() const;
   void note_left_out(const ForkWatch::Paths& paths);
   void plan_admission_of(std::vector<storage::PoolName> left, const Landmarks& followed);
   bool has_unsaved(const Landmarks& followed) const;
