@@ -92,7 +92,7 @@ class Planner {
   // A boundary inside the span counts only if the store has the span's start too.
   Result<Parting> parting_of(const SpanHeader& span, std::vector<Landmark> landmarks) const {
     for (;;) {
-      WEIR_ASSIGN(const Parting parting, snapshot_->parting_from(span.lineage, landmarks));
+      WEIR_ASSIGN(Parting parting, snapshot_->parting_from(span.lineage, landmarks));
       const Position whole_after = whole_after_[parting.era];
       if (std::min(parting.shared.position, whole_after) <= span.after.position) return parting;
       std::erase_if(landmarks, [&](const Landmark& one) {
