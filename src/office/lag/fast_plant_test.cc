@@ -1,4 +1,6 @@
 // While the office's clocks are right, no fast clock at a plant makes `complete_through` too late.
+#include <gtest/gtest-spi.h>
+
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -29,6 +31,23 @@ class FastPlant : public testing::Test {
     EXPECT_TRUE(world.reaches(ChainState::halted));
     world.run_for(5s);
     return cut_ns;
+  }
+
+  // Gives the time at which its last file was sent.
+  int64_t drain_a_queue_at_a_new_disk() {
+    std::vector<SharedBytes> queue;
+    world.link().divert = [&](const SharedBytes& file) { queue.push_back(file); };
+    world.run_for(5s);
+    const std::vector<SharedBytes> first = queue;
+    const int64_t sent_ns = true_ns();
+    world.restart_from("o1", {});
+    world.run_for(50s);
+    for (const SharedBytes& file : first) {
+      world.deliver(file);
+      world.run_for(2ms);
+    }
+    world.run_for(3s);
+    return sent_ns;
   }
 
   void expect_just_before(int64_t limit_ns) {
@@ -72,19 +91,27 @@ TEST_F(FastPlant, NorDoesANewDiskAfterTheClockWasSetRight) {
 }
 
 TEST_F(FastPlant, AReplicaWithoutABaselineTakesNoQueuedFileForANewOne) {
-  std::vector<SharedBytes> queue;
-  world.link().divert = [&](const SharedBytes& file) { queue.push_back(file); };
-  world.run_for(5s);
-  const std::vector<SharedBytes> first = queue;
-  const int64_t sent_ns = true_ns();
-  world.restart_from("o1", {});
-  world.run_for(50s);
-  for (const SharedBytes& file : first) {
-    world.deliver(file);
-    world.run_for(2ms);
+  expect_just_before(drain_a_queue_at_a_new_disk());
+}
+
+TEST_F(FastPlant, KnownBugItDoesIfTheClockWentFastInThatQueue) {
+  set_clock_ahead(5min);
+  const int64_t sent_ns = drain_a_queue_at_a_new_disk();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(world.read().value().status.shown_through_ns(), sent_ns),
+                          "sent_ns");
+}
+
+TEST_F(FastPlant, ItsTimeGoesOnIfItComesBackFromABlackoutWithAnotherClock) {
+  world.plant().stop();
+  for (const NodeName& name : world.up()) world.crash(name);
+  for (const NodeName name : {"o1", "o2", "o3"}) {
+    world.machine(name).wall_origin_ns += Duration(500ms).count();  // as after a boot
+    world.start(name);
   }
-  world.run_for(3s);
-  expect_just_before(sent_ns);
+  world.start_plant("s01", std::vector(world.plant().history()));
+  set_clock_ahead(4s);
+  world.run_for(20s);
+  expect_just_before(true_ns() + Duration(500ms).count());
 }
 
 }  // namespace
