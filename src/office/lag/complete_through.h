@@ -2,9 +2,7 @@
 //
 // It is the plant's wall time at the newest moment that the replica holds, but never later than the
 // office's own clock allows: that moment was before the last file left, by at least the log time
-// between the two. So it takes the clocks of both sides to vouch for a time. Log time omits the
-// pause before an election, so a moment before the last one is also dated forward from an earlier
-// moment.
+// between the two. So it takes the clocks of both sides to vouch for a time.
 //
 // It is a maximum, and only an operator lowers it: by a ruling, or by accepting the clocks. Where a
 // time that was given may overstate, and a lower one would go back, neither is shown. That is so
@@ -19,7 +17,6 @@
 #include <vector>
 
 #include "base/wire.h"
-#include "link/format/manifest.h"
 #include "office/lag/lag.h"
 #include "query/sources.h"
 #include "span/model.h"
@@ -57,14 +54,6 @@ class CompleteThrough {
     int64_t until_ns = 0;
   };
 
-  // What dates the moments that the last file cannot.
-  struct Reckoning {
-    Duration elected_at = Duration::min();  // that file's sender, in log time
-    Duration plant_lead{};                  // of that sender's clock over the office's
-    std::optional<Instant> dated;           // the last moment reached, and the time given to it
-    bool began_empty = false;               // and has dated nothing since
-  };
-
   // Kept in a replica's store, and in its backups.
   struct Saved {
     static constexpr std::string_view kMagic = "WEIROTHR";
@@ -80,7 +69,6 @@ class CompleteThrough {
     std::optional<Doubt> doubt;
     std::optional<Quiet> quiet;
     Duration stamp_lead{};
-    Reckoning reckoning;
   };
 
   // What a read shows in place of `ns`.
@@ -101,9 +89,7 @@ class CompleteThrough {
   // Where the store stands, as a shown position, and the era that this lies in.
   void stand_at(Position position, uint64_t era);
   // A file that is newer than all before it: its log time, and when it left by the office's clock.
-  void heard(Instant file, const Manifest& manifest);
-  // A replica that began empty leaves it to such a peer to date what lies before an election.
-  void set_peer_may_have_time(bool may) { peer_may_have_time_ = may; }
+  void heard(Instant file) { last_file_ = file; }
   // As PlantHealth::stamp_lead, for the moments that the store reaches next.
   void set_stamp_lead(Duration lead) { stamp_lead_ = lead; }
   // Such a moment's time, as far as two of the plant's clocks back it.
@@ -137,8 +123,7 @@ class CompleteThrough {
 
  private:
   void heed_rulings(size_t count);
-  int64_t reach_unsaved(Instant moment, Duration margin, int64_t latest_ns);
-  std::optional<int64_t> latest_ns_of(Instant boundary) const;
+  int64_t reach_unsaved(Instant moment, Duration margin, int64_t wall_now_ns);
   void end_quiet(Instant boundary);
   void lower_to(std::optional<int64_t> ns);
   void go_by(std::optional<Instant> file);
@@ -157,8 +142,6 @@ class CompleteThrough {
   std::optional<Doubt> doubt_;
   std::optional<Quiet> quiet_;
   Duration stamp_lead_;
-  Reckoning reckoning_;
-  bool peer_may_have_time_;
   // A time that holds only once the store has come as far again, and that bounds any other so long.
   std::optional<std::pair<Position, int64_t>> ahead_;
 };

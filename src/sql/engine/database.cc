@@ -284,13 +284,7 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
   return std::unique_ptr<Database>(new Database(std::move(state)));
 }
 
-Result<std::string> Database::answer(const WorkerRequest& request, const Send& to_node) {
-  Impatience& impatience = state_->world.links.impatience();
-  impatience.begin(request.slow_sources);
-  const Send send = [&](FrameKind kind, std::string_view body) {
-    WEIR_TRY(impatience.end());  // the node can begin anew only until the first frame
-    return to_node(kind, body);
-  };
+Result<std::string> Database::answer(const WorkerRequest& request, const Send& send) {
   bool sent = false;
   Result<std::string> answer = state_->attempt(request, send, sent);
   // No other replica could continue a scan, but one may serve a new snapshot.
@@ -298,8 +292,7 @@ Result<std::string> Database::answer(const WorkerRequest& request, const Send& t
     answer = state_->attempt(request, send, sent);
   }
   if (answer.ok()) return answer;
-  Status error = impatience.end();
-  error.Update(shortened(answer.status()));
+  const Status error = shortened(answer.status());
   return state_->is_broken() ? absl::InternalError(error.message()) : error;
 }
 
