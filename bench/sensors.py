@@ -29,7 +29,7 @@ Verdicts = dict[str, Counter[str]]
 
 def declare_as_suggested(node: Node) -> None:
     draft = weir("sensors", "suggest", *node.target).stdout
-    node.request("PUT", "/admin/sensors", draft.encode()).ok()
+    node.request("PUT", "/admin/sensors?replace=true", draft.encode()).ok()
 
 
 def load_real_data(cluster: Cluster) -> None:
@@ -120,7 +120,10 @@ def cost(folder: Path, series: int, rules: int) -> None:
             print("  the directory:", (node.data / "directory").stat().st_size, "bytes")
 
         report(f"{series} series, no rules")
-        print("import:", milliseconds(lambda: node.request("PUT", "/admin/sensors", text).ok()))
+        print(
+            "import:",
+            milliseconds(lambda: node.request("PUT", "/admin/sensors?replace=true", text).ok()),
+        )
         report(f"{rules} rules")
         print("suggest:", milliseconds(lambda: weir("sensors", "suggest", *node.target)))
 

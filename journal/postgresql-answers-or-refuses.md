@@ -4,7 +4,7 @@
 another column, a cast without its operand's name, an amount that was a cent short. None gave an error, and a person who knows PostgreSQL has no reason to read such a list.
 
 **Choice.** Each listed difference is answered as PostgreSQL does, or refused. There is no setting, since a setting is found only by those who need it least. `/` of two integers
-keeps its fraction, for the reason in [sqlalchemy-floor-division.md](bugs/postgresql/sqlalchemy-floor-division.md). Equality is promised for what the differential test covers, and no further.
+kept its fraction until [later](bugs/postgresql/sqlalchemy-floor-division.md). Equality is promised for what the differential test covers, and no further.
 
 ## Names
 

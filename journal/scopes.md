@@ -13,7 +13,7 @@ Every read token saw everything, and nothing recorded a query or a failed login.
 The third was chosen. Routes refuse a scoped token unless they declare that they heed scopes, so a new route is closed by default.
 
 Two leaks followed from its drawback. Foreseeing a small scan ran the statement's conditions on all cached names; it is now off for a token with patterns.
-And a batch carried stale bytes in the place of a NULL. That showed only when two Arrow answers to one statement differed in a byte.
+And a batch carried stale bytes in the place of a NULL. That showed only when two Arrow answers to one statement differed in a byte. [A worker now serves only one scope](bugs/security/a-worker-served-several-scopes.md).
 
 ## The log
 

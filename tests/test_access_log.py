@@ -1,12 +1,12 @@
 """A reader cannot keep what it has read out of the access log."""
 
 import json
+import shutil
 
 from test_scoped_tokens import add, ask, logged
 from test_token_ends import LONG, begin_long_answer
 
 from harness import wait_until
-from harness.known import expect, known_bug
 
 
 def test_a_statement_and_its_parameters_are_logged_whole(shared_cluster):
@@ -43,8 +43,34 @@ def test_a_reader_that_pushes_out_its_own_lines_raises_an_alarm(start_cluster):
     assert "'eve'" in alarms[0]["message"]
 
 
-@known_bug("a name that is spelled like a token's secret is left out of the access log")
 def test_a_name_in_hexadecimal_is_logged(shared_cluster):
     node, digits = shared_cluster.office[0], b"meter,id=1".hex()
     ask(node, add(node, "mallory"), f"SELECT decode(unhex('weir_{digits}'[6:]))").ok()
-    expect(digits in node.get("/admin/access-log?name=mallory").ok().text, "it is hidden")
+    assert digits in node.get("/admin/access-log?name=mallory").ok().text
+
+
+def test_a_statement_with_what_may_be_another_sites_secret_is_not_run(shared_cluster):
+    node, secret = shared_cluster.office[0], "weir_" + b"meter,id=123456789012345".hex()
+    token = add(node, "trudy")
+    for path, statement in [("/sql", f"SELECT '{secret}'"), (f"/sql?param1={secret}", "SELECT $1")]:
+        assert "cannot show" in node.post(path, statement, token=token).text
+    assert secret not in node.get("/admin/access-log?name=trudy").ok().text
+
+
+def test_nor_is_one_with_its_own_secret_even_if_that_is_broken_over_lines(shared_cluster):
+    node = shared_cluster.office[0]
+    token = add(node, "paster")
+    for text in (token, token[:45], f"{token[:25]}\n  {token[25:]}"):
+        assert "cannot show" in ask(node, token, f"SELECT '{text}'").text
+    log = node.get("/admin/access-log?name=paster").ok().text
+    assert token[:25] not in log and token[25:] not in log
+
+
+def test_a_log_that_cannot_be_written_raises_an_alarm(cluster):
+    node = cluster.office[0]
+    folder = node.data / "access-log"
+    wait_until(folder.exists, "the first line")
+    shutil.move(folder, node.data / "aside")
+    wait_until(lambda: "access_log_unwritten" in str(node.status()), "the alarm")
+    shutil.move(node.data / "aside", folder)
+    wait_until(lambda: "access_log_unwritten" not in str(node.status()), "its end")

@@ -140,7 +140,7 @@ def show(shared_cluster, page):
 
     def declare_and_plot(lines, hold="", fillers="", **options):
         catalog = "pattern,hold,fillers\n" + (f"*,{hold},{fillers}\n" if hold else "")
-        shared_cluster.office[0].request("PUT", "/admin/sensors", catalog).ok()
+        shared_cluster.office[0].request("PUT", "/admin/sensors?replace=true", catalog).ok()
         plot(page, plant, shared_cluster, db, lines, **options)
 
     return declare_and_plot

@@ -36,7 +36,8 @@ def status(node):
 
 def test_halted_chain_is_named_with_its_resend_code(start_cluster, page):
     cluster = start_cluster(
-        substations=2, settings={"budget.outage": "5s", "budget.catch_up": "2s"}
+        substations=2,
+        settings={"budget.outage": "5s", "budget.catch_up": "2s", "budget.outages": 1},
     )
     node, plant = cluster.office[0], cluster.substations[1]
     page.driver.get(node.http)

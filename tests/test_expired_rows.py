@@ -125,6 +125,7 @@ def test_a_first_release_mark_is_refused_for_an_erased_forecast(start_cluster):
         wait_until(lambda: has_erased(node), "expiry")
     upgrade(cluster.office)
     cluster.wait_current(plant)
+    [[mark]] = cluster.rows(f"SELECT convert_mark('{mark}')")
     query = f"SELECT value FROM read_samples(as_of := '{mark}') WHERE time_ns >= {next_month_ns}"
     assert verdict(cluster.office[0], query).status == 409
     confirm(cluster)

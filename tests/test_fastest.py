@@ -54,7 +54,7 @@ def test_an_outage_heals_though_the_plant_is_upgraded_in_it(released, start_clus
 
 
 def test_a_plant_with_a_gateway_is_set_up_for_it_and_others_are_not(tmp_path):
-    for flags, use in (([], "20."), (["--gateway"], "98.0%")):
+    for flags, use in (([], "22."), (["--gateway"], "98.0%")):
         folder = tmp_path / f"site{len(flags)}"
         site = ["--source", "s01", "--outbox", tmp_path, "--hosts", "127.0.0.1"]
         weir("init", "plant", "--dir", folder, *site, *flags)

@@ -7,12 +7,10 @@ import socket
 import subprocess
 import time
 
-import pytest
 from test_forks import rule, with_all_stopped
 
-from harness import BINARY, wait_until, weir
+from harness import BINARY, ROOT, wait_until, weir
 from harness.examples import Examples
-from harness.known import expect, known_bug
 
 STATE = "SELECT source, key, field, time_ns, value, text_value FROM samples WHERE db = '{}'"
 
@@ -250,6 +248,7 @@ def test_an_expired_cursor_is_refused_with_what_to_do(start_cluster, tmp_path):
     cursor.write_text(mark := mark_of(cluster))
     plant.write("m v=1 1")
     cluster.wait_current(plant)
+    begun = mark_of(cluster)
 
     def has_expired():
         plant.write("clock v=1")
@@ -265,19 +264,16 @@ def test_an_expired_cursor_is_refused_with_what_to_do(start_cluster, tmp_path):
         or "some changes" in cluster.office[0].post("/sql", since).text
     )
     assert follow_once(cluster.office[0], "--cursor", cursor, "--where", "source = 's02'") == []
+    office = cluster.office[0]
+    assert follow_once(office, "--since", mark, "--where", "key = 'meter'") == []
+    as_of = f"FROM read_samples(as_of := '{begun}') WHERE key = "
+    wait_until(
+        lambda: plant.write("clock v=1") or "has expired" in office.post("/sql", as_of + "'m'").text
+    )
+    assert cluster.rows(as_of + "'meter'") == cluster.rows(as_of + "'clock'") == []
 
 
-@pytest.mark.parametrize(
-    "condition",
-    [
-        "key = 'm'",
-        pytest.param(
-            "key = 'm' AND time_ns % 10 = 2",
-            marks=known_bug("a condition on a part of the time sees only the range's start"),
-        ),
-    ],
-)
-def test_a_delete_of_expired_samples_comes_as_a_range(start_cluster, condition):
+def test_a_delete_of_expired_samples_comes_as_a_range(start_cluster):
     budget = {"budget.outage": "3s", "budget.catch_up": "2s"}
     cluster = start_cluster(settings=budget | {"office.retention": "m *=3s,10y"})
     plant = cluster.substations[0]
@@ -288,14 +284,30 @@ def test_a_delete_of_expired_samples_comes_as_a_range(start_cluster, condition):
     mark = mark_of(cluster)
     delete(plant, "m", "1970-01-01T00:00:01Z", "1970-01-01T00:00:02Z")
     cluster.wait_current(plant)
-    lines = follow_once(cluster.office[0], "--since", mark, "--where", condition)
-    expect(lines, "the follower was not told")
-    [line] = lines
-    told = {"op": "delete", "time_ns": 10**9, "through_ns": 2 * 10**9 - 1}
-    assert told.items() <= json.loads(line).items()
+
+    def told(condition):
+        lines = follow_once(cluster.office[0], "--since", mark, "--where", condition)
+        deletes = [change for change in map(json.loads, lines) if change["op"] == "delete"]
+        return [(change["time_ns"], change["through_ns"]) for change in deletes]
+
+    for condition in (
+        "key = 'm'",
+        "key = 'm' AND time_ns % 10 = 2",
+        "key = 'other' OR changes.time_ns > 1000000001 -- a remark",
+        "NOT (key <> 'm' OR time_ns % 10 <> 2)",
+        "CASE WHEN microsecond(time) = 1000007 THEN true ELSE false END",
+        "time_ns IN (SELECT 1000000002)",
+        "EXISTS (FROM range(2, 3) WHERE range = time_ns % 10)",
+        "len(list_filter([2], lambda last: time_ns % 10 = last))",
+    ):
+        assert told(condition) == [(10**9, 2 * 10**9 - 1)], condition
+    assert told("time_ns BETWEEN 1000000001 AND 1000000005 AND time_ns % 10 = 2") == [
+        (10**9 + 1, 10**9 + 5)
+    ]
+    for condition in ("key = 'other' AND time_ns % 10 = 2", "time > '2000-01-01'", "NULL"):
+        assert told(condition) == [], condition
 
 
-@known_bug("a follower waits for every source, also one that its condition leaves out")
 def test_a_follower_of_a_sound_source_does_not_wait_for_another(start_cluster):
     cluster = start_cluster(substations=2)
     for plant in cluster.substations:
@@ -308,4 +320,60 @@ def test_a_follower_of_a_sound_source_does_not_wait_for_another(start_cluster):
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as follower:
         first = next(line for line in follower.stdout if not line.startswith(b"notice"))
         follower.kill()
-    expect(first.startswith(b"{"), first)
+    assert first.startswith(b"{"), first
+    either = "source = 's01' AND value > 0 OR source = 's01' AND key = 'm' OR source = 's03'"
+    assert follow_once(sound[0], "--where", either)
+
+
+def test_a_cursor_does_not_pass_a_source_that_was_left_out(shared_cluster, tmp_path):
+    node, plant, cursor = shared_cluster.office[0], shared_cluster.substations[0], tmp_path / "c"
+    plant.write("m v=1 1", db="left_out")
+    shared_cluster.wait_current(plant)
+    assert follow_once(node, "--cursor", cursor, "--where", "source = 'none'") == []
+    answer = node.post("/sql", f"FROM read_samples(as_of := '{cursor.read_text().strip()}')")
+    assert "leaves this source out" in answer.text
+    lines = follow_once(node, "--cursor", cursor, "--where", "db = 'left_out'")
+    assert replay(lines) == state_of(shared_cluster, "left_out") != {}
+
+
+def test_since_now_holds_for_a_source_that_passes_only_later(shared_cluster, tmp_path):
+    node, plant = shared_cluster.office[0], shared_cluster.substations[0]
+    condition = "source IN (SELECT source FROM series WHERE db = 'later' AND key = 'pmu')"
+    options = (
+        "--cursor",
+        tmp_path / "c",
+        "--since",
+        "now",
+        "--where",
+        condition + " AND db = 'later'",
+    )
+    for key, printed in (("old", []), ("pmu", ["pmu"])):
+        plant.write(f"{key} v=1 1", db="later")
+        shared_cluster.wait_current(plant)
+        assert [json.loads(line)["key"] for line in follow_once(node, *options)] == printed
+
+
+def test_a_source_that_was_not_asked_at_now_is_not_read_from_its_start(shared_cluster):
+    node, plant = shared_cluster.office[0], shared_cluster.substations[0]
+    shared_cluster.wait_current(plant)
+    [[mark]] = shared_cluster.rows("SELECT mark FROM weir_step_without('now', 1, ['s01'])")
+    assert follow_once(node, "--since", mark, "--where", "source = 's02'") == []
+    run = weir("follow", "--once", "--since", mark, "--where", "true", *node.target, check=False)
+    assert run.stdout == "" and "its place is unknown" in run.stderr
+
+
+def test_a_cursor_that_leaves_out_a_source_serves_at_a_node_of_0_4_0(start_cluster, tmp_path):
+    cluster = start_cluster(substations=2, binary=ROOT / "build/released/0.4.0/weir")
+    new, old, plant = cluster.office[0], cluster.office[1], cluster.substations[0]
+    for each in cluster.substations:
+        each.write("m v=1 1")
+        cluster.wait_current(each)
+    new.stop()
+    new.command[0] = str(BINARY)
+    new.start()
+    wait_until(lambda: new.sql("SELECT mark()"))
+    options = ("--cursor", tmp_path / "c", "--where", "source = 's01' AND key = 'm'")
+    assert len(follow_once(new, *options)) == 1
+    plant.write("m v=2 2")
+    cluster.wait_current(plant)
+    assert [json.loads(line)["time_ns"] for line in follow_once(old, *options)] == [2]

@@ -13,6 +13,8 @@ from test_upgrade import upgrade
 from harness import wait_until, weir
 from harness.releases import THIRD
 
+ONE_OUTAGE = SMALL_BUDGET | {"budget.outages": 1}
+
 
 def write_until(plant, is_done, what):
     def step():
@@ -106,7 +108,7 @@ def follow_the_advice(cluster):
 
 @pytest.mark.parametrize("emptied", [2, 3])
 def test_replicas_that_are_emptied_during_the_fork_lose_nothing(start_cluster, tmp_path, emptied):
-    cluster = start_cluster(settings=SMALL_BUDGET)
+    cluster = start_cluster(settings=ONE_OUTAGE)
     halt_and_restore_the_plant(cluster, tmp_path, copy_after=3)
     cluster.wait_for_state("s01", "forked")
     for node in cluster.replicas()[:emptied]:
@@ -118,7 +120,7 @@ def test_replicas_that_are_emptied_during_the_fork_lose_nothing(start_cluster, t
 
 @pytest.mark.parametrize("copy_after", [3, 2], ids=["behind_the_gap", "inside_it"])
 def test_a_restored_office_keeps_what_it_holds(start_cluster, tmp_path, copy_after):
-    cluster = start_cluster(settings=SMALL_BUDGET)
+    cluster = start_cluster(settings=ONE_OUTAGE)
 
     def meanwhile():
         command(cluster, "backup", tmp_path / "office")
@@ -135,7 +137,7 @@ def test_what_release_0_3_0_held_behind_a_gap_is_shown_after_a_ruling(start_clus
 
 
 def test_a_dismissed_history_opens_on_a_spare_office_and_goes_by_discard(start_cluster, tmp_path):
-    cluster = start_cluster(settings=SMALL_BUDGET)
+    cluster = start_cluster(settings=ONE_OUTAGE)
     plant = cluster.substations[0]
 
     def swap_in_the_clone(node):

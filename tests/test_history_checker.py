@@ -55,6 +55,14 @@ def test_the_promises_hold_for_two_diodes_a_lying_gateway_and_two_offices(tmp_pa
     subprocess.run([*CHECKER, "check", tmp_path / "run/history.jsonl"], check=True)
 
 
+def test_a_follower_of_a_series_that_expires_misses_nothing(tmp_path):
+    options = "--seed 8 --seconds 30 --longest 2 --rate 1000 --writers 1 --readers 1".split()
+    options += "--patience 120 --also expiry --set budget.outage=300s".split()
+    options += "--set budget.catch_up=5s".split()
+    for step in (["record", tmp_path / "run", *options], ["check", tmp_path / "run/history.jsonl"]):
+        subprocess.run([*CHECKER, *step], check=True)
+
+
 def test_each_backup_that_is_taken_in_a_storm_is_whole(tmp_path):
     run = tmp_path / "run"
     options = "--seed 3 --seconds 15 --longest 2 --rate 3000 --writers 2 --readers 1".split()

@@ -60,7 +60,8 @@ def test_an_export_can_be_imported_in_several_lots(start_cluster, tmp_path):
 
 @pytest.mark.parametrize("released", RELEASES, ids=repr)
 def test_an_import_at_an_office_of_an_earlier_release_succeeds(released, start_cluster, tmp_path):
-    cluster = start_cluster(settings=TINY, binary=released.program)
+    settings = {key: value for key, value in TINY.items() if key != "budget.outages"}
+    cluster = start_cluster(settings=settings, binary=released.program)
     code, disk = halt_behind_a_large_span(cluster), tmp_path / "disk"
     weir("export", code, disk, *cluster.substations[0].leader().target)
     said = weir("import", disk, *cluster.office[0].target).stdout

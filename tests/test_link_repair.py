@@ -7,7 +7,7 @@ import pytest
 
 from harness import ROOT, wait_until, weir
 
-TINY = {"budget.outage": "3s", "budget.catch_up": "2s"}
+TINY = {"budget.outage": "3s", "budget.catch_up": "2s", "budget.outages": 1}
 GOLDEN = ROOT / "tests/golden/diode-file-1.weir"
 GOLDEN_KEY = (ROOT / "tests/golden/diode-file-1.pub").read_text().strip()
 

@@ -85,6 +85,7 @@ def test_a_title_may_name_british_local_time(run, name):
         "Time zone: GMT (no daylight saving)",
         "Time zone: Europe/London (times in UTC+01:00)",
         "Time zone: (UTC-05:00) Eastern Time",
+        "Time zone: Europe/Nowhere",
     ],
 )
 def test_a_title_that_names_another_place_stops_the_load(run, title):

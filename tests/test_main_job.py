@@ -110,7 +110,8 @@ def test_a_blackhole_heals_by_itself_through_a_plant_restart(start_cluster, star
 
 def test_a_blackhole_beyond_the_budget_halts_only_that_chain(start_cluster, start_load):
     cluster = start_cluster(
-        substations=2, settings={"budget.outage": "5s", "budget.catch_up": "2s"}
+        substations=2,
+        settings={"budget.outage": "5s", "budget.catch_up": "2s", "budget.outages": 1},
     )
     cut, other = cluster.substations
     load = start_load(cut, rate=RATE)

@@ -8,7 +8,7 @@ import pytest
 
 from harness import Node, free_hosts, wait_until, weir
 
-SMALL_BUDGET = {"budget.outage": "5s", "budget.catch_up": "2s"}
+SMALL_BUDGET = {"budget.outage": "5s", "budget.catch_up": "2s", "budget.outages": 1}
 
 
 def command(cluster, *arguments, check=True):

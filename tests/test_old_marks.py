@@ -36,7 +36,7 @@ def converted(node, mark):
 
 
 @pytest.mark.parametrize("released", [FIRST, SECOND], ids=repr)
-def test_an_old_mark_holds_at_the_office_and_at_a_plant_once_converted(released, start_cluster):
+def test_an_old_mark_holds_at_either_site_only_once_converted(released, start_cluster):
     cluster = start_cluster(binary=released.program)
     plant, office = cluster.substations[0], cluster.office[0]
     plant.write("m value=1 1")
@@ -46,7 +46,8 @@ def test_an_old_mark_holds_at_the_office_and_at_a_plant_once_converted(released,
     with_all_stopped(cluster.office + plant.nodes, upgrade)
     cluster.wait_current(plant)
 
-    assert value_at(office, of_office) == [[1]]
+    # It may be of a plant history that the office never received.
+    assert "convert_mark()" in value_at(office, of_office)
     assert value_at(office, converted(office, of_office)) == [[1]]
     # A plant that was resumed with its memory may have another row at that position.
     assert "convert_mark()" in value_at(plant.nodes[0], of_plant)
@@ -120,7 +121,7 @@ def test_an_invoice_of_release_0_3_0_reproduces_once_its_mark_has_a_catalog(star
     assert bill(paired) == [[solar.truths[0]]]
 
 
-def test_after_a_fork_an_old_mark_holds_only_before_the_parting(start_cluster, tmp_path):
+def test_after_a_fork_an_old_mark_can_still_be_converted(start_cluster, tmp_path):
     cluster = start_cluster(binary=SECOND.program)
     plant, office = cluster.substations[0], cluster.office[0]
     plant.write("m value=1 1")
@@ -143,7 +144,7 @@ def test_after_a_fork_an_old_mark_holds_only_before_the_parting(start_cluster, t
     rule(cluster)
     cluster.wait_for_rows("SELECT value FROM samples WHERE key = 'm'", [[3]])
 
-    assert value_at(office, shared) == [[1]]
+    assert value_at(office, converted(office, shared)) == [[1]]
     assert "convert_mark()" in value_at(office, of_new_history)
     assert "convert_mark()" in value_at(office, of_old_history)
     assert value_at(office, converted(office, of_old_history)) == [[2]]

@@ -221,6 +221,7 @@ def test_one_old_machine_keeps_a_token_of_an_earlier_releases_copy_revoked(start
         node.restore(tmp_path / node.name)
     for node in plant.nodes[1:]:
         (node.folder / "revoked").unlink()
+        assert keep(node, "demo,rtu").stderr == ""
     switch(plant, BINARY)
     expect_revoked(plant, secret)
 

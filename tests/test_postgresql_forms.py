@@ -97,7 +97,7 @@ def test_http_keeps_the_dialect_of_duckdb(shared_cluster, form, answer):
         ("1.602e-19::numeric", "has 18 decimals"),
         ("5 * 1e-9 * 1e-9 * 1e-3", "too small"),
         ("tags ->> '/a' FROM series", "begins with / or"),
-        ("1714564800040000500 / 1", "18 digits before its point"),
+        ("1714564800040000500 / 1.0", "18 digits before its point"),
         ("date_part('hour', now()) // 8", "takes integers"),
         ("'a'::char(3)", "would pad"),
         ("(ARRAY[1, 2])[-1]", "before the start"),
@@ -166,7 +166,7 @@ def test_asyncpg_gives_any_number_for_integer_arithmetic(shared_cluster):
             "0.25 would be rounded",
         ),
         ("SELECT '2024-05-01' EXCEPT SELECT now()", "make text of"),
-        ("SELECT lag(n, 1, n / 2) OVER () FROM range(3) r(n)", "would be rounded"),
+        ("SELECT lag(n, 1, n / 2.0) OVER () FROM range(3) r(n)", "would be rounded"),
         (
             "WITH c(x) AS (VALUES (1), (2)) "
             "SELECT (SELECT count(*) FROM c WHERE a.x IN (SELECT x FROM c)) FROM c a",
@@ -458,18 +458,20 @@ def test_a_formula_of_exact_numbers_is_the_nearest_float_over_http(shared_cluste
 
 
 @pytest.mark.parametrize("price", [Decimal("1.15"), "1.15"])
-@pytest.mark.parametrize("divisor", ["1000", "1000.0", "1e3"])
+@pytest.mark.parametrize("divisor", ["1000::numeric", "1000.0", "1e3"])
 def test_a_quotient_from_a_subquery_loses_no_cent(session, divisor, price):
     query = f"SELECT round(kwh * %s, 2) FROM (SELECT 1058300 / {divisor} AS kwh)"
     assert session.execute(query, [price]).fetchone() == (Decimal("1217.05"),)
 
 
 @pytest.mark.parametrize("binary", [False, True])
-def test_a_quotient_of_integers_keeps_its_fraction(session, binary):
-    # SQLAlchemy 2 sends the first for `n // 2` of an integer column, too.
-    statement = "SELECT n / %s::INTEGER, n // 2, n / 7 FROM range(7, 8) r(n)"
+def test_sqlalchemy_gets_the_quotient_that_it_asks_for(session, binary):
+    # SQLAlchemy 2 sends the first for `n // 2` of an integer column, and the last for `n / 2`.
+    statement = (
+        "SELECT n / %s::INTEGER, n // 2, n / 7.0, n / CAST(2 AS NUMERIC) FROM range(7, 8) r(n)"
+    )
     row = session.execute(statement, [2], binary=binary).fetchone()
-    assert [str(value) for value in row] == ["3.5", "3", "1"]
+    assert [str(value) for value in row] == ["3", "3", "1", "3.5"]
 
 
 @pytest.mark.parametrize("part", ["extract(hour FROM {})", "date_part('hour', {})"])
@@ -581,6 +583,60 @@ def test_a_group_is_refused_where_its_alternatives_overlap(agree, session):
         session.execute(r"SELECT regexp_replace('kWh_in', '(kW|kWh).*', '\1')")
 
 
-@known_bug("a quotient of integers keeps its fraction")
-def test_integers_are_divided_as_in_postgresql(session):
-    expect(session.execute("SELECT 7 / 2").fetchall() == [(3,)], "7 / 2 is not 3")
+def test_integers_are_divided_as_in_postgresql(agree):
+    operands = ["n", "-n", "n::bigint", "n::smallint", "n::numeric", "n::float", "7.", "7e0", "'7'"]
+    operands += [
+        "sum(n)",
+        "sum(n::smallint)",
+        "sum(n::bigint)",
+        "sum(n) OVER ()",
+        "sum(DISTINCT n)",
+    ]
+    operands += [f"{name}(n)" for name in "count avg max abs round trunc floor ceil sign".split()]
+    operands += ["round(n, 0)", "round(n * 1.0)", "sign(n * 1.0)", "sign(n::float)", "power(n, 1)"]
+    operands += ["length('abc')", "rank() OVER (ORDER BY n)", "n % 4", "NULL", "nullif(n, 7)"]
+    operands += ["extract(day FROM date '2024-05-07')", "date '2024-05-07' - date '2024-05-04'"]
+    rows = "FROM (VALUES (7), (9)) v(n) GROUP BY n ORDER BY n"
+    agree([f"SELECT {one} / {other} {rows}" for one in operands for other in ("2", "-4", "2.0")])
+    agree(["SELECT 1714564800040000500 / 1", "SELECT 7 / '2'", "SELECT (-2147483648)::int / -1"])
+    agree(["SELECT n / 2, count(*) FROM generate_series(1, 9) n GROUP BY n / 2 ORDER BY n / 2"])
+
+
+def test_a_parameter_divides_by_its_type(shared_cluster, session):
+    async def divide(statement, divisor):
+        connection = await asyncpg.connect(shared_cluster.office[0].pg)
+        quotient = await connection.fetchval(statement, divisor)
+        await connection.close()
+        return quotient
+
+    assert asyncio.run(divide("SELECT 7 / $1", 2)) == 3
+    assert asyncio.run(divide("SELECT 7.0 / $1", 2)) == 3.5
+    for divisor, quotient in ((2, 3), ("2", 3), (2.0, 3.5), (Decimal(2), 3.5), (None, None)):
+        assert session.execute("SELECT 7 / %s", [divisor]).fetchone() == (quotient,)
+
+
+def test_readings_and_duckdbs_macros_keep_their_fractions(shared_cluster, session):
+    plant = shared_cluster.substations[0]
+    readings = [f"meter wh={7 * (n + 1)}i {n * 900 * 10**9}" for n in range(9)]
+    plant.write("\n".join(readings), db="fractions")
+    shared_cluster.wait_current(plant)
+    statement = "SELECT int_value / 2, value / 2 FROM samples WHERE db = 'fractions' LIMIT 1"
+    assert session.execute(statement).fetchall() == [(3.5, 3.5)]
+    statement = """SELECT energy / 1000 FROM energy('1970-01-01 00:15Z', '1970-01-01 00:30Z')
+        WHERE db = 'fractions'"""
+    assert session.execute(statement).fetchall() == [(Decimal("0.007"),)]
+    statement = "SELECT wavg(n, 1), fdiv(-7, 2) FROM (VALUES (3), (4)) v(n)"
+    assert session.execute(statement).fetchall() == [(3.5, -4)]
+
+
+def test_a_sum_of_lengths_or_days_is_divided_as_an_integer(agree):
+    counts = ["length(t)", "char_length(t)", "strpos(t, 'c')", "position('c' IN t)"]
+    counts += ["array_length(ARRAY[t, t, t], 1)", "d - date '2024-05-04'"]
+    rows = "FROM (VALUES ('abc', date '2024-05-07')) v(t, d)"
+    agree([f"SELECT sum({count}) / 2 {rows}" for count in counts])
+
+
+@known_bug("generate_series gives bigint, whose sum is a numeric")
+def test_a_sum_of_a_series_is_divided_as_an_integer(session):
+    rows = session.execute("SELECT sum(n) / count(*) FROM generate_series(1, 4) n").fetchall()
+    expect(rows == [(2,)], rows)

@@ -53,7 +53,7 @@ def test_a_retired_source_keeps_its_history_and_holds_nothing_up(start_cluster):
 
 
 def test_a_source_with_a_gap_is_retired_only_if_the_loss_is_accepted(start_cluster):
-    budget = {"budget.outage": "3s", "budget.catch_up": "2s"}
+    budget = {"budget.outage": "3s", "budget.catch_up": "2s", "budget.outages": 1}
     cluster = start_cluster(substations=2, settings=budget, options=["--gateways"])
     node, closed = cluster.office[0], cluster.substations[1]
     cluster.wait_current(closed)

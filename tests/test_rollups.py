@@ -122,3 +122,26 @@ def test_a_rule_keeps_rollups_through_copies_and_a_restore(start_cluster, tmp_pa
     plant.write(f"fast v=5000 {START_S + 7300}", precision="s")
     cluster.wait_current(plant)
     wait_until(lambda: is_refused(TREND), "a refusal after a late write")
+
+
+def test_a_rule_keeps_the_trend_of_repeats_late_writes_and_deletes(start_cluster):
+    cluster = start_cluster(settings=SOON)
+    plant = cluster.substations[0]
+    write_and_let_roll_up(cluster)
+    late = [f"fast v={7300**2 % 1009} {START_S + 7300}", f"fast v=5000 {START_S + 12_000}"]
+    plant.write("\n".join(late), precision="s")
+    period = [f"--from={START_S + 18_010}000000000", f"--until={START_S + 18_012}000000000"]
+    weir("delete", "fast", *period, "--confirm", *plant.leader().target)
+    cluster.wait_current(plant)
+    expected = cluster.rows(TREND + " ORDER BY time")
+    assert expected[3][2] == 5000 and expected[5][0] == 3598
+
+    for node in cluster.replicas():
+        node.restart("--set", "office.retention=fast *=2s+rollups")
+    wait_until(lambda: "has gone" in admin(node, "retention", "s01", "--confirm"), "the rule")
+
+    def is_erased():
+        return all(metric(node, "store_rows") < 6 * 3600 for node in cluster.replicas())
+
+    while_writing(cluster, lambda: is_erased() and cluster.rows(RAW) == [], "thinning")
+    cluster.wait_for_rows(TREND + " ORDER BY time", expected)

@@ -145,7 +145,8 @@ def test_the_log_has_each_login_refusal_and_statement_and_no_secret(site):
     one, other = site.office[:2]
     token = add(one, "ada")
     wait_until(lambda: "ada" in other.get("/admin/tokens").json())
-    one.post(f"/sql?param1={token}", "SELECT $1 FROM range(3)", token=token).ok()
+    one.post("/sql?param1=x", "SELECT $1 FROM range(3)", token=token).ok()
+    assert one.post(f"/sql?param1={token}", "SELECT $1").status == 400
     one.get(f"/admin/tokens?p={token}", token="")
     with pytest.raises(psycopg2.Error):
         connect(other, "ada", token).cursor().execute("SELECT * FROM nowhere")

@@ -17,6 +17,7 @@ DECLARED = "SELECT source, key, hold, rests, unit FROM {} WHERE field = 'wh' ORD
 
 def declare(node, text, **parameters):
     """Gives the version."""
+    parameters = parameters if "merge" in parameters else {"replace": "true", **parameters}
     query = "&".join(f"{name}={value}" for name, value in parameters.items())
     return node.request("PUT", f"/admin/sensors?{query}", text).ok().json()["version"]
 
@@ -281,3 +282,28 @@ def test_an_admin_route_refuses_what_it_does_not_know(site):
     ]:
         answer = node.request(method, f"/admin/{path}")
         assert answer.status == 400 and f"`{re.split('[?=]', path)[1]}`" in answer.text, path
+
+
+def test_an_import_removes_nothing_unasked_and_names_rules_that_match_nothing(site, tmp_path):
+    node, file = site.office[0], tmp_path / "sensors.csv"
+    declare(node, "pattern,modulus,unit\nmeter* wh,1000,Wh\n")
+    before = listed(node)
+    for text in ("pattern,unit\nmeter* wh,kWh\n", "pattern,unit\nmetre* wh,Wh\n* wh,Wh\n"):
+        file.write_text(text)
+        refused = weir("sensors", "import", file, *node.target, check=False)
+        assert refused.returncode == 1 and "'meter* wh'. Add --merge" in refused.stderr
+        assert listed(node) == before
+    done = weir("sensors", "import", file, "--replace", *node.target)
+    assert "1 removed" in done.stdout
+    assert done.stderr == "notice: 'metre* wh' matches no series of any source yet\n"
+
+
+@pytest.mark.parametrize(
+    "column, cell",
+    [("alias_until", "2024-05-01T00:00:00Z"), ("alias_db", "pi"), ("alias_source", "s02")],
+)
+def test_an_import_removes_no_part_of_an_alias_unasked(site, column, cell):
+    node, bare = site.office[0], "source,pattern,alias\ns01,new v,old v\n"
+    version = declare(node, f"source,pattern,alias,{column}\ns01,new v,old v,{cell}\n")
+    assert "Add --merge" in node.request("PUT", "/admin/sensors", bare).text
+    assert declare(node, bare, merge="true") == version

@@ -11,7 +11,6 @@ import pytest
 from test_scoped_tokens import add, ask, connect
 
 from harness import wait_until
-from harness.known import expect, known_bug
 
 MIB = 1 << 20
 
@@ -93,11 +92,10 @@ def test_a_client_of_http_1_0_gets_a_long_answer_without_chunks(shared_cluster, 
     assert (len(lines), lines[0], lines[-1]) == (400001, b"range", b"399999")
 
 
-@known_bug("one token's bodies keep all room for large ones during their first 5 s", strict=False)
 def test_bodies_that_were_just_announced_stop_no_large_write(shared_cluster, send):
     node = shared_cluster.substations[0].leader()
     token = add(node, "eager", role="write")
     for _ in range(2):
         headers = ("Expect: 100-continue", f"Content-Length: {24 * MIB}")
         assert send(node, "POST /write HTTP/1.1", token, *headers).recv(1000)
-    expect(node.post("/write", "m v=1 1\n" * (MIB // 4)).status == 204, "it is refused")
+    assert node.post("/write", "m v=1 1\n" * (MIB // 4)).status == 204

@@ -53,10 +53,10 @@ def node(shared_cluster):
 def weigh(start, only_good=False):
     """The step mean, the linear mean and the coverage of one bucket."""
     step = linear = covered = Fraction(0)
-    for (t0, v0, good), (t1, v1, _) in zip(AMPS, AMPS[1:]):
+    for (t0, v0, good), (t1, v1, next_good) in zip(AMPS, AMPS[1:]):
         low, high = max(t0, start), min(t1, start + STEP)
         if low < high and (good or not only_good):
-            slope = (Fraction(v1) - Fraction(v0)) / (t1 - t0)
+            slope = (Fraction(v1) - Fraction(v0)) / (t1 - t0) if next_good or not only_good else 0
             covered += high - low
             step += Fraction(v0) * (high - low)
             linear += (Fraction(v0) + slope * (Fraction(low + high, 2) - t0)) * (high - low)
@@ -102,12 +102,17 @@ def test_the_value_in_force_may_be_a_year_old(node):
 
 
 def test_means_are_right_at_edges_and_in_empty_buckets(node):
-    assert EXAMPLES.rows(node, "Time-weighted means") == [[t, *weigh(t)] for t in BUCKETS]
+    assert EXAMPLES.rows(node, "Time-weighted means") == [[t, *weigh(t, True)] for t in BUCKETS]
+    every = """SELECT time_ns, mean, mean_linear, coverage
+        FROM trend('2024-05-01 12:00:00Z', '2024-05-01 13:00:00Z', '5 minutes', hold := '1 day',
+                   quality := 'Quality', good := '*')
+        WHERE key = 'feeder,bay=7' AND field = 'amps' ORDER BY time"""
+    assert node.sql(every)["rows"] == [[t, *weigh(t)] for t in BUCKETS]
 
 
 def test_downsampling_keeps_the_spike(node):
     rows = EXAMPLES.rows(node, "Downsampling that keeps spikes")
-    values = [[v for t, v, _ in AMPS if start <= t < start + STEP] for start in BUCKETS]
+    values = [[v for t, v, good in AMPS if good and start <= t < start + STEP] for start in BUCKETS]
     assert [row[1:4] for row in rows] == [
         [len(v), min(v, default=None), max(v, default=None)] for v in values
     ]

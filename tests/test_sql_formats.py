@@ -1,9 +1,12 @@
 """Arrow, Parquet and CSV from POST /sql."""
 
 import csv
+import io
 import json
 import subprocess
+from datetime import datetime, timedelta, timezone
 
+import pandas
 import pytest
 
 from harness import ROOT, weir
@@ -13,10 +16,11 @@ EVERY_TYPE = """SELECT range AS n, nullif(range % 3, 0) = 1 AS n, (-range % 9)::
     nullif(repeat('é', range % 3), '') AS text,
     make_timestamptz(range * 1000) AS time, DATE '1970-01-02' AS date, INTERVAL 3 DAY AS length,
     'ab'::BLOB AS blob, MAP {'bay': '7'} AS tags FROM range(100000)"""
+PYARROW = ROOT / ".deps/pyarrow/bin/python"
 
 
-def fetch(node, name, statement):
-    command = ["curl", "-sf", "-H", f"Authorization: Token {node.token}", "-d", statement]
+def fetch(node, name, statement, *options):
+    command = ["curl", "-sf", *options, "-H", f"Authorization: Token {node.token}", "-d", statement]
     return subprocess.run([*command, f"{node.http}/sql?format={name}"], capture_output=True)
 
 
@@ -41,6 +45,47 @@ def test_arrows_own_library_reads_every_type(shared_cluster):
     ]
     empty = read_arrow(fetch(node, "arrow", "SELECT 1 AS one WHERE false").stdout)
     assert (empty["types"], empty["count"]) == (["one: Int32"], 0)
+
+
+@pytest.mark.skipif(not PYARROW.exists(), reason="tools/install needs micromamba for pyarrow")
+@pytest.mark.parametrize("name", ["arrow", "parquet"])
+def test_pyarrow_reads_the_true_values(shared_cluster, name):
+    node, plant = shared_cluster.office[0], shared_cluster.substations[0]
+
+    def read(statement):
+        reader = [PYARROW, "-I", ROOT / "tests/harness/read_with_pyarrow.py", name]
+        answer = fetch(node, name, statement).stdout
+        return json.loads(subprocess.check_output(reader, input=answer))
+
+    def row(n):
+        time = datetime.fromtimestamp(0, timezone.utc) + timedelta(milliseconds=n)
+        values = [n, (None, True, False)[n % 3], -(n % 9), str(2**64 - 1 + n), n / 4]
+        same = ["1970-01-02", "3 days", "b'ab'", '{"bay":"7"}']
+        return [*values, "é" * (n % 3) or None, str(time), *same]
+
+    assert read(EVERY_TYPE) == [row(n) for n in range(100000)]
+    assert read(EVERY_TYPE + " WHERE false") == []
+    edges = {
+        "-0.001::DECIMAL(9, 3)": "-0.001",
+        f"{1 - 10**38}::HUGEINT": str(1 - 10**38),
+        f"({-(2**63)})::BIGINT": -(2**63),
+        "4294967295::UINTEGER": 2**32 - 1,
+        "(-128)::TINYINT": -128,
+        "1.5::FLOAT": 1.5,
+        "'-inf'::DOUBLE": float("-inf"),
+        "TIME '23:59:59.999999'": "23:59:59.999999",
+        "TIMESTAMP '1969-12-31 23:59:59.5'": "1969-12-31 23:59:59.500000",
+        "DATE '1677-09-21'": "1677-09-21",
+        "''": "",
+        "NULL": None,
+    }
+    assert read("SELECT " + ", ".join(edges)) == [list(edges.values())]
+    lines = (f'm,bay={n // 500} v={n / 7},n={-n}i,s="é{n % 9}" {n}' for n in range(70000))
+    plant.write("\n".join(lines), db=name)
+    shared_cluster.wait_current(plant)
+    stored = "SELECT source, key, field, type, time_ns, value, int_value::BIGINT, text_value "
+    stored += f"FROM samples WHERE db = '{name}'"
+    assert read(stored) == shared_cluster.rows(stored) != []
 
 
 @pytest.mark.parametrize("condition", ["true", "hash(value) >= 0"])
@@ -73,6 +118,8 @@ def test_an_error_in_mid_stream_leaves_no_whole_answer(shared_cluster):
         name: fetch(shared_cluster.office[0], name, late) for name in ("csv", "arrow", "parquet")
     }
     assert all(run.returncode != 0 and len(run.stdout) > 10**6 for run in cut.values())
+    with pytest.raises(pandas.errors.ParserError, match="EOF inside string"):
+        pandas.read_csv(io.BytesIO(cut["csv"].stdout))
     assert not cut["parquet"].stdout.endswith(b"PAR1")
     with pytest.raises(subprocess.CalledProcessError) as failure:
         read_arrow(cut["arrow"].stdout)
@@ -85,6 +132,15 @@ def test_a_header_has_the_notices(cluster):
     cluster.wait_for_rows("SELECT state FROM chains", [["silent"]])
     answer = cluster.office[0].post("/sql?format=csv", "FROM samples").ok()
     assert json.loads(answer.headers["Weir-Notices"])[0].startswith("s01 is silent")
+    late = "SELECT hash(range) FROM range(2000000) UNION ALL SELECT hash(value) FROM samples"
+    answer = cluster.office[0].post("/sql?format=csv", late).ok()
+    assert json.loads(answer.headers["Weir-Notices"])[0].startswith("s01 is silent")
+    keyed = late + " WHERE key IN (SELECT 'm')"
+    assert b"s01 is silent" in fetch(cluster.office[0], "csv", keyed, "--include").stdout[:1000]
+    joined = late + " JOIN (VALUES ('s01'), ('s02')) wanted(source) USING (source)"
+    run = fetch(cluster.office[0], "csv", joined, "--include")
+    is_cut = run.returncode != 0 and run.stdout.endswith(b"too late for the header")
+    assert is_cut or b"s01 is silent" in run.stdout[:1000]
 
 
 @pytest.mark.parametrize("name", ["arrow", "parquet"])

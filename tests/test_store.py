@@ -8,7 +8,6 @@ import pytest
 
 from harness import wait_until, weir
 from harness.releases import FIRST
-from harness.known import expect, known_bug
 from test_upgrade import upgrade
 
 SMALL_BUDGET = {"budget.outage": "5s", "budget.catch_up": "2s"}
@@ -178,8 +177,8 @@ def test_a_mark_is_refused_only_where_its_rows_are_gone(start_cluster):
     wait_until(a_new_mark_works)
 
 
-@known_bug("a prune now and then leaves expired rows", strict=False)
-def test_a_backup_keeps_what_retention_erases_until_it_is_pruned(start_cluster, tmp_path):
+@pytest.mark.parametrize("is_late", [False, True], ids=["in time", "late"])
+def test_a_backup_keeps_what_retention_erases_until_it_is_pruned(start_cluster, tmp_path, is_late):
     cluster = start_cluster(settings=SMALL_BUDGET | {"office.retention": "4s"})
     plant, node, backup = cluster.substations[0], cluster.replicas()[0], tmp_path / "backup"
 
@@ -190,6 +189,9 @@ def test_a_backup_keeps_what_retention_erases_until_it_is_pruned(start_cluster, 
     cluster.wait_current(plant)
     [[written]] = cluster.rows("SELECT position FROM chains")
     admin(node, "backup", backup)
+    if is_late:  # for this row, so the next run sets the older ones aside
+        plant.write("missed v=1")
+        written = plant.position()
 
     # Queries leave rows out before they are erased, and only what is erased can be pruned.
     def has_erased(replica):
@@ -204,7 +206,7 @@ def test_a_backup_keeps_what_retention_erases_until_it_is_pruned(start_cluster, 
 
     admin(node, "backup", backup, "--prune")
     assert rows_in_backup() > 0
-    expect(rows_in_backup() < 10_000, "the expired rows are still there")
+    assert rows_in_backup() < 10_000
     rotten = next(backup.glob("**/*.span"))
     rotten.write_bytes(rotten.read_bytes()[:-1])
     verdict = weir("verify-backup", backup, check=False)

@@ -1,8 +1,10 @@
 """A token that has been revoked or has expired stays so, whatever was under way."""
 
+import contextlib
 import http.client
 import shutil
 import threading
+import time
 import urllib.parse
 
 import psycopg
@@ -12,7 +14,6 @@ from test_scoped_tokens import add, ask
 
 from harness import BINARY, free_hosts, wait_until, weir
 from harness.clocks import Clocks
-from harness.known import expect, known_bug
 from harness.releases import SECOND, THIRD
 
 LONG = "SELECT 'long', range FROM range(20000000)"
@@ -90,6 +91,44 @@ def test_one_clock_neither_ends_a_token_nor_revives_it(cluster, tmp_path, site):
         lambda: node.get("/status", token=distant).status == 403, "the token beyond the leap"
     )
     assert node.get("/status", token=token).status == 401
+
+
+def test_a_start_under_fast_clocks_ends_no_token(cluster, tmp_path):
+    node = cluster.office[0]
+    tokens = [add(node, f"{role}s", "--expires", "30d", role=role) for role in ("read", "admin")]
+    clocks = Clocks(cluster.office, tmp_path)
+    assert [final_status(node, token) for token in tokens] == [200, 200]
+    for one in cluster.office:
+        one.kill()
+    clocks.set(cluster.office, 365 * 86400)
+    for one in cluster.office:
+        one.start(env=clocks.environment(one))
+    assert final_status(node, cluster.token) == 200
+
+    def statuses():
+        return {node.get("/status", token=token).status for token in tokens}
+
+    assert statuses() <= {401, 503}
+    # An office that only doubts the tokens answers 503 until the time is up.
+    with contextlib.suppress(AssertionError):
+        wait_until(lambda: statuses() == {401}, "the expiry", 30)
+    clocks.set(cluster.office, 0)
+    assert [final_status(node, token) for token in tokens] == [200, 200]
+
+
+@pytest.mark.parametrize("site", ["office", "plant"])
+def test_a_slow_clock_serves_no_token_whose_end_is_yet_to_be_recorded(cluster, tmp_path, site):
+    slow, *others = nodes = cluster.office if site == "office" else cluster.substations[0].nodes
+    token = add(slow, "locum", "--expires", "5h", role="admin")
+    clocks = Clocks(nodes, tmp_path)
+    clocks.set(others, 10 * 3600)
+    wait_until(lambda: "site's clocks" in slow.get("/status", token=token).text, "the refusal")
+    for node in [slow, *others[1:]]:
+        node.kill()
+    slow.start(env=clocks.environment(slow))
+    if site == "plant":
+        assert slow.get("/status", token=token).status == 503
+    wait_until(lambda: "site's clocks" in slow.get("/status", token=token).text, "one peer's word")
 
 
 def test_an_alarm_comes_before_a_writers_token_expires(shared_cluster):
@@ -242,7 +281,6 @@ def test_newer_data_does_not_start_over_what_was_revoked_during_a_rollback(start
     assert "revoked the token eve" in refusal.stderr
 
 
-@known_bug("a plant's copy from 0.2.0 on new machines looks like its first upgrade")
 def test_a_copy_of_an_early_release_on_new_machines_revives_no_token(start_cluster, tmp_path):
     nodes = start_cluster(binary=SECOND.program).substations[0].nodes
     token = add(nodes[0], "eve", role="write")
@@ -255,6 +293,23 @@ def test_a_copy_of_an_early_release_on_new_machines_revives_no_token(start_clust
     for node in nodes:
         node.restore(tmp_path / node.name)
         (node.folder / "revoked").unlink()
+        config = ("--config", node.folder / "weir.toml")
+        assert "weir token keep" in weir("plant", *config, check=False, timeout=60).stderr
+        assert "revoked eve" in weir("token", "keep", "demo", *config).stdout
     for node in nodes:
         node.start()
-    expect(verdict(nodes[0], token) == 401, "the revoked token writes")
+    assert verdict(nodes[0], token) == 401
+    assert verdict(nodes[0], nodes[0].token) == 204
+
+
+def test_nor_does_a_mirror_whose_folders_are_older_than_its_data(start_cluster):
+    plant = start_cluster(binary=SECOND.program).substations[0]
+    node = plant.nodes[0]
+    plant.write("m v=1 1")
+    node.kill()
+    config = ("--config", node.folder / "weir.toml")
+    assert "starts without a list" in weir("token", "keep", "demo", *config, check=False).stderr
+    time.sleep(0.1)
+    for segment in list((node.data / "log/entries").iterdir()):
+        shutil.copy(segment, segment.with_suffix(".new")).rename(segment)
+    assert "weir token keep" in weir("plant", *config, check=False, timeout=60).stderr

@@ -129,3 +129,9 @@ def test_a_large_register_keeps_its_digits_or_is_refused(node):
     offset = float(lines[3].split(",")[6])
     assert [float(line.split(",")[2]) + offset for line in lines[-3:]] == [row[3] for row in rows]
     assert record_of(node, [*rows, ("meter", "wh", 3, 0)]).status == 409
+
+
+def test_a_true_99999_is_not_written_as_the_mark_of_a_missing_value(node):
+    assert record_of(node, [("meter", "wh", 0, 99999)]).text.splitlines()[-1] == "1,0,99999.0"
+    near = record_of(node, [("meter", "wh", 0, 99999.00000000001)])
+    assert near.text.splitlines()[-1] == "1,0,99999.0"

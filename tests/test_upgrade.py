@@ -101,7 +101,8 @@ def test_the_released_folders_open_whole_with_outages_in_them(
     assert cluster.chain()["applied"] >= position
     plant.faults(mode="pass")
     load.check(cluster)
-    assert at_mark and cluster.rows(marked) == at_mark
+    [[converted]] = cluster.rows(f"SELECT convert_mark('{mark}')")
+    assert at_mark and cluster.rows(marked.replace(mark, converted)) == at_mark
     check_plant(plant, load)
     assert plant.nodes[0].sql(TABLES[0])["rows"] == tables[0]
     for (node, name), secret in secrets.items():

@@ -8,7 +8,6 @@ from harness import BINARY, wait_until, weir
 from harness.clocks import Clocks
 from harness.lone_plant import LonePlant
 from harness.releases import THIRD
-from harness.known import expect, known_bug
 
 HOUR_NS = 3600 * 10**9
 LATEST = "SELECT value FROM latest WHERE key = 'breaker'"
@@ -160,7 +159,6 @@ def test_latest_names_what_it_passes_over_at_a_plant_that_began_days_slow(tmp_pa
         assert wait_until(lambda: plant.leader().sql(value_at)["rows"] == [[0]])
 
 
-@known_bug("an acceptance just after the step may go by the former time", strict=False)
 def test_an_office_whose_clocks_went_back_with_the_plants_waits_for_a_command(cluster, tmp_path):
     plant, through = cluster.substations[0], "SELECT complete_through_ns / 1e9 FROM chains"
     nodes = [*plant.nodes, *cluster.office]
@@ -175,8 +173,7 @@ def test_an_office_whose_clocks_went_back_with_the_plants_waits_for_a_command(cl
     accept = ("clock", "accept", "s01", "--reason", "a bad time server")
     wait_until(lambda: weir(*accept, *cluster.office[0].target))
     [[detail]] = cluster.rows("SELECT detail FROM audit WHERE action = 'clock'")
-    assert "a bad time server" in detail
-    expect("59m" in detail, detail)
+    assert "a bad time server" in detail and "59m" in detail, detail
     assert abs(wait_until(lambda: cluster.rows(through)[0][0]) - time.time()) < 60
 
 

@@ -12,6 +12,17 @@ uint64_t checksum(std::string_view bytes, uint64_t seed) {
   return XXH3_64bits_withSeed_dispatch(bytes.data(), bytes.size(), seed);
 }
 
+Result<uint64_t> checksum_of_parts(absl::FunctionRef<Result<std::string>()> next) {
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(),
+                                                                       XXH3_freeState);
+  WEIR_CHECK(XXH3_64bits_reset(state.get()) == XXH_OK);
+  for (;;) {
+    WEIR_ASSIGN(const std::string part, next());
+    if (part.empty()) return XXH3_64bits_digest(state.get());
+    XXH3_64bits_update_dispatch(state.get(), part.data(), part.size());
+  }
+}
+
 Digest sha256(std::string_view bytes) {
   // Looking the algorithm up takes longer than hashing a token.
   static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);

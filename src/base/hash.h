@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <cstdint>
 #include <string>
@@ -11,6 +13,8 @@ namespace weir {
 
 // XXH3, 64 bits: detects damage, not forgery.
 uint64_t checksum(std::string_view bytes, uint64_t seed = 0);
+// The same, of all that `next` gives until it gives nothing.
+Result<uint64_t> checksum_of_parts(absl::FunctionRef<Result<std::string>()> next);
 
 using Digest = std::array<uint8_t, 32>;
 Digest sha256(std::string_view bytes);

@@ -10,7 +10,7 @@ constexpr uint64_t kCopyBytes = uint64_t{4} << 20;
 
 class TextFile final : public File {
  public:
-  explicit TextFile(std::string_view text) : text_(text) {}
+  explicit TextFile(std::string text) : text_(std::move(text)) {}
 
   Status read_into(uint64_t offset, char* out, size_t size) const override {
     text_.copy(out, size, offset);
@@ -22,7 +22,7 @@ class TextFile final : public File {
   Status sync() override { return ok(); }
 
  private:
-  std::string_view text_;
+  std::string text_;
 };
 
 Status as_outage(const Status& status) {
@@ -108,12 +108,16 @@ Result<std::string> ObjectStore::get(const ObjectInfo& object) {
 }
 
 Status ObjectStore::put_text(const std::string& key, std::string_view text) {
-  return put(key, TextFile(text));
+  return put(key, TextFile(std::string(text)));
 }
 
 std::shared_ptr<ObjectStore> folder_objects(FileSystem& fs, std::string folder,
                                             std::string writer) {
   return std::make_shared<FolderObjects>(fs, std::move(folder), std::move(writer));
+}
+
+std::shared_ptr<const File> file_of(std::string bytes) {
+  return std::make_shared<TextFile>(std::move(bytes));
 }
 
 Status copy_bytes(const File& from, File& to) {

@@ -36,6 +36,7 @@ class ObjectStore {
 // `folder` must exist. `writer` differs among all who write there, and outlasts a restart.
 std::shared_ptr<ObjectStore> folder_objects(FileSystem& fs, std::string folder, std::string writer);
 
+std::shared_ptr<const File> file_of(std::string bytes);
 Status copy_bytes(const File& from, File& to);
 
 }  // namespace weir

@@ -101,6 +101,12 @@ Status check_segment_header(std::string_view contents, uint64_t first) {
   return version == kVersion ? ok() : too_new("log format version {}", version);
 }
 
+uint64_t number_in(const std::string& segment_name) {
+  uint64_t first = 0;
+  std::from_chars(segment_name.data(), segment_name.data() + segment_name.size(), first);
+  return first;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<RecordLog>> RecordLog::open(FileSystem& fs, Options options, Visitor visit) {
@@ -108,6 +114,24 @@ Result<std::unique_ptr<RecordLog>> RecordLog::open(FileSystem& fs, Options optio
   std::unique_ptr<RecordLog> log(new RecordLog(fs, std::move(options)));
   WEIR_TRY(log->recover(visit));
   return log;
+}
+
+Status RecordLog::peek(FileSystem& fs, const std::string& folder, Visitor visit) {
+  WEIR_ASSIGN(const std::vector<std::string> names, fs.list(folder));
+  for (const std::string& name : names) {
+    if (!name.ends_with(kSuffix)) continue;
+    const uint64_t first = number_in(name);
+    const std::string path = fmt::format("{}/{}", folder, name);
+    WEIR_ASSIGN(const std::string bytes, read_file(fs, path));
+    WEIR_TRY(at(path, check_segment_header(bytes, first)));
+    uint64_t offset = kSegmentHeaderBytes;
+    uint64_t number = first;
+    while (const auto record = read_record(std::string_view(bytes).substr(offset), first, offset)) {
+      WEIR_TRY(visit(number++, *record));
+      offset += sizeof(Frame) + record->size();
+    }
+  }
+  return ok();
 }
 
 Status RecordLog::recover(Visitor visit) {
@@ -156,8 +180,7 @@ Result<std::vector<uint64_t>> RecordLog::list_segments() {
   std::vector<uint64_t> firsts;
   for (const std::string& name : names) {
     const std::string path = options_.folder + "/" + name;
-    uint64_t first = 0;
-    std::from_chars(name.data(), name.data() + name.size(), first);
+    const uint64_t first = number_in(name);
     if (path == path_of(first)) firsts.push_back(first);
     if (name.ends_with(kTemporarySuffix)) WEIR_TRY(fs_.remove(path));
   }

@@ -43,6 +43,9 @@ class RecordLog {
   // was never synced, is dropped. Damage to a synced record is `corrupt`. A new log begins at 1.
   static Result<std::unique_ptr<RecordLog>> open(FileSystem& fs, Options options, Visitor visit);
 
+  // Visits the intact records in a log's folder, and changes nothing. So the log may be in use.
+  static Status peek(FileSystem& fs, const std::string& folder, Visitor visit);
+
   // The log holds the numbers in [first, next).
   uint64_t first() const { return segments_.front().first; }
   uint64_t next() const { return segments_.back().first + segments_.back().offsets.size(); }

@@ -42,6 +42,11 @@ class Request {
         "The history to keep, as a refusal has named it; by default, the one heard first");
     return *this;
   }
+  Request& only() {
+    texts_["only"] = arguments_.option<std::string>(
+        "--only", "The last positions of the runs to take, with commas between; by default, all");
+    return *this;
+  }
   Request& lands_on() {
     texts_["lands_on"] = arguments_.option<std::string>(
         "--lands-on", "The office node that its diode delivers to; by default, learned");
@@ -133,6 +138,11 @@ const Command kRetire("source retire", "Close a substation: keep its history, an
                       [](Arguments& arguments) {
                         return Request(arguments).source().reason().accept().post("retire");
                       });
+
+const Command kAdmit("source admit", "Show the spans that a chain keeps and does not show",
+                     [](Arguments& arguments) {
+                       return Request(arguments).source().reason().only().accept().post("admit");
+                     });
 
 const Command kDiscard("source discard", "Delete the spans that a chain keeps and does not show",
                        [](Arguments& arguments) {

@@ -6,6 +6,7 @@
 #include "demo/driver.h"
 #include "demo/generator.h"
 #include "plant/config.h"
+#include "plant/revoked_file.h"
 
 namespace weir {
 namespace {
@@ -26,6 +27,7 @@ Status build(HistoryOptions options, LoadShape shape) {
     if (tenths > std::exchange(shown, tenths)) fmt::print(stderr, "{}0% built\n", tenths);
   };
   WEIR_ASSIGN(const HistorySummary summary, build_history(options));
+  for (const std::string& folder : options.folders) WEIR_TRY(mark_as_unused(folder));
   fmt::print("{}\n", boost::json::serialize(
                          boost::json::object{{"last", summary.last.value},
                                              {"rows", summary.row_count},

@@ -5,6 +5,7 @@
 #include "base/printable.h"
 #include "cli/command.h"
 #include "query/sensors/sensor_csv.h"
+#include "sql/server/client.h"
 
 namespace weir {
 namespace {
@@ -26,7 +27,35 @@ Result<std::string> read_input(const std::string& path) {
   return bytes;
 }
 
-Status import(const Target& target, const std::string& path, Target::Call call, bool dry_run) {
+// They are kept, since a rule may come before its sensor. But they may be typos.
+Status tell_unmatched(const Target& target, const std::string& file, const std::string& encoding) {
+  constexpr size_t kShownMax = 10;
+  WEIR_ASSIGN(std::vector<SensorRule> rules, read_sensor_csv(file, encoding));
+  const SensorCatalog catalog(std::move(rules));
+  std::vector<bool> matched(catalog.rules().size());
+  RemoteStatement statement{target.url, target.credentials,
+                            "SELECT source, key, field FROM series"};
+  statement.on_columns = [](const auto&) { return ok(); };
+  statement.on_batch = [&](const Batch& batch) {
+    for (size_t row = 0; row < batch.rows; ++row) {
+      catalog.note_matches(batch.columns[0].text(row),
+                           {"", batch.columns[1].text(row), batch.columns[2].text(row)}, matched);
+    }
+    return ok();
+  };
+  WEIR_TRY(run_remote(statement).status());
+  size_t count = 0;
+  for (size_t place = 0; const SensorRule& rule : catalog.rules()) {
+    if (matched[place++] || ++count > kShownMax) continue;
+    fmt::print(stderr, "notice: '{}' matches no series of {} yet\n", printable(rule.pattern),
+               rule.source.empty() ? "any source" : printable(rule.source));
+  }
+  if (count > kShownMax) fmt::print(stderr, "notice: nor do {} more rules\n", count - kShownMax);
+  return ok();
+}
+
+Status import(const Target& target, const std::string& path, Target::Call call, bool dry_run,
+              const std::string& encoding) {
   WEIR_ASSIGN(const std::string bytes, read_input(path));
   call.body = bytes;
   const Result<boost::json::object> answer = target.fetch_json(call);
@@ -37,6 +66,10 @@ Status import(const Target& target, const std::string& path, Target::Call call, 
   for (const boost::json::value& source : answer->at("unknown_sources").as_array()) {
     fmt::print(stderr, "notice: no source {} is enrolled, so its rules match nothing yet\n",
                printable(source.as_string()));
+  }
+  if (const Status told = tell_unmatched(target, bytes, encoding); !told.ok()) {
+    fmt::print(stderr, "notice: cannot tell whether each rule matches a series: {}\n",
+               message_of(told));
   }
   return ok();
 }
@@ -52,18 +85,20 @@ const Command kImport(
     "sensors import", "Make a CSV file the office's sensor catalog", [](Arguments& arguments) {
       auto file = arguments.required<std::string>("file", "The file, or - for the input");
       auto merge = arguments.flag("--merge", "Keep what the file does not declare anew");
+      auto replace = arguments.flag("--replace", "Remove what the file does not declare");
       auto dry_run = arguments.flag("--dry-run", "Only say what would change");
       auto encoding = arguments.option<std::string>("--encoding", "Such as windows-1252", "UTF-8");
       auto target = arguments.target();
       return [=] {
-        return import(*target, *file,
-                      {.method = "PUT",
-                       .path = "/admin/sensors",
-                       .parameters = {{"merge", fmt::to_string(*merge)},
-                                      {"dry_run", fmt::to_string(*dry_run)},
-                                      {"encoding", *encoding}},
-                       .timeout = 5min},
-                      *dry_run);
+        Target::Call call{.method = "PUT",
+                          .path = "/admin/sensors",
+                          .parameters = {{"merge", fmt::to_string(*merge)},
+                                         {"dry_run", fmt::to_string(*dry_run)},
+                                         {"encoding", *encoding}},
+                          .timeout = 5min};
+        // Release 0.4.0 refuses this parameter.
+        if (*replace) call.parameters.insert(call.parameters.end(), {"replace", "true"});
+        return import(*target, *file, std::move(call), *dry_run, *encoding);
       };
     });
 

@@ -55,6 +55,7 @@ TEST_F(PhasorReaderTest, APolarPhasorIsAbsentOnlyIfItsAngleSaysSo) {
                             data_frame(20, 0x8000, 0x8000) + data_frame(40, 0, 0, 0x8000) +
                             data_frame(60, 0x4000, 5, 0x8000)),
               ElementsAre(32768, 32768));
+  EXPECT_THAT(lines_of(data_frame(70, 0x8000, 0x8000)), testing::HasSubstr("valid=f"));
   EXPECT_THAT(lines_of(data_frame(80, 0x8000)), testing::HasSubstr("valid=f"));
 }
 
@@ -78,6 +79,25 @@ TEST_F(PhasorReaderTest, ANewScaleCountsFromTheFrameInWhichTheFlagFlips) {
               ElementsAre(100, 200, 200, 200));
   EXPECT_FALSE(reader->needs_configuration());
   EXPECT_EQ(pmus.losses.of(Loss::undecoded_frames), 1);
+}
+
+// A device of 2005 may have changed just before its first flag, so the first frame is in doubt.
+TEST_F(PhasorReaderTest, SoItDoesIfDataComesFirstAndAnOvertakenFrameFollowsTheChange) {
+  EXPECT_THAT(magnitudes_of(data_frame(0, 0, 1) + configuration_frame(100'000) +
+                            data_frame(20, kChanging, 2) + configuration_frame(100'000) +
+                            data_frame(40, kChanging, 3) + data_frame(80, 0, 5) +
+                            data_frame(100, 0, 6) + configuration_frame(200'000) +
+                            data_frame(60, kChanging, 4) + data_frame(120, 0, 7)),
+              ElementsAre(2, 3, 4, 10, 12, 14));
+  EXPECT_FALSE(reader->needs_configuration());
+  EXPECT_EQ(pmus.losses.of(Loss::undecoded_frames), 1);
+}
+
+TEST_F(PhasorReaderTest, AFrameFromBeforeTheFirstConfigurationIsKept) {
+  EXPECT_THAT(
+      magnitudes_of(data_frame(0, 0, 1) + configuration_frame(100'000) + data_frame(20, 0, 2)),
+      ElementsAre(1, 2));
+  EXPECT_EQ(pmus.losses.text(), "");
 }
 
 TEST_F(PhasorReaderTest, FramesBetweenTwoFlipsAreNotGuessedAt) {

@@ -204,6 +204,14 @@ TEST_F(Fitness, ALeaderThatIsStoppedRightAfterADeathDoesTheSame) {
   EXPECT_TRUE(cluster.write(*third));
 }
 
+TEST_F(Fitness, AStopWaitsOnlyForTheRestOfADeadPeersTime) {
+  second->kill();
+  wait(cluster.options.vote_out_after - 1s);
+  EXPECT_LT(time_to_stop(*leader), 2s);
+  leader->start();
+  EXPECT_TRUE(cluster.write(*third));
+}
+
 TEST_F(Fitness, AShortSilenceDuringAStopLeavesTheTwoThatStayAbleToGoOn) {
   second->machine.pause_for(2s);
   EXPECT_LT(time_to_stop(*third), 3s);

@@ -169,8 +169,12 @@ void Leadership::tick(bool disk_well, Condition own) {
   if (hand_over_) hand_over_->told = false;
   if (hand_over_ && --hand_over_->ticks_left == 0) hand_over_.reset();
   if (!hand_over_ && (!disk_well || own.ailing)) hand_over({}).IgnoreError();
+  // The next leader would begin anew to count a peer's silence.
+  const bool awaits_vote =
+      membership().stage == Stage::all &&
+      !std::ranges::all_of(followers_, [](const auto& named) { return named.second.reachable(); });
   for (const auto& [name, follower] : followers_) {
-    if (!hand_over_ && stopping_ && has_answered_since_stop(follower))
+    if (!hand_over_ && stopping_ && !awaits_vote && has_answered_since_stop(follower))
       hand_over(name).IgnoreError();
   }
   leave_to_better_placed();

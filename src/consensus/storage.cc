@@ -52,6 +52,15 @@ Result<Storage::Opened> Storage::open(bool cut_at_damage, bool cut_at_bad_sector
   return opened;
 }
 
+Status Storage::peek(FileSystem& fs, const std::string& folder,
+                     absl::FunctionRef<void(const EntryHead&, std::string_view)> visit) {
+  return RecordLog::peek(fs, folder + "/entries", [&](uint64_t, std::string_view record) -> Status {
+    WEIR_ASSIGN(const auto entry, parse(record));
+    visit(entry.first, entry.second);
+    return ok();
+  });
+}
+
 Status Storage::open_records(bool cut_at_damage, bool cut_at_bad_sector, Opened& opened) {
   std::vector<EntryHead>& heads = opened.stored.heads;
   const Point& base = state_.base;

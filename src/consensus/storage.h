@@ -26,6 +26,9 @@ class Storage {
   // A bad sector counts as damage only with `cut_at_bad_sector` too.
   // With no peer to ask, the log must reach `floor`. That stands in for a base that is lost.
   Result<Opened> open(bool cut_at_damage, bool cut_at_bad_sector = false, const Point& floor = {});
+  // Visits the entries in such a folder, committed or not, and changes nothing.
+  static Status peek(FileSystem& fs, const std::string& folder,
+                     absl::FunctionRef<void(const EntryHead&, std::string_view payload)> visit);
   // Durable on return. May be tried again after an error; after `corrupt`, `open` first.
   Status write(const Write& write);
   // Reads the payloads that are null.

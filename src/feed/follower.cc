@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fcntl.h>
+#include <fmt/ranges.h>
 #include <sys/file.h>
 
 #include <cstring>
@@ -12,11 +13,13 @@
 #include "feed/any_node.h"
 #include "feed/change_lines.h"
 #include "feed/line_output.h"
+#include "sql/tables/marks.h"
 
 namespace weir {
 namespace {
 
 constexpr Duration kPollEvery = 100ms;
+constexpr Duration kChooseSourcesEvery = 1s;
 // A wrong address should show at once, and a scheduled job should end.
 constexpr Duration kFirstAnswerWaitMax = 10s;
 constexpr Duration kOnceWaitMax = 1min;
@@ -32,6 +35,13 @@ constexpr Duration kQuickStep = 15s;
 constexpr Duration kSlowStep = 90s;
 constexpr size_t kSeriesBytesMax = size_t{1} << 30;
 constexpr int64_t kSliceRows = 200'000;
+
+constexpr const char* kLeftOutSql = R"(SELECT source FROM (
+  FROM (SELECT unnest(string_split(nullif(names, ''), ',')) AS source FROM weir_source_names() n(names))
+  LEFT JOIN (SELECT * EXCLUDE (source) FROM changes(since := 'start') WHERE false) ON true) changes
+WHERE weir_may_hold(({}
+  )::BOOLEAN, true, db, key, measurement, tags, field, time, time_ns, type, value, int_value,
+  text_value, op, sequence, through_ns) IS NOT TRUE)";
 
 std::string sql_text(const std::string& text) {
   return "'" + absl::StrReplaceAll(text, {{"'", "''"}}) + "'";
@@ -67,6 +77,7 @@ class Follower {
       if (std::exchange(has_answered_, false) && (failures == 0 || !options_.once)) {
         give_up_at = options_.once ? monotonic_now() + kOnceWaitMax : Duration::max();
       }
+      if (!is_current.ok()) choose_at_ = {};
       if (is_current.ok()) {
         failures = 0;
         if (!*is_current) continue;
@@ -92,6 +103,7 @@ class Follower {
 
   // Whether it has reached the site's newest rows.
   Result<bool> step() {
+    if (!options_.condition.empty() && monotonic_now() >= choose_at_) WEIR_TRY(choose_sources());
     WEIR_ASSIGN(const Goal goal, next_goal());
     if (goal.mark.empty()) {
       if (mark_ == "now") WEIR_TRY(advance_to("start"));
@@ -112,19 +124,45 @@ class Follower {
                       .on_batch = std::move(take)});
   }
 
+  // Finds the sources of which no change can pass the condition.
+  Status choose_sources() {
+    std::vector<std::string> names;
+    const auto take = [&](const Batch& batch) {
+      for (size_t row = 0; row < batch.rows; ++row) {
+        names.push_back(sql_text(std::string(batch.columns[0].text(row))));
+      }
+      return ok();
+    };
+    const Status asked = ask(fmt::format(kLeftOutSql, options_.condition), take).status();
+    const bool is_old =
+        message_of(asked).find("weir_source_names does not exist") != std::string::npos;
+    if (!is_old) WEIR_TRY(asked);
+    if (is_old) mark_ = without_unread_sources(mark_);
+    left_out_ = is_old ? std::nullopt
+                       : std::optional(fmt::format("[{}]::VARCHAR[]", fmt::join(names, ", ")));
+    choose_at_ = monotonic_now() + kChooseSourcesEvery;
+    return ok();
+  }
+
+  std::string goal_statement(bool asks_all) const {
+    const std::string from =
+        fmt::format("{}, {}", sql_text(mark_), takes_one_tick_ ? 1 : step_rows_);
+    if (left_out_ && !asks_all)
+      return fmt::format("FROM weir_step_without({}, {})", from, *left_out_);
+    return fmt::format("SELECT goal, goal = mark() FROM (SELECT {} AS goal)",
+                       mark_ == "now" ? "mark()" : "next_mark(" + from + ")");
+  }
+
   Result<Goal> next_goal() {
-    const std::string next = mark_ == "now" ? "mark()"
-                                            : fmt::format("next_mark({}, {})", sql_text(mark_),
-                                                          takes_one_tick_ ? 1 : step_rows_);
     Goal goal;
     const auto take = [&](const Batch& batch) {
       if (batch.columns[0].is_null(0)) return ok();
       goal = {std::string(batch.columns[0].text(0)), batch.columns[1].at<uint8_t>(0) != 0};
       return ok();
     };
-    WEIR_ASSIGN(
-        const QueryOutcome outcome,
-        ask(fmt::format("SELECT goal, goal = mark() FROM (SELECT {} AS goal)", next), take));
+    // A source that is left out may pass later, and so needs its place at "now". It gets one try.
+    const bool asks_all = !std::exchange(has_asked_, true) && mark_ == "now";
+    WEIR_ASSIGN(const QueryOutcome outcome, ask(goal_statement(asks_all), take));
     has_answered_ = true;
     for (const std::string& notice : outcome.notices) {
       if (std::ranges::count(notices_, notice) == 0) fmt::print(stderr, "notice: {}\n", notice);
@@ -134,9 +172,15 @@ class Follower {
   }
 
   std::string changes_until(const Goal& goal) const {
+    std::string condition = options_.condition.empty() ? "true" : options_.condition;
+    if (left_out_) {
+      condition = fmt::format(
+          "weir_may_hold(({}\n)::BOOLEAN, through_ns IS NOT NULL, time, time_ns) AND NOT "
+          "list_contains({}, source)",
+          condition, *left_out_);
+    }
     return fmt::format("FROM changes(since := {}, until := {})\nWHERE ({}\n)", sql_text(mark_),
-                       sql_text(goal.mark),
-                       options_.condition.empty() ? "true" : options_.condition);
+                       sql_text(goal.mark), condition);
   }
 
   struct Effort {
@@ -248,7 +292,11 @@ class Follower {
   const FollowOptions& options_;
   AnyNode site_;
   std::string mark_;  // all before it has been printed
+  // A list of sources, in SQL. None without a condition, or at a node of release 0.4.0 or earlier.
+  std::optional<std::string> left_out_;
+  Duration choose_at_{};
   bool has_cursor_ = false;
+  bool has_asked_ = false;  // for a goal
   bool has_answered_ = false;
   bool takes_one_tick_ = false;  // after a step that was too large, which that tick alone may be
   uint64_t step_rows_ = kFirstStepRows;

@@ -15,6 +15,7 @@ using namespace storage;
 std::vector<Track> tracks_in(const RollupName& name, std::shared_ptr<const File> file) {
   const auto rollup = std::make_shared<Rollup>(name, std::move(file), nullptr);
   rollup->stub_for({}).IgnoreError();
+  spare_rows_of(*rollup).IgnoreError();
   RollupReader reader(rollup);
   std::vector<Track> tracks;
   for (const SeriesId series : {0, 1, 2, 200}) {
@@ -26,15 +27,20 @@ std::vector<Track> tracks_in(const RollupName& name, std::shared_ptr<const File>
 
 struct Example {
   SpanPtr span;
-  Annex annex;  // of all its series
+  std::shared_ptr<File> file;
+  Annex annex;  // of all its series, in that file
 };
 
 const Example& example() {
   static const Example made = [] {
     const auto chain = test_spans::make_chain({.series_count = 4, .lines_per_tick = 200});
     const SpanPtr span = merge_spans(chain.spans, test_spans::sealing()).value();
-    return Example{span,
-                   make_annex({span}, [](const NamedSeries&) { return RollupFate::kept; }).value()};
+    static fake::Scheduler scheduler(1);
+    static fake::Disk disk(scheduler);
+    WEIR_CHECK(disk.make_folder("data").ok());
+    const std::shared_ptr<File> file = disk.open("data/annex", OpenMode::replace).value();
+    const auto kept = [](const NamedSeries&) { return RollupFate::kept; };
+    return Example{span, file, make_annex({span}, {}, kept, *file).value()};
   }();
   return made;
 }
@@ -61,14 +67,16 @@ std::vector<Track> tracks_in_the_file(std::string_view bytes) {
                    disk.open("/data/rollup", OpenMode::read).value());
 }
 
-std::vector<std::string> rollups() { return {example().annex.bytes}; }
+std::vector<std::string> rollups() {
+  return {example().file->read(0, example().file->size().value()).value()};
+}
 
 const Target kRollup("rollup", rollups, [](std::string_view bytes) { tracks_in_the_file(bytes); });
 
 // An input is a track before compression, since few changes to a compressed one would expand.
 std::vector<std::string> plain_tracks() {
   std::vector<std::string> made;
-  for (const Track& track : tracks_in_the_file(example().annex.bytes)) {
+  for (const Track& track : tracks_in_the_file(rollups().front())) {
     const std::string bytes = encode_track(track);
     ByteReader in(bytes);
     std::string& plain = made.emplace_back(in.varint(), '\0');

@@ -1,6 +1,7 @@
 #include "gateway/chain.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "gateway/cache/saved_record.h"
 
@@ -19,6 +20,8 @@ constexpr Duration kShortOfRoomFor = 10min;
 constexpr Duration kSolvingLapsesAfter = 10s;
 constexpr std::string_view kResentMagic = "WEIRGRES";
 constexpr size_t kLiveProofsMax = 4096;
+// Five minutes' worth. More gather only while sealed spans find no room, or are lost.
+constexpr size_t kUnsealedSpansMax = 4096;
 
 Cache open_cache(Environment environment, const std::string& folder, const std::string& source,
                  SealedCache::Hooks hooks) {
@@ -200,6 +203,7 @@ void Chain::take_live(const UploadPtr& upload, PacketFilter chosen, Task done) {
   }
   if (!upload->patient()) heard_at_ = runtime_.now();
   plant_.hear(upload->head.manifest, runtime_.now());
+  for (Courier& courier : couriers_) courier.note_live_spans(upload->head.manifest);
   std::set<const PacketLabel*> wanted;
   for (const PacketLabel& label : upload->head.manifest.packets) {
     if (wants_live(label) && chosen(label)) wanted.insert(&label);
@@ -308,7 +312,7 @@ void Chain::take_unfinished(Unfinished unfinished, Callback<Status> done) {
   const DemandPtr wants = demand();
   for (const SpanProof& proof : unfinished.proofs) note_proof(proof, *wants);
   std::erase_if(unfinished.packets, [](const Packet& one) {
-    return !one.label.slice || !one.label.well_formed() ||
+    return !one.label.well_formed() || one.label.kind() != SpanKind::sealed ||
            one.bytes->size() != one.label.size_bytes();
   });
   solver_.take(std::move(unfinished.packets), std::move(done));
@@ -404,17 +408,25 @@ void Chain::tidy() {
   pieces_.retain([&](Range range) { return !is_delivered({.range = range}); });
 }
 
-// A live span has served once every office has it, or once its sealed span is on the disk.
+// A live span has served once its sealed span is on the disk. In an office node it is enough that
+// the replicas have it. But a gateway's cache must feed a restored office, and the last minute of a
+// history that ends is never sealed.
 void Chain::drop_live_spans() {
   std::vector<SpanId> settled;
   std::map<SpanId, std::vector<SpanId>> by_sealed;
   const auto& sealed = cache_.sealed.spans();
-  for (const auto& [span, entry] : cache_.live.spans()) {
+  size_t unsealed = 0;
+  for (const auto& [span, entry] : cache_.live.spans() | std::views::reverse) {
+    const bool may_yet_be_sealed =
+        !entry.is_compared && cache_.heads.is_current(entry.proof.origin);
+    const bool is_kept = runtime_.now() - entry.came_at < options_.keep &&
+                         (!may_yet_be_sealed || ++unsealed <= kUnsealedSpansMax);
     const auto only_holds_it = [last = span.range.last](const Courier& one) {
       return one.stock() != nullptr && !one.stock()->rows.covers({{}, last});
     };
-    if (is_delivered(span) && (runtime_.now() - entry.came_at >= kKeepHeldLiveFor ||
-                               std::ranges::none_of(couriers_, only_holds_it))) {
+    if (!is_kept && is_delivered(span) &&
+        (runtime_.now() - entry.came_at >= kKeepHeldLiveFor ||
+         std::ranges::none_of(couriers_, only_holds_it))) {
       settled.push_back(span);
       continue;
     }

@@ -27,17 +27,36 @@ struct ChainSolver::Worker {
     return ok();
   }
 
-  static auto is_missing(const Demand& demand) {
-    return [&demand](Range range) {
-      return std::ranges::any_of(demand.gaps, [&](Range gap) { return gap.overlaps(range); });
+  static auto is_in(const std::vector<Range>& ranges) {
+    return [&ranges](Range range) {
+      return std::ranges::any_of(ranges, [&](Range one) { return one.overlaps(range); });
     };
+  }
+
+  void note_gaps(const Demand& demand) {
+    gaps = demand.gaps;
+    older_gaps.clear();
+    for (const Range& gap : gaps) {
+      if (gap.after < demand.window_after)
+        older_gaps.push_back({gap.after, std::min(gap.last, demand.window_after)});
+    }
+    if (gaps.empty()) missing = {};
+    if (older_gaps.empty()) older = {};
+  }
+
+  // The solver knows what it lacks of the window, but nothing of a resend's later blocks.
+  std::optional<uint64_t> missing_bytes(const SolverStats& stats) const {
+    const uint64_t older_bytes = older.unnamed_bytes_in(older_gaps);
+    if (!stats.missing_bytes && older_bytes == 0) return missing.bytes_in(gaps);
+    return stats.missing_bytes.value_or(0) + older_bytes;
   }
 
   Status add(const std::vector<Packet>& packets, const Demand& demand) {
     Status kept;
     for (const Packet& packet : packets) {
       taken_bytes += packet.bytes->size();
-      missing.note(packet.label, is_missing(demand));
+      packet.label.slice ? older.note(packet.label, is_in(older_gaps))
+                         : missing.note(packet.label, is_in(gaps));
       for (const SpanId& span : spans_in(packet.label)) {
         if (demand.lacks(span) && !shelf->has(span)) filling = nearer(filling, span.range.after);
       }
@@ -48,7 +67,8 @@ struct ChainSolver::Worker {
 
   void tidy(const Demand& demand) {
     solver->tidy([&](const SpanId& span) { return demand.needs(span); }, demand.window_after);
-    missing.retain(is_missing(demand));
+    missing.retain(is_in(gaps));
+    older.retain(is_in(older_gaps));
     filled = std::exchange(filling, std::nullopt);
     lacking = solver->lacking();
     if (!solver->has_work()) exhausted_through = demand.window_after;
@@ -64,7 +84,9 @@ struct ChainSolver::Worker {
   std::shared_ptr<FolderShelf> shelf;
   std::unique_ptr<Solver> solver;
   MissingShards missing;
+  MissingShards older;
   std::vector<Range> gaps;
+  std::vector<Range> older_gaps;  // the parts of those that have left the window
   uint64_t taken_bytes = 0;
   // The plant repeats nothing up to here, and the mixes that wait have given all that they can.
   Position exhausted_through;
@@ -98,10 +120,8 @@ void ChainSolver::run(absl::AnyInvocable<Status(Worker&)> work, Callback<Status>
         // In a rush the files that wait are taken together, or the diode would be held up.
         if (!work || !is_solving) worker->solver->solve(kSolveStepBytes);
         const SolverStats stats = worker->solver->stats();
-        news.stats = {
-            stats, worker->taken_bytes,
-            stats.missing_bytes ? stats.missing_bytes : worker->missing.bytes_in(worker->gaps),
-            nearer(worker->filling, worker->filled)};
+        news.stats = {stats, worker->taken_bytes, worker->missing_bytes(stats),
+                      nearer(worker->filling, worker->filled)};
         news.lacking = std::exchange(worker->lacking, std::nullopt);
         news.has_work = worker->solver->has_work();
         return news;
@@ -126,7 +146,7 @@ void ChainSolver::take(const UploadPtr& upload, DemandPtr demand, Callback<Statu
         *unpacked = upload->unpack([&](const PacketLabel& label) {
           return label.kind() == SpanKind::sealed && worker.solver->wants(label, needed);
         });
-        worker.gaps = demand->gaps;
+        worker.note_gaps(*demand);
         return worker.add(std::exchange(unpacked->packets, {}), *demand);
       },
       [upload, unpacked, done = std::move(done)](const Status& kept) mutable {
@@ -183,7 +203,7 @@ void ChainSolver::tidy(DemandPtr demand) {
   if (std::exchange(tidying_, true)) return;
   run(
       [demand = std::move(demand)](Worker& worker) {
-        worker.gaps = demand->gaps;
+        worker.note_gaps(*demand);
         worker.tidy(*demand);
         return ok();
       },

@@ -29,6 +29,8 @@ constexpr Duration kBacklogLastsAfter = 5s;
 constexpr Duration kHinderedAfter = 1min;
 // Longer than any timeout. A large span that fails more rarely has moved on in between.
 constexpr Duration kFailuresApartMax = 35s;
+// Over a minute of ticks, so that a slow second diode costs no questions.
+constexpr size_t kSeenMax = 1024;
 
 }  // namespace
 
@@ -49,12 +51,28 @@ std::optional<SpanOrigin> Courier::origin_of(const SpanId& span) const {
 bool Courier::is_in_stock(const SpanId& span) const {
   const Stock* now = stock();
   if (now == nullptr || !now->covers(span)) return false;
+  if (const auto seen = seen_.find(span); seen != seen_.end() && seen->second) return false;
   if (!office_.is_remote()) return true;
   if ((!was_open_ && now->refusal.empty()) || herald_.is_introducing()) return false;
   const auto errand = errands_.find(span);
   if (errand != errands_.end() && errand->second.is_doubted) return false;
   const std::optional<SpanOrigin> origin = origin_of(span);
   return !origin || cache_.heads.is_current(*origin);
+}
+
+// A file from behind the office's position may be a late one of another history. The stock says so
+// only a moment after its head is told, and an ended history's spans do not come again.
+void Courier::note_live_spans(const Manifest& manifest) {
+  const bool is_behind = stock() != nullptr && manifest.head.position < stock()->reach();
+  for (const PacketLabel& label : manifest.packets) {
+    if (label.kind() != SpanKind::live) continue;
+    const SpanId span = id_of(label.terms.front().span);
+    if (!seen_.try_emplace(span, is_behind).second) continue;
+    seen_in_order_.push_back(span);
+    if (seen_.size() <= kSeenMax) continue;
+    seen_.erase(seen_in_order_.front());
+    seen_in_order_.pop_front();
+  }
 }
 
 // The office could only hold a live span behind the backlog. Meanwhile that would take the
@@ -182,6 +200,9 @@ void Courier::survey_live(const Stock& stock) {
 
 void Courier::survey(const Stock& stock) {
   const Duration now = runtime_.now();
+  for (const auto& [span, errand] : errands_) {
+    if (errand.answer == Errand::Answer::has && seen_.contains(span)) seen_[span] = false;
+  }
   std::erase_if(errands_, [&](const auto& errand) {
     return errand.second.step == Errand::Step::resting &&
            (is_in_stock(errand.first) || !origin_of(errand.first));

@@ -8,6 +8,8 @@
 // An office behind a WAN makes each new sealed span from its live spans, so that one is held back.
 #pragma once
 
+#include <deque>
+
 #include "gateway/herald.h"
 
 namespace weir::gateway {
@@ -35,6 +37,8 @@ class Courier {
 
   // Whether the office has this very span, or has said that it does not take the chain.
   bool is_delivered(const SpanId& span) const;
+  // Call it for each file, before asking whether its live spans are delivered.
+  void note_live_spans(const Manifest& manifest);
   // Whether the office has turned the span down, and might take it from its present sender.
   bool wants_newer_proof(const SpanId& span) const;
   // Empty until a replica has taken the span, or an attempt has failed since `since`.
@@ -99,6 +103,9 @@ class Courier {
   std::map<SpanId, Errand> errands_;  // for the spans that are not in stock
   // Sealed spans that the office should be merging by itself, and how long they wait for that.
   std::map<SpanId, Duration> merging_until_;
+  // The last live spans that files have had, and whether the stock's word on each is doubted.
+  std::map<SpanId, bool> seen_;
+  std::deque<SpanId> seen_in_order_;
   std::set<SpanId> to_ask_;
   bool is_asking_ = false;
   Queue live_;

@@ -44,7 +44,7 @@ void Engine::take(const UploadPtr& upload, Callback<Status> done) {
   const auto all = [](const PacketLabel&) { return true; };
   own.take_live(upload, all, [this, &own, upload, done = std::move(done)]() mutable {
     unsolved_bytes_ += upload->size;
-    if (unsolved_bytes_ <= kUnsolvedBytesMax) upload->accept(upload->receipt());
+    if (unsolved_bytes_ <= kUnsolvedBytesMax) upload->accept_early(upload);
     own.take_sealed(upload, [this, upload, done = std::move(done)](const Status&) mutable {
       unsolved_bytes_ -= upload->size;
       done(ok());

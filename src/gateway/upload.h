@@ -64,6 +64,9 @@ struct Upload {
   Status unread;
   bool found_no_room = false;  // a full or failing disk has dropped some of its sealed packets
   std::optional<std::set<const PacketLabel*>> left_here;  // if another node has taken the others
+  // Accepts it before its packets have all been taken, as soon as a restart would not lose them.
+  std::function<void(const std::shared_ptr<Upload>&)> accept_early =
+      [](const std::shared_ptr<Upload>& self) { self->accept(self->receipt()); };
 
   bool patient() const { return offer.pace == Pace::patient; }
   bool is_left_here(const PacketLabel& label) const {

@@ -108,6 +108,27 @@ const char* pass_bare_quotes(const char* quote, const char* line_end) {
   return quote;
 }
 
+// The last quote of `rows` if their quotes do not come in pairs, or else null.
+const char* find_odd_quote(std::string_view rows) {
+  const char* odd = nullptr;
+  for (const char* quote = find_quote(rows.begin(), rows.end()); quote != rows.end();
+       quote = find_quote(quote + 1, rows.end())) {
+    odd = odd == nullptr ? quote : nullptr;
+  }
+  return odd;
+}
+
+// Whether a faulty line ends with a timestamp of this century, or with a closing quote and what may
+// follow that.
+bool ends_as_a_line(std::string_view line) {
+  constexpr size_t kTimeDigitsMin = 10;
+  if (line.ends_with('\r')) line.remove_suffix(1);
+  const size_t blank = line.find_last_not_of("0123456789");
+  if (line[blank] == ' ' && line.size() - blank > kTimeDigitsMin) return true;
+  const size_t quote = line.rfind('"');
+  return quote == 0 || (line[quote - 1] != '=' && has_line_end_after(&line[quote], line.end()));
+}
+
 template <class Integer>
 const char* read_integer(std::string_view digits, uint64_t& bits) {
   Integer value = 0;
@@ -158,14 +179,18 @@ LineReader::LineReader(std::string_view body, int64_t unit_ns, int64_t default_t
       at_(body.data()),
       end_(body.data() + body.size()),
       unit_ns_(unit_ns),
-      default_time_ns_(default_time_ns) {}
+      default_time_ns_(default_time_ns),
+      searched_to_(at_) {}
 
 bool LineReader::next(Line& line) {
   if (!skip_to_content()) return false;
   const char* start = at_;
   line.number = number_;
   line.fault = read_line(line);
-  if (line.fault != nullptr) skip_remaining_strings();
+  if (line.fault != nullptr) {
+    skip_remaining_strings();
+    if (skip_rest_of_text(start)) line.fault = kEndsBadly;
+  }
   line.source = {start, line_end_};
   if (line.source.size() > kLineBytesMax) line.fault = "line longer than 1 MiB";
   at_ = line_end_;
@@ -265,7 +290,7 @@ const char* LineReader::read_string(Line::Field& field) {
     number_ += std::count(text, quote, '\n');
     at_ = quote + 1;
     find_line_end();
-    return "a string of several lines ends badly; none of those lines was saved";
+    return kEndsBadly;
   }
   field.type = ValueType::string;
   field.text = {text, quote};
@@ -325,6 +350,34 @@ void LineReader::skip_remaining_strings() {
     Line::Field ignored;
     read_string(ignored);
   }
+}
+
+// A faulty line that leaves a string open may be the start of a text with bare quotes, whose rows
+// can read as lines. It is, if a later row makes no sense by itself and has the missing quote.
+// But many sound lines on end are a batch, and no text.
+bool LineReader::skip_rest_of_text(const char* start) {
+  constexpr size_t kSoundRowsMax = 16;
+  const std::string_view faulty(start, line_end_);
+  if (line_end_ < searched_to_ || faulty.find("=\"") == faulty.npos ||
+      find_odd_quote(faulty) == nullptr || ends_as_a_line(faulty)) {
+    return false;
+  }
+  Line line;
+  size_t sound_rows = 0;
+  for (searched_to_ = line_end_; searched_to_ != end_;) {
+    const std::string_view row(searched_to_, find_byte(searched_to_ + 1, end_, '\n'));
+    searched_to_ = row.end();
+    if (!LineReader(row, 1, 0).next(line)) continue;
+    sound_rows = line.fault == nullptr ? sound_rows + 1 : 0;
+    if (sound_rows > kSoundRowsMax) return false;
+    const char* quote = find_odd_quote(row);
+    if (quote == nullptr || line.fault == nullptr) continue;
+    if (quote[-1] == '=') return false;  // it opens a string of its own
+    number_ += std::count(line_end_, searched_to_, '\n');
+    line_end_ = searched_to_;
+    return true;
+  }
+  return false;
 }
 
 Result<std::string> canonical_key(std::string_view key) {

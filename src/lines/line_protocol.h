@@ -17,6 +17,10 @@ inline constexpr size_t kNameBytesMax = 65535;  // key plus field, as in InfluxD
 // Windows editors begin a file with it, so it also begins a line where such files were joined.
 inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
+// The fault of rows that are refused together, each of which may have been meant as a line.
+inline constexpr const char* kEndsBadly =
+    "a string of several lines ends badly; none of those lines was saved";
+
 // Nanoseconds in one unit of a `precision` parameter. Empty means nanoseconds.
 Result<int64_t> parse_precision(std::string_view text);
 
@@ -59,6 +63,7 @@ class LineReader {
   bool is_sound();
   const char* read_time(int64_t& time_ns);
   void skip_remaining_strings();
+  bool skip_rest_of_text(const char* start);
 
   std::string_view body_;
   const char* at_;
@@ -70,6 +75,7 @@ class LineReader {
   // The lines of one scan share their time.
   std::string_view last_time_text_;
   int64_t last_time_ns_ = 0;
+  const char* searched_to_;  // no row before this ends a text that was left open
   bool trusts_quotes_ = false;
   std::optional<bool> is_sound_;
 };

@@ -53,7 +53,8 @@ void draft_table(const Table& table, const Doubts& doubts, Draft& draft) {
                           column.role == ColumnRole::integer_field, false,
                           column.role == ColumnRole::text_field};
     if (type.is_said()) own = {own.name, "", type};
-    if (!column.layouts.empty() && column.layouts.back()->tags.empty())
+    if (!column.layouts.empty() && column.layouts.back()->tags.empty() &&
+        column.layouts.back()->type.is_said())
       own = {own.name, "", column.layouts.back()->type};
     if (doubts.is_unsettled(i)) own.role = kUnsettled;
   }
@@ -197,7 +198,7 @@ class CsvSource {
       const bool may_name = labels.contains(column.name) || doubts.is_unsettled(i);
       if (column.is_field() && !may_name) values.draft(i, layout.columns[i], layout.series);
       for (const ColumnLayout* series : column.layouts) {
-        if (!series->tags.empty()) layout.series.push_back(*series);
+        if (!series->tags.empty() && series->type.is_said()) layout.series.push_back(*series);
       }
     }
     // The first entry that fits a series counts.

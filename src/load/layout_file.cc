@@ -48,11 +48,12 @@ const std::vector<Key> kKeys = {
 const std::array<std::pair<std::string_view, bool Options::*>, 2> kFlags = {
     {{"skip_bad_rows", &Options::skip_bad_rows}, {"keep_last", &Options::keep_last}}};
 
-const std::array<std::pair<std::string_view, bool SeriesType::*>, 4> kTypes = {
+const std::array<std::pair<std::string_view, bool SeriesType::*>, 5> kTypes = {
     {{"float", &SeriesType::floats},
      {"integer", &SeriesType::integers},
      {"boolean", &SeriesType::booleans},
-     {"text", &SeriesType::texts}}};
+     {"text", &SeriesType::texts},
+     {"was-text", &SeriesType::was_text}}};
 
 constexpr std::array<std::pair<std::string_view, int64_t>, 3> kFractions = {
     {{"milliseconds", 1'000'000}, {"microseconds", 1'000}, {"nanoseconds", 1}}};
@@ -115,6 +116,7 @@ Status read_type(const toml::node& node, ColumnLayout& column) {
     }
     column.type.*type->second = true;
   }
+  if (column.type.was_text && column.type.is_said()) return fault(node, "was-text stands alone");
   return ok();
 }
 
@@ -139,7 +141,8 @@ Result<ColumnLayout> read_column(const toml::node& node, std::optional<std::stri
                                       shown(key.str())));
     }
   }
-  if (!column.type.is_said()) return fault(node, shown(column.name) + " lacks its type");
+  if (!column.type.is_said() && column.type != SeriesType{.was_text = true})
+    return fault(node, shown(column.name) + " lacks its type");
   if (!name && column.name.empty()) return fault(node, "this series lacks its column");
   return column;
 }
@@ -174,7 +177,7 @@ Status give_role(const ColumnLayout& column, Options& options) {
   }
   if (column.role == "tag") options.tag_columns.push_back(column.name);
   if (column.role == "ignore") options.ignored_columns.push_back(column.name);
-  if (column.role.empty())
+  if (column.type.is_said())
     (column.type.is_text() ? options.text_columns : options.float_columns).push_back(column.name);
   return ok();
 }
@@ -324,7 +327,8 @@ Result<Options> with_layout(Options options, std::string_view text) {
   for (const auto& [name, node] : table) WEIR_TRY(read_entry(name.str(), node, options));
   for (ColumnLayout& series : options.series) {
     const auto column = std::ranges::find(options.columns, series.name, &ColumnLayout::name);
-    if (column != options.columns.end()) inherit(column->type, series.type);
+    if (column != options.columns.end() && series.type.is_said())
+      inherit(column->type, series.type);
     read_null_numbers(series.type);
   }
   for (ColumnLayout& column : options.columns) read_null_numbers(column.type);

@@ -20,6 +20,7 @@ struct SeriesType {
   std::optional<std::vector<std::string>> nulls;
   std::vector<long double> null_numbers;  // those of them that are numbers, however spelled
   char decimal_mark = '\0';
+  bool was_text = false;  // in the file that was drafted from, which is not the user's word
 
   bool has_numbers() const { return floats || integers; }
   bool is_said() const { return has_numbers() || booleans || texts; }

@@ -1,6 +1,5 @@
 // Files that could be read in a second way, and drafts that must not hide that.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "load/test_read.h"
 
@@ -20,12 +19,35 @@ std::string under_draft_of(const std::string& first, const std::string& later) {
   return read(later, layout);
 }
 
-TEST(Draft, KnownBugCodesThatLookLikeNumbersInALaterFileBecomeNumbers) {
-  const std::string lines =
-      under_draft_of("Time,kW,Status\n2024-06-13T10:00Z,1.5,00A2\n2024-06-13T11:00Z,2.5,00B3\n",
-                     "Time,kW,Status\n2024-07-13T10:00Z,1.5,00E2\n2024-07-13T11:00Z,2.5,0042\n");
-  const bool is_kept_or_asked = lines.starts_with("error") || lines.find("00E2") != lines.npos;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept_or_asked), "is_kept_or_asked");
+TEST(Draft, AsksBeforeItMakesNumbersOfWhatWereCodes) {
+  for (const std::string code : {"00E2", "0042", "1.10"}) {
+    EXPECT_THAT(under_draft_of("time,kW,Status\n1700000000,1.5,00A2\n",
+                               "time,kW,Status\n1700000001,1.5," + code + "\n"),
+                stops_at("was-text"));
+  }
+  const std::string first = "Tag,time,Value\nP,1700000000,1.5\nS,1700000000,00A2\n";
+  EXPECT_THAT(under_draft_of(first, "Tag,time,Value\nS,1700000001,0042\n"), stops_at("was-text"));
+  EXPECT_THAT(under_draft_of(first, "Tag,time,Value\nP,1700000001,42\n"),
+              StartsWith("m,Tag=P Value=42 "));
+}
+
+TEST(Draft, KnowsACodeWithoutDigits) {
+  EXPECT_THAT(under_draft_of("time,kW,Status\n1700000000,1.5,FFFF\n",
+                             "time,kW,Status\n1700000001,1.5,0042\n"),
+              stops_at("was-text"));
+}
+
+TEST(Layout, AnOptionSettlesWhatWasText) {
+  const std::string layout = "columns={time='time',Status='was-text'}";
+  const std::string text = "time,Status\n1700000000,0042\n";
+  EXPECT_THAT(read(text, *with_layout({.text_columns = {"Status"}}, layout)),
+              HasSubstr("\"0042\""));
+  EXPECT_THAT(read(text, *with_layout({.float_columns = {"Status"}}, layout)), HasSubstr("42 17"));
+}
+
+TEST(SecondReading, ACodeIsNotTakenForANumberWithAnExponent) {
+  EXPECT_THAT(read("time,Status\n1700000000,00E2\n"), stops_at("--text-column"));
+  EXPECT_THAT(read("time,a,b\n1700000000,1e+3,1.0E3\n"), StartsWith("m a=1"));
 }
 
 TEST(Draft, TurnsOffNoCheckOfALaterFile) {

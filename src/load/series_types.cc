@@ -1,5 +1,7 @@
 #include "load/series_types.h"
 
+#include <absl/strings/ascii.h>
+
 #include <bit>
 #include <charconv>
 
@@ -28,6 +30,12 @@ bool is_huge_with_zero(std::string_view cell) {
          std::bit_width(whole >> std::countr_zero(whole)) > 53;
 }
 
+// Such as 00E2. Programs write an exponent with a sign, or after a fraction.
+bool may_be_hexadecimal(std::string_view number) {
+  return std::ranges::all_of(number, absl::ascii_isxdigit) &&
+         !std::ranges::all_of(number, absl::ascii_isdigit);
+}
+
 std::vector<std::string> names_of(const std::vector<Tag>& tags) {
   std::vector<std::string> names(tags.size());
   std::ranges::transform(tags, names.begin(), &Tag::name);
@@ -52,8 +60,11 @@ TypeFinder::TypeFinder(const Table& table, const Options& options)
     fields_.push_back(i);
     Layouts& layouts = layouts_.emplace_back();
     for (size_t place = 0; const ColumnLayout* layout : table.columns[i].layouts) {
-      layouts.tag_names.insert(names_of(layout->tags));
-      layouts.places.try_emplace(layout->tags, place++);
+      if (layout->type.is_said() || table.columns[i].role == ColumnRole::field) {
+        layouts.tag_names.insert(names_of(layout->tags));
+        layouts.places.try_emplace(layout->tags, place);
+      }
+      ++place;
     }
   }
 }
@@ -69,7 +80,10 @@ void TypeFinder::add_key(std::string_view key, Tally* tally) const {
       const auto found = layouts_[field].places.find(some);
       if (found != layouts_[field].places.end()) first = std::min(first, found->second);
     }
-    if (first < column.layouts.size()) tally->said = &column.layouts[first]->type;
+    if (first < column.layouts.size()) {
+      tally->was_text = column.layouts[first]->type.was_text;
+      if (!tally->was_text) tally->said = &column.layouts[first]->type;
+    }
     tally->name_hash = checksum(column.name, checksum(key));
   }
 }
@@ -140,6 +154,17 @@ void TypeFinder::observe_cell(size_t column, std::string_view cell, uint64_t lin
     }
   }
   if (reading.kind == CellKind::number) {
+    if (tally.was_text) {
+      doubts.raise_on(column, Doubt::bad_value,
+                      "line {}: {} in column {} reads as a number, where the layout says was-text. "
+                      "Put \"text\" or \"float\" in its place.",
+                      line, shown(cell), shown(name));
+    } else if (said == nullptr && role == ColumnRole::field && may_be_hexadecimal(cell)) {
+      doubts.raise_on(column, Doubt::bad_value,
+                      "line {}: {} in column {} may be a code, or a number with an exponent. Use "
+                      "--text-column or --float-column.",
+                      line, shown(cell), shown(name));
+    }
     observe_number(column, cell, reading, line, tally, doubts);
   } else if (reading.kind == CellKind::boolean) {
     ++tally.booleans;
@@ -259,23 +284,32 @@ std::vector<SeriesType> TypeFinder::types() const {
 void TypeFinder::draft(size_t column, ColumnLayout& layout,
                        std::vector<ColumnLayout>& others) const {
   const size_t field = std::ranges::lower_bound(fields_, column) - fields_.begin();
-  std::vector<size_t> doubted;
-  bool has_settled = false;
+  std::vector<std::pair<size_t, SeriesType>> noted;  // by key
+  size_t settled = 0;
+  size_t coded = 0;
   for (size_t key = 0; key < keys_.size(); ++key) {
     const Tally& tally = tallies_[key * fields_.size() + field];
-    if (tally.is_doubted) doubted.push_back(key);
-    has_settled |= !tally.is_doubted && tally.type.is_said();
+    const bool has_codes = layout.role == "auto" && tally.has_codes();
+    if (tally.is_doubted || has_codes) noted.emplace_back(key, SeriesType{.was_text = has_codes});
+    settled += !tally.is_doubted && tally.type.is_said() ? 1 : 0;
+    coded += has_codes ? 1 : 0;
   }
-  if (!doubted.empty() && !has_settled) {
-    layout = {layout.name};
-    return;
-  }
-  for (const size_t key : doubted) {
+  const bool all_alike = !noted.empty() && settled == coded;
+  if (all_alike) layout = {layout.name, "", {.was_text = coded > 0}};
+  for (const auto& [key, type] : noted) {
+    if (all_alike && type == layout.type) continue;
     std::vector<Tag> tags = split_key(keys_[key]).tags;
     std::erase_if(tags,
                   [&](const Tag& tag) { return std::ranges::count(table_.key.tags, tag) > 0; });
-    others.push_back({layout.name, "", {}, std::move(tags)});
+    others.push_back({layout.name, "", type, std::move(tags)});
   }
+}
+
+bool TypeFinder::Tally::has_codes() const {
+  return said == nullptr && !is_doubted && type.is_text() &&
+         (has_other_text || std::ranges::any_of(text, absl::ascii_isdigit) ||
+          (text.size() % 2 == 0 &&
+           std::ranges::all_of(text, absl::ascii_isxdigit)));  // FF, but not Bad
 }
 
 uint64_t TypeFinder::Tally::stored() const {

@@ -16,6 +16,7 @@ class TypeFinder {
 
   std::vector<SeriesType> types() const;  // by key, and then by field
   // Leaves the type open in a draft for each series that has a doubt, or for the column if all do.
+  // Notes in the same way those that have codes.
   void draft(size_t column, ColumnLayout& layout, std::vector<ColumnLayout>& others) const;
 
   const DecimalMarks& marks() const { return marks_; }
@@ -44,11 +45,14 @@ class TypeFinder {
     bool has_none = false;        // among the missing, unless the column is given as numbers
     bool has_huge = false;        // a whole number that a double would round
     bool is_doubted = false;
+    bool was_text = false;   // by the layout
     uint64_t text_line = 0;  // of the first text
     std::string text;        // its beginning
     DecimalMarks::Series marks;
 
     uint64_t stored() const;
+    // Whether it has only texts, and not just one word that may stand in for readings.
+    bool has_codes() const;
   };
 
   // A field's layouts, by their tags: the first that has each, as its place among them.

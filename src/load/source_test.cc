@@ -58,6 +58,10 @@ TEST(Csv, WholeNumbersThatADoubleWouldRoundStayExact) {
 TEST(Csv, ALateDateSettlesTheOrderOfEarlierOnes) {
   EXPECT_EQ(read("time,a\n01/12/1970,1\n01/13/1970,2\n", kUtc),
             "m a=1 950400000000000\nm a=2 1036800000000000\n");
+  const std::string apart = "time,a\n01/02/1970,1\n01/13/1970,2\n";
+  EXPECT_THAT(read(apart, kUtc), HasSubstr("may have slipped"));
+  EXPECT_EQ(read(apart + "01/20/1970,3\n", kUtc),
+            "m a=1 86400000000000\nm a=2 1036800000000000\nm a=3 1641600000000000\n");
 }
 
 TEST(Csv, EachDoubtNamesItsLineAndItsOption) {
@@ -224,6 +228,15 @@ TEST(Csv, WholeNumbersThatBehaveLikeReadingsAreNotDoubted) {
            [&](int i) { return Row{i * 1.0, std::floor(i / 10.0), below(99)}; },
        }) {
     EXPECT_THAT(read(numbered_table(row)), testing::StartsWith("m Obj="));
+  }
+}
+
+TEST(Csv, ASawtoothIsAskedAboutAndThenLoadsAsAField) {
+  for (const int other_period : {10, 99}) {
+    const std::string table = numbered_table(
+        [&](int i) { return std::array{i * 1.0, i % 10 * 1.0, i * 37 % other_period * 2.5}; });
+    EXPECT_THAT(read(table), AllOf(HasSubstr("'Obj'"), HasSubstr("--float-column")));
+    EXPECT_THAT(read(table, {.float_columns = {"Obj"}}), testing::StartsWith("m Obj="));
   }
 }
 

@@ -135,7 +135,7 @@ Status match_layout(const Options& options, Table& table) {
     WEIR_ASSIGN(const size_t column, layout_column(table, layout.name));
     if (is_listed[column]) return invalid("the layout has column {} twice", column + 1);
     is_listed[column] = true;
-    if (layout.type.is_said()) table.columns[column].layouts.push_back(&layout);
+    if (layout.role.empty()) table.columns[column].layouts.push_back(&layout);
   }
   for (size_t i = 0; i < table.width; ++i) {
     if (is_listed[i]) continue;
@@ -183,6 +183,7 @@ Status check_series(const Table& table) {
   }
   for (const Column& column : table.columns) {
     for (const ColumnLayout* series : column.layouts) {
+      if (series->type.was_text) continue;
       if (!column.is_field())
         return invalid("the layout gives a type to {}, which is no field", shown(column.name));
       for (const Tag& tag : series->tags) {

@@ -1,5 +1,7 @@
 #include "net/body_room.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <set>
 #include <utility>
@@ -10,8 +12,11 @@ namespace {
 // Then a body gives way to any other.
 constexpr Duration kOverdueAfter = 10min;
 constexpr Duration kFreedWithin = 1s;
+constexpr Duration kLookAgainAfter = 100ms;
 
 size_t if_small(size_t bytes) { return bytes <= BodyRoom::kSmallBytesMax ? bytes : 0; }
+
+Status no_room() { return unavailable("too many large requests at once"); }
 
 }  // namespace
 
@@ -32,6 +37,7 @@ BodyRoom::Holding::~Holding() {
   const std::scoped_lock lock(room_.mutex_);
   room_.resize(token_, bytes_, 0);
   room_.holdings_.erase(place_);
+  if (room_.in_spare_place_ == this) room_.in_spare_place_ = nullptr;
   room_.freed_.notify_all();
 }
 
@@ -47,16 +53,31 @@ bool BodyRoom::Holding::fits(size_t bytes) const {
   return bytes <= kSmallBytesMax && total + tokens_others <= room_.bytes_max_;
 }
 
+size_t BodyRoom::Holding::share_with(size_t bytes) const {
+  return room_.shares_[token_].bytes - bytes_ + bytes;
+}
+
+bool BodyRoom::Holding::keeps_another_waiting(size_t bytes) const {
+  if (room_.waiting_ == 0) return false;
+  const size_t own = share_with(bytes);
+  const bool has_most =
+      std::ranges::all_of(room_.shares_, [&](const auto& one) { return one.second.bytes <= own; });
+  return has_most && std::ranges::any_of(room_.holdings_, [&](const Holding* other) {
+           return other->awaited_bytes_ > 0 && other->token_ != token_ &&
+                  other->share_with(other->awaited_bytes_) < own;
+         });
+}
+
 // Each token's oldest upload is spared, so each gets some through however slow its network is.
 // Of the others the youngest goes, which loses least.
-BodyRoom::Holding* BodyRoom::Holding::find_one_to_give_way(size_t bytes) const {
+BodyRoom::Holding* BodyRoom::Holding::find_one_to_give_way(size_t bytes, Duration patience) const {
   const Duration now = monotonic_now();
-  const size_t own_share = room_.shares_[token_].bytes - bytes_ + bytes;
+  const size_t own_share = share_with(bytes);
   std::set<std::string_view> spared;
   Holding* youngest = nullptr;
   for (Holding* other : room_.holdings_) {
     const Duration age = now - other->began_;
-    if (age < room_.patience_) break;
+    if (age < patience) break;
     if (other == this || !other->hang_up_ || other->bytes_ == 0) continue;
     if (age >= kOverdueAfter) return other;
     if (spared.insert(other->token_).second) continue;
@@ -68,12 +89,42 @@ BodyRoom::Holding* BodyRoom::Holding::find_one_to_give_way(size_t bytes) const {
   return youngest;
 }
 
+Status BodyRoom::Holding::take_spare_place() {
+  const Share& share = room_.shares_[token_];
+  const bool has_other_large = share.bytes - share.small_bytes > bytes_ - if_small(bytes_);
+  if (room_.in_spare_place_ != nullptr || has_other_large) return no_room();
+  room_.in_spare_place_ = this;
+  room_.resize(token_, std::exchange(bytes_, 0), 0);
+  return ok();
+}
+
 Status BodyRoom::Holding::grow_to(size_t bytes) {
   if (bytes <= bytes_) return ok();
   std::unique_lock lock(room_.mutex_);
+  // A write must be saved within 4 s of its arrival.
+  const Duration wait_until = monotonic_now() + room_.patience_ / 5;
+  const absl::Cleanup stop_waiting = [this] {
+    room_.waiting_ -= std::exchange(awaited_bytes_, 0) > 0 ? 1 : 0;
+  };
+  const auto holds_more = [this, bytes](const auto& one) {
+    return one.second.bytes > share_with(bytes);
+  };
+  if (const Holding* spare = room_.in_spare_place_; spare != nullptr && spare->token_ == token_) {
+    if (spare == this) return ok();
+    if (bytes > kSmallBytesMax) return no_room();
+  }
+  if (bytes > kSmallBytesMax && keeps_another_waiting(bytes)) return no_room();
   while (!fits(bytes)) {
-    Holding* slow = find_one_to_give_way(bytes);
-    if (slow == nullptr) return unavailable("too many large requests at once");
+    const bool has_less = std::ranges::any_of(room_.shares_, holds_more);
+    const bool has_waited = monotonic_now() >= wait_until;
+    Holding* slow = find_one_to_give_way(bytes, has_less && has_waited ? 0s : room_.patience_);
+    if (slow == nullptr && (has_waited || !has_less))
+      return bytes > kSmallBytesMax ? take_spare_place() : no_room();
+    room_.waiting_ += std::exchange(awaited_bytes_, bytes) == 0 ? 1 : 0;
+    if (slow == nullptr) {
+      room_.freed_.wait_for(lock, kLookAgainAfter);
+      continue;
+    }
     std::exchange(slow->hang_up_, nullptr)();
     room_.freed_.wait_for(lock, kFreedWithin,
                           [&] { return std::ranges::count(room_.holdings_, slow) == 0; });

@@ -1,5 +1,7 @@
 #include "node/access_log.h"
 
+#include <absl/functional/function_ref.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/time/clock.h>
 #include <fmt/ranges.h>
@@ -15,6 +17,7 @@ constexpr size_t kWaitingBytesMax = size_t{8} << 20;  // for each token
 constexpr Duration kCloseWithin = 2s;
 constexpr Duration kDay = 24h;
 constexpr uint64_t kFilesInFullLog = 256;
+constexpr std::string_view kSecretStart = "weir_";
 constexpr std::string_view kSuffix = ".jsonl";
 constexpr std::string_view kLineStart = R"({"time":")";
 
@@ -25,21 +28,27 @@ std::string spell_time(absl::Time time) {
 
 std::string line_start_at(absl::Time time) { return std::string(kLineStart) + spell_time(time); }
 
-std::string safe_text(std::string_view given, size_t bytes_max = AccessLog::kTextBytesMax) {
-  constexpr std::string_view kSecretStart = "weir_";
-  constexpr size_t kDigitsOfNoSecret = 8;
+// Leaves out the digits of each word that begins as a secret does, if it `hides` so many. A secret
+// that was pasted may be broken over lines.
+std::string censor(std::string_view rest, absl::FunctionRef<bool(size_t digits)> hides) {
   std::string text;
-  std::string_view rest = given.substr(0, bytes_max);
   for (size_t at = 0; (at = rest.find(kSecretStart)) != rest.npos;) {
-    at += kSecretStart.size();
-    const size_t end = std::min(rest.find_first_not_of("0123456789abcdef", at), rest.size());
-    text += rest.substr(0, at);
-    text += end - at > kDigitsOfNoSecret ? "..." : rest.substr(at, end - at);
-    rest.remove_prefix(end);
+    text += rest.substr(0, at + kSecretStart.size());
+    rest.remove_prefix(at + kSecretStart.size());
+    std::string_view word = rest.substr(0, rest.find_first_not_of("0123456789abcdef \t\r\n"));
+    word = word.substr(0, word.find_last_not_of(" \t\r\n") + 1);
+    text += hides(std::ranges::count_if(word, absl::ascii_isxdigit)) ? "..." : word;
+    rest.remove_prefix(word.size());
   }
   text += rest;
-  if (given.size() > bytes_max) text += "...";
   return boost::locale::conv::utf_to_utf<char>(text);  // drops what is not UTF-8
+}
+
+std::string safe_text(std::string_view given) {
+  constexpr size_t kDigitsOfNoSecret = 8;
+  const auto is_long = [](size_t digits) { return digits > kDigitsOfNoSecret; };
+  return censor(given.substr(0, AccessLog::kTextBytesMax), is_long) +
+         (given.size() > AccessLog::kTextBytesMax ? "..." : "");
 }
 
 }  // namespace
@@ -48,10 +57,22 @@ AccessLog::Statement::Statement(AccessLog& log, const Caller& caller, std::strin
                                 std::string_view parameters)
     : log_(log), caller_(caller) {
   if (log_.bytes_max_ == 0) return;
-  details_["statement"] = safe_text(text, text.size());
-  if (!parameters.empty()) details_["parameters"] = safe_text(parameters, parameters.size());
+  details_["statement"] = without_secrets(text);
+  if (!parameters.empty()) details_["parameters"] = without_secrets(parameters);
   const std::scoped_lock lock(log_.statements_mutex_);
   log_.statements_.insert(this);
+}
+
+// What looks like a secret must not be logged, yet may spell what is read, alone or as a key.
+std::string AccessLog::Statement::without_secrets(std::string_view text) {
+  return censor(text, [this](size_t digits) {
+    // A secret has 48, give or take a slip in pasting it. Names made from ids have 32 or 64.
+    if (digits <= 32 || digits >= 64) return false;
+    is_shown_ = invalid(
+        "the statement has a text that looks like a token's secret, so the access log cannot show "
+        "it. If it is none, write it in two parts, as in 'weir_' || '0123'");
+    return true;
+  });
 }
 
 void AccessLog::Statement::end(const Status& outcome) {
@@ -105,18 +126,25 @@ void AccessLog::add_whole(const Caller& caller, std::string_view event,
   }
 }
 
-std::optional<Alarm> AccessLog::alarm() {
+std::vector<Alarm> AccessLog::alarms() {
   std::vector<std::string> tokens;
   const std::scoped_lock lock(waiting_mutex_);
   for (const auto& [token, at] : flooded_at_) {
     if (!token.empty() && monotonic_now() - at < kDay) tokens.push_back(token);
   }
-  if (tokens.empty()) return std::nullopt;
-  return Alarm{
-      "access_log_flooded",
-      fmt::format("the access log has had no room for all that '{}' did in the last day",
-                  fmt::join(tokens, "' and '")),
-      "See what that token does, with `weir access-log`. If all is well, raise auth.log_size."};
+  std::vector<Alarm> alarms;
+  if (!written_.ok()) {
+    alarms.push_back(
+        {"access_log_unwritten", message_of(written_),
+         "What clients do on this node is not recorded. Let it write to that folder."});
+  }
+  if (tokens.empty()) return alarms;
+  alarms.push_back(
+      {"access_log_flooded",
+       fmt::format("the access log has had no room for all that '{}' did in the last day",
+                   fmt::join(tokens, "' and '")),
+       "See what that token does, with `weir access-log`. If all is well, raise auth.log_size."});
+  return alarms;
 }
 
 void AccessLog::close() {
@@ -158,16 +186,20 @@ void AccessLog::write_waiting() {
   const auto waiting = std::exchange(waiting_, {});
   ++writers_;
   lock.unlock();
+  Status written;
   for (const auto& [token, lines] : waiting) {
     for (std::string_view rest = lines; !rest.empty();) {
       const size_t size = rest.find('\n', std::min(bytes_max_ / kFilesInFullLog, rest.size() - 1));
       const std::string_view some = rest.substr(0, size + 1);
-      if (!append(token, some).ok()) lost_lines_ += std::ranges::count(some, '\n');
+      const Status appended = append(token, some);
+      written.Update(appended);
+      if (!appended.ok()) lost_lines_ += std::ranges::count(some, '\n');
       rest.remove_prefix(some.size());
     }
   }
   lock.lock();
   --writers_;
+  if (!waiting.empty()) written_ = written;
 }
 
 std::string AccessLog::path_of(const std::string& token, uint64_t number) const {

@@ -32,17 +32,21 @@ class AccessLog {
     Statement(const Statement&) = delete;
     ~Statement() { end(absl::CancelledError("the client did not read to the end")); }
 
+    // Refuses a statement that the log cannot show, which must then not run.
+    const Status& check_is_shown() const { return is_shown_; }
     void count(uint64_t rows) { rows_ += rows; }
     void end(const Status& outcome);
 
    private:
     friend class AccessLog;
 
+    std::string without_secrets(std::string_view text);
     void write(const Status& outcome);
 
     AccessLog& log_;
     const Caller& caller_;
     const Duration began_at_ = monotonic_now();
+    Status is_shown_;
     boost::json::object details_;
     std::atomic<uint64_t> rows_ = 0;
   };
@@ -57,8 +61,9 @@ class AccessLog {
   // Sends the lines from `since_ns` on, of one token or else of all. Each token's are in order.
   Status read(const std::optional<std::string>& token, int64_t since_ns, const BodySink& sink);
   uint64_t lost_lines() const { return lost_lines_; }
-  // For a day after a token's own flood has cost it lines of the last day.
-  std::optional<Alarm> alarm();
+  // For a day after a token's own flood has cost it lines of the last day, and while the disk takes
+  // no lines.
+  std::vector<Alarm> alarms();
   // As the process ends. Logs the statements under way, and waits briefly for the disk.
   void close();
 
@@ -93,6 +98,7 @@ class AccessLog {
   bool is_closing_ = false;
   size_t writers_ = 0;  // that have taken lines from there
   std::map<std::string, Duration> flooded_at_;
+  Status written_;  // the lines that were last taken
 
   std::mutex files_mutex_;
   std::optional<std::map<std::string, Files>> files_;  // by token

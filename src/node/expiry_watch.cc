@@ -10,9 +10,8 @@ constexpr Duration kLeapLasts = 24h;
 
 bool ExpiryWatch::is_credible(const TokenRecord& token, int64_t agreed_ns) const {
   if (last_agreed_ns_) return token.expires_ns.value - kNear.count() < *last_agreed_ns_;
-  // A node that starts cannot see a leap. A mistake about a token that brings samples loses them.
-  return (token.role != Role::write && token.role != Role::gateway) ||
-         agreed_ns - token.expires_ns.value < kNear.count();
+  // A node that starts cannot tell a leap from a long stop.
+  return agreed_ns - token.expires_ns.value < kNear.count();
 }
 
 std::vector<TokenRecord> ExpiryWatch::observe(std::vector<TokenRecord> tokens, int64_t agreed_ns,

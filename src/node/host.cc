@@ -199,7 +199,7 @@ TokenTable& Host::tokens() { return state_->tokens; }
 std::vector<Alarm> Host::access_alarms() const {
   std::vector<Alarm> alarms =
       state_->token_use.alarms(state_->tokens, monotonic_now(), state_->runtime.wall_ns());
-  if (std::optional<Alarm> alarm = state_->access_log.alarm()) alarms.push_back(*std::move(alarm));
+  std::ranges::move(state_->access_log.alarms(), std::back_inserter(alarms));
   return alarms;
 }
 

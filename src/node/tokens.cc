@@ -46,13 +46,6 @@ Result<TokenRecord> parse_token_line(const std::string& line) {
 
 std::string hash_of(const TokenRecord& record) { return to_hex(view_of(record.secret_hash)); }
 
-Status TokenRecord::standing() const {
-  if (has_expired())
-    return absl::UnauthenticatedError(fmt::format("the token '{}' has expired", name));
-  if (!is_due_at(absl::GetCurrentTimeNanos())) return ok();
-  return unavailable("the time of the token '{}' is over by this node's clock", name);
-}
-
 std::string describe_rights(const TokenRecord& record) {
   const auto& [sources, patterns] = record.scope.value;
   std::string text(name_of(record.role));
@@ -184,6 +177,18 @@ void TokenTable::combine() {
   }
 }
 
+Status TokenTable::standing_of(const TokenRecord& token) const {
+  if (token.has_expired())
+    return absl::UnauthenticatedError(fmt::format("the token '{}' has expired", token.name));
+  if (site_ns_ == kAwaited && token.expires_ns.value != 0 && token.role != Role::read)
+    return unavailable("this node has heard no peer's clock, so the token '{}' may have expired",
+                       token.name);
+  const bool site_says_so = token.is_due_at(site_ns_);
+  if (!site_says_so && !token.is_due_at(absl::GetCurrentTimeNanos())) return ok();
+  return unavailable("the time of the token '{}' is over by {}", token.name,
+                     site_says_so ? "this site's clocks" : "this node's clock");
+}
+
 std::optional<Principal> TokenTable::authenticate(const std::string& secret) const {
   const Digest hash = sha256(secret);
   const std::lock_guard lock(mutex_);
@@ -195,7 +200,7 @@ std::optional<Principal> TokenTable::authenticate(const std::string& secret) con
         .standing = absl::UnauthenticatedError("authorization failed: this token was revoked")};
   }
   const TokenRecord& record = *found->second;
-  return Principal{record.name, record.role, record.scope.value, record.standing()};
+  return Principal{record.name, record.role, record.scope.value, standing_of(record)};
 }
 
 std::optional<TokenRecord> TokenTable::find(const std::string& name) const {

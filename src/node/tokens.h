@@ -1,6 +1,7 @@
 // Named tokens. A node keeps only what checks a secret, never the secret.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -42,8 +43,6 @@ struct TokenRecord {
   bool is_due_at(int64_t wall_ns) const {
     return expires_ns.value > kExpired && wall_ns >= expires_ns.value;
   }
-  // Fails once it has expired, and is `unavailable` while only this machine's clock says so.
-  Status standing() const;
   bool operator==(const TokenRecord&) const = default;
 };
 
@@ -89,6 +88,12 @@ class TokenTable {
   std::set<std::string> barred() const;
 
   void note_expired(const std::string& hash);
+  // The latest time that it may be by the site's clocks, since this machine's may be slow.
+  void note_site_time(int64_t wall_ns) { site_ns_ = wall_ns; }
+  // Until the next such note, a token with an expiry works only if it is a reader's.
+  void await_site_time() { site_ns_ = kAwaited; }
+  // Fails once the token has expired, and is `unavailable` while only clocks say so.
+  Status standing_of(const TokenRecord& token) const;
 
   std::optional<Principal> authenticate(const std::string& secret) const;
   std::optional<TokenRecord> find(const std::string& name) const;
@@ -99,6 +104,9 @@ class TokenTable {
   void combine();
   void bar_replaced(const TokenChanges& earlier);
 
+  static constexpr int64_t kAwaited = INT64_MIN;
+
+  std::atomic<int64_t> site_ns_ = 0;
   mutable std::mutex mutex_;
   TokenChanges from_file_;
   TokenChanges changes_;

@@ -293,7 +293,10 @@ Result<std::string> ChainBackup::write(FileSystem& unfenced, const std::string& 
     WEIR_TRY(save_states(chain));
     Status outcome = split_asides(fs, folder, aside);
     outcome.Update(check_faults(counts, report));
-    if (prune && outcome.ok() && folder.lost_asides(source_).empty()) outcome = cold.prune();
+    if (prune && outcome.ok() && folder.lost_asides(source_).empty()) {
+      outcome = folder.prune_asides(source_);
+      if (outcome.ok()) outcome = cold.prune();
+    }
     outcome.Update(folder.note_contents(source_, directory_.cold, cold.inventory()));
     WEIR_TRY(outcome);
     if (prune && !folder.asides(source_).empty()) {

@@ -156,6 +156,23 @@ Result<Directory> BackupFolder::mend_aside(const Directory& spare) const {
   return own;
 }
 
+// A folder leaves the contents, and then earlier/ in one step, so that a crash looks like no loss.
+Status BackupFolder::prune_asides(const std::string& source) const {
+  const std::string doomed = fmt::format("{}/pruned{}", path_, kTemporarySuffix);
+  WEIR_TRY(fs_->remove(doomed));
+  for (const BackupFolder& aside : asides(source)) {
+    if (!has_only_expired_rows(*fs_, aside.chain(source))) continue;
+    Result<BackupContents> noted = contents();
+    if (!noted.ok()) break;
+    noted->chains.erase(within(aside.chain(source)));
+    WEIR_TRY(save_state(*fs_, path_ + kContentsName, *noted));
+    WEIR_TRY(fs_->rename(aside.path(), doomed));
+    WEIR_TRY(fs_->sync_folder(earlier(source)));
+    WEIR_TRY(fs_->remove(doomed));
+  }
+  return ok();
+}
+
 Result<BackupContents> BackupFolder::contents() const {
   WEIR_ASSIGN(const auto stored, read_state(*fs_, path_ + kContentsName, BackupContents::kMagic));
   if (stored) return stored->decode<BackupContents>();

@@ -57,6 +57,8 @@ class BackupFolder {
   Result<BackupFolder> begin_aside(const std::string& source, const Directory& directory) const;
   // For such a folder: its directory, which becomes `spare` if it was lost or damaged.
   Result<Directory> mend_aside(const Directory& spare) const;
+  // Removes those of the source's asides that have only expired rows.
+  Status prune_asides(const std::string& source) const;
 
   // `corrupt` if the file is damaged, or is missing though a chain shows that it was there.
   Result<BackupContents> contents() const;

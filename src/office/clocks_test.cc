@@ -94,6 +94,26 @@ TEST(CompleteThrough, IsWithheldIfTheOfficesClocksAreSetRightWhileNoFileComes) {
   }
 }
 
+TEST(CompleteThrough, AnAcceptanceJustAfterTheStepGoesByTheNewTime) {
+  for (const size_t late : {0, 1, 2}) {
+    World world({.nodes = 3});
+    step_both_sides(world, 1h);
+    world.run_for(5s);
+    // That replica then takes over its peers' doubt before it believes their clocks.
+    world.network.isolate(world.replicas()[late]);
+    step_both_sides(world, -1h);
+    world.run_for(1s);
+    world.network.faults.cut.clear();
+    Result<std::string> detail;
+    ASSERT_TRUE(world.eventually([&] { return (detail = world.run("clock", kRuling)).ok(); }));
+    EXPECT_THAT(*detail, testing::HasSubstr("59m")) << late;
+    world.run_for(3s);
+    const std::optional<int64_t> shown_ns = world.read().value().status.shown_through_ns();
+    EXPECT_GE(shown_ns, true_ns(world) - Duration(3s).count()) << late;
+    EXPECT_LE(shown_ns, true_ns(world)) << late;
+  }
+}
+
 TEST(CompleteThrough, IsNotWithheldForOneReplicaThatStartsWithASlowClock) {
   World world({.nodes = 3});
   world.run_for(5s);
@@ -166,9 +186,12 @@ TEST(CompleteThrough, OutlastsARulingAndARestartWhileTheNewHistoryIsAwaited) {
   world.run_for(3s);
   world.plant().stop();
   world.run_for(10s);
-  world.start_plant("s01");
-  ASSERT_TRUE(world.reaches(ChainState::forked));
+  // Only one of the new plant's files crosses, and that lacks its first ticks.
   world.link().loss = 1;
+  world.start_plant("s01");
+  world.run_for(700ms);
+  world.deliver(world.link().sent.back());
+  ASSERT_TRUE(world.reaches(ChainState::forked));
   world.run_for(1s);
   const PinnedSource before = world.read().value();
   ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());

@@ -10,11 +10,17 @@ using testing::Contains;
 class TwoHistoriesInACache : public ThroughAGateway {
  protected:
   // The plant goes on for a while, and is then restored to now.
-  void restore_plant() {
+  void restore_plant(bool seals_its_end = true) {
     const std::vector<SpanPtr> image = world_.plant().history();
     world_.run_for(8s);
+    if (!seals_its_end) {
+      const Position sealed = world_.plant().store().sealed().position;
+      world_.eventually([&] { return world_.plant().store().sealed().position > sealed; });
+      world_.run_for(400ms);
+    }
     world_.plant().idle = true;
-    world_.run_for(3s);
+    world_.run_for(seals_its_end ? 3s : 200ms);
+    ASSERT_EQ(world_.plant().store().sealed() == world_.plant().store().applied(), seals_its_end);
     old_end_ = world_.plant().store().position();
     world_.plant().stop();
     world_.run_for(1s);
@@ -35,7 +41,20 @@ class TwoHistoriesInACache : public ThroughAGateway {
     ASSERT_TRUE(world_.catches_up());
     EXPECT_EQ(world_.office("o1").replica("s01")->store().lineages().front().last, old_end_);
   }
+  void back_up_office() {
+    stop_office_for(0s);
+    for (const NodeName& node : nodes_) images_[node] = world_.machine(node).disk.image();
+    start_office();
+    world_.run_for(5s);
+  }
+  void restore_office() {
+    stop_office_for(5s);
+    for (const NodeName& node : nodes_) world_.machine(node).disk.restore(images_[node]);
+    start_office();
+    world_.forget_reads();
+  }
 
+  std::map<NodeName, fake::Disk::Image> images_;
   Position old_end_;
 };
 
@@ -50,21 +69,25 @@ TEST_F(TwoHistoriesInACache, AnOfficeThatWasAwayTakesTheEarlierForTheOld) {
   expect_a_ruling_to_keep_both();
 }
 
+TEST_F(TwoHistoriesInACache, ARestoredOfficeGetsTheOldHistorysUnsealedEnd) {
+  back_up_office();
+  restore_plant(false);
+  expect_a_ruling_to_keep_both();
+  world_.run_for(10s);
+  gateway_.crash();
+  gateway_.start();
+  restore_office();
+  expect_a_ruling_to_keep_both();
+}
+
 TEST_F(TwoHistoriesInACache, SoDoesOneThatIsRestoredAfterManyElections) {
-  std::map<NodeName, fake::Disk::Image> images;
-  stop_office_for(0s);
-  for (const NodeName& node : nodes_) images[node] = world_.machine(node).disk.image();
-  start_office();
-  world_.run_for(5s);
+  back_up_office();
   restore_plant();
   expect_a_ruling_to_keep_both();
   elect(36);
   ASSERT_TRUE(world_.catches_up());
 
-  stop_office_for(5s);
-  for (const NodeName& node : nodes_) world_.machine(node).disk.restore(images[node]);
-  start_office();
-  world_.forget_reads();
+  restore_office();
   expect_a_ruling_to_keep_both();
 }
 

@@ -14,8 +14,9 @@ TEST_F(ThroughAGateway, NoRepeatCrossesTheWan) {
   world_.run_for(2 * kSmallBudget.outage);
   const size_t first = world_.plant().history().size();
   const uint64_t sent = gateway_.wan().sent_bytes();
-  const auto writes_live_spans = [&] { return gateway_.chain().cache().live.disk_bytes() > 0; };
-  EXPECT_FALSE(world_.eventually(writes_live_spans, kSmallBudget.outage));
+  // Four seconds' worth, with a seal in each.
+  const auto hoards_live_spans = [&] { return gateway_.chain().cache().live.spans().size() > 56; };
+  EXPECT_FALSE(world_.eventually(hoards_live_spans, kSmallBudget.outage));
   uint64_t written = 0;
   for (const SpanPtr& span : std::span(world_.plant().history()).subspan(first)) {
     written += span->size_bytes();

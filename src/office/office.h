@@ -39,6 +39,9 @@ class Office final : public Sources {
   void report_too(std::function<std::vector<Alarm>()> alarms) { more_alarms_ = std::move(alarms); }
   // `listener` runs now, and after each change to the directory.
   void watch_directory(std::function<void(const Directory&)> listener);
+  void watch_time(std::function<void(int64_t)> listener) {
+    directory_.watch_time(std::move(listener));
+  }
   // Those of the settings, which have been read again.
   void take_addresses(std::vector<Peer> peers);
 

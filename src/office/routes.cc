@@ -190,7 +190,7 @@ void mount_office(Host& host, Office& office) {
   gateway::mount_door(host.http(), runtime, office.door_server());
   host.http().route("POST", std::string(kCommandPath) + "*", Role::admin,
                     taking({.texts = {"source", "key", "lands_on", "reason", "accept", "keep",
-                                      "node", "old", "peer_url", "http"},
+                                      "only", "node", "old", "peer_url", "http"},
                             .flags = {"force"}},
                            std::bind_front(command, std::ref(host), std::ref(office))));
   host.http().route("POST", kOverridePath, Role::admin,
@@ -236,6 +236,7 @@ void mount_office(Host& host, Office& office) {
 
   office.watch_directory(
       [&host](const Directory& directory) { host.tokens().set_changes(directory.tokens); });
+  office.watch_time(std::bind_front(&TokenTable::note_site_time, &host.tokens()));
   host.add_metrics([&office](Metrics& metrics) { office.report(metrics); });
   host.add_alarms([&office] { return office.own_alarms(); },
                   [&office](const std::string& subject, const Alarm& alarm) {

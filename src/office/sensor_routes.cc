@@ -45,6 +45,17 @@ std::set<std::string> unknown_sources(const Office& office, const std::vector<Se
   return unknown;
 }
 
+// A file with one new rule would otherwise take all others out of force, for past bills too.
+Status check_keeps_all(const std::vector<SensorRule>& rules, const SensorCatalog& before) {
+  const std::vector<SensorRule> all = merged(rules, before.rules());
+  const auto lost = std::ranges::mismatch(all, rules).in1;
+  if (lost == all.end()) return ok();
+  return refused(
+      "the file lacks declarations that the catalog has, such as for '{}'. Add --merge to keep "
+      "them, or --replace to remove them (over HTTP, merge=true or replace=true)",
+      lost->pattern);
+}
+
 Result<HttpResponse> import(const CatalogDesk& desk, const HttpRequest& request) {
   const std::string encoding = request.parameter("encoding");
   WEIR_ASSIGN(std::vector<SensorRule> rules,
@@ -52,10 +63,14 @@ Result<HttpResponse> import(const CatalogDesk& desk, const HttpRequest& request)
   const std::set<std::string> unknown = unknown_sources(desk.office, rules);
   WEIR_ASSIGN(const auto before, desk.office.sensors().catalog(desk.office.sensors().newest()));
   if (request.parameter("merge") == "true") rules = merged(std::move(rules), before->rules());
+  const bool may_remove = request.parameter("replace") == "true";
+  if (may_remove && request.parameter("merge") == "true")
+    return invalid("give merge or replace, not both");
   WEIR_TRY(check_aliases_are_free(rules));
   const SensorChange change = change_between(before->contents(), {rules, before->amendments()});
   std::string done = change.summary;
   if (request.parameter("dry_run") != "true") {
+    if (!may_remove) WEIR_TRY(check_keeps_all(rules, *before));
     WEIR_ASSIGN(done, desk.commit(request, "sensors", change.summary, {change.edit}));
   }
   return json_response(
@@ -92,9 +107,10 @@ void mount_sensor_routes(Host& host, Office& office) {
   const CatalogDesk desk{host.environment().runtime, office};
   HttpServer& http = host.http();
   http.route("GET", "/sensors", Role::read_in_scope, desk.serve(list));
-  http.route("PUT", "/admin/sensors", Role::admin,
-             taking({.texts = {"encoding"}, .flags = {"merge", "dry_run"}}, desk.serve(import)),
-             kSensorFileBytesMax);
+  http.route(
+      "PUT", "/admin/sensors", Role::admin,
+      taking({.texts = {"encoding"}, .flags = {"merge", "replace", "dry_run"}}, desk.serve(import)),
+      kSensorFileBytesMax);
   http.route("GET", kHistoryPath, Role::admin, desk.serve(send_history));
   http.route("PUT", kHistoryPath, Role::admin,
              taking({.flags = {"replace"}}, desk.serve(take_history)), kSensorFileBytesMax);

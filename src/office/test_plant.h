@@ -61,6 +61,8 @@ class TestPlant final : SenderHost {
   std::optional<uint32_t> stalled_link;
   bool idle = false;
   size_t rows_per_tick = 4;
+  std::optional<int64_t> sample_time_ns;  // of a tick's first row; by default, the log time
+  bool has_second_series = false;         // from the next tick on, and for good
 
  private:
   struct DiodeOutbox final : Outbox {
@@ -83,6 +85,7 @@ class TestPlant final : SenderHost {
 
   void append(const SpanPtr& span) {
     if (store_->series_count() == 0) store_->catalog().add({"", "volts", "value"});
+    if (span->header().series_after > 1) store_->catalog().add({"", "amps", "value"});
     store_->append(span);
     history_.push_back(span);
     unsealed_ = !span->header().closes_seal();
@@ -102,15 +105,18 @@ class TestPlant final : SenderHost {
                    .seals_before = store_->seal_count(),
                    .seals_after = store_->seal_count() + (seal_due() ? 1 : 0),
                    .series_before = store_->series_count(),
-                   .series_after = 1}};
+                   .series_after = has_second_series ? 2U : 1U}};
     if (opens_epoch)
       contents.notes.epochs.push_back(
           {after.position + 1, epoch_, after.landmark(), after.log_time});
     if (first) contents.names.push_back({0, {"", "volts", "value"}});
+    if (has_second_series && store_->series_count() < 2)
+      contents.names.push_back({1, {"", "amps", "value"}});
     Rows rows;
     for (size_t row = 0; row < rows_per_tick && !idle; ++row) {
-      append_row(rows, 0, log_time().count() + static_cast<int64_t>(row), ValueType::integer,
-                 machine_.random(), contents.header.last.position);
+      append_row(rows, has_second_series && row > 0 ? 1 : 0,
+                 sample_time_ns.value_or(log_time().count()) + static_cast<int64_t>(row),
+                 ValueType::integer, machine_.random(), contents.header.last.position);
     }
     append(encode_span(contents, rows).value());
   }

@@ -8,7 +8,7 @@
 
 namespace weir::office {
 
-inline constexpr Budget kSmallBudget{.outage = 20s, .catch_up = 4s};
+inline constexpr Budget kSmallBudget{.outage = 20s, .catch_up = 4s, .outages = 1};
 
 // The arguments of new-lineage or dismiss-fork.
 inline const std::map<std::string, std::string> kRuling = {{"source", "s01"},
@@ -24,6 +24,7 @@ class World {
     Duration plant_retention{};
     std::function<void(const NodeName&, OfficeOptions&)> adjust;  // one node's, at each start
     std::optional<Budget> twin;                                   // of each plant's second diode
+    Budget budget = kSmallBudget;
   };
   struct Link {
     double loss = 0;
@@ -88,7 +89,7 @@ class World {
   TestPlant& start_plant(const std::string& source, const std::vector<SpanPtr>& past = {},
                          TestPlant::Start start = TestPlant::Start::from_disk) {
     plants_.push_back(std::make_unique<TestPlant>(
-        network, fmt::format("plant{}", plants_.size()), source, kSmallBudget,
+        network, fmt::format("plant{}", plants_.size()), source, options_.budget,
         [this, source](const SharedBytes& file) { carry(source, file); }, past,
         options_.plant_retention, start, options_.twin));
     return *(newest_plants_[source] = plants_.back().get());

@@ -121,7 +121,7 @@ Result<TokenRecord> log_in(Socket& socket, Channel& channel, const TokenTable& t
     return forbidden("the token '{}' lacks the read role", user);
   }
   if (token->has_expired()) return forbidden("the token '{}' has expired", user);
-  WEIR_TRY(token->standing());
+  WEIR_TRY(tokens.standing_of(*token));
   send_authentication(channel, kSaslFinal, server_final);
   send_authentication(channel, kAccepted, "");
   return *token;

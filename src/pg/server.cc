@@ -108,7 +108,7 @@ class Server {
   Status check(const TokenRecord& token) const {
     const std::optional<TokenRecord> now = tokens_.find(token.name);
     if (!now || now->secret_hash != token.secret_hash) return forbidden("this token was revoked");
-    return now->has_expired() ? forbidden("this token has expired") : now->standing();
+    return now->has_expired() ? forbidden("this token has expired") : tokens_.standing_of(*now);
   }
 
   // Clients read the key's halves as a process id, which must be positive, and a secret.

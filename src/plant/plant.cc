@@ -1,6 +1,17 @@
 #include "plant/plant.h"
 
+#include "link/format/resend_code.h"
+
 namespace weir {
+namespace {
+
+// A code rounds its range up by at most a hundredth.
+bool asks_beyond_the_end(const Store& store, std::string_view code) {
+  const Result<Range> asked = parse_resend_code(store.source(), store.lineage(), code);
+  return asked.ok() && asked->last - (asked->last - asked->after) / 100 > store.applied().position;
+}
+
+}  // namespace
 
 Result<std::unique_ptr<Plant>> Plant::open(Environment environment, PlantOptions options) {
   const Budget& budget = options.sender.budget;
@@ -169,10 +180,20 @@ bool Plant::hears_leader() const {
 void Plant::resend(const std::string& actor, const std::string& code, std::optional<double> mbit,
                    Callback<Result<Range>> done) {
   const Result<Range> range = sender_.resend(code, mbit);
+  // The office has then seen another history, which this one may not reach for long. An election
+  // shows it the fork, whatever the clocks say.
+  const bool is_reverted = asks_beyond_the_end(replica_->store(), code);
+  if (absl::IsNotFound(range.status()) && is_reverted) {
+    return done(not_found(
+        "{}, so it has been put back to a snapshot. {}, and the office will then report a fork",
+        message_of(range.status()),
+        replica_->log().hand_over().ok() ? "It now holds an election" : "Restart its leader"));
+  }
   if (!range.ok()) return done(range);
   evictor_.note_resend(*range);
   act({actor, "resend", fmt::format("positions {} to {}", range->after + 1, range->last)},
-      [range, done = std::move(done)](const Status& saved) mutable {
+      [this, range, is_reverted, done = std::move(done)](const Status& saved) mutable {
+        if (saved.ok() && is_reverted) replica_->log().hand_over().IgnoreError();
         saved.ok() ? done(range) : done(saved);
       });
 }

@@ -177,6 +177,21 @@ TEST_F(Substation, AResendIsAudited) {
   EXPECT_EQ(snapshot(follower())->audit().at(0).action, "resend");
 }
 
+TEST_F(Substation, ACodeForPositionsThatItHasNeverHadBringsAnElection) {
+  write_for(3s);
+  const auto elections_after = [&](Range range) {
+    const size_t before = store_of(leader()).epochs().size();
+    const std::string code = resend_code("s01", store_of(leader()).lineage(), range);
+    leader().plant->resend("ann", code, {}, [](const auto&) {});
+    scheduler.run_for(3s);
+    return store_of(leader()).epochs().size() - before;
+  };
+  const Position end = store_of(leader()).applied().position;
+  EXPECT_EQ(elections_after({{}, end}), 0);
+  EXPECT_EQ(elections_after({{}, end + 500}), 1);
+  EXPECT_EQ(elections_after({end + 400, end + 500}), 1);
+}
+
 TEST_F(Substation, AMalformedEntryIsNotAcknowledgedAndStopsNothing) {
   Plant& plant = *follower().plant;
   EXPECT_FALSE(

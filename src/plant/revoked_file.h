@@ -10,6 +10,9 @@ namespace weir {
 // Refuses if the data folder has been used with another such file than the node has.
 Status check_revoked_file(const NodeConfig& node);
 
+// For a data folder that no node has used, so that it does not pass for an early release's.
+Status mark_as_unused(const std::string& data_folder);
+
 // After that check, bars the tokens that the file lists, and from now on adds each revoked one.
 Status remember_revoked_tokens(TokenTable& tokens, const NodeConfig& node);
 

@@ -54,7 +54,10 @@ uint64_t PlantService::confirm_sources(Callback<Status> done) {
 
 void PlantService::pin(const std::string& source, Callback<Result<PinnedSource>> done) {
   if (source != plant_->options().replica.source) return done(not_found("no such source here"));
-  plant_->pin(std::move(done));
+  plant_->pin([this, done = std::move(done)](Result<PinnedSource> pinned) mutable {
+    tokens_.read_clocks();  // a reader's token is checked again before the answer leaves
+    done(std::move(pinned));
+  });
 }
 
 }  // namespace weir

@@ -47,6 +47,7 @@ std::optional<TokenRecord> token_in_register(const std::string& value) {
 
 TokenKeeper::TokenKeeper(Host& host, Plant& plant)
     : host_(host), runtime_(host.environment().runtime), plant_(plant) {
+  if (host.peers().size() > 1) host.tokens().await_site_time();
   mount_token_routes(host, [this](const std::string& actor, const std::string& name,
                                   const std::optional<TokenRecord>& record) {
     return commit({actor, name, record});
@@ -65,16 +66,23 @@ TokenKeeper::TokenKeeper(Host& host, Plant& plant)
   runtime_.post(lifetime_.guard([this] { keep_revocations(); }));
 }
 
+std::optional<TimeRange> TokenKeeper::read_clocks() {
+  const std::optional<TimeRange> now = plant_.read_clocks();
+  if (now) host_.tokens().note_site_time(now->latest_ns);
+  return now;
+}
+
 void TokenKeeper::keep_revocations() {
   save_and_raise_alarms();
+  const std::optional<TimeRange> now = read_clocks();
   const bool can_tell = plant_.knows_registers();
   if (can_tell) {
     for (const std::string& hash : unspread_revocations()) {
       plant_.write(encode_entry(Note{std::string(kRevokedPrefix) + hash}), [](const Status&) {});
     }
-    note_expiries();
+    if (now) note_expiries(now->earliest_ns);
   }
-  runtime_.after(can_tell ? 1s : 100ms, lifetime_.guard([this] { keep_revocations(); }));
+  runtime_.after(can_tell && now ? 1s : 100ms, lifetime_.guard([this] { keep_revocations(); }));
 }
 
 void TokenKeeper::save_and_raise_alarms() {
@@ -87,11 +95,9 @@ void TokenKeeper::save_and_raise_alarms() {
   plant_.set_access_alarms(std::move(alarms));
 }
 
-void TokenKeeper::note_expiries() {
-  const std::optional<TimeRange> now = plant_.read_clocks();
-  if (!now) return;
+void TokenKeeper::note_expiries(int64_t agreed_ns) {
   for (const TokenRecord& token :
-       expiries_.observe(host_.tokens().those_that_expire(), now->earliest_ns, runtime_.now())) {
+       expiries_.observe(host_.tokens().those_that_expire(), agreed_ns, runtime_.now())) {
     plant_.write(encode_entry(Note{std::string(kExpiredPrefix) + hash_of(token)}),
                  [](const Status&) {});
   }

@@ -21,6 +21,8 @@ class TokenKeeper {
 
   // On the loop.
   void register_changed(const std::string& name, const std::string& value);
+  // Reads the plant's clocks, and has tokens judged by them.
+  std::optional<TimeRange> read_clocks();
   const TokenChanges& changes() const { return changes_; }
 
  private:
@@ -34,7 +36,7 @@ class TokenKeeper {
   void keep_revocations();
   void save_and_raise_alarms();
   std::vector<std::string> unspread_revocations() const;
-  void note_expiries();
+  void note_expiries(int64_t agreed_ns);
 
   // Each of these blocks.
   Status learn_tokens();

@@ -61,6 +61,8 @@ struct ScanRequest {
   SensorsVersion present_sensors = kNoSensors;  // with `sensors_are_past`
   // It is refused if only rollups are left of some of the selected rows.
   bool needs_rows = false;
+  // The answer ends with a row for each series that has expired rows, at its `expired_until_ns`.
+  bool asks_expiry = false;
 };
 
 // The series whose db, key, field, measurement and tags are each in their list, where there is one.

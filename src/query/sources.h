@@ -34,8 +34,6 @@ struct SourceLocation {
   std::vector<ReplicaAddress> replicas;  // those believed to be up come first
   // The sensor catalog in force, which is one for all sources. A plant has none.
   std::optional<SensorsVersion> sensors;
-  // Up to here, the office knows of only one history, and shows the plant's own positions.
-  Position unforked_through;
   // Most have been silent for so long that a statement must not keep its worker to wait for them.
   bool lacks_replicas = false;
 

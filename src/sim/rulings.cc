@@ -63,8 +63,7 @@ void Chain::rule(const office::ChainReport& report) {
   } else if (report.successor && !report.successor->contested) {
     command.verb = "new-lineage";
     std::vector<std::string_view> taken{"old-gap", "needless-loss", "lost-start"};
-    if (fate_ == Fate::resumed || (risks == "third-history" && !has_ruled_))
-      taken.emplace_back("third-history");
+    if (fate_ == Fate::resumed) taken.emplace_back("third-history");
     if (run_.theme == Theme::forks) taken.emplace_back("unseen-parting");
     std::erase_if(taken, [&](auto risk) { return risks.find(risk) == std::string::npos; });
     command.arguments["accept"] = fmt::format("{}", fmt::join(taken, ","));
@@ -76,17 +75,8 @@ void Chain::rule(const office::ChainReport& report) {
   Census::Ticks received = census_->stored();
   const Status outcome = order(command);
   const bool is_first = !absl::IsFailedPrecondition(outcome) && !std::exchange(has_ruled_, true);
-  // This risk excuses just the positions that it names.
-  const bool names_its_loss = command.arguments["accept"] == "third-history";
-  if (names_its_loss) {
-    const std::string first = quoted("has received a plant's positions ", " ");
-    const std::string last = quoted(fmt::format("a plant's positions {} to ", first), " ");
-    std::erase_if(received, [&](const Landmark& tick) {
-      return tick.position.value >= std::stoull(first) && tick.position.value <= std::stoull(last);
-    });
-  }
   if (is_first && outcome.ok() && command.verb == "new-lineage" &&
-      (command.arguments["accept"].empty() || (names_its_loss && fate_ != Fate::resumed))) {
+      command.arguments["accept"].empty()) {
     promised_ = std::move(received);
   }
   // The ruling was dropped, and this one names its risk.

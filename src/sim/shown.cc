@@ -53,6 +53,7 @@ Status Shown::begin_lineage(const Snapshot& snapshot, const ShownBreak& shown) {
   if (origin.ran_side_by_side && !may_overlap_ && snapshot.breaks().size() == 1) {
     return violation("P1: one history began after the other, and its seam lasts until the ruling");
   }
+  origin.ran_side_by_side |= may_overlap_ && shown.facts.seam->old_last_write;
   // A read ends at a boundary, so this one has all of the open tick.
   const Views& reads = plants_.back()->views();
   if (const auto read = reads.lower_bound(shown.facts.seam->through); read != reads.end()) {

@@ -1,5 +1,7 @@
 #include "span/annex.h"
 
+#include "base/hash.h"
+
 namespace weir {
 namespace {
 
@@ -44,6 +46,15 @@ Result<OpenAnnex> open_annex(const Span& span) {
   const Extent extent{end_of_notes(span), span.layout().names.offset - end_of_notes(span),
                       section.annex.checksum};
   return OpenAnnex{section.annex, extent, std::make_shared<AnnexFile>(span, extent)};
+}
+
+Result<uint64_t> checksum_of_annex(const File& file) {
+  WEIR_ASSIGN(const uint64_t size, file.size());
+  uint64_t offset = 0;
+  return checksum_of_parts([&] {
+    const uint64_t part = std::min(kAnnexPartBytes, size - offset);
+    return file.read(std::exchange(offset, offset + part), part);
+  });
 }
 
 }  // namespace weir

@@ -20,4 +20,8 @@ struct OpenAnnex {
 // Of a span that has one.
 Result<OpenAnnex> open_annex(const Span& span);
 
+// An annex may be nearly as large as its span was, so it is handled in parts of this size.
+inline constexpr uint64_t kAnnexPartBytes = 1 << 20;
+Result<uint64_t> checksum_of_annex(const File& file);
+
 }  // namespace weir

@@ -55,7 +55,7 @@ struct SpanOutline {
 struct Annex {
   int64_t min_time_ns = INT64_MAX;
   int64_t max_time_ns = INT64_MIN;
-  std::string bytes;  // empty for none
+  const File* file = nullptr;  // of its bytes; null for none
 };
 
 struct AnnexNote {

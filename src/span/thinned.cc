@@ -49,6 +49,8 @@ Result<ThinnedSeries> thinned_series(const SpanPtr& span,
     } else if (series.id >= span->header().series_before ||
                std::ranges::none_of(notes.deletions, lists_it)) {
       result.lost.push_back(std::move(series));
+    } else {
+      result.doubted.push_back(std::move(series));
     }
   }
   return result;
@@ -61,6 +63,7 @@ Status LostSeries::look_at(const SpanPtr& span, absl::FunctionRef<bool(const Ser
   WEIR_ASSIGN(ThinnedSeries thinned, thinned_series(span, is_open));
   for (NamedSeries& series : thinned.kept) kept_.insert(std::move(series.name));
   for (NamedSeries& series : thinned.lost) lost_.insert(std::move(series.name));
+  doubted_ = std::move(thinned.doubted);
   return ok();
 }
 

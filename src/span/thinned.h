@@ -11,11 +11,11 @@
 
 namespace weir {
 
-// Of series that a span names. One that has no rows, but is named for a deletion's sake too, is in
-// neither list.
+// Of series that a span names.
 struct ThinnedSeries {
   std::vector<NamedSeries> kept;  // these have rows
   std::vector<NamedSeries> lost;
+  std::vector<NamedSeries> doubted;  // no rows, but these may be named only for a deletion's sake
 };
 
 // For the series that `asked` picks. Reads the blocks that may have one of them.
@@ -31,11 +31,14 @@ class LostSeries {
   Status look_at(const SpanPtr& span, absl::FunctionRef<bool(const SeriesName&)> asked);
 
   const std::set<SeriesName>& lost() const { return lost_; }
+  // As in ThinnedSeries, of the last span.
+  const std::vector<NamedSeries>& doubted() const { return doubted_; }
   size_t decided_count() const { return lost_.size() + kept_.size(); }
 
  private:
   std::set<SeriesName> lost_;
   std::set<SeriesName> kept_;
+  std::vector<NamedSeries> doubted_;
 };
 
 }  // namespace weir

@@ -106,14 +106,17 @@ Status check_bytes(const Span& span, const SpanLayout& layout, bool with_blocks)
     for (const BlockInfo& block : blocks) WEIR_TRY(check(codec::extent_of(block), with_blocks));
     WEIR_TRY(check(page.extent));
   }
-  OpenAnnex annex;
-  if (has_annex(span)) {
-    WEIR_ASSIGN(annex, open_annex(span));
-  }
-  for (const Extent& extent :
-       {layout.ticks, layout.boundaries, layout.notes, annex.extent, layout.names}) {
+  for (const Extent& extent : {layout.ticks, layout.boundaries, layout.notes}) {
     WEIR_TRY(check(extent));
   }
+  if (has_annex(span)) {
+    WEIR_ASSIGN(const OpenAnnex annex, open_annex(span));
+    WEIR_ASSIGN(const uint64_t found, checksum_of_annex(*annex.file));
+    if (found != annex.note.checksum) return corrupt("the span's annex fails its checksum");
+    offset += annex.extent.size;
+    ahead = {};
+  }
+  WEIR_TRY(check(layout.names));
   // The file may have been damaged since it was opened. The fingerprint covers the prefix too.
   WEIR_ASSIGN(const std::string prefix, span.read(0, kSpanPrefixBytes));
   const std::string expected = codec::encode_trailer(layout, prefix);

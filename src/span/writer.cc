@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/hash.h"
+#include "span/annex.h"
 #include "span/numbers.h"
 #include "span/quarters.h"
 
@@ -159,6 +160,25 @@ Status SpanWriter::drain() {
   return ok();
 }
 
+Status SpanWriter::append_notes_and_annex(const Sections& sections) {
+  const Annex& annex = sections.annex;
+  AnnexNote note;
+  uint64_t size = 0;
+  if (annex.file != nullptr) {
+    note = {annex.min_time_ns, annex.max_time_ns};
+    WEIR_ASSIGN(note.checksum, checksum_of_annex(*annex.file));
+    WEIR_ASSIGN(size, annex.file->size());
+  }
+  layout_.notes = append(encode_note_section({sections.notes, sections.erased_ahead, note}));
+  for (uint64_t offset = 0; offset < size; offset += kAnnexPartBytes) {
+    WEIR_ASSIGN(const std::string part,
+                annex.file->read(offset, std::min(kAnnexPartBytes, size - offset)));
+    pending_.append(part);
+    WEIR_TRY(drain());
+  }
+  return ok();
+}
+
 Result<SpanHeader> SpanWriter::finish(const Sections& sections, uint64_t expired_checksum) {
   SpanHeader& header = layout_.header;
   WEIR_TRY(audit_header(header));
@@ -173,11 +193,7 @@ Result<SpanHeader> SpanWriter::finish(const Sections& sections, uint64_t expired
   header.audit_count = sections.notes.audit.size();
   layout_.ticks = append(encode_tick_section(table_.ticks()));
   layout_.boundaries = append(encode_boundary_section(sections.inner_boundaries));
-  const auto& [min_time_ns, max_time_ns, annex] = sections.annex;
-  const AnnexNote note =
-      annex.empty() ? AnnexNote{} : AnnexNote{min_time_ns, max_time_ns, checksum(annex)};
-  layout_.notes = append(encode_note_section({sections.notes, sections.erased_ahead, note}));
-  append(annex);
+  WEIR_TRY(append_notes_and_annex(sections));
   layout_.names = append(encode_name_section(sections.names));
   pending_.append(encode_trailer(layout_));
   WEIR_TRY(drain());

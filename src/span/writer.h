@@ -33,6 +33,7 @@ class SpanWriter {
   Result<BlockInfo> write_block(Slice slice, const Borrowings& borrowings);
   void write_page();
   Extent append(std::string_view bytes);
+  Status append_notes_and_annex(const Sections& sections);
   Status drain();
 
   SpanLayout layout_;

@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from checker import catch_ups, cold, disasters, followers
+from checker import catch_ups, cold, disasters, expiry, followers
 from checker.backups import Backups
 from checker.faults import FOLDER_FAULTS, SCRUB_PERIOD_S, ClusterStorm, LinkStorm, Storm
 from checker.history import Recorder
@@ -41,6 +41,7 @@ ON_ONE_MACHINE = {
     "udp": "each plant's first diode passes datagrams",
     "one-landing": "each diode delivers to one office node, and knows no other",
     "retention": "all nodes of a site get a retention of 1 s, which nobody confirms",
+    "expiry": "weir follow reads a series that the office keeps for 10 s",
     "slow-ports": "some office nodes have a slow network, in turns, throughout the storm",
     "cold": "files go to a cold store after 2 s, which is down now and then",
     "cramped": "office.spool_max is far too small for a catch-up",
@@ -50,6 +51,7 @@ ON_ONE_MACHINE = {
 def settings_for(also: list[str]) -> list[str]:
     sides = ("plant", "office") if {"rot", "pool-rot"} & set(also) else ()
     settings = [f"{side}.scrub_period={SCRUB_PERIOD_S}s" for side in sides]
+    settings += [expiry.SETTING] * ("expiry" in also)
     return settings + [f"office.spool_max={CRAMPED_SPOOL}"] * ("cramped" in also)
 
 
@@ -104,6 +106,9 @@ def write_script(
         script.clients += [partial(scoped.hold, node) for node in office.nodes]
     if "feed" in also:
         script.clients += [partial(followers.follow, office.nodes, p) for p in cluster.substations]
+    for plant in cluster.substations if "expiry" in also else []:
+        fleeting = expiry.Fleeting(office.nodes, plant)
+        script.clients += [fleeting.write, fleeting.follow]
     if "outage" in also:
         script.in_storm.append(partial(disasters.outlast_budget, storms["s01 link"], office))
         for desk in desks:

@@ -6,6 +6,9 @@
 
 **Fix.** It also counts if for 10 s files come that were sent long after the span was written, by a clock that agrees with the office's.
 
-**Rejected.** Going by the pace of the files alone. A slow second diode looks the same. So a plant whose wall clock is still that of the snapshot is noticed only once the clock is set.
+**Rejected.** Going by the pace of the files alone. A slow second diode looks the same.
 
-**Tests.** `ResumedPlant.OneThatIdlesInsideAGapIsAForkLongBeforeItReachesWhatIsHeld`.
+**With the snapshot's clock,** the office cannot tell. Had the plant never been reverted, and had its files of that time been delayed by the snapshot's age, the same bytes would come at the same moments. Calling that a fork would stop a chain that is healing.
+But the plant can tell, since the halt's code asks for positions that it has never had. It now holds an election when it is given such a code, and the new epoch shows the office the fork. A plant that has no fit peer asks for a restart instead.
+
+**Tests.** `ResumedPlant.OneThatIdlesInsideAGapIsAForkLongBeforeItReachesWhatIsHeld`, the `IdleResumedPlant` tests, and `Substation.ACodeForPositionsThatItHasNeverHadBringsAnElection`.

@@ -1,6 +1,6 @@
-# A write shows late after a slow diode has mended
+# A write showed late after a slow diode has mended
 
-**Found by** the simulator, in 0.4.0's `--story restart_in_a_turn --seed 1425544`. A write took 11 s to show, where 10 s are allowed. **It is not fixed.**
+**Found by** the simulator, in 0.4.0's `--story restart_in_a_turn --seed 1425544`. A write took 11 s to show, where 10 s are allowed.
 
 **Cause.** The diode had been slow for 9 s. A second after it had mended, a write's first copy did not arrive, and the plant then went idle. The sender's rates in that run show three steps:
 
@@ -10,7 +10,14 @@
 
 A staged case took up to 23 s, with a plant that wrote four times what the slow diode took. Nothing was lost.
 
-**Tried,** on 252 staged cases. None of these brought all within 10 s, alone or together, so none was kept.
+A trial of larger files also held the planned rate down, since the plan itself offered too little data to end that trial.
+
+**Fix.** While the planned rate has no room for one echo of each live span, six files in a row that are on time end any trial, and the pacer grows at once by 7% a file and more.
+A diode that has room for echoes is probed as gently as before. The staged waits are now 4.7, 5.7 and 7.6 s, where all were over 10.
+
+**Cost.** A diode that stays too slow for echoes has a short queue more often.
+
+**What failed before,** on 252 staged cases. None of these brought all within 10 s, alone or together, so none was kept.
 
 | Change | The longest wait | Otherwise |
 |---|---|---|
@@ -18,4 +25,4 @@ A staged case took up to 23 s, with a plant that wrote four times what the slow 
 | Keep at most twice the live rate for first flights | 24 s | Some fall by 3 s |
 | Speed the pacer up after 10 files | 19 s | Three tests of limited diodes fail, and one of those diodes carries only half as much |
 
-**Tests.** `MendedDiode.KnownBugAWriteWhoseFileIsLostShowsLate`, which is expected to fail.
+**Tests.** `MendedDiode.AWriteWhoseFileIsLostShowsWithinTenSeconds`.

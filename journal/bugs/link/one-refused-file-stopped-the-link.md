@@ -4,9 +4,9 @@
 
 **Cause:** A file that failed was offered again for ever, unless the answer was HTTP's 413.
 
-**Fix:** Heartbeats go between the tries, at random. If five pass while the file never does, it is left out. A diode that says that it is busy, or has turned out to be, gets far fewer, and four are enough. A large one then halves the size of files, with `files_too_large`. A small one counts as lost.
+**Fix:** Heartbeats go between the tries, at random. If five pass while the file never does, it is left out. A diode that says to a small file that it is busy, or has turned out to be, gets far fewer, and four are enough. A large one then halves the size of files, with `files_too_large`. A small one counts as lost.
 At first a heartbeat went before every try. An independent test showed that a diode which is busy for a second after each file then got nothing else.
 
-**Cost:** Each such file holds up the link for about 4 s, or 15 s if the diode says that it is busy. So `SoDoesOneThatDoesNotSayWhy`, whose diode refuses many, allows a minute for the link to settle, where its first form allowed 15 s.
+**Cost:** Each such file holds up the link for about 4 s, or 15 s if the diode is known to be busy. For a while its word to a large file counted too, and the link then took up to a minute to find a size that passes.
 
 **Test:** `BadDiode.SoDoesOneThatDoesNotSayWhy`, `BadDiode.AFileThatIsRefusedForItsContentsHoldsUpNoOther`, `BadDiode.OneThatIsBusyAfterEachFileGetsDataAndNotOnlyHeartbeats`.

@@ -1,11 +1,33 @@
-# Two close outages halt a chain (open)
+# Two close outages halted a chain for good
 
-**Found by:** The project's own tests, and on real processes by an independent test. Two outages of 40 s, a second apart, halted a chain with a budget of 45 s, on a link that was nearly idle.
+**Found by** the project's own tests, and on real processes by an independent test. Two outages of 40 s, a second apart, halted a chain with a budget of 45 s, on a link that was nearly idle.
 
-**Cause:** The window holds one outage and three catch-ups, however much link is spare. No window could hold any number of outages, but two would fit.
+**Cause.** The window held one outage and three catch-ups, however much link was spare.
 
-**Tried, and taken back:** Mixes over a window twice as long would double the link, memory and disk that the repeats take. So the spans that had left the window were sent plain instead, four times in each `budget.outage`, until they were two and a half outages old. That used only spare link, or 3% with `fastest`.
-Two outages of 2 minutes then healed unaided in 49 s. But five of the sender's tests failed. On a diode slower than configured, the lag at p99 was 1.26 s, for a limit of 0.25 s. One stated catch-up was 15 s where the truth was 21. The rate came back more slowly after a stall, a slow disk no longer showed in the stated catch-up, and the bound on the age of repeated data no longer held.
-Some fifty tests of the office failed too, most of which need a gap that stays open. None of this was traced. A halt with an alarm and a resend code was judged the lesser fault.
+**What no design can do.** The sender sees no outage. If it sends nothing about a sample once that has some age, outages in a row that outlast this age take the sample.
+If it sends every sample for ever, healing takes ever longer, and ends with the plant's retention. So the number of outages in a row is part of the budget: `budget.outages`, by default 3.
 
-**Test:** `NarrowLink.KnownBugTwoCloseOutagesNeedAResend`.
+**Fix.** A link with room sends the spans that have left the window plain, in passes like a resend's. A link without room lengthens its window instead, which takes no link, since any mix helps any outage.
+The office still raises `gap_unsent` while such a gap waits for its pass, because a resend is quicker by hours. The alarm now says how often the gap is still sent.
+
+**What failed on the way.** A first attempt had only the plain passes, and was taken back when some fifty tests failed. Those failures had these causes:
+
+- Most tests need a gap that stays open, and made one with an outage of two or three times the budget. Any fix heals those. They now set `budget.outages=1`.
+- A pass sent slices of the largest size, which made files uneven and raised the lag on a slow diode. The tail now has slices as small as its mixes.
+- A link of 7 or 20 times the live data has no spare room at all, so passes alone could not heal it.
+
+The new course of the sender's tests also showed these, which are mended:
+
+- A longer window listed each span a third as often, so a link that failed in a rhythm could leave one unlisted for a whole catch-up.
+- A pass kept files open that a full disk had dropped, and writes were refused.
+- After stalls that had looked like a diode that polls, the sender kept its wider spacing of files, went back to a rate from the middle of a stall, or went by a visit of very few files.
+
+Mixes over the longer window on every link were not built. A gigabit's leader would have to read three times as much from its disk, up to 960 MB/s.
+
+**Cost.** By `weir plan`, at 150,000 samples a second: the default budget takes 22.7% of a gigabit for 20.9%, and needs a link of 240 Mbit/s for 217. With `fastest`, 8 hours heal in 101 s for 99.
+On 100 Mbit/s, 15 minutes heal in 92 s for 73, and 8 hours in 21 min 7 s for 20 min 36 s. The leader there reads 152 MB/s for 60.
+On a full link of under about 50 times the live data, plant, gateway and replicas keep three windows of files. A plant whose disk is full gives the older two up, and takes writes.
+
+**Still a limit.** A link of under five times the live data, with a budget that `weir plan` refuses, carries under one copy for repeats. Three outages would need a window of up to ten, and it stays at three.
+
+**Tests.** `OutagesInARow.*`, `NarrowLink.HealsTwoCloseOutages`, `NarrowLink.HealsThreeCloseOutages`.

@@ -8,6 +8,4 @@
 
 **Fix:** It takes only what a command revoked, and says so. The same holds for data folders that are moved to such machines.
 
-**Cost:** A token that was revoked before the first restore, and left out of its list, works if the second list names it.
-
 **Test:** `test_what_a_drill_left_out_can_be_kept_in_a_later_restore`.

@@ -8,6 +8,4 @@
 
 **Fix:** It is recorded at once only if it was under an hour away at the reading before. Otherwise the clocks must stay past it for a day, and the token gets 503 meanwhile.
 
-**Cost:** A node that starts during such a leap still ends readers' and admins' expiring tokens.
-
 **Test:** `AnExpiryThatTheClocksLeapPastIsFinalOnlyAfterADay` and `test_one_clock_neither_ends_a_token_nor_revives_it`.

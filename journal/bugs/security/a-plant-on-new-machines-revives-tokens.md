@@ -17,6 +17,5 @@ Starting, and then refusing every token until a peer had vouched for them, was r
 **Cost:** One more step in a restore on new machines.
 
 **Beyond any fix:** A site whose machines are all reverted is bit for bit what it was before the revocation, when the token had to work. Nothing can come back from the office.
-A data folder that an earlier release wrote, with no file beside it, is the same as that of a plant which never revoked a token and is being upgraded.
 
-**Test:** `test_plant_restore.py`. Its last test is expected to fail.
+**Test:** `test_plant_restore.py`.

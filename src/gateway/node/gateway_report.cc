@@ -116,6 +116,19 @@ std::vector<std::pair<std::string, Alarm>> Gateway::alarms() const {
   }
   for (const auto& [source, chain] : now.chains) {
     const Duration silent_for = chain.silent_for.value_or(environment_.runtime.now() - started_at_);
+    for (const auto& [name, door] : doors_) {
+      if (!door.view().forgotten_sources().contains(source)) continue;
+      alarms.emplace_back(
+          source,
+          Alarm{"files_not_enrolled",
+                fmt::format("the office {} no longer has {} enrolled, as after a restore", name,
+                            source),
+                fmt::format(
+                    "Enrol it there again. The cache keeps what comes meanwhile. If that office is "
+                    "not to "
+                    "have it, stop this gateway and remove offices/{}/keys from its data folder.",
+                    name)});
+    }
     if (silent_for < options_.silence || chain.offices.empty() || chain.is_retired) continue;
     alarms.emplace_back(
         source, Alarm{"diode_silent", fmt::format("no file of {} reaches this gateway", source),

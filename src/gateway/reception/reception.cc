@@ -50,6 +50,7 @@ Reception::Reception(Environment environment, Options options, Route route, Rout
       options_(std::move(options)),
       route_(std::move(route)),
       damaged_(std::move(damaged)),
+      early_answers_(environment, options_.data_folder + "/deferred"),
       too_new_(environment, options_.data_folder + "/too-new", options_.too_new_bytes_max,
                std::bind_front(&Reception::take, this)),
       landing_(environment, options_.landing, std::bind_front(&Reception::take, this)) {}
@@ -132,6 +133,7 @@ void Reception::take_verified(const UploadPtr& upload, const Status& read) {
     upload->damage = Rejection::truncated;
   }
   if (upload->is_export()) upload->offer.pace = Pace::patient;
+  upload->accept_early = std::bind_front(&EarlyAnswers::answer, &early_answers_);
   route_(upload);
 }
 
@@ -163,6 +165,7 @@ void Reception::finish(const UploadPtr& upload, const Status& status) {
       !offer.has_holes) {
     damaged_(upload);
   }
+  early_answers_.note_finished(upload);
   upload->accept(receipt);
   std::exchange(offer.finished, nullptr)(receipt);
 }

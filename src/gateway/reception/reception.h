@@ -5,6 +5,7 @@
 
 #include "base/metrics.h"
 #include "gateway/reception/deferred_uploads.h"
+#include "gateway/reception/early_answers.h"
 #include "gateway/reception/landing.h"
 #include "gateway/reception/too_new_files.h"
 
@@ -62,6 +63,7 @@ class Reception {
   std::shared_ptr<const Keyring> keyring_ = std::make_shared<Keyring>();
   size_t verifying_ = 0;                             // on lanes, and not to be overtaken
   std::map<std::string, DeferredUploads> deferred_;  // by source
+  EarlyAnswers early_answers_;
   TooNewFiles too_new_;
   Landing landing_;
 

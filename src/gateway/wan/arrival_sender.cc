@@ -54,7 +54,10 @@ void ArrivalSender::send(std::vector<Arrival> arrivals) {
 void ArrivalSender::release(Chain& chain) {
   const Duration now = runtime_.now();
   for (Batch& batch : chain.waiting) {
-    if (now - batch.at < kSpansWaitMax) break;
+    // One small batch is not what fills a WAN that is answering, and one request carries it all.
+    const bool is_slight = chain.waiting.size() == 1 && batch.bytes <= kSmallBytesMax &&
+                           now - answered_at_ < kSpansWaitMax;
+    if (is_slight || now - batch.at < kSpansWaitMax) break;
     for (Arrival& arrival : batch.arrivals) arrival.spans.clear();
     batch.bytes = size_of(batch.arrivals);
   }
@@ -98,6 +101,7 @@ void ArrivalSender::request(size_t node, std::vector<Batch> batches, Task ended)
   line_.ask(node, hear, kTimeout,
             [this, batches = std::move(batches),
              ended = std::move(ended)](const Result<Nothing>& heard) mutable {
+              if (heard.ok()) answered_at_ = runtime_.now();
               for (const Batch& batch : batches) {
                 Chain& chain = chains_.at(batch.source);
                 chain.pace_of(batch).note_ended(batch.bytes, batch.at, heard.ok());

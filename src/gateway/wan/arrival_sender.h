@@ -46,6 +46,7 @@ class ArrivalSender {
   const FlowWindow& window_;
   std::map<std::string, Chain> chains_;
   std::vector<Node> nodes_;
+  Duration answered_at_{};  // any request
 };
 
 }  // namespace weir::gateway

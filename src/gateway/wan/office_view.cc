@@ -182,9 +182,14 @@ void OfficeView::consider(Route& route, size_t node, Stock stock) {
 }
 
 void OfficeView::adopt(Keyring keys) {
+  keys_digest_ = digest_of(keys);
+  forgotten_.clear();
+  for (const auto& [source, known] : keys_) {
+    if (!keys.try_emplace(source, known).second) continue;
+    forgotten_.insert(source);
+    if (routes_.contains(source)) routes_[source] = {{known, "the source is no longer enrolled"}};
+  }
   keys_ = std::move(keys);
-  keys_digest_ = digest_of(keys_);
-  std::erase_if(routes_, [&](const auto& route) { return !keys_.contains(route.first); });
   environment_.runtime.offload(
       "office-keys",
       [&fs = environment_.fs, path = keys_path_, keys = keys_]() -> Status {

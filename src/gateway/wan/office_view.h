@@ -3,6 +3,8 @@
 // when a chain needs another. Lives on the loop.
 #pragma once
 
+#include <set>
+
 #include "base/environment.h"
 #include "gateway/wan/flow_window.h"
 #include "gateway/wan/messages.h"
@@ -17,7 +19,10 @@ class OfficeView {
 
   void start() { tick(); }
 
+  // An office loses a source only by a restore. Its keys then stay here, and for that chain the
+  // office counts as away, so that the cache keeps what comes until it is enrolled again.
   const Keyring& keys() const { return keys_; }
+  const std::set<std::string>& forgotten_sources() const { return forgotten_; }
   bool knows_keys() const { return has_been_reached_ || !keys_.empty(); }
   uint64_t keys_digest() const { return keys_digest_; }
   // Null if the office has not enrolled it. From now on it is kept current. While no node answers,
@@ -65,6 +70,7 @@ class OfficeView {
   FlowWindow& window_;
   std::string keys_path_;
   Keyring keys_;
+  std::set<std::string> forgotten_;
   uint64_t keys_digest_;
   std::vector<Node> nodes_;
   std::map<std::string, Route> routes_;

@@ -191,6 +191,9 @@ struct Manifest {
   uint32_t links = 0;                // how many it has; 0 means one
   // From version 3 on, `packets` is written in the file's contents, which follow the signed head.
   Digest contents_hash{};
+  // What lies between this and `sending_after` is still sent, once in each `tail_turn`.
+  std::optional<Position> tail_after;
+  Duration tail_turn{};
 
   // Whether all of `gap` will cross again without anyone's help.
   bool still_sends(Range gap) const;

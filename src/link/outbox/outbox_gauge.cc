@@ -111,7 +111,12 @@ void OutboxGauge::learn_pick_up(const TakenFiles& taken, Duration wait, Duration
   pick_ups_.observe(taken, wait, files_.longest_wait(now) == Duration{}, now);
   if (polls_seldom() && !polled_seldom) before_polling_ = pacer_;
   // The visits were stalls, so the rate that they gave was never the diode's.
-  if (polled_seldom && !polls_seldom() && pick_ups_.is_prompt()) pacer_ = *before_polling_;
+  if (polled_seldom && !polls_seldom() && pick_ups_.is_prompt()) {
+    if (before_polling_->found_bytes_per_s() > pacer_.found_bytes_per_s())
+      pacer_ = *before_polling_;
+    spacing_ = plan_.tick;
+    best_visit_bytes_per_s_ = 0;
+  }
   // A stall says nothing about the rate, and what looked like a slow link may have been a rhythm.
   const bool learnt = pick_up() > 2 * before + 4 * plan_.tick;
   if (learnt || polls_seldom() != polled_seldom || pick_ups_.quiet_for(now) > kStallAfter) {

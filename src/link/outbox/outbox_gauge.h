@@ -34,6 +34,8 @@ class OutboxGauge {
   void too_large(uint64_t bytes, Duration now);
   // Holds the allowance below a rate that is known some other way, or lets go of it.
   void limit(std::optional<double> bytes_per_s);
+  // As in Pacer.
+  void hurry() { pacer_.hurry(); }
 
   // No file should be written now, for one of the next two reasons.
   bool full() const { return is_blocked() || is_busy(); }

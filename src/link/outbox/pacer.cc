@@ -15,6 +15,7 @@ constexpr double kGrowthMin = 0.005;
 constexpr int kSlowGrowthFiles = 40;
 constexpr double kSpeedUp = 1.3;
 constexpr double kGrowthMax = 0.2;
+constexpr int kHurriedFiles = kSlowGrowthFiles + 10;  // by then it is 7% a file
 // So many files in a row that are on time show that the diode no longer sets the pace.
 constexpr int kFreedAfterFiles = 6;
 // Of the top rate. Files that fill the whole time since the last would keep any size that they had.
@@ -51,6 +52,12 @@ void Pacer::release() {
   forget();
   size_.bytes = top_.file_bytes;
   size_.bytes = usable_bytes();
+}
+
+void Pacer::hurry() {
+  if (on_time_ < kFreedAfterFiles) return;
+  search_.forget();
+  on_time_ = std::max(on_time_, kHurriedFiles);
 }
 
 void Pacer::wrote(uint64_t bytes, bool is_late, Duration now) {

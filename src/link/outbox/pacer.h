@@ -29,6 +29,9 @@ class Pacer {
   void forget();
   // The same, and the size leaps to the top.
   void release();
+  // The size is too small for lost files to be mended, so it is worth a short queue to find out
+  // soon whether the diode takes more.
+  void hurry();
 
   // A file is late if it, or one before it, has held the sender up.
   void wrote(uint64_t bytes, bool is_late, Duration now);

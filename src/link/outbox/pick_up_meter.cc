@@ -104,7 +104,9 @@ void PickUpMeter::judge(Duration now) {
 }
 
 double PickUpMeter::visit_bytes_per_s() const {
-  const std::optional<Run>& run = visits_.size() >= 2 ? visit_before_ : visit_;
+  const bool newest_says_more =
+      visits_.size() < 2 || visit_->taken.files > 2 * visit_before_->taken.files;
+  const std::optional<Run>& run = newest_says_more ? visit_ : visit_before_;
   if (!run) return 0;
   // Its length is off by up to a tick either way, which `bytes_per_s` takes at its worst.
   const double length_s = to_seconds(run->ended - run->began);

@@ -13,6 +13,9 @@ const Setting<Duration> kOutage{"budget.outage", "8h", "The longest outage that 
 const Setting<std::string> kCatchUp{"budget.catch_up", "10m",
                                     "How soon after an outage the office is current again, or "
                                     "`fastest` to let repeats take all of link.share."};
+const Setting<uint64_t> kOutages{"budget.outages", "3",
+                                 "How many outages heal by themselves if each begins before the "
+                                 "last has healed."};
 const Setting<double> kMbit{"link.mbit", "1000", "The diode's rate, in Mbit/s."};
 const Setting<double> kFilesPerHour{
     "link.files_per_hour", "50000",
@@ -69,6 +72,7 @@ Result<Budget> Budget::from(const Settings& settings) {
                       .burst = settings.get(kBurst),
                       .outage = settings.get(kOutage),
                       .catch_up = catch_up,
+                      .outages = static_cast<int>(settings.get(kOutages)),
                       .link_mbit = settings.get(kMbit),
                       .link_share = share,
                       .files_per_hour = files_per_hour_from(settings),
@@ -84,6 +88,7 @@ Result<Budget> Budget::from(const Settings& settings) {
   WEIR_TRY(within(kBurst, budget.burst, 1, 1000, "1 to 1000"));
   WEIR_TRY(within(kOutage, budget.outage, 1s, 24h * 366, "1s to 366d"));
   WEIR_TRY(within(kCatchUp, budget.catch_up, 1s, 24h * 30, "1s to 30d"));
+  WEIR_TRY(within(kOutages, settings.get(kOutages), 1, 10, "1 to 10"));
   WEIR_TRY(within(kMbit, budget.link_mbit, 0.1, 100'000, "0.1 to 100000"));
   WEIR_TRY(within(kFilesPerHour, budget.files_per_hour, 360, 720'000, "360 to 720000"));
   WEIR_TRY(within(kFileMax, budget.file_bytes_max, kFileBytesMin, kFileBytesMax, "256kB or more"));

@@ -12,6 +12,7 @@ struct Budget {
   double burst = 5;     // mean length of a run of lost files
   Duration outage = 8h;
   Duration catch_up = 10min;
+  int outages = 3;  // that heal though each begins before the last has healed
 
   double link_mbit = 1000;
   std::optional<double> link_share;  // see `share_beside`

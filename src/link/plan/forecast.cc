@@ -12,16 +12,19 @@ Demand demand_of(const Plan& plan, const Workload& workload, Duration window) {
       std::min(to_seconds(plan.budget.seal_interval()), Budget::seal_bytes_max / bytes_per_s);
   const double live = bytes_per_s + (kLabelBytes + kSignatureBytes) / to_seconds(plan.tick);
   const double bytes = bytes_per_s * to_seconds(window);
+  const double tail_s = plan.tail_reach() > window ? to_seconds(plan.tail_reach()) : 0;
   // On average the hiccup carousel has half a seal, and a first flight.
   return {.live_bytes_per_s = live,
           .hiccup_bytes = live * 0.55 * seal_s,
           .sealed = {.bytes = bytes,
                      .spans = to_seconds(window) / seal_s,
+                     .core_bytes = bytes_per_s * to_seconds(plan.window(1)),
                      .outage_bytes = bytes_per_s * to_seconds(plan.budget.outage),
                      .new_bytes_per_s = bytes_per_s,
                      .usual_bytes_per_s = bytes_per_s,
                      .history = window,
-                     .column = plan.first_column(static_cast<uint64_t>(std::min(bytes, 1e17)))}};
+                     .column = plan.first_column(static_cast<uint64_t>(std::min(bytes, 1e17)))},
+          .tail = {bytes_per_s * tail_s, tail_s / seal_s}};
 }
 
 // After the longest outage, enough files must cross before its first spans leave the window. That
@@ -50,16 +53,19 @@ std::optional<Budget> first_met(Budget budget, const Workload& workload, Change 
 Forecast forecast(const Plan& plan, const Workload& workload) {
   Forecast made;
   // Slower turns need a longer window, which may slow them further.
-  for (double before = 0; made.stretch > before * 1.0001;) {
-    before = made.stretch;
-    made.window = plan.window(
-        made.shares.can_heal ? before : std::min(before, plan.stretch(plan.usual_turn_max)));
+  for (Duration window = plan.window(1); window > made.window + made.window / 10'000;) {
+    made.window = window;
     made.demand = demand_of(plan, workload, made.window);
     made.shares = share_out(
         plan, made.demand,
         plan.repeatable(plan.budget.link_bytes_per_s() - kUsualHeadBytes / to_seconds(plan.tick),
                         made.demand.live_bytes_per_s));
     made.stretch = plan.stretch(made.shares.turn);
+    window = plan.window(made.shares.can_heal
+                             ? made.stretch
+                             : std::min(made.stretch, plan.stretch(plan.usual_turn_max)));
+    if (made.shares.extends_window())
+      window = std::max(window, plan.window(1) + plan.extension_max());
   }
   made.keeps_up = made.shares.can_heal;
   if (made.shares.hiccup >= 1)

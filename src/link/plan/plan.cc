@@ -96,4 +96,9 @@ Duration Plan::window(double stretch) const {
          std::min(margin, budget.catch_up / 2);
 }
 
+Duration Plan::tail_reach() const {
+  if (budget.outages == 1) return {};
+  return budget.outages * (budget.outage + budget.catch_up) + tail_turn() / 5 * 6;
+}
+
 }  // namespace weir

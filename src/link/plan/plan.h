@@ -20,6 +20,10 @@ inline constexpr uint64_t kUsualHeadBytes = 1000;
 // The most mixes that one read of a column makes.
 inline constexpr uint32_t kBatchMax = 64;
 
+// A pass goes in blocks of this length. A longer one needs a smaller share of mixes, but keeps the
+// office waiting longer for them.
+inline constexpr Duration kBlockTime = 30s;
+
 struct Plan {
   explicit Plan(const Budget& budget);
 
@@ -67,6 +71,15 @@ struct Plan {
   // How old the oldest span is that is still repeated. Even that of the longest outage gets three
   // turns, or two on a link that is too slow, or one on the smallest.
   Duration window(double stretch) const;
+
+  // Outages in a row take spans that have left the window. Those form the tail, until they are
+  // `tail_reach` old. One plain pass in each `tail_turn` goes through the tail and the window.
+  Duration tail_turn() const { return budget.outage / 3 * 2; }
+  Duration tail_reach() const;
+  // A link that has no room for the tail lengthens its window by this much instead.
+  Duration extension_max() const {
+    return (budget.outages - 1) * (budget.outage + 3 * budget.catch_up);
+  }
 };
 
 // For times that may be absurdly long.

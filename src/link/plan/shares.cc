@@ -51,12 +51,16 @@ constexpr int kBatchesInATurn = 5;
 // The unluckiest column is this many shards behind, beside what losses scatter.
 constexpr double kLayersBehind = 1;
 
+// The most that the tail takes from a window that could use it all.
+constexpr double kTailShareMax = 1.0 / 8;
+
 // What a pace costs and brings.
 struct Repeats {
   Repeats(const Plan& of, const SealedDemand& window, double mixes)
       : plan(of), sealed(window), mix_share(mixes) {
     const double width = sealed.column.width;
-    const double spans_per_byte = sealed.spans / std::max(sealed.bytes, width);
+    const double spans_per_byte =
+        sealed.spans / std::max({sealed.core_bytes, sealed.bytes / plan.budget.outages, width});
     const double once = spans_per_byte * width / mix_share;
     listings_per_mix =
         std::min<double>(std::clamp(kListingShare * width / mix_share / kListedSpanBytes,
@@ -124,6 +128,35 @@ double share_with_live(const Plan& plan, const Demand& demand, double copy, doub
   return std::min(live * shares.echoes, shares.echo) + shares.hiccup;
 }
 
+double tail_bytes_per_s(const Plan& plan, const TailDemand& tail) {
+  if (tail.spans == 0) return 0;
+  const double blocks = std::min(to_seconds(plan.tail_turn()) / to_seconds(kBlockTime), tail.spans);
+  const auto block_bytes = static_cast<uint64_t>(std::min(tail.bytes / std::ceil(blocks), 1e17));
+  const double packets = tail.bytes / plan.first_column(block_bytes).width + tail.spans;
+  const double plain = tail.bytes + packets * (kSliceLabelBytes + kListingBytes);
+  // However small a block is, it has two rounds of mixes, and lists each span three times.
+  const double fixed =
+      std::ceil(blocks) * 2 * plan.first_column(0).layer_bytes + 3 * tail.spans * kListedSpanBytes;
+  return (plain * (1 + plan.mending_share(std::min(kBlockTime, plan.tail_turn()))) + fixed) /
+         to_seconds(plan.tail_turn());
+}
+
+// `rest` is what the repeats of sealed spans have, of which the window's want `wanted`.
+void share_with_tail(const Plan& plan, const Demand& demand, double rest, double wanted,
+                     Shares& shares) {
+  const SealedDemand& sealed = demand.sealed;
+  const double room = std::max(rest - wanted, rest * kTailShareMax);
+  const double length_s = to_seconds(plan.tail_reach());
+  if (plan.tail_reach() <= plan.window(1)) return;
+  const double spans = sealed.spans * length_s / to_seconds(std::max(sealed.history, plan.tick));
+  const double usual = tail_bytes_per_s(plan, {sealed.usual_bytes_per_s * length_s, spans});
+  shares.has_room_for_tail = usual <= room;
+  // A link that is just at that limit never gets the longer window, so it keeps the tail.
+  const bool is_extended = sealed.history >= plan.budget.outages * plan.budget.outage;
+  if (shares.has_room_for_tail || (usual <= 2 * room && !is_extended))
+    shares.tail = std::min(tail_bytes_per_s(plan, demand.tail), room);
+}
+
 }  // namespace
 
 Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_per_s) {
@@ -136,12 +169,15 @@ Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_p
 
   // The whole window, so that even a receiver that has none of it keeps the budget.
   const Repeats with_room(plan, sealed, plan.budget.fastest ? kMixShareMin : kMixShareWithRoom);
-  const double wanted = with_room.cost * with_room.bytes_to_heal(sealed.bytes, sealed.bytes) /
+  const double wanted = with_room.cost *
+                        with_room.bytes_to_heal(sealed.core_bytes, sealed.core_bytes) /
                         to_seconds(wanted_turn(plan, sealed.history));
   Shares shares;
   const double for_live =
       share_with_live(plan, demand, copy, std::max(left - copy, 0.0), wanted, shares);
   left = std::max(left - for_live, 1.0);
+  share_with_tail(plan, demand, std::max(left - copy, 0.0), wanted, shares);
+  left = std::max(left - shares.tail, 1.0);
 
   // A first flight has every other packet, and should be over in half a seal interval.
   const double hurried = 4 * sealed.unflown_bytes / to_seconds(plan.budget.seal_interval());
@@ -159,7 +195,7 @@ Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_p
   }
 
   const Repeats repeats(plan, sealed, mix_share);
-  shares.total = live + for_live + rate;
+  shares.total = live + for_live + rate + shares.tail;
   shares.repeats = spare / repeats.cost;
   const Duration bound = scaled(1s, sealed.outage_bytes / shares.repeats);
   shares.turn = scaled(

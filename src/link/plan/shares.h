@@ -12,6 +12,7 @@ namespace weir {
 struct SealedDemand {
   double bytes = 0;
   double spans = 0;
+  double core_bytes = 0;     // of those that the shortest window would have
   double outage_bytes = 0;   // of those that the longest outage would have taken
   double unflown_bytes = 0;  // of those that have yet to end their first flight
   double new_bytes_per_s = 0;
@@ -20,10 +21,17 @@ struct SealedDemand {
   StreamColumn column;
 };
 
+// The sealed spans of a pass through the tail and the window (Plan::tail_turn).
+struct TailDemand {
+  double bytes = 0;
+  double spans = 0;
+};
+
 struct Demand {
   double live_bytes_per_s = 0;
   double hiccup_bytes = 0;
   SealedDemand sealed;
+  TailDemand tail;
 };
 
 // How the window is sent.
@@ -46,14 +54,19 @@ struct Shares {
   double total = 0;    // of all that is expected to flow, first sendings included
   double repeats = 1;  // the sweep and the mixes, without their labels
   SealedPace pace;
-  Duration turn{};  // that the repeats are expected to keep
+  double tail = 0;
+  bool has_room_for_tail = true;  // as long as it is going to be
+  Duration turn{};                // that the repeats are expected to keep
   // Whether the longest outage heals before it leaves the longest window.
   bool can_heal = true;
+
+  // Any mix helps any outage, so a longer window takes no more of the link.
+  bool extends_window() const { return can_heal && !has_room_for_tail; }
 };
 
 // Live spans come first, and then the first flights of sealed spans. Echoes, the hiccup carousel
-// and the window's repeats share the rest. The total is within the capacity, unless live data
-// nearly fills it.
+// and the repeats of the window and the tail share the rest. The total is within the capacity,
+// unless live data nearly fills it.
 Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_per_s);
 
 // The catch-up after outages of several lengths, up to the budget's, where the longest takes

@@ -158,6 +158,18 @@ void KnownShards::retain(SpanFilter wanted) {
   std::string().swap(buffer_);
 }
 
+void KnownShards::add_to(Leftovers& leftovers) const {
+  for (const auto& [label, partial] : partials_) {
+    for (uint32_t stripe = 0; stripe < label.stripes(); ++stripe) {
+      const uint32_t shards = partial.span.has_stripe(stripe) ? label.data_shards : kShardsMax;
+      for (uint32_t shard = 0; shard < shards; ++shard) {
+        if (const std::optional<uint64_t> offset = partial.span.offset_of(stripe, shard))
+          leftovers.add({{{label, stripe, shard}}}, partial.span.path(), *offset);
+      }
+    }
+  }
+}
+
 bool KnownShards::make_room_for(const SpanLabel& label) {
   const auto place = partials_.lower_bound(label);
   const size_t nearer = std::distance(partials_.begin(), place);

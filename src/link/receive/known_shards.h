@@ -7,6 +7,7 @@
 #include <set>
 #include <span>
 
+#include "link/receive/leftovers.h"
 #include "link/receive/partial_span.h"
 #include "link/receive/shelf.h"
 
@@ -32,6 +33,7 @@ class KnownShards {
 
   // Of the spans that are not whole yet.
   void retain(SpanFilter wanted);
+  void add_to(Leftovers& leftovers) const;
   // Drops the middle one of them and `label`, unless that is `label`. Both ends must be able to
   // finish: the nearest span fills the gap, but in the overlay only the furthest is sure to be
   // solvable, and the others are solved with it.

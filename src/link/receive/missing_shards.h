@@ -27,6 +27,9 @@ class MissingShards {
   // Without parity. Spans that no label has named yet are taken to have as many bytes for each
   // position as the others. Empty until a label has named one in `gaps`, which are in order.
   std::optional<uint64_t> bytes_in(std::span<const Range> gaps) const;
+  // Only of the spans that no label has named. A plant's slices name spans too, and the solver
+  // knows how much it lacks of those.
+  uint64_t unnamed_bytes_in(std::span<const Range> gaps) const;
 
  private:
   struct NamedSpan {
@@ -35,7 +38,12 @@ class MissingShards {
     std::map<uint32_t, std::bitset<kShardsMax>> heard;  // by stripe
   };
 
+  void name(Range range, uint64_t size_bytes);
+
   std::map<Range, NamedSpan> spans_;
+  // Of all spans that have been named.
+  double named_bytes_ = 0;
+  double named_positions_ = 0;
 };
 
 }  // namespace weir

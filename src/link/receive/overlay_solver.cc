@@ -194,6 +194,14 @@ void OverlaySolver::tidy(SpanFilter needed, Position window_after) {
   known_.retain([&](const SpanId& span) { return needed(span) || lacking_.contains(span); });
 }
 
+void OverlaySolver::add_to(Leftovers& leftovers) const {
+  known_.add_to(leftovers);
+  leftovers.add_spool(spool_.folder(), [](std::string_view head) -> Result<PacketLabel> {
+    WEIR_ASSIGN(std::vector<Term> terms, wire::decode<std::vector<Term>>(head));
+    return PacketLabel{std::move(terms)};
+  });
+}
+
 SolverStats OverlaySolver::stats() const {
   SolverStats stats = stats_;
   stats.partial_spans = known_.partial_spans();

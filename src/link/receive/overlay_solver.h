@@ -30,6 +30,8 @@ class OverlaySolver final : public SpanSolver {
   std::vector<SpanId> lacking() const override { return {lacking_.begin(), lacking_.end()}; }
   SolverStats stats() const override;
 
+  void add_to(Leftovers& leftovers) const;
+
  private:
   struct Unsolved {
     std::vector<Term> terms;

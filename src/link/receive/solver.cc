@@ -33,6 +33,13 @@ std::vector<SpanId> Solver::lacking() const {
   return spans;
 }
 
+Leftovers Solver::leftovers() const {
+  Leftovers leftovers(fs_);
+  window_.add_to(leftovers);
+  overlay_.add_to(leftovers);
+  return leftovers;
+}
+
 SolverStats Solver::stats() const {
   SolverStats sum;
   for (const SpanSolver* solver : solvers_) {

@@ -12,7 +12,9 @@ class Solver final : public SpanSolver {
   // What is unfinished in each code takes at most `bytes_max` of the disk.
   Solver(FileSystem& fs, SpanShelf& shelf, const std::string& folder, uint64_t bytes_max,
          size_t threads = 1)
-      : window_(fs, shelf, folder, bytes_max, threads), overlay_(fs, shelf, folder, bytes_max) {}
+      : fs_(fs),
+        window_(fs, shelf, folder, bytes_max, threads),
+        overlay_(fs, shelf, folder, bytes_max) {}
   Solver(const Solver&) = delete;
 
   Status recover() override;
@@ -29,12 +31,12 @@ class Solver final : public SpanSolver {
   std::vector<SpanId> lacking() const override;
   SolverStats stats() const override;
 
-  // Of the window code alone.
-  Leftovers leftovers() const { return window_.leftovers(); }
+  Leftovers leftovers() const;
 
  private:
   SpanSolver& solver_of(const PacketLabel& label);
 
+  FileSystem& fs_;
   WindowSolver window_;
   OverlaySolver overlay_;
   const std::array<SpanSolver*, 2> solvers_ = {&window_, &overlay_};

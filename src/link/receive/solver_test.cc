@@ -1,6 +1,5 @@
 #include "link/receive/solver.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "fake/disk.h"
@@ -233,7 +232,7 @@ TEST_F(SolverTest, UnwantedSpansLeaveTheSpool) {
 }
 
 // Each of two nodes has taken half of a span's shards, and the first then passes on what it holds.
-TEST_F(SolverTest, KnownBugAnEarlierReleasesPacketsOnTwoNodesDoNotAddUp) {
+TEST_F(SolverTest, AnEarlierReleasesPacketsOnTwoNodesAddUp) {
   const std::vector<Packet> packets = shards_of(a_, 0);
   FolderShelf other_shelf(disk_, "/other/kept");
   ASSERT_EQ(other_shelf.recover(), ok());
@@ -243,10 +242,13 @@ TEST_F(SolverTest, KnownBugAnEarlierReleasesPacketsOnTwoNodesDoNotAddUp) {
     ASSERT_EQ(other.add(packet.label, *packet.bytes), ok());
   add(std::span(packets).subspan(packets.size() / 2));
   add(other.leftovers().next(UINT64_MAX));
-  const bool is_whole = has(a_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_whole), "is_whole");
-  add(std::span(packets).first(packets.size() / 2));
   EXPECT_TRUE(has(a_));
+
+  for (const Packet& packet : overlay(shards_of(c_), {shards_of(b_)}))
+    ASSERT_EQ(other.add(packet.label, *packet.bytes), ok());
+  adopt(b_);
+  add(other.leftovers().next(UINT64_MAX));
+  EXPECT_TRUE(has(c_));
 }
 
 }  // namespace

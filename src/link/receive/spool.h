@@ -43,6 +43,7 @@ class Spool {
   // Once for each record. A segment goes with its last one.
   void release(const Place& place);
 
+  const std::string& folder() const { return folder_; }
   // On the disk, released records included.
   uint64_t bytes() const { return bytes_; }
 

@@ -20,6 +20,7 @@ constexpr uint64_t kEquationsMax = 2'000'000;
 constexpr size_t kStreamsMax = 16;
 constexpr uint32_t kIdleTidiesMax = 3600;
 constexpr uint32_t kActiveTidies = 30;
+constexpr size_t kWrongOutcomesMax = 3;
 
 using SavedMaps = std::map<uint32_t, std::vector<PlacedSpan>>;
 
@@ -69,6 +70,10 @@ WindowSolver::WindowSolver(FileSystem& fs, SpanShelf& shelf, const std::string& 
       known_(fs, shelf, folder + "/growing"),
       spool_(fs, folder + "/mixes"),
       memory_(threads) {}
+
+bool WindowSolver::Stream::is_active() const {
+  return !mixes.empty() || (idle_tidies <= kActiveTidies && (has_given || solving));
+}
 
 Status WindowSolver::recover() {
   WEIR_TRY(known_.recover());
@@ -153,6 +158,7 @@ bool WindowSolver::wants(const Slice& slice, SpanFilter needed) {
 
 Status WindowSolver::add(const Slice& slice, std::string_view bytes) {
   Stream& stream = hear(slice);
+  stream.has_given |= !slice.is_mix();
   Status added = slice.is_mix() ? add_mix(stream, slice, bytes) : add_plain(slice, bytes);
   if (!added.ok()) {
     ++stats_.dropped_shards;
@@ -328,7 +334,19 @@ void WindowSolver::finish_spans() {
     ++stats_.failed_spans;
     has_wrong_bytes_ |= absl::IsDataLoss(outcomes[job]);
     known_.drop(spans[job]);
+    if (absl::IsDataLoss(outcomes[job])) note_wrong(spans[job]);
     review_known();
+  }
+}
+
+// A span that comes out wrong again, after the shelf was checked, has met the mixes of another
+// history: a copy of a plant keeps the stream's id. They would give the same bytes for ever.
+void WindowSolver::note_wrong(const SpanId& span) {
+  if (wrong_.size() >= kGrowingSpansMax) wrong_.clear();
+  if (++wrong_[span] < kWrongOutcomesMax) return;
+  wrong_.clear();
+  for (Stream& stream : streams_ | std::views::values) {
+    if (stream.map.offset_of(span)) stream.mixes.clear(releaser());
   }
 }
 
@@ -364,7 +382,7 @@ void WindowSolver::tidy(SpanFilter needed, Position window_after) {
   stats_.unsolved_after.reset();
   bool solving = false;
   for (auto next = streams_.begin(); next != streams_.end();) {
-    auto& [map, mixes, mixed, its_solving, idle_tidies] = next->second;
+    auto& [map, mixes, mixed, its_solving, idle_tidies, has_given] = next->second;
     const bool has_ended = ++idle_tidies > kIdleTidiesMax && streams_.size() > 1;
     if (has_ended || !may_lack_needed(map, mixes.extent(), needed)) mixes.clear(releaser());
     mixes.drop_before(mixed.from, releaser());
@@ -397,15 +415,14 @@ void WindowSolver::tidy(SpanFilter needed, Position window_after) {
 std::vector<SpanId> WindowSolver::lacking() const {
   std::vector<SpanId> spans;
   for (const Stream& stream : streams_ | std::views::values) {
-    if (stream.idle_tidies > kActiveTidies && stream.mixes.empty()) continue;
+    if (!stream.is_active()) continue;
     const uint64_t from = stream.mixes.empty() ? stream.mixed.from : stream.mixes.extent().from;
     std::ranges::copy(lacking_in(stream.map, {from, stream.mixed.to}), std::back_inserter(spans));
   }
   return spans;
 }
 
-Leftovers WindowSolver::leftovers() const {
-  std::vector<Leftovers::Plain> plain;
+void WindowSolver::add_to(Leftovers& leftovers) const {
   for (const auto& [id, stream] : streams_) {
     for (const PlacedSpan& placed : stream.map.spans_in()) {
       const std::optional<std::string> path = known_.path_of(placed.span);
@@ -417,30 +434,36 @@ Leftovers WindowSolver::leftovers() const {
       for (uint64_t from = placed.offset; const ByteRange& gap : gaps) {
         for (; from < gap.from; from += kShardBytesMax) {
           const ByteRange extent{from, std::min(from + kShardBytesMax, gap.from)};
-          plain.emplace_back(Slice{.stream = id, .extent = extent, .spans = {placed}}, *path);
+          leftovers.add({.slice = Slice{.stream = id, .extent = extent, .spans = {placed}}}, *path,
+                        from - placed.offset);
         }
         from = gap.to;
       }
     }
   }
-  return {fs_, std::move(plain), folder_of(maps_path_) + "/mixes"};
+  leftovers.add_spool(spool_.folder(), [](std::string_view head) -> Result<PacketLabel> {
+    WEIR_ASSIGN(Slice mix, tagged::decode<Slice>(head));
+    return PacketLabel{.slice = std::move(mix)};
+  });
 }
 
 SolverStats WindowSolver::stats() const {
   SolverStats stats = stats_;
   stats.partial_spans = known_.growing_spans();
   stats.partial_bytes = known_.growing_bytes();
-  for (const auto& [map, mixes, mixed, solving, idle_tidies] : streams_ | std::views::values) {
+  for (const Stream& stream : streams_ | std::views::values) {
+    const auto& [map, mixes, mixed, solving, idle_tidies, has_given] = stream;
     stats.unsolved_bytes += mixes.bytes();
-    if (idle_tidies > kActiveTidies && mixes.empty()) continue;
+    if (!stream.is_active()) continue;
     const uint64_t from = mixes.empty() ? mixed.from : mixes.extent().from;
     for (const PlacedSpan& oldest : map.spans_in({from, from + 1})) {
       stats.cancels_after = nearer(stats.cancels_after, oldest.span.range.after);
     }
     if (!solving) continue;
     const uint64_t unknown = map.known.missing_in(mixed);
+    // A pass through the tail has spans that the window has too.
     stats.missing_bytes =
-        stats.missing_bytes.value_or(0) + unknown - std::min(unknown, mixes.bytes());
+        std::max(stats.missing_bytes.value_or(0), unknown - std::min(unknown, mixes.bytes()));
   }
   return stats;
 }

@@ -34,7 +34,7 @@ class WindowSolver final : public SpanSolver {
   std::vector<SpanId> lacking() const override;
   SolverStats stats() const override;
 
-  Leftovers leftovers() const;
+  void add_to(Leftovers& leftovers) const;
 
  private:
   struct Stream {
@@ -43,6 +43,10 @@ class WindowSolver final : public SpanSolver {
     ByteRange mixed;       // the extent of the last mix
     bool solving = false;  // that has bytes which may be needed, so all of its others help
     uint32_t idle_tidies = 0;
+    bool has_given = false;  // any bytes; most blocks of a plant's tail never do
+
+    // Whether its spans may yet have to be cancelled out of mixes.
+    bool is_active() const;
   };
 
   Stream& stream_of(uint32_t id);
@@ -57,6 +61,7 @@ class WindowSolver final : public SpanSolver {
   void learn_from(Stream& stream, std::span<const Unmixing> jobs);
   void finish_spans();
   void check_inherited(uint64_t bytes_max);
+  void note_wrong(const SpanId& span);
   void find_wrong_bytes();
   void doubt_if_damaged(const SpanId& span);
   void review_known();
@@ -78,6 +83,7 @@ class WindowSolver final : public SpanSolver {
   // Listed spans that a power cut may have torn. No mix is solved until they have been checked.
   std::set<SpanId> inherited_;
   bool maps_changed_ = false;
+  std::map<SpanId, size_t> wrong_;  // how often each has failed its checksums
   bool has_wrong_bytes_ = false;
   std::vector<std::vector<std::string>> memory_;  // of each thread
   SolverStats stats_;

@@ -266,6 +266,27 @@ TEST_F(WindowSolverTest, ARestoredPlantMayGiveOtherSpansTheSamePlaces) {
   EXPECT_LT(heal(rival, restored), 0.7 * all_bytes_);
 }
 
+TEST_F(WindowSolverTest, MixesOfACloneWhoseListingsWereLostSpoilNothingForGood) {
+  Source source(spans_, 1);
+  const auto hear_and_rest = [this](const Packet& packet) {
+    solver_->add(*packet.label.slice, *packet.bytes).IgnoreError();
+    for (int rounds = 0; rounds < 1000 && solver_->has_work(); ++rounds) solver_->solve(1 << 20);
+    return !solver_->has_work();
+  };
+  // The same label, over other bytes.
+  for (int mixes = 0; mixes < 20;) {
+    Packet packet = source.next();
+    if (!packet.label.slice->is_mix()) continue;
+    packet.bytes = share(std::string(packet.bytes->rbegin(), packet.bytes->rend()));
+    ASSERT_TRUE(hear_and_rest(packet));
+    ++mixes;
+  }
+  for (int count = 0; count < 10'000 && solver_->stats().failed_spans == 0; ++count)
+    ASSERT_TRUE(hear_and_rest(source.next()));
+  EXPECT_GT(solver_->stats().failed_spans, 0);
+  heal(spans_, source);
+}
+
 TEST_F(WindowSolverTest, ASpanThatIsDamagedAtThePlantHoldsUpNoOther) {
   ASSERT_EQ(publish_file(disk_, "/spool/plant", **spans_[30]->bytes()), ok());
   Spans window = spans_;

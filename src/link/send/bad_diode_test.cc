@@ -279,12 +279,11 @@ TEST(BadDiode, SoDoesOneThatDoesNotSayWhy) {
     link.plant.outbox->file_bytes_max = 400'000;
     link.plant.outbox->refusal = refusal;
     link.plant.start_sender();
-    const auto is_current_and_says_why = [&] {
-      return link.lag() < 250ms && std::ranges::count(link.office.newest.health.alarms,
-                                                      "files_too_large", &Alarm::code) == 1;
-    };
-    EXPECT_TRUE(link.scheduler.run_until(is_current_and_says_why, 1min));
-    EXPECT_LT(link.sample_lag(3s).back(), 3s);
+    link.scheduler.run_for(15s);
+    EXPECT_LT(link.sample_lag(3s).back(), 3s) << refusal;
+    EXPECT_EQ(std::ranges::count(link.office.newest.health.alarms, "files_too_large", &Alarm::code),
+              1);
+    EXPECT_TRUE(link.scheduler.run_until([&] { return link.lag() < 250ms; }, 40s));
   }
 }
 

@@ -138,6 +138,7 @@ Result<Cursors> Cursors::decode(std::string_view bytes) {
 
 Position Cursors::needed_after() const {
   Position needed = std::min(sent, window_after);
+  if (tail) needed = std::min(needed, tail->after);
   for (const Range& range : resends) needed = std::min(needed, range.after);
   return needed;
 }

@@ -33,10 +33,11 @@ struct Probing {
   int refusals_max = 0;
 };
 
-Probing probing_for(const Status& error, bool was_busy) {
-  const bool says_busy = absl::IsFailedPrecondition(error) || absl::IsResourceExhausted(error);
-  return says_busy || was_busy ? Probing{12, 10, 4} : Probing{2, 2, 5};
+bool says_busy(const Status& error) {
+  return absl::IsFailedPrecondition(error) || absl::IsResourceExhausted(error);
 }
+
+Probing probing_for(bool is_busy) { return is_busy ? Probing{12, 10, 4} : Probing{2, 2, 5}; }
 
 struct Listing {
   std::vector<OutboxFile> files;
@@ -203,7 +204,7 @@ Duration Dispatcher::stalled_for() const {
 
 std::optional<Cargo> Dispatcher::take_returned() {
   if (returned_.empty()) return std::nullopt;
-  const Probing probing = probing_for(error_, runtime_.now() < busy_until_);
+  const Probing probing = probing_for(runtime_.now() < busy_until_);
   if (failing_since_ && returned_.front().failures >= probing.after_failures &&
       runtime_.random() % probing.one_in == 0) {
     return Cargo{};
@@ -260,10 +261,13 @@ void Dispatcher::sent(Connections::iterator connection, std::string name, const 
     ++failed_files_;
     ++cargo.failures;
     if (!failing_since_ && cargo.failures > 1) ++cargo.refusals;
+    // One that says so only to large files may have a limit on their size.
+    if (says_busy(file.outcome) && file.bytes <= kSmallFileBytes)
+      busy_until_ = runtime_.now() + kBusyMemory;
     // Trying a file again that the diode never takes would block all that follows it. It then
     // counts as lost, and the repeats bring its contents. A full folder is only a slow diode.
     const bool is_refused =
-        cargo.refusals >= probing_for(file.outcome, runtime_.now() < busy_until_).refusals_max &&
+        cargo.refusals >= probing_for(runtime_.now() < busy_until_).refusals_max &&
         (!absl::IsResourceExhausted(file.outcome) || gauge_.waiting_files() <= 1);
     const bool has_packets = !cargo.live.empty() || !cargo.sealed.empty();
     if (absl::IsOutOfRange(file.outcome) || (is_refused && file.bytes > kSmallFileBytes)) {

@@ -57,6 +57,7 @@ class Dispatcher {
 
   // Holds the link below this rate, or lets go of it.
   void limit(std::optional<double> bytes_per_s) { gauge_.limit(bytes_per_s); }
+  void hurry() { gauge_.hurry(); }
   const OutboxGauge& gauge() const { return gauge_; }
   uint64_t files() const { return files_; }
   uint64_t bytes() const { return bytes_; }

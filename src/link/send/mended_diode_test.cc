@@ -1,6 +1,5 @@
-// A slow diode mends, and then loses the files with a plant's last writes. The sender still plans
-// by the slow rate, at which the plant's earlier writes would fill the link.
-#include <gtest/gtest-spi.h>
+// A slow diode mends, and then loses the files with a plant's last writes. At the slow rate, the
+// plant's earlier writes would fill the link.
 #include <gtest/gtest.h>
 
 #include "link/test_link.h"
@@ -30,12 +29,9 @@ Duration wait_for_the_last_write(double bytes_per_s) {
   return link.time_to_current(1min, 0s);
 }
 
-TEST(MendedDiode, KnownBugAWriteWhoseFileIsLostShowsLate) {
-  for (const double bytes_per_s : {12'000, 20'000, 30'000}) {
-    const double waited_s = to_seconds(wait_for_the_last_write(bytes_per_s));
-    EXPECT_LT(waited_s, 20) << bytes_per_s;
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(waited_s, 10) << bytes_per_s, "waited_s");
-  }
+TEST(MendedDiode, AWriteWhoseFileIsLostShowsWithinTenSeconds) {
+  for (const double bytes_per_s : {6'000, 12'000, 20'000, 30'000})
+    EXPECT_LE(to_seconds(wait_for_the_last_write(bytes_per_s)), 10) << bytes_per_s;
 }
 
 }  // namespace

@@ -5,8 +5,6 @@
 namespace weir {
 namespace {
 
-// A longer block needs a smaller share of mixes, but keeps the office waiting longer for them.
-constexpr Duration kBlockTime = 30s;
 constexpr double kBlockBytesMax = 2e9;
 constexpr size_t kBlockSpansMax = 256;
 // A span whose plain slices were all lost is known only from these.
@@ -20,6 +18,17 @@ std::vector<SpanPtr> Pass::next_spans(size_t count_max) const {
     return span->header().kind != SpanKind::sealed || span->header().last.position > range_.last;
   });
   return spans;
+}
+
+void Pass::go_on_after(Position position) {
+  sent_ = position;
+  flying_.reset();
+  mending_.reset();
+}
+
+bool Pass::holds_any_before(Position position) const {
+  const std::optional<Block>& oldest = mending_ ? mending_ : flying_;
+  return oldest && oldest->stream->spans.front()->placed().span.range.after < position;
 }
 
 void Pass::begin_block() {
@@ -56,8 +65,9 @@ std::optional<SliceOrder> Pass::next(bool may_mix) {
 std::optional<SliceOrder> Pass::next_plain() {
   if (!flying_) begin_block();
   if (!flying_ || flying_->offset == flying_->stream->extent().to) return std::nullopt;
-  SliceOrder order =
-      SliceOrder::plain(flying_->stream, flying_->offset, plan_.sealed_shard_bytes_max);
+  SliceOrder order = SliceOrder::plain(
+      flying_->stream, flying_->offset,
+      slices_ == Slices::small ? flying_->first.width : plan_.sealed_shard_bytes_max);
   flying_->offset = order.slice.extent.to;
   const PlacedSpan& placed = order.slice.spans.front();
   if (flying_->offset == placed.extent().to) sent_ = placed.span.range.last;

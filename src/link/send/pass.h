@@ -1,6 +1,7 @@
 // Sends the sealed spans of a range once, oldest first and at a steady rate: a backlog, or one pass
-// of a resend. They go in blocks of about half a minute. Each block is a stream of its own, which
-// is sent plain, and then followed by enough mixes for the losses that the budget expects.
+// of a resend or of the tail. They go in blocks of about half a minute. Each block is a stream of
+// its own, which is sent plain, and then followed by enough mixes for the losses that the budget
+// expects.
 #pragma once
 
 #include "link/plan/credit.h"
@@ -12,11 +13,18 @@ namespace weir {
 
 class Pass {
  public:
+  // A pass with a small share of the link would make files uneven with large slices.
+  enum class Slices : uint8_t { large, small };
+
   // The spans that end in `range`.
-  Pass(const Store& store, const Plan& plan, Range range)
-      : store_(store), plan_(plan), range_(range), sent_(range.after) {}
+  Pass(const Store& store, const Plan& plan, Range range, Slices slices = Slices::large)
+      : store_(store), plan_(plan), range_(range), slices_(slices), sent_(range.after) {}
 
   void extend_to(Position last) { range_.last = last; }
+  // Gives up the blocks that are under way.
+  void go_on_after(Position position);
+  bool is_between_blocks() const { return !flying_ && !mending_; }
+  bool holds_any_before(Position position) const;
   Range range() const { return range_; }
   void set_rate(double bytes_per_s) { bytes_per_s_ = bytes_per_s; }
   void earn(Duration elapsed) { credit_.earn(bytes_per_s_, elapsed, plan_.arrears_max()); }
@@ -48,6 +56,7 @@ class Pass {
   const Store& store_;
   const Plan& plan_;
   Range range_;
+  Slices slices_;
   Position sent_;
   double bytes_per_s_ = 0;
   Credit credit_;

@@ -64,6 +64,7 @@ Schedule::Schedule(const Store& store, const Plan& plan, Cursors cursors, Durati
       plan_(plan),
       live_(plan),
       window_(plan, cursors.window),
+      tail_(store, plan, cursors.tail.value_or(TailFeed::Cursor{cursors.window_after})),
       resends_(std::move(cursors.resends)),
       taken_(std::min(cursors.sent, store.applied().position)),
       counted_(store.applied().position),
@@ -74,7 +75,8 @@ Schedule::Schedule(const Store& store, const Plan& plan, Cursors cursors, Durati
       replanned_at_(log_time),
       live_bytes_per_s_(recent_bytes_per_s(store, log_time)),
       kept_turn_(std::min(cursors.slowest_turn, plan.useful_turn_max)),
-      slowest_turn_(kept_turn_) {
+      slowest_turn_(kept_turn_),
+      extension_(std::clamp(cursors.extension, {}, plan.extension_max())) {
   clock_.pause(cursors.noted_at, log_time);
   for (SpanPtr& span : store.spans_after(store.sealed().position)) {
     if (span->header().last.position <= taken_) live_.add(std::move(span), true);
@@ -154,6 +156,7 @@ void Schedule::earn_next_file(Duration since_last, Duration interval,
   live_.earn(
       {.echoes = shares_.echoes, .echo = shares_.echo, .hiccup = shares_.hiccup + hiccup_surplus_},
       earned);
+  tail_.earn(earned);
   const double planned = repeatable(capacity_bytes_per_s_);
   const double spare = repeatable(kSurplus * allowance_bytes_per_s) - planned;
   window_.earn(!resend_ && is_short() ? hastened(1 + spare / shares_.pace.bytes_per_s) : earned);
@@ -195,7 +198,7 @@ void Schedule::replan(double capacity_bytes_per_s) {
       (hiccup_bytes - hiccup_bytes_) *
       std::min(to_seconds(elapsed) / to_seconds(2 * plan_.budget.seal_interval()), 1.0);
   const Demand demand{live_bytes_per_s_, std::max(hiccup_bytes_, hiccup_bytes / 2),
-                      window_.demand(now_, age())};
+                      window_.demand(now_, age()), tail_.demand()};
   const double spare =
       std::max(capacity_bytes_per_s - live_bytes_per_s_, capacity_bytes_per_s / 10);
   const double resend_max = std::min(tend_resends(), kFirstPassShare * spare);
@@ -212,6 +215,7 @@ void Schedule::replan(double capacity_bytes_per_s) {
       shares_.hiccup = std::min(shares_.hiccup, grown(before.hiccup));
   }
   capacity_bytes_per_s_ = capacity_bytes_per_s;
+  tail_.set_rate(shares_.tail);
   resend_starves_ = false;
   if (resend_) {
     const double taken = backlog_ ? 0 : shares_.total - live_bytes_per_s_;
@@ -252,6 +256,9 @@ void Schedule::follow_turn(Duration elapsed) {
       shares_.can_heal ? plan_.useful_turn_max : std::max(plan_.usual_turn_max, slowest_turn_);
   const Duration longest = std::min(std::max(slowest_turn_, fits_any_window) + elapsed / 2, top);
   slowest_turn_ = std::min(std::max(kept_turn_, slowest_turn_ - elapsed / 3), longest);
+  if (resend_) return;
+  extension_ = std::clamp(extension_ + (shares_.extends_window() ? elapsed : -elapsed), {},
+                          plan_.extension_max());
 }
 
 double Schedule::stretch() const { return plan_.stretch(kept_turn_); }
@@ -261,7 +268,11 @@ WindowFeed::Age Schedule::age() const {
 }
 
 void Schedule::move_window() {
-  const Duration oldest = clock_.wind_back(now_, plan_.window(plan_.stretch(slowest_turn_)));
+  const Duration core = plan_.window(plan_.stretch(slowest_turn_));
+  const Duration length = std::max(core, plan_.window(1) + extension_);
+  const Duration oldest_in_tail = clock_.wind_back(now_, std::max(length, plan_.tail_reach()));
+  const Duration oldest = SendingClock(clock_).wind_back(now_, length);
+  const Duration oldest_in_core = SendingClock(clock_).wind_back(now_, core);
   const Position sent_once = sent();
   std::vector<SpanPtr> window;
   for (SpanPtr& span : store_.spans_after(window_after_)) {
@@ -269,10 +280,13 @@ void Schedule::move_window() {
     if (header.kind == SpanKind::live) break;
     if (header.last.log_time < oldest && header.last.position <= sent_once)
       window_after_ = header.last.position;
+    if (header.last.log_time < oldest_in_core && header.last.position <= sent_once)
+      core_after_ = std::max(core_after_, header.last.position);
     window.push_back(std::move(span));
   }
   window_.take(window, now_);
   window_.expire(std::max(window_after_, store_.floor().position));
+  tail_.move(oldest_in_tail, window_after_);
 }
 
 // A slow disk or a busy outbox may let fewer packets out than the shares allow.
@@ -350,6 +364,7 @@ std::optional<SliceOrder> Schedule::next_sealed(bool may_mix) {
   if (resend_ && resend_->owed_s() > std::max(backlog_ ? 0 : window_.owed_s(), 0.0)) {
     order = resend_->next(may_mix);
   }
+  if (!order && tail_.owed_s() > std::max(window_.owed_s(), 0.0)) order = tail_.next(may_mix);
   if (!order && window_.owed_s() > 0) {
     order = backlog_ ? window_.next_of_first_flight() : window_.next(may_mix);
     packets_sent_ =
@@ -406,7 +421,10 @@ Cursors Schedule::cursors() const {
                   .slowest_turn = slowest_turn_,
                   .window = window_.cursor(),
                   .clock = clock_,
-                  .resends = resends_};
+                  .resends = resends_,
+                  .tail = tail_.cursor(),
+                  .extension = extension_,
+                  .core_after = core_after_};
   if (resend_) cursors.resends.front().after = resend_->sent();
   return cursors;
 }

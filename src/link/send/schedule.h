@@ -43,6 +43,12 @@ class Schedule {
   double stretch() const;
   // See Shares::can_heal.
   bool can_heal() const { return shares_.can_heal; }
+  // Whether the capacity leaves no room for even one echo of each live span.
+  bool lacks_echoes() const { return shares_.echo < live_bytes_per_s_ && !office_waits(); }
+  // Where the tail begins, if it is being sent.
+  std::optional<Position> tail_after() const {
+    return shares_.tail > 0 ? std::optional(tail_.cursor().after) : std::nullopt;
+  }
   const std::vector<CatchUpStep>& steps() const { return steps_; }
   Cursors cursors() const;
 
@@ -82,6 +88,7 @@ class Schedule {
   const Plan& plan_;
   LiveFeed live_;
   WindowFeed window_;
+  TailFeed tail_;
   std::optional<Pass> backlog_;
   NewSpans new_spans_ = NewSpans::live_and_sealed;
   std::optional<Pass> resend_;  // the first of `resends_`
@@ -91,6 +98,7 @@ class Schedule {
   Position taken_;               // all up to here has been sent or queued
   Position counted_;             // in `new_live_bytes_`
   Position window_after_;
+  Position core_after_;
   Position sealed_;  // as of the last tick
   SendingClock clock_;
   Duration now_;
@@ -107,6 +115,7 @@ class Schedule {
   double packets_sent_ = 0;
   Duration kept_turn_;
   Duration slowest_turn_;  // which the window is sized for
+  Duration extension_;     // see Plan::extension_max
   std::vector<CatchUpStep> steps_;
 };
 

@@ -123,6 +123,7 @@ Task Sender::State::tick_leading() {
     since = holds ? since.value_or(now) : std::optional<Duration>();
   };
   const Schedule& schedule = loader->schedule();
+  if (schedule.lacks_echoes()) dispatcher.hurry();
   track(stretched_since, schedule.stretch() > kStretchTolerated && !plan.budget.fastest);
   // A resend takes its room from the repeats, so only the time outside one is judged.
   if (!schedule.is_resending()) track(too_small_since, !schedule.can_heal());
@@ -167,6 +168,8 @@ void Sender::State::send(Cargo cargo) {
   manifest.wall_ns = moment.wall_ns;
   const Cursors now = cursors();
   manifest.sending_after = std::max(now.window_after, store.floor().position);
+  if (loader) manifest.tail_after = loader->schedule().tail_after();
+  if (manifest.tail_after) manifest.tail_turn = plan.tail_turn();
   manifest.resending = now.resends;
   list_new_seals();
   manifest.seals = seals;
@@ -345,7 +348,8 @@ SenderStats Sender::stats() const {
           .bytes = state.dispatcher.bytes(),
           .failed_files = state.dispatcher.failed_files(),
           .sent = cursors.sent,
-          .sending_after = cursors.window_after,
+          // A full disk may take what is sent only for outages in a row, or writes would stop.
+          .sending_after = std::max(cursors.window_after, cursors.core_after),
           .unsent_bytes = state.loader ? state.loader->schedule().unsent_bytes() : 0,
           .resending = cursors.resends,
           .resend_mbit = limit ? std::optional(*limit * 8e-6) : std::nullopt,

@@ -17,7 +17,7 @@ using testing::Field;
 // Norrvik's proportions, with a five-hundredth of its bytes and a twelfth of its times.
 constexpr Budget kSmall{.outage = 20min, .catch_up = 50s, .link_mbit = 2};
 constexpr double kSmallBytesPerS = 1000;
-constexpr Budget kTiny{.loss = 0.1, .outage = 5s, .catch_up = 2s};
+constexpr Budget kTiny{.loss = 0.1, .outage = 5s, .catch_up = 2s, .outages = 1};
 
 Duration percentile(const std::vector<Duration>& sorted, double share) {
   return sorted[static_cast<size_t>(share * (sorted.size() - 1))];
@@ -111,7 +111,13 @@ TEST(Sender, RepeatsThatASlowDiskHoldsBackShowInTheStatedCatchUp) {
     link.plant.slow_lanes(delay_max);
     link.plant.start_sender();
     link.scheduler.run_for(3min);
-    EXPECT_GT(link.office.newest.budget.catch_up, 2 * kSmall.catch_up) << to_seconds(delay_max);
+    if (link.office.newest.budget.catch_up > 2 * kSmall.catch_up) continue;
+    // Otherwise the budget's longest outage must really heal in the stated time.
+    EXPECT_EQ(delay_max, 2s);
+    link.suffer(DiodeMode::blackhole, kSmall.outage);
+    const Position sealed = link.plant.store->sealed().position;
+    link.scheduler.run_for(link.plant.sender->stats().budget.catch_up);
+    EXPECT_GE(link.office.store->applied().position, sealed);
   }
 }
 
@@ -132,6 +138,7 @@ TEST(Sender, EachStatedCatchUpIsWithinAFifthOfTheTruthAlsoOnAFollower) {
     Link link(28,
               {.outage = 2h,
                .catch_up = 150s,
+               .outages = 1,
                .link_mbit = 1,
                .files_per_hour = 7200,
                .fastest = fastest},
@@ -151,6 +158,25 @@ TEST(Sender, EachStatedCatchUpIsWithinAFifthOfTheTruthAlsoOnAFollower) {
     link.plant.sender->follow();
     EXPECT_NEAR(to_seconds(link.plant.sender->stats().budget.stated_catch_up()), leaders_s, 2);
   }
+}
+
+// One short outage heals up to a quarter sooner or later, by where the sweep happens to stand.
+TEST(Sender, BesideATailTheStatedCatchUpIsWithinAFifthOfTheMean) {
+  Link link(
+      28, {.outage = 2h, .catch_up = 150s, .link_mbit = 1, .files_per_hour = 7200, .fastest = true},
+      1000);
+  link.faults.drop = 0;
+  link.share_history(130min);
+  link.plant.start_sender();
+  double stated_s = 0;
+  double took_s = 0;
+  for (int outage = 0; outage < 5; ++outage) {
+    link.scheduler.run_for(3min + outage * 13s);
+    stated_s += to_seconds(link.office.newest.budget.catch_up_after(15min));
+    link.suffer(DiodeMode::blackhole, 15min);
+    took_s += to_seconds(link.time_to_current(10min));
+  }
+  EXPECT_NEAR(stated_s, took_s, 0.2 * took_s);
 }
 
 TEST(Sender, OneFileASecondHealsAShortOutageInAboutAMinute) {
@@ -177,8 +203,10 @@ TEST(Sender, TinyBudgetHealsAgainAndAgainAtTenPercentLoss) {
   EXPECT_LT(healed.back(), 30s);
 }
 
-TEST(Sender, NothingOlderThanTheOutagePlusThreeCatchUpsIsSentAgain) {
-  Link link(5, kTiny, 20'000);
+Duration age_of_the_oldest_repeat(int outages) {
+  Budget budget = kTiny;
+  budget.outages = outages;
+  Link link(5, budget, 20'000);
   Duration oldest{};
   link.plant.outbox->on_put = [&](const std::string& file) {
     const Manifest manifest = manifest_of(file);
@@ -190,9 +218,20 @@ TEST(Sender, NothingOlderThanTheOutagePlusThreeCatchUpsIsSentAgain) {
     }
   };
   link.plant.start_sender();
-  link.scheduler.run_for(30s);
+  link.scheduler.run_for(outages * 30s);
+  return oldest;
+}
+
+TEST(Sender, NothingOlderThanTheOutagePlusThreeCatchUpsIsSentAgain) {
+  const Duration oldest = age_of_the_oldest_repeat(1);
   EXPECT_LE(oldest, kTiny.outage + 3 * kTiny.catch_up);
   EXPECT_GE(oldest, kTiny.outage + 2 * kTiny.catch_up);
+}
+
+TEST(Sender, TheTailHasTheOutagesOfTheBudgetAndAtMostTwoMore) {
+  const Duration oldest = age_of_the_oldest_repeat(3);
+  EXPECT_LE(oldest, 5 * kTiny.outage + 3 * kTiny.catch_up);
+  EXPECT_GE(oldest, 3 * (kTiny.outage + kTiny.catch_up));
 }
 
 TEST(Sender, IdlePlantSendsBareHeartbeatsAndStopsNoting) {
@@ -208,6 +247,20 @@ TEST(Sender, IdlePlantSendsBareHeartbeatsAndStopsNoting) {
   EXPECT_GT(link.office.newest.counter, counter + 100);
   EXPECT_TRUE(link.office.newest.packets.empty());
   EXPECT_EQ(link.office.store->applied(), link.plant.store->applied());
+}
+
+TEST(Sender, AnIdlePlantsTailEndsToo) {
+  Link link(6, {.outage = 5s, .catch_up = 2s}, 20'000);
+  link.plant.start_sender();
+  link.scheduler.run_for(3s);
+  link.plant.bytes_per_s = 0;
+  link.scheduler.run_for(30s);
+  const uint64_t notes = link.plant.notes;
+  link.plant.outbox->on_put = [](const std::string& file) {
+    EXPECT_TRUE(manifest_of(file).packets.empty());
+  };
+  link.scheduler.run_for(15s);
+  EXPECT_EQ(link.plant.notes, notes);
 }
 
 TEST(Sender, GapBeyondTheBudgetIsSentOnlyWhenItsCodeIsGiven) {

@@ -226,28 +226,21 @@ TEST_F(NarrowLink, FirstFlightsMakeUpForAStorm) {
 }
 
 // Each comes before the catch-up that the plant states is over, so together they are one long one.
-TEST_F(NarrowLink, KnownBugThreeCloseOutagesNeedAResend) {
+TEST_F(NarrowLink, HealsThreeCloseOutages) {
   Link& link = start(7);
   for (const Duration length : {100s, 110s, 110s}) {
     link.suffer(DiodeMode::blackhole, length);
     link.scheduler.run_for(30s);
   }
-  const bool heals_unhelped = link.time_to_current(5min) < 5min;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals_unhelped), "heals_unhelped");
-  ASSERT_TRUE(link.plant.sender->resend(code_of_all_gaps(link)).ok());
   EXPECT_LT(link.time_to_current(5min), 5min);
 }
 
-// The second comes before the first has healed, and the window holds only one.
-TEST_F(NarrowLink, KnownBugTwoCloseOutagesNeedAResend) {
+TEST_F(NarrowLink, HealsTwoCloseOutages) {
   Link& link = start(20);
   for (int outage = 0; outage < 2; ++outage) {
     link.suffer(DiodeMode::blackhole, 2min);
     link.scheduler.run_for(5s);
   }
-  const bool heals_unhelped = link.time_to_current(2min) < 2min;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals_unhelped), "heals_unhelped");
-  ASSERT_TRUE(link.plant.sender->resend(code_of_all_gaps(link)).ok());
   EXPECT_LT(link.time_to_current(2min), 2min);
 }
 
@@ -302,8 +295,9 @@ class LimitedResend : public testing::Test {
     while (!link_.plant.sender->resend(code, mbit).ok()) mbit += 0.01;
   }
 
-  Link link_{
-      3, {.burst = 1, .outage = 5s, .catch_up = 4s, .files_per_hour = 18'000}, kLiveBytesPerS};
+  Link link_{3,
+             {.burst = 1, .outage = 5s, .catch_up = 4s, .outages = 1, .files_per_hour = 18'000},
+             kLiveBytesPerS};
 };
 
 TEST_F(LimitedResend, HealsAtTheLeastRateThatIsAccepted) {

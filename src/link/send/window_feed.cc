@@ -143,6 +143,7 @@ SealedDemand WindowFeed::demand(Duration now, const Age& age) const {
   });
   return {.bytes = static_cast<double>(all.size()),
           .spans = static_cast<double>(spans.size()),
+          .core_bytes = static_cast<double>(bytes_within(plan_.window(1), age)),
           .outage_bytes = static_cast<double>(bytes_within(plan_.budget.outage, age)),
           .unflown_bytes = static_cast<double>(all.to - flown_extent().to),
           .new_bytes_per_s = recent == spans.end() ? 0 : bytes_per_s_since(**recent),

@@ -5,9 +5,12 @@
 #include "base/hash.h"
 #include "base/tagged.h"
 #include "link/format/keys.h"
+#include "office/door/source_keys.h"
 
 namespace weir::office {
 namespace {
+
+constexpr uint64_t kChangesMax = uint64_t{1} << 32;  // of one entry, between two lists
 
 // Equal counts can differ after a restore. The shorter value grants less.
 template <class Value>
@@ -25,19 +28,16 @@ void merge_entries(const Entries& others, Entries& entries) {
 }
 
 void revoke_unlisted(Access& access) {
-  const auto list = access.keys.find(Access::kListName);
-  if (list == access.keys.end()) return;
-  const auto [count, names] = list->second;
-  const auto lists = [&names = names](const std::string& word) {
-    return std::ranges::count(names, word) > 0;
-  };
   for (auto& [name, token] : access.tokens) {
-    if (token.changes < count && !lists("token:" + name)) token.value.reset();
+    if (access.leaves_out("token:" + name, token.changes)) token.value.reset();
   }
   for (auto& [source, keys] : access.keys) {
-    if (!Access::names_a_source(source) || keys.changes >= count || lists("source:" + source))
+    const uint64_t changes = keys.changes;
+    if (!Access::names_a_source(source) || !access.leaves_out("source:" + source, changes))
       continue;
-    std::erase_if(keys.value, [&](const std::string& key) { return !lists("key:" + key_id(key)); });
+    std::erase_if(keys.value, [&](const std::string& key) {
+      return access.leaves_out("key:" + key_id(key), changes);
+    });
   }
 }
 
@@ -49,8 +49,7 @@ void heed_fates(Access& access) {
   for (auto& entry : access.keys) {
     if (!Access::names_a_source(entry.first)) continue;
     std::erase_if(entry.second.value, [&](const std::string& key) {
-      const auto fate = access.keys.find(fate_name(entry.first, key));
-      return fate != access.keys.end() && std::ranges::count(fate->second.value, key) == 0;
+      return access.bars_key(entry.first, entry.second.changes, key);
     });
   }
 }
@@ -59,15 +58,40 @@ void heed_fates(Access& access) {
 
 std::string key_id(const std::string& key) { return key.substr(0, 2 * sizeof(KeyId)); }
 
+std::string Access::event_of_key(const std::string& source, const std::string& key,
+                                 KeyEvent event) {
+  return fate_name(source, key) + static_cast<char>(event);
+}
+
+uint64_t Access::ended_at(const std::string& source, const std::string& key, KeyEvent end) const {
+  const auto count_of = [&](KeyEvent event) {
+    const auto noted = keys.find(event_of_key(source, key, event));
+    return noted == keys.end() ? 0 : noted->second.changes;
+  };
+  return count_of(KeyEvent::added_again) > count_of(end) ? 0 : count_of(end);
+}
+
+bool Access::bars_key(const std::string& source, uint64_t changes, const std::string& key) const {
+  if (const auto fate = keys.find(fate_name(source, key)); fate != keys.end())
+    return std::ranges::count(fate->second.value, key) == 0;
+  // A later entry under the same list knew of that end, so the key was added again.
+  const auto stands = [&](KeyEvent end) {
+    const uint64_t count = ended_at(source, key, end);
+    return count > 0 && (changes <= count || changes / kChangesMax != count / kChangesMax);
+  };
+  return stands(KeyEvent::revoked) || (!SourceKeys::is_retired(key) && stands(KeyEvent::retired));
+}
+
+bool Access::leaves_out(const std::string& word, uint64_t changes) const {
+  return changes < list_count() && std::ranges::count(keys.at(kListName).value, word) == 0;
+}
+
 uint64_t Access::list_count() const {
   const auto list = keys.find(kListName);
   return list == keys.end() ? 0 : list->second.changes;
 }
 
-uint64_t Access::count_above_all() const {
-  constexpr uint64_t kChangesMax = uint64_t{1} << 32;  // of one entry, between two lists
-  return list_count() + kChangesMax;
-}
+uint64_t Access::count_above_all() const { return list_count() + kChangesMax; }
 
 void Access::raise_counts_to(uint64_t count) {
   for (auto& [name, token] : tokens) token.changes = std::max(token.changes, count);
@@ -84,17 +108,21 @@ void Access::merge(const Access& other) {
 
 decltype(Access::keys) Access::fates_after(const std::string& source,
                                            const std::vector<std::string>& before,
-                                           const std::vector<std::string>& after) const {
+                                           const std::vector<std::string>& after,
+                                           bool with_fates) const {
   decltype(keys) fates;
   for (const std::string& key : before) {
     const std::string name = fate_name(source, key);
-    if (std::ranges::count(after, key) == 0) fates[name] = next_entry(keys, name, {});
+    if (with_fates && std::ranges::count(after, key) == 0) fates[name] = next_entry(keys, name, {});
   }
   for (const std::string& key : after) {
+    if (std::ranges::count(before, key) > 0) continue;
     const std::string name = fate_name(source, key);
-    if (std::ranges::count(before, key) == 0 && (keys.contains(name) || fates.contains(name))) {
-      fates[name] = next_entry(keys, name, {key});
-    }
+    if (keys.contains(name) || fates.contains(name)) fates[name] = next_entry(keys, name, {key});
+    const uint64_t count = std::max(ended_at(source, key, KeyEvent::revoked),
+                                    ended_at(source, key, KeyEvent::retired));
+    if (count > 0 && !SourceKeys::is_retired(key))
+      fates[event_of_key(source, key, KeyEvent::added_again)] = {count + 1, {}};
   }
   return fates;
 }

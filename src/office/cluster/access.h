@@ -36,8 +36,8 @@ struct Access {
   std::map<std::string, Counted<std::optional<TokenRecord>>> tokens;  // by name; empty if revoked
   std::map<std::string, Counted<std::vector<std::string>>> keys;      // by source
 
-  // Where `keys` has that list, whose words are "token:NAME", "key:ID" and "source:NAME". No source
-  // has this name.
+  // Where `keys` has that list, whose words are "token:NAME", "key:ID" and "source:NAME", and "at:"
+  // with a digest of the addresses at which it came into force. No source has this name.
   static constexpr const char* kListName = "";
 
   // All keys of a source have one count, so a later change of one could outrank the end of another.
@@ -46,10 +46,24 @@ struct Access {
   static bool names_a_source(const std::string& name) {
     return name != kListName && name.find(':') == std::string::npos;
   }
-  // The fates that change with a source's keys.
+  // The fates that change with a source's keys. Unless `with_fates`, it only lifts their ends.
   decltype(keys) fates_after(const std::string& source, const std::vector<std::string>& before,
-                             const std::vector<std::string>& after) const;
+                             const std::vector<std::string>& after, bool with_fates) const;
 
+  // A list ends what it leaves out, and so hides what a command had ended before it. Nor did 0.4.0
+  // note fates. So `keys` also has each such end (access_ends.h), under these names, with the count
+  // that its token's or source's entry then had. They have no value, since 0.4.0 would erase it.
+  enum class KeyEvent : char { revoked = '-', retired = '@', added_again = '+' };
+  static std::string end_of_token(const std::string& name) { return ':' + name; }
+  static std::string event_of_key(const std::string& source, const std::string& key,
+                                  KeyEvent event);
+  // The count of that end. 0 if there is none, or the key has been added again since.
+  uint64_t ended_at(const std::string& source, const std::string& key, KeyEvent end) const;
+  // By its fate or its end, for an entry of the source with that count.
+  bool bars_key(const std::string& source, uint64_t changes, const std::string& key) const;
+
+  // Whether the list has the last word on an entry with that count, and lacks `word`.
+  bool leaves_out(const std::string& word, uint64_t changes) const;
   // 0 without a list.
   uint64_t list_count() const;
   // A count for a new list.

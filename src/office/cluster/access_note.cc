@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "office/cluster/access_ends.h"
 #include "office/cluster/kept_access.h"
 #include "office/cluster/state_file.h"
 
@@ -72,6 +73,12 @@ AccessNote::Kind AccessNote::kind_for(const Directory& directory, const Director
   return access.list_count() < own.list_count() ? Kind::own : Kind::of_another_list;
 }
 
+Access AccessNote::own_access_for(const Directory& directory) const {
+  // A directory with a later list has all that its own earlier ones left out.
+  if (access.list_count() >= directory.access.list_count()) return access;
+  return without_what_was_left_out(access, list_access(directory, {}, {}));
+}
+
 Access AccessNote::revocations_for(const Directory& directory, const Directory& seed) const {
   const bool data_has_moved_here = !peer_urls.empty() && count_shared(peer_urls, directory) == 0;
   if (data_has_moved_here) return commanded_revocations_for(directory, seed);
@@ -82,19 +89,8 @@ Access AccessNote::revocations_for(const Directory& directory, const Directory& 
 Access AccessNote::commanded_revocations_for(const Directory& directory,
                                              const Directory& seed) const {
   if (kind_for(directory, seed) == Kind::foreign) return {};
-  const auto was_left_out = [this](const std::string& word, uint64_t changes) {
-    return changes < access.list_count() &&
-           std::ranges::count(access.keys.at(Access::kListName).value, word) == 0;
-  };
-  Access commanded = access;
-  std::erase_if(commanded.tokens, [&](const auto& token) {
-    return was_left_out("token:" + token.first, token.second.changes);
-  });
-  std::erase_if(commanded.keys, [&](const auto& keys) {
-    return Access::names_a_source(keys.first) &&
-           was_left_out("source:" + keys.first, keys.second.changes);
-  });
-  return commanded.revocations_since(list_access(directory, {}, {}));
+  const Access listed = list_access(directory, {}, {});
+  return without_what_was_left_out(access, listed).revocations_since(listed);
 }
 
 Status AccessNote::check_is_not_of_a_rollback(const Directory& directory) const {

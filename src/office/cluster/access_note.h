@@ -23,6 +23,8 @@ struct AccessNote {
 
   // For a node with that directory, and `seed` from its settings.
   Kind kind_for(const Directory& directory, const Directory& seed) const;
+  // What the directory takes from a note of its own.
+  Access own_access_for(const Directory& directory) const;
   // Those that the directory lacks, as changes to it. None if the note is foreign.
   Access revocations_for(const Directory& directory, const Directory& seed) const;
   // The same without what its list merely left out, which may have been a drill's choice.

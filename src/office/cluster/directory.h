@@ -85,6 +85,13 @@ struct BreakRecord {
   std::optional<int64_t> given_ns;
   // While it is pending and follows another history: the risks that the operator has accepted.
   std::string accepted;
+  std::vector<Admission> admissions;  // while it is pending: the runs that are to show
+};
+
+// A ruling has set an ended history aside, to be admitted once the replicas have read it.
+struct DueAdmission {
+  LineageBreak ruled;  // only who, when and why
+  std::set<uint64_t> epochs;
 };
 
 // The chain record. `breaks` and `path` say which of the spans that it has received it shows.
@@ -110,6 +117,7 @@ struct SourceRecord {
   std::vector<Landmark> discarded;  // the ends of the last runs that an operator has had deleted
   std::optional<Retirement> retirement;
   std::optional<RetentionRecord> retention;  // with its floors
+  std::optional<DueAdmission> due_admission;
 };
 
 // What the office is called in its cold store (cold/cold_tier.h).

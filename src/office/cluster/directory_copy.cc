@@ -4,6 +4,7 @@
 
 #include "base/damage.h"
 #include "base/log.h"
+#include "office/cluster/access_ends.h"
 #include "office/cluster/directory_file.h"
 #include "office/cluster/growth.h"
 #include "office/cluster/log_folders.h"
@@ -49,6 +50,15 @@ Result<Directory> load_or_rebuild(Environment environment, const OfficeOptions& 
       path);
 }
 
+bool ends_something(const Access& changes, const Directory& directory) {
+  Directory after = directory;
+  after.merge_access(changes);
+  return after.tokens != directory.tokens ||
+         std::ranges::any_of(after.sources, [&](const auto& source) {
+           return source.second.keys != directory.sources.at(source.first).keys;
+         });
+}
+
 }  // namespace
 
 Result<Directory> DirectoryCopy::load(FileSystem& fs, const std::string& folder,
@@ -89,18 +99,25 @@ Result<DirectoryCopy::Opened> DirectoryCopy::open(Environment environment,
   WEIR_ASSIGN(
       KeptAccess kept,
       unless_unread(load_state<KeptAccess>(fs, kept_path_in(options.data_folder)), KeptAccess{}));
+  const Access earlier = kept.names.empty() ? list_access(directory, {}, {}) : kept.listed;
   if (kept.names.empty() ? note.kind_for(directory, options.seed) == AccessNote::Kind::own
                          : kept.has_own_note) {
-    directory.merge_access(note.access);
+    directory.merge_access(note.own_access_for(directory));
   } else if (kept.names.empty()) {
     WEIR_TRY(at(options.access_file, note.check_is_not_of_a_rollback(directory)));
-    directory.merge_access(note.revocations_for(directory, options.seed));
+    opened.left_out = note.revocations_for(directory, options.seed);
+    directory.merge_access(note.commanded_revocations_for(directory, options.seed));
   }
-  if (kept.names.empty()) return opened;
+  if (directory.access.origin != 0 && (directory.version > 0 || !kept.names.empty()))
+    directory.merge_access(unnoted_ends(directory, earlier));
   // A lone node needs nobody's word to take a file.
-  if (directory.seats.size() == 1 && !growth) {
-    directory.merge_access(kept.revocations(directory.access));
+  const bool is_alone = directory.seats.size() == 1 && !growth;
+  if (kept.names.empty()) {
+    if (is_alone) directory.merge_access(opened.left_out);
+    if (ends_something(opened.left_out, directory)) opened.kept.emplace();
+    return opened;
   }
+  if (is_alone) directory.merge_access(kept.revocations(directory.access));
   opened.kept = std::move(kept);
   return opened;
 }
@@ -124,11 +141,13 @@ DirectoryCopy::DirectoryCopy(Environment environment, const OfficeOptions& optio
 
 void DirectoryCopy::begin_with(Opened opened) {
   kept_ = std::move(opened.kept);
+  left_out_ = std::move(opened.left_out);
   unread_ = opened.unread;
   was_erased_ = opened.was_erased;
   note_ = std::move(opened.note);
   list_count_ = opened.directory.access.count_above_all();
   remembers_access_ = opened.directory.access.origin != 0;
+  lacked_note_ = remembers_access_ && note_.access.origin == 0;
   newest_ = opened.directory;
   adopt(std::move(opened.directory));
   // The data folder and the access file may each have what the other lacks.
@@ -173,6 +192,8 @@ void DirectoryCopy::offer(const Directory& directory) {
       (note_.kind_for(directory, options_.seed) != AccessNote::Kind::own ||
        known.origin == Access::kSharedOrigin)) {
     known = current_ && directory.audit.empty() ? Access{0, known.tokens, known.keys} : Access{};
+  } else if (newer && newest_.version == 0 && known.list_count() > 0) {
+    known = AccessNote{known}.own_access_for(directory);
   }
   if (newer) newest_ = directory;
   newest_.merge_access(newer ? known : directory.access);
@@ -185,6 +206,7 @@ void DirectoryCopy::save_next() {
   if (!must_save_ || !unread_.ok() || std::exchange(saving_, true)) return;
   must_save_ = false;
   retry_at_.reset();
+  if (!kept_ || kept_is_settled_) newest_.merge_access(unnoted_ends(newest_));
   struct Outcome {
     Directory directory;
     Status access_saved;
@@ -257,14 +279,17 @@ CopyReport DirectoryCopy::report(bool vouched_for) const {
           .remembers_access = !stands_aside() && (remembers_access_ || vouched_for),
           .stands_aside = stands_aside(),
           .has_unread_file = !unread_.ok(),
-          .wall_ns = environment_.runtime.wall_ns()};
+          .wall_ns = environment_.runtime.wall_ns(),
+          .lacked_note = lacked_note_};
 }
 
 bool DirectoryCopy::hear(const NodeName& node, CopyReport copy) {
   const int64_t wall_ns = copy.wall_ns;
   peers_.record(node, std::move(copy));
-  if (wall_ns != 0 && peers_.is_partner(node))
+  if (wall_ns != 0 && peers_.is_partner(node)) {
     clocks_.hear(node, wall_ns, environment_.runtime.now());
+    read_clocks();  // before this report can confirm a request
+  }
   return !stands_aside() && peers_.is_partner(node);
 }
 
@@ -274,6 +299,12 @@ Status DirectoryCopy::check_takes_part() const {
                        environment_.transport.self(), message_of(unread_));
   }
   if (!kept_) return ok();
+  if (kept_->names.empty()) {
+    return unavailable(
+        "{} has noted a restore with --keep that its data does not know of, and has heard too few "
+        "nodes to tell whether that was a drill. If it was, you may remove {}",
+        environment_.transport.self(), options_.access_file);
+  }
   return unavailable(
       "{} was restored with --keep, and has heard too few nodes to tell whether the office "
       "remembers what was revoked",
@@ -292,19 +323,27 @@ Status DirectoryCopy::check_may_found() const {
 
 void DirectoryCopy::settle_keep_list() {
   if (!kept_ || kept_is_settled_) return;
+  const bool is_of_the_note = kept_->names.empty();
   const Electorate electorate = intended().electorate();
   const auto copy_on = [&](const NodeName& node) {
     return peers_.kinship_with(node) == Kinship::kin ? peers_.of(node) : nullptr;
   };
   const auto remembers = [&](const NodeName& node) {
-    return copy_on(node) != nullptr && copy_on(node)->remembers_access;
+    const CopyReport* copy = copy_on(node);
+    // The note of a node on an empty disk may have the same list as this one's. And so may one
+    // that was left behind when the data was copied.
+    return copy != nullptr && copy->remembers_access &&
+           (!is_of_the_note || (copy->pedigree.version > 0 && !copy->lacked_note));
   };
   const auto may_remember = [&](const NodeName& node) {
     return node != environment_.transport.self() && (copy_on(node) == nullptr || remembers(node));
   };
   if (!is_quorum(electorate, remembers)) {
-    if (is_quorum(electorate, may_remember)) return;
-    newest_.merge_access(kept_->in_force(newest_.access, list_count_));
+    const bool peers_have_it =
+        is_of_the_note && note_.kind_for(newest_, options_.seed) == AccessNote::Kind::own;
+    if (!peers_have_it && is_quorum(electorate, may_remember)) return;
+    newest_.merge_access(
+        is_of_the_note ? left_out_ : kept_->in_force(newest_.access, list_count_, options_.seed));
     // Or the next change would take the number of a copy that is restored later without a list.
     newest_.version = std::max(newest_.version, kept_->version);
   }
@@ -312,12 +351,18 @@ void DirectoryCopy::settle_keep_list() {
   save_next();
 }
 
-void DirectoryCopy::note_expiries() {
-  if (!current_ || stands_aside()) return;
+std::optional<TimeRange> DirectoryCopy::read_clocks() {
   const int64_t own_ns = environment_.runtime.wall_ns();
   const std::optional<TimeRange> now = directory_.nodes.size() == 1
                                            ? TimeRange{own_ns, own_ns}
                                            : clocks_.read(own_ns, environment_.runtime.now());
+  if (now) time_listener_(now->latest_ns);
+  return now;
+}
+
+void DirectoryCopy::note_expiries() {
+  if (!current_ || stands_aside()) return;
+  const std::optional<TimeRange> now = read_clocks();
   if (!now) return;
   Access expiries = newest_.access.expiries_at(now->earliest_ns);
   std::vector<TokenRecord> due;

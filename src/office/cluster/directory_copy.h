@@ -27,6 +27,9 @@ class DirectoryCopy {
     Status unread;            // a file could not be read, and was taken for missing
     bool was_erased = false;  // it is a founder with no copy, and its machine remembers an office
     AccessNote note;
+    // What the note's list left out, if the data never had that list. Like the list of a restore,
+    // it counts unless a quorum remembers. `kept` then has no names.
+    Access left_out;
   };
 
   // These block on the disk. `load` gives `seed` if the folder has no copy yet.
@@ -48,6 +51,8 @@ class DirectoryCopy {
   // Adopts what is newer in `directory`, once that is on disk or has failed to get there.
   void offer(const Directory& directory);
   void tick();
+  // `listener` gets the latest time that it may be by the office's clocks, whenever those are read.
+  void watch_time(std::function<void(int64_t)> listener) { time_listener_ = std::move(listener); }
 
   // `vouched_for` is as in RollCall.
   CopyReport report(bool vouched_for) const;
@@ -88,6 +93,7 @@ class DirectoryCopy {
   bool has_heard_enough() const;
   bool is_outvoted() const;
   void settle_keep_list();
+  std::optional<TimeRange> read_clocks();
   void note_expiries();
   Alarm rivals_alarm() const;
   bool lacks_this_copy(const NodeName& node) const;
@@ -96,17 +102,20 @@ class DirectoryCopy {
   const OfficeOptions& options_;
   const Roster& roster_;
   std::function<void()> changed_;
+  std::function<void(int64_t)> time_listener_ = [](int64_t) {};
   Directory directory_;
   PeerCopies peers_;
   PeerClocks clocks_;
   ExpiryWatch expiries_;
   AccessNote note_;  // as the node found it
   std::optional<KeptAccess> kept_;
+  Access left_out_;
   Status unread_;
   std::set<NodeName> offered_by_;  // while a file is unread
   uint64_t list_count_ = 0;        // for `kept_`
   bool kept_is_settled_ = false;   // in `newest_`
   bool remembers_access_ = false;
+  bool lacked_note_ = false;
   bool note_is_withheld_ = false;
   uint64_t access_digest_ = 0;
   std::optional<Directory> grown_;

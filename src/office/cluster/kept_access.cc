@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "link/format/keys.h"
 #include "office/cluster/state_file.h"
 
@@ -51,9 +52,13 @@ Access KeptAccess::revocations(const Access& access) const {
   return changes;
 }
 
-Access KeptAccess::in_force(const Access& access, uint64_t count) const {
+Access KeptAccess::in_force(const Access& access, uint64_t count, const Directory& seed) const {
   Access changes = revocations(access);
   changes.keys[Access::kListName] = {count, {names.begin(), names.end()}};
+  // A drill may be given the same names.
+  std::string urls;
+  for (const auto& [name, node] : seed.nodes) urls += node.url + ' ';
+  changes.keys[Access::kListName].value.push_back(fmt::format("at:{:016x}", checksum(urls)));
   return changes;
 }
 

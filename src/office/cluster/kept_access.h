@@ -21,8 +21,8 @@ struct KeptAccess {
 
   // The changes that leave `access` granting only what is named.
   Access revocations(const Access& access) const;
-  // Those, and the list itself with that count (access.h).
-  Access in_force(const Access& access, uint64_t count) const;
+  // Those, and the list itself with that count (access.h), at the addresses in `seed`.
+  Access in_force(const Access& access, uint64_t count, const Directory& seed) const;
 };
 
 // Whether this machine's access file is of the office whose backup this is. `has_moved` says that

@@ -19,7 +19,8 @@ struct CopyReport {
   bool remembers_access = false;
   bool stands_aside = false;  // it has a keep list, or a file that it cannot read
   bool has_unread_file = false;
-  int64_t wall_ns = 0;  // 0 from release 0.4.0
+  int64_t wall_ns = 0;       // 0 from release 0.4.0
+  bool lacked_note = false;  // it started with data, and no access file
 };
 
 // A report as it is sent. A rival reads only what follows `report`.

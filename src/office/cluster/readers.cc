@@ -61,17 +61,6 @@ class FirstReaders {
   std::map<NodeName, std::vector<const Placement*>> chains_;
 };
 
-// A ruling without a break has dismissed a rival, and nothing says where that parted.
-Position unforked_through(const SourceRecord& record) {
-  if (record.rulings > record.breaks.size() || record.pending_break) return {};
-  Position through{UINT64_MAX};
-  for (const BreakRecord& broken : record.breaks) {
-    through =
-        std::min(through, broken.followed ? broken.facts.shared_through : broken.facts.old_last);
-  }
-  return through;
-}
-
 }  // namespace
 
 void Readers::adopt(const Directory& directory, const std::map<NodeName, NodeRecord>& nodes) {
@@ -82,8 +71,7 @@ void Readers::adopt(const Directory& directory, const std::map<NodeName, NodeRec
     std::vector<ReplicaAddress>& replicas =
         preferred_
             .emplace_back(SourceLocation{.source = source,
-                                         .sensors = newest_version(directory.sensors.value),
-                                         .unforked_through = unforked_through(record)})
+                                         .sensors = newest_version(directory.sensors.value)})
             .replicas;
     for (const NodeName& node : record.placement.replicas) {
       replicas.insert(first.is_first(node, record.placement) ? replicas.begin() : replicas.end(),

@@ -135,6 +135,13 @@ struct LeftRun {
 };
 std::string describe(const std::vector<LeftRun>& runs);
 
+// One unbroken run of such spans, and the break that would show it.
+struct Admission {
+  LineageBreak facts;  // less the old lineage's end, and who ruled when and why
+  Boundary last;
+  uint64_t epoch = 0;  // of the head that leads to it, if one does
+};
+
 // The history that a new lineage would follow.
 struct Successor {
   LineageBreak facts;                    // less the old lineage's end, and who ruled when and why
@@ -155,6 +162,8 @@ struct Successor {
   std::optional<LineageBreak> past_gap;
   // The plant positions of received spans that neither history is proved to have.
   std::optional<Range> left_out;
+  // The rival had ended before its files came, so the chain follows the new history already.
+  bool came_late = false;
 };
 
 // A chain as one replica sees it.
@@ -241,9 +250,14 @@ struct ReplicaReport {
   bool lacks_copies = false;
   std::set<NodeName>
       copied_from;  // in a move, and of old copies: the nodes of which it has all that
+  std::vector<Admission> admissible;  // of `left_out`, once it has been read
 
   bool keeps_unshown() const {
     return pool_digest != 0 || !holdings.held.empty() || holdings.era < holdings.breaks;
+  }
+  // Whether its holdings describe all that, as they do in a chain with one history.
+  bool keeps_only_held() const {
+    return !takes_all && left_out.empty() && holdings.era == holdings.breaks;
   }
   bool has_unshown_of(const NodeName& node, const ReplicaReport& its) const {
     return !its.keeps_unshown() || copied_from.contains(node);

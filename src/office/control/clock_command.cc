@@ -6,23 +6,46 @@
 #include "office/lag/complete_through.h"
 
 namespace weir::office {
+namespace {
+
+// A replica believes that its peers' clocks have gone back only after some seconds, and may take
+// over their doubt before that. By the time of an alarm, each has had those seconds.
+bool is_still_finding_a_step(const std::vector<const ReplicaReport*>& open) {
+  const auto went_back = [](const ReplicaReport* one) {
+    return one->withheld && one->withheld->doubt == TimeDoubt::clocks_went_back;
+  };
+  const auto sees_it = [](const ReplicaReport* one) {
+    return one->withheld && one->withheld->now_ns < one->withheld->through_ns;
+  };
+  const auto has_alarm = [](const ReplicaReport* one) {
+    return std::ranges::any_of(one->chain.alarms, [](const ChainAlarm& raised) {
+      return raised.alarm.code == "time_withheld";
+    });
+  };
+  return std::ranges::any_of(open, went_back) && !std::ranges::all_of(open, sees_it) &&
+         std::ranges::none_of(open, has_alarm);
+}
+
+}  // namespace
 
 Result<std::string> accept_clocks(const std::string& name, const std::string& reason,
                                   const Roster& roster, SourceRecord& source) {
   if (reason.empty()) return invalid("give a reason, for the audit trail");
-  size_t open = 0;
+  std::vector<const ReplicaReport*> open;
   std::optional<WithheldTime> withheld;
   for (const NodeName& node : source.placement.replicas) {
     if (!roster.is_open(node, name)) continue;
     const ReplicaReport& report = *roster.replica_on(node, name);
     if (report.placement_version != source.placement.version) continue;
-    ++open;
+    open.push_back(&report);
     if (report.withheld) withheld = report.withheld;
   }
-  if (source.pending_break || open < source.placement.majority()) {
+  if (source.pending_break || open.size() < source.placement.majority()) {
     return unavailable("too few replicas of {} are open and up to date", name);
   }
   if (!withheld) return refused("the office does not withhold the time of {}", name);
+  if (is_still_finding_a_step(open))
+    return unavailable("the replicas of {} are still comparing their clocks", name);
   const int64_t soon_ns = add_saturating(withheld->now_ns, CompleteThrough::kDisorderMax.count());
   if (withheld->doubt == TimeDoubt::plant_unheard && withheld->through_ns > soon_ns) {
     return refused(

@@ -69,6 +69,7 @@ class Planner {
                                                        {"upgrade", &Planner::upgrade},
                                                        {"clock", &Planner::accept_clock},
                                                        {"retire-key", &Planner::retire_key},
+                                                       {"admit", &Planner::admit},
                                                        {"discard", &Planner::discard}};
     const auto verb = kVerbs.find(command_.verb);
     if (verb == kVerbs.end()) return not_found("the office has no command '{}'", command_.verb);
@@ -237,7 +238,7 @@ class Planner {
       if (report != nullptr &&
           std::ranges::any_of(report->signed_with,
                               std::bind_front(&SourceKeys::is_current, &others))) {
-        through = std::max(through.value_or(Position{}), report->signed_through);
+        through = std::max(through.value_or(Position{}), furthest_position(*source, *report));
       }
     }
     if (!through) {
@@ -285,6 +286,12 @@ class Planner {
     WEIR_ASSIGN(SourceRecord* const source, edit_source());
     WEIR_ASSIGN(const Witnesses open, witnesses(*source));
     return rule_dismissal(command_, open, *source);
+  }
+
+  Result<std::string> admit() {
+    WEIR_ASSIGN(SourceRecord* const source, edit_source());
+    WEIR_ASSIGN(const Witnesses open, witnesses(*source));
+    return rule_admission(command_, open, wall_ns_, *source);
   }
 
   Result<std::string> discard() {

@@ -128,12 +128,11 @@ void DirectoryLog::carry_out(Waiting waiting) {
       return waiting.done(able);
   }
   for (const auto& [name, source] : patch->sources) {
-    if (!weir::is_in_force(kFormatsOf041))
-      break;  // 0.4.0 could add a key again, and leave its fate
+    // 0.4.0 could add a key again, and leave its fate.
     const auto before = adopted_.sources.find(name);
     patch->access.keys.merge(adopted_.access.fates_after(
         name, before == adopted_.sources.end() ? std::vector<std::string>{} : before->second.keys,
-        source.keys));
+        source.keys, weir::is_in_force(kFormatsOf041)));
   }
   patch->access.raise_counts_to(adopted_.access.list_count());
   Spreading change{std::move(waiting), patch->based_on + 1,

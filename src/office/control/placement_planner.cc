@@ -47,7 +47,8 @@ class PlacementPlanner {
     if (std::optional<Patch> patch = admit()) return patch;
     if (!all_have_this_version()) return std::nullopt;
     for (const auto step : {&PlacementPlanner::place_again, &PlacementPlanner::finish_break,
-                            &PlacementPlanner::advance_move, &PlacementPlanner::mend}) {
+                            &PlacementPlanner::begin_due_admission, &PlacementPlanner::advance_move,
+                            &PlacementPlanner::mend}) {
       for (const auto& [name, source] : directory_.sources) {
         if (std::optional<Patch> patch = (this->*step)(name, source)) return patch;
       }
@@ -178,6 +179,19 @@ class PlacementPlanner {
     return all.sources.empty() ? std::nullopt : std::optional(std::move(all));
   }
 
+  std::optional<Patch> begin_due_admission(const std::string& name,
+                                           const SourceRecord& source) const {
+    if (!source.due_admission || source.pending_break) return std::nullopt;
+    const std::vector<const ReplicaReport*> open = ruling_replicas(name, source.placement, roster_);
+    const auto is_current = [&](const ReplicaReport* replica) {
+      return replica->placement_version == source.placement.version;
+    };
+    if (open.size() < source.placement.majority() || !std::ranges::all_of(open, is_current))
+      return std::nullopt;
+    std::optional<SourceRecord> next = after_due_admission(source, open);
+    return next ? std::optional(change(name, *std::move(next))) : std::nullopt;
+  }
+
   // A majority at rest at one position covers every read that was ever served.
   std::optional<Patch> finish_break(const std::string& name, const SourceRecord& source) const {
     if (!source.pending_break) return std::nullopt;
@@ -250,8 +264,8 @@ class PlacementPlanner {
     if (joining.has_unshown_of(move.leaving, leaving)) return true;
     // Release 0.4.0 makes no audit. Its holdings will do for a chain with one history.
     const Holdings& wanted = leaving.holdings;
-    return roster_.report_of(move.joining)->formats.known < kFormatsOf041 && !leaving.takes_all &&
-           leaving.left_out.empty() && wanted.era == wanted.breaks && !joining.lacks_pools &&
+    return roster_.report_of(move.joining)->formats.known < kFormatsOf041 &&
+           leaving.keeps_only_held() && !joining.lacks_pools &&
            covers(joining.holdings.held, wanted.held) &&
            covers(joining.holdings.held_files, wanted.held_files);
   }

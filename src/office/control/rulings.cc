@@ -70,6 +70,86 @@ void retire(const auto& epochs, const Descent& chosen, SourceRecord& source) {
   source.retired_epochs.erase(newest_epoch(chosen));
 }
 
+Status check_has_left_out(const std::string& name, const Witnesses& witnesses) {
+  if (std::ranges::any_of(witnesses,
+                          [](const ReplicaReport* one) { return one->fork.has_value(); }))
+    return refused("{} is forked. Choose a history first", name);
+  if (std::ranges::all_of(witnesses,
+                          [](const ReplicaReport* one) { return one->left_out.empty(); }))
+    return refused("{} keeps nothing that it does not show", name);
+  return ok();
+}
+
+void sign(LineageBreak& facts, const LineageBreak& ruled) {
+  facts.wall_ns = ruled.wall_ns;
+  facts.actor = ruled.actor;
+  facts.reason = ruled.reason;
+}
+
+std::string describe(const std::vector<Admission>& runs) {
+  std::vector<std::string> texts;
+  texts.reserve(runs.size());
+  for (const Admission& run : runs) {
+    texts.push_back(fmt::format("positions {} to {}, last written at {}",
+                                run.facts.read_after() + 1, run.last.position,
+                                format_wall(run.last.wall_ns)));
+  }
+  return fmt::format("{}", fmt::join(texts, "; "));
+}
+
+std::vector<Admission> agreed_runs(const Witnesses& witnesses) {
+  const std::vector<Admission>& runs = witnesses.front()->admissible;
+  const auto agrees = [&](const ReplicaReport* report) {
+    return std::ranges::equal(report->admissible, runs, {}, &Admission::last, &Admission::last);
+  };
+  return std::ranges::all_of(witnesses, agrees) ? runs : std::vector<Admission>();
+}
+
+// The chain has the new history already. So it keeps to that, and then admits the old one.
+Result<std::string> rule_on_late_history(OfficeCommand command, const Witnesses& witnesses,
+                                         int64_t wall_ns, SourceRecord& source) {
+  for (const ReplicaReport* report : witnesses) {
+    if (report->chain.successor && report->chain.successor->came_late && !report->choices.empty())
+      command.arguments["keep"] = name_of(report->choices.front());
+  }
+  const std::set<uint64_t> retired_before = source.retired_epochs;
+  WEIR_TRY(rule_dismissal(command, witnesses, source).status());
+  const std::string reason = argument(command, "reason");
+  source.due_admission = {{.wall_ns = wall_ns, .actor = command.actor, .reason = reason}, {}};
+  for (const Tip& tip : source.path.set_aside) {
+    if (!retired_before.contains(tip.epoch)) source.due_admission->epochs.insert(tip.epoch);
+  }
+  return fmt::format("{} has the new history already, and will admit the old one: {}",
+                     argument(command, "source"), reason);
+}
+
+// An era for each run, and one in which the followed history goes on from where `replica` stands.
+SourceRecord after_admission(SourceRecord source, const ReplicaReport& replica) {
+  BreakRecord ruled = *std::exchange(source.pending_break, std::nullopt);
+  const Position applied = replica.holdings.applied;
+  ruled.admissions.push_back({.facts = {.lineage = replica.lineage,
+                                        .new_after = applied,
+                                        .shared_through = applied,
+                                        .shared_era = source.breaks.size(),
+                                        .seam = SeamBounds{applied},
+                                        .resumes = true}});
+  Landmark end{applied, replica.hash};
+  Position shown_end = replica.position;
+  for (const auto& [facts, last, epoch] : ruled.admissions) {
+    BreakRecord record{.facts = facts, .ended_at = shown_end};
+    sign(record.facts, ruled.facts);
+    record.facts.old_last = end.position;
+    record.facts.old_hash = end.hash;
+    record.facts.hides_earlier_rows = true;
+    ++source.rulings;
+    add_break(source, std::move(record));
+    if (facts.resumes) break;
+    end = last.landmark();
+    shown_end = std::max(shown_end + 1, facts.new_after) + (last.position - facts.new_after);
+  }
+  return source;
+}
+
 }  // namespace
 
 Result<std::string> rule_new_lineage(const OfficeCommand& command, const Witnesses& witnesses,
@@ -100,10 +180,12 @@ Result<std::string> rule_new_lineage(const OfficeCommand& command, const Witness
     return refused("no plant has been heard for {} to follow; try again when its files arrive",
                    name);
   }
+  if (successor->came_late && weir::is_in_force(kFormatsOf041))
+    return rule_on_late_history(command, witnesses, wall_ns, source);
   if (successor->contested) {
     return refused(
         "the old history of {} is still being sent. Stop one of the two plants first; to keep the "
-        "old one, use dismiss-fork",
+        "old one, use dismiss-fork. `weir source admit` can then show the other's samples too",
         name);
   }
   std::vector<Risk> risks = risks_of(*successor, name);
@@ -129,6 +211,15 @@ Result<std::string> rule_new_lineage(const OfficeCommand& command, const Witness
   return fmt::format("{} goes on with lineage {:016x}{}{}: {}", name, facts.lineage,
                      successor->rival ? "" : fmt::format(" after its position {}", facts.new_after),
                      accepted.empty() ? "" : ", accepting " + accepted, facts.reason);
+}
+
+std::optional<SourceRecord> after_due_admission(SourceRecord source, const Witnesses& witnesses) {
+  std::vector<Admission> runs = agreed_runs(witnesses);
+  if (runs.empty()) return std::nullopt;
+  const DueAdmission due = *std::exchange(source.due_admission, std::nullopt);
+  std::erase_if(runs, [&](const Admission& run) { return !due.epochs.contains(run.epoch); });
+  if (!runs.empty()) source.pending_break = BreakRecord{.facts = due.ruled, .admissions = runs};
+  return source;
 }
 
 std::optional<std::string> reason_to_drop_ruling(const std::string& name,
@@ -159,6 +250,7 @@ std::optional<std::string> reason_to_drop_ruling(const std::string& name,
 
 std::optional<SourceRecord> after_next_break(SourceRecord source, const Witnesses& witnesses) {
   const ReplicaReport& first = *witnesses.front();
+  if (!source.pending_break->admissions.empty()) return after_admission(std::move(source), first);
   BreakRecord record;
   if (!source.pending_break->followed) {
     record = *source.pending_break;
@@ -167,11 +259,8 @@ std::optional<SourceRecord> after_next_break(SourceRecord source, const Witnesse
   } else {
     const std::optional<Successor> successor = successor_among(witnesses);
     if (!successor || !successor->rival) return std::nullopt;
-    const LineageBreak& ruled = source.pending_break->facts;
     record.facts = successor->past_gap.value_or(successor->facts);
-    record.facts.wall_ns = ruled.wall_ns;
-    record.facts.actor = ruled.actor;
-    record.facts.reason = ruled.reason;
+    sign(record.facts, source.pending_break->facts);
     if (!successor->past_gap) {
       record.followed = successor->rival;
       record.began_ns = successor->began_ns;
@@ -228,6 +317,7 @@ Result<std::string> rule_dismissal(const OfficeCommand& command, const Witnesses
         list_of(all));
   }
   source.path = {kept->path.head};
+  source.due_admission.reset();
   std::set<uint64_t> retired;
   for (const Choice* choice : all) {
     if (differs(choice)) continue;
@@ -242,17 +332,54 @@ Result<std::string> rule_dismissal(const OfficeCommand& command, const Witnesses
                      argument(command, "reason"));
 }
 
+Result<std::string> rule_admission(const OfficeCommand& command, const Witnesses& witnesses,
+                                   int64_t wall_ns, SourceRecord& source) {
+  const std::string name = argument(command, "source");
+  if (!weir::is_in_force(kFormatsOf041))
+    return refused(
+        "release 0.4.0 could not read what this stores. Run `weir upgrade finish` first");
+  WEIR_TRY(check_has_left_out(name, witnesses));
+  std::vector<Admission> runs = agreed_runs(witnesses);
+  if (runs.empty()) {
+    return unavailable(
+        "the replicas of {} have not settled on what they can admit. That waits until no file of "
+        "another history has come for 10 s, and the chain has caught up since its last ruling. "
+        "Spans that are older than its retention cannot be admitted",
+        name);
+  }
+  if (const std::string only = argument(command, "only"); !only.empty()) {
+    const std::set<std::string> ends = absl::StrSplit(only, ',');
+    const auto end_of = [](const Admission& run) {
+      return fmt::to_string(run.last.position.value);
+    };
+    for (const std::string& end : ends) {
+      if (std::ranges::count(runs, end, end_of) == 0)
+        return refused("no run of {} ends at position '{}'. It has {}", name, end, describe(runs));
+    }
+    std::erase_if(runs, [&](const Admission& run) { return !ends.contains(end_of(run)); });
+  }
+  const Risk mixing{"mixed-histories",
+                    fmt::format("{} will show these runs for good, whichever plant wrote them: {}. "
+                                "To take only some, give their last positions as --only",
+                                name, describe(runs))};
+  WEIR_TRY(accept({mixing}, argument(command, "accept")).status());
+  const std::string reason = argument(command, "reason");
+  source.pending_break = BreakRecord{
+      .facts = {.wall_ns = wall_ns, .actor = command.actor, .reason = reason}, .admissions = runs};
+  ++source.placement.version;
+  return fmt::format("{} admits {}: {}", name, describe(runs), reason);
+}
+
 Result<std::string> rule_discard(const OfficeCommand& command, const Witnesses& witnesses,
                                  SourceRecord& source) {
   const std::string name = argument(command, "source");
+  WEIR_TRY(check_has_left_out(name, witnesses));
   std::set<Landmark> ends;
   std::vector<LeftRun> runs;
   for (const ReplicaReport* report : witnesses) {
-    if (report->fork) return refused("{} is forked. Choose a history first", name);
     for (const LeftRun& run : report->left_out) ends.insert(run.last);
     if (report->left_out.size() > runs.size()) runs = report->left_out;
   }
-  if (ends.empty()) return refused("{} keeps nothing that it does not show", name);
   const Risk deletion{"deletion",
                       fmt::format("this deletes {} of {}, which may be the only copy. A "
                                   "backup would keep it",

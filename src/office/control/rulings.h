@@ -15,8 +15,14 @@ Result<std::string> rule_new_lineage(const OfficeCommand& command, const Witness
                                      int64_t wall_ns, SourceRecord& source);
 Result<std::string> rule_dismissal(const OfficeCommand& command, const Witnesses& witnesses,
                                    SourceRecord& source);
+Result<std::string> rule_admission(const OfficeCommand& command, const Witnesses& witnesses,
+                                   int64_t wall_ns, SourceRecord& source);
 Result<std::string> rule_discard(const OfficeCommand& command, const Witnesses& witnesses,
                                  SourceRecord& source);
+
+// The record with its due admission pending or, if that has nothing to show, without it. Empty if
+// the witnesses cannot tell yet.
+std::optional<SourceRecord> after_due_admission(SourceRecord source, const Witnesses& witnesses);
 
 // Why the pending break must not take its next step, for witnesses that are at rest. They may know
 // more than those of the ruling did, and no break is made at a risk that nobody has accepted.

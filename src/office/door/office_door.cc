@@ -48,12 +48,27 @@ HeardFile heard_file(gateway::Arrival arrival, const FileHead& head) {
   return file;
 }
 
-Result<HeardFile> check_arrival(gateway::Arrival arrival, const SourceKeys& keys) {
+// Whether it knows of a key's retirement only from its machines' notes. Otherwise it had heard of
+// every history under that key by then, and any other is of someone who has kept the key.
+bool is_from_before_a_retirement(const Directory& directory, const std::string& source) {
+  return std::ranges::any_of(directory.sources.at(source).keys, [&](const std::string& key) {
+    const auto retires_it = [&](const AuditEvent& event) {
+      return event.action == "retire-key" && event.detail.find(key_id(key)) != std::string::npos;
+    };
+    return SourceKeys::is_retired(key) && std::ranges::none_of(directory.audit, retires_it);
+  });
+}
+
+Result<HeardFile> check_arrival(gateway::Arrival arrival, const SourceKeys& keys, bool may_be_old) {
   FileHead head = keys.read_head(arrival.head);
-  if (head.rejection) {
-    const Keyring retired{{arrival.source, keys.retired_after({})}};
-    if (arrival.waited && !read_signed_head(arrival.head, retired).rejection)
+  if (head.rejection && arrival.waited) {
+    FileHead old = read_signed_head(arrival.head, {{arrival.source, keys.retired_after({})}});
+    // Only the heads in a gateway's cache tell a restored office of the histories before this one.
+    if (!old.rejection && !may_be_old)
       return unavailable("it has waited since before its key was retired");
+    if (!old.rejection) head = std::move(old);
+  }
+  if (head.rejection) {
     return forbidden("a head of {} is {}: {}", arrival.source, name_of(*head.rejection),
                      head.detail);
   }
@@ -183,10 +198,12 @@ void OfficeDoor::hear(gateway::Arrival arrival, const FileHead* checked) {
   if (checked != nullptr && (*keys)->is_current(checked->key_id)) {
     return pass_on(heard_file(std::move(arrival), *checked));
   }
+  const bool may_be_old =
+      arrival.passage.is_retold && is_from_before_a_retirement(directory_, source);
   environment_.runtime.offload(
       kLiveLane,
-      [arrival = std::move(arrival), keys = *keys]() mutable {
-        return check_arrival(std::move(arrival), *keys);
+      [may_be_old, arrival = std::move(arrival), keys = *keys]() mutable {
+        return check_arrival(std::move(arrival), *keys, may_be_old);
       },
       [this, source, keys = *keys](Result<HeardFile> file) {
         if (!check_keys_stand(source, keys).ok()) return;

@@ -270,6 +270,65 @@ TEST_F(AtTheDoor, ARetiredKeyProvesWhatItSignedBeforeAndNothingLater) {
   EXPECT_TRUE(absl::IsPermissionDenied(put(seals().at(1)).status()));
 }
 
+class ChangeOfKey : public AtTheDoor {
+ protected:
+  void change_key() {
+    ASSERT_TRUE(run("add-key", kNextKey).ok());
+    signers_ = {kNextKey};
+    world_.run_for(2s);
+    ASSERT_EQ(run("retire-key", kKey).status(), ok());
+  }
+  void rebuild_plant() {
+    world_.plant().stop();
+    world_.run_for(1s);
+    world_.start_plant("s01");
+    world_.run_for(2s);
+  }
+};
+
+TEST_F(ChangeOfKey, AHeadInAGatewaysCacheStillShowsAnotherHistory) {
+  const Directory backup = world_.any().directory();
+  change_key();
+  signers_.clear();
+  rebuild_plant();
+  const auto forks = [&, head = write_head("s01", newest_, {&kKey, 1})](bool is_retold) {
+    door().hear({"s01", head, head.size(), true, {}, {.is_retold = is_retold}}, nullptr);
+    world_.run_for(3s);
+    return world_.chain().report.state == ChainState::forked;
+  };
+  EXPECT_FALSE(forks(true)) << "in the office that retired the key";
+
+  for (const NodeName node : {"o1", "o2", "o3"}) {
+    world_.crash(node);
+    FileSystem& disk = world_.machine(node).disk;
+    const std::vector<std::string> names = disk.list("/data").value();
+    for (const std::string& name : names) {
+      if (name != "chains") disk.remove("/data/" + name).IgnoreError();
+    }
+    ASSERT_EQ(DirectoryCopy::save(disk, "/data", backup), ok());
+  }
+  for (const NodeName node : {"o1", "o2", "o3"}) world_.start(node);
+  world_.run_for(5s);
+  EXPECT_FALSE(forks(false));
+  EXPECT_TRUE(forks(true));
+}
+
+TEST_F(ChangeOfKey, TheOldKeyStillProvesALongerHistoryFromBeforeARuling) {
+  world_.run_for(40s);
+  world_.plant().idle = true;
+  world_.run_for(10s);
+  const std::vector<SpanPtr> old = world_.plant().store().spans_after({});
+  for (const SpanPtr& span : old) ASSERT_EQ(put(span).status(), ok());
+  const SpanProof proof = proof_of(old.back());
+  rebuild_plant();
+  for (const SpanPtr& span : world_.plant().store().spans_after({}))
+    ASSERT_EQ(put(span).status(), ok());
+  ASSERT_TRUE(world_.eventually([&] { return world_.run("new-lineage", kRuling).ok(); }));
+  change_key();
+  ASSERT_LT(newest_.head.position, proof.span.range.last);
+  EXPECT_EQ(put(old.back(), proof).status(), ok());
+}
+
 TEST_F(AtTheDoor, AGatewayThatWithholdsSpansShowsAsLagWhateverItClaims) {
   const SpanPtr span = seals().front();
   ASSERT_TRUE(put(span).ok());

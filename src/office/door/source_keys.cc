@@ -62,4 +62,19 @@ Status SourceKeys::check(const SpanProof& proof, gateway::Checked checked) const
                    proof.span.range.after + 1, proof.span.range.last);
 }
 
+Position furthest_position(const SourceRecord& record, const ReplicaReport& replica) {
+  Position furthest = replica.signed_through;
+  const auto note = [&](Position position) { furthest = std::max(furthest, position); };
+  const auto note_path = [&](const Path& path) {
+    note(path.head.head.position);
+    for (const Tip& tip : path.set_aside) note(tip.landmark.position);
+  };
+  note_path(record.path);
+  for (const BreakRecord& ruled : record.breaks) note(ruled.facts.old_last);
+  for (const Landmark& end : record.discarded) note(end.position);
+  for (const Choice& choice : replica.choices) note_path(choice.path);
+  for (const LeftRun& run : replica.left_out) note(run.last.position);
+  return furthest;
+}
+
 }  // namespace weir::office

@@ -1,11 +1,14 @@
 // What a source's keys may sign.
 //
-// A *retired* key signs no more files, but still proves the spans up to the position at which its
-// plant was heard under another key. So a planned change of key strands nothing at a gateway. The
-// directory lists it as the key, "@" and that position.
+// A *retired* key signs no more files. It still proves the heads in a gateway's cache, and the
+// spans up to the furthest position that any history of its plant had at the retirement. So a
+// planned change of key strands nothing at a gateway. The directory lists it as the key, "@" and
+// that position.
 #pragma once
 
 #include "gateway/door.h"
+#include "office/cluster/directory.h"
+#include "office/cluster/report.h"
 
 namespace weir::office {
 
@@ -33,5 +36,9 @@ class SourceKeys {
   std::vector<PublicKey> current_;
   std::vector<std::pair<PublicKey, Position>> retired_;
 };
+
+// A plant position that no history known to the record or the replica goes beyond. One from before
+// a restore or a rebuild may have come much further than the present one.
+Position furthest_position(const SourceRecord& record, const ReplicaReport& replica);
 
 }  // namespace weir::office

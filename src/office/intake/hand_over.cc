@@ -69,7 +69,7 @@ HandOver::HandOver(Environment environment, const Roster& roster, gateway::Engin
   calls_.serve<HandedFile>(
       [take = std::move(take)](const NodeName&, HandedFile file, auto respond) {
         take({.file = std::move(file.parts).as_file(),
-              .accepted =
+              .finished =
                   [respond = std::move(respond)](const Result<gateway::Receipt>& taken) mutable {
                     taken.ok() ? respond(Done{}) : respond(taken.status());
                   },
@@ -176,7 +176,7 @@ void HandOver::solve(const UploadPtr& upload, std::vector<NodeName> replicas,
     // These need no solving, and should not wait for another node.
     return chain.take_live(upload, is_whole_live_span,
                            [this, upload, node, replicas, done = std::move(done)]() mutable {
-                             upload->accept(upload->receipt());
+                             upload->accept_early(upload);
                              send(upload, *node, std::move(replicas), std::move(done));
                            });
   }

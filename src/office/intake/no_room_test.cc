@@ -1,6 +1,4 @@
 // What becomes of packets that a replica cannot keep.
-#include <gtest/gtest-spi.h>
-
 #include "link/format/resend_code.h"
 #include "link/send/export.h"
 #include "office/test_world.h"
@@ -142,27 +140,25 @@ TEST(NoRoom, SpansBeyondAGapStayIfTheDiskHasRoomAgain) {
 
 // The backlog has about 90 kB. Its old shards cross with young ones riding on them, and the node
 // drops those young ones for room.
-TEST(NoRoom, KnownBugWithRoomForHalfOfABacklogItNeedsAResend) {
-  World world(
-      {.nodes = 3,
-       .office = {.chain = {.store = {.held_bytes_max = 10'000}, .spool_bytes_max = 40'000}}});
-  world.plant().rows_per_tick = 40;
-  world.run_for(3s);
-  world.link().divert = [](const SharedBytes&) {};
-  world.run_for(kSmallBudget.outage - 2s);
-  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o1"); };
-  const bool heals_unaided = world.catches_up();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals_unaided), "heals_unaided");
-  EXPECT_TRUE(world.eventually(
-      [&] {
-        world.resend_what_alarms_ask_for();
-        return world.chain().report.state == ChainState::live;
-      },
-      3min));
-  EXPECT_TRUE(world.catches_up());
+TEST(NoRoom, ABacklogHealsWithRoomForOnlyAPartOfIt) {
+  for (const uint64_t room : {40'000, 15'000}) {
+    World world(
+        {.nodes = 3,
+         .office = {.chain = {.store = {.held_bytes_max = 10'000}, .spool_bytes_max = room}},
+         .budget = {.outage = kSmallBudget.outage, .catch_up = kSmallBudget.catch_up}});
+    world.plant().rows_per_tick = 40;
+    world.run_for(3s);
+    world.link().divert = [](const SharedBytes&) {};
+    world.run_for(kSmallBudget.outage - 2s);
+    world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o1"); };
+    const Position written = world.plant().store().position();
+    EXPECT_TRUE(world.eventually([&] { return world.chain().applied >= written; }, 90s)) << room;
+    EXPECT_TRUE(world.catches_up()) << room;
+    EXPECT_TRUE(world.reaches(ChainState::live)) << room;
+  }
 }
 
-TEST(SlowSolver, KnownBugARestartLosesThePacketsThatWaitForIt) {
+TEST(SlowSolver, ARestartKeepsThePacketsThatWaitForIt) {
   for (const bool restarts : {false, true}) {
     World world({.nodes = 1});
     world.run_for(3s);
@@ -177,13 +173,7 @@ TEST(SlowSolver, KnownBugARestartLosesThePacketsThatWaitForIt) {
       world.kill("o1");
       world.start("o1");
     }
-    const bool needs_no_second_turn =
-        world.eventually([&] { return world.chain().applied >= sealed; }, 10s);
-    if (restarts) {
-      EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(needs_no_second_turn), "needs_no_second_turn");
-    } else {
-      EXPECT_TRUE(needs_no_second_turn);
-    }
+    EXPECT_TRUE(world.eventually([&] { return world.chain().applied >= sealed; }, 10s)) << restarts;
   }
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/wall.h"
-#include "link/format/manifest.h"
 
 namespace weir::office {
 namespace {
@@ -27,7 +26,10 @@ CompleteThrough::CompleteThrough(const std::optional<Anchor>& anchor, const Save
       accepted_{saved.acceptances},
       doubt_(saved.doubt),
       quiet_(saved.quiet),
-      stamp_lead_(saved.stamp_lead) {
+      stamp_lead_(saved.stamp_lead),
+      reckoning_(saved.reckoning),
+      peer_may_have_time_(saved.reckoning.began_empty) {
+  reckoning_.began_empty |= !anchor && !saved.last_file;
   go_by(saved.last_file);
   if (saved.through_ns) ahead_ = {saved.position, *saved.through_ns};
   if (!anchor || last_file_ || ahead_ || doubt_ || saved.acceptances > 0) return;
@@ -48,6 +50,7 @@ void CompleteThrough::lower_to(std::optional<int64_t> ns) {
   for (std::optional<int64_t>* one : {&through_ns_, &unsaved_ns_, &saving_ns_, &reached_ns_})
     *one = std::min(*one, ns);
   quiet_.reset();
+  reckoning_.dated.reset();
 }
 
 bool CompleteThrough::follow(std::vector<Ruling> rulings, const ClockAcceptance& accepted) {
@@ -74,6 +77,7 @@ void CompleteThrough::heed_rulings(size_t count) {
     if (ahead_ && (ahead_->first > ruling.ended_at || !ruling.began_ns)) ahead_.reset();
     if (ahead_) ahead_->second = std::min(ahead_->second, *ruling.began_ns);
     go_by(ruling.heard);
+    reckoning_ = {.began_empty = reckoning_.began_empty};
   }
 }
 
@@ -134,10 +138,26 @@ std::optional<int64_t> CompleteThrough::backed_ns(int64_t stamp_ns) const {
   return add_saturating(stamp_ns, -std::max(stamp_lead_, 0ns).count());
 }
 
+void CompleteThrough::heard(Instant file, const Manifest& manifest) {
+  last_file_ = file;
+  if (!manifest.epochs.empty()) reckoning_.elected_at = manifest.epochs.back().log_time;
+  const Duration lead(add_saturating(manifest.wall_ns, -std::max<int64_t>(file.wall_ns, 0)));
+  reckoning_.plant_lead = lead > kLagTolerance ? lead : 0ns;
+}
+
+// Empty if a peer knows better.
+std::optional<int64_t> CompleteThrough::latest_ns_of(Instant boundary) const {
+  if (boundary.monotonic >= reckoning_.elected_at) return INT64_MAX;
+  if (reckoning_.dated) return allowed_by(*reckoning_.dated, boundary);
+  if (reckoning_.began_empty && peer_may_have_time_) return std::nullopt;
+  return add_saturating(boundary.wall_ns, -reckoning_.plant_lead.count());
+}
+
 void CompleteThrough::reach(Instant boundary, int64_t wall_now_ns) {
   end_quiet(boundary);
-  if (!last_file_ || stamp_lead_ == PlantHealth::kUnknownLead) return;
-  int64_t ns = reach_unsaved(boundary, 0s, wall_now_ns);
+  const std::optional<int64_t> latest_ns = latest_ns_of(boundary);
+  if (!last_file_ || !latest_ns || stamp_lead_ == PlantHealth::kUnknownLead) return;
+  int64_t ns = reach_unsaved(boundary, 0s, std::min(wall_now_ns, *latest_ns));
   for (const std::optional<Instant>& file : saved_files_) {
     if (file) ns = std::min(ns, allowed_by(*file, boundary));
   }
@@ -151,10 +171,12 @@ void CompleteThrough::reach_heartbeat(const Boundary& last, Instant moment, Dura
   quiet_ = {{last.log_time, last.wall_ns}, quiet_ ? std::max(quiet_->until_ns, ns) : ns};
 }
 
-int64_t CompleteThrough::reach_unsaved(Instant moment, Duration margin, int64_t wall_now_ns) {
-  const std::optional<int64_t> ns = add_saturating(
-      std::min({*backed_ns(moment.wall_ns), wall_now_ns, allowed_by(*last_file_, moment)}),
-      -margin.count());
+int64_t CompleteThrough::reach_unsaved(Instant moment, Duration margin, int64_t latest_ns) {
+  const int64_t moment_ns =
+      std::min({*backed_ns(moment.wall_ns), latest_ns, allowed_by(*last_file_, moment)});
+  reckoning_.dated = {moment.monotonic, moment_ns};
+  reckoning_.began_empty = false;
+  const std::optional<int64_t> ns = add_saturating(moment_ns, -margin.count());
   unsaved_ns_ = std::max(unsaved_ns_, ns);
   reached_ns_ = std::max(reached_ns_, ns);
   return *ns;
@@ -209,7 +231,8 @@ CompleteThrough::Saved CompleteThrough::saved() const {
           .acceptances = accepted_.count,
           .doubt = doubt_,
           .quiet = quiet_,
-          .stamp_lead = stamp_lead_};
+          .stamp_lead = stamp_lead_,
+          .reckoning = reckoning_};
 }
 
 CompleteThrough::Saved CompleteThrough::begin_saving() {

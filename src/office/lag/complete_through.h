@@ -2,7 +2,9 @@
 //
 // It is the plant's wall time at the newest moment that the replica holds, but never later than the
 // office's own clock allows: that moment was before the last file left, by at least the log time
-// between the two. So it takes the clocks of both sides to vouch for a time.
+// between the two. So it takes the clocks of both sides to vouch for a time. Log time omits the
+// pause before an election, so a moment before the last one is also dated forward from an earlier
+// moment.
 //
 // It is a maximum, and only an operator lowers it: by a ruling, or by accepting the clocks. Where a
 // time that was given may overstate, and a lower one would go back, neither is shown. That is so
@@ -17,6 +19,7 @@
 #include <vector>
 
 #include "base/wire.h"
+#include "link/format/manifest.h"
 #include "office/lag/lag.h"
 #include "query/sources.h"
 #include "span/model.h"
@@ -54,6 +57,14 @@ class CompleteThrough {
     int64_t until_ns = 0;
   };
 
+  // What dates the moments that the last file cannot.
+  struct Reckoning {
+    Duration elected_at = Duration::min();  // that file's sender, in log time
+    Duration plant_lead{};                  // of that sender's clock over the office's
+    std::optional<Instant> dated;           // the last moment reached, and the time given to it
+    bool began_empty = false;               // and has dated nothing since
+  };
+
   // Kept in a replica's store, and in its backups.
   struct Saved {
     static constexpr std::string_view kMagic = "WEIROTHR";
@@ -69,6 +80,7 @@ class CompleteThrough {
     std::optional<Doubt> doubt;
     std::optional<Quiet> quiet;
     Duration stamp_lead{};
+    Reckoning reckoning;
   };
 
   // What a read shows in place of `ns`.
@@ -89,7 +101,9 @@ class CompleteThrough {
   // Where the store stands, as a shown position, and the era that this lies in.
   void stand_at(Position position, uint64_t era);
   // A file that is newer than all before it: its log time, and when it left by the office's clock.
-  void heard(Instant file) { last_file_ = file; }
+  void heard(Instant file, const Manifest& manifest);
+  // A replica that began empty leaves it to such a peer to date what lies before an election.
+  void set_peer_may_have_time(bool may) { peer_may_have_time_ = may; }
   // As PlantHealth::stamp_lead, for the moments that the store reaches next.
   void set_stamp_lead(Duration lead) { stamp_lead_ = lead; }
   // Such a moment's time, as far as two of the plant's clocks back it.
@@ -123,7 +137,8 @@ class CompleteThrough {
 
  private:
   void heed_rulings(size_t count);
-  int64_t reach_unsaved(Instant moment, Duration margin, int64_t wall_now_ns);
+  int64_t reach_unsaved(Instant moment, Duration margin, int64_t latest_ns);
+  std::optional<int64_t> latest_ns_of(Instant boundary) const;
   void end_quiet(Instant boundary);
   void lower_to(std::optional<int64_t> ns);
   void go_by(std::optional<Instant> file);
@@ -142,6 +157,8 @@ class CompleteThrough {
   std::optional<Doubt> doubt_;
   std::optional<Quiet> quiet_;
   Duration stamp_lead_;
+  Reckoning reckoning_;
+  bool peer_may_have_time_;
   // A time that holds only once the store has come as far again, and that bounds any other so long.
   std::optional<std::pair<Position, int64_t>> ahead_;
 };

@@ -272,7 +272,12 @@ Duration LagEstimator::delay() const {
 }
 
 Duration LagEstimator::delay_at_most() const {
-  if (session_.baseline || !earlier_) return delay();
+  if (session_.baseline) return delay();
+  // Another leader may have another clock, and a queue that drains keeps no steady pace.
+  const bool offset_holds =
+      offset_ && (!session_.paced || (anchor_ && anchor_->session == session_.id));
+  if (!earlier_)
+    return std::max(delay(), offset_holds ? expected_delay(last_sent_, last_arrived_) : 0s);
   return std::max(delay(), last_arrived_.monotonic - last_sent_.monotonic - earlier_->difference);
 }
 

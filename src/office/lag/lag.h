@@ -104,6 +104,7 @@ class LagEstimator {
   // The last file's, beyond the transit. With no baseline, how much it has grown in this session.
   Duration delay() const;
   // The same, but with no baseline it goes by the last leader's, and so includes the pause between.
+  // Without that too, it takes the wall clocks to be as far apart as they were.
   Duration delay_at_most() const;
 
   LagMemory memory() const { return {offset_, anchor_}; }

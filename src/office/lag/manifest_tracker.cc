@@ -107,7 +107,7 @@ void ManifestTracker::take_news(const Manifest& manifest, Instant arrived,
   awaited_.back().earlier_lead = std::max(lead, newest_lead_);
   // A leader soon hears a second clock, and its next file then speaks for its earlier stamps too.
   if (lead != PlantHealth::kUnknownLead) newest_lead_ = lead;
-  through_.heard(*last_file(arrived));
+  through_.heard(*last_file(arrived), manifest);
   this->applied(applied, arrived.wall_ns);
   if (complete_) estimator_.still_held_at(complete_->plant);
 }

@@ -58,12 +58,25 @@ OldHistory old_history(const Heads& heads, const SpanTree& tree, const Landmarks
   return history;
 }
 
+// The rival's boundaries that a history which ends at `old_end` cannot go on to have.
+Landmarks only_rivals(const Heads& heads, const SpanTree& tree, const Head& rival,
+                      Position old_end) {
+  const std::optional<Landmark> apart = rival.parting->apart;
+  const Position from = apart ? std::min(apart->position, old_end + 1) : old_end + 1;
+  Landmarks landmarks = tree.proved_by(landmarks_of(heads.along(rival)));
+  landmarks.erase(landmarks.begin(), landmarks.lower_bound({from, 0}));
+  landmarks.insert(rival.tip());
+  return landmarks;
+}
+
 // What the ruling would newly set aside, of the spans that have been received.
 std::optional<Range> left_out_by(const std::set<Tip>& set_aside, const Heads& heads,
                                  const SpanTree& tree, Position applied, const Head* old,
                                  const Head& rival) {
+  const std::vector<const Head*> olds =
+      old != nullptr ? heads.along(*old) : std::vector<const Head*>();
   std::vector<const Head*> kept = heads.along(rival);
-  if (old != nullptr) std::ranges::copy(heads.along(*old), std::back_inserter(kept));
+  std::ranges::copy(olds, std::back_inserter(kept));
   const Landmarks shown = tree.proved_by(landmarks_of(kept));
   std::optional<Range> left;
   const auto add = [&](Range range) {
@@ -82,11 +95,20 @@ std::optional<Range> left_out_by(const std::set<Tip>& set_aside, const Heads& he
     }
   }
   claimed = tree.proved_by(std::move(claimed));
-  // A span without a head is taken for the rival's, unless it is held or lies beyond that one's
-  // end.
+  // A span without a head may be the rival's, which sends all again. If it is the old history's and
+  // lies before that one's end, then it is shown, or falls in a gap that is a risk of its own.
+  const Position old_end = std::max(applied, old != nullptr ? old->tip().position : applied);
+  const Landmarks rivals_next = tree.continuing(only_rivals(heads, tree, rival, old_end));
+  const Landmarks shown_next = tree.continuing(shown);
+  const std::vector<Range> old_runs = tree.ranges_of(tree.proved_by(landmarks_of(olds)));
   for (const auto& [last, span] : tree.spans()) {
-    if (!claimed.contains(last) &&
-        (span.is_held || span.after.position > std::max(applied, rival.tip().position)))
+    const auto covers_it = [range = span.range()](Range run) { return run.covers(range); };
+    if (claimed.contains(last) || rivals_next.contains(last) ||
+        (shown_next.contains(last) && std::ranges::any_of(old_runs, covers_it))) {
+      continue;
+    }
+    if (span.is_held || last.position > old_end ||
+        span.after.position > std::max(applied, rival.tip().position))
       add(span.range());
   }
   return left;

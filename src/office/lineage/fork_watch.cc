@@ -13,12 +13,6 @@ constexpr size_t kLandmarksRemembered = 4096;
 constexpr size_t kLandmarksSaved = 32;
 constexpr size_t kArrivalsRemembered = 64;
 
-// Whether that history had left this epoch by `position`.
-bool has_left(const Descent& history, uint64_t epoch, Position position) {
-  const auto found = std::ranges::find(history.epochs, epoch, &Epoch::id);
-  return history.epochs.end() - found > 1 && std::next(found)->first <= position;
-}
-
 std::string evidence_against(const Head& head, uint64_t own_lineage) {
   if (head.manifest.lineage != own_lineage) return "its plant has begun again from nothing";
   return fmt::format("it is at position {}, by another way", head.tip().position);
@@ -39,38 +33,6 @@ void ForkWatch::start(ForkMemory memory, const std::vector<SignedHead>& heads) {
   learn(heads);
   vouch_for_held_runs();
   heed_rulings();
-}
-
-void ForkWatch::vouch_for_held_runs() {
-  Landmarks ends;
-  for (const auto& [last, span] : tree_.spans()) {
-    if (span.is_held && tree_.ends_a_run(last)) ends.insert(last);
-  }
-  if (!ends.empty()) vouch_for_held(ends);
-}
-
-void ForkWatch::vouch_for_pooled_runs() {
-  const Paths known = paths();
-  Landmarks vouched;
-  for (const auto& [last, span] : tree_.spans() | std::views::reverse) {
-    if (known.followed.contains(last) || known.others.contains(last)) continue;
-    if (span.lineage != 0 && span.lineage == store_.lineage() && vouched.insert(last).second) {
-      add(head_of(
-          Descent{.lineage = span.lineage, .head = {last.position, last.hash, span.log_time}}));
-    }
-    if (vouched.contains(last)) vouched.insert(span.after);
-  }
-}
-
-// A held run that no head is known to lead to stands for itself.
-void ForkWatch::vouch_for_held(const Landmarks& ends) {
-  const Paths known = paths();
-  for (const auto& [last, span] : tree_.spans()) {
-    if (!span.is_held || !ends.contains(last)) continue;
-    if (known.followed.contains(last) || known.others.contains(last)) continue;
-    const SpanHeader& header = span.stored.header();
-    add(head_of(Descent{.lineage = header.lineage, .head = header.last}));
-  }
 }
 
 void ForkWatch::learn(const std::vector<SignedHead>& heads) {
@@ -98,7 +60,7 @@ Head& ForkWatch::add(SignedHead signed_head) {
 
 // An epoch that both histories share cannot be retired whole while the store lacks some of it.
 bool ForkWatch::is_retired(uint64_t epoch, Position head) const {
-  return record_.retired_epochs.contains(epoch) || has_left(record_.path.head, epoch, head);
+  return record_.retired_epochs.contains(epoch) || record_.path.head.had_left(epoch, head);
 }
 
 // A plant that was resumed with its memory goes on in its old epoch, so no ruling can retire that.
@@ -240,13 +202,7 @@ void ForkWatch::note_rivals_beside(const Head& own) {
 
 void ForkWatch::look() {
   if (breaks_ != store_.breaks().size()) heed_rulings();
-  // A gateway may have delivered a span without its head. It cannot be a rebuilt plant's.
-  const Head* other = fork_ && !record_.pending_break ? rival() : nullptr;
-  if (other != nullptr && other->manifest.lineage != store_.lineage()) {
-    vouch_for_held_runs();
-    // After a ruling, it might be of a history that was set aside.
-    if (record_.path.head.head.position == Position{}) vouch_for_pooled_runs();
-  }
+  vouch_for_headless_runs();
   heads_.join(tree_);
   for (Head& head : heads_.all()) stand(head);
   look_for_overdue_spans();
@@ -269,6 +225,9 @@ void ForkWatch::tidy() {
                            (head.parting->shared == head.tip() ||
                             (!head.is_off && !head.is_aside && !needs_a_check(head) &&
                              head.tip().position <= store_.applied().position));
+    // Without its head, a replayed file of an admitted history would pass for the chain's own.
+    const size_t era = head.parting.value_or(Parting{}).era;
+    if (head.is_aside && era > 0 && store_.breaks()[era - 1].admitted) return false;
     return is_passed && head.id != last_heard_ && !record_.pending_break &&
            head.tip() != store_.applied().landmark();
   });

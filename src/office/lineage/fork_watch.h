@@ -102,10 +102,18 @@ class ForkWatch {
 
   bool has_ruled_breaks() const { return store_.breaks().size() == record_.breaks.size(); }
   bool is_choosing() const { return record_.pending_break && record_.pending_break->followed; }
+  bool has_set_any_aside() const { return record_.path.head.head.position > Position{}; }
   Head& add(SignedHead head);
   void vouch_for_held(const Landmarks& ends);
   void vouch_for_held_runs();
-  void vouch_for_pooled_runs();
+  void vouch_for_headless_runs();
+  std::vector<SignedHead> heads_by_senders(const std::vector<const Head*>& old,
+                                           const std::vector<const Head*>& others) const;
+  std::vector<SignedHead> heads_by_hashes(const Head& old,
+                                          const std::vector<const Head*>& others) const;
+  std::vector<SignedHead> heads_by_place(const Head& rival, const Head& old,
+                                         const std::vector<const Head*>& others) const;
+  std::vector<Descent> headless_ends(const std::function<bool(const TreeSpan&)>& counts) const;
   bool is_retired(uint64_t epoch, Position head) const;
   bool is_in_an_ended_era(uint64_t epoch) const;
   Position parted_by() const;
@@ -137,6 +145,7 @@ class ForkWatch {
   std::deque<Heard> retired_heard_;     // the last file of each second in which some came
   std::optional<Duration> other_heard_at_;
   std::map<uint64_t, Duration> unheard_epochs_;  // since when their spans have been coming
+  std::map<Landmark, SpanOrigin> senders_;       // of the spans that came without a known head
   uint64_t last_heard_ = 0;                      // the id of a head
   uint64_t rulings_ = 0;
   size_t breaks_ = 0;

@@ -134,8 +134,10 @@ void ForkWatch::check() {
 
 void ForkWatch::note(Head& head, HeadFinding finding) {
   const Parting& parting = finding.parting;
+  const std::optional<AdmittedRun> run =
+      parting.era > 0 ? store_.breaks()[parting.era - 1].admitted : std::nullopt;
   const bool shares_an_earlier_era =
-      parting.era < store_.breaks().size() &&
+      !(run && run->is_of_followed) && parting.era < store_.breaks().size() &&
       parting.shared.position > store_.shared_with_newest(parting.era);
   head.is_ended = shares_an_earlier_era && is_in_an_ended_era(head.epoch()) &&
                   (parting.shared == head.tip() || parting.shared.position > parted_by());

@@ -17,6 +17,13 @@ const Head* head_for(const Descent& chosen, const Heads& heads) {
   return later == heads.all().end() ? nullptr : &*later;
 }
 
+// Whether its plant had sent its last file before the office heard of it. Such files have waited
+// somewhere, so the order in which the histories came says nothing.
+bool had_ended_by(const Fork& fork, const Head& head, const ManifestTracker& hearing) {
+  const Duration offset = hearing.memory().lag.clock_offset.value_or(0s);
+  return add_saturating(head.manifest.wall_ns, std::min(offset, 0ns).count()) < fork.found_ns;
+}
+
 }  // namespace
 
 void ForkWatch::note_beginning(const Head& rival) {
@@ -86,19 +93,25 @@ OldHistory::End ForkWatch::end_of(const Head* old, const Head& rival) const {
   const auto seconds = [](int64_t wall_ns) { return to_seconds(Duration(wall_ns)); };
   const double offset_s = to_seconds(manifests_.memory().lag.clock_offset.value_or(0s));
   const double sent_s = seconds(rival.manifest.wall_ns);
-  const double heard_s = seconds(runtime_.wall_ns()) -
-                         to_seconds(runtime_.now() - rival.heard_at.value_or(runtime_.now()));
+  const auto heard_s_of = [&](const Head& head) {
+    return seconds(runtime_.wall_ns()) -
+           to_seconds(runtime_.now() - head.heard_at.value_or(runtime_.now()));
+  };
+  const double heard_s = heard_s_of(rival);
   const auto log_time_by = [&](double manifest_s, double late_s) {
     const double ago_s = manifest_s - (seconds(written_ns) + late_s);
     return from_seconds(std::clamp(to_seconds(rival.manifest.log_time) - ago_s, -4e9, 4e9));
   };
-  // A fast clock would feign an overlap, so the office must have compared that very clock.
-  const std::optional<Anchor> anchor = manifests_.memory().lag.anchor;
-  const bool was_compared =
-      anchor && std::abs(seconds(anchor->sent.wall_ns) - seconds(written_ns) -
-                         to_seconds(anchor->sent.monotonic - written.log_time)) < 1;
-  return {was_compared ? log_time_by(std::max(sent_s, heard_s), std::min(offset_s, 0.0))
-                       : Duration::min(),
+  // The offset takes this node's own error out. An overlap that a fast clock feigns only lists
+  // conflicts, while one that is missed undoes later writes. So only a proved error counts.
+  // The offset follows a step of this node's clock only slowly, since the files may be late.
+  const double old_late_s = old != nullptr && old->heard_at
+                                ? heard_s_of(*old) - seconds(old->manifest.wall_ns)
+                                : offset_s;
+  const double by_old_clock_s = std::max(sent_s, heard_s - std::max(offset_s, old_late_s));
+  const bool was_fast =
+      seconds(written_ns) > by_old_clock_s + (seconds(runtime_.wall_ns()) - heard_s);
+  return {was_fast ? Duration::min() : log_time_by(by_old_clock_s, 0),
           log_time_by(std::min(sent_s, heard_s), std::max(offset_s, 0.0))};
 }
 
@@ -119,6 +132,9 @@ std::optional<Successor> ForkWatch::successor() const {
   if (next->heard_at) successor.silent_for = runtime_.now() - *next->heard_at;
   successor.contested =
       own_heard_at && (!next->heard_at || *own_heard_at > *next->heard_at - kContestedWithin);
+  successor.came_late = fork_ && own_heard_at &&
+                        next->heard_at < *own_heard_at - kContestedWithin &&
+                        had_ended_by(*fork_, *next, manifests_);
   return successor;
 }
 

@@ -12,6 +12,7 @@ namespace {
 // Time for the sender's next few files, or for a peer's word of a fork.
 constexpr Duration kManifestPatience = 2s;
 constexpr size_t kUnheardEpochsMax = 256;
+constexpr size_t kSendersMax = 100'000;
 
 }  // namespace
 
@@ -38,12 +39,16 @@ std::optional<ForkWatch::Claim> ForkWatch::judge(const SpanOrigin& origin) {
     const Duration since = unheard_epochs_.try_emplace(origin.epoch, runtime_.now()).first->second;
     if (runtime_.now() - since < kManifestPatience) return std::nullopt;
   }
-  const bool has_had_a_rival = fork_ || record_.path.head.head.position > Position{};
+  const bool has_had_a_rival = fork_ || has_set_any_aside();
   return is_shared || is_anothers || has_had_a_rival ? Claim::retired : Claim::own;
 }
 
 void ForkWatch::note_sent(const SpanId& span, const SpanOrigin& origin) {
-  if (Head* head = heads_.with(origin.head)) head->landmarks.insert(span.last());
+  if (Head* head = heads_.with(origin.head)) {
+    head->landmarks.insert(span.last());
+  } else if (span.range.last > store_.applied().position && senders_.size() < kSendersMax) {
+    senders_.emplace(span.last(), origin);
+  }
 }
 
 // All who are in one epoch have one history, unless a plant was resumed with its memory.

@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "office/cluster/state_file.h"
+#include "office/lineage/admission_plan.h"
 #include "office/lineage/succession.h"
 #include "store/lineage/history.h"
 
@@ -101,6 +102,8 @@ void Histories::heed_rulings() {
   drain_.start_over();
   successor_.reset();
   choices_.clear();
+  admissible_.clear();
+  planned_for_.clear();
   sorted_at_position_.reset();
   next_sort_at_ = Duration::min();
   saved_at_.reset();
@@ -117,7 +120,7 @@ void Histories::tick(bool is_closed, const PoolCopier::Sources& sources,
   const Duration now = environment_.runtime.now();
   is_closed_ = is_closed;
   newest_ = newest;
-  if (is_closed || (forks_.fork() && !is_choosing())) drain_.stop();
+  if ((is_closed || (forks_.fork() && !is_choosing())) && !drain_.is_admitting()) drain_.stop();
   if (now >= next_sort_at_ || (forks_.fork() && !successor_ && choices_.empty())) sort();
   const bool with_held = forks_.fork() && !record_.pending_break;
   copier_.tick({store_.source(), record_.placement.version, with_held}, sources);
@@ -134,6 +137,7 @@ void Histories::sort() {
                                            pool_.tree().spans().size() * kSortPausePerSpan);
   pool_.refresh();
   forks_.look();
+  conflicts_.look();
   lacks_pools_ = copier_.lacks_a_copy();
   successor_ = forks_.successor();
   choices_ = forks_.choices();
@@ -151,7 +155,8 @@ void Histories::sort() {
       record_.path.head.head.position == Position{})
     follow_what_continues(store_.applied().landmark(), pool_.tree(), paths);
   sorted_at_position_.reset();
-  if (!is_closed_ && (is_choosing() ? forks_.is_settled() : !forks_.fork())) {
+  const bool is_admitting = drain_.drain_admitted();
+  if (!is_admitting && !is_closed_ && (is_choosing() ? forks_.is_settled() : !forks_.fork())) {
     if (!drain_.clear_store(paths, is_choosing())) {
       drain_.drain(paths.followed);
       if (drain_.is_done() && !has_unsaved(paths.followed)) sorted_at_position_ = store_.position();
@@ -163,7 +168,9 @@ void Histories::sort() {
     if (const Position next = drain_.sparing_the_pool(held, false); next < held)
       successor_->past_gap = {.lineage = store_.lineage(), .new_after = next};
   }
-  if (!awaits_ruling) note_left_out(paths);
+  // Nothing that an admission is about to show may expire or be discarded.
+  const bool is_breaking = record_.pending_break || store_.breaks().size() < record_.breaks.size();
+  if (!awaits_ruling && !is_admitting && !is_breaking) note_left_out(paths);
 
   if (std::exchange(digest_, 0) == 0 && awaits_ruling) saved_at_.reset();
   if (awaits_ruling || !left_.empty() ||
@@ -198,6 +205,10 @@ void Histories::note_stall() {
     successor_->old_gaps = {store_.shown(rest.after), store_.shown(rest.last)};
 }
 
+Landmarks Histories::discarded_ends() const {
+  return pool_.tree().proved_by({record_.discarded.begin(), record_.discarded.end()});
+}
+
 void Histories::note_left_out(const ForkWatch::Paths& paths) {
   std::vector<PoolName> left = drain_.left_out(paths.followed);
   // They expire with what was newest when the last of them came. A replica that is still copying
@@ -206,8 +217,7 @@ void Histories::note_left_out(const ForkWatch::Paths& paths) {
   if (memory_.left_at == kNoEnd && newest_) memory_.left_at = *newest_;
   const Boundary& floor = store_.floor();
   const bool have_expired = floor.hash != 0 && store_.shown(floor.position) > memory_.left_at;
-  const Landmarks discarded =
-      pool_.tree().proved_by({record_.discarded.begin(), record_.discarded.end()});
+  const Landmarks discarded = discarded_ends();
   const auto doomed = std::ranges::stable_partition(
       left, [&](const PoolName& name) { return !have_expired && !discarded.contains(name.last); });
   pool_.remove({doomed.begin(), doomed.end()});
@@ -228,6 +238,25 @@ void Histories::note_left_out(const ForkWatch::Paths& paths) {
   for (const auto& [last, run] : runs) {
     if (left_.size() < kLeftRunsMax) left_.push_back(run);
   }
+  plan_admission_of(std::move(left), paths.followed);
+}
+
+void Histories::plan_admission_of(std::vector<PoolName> left, const Landmarks& followed) {
+  if (left == planned_for_) return;
+  admissible_.clear();
+  planned_for_.clear();
+  if (left.empty() || planning_ || forks_.hears_another() || !may_admit(store_)) return;
+  planning_ = true;
+  planned_for_ = left;
+  environment_.runtime.offload(
+      {"office-admissions", Priority::bulk},
+      plan_admission(std::move(left), store_, forks_.heads(), pool_.tree(), followed),
+      lifetime_.guard([this](Result<AdmissionPlan> plan) {
+        planning_ = false;
+        if (!plan.ok() || planned_for_.empty()) return planned_for_.clear();
+        admissible_ = std::move(plan->runs);
+        pool_.remove(std::move(plan->needless));
+      }));
 }
 
 bool Histories::at_rest() const {
@@ -248,6 +277,15 @@ Result<PoolSurvey::Reply> Histories::answer(const PoolSurvey& survey) {
     return unavailable("it has another placement of {}", store_.source());
   }
   PoolSurvey::Reply reply{forks_.signed_heads(), shared_names(survey.with_held)};
+  // A peer that has deleted the rest of a run could not tell that this part was discarded.
+  if (!record_.discarded.empty() && !forks_.fork() && !record_.pending_break) {
+    const Landmarks discarded = discarded_ends();
+    const Landmarks followed = forks_.paths().followed;
+    std::erase_if(reply.names, [&](const PoolName& name) {
+      return discarded.contains(name.last) && !followed.contains(name.last) &&
+             !pool_.tree().is_held(name.last);
+    });
+  }
   if (!survey.with_held) return reply;
   // A replica that has stopped to leave must name the last of what it took.
   if (is_closed_ && !pool_.is_current()) return unavailable("its pool is being written");
@@ -301,10 +339,10 @@ std::optional<Alarm> Histories::left_out_alarm() const {
       "spans_left_out",
       fmt::format("{} keeps {} from a history that it does not show", store_.source(),
                   describe(left_)),
-      fmt::format("To see those samples, back up the office, and restore what that puts in "
-                  "earlier/ on a spare office, with as many nodes as this one and no way to reach "
-                  "it. If nobody needs them, run `weir source discard "
-                  "{} --reason ...`.",
+      fmt::format("To have queries show those samples, run `weir source admit {0} --reason ...`. "
+                  "If nobody needs them, run `weir source discard {0} --reason ...`. To look at "
+                  "them first, back up the office, and restore what that puts in earlier/ on a "
+                  "spare office, with as many nodes as this one and no way to reach it.",
                   store_.source())};
 }
 
@@ -324,6 +362,7 @@ void Histories::add_to(ReplicaReport& report) const {
   } else if (has_left_out()) {
     report.left_out = left_;
   }
+  if (!forks_.fork()) report.admissible = admissible_;
   if (full_at_ && now - *full_at_ < kFullShownFor) {
     report.alarms.push_back(
         {"pool_full",

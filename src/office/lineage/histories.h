@@ -2,6 +2,7 @@
 // the pool and the store (docs/internals/office.md).
 #pragma once
 
+#include "office/lineage/conflict_watch.h"
 #include "office/lineage/fork_watch.h"
 #include "office/lineage/pool_copier.h"
 #include "office/lineage/pool_drain.h"
@@ -71,6 +72,7 @@ class Histories {
   // The pool's files that the chain's path leaves out.
   std::vector<storage::PoolName> left_out() const;
   std::optional<Alarm> left_out_alarm() const;
+  std::optional<Alarm> conflicts_alarm() const { return conflicts_.alarm(); }
   void add_to(ReplicaReport& report) const;
   PoolMemory memory() const;
   Result<PoolSurvey::Reply> answer(const PoolSurvey& survey);
@@ -83,7 +85,9 @@ class Histories {
   uint64_t dismissals() const { return record_.rulings - record_.breaks.size(); }
   void note_refusal(Range range);
   void sort();
+  Landmarks discarded_ends() const;
   void note_left_out(const ForkWatch::Paths& paths);
+  void plan_admission_of(std::vector<storage::PoolName> left, const Landmarks& followed);
   bool has_unsaved(const Landmarks& followed) const;
   void note_stall();
   std::vector<storage::PoolName> shared_names(bool with_held = false) const;
@@ -98,11 +102,15 @@ class Histories {
   ForkWatch forks_;
   PoolDrain drain_;
   PoolCopier copier_;
+  ConflictWatch conflicts_{environment_.runtime, store_};
 
   Landmarks strays_;
   std::optional<Successor> successor_;
   std::vector<Choice> choices_;
   std::vector<LeftRun> left_;
+  std::vector<Admission> admissible_;
+  std::vector<storage::PoolName> planned_for_;
+  bool planning_ = false;
   std::optional<Duration> left_since_;
   std::optional<Duration> unapplied_since_;
   std::optional<Duration> full_at_;

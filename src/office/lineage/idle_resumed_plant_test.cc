@@ -1,7 +1,6 @@
 // A plant is resumed with its memory during a gap, and soon writes no more. The office holds later
 // spans of the old history, so no boundary of the two histories ever meets.
-#include <gtest/gtest-spi.h>
-
+#include "link/format/resend_code.h"
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -62,11 +61,22 @@ TEST_F(IdleResumedPlant, ItsForkIsSeenAndResolvedWithinAMinute) {
   EXPECT_GE(time_left(), 0s);
 }
 
-TEST_F(IdleResumedPlant, KnownBugItsForkIsSeenLateWhileItsClockIsTheSnapshots) {
+// A real plant holds that election by itself, when it is given such a code.
+TEST_F(IdleResumedPlant, WithTheSnapshotsClockItsResendCodeLeadsToTheFork) {
   resume_with_its_clock_behind_by(kSnapshotAge);
-  const bool in_time = is_forked_in_time();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(in_time), "in_time");
+  ASSERT_TRUE(world.reaches(ChainState::halted));
+  const PlantStore& plant = world.plant().store();
+  const std::string code = world.chain().report.alarms.at(0).resend_code;
+  ASSERT_GT(parse_resend_code("s01", plant.lineage(), code).value().last, plant.position() + 100);
+  world.plant().stop();
+  world.start_plant("s01", world.plant().history()).idle = true;
+  ASSERT_TRUE(is_forked_in_time());
+  rule_and_expect_the_next_write();
+}
 
+TEST_F(IdleResumedPlant, SoDoesSettingItsClock) {
+  resume_with_its_clock_behind_by(kSnapshotAge);
+  world.run_for(kHealLimit);
   world.plant().machine().wall_origin_ns += kSnapshotAge.count();
   ASSERT_TRUE(world.reaches(ChainState::forked));
   rule_and_expect_the_next_write();

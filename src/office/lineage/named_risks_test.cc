@@ -1,7 +1,6 @@
 // A ruling hides only what was accepted by name, and a chain that has stopped has a way on.
-#include <gtest/gtest-spi.h>
-
 #include "office/lineage/test_held_data.h"
+#include "store/lineage/test_conflicts.h"
 
 namespace weir::office {
 namespace {
@@ -15,6 +14,18 @@ class NamedRisks : public LostPlant {
 
   std::string refusal(const std::string& verb = "new-lineage") {
     return message_of(rule(world, verb));
+  }
+
+  void forget_the_plants_clock_in(Duration outage) {
+    const std::vector<NodeName> nodes = world.up();
+    for (const NodeName& node : nodes) {
+      world.kill(node);
+      // As after a restore, it no longer knows how the old plant's clock stood.
+      ASSERT_EQ(world.machine(node).disk.remove("/data/chains/s01/replica"), ok());
+    }
+    world.run_for(outage);
+    for (const NodeName& node : nodes) world.start(node);
+    world.run_for(3s);
   }
 
   void restart_in_turn() {
@@ -161,7 +172,7 @@ TEST_F(NamedRisks, ALateRulingNeedsNoResendOfWhatBothHistoriesHave) {
 }
 
 // Deferred uploads are taken in by log time, and new ones go ahead of them.
-TEST_F(NamedRisks, KnownBugDeferredUploadsMakeARestoredPlantTheOldHistory) {
+TEST_F(NamedRisks, DeferredUploadsDoNotMakeARestoredPlantTheOldHistory) {
   world.link().divert = [this](const SharedBytes& file) { world.deliver(file, "o1"); };
   world.network.isolate("o1");
   world.run_for(5s);
@@ -170,13 +181,22 @@ TEST_F(NamedRisks, KnownBugDeferredUploadsMakeARestoredPlantTheOldHistory) {
   world.run_for(1s);
   world.plant().stalled_link.reset();
   world.run_for(5s);
+  saved = test_store::table_of(world.plant().store().snapshot());
+  world.run_for(200ms);
   world.plant().stop();
   world.start_plant("s01", backup);
   world.run_for(8s);
   world.network.faults.cut.clear();
   ASSERT_TRUE(world.reaches(ChainState::forked));
   world.run_for(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal(), ""), "is still being sent");
+  ASSERT_EQ(refusal(), "");
+  ASSERT_TRUE(world.catches_up());
+  world.run_for(15s);
+  const test_store::Table shown = test_store::table_with_lost_writes(world.read().value().snapshot);
+  const Position parted = backup.back()->header().last.position;
+  for (const auto& [sample, write] : saved)
+    ASSERT_TRUE(write.position <= parted || shown.at(sample).bits == write.bits);
+  EXPECT_FALSE(has_alarm(world, "spans_left_out"));
 }
 
 SeamBounds last_seam(World& world) {
@@ -217,6 +237,90 @@ TEST_F(NamedRisks, APlantThatRanUnheardBesideTheOldOverrulesNoneOfItsLaterWrites
   EXPECT_GE(seam.through, beside);
 }
 
+class UnheardCopy : public NamedRisks {
+ protected:
+  // The old plant's samples follow the copy's by 2 s, and have the same times.
+  TestPlant& run_one_beside_the_plant(TestPlant::Start start) {
+    TestPlant& old = world.plant();
+    world.link().loss = 1;
+    TestPlant& copy = world.start_plant("s01", old.history(), start);
+    copy.stalled_link = 0;
+    copy.sample_time_ns = 0;
+    world.run_for(100ms);
+    world.link().loss = 0;
+    for (int64_t second = 0; second < 25; ++second) {
+      copy.sample_time_ns = second + 2;
+      old.sample_time_ns = second;
+      copy.rows_per_tick = old.rows_per_tick = 1;
+      world.run_for(1s);
+    }
+    copy.sample_time_ns = 100;
+    old.sample_time_ns = 100;
+    saved = test_store::table_of(old.store().snapshot());
+    world.run_for(500ms);
+    old.stop();
+    world.run_for(5s);
+    return copy;
+  }
+
+  void expect_the_later_writes_to_win() {
+    world.plant().idle = true;
+    last_seam(world);
+    const SnapshotPtr snapshot = world.read().value().snapshot;
+    const test_store::Table shown = test_store::table_of(snapshot);
+    for (int64_t time_ns = 2; time_ns < 25; ++time_ns)
+      EXPECT_EQ(shown.at({"volts", time_ns}).bits, saved.at({"volts", time_ns}).bits) << time_ns;
+    EXPECT_GE(test_store::conflicts_of(snapshot).size(), 23);
+  }
+
+  // The copy's seam ends soon after the old plant's last write.
+  void expect_the_copys_last_write_to_win() {
+    EXPECT_EQ(test_store::table_of(world.read().value().snapshot).at({"volts", 100}).bits,
+              test_store::table_of(world.plant().store().snapshot()).at({"volts", 100}).bits);
+  }
+};
+
+TEST_F(UnheardCopy, OneWithItsMemoryOverrulesNoLaterWrite) {
+  run_one_beside_the_plant(TestPlant::Start::with_memory).stalled_link.reset();
+  expect_the_later_writes_to_win();
+  expect_the_copys_last_write_to_win();
+}
+
+TEST_F(UnheardCopy, NorIfTheOfficesClocksAreFast) {
+  for (const NodeName& node : world.up())
+    world.machine(node).wall_origin_ns += Duration(1min).count();
+  run_one_beside_the_plant(TestPlant::Start::from_disk).stalled_link.reset();
+  expect_the_later_writes_to_win();
+}
+
+TEST_F(UnheardCopy, NorIfTheOfficeHasForgottenTheOldPlantsClock) {
+  TestPlant& copy = run_one_beside_the_plant(TestPlant::Start::from_disk);
+  forget_the_plants_clock_in(0s);
+  copy.stalled_link.reset();
+  expect_the_later_writes_to_win();
+}
+
+TEST_F(UnheardCopy, ItsConflictsRaiseAnAlarmUntilTheLastIsSettled) {
+  TestPlant& copy = run_one_beside_the_plant(TestPlant::Start::from_disk);
+  copy.stalled_link.reset();
+  last_seam(world);
+  copy.sample_time_ns = 0;
+  copy.rows_per_tick = 20;
+  world.run_for(12s);
+  ASSERT_TRUE(has_alarm(world, "conflicts"));
+  copy.rows_per_tick = 30;
+  EXPECT_TRUE(world.eventually([&] { return !has_alarm(world, "conflicts"); }));
+}
+
+TEST_F(UnheardCopy, NorDoesOneThatHasBeenOffSince) {
+  TestPlant& copy = run_one_beside_the_plant(TestPlant::Start::from_disk);
+  copy.stop();
+  world.run_for(40s);
+  world.start_plant("s01", copy.history());
+  expect_the_later_writes_to_win();
+  expect_the_copys_last_write_to_win();
+}
+
 TEST_F(NamedRisks, AnOverlapOutlastsAnOutageAndItsSeamEndsSoonAfterTheOldPlant) {
   TestPlant& old = world.plant();
   const std::vector<SpanPtr> image = old.history();
@@ -227,15 +331,7 @@ TEST_F(NamedRisks, AnOverlapOutlastsAnOutageAndItsSeamEndsSoonAfterTheOldPlant) 
   const Position beside = world.plant().store().applied().position;
   world.run_for(6s);
   const Position later = world.plant().store().applied().position;
-  const std::vector<NodeName> nodes = world.up();
-  for (const NodeName& node : nodes) {
-    world.kill(node);
-    // As after a restore, it no longer knows how the old plant's clock stood.
-    ASSERT_EQ(world.machine(node).disk.remove("/data/chains/s01/replica"), ok());
-  }
-  world.run_for(60s);
-  for (const NodeName& node : nodes) world.start(node);
-  world.run_for(3s);
+  forget_the_plants_clock_in(60s);
   const SeamBounds seam = last_seam(world);
   EXPECT_TRUE(seam.is_exact);
   EXPECT_TRUE((Range{beside, later}.has(seam.through))) << seam.through.value;

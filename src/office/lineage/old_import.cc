@@ -130,13 +130,7 @@ void OldImport::offer(const JobPtr& job, SpanIngester& taker, const SpanPtr& spa
           bytes.ok() ? taker.offer(*std::move(bytes), {}, std::move(next)) : next(bytes.status());
         }));
   }
-  runtime_.offload(
-      lane_, [folder = taker.folder(), path] { return folder->link_draft(path); },
-      lifetime_.guard(
-          [this, &taker, range, next = std::move(next)](const Result<Draft>& draft) mutable {
-            if (!draft.ok()) return next(draft.status());
-            history_.offer_thinned_alike(taker, *draft, range, std::move(next));
-          }));
+  history_.offer_file(taker, path, range, std::move(next));
 }
 
 // A span whose sync has failed must not be linked again, so none is offered twice.

@@ -42,6 +42,7 @@ Result<Pool::Files> Pool::read(PoolFolder& folder, Files known) {
       file.size_bytes += span->size_bytes();
       file.spans.emplace_back(span->header().after.landmark(), span->header().last.landmark());
       file.log_time = span->header().last.log_time;
+      file.wall_ns = span->header().last.wall_ns;
       file.lineage = span->header().lineage;
       file.is_thinned |= span->header().expired_checksum != 0;
       file.is_compacted |= span->header().seals_after > span->header().seals_before + 1;
@@ -184,6 +185,7 @@ void Pool::build_tree() {
                  .last = last,
                  .file = name,
                  .log_time = last == name.last ? file.log_time : 0s,
+                 .wall_ns = last == name.last ? file.wall_ns : 0,
                  .lineage = last == name.last ? file.lineage : 0});
       if (name.kind == SpanKind::sealed) sealed_.emplace(last, TreeSpan{after, last, name});
     }

@@ -19,6 +19,7 @@ class Pool {
     bool is_thinned = false;
     bool is_compacted = false;
     Duration log_time{};  // at its end
+    int64_t wall_ns = 0;
     uint64_t lineage = 0;
   };
   using Files = std::map<storage::PoolName, File>;

@@ -33,16 +33,27 @@ bool PoolDrain::clear_store(const ForkWatch::Paths& paths, bool strictly) {
   return true;
 }
 
+SpanIngester* PoolDrain::admitted_era() const {
+  const size_t era = store_.complete_through().era;
+  if (era == 0 || !store_.breaks()[era - 1].admitted) return nullptr;
+  return store_.history().ingesters()[era].get();
+}
+
+bool PoolDrain::wants(Range range, SpanKind kind) const {
+  if (admitted_ != nullptr) return admitted_->era().wants(range, kind);
+  return range.last > store_.applied().position && store_.wants(range, kind);
+}
+
 // A file that retention has thinned comes only from a peer's store, with all that goes with it.
 std::optional<Position> PoolDrain::wanted_after(const PoolName& name, const Pool::File& file,
                                                 const Landmarks& followed) const {
   if (file.is_thinned) return std::nullopt;
   // An earlier era would take it cut at the parting, and so across a seal of its own history.
-  if (file.is_compacted && store_.complete_through().era < store_.breaks().size())
+  if (file.is_compacted && admitted_ == nullptr &&
+      store_.complete_through().era < store_.breaks().size())
     return std::nullopt;
   for (const auto& [after, last] : file.spans) {
-    if (followed.contains(last) && last.position > store_.applied().position &&
-        store_.wants({after.position, last.position}, name.kind)) {
+    if (followed.contains(last) && wants({after.position, last.position}, name.kind)) {
       return after.position;
     }
   }
@@ -65,6 +76,7 @@ void PoolDrain::drain(const Landmarks& followed) {
   const Duration now = runtime_.now();
   std::erase_if(retry_at_, [&](const auto& retry) { return now >= retry.second; });
   queue_.clear();
+  admitted_ = admitted_era();
   has_more_ = false;
   beyond_gap_.clear();
   for (const auto& [name, file] : pool_.files()) {
@@ -79,7 +91,22 @@ void PoolDrain::drain(const Landmarks& followed) {
     has_more_ |= !queue_.empty() || *after <= store_.applied().position;
   }
   if (has_more_) followed_ = followed;
+  // A sealed span may have the names that the ticks before it would otherwise go without.
+  if (admitted_ != nullptr) {
+    std::ranges::stable_partition(
+        queue_, [](const PoolName& name) { return name.kind == SpanKind::sealed; });
+  }
   offer_next();
+}
+
+// The next break has the boundary at which the run ends.
+bool PoolDrain::drain_admitted() {
+  if (!is_admitting()) return false;
+  if (const size_t era = store_.complete_through().era; era < store_.breaks().size()) {
+    const LineageBreak& next = store_.breaks()[era];
+    drain(pool_.tree().proved_by({{next.old_last, next.old_hash}}));
+  }
+  return true;
 }
 
 Position PoolDrain::sparing_the_pool(Position new_after, bool only_sealed) const {
@@ -103,8 +130,11 @@ void PoolDrain::offer_next() {
   auto done =
       lifetime_.guard([this, name](const Result<Verdict>& verdict) { offered(name, verdict); });
   if (name.kind == SpanKind::live) return offer_live(name, std::move(done));
-  files_.offer(pool_.folder()->path_of(name), {name.after.position, name.last.position},
-               SealFiles::By::link, std::move(done));
+  const std::string path = pool_.folder()->path_of(name);
+  const Range range{name.after.position, name.last.position};
+  if (admitted_ != nullptr)
+    return store_.history().offer_file(*admitted_, path, range, std::move(done));
+  files_.offer(path, range, SealFiles::By::link, std::move(done));
 }
 
 void PoolDrain::offer_live(const PoolName& name, Callback<Result<Verdict>> done) {
@@ -115,7 +145,7 @@ void PoolDrain::offer_live(const PoolName& name, Callback<Result<Verdict>> done)
         if (!spans.ok()) return done(spans.status());
         std::erase_if(*spans, [this](const SpanPtr& span) {
           return !followed_.contains(span->header().last.landmark()) ||
-                 !store_.wants(range_of(span->header()), SpanKind::live);
+                 !wants(range_of(span->header()), SpanKind::live);
         });
         if (spans->empty()) return done(Verdict::hold);
         // The first refusal stands for all, or else the last outcome.
@@ -123,14 +153,16 @@ void PoolDrain::offer_live(const PoolName& name, Callback<Result<Verdict>> done)
         const auto note = [outcome](const Result<Verdict>& verdict) {
           if (outcome->ok() && **outcome != Verdict::fork) *outcome = verdict;
         };
-        for (const SpanPtr& span : std::span(*spans).first(spans->size() - 1)) {
-          store_.offer(*span->bytes(), note);
-        }
-        store_.offer(*spans->back()->bytes(), [note, outcome, done = std::move(done)](
-                                                  const Result<Verdict>& verdict) mutable {
-          note(verdict);
-          done(*outcome);
-        });
+        const auto offer = [this](const SpanPtr& span, Callback<Result<Verdict>> then) {
+          admitted_ != nullptr ? admitted_->offer(*span->bytes(), {}, std::move(then))
+                               : store_.offer(*span->bytes(), std::move(then));
+        };
+        for (const SpanPtr& span : std::span(*spans).first(spans->size() - 1)) offer(span, note);
+        offer(spans->back(),
+              [note, outcome, done = std::move(done)](const Result<Verdict>& verdict) mutable {
+                note(verdict);
+                done(*outcome);
+              });
       }));
 }
 
@@ -139,7 +171,7 @@ void PoolDrain::offered(const PoolName& name, const Result<Verdict>& verdict) {
   if (file != pool_.files().end() && wanted_after(name, file->second, followed_)) {
     retry_at_[name] = runtime_.now() + kOfferAgainAfter;
     // Those further on would find no room either, and each offer reads a whole file.
-    if (verdict.ok() && *verdict == Verdict::discard) {
+    if (verdict.ok() && *verdict == Verdict::discard && admitted_ == nullptr) {
       for (const PoolName& further : std::exchange(queue_, {}))
         retry_at_[further] = retry_at_[name];
     }
@@ -156,7 +188,7 @@ void PoolDrain::offered(const PoolName& name, const Result<Verdict>& verdict) {
   }
   const bool is_fork = verdict.ok() && *verdict == Verdict::fork;
   if (is_fork || (!verdict.ok() && !may_pass(verdict.status()))) unfit_.insert(name);
-  if (is_fork) refused_({name.after.position, name.last.position});
+  if (is_fork && admitted_ == nullptr) refused_({name.after.position, name.last.position});
   offer_next();
 }
 

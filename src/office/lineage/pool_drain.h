@@ -5,6 +5,7 @@
 #include "office/lineage/fork_watch.h"
 #include "office/lineage/pool.h"
 #include "store/seal_files.h"
+#include "store/write/span_ingester.h"
 
 namespace weir::office {
 
@@ -25,6 +26,9 @@ class PoolDrain {
   bool clear_store(const ForkWatch::Paths& paths, bool strictly);
   // Offers the store all that it wants of the followed history, the nearest first.
   void drain(const Landmarks& followed);
+  // The same for an admitted run, if reads stop in one. Says whether they do.
+  bool drain_admitted();
+  bool is_admitting() const { return admitted_era() != nullptr; }
   // Offers no more of those.
   void stop() { queue_.clear(); }
   // After a ruling, the store may take what it has refused.
@@ -44,6 +48,8 @@ class PoolDrain {
   std::vector<storage::PoolName> left_out(const Landmarks& followed) const;
 
  private:
+  storage::SpanIngester* admitted_era() const;
+  bool wants(Range range, SpanKind kind) const;
   // Where the first of its spans that the store wants begins.
   std::optional<Position> wanted_after(const storage::PoolName& name, const Pool::File& file,
                                        const Landmarks& followed) const;
@@ -58,6 +64,7 @@ class PoolDrain {
   std::function<void(Range)> refused_;
   std::deque<storage::PoolName> queue_;
   Landmarks followed_;
+  storage::SpanIngester* admitted_ = nullptr;  // if the queue is for that era
   std::map<storage::PoolName, Duration> retry_at_;
   std::set<storage::PoolName> unfit_;        // the store has refused them for what they are
   std::map<SpanKind, Position> beyond_gap_;  // where the first wanted spans begin

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/formats.h"
+#include "base/wall.h"
 #include "consensus/epoch_id.h"
 #include "office/lineage/succession.h"
 
@@ -32,6 +34,7 @@ bool may_be_shared(const Epoch& epoch, uint64_t lineage, const OfficeStore& stor
   if (std::ranges::count(listed, epoch) > 0) return true;
   bool would_be_listed = !listed.empty() && listed.front().first <= epoch.first;
   for (const LineageBreak& gap : store.breaks() | std::views::reverse) {
+    if (gap.is_of_an_admission()) continue;
     would_be_listed &= gap.skips_a_gap();
     const Position after = gap.skips_a_gap() ? gap.old_last : gap.shared_through;
     if (!would_be_listed && gap.lineage == lineage && Range{after, gap.new_after}.has(epoch.first))
@@ -50,6 +53,17 @@ Position first_boundary_in(const Epoch& epoch, const Manifest& rival) {
     if (landmark.position >= epoch.first) first = std::min(first, landmark.position);
   }
   return first;
+}
+
+// A copy with its memory holds no election, and one that has been off since seems younger than it
+// is. So each replica dates the rival's ticks as they come. The seam's usual end must be placed.
+void add_old_last_write(const Manifest& rival, Duration log_time, SeamBounds& seam) {
+  const Position last_election = rival.epochs.back().first;
+  const Position usual = std::exchange(seam.through, std::max(seam.through, last_election - 1));
+  // Before its first election from disk, it may be a copy even where the clocks barely say so.
+  const Duration until = log_time + (seam.through == usual ? kOverlapMin : -kOverlapMin);
+  seam.old_last_write = {until, last_election,
+                         add_saturating(rival.wall_ns, (until - rival.log_time).count()), usual};
 }
 
 }  // namespace
@@ -90,6 +104,12 @@ void place_seam(const OfficeStore& store, const Manifest& rival, const Parting& 
     if (facts.seam->is_exact) return;
   }
   facts.seam->through = std::min(facts.seam->through, before_first_of(own));
+  const bool has_run_since_it_began =
+      !own.empty() && own.front() == rival.epochs.back() && own.front().follows == parting.shared;
+  if (!has_run_since_it_began && old.end.earliest != Duration::min() && parting.lost.empty() &&
+      is_in_force(kFormatsOf041)) {
+    add_old_last_write(rival, old.end.earliest, *facts.seam);
+  }
 }
 
 }  // namespace weir::office

@@ -15,6 +15,12 @@ Result<std::vector<Boundary>> TreeSpan::boundaries(const storage::PoolFolder& po
   return storage::all_boundaries({.span = *found});
 }
 
+std::optional<Descent> TreeSpan::descent() const {
+  if (!file) return Descent{.lineage = stored.header().lineage, .head = stored.header().last};
+  if (lineage == 0) return std::nullopt;
+  return Descent{.lineage = lineage, .head = {last.position, last.hash, log_time, wall_ns}};
+}
+
 void SpanTree::add(TreeSpan span) {
   starts_.insert(span.after);
   spans_.emplace(span.last, std::move(span));
@@ -30,6 +36,14 @@ Landmarks SpanTree::proved_by(Landmarks landmarks) const {
     if (landmarks.contains(next->first)) landmarks.insert(next->second.after);
   }
   return landmarks;
+}
+
+Landmarks SpanTree::continuing(const Landmarks& starts) const {
+  Landmarks ends;
+  for (const auto& [last, span] : spans_) {
+    if (starts.contains(span.after) || ends.contains(span.after)) ends.insert(last);
+  }
+  return ends;
 }
 
 std::vector<Range> SpanTree::ranges_of(const Landmarks& proved) const {

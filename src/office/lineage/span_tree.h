@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "store/common/descent.h"
 #include "store/pool/pool_folder.h"
 
 namespace weir::office {
@@ -18,12 +19,15 @@ struct TreeSpan {
   std::optional<storage::PoolName> file;
   storage::Stored stored;
   bool is_held = false;
-  // These two only if `last` ends a file of the pool.
+  // These three only if `last` ends a file of the pool.
   Duration log_time{};
+  int64_t wall_ns = 0;
   uint64_t lineage = 0;
 
   Range range() const { return {after.position, last.position}; }
   bool is_sealed() const { return stored.file || (file && file->kind == SpanKind::sealed); }
+  // As far as the span itself tells. Empty for one in the middle of a file.
+  std::optional<Descent> descent() const;
   // All of them, in order. Blocks on the disk.
   Result<std::vector<Boundary>> boundaries(const storage::PoolFolder& pool) const;
 };
@@ -42,7 +46,9 @@ class SpanTree {
   // Hashes run, so a history that has a span's last boundary has its first too. This adds all that
   // follows from that. The history then has the spans that end at one of the result.
   Landmarks proved_by(Landmarks landmarks) const;
-  // What those spans cover, in order and joined.
+  // The last boundaries of the spans that go on from any of `starts` by their hashes.
+  Landmarks continuing(const Landmarks& starts) const;
+  // What the spans that end at one of `proved` cover, in order and joined.
   std::vector<Range> ranges_of(const Landmarks& proved) const;
 
  private:

@@ -22,7 +22,7 @@ constexpr Duration kOverlappedWait = 80ms;
 // For what is unfinished when the last packet comes. Nothing earlier shows this pace.
 constexpr double kSolvingSecondsPerByte = 0.7e-9;
 // Until the link has gained this many new spans' worth, its pace jumps with each seal.
-constexpr double kSpansGainedMin = 5;
+constexpr double kSpansGainedMin = 7;
 
 Duration bounded(double seconds) { return from_seconds(std::min(seconds, 1e9)); }
 
@@ -33,6 +33,8 @@ void CatchUpMeter::observe(const Reading& reading) {
     entries_.push_back(first_ = least_needed_ = {reading});
     gained_at_ = lacked_at_ = idle_at_ = reading.now;
   }
+  if (inherited_progress_ == 0 && reading.inherited_progress > 0)
+    inherited_progress_ = std::min(reading.inherited_progress, 1.0);
   const Entry last = entries_.back();
   if (reading.missing < last.missing || reading.waiting_bytes < last.waiting_bytes ||
       reading.missing_bytes < last.missing_bytes) {
@@ -117,7 +119,8 @@ CatchUp CatchUpMeter::estimate(std::optional<Duration> pass) const {
   if (!result.left) result.left = extrapolated();
 
   if (result.left && *result.left > 0s) {
-    result.progress = to_seconds(elapsed()) / to_seconds(elapsed() + *result.left);
+    result.progress = std::lerp(inherited_progress_, 1.0,
+                                to_seconds(elapsed()) / to_seconds(elapsed() + *result.left));
   } else {
     result.progress = share_done();
   }
@@ -138,8 +141,8 @@ CatchUp CatchUpMeter::reliable(std::optional<Duration> pass, bool is_foreseeable
   ends_.emplace_back(now, end);
   const Duration judged = std::clamp<Duration>(elapsed() / 10, kSteadyForMin, kRemembered);
   while (ends_.front().first < now - judged) ends_.pop_front();
-  // The last columns take this much longer than most.
-  const Duration straggle = entries_.back().is_mixed ? elapsed() / 25 : 0s;
+  // The end wavers by this much as the sweep goes in and out of the gap.
+  const Duration straggle = entries_.back().is_mixed ? (elapsed() + *result.left) / 12 : 0s;
   const bool steady = std::ranges::all_of(ends_, [&](const auto& earlier) {
     return abs(earlier.second - end) <= std::max({*result.left / 10, kInstalling, straggle});
   });
@@ -155,8 +158,9 @@ CatchUp CatchUpMeter::reliable(std::optional<Duration> pass, bool is_foreseeable
 }
 
 double CatchUpMeter::share_done() const {
-  if (missing_max_ <= 0s) return 0;
-  return 1 - to_seconds(entries_.back().missing) / to_seconds(missing_max_);
+  if (missing_max_ <= 0s) return inherited_progress_;
+  return std::lerp(1.0, inherited_progress_,
+                   to_seconds(entries_.back().missing) / to_seconds(missing_max_));
 }
 
 std::optional<Duration> CatchUpMeter::link_time_left(std::optional<Duration> pass) const {

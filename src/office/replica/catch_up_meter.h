@@ -28,6 +28,8 @@ class CatchUpMeter {
     // By the window code: each packet helps, but those that wait unsolved give their spans last.
     bool is_mixed = false;
     uint64_t unfinished_bytes = 0;  // as in gateway::Progress
+    // The share done that its peers report, if this replica has only just started.
+    double inherited_progress = 0;
   };
 
   // Several times a second, from when files arrive again until no gap is left.
@@ -69,6 +71,7 @@ class CatchUpMeter {
   std::deque<Entry> entries_;    // of the last two minutes
   Duration missing_max_{};
   double progress_max_ = 0;
+  double inherited_progress_ = 0;
   std::deque<std::pair<Duration, Duration>> ends_;  // when each was forecast, and for when
   Duration lacked_at_{};                            // when it last lacked a shard
   Duration idle_at_{};                              // when no span was last waiting

@@ -60,6 +60,7 @@ std::optional<int64_t> ChainClock::given_ns() const {
 }
 
 void ChainClock::hear_clocks() {
+  std::optional<bool> peer_has_time;
   for (const NodeName& peer : peers_.holders()) {
     const ReplicaReport* report = peers_.report_of(peer);
     if (report == nullptr) continue;
@@ -67,10 +68,13 @@ void ChainClock::hear_clocks() {
     if (peers_.placement.is_replica(peer) && report->state != ReplicaState::failed) {
       clocks_.hear(peer, report->wall_ns, reported_at);
     }
+    if (report->chain.complete_through_ns) peer_has_time = true;
+    if (report->state == ReplicaState::open) peer_has_time = peer_has_time.value_or(false);
     manifests_.suggest_offset(report->chain.clock_offset);
     if (report->chain.plant_clock)
       manifests_.suggest_clock(*report->chain.plant_clock, reported_at);
   }
+  manifests_.through().set_peer_may_have_time(peer_has_time.value_or(!peers_.replicas().empty()));
 }
 
 // It takes two replicas to call a chain live, and one to doubt its time.

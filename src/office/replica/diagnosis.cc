@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kGapsReportedMax = 32;
 // A head that has just been announced is still on its way into the store.
 constexpr Duration kArrivalGrace = 1s;
+constexpr Duration kFilesPauseAfter = 2s;
 // Files in flight, or a peer, may yet fill a gap that the plant has stopped sending.
 constexpr Duration kUnsentGrace = 1s;
 // The files that waited through a stall arrive late too, but all at once.
@@ -24,6 +25,8 @@ constexpr Duration kTooSlowAfter = 10s;
 constexpr Duration kLagUnknownAfter = 1min;
 // By then a replica that has just started has had its peers' reports.
 constexpr Duration kInheritsFor = 5s;
+// What a backlog costs on the link, with its labels and the mixes that follow each block.
+constexpr double kPassShare = 1.05;
 
 Range range_of(const Gap& gap) { return {gap.after.position, gap.last.position}; }
 
@@ -169,7 +172,12 @@ void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool sil
   if (!is_offered) none_waited_at_ = facts.now;
   const bool spans_wait =
       is_offered && facts.now - std::max(none_waited_at_, facts.filled_at) < kGatewayBelievedFor;
-  const bool excused = silent || spans_wait || facts.awaits_peers();
+  // Nor does it in an outage that is too young to count as a silence.
+  const std::optional<Manifest>& manifest = facts.hearing.newest();
+  const bool files_pause =
+      manifest && facts.now - facts.hearing.heard_at().value_or(started_) >
+                      kFilesPauseAfter + 2 * (manifest->budget.tick + manifest->budget.pick_up);
+  const bool excused = silent || files_pause || spans_wait || facts.awaits_peers();
   const Duration passed = excused ? 0s : std::min<Duration>(facts.now - last_seen_, 1s);
   last_seen_ = facts.now;
   if (gaps.empty()) {
@@ -188,7 +196,6 @@ void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool sil
   stopped_for_ = first.after != first_gap_.after ? 0s : stopped_for_ + passed;
   first_gap_ = first;
   // A resend keeps its own pace, so the wait begins anew when one starts, moves on or ends.
-  const std::optional<Manifest>& manifest = facts.hearing.newest();
   const bool resend_moved = manifest && manifest->resending != resending_;
   if (resend_moved) resending_ = manifest->resending;
   open_for_ = resend_moved ? 0s : open_for_ + passed;
@@ -237,8 +244,14 @@ std::optional<ChainAlarm> Diagnosis::halt_alarm(const std::vector<Gap>& gaps,
     return lost_alarm(facts.store, *manifest, *unsent);
   }
   if (unsent) {
-    return resend_alarm("gap_unsent", "which the plant no longer sends unasked", facts,
-                        with_lasting_gaps(*unsent, gaps, *manifest));
+    const bool is_in_tail = manifest->tail_after && unsent->after.position >= *manifest->tail_after;
+    const std::string why =
+        is_in_tail
+            ? fmt::format(
+                  "which the plant now sends only about every {} unasked",
+                  format_duration(std::chrono::ceil<std::chrono::seconds>(manifest->tail_turn)))
+            : "which the plant no longer sends unasked";
+    return resend_alarm("gap_unsent", why, facts, with_lasting_gaps(*unsent, gaps, *manifest));
   }
   if (overdue) {
     return resend_alarm("gap_overdue", "which should have arrived by now", facts,
@@ -272,9 +285,9 @@ std::optional<Duration> Diagnosis::link_time(const Gap& first, const Manifest& m
   if (bytes_per_s > 0 && manifest.health.unsent_bytes > bytes_per_s) {
     // Spans count as unsent until their last shard has left, so the figure falls late.
     progress_.backlog_bytes = std::max(progress_.backlog_bytes, manifest.health.unsent_bytes);
-    const double total_s = CatchUpMeter::kCodedShare *
-                           static_cast<double>(progress_.backlog_bytes) /
-                           static_cast<double>(bytes_per_s);
+    const double total_s =
+        (manifest.budget.passes.empty() ? kPassShare : CatchUpMeter::kCodedShare) *
+        static_cast<double>(progress_.backlog_bytes) / static_cast<double>(bytes_per_s);
     progress_.backlog_time = from_seconds(std::min(total_s, 1e9));
   }
   if (progress_.backlog_time) return progress_.backlog_time;
@@ -290,15 +303,17 @@ CatchUp Diagnosis::catch_up(const std::vector<Gap>& gaps, const Facts& facts, bo
   }
   const Supply& supply = facts.supply;
   const Manifest& manifest = *facts.hearing.newest();
-  progress_.meter.observe({.now = facts.now,
-                           .missing = missing,
-                           .missing_bytes = supply.missing_bytes,
-                           .taken_bytes = supply.taken_bytes,
-                           .waiting_bytes = supply.waiting_bytes,
-                           .installed_bytes = facts.installed_bytes,
-                           .copies_later = facts.copies_later,
-                           .is_mixed = manifest.budget.mixes(),
-                           .unfinished_bytes = supply.unfinished_bytes});
+  progress_.meter.observe(
+      {.now = facts.now,
+       .missing = missing,
+       .missing_bytes = supply.missing_bytes,
+       .taken_bytes = supply.taken_bytes,
+       .waiting_bytes = supply.waiting_bytes,
+       .installed_bytes = facts.installed_bytes,
+       .copies_later = facts.copies_later,
+       .is_mixed = manifest.budget.mixes(),
+       .unfinished_bytes = supply.unfinished_bytes,
+       .inherited_progress = facts.now - started_ < kInheritsFor ? facts.peers_progress : 0});
   const std::optional<Duration> pass = link_time(gaps.front(), manifest);
   return progress_.meter.forecast(pass, progress_.backlog_time ||
                                             is_being_resent(gaps.front(), manifest) ||

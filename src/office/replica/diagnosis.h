@@ -33,6 +33,7 @@ class Diagnosis {
     bool peer_is_ahead = false;
     bool copies_later = false;             // it is the third copy (replica/third_copy.h)
     std::optional<ChainAlarm> peers_halt;  // of a peer that has halted where this replica stands
+    double peers_progress = 0;  // the greatest share of a catch-up that a peer reports as done
 
     bool awaits_peers() const { return peer_is_ahead || copies_later; }
   };

@@ -161,5 +161,32 @@ TEST(LinkAlarms, ASignedFileBringsNothingThatJsonCannotHold) {
   EXPECT_EQ(read({.health = {.node = "Åsele\xff"}}).manifest.health.node, "Åsele");
 }
 
+TEST(LinkAlarms, AFileThatIsLostJustBeforeAnOutageIsNotOverdueDuringIt) {
+  World world({.nodes = 1, .budget = {.outage = 20s, .catch_up = 1s}});
+  world.run_for(3s);
+  world.link().loss = 1;
+  world.run_for(1s);
+  world.deliver(world.link().sent.back());
+  world.run_for(2s);
+  ASSERT_FALSE(world.chain().report.gaps.empty());
+  EXPECT_FALSE(
+      world.eventually([&] { return world.chain().report.state == ChainState::halted; }, 15s));
+}
+
+TEST(LinkAlarms, AGapOfTwoOutagesIsSaidToBeStillSentAndHeals) {
+  World world({.nodes = 1, .budget = {.outage = 30s, .catch_up = 2s}});
+  world.run_for(3s);
+  for (int outage = 0; outage < 2; ++outage) {
+    world.link().loss = 1;
+    world.run_for(29s);
+    world.link().loss = 0;
+    world.run_for(100ms);
+  }
+  ASSERT_TRUE(world.reaches(ChainState::halted));
+  EXPECT_THAT(world.chain().report.alarms.at(0).alarm.message,
+              testing::HasSubstr("only about every 20s"));
+  EXPECT_TRUE(world.catches_up());
+}
+
 }  // namespace
 }  // namespace weir::office

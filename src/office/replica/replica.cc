@@ -391,7 +391,10 @@ std::optional<Successor> Replica::successor() const {
   if (eras_.is_stopped()) return histories_.successor();
   std::optional<Successor> next;
   if (diagnosis_.is_long_silent(manifests_, now())) {
-    const Position held = store_->first_held_span().value_or(kNoEnd);
+    // If all that is held waits for names, the chain goes on after it, so that it can be admitted.
+    const std::vector<Range> runs = store_->holdings().held;
+    const Position held =
+        store_->first_held_span().value_or(runs.empty() ? kNoEnd : runs.back().last);
     next = successor_of_silence(*store_, histories_.drain().sparing_the_pool(held, false),
                                 forks_.furthest_own());
   }

@@ -67,12 +67,15 @@ Diagnosis::Facts Replica::facts_for_diagnosis(const Supply& supply) const {
            std::ranges::none_of(report.holdings.damaged, blocks);
   };
   std::optional<ChainAlarm> peers_halt;
+  double peers_progress = 0;
   for (const NodeName& peer : peers()) {
     const ReplicaReport* report = node_.roster.replica_on(peer, source);
     if (report != nullptr && report->chain.state == ChainState::halted &&
         report->position == store_->position() && !report->chain.alarms.empty()) {
       peers_halt = report->chain.alarms.front();
     }
+    if (report != nullptr && report->chain.catch_up)
+      peers_progress = std::max(peers_progress, report->chain.catch_up->progress);
   }
   return {.store = *store_,
           .hearing = manifests_,
@@ -86,7 +89,8 @@ Diagnosis::Facts Replica::facts_for_diagnosis(const Supply& supply) const {
           .is_gap_offered = inlet_.is_gap_offered(),
           .peer_is_ahead = std::ranges::any_of(peers(), is_ahead),
           .copies_later = third_copy_.is_this(),
-          .peers_halt = std::move(peers_halt)};
+          .peers_halt = std::move(peers_halt),
+          .peers_progress = peers_progress};
 }
 
 void Replica::diagnose(const Supply& supply) {
@@ -106,8 +110,8 @@ void Replica::diagnose(const Supply& supply) {
                        chain_report_);
   if (chain_report_.state >= ChainState::silent && !chain_report_.gaps.empty())
     chain_report_.newest = std::max(chain_report_.newest, chain_report_.gaps.front().last);
-  if (const std::optional<Alarm> alarm = histories_.left_out_alarm()) {
-    chain_report_.alarms.push_back({*alarm});
+  for (const auto& alarm : {histories_.left_out_alarm(), histories_.conflicts_alarm()}) {
+    if (alarm) chain_report_.alarms.push_back({*alarm});
   }
   clock_.report(status(), is_open(), chain_report_);
 }

@@ -55,9 +55,11 @@ struct Forecast {
 };
 
 // At each moment, for a replica that stores at most `bytes_per_s`.
-std::map<Duration, Forecast> forecasts_of(const Stream& stream, double bytes_per_s) {
+std::map<Duration, Forecast> forecasts_of(const Stream& stream, double bytes_per_s,
+                                          double peers_progress = 0) {
   CatchUpMeter meter;
-  CatchUpMeter::Reading reading{.missing = 1h, .is_mixed = true};
+  CatchUpMeter::Reading reading{
+      .missing = 1h, .is_mixed = true, .inherited_progress = peers_progress};
   std::map<Duration, Forecast> forecasts;
   for (size_t step = 0;; ++step, reading.now += kStep) {
     const auto& [progress, solved_bytes] = stream.steps[std::min(step, stream.steps.size() - 1)];
@@ -114,7 +116,7 @@ TEST(TimeLeft, AfterAShorterOutageItIsRoughAndThePlantsStatementWithinAFifth) {
   for (uint64_t seed = 0; const Duration outage : {1h, 2h}) {
     SCOPED_TRACE(format_duration(outage));
     const Stream stream = stream_after(outage, ++seed, false);
-    EXPECT_GT(count_true_ends(stream), stream.steps.size() / 5);
+    EXPECT_GT(count_true_ends(stream), stream.steps.size() / 3);
     const double took_s = to_seconds(stream.length());
     EXPECT_NEAR(to_seconds(stream.stated), took_s, took_s / 5);
   }
@@ -138,19 +140,23 @@ double worst_error(const Stream& stream) {
 }
 
 TEST(TimeLeft, KnownBugAfterAShorterOutageItIsOffByMoreThanAFifth) {
-  const double error = worst_error(stream_after(2h, 2, false));
+  const double error = std::max(worst_error(stream_after(30min, 1, false)),
+                                worst_error(stream_after(90min, 3, false)));
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 0.2), "error");
 }
 
-TEST(TimeLeft, KnownBugAfterARestartHalfWayTheShareDoneBeginsAnew) {
+TEST(TimeLeft, AfterARestartHalfWayTheShareDoneGoesOnFromThePeers) {
   Stream rest = stream_after(1h, 1, false);
-  rest.steps.erase(rest.steps.begin(), rest.steps.begin() + std::ssize(rest.steps) / 2);
-  const double progress = forecasts_of(rest, 40 * rest.bytes_per_s()).at(2s).estimate.progress;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(progress, 0.4), "progress");
+  const double bytes_per_s = 40 * rest.bytes_per_s();
+  const auto half = std::ssize(rest.steps) / 2;
+  const double peers = forecasts_of(rest, bytes_per_s).at(half * kStep).estimate.progress;
+  rest.steps.erase(rest.steps.begin(), rest.steps.begin() + half);
+  const double progress = forecasts_of(rest, bytes_per_s, peers).at(2s).estimate.progress;
+  EXPECT_GT(progress, 0.4);
+  EXPECT_LT(progress, 0.7);
 }
 
-// The solver counts what it lacks of the streams that it has heard of, which is not the resend.
-TEST(TimeLeft, KnownBugInAResendItIsFarOff) {
+TEST(TimeLeft, InAResendItIsWithinAFifth) {
   Budget budget{.outage = 1h, .link_mbit = 1000 * kScale, .files_per_hour = 10'000};
   budget.fastest = true;
   test_link::Link link(1, budget, 335'000 * kScale);
@@ -162,8 +168,7 @@ TEST(TimeLeft, KnownBugInAResendItIsFarOff) {
       link.plant.sender->resend(resend_code(test_link::kSource, test_link::kLineage, gap)).ok());
   const Stream stream = stream_until_current(link, 8h);
   ASSERT_LT(stream.length(), 3min);
-  const double error = worst_error(stream);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 0.2), "error");
+  EXPECT_LT(worst_error(stream), 0.2);
 }
 
 TEST(TimeLeft, OnASmallLinkItAllowsForTheNewData) {

@@ -13,16 +13,37 @@ class StatusBesideAStuckReplica : public testing::Test {
     world.run_for(2900ms);
   }
 
+  // A replica that is cut off from a peer lacks the files that land there, and so can have two
+  // gaps.
+  void run_and_note(std::set<Position>& second_gaps) {
+    for (int step = 0; step < 20; ++step) {
+      world.run_for(5ms);
+      for (const NodeName node : {"o1", "o3"}) {
+        if (!world.is_up(node)) continue;
+        const std::vector<Gap> gaps = world.office(node).replica("s01")->store().gaps();
+        for (size_t later = 1; later < gaps.size(); ++later)
+          second_gaps.insert(gaps[later].after.position + 1);
+      }
+    }
+  }
+
   // Nobody reads meanwhile, since a read would bring the status up to date. Gives the furthest
   // position that any node has shown.
   Position watch_for(Duration length) {
     Position shown;
-    for (Duration passed = 0s; passed < length; passed += 100ms, world.run_for(100ms)) {
+    std::set<Position> second_gaps;
+    for (Duration passed = 0s; passed < length; passed += 100ms, run_and_note(second_gaps)) {
       for (const NodeName& node : world.up()) {
         const ChainView chain = world.office(node).overview().chains.at(0);
         shown = std::max(shown, chain.applied);
         if (chain.report.state != ChainState::repairing) continue;
-        EXPECT_EQ(chain.report.gaps.size(), 1) << node << " after " << format_duration(passed);
+        const std::vector<GapReport>& gaps = chain.report.gaps;
+        EXPECT_FALSE(gaps.empty()) << node << " after " << format_duration(passed);
+        for (size_t later = 1; later < gaps.size(); ++later) {
+          EXPECT_GT(gaps[later].first, gaps[later - 1].last + 1);
+          EXPECT_TRUE(second_gaps.contains(gaps[later].first))
+              << node << " after " << format_duration(passed);
+        }
       }
     }
     return shown;

@@ -26,6 +26,8 @@ class RequestParser {
       Status fits;
       if (line_.fault != nullptr) {
         refuse(line_.fault);
+        if (std::string_view(line_.fault) == kEndsBadly)
+          parsed_.refused_lines += std::ranges::count(line_.source, '\n');
       } else if (find_as_spelled()) {
         add_rows();
       } else {

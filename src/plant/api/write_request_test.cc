@@ -1,7 +1,6 @@
 #include "plant/api/write_request.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -130,10 +129,25 @@ TEST_F(Write, ATextWithAnInchMarkCostsNoLaterLine) {
   EXPECT_EQ(write("m s=\"a\nthe 12\" pipe\" 1\n" + good), expected);
 }
 
-// The same bytes are a stray quote, a good line, and a second faulty line.
-TEST_F(Write, KnownBugATextWithABareQuoteAfterAnEqualsSignIsReadAsLines) {
-  const auto saved = write("m s=\"a\nsmuggled v=1\nrelay name=\"K1\" tripped\" 1");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(saved, IsEmpty()), "smuggled");
+TEST_F(Write, NoRowOfATextWithBareQuotesIsSaved) {
+  for (const std::string first : {"a", R"(relay name="K1" tripped)", R"(say "a b" now)"}) {
+    for (const std::string last :
+         {R"(relay name="K1" tripped" 1)", "relay name=\"K1\"\nalso v=1\nend\" 1",
+          R"(relay name="K1"" 1)", R"(<a b="c" d="e"/>",v=1)", R"(end" now)"}) {
+      const std::string text = fmt::format("m s=\"{}\nsmuggled v=1\n{}", first, last);
+      EXPECT_THAT(write(text + "\nm v=2 2"), ElementsAre("|m|v 2 float 2")) << text;
+      EXPECT_THAT(refusals, HasSubstr("(line 1): a string of several lines")) << text;
+    }
+  }
+}
+
+TEST_F(Write, TwoWholeLinesWithStrayQuotesCostNoneBetweenThem) {
+  for (const std::string first :
+       {R"(bad s="open 1700000000)", R"(bad path="C:\logs\")", R"(bad s="12" pipe")"}) {
+    EXPECT_THAT(write(first + "\nm v=2 2\nbad s=\"12\" pipe\" 1700000000"),
+                ElementsAre("|m|v 2 float 2"))
+        << first;
+  }
 }
 
 // Names have bare quotes, and texts have all that a line is made of.

@@ -11,8 +11,6 @@ namespace {
 
 // The register with the RetentionRecord.
 constexpr const char* kRetentionRegister = "retention";
-// For a peer's report, while the log has none.
-constexpr Duration kRetentionPatience = 6 * PeerReports::kInterval;
 
 // Beyond these, entries wait in the log, and in the end writers get 503.
 constexpr uint64_t kWaitingBytesMax = uint64_t{20} << 20;  // of ticks to encode: a million rows
@@ -141,12 +139,16 @@ void Replica::submit(SharedBytes entry, Callback<Status> done, Asker asker) {
       std::move(asker));
 }
 
+// Followers acknowledge what is committed, while applying here may be paused or wait for the disk.
+// And another node may lead by now.
+bool Replica::shows_all_that_is_saved() const {
+  return machine_->tick_is_empty() && !paused_ && applied_ >= log_.status().committed &&
+         log_.holds_lease();
+}
+
 void Replica::close_tick(Task done) {
   const Tick tick{.seal = seal_is_due() ? machine_->open_seal() : 0};
-  // Followers acknowledge what is committed, while applying here may be paused or wait for the
-  // disk. And another node may lead by now.
-  const bool sees_all = !paused_ && applied_ >= log_.status().committed && log_.holds_lease();
-  if (tick.seal == 0 && machine_->tick_is_empty() && sees_all) return when_stored(std::move(done));
+  if (tick.seal == 0 && shows_all_that_is_saved()) return when_stored(std::move(done));
   submit(encode_entry(tick), [this, done = std::move(done)](const Status& saved) mutable {
     if (saved.ok()) when_stored(std::move(done));
   });
@@ -187,28 +189,6 @@ int64_t Replica::seal_period_at(Duration log_time) const {
 }
 
 // Even with nothing open here, the entry must go through the log: this node may be behind.
-void Replica::read(Callback<Result<SnapshotPtr>> done) {
-  submit(encode_entry(Tick{}), [this, done = std::move(done)](const Status& saved) mutable {
-    if (!saved.ok()) return done(saved);
-    when_stored([this, done = std::move(done)]() mutable {
-      give_snapshot(environment_.runtime.now() + kRetentionPatience, std::move(done));
-    });
-  });
-}
-
-void Replica::give_snapshot(Duration deadline, Callback<Result<SnapshotPtr>> done) {
-  const RetentionControl& control = store_->retention_control();
-  if (!control.logged()) heed_retention();
-  if (control.may_answer()) return done(store_->snapshot());
-  if (environment_.runtime.now() >= deadline) {
-    return done(unavailable("the nodes have yet to agree on what has expired"));
-  }
-  environment_.runtime.after(PeerReports::kInterval / 20,
-                             lifetime_.guard([this, deadline, done = std::move(done)]() mutable {
-                               give_snapshot(deadline, std::move(done));
-                             }));
-}
-
 void Replica::when_stored(Task task) {
   spans_.when_stored(machine_->last_boundary().position, std::move(task));
 }

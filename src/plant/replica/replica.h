@@ -64,6 +64,8 @@ class Replica final : private ReplicatedLog::Application {
   void close_tick(Task done);
   // `done` gets all that was saved, through any node, before this call.
   void read(Callback<Result<SnapshotPtr>> done);
+  // Whether too few disks have room for the log to grow. Then only the leader reads, with no entry.
+  bool spares_log() const;
   // `task` runs once every tick closed so far is in the store.
   void when_stored(Task task);
   // Sets an address without the log. It outranks the last entry that did, and no later one.
@@ -126,6 +128,9 @@ class Replica final : private ReplicatedLog::Application {
   bool hear(const NodeName& peer, const NodeReport& report);
   bool ask_around_for_registers(Position target);
   void merge_registers(const Registers& theirs);
+  bool shows_all_that_is_saved() const;
+  void read_through_log(Callback<Result<SnapshotPtr>> done);
+  void give_snapshot_once_stored(Callback<Result<SnapshotPtr>> done);
   void give_snapshot(Duration deadline, Callback<Result<SnapshotPtr>> done);
   void restart_machine();
   void heed_lineage();

@@ -173,7 +173,12 @@ TEST_F(FullDisk, AfterAFloodWritesAreRefusedOnlyUntilItsFilesMayGo) {
   EXPECT_EQ(write_live(), ok());
 }
 
-TEST_F(FullDisk, AFloodAtOneNodeLeavesRoomForAnotherTokenAtAnother) {
+// The other token's samples in a second.
+class Flood : public FullDisk, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Samples, Flood, testing::Values(500, 2000));
+
+TEST_P(Flood, AtOneNodeLeavesRoomForAnotherTokenAtAnother) {
   for (Node& node : nodes) node.machine.disk.faults.capacity_bytes = 1'000'000;
   int64_t time_ns = 0;
   const auto send = [&](Node& node, const std::string& writer, int count) -> Status {
@@ -188,7 +193,7 @@ TEST_F(FullDisk, AFloodAtOneNodeLeavesRoomForAnotherTokenAtAnother) {
   for (int round = 0; round < 1500; ++round, scheduler.run_for(10ms)) {
     if (round >= 200 && !send(leader(), "flood", 100).ok()) ++refusals;
     if (round % 100 == 0) {
-      ASSERT_EQ(send(follower(), "meter", 500), ok()) << round;
+      ASSERT_EQ(send(follower(), "meter", GetParam()), ok()) << round;
     }
   }
   EXPECT_GT(refusals, 100);
@@ -314,19 +319,42 @@ class TwoDisksWithoutAFreeByte : public Substation {
       start(node);
     }
     scheduler.run_for(30s);
-    // Each read is an entry, and these are more than the log's files have room for.
-    for (int reads = 0; reads < 1000 && answers; ++reads) answers = can_read(nodes[0]);
   }
 
-  bool answers = true;
+  void fill_the_logs() {
+    int acts = 0;
+    while (acts < kMany && act(nodes[0], {.action = "test"}).ok()) ++acts;
+    ASSERT_LT(acts, kMany) << "the logs never ran out of room";
+  }
+
+  // More entries than the log's files have room for.
+  static constexpr int kMany = 1000;
 };
 
-TEST_F(TwoDisksWithoutAFreeByte, KnownBugTheyStopQueries) {
+TEST_F(TwoDisksWithoutAFreeByte, StopNoQueries) {
+  for (int reads = 0; reads < kMany; ++reads) {
+    const auto pin = [&](auto done) { leader().plant->pin(std::move(done)); };
+    ASSERT_EQ(outcome_of<Result<PinnedSource>>(pin).status(), ok()) << reads;
+  }
+  EXPECT_EQ(read(leader()), saved);
+}
+
+TEST_F(TwoDisksWithoutAFreeByte, ALeaderThatHearsNoPeerAnswersNone) {
+  Node& alone = leader();
+  for (Node& node : nodes) {
+    if (&node != &alone) stop(node);
+  }
+  EXPECT_FALSE(can_read(alone));
+}
+
+TEST_F(TwoDisksWithoutAFreeByte, KnownBugLogsThatTakeNoEntryAtAllStopQueries) {
+  ASSERT_NO_FATAL_FAILURE(fill_the_logs());
+  const bool answers = std::ranges::any_of(nodes, [this](Node& node) { return can_read(node); });
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answers), "answers");
 }
 
 TEST_F(TwoDisksWithoutAFreeByte, RaiseAnAlarmAndLoseNothing) {
-  ASSERT_FALSE(answers) << "the logs never ran out of room";
+  ASSERT_NO_FATAL_FAILURE(fill_the_logs());
   EXPECT_THAT(nodes[1].plant->alarms(),
               testing::Contains(testing::Field(&Alarm::code, "disk_filling")));
   nodes[1].machine.disk.faults = {};

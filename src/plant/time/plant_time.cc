@@ -61,7 +61,8 @@ std::optional<Duration> PlantTime::stamp_lead() const {
 void PlantTime::try_to_pin(bool is_current, int tries_left, Callback<Result<PinnedSource>> done) {
   const std::optional<TimeRange> began = read_surely();
   // The note shares the read's sync, since slow disks leave a query no time for a second.
-  if (is_current && began && began->is_agreed() && needs_note(began->earliest_ns)) {
+  if (is_current && began && began->is_agreed() && needs_note(began->earliest_ns) &&
+      !replica_.spares_log()) {
     note(began->earliest_ns, [](const Status&) {});
   }
   read_([this, tries_left, began, began_at = clock_.now(), known = passed_,
@@ -81,6 +82,10 @@ void PlantTime::try_to_pin(bool is_current, int tries_left, Callback<Result<Pinn
     pinned.status.newest = (*snapshot)->position();
     const std::optional<int64_t> shown_ns = pinned.status.shown_through_ns();
     if (!shown_ns || !needs_note(*shown_ns)) return done(std::move(pinned));
+    if (replica_.spares_log()) {
+      pinned.status.complete_through_ns = std::min(*shown_ns, passed_.wall_ns);
+      return done(std::move(pinned));
+    }
     note(*shown_ns,
          [pinned = std::move(pinned), done = std::move(done)](const Status& noted) mutable {
            noted.ok() ? done(std::move(pinned)) : done(noted);

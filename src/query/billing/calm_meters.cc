@@ -364,6 +364,8 @@ class CalmFold final : public SeriesFold {
     for (const Exchange& exchange : exchanges_of(serials_, series_, scan_.metering)) {
       if (exchange.by_ns > proof_->first_ns()) return ok();
     }
+    const ExpiredFields& expired = history->expired = qualities_.expired(series_);
+    if (proof_->first_ns() <= std::max(expired.register_ns, expired.serial_ns)) return ok();
     SiblingCursor quality = qualities_.of(series_);
     if (qualities_.filters(series_) &&
         (quality.state_at(proof_->first_ns()) != kGoodQuality ||

@@ -1,4 +1,6 @@
 // The population of test_sites.h, against what each site really took.
+#include <gtest/gtest-spi.h>
+
 #include "query/billing/test_sites.h"
 
 namespace weir::test_query::sites {
@@ -63,6 +65,18 @@ TEST_P(EnergyCensus, UndeclaredBillsAreNeverWrongAndDeclaredSoundOnesAreGiven) {
 
 INSTANTIATE_TEST_SUITE_P(Kinds, EnergyCensus, testing::ValuesIn(kRegisters),
                          [](const auto& kind) { return std::string(kind.param.name); });
+
+TEST(EnergySites, KnownBugAFreezeBetweenRarePollsGivesAWrongTotal) {
+  const Register& kind = *std::ranges::max_element(kRegisters, {}, &Register::poll);
+  Tally plain;
+  for (size_t event = 0; event < kEventNames.size(); ++event) {
+    for (int load = 0; load < kLoads; ++load) {
+      const Site site(0, kind, static_cast<Load>(load), static_cast<Event>(event));
+      plain.add(Meter(site.samples()).total(kStart / 15, kStop / 15, site.metering()), site);
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(plain.wrong, 0), "plain.wrong");
+}
 
 TEST(EnergySites, ABoilerWhosePollsComeBeforeARefreshIsBilled) {
   for (uint64_t seed = 0; seed < 4; ++seed) {

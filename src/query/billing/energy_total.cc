@@ -97,6 +97,7 @@ class Bill {
         rules_(history.rules),
         stops_(history.stops),
         amendments_(amendments_in(scan.snapshot)),
+        expired_(history.expired),
         readings_(history.readings) {
     for (size_t slot = 1; slot < metering_.edges_ns.size(); ++slot)
       flags_ |= history.left_out[slot];
@@ -164,7 +165,7 @@ class Bill {
     for (const Reading* from = first_; from < last_; ++from) {
       const Reading& to = from[1];
       if ((to.flags & kRiseUnknown) != 0 && (flags_ & to.flags) == 0) {
-        withhold(to.flags, explain(to.flags, *from, to));
+        withhold(to.flags, explain(to.flags, *from, to) + or_expiry(to.flags, *from));
       }
       flags_ |= to.flags;
       total_ += rise_between(*from, to, rules_.modulus);
@@ -186,8 +187,21 @@ class Bill {
           kUnknownQuality,
           fmt::format("the quality field of the reading {} does not say that it is good: declare "
                       "quality and good",
-                      spell(edge)));
+                      spell(edge)) +
+              or_expiry(kUnknownQuality, edge));
     }
+  }
+
+  // A second reason for a flag that this reading, or the step from it, has.
+  std::string or_expiry(uint32_t flag, const Reading& reading) const {
+    std::optional<int64_t> until_ns;
+    if (flag == kExchange) until_ns = expired_.serial_ns;
+    if (flag == kUnknownQuality) until_ns = expired_.quality_ns;
+    if (flag == kSuspect && reading.time_ns <= expired_.register_ns)
+      until_ns = expired_.register_ns;
+    if (!until_ns) return "";
+    return fmt::format(". Or samples that would tell have expired, as have all written up to {}",
+                       format_wall(*until_ns));
   }
 
   void check_conflicts(const ConflictTimes& conflicts) {
@@ -216,6 +230,7 @@ class Bill {
   const MeterRules& rules_;
   const std::vector<Stop>& stops_;
   const std::span<const Amendment> amendments_;
+  const ExpiredFields expired_;
   std::vector<Reading>& readings_;
   // The times that the total depends on.
   int64_t from_ns_ = add_saturating(start_ns(), -metering_.tolerance_ns);

@@ -44,7 +44,7 @@ class Checker {
     for (Reading& reading : all) readings_.push_back(&reading);
   }
 
-  std::vector<Stop> run(bool is_cut) {
+  std::vector<Stop> run(const ExpiredFields& expired, bool is_cut) {
     drop_stray_zeros();
     drop_glitches();
     const std::vector<Stretch> stretches = cut();
@@ -53,6 +53,7 @@ class Checker {
     }
     for (size_t next = 1; next < stretches.size(); ++next) name_break(stretches[next].first);
     for (const Exchange& exchange : exchanges_) place(exchange, stretches);
+    if (expired.register_ns || expired.serial_ns) doubt_what_has_expired(expired);
     const std::vector<Standstill> standstills = doubted_standstills(readings_, rules_, is_cut);
     for (size_t next = 1; next < stretches.size(); ++next) {
       doubt_around(stretches[next - 1], stretches[next]);
@@ -235,6 +236,24 @@ class Checker {
     }
   }
 
+  // The first serial number that is left may have followed another. And a silence after a
+  // back-filled reading may have had readings, which expired sooner since they were written sooner.
+  void doubt_what_has_expired(const ExpiredFields& expired) {
+    const bool lacks_first = expired.serial_ns && !exchanges_.empty() && !exchanges_[0].certain;
+    for (size_t at = 1; at < readings_.size(); ++at) {
+      const Reading& from = *readings_[at - 1];
+      const Reading& to = *readings_[at];
+      if (expired.outlives(expired.serial_ns, from.time_ns) ||
+          (lacks_first && from.time_ns < exchanges_[0].by_ns &&
+           Amount{exchanges_[0].by_ns} - to.time_ns < kSerialPollMaxNs)) {
+        doubt_step(at, kExchange);
+      }
+      const bool is_long = to.count == 1 && Amount{to.time_ns} - from.time_ns > 2 * kWeekNs / 7;
+      if (from.time_ns <= expired.register_ns && (is_long || load_.is_silence(from, to)))
+        doubt_step(at, kSuspect);
+    }
+  }
+
   bool ends_silence(size_t at) const {
     const Reading& to = *readings_[at];
     return to.value != value(at - 1) && load_.is_silence(*readings_[at - 1], to);
@@ -295,8 +314,9 @@ class Checker {
 }  // namespace
 
 std::vector<Stop> check_readings(std::span<Reading> readings, std::span<const Exchange> exchanges,
-                                 const MeterRules& rules, bool is_cut) {
-  return Checker(readings, exchanges, rules).run(is_cut);
+                                 const MeterRules& rules, const ExpiredFields& expired,
+                                 bool is_cut) {
+  return Checker(readings, exchanges, rules).run(expired, is_cut);
 }
 
 }  // namespace weir

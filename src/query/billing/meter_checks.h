@@ -24,6 +24,7 @@ inline constexpr size_t kGlitchRisesMax = 3;
 // Gives the readings their verdict, and returns the standstills that make some of them lag.
 // `is_cut` is as in meter_standstills.h.
 std::vector<Stop> check_readings(std::span<Reading> readings, std::span<const Exchange> exchanges,
-                                 const MeterRules& rules, bool is_cut);
+                                 const MeterRules& rules, const ExpiredFields& expired,
+                                 bool is_cut);
 
 }  // namespace weir

@@ -8,6 +8,7 @@
 
 #include "query/billing/fillers.h"
 #include "query/billing/meter_hitches.h"
+#include "query/scan/expired_samples.h"
 #include "query/scan/sibling_fields.h"
 #include "query/sensors/joined_rows.h"
 #include "span/rows.h"
@@ -74,6 +75,7 @@ class ReadingFold final : public SeriesFold {
   void begin(SeriesId series) override {
     history_.series = series;
     history_.rules = rules_for(scan_, series);
+    history_.expired = qualities_.expired(series);
     history_.stops.clear();
     history_.hitches.clear();
     hitches_.emplace(history_.rules, history_.hitches);
@@ -188,6 +190,30 @@ class ReadingFold final : public SeriesFold {
   bool passed_edge_ = false;
 };
 
+Result<ExpiredFields> read_expired(const MeterScan& scan, SeriesId meter, int64_t since_ns) {
+  const Snapshot& snapshot = scan.snapshot;
+  ExpiredFields expired;
+  if (snapshot.erasure() == 0 && !snapshot.is_overlaid()) return expired;
+  WEIR_ASSIGN(expired.register_ns, samples_expired_until_ns(snapshot, meter, since_ns));
+  const Sensor sensor = scan.sensors.find(snapshot.source(), snapshot.catalog().name(meter));
+  for (const std::string& field : sibling_fields_of(scan.metering, sensor)) {
+    WEIR_ASSIGN(const std::optional<SeriesId> id, sibling_of(snapshot, meter, field));
+    if (!id) continue;
+    WEIR_ASSIGN(const auto own_ns, samples_expired_until_ns(snapshot, *id, since_ns));
+    auto& until_ns = field == scan.metering.serial_field ? expired.serial_ns : expired.quality_ns;
+    until_ns = std::max(until_ns, own_ns);
+  }
+  return expired;
+}
+
+std::vector<SiblingChange> poor_until_known(SiblingCursor quality, int64_t known_from_ns) {
+  std::vector<SiblingChange> changes{{INT64_MIN, kPoorQuality}};
+  if (quality.state_at(known_from_ns) == kGoodQuality)
+    changes.push_back({known_from_ns, kGoodQuality});
+  while (const SiblingChange* change = quality.step(INT64_MAX)) changes.push_back(*change);
+  return changes;
+}
+
 }  // namespace
 
 std::optional<Amount> amount_of(ValueType type, uint64_t bits, uint64_t scale, uint64_t fraction) {
@@ -210,7 +236,22 @@ Status MeterQualities::read(const MeterScan& scan, const Selection& range) {
   Selection others = range;
   std::erase_if(others.series, [&](SeriesId series) { return filters(series); });
   WEIR_ASSIGN(undeclared_, read_undeclared_quality(scan.snapshot, others, scan.out));
+  for (const SeriesId meter : range.series) {
+    WEIR_ASSIGN(const ExpiredFields expired, read_expired(scan, meter, range.from_ns));
+    expired_[meter] = expired;
+    if (!expired.quality_ns) continue;
+    std::vector<SiblingChange> changes = poor_until_known(
+        of(meter), expired.quality_ns > expired.register_ns ? *expired.quality_ns : INT64_MIN);
+    WEIR_TRY(undeclared_.memory.keep(changes.capacity() * sizeof(SiblingChange)));
+    with_expired_[meter] = std::move(changes);
+  }
   return ok();
+}
+
+SiblingCursor MeterQualities::of(SeriesId meter) const {
+  if (const auto own = with_expired_.find(meter); own != with_expired_.end())
+    return SiblingCursor(own->second);
+  return declared_.of(meter).value_or(undeclared_.of(meter));
 }
 
 std::string spell_flags(uint32_t flags) {

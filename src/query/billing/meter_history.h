@@ -101,6 +101,18 @@ class ConflictTimes {
   std::vector<TimeBounds> stretches_;  // in order, and apart
 };
 
+// For each field of a meter, as `expired_until_ns` of store/read/expired_series.h.
+struct ExpiredFields {
+  // Whether readings of this time have outlived that sibling's samples.
+  bool outlives(std::optional<int64_t> sibling_ns, int64_t time_ns) const {
+    return sibling_ns > register_ns && time_ns <= sibling_ns;
+  }
+
+  std::optional<int64_t> register_ns;
+  std::optional<int64_t> quality_ns;
+  std::optional<int64_t> serial_ns;
+};
+
 // A fast meter is thinned to about two readings a minute, and an idle one to the ends of its
 // standstill. Both sides of every fall and leap stay. What stays of a week depends on the samples
 // of that week alone.
@@ -117,6 +129,7 @@ struct MeterHistory {
   // times up to and including edge i, and the last is for those after the period.
   std::vector<uint32_t> left_out;
   ConflictTimes conflicts;
+  ExpiredFields expired;
 };
 
 // The first amended reading in these times that the verdicts have left out.
@@ -151,15 +164,17 @@ MeterRules rules_for(const MeterScan& scan, SeriesId meter);
 class MeterQualities {
  public:
   Status read(const MeterScan& scan, const Selection& range);
-  SiblingCursor of(SeriesId meter) const {
-    return declared_.of(meter).value_or(undeclared_.of(meter));
-  }
+  // Where the quality in force may have expired, it counts as poor.
+  SiblingCursor of(SeriesId meter) const;
+  const ExpiredFields& expired(SeriesId meter) const { return expired_.at(meter); }
   // Whether only good samples count.
   bool filters(SeriesId meter) const { return declared_.of(meter).has_value(); }
 
  private:
   DeclaredQualities declared_;
   SiblingFields undeclared_;
+  absl::flat_hash_map<SeriesId, ExpiredFields> expired_;
+  absl::flat_hash_map<SeriesId, std::vector<SiblingChange>> with_expired_;
 };
 
 // Visits each selected series in turn.

@@ -236,7 +236,8 @@ class Judge {
       return exchange.by_ns < view.front().time_ns || exchange.after_ns >= view.back().time_ns;
     });
     const bool is_cut = std::max(before, after) >= kSideReadingsMax;
-    for (const Stop& stop : check_readings(view, exchanges, history_.rules, is_cut)) {
+    for (const Stop& stop :
+         check_readings(view, exchanges, history_.rules, history_.expired, is_cut)) {
       if (week_of(stop.first_ns) <= week && week <= week_of(stop.lags_through_ns)) {
         history_.stops.push_back(stop);
       }

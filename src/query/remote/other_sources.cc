@@ -28,7 +28,13 @@ class RemoteSamples final : public NamedSamples {
   }
 
   Status check_rows_are_left(const SeriesName& name, TimeBounds range) override {
-    return first_rows(name, range, SensorScan(), true).status();
+    return first_rows(name, range, SensorScan(), &ScanRequest::needs_rows).status();
+  }
+
+  Result<std::optional<int64_t>> expired_until_ns(const SeriesName& name) override {
+    WEIR_ASSIGN(const Rows rows,
+                first_rows(name, {INT64_MIN, INT64_MIN}, SampleScan(), &ScanRequest::asks_expiry));
+    return rows.size() > 0 ? std::optional(rows.time_ns.back()) : std::nullopt;
   }
 
   Result<Reader> read(const SeriesName& name, TimeBounds range) override {
@@ -91,7 +97,7 @@ class RemoteSamples final : public NamedSamples {
 
   // The rows have the scan's first cell as their value.
   Result<Reader> open(const SeriesName& name, TimeBounds range, ScanKind kind,
-                      bool needs_rows = false) {
+                      bool ScanRequest::* flag = nullptr) {
     WEIR_ASSIGN(const Found* found, discreetly(look_up(name)));
     const auto id = found->by_db.find(name.db);
     if (id == found->by_db.end()) return [](Rows&) { return false; };
@@ -101,8 +107,8 @@ class RemoteSamples final : public NamedSamples {
                         .wanted_cells = 1,
                         .registered = source_.registered,
                         .erasure = source_.erasure,
-                        .history = source_.history,
-                        .needs_rows = needs_rows};
+                        .history = source_.history};
+    if (flag != nullptr) request.*flag = true;
     const Numbering numbering{found->catalog_id, [name](SeriesId) { return SeriesView::of(name); }};
     const auto scan = std::make_shared<RemoteScan>(*snapshot_, std::move(request), numbering);
     return [this, scan](Rows& rows) -> Result<bool> {
@@ -122,8 +128,8 @@ class RemoteSamples final : public NamedSamples {
 
   // Of a scan that has one page at most. It reads to the end, so that the connection is kept.
   Result<Rows> first_rows(const SeriesName& name, TimeBounds range, ScanKind kind,
-                          bool needs_rows = false) {
-    WEIR_ASSIGN(const Reader reader, open(name, range, std::move(kind), needs_rows));
+                          bool ScanRequest::* flag = nullptr) {
+    WEIR_ASSIGN(const Reader reader, open(name, range, std::move(kind), flag));
     for (Rows rows;;) {
       WEIR_ASSIGN(const bool more, reader(rows));
       if (!more) return rows;

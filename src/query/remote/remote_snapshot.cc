@@ -72,13 +72,16 @@ std::unique_ptr<RemoteSnapshot> RemoteSnapshot::adopt(ReplicaLinks& links, Sourc
   return snapshot;
 }
 
-Result<PinReply> RemoteSnapshot::pin_at(size_t replica, Duration patience) {
+Result<PinReply> RemoteSnapshot::pin_at(size_t replica, Duration patience,
+                                        absl::FunctionRef<Status()> may_wait) {
   const std::string& url = location_.replicas[replica].url;
   WEIR_ASSIGN(auto tether, links_.tether_to(url, patience));
   request_.tether = tether->id;
   WEIR_ASSIGN(ReplicaLinks::Call call, links_.call(url, request_, patience));
   Frame frame;
-  WEIR_TRY(call.next(frame));
+  const Status answered = call.next(frame, may_wait);
+  if (absl::IsAborted(answered)) links_.drop_tether(url);
+  WEIR_TRY(answered);
   if (frame.kind != FrameKind::head) return corrupt("a pin without a reply");
   absl::Cleanup abandon = [&] { links_.drop_tether(url); };
   WEIR_ASSIGN(PinReply reply, tagged::decode<PinReply>(frame.body));
@@ -101,13 +104,17 @@ Result<PinReply> RemoteSnapshot::pin_somewhere(std::optional<size_t> try_last) {
   std::iota(order.begin(), order.end(), 0);
   if (location_.lacks_replicas) order.resize(1);  // which may hear more than this node does
   const auto give_up = Clock::now() + kPinEffort;
+  const auto may_wait = [&, began = monotonic_now()] {
+    return links_.impatience().check(source(), monotonic_now() - began);
+  };
   for (Duration pause = 5ms, patience = kPatience;; pause *= 2, patience = kSecondPatience) {
     std::ranges::stable_partition(order, [&](size_t replica) {
       return replica != try_last && !links_.failed_lately(replicas[replica].url);
     });
     std::string reasons;
     for (const size_t replica : order) {
-      auto reply = pin_at(replica, patience);
+      WEIR_TRY(may_wait());
+      auto reply = pin_at(replica, patience, may_wait);
       // The rows read so far and the rest would come from two different histories.
       if (reply.ok() && holder_ && reply->erasure != facts_.erasure) {
         links_.release(replicas[replica].url, reply->lease);
@@ -199,7 +206,7 @@ std::vector<RemoteSnapshot*> RemoteSnapshot::with_twins() {
       std::unique_ptr<RemoteSnapshot> twin(new RemoteSnapshot(
           links_, location_,
           {.source = source(), .as_of = facts_.position, .lease = request_.lease}));
-      const Result<PinReply> reply = twin->pin_at(replica, kPatience);
+      const Result<PinReply> reply = twin->pin_at(replica, kPatience, [] { return ok(); });
       if (!reply.ok()) continue;
       twin->holder_ = {replica, reply->lease, reply->catalog_id};
       twin->facts_ = *reply;

@@ -65,7 +65,7 @@ class RemoteSnapshot {
   // Does nothing if another thread has moved on from `failed` already.
   Status move_from(const Holder& failed);
   Result<PinReply> pin_somewhere(std::optional<size_t> try_last);
-  Result<PinReply> pin_at(size_t replica, Duration patience);
+  Result<PinReply> pin_at(size_t replica, Duration patience, absl::FunctionRef<Status()> may_wait);
   std::optional<EarlyScan> take_early_scan(const ScanRequest& request, uint64_t catalog_id);
   // Tries a second replica if the first fails.
   template <class Reply>

@@ -16,12 +16,13 @@ constexpr Duration kSuspicion = 10s;
 ReplicaLinks::Call::Call(ReplicaLinks& links, std::string url, std::unique_ptr<Socket> socket)
     : links_(&links), url_(std::move(url)), socket_(std::move(socket)) {}
 
-Status ReplicaLinks::Call::next(Frame& frame) {
+Status ReplicaLinks::Call::next(Frame& frame, absl::FunctionRef<Status()> may_wait) {
   WEIR_CHECK(socket_ != nullptr);
   do {
     if (Status read = read_frame(*socket_, frame); !read.ok()) {
       return links_->note_failure(url_, read);
     }
+    if (frame.kind == FrameKind::pulse) WEIR_TRY(may_wait());
   } while (frame.kind == FrameKind::pulse);
   if (frame.kind == FrameKind::end || frame.kind == FrameKind::error) {
     links_->keep(url_, std::move(socket_));

@@ -10,6 +10,7 @@
 #include "net/socket.h"
 #include "query/protocol.h"
 #include "query/remote/frames.h"
+#include "query/remote/impatience.h"
 
 namespace weir {
 
@@ -26,8 +27,8 @@ class ReplicaLinks {
    public:
     Call(ReplicaLinks& links, std::string url, std::unique_ptr<Socket> socket);
 
-    // The next frame that is no pulse or error.
-    Status next(Frame& frame);
+    // The next frame that is no pulse or error. `may_wait` is asked at each pulse.
+    Status next(Frame& frame, absl::FunctionRef<Status()> may_wait = [] { return ok(); });
 
    private:
     friend class ReplicaLinks;
@@ -74,6 +75,7 @@ class ReplicaLinks {
 
   bool failed_lately(const std::string& url) { return suspects().contains(url); }
   std::set<std::string> suspects();
+  Impatience& impatience() { return impatience_; }
 
  private:
   struct Node {
@@ -90,6 +92,7 @@ class ReplicaLinks {
   Status note_failure(const std::string& url, const Status& error);
 
   Credentials credentials_;
+  Impatience impatience_;
   std::mutex mutex_;
   std::map<std::string, Node> nodes_;
   std::optional<std::map<std::string, ReleaseRequest>> held_releases_;

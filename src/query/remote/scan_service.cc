@@ -13,6 +13,7 @@
 #include "query/names/numbering.h"
 #include "query/remote/other_sources.h"
 #include "query/remote/pinning.h"
+#include "query/scan/expired_samples.h"
 #include "query/sensors/sensor_history.h"
 #include "store/read/kept_rollups.h"
 
@@ -85,9 +86,19 @@ Result<SensorHistory::CatalogPtr> sensors_for(const auto& request, const Sources
       message_of(sensors.status()));
 }
 
+// Whether the mark's position has expired, but none of the series had begun by then.
+bool needs_nothing_of_expired_mark(const Snapshot& snapshot, const ScanRequest& request) {
+  const std::vector<SeriesId>& series = request.selection.series;
+  return request.as_of && request.registered && snapshot.has_plant_ids() &&
+         *request.registered <= snapshot.registered() &&
+         (series.empty() || (!request.names && series.front() >= *request.registered)) &&
+         !has_all_changes_after(snapshot, *request.as_of);
+}
+
 Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request, const Sources& sources,
                  ReplicaLinks& links) {
   WEIR_ASSIGN(const SensorHistory::CatalogPtr sensors, sensors_for(request, sources));
+  if (needs_nothing_of_expired_mark(*snapshot, request)) return ok();
   if (request.as_of) {
     WEIR_ASSIGN(snapshot, request.registered
                               ? snapshot->rewound(*request.as_of, *request.registered)
@@ -118,7 +129,8 @@ Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request, con
     for (const SeriesId id : request.needs_rows ? selection.series : std::vector<SeriesId>()) {
       WEIR_TRY(check_rows_are_left(*snapshot, id, selection.from_ns, selection.to_ns));
     }
-    return run_scan(*snapshot, selection, request.kind, pages, *sensors, others, viewer);
+    WEIR_TRY(run_scan(*snapshot, selection, request.kind, pages, *sensors, others, viewer));
+    return request.asks_expiry ? send_expiry(*snapshot, selection, pages) : ok();
   };
   if (!request.names) return scan(std::move(series), sink);
   return scan_by_name(snapshot->catalog(), series, *request.names, scan, sink);

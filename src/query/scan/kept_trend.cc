@@ -123,10 +123,8 @@ class KeptFrame final : public SeriesFold {
   Status refuse(int64_t time_ns) const {
     return refused(
         "'{} {}' has only its rollups left around {}, and they cannot give this trend there. Put "
-        "the "
-        "buckets' edges on quarter hours, declare a hold, or leave that time out: a late write or "
-        "a "
-        "delete may have touched it",
+        "the buckets' edges on quarter hours, declare a hold, or leave that time out: a write or a "
+        "delete may have touched it since its rows were erased",
         name_.key, name_.field, format_wall(time_ns));
   }
 
@@ -140,19 +138,47 @@ class KeptFrame final : public SeriesFold {
   bool is_over_ = false;     // the sample after the period has come
 };
 
-}  // namespace
+// Asks for what the trend would, and makes nothing of it.
+class Rehearsal final : public SeriesFold {
+ public:
+  explicit Rehearsal(SeriesFold& trend) : trend_(trend) {}
 
-Status fold_kept_trend(const Snapshot& snapshot, const Selection& period, int64_t horizon_ns,
-                       SeriesFold& trend) {
+  void begin(SeriesId series) override { trend_.begin(series); }
+  Status add(const Rows& /*rows*/, size_t /*begin*/, size_t /*end*/) override { return ok(); }
+  bool can_take(const Summary& run, bool is_in_rhythm) const override {
+    return trend_.can_take(run, is_in_rhythm);
+  }
+  bool follows_rhythm() const override { return trend_.follows_rhythm(); }
+  Status end() override { return ok(); }
+
+ private:
+  SeriesFold& trend_;
+};
+
+Status fold_in_frame(const Snapshot& kept, const Selection& period, int64_t horizon_ns,
+                     SeriesFold& trend) {
   const SeriesId series = period.series.front();
-  const Snapshot kept = with_kept_rollups(snapshot, series);
   Selection wider = period;
   WEIR_ASSIGN(wider.from_ns,
               reach_of(kept, series, period.from_ns - 1, INT64_MIN, 3 * kRhythmSamples));
   WEIR_ASSIGN(wider.to_ns, reach_of(kept, series, period.to_ns + 1, INT64_MAX, 1));
-  KeptFrame frame(snapshot.catalog().name(series), period, horizon_ns, wider.from_ns == INT64_MIN,
+  KeptFrame frame(kept.catalog().name(series), period, horizon_ns, wider.from_ns == INT64_MIN,
                   trend);
   return fold_rows(kept, wider, frame);
+}
+
+}  // namespace
+
+// A trend gives its buckets as it goes, so it cannot begin again.
+Status fold_kept_trend(const Snapshot& snapshot, const Selection& period, int64_t horizon_ns,
+                       SeriesFold& trend) {
+  const SeriesId series = period.series.front();
+  const Snapshot kept = with_kept_rollups(snapshot, series);
+  Rehearsal rehearsal(trend);
+  const bool needs_rows =
+      absl::IsFailedPrecondition(fold_in_frame(kept, period, horizon_ns, rehearsal));
+  return fold_in_frame(needs_rows ? with_spare_rows(snapshot, series) : kept, period, horizon_ns,
+                       trend);
 }
 
 }  // namespace weir

@@ -2,6 +2,7 @@
 
 #include "query/scan/sibling_fields.h"
 #include "span/rows.h"
+#include "store/read/expired_series.h"
 
 namespace weir {
 namespace {
@@ -82,10 +83,13 @@ Status scan(const Snapshot& snapshot, const Selection& selection, const NewestSc
       WEIR_TRY(add_valueless_rows(passed_over, rows.series[row], out));
       const bool good = !kind.quality ||
                         stays_good(qualities.of(rows.series[row]), rows.time_ns[row], part.to_ns);
+      // Later samples than a back-filled one may have expired.
+      const bool is_last = rows.time_ns[row] == kind.instant_ns ||
+                           !expired_until_ns(snapshot, rows.series[row], rows.time_ns[row]);
       int64_t age_ns = 0;
       const bool overflowed = __builtin_sub_overflow(kind.instant_ns, rows.time_ns[row], &age_ns);
       WEIR_TRY(out.begin_row(rows.series[row], rows.time_ns[row]));
-      out.end_row({kind.delivered && good ? out.value(rows, row) : Cell{},
+      out.end_row({kind.delivered && good && is_last ? out.value(rows, row) : Cell{},
                    Cell::when(kind.delivered && !overflowed, age_ns),
                    later ? Cell::of(later.mapped()) : Cell{}});
     }

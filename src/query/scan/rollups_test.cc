@@ -27,6 +27,9 @@ class Site {
 
   void go_on_with(Chain& chain) { chain_ = &chain; }
   int64_t now_ns() const { return now_ns_; }
+  bool is_polled_often(size_t sensor) const {
+    return sensors_[sensor].jitter_percent < 50 && sensors_[sensor].period_ns < kTickNs;
+  }
 
   void add_ticks(size_t count) {
     for (; count > 0; --count) {
@@ -194,6 +197,13 @@ TEST_P(Rollups, GiveTheAnswersOfRawRows) {
   EXPECT_GT(rows_taken_from_rollups(), taken_before);
 }
 
+StoreOptions thinning(int seed, const std::vector<std::string>& rules) {
+  StoreOptions options = test_store::office_options();
+  options.rollup_seals = std::array{0, 1, 8}[seed % 3];
+  options.retention_rules = must(parse_retention(rules)).rules;
+  return options;
+}
+
 // One store keeps all rows. Another thins its files in two stages, and a third copies those.
 TEST(KeptRollups, GiveTheTrendOfTheRowsOrNone) {
   const int seeds = rollup_seeds(8);
@@ -202,11 +212,9 @@ TEST(KeptRollups, GiveTheTrendOfTheRowsOrNone) {
   for (int seed = 1; seed <= seeds && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     test_store::World world;
-    StoreOptions options = test_store::office_options();
-    test_store::Node whole(world, "c", options);
-    options.rollup_seals = std::array{0, 1, 8}[seed % 3];
-    options.retention_rules =
-        must(parse_retention({"m[0-2] v=20s+rollups", "m[3-5] v=60s + rollups", "* q=90s"})).rules;
+    test_store::Node whole(world, "c");
+    const StoreOptions options =
+        thinning(seed, {"m[0-2] v=20s+rollups", "m[3-5] v=60s + rollups", "* q=90s"});
     test_store::Node thinned(world, "a", options);
     test_store::Node copy(world, "b", options);
     Chain chain(seed);
@@ -235,6 +243,44 @@ TEST(KeptRollups, GiveTheTrendOfTheRowsOrNone) {
   }
   fmt::print("{} answered, {} refused\n", answered, refused);
   EXPECT_GT(answered, refused / 4);
+}
+
+// Whatever came before the rows were erased: late writes, repeats, deletions and odd values.
+TEST(KeptRollups, GiveEveryTrendOfWholeQuarterHours) {
+  for (int seed = 1; seed <= rollup_seeds(6) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    test_store::World world;
+    test_store::Node whole(world, "c");
+    test_store::Node thinned(world, "a",
+                             thinning(seed, {"m[0-2] v=200s+rollups", "m[3-5] v=240s+rollups"}));
+    Chain chain(seed);
+    Site site(chain, kHourNs);
+    site.add_ticks(kTicks);
+    for (int64_t tick = 0; tick < 300; ++tick) {
+      chain.add({.writes = {real("clock", kStartNs + tick, 1)}, .closes_seal = true});
+    }
+    for (const SpanPtr& span : chain.live) {
+      whole.offer(span);
+      thinned.offer(span);
+      world.scheduler.run_for(1s);
+    }
+    const SnapshotPtr snapshot = thinned.store->snapshot();
+    for (int query = 0; query < 60; ++query) {
+      const size_t sensor = query % kSensors;
+      const std::string key = fmt::format("m{}", sensor);
+      const Selection one{{snapshot->catalog().find({"", key, "v"}).value()}};
+      ASSERT_EQ(must(snapshot->newest(one)).size(), 0);
+      TrendScan trend{random_trend(chain.random, site.now_ns()).edges_ns,
+                      site.now_ns() + 9 * kHourNs};
+      for (int64_t& edge_ns : trend.edges_ns) edge_ns -= edge_ns % Summary::kGrainNs;
+      trend.edges_ns.back() += Summary::kGrainNs;
+      trend.edges_ns.erase(std::ranges::unique(trend.edges_ns).begin(), trend.edges_ns.end());
+      if (query < 30 || !site.is_polled_often(sensor)) trend.hold_ns = Summary::kGrainNs;
+      const auto lines = lines_of(*snapshot, one, trend);
+      ASSERT_EQ(lines.status(), ok()) << query;
+      expect_same_lines(*lines, must(lines_of(*whole.store->snapshot(), one, trend)));
+    }
+  }
 }
 
 // The quality of `a` is written once, that of `b` with each sample, and `c` begins late.

@@ -37,14 +37,17 @@ class ScopeCheck {
     }
     if (quality) {
       const std::optional<QualityFilter> declared = declared_in(present_);
-      WEIR_TRY(check_field(quality->field, std::ranges::count(kQualityFields, quality->field) > 0 ||
+      WEIR_TRY(check_field(quality->field, marks_bad_samples(quality->field) ||
                                                (declared && declared->field == quality->field)));
     }
     const Metering* metering = metering_of(kind_);
-    if (metering == nullptr) return ok();
+    const bool is_trend = std::holds_alternative<TrendScan>(kind_);
+    if (metering == nullptr && !is_trend) return ok();
     for (const std::string_view field : kQualityFields) {
       if (!quality) WEIR_TRY(check_field(field, true));
     }
+    if (!quality) WEIR_TRY(check_field(kValidField, true));
+    if (is_trend) return ok();
     const std::string& serial = metering->serial_field;
     return serial.empty() ? ok() : check_field(serial, serial == kSerialField);
   }

@@ -9,14 +9,17 @@
 #include <utility>
 
 #include "base/hash.h"
+#include "base/wall.h"
 #include "base/wildcards.h"
 #include "query/sensors/joined_rows.h"
+#include "store/read/kept_rollups.h"
 
 namespace weir {
 namespace {
 
 constexpr size_t kChangesMax = size_t{4} << 20;  // 96 MiB
 constexpr size_t kQuickTextBytesMax = 64;
+constexpr SiblingState kUnknownQuality = 3;  // it changed in rows of which only a rollup is left
 
 using StateOfText = absl::FunctionRef<SiblingState(const std::string&)>;
 
@@ -84,6 +87,11 @@ class ChangeFold final : public SeriesFold {
     run.append_first(first_, 0);
     WEIR_TRY(add(first_, 0, 1));
     last_ns_ = run.last_ns;
+    return ok();
+  }
+
+  Status lack(const Summary& hole) override {
+    changes_->push_back({hole.first_ns, kUnknownQuality, std::exchange(last_ns_, hole.last_ns)});
     return ok();
   }
 
@@ -204,7 +212,126 @@ std::vector<SiblingChange> worse_of(SiblingCursor one, SiblingCursor other) {
   }
 }
 
+void add_field(SiblingFields& all, SiblingFields more) {
+  for (const auto& [series, sibling] : all.sibling_of) {
+    if (!more.sibling_of.contains(series)) continue;
+    all.changes.at(sibling) = worse_of(all.of(series), more.of(series));
+  }
+  all.sibling_of.merge(more.sibling_of);
+  all.changes.merge(more.changes);
+}
+
+// By the words of OPC and IEC 61850, or by the first bits of an OPC UA status as Telegraf ends it.
+// A number means one thing to one vendor and another to the next.
+bool says_bad(const std::string& quality) {
+  constexpr size_t kStatusBytes = std::string_view("(0x80000000)").size();
+  if (quality.size() >= kStatusBytes && quality.rfind("(0x") == quality.size() - kStatusBytes &&
+      quality[quality.size() - kStatusBytes + 3] >= '4')
+    return true;
+  return std::ranges::any_of(
+      std::array{"bad", "uncertain", "invalid", "questionable"},
+      [&](const char* word) { return absl::StartsWithIgnoreCase(quality, word); });
+}
+
+SiblingState judge_validity(const std::string& valid) {
+  return valid == "false" ? kPoorQuality : kGoodQuality;
+}
+
+// A mark says nothing against the samples before its first.
+Status presume_good(SiblingFields& marks) {
+  for (auto& [sibling, changes] : marks.changes) {
+    const std::vector<SiblingChange> said = std::exchange(changes, {{INT64_MIN, kGoodQuality}});
+    for (const SiblingChange& change : said)
+      add_change(changes, change.time_ns, std::max(change.state, kGoodQuality));
+    WEIR_TRY(marks.memory.keep(changes.capacity() * sizeof(SiblingChange)));
+  }
+  absl::erase_if(marks.sibling_of,
+                 [&](const auto& each) { return marks.changes.at(each.second).size() == 1; });
+  return ok();
+}
+
+// `read` has one sibling, of which only the rollups may be left.
+Status read_kept_changes(const Snapshot& snapshot, Selection read, const Selection& period,
+                         ChangeFold& fold, SiblingFields& siblings) {
+  constexpr int64_t kMarginNs = Duration(24h).count();
+  const SeriesId sibling = read.series.front();
+  const int64_t first_ns = read.from_ns;
+  read.to_ns = add_saturating(read.to_ns, kMarginNs);
+  for (__int128 width_ns = kMarginNs;; width_ns *= 8) {
+    read.from_ns = static_cast<int64_t>(std::max<__int128>(first_ns - width_ns, INT64_MIN));
+    siblings.changes[sibling].clear();
+    WEIR_TRY(fold_rows(with_kept_rollups(snapshot, sibling), read, fold));
+    if (read.from_ns == INT64_MIN ||
+        SiblingCursor(siblings.changes[sibling]).state_at(first_ns) != 0)
+      break;
+  }
+  const std::vector<SiblingChange>& changes = siblings.changes[sibling];
+  for (size_t at = 0; at < changes.size() && changes[at].previous_ns <= period.to_ns; ++at) {
+    const bool is_over = at + 1 < changes.size() && changes[at + 1].time_ns <= period.from_ns;
+    if (changes[at].state != kUnknownQuality || is_over) continue;
+    const SeriesView name = snapshot.catalog().name(sibling);
+    return refused(
+        "'{0} {1}' has only its rollups left around {2}, and they cannot tell which samples were "
+        "bad. "
+        "Leave that time out, or count all samples with quality := '{1}', good := '*'",
+        name.key, name.field, format_wall(changes[at].time_ns));
+  }
+  return ok();
+}
+
+// Takes from `selection` the series whose marks in force have only their rollups left, and reads
+// those.
+Result<SiblingFields> read_kept_marks(const Snapshot& snapshot, Selection& selection,
+                                      const Neighbours& neighbours, std::string_view field,
+                                      StateOfText state_of, PageBuilder& out) {
+  WEIR_ASSIGN(SiblingFields kept,
+              find_siblings(snapshot, snapshot.is_overlaid() ? Selection() : selection, field));
+  ChangeFold fold(kept, state_of, out);
+  for (const auto& [size, read] : plan_reads(kept, selection, neighbours)) {
+    for (const SeriesId sibling : read.series) {
+      const std::optional<int64_t> kept_ns = rolled_up_through_ns(snapshot, sibling);
+      if (!kept_ns) continue;
+      WEIR_ASSIGN(const Rows in_force,
+                  snapshot.newest({.series = {sibling}, .to_ns = read.from_ns}));
+      if (in_force.size() > 0 && in_force.time_ns[0] > *kept_ns) continue;
+      WEIR_TRY(read_kept_changes(snapshot, {{sibling}, read.from_ns, read.to_ns}, selection, fold,
+                                 kept));
+    }
+  }
+  absl::erase_if(kept.sibling_of,
+                 [&](const auto& each) { return !kept.changes.contains(each.second); });
+  std::erase_if(selection.series,
+                [&](SeriesId series) { return kept.sibling_of.contains(series); });
+  return kept;
+}
+
+// Only of the series that are marked bad at some time. Each is good until then.
+Result<SiblingFields> read_marks(const Snapshot& snapshot, const Selection& selection,
+                                 const Neighbours& neighbours, PageBuilder& out) {
+  SiblingFields all;
+  const auto read = [&](std::string_view field) -> Status {
+    const auto judge = [&](const std::string& text) {
+      if (field == kValidField) return judge_validity(text);
+      return says_bad(text) ? kPoorQuality : kGoodQuality;
+    };
+    Selection rest = selection;
+    WEIR_ASSIGN(SiblingFields kept, read_kept_marks(snapshot, rest, neighbours, field, judge, out));
+    add_field(all, std::move(kept));
+    WEIR_ASSIGN(SiblingFields raw, read_qualities(snapshot, rest, neighbours, field, judge, out));
+    add_field(all, std::move(raw));
+    return ok();
+  };
+  for (const std::string_view field : kQualityFields) WEIR_TRY(read(field));
+  WEIR_TRY(read(kValidField));
+  WEIR_TRY(presume_good(all));
+  return all;
+}
+
 }  // namespace
+
+bool marks_bad_samples(std::string_view field) {
+  return field == kValidField || std::ranges::count(kQualityFields, field) > 0;
+}
 
 Result<std::optional<SeriesId>> sibling_of(const Snapshot& snapshot, SeriesId series,
                                            std::string_view field) {
@@ -238,13 +365,21 @@ Status DeclaredQualities::read(const Snapshot& snapshot, const Selection& select
                                const Neighbours& neighbours,
                                const std::optional<QualityFilter>& given,
                                const SensorCatalog& sensors, PageBuilder& out) {
-  if (!given && sensors.rules().empty()) return ok();
+  Selection undeclared{{}, selection.from_ns, selection.to_ns};
   std::map<std::pair<std::string, std::string>, std::vector<SeriesId>> groups;
   for (const SeriesId series : selection.series) {
-    const auto filter =
-        given ? given : sensors.find(snapshot.source(), snapshot.catalog().name(series)).quality;
-    if (filter) groups[{filter->field, filter->good}].push_back(series);
+    const SeriesView name = snapshot.catalog().name(series);
+    const auto filter = given ? given : sensors.find(snapshot.source(), name).quality;
+    if (!filter) {
+      // The fields that tell of a fault are true while it lasts.
+      const bool tells_of_faults =
+          marks_bad_samples(name.field) || name.field == "stat" || name.field == "time_quality";
+      if (heeds_marks_ && !tells_of_faults) undeclared.series.push_back(series);
+    } else if (!heeds_marks_ || filter->good != "*" || !marks_bad_samples(filter->field)) {
+      groups[{filter->field, filter->good}].push_back(series);
+    }
   }
+  WEIR_ASSIGN(marks_, read_marks(snapshot, undeclared, neighbours, out));
   for (auto& [filter, series] : groups) {
     for (const SeriesId one : series) filter_of_[one] = by_filter_.size();
     const Selection group{std::move(series), selection.from_ns, selection.to_ns};
@@ -257,8 +392,8 @@ Status DeclaredQualities::read(const Snapshot& snapshot, const Selection& select
 
 std::optional<SiblingCursor> DeclaredQualities::of(SeriesId series) const {
   const auto filter = filter_of_.find(series);
-  if (filter == filter_of_.end()) return {};
-  return by_filter_[filter->second].of(series);
+  if (filter != filter_of_.end()) return by_filter_[filter->second].of(series);
+  return marks_.sibling_of.contains(series) ? std::optional(marks_.of(series)) : std::nullopt;
 }
 
 std::optional<SeriesId> DeclaredQualities::field_of(SeriesId series) const {
@@ -279,13 +414,12 @@ Result<SiblingFields> read_undeclared_quality(const Snapshot& snapshot, const Se
   SiblingFields all;
   for (const std::string_view field : kQualityFields) {
     WEIR_ASSIGN(SiblingFields more, read_qualities(snapshot, selection, {}, field, judge, out));
-    for (const auto& [series, sibling] : all.sibling_of) {
-      if (!more.sibling_of.contains(series)) continue;
-      all.changes.at(sibling) = worse_of(all.of(series), more.of(series));
-    }
-    all.sibling_of.merge(more.sibling_of);
-    all.changes.merge(more.changes);
+    add_field(all, std::move(more));
   }
+  WEIR_ASSIGN(SiblingFields valid,
+              read_qualities(snapshot, selection, {}, kValidField, judge_validity, out));
+  WEIR_TRY(presume_good(valid));
+  add_field(all, std::move(valid));
   return all;
 }
 

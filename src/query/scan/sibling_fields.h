@@ -71,6 +71,11 @@ struct SiblingFields {
 // The fields that give a key's quality if the query names none.
 inline constexpr std::array<std::string_view, 3> kQualityFields{"Quality", "quality", "QUALITY"};
 
+// The field by which `weir collect` marks a PMU's bad frames.
+inline constexpr std::string_view kValidField = "valid";
+// Whether a trend heeds this field unasked.
+bool marks_bad_samples(std::string_view field);
+
 // In an overlaid snapshot, only the overlay knows the id.
 Result<std::optional<SeriesId>> sibling_of(const Snapshot& snapshot, SeriesId series,
                                            std::string_view field);
@@ -92,16 +97,22 @@ Result<SiblingFields> read_identity(const Snapshot& snapshot, const Selection& s
 // The quality of each series that has a filter: the query's, or else the sensor catalog's.
 class DeclaredQualities {
  public:
+  // If it `heeds_marks`, any other series is bad while its key's own fields plainly say so.
+  explicit DeclaredQualities(bool heeds_marks = false) : heeds_marks_(heeds_marks) {}
+
   Status read(const Snapshot& snapshot, const Selection& selection, const Neighbours& neighbours,
               const std::optional<QualityFilter>& given, const SensorCatalog& sensors,
               PageBuilder& out);
-  // Empty for a series without a filter.
+  bool has_filter(SeriesId series) const { return filter_of_.contains(series); }
+  // Empty for a series of which all samples count.
   std::optional<SiblingCursor> of(SeriesId series) const;
   // For one with a filter. Empty if its key lacks that field.
   std::optional<SeriesId> field_of(SeriesId series) const;
 
  private:
+  bool heeds_marks_;
   std::vector<SiblingFields> by_filter_;
+  SiblingFields marks_;
   absl::flat_hash_map<SeriesId, size_t> filter_of_;
 };
 

@@ -5,6 +5,7 @@
 
 #include "base/all_equal.h"
 #include "query/billing/fillers.h"
+#include "query/scan/expired_samples.h"
 #include "query/scan/first_gaps.h"
 #include "query/scan/fold.h"
 #include "query/scan/kept_trend.h"
@@ -47,6 +48,11 @@ std::string explain_doubt(int64_t sample_ns) {
       format_wall(sample_ns));
 }
 
+std::string explain_back_fill(int64_t sample_ns) {
+  return fmt::format("the sample of {} was written late, and later ones may have expired",
+                     format_wall(sample_ns));
+}
+
 class TrendFold final : public SeriesFold {
  public:
   TrendFold(const Snapshot& snapshot, const TrendScan& kind, const SensorCatalog& sensors,
@@ -58,8 +64,19 @@ class TrendFold final : public SeriesFold {
         qualities_(qualities),
         out_(out) {}
 
+  // A declared hold would carry a back-filled value over later ones that have expired.
+  Status find_expired(const Selection& selection) {
+    for (const SeriesId series : selection.series) {
+      WEIR_ASSIGN(const auto until_ns,
+                  samples_expired_until_ns(snapshot_, series, selection.from_ns));
+      if (until_ns > rolled_up_through_ns(snapshot_, series)) expired_until_ns_[series] = *until_ns;
+    }
+    return ok();
+  }
+
   void begin(SeriesId series) override {
     series_ = series;
+    explained_ns_.reset();
     index_ = 0;
     held_.reset();
     period_ = {};
@@ -234,6 +251,7 @@ class TrendFold final : public SeriesFold {
     if (time_ns <= expiry_ns) return ok();
     WEIR_TRY(walk(sample_ns, expiry_ns, [&](int64_t from_ns, int64_t to_ns) {
       bucket_.cover(to_ns - from_ns, held_->value, held_->value);
+      doubt_if_back_filled(sample_ns);
       if (!hold_ns_ && slopes && !bucket_.line_doubt_ns) bucket_.line_doubt_ns = sample_ns;
     }));
     held_.reset();
@@ -252,7 +270,10 @@ class TrendFold final : public SeriesFold {
     WEIR_TRY(advance(point.time_ns, held_ && slopes ? (Wide{point.value} - held_->value) /
                                                           elapsed_ns(held_->time_ns, point.time_ns)
                                                     : 0));
-    if (in_period() && point.time_ns >= edges_[index_]) totals_.count(point);
+    if (in_period() && point.time_ns >= edges_[index_]) {
+      totals_.count(point);
+      doubt_if_back_filled(point.time_ns);
+    }
     held_ = point;
     return ok();
   }
@@ -270,7 +291,15 @@ class TrendFold final : public SeriesFold {
       const double middle_ns =
           (elapsed_ns(held_->time_ns, from_ns) + elapsed_ns(held_->time_ns, to_ns)) / 2;
       bucket_.cover(to_ns - from_ns, held_->value, held_->value + slope * middle_ns);
+      doubt_if_back_filled(held_->time_ns);
     });
+  }
+
+  void doubt_if_back_filled(int64_t sample_ns) {
+    if (!hold_ns_ || bucket_.doubt_ns) return;
+    const auto until = expired_until_ns_.find(series_);
+    if (until != expired_until_ns_.end() && sample_ns <= until->second)
+      bucket_.doubt_ns = sample_ns;
   }
 
   // Visits each bucket's part of this time, up to the horizon, and emits those that end in it.
@@ -302,7 +331,7 @@ class TrendFold final : public SeriesFold {
       return covered > 0 && !is_doubted ? Cell::of(static_cast<double>(area / covered)) : Cell{};
     };
     if (doubt_ns && std::exchange(explained_ns_, doubt_ns) != doubt_ns) {
-      reason_ = explain_doubt(*doubt_ns);
+      reason_ = hold_ns_ ? explain_back_fill(*doubt_ns) : explain_doubt(*doubt_ns);
     }
     WEIR_TRY(out_.begin_row(series_, edges_[index_]));
     out_.end_row({Cell::of(totals_.samples()), mean(bucket.step_area, bucket.doubt_ns.has_value()),
@@ -321,6 +350,7 @@ class TrendFold final : public SeriesFold {
   const SensorCatalog& sensors_;
   const DeclaredQualities& qualities_;
   PageBuilder& out_;
+  std::map<SeriesId, int64_t> expired_until_ns_;
   std::optional<int64_t> explained_ns_;
   std::string reason_;  // for the silence after that time
 
@@ -345,21 +375,27 @@ bool has_rows_after(const Rows& rows, SeriesId series, int64_t time_ns, size_t c
   return own.size() >= count && rows.time_ns[own.begin() - rows.series.begin()] > time_ns;
 }
 
-// The trend of the one series of `period` needs `count` rows before it, and the quality that was in
-// force at the last of those.
+// The trend of the one series of `period` needs `count` rows before it, the one after it, and the
+// quality from the last before to that one.
 Status check_rows_with_quality(const Snapshot& snapshot, const Selection& period,
-                               const Rows& before, size_t count, std::optional<SeriesId> quality) {
+                               const Neighbours& neighbours, size_t count, int64_t horizon_ns,
+                               std::optional<SeriesId> quality) {
   const SeriesId series = period.series.front();
+  const Rows& before = neighbours.before;
+  const Rows& after = neighbours.after;
+  const auto next = std::ranges::equal_range(after.series, series);
+  const int64_t last_ns = next.empty() ? std::max(period.to_ns, horizon_ns)
+                                       : after.time_ns[next.begin() - after.series.begin()];
   const auto own = std::ranges::equal_range(before.series, series);
   const auto times_ns =
       std::span(before.time_ns).subspan(own.begin() - before.series.begin(), own.size());
   WEIR_TRY(check_rows_are_left(snapshot, series, own.size() >= count ? times_ns.front() : INT64_MIN,
-                               period.to_ns));
+                               last_ns));
   if (!quality || !rolled_up_through_ns(snapshot, *quality)) return ok();
   const int64_t first_ns = own.empty() ? period.from_ns : times_ns.back();
   WEIR_ASSIGN(const Rows in_force, snapshot.newest({.series = {*quality}, .to_ns = first_ns}));
   return check_rows_are_left(snapshot, *quality,
-                             in_force.size() > 0 ? in_force.time_ns[0] : INT64_MIN, period.to_ns);
+                             in_force.size() > 0 ? in_force.time_ns[0] : INT64_MIN, last_ns);
 }
 
 }  // namespace
@@ -373,7 +409,7 @@ Status scan(const Snapshot& snapshot, Selection selection, const TrendScan& kind
   WEIR_ASSIGN(Neighbours neighbours,
               neighbours_of(snapshot, selection, kind.horizon_ns, out, Texts::emptied));
   if (kind.hold_ns.value_or(0) < 0) return invalid("a value cannot be held for a negative time");
-  DeclaredQualities qualities;
+  DeclaredQualities qualities(/*heeds_marks=*/true);
   WEIR_TRY(qualities.read(snapshot, selection, neighbours, kind.quality, sensors, out));
   // The older rows only tell the polling period, so their quality does not matter.
   const auto is_undeclared = [&](SeriesId series) {
@@ -383,13 +419,14 @@ Status scan(const Snapshot& snapshot, Selection selection, const TrendScan& kind
     WEIR_ASSIGN(neighbours.before, with_last_gaps(snapshot, neighbours.before, is_undeclared, out));
   }
   TrendFold fold(snapshot, kind, sensors, qualities, out);
+  WEIR_TRY(fold.find_expired(selection));
   Selection plain{{}, selection.from_ns, selection.to_ns};
   for (const SeriesId series : selection.series) {
     const auto rows_before = [&] { return is_undeclared(series) ? PollingPeriod::kGaps + 1 : 1; };
-    const bool needs_rows = snapshot.is_overlaid() || qualities.of(series);
+    const bool needs_rows = snapshot.is_overlaid() || qualities.has_filter(series);
     if (needs_rows && !snapshot.is_overlaid()) {  // an overlay checks what it reads
       WEIR_TRY(check_rows_with_quality(snapshot, {{series}, selection.from_ns, selection.to_ns},
-                                       neighbours.before, rows_before(),
+                                       neighbours, rows_before(), kind.horizon_ns,
                                        qualities.field_of(series)));
     }
     const std::optional<int64_t> kept_ns = rolled_up_through_ns(snapshot, series);

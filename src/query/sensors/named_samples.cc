@@ -3,6 +3,7 @@
 #include "base/time.h"
 #include "base/wall.h"
 #include "store/lineage/conflicts.h"
+#include "store/read/expired_series.h"
 #include "store/read/kept_rollups.h"
 
 namespace weir {
@@ -37,6 +38,11 @@ Status OwnSamples::check_rows_are_left(const SeriesName& name, TimeBounds range)
     WEIR_TRY(weir::check_rows_are_left(snapshot_, series, range.from_ns, range.to_ns));
   }
   return ok();
+}
+
+Result<std::optional<int64_t>> OwnSamples::expired_until_ns(const SeriesName& name) {
+  const Selection found = select(SeriesView::of(name));
+  return found.series.empty() ? std::nullopt : weir::expired_until_ns(snapshot_, found.series[0]);
 }
 
 Result<NamedSamples::Reader> OwnSamples::read(const SeriesName& name, TimeBounds range) {

@@ -45,6 +45,8 @@ class NamedSamples {
   virtual Result<std::vector<TimeBounds>> conflicts(const SeriesName& name, TimeBounds range) = 0;
   // As in store/read/kept_rollups.h.
   virtual Status check_rows_are_left(const SeriesName& name, TimeBounds range) = 0;
+  // As in store/read/expired_series.h.
+  virtual Result<std::optional<int64_t>> expired_until_ns(const SeriesName& name) = 0;
 };
 
 class OwnSamples final : public NamedSamples {
@@ -56,6 +58,7 @@ class OwnSamples final : public NamedSamples {
   Result<Rows> newest(const SeriesName& name, TimeBounds range) override;
   Result<std::vector<TimeBounds>> conflicts(const SeriesName& name, TimeBounds range) override;
   Status check_rows_are_left(const SeriesName& name, TimeBounds range) override;
+  Result<std::optional<int64_t>> expired_until_ns(const SeriesName& name) override;
 
  private:
   Selection select(const SeriesView& name, TimeBounds range = {}) const;

@@ -99,6 +99,12 @@ std::vector<SensorRule> merged(std::vector<SensorRule> rules, const std::vector<
     const auto [place, is_new] = places.try_emplace({rule.source, rule.pattern}, rules.size());
     if (is_new) rules.push_back(rule);
     fill_in(rules[place->second].sensor, rule.sensor);
+    std::optional<Alias>& alias = rules[place->second].sensor.alias;
+    const std::optional<Alias>& other = rule.sensor.alias;
+    if (!other || alias->name != other->name) continue;
+    if (alias->source.empty()) alias->source = other->source;
+    if (!alias->db) alias->db = other->db;
+    if (!alias->until_ns) alias->until_ns = other->until_ns;
   }
   return rules;
 }
@@ -210,6 +216,11 @@ Sensor SensorCatalog::find(std::string_view source, const SeriesView& series) co
   const SourcedName own{std::string(source), series.copy()};
   if (own.under(*sensor.alias) == own) sensor.alias.reset();
   return sensor;
+}
+
+void SensorCatalog::note_matches(std::string_view source, const SeriesView& series,
+                                 std::vector<bool>& matched) const {
+  for (const uint32_t rank : matches(source, text_of(series))) matched[rank] = true;
 }
 
 std::optional<Renaming> SensorCatalog::former_name(const SourcedName& name) const {

@@ -63,6 +63,10 @@ class SensorCatalog {
   // An alias has its name spelled out, and is never the series itself.
   Sensor find(std::string_view source, const SeriesView& series) const;
 
+  // Sets the places in `rules` of those that match the series.
+  void note_matches(std::string_view source, const SeriesView& series,
+                    std::vector<bool>& matched) const;
+
   // The most particular first.
   const std::vector<SensorRule>& rules() const { return rules_; }
   // By series, time and number, withdrawn ones included.

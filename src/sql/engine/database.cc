@@ -284,7 +284,13 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
   return std::unique_ptr<Database>(new Database(std::move(state)));
 }
 
-Result<std::string> Database::answer(const WorkerRequest& request, const Send& send) {
+Result<std::string> Database::answer(const WorkerRequest& request, const Send& to_node) {
+  Impatience& impatience = state_->world.links.impatience();
+  impatience.begin(request.slow_sources);
+  const Send send = [&](FrameKind kind, std::string_view body) {
+    WEIR_TRY(impatience.end());  // the node can begin anew only until the first frame
+    return to_node(kind, body);
+  };
   bool sent = false;
   Result<std::string> answer = state_->attempt(request, send, sent);
   // No other replica could continue a scan, but one may serve a new snapshot.
@@ -292,7 +298,8 @@ Result<std::string> Database::answer(const WorkerRequest& request, const Send& s
     answer = state_->attempt(request, send, sent);
   }
   if (answer.ok()) return answer;
-  const Status error = shortened(answer.status());
+  Status error = impatience.end();
+  error.Update(shortened(answer.status()));
   return state_->is_broken() ? absl::InternalError(error.message()) : error;
 }
 

@@ -11,6 +11,7 @@
 #include "sql/tables/conversion.h"
 #include "sql/tables/nanoseconds.h"
 #include "sql/tables/parse_tree.h"
+#include "sql/tables/query.h"
 
 namespace weir {
 namespace {
@@ -125,6 +126,10 @@ std::vector<ColumnInfo> Runner::start(const WorkerRequest& request) {
   }
   if (pending->HasError()) pending->ThrowError();
   result_ = pending->Execute();
+  // Most formats have a place for notices only before their rows.
+  if (Query& query = Query::of(context()); !query.sources_to_come.empty()) {
+    query.pin({query.sources_to_come.begin(), query.sources_to_come.end()});
+  }
   return describe_columns(context(), result_->names, result_->types);
 }
 

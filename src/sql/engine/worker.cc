@@ -51,7 +51,8 @@ Result<std::string> answer(Database& database, WorkerRequest request, Translate 
       translate(request.statement, request.parameters, *request.postgresql);
   request.statement = translation.statement;
   Result<std::string> outcome = database.answer(request, send);
-  if (outcome.ok() || sent || !translation.otherwise) return outcome;
+  if (outcome.ok() || sent || !translation.otherwise || absl::IsAborted(outcome.status()))
+    return outcome;
   request.statement = *translation.otherwise;
   return database.answer(request, send);
 }

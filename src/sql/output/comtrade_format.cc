@@ -37,7 +37,7 @@ std::string as_number(double value) {
   std::string text = fmt::format("{}", value);
   for (int digits = 12; text.size() > kNumberCharactersMax; --digits)
     text = fmt::format("{:.{}g}", value, digits);
-  return text;
+  return text == "99999" ? "99999.0" : text;  // by the edition of 1999, 99999 stands for no value
 }
 
 struct Channel {

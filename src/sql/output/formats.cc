@@ -107,6 +107,15 @@ class CsvFormat final : public ResultFormat {
   void add(const Batch& batch, std::string& out) override { rows_->add(batch, out); }
   void end(const QueryOutcome&, std::string& out) override { rows_->flush(out); }
 
+  // The quote is never closed, so that a reader of the file fails as well.
+  bool fail(const Status& error, std::string& out) override {
+    rows_->flush(out);
+    std::string cause = message_of(error);
+    std::ranges::replace_if(cause, [](unsigned char c) { return c == '"' || c < ' '; }, ' ');
+    out += "\"error: this is not the whole answer: " + cause;
+    return false;
+  }
+
  private:
   std::optional<SpelledRows> rows_;
 };

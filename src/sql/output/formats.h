@@ -14,7 +14,7 @@ class ResultFormat {
   virtual void begin(const std::vector<ColumnInfo>& columns, std::string& out) = 0;
   virtual void add(const Batch& batch, std::string& out) = 0;
   virtual void end(const QueryOutcome& outcome, std::string& out) = 0;
-  // Instead of `end`. False if the format cannot say that its rows are not the whole answer.
+  // Instead of `end`. False if the connection must then be cut, to show that rows are missing.
   virtual bool fail(const Status& /*error*/, std::string& /*out*/) { return false; }
   // Why it cannot write this answer, as far as the calls so far show.
   virtual Status problem() const { return ok(); }

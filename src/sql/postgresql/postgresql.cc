@@ -252,6 +252,7 @@ void register_postgresql_functions(ExtensionLoader& loader) {
   start.null_handling = FunctionNullHandling::SPECIAL_HANDLING;
   loader.RegisterFunction(std::move(start));
 
+  mend_postgresql_integers(loader);
   mend_postgresql_numbers(loader);
   mend_postgresql_texts(loader);
   mend_postgresql_times(loader);

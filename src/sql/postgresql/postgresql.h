@@ -55,6 +55,7 @@ void check_first(duckdb::ScalarFunction& function, void (*check)(duckdb::DataChu
 duckdb::unique_ptr<duckdb::Expression> bind_call(duckdb::ClientContext& context, const char* name,
                                                  Operands operands);
 
+void mend_postgresql_integers(duckdb::ExtensionLoader& loader);
 void mend_postgresql_numbers(duckdb::ExtensionLoader& loader);
 void mend_postgresql_texts(duckdb::ExtensionLoader& loader);
 void mend_postgresql_times(duckdb::ExtensionLoader& loader);

@@ -137,6 +137,7 @@ void check_key(Parsed& key) {
 Parsed rewrite_call(Parsed& expression, bool in_select_list) {
   // By the name, and the number of arguments.
   static const std::map<std::pair<std::string, size_t>, const char*> kRenamed{
+      {{"/", 2}, "postgresql_divide"},
       {{"/>", 2}, "json_extract"},
       {{"/>>", 2}, "->>"},
       {{"||", 2}, "postgresql_concat"},

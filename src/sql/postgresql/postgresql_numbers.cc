@@ -353,15 +353,36 @@ struct Mean {
     mean = stored(quotient_of(total, {sum.count, 0}, scale_of(data.result.GetType())));
   }
 };
+
+struct Total : Mean {
+  template <class Result, class State>
+  static void Finalize(State& sum, Result& total, AggregateFinalizeData& data) {
+    if (sum.count == 0) return data.ReturnNull();
+    if (!Hugeint::TryCast(sum.units, total)) throw OutOfRangeException("bigint out of range");
+  }
+};
 // NOLINTEND(readability-identifier-naming)
+
+BoundData bind_as_duckdb(ClientContext& context, AggregateFunction& function, Operands& operands) {
+  function.bind = static_cast<OwnBind&>(*function.function_info).bind;
+  return function.bind != nullptr ? function.bind(context, function, operands) : nullptr;
+}
+
+// A sum of short integers is a `bigint`, and so is divided as an integer.
+BoundData bind_total(ClientContext& context, AggregateFunction& function, Operands& operands) {
+  if (!speaks_postgresql(context)) return bind_as_duckdb(context, function, operands);
+  function = AggregateFunction::UnaryAggregate<Sum, hugeint_t, int64_t, Total>(LogicalType::HUGEINT,
+                                                                               LogicalType::BIGINT);
+  function.name = "whole_sum";
+  forbid_copies(function);
+  return nullptr;
+}
 
 unique_ptr<FunctionData> bind_mean(ClientContext& context, AggregateFunction& function,
                                    Operands& operands) {
   const LogicalType type = operands[0]->return_type;
-  if (!is_exact(type) || !speaks_postgresql(context)) {
-    function.bind = static_cast<OwnBind&>(*function.function_info).bind;
-    return function.bind != nullptr ? function.bind(context, function, operands) : nullptr;
-  }
+  if (!is_exact(type) || !speaks_postgresql(context))
+    return bind_as_duckdb(context, function, operands);
   // A mean of `time_ns` has 19 digits before its point.
   const int scale = type == LogicalType::BIGINT ? kNumericScale : kQuotientScale;
   function = AggregateFunction::UnaryAggregate<Sum, hugeint_t, hugeint_t, Mean>(widened_type(type),
@@ -412,6 +433,13 @@ void mend_postgresql_numbers(ExtensionLoader& loader) {
     if (!is_exact(overload.arguments[0])) continue;
     overload.function_info = make_shared_ptr<OwnBind>(overload.bind);
     overload.bind = bind_mean;
+  }
+  for (AggregateFunction& overload : overloads_of(loader.GetDatabaseInstance(), "sum")) {
+    if (overload.arguments[0] != LogicalType::SMALLINT &&
+        overload.arguments[0] != LogicalType::INTEGER)
+      continue;
+    overload.function_info = make_shared_ptr<OwnBind>(overload.bind);
+    overload.bind = bind_total;
   }
 }
 

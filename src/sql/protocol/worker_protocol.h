@@ -1,6 +1,7 @@
 // What a node says to its SQL workers, in frames (query/remote/frames.h). Both ends are one binary.
 #pragma once
 
+#include <set>
 #include <span>
 
 #include "net/http_client.h"
@@ -40,6 +41,8 @@ struct WorkerRequest {
   std::vector<SourceLocation> sources;
   bool same_sources = false;  // as in the last request, and so left out
   TokenScope scope;           // `sources` has only those within it
+  // If given, the answer may be that the statement has given up on a source (Impatience).
+  std::optional<std::set<std::string>> slow_sources;
 };
 
 struct AnswerHead {

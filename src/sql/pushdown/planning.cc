@@ -19,6 +19,7 @@
 #include "sql/pushdown/percentiles.h"
 #include "sql/pushdown/scan_order.h"
 #include "sql/pushdown/scan_views.h"
+#include "sql/tables/query.h"
 #include "sql/tables/scan_use.h"
 
 namespace weir {
@@ -63,6 +64,34 @@ void note_joins_with_constants(LogicalOperator& plan, bool only_constants) {
     note_joins_with_constants(
         *plan.children[side],
         only_constants && (!is_join || is_constant(*plan.children[1 - side])));
+  }
+}
+
+bool has_join_on_source(const LogicalOperator& plan, const LogicalGet& scan) {
+  const auto is_source = [&](const JoinFilterPushdownColumn& column) {
+    return scan.GetColumnName(scan.GetColumnIds()[column.probe_column_index.column_index]) ==
+           "source";
+  };
+  const auto* join = dynamic_cast<const LogicalComparisonJoin*>(&plan);
+  if (join != nullptr && join->filter_pushdown) {
+    for (const auto& [filters, columns] : join->filter_pushdown->probe_info) {
+      if (filters == scan.dynamic_filters && std::ranges::any_of(columns, is_source)) return true;
+    }
+  }
+  return std::ranges::any_of(plan.children,
+                             [&](const auto& child) { return has_join_on_source(*child, scan); });
+}
+
+// A scan whose sources a join chooses is left out, since it may never need most of them.
+void note_sources_to_come(ClientContext& context, const LogicalOperator& root,
+                          LogicalOperator& plan, bool below_union) {
+  below_union = below_union || plan.type == LogicalOperatorType::LOGICAL_UNION;
+  for (auto& child : plan.children) note_sources_to_come(context, root, *child, below_union);
+  const ScanUse* use = scan_use_of(plan);
+  if (!below_union || use == nullptr || has_join_on_source(root, plan.Cast<LogicalGet>())) return;
+  Query& query = Query::of(context);
+  for (const std::string& source : use->filters.select_sources(context, query.source_names())) {
+    if (!use->mark || use->mark->entries.contains(source)) query.sources_to_come.insert(source);
   }
 }
 
@@ -171,6 +200,7 @@ void add_planning(DBConfig& config) {
     note_joins_with_constants(*plan, true);
     open_to_join_filters(*plan, false);
     JoinFilterPushdownOptimizer(input.optimizer).VisitOperator(*plan);
+    note_sources_to_come(input.context, *plan, *plan, false);
     keep_order_promises(static_cast<Notes&>(*input.info).promises, input.optimizer.binder, plan);
     gather_rows_of_windows(input.optimizer.binder, *plan);
   };

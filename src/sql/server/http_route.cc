@@ -21,18 +21,31 @@ struct Answer {
   std::unique_ptr<ResultFormat> format;
   // For what the format holds, and for an end that is larger than the cursor has charged for.
   Charge charge{session->allowance()};
+  // Once the header has left, if the format has no other place for notices.
+  std::optional<std::vector<std::string>> told;
+
+  // What `latest` passes over shows in its own column.
+  bool has_untold_notice() const {
+    return told && std::ranges::any_of(cursor->notices(), [&](const std::string& notice) {
+             return !notice.starts_with("latest has") && !std::ranges::binary_search(*told, notice);
+           });
+  }
 
   // Appends until `out` holds `size` bytes. True once the answer is complete.
   Result<bool> fill(std::string& out, size_t size) {
     while (out.size() < size) {
       WEIR_ASSIGN(const Batch* batch, cursor->next());
+      if (has_untold_notice())
+        return refused("a source has a notice that came too late for the header");
       const size_t size_before = out.size();
       batch == nullptr ? format->end({cursor->sources(), cursor->notices()}, out)
                        : format->add(*batch, out);
-      WEIR_TRY(format->problem());
       const size_t end_bytes = batch == nullptr ? out.size() - size_before : 0;
-      WEIR_TRY(
+      Status written = format->problem();
+      written.Update(
           charge.resize(format->held_bytes() + (end_bytes > kWholeAnswerBytes ? end_bytes : 0)));
+      if (!written.ok()) out.resize(size_before);
+      WEIR_TRY(written);
       if (batch == nullptr) return true;
     }
     return false;
@@ -42,9 +55,10 @@ struct Answer {
     std::string piece;
     for (bool complete = false; !complete; piece.clear()) {
       const Result<bool> filled = fill(piece, kPieceBytes);
-      if (!filled.ok() && !format->fail(filled.status(), piece)) return filled.status();
+      const bool is_cut = !filled.ok() && !format->fail(filled.status(), piece);
       complete = filled.value_or(true);
       if (!piece.empty()) WEIR_TRY(sink(piece));
+      if (is_cut) return filled.status();
     }
     return ok();
   }
@@ -109,6 +123,10 @@ Result<HttpResponse> respond(SqlEngine& engine, const HttpRequest& request) {
   WEIR_ASSIGN(const bool complete, answer->fill(response.body, kWholeAnswerBytes));
   if (const auto& notices = answer->cursor->notices(); !notices.empty()) {
     response.headers["Weir-Notices"] = notices_header(notices);
+  }
+  if (const std::string name = request.parameter("format");
+      name == "csv" || name == "arrow" || name == "parquet") {
+    std::ranges::sort(answer->told.emplace(answer->cursor->notices()));
   }
   // A large body keeps its charge until it has been sent.
   if (!complete || response.body.size() > kWholeAnswerBytes) {

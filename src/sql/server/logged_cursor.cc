@@ -19,7 +19,9 @@ class LoggedCursor final : public Cursor {
   LoggedCursor(AccessLog& log, const Caller& caller, const SqlRequest& request)
       : entry_(log, caller, request.statement, spell_parameters(request)) {}
 
-  Status take(Result<std::unique_ptr<Cursor>> opened) {
+  Status begin(absl::FunctionRef<Result<std::unique_ptr<Cursor>>()> open) {
+    Result<std::unique_ptr<Cursor>> opened =
+        entry_.check_is_shown().ok() ? open() : entry_.check_is_shown();
     if (!opened.ok()) entry_.end(opened.status());
     WEIR_ASSIGN(cursor_, std::move(opened));
     return ok();
@@ -51,7 +53,7 @@ Result<std::unique_ptr<Cursor>> open_logged(
     AccessLog& log, const Caller& caller, SqlRequest request,
     absl::FunctionRef<Result<std::unique_ptr<Cursor>>(SqlRequest)> open) {
   auto cursor = std::make_unique<LoggedCursor>(log, caller, request);
-  WEIR_TRY(cursor->take(open(std::move(request))));
+  WEIR_TRY(cursor->begin([&] { return open(std::move(request)); }));
   return cursor;
 }
 

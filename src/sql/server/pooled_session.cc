@@ -13,12 +13,15 @@ constexpr size_t kBytesPerWeight = 8;
 constexpr Duration kMemoryWaitMax = 10s;
 constexpr size_t kReadAheadBytesMax = size_t{64} << 10;
 constexpr size_t kTrialBytesMax = size_t{256} << 10;
+// After that a statement waits in its worker, or it would never read a source that is always slow.
+constexpr int kWaitsOutsideMax = 2;
 
 class PooledSession final : public Session {
  public:
-  PooledSession(WorkerPool& pool, CommonAllowance& common, LocateSources locate, Caller caller,
-                AccessLog& log)
+  PooledSession(WorkerPool& pool, SlowSources& slow, CommonAllowance& common, LocateSources locate,
+                Caller caller, AccessLog& log)
       : pool_(pool),
+        slow_(slow),
         common_(common),
         allowance_(common),
         rows_allowance_(common),
@@ -45,6 +48,7 @@ class PooledSession final : public Session {
   Result<std::unique_ptr<Cursor>> open_cursor(SqlRequest asked);
 
   WorkerPool& pool_;
+  SlowSources& slow_;
   CommonAllowance& common_;
   Allowance allowance_;
   Allowance rows_allowance_;  // apart, so that a cursor's rows leave room to close it
@@ -64,13 +68,15 @@ class Exchange {
   ~Exchange() { give_back(false); }
 
   // `locate` runs once a worker is free, so that a queue costs the node nothing.
-  Status begin(const WorkerRequest& request, absl::FunctionRef<Result<Locations>()> locate) {
-    for (WorkerPool::Turn turn;; give_back(false)) {
+  Status begin(WorkerRequest request, absl::FunctionRef<Result<Locations>()> locate,
+               bool is_patient = true) {
+    for (WorkerPool::Turn turn{session_.caller_};; give_back(false)) {
       WEIR_ASSIGN(worker_, session_.pool_.acquire(turn, session_.may_go_on_));
       const Result<Locations> sources = locate();
       if (!sources.ok()) give_back(true);
       WEIR_TRY(sources.status());
       const Locations allowed = session_.within_scope(*sources);
+      if (turn.is_crowded && !is_patient) request.slow_sources = session_.slow_.names();
       if (!turn.is_on_trial) return worker_->send(request, allowed);
       if (take_short_answer(turn, request, allowed).ok()) return ok();
     }
@@ -142,10 +148,20 @@ class WorkerCursor final : public Cursor {
         charge_(session.rows_allowance_) {}
 
   Status open(const WorkerRequest& request, absl::FunctionRef<Result<Locations>()> locate) {
-    WEIR_TRY(exchange_.begin(request, locate));
-    began_at_ = WorkerProcess::Clock::now();
-    loan_.emplace(session_.common_, monotonic_now() + pool_.time_limit(), session_.hang_up_);
-    WEIR_TRY(exchange_.receive(frame_));
+    for (int waits = 0;; ++waits) {
+      WEIR_TRY(exchange_.begin(request, locate, waits == kWaitsOutsideMax));
+      began_at_ = WorkerProcess::Clock::now();
+      loan_.emplace(session_.common_, monotonic_now() + pool_.time_limit(), session_.hang_up_);
+      Status received = exchange_.receive(frame_);
+      if (received.ok()) break;
+      if (!absl::IsAborted(received)) return received;
+      loan_.reset();
+      WEIR_ASSIGN(const Locations sources, locate());
+      const auto slow = std::ranges::find(*sources, message_of(received), &SourceLocation::source);
+      if (slow == sources->end()) return received;
+      WEIR_TRY(session_.slow_.await(*slow));
+      WEIR_TRY(session_.may_go_on_());
+    }
     WEIR_ASSIGN(head_, tagged::decode<AnswerHead>(frame_.body));
     outcome_.notices = head_.notices;
     return charge_for(frame_);
@@ -299,9 +315,11 @@ CommonAllowance common_allowance(size_t workers) {
   return {batches_bytes + kRowWeightMax * kBytesPerWeight, batches_bytes};
 }
 
-std::unique_ptr<Session> open_pooled_session(WorkerPool& pool, CommonAllowance& common,
-                                             LocateSources locate, Caller caller, AccessLog& log) {
-  return std::make_unique<PooledSession>(pool, common, std::move(locate), std::move(caller), log);
+std::unique_ptr<Session> open_pooled_session(WorkerPool& pool, SlowSources& slow,
+                                             CommonAllowance& common, LocateSources locate,
+                                             Caller caller, AccessLog& log) {
+  return std::make_unique<PooledSession>(pool, slow, common, std::move(locate), std::move(caller),
+                                         log);
 }
 
 }  // namespace weir

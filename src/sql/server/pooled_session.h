@@ -1,6 +1,7 @@
 // Sessions whose statements run in a pool of workers.
 #pragma once
 
+#include "sql/server/slow_sources.h"
 #include "sql/server/worker_pool.h"
 
 namespace weir {
@@ -18,8 +19,9 @@ using LocateSources = std::function<Result<Located>()>;
 // What all sessions of a node may hold in its memory together, with this many workers.
 CommonAllowance common_allowance(size_t workers);
 
-// `pool` and `common` must outlive the session.
-std::unique_ptr<Session> open_pooled_session(WorkerPool& pool, CommonAllowance& common,
-                                             LocateSources locate, Caller caller, AccessLog& log);
+// `pool`, `slow` and `common` must outlive the session.
+std::unique_ptr<Session> open_pooled_session(WorkerPool& pool, SlowSources& slow,
+                                             CommonAllowance& common, LocateSources locate,
+                                             Caller caller, AccessLog& log);
 
 }  // namespace weir

@@ -41,13 +41,14 @@ class Service final : public SqlEngine {
         access_log_(host.access_log()),
         scans_(runtime_, sources, host.peer_http(), host.peer_credentials()),
         pool_(worker_setup(host), host.settings().get(kWorkers)),
+        slow_(host.peer_credentials()),
         common_(common_allowance(host.settings().get(kWorkers))) {}
 
   Status start() { return pool_.start(); }
 
   std::unique_ptr<Session> open_session(Caller caller) override {
     return open_pooled_session(
-        pool_, common_, [this] { return begin_locating(); }, std::move(caller), access_log_);
+        pool_, slow_, common_, [this] { return begin_locating(); }, std::move(caller), access_log_);
   }
 
   Duration time_limit() const override { return pool_.time_limit(); }
@@ -82,6 +83,7 @@ class Service final : public SqlEngine {
   AccessLog& access_log_;
   ScanService scans_;
   WorkerPool pool_;
+  SlowSources slow_;
   CommonAllowance common_;
 };
 

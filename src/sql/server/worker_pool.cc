@@ -169,10 +169,25 @@ Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire(
   return std::move(waiter.worker).value();
 }
 
+WorkerPool::Waiters::iterator WorkerPool::next_for_a_worker() {
+  const size_t taken = busy_.size() - on_trial_.size();
+  if (waiters_.empty() || taken > workers_max_) return waiters_.end();
+  if (taken < workers_max_ && oldest_was_passed_) return waiters_.begin();
+  std::map<std::string_view, size_t> held;
+  for (const auto& worker : busy_) {
+    if (!on_trial_.contains(worker)) ++held[worker->token];
+  }
+  const bool one_has_all = held.size() == 1 && workers_max_ > 1;
+  const auto held_by = [&](const auto& waiter) { return held[waiter.second->turn.caller.token]; };
+  const auto next = std::ranges::min_element(waiters_, {}, held_by);
+  return taken < workers_max_ || (one_has_all && held_by(*next) == 0) ? next : waiters_.end();
+}
+
 void WorkerPool::call_waiters() {
-  while (!waiters_.empty() && busy_.size() - on_trial_.size() < workers_max_) {
+  for (auto next = next_for_a_worker(); next != waiters_.end(); next = next_for_a_worker()) {
     queue_moved_at_ = WorkerProcess::Clock::now();
-    call(waiters_.begin(), false);
+    oldest_was_passed_ = next != waiters_.begin();
+    call(next, false);
   }
   if (waiters_.empty() || WorkerProcess::Clock::now() - queue_moved_at_ < kTrialsAfter) return;
   // The newest first, so that a short statement does not wait for the trials of a burst of long
@@ -196,19 +211,33 @@ bool WorkerPool::is_trial_over(const Turn& turn, Duration has_run_for) {
 void WorkerPool::call(Waiters::iterator waiter, bool on_trial) {
   waiter->second->turn.is_on_trial = on_trial;
   waiter->second->turn.trials += on_trial ? 1 : 0;
-  waiter->second->worker = take_worker(on_trial);
+  waiter->second->turn.is_crowded = 2 * (busy_.size() + 1) > workers_max_;
+  waiter->second->worker = take_worker(waiter->second->turn);
   waiter->second->called.notify_one();
   waiters_.erase(waiter);
 }
 
-Result<std::shared_ptr<WorkerProcess>> WorkerPool::take_worker(bool on_trial) {
-  while (!idle_.empty() && !idle_.back()->is_alive()) idle_.pop_back();
-  if (idle_.empty()) WEIR_TRY(add_worker());
-  std::shared_ptr<WorkerProcess> worker = std::move(idle_.back());
-  idle_.pop_back();
+Result<std::shared_ptr<WorkerProcess>> WorkerPool::take_worker(const Turn& turn) {
+  const auto take_idle = [&](const std::optional<TokenScope>& scope) {
+    std::shared_ptr<WorkerProcess> found;
+    for (auto at = idle_.end(); found == nullptr && at != idle_.begin();) {
+      if ((*--at)->scope != scope) continue;
+      if ((*at)->is_alive()) found = *at;
+      at = idle_.erase(at);
+    }
+    return found;
+  };
+  std::shared_ptr<WorkerProcess> worker = take_idle(turn.caller.scope);
+  if (worker == nullptr) worker = take_idle(std::nullopt);
+  if (worker == nullptr) {
+    WEIR_ASSIGN(worker, WorkerProcess::start(setup_));
+    if (!idle_.empty() && idle_.size() + busy_.size() >= workers_max_) idle_.pop_front();
+  }
+  worker->scope = turn.caller.scope;
+  worker->token = turn.caller.token;
   worker->since = WorkerProcess::Clock::now();
   busy_.insert(worker);
-  if (on_trial) on_trial_.insert(worker);
+  if (turn.is_on_trial) on_trial_.insert(worker);
   // A spare that cannot start now is tried again when it is needed.
   if (idle_.empty() && busy_.size() < workers_max_) add_worker().IgnoreError();
   if (busy_.size() == 1) wake_supervisor_every(kWatchInterval);

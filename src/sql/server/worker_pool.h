@@ -40,7 +40,9 @@ class WorkerProcess {
   bool is_alive();
   uint64_t resident_bytes() const;
 
-  Clock::time_point since;  // when it last became busy or idle; the pool's to use
+  Clock::time_point since;          // when it last became busy or idle; the pool's to use
+  std::string token;                // that it serves or last served; the pool's too
+  std::optional<TokenScope> scope;  // the only one that it serves; the pool's too
 
  private:
   Status lost();
@@ -53,18 +55,23 @@ class WorkerProcess {
   Status fate_;
 };
 
-// Thread-safe. Statements get workers in the order of their coming.
+// Thread-safe. Free workers go in turn to the oldest statement, and to the token that holds fewest.
+// If one token holds them all, another gets one more.
 //
 // Nothing tells beforehand whether a statement is short. So while long ones hold all workers, a few
 // more workers give each waiting statement a trial. Its holder must end that within a moment. A
 // statement may fail its trial only because the machine was busy, so it gets longer ones while no
 // other waits for its first.
+//
+// A worker's memory has what its statements have read, so it serves only one scope in its life.
 class WorkerPool {
  public:
   // A statement's place in the queue, which it keeps through a trial.
   struct Turn {
+    const Caller& caller;
     const WorkerProcess::Clock::time_point came_at = WorkerProcess::Clock::now();
     bool is_on_trial = false;  // with the worker that it got last
+    bool is_crowded = false;   // over half of the workers were busy then
     int trials = 0;
   };
 
@@ -93,9 +100,10 @@ class WorkerPool {
   };
   using Waiters = std::multimap<WorkerProcess::Clock::time_point, Waiter*>;
 
+  Waiters::iterator next_for_a_worker();
   void call_waiters();
   void call(Waiters::iterator waiter, bool on_trial);
-  Result<std::shared_ptr<WorkerProcess>> take_worker(bool on_trial);
+  Result<std::shared_ptr<WorkerProcess>> take_worker(const Turn& turn);
   Status add_worker();
   void wake_supervisor_every(Duration interval) const;
   void supervise();
@@ -106,6 +114,7 @@ class WorkerPool {
   const size_t workers_max_;
   std::mutex mutex_;
   Waiters waiters_;
+  bool oldest_was_passed_ = false;
   WorkerProcess::Clock::time_point queue_moved_at_;
   // The last used is at the back, and is used next: it has the series names cached.
   std::deque<std::shared_ptr<WorkerProcess>> idle_;

@@ -10,6 +10,7 @@
 #include <numeric>
 
 #include "sql/tables/name_conditions.h"
+#include "sql/tables/open_conditions.h"
 
 namespace weir {
 
@@ -98,7 +99,10 @@ bool Filters::add(Condition condition) {
   const std::set<size_t> columns = columns_in(*condition);
   if (columns.empty()) return false;
   const size_t last = *columns.rbegin();
-  if (last >= name_columns_) return timed_ && add_time_condition(*condition);
+  // A scan cuts a deleted range to its bounds, so they hold for such a row too.
+  const Expression* test = without_opening(*condition);
+  if (last >= name_columns_)
+    return timed_ && add_time_condition(test != nullptr ? *test : *condition);
   (last == 0 ? on_source_ : on_series_).push_back(std::move(condition));
   return true;
 }

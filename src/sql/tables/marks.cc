@@ -6,9 +6,12 @@
 // ERASURE is Snapshot::erasure, and then each of Snapshot::rule_sets after a dot.
 // SITE is an "o" or a "p", in a mark that was converted at the office or at a plant.
 // An "r" says that the source was retired.
+// "SOURCE:0:0@0" stands for one that a follower has never read, and "SOURCE:0:1@0" for one that
+// it could not ask when it began at "now".
 #include "sql/tables/marks.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
@@ -16,6 +19,7 @@
 #include <duckdb/main/extension/extension_loader.hpp>
 
 #include "query/sensors/sensor_history.h"
+#include "sql/tables/open_conditions.h"
 #include "sql/tables/query.h"
 #include "sql/tables/tables.h"
 #include "store/read/erasure_stamp.h"
@@ -88,9 +92,17 @@ Origin origin_at(const SourceLocation& location) {
   return location.sensors ? Origin::old_of_office : Origin::old_of_plant;
 }
 
-Mark take_mark(Query& query) {
+bool is_unread(const MarkEntry& entry) {
+  return entry.delivered.as_of == Position{} && entry.delivered.history == 0;
+}
+
+bool has_no_beginning(const MarkEntry& entry) {
+  return is_unread(entry) && *entry.delivered.registered != 0;
+}
+
+Mark take_mark(Query& query, const std::vector<std::string>& sources) {
   Mark mark{.sensors = query.sensors()};
-  for (const SourceView* view : query.pin(query.source_names())) {
+  for (const SourceView* view : query.pin(sources)) {
     const PinReply& facts = view->snapshot->facts();
     const Delivered now = delivered_now(facts.status, 0);
     MarkEntry& entry = mark.entries[view->snapshot->source()];
@@ -131,15 +143,17 @@ Result<Mark> convert(Query& query, const std::string& text, const Value& sensors
 
 // The sources that are furthest behind go first. Each may use all the rows, since a step through
 // part of a file reads the whole of it.
-Result<Mark> next_after(Query& query, const Value& text, const Value& rows_max) {
+Result<Mark> next_after(Query& query, const Value& text, const Value& rows_max,
+                        const std::vector<std::string>& sources) {
   if (text.IsNull() || rows_max.IsNull()) return invalid("an argument is NULL");
   if (rows_max.GetValue<int64_t>() < 1) return invalid("rows must be at least 1");
   const auto rows = rows_max.GetValue<uint64_t>();
   WEIR_ASSIGN(const Mark given, parse_since(text.ToString()));
-  const Mark since = given.within(query.scope());
+  Mark since = given.within(query.scope());
+  std::erase_if(since.entries, [](const auto& entry) { return is_unread(entry.second); });
   for (const auto& [source, entry] : since.entries) WEIR_TRY(query.location_of(source).status());
-  Mark mark = take_mark(query);
-  const std::vector<SourceView*> views = query.pin(query.source_names());
+  Mark mark = take_mark(query, sources);
+  const std::vector<SourceView*> views = query.pin(sources);
   std::vector<std::pair<StrideReply, std::string>> steps(views.size());
   query.side_by_side(views.size(), [&](size_t index) {
     RemoteSnapshot& snapshot = *views[index]->snapshot;
@@ -172,39 +186,90 @@ Result<Mark> next_after(Query& query, const Value& text, const Value& rows_max) 
   return mark;
 }
 
+Value value_of(const Mark& mark) {
+  return mark.entries.empty() ? Value(LogicalType::VARCHAR) : Value(spell(mark));
+}
+
+// The next mark, and whether it is the present one. The sources that are left out are not asked,
+// and stay where they were. `since` may be "now".
+Result<vector<Value>> step_without(Query& query, const Value& since, const Value& rows_max,
+                                   const Value& left_out) {
+  if (since.IsNull() || left_out.IsNull()) return invalid("an argument is NULL");
+  std::set<std::string> names;
+  for (const Value& name : ListValue::GetChildren(left_out)) names.insert(name.ToString());
+  std::vector<std::string> sources = query.source_names();
+  std::erase_if(sources, [&](const std::string& source) { return names.contains(source); });
+  const Mark present = take_mark(query, sources);
+  Mark mark = present;
+  Mark before;
+  if (since.ToString() != "now") {
+    WEIR_ASSIGN(mark, next_after(query, since, rows_max, sources));
+    WEIR_ASSIGN(before, parse_since(since.ToString()));
+  }
+  for (const auto& [source, entry] : before.entries) {
+    if (!has_no_beginning(entry) || !present.entries.contains(source)) continue;
+    return refused(
+        "{} could not be read when the follower began at 'now', so its place is unknown. Leave it "
+        "out, and follow it with a cursor of its own",
+        source);
+  }
+  const bool is_current = spell(mark) == spell(present);
+  MarkEntry unread{{.as_of = Position{}, .registered = 0, .erasure = 0, .history = 0}};
+  if (since.ToString() == "now") unread.delivered.registered = 1;
+  for (const std::string& source : query.source_names()) {
+    mark.entries.try_emplace(source, before.entries.try_emplace(source, unread).first->second);
+  }
+  return vector<Value>{value_of(mark), Value::BOOLEAN(is_current)};
+}
+
 struct MarkUse final : TableUse {
   explicit MarkUse(vector<Value> given) : TableUse(Filters(0, false)), inputs(std::move(given)) {}
 
-  vector<Value> inputs;  // none, or a mark and a version, or a mark and a count of rows
+  vector<Value> inputs;  // as `register_mark_table` lists them
 };
 
 struct MarkScan final : GlobalTableFunctionState {
-  std::optional<Value> text;
+  vector<Value> row;
 };
 
 unique_ptr<FunctionData> bind(ClientContext&, TableFunctionBindInput& input,
                               vector<LogicalType>& types, vector<std::string>& names) {
   names = {"mark"};
   types = {LogicalType::VARCHAR};
+  if (input.inputs.size() == 3) {
+    names.emplace_back("is_current");
+    types.emplace_back(LogicalType::BOOLEAN);
+  }
   return make_uniq<MarkUse>(input.inputs);
 }
 
 unique_ptr<GlobalTableFunctionState> start(ClientContext& context, TableFunctionInitInput& input) {
   const vector<Value>& given = input.bind_data->Cast<MarkUse>().inputs;
   Query& query = Query::of(context);
-  const Mark mark = given.empty() ? take_mark(query)
-                    : given[1].type() == LogicalType::BIGINT
-                        ? query.take(next_after(query, given[0], given[1]))
-                        : query.take(convert(query, given[0].ToString(), given[1]));
   auto scan = make_uniq<MarkScan>();
-  scan->text = mark.entries.empty() ? Value(LogicalType::VARCHAR) : Value(spell(mark));
+  if (given.size() == 3) {
+    scan->row = query.take(step_without(query, given[0], given[1], given[2]));
+    return scan;
+  }
+  const Mark mark = given.empty() ? take_mark(query, query.source_names())
+                    : given[1].type() == LogicalType::BIGINT
+                        ? query.take(next_after(query, given[0], given[1], query.source_names()))
+                        : query.take(convert(query, given[0].ToString(), given[1]));
+  scan->row = {value_of(mark)};
+  return scan;
+}
+
+// With commas between them, as in a mark. No replica is asked.
+unique_ptr<GlobalTableFunctionState> list_sources(ClientContext& context, TableFunctionInitInput&) {
+  auto scan = make_uniq<MarkScan>();
+  scan->row = {Value(absl::StrJoin(Query::of(context).source_names(), ","))};
   return scan;
 }
 
 void read_row(ClientContext&, TableFunctionInput& input, DataChunk& output) {
-  const std::optional<Value> text = std::exchange(input.global_state->Cast<MarkScan>().text, {});
-  if (text) output.SetValue(0, 0, *text);
-  output.SetCardinality(text ? 1 : 0);
+  const vector<Value> row = std::exchange(input.global_state->Cast<MarkScan>().row, {});
+  for (size_t column = 0; column < row.size(); ++column) output.SetValue(column, 0, row[column]);
+  output.SetCardinality(row.empty() ? 0 : 1);
 }
 
 }  // namespace
@@ -249,14 +314,24 @@ Result<Mark> parse_since(const std::string& text) {
   return mark;
 }
 
+std::string without_unread_sources(const std::string& text) {
+  Result<Mark> mark = parse_since(text);
+  const auto is_at_start = [](const auto& entry) {
+    return is_unread(entry.second) && !has_no_beginning(entry.second);
+  };
+  if (!mark.ok() || std::erase_if(mark->entries, is_at_start) == 0) return text;
+  return mark->entries.empty() ? "start" : spell(*mark);
+}
+
 ChangesScan changes_since(const Mark& since, const std::string& source) {
   const auto entry = since.entries.find(source);
-  if (entry == since.entries.end()) return {};
+  if (entry == since.entries.end() || is_unread(entry->second)) return {};
   return {*entry->second.delivered.as_of, entry->second.delivered.history};
 }
 
 Status aim_at(const MarkEntry& entry, const SourceLocation& location, const PinReply& facts,
               ScanRequest& request) {
+  if (is_unread(entry)) return refused("the mark is from a follower that leaves this source out");
   const Delivered& delivered = entry.delivered;
   WEIR_TRY(check_reached(*delivered.as_of, facts.position));
   request.as_of = delivered.as_of;
@@ -267,23 +342,25 @@ Status aim_at(const MarkEntry& entry, const SourceLocation& location, const PinR
                                   .is_of_this_site = entry.origin == origin_at(location),
                                   .rule_sets = entry.rule_sets};
   if (entry.origin != Origin::old) return ok();
-  request.marked_ns = delivered.complete_through_ns;
-  if (delivered.as_of <= location.unforked_through && facts.status.state != "forked") return ok();
-  return refused("the mark is from release 0.2.0 or earlier and names no history, and {}. {}",
-                 location.sensors ? "this chain has had more than one at that position"
-                                  : "a plant cannot tell whether it has had another",
+  return refused("the mark is from release 0.2.0 or earlier, and names no history. {}",
                  kConvertMarkAdvice);
 }
 
 void register_mark_table(ExtensionLoader& loader) {
-  const auto add = [&](const char* name, const vector<LogicalType>& arguments) {
-    TableFunction function(name, arguments, read_row, bind, start);
+  const auto add = [&](const char* name, const vector<LogicalType>& arguments,
+                       table_function_init_global_t begin = start) {
+    TableFunction function(name, arguments, read_row, bind, begin);
     adopt(function);
     loader.RegisterFunction(std::move(function));
   };
   add("weir_mark", {});
   add("weir_converted_mark", {LogicalType::VARCHAR, LogicalType::VARCHAR});
   add("weir_next_mark", {LogicalType::VARCHAR, LogicalType::BIGINT});
+  // For `weir follow --where`.
+  add("weir_step_without",
+      {LogicalType::VARCHAR, LogicalType::BIGINT, LogicalType::LIST(LogicalType::VARCHAR)});
+  add("weir_source_names", {}, list_sources);
+  register_open_conditions(loader);
 }
 
 }  // namespace weir

@@ -93,6 +93,9 @@ Result<uint64_t> Query::history_at(const SourceLocation& location, Position posi
 
 // What it does not bring is left to `pin_all`.
 void Query::survey(const PinRequest& request) {
+  for (const SourceLocation& location : sources_) {
+    if (!world_.links.impatience().check(location.source).ok()) return;
+  }
   Result<SurveyAnswer> answer = world_.links.ask<SurveyAnswer>(
       world_.setup.own_url, JoinSurveyRequest{request}, kOwnNodePatience);
   // Sources are only ever added.
@@ -115,6 +118,7 @@ void Query::pin_all(PinsRequest wanted) {
   std::vector<const SourceLocation*> locations;
   std::vector<SourceView*> views;
   for (const PinsRequest::Source& source : wanted.sources) {
+    if (Status waits = world_.links.impatience().check(source.name); !waits.ok()) fail(waits);
     locations.push_back(take(location_of(source.name)));
     views.push_back(&views_[source.name]);
   }

@@ -103,6 +103,8 @@ class Query final : public duckdb::ClientContextState {
   DirectoryStates directories();
 
   bool has_one_scan = false;
+  // Those that a UNION may read only after its first rows have left.
+  std::set<std::string> sources_to_come;
   std::atomic<bool> passed_over = false;  // a sample, in `latest`
   int loose_utc_clocks = 0;               // of those that have been bound so far (utc_clocks.h)
   // A scan that was begun before DuckDB asked for it.

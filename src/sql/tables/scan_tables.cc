@@ -255,7 +255,9 @@ unique_ptr<FunctionData> bind(ClientContext& context, TableFunctionBindInput& in
   if (const Status read = read_arguments(table, {context, input}, *use); !read.ok()) {
     use->argument_error = at(input.table_function.name, read);
   }
-  for (const ScanColumn& column : use->columns) {
+  for (ScanColumn& column : use->columns) {
+    // As a `numeric`, so that `energy / 1000` keeps its fraction there too.
+    if (column.name == "energy" && speaks_postgresql(context)) column.shape = Shape::hugeint;
     names.push_back(column.name);
     types.push_back(type_of(column));
   }

@@ -213,7 +213,9 @@ Result<Split> split_at_holes(FileSystem& fs, const std::string& backup,
     if (!end && (era == breaks.size() || shown < breaks[era].old_last)) end = {era, shown};
   }
   Split split{.had_lost_spans = noted && is_before(*end, noted->whole)};
-  const storage::Extent extent{.whole = *end, .pool = noted ? noted->pool : std::nullopt};
+  const storage::Extent extent{.whole = *end,
+                               .pool = noted ? noted->pool : std::nullopt,
+                               .has_expired = noted && noted->has_expired};
   if (doomed.empty() && noted == extent) return split;
   for (const auto& [era, run] : stranded) {
     const auto own_names = [&names, era = era] { return names[era]; };

@@ -3,57 +3,19 @@
 #include <algorithm>
 
 #include "store/backup/aside.h"
+#include "store/backup/erasures.h"
 #include "store/backup/files.h"
 #include "store/backup/pool_copy.h"
 #include "store/backup/present.h"
+#include "store/backup/store_copy.h"
 #include "store/cold/cold_file.h"
 #include "store/lineage/history.h"
 #include "store/lineage/inserted_breaks.h"
-#include "store/upkeep/merger.h"
 #include "store/upkeep/retention_control.h"
-#include "store/write/merge_plan.h"
 
 namespace weir {
 
 using namespace storage;
-
-namespace {
-
-// Of those `spans` that end in `range`.
-template <class Measure>
-uint64_t sum_in(const std::vector<Stored>& spans, Range range, Measure measure) {
-  const auto last_of = [](const Stored& stored) { return stored.range().last; };
-  uint64_t sum = 0;
-  for (auto next = std::ranges::upper_bound(spans, range.after, {}, last_of);
-       next != spans.end() && last_of(*next) <= range.last; ++next) {
-    sum += measure(*next);
-  }
-  return sum;
-}
-
-uint64_t rows_of(const Stored& stored) { return stored.header().row_count; }
-
-// The files that a rule is about to thin for the first time, up to the first that it can read.
-std::vector<std::pair<size_t, Stored>> next_to_thin(const Store& store) {
-  const History& history = store.history();
-  const StoreOptions& options = history.context().options;
-  std::vector<std::pair<size_t, Stored>> files;
-  if (options.retention_rules.empty() || options.retention_awaited) return files;
-  const Retention retention(options);
-  for (size_t era = 0; era <= history.working_era(); ++era) {
-    for (const auto& [last, entry] : history.ingesters()[era]->era().entries()) {
-      const Stored& stored = entry.stored;
-      if (retention.stage(history.age_of(era, stored.header())) == 0) return files;
-      const bool thinned = stored.file && stored.file->name().thinned != 0;
-      if (thinned || stored.header().expired_checksum != 0) continue;
-      files.emplace_back(era, stored);
-      if (!entry.object_lost) return files;
-    }
-  }
-  return files;
-}
-
-}  // namespace
 
 struct Backup::State {
   Result<std::unique_ptr<Present>> read_era(size_t index) const {
@@ -91,39 +53,13 @@ struct Backup::State {
     }
     for (size_t index = 0; index < eras.size() && !has_other_eras(); ++index) {
       WEIR_ASSIGN(backed_up.emplace_back(), read_era(index));
-      if (!has_forgotten_shown_rows(index)) continue;
+      if (!has_forgotten_shown_rows(*backed_up[index], eras[index])) continue;
       return refused(
           "this office has rows that had expired when {} was written, as after a restore from an "
           "older backup. Keep that folder, and back up to an empty one",
           folder);
     }
     return ok();
-  }
-
-  // A backup takes no such row back, since it may have forgotten the row's correction too. A
-  // replica that is merely late with erasing has them, but does not show them.
-  bool has_forgotten_shown_rows(size_t index) const {
-    const Present& present = *backed_up[index];
-    const EraCopy& era = eras[index];
-    if (std::min(present.floor(), era.read.last) > era.expired_through) return true;
-    return std::ranges::any_of(present.files, [&](const auto& one) {
-      const Stored& own = one.second;
-      if (own.header().expired_checksum == 0 || own.range().last <= era.expired_through)
-        return false;
-      const auto file = era.stages.lower_bound(own.range().last);
-      if (file == era.stages.end() || file->second.of_floors.contains(own.file->name().thinned))
-        return false;
-      const Range range{std::min(file->second.after, own.range().after), file->first};
-      const Range shared{range.after, std::min(range.last, present.reach(era.read.after))};
-      // Rows can be counted only over whole files.
-      return sum_in(era.spans, range, erasure_of) == 0 ||
-             (shared == range &&
-              sum_in(era.spans, range, rows_of) > sum_in(present.inside(range), range, rows_of));
-    });
-  }
-
-  bool has_expired_past_the_backup(size_t index) const {
-    return eras[index].floor.position() > backed_up[index]->reach(eras[index].read.after);
   }
 
   // A store has no holes, so a backup that has one with the store must begin again.
@@ -133,7 +69,7 @@ struct Backup::State {
     for (size_t index = 0; index < eras.size(); ++index) {
       has_rows |=
           !backed_up[index]->recovered.spans.empty() || !backed_up[index]->recovered.lost.empty();
-      cut_off |= has_rows && has_expired_past_the_backup(index);
+      cut_off |= has_rows && has_expired_past(*backed_up[index], eras[index]);
     }
     return cut_off;
   }
@@ -153,8 +89,19 @@ struct Backup::State {
     return false;
   }
 
+  bool has_only_expired_rows() const {
+    const std::optional<storage::Extent> noted = noted_extent();
+    if (has_other_eras() || !noted || noted->pool != storage::Extent::PoolList{}) return false;
+    for (size_t index = 0; index < eras.size(); ++index) {
+      if (!has_all_expired(*backed_up[index], eras[index])) return false;
+    }
+    return true;
+  }
+
   // The old backup stays in its place until the new one is whole.
   Status begin_again() {
+    std::optional<storage::Extent> expired =
+        has_only_expired_rows() ? noted_extent() : std::nullopt;
     const std::string own = std::exchange(folder, draft_of_backup(folder));
     WEIR_TRY(fs->remove(folder));
     WEIR_TRY(read_all());
@@ -164,6 +111,10 @@ struct Backup::State {
     WEIR_TRY(rename_backup(*fs, own, path));
     WEIR_TRY(rename_backup(*fs, folder, own));
     report.set_aside.push_back(path);
+    if (expired) {
+      expired->has_expired = true;
+      WEIR_TRY(write_extent(*fs, path, *expired));
+    }
     WEIR_ASSIGN(Split split, split_at_holes(*fs, path, {}, aside));
     std::ranges::move(split.set_aside, std::back_inserter(report.set_aside));
     report.had_lost_spans = split.had_lost_spans;
@@ -205,19 +156,6 @@ struct Backup::State {
     return forget_through && !is_before(*forget_through, {index, position});
   }
 
-  // The backup's spans that `stored` would take the place of, if a rule has erased rows of theirs.
-  std::vector<Stored> with_more_rows_than(size_t index, const Stored& stored) const {
-    const Present& present = *backed_up[index];
-    const Stored* cover = present.file_covering(stored.range());
-    const Range range = cover ? cover->range() : stored.range();
-    if (range.last > eras[index].applied.position()) return {};
-    const uint64_t expired = sum_in(eras[index].spans, range, erasure_of);
-    if (expired == 0) return {};
-    std::vector<Stored> own = present.inside(range);
-    if (sum_in(own, range, erasure_of) == expired) return {};
-    return own;
-  }
-
   // Copies what the backup is about to forget. Each unbroken run becomes a backup of its own.
   Status set_erased_rows_aside(size_t index) {
     const Present& present = *backed_up[index];
@@ -225,7 +163,8 @@ struct Backup::State {
     std::vector<Stored> doomed = present.inside({present.floor(), era.floor.position()});
     for (const Stored& stored : era.spans) {
       if (!forgets_at(index, stored.range().last)) break;
-      std::ranges::move(with_more_rows_than(index, stored), std::back_inserter(doomed));
+      std::ranges::move(with_more_rows_than(present, eras[index], stored),
+                        std::back_inserter(doomed));
     }
     if (doomed.empty()) return ok();
     return set_aside(index, {doomed.front().range().after, doomed.back().range().last});
@@ -294,7 +233,8 @@ struct Backup::State {
     const Range range = stored.range();
     if (range.last <= present.floor()) return true;
     if (!present.has_files_for(range) || mends(present, stored)) return false;
-    if (!with_more_rows_than(index, stored).empty()) return !forgets_at(index, range.last);
+    if (!with_more_rows_than(present, eras[index], stored).empty())
+      return !forgets_at(index, range.last);
     if (is_distrusted(stored)) return true;
     // A file of the same range may since have been repaired, or have gone cold.
     if (const Stored* cover = present.file_covering(range)) {
@@ -342,7 +282,7 @@ struct Backup::State {
     Present& present = *backed_up[index];
     // First, or recovery would prefer them to the files that they overlap.
     WEIR_TRY(remove_strays(index));
-    const bool cut_off = has_expired_past_the_backup(index);
+    const bool cut_off = has_expired_past(*backed_up[index], eras[index]);
     const bool forgets =
         cut_off ||
         (forgets_at(index, {}) && era.floor.position() > std::max(present.floor(), era.read.after));
@@ -455,31 +395,7 @@ struct Backup::State {
 
 Backup::Backup(OfficeStore& store, std::vector<PoolName> left_out)
     : state_(new State{.position = store.position(), .breaks = store.breaks()}) {
-  const History& history = store.history();
-  const Position expired = history.snapshots().expired().all_expired_through();
-  for (const auto& ingester : history.ingesters()) {
-    const Era& era = ingester->era();
-    const size_t index = state_->eras.size();
-    EraCopy& copy = state_->eras.emplace_back(EraCopy{
-        .folder_name = era_folder_name(index, index == 0 ? nullptr : &store.breaks()[index - 1]),
-        .lineage = era.lineage(),
-        .floor = era.floor(),
-        .applied = era.applied(),
-        .read = {era.origin(), era.read_through()},
-        .complete = era.complete(),
-        .make_ledger = ingester->ledger_maker(era.applied())});
-    copy.expired_through = era.floor().position();
-    for (const auto& [last, entry] : era.entries()) {
-      const bool applied = last <= era.applied().position();
-      const Position after = entry.stored.range().after;
-      // A floor may lie inside a file, if a peer has smaller ones.
-      if (applied && history.shown(index, after) < expired) copy.expired_through = last;
-      if (applied) copy.stages[last] = {after, stages_of_floors(history, index, entry.stored)};
-      // No read has shown what one replica applied beyond the end of its era.
-      if (applied && era.complete() && entry.stored.range().after >= era.read_through()) continue;
-      if (entry.stored.file || applied) copy.spans.push_back(entry.stored);
-    }
-  }
+  state_->eras = copy_eras(store);
   const size_t working = store.history().working_era();
   state_->thinned_by = store.retention_control().settings_so_far();
   state_->expired_through = store.retention_control().expired_through();
@@ -526,6 +442,11 @@ bool includes_breaks(std::span<const LineageBreak> all, std::span<const LineageB
     if (!some.empty() && is_same_break(facts, some.front())) some = some.subspan(1);
   }
   return some.empty();
+}
+
+bool has_only_expired_rows(FileSystem& fs, const std::string& aside) {
+  const std::optional<storage::Extent> extent = read_extent(fs, aside).value_or(std::nullopt);
+  return extent && extent->has_expired;
 }
 
 Status Backup::check_history(FileSystem& fs, const std::string& folder) {

@@ -73,6 +73,9 @@ bool is_same_break(const LineageBreak& one, const LineageBreak& other);
 // Whether `all` has each of `some`, in that order.
 bool includes_breaks(std::span<const LineageBreak> all, std::span<const LineageBreak> some);
 
+// Whether the store had erased all of that backup when it was set aside.
+bool has_only_expired_rows(FileSystem& fs, const std::string& aside);
+
 struct Split {
   std::vector<std::string> set_aside;
   bool had_lost_spans = false;  // it lacks some that it was written with

@@ -49,6 +49,7 @@ struct Extent {
   std::vector<Run> held;  // the files beyond a gap
   bool has_retention_file = false;
   std::optional<PoolList> pool;  // releases up to 0.4.0 kept none
+  bool has_expired = false;      // it was set aside with nothing that a prune would have kept
 
   static constexpr size_t kPackedFields = 3;
 

@@ -1,6 +1,5 @@
 // Backups, retention and the cold store together never erase the last copy of anything.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "store/backup/cold_copy.h"
 #include "store/backup/test_backup.h"
@@ -182,7 +181,7 @@ TEST_F(LastCopy, ErasedRollupsLeaveTheColdStoreAndStayInABackup) {
   EXPECT_EQ(samples_of_a(), 80);
 }
 
-TEST_F(LastCopy, KnownBugARuleErasesARepeatedSampleThatItsRollupsCannotReplace) {
+TEST_F(LastCopy, ARuleSparesARepeatedSampleThatItsRollupsCannotReplace) {
   keep_only(setting({"a *=10s+rollups"}));
   for (const int64_t first : {0, 99}) {
     Tick tick{.closes_seal = true};
@@ -193,8 +192,9 @@ TEST_F(LastCopy, KnownBugARuleErasesARepeatedSampleThatItsRollupsCannotReplace) 
   }
   write(20);
   Counter counter;
-  const Status folded = fold_rows(with_kept_rollups(*node.store->snapshot(), 0), {{0}}, counter);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(folded, ok()), "have expired");
+  EXPECT_EQ(fold_rows(with_spare_rows(*node.store->snapshot(), 0), {{0}}, counter), ok());
+  EXPECT_EQ(counter.count, 199 + 40);
+  EXPECT_LT(node.store->stats().row_count, 100);
 }
 
 TEST_F(LastCopy, ARuleGoesOnPastALostObject) {

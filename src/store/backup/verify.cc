@@ -35,7 +35,7 @@ class Verifier {
       const std::string path = fmt::format("{}/{}", backup_, name);
       sound(read_file(fs_, path), path);
     }
-    const auto [extent, held, has_retention_file, pool] =
+    const auto [extent, held, has_retention_file, pool, has_expired] =
         sound(read_extent(fs_, backup_)).value_or(std::nullopt).value_or(storage::Extent{});
     const std::vector<LineageBreak> breaks =
         read_small(backup_ + "/" + kBreaksFileName, decode_breaks)

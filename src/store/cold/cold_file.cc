@@ -1,6 +1,10 @@
 #include "store/cold/cold_file.h"
 
+#include <algorithm>
+
 #include "base/record_file.h"
+#include "base/wall.h"
+#include "span/ahead.h"
 
 namespace weir::storage {
 namespace {
@@ -8,8 +12,21 @@ namespace {
 constexpr Framing<uint16_t> kFraming{"WEIRCOLD", 1};
 // Four of the largest fetches.
 constexpr size_t kOwnCacheBytes = size_t{32} << 20;
+constexpr Duration kFarAhead = 5s;
+constexpr size_t kSeriesAheadMax = 4096;
 
 }  // namespace
+
+std::optional<SeriesAhead> SeriesAhead::of(const SpanPtr& span) {
+  SeriesAhead ahead{add_saturating(span->header().last.wall_ns, kFarAhead.count())};
+  std::vector<StampedAhead> found;
+  if (span->header().max_time_ns <= ahead.after_ns ||
+      !add_ahead(found, span, ahead.after_ns).ok() || found.size() > kSeriesAheadMax) {
+    return std::nullopt;
+  }
+  std::ranges::transform(found, std::back_inserter(ahead.series), &StampedAhead::series);
+  return ahead;
+}
 
 Result<Stub> Stub::of(const Span& span, std::string key, bool all_names) {
   Stub stub{std::move(key), span.outline()};
@@ -56,6 +73,19 @@ std::shared_ptr<const ColdFile> ColdFile::afresh(std::shared_ptr<ObjectStore> ob
 void ColdFile::forget_cached() const {
   static std::atomic<uint64_t> count = 0;
   cached_as_ = ++count;
+}
+
+bool ColdFile::rules_out(std::span<const SeriesId> series, int64_t from_ns) const {
+  if (!local_.stub) return false;
+  const std::scoped_lock lock(mutex_);
+  if (!ahead_) {
+    const std::optional<Stub> stub = Stub::read(*local_.stub).value_or(std::nullopt);
+    if (!stub) return false;
+    ahead_ = stub->ahead.value_or(SeriesAhead{INT64_MAX});
+  }
+  return from_ns > ahead_->after_ns && std::ranges::none_of(ahead_->series, [&](SeriesId id) {
+           return std::ranges::binary_search(series, id);
+         });
 }
 
 Status ColdFile::read_into(uint64_t offset, char* out, size_t size) const {

@@ -5,10 +5,21 @@
 // all that a start reads, so a node starts and copies a chain while the cold store is down.
 #pragma once
 
+#include <mutex>
+
 #include "span/layout.h"
 #include "store/cold/cold_store.h"
 
 namespace weir::storage {
+
+// A span's only series with rows that are stamped after that time.
+struct SeriesAhead {
+  int64_t after_ns = 0;
+  std::vector<SeriesId> series;  // sorted
+
+  // Blocks. Empty if no row is far ahead of its writing, or those of many series are.
+  static std::optional<SeriesAhead> of(const SpanPtr& span);
+};
 
 struct Stub {
   std::string key;
@@ -16,6 +27,7 @@ struct Stub {
   // The span's sections as they are stored. Names are left out unless a start needs them.
   std::string notes;
   std::string names;
+  std::optional<SeriesAhead> ahead;
 
   // Blocks.
   static Result<Stub> of(const Span& span, std::string key, bool all_names);
@@ -45,6 +57,8 @@ class ColdFile final : public File {
   const std::shared_ptr<ColdStore>& store() const { return store_; }
   // For when a checksum has failed.
   void forget_cached() const;
+  // Whether the stub shows that none of the sorted `series` has a row from that time on. May block.
+  bool rules_out(std::span<const SeriesId> series, int64_t from_ns) const;
 
   // A missing object is `corrupt`.
   Status read_into(uint64_t offset, char* out, size_t size) const override;
@@ -58,6 +72,8 @@ class ColdFile final : public File {
   ObjectInfo object_;
   Local local_;
   mutable std::atomic<uint64_t> cached_as_ = 0;
+  mutable std::mutex mutex_;
+  mutable std::optional<SeriesAhead> ahead_;  // once the stub has been read
 };
 
 }  // namespace weir::storage

@@ -20,4 +20,14 @@ bool Descent::contradicts(const Descent& other) const {
          lacks_an_epoch(other.epochs, epochs, from, other.head.position);
 }
 
+std::optional<Epoch> Descent::after(uint64_t epoch) const {
+  const auto found = std::ranges::find(epochs, epoch, &Epoch::id);
+  return epochs.end() - found > 1 ? std::optional(*std::next(found)) : std::nullopt;
+}
+
+bool Descent::had_left(uint64_t epoch, Position by) const {
+  const std::optional<Epoch> next = after(epoch);
+  return next && next->first <= by;
+}
+
 }  // namespace weir

@@ -1,6 +1,7 @@
 // Telling histories apart by their epochs.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -16,6 +17,9 @@ struct Descent {
 
   // Whether neither can be a prefix of the other.
   bool contradicts(const Descent& other) const;
+  // The epoch that follows the one with this id, if both are listed.
+  std::optional<Epoch> after(uint64_t epoch) const;
+  bool had_left(uint64_t epoch, Position by) const;
   bool operator==(const Descent&) const = default;
 };
 

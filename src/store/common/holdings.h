@@ -50,13 +50,37 @@ struct EraPosition {
   bool operator==(const EraPosition&) const = default;
 };
 
+// When the old history made its last write. What the new one saved before that is in its seam.
+struct OldLastWrite {
+  Duration log_time{};  // of the new history
+  // Log time stands still before an election, so the stamps date what precedes the last one.
+  Position last_election;
+  int64_t wall_ns = 0;
+  Position otherwise_through;  // SeamBounds::through, for a history that saved nothing before it
+
+  bool follows(const Boundary& boundary) const {
+    return boundary.log_time < log_time ||
+           (boundary.position < last_election && boundary.wall_ns < wall_ns);
+  }
+  bool operator==(const OldLastWrite&) const = default;
+};
+
 // How far the seam of a new history may reach (lineage/seam.h).
 struct SeamBounds {
   Position through;  // it ends with the tick that is open here, at the latest
   // The histories were written side by side, so it does not end sooner. `through` is a boundary.
   bool is_exact = false;
+  std::optional<OldLastWrite> old_last_write;
 
   bool operator==(const SeamBounds&) const = default;
+};
+
+// Of an era that shows a run of spans which a ruling had left out. All of it is a seam.
+struct AdmittedRun {
+  SeriesId shared_series = 0;   // so many are numbered as in the era that it parted from
+  bool is_of_followed = false;  // it lies in a range that the followed history had given up
+
+  bool operator==(const AdmittedRun&) const = default;
 };
 
 // An operator's decision to go on with another history of the source, or past a gap for good.
@@ -88,14 +112,20 @@ struct LineageBreak {
   // A file that comes later may begin before `new_after`, while other replicas have taken live
   // spans from there on. So its earlier rows are not read. Releases up to 0.3.0 did read them.
   bool hides_earlier_rows = false;
+  // An admission makes a break for each run, and a last one that goes on with `shared_era`.
+  std::optional<AdmittedRun> admitted;
+  bool resumes = false;
 
+  bool is_of_an_admission() const { return admitted || resumes; }
   // The new era shows only what follows this boundary.
   Position read_after() const {
     return hides_earlier_rows && new_after > shared_through ? new_after : shared_through;
   }
   // Up to here, what the new history has may not simply be read after the earlier ones.
   Position stretch_end() const { return seam ? seam->through : doubted_through; }
-  bool skips_a_gap() const { return new_after > old_last && doubted_through == Position{}; }
+  bool skips_a_gap() const {
+    return new_after > old_last && doubted_through == Position{} && !is_of_an_admission();
+  }
   bool operator==(const LineageBreak&) const = default;
 };
 

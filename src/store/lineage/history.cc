@@ -122,6 +122,8 @@ void History::begin_era(Opened opened, const LineageBreak* facts) {
   if (!goes_on_past_a_gap(*facts) && facts->shared_era < ingesters_.size()) {
     forerunner = {&ingesters_[facts->shared_era]->era(), facts->shared_through};
   }
+  if (facts->resumes) forerunner.shared_through = Position{UINT64_MAX};
+  if (facts->admitted) forerunner.shared_series = facts->admitted->shared_series;
   ingesters_.push_back(std::make_unique<SpanIngester>(context_, facts->lineage, facts->new_after,
                                                       std::move(opened.era), forerunner));
 }
@@ -280,6 +282,18 @@ void History::offer_thinned_alike(SpanIngester& ingester, const Draft& draft, Ra
       }));
 }
 
+void History::offer_file(SpanIngester& ingester, const std::string& path, Range range,
+                         SpanIngester::Done done) {
+  context_.runtime.offload(
+      context_.lanes.install[0],
+      [folder = ingester.folder(), path] { return folder->link_draft(path); },
+      lifetime_.guard(
+          [this, &ingester, range, done = std::move(done)](const Result<Draft>& draft) mutable {
+            if (!draft.ok()) return done(draft.status());
+            offer_thinned_alike(ingester, *draft, range, std::move(done));
+          }));
+}
+
 // Gives the outcome for a span that the newest era must not even see.
 void History::screen(absl::AnyInvocable<Result<SpanPtr>()> open,
                      Callback<std::optional<Result<Verdict>>> then) {
@@ -350,7 +364,8 @@ Position History::held_after(size_t era) const {
   for (size_t earlier = era - 1; earlier > 0 && breaks_[era - 1].seam; --earlier) {
     const LineageBreak& facts = breaks_[earlier - 1];
     const Position end = std::min(facts.stretch_end(), breaks_[earlier].old_last);
-    if (end > facts.shared_through && shown(earlier, end) > after) {
+    const bool parts_at_its_end = facts.admitted && shown(earlier, end) == after;
+    if (end > facts.shared_through && (shown(earlier, end) > after || parts_at_its_end)) {
       after = std::min(after, parting(facts));
     }
   }

@@ -70,6 +70,9 @@ class History {
   // The same for a span that is known to be of that era's history.
   void offer_thinned_alike(SpanIngester& ingester, const Draft& draft, Range range,
                            SpanIngester::Done done);
+  // The same for the file at `path`, which stays there.
+  void offer_file(SpanIngester& ingester, const std::string& path, Range range,
+                  SpanIngester::Done done);
 
   // Durably adds break number `breaks_before`, unless it is there already.
   void add_break(uint64_t breaks_before, LineageBreak facts, Callback<Status> done);

@@ -420,6 +420,22 @@ TEST_F(LineageTest, ADeletionPastASkippedGapHidesRowsFromBeforeIt) {
   EXPECT_EQ(a.table(), Table());
 }
 
+TEST_F(LineageTest, WhatARestoredPlantRepeatsPastASkippedGapUndoesNoCorrection) {
+  old.add({.writes = {{"a", 1}}, .closes_seal = true});
+  const Position after_gap = old.last().position;
+  old.add({.writes = {{"a", 2}}, .closes_seal = true});
+  Chain restored = old;
+  const Position shared = old.last().position;
+  old.add({.erasure = Erasure{{"a"}, 0, 9}, .closes_seal = true});
+  a.offer(old.sealed);
+  ASSERT_EQ(a.start_lineage(restored_from(old, shared, restored)), ok());
+  ASSERT_EQ(a.start_lineage({.lineage = old.lineage(), .new_after = after_gap}), ok());
+  restored.add({.writes = {{"a", 3}}, .closes_seal = true});
+  a.offer(part(restored.sealed, 1, 3));
+  EXPECT_EQ(a.table().size(), 1);
+  EXPECT_TRUE(a.table().contains({"a", 3}));
+}
+
 TEST_F(LineageTest, ABreakLearnedTwiceAtOnceCountsOnce) {
   old.add_seals(1);
   a.offer(old.live);

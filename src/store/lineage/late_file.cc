@@ -1,5 +1,7 @@
 #include "store/lineage/late_file.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <ranges>
 #include <set>
 
@@ -62,7 +64,8 @@ Result<std::set<SeriesId>> erased_series(const PastThinning& past, const Span& s
   return erased;
 }
 
-Status write_thinned(const PastThinning& past, const Draft& whole, File& out) {
+Status write_thinned(const PastThinning& past, const Draft& whole, SegmentFolder& folder,
+                     File& out) {
   WEIR_ASSIGN(const SpanPtr span, Span::open(whole.file));
   WEIR_ASSIGN(const std::set<SeriesId> erased, erased_series(past, *span));
   const auto fate_of = [&](const NamedSeries& series) {
@@ -71,7 +74,9 @@ Status write_thinned(const PastThinning& past, const Draft& whole, File& out) {
     };
     return std::ranges::any_of(past.named, keeps) ? RollupFate::kept : RollupFate::erased;
   };
-  WEIR_ASSIGN(const Annex annex, make_annex({span}, fate_of));
+  WEIR_ASSIGN(const Draft scratch, folder.begin_draft());
+  const absl::Cleanup tidy = [&] { folder.discard(scratch); };
+  WEIR_ASSIGN(const Annex annex, make_annex({span}, {}, fate_of, *scratch.file));
   const MergeOptions options{.expired = [&](SeriesId id) { return erased.contains(id); },
                              .ahead_after_ns = plausible_until(span->header().last.wall_ns),
                              .annex = &annex};
@@ -129,7 +134,8 @@ std::optional<PastThinning> PastThinning::after(const History& history,
 
 Result<Draft> PastThinning::apply(SegmentFolder& folder, const Draft& whole) const {
   Result<Draft> thinned = folder.begin_draft();
-  Status written = thinned.ok() ? write_thinned(*this, whole, *thinned->file) : thinned.status();
+  Status written =
+      thinned.ok() ? write_thinned(*this, whole, folder, *thinned->file) : thinned.status();
   folder.discard(whole);
   if (written.ok()) return thinned;
   if (thinned.ok()) folder.discard(*thinned);

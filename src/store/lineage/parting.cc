@@ -10,6 +10,7 @@ Range storage::unseen_in(const SnapshotParts& parts, size_t era) {
   const Position floor = parts.eras[era].floor.position;
   if (era == 0) return {{}, floor};
   const LineageBreak& facts = parts.breaks[era - 1].facts;
+  if (facts.admitted) return {facts.new_after, floor};
   return {facts.skips_a_gap() ? facts.old_last : std::min(facts.shared_through, facts.new_after),
           floor};
 }

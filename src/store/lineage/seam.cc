@@ -30,7 +30,8 @@ Result<Position> rank_of(const SnapshotParts& parts, size_t era, Position positi
   const EraView& view = parts.eras[era];
   if (!view.stretch || !view.stretch->locate) return view.shown(std::min(position, view.limit));
   WEIR_ASSIGN(const SeamPlace seam, view.stretch->locate(progress));
-  return position < seam.end ? seam.parted : view.shown(position);
+  const bool is_inside = position < seam.end || parts.breaks[era - 1].facts.admitted;
+  return is_inside ? seam.parted : view.shown(position);
 }
 
 struct SeamJudge {
@@ -105,10 +106,15 @@ std::optional<Doubt> find_seam(SnapshotParts& parts, const LineageBreak& facts) 
   for (const Range& unseen : unseen_before(parts)) {
     if (unseen.last > facts.shared_through) provable = std::min(provable, unseen.after);
   }
-  const EraPosition shared = last_shared(parts, facts, provable);
+  EraPosition shared = last_shared(parts, facts, provable);
+  era.repeated = std::max(era.repeated, shared.position);
+  // What goes on from an admitted run ranks where that does.
+  while (shared.era > 0 && parts.breaks.at(shared.era - 1).facts.admitted) {
+    const LineageBreak& earlier = parts.breaks[shared.era - 1].facts;
+    shared = {earlier.shared_era, earlier.shared_through};
+  }
   const EraView& parent = parts.eras.at(shared.era);
   const Position parted = parent.shown(std::min(shared.position, parent.limit));
-  era.repeated = std::max(era.repeated, shared.position);
 
   Position last_shown;
   bool is_kept = false;
@@ -175,13 +181,18 @@ struct SeamFinder::Walk {
     } else if (!found.apart_at) {
       WEIR_TRY(compare(boundary));
     }
+    const std::optional<OldLastWrite>& old_write = facts.seam->old_last_write;
+    const Position through = old_write ? old_write->otherwise_through : facts.seam->through;
     if (found.place.parted >= doubt.last_shown) {
       found.place.end = found.place.shared;  // it has nothing to lose to
     } else if (found.apart_at && facts.seam->is_exact) {
       found.place.end = facts.seam->through;
-    } else if (found.apart_at && boundary.log_time > *found.apart_at + kUnderWayFor) {
+    } else if (old_write && old_write->follows(boundary)) {
+      if (boundary.position >= facts.seam->through) found.place.end = boundary.position;
+    } else if (before.position >= through ||
+               (found.apart_at && boundary.log_time > *found.apart_at + kUnderWayFor)) {
       found.place.end = before.position;
-    } else if (boundary.position >= facts.seam->through) {
+    } else if (boundary.position >= through) {
       found.place.end = boundary.position;
     }
     found.seen = boundary.position;

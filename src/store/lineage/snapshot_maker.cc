@@ -9,6 +9,19 @@
 #include "store/write/merge_plan.h"
 
 namespace weir::storage {
+namespace {
+
+// The era after these breaks shows only what follows this boundary. Past a gap, a restored plant
+// may still be repeating what an earlier era has.
+Position repeated_through(std::span<const LineageBreak> breaks) {
+  if (breaks.empty()) return {};
+  const Position own = breaks.back().read_after();
+  if (!goes_on_past_a_gap(breaks.back())) return own;
+  const auto fork = std::find_if_not(breaks.rbegin(), breaks.rend(), goes_on_past_a_gap);
+  return fork == breaks.rend() ? own : std::max(own, fork->shared_through);
+}
+
+}  // namespace
 
 SnapshotPtr SnapshotMaker::snapshot() {
   if (snapshot_) return snapshot_;
@@ -125,7 +138,7 @@ EraView SnapshotMaker::view_of(size_t era) const {
   EraView view{.lineage = spans.lineage(),
                .offset = history_.shown(era, Position{}).value,
                .floor = spans.floor().boundary,
-               .repeated = era > 0 ? history_.breaks()[era - 1].read_after() : Position{},
+               .repeated = repeated_through(std::span(history_.breaks()).first(era)),
                .limit = spans.read_through(),
                .ids = spans.ids(),
                .used_ids = spans.used_ids(),

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "span/ahead.h"
 #include "span/rows.h"
 #include "span/thinned.h"
 #include "store/read/deleted_samples.h"
@@ -183,6 +184,16 @@ Result<std::optional<SeriesId>> find_hidden(const Snapshot& snapshot, const Laps
   return has_rows ? std::optional(rows.series.front()) : std::nullopt;
 }
 
+// Whether a rule that has thinned the file may be one for this series.
+bool may_have_erased(const SnapshotParts& parts, const Stored& stored, const SeriesName& name) {
+  if (!stored.file || std::ranges::count(parts.known_stages, stored.file->name().thinned) == 0)
+    return true;
+  return std::ranges::any_of(parts.erased, [&](const Erased& rows) {
+    return rows.expired && rows.through_ns >= plausible_until(stored.header().last.wall_ns) &&
+           rows.expired(SeriesView::of(name));
+  });
+}
+
 // The same for any rule, and for rows that it has erased too.
 Result<std::optional<SeriesName>> find_expired(const Snapshot& snapshot, Position since,
                                                const Selection& selection) {
@@ -202,6 +213,9 @@ Result<std::optional<SeriesName>> find_expired(const Snapshot& snapshot, Positio
     const Status read = search.look_at(piece->stored.span, is_selected);
     if (!read.ok()) return piece->stored.blame(read);
     if (!search.lost().empty()) return *search.lost().begin();
+    for (const NamedSeries& series : search.doubted()) {
+      if (may_have_erased(parts, piece->stored, series.name)) return series.name;
+    }
   }
   return std::nullopt;
 }
@@ -213,6 +227,14 @@ Status check_floors(const SnapshotParts& parts, Position since) {
     ++index;
   }
   return ok();
+}
+
+// Names never expire, so series that began after the files that are gone had nothing in them.
+bool began_after_floor(const SnapshotParts& parts, std::span<const SeriesId> series) {
+  if (!parts.has_plant_ids) return false;
+  const auto floor =
+      std::ranges::find_if(parts.erased, [](const Erased& rows) { return !rows.expired; });
+  return series.empty() || (floor != parts.erased.end() && series.front() >= floor->series_end);
 }
 
 Result<Stride> stride_of_writes(const Snapshot& snapshot, Position since, uint64_t rows) {
@@ -265,7 +287,7 @@ std::unique_ptr<Scan> writes_after(const Snapshot& snapshot, Position since,
 Result<std::unique_ptr<ChangeFeed>> ChangeFeed::open(const Snapshot& snapshot, Position since,
                                                      const Selection& selection) {
   const SnapshotParts& parts = snapshot.parts();
-  WEIR_TRY(check_floors(parts, since));
+  if (!began_after_floor(parts, selection.series)) WEIR_TRY(check_floors(parts, since));
   if (parts.guard) WEIR_TRY(parts.guard->check_confirmed(selection));
   WEIR_ASSIGN(const std::optional<SeriesName> expired, find_expired(snapshot, since, selection));
   if (expired) return has_expired(fmt::format("changes of '{} {}'", expired->key, expired->field));

@@ -253,6 +253,31 @@ TEST_P(ExpiringChanges, AFollowerThatKeepsUpGetsEveryWriteAndEveryDelete) {
   }
 }
 
+TEST_F(ChangesTest, ErasedWritesBesideADeleteAreRefusedButADeleteOfAKeptSeriesIsNot) {
+  node.options.retention_rules.push_back({"x *", 40s});
+  node.start();
+  chain.add({.writes = {{"x", 1, ValueType::integer, 1}, {"y", 1, ValueType::integer, 1}},
+             .closes_seal = true});
+  node.offer(chain.sealed.back());
+  const Position since = node.store->snapshot()->position();
+  world.scheduler.run_for(5s);
+  chain.add({.erasure = Erasure{{"x", "y"}, 1, 1}});
+  chain.add({.writes = {{"x", 1, ValueType::integer, 2}}, .closes_seal = true});
+  node.offer(chain.sealed.back());
+  for (int seal = 0; seal < 60; ++seal) {
+    chain.add_seals(1);
+    node.offer(chain.sealed.back());
+    world.scheduler.run_for(1s);
+  }
+  const SnapshotPtr snapshot = node.store->snapshot();
+  const auto open = [&](const char* key) {
+    return ChangeFeed::open(*snapshot, since, {{*snapshot->catalog().find({"", key, "v"})}})
+        .status();
+  };
+  EXPECT_THAT(message_of(open("x")), testing::HasSubstr("have expired"));
+  EXPECT_EQ(open("y"), ok());
+}
+
 INSTANTIATE_TEST_SUITE_P(ByRule, ExpiringChanges, testing::Bool());
 
 }  // namespace

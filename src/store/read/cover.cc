@@ -5,6 +5,27 @@
 #include "span/annex.h"
 
 namespace weir::storage {
+namespace {
+
+Status add_spare_rows(const SnapshotParts& parts, Cover& annex) {
+  const EraView& era = parts.eras[annex.era];
+  // The rows of a stretch are read only as far as the earlier history's rows allow.
+  if (!parts.reads_spare_rows_of ||
+      (era.stretch && annex.rollup->name().range.after < era.stretch->through)) {
+    return ok();
+  }
+  const std::optional<SeriesId> id = era.ids->to_lineage(*parts.reads_spare_rows_of);
+  if (!id) return ok();
+  WEIR_ASSIGN(std::vector<SpareRows> all, spare_rows_of(*annex.rollup));
+  for (SpareRows& spare : all) {
+    if (!spare.times.contains(*id)) continue;
+    annex.spare_rows = spare.span;
+    annex.spare_times = std::move(spare.times[*id]);
+  }
+  return ok();
+}
+
+}  // namespace
 
 RollupName name_of(std::span<const Piece> pieces) {
   const Boundary& last = pieces.back().stored.header().last;
@@ -101,6 +122,8 @@ Result<std::vector<Cover>> annexes_of(const SnapshotParts& parts,
     if (annex->note.min_time_ns > to_ns || annex->note.max_time_ns < from_ns) continue;
     found.push_back({std::make_shared<Rollup>(annex_name_of(stored.header()), annex->file, nullptr),
                      era, index, index, annex->note.min_time_ns, annex->note.max_time_ns});
+    if (const Status read = add_spare_rows(parts, found.back()); !read.ok())
+      return stored.blame(read);
   }
   return found;
 }
@@ -115,6 +138,21 @@ std::vector<size_t> pieces_outside(const SnapshotParts& parts,
   }
   while (next < parts.pieces.size()) indexes.push_back(next++);
   return indexes;
+}
+
+Snapshot narrowed_to(const Snapshot& snapshot, const Selection& selection,
+                     std::span<const Cover* const> left_out) {
+  const PieceList& all = snapshot.parts().pieces;
+  const auto pieces = std::make_shared<std::vector<Piece>>();
+  for (const size_t index : pieces_outside(snapshot.parts(), left_out)) {
+    const SpanHeader& header = all[index].stored.header();
+    if (header.min_time_ns <= selection.to_ns && header.max_time_ns >= selection.from_ns)
+      pieces->push_back(all[index]);
+  }
+  auto parts = std::make_shared<SnapshotParts>(snapshot.parts());
+  parts->pieces = {pieces, {}};
+  parts->covers = nullptr;
+  return Snapshot(std::move(parts), snapshot.progress());
 }
 
 Snapshot with_rollups(const Snapshot& snapshot, bool are_used) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "store/read/snapshot_parts.h"
-#include "store/rollup/rollup.h"
+#include "store/rollup/spare_rows.h"
 
 namespace weir::storage {
 
@@ -13,6 +13,9 @@ struct Cover {
   size_t end = 0;
   int64_t min_time_ns = INT64_MAX;
   int64_t max_time_ns = INT64_MIN;
+  // Of an annex, if it has some of the series whose spare rows the snapshot reads.
+  SpanPtr spare_rows;
+  std::vector<SpareTime> spare_times;
 
   Range shown_in(const SnapshotParts& parts) const {
     const Range range = rollup->name().range;
@@ -38,6 +41,10 @@ std::vector<const Cover*> covers_of(const SnapshotParts& parts, int64_t from_ns,
 
 std::vector<size_t> pieces_outside(const SnapshotParts& parts,
                                    std::span<const Cover* const> covers);
+
+// Of only the pieces that may have rows in the time range, and lie in none of `left_out`.
+Snapshot narrowed_to(const Snapshot& snapshot, const Selection& selection,
+                     std::span<const Cover* const> left_out);
 
 // For the annexes with rows in these times, of the pieces outside `covers`. They cover no piece.
 Result<std::vector<Cover>> annexes_of(const SnapshotParts& parts,

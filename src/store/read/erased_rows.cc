@@ -163,6 +163,7 @@ Status ErasedRows::add_erased(const SnapshotParts& parts, bool untimed_too) {
 // The record of a rule may be lost, or be from before there was one. The files still tell.
 Status ErasedRows::add_erased_by_unknown_rules(const SnapshotParts& parts) {
   LostSeries search;
+  std::set<SeriesName> lost;
   std::optional<int64_t> through_ns;
   for (const Piece& piece : parts.pieces) {
     const Stored& stored = piece.stored;
@@ -172,12 +173,14 @@ Status ErasedRows::add_erased_by_unknown_rules(const SnapshotParts& parts) {
     }
     const Status read = search.look_at(stored.span, [](const SeriesName&) { return true; });
     if (!read.ok()) return stored.blame(read);
+    for (const NamedSeries& series : search.doubted()) lost.insert(series.name);
     through_ns = std::max(through_ns, std::optional(stored.header().last.wall_ns));
   }
   if (!through_ns) return ok();
+  lost.insert(search.lost().begin(), search.lost().end());
   erased_.push_back(
       {plausible_until(*through_ns), parts.series_count,
-       [lost = search.lost()](const SeriesView& name) { return lost.contains(name.copy()); }});
+       [lost = std::move(lost)](const SeriesView& name) { return lost.contains(name.copy()); }});
   return ok();
 }
 

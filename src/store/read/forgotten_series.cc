@@ -47,7 +47,13 @@ std::map<SeriesPattern, Sought> patterns_of(const EraView& era, Duration after,
 
 std::vector<ForgottenSeries> forgotten_series(const SnapshotParts& parts, size_t era,
                                               const Selection& selection) {
-  if (era == 0) return {};
+  // An admitted run ranks before the eras that it follows.
+  std::vector<const IdMap*> others;
+  for (size_t other = 0; other < parts.eras.size(); ++other) {
+    if (other < era || (other > era && parts.breaks[other - 1].facts.admitted))
+      others.push_back(parts.eras[other].ids.get());
+  }
+  if (others.empty()) return {};
   std::map<SeriesPattern, Sought> patterns =
       patterns_of(parts.eras[era], followed_from(parts, era), selection);
   if (patterns.empty()) return {};
@@ -56,9 +62,9 @@ std::vector<ForgottenSeries> forgotten_series(const SnapshotParts& parts, size_t
     always_known = std::min(always_known, sought.registered);
   }
   for (const SeriesId id : selection.series) {
-    const auto has_it = [id](const EraView& old) { return old.ids->to_lineage(id).has_value(); };
+    const auto has_it = [id](const IdMap* ids) { return ids->to_lineage(id).has_value(); };
     if (parts.eras[era].ids->to_lineage(id).value_or(always_known) < always_known ||
-        std::ranges::none_of(std::span(parts.eras).first(era), has_it)) {
+        std::ranges::none_of(others, has_it)) {
       continue;
     }
     const SeriesView name = parts.catalog->name(id);

@@ -1,8 +1,8 @@
 #include "store/read/kept_rollups.h"
 
 #include "base/time.h"
+#include "store/read/cover.h"
 #include "store/read/series_fold.h"
-#include "store/read/snapshot_parts.h"
 
 namespace weir {
 
@@ -48,6 +48,18 @@ Snapshot with_kept_rollups(const Snapshot& snapshot, SeriesId series) {
   std::erase_if(parts->lapses, [name = snapshot.catalog().name(series)](const Lapse& lapse) {
     return lapse.keeps_rollups && lapse.keeps_rollups(name);
   });
+  return Snapshot(std::move(parts), snapshot.progress());
+}
+
+Snapshot with_spare_rows(const Snapshot& snapshot, SeriesId series) {
+  auto parts = std::make_shared<SnapshotParts>(with_kept_rollups(snapshot, series).parts());
+  parts->reads_spare_rows_of = series;
+  if (parts->covers) {
+    auto later = std::make_shared<std::vector<Cover>>(*parts->covers);
+    const int64_t through_ns = rolled_up_through_ns(snapshot, series).value_or(INT64_MIN);
+    std::erase_if(*later, [&](const Cover& cover) { return cover.min_time_ns <= through_ns; });
+    parts->covers = std::move(later);
+  }
   return Snapshot(std::move(parts), snapshot.progress());
 }
 

@@ -13,6 +13,9 @@ std::optional<int64_t> rolled_up_through_ns(const Snapshot& snapshot, SeriesId s
 // For `fold_rows` of that series alone, which then gives those summaries too, and any such rows
 // that have yet to be erased.
 Snapshot with_kept_rollups(const Snapshot& snapshot, SeriesId series);
+// The same, but where summaries will not do it gives spare rows (rollup/spare_rows.h). It is
+// slower, since it reads each file's annex and no larger rollup.
+Snapshot with_spare_rows(const Snapshot& snapshot, SeriesId series);
 
 // For a reader to which rollups are no use. Refused if one has rows of the series in these times
 // that have expired.

@@ -16,8 +16,15 @@ enum class RollupFate : uint8_t { as_before, kept, erased };
 Result<std::vector<SeriesId>> series_in_annex(const Span& span,
                                               absl::FunctionRef<bool(SeriesId)> asked);
 
-// Blocks. The annex that the file gets when it is thinned (kept_rollups.h).
-Result<Annex> make_annex(const Stored& file,
-                         absl::FunctionRef<RollupFate(const NamedSeries&)> fate_of);
+// The history around a file. Without a snapshot, any of its rows may be needed, so all are spared.
+struct Surroundings {
+  SnapshotPtr snapshot;
+  size_t era = 0;
+};
+
+// Blocks. Writes to the empty file `out` the annex that `file` gets when it is thinned
+// (kept_rollups.h).
+Result<Annex> make_annex(const Stored& file, const Surroundings& around,
+                         absl::FunctionRef<RollupFate(const NamedSeries&)> fate_of, File& out);
 
 }  // namespace weir::storage

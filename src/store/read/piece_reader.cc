@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "store/cold/cold_file.h"
 #include "store/read/block_positions.h"
 
 namespace weir::storage {
@@ -51,6 +52,11 @@ void PieceReader::release_memory() {
 
 Result<const BlockInfo*> PieceReader::next_block() {
   if (stored_.range().last <= era_.repeated) return nullptr;
+  // One forecast must not make the recent rows of other series need the cold store.
+  if (!positioned_ && stored_.cold && slice_.from_ns > stored_.header().last.wall_ns &&
+      stored_.cold->rules_out(slice_.lineage_ids, slice_.from_ns)) {
+    return nullptr;
+  }
   if (!std::exchange(positioned_, true)) {
     WEIR_TRY(report_progress());
     WEIR_TRY(resolve());

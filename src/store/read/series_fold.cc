@@ -58,8 +58,10 @@ class Feeder {
         WEIR_TRY(take(one));
       } else {
         WEIR_TRY(others.feed(series_, summary.last_ns, nullptr));
+        if (deferred_ && deferred_->to_ns < summary.first_ns && lacks_deferred_ != one.lacks_rows())
+          WEIR_TRY(add_deferred());
         defer(summary);
-        lacks_deferred_ = lacks_deferred_ || one.is_kept;
+        lacks_deferred_ = lacks_deferred_ || one.lacks_rows();
       }
     }
     if (is_after_a_rollup()) WEIR_TRY(resume());
@@ -120,15 +122,16 @@ class Feeder {
       fold_.resume(std::exchange(taken_, nullptr)->track->last_times_ns);
       return ok();
     }
-    if (taken_->is_kept) {
-      taken_ = nullptr;
+    const ListedSummary& taken = *std::exchange(taken_, nullptr);
+    const Summary* last = taken.summary;
+    const Summary* first = last;
+    for (uint64_t samples = last->count;
+         samples <= PollingPeriod::kGaps && first != taken.track->summaries.data();)
+      samples += (--first)->count;
+    if (taken.is_kept && (taken.spare == nullptr || taken.spare->from_ns > first->first_ns)) {
       fold_.resume({});
       return ok();
     }
-    const Summary* last = std::exchange(taken_, nullptr)->summary;
-    const Summary* first = last;
-    for (uint64_t samples = last->count; samples <= PollingPeriod::kGaps;)
-      samples += (--first)->count;
     Selection tail{{series_}, first->first_ns, last->last_ns};
     if (first == last && last->is_run()) {
       const auto reach_ns = static_cast<int64_t>(PollingPeriod::kGaps) * last->gap_max_ns;
@@ -155,27 +158,26 @@ class Feeder {
   Rows rows_;
 };
 
-// Of only the pieces that may have rows in the time range, and lie in none of `left_out`.
-Snapshot narrowed_to(const Snapshot& snapshot, const Selection& selection,
-                     std::span<const Cover* const> left_out) {
+// A thinned file has no other rows of a series that has spare ones.
+Snapshot with_rows_of(const Snapshot& snapshot, std::span<const Cover> annexes) {
+  if (std::ranges::all_of(annexes, std::logical_not(), &Cover::spare_rows)) return snapshot;
   const PieceList& all = snapshot.parts().pieces;
-  const auto pieces = std::make_shared<std::vector<Piece>>();
-  for (const size_t index : pieces_outside(snapshot.parts(), left_out)) {
-    const SpanHeader& header = all[index].stored.header();
-    if (header.min_time_ns <= selection.to_ns && header.max_time_ns >= selection.from_ns)
-      pieces->push_back(all[index]);
+  const auto pieces = std::make_shared<std::vector<Piece>>(all.begin(), all.end());
+  for (const Cover& annex : annexes) {
+    Stored& stored = (*pieces)[annex.begin].stored;
+    if (annex.spare_rows) stored = {annex.spare_rows, stored.file};
   }
   auto parts = std::make_shared<SnapshotParts>(snapshot.parts());
   parts->pieces = {pieces, {}};
-  parts->covers = nullptr;
   return Snapshot(std::move(parts), snapshot.progress());
 }
 
 class RolledReader {
  public:
   RolledReader(const Snapshot& snapshot, const Selection& selection,
-               std::span<const Cover* const> covers, SummaryLister& lister, SeriesFold& fold)
-      : snapshot_(snapshot),
+               std::span<const Cover* const> covers, std::span<const Cover> annexes,
+               SummaryLister& lister, SeriesFold& fold)
+      : snapshot_(with_rows_of(snapshot, annexes)),
         selection_(selection),
         fold_(fold),
         lister_(lister),
@@ -260,7 +262,7 @@ class RolledReader {
            taken + file_cost / static_cast<double>(selection_.series.size());
   }
 
-  const Snapshot& snapshot_;
+  const Snapshot snapshot_;
   const Selection& selection_;
   SeriesFold& fold_;
   SummaryLister& lister_;
@@ -288,7 +290,7 @@ Status fold_rows(const Snapshot& snapshot, const Selection& selection, SeriesFol
     WEIR_ASSIGN(const DeletionIndex deletions,
                 DeletionIndex::of_all(parts, selection, snapshot.progress()));
     SummaryLister lister(parts, selection, sources, deletions);
-    return RolledReader(snapshot, selection, covers, lister, fold).run();
+    return RolledReader(snapshot, selection, covers, annexes, lister, fold).run();
   }
   RowStream rows(snapshot.scan(selection));
   for (const SeriesId series : selection.series) {

@@ -127,6 +127,7 @@ struct SnapshotParts {
   std::vector<Erased> erased;
   std::vector<Erased> rolled_up;  // those whose rollups a rule keeps (kept_rollups.h)
   bool reads_kept_rollups = false;
+  std::optional<SeriesId> reads_spare_rows_of;
   std::vector<HiddenAhead> hidden_ahead;
   uint64_t erasure = 0;  // a hash of where `erased` ends, which is all that a mark of 0.2.0 has
   ErasureStamp stamp;

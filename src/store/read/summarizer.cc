@@ -182,7 +182,9 @@ void Summarizer::reach(const Summary& next) {
 
 // Unlike `reach`, this adds all of `next`.
 void Summarizer::add_hole(const Summary& next) {
-  if (open_ && open_->is_run()) close();
+  // A longer hole in an annex would overlap summaries of other files, whose rows are gone.
+  if (open_ && (open_->is_run() || (are_going_ && next.first_ns > end_of_grain(open_->last_ns))))
+    close();
   Summary hole = hole_for({&next, 1});
   if (open_) {
     hole.first_ns = open_->first_ns;

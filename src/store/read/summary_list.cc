@@ -77,7 +77,8 @@ Result<std::span<const ListedSummary>> SummaryLister::list() {
           summary.first_ns >= selection_.from_ns && summary.last_ns <= selection_.to_ns;
       if (hidden != all)
         listed_.push_back({&summary, &source.track, is_plain && is_inside && hidden == none,
-                           source.entry->kept != RollupEntry::Kept::none});
+                           source.entry->kept != RollupEntry::Kept::none, source.cover,
+                           spare_time_of(summary, source.cover->spare_times)});
     }
   }
   const auto start_of = [](const ListedSummary& one) { return one.summary->first_ns; };

@@ -11,6 +11,10 @@ struct ListedSummary {
   const Track* track = nullptr;
   bool is_clean = true;  // as in series_fold.h, but for rows outside the rollups
   bool is_kept = false;  // its rows may be gone
+  const Cover* cover = nullptr;
+  const SpareTime* spare = nullptr;  // if it is kept, and spare rows are read in place of its own
+
+  bool lacks_rows() const { return is_kept && spare == nullptr; }
 };
 
 class SummaryLister {

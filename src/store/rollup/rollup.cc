@@ -17,12 +17,6 @@ void append_trailer(std::string& bytes, const RollupTrailer& trailer) {
   ByteWriter(bytes += framed).fixed(static_cast<uint32_t>(framed.size()));
 }
 
-Result<std::string> read_checked(const File& file, uint64_t start, const Extent& extent) {
-  WEIR_ASSIGN(std::string bytes, file.read(start + extent.offset, extent.size));
-  if (checksum(bytes) != extent.checksum) return corrupt("a rollup fails its checksum");
-  return bytes;
-}
-
 Result<std::vector<RollupEntry>> decode_page(std::string_view bytes) {
   ByteReader in(bytes);
   WEIR_ASSIGN(Track wholes, decode_track(in.sized()));
@@ -43,6 +37,12 @@ Result<std::vector<RollupEntry>> decode_page(std::string_view bytes) {
 }
 
 }  // namespace
+
+Result<std::string> read_checked(const File& file, uint64_t start, const Extent& extent) {
+  WEIR_ASSIGN(std::string bytes, file.read(start + extent.offset, extent.size));
+  if (checksum(bytes) != extent.checksum) return corrupt("a rollup fails its checksum");
+  return bytes;
+}
 
 std::optional<RollupName> RollupName::parse(std::string_view text) {
   RollupName name;
@@ -85,6 +85,11 @@ Result<std::string> Rollup::stub_for(ObjectInfo object) const {
   WEIR_ASSIGN(const Opened* opened, open());
   RollupTrailer trailer = opened->trailer;
   trailer.object = std::move(object);
+  return index_with(trailer);
+}
+
+Result<std::string> Rollup::index_with(const RollupTrailer& trailer) const {
+  WEIR_ASSIGN(const Opened* opened, open());
   WEIR_ASSIGN(std::string bytes, file_->read(opened->index_at, trailer.index_bytes));
   append_trailer(bytes, trailer);
   return bytes;

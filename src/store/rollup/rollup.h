@@ -25,9 +25,18 @@ struct RollupName {
   bool operator==(const RollupName&) const = default;
 };
 
+// Blocks. The extent counts from `start`.
+Result<std::string> read_checked(const File& file, uint64_t start, const Extent& extent);
+
 struct RollupPage {
   SeriesId last_series = 0;
   Extent extent;  // from the start of the index
+};
+
+// Where an annex has one span of spare rows (spare_rows.h).
+struct SparePart {
+  uint64_t offset = 0;  // of the span, which ends where `times` begins
+  Extent times;
 };
 
 struct RollupTrailer {
@@ -35,6 +44,7 @@ struct RollupTrailer {
   std::vector<RollupPage> pages;
   uint64_t index_bytes = 0;
   ObjectInfo object;  // that has the tracks, if this file is only a stub
+  std::vector<SparePart> spare;
 };
 
 // Opens its file when it is first read. Any thread may call.
@@ -57,6 +67,8 @@ class Rollup {
   Result<const Opened*> open() const;
   // The bytes of a file that has this one's index, and says that `object` is a copy of this one.
   Result<std::string> stub_for(ObjectInfo object) const;
+  // Blocks. The bytes of its index, and then of that trailer.
+  Result<std::string> index_with(const RollupTrailer& trailer) const;
 
   // Returns `failure`. Unless that is an outage of the cold store, the rollup is made again.
   Status blame(Status failure) const;

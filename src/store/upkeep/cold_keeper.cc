@@ -1,8 +1,11 @@
 #include "store/upkeep/cold_keeper.h"
 
+#include <ranges>
+
 #include "base/log.h"
 #include "store/cold/cold_file.h"
 #include "store/upkeep/cold_sweep.h"
+#include "store/upkeep/file_round.h"
 #include "store/upkeep/merger.h"
 
 namespace weir::storage {
@@ -20,6 +23,8 @@ constexpr int kIdleSweepEvery = 6;
 // Files that stay damaged are checked again, in a tenth of the time.
 constexpr int kRestPerCheck = 10;
 constexpr int kFailedSweepsMax = 2;
+// In one scrub period. With the default of a week, that is under 7 MB/s for each chain.
+constexpr double kPatrolBytesMax = 4e12;
 
 }  // namespace
 
@@ -137,17 +142,45 @@ void ColdKeeper::check(EraPosition file, ColdCheck depth) {
   if (std::ranges::count(to_check_, job) == 0) to_check_.push_front(job);
 }
 
+// Reads all objects in turn, since the scrub sees only their ends.
+void ColdKeeper::patrol() {
+  double total_bytes = 0;
+  for (const auto& ingester : history_.ingesters()) {
+    total_bytes += static_cast<double>(ingester->era().readable().cold_bytes);
+  }
+  const Duration period = context_.options.scrub_period;
+  if (!leave_.sweeps || period == 0ns || total_bytes == 0) return;
+  if (!patrolled_) patrolled_ = {random_place(history_), now()};
+  auto& [last, last_at] = *patrolled_;
+  const auto is_stub = [](const Stored& stored) { return stored.cold != nullptr; };
+  while (const std::optional<EraPosition> next = file_after(history_, last, is_stub)) {
+    const Place place(next->era, next->position);
+    const double share = static_cast<double>(stub_at(place)->span->size_bytes()) /
+                         std::min(total_bytes, kPatrolBytesMax);
+    // Time that was lost, as in an outage, is not made up for.
+    const Duration length = std::chrono::ceil<Duration>(period * share);
+    const Duration due = std::max(last_at + length, now() - std::min(period, kRestAfterFailure));
+    if (due > now()) return;
+    patrolled_ = {*next, due};
+    if (!faults_.contains(place)) to_check_.emplace_back(place, ColdCheck::whole);
+  }
+}
+
 void ColdKeeper::check_next() {
   if (to_check_.empty() && now() >= check_faults_at_) {
     check_faults_at_ = now() + kRestAfterFailure;
     for (const auto& [place, fault] : faults_) to_check_.emplace_back(place, fault.depth);
   }
+  if (std::ranges::count(to_check_ | std::views::values, ColdCheck::whole) == 0) patrol();
   for (; !to_check_.empty() && stub_at(to_check_.front().first) == nullptr; to_check_.pop_front()) {
     faults_.erase(to_check_.front().first);
   }
   if (to_check_.empty()) return;
   const Place place = to_check_.front().first;
-  const ColdCheck depth = to_check_.front().second;
+  // Sound ends must not clear a fault that has been found between them meanwhile.
+  const ColdCheck depth = faults_.contains(place)
+                              ? std::max(to_check_.front().second, faults_.at(place).depth)
+                              : to_check_.front().second;
   to_check_.pop_front();
   SpanIngester& ingester = *history_.ingesters()[place.first];
   const Stored stub = *stub_at(place);

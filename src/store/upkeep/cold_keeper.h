@@ -18,7 +18,7 @@ class Merger;
 struct ColdLeave {
   std::string office;         // the name under which it writes; empty while it has none
   Position evict_through;     // a shown position
-  bool sweeps = false;        // one replica does, for all
+  bool sweeps = false;        // one replica does, for all. It also reads each object in full
   bool may_delete = false;    // all replicas have erased the same rows
   bool is_sole_owner = true;  // no copy of the office goes by the same name
   std::set<std::pair<size_t, Position>> damaged_at_peers;  // files, by era and end
@@ -61,6 +61,7 @@ class ColdKeeper {
   std::optional<Place> next_to_evict();
   void make_blanks();
   void evict_next();
+  void patrol();
   void check_next();
   void note_fault(Place place, const Stored& stub, Fault fault);
   void sweep();
@@ -83,6 +84,8 @@ class ColdKeeper {
   std::deque<std::pair<Place, ColdCheck>> to_check_;
   std::map<Place, Fault> faults_;
   Duration check_faults_at_{};
+  std::optional<std::pair<EraPosition, Duration>>
+      patrolled_;  // the last file read in full, and when
 
   WorkSlot sweeping_;
   std::optional<std::pair<uint64_t, bool>> swept_;  // the digest and `may_delete` of the last

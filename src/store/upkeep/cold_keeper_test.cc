@@ -1,7 +1,6 @@
 #include "store/upkeep/cold_keeper.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/test_golden.h"
 #include "store/cold/claims.h"
@@ -350,13 +349,15 @@ TEST_F(ColdFiles, APeersStubOfTheSameLostObjectMendsNothing) {
   EXPECT_THAT(node.office().holdings().damaged, testing::SizeIs(1));
 }
 
-TEST_F(ColdFiles, KnownBugTheScrubMissesDamageInsideAnObject) {
+TEST_F(ColdFiles, TheScrubFindsDamageInsideAnObject) {
   node.options.scrub_period = 20s;
   start(node);
   fill(node);
   volume.flip_bit(objects()[3], 100);
-  world.scheduler.run_for(10min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(node.alarmed("cold_damaged")), "cold_damaged");
+  ASSERT_TRUE(world.scheduler.run_until([&] { return node.alarmed("cold_damaged"); }, 30s));
+  EXPECT_FALSE(world.scheduler.run_until([&] { return !node.alarmed("cold_damaged"); }, 1min));
+  volume.flip_bit(objects()[3], 100);
+  EXPECT_TRUE(world.scheduler.run_until([&] { return !node.alarmed("cold_damaged"); }, 30s));
 }
 
 TEST_F(ColdFiles, ASweepThatKeepsFailingRaisesAnAlarm) {

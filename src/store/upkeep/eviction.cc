@@ -1,5 +1,6 @@
 #include "store/upkeep/eviction.h"
 
+#include "base/formats.h"
 #include "span/annex.h"
 #include "store/cold/cold_file.h"
 #include "store/cold/object_name.h"
@@ -59,7 +60,10 @@ Result<Stored> adopt(const ObjectInfo& object, const Stored& own, SegmentFolder&
       span.ok() ? check_stands_for(**span, *own.span, is_thinner) : span.status();
   if (absl::IsDataLoss(checked)) return not_found("{}: {}", object.key, message_of(checked));
   WEIR_TRY(checked);
-  WEIR_ASSIGN(const Stub stub, Stub::of(**span, object.key, folder.is_partial()));
+  WEIR_ASSIGN(Stub stub, Stub::of(**span, object.key, folder.is_partial()));
+  if (is_in_force(kFormatsOf041))
+    stub.ahead =
+        SeriesAhead::of((*span)->fingerprint() == own.span->fingerprint() ? own.span : *span);
   return folder.make_stub(own.range(), is_thinner ? name.thinned : own.file->name().thinned,
                           stub.encode());
 }

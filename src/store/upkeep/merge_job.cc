@@ -1,7 +1,8 @@
 #include "store/upkeep/merge_job.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "span/merge.h"
-#include "store/read/make_rollup.h"
 #include "store/write/candidate.h"
 
 namespace weir::storage {
@@ -66,12 +67,17 @@ Result<MergedDraft> MergeJob::make_draft(SegmentFolder& folder, const Catalog& c
                                          const IdMap& ids) const {
   MergeOptions options = options_of(*this, folder, catalog, ids);
   Annex annex;
+  Draft scratch;
+  const absl::Cleanup tidy = [&] {
+    if (scratch.file) folder.discard(scratch);
+  };
   if (keeps_rollups) {
     const auto fate_of = [&](const NamedSeries& series) {
       if (!options.expired(series.id)) return RollupFate::as_before;
       return keeps_rollups(SeriesView::of(series.name)) ? RollupFate::kept : RollupFate::erased;
     };
-    WEIR_ASSIGN(annex, make_annex(inputs.front(), fate_of));
+    WEIR_ASSIGN(scratch, folder.begin_draft());
+    WEIR_ASSIGN(annex, make_annex(inputs.front(), around, fate_of, *scratch.file));
     options.annex = &annex;
   }
   WEIR_ASSIGN(Draft draft, folder.begin_draft());

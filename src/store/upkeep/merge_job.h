@@ -5,6 +5,7 @@
 
 #include "store/common/catalog.h"
 #include "store/disk/segment_folder.h"
+#include "store/read/make_rollup.h"
 
 namespace weir::storage {
 
@@ -29,6 +30,7 @@ struct MergeJob {
   std::function<bool(const SeriesView&)> expired;
   int64_t ahead_after_ns = std::numeric_limits<int64_t>::max();  // as in MergeOptions
   std::function<bool(const SeriesView&)> keeps_rollups;          // of those series; may be null
+  Surroundings around;                                           // for those rollups
 };
 
 }  // namespace weir::storage

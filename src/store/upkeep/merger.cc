@@ -225,7 +225,13 @@ void Merger::thin() {
       };
       const int64_t ahead_after_ns = ingester.era().ahead_after_ns(entry.stored.header().last);
       return run(tidying_, context_.lanes.tidy, ingester,
-                 {{entry.stored}, SpanKind::sealed, stage, expired, ahead_after_ns, keeps_rollups});
+                 {{entry.stored},
+                  SpanKind::sealed,
+                  stage,
+                  expired,
+                  ahead_after_ns,
+                  keeps_rollups,
+                  {history_.snapshot(), era}});
     }
   }
 }

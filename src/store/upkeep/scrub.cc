@@ -1,6 +1,7 @@
 #include "store/upkeep/scrub.h"
 
 #include "base/log.h"
+#include "store/upkeep/file_round.h"
 
 namespace weir::storage {
 namespace {
@@ -28,8 +29,9 @@ void Scrub::advance(Duration elapsed) {
   }
   if (total_bytes == 0) return;
   credit_bytes_ += total_bytes * std::min(1.0, to_seconds(elapsed) / to_seconds(period));
-  if (!cursor_) cursor_ = random_place();
-  while (const std::optional<EraPosition> next = file_after(*cursor_)) {
+  if (!cursor_) cursor_ = random_place(history_);
+  const auto is_file = [](const Stored& stored) { return stored.file != nullptr; };
+  while (const std::optional<EraPosition> next = file_after(history_, *cursor_, is_file)) {
     SpanIngester& ingester = *history_.ingesters()[next->era];
     const Era::Entry& entry = ingester.era().entries().at(next->position);
     const auto bytes = static_cast<double>(entry.stored.local_bytes());
@@ -77,27 +79,6 @@ void Scrub::retry_lost() {
           history_.offer(ingester, *draft, file.range, std::move(ended));
         }));
   }
-}
-
-// So that a node that restarts often still comes to every file.
-EraPosition Scrub::random_place() const {
-  const size_t index = context_.runtime.random() % history_.ingesters().size();
-  const Era& era = history_.ingesters()[index]->era();
-  const uint64_t length = era.applied().position() - era.floor().position();
-  return {index, era.floor().position() + context_.runtime.random() % (length + 1)};
-}
-
-// After the last file comes the first.
-std::optional<EraPosition> Scrub::file_after(EraPosition place) const {
-  const size_t era_count = history_.ingesters().size();
-  for (size_t step = 0; step <= era_count; ++step) {
-    const Era::Entries& entries = history_.ingesters()[place.era]->era().entries();
-    for (auto next = entries.upper_bound(place.position); next != entries.end(); ++next) {
-      if (next->second.stored.file) return EraPosition{place.era, next->first};
-    }
-    place = {(place.era + 1) % era_count, Position{}};
-  }
-  return std::nullopt;
 }
 
 void Scrub::check(SpanIngester& ingester, const Stored& stored, Status (*verifier)(const Span&)) {

@@ -21,8 +21,6 @@ class Scrub {
  private:
   void check_suspects(bool recheck);
   void retry_lost();
-  EraPosition random_place() const;
-  std::optional<EraPosition> file_after(EraPosition place) const;
   void check(SpanIngester& ingester, const Stored& stored, Status (*verifier)(const Span&));
 
   History& history_;

@@ -53,6 +53,7 @@ void Era::close(Position end) {
     if (last.after < end || last.last <= applied_.position()) break;
     drop_held(last.last);
   }
+  retry_names();
   ++version_;
 }
 
@@ -318,7 +319,7 @@ void Era::advance() {
     if (entry.stored.range().after > applied_.position()) break;
     admit_early_names(entry.stored.header().series_before);
     if (!entry.unnamed.empty()) bear_out_by_the_run_from(next);
-    name_by_forerunner(entry.unnamed);
+    name_for_next_span(entry.unnamed);
     if (!entry.durable || !entry.unnamed.empty()) break;
     if (repeats_a_name(entry.names)) {
       drop_held(next->first);

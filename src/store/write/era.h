@@ -37,6 +37,8 @@ class Era;
 struct Forerunner {
   const Era* era = nullptr;
   Position shared_through;
+  // Set for an admitted run, which waits for no name. It shares only so many series.
+  std::optional<SeriesId> shared_series;
 };
 
 class Era {
@@ -192,6 +194,8 @@ class Era {
   void retire(const Stored& stored);
   void advance();
   std::optional<SeriesId> inherited_id(SeriesId id) const;
+  bool knows_all_it_can_inherit() const;
+  void name_for_next_span(std::vector<SeriesId>& unnamed);
   void presume(SeriesId id, const SeriesView& name);
   void admit_early_names(SeriesId count);
   void make_sure_of(SeriesId id, const SpanHeader* user = nullptr);

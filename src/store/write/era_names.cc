@@ -107,11 +107,13 @@ void Era::presume_names(Arrival& arrival) {
 // If this era begins within the shared history, any other id is registered here, and so named anew
 // before it is read. Otherwise only those count that were registered by the end of that history.
 std::optional<SeriesId> Era::inherited_id(SeriesId id) const {
-  const auto& [earlier, shared] = forerunner_;
+  const auto& [earlier, shared, shared_series] = forerunner_;
   // An era that is still being copied may learn its lineage only after this one has begun.
   if (earlier == nullptr || earlier->lineage_ != given_lineage_) return std::nullopt;
   SeriesId count = earlier->applied_.series;
-  if (origin_ > shared && earlier->applied_.position() > shared) {
+  if (shared_series) {
+    count = *shared_series;
+  } else if (origin_ > shared && earlier->applied_.position() > shared) {
     const auto next = earlier->entries_.upper_bound(shared);
     const bool is_known = earlier->floor_.position() <= shared && next != earlier->entries_.end();
     count = is_known ? next->second.stored.header().series_before : 0;
@@ -138,10 +140,26 @@ void Era::name_by_forerunner(std::vector<SeriesId>& unnamed) {
   });
 }
 
+bool Era::knows_all_it_can_inherit() const {
+  const Era* earlier = forerunner_.era;
+  return earlier == nullptr || (earlier->complete() && earlier->knows_all_it_can_inherit());
+}
+
+// No span that could name them will join an admitted run. Its end keeps the made-up names apart
+// from those of other runs, whose histories may number their series differently.
+void Era::name_for_next_span(std::vector<SeriesId>& unnamed) {
+  name_by_forerunner(unnamed);
+  if (!forerunner_.shared_series || !end_ || !knows_all_it_can_inherit()) return;
+  std::vector<NamedSeries> names;
+  for (const SeriesId id : std::exchange(unnamed, {}))
+    names.push_back({id, {"", fmt::format("unnamed:{}@{}", id, *end_), "v"}});
+  learn_names(names, &entries_.upper_bound(applied_.position())->second.stored.header());
+}
+
 void Era::retry_names() {
   const auto next = entries_.upper_bound(applied_.position());
   if (next == entries_.end() || next->second.unnamed.empty()) return;
-  name_by_forerunner(next->second.unnamed);
+  name_for_next_span(next->second.unnamed);
   if (next->second.unnamed.empty()) advance();
 }
 

@@ -1,0 +1,101 @@
+// A gateway passes on spans without the manifests that they came with. A ruling shows those of the
+// old history, and names the risk if it cannot tell whose they are.
+#include "office/lineage/test_held_data.h"
+
+namespace weir::office {
+namespace {
+
+class HeadlessSpans : public LostPlant {
+ protected:
+  HeadlessSpans() : LostPlant({.nodes = 3}), backup(world.plant().history()) {
+    world.run_for(1s);
+    world.link().loss = 1;
+    world.run_for(100ms);
+  }
+
+  // Gives the old plant's ticks from `after` on.
+  std::vector<SpanPtr> restore_the_plant(Position after) {
+    after_gap = after;
+    world.run_for(1s);
+    lose_the_plant();
+    const PlantStore& old = world.plant().store();
+    sender = {old.epochs().back().id, old.applied().landmark()};
+    std::vector<SpanPtr> ticks = world.plant().history();
+    std::erase_if(ticks,
+                  [&](const SpanPtr& tick) { return tick->header().last.position <= after; });
+    world.link().loss = 0;
+    world.start_plant("s01", backup);
+    EXPECT_TRUE(world.eventually(
+        [&] { return world.plant().store().applied().position > sender.head.position; }));
+    world.plant().idle = true;
+    EXPECT_TRUE(world.reaches(ChainState::forked));
+    world.run_for(4s);
+    return ticks;
+  }
+
+  std::vector<SpanPtr> restore_the_plant_after_a_gap() {
+    world.run_for(3s);
+    return restore_the_plant(world.plant().store().applied().position);
+  }
+
+  Replica& replica() { return *world.office("o1").replica("s01"); }
+
+  // As after a restart, which forgets who sent them.
+  void put_in_the_pool(const std::vector<SpanPtr>& ticks) {
+    for (const SpanPtr& tick : ticks) replica().histories().pool().keep_live(*tick->bytes(), {});
+    world.run_for(5s);
+  }
+
+  void expect_the_old_history_through(Position last) {
+    world.resend_what_alarms_ask_for();
+    ASSERT_TRUE(world.catches_up());
+    EXPECT_EQ(world.any().directory().sources.at("s01").breaks.back().facts.old_last, last);
+  }
+
+  SpanOrigin sender;
+  std::vector<SpanPtr> backup;
+};
+
+TEST_F(HeadlessSpans, ThoseThatContinueTheOldHistoryByTheirHashesAreShown) {
+  put_in_the_pool(restore_the_plant(replica().store().applied().position));
+  ASSERT_EQ(rule(world, "new-lineage"), ok());
+  expect_the_old_history_through(sender.head.position);
+}
+
+TEST_F(HeadlessSpans, SoAreThoseWhoseSenderWasInAnEpochThatOnlyTheOldHistoryHad) {
+  for (const SpanPtr& tick : restore_the_plant_after_a_gap()) {
+    const SpanHeader& header = tick->header();
+    const SpanId span{range_of(header), header.kind, header.last.hash};
+    replica().inlet().take_live({span, sender}, *tick->bytes());
+  }
+  world.run_for(5s);
+  ASSERT_EQ(rule(world, "new-lineage", "old-gap"), ok());
+  expect_the_old_history_through(sender.head.position);
+}
+
+TEST_F(HeadlessSpans, AnyOthersBeyondTheOldHistorysEndAreARisk) {
+  put_in_the_pool(restore_the_plant_after_a_gap());
+  EXPECT_THAT(message_of(rule(world, "new-lineage")), testing::EndsWith("--accept third-history"));
+}
+
+TEST_F(HeadlessSpans, ThoseInAGapOfTheOldHistoryThatTheRivalHasNotReachedAreShown) {
+  world.run_for(30s);
+  const auto first = std::ssize(world.plant().history());
+  world.run_for(1s);
+  const std::vector<SpanPtr> ticks(world.plant().history().begin() + first,
+                                   world.plant().history().end());
+  world.run_for(3s);
+  lose_the_plant();
+  const PlantStore& old = world.plant().store();
+  replica().histories().forks().learn(
+      {head_of(Descent{old.lineage(), old.epochs(), old.applied()})});
+  world.link().loss = 0;
+  world.start_plant("s01", backup);
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  put_in_the_pool(ticks);
+  ASSERT_EQ(rule(world, "new-lineage", "old-gap"), ok());
+  expect_the_old_history_through(ticks.back()->header().last.position);
+}
+
+}  // namespace
+}  // namespace weir::office

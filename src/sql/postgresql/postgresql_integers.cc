@@ -1,0 +1,107 @@
+// In PostgreSQL a quotient of integers drops its fraction. So whatever is an integer there must be
+// one here, and nothing else. The types that are sent as `numeric` count as that.
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
+
+#include "sql/duckdb_repairs/overloads.h"
+#include "sql/postgresql/postgresql.h"
+#include "sql/tables/expressions.h"
+#include "sql/tables/literals.h"
+
+namespace weir {
+namespace {
+
+using namespace duckdb;
+
+template <class Integer>
+void divide(DataChunk& given, ExpressionState&, Vector& result) {
+  BinaryExecutor::Execute<Integer, Integer, Integer>(
+      given.data[0], given.data[1], result, given.size(), [](Integer dividend, Integer divisor) {
+        if (divisor == 0) throw OutOfRangeException("division by zero");
+        if (divisor == -1 && dividend == std::numeric_limits<Integer>::min())
+          throw OutOfRangeException("integer out of range");
+        return dividend / divisor;
+      });
+}
+
+bool is_integer(const ExpressionPtr& operand) {
+  const LogicalType& type = operand->return_type;
+  return type.IsIntegral() && type != LogicalType::UBIGINT &&
+         GetTypeIdSize(type.InternalType()) <= sizeof(int64_t);
+}
+
+// DuckDB's macros, such as `wavg`, go on using its own `/`.
+ExpressionPtr bind_quotient(FunctionBindExpressionInput& input) {
+  Operands& operands = input.children;
+  const auto may_be_integer = [](const ExpressionPtr& operand) {
+    if (operand->return_type != LogicalType::VARCHAR)
+      return is_integer(operand) || operand->return_type == LogicalType::SQLNULL ||
+             operand->return_type.IsUnknown();
+    const Value* text = constant_of(*operand);
+    // A parameter with a fraction has been given a type by now (duckdb_repairs/fractions.h).
+    return text == nullptr || operand->GetAlias().starts_with('$') ||
+           decimals_in(text->ToString()) == 0;
+  };
+  if (std::ranges::none_of(operands, is_integer) || !std::ranges::all_of(operands, may_be_integer))
+    return bind_call(input.context, "/", std::move(operands));
+  const bool is_long = std::ranges::any_of(operands, [](const ExpressionPtr& operand) {
+    return operand->return_type == LogicalType::BIGINT ||
+           operand->return_type == LogicalType::UINTEGER;
+  });
+  const LogicalType type = is_long ? LogicalType::BIGINT : LogicalType::INTEGER;
+  for (ExpressionPtr& operand : operands) {
+    operand = BoundCastExpression::AddCastToType(input.context, std::move(operand), type);
+  }
+  ScalarFunction whole("whole_quotient", {type, type}, type,
+                       is_long ? divide<int64_t> : divide<int32_t>);
+  BaseScalarFunction::SetReturnsError(whole);
+  forbid_copies(whole);
+  return make_uniq<BoundFunctionExpression>(type, std::move(whole), std::move(operands), nullptr);
+}
+
+BoundData bind_as(BoundCall& call, const LogicalType& type) {
+  BoundData bound = call.own();
+  const LogicalType own = std::exchange(call.function.return_type, type);
+  call.function.function = [own, plain = call.function.function](
+                               DataChunk& given, ExpressionState& state, Vector& result) {
+    Vector wholes(own, given.size());
+    plain(given, state, wholes);
+    VectorOperations::DefaultCast(wholes, result, given.size());
+  };
+  forbid_copies(call.function);
+  return bound;
+}
+
+// PostgreSQL rounds an integer as a float, or as a `numeric` if it is told the decimals.
+BoundData bind_as_fraction(BoundCall& call) {
+  const bool is_float = call.operands.size() == 1 && (is_integer(call.operands[0]) ||
+                                                      call.operands[0]->return_type.IsFloating());
+  return bind_as(call, is_float ? LogicalType::DOUBLE : LogicalType::HUGEINT);
+}
+
+// A sum of `bigint` is a `numeric`, and would keep its fraction.
+BoundData bind_as_short(BoundCall& call) { return bind_as(call, LogicalType::INTEGER); }
+
+}  // namespace
+
+void mend_postgresql_integers(ExtensionLoader& loader) {
+  ScalarFunction quotient("postgresql_divide", vector<LogicalType>(2, LogicalType::ANY),
+                          LogicalType::DOUBLE, nullptr);
+  quotient.bind_expression = bind_quotient;
+  quotient.null_handling = FunctionNullHandling::SPECIAL_HANDLING;
+  loader.RegisterFunction(std::move(quotient));
+  for (const char* name : {"round", "trunc", "sign"}) {
+    for (ScalarFunction& overload : loader.GetFunction(name).functions.functions) {
+      if (overload.return_type.IsIntegral()) bind_for_postgresql(overload, bind_as_fraction);
+    }
+  }
+  for (const char* name : {"length", "char_length", "character_length", "bit_length", "strpos",
+                           "position", "array_length"}) {
+    for (ScalarFunction& overload : loader.GetFunction(name).functions.functions) {
+      bind_for_postgresql(overload, bind_as_short);
+    }
+  }
+  bind_for_postgresql(overload_of(loader, "-", {LogicalType::DATE, LogicalType::DATE}),
+                      bind_as_short);
+}
+
+}  // namespace weir

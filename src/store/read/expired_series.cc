@@ -1,0 +1,43 @@
+#include "store/read/expired_series.h"
+
+#include "base/wall.h"
+#include "store/read/snapshot_parts.h"
+
+namespace weir {
+
+using namespace storage;
+
+namespace {
+
+// After a lineage break, a store's ids do not tell which series came first.
+bool was_registered_after(const SnapshotParts& parts, SeriesId series, int64_t wall_ns) {
+  for (size_t era = 0; era < parts.eras.size(); ++era) {
+    const std::optional<SeriesId> id = parts.eras[era].ids->to_lineage(series);
+    if (!id) continue;
+    const auto piece = std::ranges::partition_point(parts.pieces, [&](const Piece& one) {
+      return std::pair(one.era, one.stored.header().series_after) <= std::pair(era, *id);
+    });
+    return piece != parts.pieces.end() && piece->era == era &&
+           piece->stored.header().series_before <= *id &&
+           piece->stored.header().after.wall_ns >= wall_ns;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::optional<int64_t> expired_until_ns(const Snapshot& snapshot, SeriesId series,
+                                        int64_t since_ns) {
+  const SnapshotParts& parts = snapshot.parts();
+  std::optional<int64_t> until_ns;
+  for (const Erased& rows : parts.erased) {
+    const int64_t written_ns = add_saturating(rows.through_ns, -Snapshot::kClockLeadMax.count());
+    if (written_ns < since_ns || written_ns <= until_ns || series >= rows.series_end) continue;
+    if (rows.expired && !rows.expired(parts.catalog->name(series))) continue;
+    if (parts.has_plant_ids || !was_registered_after(parts, series, written_ns))
+      until_ns = written_ns;
+  }
+  return until_ns;
+}
+
+}  // namespace weir

@@ -1,0 +1,14 @@
+// Rows expire in the order of their writing, which need not be that of their times. So a row that
+// is left may have had later ones, or may have been governed by a sibling's row that has gone.
+#pragma once
+
+#include "store/read/snapshot.h"
+
+namespace weir {
+
+// When the last of the series' rows that may have expired was written. A row that is left and is
+// stamped no later was back-filled. Empty if none has expired that was written since `since_ns`.
+std::optional<int64_t> expired_until_ns(const Snapshot& snapshot, SeriesId series,
+                                        int64_t since_ns = INT64_MIN);
+
+}  // namespace weir

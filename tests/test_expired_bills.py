@@ -1,0 +1,96 @@
+"""No answer leans on the absence of rows that retention has expired."""
+
+import pytest
+from test_cold import while_writing
+from test_sensors import declare
+from test_store import SMALL_BUDGET, admin
+
+from harness import wait_until
+from harness.examples import SECOND, ns
+
+EDGES = [ns("2024-10-01T00:00Z") + quarter * 900 * SECOND for quarter in range(5)]
+
+
+@pytest.mark.parametrize(
+    "field, usual, last, flag",
+    [("quality", "good", "bad", "unknown_quality"), ("serial", "A1", "B2", "exchange")],
+    ids=["quality", "serial"],
+)
+def test_expiry_releases_no_withheld_total(start_cluster, field, usual, last, flag):
+    cluster = start_cluster(settings=SMALL_BUDGET)
+    plant, node = cluster.substations[0], cluster.office[0]
+    for index, (time, text) in enumerate(zip(EDGES, [usual] * 4 + [last])):
+        plant.write(f'meter wh={7000 + 500 * index}i,{field}="{text}" {time}')
+    cluster.wait_current(plant)
+    bill = f"SELECT total, flags FROM energy_total({EDGES[0]}, {EDGES[-1]}) WHERE field = 'wh'"
+    cluster.wait_for_rows(bill, [[None, flag]])
+
+    for replica in cluster.replicas():
+        replica.restart("--set", f"office.retention=meter {field}=3s")
+    wait_until(lambda: "has gone" in admin(node, "retention", "s01", "--confirm"), "the rule")
+    fields = "SELECT DISTINCT field FROM samples WHERE key = 'meter'"
+    while_writing(
+        cluster,
+        lambda: all(one.sql(fields)["rows"] == [["wh"]] for one in cluster.office),
+        "expiry",
+    )
+    cluster.wait_for_rows(bill, [[None, flag]])
+    [[reason]] = cluster.rows(bill.replace("total, flags", "reason"))
+    assert "have expired" in reason
+
+
+def test_rows_that_outlive_older_writes_give_no_wrong_answer(start_cluster):
+    cluster = start_cluster(settings=SMALL_BUDGET | {"office.retention": "3s"})
+    plant = cluster.substations[0]
+
+    def at(quarter):
+        return EDGES[0] + quarter * 900 * SECOND
+
+    def readings(meter, quarters, start=0):
+        return [f"{meter} wh={start + 10 * quarter}i {at(quarter)}" for quarter in quarters]
+
+    first = [f'poor Quality="bad" {at(0)}', f'swapped serial="A" {at(0)}', f"breaker v=0 {at(4)}"]
+    first += readings("reset", range(200, 500), -2000) + readings("sound", [-1])
+    plant.write("\n".join(first))
+    cluster.wait_current(plant)
+    left = "SELECT count(*) FROM samples WHERE key = 'breaker'"
+    while_writing(cluster, lambda: cluster.rows(left) == [[0]], "expiry")
+    for replica in cluster.replicas():
+        replica.restart("--set", "office.retention=1d")
+
+    later = [f'swapped serial="B" {at(400)}', f"breaker v=1 {at(0)}", f"new v=1 {at(0)}"]
+    later += readings("reset", range(150)) + readings("reset", range(500, 960), -2000)
+    for meter in ("poor", "swapped", "sound"):
+        later += readings(meter, range(960))
+    plant.write("\n".join(later))
+    cluster.wait_current(plant)
+    bill = f"SELECT key, total, flags FROM energy_total({at(96)}, {at(864)}) WHERE field = 'wh'"
+    assert cluster.rows(bill + " ORDER BY key") == [
+        ["poor", None, "unknown_quality"],
+        ["reset", None, "suspect"],
+        ["sound", 7680, "ok"],
+        ["swapped", None, "exchange"],
+    ]
+    for value in (
+        "value FROM latest",
+        f"value FROM values_at({at(12)})",
+        f"mean FROM trend({at(8)}, {at(24)}, '4h', hold := 'forever')",
+    ):
+        query = f"SELECT {value} WHERE key IN ('breaker', 'new') ORDER BY key"
+        assert cluster.rows(query) == [[None], [1]], query
+
+
+def test_the_expired_quality_of_a_former_source_withholds_a_total(start_cluster):
+    rule = {"sources.s01.retention": "meter quality=2s"}
+    cluster = start_cluster(substations=2, settings=SMALL_BUDGET | rule)
+    lines = [f"meter wh={7000 + 500 * index}i {time}" for index, time in enumerate(EDGES)]
+    parts = [[f'meter quality="bad" {EDGES[0]}', *lines[:2]], lines[2:]]
+    parts[1].append(f'meter quality="good" {EDGES[2]}')
+    for plant, part in zip(cluster.substations, parts):
+        plant.write("\n".join(part))
+        cluster.wait_current(plant)
+    declare(cluster.office[0], "source,pattern,alias_source\ns02,meter wh,s01\n")
+    left = "SELECT count(*) FROM samples WHERE source = 's01' AND field = 'quality'"
+    while_writing(cluster, lambda: cluster.rows(left) == [[0]], "expiry")
+    bill = f"SELECT total, flags FROM energy_total({EDGES[0]}, {EDGES[-1]}) WHERE field = 'wh'"
+    cluster.wait_for_rows(bill + " AND source = 's02'", [[None, "unknown_quality"]])

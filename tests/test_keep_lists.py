@@ -1,0 +1,114 @@
+"""The list of a restore hides no revocation, and that of a drill ends nothing in the office."""
+
+import shutil
+
+import pytest
+from test_scoped_tokens import add
+from test_token_ends import final_status, renew_machines, restore
+
+from harness import BINARY, wait_until, weir
+from harness.releases import PREVIOUS
+
+
+def test_a_second_restore_keeps_what_was_revoked_before_the_first(cluster, tmp_path):
+    node = cluster.office[0]
+    token = add(node, "eve")
+    wait_until(lambda: weir("backup", tmp_path, *node.target), "a backup")
+    wait_until(lambda: weir("token", "revoke", "eve", *node.target), "the revocation")
+    # Too few notes are left to be sure of every revocation, so the list decides.
+    for other in cluster.office:
+        assert final_status(other, token) == 401
+    renew_machines(cluster.office[1:])
+    restore(cluster.office, tmp_path, "demo,s01")
+    for other in cluster.office:
+        assert final_status(other, cluster.token) == 200
+    assert final_status(node, token) == 401
+    wait_until(lambda: b"token:demo" in (node.folder / "access").read_bytes(), "the list's note")
+
+    with pytest.raises(AssertionError, match="eve is not in that list"):
+        restore(cluster.office, tmp_path, "demo,eve,s01")
+
+
+def test_the_note_of_a_drill_at_the_same_addresses_revokes_nothing(cluster, tmp_path):
+    node, backup = cluster.office[0], tmp_path / "backup"
+    token = add(node, "billing")
+    wait_until(lambda: weir("backup", backup, *node.target), "a backup")
+    for one in cluster.office:
+        one.back_up(tmp_path / one.name)
+    own_notes = {one: (one.folder / "access").read_bytes() for one in cluster.office[1:]}
+    renew_machines(cluster.office)
+    restore(cluster.office, backup, "demo")
+    wait_until(lambda: b"token:demo" in (node.folder / "access").read_bytes(), "the drill's note")
+
+    for one in cluster.office:
+        one.restore(tmp_path / one.name)
+    for one, note in own_notes.items():
+        (one.folder / "access").write_bytes(note)
+    for one in cluster.office:
+        one.start()
+    assert final_status(node, cluster.token) == 200
+    assert final_status(node, token) == 200
+
+
+def test_old_data_on_new_machines_does_not_outvote_the_notes_of_a_restore(cluster, tmp_path):
+    node = cluster.office[0]
+    token = add(node, "eve")
+    wait_until(lambda: weir("backup", tmp_path / "backup", *node.target), "a backup")
+    for one in cluster.office:
+        one.back_up(tmp_path / one.name)
+    renew_machines(cluster.office)
+    restore(cluster.office, tmp_path / "backup", "demo,s01")
+    wait_until(lambda: b"token:demo" in (node.folder / "access").read_bytes(), "the list's note")
+    for one in cluster.office:
+        one.restore(tmp_path / one.name)
+    for one in cluster.office[1:]:
+        (one.folder / "access").unlink(missing_ok=True)
+    for one in cluster.office:
+        one.start()
+    wait_until(lambda: final_status(node, token) == 401, "the end of the token")
+
+
+def test_a_drill_with_the_offices_own_list_changes_nothing_in_it(start_cluster, tmp_path):
+    site, drill = start_cluster(), start_cluster()
+    node, spare = site.office[0], drill.office[0]
+    token = add(node, "billing")
+    wait_until(lambda: weir("backup", tmp_path, *node.target), "a backup")
+    for cluster in (site, drill):
+        renew_machines(cluster.office)
+        restore(cluster.office, tmp_path, "demo,billing,s01")
+        assert final_status(cluster.office[0], token) == 200
+    wait_until(lambda: spare.request("DELETE", "/admin/tokens?name=billing").status in (204, 404))
+    trainee = add(spare, "trainee")
+    node.kill()
+    shutil.copy(spare.folder / "access", node.folder)
+    node.start()
+    assert [final_status(node, one) for one in (token, trainee)] == [200, 401]
+
+
+@pytest.mark.parametrize("keeps_its_data", [True, False])
+def test_a_key_added_after_a_restore_revives_none_that_the_last_release_revoked(
+    start_cluster, tmp_path, keeps_its_data
+):
+    cluster, backup = start_cluster(binary=PREVIOUS.program), tmp_path / "backup"
+    *renewed, survivor = cluster.office
+    node, old = renewed[0], cluster.chain()["keys"][0]
+    wait_until(lambda: PREVIOUS("backup", backup, *node.target), "a backup")
+    PREVIOUS("source", "revoke-key", "s01", old, *survivor.target)
+    for one in cluster.office:
+        one.kill()
+        one.command[0] = str(BINARY)
+    renew_machines(renewed)
+    restore(renewed, backup, "demo,s01")
+    new = weir("key", "new", tmp_path / "next.key").stdout.strip()
+
+    def add_key():
+        for one in renewed:
+            weir("override", "--confirm", *one.target, check=False)
+        return weir("source", "add-key", "s01", new, *node.target)
+
+    wait_until(add_key, "the new key")
+    if not keeps_its_data:
+        survivor.wipe()
+        weir("restore", backup, "--confirm", "--config", survivor.folder / "weir.toml")
+    survivor.start()
+    wait_until(lambda: [key[:16] for key in node.status()["chains"][0]["keys"]] == [new[:16]])
