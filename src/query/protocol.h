@@ -63,6 +63,7 @@ struct ScanRequest {
   bool needs_rows = false;
   // The answer ends with a row for each series that has expired rows, at its `expired_until_ns`.
   bool asks_expiry = false;
+  bool asks_expiry_of_rollups = false;  // the same, for Needed::row_or_rollup
 };
 
 // The series whose db, key, field, measurement and tags are each in their list, where there is one.

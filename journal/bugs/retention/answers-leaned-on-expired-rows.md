@@ -11,6 +11,9 @@ After a back-fill, the middle of a period expired first, and its reset with it: 
 
 **What is open.** `trend` counts samples again once an undeclared quality or `valid` that marked them as bad has expired. Treating that as a bill does would silently empty the trend of every sensor whose only "good" has expired. It needs a way to withhold a whole bucket, which has not been built.
 
+**On the way.** A trend of a renamed sensor was withheld when its former name had only rollups left, though those show that nothing is missing.
+A reader now says whether a rollup will do. `KeptRollups.AreNotTakenForNoSamplesOfAQualityOrAFormerName` shows that.
+
 **Cost.** Nothing records the times of expired rows. So history that is loaded into a series after it has begun to expire counts as back-filled, and so do the samples of a device whose clock is slow by more than the retention.
 Expired samples that were stamped ahead of their writing are not taken into account. A node of 0.4.0 says nothing of a former name's expiry.
 

@@ -194,12 +194,13 @@ Result<ExpiredFields> read_expired(const MeterScan& scan, SeriesId meter, int64_
   const Snapshot& snapshot = scan.snapshot;
   ExpiredFields expired;
   if (snapshot.erasure() == 0 && !snapshot.is_overlaid()) return expired;
-  WEIR_ASSIGN(expired.register_ns, samples_expired_until_ns(snapshot, meter, since_ns));
+  WEIR_ASSIGN(expired.register_ns,
+              samples_expired_until_ns(snapshot, meter, Needed::row, since_ns));
   const Sensor sensor = scan.sensors.find(snapshot.source(), snapshot.catalog().name(meter));
   for (const std::string& field : sibling_fields_of(scan.metering, sensor)) {
     WEIR_ASSIGN(const std::optional<SeriesId> id, sibling_of(snapshot, meter, field));
     if (!id) continue;
-    WEIR_ASSIGN(const auto own_ns, samples_expired_until_ns(snapshot, *id, since_ns));
+    WEIR_ASSIGN(const auto own_ns, samples_expired_until_ns(snapshot, *id, Needed::row, since_ns));
     auto& until_ns = field == scan.metering.serial_field ? expired.serial_ns : expired.quality_ns;
     until_ns = std::max(until_ns, own_ns);
   }

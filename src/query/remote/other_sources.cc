@@ -31,9 +31,10 @@ class RemoteSamples final : public NamedSamples {
     return first_rows(name, range, SensorScan(), &ScanRequest::needs_rows).status();
   }
 
-  Result<std::optional<int64_t>> expired_until_ns(const SeriesName& name) override {
-    WEIR_ASSIGN(const Rows rows,
-                first_rows(name, {INT64_MIN, INT64_MIN}, SampleScan(), &ScanRequest::asks_expiry));
+  Result<std::optional<int64_t>> expired_until_ns(const SeriesName& name, Needed needed) override {
+    const auto flag =
+        needed == Needed::row ? &ScanRequest::asks_expiry : &ScanRequest::asks_expiry_of_rollups;
+    WEIR_ASSIGN(const Rows rows, first_rows(name, {INT64_MIN, INT64_MIN}, SampleScan(), flag));
     return rows.size() > 0 ? std::optional(rows.time_ns.back()) : std::nullopt;
   }
 

@@ -130,7 +130,9 @@ Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request, con
       WEIR_TRY(check_rows_are_left(*snapshot, id, selection.from_ns, selection.to_ns));
     }
     WEIR_TRY(run_scan(*snapshot, selection, request.kind, pages, *sensors, others, viewer));
-    return request.asks_expiry ? send_expiry(*snapshot, selection, pages) : ok();
+    if (!request.asks_expiry && !request.asks_expiry_of_rollups) return ok();
+    return send_expiry(*snapshot, selection,
+                       request.asks_expiry ? Needed::row : Needed::row_or_rollup, pages);
   };
   if (!request.names) return scan(std::move(series), sink);
   return scan_by_name(snapshot->catalog(), series, *request.names, scan, sink);

@@ -1,15 +1,17 @@
 #pragma once
 
 #include "query/scan/fold.h"
+#include "store/read/expired_series.h"
 
 namespace weir {
 
 // As `expired_until_ns` of store/read/expired_series.h. In an overlaid snapshot, it is of all the
 // names that the series has had since `named_since_ns`.
 Result<std::optional<int64_t>> samples_expired_until_ns(const Snapshot& snapshot, SeriesId series,
-                                                        int64_t named_since_ns);
+                                                        Needed needed, int64_t named_since_ns);
 
 // Answers ScanRequest::asks_expiry.
-Status send_expiry(const Snapshot& snapshot, const Selection& selection, PageSink& sink);
+Status send_expiry(const Snapshot& snapshot, const Selection& selection, Needed needed,
+                   PageSink& sink);
 
 }  // namespace weir

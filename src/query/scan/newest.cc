@@ -84,8 +84,9 @@ Status scan(const Snapshot& snapshot, const Selection& selection, const NewestSc
       const bool good = !kind.quality ||
                         stays_good(qualities.of(rows.series[row]), rows.time_ns[row], part.to_ns);
       // Later samples than a back-filled one may have expired.
-      const bool is_last = rows.time_ns[row] == kind.instant_ns ||
-                           !expired_until_ns(snapshot, rows.series[row], rows.time_ns[row]);
+      const bool is_last =
+          rows.time_ns[row] == kind.instant_ns ||
+          !expired_until_ns(snapshot, rows.series[row], Needed::row, rows.time_ns[row]);
       int64_t age_ns = 0;
       const bool overflowed = __builtin_sub_overflow(kind.instant_ns, rows.time_ns[row], &age_ns);
       WEIR_TRY(out.begin_row(rows.series[row], rows.time_ns[row]));

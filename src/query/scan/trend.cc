@@ -67,9 +67,10 @@ class TrendFold final : public SeriesFold {
   // A declared hold would carry a back-filled value over later ones that have expired.
   Status find_expired(const Selection& selection) {
     for (const SeriesId series : selection.series) {
-      WEIR_ASSIGN(const auto until_ns,
-                  samples_expired_until_ns(snapshot_, series, selection.from_ns));
-      if (until_ns > rolled_up_through_ns(snapshot_, series)) expired_until_ns_[series] = *until_ns;
+      WEIR_ASSIGN(
+          const auto until_ns,
+          samples_expired_until_ns(snapshot_, series, Needed::row_or_rollup, selection.from_ns));
+      if (until_ns) expired_until_ns_[series] = *until_ns;
     }
     return ok();
   }

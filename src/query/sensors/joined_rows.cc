@@ -170,13 +170,14 @@ Result<std::vector<std::optional<SeriesId>>> JoinedRows::by_name(SeriesId siblin
   return ids;
 }
 
-Result<std::optional<int64_t>> JoinedRows::expired_until_ns(SeriesId series,
+Result<std::optional<int64_t>> JoinedRows::expired_until_ns(SeriesId series, Needed needed,
                                                             int64_t since_ns) const {
   std::optional<int64_t> last_ns;
   for (const auto& [name, range, until_ns] : track(series).names) {
     if (range.is_empty() || range.to_ns < since_ns || !former_names_.may_read(name)) continue;
     WEIR_ASSIGN(NamedSamples* const samples, former_names_.samples_of(name));
-    WEIR_ASSIGN(const std::optional<int64_t> own_ns, samples->expired_until_ns(name.series));
+    WEIR_ASSIGN(const std::optional<int64_t> own_ns,
+                samples->expired_until_ns(name.series, needed));
     if (own_ns >= range.from_ns) last_ns = std::max(last_ns, std::min(own_ns, {range.to_ns}));
   }
   return last_ns;

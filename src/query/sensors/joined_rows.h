@@ -49,7 +49,8 @@ class JoinedRows final : public RowOverlay {
   // When two histories differ on a sample that counts. Not in order.
   Result<std::vector<TimeBounds>> conflicts(SeriesId series) const;
   // As in store/read/expired_series.h, for the names that it has had since that time.
-  Result<std::optional<int64_t>> expired_until_ns(SeriesId series, int64_t since_ns) const;
+  Result<std::optional<int64_t>> expired_until_ns(SeriesId series, Needed needed,
+                                                  int64_t since_ns) const;
 
  private:
   class Merge;

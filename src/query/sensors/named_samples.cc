@@ -3,7 +3,6 @@
 #include "base/time.h"
 #include "base/wall.h"
 #include "store/lineage/conflicts.h"
-#include "store/read/expired_series.h"
 #include "store/read/kept_rollups.h"
 
 namespace weir {
@@ -40,9 +39,10 @@ Status OwnSamples::check_rows_are_left(const SeriesName& name, TimeBounds range)
   return ok();
 }
 
-Result<std::optional<int64_t>> OwnSamples::expired_until_ns(const SeriesName& name) {
+Result<std::optional<int64_t>> OwnSamples::expired_until_ns(const SeriesName& name, Needed needed) {
   const Selection found = select(SeriesView::of(name));
-  return found.series.empty() ? std::nullopt : weir::expired_until_ns(snapshot_, found.series[0]);
+  return found.series.empty() ? std::nullopt
+                              : weir::expired_until_ns(snapshot_, found.series[0], needed);
 }
 
 Result<NamedSamples::Reader> OwnSamples::read(const SeriesName& name, TimeBounds range) {

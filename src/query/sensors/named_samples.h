@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "store/read/snapshot.h"
+#include "store/read/expired_series.h"
 
 namespace weir {
 
@@ -46,7 +46,8 @@ class NamedSamples {
   // As in store/read/kept_rollups.h.
   virtual Status check_rows_are_left(const SeriesName& name, TimeBounds range) = 0;
   // As in store/read/expired_series.h.
-  virtual Result<std::optional<int64_t>> expired_until_ns(const SeriesName& name) = 0;
+  virtual Result<std::optional<int64_t>> expired_until_ns(const SeriesName& name,
+                                                          Needed needed) = 0;
 };
 
 class OwnSamples final : public NamedSamples {
@@ -58,7 +59,7 @@ class OwnSamples final : public NamedSamples {
   Result<Rows> newest(const SeriesName& name, TimeBounds range) override;
   Result<std::vector<TimeBounds>> conflicts(const SeriesName& name, TimeBounds range) override;
   Status check_rows_are_left(const SeriesName& name, TimeBounds range) override;
-  Result<std::optional<int64_t>> expired_until_ns(const SeriesName& name) override;
+  Result<std::optional<int64_t>> expired_until_ns(const SeriesName& name, Needed needed) override;
 
  private:
   Selection select(const SeriesView& name, TimeBounds range = {}) const;

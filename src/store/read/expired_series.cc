@@ -1,6 +1,7 @@
 #include "store/read/expired_series.h"
 
 #include "base/wall.h"
+#include "store/read/kept_rollups.h"
 #include "store/read/snapshot_parts.h"
 
 namespace weir {
@@ -26,7 +27,7 @@ bool was_registered_after(const SnapshotParts& parts, SeriesId series, int64_t w
 
 }  // namespace
 
-std::optional<int64_t> expired_until_ns(const Snapshot& snapshot, SeriesId series,
+std::optional<int64_t> expired_until_ns(const Snapshot& snapshot, SeriesId series, Needed needed,
                                         int64_t since_ns) {
   const SnapshotParts& parts = snapshot.parts();
   std::optional<int64_t> until_ns;
@@ -34,6 +35,9 @@ std::optional<int64_t> expired_until_ns(const Snapshot& snapshot, SeriesId serie
     const int64_t written_ns = add_saturating(rows.through_ns, -Snapshot::kClockLeadMax.count());
     if (written_ns < since_ns || written_ns <= until_ns || series >= rows.series_end) continue;
     if (rows.expired && !rows.expired(parts.catalog->name(series))) continue;
+    if (rows.expired && needed == Needed::row_or_rollup &&
+        written_ns <= rolled_up_through_ns(snapshot, series))
+      continue;
     if (parts.has_plant_ids || !was_registered_after(parts, series, written_ns))
       until_ns = written_ns;
   }

@@ -6,9 +6,12 @@
 
 namespace weir {
 
+// What a reader needs of a sample. A trend can do with its rollup.
+enum class Needed : uint8_t { row, row_or_rollup };
+
 // When the last of the series' rows that may have expired was written. A row that is left and is
 // stamped no later was back-filled. Empty if none has expired that was written since `since_ns`.
-std::optional<int64_t> expired_until_ns(const Snapshot& snapshot, SeriesId series,
+std::optional<int64_t> expired_until_ns(const Snapshot& snapshot, SeriesId series, Needed needed,
                                         int64_t since_ns = INT64_MIN);
 
 }  // namespace weir
