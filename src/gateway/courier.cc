@@ -25,6 +25,9 @@ constexpr size_t kPutsMax = 64;
 constexpr uint64_t kPutBytesMax = 128 << 20;
 // A WAN that keeps up with the solver has pauses well within this time.
 constexpr Duration kBacklogLastsAfter = 5s;
+// A quiet chain's sealed spans can overlap on a WAN that another chain fills. Holding its live
+// spans back for so little would only make more of them cross.
+constexpr uint64_t kBacklogBytesMin = 64'000;
 // Time to have tried each of several office nodes.
 constexpr Duration kHinderedAfter = 1min;
 // Longer than any timeout. A large span that fails more rarely has moved on in between.
@@ -78,7 +81,7 @@ void Courier::note_live_spans(const Manifest& manifest) {
 // The office could only hold a live span behind the backlog. Meanwhile that would take the
 // backlog's room on the WAN, and later cross again as a part of its sealed span.
 bool Courier::waits_for_backlog(Position last) const {
-  if (!office_.is_remote() || !backlog_since_ ||
+  if (!office_.is_remote() || !backlog_since_ || sealed_.bytes_under_way < kBacklogBytesMin ||
       runtime_.now() - *backlog_since_ < kBacklogLastsAfter) {
     return false;
   }

@@ -6,7 +6,7 @@
 
 **Fix.** A chain that has only one small batch waiting keeps its spans, as long as the WAN answers some request each second. Without that condition, turning from a hung node took longer.
 
-**What remains.** The test's limit of 3 s was still passed for 3 of 12 seeds, in a sweep without that condition. That was not traced.
+**What remained.** The limit of 3 s was still passed for some seeds, by [another cause](a-quiet-chain-was-taken-to-have-a-backlog.md).
 
 **Cost.** None.
 
