@@ -107,8 +107,9 @@ class Plant final : public SenderHost {
   void hand_over() override { ++hand_overs; }
   Duration log_time() const override { return scheduler_.now(); }
   bool has_quorum() const override { return quorum; }
-  PlantHealth health() const override { return {.node = "plant"}; }
+  PlantHealth health() const override { return {.node = "plant", .stamp_lead = stamp_lead}; }
 
+  void step_clock(Duration by) { machine_.wall_origin_ns += by.count(); }
   void slow_lanes(Duration delay_max) { machine_.lane_delay_max = delay_max; }
 
   // When the first boundary after `position` was made.
@@ -118,6 +119,7 @@ class Plant final : public SenderHost {
   }
 
   double bytes_per_s = 0;
+  std::optional<Duration> stamp_lead;
   bool commits = true;
   bool quorum = true;
   uint64_t notes = 0;

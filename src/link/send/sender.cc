@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/tagged.h"
 #include "base/version.h"
+#include "base/wall.h"
 #include "link/send/describe.h"
 #include "link/send/loader.h"
 
@@ -25,6 +26,7 @@ constexpr size_t kHealthTextBytesMax = 400;
 struct Moment {
   Duration log_time{};
   int64_t wall_ns = 0;
+  Duration read_at{};
 };
 
 void shorten(std::string& text) {
@@ -60,6 +62,7 @@ struct Sender::State {
   Cursors cursors() const;
   KeptBudget kept_budget() const;
   PlantHealth health() const;
+  Moment this_moment() const { return {host.log_time(), runtime.wall_ns(), runtime.now()}; }
   std::vector<Alarm> alarms() const;
 
   Runtime& runtime;
@@ -132,7 +135,7 @@ Task Sender::State::tick_leading() {
   // The host may answer at once, and may even end the leadership.
   if (now >= next_note) note();
   file_owed = span_awaited = true;
-  const Moment asked{host.log_time(), runtime.wall_ns()};
+  const Moment asked = this_moment();
   Task stored = lifetime.guard([this, asked, asked_in = session] {
     if (asked_in != session) return;
     if (!complete_at || asked.log_time >= complete_at->log_time) complete_at = asked;
@@ -163,7 +166,7 @@ void Sender::State::send(Cargo cargo) {
   manifest.session = session;
   manifest.link = link;
   manifest.links = links > 1 ? links : 0;
-  const Moment moment = complete_at.value_or(Moment{host.log_time(), runtime.wall_ns()});
+  const Moment moment = complete_at.value_or(this_moment());
   manifest.log_time = moment.log_time;
   manifest.wall_ns = moment.wall_ns;
   const Cursors now = cursors();
@@ -175,6 +178,14 @@ void Sender::State::send(Cargo cargo) {
   manifest.seals = seals;
   manifest.budget = kept_budget();
   manifest.health = health();
+  if (std::optional<Duration>& lead = manifest.health.stamp_lead;
+      lead && lead != PlantHealth::kUnknownLead) {
+    // That lead is the present one, and the clock may have been outvoted since the moment.
+    const int64_t run_on_ns =
+        add_saturating(moment.wall_ns, (runtime.now() - moment.read_at).count());
+    const int64_t fall_ns = std::max<int64_t>(add_saturating(run_on_ns, -runtime.wall_ns()), 0);
+    lead = Duration(add_saturating(lead->count(), fall_ns));
+  }
   if (loader) loader->note_head(tagged::encode(manifest).size() + kHeadFrameBytes);
   dispatcher.send(std::move(cargo), lifetime.guard([this] { send_owed_file(); }));
 }

@@ -540,6 +540,20 @@ TEST(Sender, LeaderThatCannotCommitVouchesForNoLaterMoment) {
   EXPECT_LE(link.office.newest.log_time, stuck_at);
 }
 
+TEST(Sender, TheLeadOfAFilesTimeIsFromWhenThatWasRead) {
+  Link link(20, kTiny, 20'000);
+  link.plant.start_sender();
+  link.plant.step_clock(90s);
+  link.plant.stamp_lead = 90s;
+  link.scheduler.run_for(2s);
+  link.plant.commits = false;
+  link.scheduler.run_for(1s);
+  link.plant.step_clock(-90s);
+  link.plant.stamp_lead = 0s;
+  link.scheduler.run_for(1s);
+  EXPECT_EQ(link.office.newest.health.stamp_lead, 90s);
+}
+
 TEST(Sender, NodeWithoutAQuorumSendsOnlyItsHealth) {
   Link link(19, kTiny, 20'000);
   link.plant.start_sender();

@@ -100,7 +100,7 @@ class CompleteThrough {
   bool follow(std::vector<Ruling> rulings, const ClockAcceptance& accepted);
   // Where the store stands, as a shown position, and the era that this lies in.
   void stand_at(Position position, uint64_t era);
-  // A file that is newer than all before it: its log time, and when it left by the office's clock.
+  // A file that is newer than all before it, as ManifestTracker::last_file.
   void heard(Instant file, const Manifest& manifest);
   // A replica that began empty leaves it to such a peer to date what lies before an election.
   void set_peer_may_have_time(bool may) { peer_may_have_time_ = may; }
@@ -148,7 +148,7 @@ class CompleteThrough {
   uint64_t rulings_heeded_;
   ClockAcceptance accepted_;
   Position position_;
-  std::optional<Instant> last_file_;  // its log time, and when it left by the office's clock
+  std::optional<Instant> last_file_;                   // its log time, and when it left
   std::array<std::optional<Instant>, 2> saved_files_;  // the disk has one of these
   std::optional<int64_t> through_ns_;
   std::optional<int64_t> unsaved_ns_;

@@ -13,6 +13,8 @@ constexpr size_t kAwaitedMax = 256;
 constexpr Duration kSenderQuiet = 3s;
 // A heartbeat may leave with a tick still open, or from a leader that is being deposed.
 constexpr Duration kHeartbeatMargin = 1s;
+// A plant reads its log time and its wall time one after the other.
+constexpr Duration kReadingsApartMax = 2ms;
 
 Duration stamp_lead_of(const PlantHealth& health) {
   const bool disagree = std::ranges::count(health.alarms, "clocks_disagree", &Alarm::code) > 0;
@@ -116,7 +118,13 @@ std::optional<Instant> ManifestTracker::last_file(Instant now) const {
   if (!newest_ || !heard_at_) return std::nullopt;
   const Duration age =
       now.monotonic - *heard_at_ + transit_ + std::max(estimator_.delay_at_most(), 0ns);
-  return Instant{newest_->log_time, add_saturating(now.wall_ns, -age.count())};
+  int64_t left_ns = add_saturating(now.wall_ns, -age.count());
+  // That is too late by the diode's least delay, which the plant's clocks know nothing of.
+  if (const Duration lead = stamp_lead_of(newest_->health); lead != PlantHealth::kUnknownLead) {
+    const Duration excess = std::max(lead, 0ns) - kReadingsApartMax;
+    left_ns = std::min(left_ns, add_saturating(newest_->wall_ns, -excess.count()));
+  }
+  return Instant{newest_->log_time, left_ns};
 }
 
 // A new leader's log time goes on from the last entry, which its predecessor's heartbeats may have

@@ -61,7 +61,8 @@ class ManifestTracker {
   std::optional<Duration> heard_at() const { return heard_at_; }
   const std::optional<PlantHealth>& health() const { return health_; }
   bool plant_has_quorum() const { return plant_has_quorum_; }
-  // Its log time, and when it left by the clock that says `now`.
+  // Its log time, and when it left: by the clock that says `now`, or by two of the plant's if
+  // that is earlier.
   std::optional<Instant> last_file(Instant now) const;
   // When a file last came whose health alone counted.
   std::optional<Duration> overheard_at() const { return overheard_at_; }

@@ -127,6 +127,32 @@ TEST(NewLeader, VouchesForNoLeapOfTheStampsBeforeItsElection) {
   EXPECT_EQ(manifests.complete_through_ns(), last.wall_ns);
 }
 
+// It stamps by its own fast clock until it has heard the third. The files of that time are lost,
+// and each takes 300 ms.
+TEST(NewLeader, ItsFirstStampsDoNotGainTheDiodesDelay) {
+  ManifestTracker manifests(0s, {});
+  const auto at = [](uint64_t position, Duration log_time, Duration lead = 0s) {
+    return Boundary{
+        .position = {position}, .log_time = log_time, .wall_ns = (100s + log_time + lead).count()};
+  };
+  const auto hear = [&](uint64_t session, const Boundary& head, const Boundary& applied) {
+    const Duration arrived = head.log_time + 300ms;
+    manifests.heard({.session = session,
+                     .counter = head.position.value,
+                     .log_time = head.log_time,
+                     .wall_ns = head.wall_ns,
+                     .head = head},
+                    1000, {arrived, (100s + arrived).count()}, applied);
+    manifests.through().begin_saving();
+    manifests.through().end_saving(true);
+  };
+  hear(1, at(1, 1s), at(1, 1s));
+  hear(2, at(3, 3s), at(1, 1s));
+  manifests.applied(at(2, 2s, 90s), Duration(104s).count());
+  EXPECT_GE(manifests.complete_through_ns(), Duration(102s).count());
+  EXPECT_LT(manifests.complete_through_ns(), Duration(102'005ms).count());
+}
+
 // A plant that was resumed from a snapshot says at 130 s that its history ends at position 6.
 class CopyOfThePlant : public testing::Test {
  protected:
