@@ -114,6 +114,23 @@ TEST(CompleteThrough, AnAcceptanceJustAfterTheStepGoesByTheNewTime) {
   }
 }
 
+TEST(CompleteThrough, AnAcceptanceJustAfterASecondStepGoesByTheNewTime) {
+  World world({.nodes = 3});
+  step_both_sides(world, 2h);
+  world.run_for(5s);
+  step_both_sides(world, -1h);
+  world.run_for(20s);
+  step_both_sides(world, -1h);
+  world.run_for(1s);
+  Result<std::string> detail;
+  ASSERT_TRUE(world.eventually([&] { return (detail = world.run("clock", kRuling)).ok(); }));
+  EXPECT_THAT(*detail, testing::HasSubstr("1h59m"));
+  world.run_for(3s);
+  const std::optional<int64_t> shown_ns = world.read().value().status.shown_through_ns();
+  EXPECT_GE(shown_ns, true_ns(world) - Duration(3s).count());
+  EXPECT_LE(shown_ns, true_ns(world));
+}
+
 TEST(CompleteThrough, IsNotWithheldForOneReplicaThatStartsWithASlowClock) {
   World world({.nodes = 3});
   world.run_for(5s);

@@ -8,9 +8,22 @@
 namespace weir::office {
 namespace {
 
+// Whether a replica goes by a time that most of their own clocks have fallen behind.
+bool goes_by_former_clocks(const std::vector<const ReplicaReport*>& open) {
+  std::vector<int64_t> own_ns;
+  std::ranges::transform(open, std::back_inserter(own_ns), &ReplicaReport::wall_ns);
+  std::ranges::sort(own_ns);
+  const int64_t soon_ns =
+      add_saturating(own_ns[own_ns.size() / 2], CompleteThrough::kDisorderMax.count());
+  return std::ranges::any_of(open, [&](const ReplicaReport* one) {
+    return one->withheld && one->withheld->now_ns > soon_ns;
+  });
+}
+
 // A replica believes that its peers' clocks have gone back only after some seconds, and may take
 // over their doubt before that. By the time of an alarm, each has had those seconds.
 bool is_still_finding_a_step(const std::vector<const ReplicaReport*>& open) {
+  if (goes_by_former_clocks(open)) return true;
   const auto went_back = [](const ReplicaReport* one) {
     return one->withheld && one->withheld->doubt == TimeDoubt::clocks_went_back;
   };
