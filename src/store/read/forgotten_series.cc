@@ -17,6 +17,7 @@ struct Sought {
 // A break without a seam leaves out the deletes from before its ruling, which may be older than the
 // rows of a history that they never knew.
 Duration followed_from(const SnapshotParts& parts, size_t era) {
+  if (era == 0) return Duration::min();
   const auto facts = [&]() -> const LineageBreak& { return parts.breaks[era - 1].facts; };
   while (era > 1 && facts().log_time == 0ns && !facts().seam) --era;
   return facts().seam ? Duration::min() : facts().log_time;

@@ -121,6 +121,23 @@ TEST_F(ForgottenSeriesTest, AreHiddenFromEveryReaderButNotAsOfAnEarlierPosition)
   check(b);
 }
 
+TEST_F(ForgottenSeriesTest, IncludeThoseOfARunThatIsAdmittedAfterTheFirstEra) {
+  old.add({.writes = {{"m,bay=2", 1}, {"m,bay=2", 10}}, .closes_seal = true});
+  restored.add(deleting({.key = "m"}, {"m,bay=1"}));
+  a.offer(restored.live);
+  ASSERT_EQ(a.start_lineage({.old_last = restored.last().position,
+                             .lineage = old.lineage(),
+                             .new_after = parted,
+                             .shared_through = parted,
+                             .doubted_through = parted,
+                             .log_time = old.last().log_time,
+                             .seam = SeamBounds{old.last().position, true},
+                             .admitted = AdmittedRun{.shared_series = 1}}),
+            ok());
+  a.offer(old.sealed.back());
+  EXPECT_EQ(samples_in(a.table()), (Names{"m,bay=2 at 10"}));
+}
+
 TEST_F(ForgottenSeriesTest, MustHaveTheDbTheTagsAndTheField) {
   write_tuesday_and_restore();
   restored.add(deleting({.db = "other", .key = "m"}));
