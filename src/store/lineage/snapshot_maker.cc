@@ -209,9 +209,7 @@ void SnapshotMaker::add_stretch(SnapshotParts& parts, uint64_t& stages) {
   if (facts.seam) {
     if (!seams_[era]) seams_[era] = std::make_shared<SeamFinder>();
     seam = seams_[era];
-    const auto own = piece_at(parts, era, Position{});
-    const Piece* newest_old = own == parts.pieces.begin() ? nullptr : &*std::prev(own);
-    doubt->expired_at_break = rules_that_expired(newest_old, parts, stages);
+    doubt->expired_at_break = rules_that_expired(piece_at_break(parts, *doubt), parts, stages);
   }
   const auto resolver =
       std::make_shared<const StretchResolver>(parts, *doubt, stages, copies, seam);

@@ -24,7 +24,7 @@ struct Doubt {
   bool ends_soon = false;
   // If set: whether a retention rule has expired this series at `parted`, and so in the stretch.
   std::function<bool(SeriesId)> expired;
-  // The same at the end of the earlier eras, and so in all of a seam.
+  // The same in `piece_at_break`, and so in all of a seam.
   std::function<bool(SeriesId)> expired_at_break;
 };
 
@@ -42,6 +42,8 @@ EraPosition last_shared(const SnapshotParts& parts, const LineageBreak& facts, P
 bool is_compared(const SnapshotParts& parts, const Doubt& doubt, const Piece& piece);
 // The first such piece, if there is one.
 const Piece* first_piece_since(const SnapshotParts& parts, const Doubt& doubt);
+// The piece of the earlier eras that a whole seam is as old as, if there is one.
+const Piece* piece_at_break(const SnapshotParts& parts, const Doubt& doubt);
 // The series that a rule has erased from those of the earlier eras. Blocks.
 Result<std::set<SeriesName>> erased_since(const SnapshotParts& parts, const Doubt& doubt);
 
