@@ -5,7 +5,8 @@
 - **Cause:** Room went to whoever came first.
 - **Fix:** Each node reports how much each token sends. A token is refused once the room that is left is what the tokens with under half of its rate need, for as long as files are kept.
 - **What failed:** Keeping up to a third. An independent test showed that this refused the larger of two steady collectors on a disk that held both.
-- **Then:** The same test still saw a refusal during a seal, when the new file and its log are both on the disk. The flood is now judged by that peak. And a tenth was too little for larger collectors, so up to half is kept if the present rates would fill the disk, less as the oldest files near their end. An independent test saw a steady writer refused with over half of the disk free. So the need now counts in packed bytes, and only if half would cover it.
-- **Cost:** A heavy writer can lose a tenth of the room, and a flood up to half. Each report has a number for each token that writes.
-- **Left:** Writers that share a token, or that first write after the flood, still wait. What was saved must be kept, and a lone writer may use the whole disk.
-- **Test:** `Flood.AtOneNodeLeavesRoomForAnotherTokenAtAnother`.
+- **Then:** The same test still saw a refusal during a seal, when the new file and its log are both on the disk. The flood is now judged by that peak.
+- **Taken back:** Keeping up to half if the present rates would fill the disk, first in entries' bytes and then in packed ones. An independent test saw a steady main collector refused with half of the disk free, for the sake of a writer of a seventh of the data. Whatever is kept for one token is refused to another, and the main collector has the most to lose.
+- **Cost:** A heavy writer can lose a tenth of the room. Each report has a number for each token that writes.
+- **Left:** Writers that share a token, or that first write after the flood, still wait, and so do lighter ones once they have used their tenth. What was saved must be kept, and a lone writer may use the whole disk.
+- **Test:** `Flood.AtOneNodeLeavesRoomForAnotherTokenAtAnother` and `SmallDisks.TheMainCollectorIsRefusedOnlyNearTheirEnd`.

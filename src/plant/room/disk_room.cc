@@ -109,11 +109,6 @@ bool DiskRoom::fits_write(uint64_t entry_bytes) const {
          stats.disk.free_bytes >= owed_bytes(stats) + entry_bytes + reserve_of(stats.disk) / 4;
 }
 
-double DiskRoom::packing() const {
-  const double packed = held_.bytes_per_live_row() * static_cast<double>(rows_ever_);
-  return packed == 0 ? 1 : std::min(1.0, packed / static_cast<double>(entry_bytes_ever_ + 1));
-}
-
 bool DiskRoom::fits_beside(uint64_t entry_bytes, uint64_t kept_bytes) const {
   const StoreStats stats = store_.stats();
   if (stats.disk.total_bytes == 0) return true;
@@ -121,12 +116,8 @@ bool DiskRoom::fits_beside(uint64_t entry_bytes, uint64_t kept_bytes) const {
   const uint64_t taken = owed_bytes(stats) + stats.live_bytes + 3 * (saved_.bytes + entry_bytes) +
                          reserve_of(stats.disk) / 4;
   const uint64_t room = stats.disk.free_bytes + stats.file_bytes + store_.stranded().bytes();
-  // More than a tenth is kept only if the disk is going to fill, and that would see them through.
-  const auto packed =
-      static_cast<uint64_t>(static_cast<double>(kept_bytes) * packing() * held_.share_to_wait());
-  const bool helps = held_.bytes() + held_.coming_bytes() > room && packed <= room / 2;
-  const uint64_t kept = std::max(std::min(kept_bytes, room / 10), helps ? packed : 0);
-  return held_.bytes() + taken + kept <= room;
+  // No more than a tenth, since the heavy writer is often the plant's main collector.
+  return held_.bytes() + taken + std::min(kept_bytes, room / 10) <= room;
 }
 
 bool DiskRoom::fits_back_fill(uint64_t entry_bytes) const {

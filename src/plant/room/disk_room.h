@@ -28,10 +28,7 @@ class DiskRoom {
            const std::string& folder, uint64_t headroom_bytes_max);
 
   // As HeldFiles::note and HeldFiles::update.
-  void note_tick(const ClosedTick& tick) {
-    held_.note(tick);
-    rows_ever_ += tick.rows.size();
-  }
+  void note_tick(const ClosedTick& tick) { held_.note(tick); }
   void measure(Duration log_time, Position carried);
   bool is_young(Duration made, Duration now) const { return held_.is_young(made, now); }
   // How much of the oldest history should go.
@@ -47,15 +44,12 @@ class DiskRoom {
   bool is_exhausted() const;
   bool fits_write(uint64_t entry_bytes) const;
   bool fits_back_fill(uint64_t entry_bytes) const;
-  // Whether room would be left for other writers, who send `kept_bytes` while a file is held.
+  // Whether `kept_bytes`, or a tenth of the room if that is less, would be left for other writers.
   bool fits_beside(uint64_t entry_bytes, uint64_t kept_bytes) const;
   // Each counts an entry until the store's view of the disk has caught up with it: one that this
   // node has let in, and one from any node that has been saved.
   void note_back_fill(uint64_t entry_bytes) { back_fills_.add(runtime_.now(), entry_bytes); }
-  void note_saved(uint64_t entry_bytes) {
-    saved_.add(runtime_.now(), entry_bytes);
-    entry_bytes_ever_ += entry_bytes;
-  }
+  void note_saved(uint64_t entry_bytes) { saved_.add(runtime_.now(), entry_bytes); }
 
  private:
   // Sizes that count for a while.
@@ -75,8 +69,6 @@ class DiskRoom {
 
   // What is measured as free, but is spoken for.
   uint64_t owed_bytes(const StoreStats& stats) const;
-  // The bytes that a file takes for each of an entry.
-  double packing() const;
   void measure_capacity();
 
   Runtime& runtime_;
@@ -89,8 +81,6 @@ class DiskRoom {
   std::map<Position, Dropped> dropped_;  // by their ends
   Window saved_;                         // by this node's clock
   std::optional<uint64_t> capacity_bytes_;
-  uint64_t rows_ever_ = 0;  // these two since the start
-  uint64_t entry_bytes_ever_ = 0;
   bool is_measuring_capacity_ = false;
   Lifetime lifetime_;
 };

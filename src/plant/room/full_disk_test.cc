@@ -173,22 +173,27 @@ TEST_F(FullDisk, AfterAFloodWritesAreRefusedOnlyUntilItsFilesMayGo) {
   EXPECT_EQ(write_live(), ok());
 }
 
-// The other token's samples in a second.
-class Flood : public FullDisk, public testing::WithParamInterface<int> {};
-
-INSTANTIATE_TEST_SUITE_P(Samples, Flood, testing::Values(500, 2000));
-
-TEST_P(Flood, AtOneNodeLeavesRoomForAnotherTokenAtAnother) {
-  for (Node& node : nodes) node.machine.disk.faults.capacity_bytes = 1'000'000;
-  int64_t time_ns = 0;
-  const auto send = [&](Node& node, const std::string& writer, int count) -> Status {
+class TwoTokens : public FullDisk {
+ protected:
+  Status send(Node& node, const std::string& writer, int count) {
     std::string lines;
     while (count-- > 0)
       lines += fmt::format("{} v={}i {}\n", writer, scheduler.random() >> 1, ++time_ns);
     const SharedBytes entry = encode_entry(node.plant->parse(lines, {})->batch);
     WEIR_TRY(node.plant->admit_writer(writer, entry->size()));
     return outcome_of<Status>([&](auto done) { node.plant->write(entry, std::move(done)); });
-  };
+  }
+
+  int64_t time_ns = 0;
+};
+
+// The other token's samples in a second.
+class Flood : public TwoTokens, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Samples, Flood, testing::Values(500, 2000));
+
+TEST_P(Flood, AtOneNodeLeavesRoomForAnotherTokenAtAnother) {
+  for (Node& node : nodes) node.machine.disk.faults.capacity_bytes = 1'000'000;
   int refusals = 0;
   for (int round = 0; round < 1500; ++round, scheduler.run_for(10ms)) {
     if (round >= 200 && !send(leader(), "flood", 100).ok()) ++refusals;
@@ -199,6 +204,23 @@ TEST_P(Flood, AtOneNodeLeavesRoomForAnotherTokenAtAnother) {
   EXPECT_GT(refusals, 100);
   EXPECT_THAT(leader().plant->alarms(),
               testing::Contains(testing::Field(&Alarm::message, testing::HasSubstr("'flood'"))));
+}
+
+// Its disks hold under half of what comes before the first file may go.
+class SmallDisks : public TwoTokens {
+ protected:
+  SmallDisks() { budget.outage = 10min; }
+};
+
+TEST_F(SmallDisks, TheMainCollectorIsRefusedOnlyNearTheirEnd) {
+  constexpr uint64_t kCapacity = 3'000'000;
+  for (Node& node : nodes) node.machine.disk.faults.capacity_bytes = kCapacity;
+  for (; send(leader(), "main", 1000).ok(); scheduler.run_for(1s)) {
+    time_ns = leader().machine.wall_ns();
+    ASSERT_EQ(send(leader(), "meter", 200), ok());
+  }
+  EXPECT_GT(leader().machine.disk.used_bytes(), kCapacity * 3 / 4);
+  EXPECT_EQ(send(leader(), "meter", 200), ok());
 }
 
 TEST_F(FullDisk, TheLeadGoesToTheNodeThatKeepsMostThoughAllHaveDroppedSomething) {

@@ -47,9 +47,6 @@ void HeldFiles::update(const Store& store, Duration log_time, Position carried) 
   // A back-fill counts toward the link's load too, and so may lengthen its window.
   if (has_new) window_ = window(live_per_s + (held - live) / to_seconds(kept_for_));
   coming_bytes_ = static_cast<uint64_t>(std::max(0.0, live_per_s * to_seconds(window_) - live));
-  const Duration age = files_.empty() ? Duration{} : log_time - files_.front().last.log_time;
-  share_to_wait_ =
-      std::clamp(1 - to_seconds(age) / to_seconds(std::max(window_, kept_for_)), 0.0, 1.0);
 }
 
 // A file from before a restart has no ticks here.

@@ -26,9 +26,6 @@ class HeldFiles {
   // The live data that will have come, less what will have gone, by the time that the newest of
   // them may go. That is later on a link that is small for the data.
   uint64_t coming_bytes() const { return coming_bytes_; }
-  double bytes_per_live_row() const;
-  // The share of the link's window that must pass before the oldest of them may go.
-  double share_to_wait() const { return share_to_wait_; }
 
  private:
   struct Sum {
@@ -53,6 +50,7 @@ class HeldFiles {
   };
 
   uint64_t live_rows_in(const SpanHeader& file) const;
+  double bytes_per_live_row() const;
   double live_rows_per_s(Duration log_time) const;
   Duration window(double bytes_per_s) const;
 
@@ -65,7 +63,6 @@ class HeldFiles {
   Sum live_files_;
   Duration window_ = kept_for_;
   uint64_t coming_bytes_ = 0;
-  double share_to_wait_ = 1;
 };
 
 }  // namespace weir
