@@ -17,12 +17,17 @@ bool is_brimful(const DiskSpace& disk) {
 }  // namespace
 
 bool Replica::spares_log() const {
-  const auto peers = std::ranges::count_if(reports_.peers(), [this](const NodeName& peer) {
+  size_t brimful = is_brimful(store_->stats().disk) ? 1 : 0;
+  size_t absent = 0;  // which take no entry either, so the brimful ones must
+  for (const NodeName& peer : reports_.peers()) {
     const NodeReport* report = reports_.fresh(peer);
-    return report != nullptr && is_brimful(report->disk);
-  });
-  return 2 * (peers + (is_brimful(store_->stats().disk) ? 1 : 0)) >
-         std::ssize(reports_.peers()) + 1;
+    if (report == nullptr) {
+      absent += reports_.is_awaited(peer) ? 0 : 1;
+    } else if (is_brimful(report->disk)) {
+      ++brimful;
+    }
+  }
+  return brimful > 0 && 2 * (brimful + absent) > reports_.peers().size() + 1;
 }
 
 void Replica::read(Callback<Result<SnapshotPtr>> done) {

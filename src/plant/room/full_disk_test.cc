@@ -349,15 +349,26 @@ class TwoDisksWithoutAFreeByte : public Substation {
     ASSERT_LT(acts, kMany) << "the logs never ran out of room";
   }
 
+  void pin_often() {
+    for (int reads = 0; reads < kMany; ++reads) {
+      const auto pin = [&](auto done) { leader().plant->pin(std::move(done)); };
+      ASSERT_EQ(outcome_of<Result<PinnedSource>>(pin).status(), ok()) << reads;
+    }
+  }
+
   // More entries than the log's files have room for.
   static constexpr int kMany = 1000;
 };
 
 TEST_F(TwoDisksWithoutAFreeByte, StopNoQueries) {
-  for (int reads = 0; reads < kMany; ++reads) {
-    const auto pin = [&](auto done) { leader().plant->pin(std::move(done)); };
-    ASSERT_EQ(outcome_of<Result<PinnedSource>>(pin).status(), ok()) << reads;
-  }
+  ASSERT_NO_FATAL_FAILURE(pin_often());
+  EXPECT_EQ(read(leader()), saved);
+}
+
+TEST_F(TwoDisksWithoutAFreeByte, NorWhileOneOfThoseNodesIsDown) {
+  stop(&leader() == &nodes[1] ? nodes[2] : nodes[1]);
+  scheduler.run_for(10s);
+  ASSERT_NO_FATAL_FAILURE(pin_often());
   EXPECT_EQ(read(leader()), saved);
 }
 
