@@ -28,6 +28,26 @@ def test_a_statement_under_way_is_logged_as_its_node_stops(shared_cluster):
     assert line.get("statement") == LONG and line["rows"] > 0
 
 
+def test_statements_are_logged_once_though_their_node_crashes(shared_cluster):
+    node = shared_cluster.office[-1]
+    token = add(node, "carol")
+    ask(node, token, "SELECT 'earlier'").ok()
+    with begin_long_answer(node, token):
+        node.get("/admin/access-log?name=carol").ok()  # which writes the lines that wait
+        ask(node, token, "SELECT 'just now'").ok()
+        node.kill()
+    for _ in range(2):
+        node.start()
+        text = wait_until(lambda: node.get("/admin/access-log?name=carol").ok()).text
+        lines = [line for line in map(json.loads, text.splitlines()) if "statement" in line]
+        errors = [(line["statement"], line.get("error")) for line in lines]
+        assert errors.count(("SELECT 'earlier'", None)) == 1
+        assert errors.count((LONG, "the node crashed")) == 1
+        assert "SELECT 'just now'" in dict(errors)
+        node.kill()
+    node.start()
+
+
 def test_a_reader_that_pushes_out_its_own_lines_raises_an_alarm(start_cluster):
     node = start_cluster(settings={"auth.log_size": "100kB"}).office[0]
     token = add(node, "eve")

@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kWriteEvery = 100ms;
 constexpr size_t kWaitingBytesMax = size_t{8} << 20;  // for each token
+constexpr Duration kDiskPatience = 250ms;
 constexpr Duration kCloseWithin = 2s;
 constexpr Duration kDay = 24h;
 constexpr uint64_t kFilesInFullLog = 256;
@@ -59,8 +60,26 @@ AccessLog::Statement::Statement(AccessLog& log, const Caller& caller, std::strin
   if (log_.bytes_max_ == 0) return;
   details_["statement"] = without_secrets(text);
   if (!parameters.empty()) details_["parameters"] = without_secrets(parameters);
+  boost::json::object if_crashed = details_;
+  if_crashed["error"] = "the node crashed";
+  id_ = log_.note_begun({caller.token, log_.line_of(caller, "statement", if_crashed)});
   const std::scoped_lock lock(log_.statements_mutex_);
   log_.statements_.insert(this);
+}
+
+// A disk that hangs delays only the statements of its first moment.
+void AccessLog::Statement::await_noted() const {
+  std::unique_lock lock(log_.waiting_mutex_);
+  const Duration since = log_.writing_since_.value_or(monotonic_now());
+  log_.has_noted_.wait_for(lock, since + kDiskPatience - monotonic_now(),
+                           [this] { return log_.noted_through_id_ >= id_; });
+}
+
+uint64_t AccessLog::note_begun(BegunStatements::Line line) {
+  const std::scoped_lock lock(waiting_mutex_);
+  begun_[++last_id_] = std::move(line);
+  has_waiting_.notify_one();
+  return last_id_;
 }
 
 // What looks like a secret must not be logged, yet may spell what is read, alone or as a key.
@@ -86,7 +105,7 @@ void AccessLog::Statement::write(const Status& outcome) {
   details_["rows"] = rows_.load();
   details_["ms"] = (monotonic_now() - began_at_) / 1ms;
   if (!outcome.ok()) details_["error"] = safe_text(message_of(outcome));
-  log_.add_whole(caller_, "statement", std::exchange(details_, {}));
+  log_.add_whole(caller_, "statement", std::exchange(details_, {}), id_);
 }
 
 AccessLog::AccessLog(FileSystem& fs, std::string folder, std::string node, uint64_t bytes_max)
@@ -105,9 +124,8 @@ void AccessLog::add(const Caller& caller, std::string_view event,
   add_whole(caller, event, safe);
 }
 
-void AccessLog::add_whole(const Caller& caller, std::string_view event,
-                          const boost::json::object& details) {
-  if (bytes_max_ == 0) return;
+std::string AccessLog::line_of(const Caller& caller, std::string_view event,
+                               const boost::json::object& details) const {
   boost::json::object entry{{"time", spell_time(absl::Now())},
                             {"node", node_},
                             {"event", event},
@@ -115,8 +133,16 @@ void AccessLog::add_whole(const Caller& caller, std::string_view event,
                             {"address", caller.address},
                             {"protocol", caller.protocol}};
   for (const auto& [name, value] : details) entry[name] = value;
-  const std::string line = serialize(entry) + '\n';
+  return serialize(entry) + '\n';
+}
+
+void AccessLog::add_whole(const Caller& caller, std::string_view event,
+                          const boost::json::object& details, std::optional<uint64_t> statement) {
+  if (bytes_max_ == 0) return;
+  const std::string line = line_of(caller, event, details);
   const std::scoped_lock lock(waiting_mutex_);
+  // So a disk that hangs costs no more memory than the waiting lines.
+  if (statement && begun_.erase(*statement) == 0) ended_.push_back(*statement);
   if (waiting_.empty()) has_waiting_.notify_one();
   if (std::string& lines = waiting_[caller.token]; lines.size() < kWaitingBytesMax) {
     lines += line;
@@ -156,7 +182,7 @@ void AccessLog::close() {
   const auto is_written = [this] {
     const std::scoped_lock lock(waiting_mutex_);
     if (!std::exchange(is_closing_, true)) has_waiting_.notify_one();
-    return waiting_.empty() && writers_ == 0;
+    return waiting_.empty() && !writing_since_;
   };
   for (const Duration end = monotonic_now() + kCloseWithin;
        !is_written() && monotonic_now() < end;) {
@@ -172,8 +198,9 @@ void AccessLog::add_attempt(const Caller& caller, const std::string& request,
 
 void AccessLog::keep_writing(const std::stop_token& stop) {
   std::unique_lock lock(waiting_mutex_);
-  while (has_waiting_.wait(lock, stop, [&] { return !waiting_.empty(); })) {
-    has_waiting_.wait_for(lock, stop, kWriteEvery, [this] { return is_closing_; });
+  while (has_waiting_.wait(lock, stop, [this] { return has_work(); })) {
+    has_waiting_.wait_for(lock, stop, kWriteEvery,
+                          [this] { return is_closing_ || !begun_.empty(); });
     lock.unlock();
     write_waiting();
     lock.lock();
@@ -184,7 +211,10 @@ void AccessLog::write_waiting() {
   const std::scoped_lock writing(files_mutex_);
   std::unique_lock lock(waiting_mutex_);
   const auto waiting = std::exchange(waiting_, {});
-  ++writers_;
+  const BegunStatements::Lines begun = std::exchange(begun_, {});
+  const std::vector<uint64_t> ended = std::exchange(ended_, {});
+  const uint64_t last_id = last_id_;
+  writing_since_ = monotonic_now();
   lock.unlock();
   Status written;
   for (const auto& [token, lines] : waiting) {
@@ -197,8 +227,15 @@ void AccessLog::write_waiting() {
       rest.remove_prefix(some.size());
     }
   }
+  if (!begun.empty() || !ended.empty()) {
+    // What an earlier process left in that file must be logged first.
+    const Status found = find_files();
+    written.Update(found.ok() ? under_way_.update(begun, ended) : found);
+  }
   lock.lock();
-  --writers_;
+  writing_since_.reset();
+  noted_through_id_ = last_id;
+  has_noted_.notify_all();
   if (!waiting.empty()) written_ = written;
 }
 
@@ -221,7 +258,15 @@ Status AccessLog::find_files() {
     files.bytes += files.bytes_by_number[number] = bytes;
   }
   files_ = std::move(found);
-  return ok();
+  Status logged = log_left_over();
+  if (!logged.ok()) files_.reset();
+  return logged;
+}
+
+Status AccessLog::log_left_over() {
+  WEIR_ASSIGN(const BegunStatements::Lines lines, under_way_.read_left_over());
+  for (const auto& [id, line] : lines) WEIR_TRY(append(line.token, line.text));
+  return lines.empty() ? ok() : under_way_.update({}, {});
 }
 
 Status AccessLog::append(const std::string& token, std::string_view lines) {

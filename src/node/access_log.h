@@ -15,15 +15,18 @@
 #include "base/alarm.h"
 #include "base/file_system.h"
 #include "net/http.h"
+#include "node/begun_statements.h"
 
 namespace weir {
 
-// Thread-safe. It never holds a request up, and counts the lines that its disk did not take.
+// Thread-safe. A slow disk holds a request up only for a moment. It counts the lines that its disk
+// did not take.
 class AccessLog {
  public:
   static constexpr size_t kTextBytesMax = 4096;
 
-  // A statement under way, which is logged once: at its `end`, or when the log is closed.
+  // A statement under way, which is logged once: at its `end`, when the log is closed, or by the
+  // next process after a crash.
   class Statement {
    public:
     // These texts are logged whole, since any part of them may say what was read.
@@ -34,6 +37,8 @@ class AccessLog {
 
     // Refuses a statement that the log cannot show, which must then not run.
     const Status& check_is_shown() const { return is_shown_; }
+    // Call it before any of the answer leaves. From then on a crash cannot hide the statement.
+    void await_noted() const;
     void count(uint64_t rows) { rows_ += rows; }
     void end(const Status& outcome);
 
@@ -46,6 +51,7 @@ class AccessLog {
     AccessLog& log_;
     const Caller& caller_;
     const Duration began_at_ = monotonic_now();
+    uint64_t id_ = 0;
     Status is_shown_;
     boost::json::object details_;
     std::atomic<uint64_t> rows_ = 0;
@@ -74,12 +80,18 @@ class AccessLog {
     bool may_append = false;  // the last is known to end with a whole line
   };
 
-  void add_whole(const Caller& caller, std::string_view event, const boost::json::object& details);
+  std::string line_of(const Caller& caller, std::string_view event,
+                      const boost::json::object& details) const;
+  void add_whole(const Caller& caller, std::string_view event, const boost::json::object& details,
+                 std::optional<uint64_t> statement = {});
+  uint64_t note_begun(BegunStatements::Line line);
+  bool has_work() const { return !waiting_.empty() || !begun_.empty(); }
   bool reaches_back_a_day(const std::string& token, const Files& files) const;
   std::string path_of(const std::string& token, uint64_t number) const;
   void keep_writing(const std::stop_token& stop);
   void write_waiting();
   Status find_files();
+  Status log_left_over();
   Status append(const std::string& token, std::string_view lines);
   Status make_room();
 
@@ -95,13 +107,19 @@ class AccessLog {
   std::mutex waiting_mutex_;
   std::condition_variable_any has_waiting_;
   std::map<std::string, std::string> waiting_;  // by token
+  BegunStatements::Lines begun_;
+  std::vector<uint64_t> ended_;  // the statements whose lines are waiting
+  uint64_t last_id_ = 0;
+  uint64_t noted_through_id_ = 0;
+  std::optional<Duration> writing_since_;
+  std::condition_variable has_noted_;
   bool is_closing_ = false;
-  size_t writers_ = 0;  // that have taken lines from there
   std::map<std::string, Duration> flooded_at_;
   Status written_;  // the lines that were last taken
 
   std::mutex files_mutex_;
   std::optional<std::map<std::string, Files>> files_;  // by token
+  BegunStatements under_way_{fs_, folder_ + "/under-way"};
   std::jthread writer_;
 };
 

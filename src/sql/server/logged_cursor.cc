@@ -22,6 +22,7 @@ class LoggedCursor final : public Cursor {
   Status begin(absl::FunctionRef<Result<std::unique_ptr<Cursor>>()> open) {
     Result<std::unique_ptr<Cursor>> opened =
         entry_.check_is_shown().ok() ? open() : entry_.check_is_shown();
+    entry_.await_noted();
     if (!opened.ok()) entry_.end(opened.status());
     WEIR_ASSIGN(cursor_, std::move(opened));
     return ok();
