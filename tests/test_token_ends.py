@@ -93,6 +93,18 @@ def test_one_clock_neither_ends_a_token_nor_revives_it(cluster, tmp_path, site):
     assert node.get("/status", token=token).status == 401
 
 
+def test_a_step_of_its_own_clock_counts_at_once_on_a_node_that_has_run_for_a_while(
+    cluster, tmp_path
+):
+    node = cluster.office[0]
+    token = add(node, "guest", "--expires", "30m")
+    clocks = Clocks([node], tmp_path)
+    settled_at = time.monotonic() + 3
+    wait_until(lambda: final_status(node, token) == 200 and time.monotonic() > settled_at)
+    clocks.set([node], 3600)
+    assert node.get("/status", token=token).status == 503
+
+
 def test_a_start_under_fast_clocks_ends_no_token(cluster, tmp_path):
     node = cluster.office[0]
     tokens = [add(node, f"{role}s", "--expires", "30d", role=role) for role in ("read", "admin")]

@@ -1,7 +1,6 @@
 #include "node/token_routes.h"
 
 #include <absl/strings/str_split.h>
-#include <absl/time/clock.h>
 
 #include <boost/locale/encoding_utf.hpp>
 
@@ -23,7 +22,8 @@ Result<std::vector<std::string>> list_in(const HttpRequest& request, const std::
 }
 
 Result<int64_t> read_expiry(const std::string& text) {
-  const int64_t now_ns = absl::ToUnixSeconds(absl::Now() + absl::Seconds(1)) * 1'000'000'000;
+  const Duration now = std::chrono::system_clock::now().time_since_epoch();
+  const int64_t now_ns = Duration(std::chrono::floor<std::chrono::seconds>(now) + 1s).count();
   const Result<Duration> length = parse_duration(text);
   Result<int64_t> time_ns =
       length.ok() ? add_saturating(now_ns, length->count())

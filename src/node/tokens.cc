@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
-#include <absl/time/clock.h>
 #include <fmt/ranges.h>
 #include <openssl/evp.h>
 
@@ -184,7 +183,9 @@ Status TokenTable::standing_of(const TokenRecord& token) const {
     return unavailable("this node has heard no peer's clock, so the token '{}' may have expired",
                        token.name);
   const bool site_says_so = token.is_due_at(site_ns_);
-  if (!site_says_so && !token.is_due_at(absl::GetCurrentTimeNanos())) return ok();
+  // Abseil's clock would notice a step only after up to 2 s.
+  const Duration own_time = std::chrono::system_clock::now().time_since_epoch();
+  if (!site_says_so && !token.is_due_at(own_time.count())) return ok();
   return unavailable("the time of the token '{}' is over by {}", token.name,
                      site_says_so ? "this site's clocks" : "this node's clock");
 }
