@@ -209,7 +209,12 @@ def test_a_slow_reader_keeps_no_memory_from_others_past_its_time_limit(start_clu
     wide_rows = "SELECT repeat('x', 15000000) FROM range({})".format
     with contextlib.ExitStack() as stack:
         if port == "http":
-            assert stack.enter_context(post_raw(node, wide_rows(4))).recv(12) == b"HTTP/1.1 200"
+            # On a busy machine, the time limit may come before the first row.
+            wait_until(
+                lambda: stack.enter_context(post_raw(node, wide_rows(4))).recv(12)
+                == b"HTTP/1.1 200",
+                "a reader that holds rows",
+            )
         else:
             slow = stack.enter_context(contextlib.closing(psycopg.connect(node.pg))).pgconn
             slow.send_query(wide_rows(4).encode())
