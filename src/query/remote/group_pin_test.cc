@@ -21,17 +21,18 @@ const Chain& uneven_chain() {
 struct GroupPinTest : testing::Test {
   static constexpr int kSources = 40;
 
-  std::vector<std::unique_ptr<RemoteSnapshot>> pin_for(const std::string& key) {
+  std::vector<std::unique_ptr<RemoteSnapshot>> pin_for(const std::string& key,
+                                                       int sources = kSources) {
     PinsRequest wanted{.common = {.lease = 10min,
                                   .names = NamesWanted{.match = {.keys = {{key}}}},
                                   .early_scan = ScanRequest{.wanted_cells = 1},
                                   .is_only_scan = true}};
-    for (int source = 0; source < kSources; ++source) {
+    for (int source = 0; source < sources; ++source) {
       wanted.sources.push_back({std::to_string(source)});
     }
     std::vector<std::unique_ptr<RemoteSnapshot>> snapshots;
     for (GroupPin& pin :
-         pin_in_groups(links, std::vector(kSources, &std::as_const(location)), wanted)) {
+         pin_in_groups(links, std::vector(sources, &std::as_const(location)), wanted)) {
       if (!pin.pinned) continue;
       snapshots.push_back(RemoteSnapshot::adopt(links, location, wanted.common, std::move(pin)));
     }
@@ -90,6 +91,20 @@ TEST_F(GroupPinTest, ManySourcesThatTwoNodesRefuseGoToTheThirdTogether) {
   first.gated = second.gated = true;
   EXPECT_EQ(pin_for("short").size(), kSources);
   EXPECT_EQ(first.pin_count + second.pin_count + third.pin_count, 3 * kSources);
+}
+
+TEST_F(GroupPinTest, AFewThatHaveTakenLongAreLeftToBePinnedOneByOne) {
+  first.gated = true;
+  first.slowness = Impatience::kWaitMax * 2 / 3;
+  EXPECT_EQ(pin_for("short", 2).size(), 0);
+  EXPECT_EQ(second.pin_count, 0);
+}
+
+TEST_F(GroupPinTest, AnImpatientStatementDoesNotWaitForTheirAnswer) {
+  location.replicas.pop_back();
+  first.slowness = Impatience::kWaitMax * 3 / 2;
+  links.impatience().begin(std::set<std::string>());
+  EXPECT_EQ(pin_for("short", 2).size(), 0);
 }
 
 // Its pins end when the test says so, each with its own number as the newest position.

@@ -25,6 +25,11 @@ class Impatience {
     outcome_ = ok();
   }
 
+  bool is_patient() {
+    const std::scoped_lock lock(mutex_);
+    return !slow_sources_;
+  }
+
   // Once the statement has given up, this is `kAborted`, with the source's name as its message.
   Status check(const std::string& source, Duration has_waited = {}) {
     const std::scoped_lock lock(mutex_);

@@ -61,10 +61,11 @@ class ReplicaLinks {
     return reply_to<Reply>(call(url, request, patience));
   }
   template <class Reply>
-  static Result<Reply> reply_to(Result<Call> call) {
+  static Result<Reply> reply_to(
+      Result<Call> call, absl::FunctionRef<Status()> may_wait = [] { return ok(); }) {
     WEIR_ASSIGN(Call answer, std::move(call));
     Frame frame;
-    WEIR_TRY(answer.next(frame));
+    WEIR_TRY(answer.next(frame, may_wait));
     return tagged::decode<Reply>(frame.body);
   }
 
