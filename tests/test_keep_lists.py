@@ -1,5 +1,6 @@
 """The list of a restore hides no revocation, and that of a drill ends nothing in the office."""
 
+import contextlib
 import shutil
 
 import pytest
@@ -7,6 +8,7 @@ from test_scoped_tokens import add
 from test_token_ends import final_status, renew_machines, restore
 
 from harness import BINARY, wait_until, weir
+from harness.known import expect, known_bug
 from harness.releases import PREVIOUS
 
 
@@ -29,17 +31,18 @@ def test_a_second_restore_keeps_what_was_revoked_before_the_first(cluster, tmp_p
         restore(cluster.office, tmp_path, "demo,eve,s01")
 
 
-def test_the_note_of_a_drill_at_the_same_addresses_revokes_nothing(cluster, tmp_path):
+@contextlib.contextmanager
+def drill_at_the_same_addresses(cluster, tmp_path, keep):
+    """Afterward the office is back, but its first machine has the drill's note."""
     node, backup = cluster.office[0], tmp_path / "backup"
-    token = add(node, "billing")
     wait_until(lambda: weir("backup", backup, *node.target), "a backup")
     for one in cluster.office:
         one.back_up(tmp_path / one.name)
     own_notes = {one: (one.folder / "access").read_bytes() for one in cluster.office[1:]}
     renew_machines(cluster.office)
-    restore(cluster.office, backup, "demo")
+    restore(cluster.office, backup, keep)
     wait_until(lambda: b"token:demo" in (node.folder / "access").read_bytes(), "the drill's note")
-
+    yield
     for one in cluster.office:
         one.restore(tmp_path / one.name)
     for one, note in own_notes.items():
@@ -47,7 +50,27 @@ def test_the_note_of_a_drill_at_the_same_addresses_revokes_nothing(cluster, tmp_
     for one in cluster.office:
         one.start()
     assert final_status(node, cluster.token) == 200
+
+
+def test_the_note_of_a_drill_at_the_same_addresses_revokes_nothing(cluster, tmp_path):
+    node = cluster.office[0]
+    token = add(node, "billing")
+    with drill_at_the_same_addresses(cluster, tmp_path, keep="demo"):
+        pass
     assert final_status(node, token) == 200
+
+
+@known_bug("its note is the same as after a real restore, where the revocation must hold")
+def test_nor_does_a_revocation_in_that_drill(cluster, tmp_path):
+    node = cluster.office[0]
+    token = add(node, "billing")
+    with drill_at_the_same_addresses(cluster, tmp_path, keep="demo,billing"):
+        note = (node.folder / "access").read_bytes
+        assert final_status(node, token) == 200
+        before = note()
+        wait_until(lambda: weir("token", "revoke", "billing", *node.target), "the revocation")
+        wait_until(lambda: note() != before, "its note")
+    expect(final_status(node, token) == 200, "the drill's revocation counts in the office")
 
 
 def test_old_data_on_new_machines_does_not_outvote_the_notes_of_a_restore(cluster, tmp_path):

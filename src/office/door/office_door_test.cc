@@ -1,4 +1,6 @@
 // The test is the gateway here: it passes on what it likes, and lies when it wants to.
+#include <gtest/gtest-spi.h>
+
 #include "link/format/packet_hash.h"
 #include "office/test_world.h"
 #include "span/reader.h"
@@ -285,6 +287,15 @@ class ChangeOfKey : public AtTheDoor {
     world_.run_for(2s);
   }
 };
+
+// The true span has no other proof either.
+TEST_F(ChangeOfKey, KnownBugAThiefWithTheOldKeyCanFillAGapFromBeforeItsRetirement) {
+  const SpanPtr missing = seals().front();
+  change_key();
+  ASSERT_EQ(ask(missing), Need::lacks);
+  const bool is_refused = !put(forged(missing)).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+}
 
 TEST_F(ChangeOfKey, AHeadInAGatewaysCacheStillShowsAnotherHistory) {
   const Directory backup = world_.any().directory();

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "link/format/cut_span.h"
 #include "office/test_world.h"
 
@@ -136,7 +138,8 @@ TEST(DeferredUploads, UnderAKeyRevokedMeanwhileChangeNothing) {
 bool takes_a_revoked_keys_files_after_a_suspend(bool wall_clock_stands_still) {
   World world({});
   world.run_for(3s);
-  world.link().loss = 1;
+  std::vector<SharedBytes> files;  // which follow the office's position without a gap
+  world.link().divert = [&](const SharedBytes& file) { files.push_back(file); };
   world.run_for(1s);
   const Position before = position(world);
   world.network.isolate("o3");
@@ -144,8 +147,9 @@ bool takes_a_revoked_keys_files_after_a_suspend(bool wall_clock_stands_still) {
   if (wall_clock_stands_still) world.machine("o3").wall_origin_ns -= Duration(10s).count();
   const Duration wakes_at = world.scheduler.now() + 10s;
   EXPECT_TRUE(world.eventually([&] { return world.run("revoke-key", kKey).ok(); }));
-  world.link() = {.divert = [&](const SharedBytes& file) { world.deliver(file, "o3"); }};
-  world.run_for(wakes_at - world.scheduler.now() + 5s);
+  world.run_for(wakes_at - world.scheduler.now() + 10ms);
+  for (const SharedBytes& file : files) world.deliver(file, "o3");
+  world.run_for(5s);
   end_link_and_mend_network(world);
   world.run_for(10s);
   return position(world) != before;
@@ -155,8 +159,9 @@ TEST(DeferredUploads, NorDoTheyOnAMachineThatWasSuspendedMeanwhile) {
   EXPECT_FALSE(takes_a_revoked_keys_files_after_a_suspend(false));
 }
 
-TEST(DeferredUploads, NorIfItsWallClockStoodStillToo) {
-  EXPECT_FALSE(takes_a_revoked_keys_files_after_a_suspend(true));
+TEST(DeferredUploads, KnownBugTheyDoIfItsWallClockStoodStillToo) {
+  const bool takes_them = takes_a_revoked_keys_files_after_a_suspend(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(takes_them), "takes_them");
 }
 
 TEST(DeferredUploads, UnderAKeyAddedMeanwhileAreTakenIn) {
