@@ -2,6 +2,8 @@
 
 #include <boost/locale/encoding_utf.hpp>
 
+#include "office/lineage/given_up.h"
+
 namespace weir::office {
 namespace {
 
@@ -95,13 +97,15 @@ Inlet::Route Inlet::route(const SpanQuestion& question) {
   const std::optional<ForkWatch::Claim> claim = forks.judge(origin);
   if (mode_ == Mode::closed || !claim) return {Holding::waits};
   const bool is_own = claim == ForkWatch::Claim::own && !histories_.is_stray(span);
-  if (is_own && mode_ == Mode::open) return {holding_in_store(span)};
+  const bool is_given_up =
+      !(is_own && store_wants(span)) && fills_a_given_up_gap(store_, span.range, is_own);
+  if (is_own && mode_ == Mode::open && !is_given_up) return {holding_in_store(span)};
   // A ruling may yet send a held span to the pool, but not one that is only in memory.
   const bool is_stored =
       is_own ? !store_wants(span) &&
                    (span.kind == SpanKind::sealed || span.range.last <= store_.applied().position)
              : forks.store_has(span, origin);
-  if (is_stored || pooled_.contains(span) || histories_.pool().has_synced(span))
+  if ((is_stored && !is_given_up) || pooled_.contains(span) || histories_.pool().has_synced(span))
     return {Holding::has};
   return {is_own || histories_.admits_others() ? Holding::lacks : Holding::waits, true};
 }
@@ -224,7 +228,8 @@ Result<Holding> Inlet::note_verdict(const SpanQuestion& of, const Result<Verdict
   if (*verdict != Verdict::discard)
     (span.kind == SpanKind::live ? live_bytes_ : sealed_bytes_) += span.size_bytes;
   // An earlier era may have taken a part, and the newest then needs it too.
-  if (!store_wants(span)) return Holding::has;
+  if (!store_wants(span))
+    return fills_a_given_up_gap(store_, span.range, true) ? Holding::waits : Holding::has;
   if (*verdict != Verdict::discard) return Holding::waits;
   Status refusal = no_space("{} has no room for more spans behind its gap", store_.source());
   if (span.kind == SpanKind::sealed) {

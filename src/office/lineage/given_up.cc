@@ -1,0 +1,31 @@
+#include "office/lineage/given_up.h"
+
+#include <algorithm>
+
+#include "store/lineage/history.h"
+
+namespace weir::office {
+
+bool fills_a_given_up_gap(const OfficeStore& store, Range range, bool is_own) {
+  const storage::History& history = store.history();
+  const std::vector<LineageBreak>& breaks = store.breaks();
+  const auto era_after = [&](size_t index) -> const storage::Era& {
+    return history.ingesters()[index + 1]->era();
+  };
+  for (size_t gap = history.first_kept_era(); gap < breaks.size(); ++gap) {
+    const LineageBreak& facts = breaks[gap];
+    Range part{std::max(range.after, facts.old_last), std::min(range.last, facts.new_after)};
+    if (!storage::goes_on_past_a_gap(facts) || era_after(gap).floor().position() > facts.new_after)
+      continue;
+    if (is_own) part.last = std::min(part.last, history.shared_with_newest(gap + 1));
+    bool is_shown = part.after >= part.last;
+    for (size_t later = gap + 1; later < breaks.size() && !is_shown; ++later) {
+      const Range read{breaks[later].new_after, era_after(later).read_through()};
+      is_shown = (is_own || breaks[later].admitted) && read.covers(part);
+    }
+    if (!is_shown) return true;
+  }
+  return false;
+}
+
+}  // namespace weir::office

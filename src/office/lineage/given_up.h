@@ -1,0 +1,12 @@
+// Gaps that a ruling has given up. A span of one may yet come, and is then the last copy.
+#pragma once
+
+#include "store/office_store.h"
+
+namespace weir::office {
+
+// Whether a span of `range` may have samples of such a gap that the store shows nowhere, and that
+// have not expired. `is_own`: it is of the history that is followed.
+bool fills_a_given_up_gap(const OfficeStore& store, Range range, bool is_own);
+
+}  // namespace weir::office
