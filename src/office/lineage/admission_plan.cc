@@ -29,6 +29,7 @@ struct LeftSpan {
 struct Run {
   LeftSpan first;
   Boundary last;
+  int64_t rank_ns = 0;
 };
 
 class Planner {
@@ -58,7 +59,7 @@ class Planner {
     }
     std::erase_if(unshown, [this](const LeftSpan& span) { return has_expired(span.header); });
     WEIR_ASSIGN(std::vector<Run> runs, runs_of(std::move(unshown)));
-    std::ranges::stable_sort(runs, std::greater(), [](const Run& run) { return run.last.wall_ns; });
+    put_newest_first(runs);
     runs.resize(std::min(runs.size(), kRunsMax));
     for (const Run& run : runs) {
       WEIR_ASSIGN(LineageBreak facts, break_before(run));
@@ -141,6 +142,31 @@ class Planner {
     const auto claim = std::ranges::find_if(
         claims_, [&](const Claim& one) { return one.proved.contains(run.last.landmark()); });
     return claim == claims_.end() ? nullptr : &*claim;
+  }
+
+  // The first to be admitted wins. Within one history positions tell the order, whatever its clocks
+  // have said.
+  void put_newest_first(std::vector<Run>& runs) const {
+    std::vector<const Claim*> claims;
+    for (const Run& run : runs) claims.push_back(claim_to(run));
+    const auto follows = [&](size_t later, size_t earlier) {
+      if (claims[later] == nullptr || claims[earlier] == nullptr) return false;
+      const Descent& history = claims[later]->history;
+      return runs[later].last.position > runs[earlier].last.position &&
+             std::ranges::count(history.epochs, newest_epoch(claims[earlier]->history),
+                                &Epoch::id) > 0 &&
+             !history.contradicts(claims[earlier]->history);
+    };
+    for (size_t one = 0; one < runs.size(); ++one) {
+      runs[one].rank_ns = runs[one].last.wall_ns;
+      for (size_t other = 0; other < runs.size(); ++other) {
+        if (follows(one, other))
+          runs[one].rank_ns = std::max(runs[one].rank_ns, runs[other].last.wall_ns);
+      }
+    }
+    std::ranges::stable_sort(runs, std::greater(), [](const Run& run) {
+      return std::pair(run.rank_ns, run.last.position);
+    });
   }
 
   Result<EraPosition> last_shared_by(const Run& run) const {

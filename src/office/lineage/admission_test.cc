@@ -204,6 +204,66 @@ TEST_F(Admitting, TicksWhoseSeriesWasNewInTheGapOfADeadPlant) {
   expect_those_ticks_to_show();
 }
 
+TEST_F(Admitting, RunsOfOneHistoryRankByPositionThoughItsClockWentBack) {
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(2s);
+  world.plant().machine().wall_origin_ns += Duration(5min).count();
+  world.link().divert = [this](const SharedBytes& file) { late.push_back(file); };
+  world.run_for(2s);
+  world.link().divert = [](const SharedBytes&) {};
+  world.plant().machine().wall_origin_ns -= Duration(5min).count();
+  world.run_for(40s);
+  hold_up_the_last_files(2s);
+  world.start_plant("s01", backup);
+  follow_the_new_plant();
+  world.run_for(10s);
+  deliver(late);
+  admit_all();
+  std::vector<Position> starts;
+  for (const LineageBreak& facts : world.office("o1").replica("s01")->store().breaks()) {
+    if (facts.admitted) starts.push_back(facts.new_after);
+  }
+  ASSERT_GE(starts.size(), 2);
+  EXPECT_TRUE(std::ranges::is_sorted(starts, std::greater()));
+}
+
+class FilesOfAGivenUpGap : public Admitting {
+ protected:
+  FilesOfAGivenUpGap() {
+    heard = world.plant().store().position();
+    world.link().divert = [this](const SharedBytes& file) { late.push_back(file); };
+    world.run_for(40s);
+    world.link().divert = {};
+    EXPECT_TRUE(world.reaches(ChainState::halted));
+    world.run_for(3s);
+    lose_the_plant();
+    world.run_for(15s);
+  }
+
+  void expect_them_to_show() {
+    world.run_for(15s);
+    deliver(late);
+    admit_all();
+    expect_it_to_outlast_faults(saved_after(heard));
+    deliver(late);
+    world.run_for(15s);
+    EXPECT_FALSE(has_alarm(world, "spans_left_out"));
+  }
+
+  Position heard;
+};
+
+TEST_F(FilesOfAGivenUpGap, OfADeadPlantComeToShow) {
+  while (rule(world, "new-lineage", "needless-loss").ok()) world.run_for(3s);
+  expect_them_to_show();
+}
+
+TEST_F(FilesOfAGivenUpGap, OfARebuiltPlantComeToShow) {
+  rebuild_the_plant();
+  ASSERT_EQ(rule(world, "new-lineage", "old-gap"), ok());
+  expect_them_to_show();
+}
+
 TEST_F(Admitting, OneOfTwoThirdHistoriesByItsLastPosition) {
   const std::vector<SpanPtr> backup = world.plant().history();
   std::vector<TestPlant*> plants;

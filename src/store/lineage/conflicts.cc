@@ -52,6 +52,7 @@ struct Seam {
   SeamPlace place;
   Selection reach;  // the times of its spans' rows, and no series
   Stretch::Expired expired;
+  bool has_later_runs = false;
 };
 
 bool is_of(const Seam& seam, const Piece& piece) {
@@ -131,7 +132,9 @@ std::shared_ptr<SnapshotParts> Finder::since_the_partings() const {
 
 Status Finder::compare(const Selection& selection,
                        absl::FunctionRef<Status(const Conflict&)> take) {
-  // The usual reading, and then one for each seam.
+  // The usual reading, and then two for each seam: with it ranked at its parting, and with it
+  // last. An admitted run is not known to be later than a seam, so it settles none of its
+  // conflicts.
   std::vector<Cursor> cursors;
   const std::shared_ptr<const SnapshotParts> usual = since_the_partings();
   cursors.emplace_back(Snapshot(usual, progress_), selection);
@@ -140,6 +143,14 @@ Status Finder::compare(const Selection& selection,
       WEIR_ASSIGN(seam.expired, parts_.eras[seam.era].stretch->expired(progress_));
     }
     auto other = std::make_shared<SnapshotParts>(*usual);
+    for (size_t era = seam.era + 1; era < other->eras.size(); ++era) {
+      if (!other->breaks[era - 1].facts.admitted) continue;
+      other->eras[era].stretch.reset();
+      other->eras[era].repeated = other->eras[era].limit;
+      seam.has_later_runs = true;
+    }
+    if (seam.has_later_runs)
+      cursors.emplace_back(Snapshot(std::make_shared<SnapshotParts>(*other), progress_), selection);
     other->eras[seam.era].stretch.reset();
     other->eras[seam.era].repeated = seam.place.shared;
     cursors.emplace_back(Snapshot(std::move(other), progress_), selection);
@@ -152,10 +163,11 @@ Status Finder::compare(const Selection& selection,
     }
     if (!next) return ok();
     const Sample shown = cursors.front().take(*next).first;
-    for (size_t i = 0; i < seams_.size(); ++i) {
-      const Seam& seam = seams_[i];
-      const auto [lost, position] = cursors[i + 1].take(*next);
-      if (are_alike(shown, lost)) continue;
+    auto cursor = std::next(cursors.begin());
+    for (const Seam& seam : seams_) {
+      const Sample winner = seam.has_later_runs ? (cursor++)->take(*next).first : shown;
+      const auto [lost, position] = (cursor++)->take(*next);
+      if (are_alike(winner, lost) || are_alike(shown, lost)) continue;
       if (lost.found && seam.expired(next->first, position - parts_.eras[seam.era].offset))
         continue;
       WEIR_TRY(

@@ -36,9 +36,15 @@ Result<Position> rank_of(const SnapshotParts& parts, size_t era, Position positi
 
 struct SeamJudge {
   Result<std::vector<size_t>> operator()(const Rows& rows) const;
+  // Whether the seam's own history had this shown position before it.
+  bool precedes(Position position) const {
+    return position <= place.parted ||
+           std::ranges::any_of(inherited, [&](Range run) { return run.has(position); });
+  }
 
   std::shared_ptr<const SnapshotParts> since;  // the earlier eras from the parting on
   SeamPlace place;
+  std::vector<Range> inherited;
   Position era_begins;
   Position limit;
   Stretch::Expired expired;
@@ -67,13 +73,13 @@ Result<std::vector<size_t>> SeamJudge::operator()(const Rows& rows) const {
     WEIR_TRY(versions.fill(old, none));
     for (size_t row = 0; row < old.size(); ++row) {
       const auto sample = is_rewritten.find({old.series[row], old.time_ns[row]});
-      if (sample != is_rewritten.end()) sample->second |= old.position[row] > place.parted;
+      if (sample != is_rewritten.end()) sample->second |= !precedes(old.position[row]);
     }
   }
   // Since the seam's own deletions rank at the parting, no reader applies them to its rows.
   std::vector<Deletion> deletions = deletions_of(*since, selection.series);
   std::erase_if(deletions, [&](const Deletion& deletion) {
-    return deletion.position <= place.parted ||
+    return precedes(deletion.position) ||
            deletion.position > era.shown(std::min(limit, place.end)) ||
            deletion.to_ns < selection.from_ns || deletion.from_ns > selection.to_ns;
   });
@@ -109,8 +115,11 @@ std::optional<Doubt> find_seam(SnapshotParts& parts, const LineageBreak& facts) 
   EraPosition shared = last_shared(parts, facts, provable);
   era.repeated = std::max(era.repeated, shared.position);
   // What goes on from an admitted run ranks where that does.
+  std::vector<Range> inherited;
   while (shared.era > 0 && parts.breaks.at(shared.era - 1).facts.admitted) {
-    const LineageBreak& earlier = parts.breaks[shared.era - 1].facts;
+    const auto& [begins, earlier] = parts.breaks[shared.era - 1];
+    const EraView& run = parts.eras[shared.era];
+    inherited.push_back({begins, run.shown(std::min(shared.position, run.limit))});
     shared = {earlier.shared_era, earlier.shared_through};
   }
   const EraView& parent = parts.eras.at(shared.era);
@@ -141,7 +150,8 @@ std::optional<Doubt> find_seam(SnapshotParts& parts, const LineageBreak& facts) 
                .last_shown = last_shown,
                .era_begins = parts.breaks.back().position,
                .offset = era.offset,
-               .stretch = {.through = through}};
+               .stretch = {.through = through},
+               .inherited = std::move(inherited)};
 }
 
 struct SeamFinder::Walk {
@@ -263,6 +273,7 @@ Result<RowJudge> judge_of_seam(const SnapshotParts& parts, const Doubt& doubt,
   };
   return SeamJudge{with_pieces(parts, is_earlier),
                    place,
+                   doubt.inherited,
                    doubt.era_begins,
                    limit,
                    std::move(expired),

@@ -1,4 +1,6 @@
 // Requests close to a parting, which the files alone cannot place before or after it.
+#include <gtest/gtest-spi.h>
+
 #include "store/lineage/history.h"
 #include "store/lineage/test_conflicts.h"
 #include "store/read/test_changes.h"
@@ -63,6 +65,70 @@ class Seam : public testing::Test {
   Node a{world, "a"};
   Node b{world, "b"};
 };
+
+class AdmittedRuns : public Seam {
+ protected:
+  // Of all that `run` has after that position, which the era `shared_era` shows.
+  void admit(Chain& run, Position after, uint64_t shared_era = 0) {
+    run.add({.closes_seal = true});
+    ASSERT_EQ(a.start_lineage({.old_last = a.store->applied().position,
+                               .lineage = run.lineage(),
+                               .new_after = after,
+                               .shared_through = after,
+                               .shared_era = shared_era,
+                               .doubted_through = after,
+                               .log_time = run.last().log_time,
+                               .seam = SeamBounds{run.last().position, true},
+                               .hides_earlier_rows = true,
+                               .admitted = AdmittedRun{.shared_series = 1}}),
+              ok());
+    for (const auto& tick : run.live) {
+      if (tick->header().after.position >= after) a.offer(tick);
+    }
+  }
+
+  void admit_two_lots(const Tick& first, const Tick& second) {
+    old.add({.writes = {{"valve", 20}}});
+    a.offer(old.live);
+    copy.add(first);
+    admit(copy, parted);
+    const Position lot = copy.last().position;
+    copy.add(second);
+    admit(copy, lot, 1);
+  }
+};
+
+TEST_F(AdmittedRuns, ALaterLotOfOneHistoryCorrectsAnEarlierOne) {
+  admit_two_lots(write(1), write(2));
+  EXPECT_EQ(value(), 2);
+  EXPECT_EQ(conflicts(), Conflicts{});
+}
+
+TEST_F(AdmittedRuns, AndWritesWhatThatHasDeleted) {
+  admit_two_lots(deleting(), write(2));
+  EXPECT_EQ(value(), 2);
+}
+
+TEST_F(AdmittedRuns, KnownBugItsDeleteLosesToAnEarlierOne) {
+  admit_two_lots(write(1), deleting());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value(), std::nullopt), "nullopt");
+  EXPECT_EQ(conflicts(), Conflicts{"valve at 1: 1 over a delete"});
+}
+
+TEST_F(AdmittedRuns, OneSettlesNoConflictOfAnother) {
+  old.add(write(1));
+  Chain late_copy = old;
+  late_copy.random.seed(8);
+  const Position late_parting = old.last().position;
+  old.add({.writes = {{"valve", 20}}});
+  a.offer(old.live);
+  copy.add(write(3));
+  admit(copy, parted);
+  late_copy.add(write(2));
+  admit(late_copy, late_parting);
+  EXPECT_EQ(value(), 2);
+  EXPECT_EQ(conflicts(), Conflicts{"valve at 1: 2 over 3"});
+}
 
 // The copy's 5 may have been under way at the parting, or may be a request of its own.
 TEST_F(Seam, AnEqualValueJustAfterThePartingLosesAndIsListed) {
