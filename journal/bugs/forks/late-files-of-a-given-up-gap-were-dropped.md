@@ -4,4 +4,4 @@
 - **Showed as:** Files waited in a diode while a ruling gave up their gap. When they came, the office deleted them, with no row, no alarm and nothing to admit. They were the last copy.
 - **Cause:** A replica said that it had any span that its store did not want, or that lay before the end of an earlier history.
 - **Fix:** A span that reaches into such a gap goes to the pool, unless the store shows that part or it has expired. It raises `spans_left_out`, and can be admitted.
-- **Test:** `FilesOfAGivenUpGap.OfADeadPlantComeToShow` and `OfARebuiltPlantComeToShow`.
+- **Test:** `FilesOfAGivenUpGap.OfADeadPlantComeToShow`. `OfARebuiltPlantComeToShow` passes without the fix too: the second way has been shown only on real processes.
