@@ -172,13 +172,14 @@ void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool sil
   if (!is_offered) none_waited_at_ = facts.now;
   const bool spans_wait =
       is_offered && facts.now - std::max(none_waited_at_, facts.filled_at) < kGatewayBelievedFor;
-  // Nor does it in an outage that is too young to count as a silence.
+  // Nor does it in an outage that is too young to count as a silence, unless it is no longer sent.
   const std::optional<Manifest>& manifest = facts.hearing.newest();
   const bool files_pause =
       manifest && facts.now - facts.hearing.heard_at().value_or(started_) >
                       kFilesPauseAfter + 2 * (manifest->budget.tick + manifest->budget.pick_up);
-  const bool excused = silent || files_pause || spans_wait || facts.awaits_peers();
-  const Duration passed = excused ? 0s : std::min<Duration>(facts.now - last_seen_, 1s);
+  const bool excused = silent || spans_wait || facts.awaits_peers();
+  const Duration stopped = excused ? 0s : std::min<Duration>(facts.now - last_seen_, 1s);
+  const Duration passed = files_pause ? 0s : stopped;
   last_seen_ = facts.now;
   if (gaps.empty()) {
     first_gap_ = {};
@@ -193,7 +194,7 @@ void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool sil
   const bool shrank =
       first.after != first_gap_.after || first.last < first_gap_.last || missing < missing_min_;
   if (shrank) missing_min_ = missing;
-  stopped_for_ = first.after != first_gap_.after ? 0s : stopped_for_ + passed;
+  stopped_for_ = first.after != first_gap_.after ? 0s : stopped_for_ + stopped;
   first_gap_ = first;
   // A resend keeps its own pace, so the wait begins anew when one starts, moves on or ends.
   const bool resend_moved = manifest && manifest->resending != resending_;
