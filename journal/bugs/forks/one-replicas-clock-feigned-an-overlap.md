@@ -1,0 +1,9 @@
+# One replica's clock feigned an overlap
+
+**Found by** the simulator, in two of 400 worlds of forks. A ruling held that the two plants had run side by side, so the old history's values won, and the new plant's corrections were listed as conflicts.
+
+**Cause.** Each replica dates the old history's last write by its own clock. One that had restarted with a stepped clock erred by that step, and the ruling went by whichever replica came first.
+
+**Fix.** The ruling goes by the majority of the replicas.
+
+**Test.** `SuccessorAmong.OneReplicasClockNeitherFeignsAnOverlapNorHidesOne`.
