@@ -162,10 +162,15 @@ TEST(ResumedPlant, OneThatIsShownAndStillSendsIsNotGivenUpForTheDeadOne) {
   }));
   world.run_for(5s);
 
-  EXPECT_THAT(message_of(rule(world, "new-lineage", "old-gap,needless-loss")),
-              testing::HasSubstr("still being sent"));
-  ASSERT_TRUE(world.eventually([&] { return rule(world, "dismiss-fork").ok(); }));
+  // The dead one's files had ended, so the ruling keeps to the living plant and may admit those.
+  EXPECT_TRUE(world.chain().report.successor.value().contested);
+  ASSERT_EQ(rule(world, "new-lineage", "old-gap,needless-loss"), ok());
   EXPECT_TRUE(world.catches_up());
+  world.deliver(last_file);
+  world.run_for(15s);
+  EXPECT_EQ(world.chain().report.state, ChainState::live);
+  EXPECT_TRUE(world.catches_up());
+  EXPECT_THAT(world.any().directory().sources.at("s01").breaks, testing::IsEmpty());
 }
 
 TEST(ResumedPlant, OneThatRestsInsideAGapIsFoundByItsTime) {
