@@ -82,6 +82,21 @@ Position ForkWatch::parted_by() const {
   return parted;
 }
 
+// The store knows of no election in a range that it has given up, but the head that it follows
+// does.
+bool ForkWatch::parts_in_a_gap(const Head& head) const {
+  if (store_.breaks().empty() || (!fork_ && !is_choosing())) return false;
+  return std::ranges::any_of(heads_.all(), [&](const Head& stored) {
+    if (!stored.parting || stored.parting->era != store_.breaks().size() ||
+        stored.manifest.epochs.empty() || stored.manifest.lineage != head.manifest.lineage) {
+      return false;
+    }
+    return lacks_an_epoch(stored.manifest.epochs, head.manifest.epochs,
+                          stored.manifest.epochs.front().first,
+                          std::min(head.tip().position, stored.parting->shared.position));
+  });
+}
+
 void ForkWatch::stand(Head& head) {
   const Boundary& applied = store_.applied();
   const Manifest& manifest = head.manifest;
@@ -91,7 +106,7 @@ void ForkWatch::stand(Head& head) {
       parting.apart && parting.era < store_.breaks().size() &&
       parting.apart->position <= std::min(applied.position, store_.shared_with_newest(parting.era));
   head.is_off =
-      has_ruled_breaks() && (parting.from_newest || parts_before_a_gap ||
+      has_ruled_breaks() && (parting.from_newest || parts_before_a_gap || parts_in_a_gap(head) ||
                              store_.contradicts(manifest.lineage, manifest.epochs, comparable));
   head.own_from.reset();
   const auto is_its_own_from = [&](Position position) {

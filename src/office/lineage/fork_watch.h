@@ -107,6 +107,7 @@ class ForkWatch {
   void vouch_for_held(const Landmarks& ends);
   void vouch_for_held_runs();
   void vouch_for_headless_runs();
+  void credit_to_its_sender(const Head& rival);
   std::vector<SignedHead> heads_by_senders(const std::vector<const Head*>& old,
                                            const std::vector<const Head*>& others) const;
   std::vector<SignedHead> heads_by_hashes(const Head& old,
@@ -117,6 +118,7 @@ class ForkWatch {
   bool is_retired(uint64_t epoch, Position head) const;
   bool is_in_an_ended_era(uint64_t epoch) const;
   Position parted_by() const;
+  bool parts_in_a_gap(const Head& head) const;
   void stand(Head& head);
   void weigh(const Head& head);
   Claim claim_of(const Head& head) const;

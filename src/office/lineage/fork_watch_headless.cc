@@ -23,6 +23,14 @@ bool is_old_beside(const Descent& other, const Descent& old, const SpanOrigin& o
          lacks_an_epoch(other.epochs, {epoch, 1}, other.epochs.front().first, kNoEnd);
 }
 
+std::vector<const Head*> all_but(const std::vector<const Head*>& some, const Heads& heads) {
+  std::vector<const Head*> others;
+  for (const Head& head : heads.all()) {
+    if (std::ranges::count(some, &head) == 0) others.push_back(&head);
+  }
+  return others;
+}
+
 Descent within(const std::vector<Epoch>& epochs, Descent end) {
   const auto has_begun = [&](const Epoch& epoch) { return epoch.first <= end.head.position; };
   std::ranges::copy_if(epochs, std::back_inserter(end.epochs), has_begun);
@@ -44,22 +52,40 @@ void ForkWatch::vouch_for_headless_runs() {
     };
     for (const Descent& end : headless_ends(is_ours)) add(head_of(end));
   }
+  credit_to_its_sender(*other);
   const Head* old = own();
   if (old == nullptr) return;
   const std::vector<const Head*> along = heads_.along(*old);
-  std::vector<const Head*> others;
-  for (const Head& head : heads_.all()) {
-    if (std::ranges::count(along, &head) == 0) others.push_back(&head);
-  }
+  const std::vector<const Head*> others = all_but(along, heads_);
   std::vector<SignedHead> found = heads_by_senders(along, others);
   if (found.empty()) found = heads_by_hashes(*old, others);
   if (found.empty()) found = heads_by_place(*other, *old, others);
   for (SignedHead& head : found) add(std::move(head));
 }
 
+// The rival has what was sent in an epoch that no other history had.
+void ForkWatch::credit_to_its_sender(const Head& rival) {
+  const std::vector<const Head*> others = all_but(heads_.along(rival), heads_);
+  const Descent history = descent_of(rival.manifest);
+  const auto is_only_its_own = [&](uint64_t id) {
+    const auto epoch = std::ranges::find(history.epochs, id, &Epoch::id);
+    return epoch != history.epochs.end() && std::ranges::count(store_.epochs(), *epoch) == 0 &&
+           std::ranges::none_of(others, [&](const Head* other) {
+             return std::ranges::count(other->manifest.epochs, *epoch) > 0;
+           });
+  };
+  Landmarks& landmarks = std::ranges::find(heads_.all(), rival.id, &Head::id)->landmarks;
+  for (const auto& [last, origin] : senders_) {
+    if (origin.head < rival.tip() && !history.had_left(origin.epoch, origin.head.position) &&
+        tree_.spans().contains(last) && is_only_its_own(origin.epoch)) {
+      landmarks.insert(last);
+    }
+  }
+}
+
 // Unless there is a sign of a third history, a span that lies before the old one's end is that
-// one's in two places: before an election that both share, and beyond the end of a rival that is
-// being heard.
+// one's in two places: before an election or a boundary that both share, and beyond the end of a
+// rival that is being heard.
 std::vector<SignedHead> ForkWatch::heads_by_place(const Head& rival, const Head& old,
                                                   const std::vector<const Head*>& others) const {
   const auto is_a_third = [&](const Head* other) {
@@ -70,6 +96,10 @@ std::vector<SignedHead> ForkWatch::heads_by_place(const Head& rival, const Head&
   Position shared;
   for (const Epoch& epoch : old.manifest.epochs) {
     if (std::ranges::count(rival.manifest.epochs, epoch) > 0) shared = epoch.follows.position;
+  }
+  const Landmarks olds = tree_.proved_by(landmarks_of(heads_.along(old)));
+  for (const Landmark& landmark : tree_.proved_by(landmarks_of(heads_.along(rival)))) {
+    if (olds.contains(landmark)) shared = std::max(shared, landmark.position);
   }
   const bool is_heard = rival.heard_at >= runtime_.now() - kContestedWithin;
   const Landmarks rivals_next = tree_.continuing({rival.tip()});

@@ -73,9 +73,45 @@ TEST_F(HeadlessSpans, SoAreThoseWhoseSenderWasInAnEpochThatOnlyTheOldHistoryHad)
   expect_the_old_history_through(sender.head.position);
 }
 
+TEST_F(HeadlessSpans, ThoseWhoseSenderWasInAnEpochThatOnlyTheRivalHadAreNoRisk) {
+  lose_the_plant();
+  const Position old_end = world.plant().store().applied().position;
+  world.start_plant("s01", backup);
+  ASSERT_TRUE(world.eventually([&] { return world.plant().store().position() > old_end + 10; }));
+  const SpanPtr tick = world.plant().history().back();
+  const SpanHeader& header = tick->header();
+  world.run_for(2min);
+  world.link().loss = 0;
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  const SpanOrigin origin{world.plant().store().epochs().back().id, header.last.landmark()};
+  replica().inlet().take_live({{range_of(header), header.kind, header.last.hash}, origin},
+                              *tick->bytes());
+  world.run_for(5s);
+  EXPECT_EQ(rule(world, "new-lineage"), ok());
+}
+
 TEST_F(HeadlessSpans, AnyOthersBeyondTheOldHistorysEndAreARisk) {
   put_in_the_pool(restore_the_plant_after_a_gap());
   EXPECT_THAT(message_of(rule(world, "new-lineage")), testing::EndsWith("--accept third-history"));
+}
+
+TEST_F(HeadlessSpans, ThoseBeforeABoundaryThatBothHistoriesHaveAreFollowed) {
+  world.run_for(3s);
+  const SpanPtr tick = world.plant().history().back();
+  world.run_for(3s);
+  lose_the_plant();
+  const PlantStore& plant = world.plant().store();
+  const Landmark shared = plant.applied().landmark();
+  for (const uint64_t epoch : {7, 8}) {
+    Descent history{plant.lineage(), plant.epochs(), {shared.position + 50, epoch}};
+    history.epochs.push_back({shared.position + 11, epoch, {shared.position + 10, epoch}});
+    SignedHead head = head_of(history);
+    head.landmarks.insert(shared);
+    replica().histories().forks().learn({head});
+  }
+  put_in_the_pool({tick});
+  const Landmarks followed = replica().histories().forks().paths().followed;
+  EXPECT_TRUE(followed.contains(tick->header().last.landmark()));
 }
 
 TEST_F(HeadlessSpans, ThoseInAGapOfTheOldHistoryThatTheRivalHasNotReachedAreShown) {
@@ -95,6 +131,23 @@ TEST_F(HeadlessSpans, ThoseInAGapOfTheOldHistoryThatTheRivalHasNotReachedAreShow
   put_in_the_pool(ticks);
   ASSERT_EQ(rule(world, "new-lineage", "old-gap"), ok());
   expect_the_old_history_through(ticks.back()->header().last.position);
+}
+
+// Or the ruling that gave up that gap would take the rival's earlier heads for a third history's.
+TEST_F(HeadlessSpans, AHeadInAGapThatWasGivenUpIsKnownByItsElectionToHaveParted) {
+  world.run_for(2min);
+  world.link().loss = 0;
+  ASSERT_TRUE(world.reaches(ChainState::halted));
+  ASSERT_TRUE(world.eventually([&] { return rule(world, "new-lineage", "needless-loss").ok(); }));
+  ASSERT_TRUE(world.catches_up());
+  const Position parted = replica().store().breaks().at(0).old_last + 10;
+  const PlantStore& plant = world.plant().store();
+  Descent rival{plant.lineage(), plant.epochs(), {parted + 10, 1}};
+  rival.epochs.push_back({parted + 1, 7, {parted, 2}});
+  replica().histories().forks().learn({head_of(rival)});
+  world.run_for(2s);
+  const Head* head = replica().histories().forks().heads().with(rival.head.landmark());
+  EXPECT_TRUE(head != nullptr && head->is_off);
 }
 
 }  // namespace

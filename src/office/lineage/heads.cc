@@ -39,6 +39,11 @@ bool may_be_of(const Head& head, const Head& rival) {
 // Whether `head` may be `rival`'s rather than `chosen`'s. If the epochs of those two agree, they
 // have parted inside one, and the rival's later elections say nothing of where.
 bool is_in_dispute(const Head& head, const Head& chosen, const Head& rival) {
+  const auto both_had_it_later = [&](const Epoch& epoch) {
+    return head.tip().position <= epoch.follows.position &&
+           std::ranges::count(rival.manifest.epochs, epoch) > 0;
+  };
+  if (std::ranges::any_of(chosen.manifest.epochs, both_had_it_later)) return false;
   const bool parted_unmarked =
       rival.epoch() != 0 && !descent_of(rival.manifest).contradicts(descent_of(chosen.manifest));
   const bool has_its_epoch = head.epoch() == 0 || head.epoch() == chosen.epoch();

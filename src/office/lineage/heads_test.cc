@@ -50,5 +50,12 @@ TEST_F(HeadsOfAResumedPlant, AreNotTheOldHistorysForHavingHadAnElection) {
   expect_the_old_history_to_have_only_its_own();
 }
 
+TEST_F(HeadsOfAResumedPlant, ARunFromBeforeAnElectionThatBothHadIsInNoDispute) {
+  const Head& run = hear(150, {});
+  const Head& first = hear(300, {kShared, kElected});
+  hear(400, {kShared, kElected}).lacks = {first.tip()};
+  EXPECT_THAT(heads.along(first), testing::Contains(&run));
+}
+
 }  // namespace
 }  // namespace weir::office
