@@ -30,6 +30,7 @@ struct OtherSource {
   std::optional<uint64_t> history;
   bool has_breaks = false;
   std::optional<int64_t> delivered_ns;  // as in SourceStanding. Release 0.4.0 does not say
+  std::optional<int64_t> complete_ns;   // as in ScanRequest
 };
 
 // Answered by a `data` frame for each page, and an empty `end`.
@@ -64,6 +65,8 @@ struct ScanRequest {
   // The answer ends with a row for each series that has expired rows, at its `expired_until_ns`.
   bool asks_expiry = false;
   bool asks_expiry_of_rollups = false;  // the same, for Needed::row_or_rollup
+  // With the `as_of` of any mark: the time through which the source was then complete.
+  std::optional<int64_t> complete_ns;
 };
 
 // The series whose db, key, field, measurement and tags are each in their list, where there is one.

@@ -108,7 +108,8 @@ class RemoteSamples final : public NamedSamples {
                         .wanted_cells = 1,
                         .registered = source_.registered,
                         .erasure = source_.erasure,
-                        .history = source_.history};
+                        .history = source_.history,
+                        .complete_ns = source_.complete_ns};
     if (flag != nullptr) request.*flag = true;
     const Numbering numbering{found->catalog_id, [name](SeriesId) { return SeriesView::of(name); }};
     const auto scan = std::make_shared<RemoteScan>(*snapshot_, std::move(request), numbering);

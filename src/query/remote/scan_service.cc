@@ -60,9 +60,8 @@ bool needs_lease(const PinRequest& request, const PinReply& reply) {
 // Marks of release 0.2.0 or earlier do not name their history. But a plant that is restored holds
 // an election before it uses a position again, and no mark covers a leader of later than its time.
 Status check_age_of_mark(const Snapshot& snapshot, int64_t marked_ns) {
-  constexpr Duration kSlack = 1s;  // the office took up to a file interval off that time
   const std::optional<int64_t> elected_ns = snapshot.elected_ns();
-  if (!elected_ns || *elected_ns <= add_saturating(marked_ns, kSlack.count())) return ok();
+  if (!elected_ns || *elected_ns <= add_saturating(marked_ns, kMarkSlack.count())) return ok();
   return refused(
       "the mark is of {}, but what this site has at position {} was written after {}. So the plant "
       "may have been restored since. {}",
@@ -98,7 +97,8 @@ bool needs_nothing_of_expired_mark(const Snapshot& snapshot, const ScanRequest& 
 Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request, const Sources& sources,
                  ReplicaLinks& links) {
   WEIR_ASSIGN(const SensorHistory::CatalogPtr sensors, sensors_for(request, sources));
-  if (needs_nothing_of_expired_mark(*snapshot, request)) return ok();
+  if (needs_nothing_of_expired_mark(*snapshot, request))
+    return check_expired_mark(*snapshot, *request.as_of, request.complete_ns);
   if (request.as_of) {
     WEIR_ASSIGN(snapshot, request.registered
                               ? snapshot->rewound(*request.as_of, *request.registered)

@@ -3,6 +3,7 @@
 #include "base/hash.h"
 #include "base/wire.h"
 #include "store/read/changes.h"
+#include "store/read/expired_series.h"
 
 namespace weir {
 
@@ -15,6 +16,15 @@ uint64_t history_of(const Snapshot& snapshot) {
                    sum);
   }
   return sum / 2;  // positive as a BIGINT
+}
+
+Status check_expired_mark(const Snapshot& snapshot, Position position,
+                          std::optional<int64_t> complete_ns) {
+  if (complete_ns && was_reached_at(snapshot, position, *complete_ns)) return ok();
+  return refused(
+      "position {} has expired, and the mark may be of another history than this site had there, "
+      "as after a restore. If the series are not at this source, leave it out",
+      position);
 }
 
 Status check_continues(const Snapshot& snapshot, const ChangesScan& kind) {
@@ -38,6 +48,8 @@ Status send_changes(const Snapshot& snapshot, const Selection& selection, const 
                     PageSink& sink) {
   WEIR_ASSIGN(const auto feed, ChangeFeed::open(snapshot, kind.since, selection));
   WEIR_TRY(check_continues(snapshot, kind));
+  if (kind.history && !has_all_changes_after(snapshot, kind.since))
+    WEIR_TRY(check_expired_mark(snapshot, kind.since, kind.complete_ns));
   Changes changes;
   Page page{.cells = {{}, {}, {}}};
   CellColumn& values = page.cells[ChangesScan::value];

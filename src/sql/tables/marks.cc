@@ -326,7 +326,8 @@ std::string without_unread_sources(const std::string& text) {
 ChangesScan changes_since(const Mark& since, const std::string& source) {
   const auto entry = since.entries.find(source);
   if (entry == since.entries.end() || is_unread(entry->second)) return {};
-  return {*entry->second.delivered.as_of, entry->second.delivered.history};
+  const Delivered& delivered = entry->second.delivered;
+  return {*delivered.as_of, delivered.history, delivered.complete_through_ns};
 }
 
 Status aim_at(const MarkEntry& entry, const SourceLocation& location, const PinReply& facts,
@@ -337,6 +338,7 @@ Status aim_at(const MarkEntry& entry, const SourceLocation& location, const PinR
   request.as_of = delivered.as_of;
   request.registered = delivered.registered;
   request.history = delivered.history;
+  request.complete_ns = delivered.complete_through_ns;
   request.erasure = MarkedErasure{.erasure = *delivered.erasure,
                                   .of_earlier_release = entry.origin != Origin::recent,
                                   .is_of_this_site = entry.origin == origin_at(location),

@@ -110,6 +110,7 @@ Status add_others(Query& query, const ScanUse& use, const std::string& source,
       const Delivered& marked = entry->second.delivered;
       request.marked_others.push_back(
           {{name}, marked.as_of, marked.registered, {}, marked.history});
+      request.marked_others.back().complete_ns = marked.complete_through_ns;
     }
   }
   if (others.empty()) return ok();
@@ -123,7 +124,7 @@ Status add_others(Query& query, const ScanUse& use, const std::string& source,
     const int64_t through_ns =
         delivered.is_retired ? INT64_MAX : delivered.complete_through_ns.value_or(INT64_MIN);
     request.others.push_back({*location, aimed.as_of, aimed.registered, aimed.erasure,
-                              aimed.history, !facts.breaks.empty(), through_ns});
+                              aimed.history, !facts.breaks.empty(), through_ns, aimed.complete_ns});
   }
   return ok();
 }

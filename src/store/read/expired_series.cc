@@ -44,4 +44,19 @@ std::optional<int64_t> expired_until_ns(const Snapshot& snapshot, SeriesId serie
   return until_ns;
 }
 
+bool was_reached_at(const Snapshot& snapshot, Position expired, int64_t wall_ns) {
+  const EraView& era = snapshot.parts().eras.front();
+  const Boundary& floor = era.floor;
+  if (!snapshot.has_plant_ids() || expired >= floor.position ||
+      wall_ns > add_saturating(floor.wall_ns, kMarkSlack.count())) {
+    return false;
+  }
+  const std::vector<Epoch>& epochs = era.notes->epochs;
+  const auto next = std::ranges::upper_bound(epochs, expired, {}, &Epoch::first);
+  if (next == epochs.begin()) return true;
+  // Any time without a leader since then makes this too late, which errs on the safe side.
+  const Duration before_floor = floor.log_time - std::prev(next)->log_time;
+  return add_saturating(floor.wall_ns, -(before_floor + kMarkSlack).count()) <= wall_ns;
+}
+
 }  // namespace weir

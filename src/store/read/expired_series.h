@@ -14,4 +14,12 @@ enum class Needed : uint8_t { row, row_or_rollup };
 std::optional<int64_t> expired_until_ns(const Snapshot& snapshot, SeriesId series, Needed needed,
                                         int64_t since_ns = INT64_MIN);
 
+// A mark's time may be earlier than its position's by a file interval.
+inline constexpr Duration kMarkSlack = 1s;
+
+// For a position whose files have expired, so that its hash is unknown: whether the leader that
+// wrote it here had been elected by that time, and those files reach that time. A restored plant
+// elects a leader before it uses a position again, so a mark of its other history fails this.
+bool was_reached_at(const Snapshot& snapshot, Position expired, int64_t wall_ns);
+
 }  // namespace weir

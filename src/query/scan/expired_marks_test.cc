@@ -1,0 +1,78 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "query/remote/remote_snapshot.h"
+#include "query/scan/changes_scan.h"
+#include "query/test_replica.h"
+
+namespace weir::test_query {
+namespace {
+
+uint64_t history_at(const Boundary& mark) { return checksum(wire::encode(mark.landmark())) / 2; }
+
+// A plant is copied, goes on for a tick, and is restored from the copy a minute later.
+class ExpiredMarks : public testing::Test {
+ protected:
+  ExpiredMarks() {
+    first.add({.writes = {whole("a", 1, 1)}});
+    restored = first;
+    restored.clock_error_ns = Duration(1min).count();
+    first_mark = first.add({.writes = {whole("meter", 1, 2)}})->header().last;
+    restored_mark =
+        restored.add({.writes = {whole("b", 1, 3)}, .opens_epoch = true})->header().last;
+  }
+
+  // Reads no series at the mark, and no changes since, at a site where its position has expired.
+  static std::vector<Status> read_nothing(Chain followed, const Boundary& mark) {
+    followed.add_seals(20);
+    test_store::World world;
+    StoreOptions options = test_store::office_options();
+    options.retention = 10s;
+    test_store::Node node(world, "a", options);
+    for (const SpanPtr& span : followed.live) {
+      node.offer(span);
+      world.scheduler.run_for(1s);
+    }
+    const Replica replica(node.store->snapshot());
+    ReplicaLinks links{{.token = Replica::kSecret}};
+    const auto snapshot = must(RemoteSnapshot::pin(links, {"s01", {replica.address()}},
+                                                   {.source = "s01", .lease = 10min}));
+    const auto read = [&](ScanRequest request) {
+      Page page;
+      RemoteScan scan(*snapshot, std::move(request), {snapshot->facts().catalog_id});
+      return scan.next(page).status();
+    };
+    return {read({.as_of = mark.position,
+                  .registered = 2,
+                  .history = history_at(mark),
+                  .complete_ns = mark.wall_ns}),
+            read({.kind = ChangesScan{mark.position, history_at(mark), mark.wall_ns}})};
+  }
+
+  Chain first{1};
+  Chain restored{1};
+  Boundary first_mark;
+  Boundary restored_mark;
+};
+
+TEST_F(ExpiredMarks, PassInTheirOwnHistory) {
+  EXPECT_THAT(read_nothing(first, first_mark), testing::Each(ok()));
+  EXPECT_THAT(read_nothing(restored, restored_mark), testing::Each(ok()));
+}
+
+TEST_F(ExpiredMarks, AreRefusedInTheOther) {
+  const auto is_refused =
+      testing::ResultOf([](const Status& status) { return std::string(message_of(status)); },
+                        testing::HasSubstr("may be of another history"));
+  EXPECT_THAT(read_nothing(restored, first_mark), testing::Each(is_refused));
+  EXPECT_THAT(read_nothing(first, restored_mark), testing::Each(is_refused));
+}
+
+TEST_F(ExpiredMarks, KnownBugThatOfACopyWhichRanSideBySidePasses) {
+  const Boundary of_copy{
+      .position = first_mark.position, .hash = first_mark.hash + 1, .wall_ns = first_mark.wall_ns};
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(read_nothing(first, of_copy).front(), ok()), "of_copy");
+}
+
+}  // namespace
+}  // namespace weir::test_query
