@@ -12,3 +12,13 @@ def test_a_batch_is_saved_and_each_refused_row_is_counted(shared_cluster, betwee
     shared_cluster.wait_current(plant)
     count = f"SELECT count(*) FROM samples WHERE measurement = 'g{between}'"
     assert shared_cluster.rows(count) == [[saved]]
+
+
+def test_no_row_of_a_long_text_is_saved_if_its_end_is_no_line(shared_cluster):
+    plant = shared_cluster.substations[0]
+    rows = [f'smuggled,i={n} name="K1"' for n in range(100)]
+    answer = plant.leader().post("/write", "\n".join(['log s="list', *rows, 'end" 1', "after v=1"]))
+    assert answer.status == 400 and 'dropped=102"' in answer.text
+    shared_cluster.wait_current(plant)
+    saved = "SELECT measurement FROM samples WHERE measurement IN ('smuggled', 'after')"
+    assert shared_cluster.rows(saved) == [["after"]]

@@ -354,7 +354,7 @@ void LineReader::skip_remaining_strings() {
 
 // A faulty line that leaves a string open may be the start of a text with bare quotes, whose rows
 // can read as lines. It is, if a later row makes no sense by itself and has the missing quote.
-// But many sound lines on end are a batch, and no text.
+// But many sound lines on end are a batch, if that row may be a line with a faulty string too.
 bool LineReader::skip_rest_of_text(const char* start) {
   constexpr size_t kSoundRowsMax = 16;
   const std::string_view faulty(start, line_end_);
@@ -364,15 +364,17 @@ bool LineReader::skip_rest_of_text(const char* start) {
   }
   Line line;
   size_t sound_rows = 0;
+  bool has_batch = false;
   for (searched_to_ = line_end_; searched_to_ != end_;) {
     const std::string_view row(searched_to_, find_byte(searched_to_ + 1, end_, '\n'));
     searched_to_ = row.end();
     if (!LineReader(row, 1, 0).next(line)) continue;
     sound_rows = line.fault == nullptr ? sound_rows + 1 : 0;
-    if (sound_rows > kSoundRowsMax) return false;
+    has_batch = has_batch || sound_rows > kSoundRowsMax;
     const char* quote = find_odd_quote(row);
     if (quote == nullptr || line.fault == nullptr) continue;
     if (quote[-1] == '=') return false;  // it opens a string of its own
+    if (has_batch && row.find("=\"") != row.npos) return false;
     number_ += std::count(line_end_, searched_to_, '\n');
     line_end_ = searched_to_;
     return true;

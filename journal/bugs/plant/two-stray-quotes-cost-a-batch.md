@@ -6,6 +6,6 @@
 
 **Fix.** The search ends at 17 sound lines in a row. Each row of a refused text is counted.
 
-**Cost.** A text with bare quotes and that many rows that read as lines has them saved. Its bytes are those of a batch.
+**Cost.** A text with bare quotes and that many rows that read as lines has them saved. That was [narrowed later](rows-of-a-long-text-were-saved.md).
 
 **Test.** `test_a_batch_is_saved_and_each_refused_row_is_counted`.
