@@ -334,6 +334,11 @@ uint64_t PmuBlock::time_ns() const {
 
 uint64_t PmuBlock::hash() const { return checksum(bytes_.substr(sizeof kChangeFlag)); }
 
+bool PmuBlock::is_in_error() const {
+  ByteReader in(bytes_);
+  return (take<uint16_t>(in) & kDataErrorBits) != 0;
+}
+
 bool PmuBlock::is_flagged() const {
   ByteReader in(bytes_);
   return (take<uint16_t>(in) & kChangeFlag) != 0;

@@ -105,6 +105,8 @@ class PmuBlock {
   // A concentrator has put it in place of one that did not come in time.
   bool is_filler() const;
   bool is_in_leap_second() const;
+  // Its status says not to use its values, which a concentrator may then have made up.
+  bool is_in_error() const;
 
   // Its line, from the end of the key on. A field that has no number is left out of both.
   std::string fields(std::vector<Measurement>& measurements) const;

@@ -242,6 +242,33 @@ TEST_F(PhasorStreamTest, OneFrameThatDiffersDoesNotBanASparePath) {
   EXPECT_THAT(saved, ElementsAre(Pair("a 840", 20), Pair("a 841", 20)));
 }
 
+TEST_F(PhasorStreamTest, APathWhoseFramesAreInErrorCostsTheSoundOneNothing) {
+  for (const bool error_comes_first : {true, false}) {
+    start_again();
+    for (int frame = 0; frame < 15; ++frame, wait(1)) {
+      const bool is_stale = frame >= 3 && frame < 6;
+      if (frame < 3) send_by("first", {"a"});
+      if (is_stale && error_comes_first) send_by("first", {"a", 60, 0, 0xC000});
+      send_by("second", {"a"});
+      if (is_stale && !error_comes_first) send_by("first", {"a", 60, 0, 0xC000});
+    }
+    EXPECT_EQ(saved["a 840"], 15);
+    EXPECT_EQ(saved["a 60"], error_comes_first ? 3 : 0);  // each is then replaced
+    EXPECT_EQ(saved.size(), 2);
+    EXPECT_EQ(pmus->losses.text(), "");
+  }
+}
+
+TEST_F(PhasorStreamTest, AProvenPathTakesOverFromOneThatFrozeBeforeItDied) {
+  for (int frame = 0; frame < 50; ++frame, wait(1)) {
+    const int volts = frame < 30 ? 840 + frame % 2 : 60;
+    if (frame < 33) send_by("first", {"a", frame < 30 ? volts : 841});
+    send_by("second", {"a", volts});
+  }
+  EXPECT_EQ(saved["a 60"], 14);
+  EXPECT_EQ(pmus->losses.of(Loss::lines_of_namesakes), 6);
+}
+
 TEST_F(PhasorStreamTest, ADeadBusDoesNotMakeAPathOfANamesake) {
   for (int frame = 0; frame < 50; ++frame, wait(1)) {
     if (frame < 40) send_by("first", {"a", 0});

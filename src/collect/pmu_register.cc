@@ -44,6 +44,7 @@ void PmuRegister::Pmu::judge(const Frame& known, const Frame& claimant) {
   Path& path = paths[claimant.stream];
   const Likeness likeness = compare(claimant.measurements, known.measurements);
   if (likeness.differs) {
+    if (known.is_in_error != claimant.is_in_error) return;
     path.kin = Kin::other;
     path.agreements = 0;
   } else if (likeness.shared > 0 || known.hash == claimant.hash) {
@@ -51,6 +52,7 @@ void PmuRegister::Pmu::judge(const Frame& known, const Frame& claimant) {
     if (std::exchange(path.agreed_hash, claimant.hash) != claimant.hash) ++path.agreements;
     if (path.kin == Kin::other && path.agreements < kAgreementsToMend) return;
     path.kin = paths[known.stream].kin = Kin::same;
+    if (path.agreements >= kAgreementsToMend) path.is_proven = paths[known.stream].is_proven = true;
   }
 }
 
@@ -64,9 +66,19 @@ std::optional<size_t> PmuRegister::place(Pmu& pmu, Frame frame, uint64_t period_
       continue;
     }
     const Likeness likeness = compare(frame.measurements, earlier.measurements);
+    const bool is_copy = likeness.shared == frame.measurements.size();
+    // Of two paths' frames, the sound one counts, whichever comes first.
+    if (earlier.is_in_error != frame.is_in_error && earlier.is_newest && frame.is_newest &&
+        likeness.shared > 0) {
+      if (frame.is_in_error) {
+        if (!is_copy) losses.add(Loss::lines_of_namesakes);
+        return std::nullopt;
+      }
+      repeat = earlier.repeat;
+      continue;
+    }
     if (likeness.differs || likeness.shared == 0) continue;
     // With channels of its own, it may agree by chance with a frame from before the clock stepped.
-    const bool is_copy = likeness.shared == frame.measurements.size();
     if (!is_copy && earlier.is_newest != frame.is_newest) continue;
     repeat = earlier.repeat;
     has_news &= !is_copy;
@@ -90,7 +102,8 @@ std::optional<size_t> PmuRegister::place(Pmu& pmu, Frame frame, uint64_t period_
 }
 
 void PmuRegister::write(const PmuBlock& block, uint64_t stream, Duration now, std::string& lines) {
-  Frame frame{block.time_ns(), block.is_in_leap_second(), block.hash(), stream};
+  Frame frame{block.time_ns(), block.is_in_leap_second(), block.hash(), stream,
+              block.is_in_error()};
   std::string fields = block.fields(frame.measurements);
   const std::scoped_lock lock(mutex_);
   Pmu& pmu = pmus_[block.key()];
@@ -98,6 +111,7 @@ void PmuRegister::write(const PmuBlock& block, uint64_t stream, Duration now, st
   frame.is_newest = frame.time_ns > own.newest_ns;
   if (frame.is_newest) own.newest_ns = frame.time_ns;
   const Duration silence = now - pmu.owner_heard_at - Duration(block.period_ns());
+  if (silence > kOwnerSilenceMax && own.is_proven) own.kin = Kin::same;
   if (pmu.owner == 0 || (silence > kOwnerSilenceMax && own.kin != Kin::other)) pmu.owner = stream;
   for (const Frame& earlier : pmu.written) pmu.judge(earlier, frame);
   if (pmu.owner == stream) {

@@ -33,6 +33,7 @@ class PmuRegister {
     bool is_in_leap_second = false;
     uint64_t hash = 0;
     uint64_t stream = 0;
+    bool is_in_error = false;
     bool is_newest = false;                 // of its stream, when it came
     std::vector<Measurement> measurements;  // kept only where another stream may need them
     size_t repeat = 0;
@@ -44,6 +45,7 @@ class PmuRegister {
     Kin kin = Kin::unknown;
     size_t agreements = 0;  // since it last differed
     uint64_t agreed_hash = 0;
+    bool is_proven = false;  // it has once agreed for too long to be another device
     std::optional<uint64_t> newest_ns;
     std::deque<std::pair<Frame, std::string>> waiting;  // with their fields
   };
