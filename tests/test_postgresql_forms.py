@@ -8,8 +8,6 @@ import asyncpg
 import psycopg
 import pytest
 
-from harness.known import expect, known_bug
-
 
 @pytest.fixture(scope="module")
 def session(shared_cluster):
@@ -636,7 +634,24 @@ def test_a_sum_of_lengths_or_days_is_divided_as_an_integer(agree):
     agree([f"SELECT sum({count}) / 2 {rows}" for count in counts])
 
 
-@known_bug("generate_series gives bigint, whose sum is a numeric")
-def test_a_sum_of_a_series_is_divided_as_an_integer(session):
-    rows = session.execute("SELECT sum(n) / count(*) FROM generate_series(1, 4) n").fetchall()
-    expect(rows == [(2,)], rows)
+def test_a_sum_of_a_series_is_divided_as_an_integer(agree):
+    bounds = ["1, 4", "9, 1, -3", "1::smallint, 5000", "1, 4::bigint", "1, NULL::int"]
+    bounds += ["2147483646, 2147483647", "2147483647, 2147483650"]
+    rows = [f"generate_series({each}) n" for each in bounds]
+    rows += [f"(SELECT generate_series({each}) AS n) s" for each in bounds]
+    rows += ["(VALUES (3), (4000), (NULL)) v(m), generate_series(1, m) n"]
+    rows += ["generate_series(1, 4) WITH ORDINALITY s(n, place) WHERE place < 3"]
+    agree([f"SELECT floor(sum(n) / 2 * 2)::text AS even FROM {row}" for row in rows])
+    twice = "WITH s AS (SELECT n FROM generate_series(1, 2) n) "
+    agree([twice + "SELECT sum(a.n) / 4 AS mean FROM s a, s b"])
+
+
+def test_nullif_gives_the_type_in_which_it_compares(agree, session):
+    numbers = ["2", "2::bigint", "count(*)", "2.0", "2::float8", "sum(n::bigint)"]
+    others = ["0", "0::bigint", "0.0", "0::float8", "0::float4", "'0'", "NULL", "2", "2.0"]
+    calls = [f"nullif({one}, {other})" for one in numbers for other in others]
+    rows = "FROM (VALUES (1), (1)) v(n)"
+    agree([f"SELECT (7 / {call})::float8 AS share, max(n) {rows}" for call in calls])
+    agree(["SELECT nullif('a', 'b'), nullif(1, 0.0), nullif(date '2024-05-01', '2024-05-02')"])
+    assert session.execute("SELECT 7 / nullif(2, %s)", [0.0]).fetchall() == [(3.5,)]
+    assert session.execute("SELECT 7 / nullif(2, %s)", ["0"]).fetchall() == [(3,)]

@@ -6,6 +6,8 @@
 
 **Fix.** Lengths, positions and differences of dates are `integer` on PostgreSQL's port.
 
-**Open.** `generate_series` still gives `bigint`. It is a table function, and needs a cast by the types of its bounds, which has not been tried. `test_a_sum_of_a_series_is_divided_as_an_integer` shows it.
+`generate_series` has the type of its bounds there. In FROM, that takes an overload for `integer` bounds, since DuckDB casts them before a table function sees them.
 
-**Test.** `test_a_sum_of_lengths_or_days_is_divided_as_an_integer`.
+**Cost.** A product of such numbers can now overflow, as in PostgreSQL.
+
+**Tests.** `test_a_sum_of_lengths_or_days_is_divided_as_an_integer`, `test_a_sum_of_a_series_is_divided_as_an_integer`.

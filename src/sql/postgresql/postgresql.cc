@@ -275,6 +275,8 @@ CREATE MACRO exact_date_part(unit, moment) AS CASE
   ELSE date_part(coalesce(unit, 'year'), if(unit IS NULL, NULL, moment)) END;
 CREATE MACRO exact_seconds(moment) AS date_part('microseconds', moment) * 0.000001;
 CREATE MACRO exact_milliseconds(moment) AS date_part('microseconds', moment) * 0.001;
+CREATE MACRO postgresql_nullif(one, other) AS CASE WHEN one = other THEN NULL
+  ELSE postgresql_as_compared(one, other) END;
 CREATE MACRO postgresql_array_length(list, depth) AS nullif(array_length(list, depth), 0);
 CREATE MACRO postgresql_array_to_string(list, glue) AS CASE
   WHEN typeof(list) = 'BOOLEAN[]' THEN error('cast an array of booleans to text[] to join it')

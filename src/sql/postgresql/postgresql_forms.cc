@@ -142,6 +142,7 @@ Parsed rewrite_call(Parsed& expression, bool in_select_list) {
       {{"/>>", 2}, "->>"},
       {{"||", 2}, "postgresql_concat"},
       {{"array_cat", 2}, "postgresql_concat"},
+      {{"nullif", 2}, "postgresql_nullif"},
       {{"array_length", 2}, "postgresql_array_length"},
       {{"array_to_string", 2}, "postgresql_array_to_string"},
       {{"string_to_array", 2}, "postgresql_string_to_array"},

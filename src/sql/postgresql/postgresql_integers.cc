@@ -1,10 +1,12 @@
 // In PostgreSQL a quotient of integers drops its fraction. So whatever is an integer there must be
 // one here, and nothing else. The types that are sent as `numeric` count as that.
+#include <duckdb/catalog/catalog_entry/table_function_catalog_entry.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 
 #include "sql/duckdb_repairs/overloads.h"
 #include "sql/postgresql/postgresql.h"
 #include "sql/tables/expressions.h"
+#include "sql/tables/filters.h"
 #include "sql/tables/literals.h"
 
 namespace weir {
@@ -29,6 +31,11 @@ bool is_integer(const ExpressionPtr& operand) {
          GetTypeIdSize(type.InternalType()) <= sizeof(int64_t);
 }
 
+bool is_long_integer(const ExpressionPtr& operand) {
+  return operand->return_type == LogicalType::BIGINT ||
+         operand->return_type == LogicalType::UINTEGER;
+}
+
 // DuckDB's macros, such as `wavg`, go on using its own `/`.
 ExpressionPtr bind_quotient(FunctionBindExpressionInput& input) {
   Operands& operands = input.children;
@@ -43,10 +50,7 @@ ExpressionPtr bind_quotient(FunctionBindExpressionInput& input) {
   };
   if (std::ranges::none_of(operands, is_integer) || !std::ranges::all_of(operands, may_be_integer))
     return bind_call(input.context, "/", std::move(operands));
-  const bool is_long = std::ranges::any_of(operands, [](const ExpressionPtr& operand) {
-    return operand->return_type == LogicalType::BIGINT ||
-           operand->return_type == LogicalType::UINTEGER;
-  });
+  const bool is_long = std::ranges::any_of(operands, is_long_integer);
   const LogicalType type = is_long ? LogicalType::BIGINT : LogicalType::INTEGER;
   for (ExpressionPtr& operand : operands) {
     operand = BoundCastExpression::AddCastToType(input.context, std::move(operand), type);
@@ -56,6 +60,17 @@ ExpressionPtr bind_quotient(FunctionBindExpressionInput& input) {
   BaseScalarFunction::SetReturnsError(whole);
   forbid_copies(whole);
   return make_uniq<BoundFunctionExpression>(type, std::move(whole), std::move(operands), nullptr);
+}
+
+// The first operand, in the type that it gets when it is compared with the second.
+ExpressionPtr bind_as_compared(FunctionBindExpressionInput& input) {
+  ExpressionPtr one = std::move(input.children[0]);
+  const ExpressionPtr& other = input.children[1];
+  if (!one->return_type.IsNumeric() || one->return_type.IsFloating()) return one;
+  if (other->return_type.IsFloating())
+    return BoundCastExpression::AddCastToType(input.context, std::move(one), LogicalType::DOUBLE);
+  if (!is_integer(one) || is_integer(other) || !other->return_type.IsNumeric()) return one;
+  return BoundCastExpression::AddCastToType(input.context, std::move(one), LogicalType::HUGEINT);
 }
 
 BoundData bind_as(BoundCall& call, const LogicalType& type) {
@@ -81,14 +96,57 @@ BoundData bind_as_fraction(BoundCall& call) {
 // A sum of `bigint` is a `numeric`, and would keep its fraction.
 BoundData bind_as_short(BoundCall& call) { return bind_as(call, LogicalType::INTEGER); }
 
+// A series has the type of its bounds.
+BoundData bind_series_list(BoundCall& call) {
+  const bool is_short = std::ranges::all_of(call.operands, [](const ExpressionPtr& operand) {
+    return is_integer(operand) && !is_long_integer(operand);
+  });
+  return is_short ? bind_as(call, LogicalType::LIST(LogicalType::INTEGER)) : call.own();
+}
+
+// The same in FROM, where only an overload can tell the bounds' types. DuckDB's own does the work.
+TableFunction series_of_short_bounds(TableFunction series) {
+  static const table_function_bind_t kBind = series.bind;
+  static const table_in_out_function_t kMake = series.in_out_function;
+  std::ranges::fill(series.arguments, LogicalType::INTEGER);
+  series.bind = [](ClientContext& context, TableFunctionBindInput& input,
+                   vector<LogicalType>& types, vector<std::string>& names) {
+    unique_ptr<FunctionData> bound = kBind(context, input, types, names);
+    if (speaks_postgresql(context)) types.front() = LogicalType::INTEGER;
+    return bound;
+  };
+  series.in_out_function = [](ExecutionContext& context, TableFunctionInput& input,
+                              DataChunk& given, DataChunk& out) {
+    DataChunk bounds;
+    bounds.Initialize(context.client,
+                      vector<LogicalType>(given.ColumnCount(), LogicalType::BIGINT));
+    for (idx_t at = 0; at < given.ColumnCount(); ++at) {
+      VectorOperations::DefaultCast(given.data[at], bounds.data[at], given.size());
+    }
+    bounds.SetCardinality(given);
+    DataChunk made;
+    made.Initialize(context.client, {LogicalType::BIGINT});
+    const OperatorResultType result = kMake(context, input, bounds, made);
+    made.Flatten();
+    VectorOperations::DefaultCast(made.data[0], out.data[0], made.size());
+    out.SetCardinality(made);
+    return result;
+  };
+  return series;
+}
+
 }  // namespace
 
 void mend_postgresql_integers(ExtensionLoader& loader) {
-  ScalarFunction quotient("postgresql_divide", vector<LogicalType>(2, LogicalType::ANY),
-                          LogicalType::DOUBLE, nullptr);
-  quotient.bind_expression = bind_quotient;
-  quotient.null_handling = FunctionNullHandling::SPECIAL_HANDLING;
-  loader.RegisterFunction(std::move(quotient));
+  const auto add = [&](const char* name, function_bind_expression_t bind) {
+    ScalarFunction rewritten(name, vector<LogicalType>(2, LogicalType::ANY), LogicalType::DOUBLE,
+                             nullptr);
+    rewritten.bind_expression = bind;
+    rewritten.null_handling = FunctionNullHandling::SPECIAL_HANDLING;
+    loader.RegisterFunction(std::move(rewritten));
+  };
+  add("postgresql_divide", bind_quotient);
+  add("postgresql_as_compared", bind_as_compared);
   for (const char* name : {"round", "trunc", "sign"}) {
     for (ScalarFunction& overload : loader.GetFunction(name).functions.functions) {
       if (overload.return_type.IsIntegral()) bind_for_postgresql(overload, bind_as_fraction);
@@ -102,6 +160,13 @@ void mend_postgresql_integers(ExtensionLoader& loader) {
   }
   bind_for_postgresql(overload_of(loader, "-", {LogicalType::DATE, LogicalType::DATE}),
                       bind_as_short);
+  TableFunctionSet& tables = loader.GetTableFunction("generate_series").functions;
+  for (const size_t count : {2, 3}) {
+    const vector<LogicalType> bounds(count, LogicalType::BIGINT);
+    bind_for_postgresql(overload_of(loader, "generate_series", bounds), bind_series_list);
+    tables.AddFunction(series_of_short_bounds(
+        *std::ranges::find(tables.functions, bounds, &TableFunction::arguments)));
+  }
 }
 
 }  // namespace weir
