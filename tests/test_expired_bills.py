@@ -79,6 +79,11 @@ def test_rows_that_outlive_older_writes_give_no_wrong_answer(start_cluster):
     ):
         query = f"SELECT {value} WHERE key IN ('breaker', 'new') ORDER BY key"
         assert cluster.rows(query) == [[None], [1]], query
+    for table in ("latest", f"values_at({at(12)})"):
+        query = f"SELECT value FROM {table} WHERE key = "
+        [notice] = cluster.office[0].sql(query + "'breaker'")["notices"]
+        assert "written late" in notice
+        assert cluster.office[0].sql(query + "'new'")["notices"] == []
 
 
 def test_the_expired_quality_of_a_former_source_withholds_a_total(start_cluster):

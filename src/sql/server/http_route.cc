@@ -24,10 +24,10 @@ struct Answer {
   // Once the header has left, if the format has no other place for notices.
   std::optional<std::vector<std::string>> told;
 
-  // What `latest` passes over shows in its own column.
+  // What `latest` passes over or withholds shows in its rows.
   bool has_untold_notice() const {
     return told && std::ranges::any_of(cursor->notices(), [&](const std::string& notice) {
-             return !notice.starts_with("latest has") && !std::ranges::binary_search(*told, notice);
+             return !notice.starts_with("latest ") && !std::ranges::binary_search(*told, notice);
            });
   }
 

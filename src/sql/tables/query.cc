@@ -397,6 +397,11 @@ std::vector<std::string> Query::notices() {
         "latest has passed over samples that are stamped ahead of the clocks: see its column "
         "passed_over");
   }
+  if (withheld_back_fill) {
+    notices.emplace_back(
+        "latest or values_at gives NULL for a sample that was written late, since later ones may "
+        "have expired: ask a site that keeps them longer, or read what is left from samples");
+  }
   return notices;
 }
 

@@ -68,6 +68,22 @@ bool passes_over_a_sample(const Page& latest) {
                                                   [](ValueType type) { return type != kNullType; });
 }
 
+// Short of a quality, only a back-fill leaves a sample its age and takes its value.
+bool may_withhold_back_fills(const ScanUse& use) {
+  const auto* newest = use.kind ? std::get_if<NewestScan>(&*use.kind) : nullptr;
+  return newest != nullptr && !newest->quality;
+}
+
+bool withholds_a_value(const Page& newest) {
+  if (newest.cells.size() <= NewestScan::age_ns) return false;
+  const std::vector<ValueType>& values = newest.cells[NewestScan::value].type;
+  const std::vector<ValueType>& ages = newest.cells[NewestScan::age_ns].type;
+  for (size_t row = 0; row < std::min(values.size(), ages.size()); ++row) {
+    if (values[row] == kNullType && ages[row] != kNullType) return true;
+  }
+  return false;
+}
+
 uint32_t wanted_cells(const ScanUse& use, const std::vector<column_t>& column_ids) {
   uint32_t wanted = is_latest(use) ? 1U << NewestScan::passed_over_ns : 0;
   for (const column_t id : column_ids) {
@@ -76,6 +92,8 @@ uint32_t wanted_cells(const ScanUse& use, const std::vector<column_t>& column_id
     const bool two_cells = column.shape == Shape::wide || column.shape == Shape::millionths;
     wanted |= (two_cells ? 0b11U : 0b1U) << column.cell;
   }
+  if (may_withhold_back_fills(use) && (wanted & 1U << NewestScan::value) != 0)
+    wanted |= 1U << NewestScan::age_ns;
   return wanted;
 }
 
@@ -326,6 +344,8 @@ bool next_page(Query& query, const ScanUse& use, SharedScan& shared, ThreadScan&
       if (!first.ok()) query.fail_scan(first.status());
       thread.row = first->value_or(thread.page.size());
       if (is_latest(use) && passes_over_a_sample(thread.page)) query.passed_over = true;
+      if (may_withhold_back_fills(use) && withholds_a_value(thread.page))
+        query.withheld_back_fill = true;
       if (first->has_value()) return true;
       thread.scan.reset();
     }
