@@ -4,7 +4,6 @@ import pytest
 from test_sensors import declare
 
 from harness import wait_until
-from harness.known import expect, known_bug
 
 TREND = """SELECT mean, coverage FROM trend('1970-01-01 00:00:00Z', '1970-01-01 00:00:10Z',
     '10 seconds' {}) WHERE key = '{}' AND field = '{}'"""
@@ -58,20 +57,40 @@ def test_no_bill_rests_on_a_reading_that_is_not_valid(shared_cluster):
     assert shared_cluster.rows(bill.format(15 * 900)) == [[50]]
 
 
-@known_bug("a mark that has expired is taken for none")
-def test_bad_samples_stay_out_once_their_marks_have_expired(start_cluster):
+@pytest.mark.parametrize("rule", ["pmu v=10y", "pmu v=3s+rollups"])
+def test_bad_samples_stay_out_once_their_marks_have_expired(start_cluster, rule):
     budget = {"budget.outage": "3s", "budget.catch_up": "2s"}
-    site = start_cluster(settings=budget | {"office.retention": "pmu v=10y,pmu *=3s,10y"})
+    site = start_cluster(settings=budget | {"office.retention": f"{rule},pmu *=3s,10y"})
     write(site, "pmu", "other=1,valid", "true", "false")
     others = "FROM samples WHERE field = 'other'"
     wait_until(lambda: site.substations[0].write("clock v=1") or not site.rows(others))
-    answer = site.office[0].post("/sql", TREND.format("", "pmu", "v"))
-    expect(answer.status == 409 or answer.json()["rows"][0][0] in (50, None), answer.text)
+    trend = """SELECT mean, min, reason FROM trend(to_timestamp(0), to_timestamp(900), '15 minutes',
+        hold := 'forever' {}) WHERE key = 'pmu' AND field = 'v'"""
+    [[mean, least, reason]] = site.rows(trend.format(""))
+    assert (mean, least) == (None, None) and "the field valid, which" in reason
+    if "rollups" not in rule:
+        [[_, least, reason]] = site.rows(trend.format(", quality := 'valid', good := '*'"))
+        assert (least, reason) == (0, None)
 
 
-@known_bug("a dead sensor has a mean until its hold runs out")
+def test_marks_that_expire_with_their_samples_withhold_nothing(start_cluster):
+    budget = {"budget.outage": "3s", "budget.catch_up": "2s"}
+    site = start_cluster(settings=budget | {"office.retention": "3s"})
+    write(site, "pmu", "valid", "true", "false", [0])
+    left = "FROM samples WHERE key = 'pmu'"
+    wait_until(lambda: site.substations[0].write("clock v=1") or not site.rows(left))
+    for replica in site.replicas():
+        replica.restart("--set", "office.retention=1d")
+    write(site, "pmu", "valid", "true", "false")
+    assert site.rows(TREND.format("", "pmu", "v")) == [[50, 0.8]]
+
+
 def test_a_hold_that_has_run_out_gives_no_plain_mean(shared_cluster):
     write(shared_cluster, "dead", "other", "1", "1", [0])
-    statement = TREND.format(", hold := '1 minute'", "dead", "v").replace("coverage", "reason")
-    [[mean, reason]] = shared_cluster.rows(statement)
-    expect(mean is None or reason, mean)
+    trend = """SELECT mean, reason FROM trend(to_timestamp(0), to_timestamp(20), '10 seconds',
+        hold := '1 minute') WHERE key = 'dead' AND field = 'v' ORDER BY time"""
+    [[sampled, reason], unsampled] = shared_cluster.rows(trend)
+    assert sampled == 50 and "longer than its hold" in reason
+    assert unsampled == [None, reason]
+    shared_cluster.substations[0].write(f"dead v=50 {60 * 10**9}")
+    shared_cluster.wait_for_rows(trend, [[50, None]] * 2)

@@ -69,6 +69,12 @@ def test_a_state_that_has_run_out_or_is_not_delivered_is_not_exported(
     assert exported(page, tmp_path) == ("1,1A,0D", [["1.5"]])
 
 
+def test_nor_is_one_of_a_sensor_that_died_within_its_hold(show, page, tmp_path):
+    lines = [f"a shut=true {MAY_1_NS - 10**12}", f"b v=1.5 {MAY_1_NS}"]
+    show(lines, "pattern,hold\n*,1d\n", ["a shut", "b v"])
+    assert exported(page, tmp_path) == ("1,1A,0D", [["1.5"]])
+
+
 def test_nor_is_one_kept_past_its_end_within_the_record(show, page, tmp_path):
     lines = each_second("a shut", ["true"]) + each_second("b v", range(4))
     show(lines, "pattern,hold\n*,2s\n", ["a shut", "b v"])

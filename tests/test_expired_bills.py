@@ -7,7 +7,6 @@ from test_store import SMALL_BUDGET, admin
 
 from harness import wait_until
 from harness.examples import SECOND, ns
-from harness.known import expect, known_bug
 
 EDGES = [ns("2024-10-01T00:00Z") + quarter * 900 * SECOND for quarter in range(5)]
 
@@ -102,7 +101,6 @@ def test_the_expired_quality_of_a_former_source_withholds_a_total(start_cluster)
     cluster.wait_for_rows(bill + " AND source = 's02'", [[None, "unknown_quality"]])
 
 
-@known_bug("a trend counts bad samples once the undeclared quality that marked them has expired")
 def test_a_trend_counts_no_sample_whose_bad_quality_has_expired(start_cluster):
     cluster = start_cluster(settings=SMALL_BUDGET | {"office.retention": "* Quality=2s"})
     plant = cluster.substations[0]
@@ -111,4 +109,4 @@ def test_a_trend_counts_no_sample_whose_bad_quality_has_expired(start_cluster):
     left = "SELECT count(*) FROM samples WHERE field = 'Quality'"
     while_writing(cluster, lambda: cluster.rows(left) == [[0]], "expiry")
     trend = f"SELECT max FROM trend({EDGES[0]}, {EDGES[-1]}, '1h') WHERE field = 'amps'"
-    expect(cluster.rows(trend) == [[None]], "the bad sample counts")
+    assert cluster.rows(trend) == [[None]]

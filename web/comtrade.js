@@ -5,6 +5,8 @@ import { literal, sql, startSql } from "./api.js";
 import { save } from "./dom.js";
 import { fillersOf, instant, whereClause } from "./trace.js";
 
+const IS_KNOWN = "coverage = 1 AND mean IS NOT NULL";
+
 /**
  * Fillers and bad samples have no value. A breaker's state from before the period is its first
  * sample. It is a status channel only if its state is known throughout, since that has no blanks.
@@ -23,7 +25,7 @@ async function statementFor(sensor, period, signal) {
            ${hold ? "" : ", hold := 'forever'"}) ${where}`;
   const stored = `samples ${whereClause(sensor, period)}`;
   const counts = await sql(
-    `SELECT samples > (SELECT count(*) FROM ${stored}), coverage = 1 FROM ${trend(period.to_us)}`,
+    `SELECT samples > (SELECT count(*) FROM ${stored}), ${IS_KNOWN} FROM ${trend(period.to_us)}`,
     signal,
   );
   const [hasOthers, isKnown] = counts.rows[0] ?? [];
@@ -41,7 +43,7 @@ async function statementFor(sensor, period, signal) {
   return `SELECT ${names}, time,
             if(${isGood} AND value NOT IN (${fillersOf(sensor)}), value, NULL) AS value FROM ${stored}
           UNION ALL SELECT ${names}, ${start}, value FROM values_at(${start}) ${where}
-            AND type = 'boolean' AND (SELECT coverage = 1 FROM ${trend(period.from_us)})`;
+            AND type = 'boolean' AND (SELECT ${IS_KNOWN} FROM ${trend(period.from_us)})`;
 }
 
 /**

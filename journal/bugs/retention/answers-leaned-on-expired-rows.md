@@ -9,7 +9,7 @@ After a back-fill, the middle of a period expired first, and its reset with it: 
 
 **What was rejected.** The guard of marks refuses a whole query. A bill reads weeks around its period, so that would have stopped ordinary bills at every plant.
 
-**What is open.** `trend` counts samples again once an undeclared quality or `valid` that marked them as bad has expired. Treating that as a bill does would silently empty the trend of every sensor whose only "good" has expired. It needs a way to withhold a whole bucket, which has not been built.
+`trend` made the same mistake with [its own marks](../billing/bad-samples-count-once-their-marks-expire.md).
 
 **On the way.** A trend of a renamed sensor was withheld when its former name had only rollups left, though those show that nothing is missing.
 A reader now says whether a rollup will do. `KeptRollups.AreNotTakenForNoSamplesOfAQualityOrAFormerName` shows that.

@@ -11,6 +11,7 @@
 #include "base/hash.h"
 #include "base/wall.h"
 #include "base/wildcards.h"
+#include "query/scan/expired_samples.h"
 #include "query/sensors/joined_rows.h"
 #include "store/read/kept_rollups.h"
 
@@ -305,9 +306,29 @@ Result<SiblingFields> read_kept_marks(const Snapshot& snapshot, Selection& selec
   return kept;
 }
 
+// An expired mark may have been in force until the first that is left. If marks expire sooner than
+// their samples, any sample from before the last of them was written may have had one.
+Status note_lost_marks(const Snapshot& snapshot, const SiblingFields& marks, std::string_view field,
+                       absl::flat_hash_map<SeriesId, LostMarks>& lost) {
+  const auto expired_ns = [&](SeriesId series) {
+    return samples_expired_until_ns(snapshot, series, Needed::row_or_rollup, INT64_MIN);
+  };
+  for (const auto& [series, sibling] : marks.sibling_of) {
+    WEIR_ASSIGN(const std::optional<int64_t> marks_ns, expired_ns(sibling));
+    if (!marks_ns) continue;
+    WEIR_ASSIGN(const std::optional<int64_t> own_ns, expired_ns(series));
+    int64_t through_ns = marks.of(series).same_until();
+    if (marks_ns > own_ns) through_ns = std::max(through_ns, *marks_ns);
+    LostMarks& known = lost.try_emplace(series, LostMarks{field, through_ns}).first->second;
+    if (through_ns > known.through_ns) known = {field, through_ns};
+  }
+  return ok();
+}
+
 // Only of the series that are marked bad at some time. Each is good until then.
 Result<SiblingFields> read_marks(const Snapshot& snapshot, const Selection& selection,
-                                 const Neighbours& neighbours, PageBuilder& out) {
+                                 const Neighbours& neighbours,
+                                 absl::flat_hash_map<SeriesId, LostMarks>& lost, PageBuilder& out) {
   SiblingFields all;
   const auto read = [&](std::string_view field) -> Status {
     const auto judge = [&](const std::string& text) {
@@ -316,8 +337,10 @@ Result<SiblingFields> read_marks(const Snapshot& snapshot, const Selection& sele
     };
     Selection rest = selection;
     WEIR_ASSIGN(SiblingFields kept, read_kept_marks(snapshot, rest, neighbours, field, judge, out));
+    WEIR_TRY(note_lost_marks(snapshot, kept, field, lost));
     add_field(all, std::move(kept));
     WEIR_ASSIGN(SiblingFields raw, read_qualities(snapshot, rest, neighbours, field, judge, out));
+    WEIR_TRY(note_lost_marks(snapshot, raw, field, lost));
     add_field(all, std::move(raw));
     return ok();
   };
@@ -379,7 +402,7 @@ Status DeclaredQualities::read(const Snapshot& snapshot, const Selection& select
       groups[{filter->field, filter->good}].push_back(series);
     }
   }
-  WEIR_ASSIGN(marks_, read_marks(snapshot, undeclared, neighbours, out));
+  WEIR_ASSIGN(marks_, read_marks(snapshot, undeclared, neighbours, lost_marks_, out));
   for (auto& [filter, series] : groups) {
     for (const SeriesId one : series) filter_of_[one] = by_filter_.size();
     const Selection group{std::move(series), selection.from_ns, selection.to_ns};
@@ -400,6 +423,11 @@ std::optional<SeriesId> DeclaredQualities::field_of(SeriesId series) const {
   const auto& siblings = by_filter_[filter_of_.at(series)].sibling_of;
   const auto found = siblings.find(series);
   return found == siblings.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::optional<LostMarks> DeclaredQualities::lost_marks_of(SeriesId series) const {
+  const auto found = lost_marks_.find(series);
+  return found == lost_marks_.end() ? std::nullopt : std::optional(found->second);
 }
 
 Result<SiblingFields> read_undeclared_quality(const Snapshot& snapshot, const Selection& selection,

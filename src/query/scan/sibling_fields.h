@@ -94,6 +94,12 @@ Result<SiblingFields> read_identity(const Snapshot& snapshot, const Selection& s
                                     const Neighbours& neighbours, const std::string& field,
                                     int64_t look_until_ns, PageBuilder& out);
 
+// Samples up to this time may have been marked as bad by rows of a field that have expired.
+struct LostMarks {
+  std::string_view field;
+  int64_t through_ns = 0;
+};
+
 // The quality of each series that has a filter: the query's, or else the sensor catalog's.
 class DeclaredQualities {
  public:
@@ -108,11 +114,13 @@ class DeclaredQualities {
   std::optional<SiblingCursor> of(SeriesId series) const;
   // For one with a filter. Empty if its key lacks that field.
   std::optional<SeriesId> field_of(SeriesId series) const;
+  std::optional<LostMarks> lost_marks_of(SeriesId series) const;
 
  private:
   bool heeds_marks_;
   std::vector<SiblingFields> by_filter_;
   SiblingFields marks_;
+  absl::flat_hash_map<SeriesId, LostMarks> lost_marks_;
   absl::flat_hash_map<SeriesId, size_t> filter_of_;
 };
 

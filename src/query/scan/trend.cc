@@ -28,6 +28,9 @@ struct Bucket {
   std::optional<int64_t> doubt_ns;
   // The first from which a line leads to the next sample only if its value lasted until then.
   std::optional<int64_t> line_doubt_ns;
+  // The first after which the sensor was silent for longer than its declared hold.
+  std::optional<int64_t> lapsed_ns;
+  bool lacks_marks = false;  // of a sample that counts in it
 
   // A value held for `length_ns`, while the line through it had the mean `linear`.
   void cover(int64_t length_ns, Wide held, Wide linear) {
@@ -51,6 +54,20 @@ std::string explain_doubt(int64_t sample_ns) {
 std::string explain_back_fill(int64_t sample_ns) {
   return fmt::format("the sample of {} was written late, and later ones may have expired",
                      format_wall(sample_ns));
+}
+
+std::string explain_lapse(int64_t sample_ns) {
+  return fmt::format(
+      "the sensor was silent after {} for longer than its hold, and may have died at any time in "
+      "it",
+      format_wall(sample_ns));
+}
+
+std::string explain_lost_marks(std::string_view field) {
+  return fmt::format(
+      "the field {0}, which tells the bad samples, has expired: to count all samples, give "
+      "quality := '{0}', good := '*'",
+      field);
 }
 
 class TrendFold final : public SeriesFold {
@@ -77,7 +94,9 @@ class TrendFold final : public SeriesFold {
 
   void begin(SeriesId series) override {
     series_ = series;
-    explained_ns_.reset();
+    explained_.reset();
+    lost_marks_ = qualities_.lost_marks_of(series);
+    if (lost_marks_) lost_marks_reason_ = explain_lost_marks(lost_marks_->field);
     index_ = 0;
     held_.reset();
     period_ = {};
@@ -107,6 +126,7 @@ class TrendFold final : public SeriesFold {
       WEIR_TRY(fold_first(last_ns >= edges_.back() ? kind_.horizon_ns
                                                    : std::min(last_ns, kind_.horizon_ns)));
     }
+    note_silence_until(kind_.horizon_ns);
     WEIR_TRY(follow_quality(edges_.back()).status());
     return release(edges_.back());
   }
@@ -160,11 +180,18 @@ class TrendFold final : public SeriesFold {
   }
 
   Status add_sample(int64_t time_ns, ValueType type, uint64_t bits) {
+    note_silence_until(std::min(time_ns, kind_.horizon_ns));
     WEIR_ASSIGN(const bool good, follow_quality(time_ns));
     if (!good || type == ValueType::string || is_filler(fillers_, type, bits))
       return release(time_ns);
     held_type_ = type;
     return reach({time_ns, value_as_double(type, bits)});
+  }
+
+  // This goes by the samples alone, so that a bucket is the same in every period.
+  void note_silence_until(int64_t time_ns) {
+    hold_lapses_ = held_ && hold_ns_ && *hold_ns_ != INT64_MAX &&
+                   time_ns > add_saturating(held_->time_ns, *hold_ns_);
   }
 
   bool in_period() const { return index_ + 1 < edges_.size(); }
@@ -252,7 +279,7 @@ class TrendFold final : public SeriesFold {
     if (time_ns <= expiry_ns) return ok();
     WEIR_TRY(walk(sample_ns, expiry_ns, [&](int64_t from_ns, int64_t to_ns) {
       bucket_.cover(to_ns - from_ns, held_->value, held_->value);
-      doubt_if_back_filled(sample_ns);
+      note_carried(sample_ns);
       if (!hold_ns_ && slopes && !bucket_.line_doubt_ns) bucket_.line_doubt_ns = sample_ns;
     }));
     held_.reset();
@@ -273,7 +300,7 @@ class TrendFold final : public SeriesFold {
                                                     : 0));
     if (in_period() && point.time_ns >= edges_[index_]) {
       totals_.count(point);
-      doubt_if_back_filled(point.time_ns);
+      doubt_by_expiry(point.time_ns);
     }
     held_ = point;
     return ok();
@@ -292,11 +319,17 @@ class TrendFold final : public SeriesFold {
       const double middle_ns =
           (elapsed_ns(held_->time_ns, from_ns) + elapsed_ns(held_->time_ns, to_ns)) / 2;
       bucket_.cover(to_ns - from_ns, held_->value, held_->value + slope * middle_ns);
-      doubt_if_back_filled(held_->time_ns);
+      note_carried(held_->time_ns);
     });
   }
 
-  void doubt_if_back_filled(int64_t sample_ns) {
+  void note_carried(int64_t sample_ns) {
+    if (hold_lapses_ && !bucket_.lapsed_ns) bucket_.lapsed_ns = sample_ns;
+    doubt_by_expiry(sample_ns);
+  }
+
+  void doubt_by_expiry(int64_t sample_ns) {
+    if (lost_marks_ && sample_ns <= lost_marks_->through_ns) bucket_.lacks_marks = true;
     if (!hold_ns_ || bucket_.doubt_ns) return;
     const auto until = expired_until_ns_.find(series_);
     if (until != expired_until_ns_.end() && sample_ns <= until->second)
@@ -316,6 +349,20 @@ class TrendFold final : public SeriesFold {
     return ok();
   }
 
+  // Empty if nothing is in doubt.
+  std::string_view reason_for(const Bucket& bucket) {
+    const auto explain = [&](std::string (*how)(int64_t), int64_t sample_ns) -> const std::string& {
+      const std::pair cause(how, sample_ns);
+      if (std::exchange(explained_, cause) != cause) reason_ = how(sample_ns);
+      return reason_;
+    };
+    if (bucket.lacks_marks) return lost_marks_reason_;
+    if (const auto doubt_ns = bucket.doubt_ns ? bucket.doubt_ns : bucket.line_doubt_ns)
+      return explain(hold_ns_ ? explain_back_fill : explain_doubt, *doubt_ns);
+    if (bucket.lapsed_ns) return explain(explain_lapse, *bucket.lapsed_ns);
+    return {};
+  }
+
   Status emit() {
     Bucket bucket = std::exchange(bucket_, {});
     if (totals_.length_ns() > 0) {
@@ -324,23 +371,22 @@ class TrendFold final : public SeriesFold {
       bucket.linear_area += (held_area + totals_.reached_area()) / 2;
     }
     const auto covered = static_cast<double>(bucket.covered_ns + totals_.length_ns());
-    const bool sampled = totals_.samples() > 0;
+    const bool sampled = totals_.samples() > 0 && !bucket.lacks_marks;
     const Point min = totals_.min();
     const Point max = totals_.max();
-    const auto doubt_ns = bucket.doubt_ns ? bucket.doubt_ns : bucket.line_doubt_ns;
+    const bool is_withheld =
+        bucket.doubt_ns || bucket.lacks_marks || (bucket.lapsed_ns && !sampled);
     const auto mean = [&](Wide area, bool is_doubted) {
       return covered > 0 && !is_doubted ? Cell::of(static_cast<double>(area / covered)) : Cell{};
     };
-    if (doubt_ns && std::exchange(explained_ns_, doubt_ns) != doubt_ns) {
-      reason_ = hold_ns_ ? explain_back_fill(*doubt_ns) : explain_doubt(*doubt_ns);
-    }
+    const std::string_view reason = reason_for(bucket);
     WEIR_TRY(out_.begin_row(series_, edges_[index_]));
-    out_.end_row({Cell::of(totals_.samples()), mean(bucket.step_area, bucket.doubt_ns.has_value()),
-                  mean(bucket.linear_area, doubt_ns.has_value()),
+    out_.end_row({Cell::of(totals_.samples()), mean(bucket.step_area, is_withheld),
+                  mean(bucket.linear_area, is_withheld || bucket.line_doubt_ns),
                   Cell::of(covered / elapsed_ns(edges_[index_], edges_[index_ + 1])),
                   Cell::when(sampled, min.value), Cell::when(sampled, min.time_ns),
                   Cell::when(sampled, max.value), Cell::when(sampled, max.time_ns),
-                  doubt_ns ? out_.text(reason_) : Cell{}});
+                  reason.empty() ? Cell{} : out_.text(reason)});
     totals_.clear();
     return ok();
   }
@@ -352,8 +398,8 @@ class TrendFold final : public SeriesFold {
   const DeclaredQualities& qualities_;
   PageBuilder& out_;
   std::map<SeriesId, int64_t> expired_until_ns_;
-  std::optional<int64_t> explained_ns_;
-  std::string reason_;  // for the silence after that time
+  std::optional<std::pair<std::string (*)(int64_t), int64_t>> explained_;  // by `reason_`
+  std::string reason_;
 
   SeriesId series_ = 0;
   std::optional<int64_t> hold_ns_;  // if it is declared
@@ -362,12 +408,15 @@ class TrendFold final : public SeriesFold {
   Bucket bucket_;
   Totals totals_;  // of its samples
   std::optional<Point> held_;
+  bool hold_lapses_ = false;  // before the sample after the held one
   ValueType held_type_ = ValueType::float64;
   PollingPeriod period_;  // up to the held sample
   std::optional<int64_t> first_hold_ns_;
   Rows first_;                            // that wait for it
   std::optional<int64_t> taken_hold_ns_;  // after a summary, in place of `period_`
   std::optional<SiblingCursor> quality_;
+  std::optional<LostMarks> lost_marks_;
+  std::string lost_marks_reason_;
 };
 
 // Whether the series has this many rows, and all are after that time.

@@ -40,6 +40,11 @@ struct History {
     return std::prev(next)->first;
   }
 
+  bool outlasts_hold(int sample) const {
+    const auto next = values.upper_bound(sample);
+    return (next == values.end() ? kHorizonS : std::min(next->first, kHorizonS)) > sample + hold_s;
+  }
+
   // In the middle of this second.
   double on_line(int from, int second) const {
     const double held = values.at(from);
@@ -93,16 +98,24 @@ struct Checker final : PageSink {
     double covered = 0;
     double held = 0;
     double linear = 0;
+    bool lapses = false;
     for (int second = start; second < start + kBucketS; ++second) {
       const std::optional<int> from = history.in_force(second);
       samples += from == second ? 1 : 0;
       if (!from || second >= kHorizonS) continue;
       covered += 1;
+      lapses = lapses || history.outlasts_hold(*from);
       held += history.values.at(*from);
       linear += history.on_line(*from, second);
     }
     EXPECT_EQ(cell(TrendScan::samples), samples) << start;
     EXPECT_NEAR(cell(TrendScan::coverage) * kBucketS, covered, 1e-9) << start;
+    EXPECT_EQ(page.cells[TrendScan::reason].type[row] != kNullType, lapses) << start;
+    if (lapses && samples == 0) {
+      EXPECT_EQ(page.cells[TrendScan::mean].type[row], kNullType) << start;
+      EXPECT_EQ(page.cells[TrendScan::mean_linear].type[row], kNullType) << start;
+      return;
+    }
     EXPECT_NEAR(cell(TrendScan::mean) * covered, held, 1e-9) << start;
     EXPECT_NEAR(cell(TrendScan::mean_linear) * covered, linear, 1e-9) << start;
   }
@@ -210,7 +223,10 @@ double held_after(const Gaps& gaps) {
     held_s.insert(plain.covered_s);
     const Write last = sample(0, 0);
     const double value = value_as_double(last.type, last.bits);
-    EXPECT_EQ(rows_of(holding, 0, 1'000'000, 1, {.hold = 1h}).at(0), (Row{value, value, 3600}));
+    EXPECT_EQ(rows_of(holding, 0, 1'000'000, 1, {.hold = 1h}).at(0),
+              (Row{value, value, 3600,
+                   "the sensor was silent after 1970-01-01T00:00:00Z for longer than its hold, and "
+                   "may have died at any time in it"}));
     EXPECT_EQ(rows_of(holding, 0, 1'000'000, 1, {.hold = Sensor::kForever}).at(0),
               (Row{value, value, 1'000'000}));
   }
@@ -270,7 +286,7 @@ TEST(Trend, ASteadilyPolledSensorHasItsMeansFromItsFirstSample) {
     if (poll % 20 != 7) tick.writes.push_back(amps(poll * 10 * kSecondNs + jitter_ns, poll));
   }
   const Holding holding = holding_of(tick);
-  const std::vector<Row> right = rows_of(holding, 0, 5, 1200, {.hold = 1min});
+  const std::vector<Row> right = rows_of(holding, 0, 5, 1200, {.hold = Sensor::kForever});
   EXPECT_EQ(rows_of(holding, 0, 5, 1200), right);
   for (int bucket = 0; bucket < 80; ++bucket) {
     EXPECT_EQ(rows_of(holding, bucket * 5, 5, 1).at(0), right[bucket]) << bucket;
