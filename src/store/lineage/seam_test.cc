@@ -104,6 +104,28 @@ TEST_F(AdmittedRuns, ALaterLotOfOneHistoryCorrectsAnEarlierOne) {
   EXPECT_EQ(conflicts(), Conflicts{});
 }
 
+TEST_F(AdmittedRuns, TheStartOfAnEraKeepsItsMarkWhenAFileReachesBackPastIt) {
+  old.add(write(1));
+  a.offer(old.live);
+  const Position resumed = old.last().position;
+  copy.add(write(2));
+  admit(copy, parted);
+  ASSERT_EQ(a.start_lineage({.old_last = copy.last().position,
+                             .lineage = old.lineage(),
+                             .new_after = resumed,
+                             .shared_through = resumed,
+                             .seam = SeamBounds{resumed},
+                             .hides_earlier_rows = true,
+                             .resumes = true}),
+            ok());
+  const Boundary marked = a.store->snapshot()->last();
+  old.add({.writes = {{"valve", 20}}, .closes_seal = true});
+  a.offer(old.sealed.back());
+  ASSERT_GT(a.store->snapshot()->position(), marked.position);
+  EXPECT_EQ(must(a.store->snapshot()->as_of(marked.position))->last().landmark(),
+            marked.landmark());
+}
+
 TEST_F(AdmittedRuns, AndWritesWhatThatHasDeleted) {
   admit_two_lots(deleting(), write(2));
   EXPECT_EQ(value(), 2);

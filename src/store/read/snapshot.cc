@@ -50,7 +50,10 @@ class BoundaryFinder {
       WEIR_ASSIGN(boundaries_, all_boundaries(piece->stored));
       loaded_ = &*piece;
     }
-    return shown(view, *--std::ranges::upper_bound(boundaries_, wanted, {}, &Boundary::position));
+    const Boundary& found =
+        *--std::ranges::upper_bound(boundaries_, wanted, {}, &Boundary::position);
+    // An era's start stays as it was shown before a file came that reaches back past it.
+    return shown(view, found.position == view.floor.position ? view.floor : found);
   }
 
  private:
