@@ -7,6 +7,7 @@ Result<std::string> retire_source(const std::string& name, const std::string& re
                                   SourceRecord& source) {
   Retirement retirement{witnesses.front()->position, witnesses.front()->position};
   std::optional<int64_t> through_ns;
+  bool has_left_out = false;
   for (const ReplicaReport* witness : witnesses) {
     const ChainReport& chain = witness->chain;
     if (chain.state == ChainState::forked) return refused("{} is forked: rule on that first", name);
@@ -15,10 +16,17 @@ Result<std::string> retire_source(const std::string& name, const std::string& re
       return refused("{} may still be sending. Stop its plant, and wait for the alarm silent",
                      name);
     }
+    has_left_out |= !witness->left_out.empty();
     retirement.newest = std::max(retirement.newest, chain.newest);
     through_ns = std::max(through_ns, chain.complete_through_ns);
   }
-  const bool has_loss = retirement.newest > retirement.applied;
+  if (has_left_out && !accepts_loss) {
+    return refused(
+        "{} keeps spans that it does not show. Admit or discard them first. To bill without them, "
+        "add --accept lost-end",
+        name);
+  }
+  const bool has_loss = has_left_out || retirement.newest > retirement.applied;
   if (has_loss && !accepts_loss) {
     return refused(
         "the plant of {} came to position {}, and the office shows only {}. Have it send or export "

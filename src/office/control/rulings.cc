@@ -124,6 +124,29 @@ Result<std::string> rule_on_late_history(OfficeCommand command, const Witnesses&
 }
 
 // An era for each run, and one in which the followed history goes on from where `replica` stands.
+std::vector<Risk> risks_of(const std::vector<Admission>& runs, const Witnesses& witnesses,
+                           const std::string& name) {
+  std::vector<Risk> risks{
+      {"mixed-histories",
+       fmt::format("{} will show these runs for good, whichever plant wrote them: {}. "
+                   "To take only some, give their last positions as --only",
+                   name, describe(runs))}};
+  std::optional<int64_t> through_ns;
+  for (const ReplicaReport* replica : witnesses)
+    through_ns = std::max(through_ns, replica->chain.complete_through_ns);
+  const auto is_ahead = [&](const Admission& run) {
+    return !run.facts.admitted->is_of_followed && through_ns < run.last.wall_ns;
+  };
+  if (std::ranges::any_of(runs, is_ahead)) {
+    risks.push_back({"unheard-writes",
+                     fmt::format("{} is not yet complete through their last write. What its own "
+                                 "plant saved before that may still come, and would replace "
+                                 "admitted samples with no conflict",
+                                 name)});
+  }
+  return risks;
+}
+
 SourceRecord after_admission(SourceRecord source, const ReplicaReport& replica) {
   BreakRecord ruled = *std::exchange(source.pending_break, std::nullopt);
   const Position applied = replica.holdings.applied;
@@ -339,6 +362,11 @@ Result<std::string> rule_admission(const OfficeCommand& command, const Witnesses
     return refused(
         "release 0.4.0 could not read what this stores. Run `weir upgrade finish` first");
   WEIR_TRY(check_has_left_out(name, witnesses));
+  const auto is_halted = [](const ReplicaReport* one) {
+    return one->chain.state == ChainState::halted;
+  };
+  if (std::ranges::any_of(witnesses, is_halted))
+    return refused("{} is halted. Have its gap sent again, or give it up, first", name);
   std::vector<Admission> runs = agreed_runs(witnesses);
   if (runs.empty()) {
     return unavailable(
@@ -358,11 +386,7 @@ Result<std::string> rule_admission(const OfficeCommand& command, const Witnesses
     }
     std::erase_if(runs, [&](const Admission& run) { return !ends.contains(end_of(run)); });
   }
-  const Risk mixing{"mixed-histories",
-                    fmt::format("{} will show these runs for good, whichever plant wrote them: {}. "
-                                "To take only some, give their last positions as --only",
-                                name, describe(runs))};
-  WEIR_TRY(accept({mixing}, argument(command, "accept")).status());
+  WEIR_TRY(accept(risks_of(runs, witnesses, name), argument(command, "accept")).status());
   const std::string reason = argument(command, "reason");
   source.pending_break = BreakRecord{
       .facts = {.wall_ns = wall_ns, .actor = command.actor, .reason = reason}, .admissions = runs};

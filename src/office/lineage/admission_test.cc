@@ -227,6 +227,51 @@ TEST_F(Admitting, RunsOfOneHistoryRankByPositionThoughItsClockWentBack) {
   EXPECT_TRUE(std::ranges::is_sorted(starts, std::greater()));
 }
 
+TEST_F(Admitting, AsksWhileTheFollowedHistoryMayLackEarlierWrites) {
+  TestPlant& original = world.plant();
+  const std::vector<SpanPtr> backup = original.history();
+  world.run_for(2s);
+  original.stop();
+  world.run_for(2s);
+  world.start_plant("s01", backup);
+  world.run_for(3s);
+  lose_the_plant();
+  ASSERT_EQ(rule(world, "dismiss-fork"), ok());
+  world.run_for(25s);
+  EXPECT_THAT(message_of(admit()), HasSubstr("unheard-writes"));
+  world.start_plant("s01", original.history()).idle = true;
+  EXPECT_TRUE(world.eventually([&] { return admit().ok(); })) << admit();
+}
+
+class DismissedCopy : public Admitting {
+ protected:
+  DismissedCopy() {
+    TestPlant& original = world.plant();
+    const std::vector<SpanPtr> backup = original.history();
+    world.run_for(2s);
+    original.stop();
+    world.start_plant("s01", backup);
+    world.run_for(3s);
+    lose_the_plant();
+    EXPECT_EQ(rule(world, "dismiss-fork"), ok());
+    world.start_plant("s01", original.history());
+    world.run_for(25s);
+    EXPECT_TRUE(has_alarm(world, "spans_left_out"));
+  }
+};
+
+TEST_F(DismissedCopy, IsNotAdmittedToAHaltedChain) {
+  halt_at_a_gap();
+  EXPECT_THAT(message_of(admit()), HasSubstr("is halted"));
+}
+
+TEST_F(DismissedCopy, IsNotRetiredUnasked) {
+  lose_the_plant();
+  ASSERT_TRUE(world.eventually([&] { return has_alarm(world, "silent"); }));
+  EXPECT_THAT(message_of(rule(world, "retire")), HasSubstr("Admit or discard"));
+  EXPECT_EQ(rule(world, "retire", "lost-end"), ok());
+}
+
 class FilesOfAGivenUpGap : public Admitting {
  protected:
   FilesOfAGivenUpGap() {
