@@ -69,6 +69,12 @@ def test_a_name_in_hexadecimal_is_logged(shared_cluster):
     assert digits in node.get("/admin/access-log?name=mallory").ok().text
 
 
+def test_a_name_made_from_an_id_may_stand_before_any_word(shared_cluster):
+    for digits in (32, 64):
+        statement = f"SELECT 1 AS weir_{'a' * digits} from range(1)"
+        assert shared_cluster.office[0].post("/sql", statement).status == 200
+
+
 def test_a_statement_with_what_may_be_another_sites_secret_is_not_run(shared_cluster):
     node, secret = shared_cluster.office[0], "weir_" + b"meter,id=123456789012345".hex()
     token = add(node, "trudy")
@@ -80,7 +86,8 @@ def test_a_statement_with_what_may_be_another_sites_secret_is_not_run(shared_clu
 def test_nor_is_one_with_its_own_secret_even_if_that_is_broken_over_lines(shared_cluster):
     node = shared_cluster.office[0]
     token = add(node, "paster")
-    for text in (token, token[:45], f"{token[:25]}\n  {token[25:]}"):
+    before_a_time = [f"{token}{gap}1714521600000000000" for gap in ("", " ", "\n")]
+    for text in (token, token[:45], f"{token[:25]}\n  {token[25:]}", *before_a_time):
         assert "cannot show" in ask(node, token, f"SELECT '{text}'").text
     log = node.get("/admin/access-log?name=paster").ok().text
     assert token[:25] not in log and token[25:] not in log

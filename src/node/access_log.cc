@@ -29,16 +29,20 @@ std::string spell_time(absl::Time time) {
 
 std::string line_start_at(absl::Time time) { return std::string(kLineStart) + spell_time(time); }
 
-// Leaves out the digits of each word that begins as a secret does, if it `hides` so many. A secret
-// that was pasted may be broken over lines.
-std::string censor(std::string_view rest, absl::FunctionRef<bool(size_t digits)> hides) {
+size_t digits_in(std::string_view word) {
+  return std::ranges::count_if(word, absl::ascii_isxdigit);
+}
+
+// Leaves out the digits of each word that begins as a secret does, if it `hides` them. A secret
+// that was pasted may be broken over lines, so the word may have white space.
+std::string censor(std::string_view rest, absl::FunctionRef<bool(std::string_view word)> hides) {
   std::string text;
   for (size_t at = 0; (at = rest.find(kSecretStart)) != rest.npos;) {
     text += rest.substr(0, at + kSecretStart.size());
     rest.remove_prefix(at + kSecretStart.size());
     std::string_view word = rest.substr(0, rest.find_first_not_of("0123456789abcdef \t\r\n"));
     word = word.substr(0, word.find_last_not_of(" \t\r\n") + 1);
-    text += hides(std::ranges::count_if(word, absl::ascii_isxdigit)) ? "..." : word;
+    text += hides(word) ? "..." : word;
     rest.remove_prefix(word.size());
   }
   text += rest;
@@ -47,7 +51,7 @@ std::string censor(std::string_view rest, absl::FunctionRef<bool(size_t digits)>
 
 std::string safe_text(std::string_view given) {
   constexpr size_t kDigitsOfNoSecret = 8;
-  const auto is_long = [](size_t digits) { return digits > kDigitsOfNoSecret; };
+  const auto is_long = [](std::string_view word) { return digits_in(word) > kDigitsOfNoSecret; };
   return censor(given.substr(0, AccessLog::kTextBytesMax), is_long) +
          (given.size() > AccessLog::kTextBytesMax ? "..." : "");
 }
@@ -84,9 +88,11 @@ uint64_t AccessLog::note_begun(BegunStatements::Line line) {
 
 // What looks like a secret must not be logged, yet may spell what is read, alone or as a key.
 std::string AccessLog::Statement::without_secrets(std::string_view text) {
-  return censor(text, [this](size_t digits) {
-    // A secret has 48, give or take a slip in pasting it. Names made from ids have 32 or 64.
-    if (digits <= 32 || digits >= 64) return false;
+  return censor(text, [this](std::string_view word) {
+    // A secret has 48 digits, and a number may follow it. Names made from ids have 32 or 64, and
+    // the next word may begin with a few more, as "default" does.
+    const size_t unbroken = digits_in(word.substr(0, word.find_first_of(" \t\r\n")));
+    if (unbroken == 64 || digits_in(word) <= (unbroken == 32 ? 40 : 32)) return false;
     is_shown_ = invalid(
         "the statement has a text that looks like a token's secret, so the access log cannot show "
         "it. If it is none, write it in two parts, as in 'weir_' || '0123'");
