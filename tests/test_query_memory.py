@@ -2,11 +2,15 @@
 
 import contextlib
 import http.client
+import resource
 import time
 
 import pytest
 
 from harness import wait_until
+
+RECORD = """SELECT 'pmu' || i % 1000 AS key, 'hz' AS field, to_timestamp(i) AS time,
+    i / 2 AS value FROM range(20000) t(i)"""
 
 
 def begin(node, format_name, statement):
@@ -22,12 +26,20 @@ def begin(node, format_name, statement):
 
 def test_unread_comtrade_records_use_up_the_room_for_answers(shared_cluster):
     node = shared_cluster.office[0]
-    record = """SELECT 'pmu' || i % 1000 AS key, 'hz' AS field, to_timestamp(i) AS time,
-        i / 2 AS value FROM range(20000) t(i)"""
     with contextlib.ExitStack() as unread:
-        statuses = [unread.enter_context(begin(node, "comtrade", record)).status for _ in range(15)]
+        statuses = [unread.enter_context(begin(node, "comtrade", RECORD)).status for _ in range(15)]
     assert (statuses[0], statuses[-1]) == (200, 503)
-    wait_until(lambda: node.post("/sql?format=comtrade", record).ok())
+    wait_until(lambda: node.post("/sql?format=comtrade", RECORD).ok())
+
+
+def test_so_a_node_outlives_many_of_them_under_a_cap_on_its_memory(cluster):
+    node = cluster.office[0]
+    resource.prlimit(node.pid, resource.RLIMIT_DATA, (2 << 30, 2 << 30))
+    with contextlib.ExitStack() as unread:
+        statuses = {unread.enter_context(begin(node, "comtrade", RECORD)).status for _ in range(40)}
+        assert statuses == {200, 503}
+        assert node.sql("SELECT 1")["rows"] == [[1]]
+    assert node.peak_memory_bytes() < 1 << 30
 
 
 def test_a_parquet_footer_cannot_outgrow_that_room(shared_cluster):

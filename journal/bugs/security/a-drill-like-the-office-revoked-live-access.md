@@ -12,4 +12,4 @@
 
 **Beyond any fix:** A `revoke` command in a drill at the office's own addresses leaves the same note as one after a real restore, from which the office later went back to its old data. It must count.
 
-**Test:** `test_the_note_of_a_drill_at_the_same_addresses_revokes_nothing` and `test_a_drill_with_the_offices_own_list_changes_nothing_in_it`.
+**Test:** `test_the_note_of_a_drill_at_the_same_addresses_revokes_nothing` and `test_a_drill_with_the_offices_own_list_changes_nothing_in_it`. `test_nor_does_a_revocation_in_that_drill` is expected to fail.

@@ -9,6 +9,6 @@ That holds within a chain at `office.spool_max`, and across chains on a full dis
 
 **Cost.** At the bound, an upload is sifted before it is dropped. A thief can still take an equal share of the room.
 
-**Beyond a fix.** A thief with the diode's own token and the plant's present key sends what a restored plant would send through that diode. The node sees the same files in both cases, and must keep the second.
+**Beyond a fix.** A thief with the diode's own token and the plant's present key sends what a restored plant would send through that diode. The node sees the same files in both cases, and must keep the second. It already answers each with 503, so a diode that can keep a file does.
 
-**Tests.** `DeferredUploads.AStolenKeyCrowdsOutNoUploadsOfAnotherToken`. `DeferredUploads.KnownBugThePlantsOwnKeyWithTheDiodesOwnTokenCrowdsThemOut` is expected to fail.
+**Tests.** `DeferredUploads.AStolenKeyCrowdsOutNoUploadsOfAnotherToken`. `AThiefWithTheDiodesOwnTokenTooMeetsTheBoundAndRaisesAnAlarm` shows the limit, and `KnownBugSuchAThiefCrowdsOutThePlantsUploads` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Then:** Those requests took up to 9 s, since each was repeated at the next replica, and the statement could not tell which source was slow. Once they have taken 0.9 s and at most 16 sources are left, these are pinned one by one, where the rule above holds. With one chain unreadable, a sound chain's query waited 2.1 s in place of 4.6 s. Giving up the worker in the middle of a survey was rejected, since a busy office would then repeat its surveys. So the first statements can still keep their workers for the 3 s of one request, and for three such requests if over 16 chains are slow at once.
 
-**Test:** The last three tests of `test_shared_workers.py`, `AFewThatHaveTakenLongAreLeftToBePinnedOneByOne` and `AnImpatientStatementDoesNotWaitForTheirAnswer`.
+**Test:** The last three tests of `test_shared_workers.py`, `AFewThatHaveTakenLongAreLeftToBePinnedOneByOne` and `AnImpatientStatementDoesNotWaitForTheirAnswer`. `KnownBugItDoesWaitIfManyAreSlow` is expected to fail.

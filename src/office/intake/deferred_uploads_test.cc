@@ -244,6 +244,11 @@ TEST(DeferredUploads, AThiefWithTheDiodesOwnTokenTooMeetsTheBoundAndRaisesAnAlar
   EXPECT_FALSE(keeps_genuine_uploads_beside_a_thief_with("diode"));
 }
 
+TEST(DeferredUploads, KnownBugSuchAThiefCrowdsOutThePlantsUploads) {
+  const bool keeps_them = keeps_genuine_uploads_beside_a_thief_with("diode");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_them), "keeps_them");
+}
+
 TEST(DeferredUploads, RepeatsThatANewKeyHasSignedTooAreKeptAgain) {
   World world({});
   const SigningKey next = test_key("next");

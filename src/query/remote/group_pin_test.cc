@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "query/remote/remote_snapshot.h"
 #include "query/test_replica.h"
 
@@ -105,6 +107,16 @@ TEST_F(GroupPinTest, AnImpatientStatementDoesNotWaitForTheirAnswer) {
   first.slowness = Impatience::kWaitMax * 3 / 2;
   links.impatience().begin(std::set<std::string>());
   EXPECT_EQ(pin_for("short", 2).size(), 0);
+}
+
+TEST_F(GroupPinTest, KnownBugItDoesWaitIfManyAreSlow) {
+  location.replicas.pop_back();
+  first.slowness = Impatience::kWaitMax * 2 / kSources;
+  links.impatience().begin(std::set<std::string>());
+  const Duration began = monotonic_now();
+  pin_for("short");
+  const bool has_given_up = monotonic_now() - began < Impatience::kWaitMax * 2;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_given_up), "has_given_up");
 }
 
 // Its pins end when the test says so, each with its own number as the newest position.
