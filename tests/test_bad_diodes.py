@@ -284,7 +284,9 @@ def test_no_file_is_removed_before_a_diode_that_never_deletes_has_begun(start_cl
 
 
 def test_a_cut_off_node_keeps_the_uploads_of_a_diode_that_knows_no_other(start_cluster):
-    cluster = start_cluster(settings={"budget.outage": "3s", "budget.catch_up": "2s"})
+    cluster = start_cluster(
+        settings={"budget.outage": "3s", "budget.catch_up": "2s", "budget.outages": 1}
+    )
     plant = cluster.substations[0]
     host, others = cluster.office[0], cluster.office[1:]
     file = capture(plant)

@@ -33,6 +33,7 @@ def test_a_seeded_second_office_carries_on_and_the_first_needs_no_resend(tmp_pat
     diode = tmp_path / "diode"
     diode.mkdir()
     budget = ["--set", "budget.outage=5s", "--set", "budget.catch_up=2s"]
+    budget += ["--set", "budget.outages=1"]  # or the plant's repeats would go on
     init("plant", tmp_path / "s01", free_hosts(1), "--source", "s01", "--outbox", diode, *budget)
     for name in ("main", "standby"):
         init("office", tmp_path / name, free_hosts(1), "--source", tmp_path / "s01/s01.pub")

@@ -6,7 +6,7 @@ VALUES = "SELECT value FROM samples WHERE key = 'm' ORDER BY time"
 
 
 def test_a_retired_key_proves_the_spans_that_a_gateway_has_kept(start_cluster, tmp_path):
-    budget = {"budget.outage": "5s", "budget.catch_up": "2s"}
+    budget = {"budget.outage": "5s", "budget.catch_up": "2s", "budget.outages": 1}
     cluster = start_cluster(settings=budget, options=["--gateways"])
     [plant], office = cluster.substations, cluster.office[0]
     cluster.wait_current(plant)
