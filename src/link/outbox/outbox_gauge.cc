@@ -68,7 +68,8 @@ std::vector<std::string> OutboxGauge::observe(const std::vector<OutboxFile>& lis
     overdue_files_ = files_.count_waiting_for(wait_max, now);
   }
   if (taken.files > 0) {
-    const Duration gap = now - std::exchange(took_at_, now);
+    // While no file waited, the diode had no turn to miss.
+    const Duration gap = std::min(now - std::exchange(took_at_, now), wait);
     take_gap_ = overdue_files_ > 0 ? std::optional(gap) : std::nullopt;
     pacer_.took(taken.files, taken.bytes, files_.count(), now);
   }

@@ -70,6 +70,15 @@ TEST(OutboxGauge, NorDoStallsThatFollowOneSlowUpload) {
   EXPECT_GT(link.allowed(), Uploads::kWantedBytesPerS);
 }
 
+TEST(OutboxGauge, AStallShowsThoughANewLeadersFirstFileHasJustLeft) {
+  const Plan plan{Budget{}};
+  OutboxGauge gauge(plan, uint64_t{1} << 30, std::nullopt);
+  Duration now = 1h;
+  for (const char* name : {"a", "b"}) gauge.wrote(name, 1000, false, now, now);
+  for (int tick = 0; tick < 14; ++tick) gauge.observe({{"b"}}, now += plan.tick);
+  EXPECT_TRUE(gauge.is_blocked());
+}
+
 TEST(OutboxGauge, UploadsThatGrowSlowerShowTheLinksRate) {
   constexpr double kLinkBytesPerS = 12.5e6;
   Uploads link;
