@@ -144,7 +144,7 @@ class Substation : public testing::Test {
     return values;
   }
 
-  Budget budget{.outage = 10s, .catch_up = 4s, .outages = 1};
+  Budget budget{.outage = 10s, .catch_up = 4s};
   Duration retention = ReplicaOptions{}.retention;
   uint64_t series_max = kSeriesMax;
   uint64_t log_cache_bytes_max = ReplicaOptions{}.log.cache_bytes_max;

@@ -196,9 +196,14 @@ void Sender::State::note() {
   const KeptBudget kept = kept_budget();
   now.catch_up = kept.catch_up;
   now.stated_catch_up = kept.stated_catch_up();
-  // Once all has left the windows, an idle plant's log stays still.
+  // Once all has left the window, an idle plant's log stays still, but for one note once the tail
+  // has ended too. A new leader then only goes on from an earlier place in the tail.
   const Position head = store.applied().position;
-  if (now.needed_after() < head || noted.needed_after() < head) host.note(now.encode());
+  const auto is_busy = [&](const Cursors& cursors) {
+    return std::min(cursors.sent, cursors.window_after) < head || !cursors.resends.empty();
+  };
+  if (is_busy(now) || is_busy(noted) || (noted.needed_after() < head && now.needed_after() >= head))
+    host.note(now.encode());
 }
 
 void Sender::State::list_new_seals() {
