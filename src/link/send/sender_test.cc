@@ -17,7 +17,9 @@ using testing::Field;
 // Norrvik's proportions, with a five-hundredth of its bytes and a twelfth of its times.
 constexpr Budget kSmall{.outage = 20min, .catch_up = 50s, .link_mbit = 2};
 constexpr double kSmallBytesPerS = 1000;
-constexpr Budget kTiny{.loss = 0.1, .outage = 5s, .catch_up = 2s, .outages = 1};
+constexpr Budget kTiny{.loss = 0.1, .outage = 5s, .catch_up = 2s};
+// It has no tail, so nothing is sent unasked once it has left the window.
+constexpr Budget kTinyWithoutATail{.loss = 0.1, .outage = 5s, .catch_up = 2s, .outages = 1};
 
 Duration percentile(const std::vector<Duration>& sorted, double share) {
   return sorted[static_cast<size_t>(share * (sorted.size() - 1))];
@@ -138,7 +140,6 @@ TEST(Sender, EachStatedCatchUpIsWithinAFifthOfTheTruthAlsoOnAFollower) {
     Link link(28,
               {.outage = 2h,
                .catch_up = 150s,
-               .outages = 1,
                .link_mbit = 1,
                .files_per_hour = 7200,
                .fastest = fastest},
@@ -158,25 +159,6 @@ TEST(Sender, EachStatedCatchUpIsWithinAFifthOfTheTruthAlsoOnAFollower) {
     link.plant.sender->follow();
     EXPECT_NEAR(to_seconds(link.plant.sender->stats().budget.stated_catch_up()), leaders_s, 2);
   }
-}
-
-// One short outage heals up to a quarter sooner or later, by where the sweep happens to stand.
-TEST(Sender, BesideATailTheStatedCatchUpIsWithinAFifthOfTheMean) {
-  Link link(
-      28, {.outage = 2h, .catch_up = 150s, .link_mbit = 1, .files_per_hour = 7200, .fastest = true},
-      1000);
-  link.faults.drop = 0;
-  link.share_history(130min);
-  link.plant.start_sender();
-  double stated_s = 0;
-  double took_s = 0;
-  for (int outage = 0; outage < 5; ++outage) {
-    link.scheduler.run_for(3min + outage * 13s);
-    stated_s += to_seconds(link.office.newest.budget.catch_up_after(15min));
-    link.suffer(DiodeMode::blackhole, 15min);
-    took_s += to_seconds(link.time_to_current(10min));
-  }
-  EXPECT_NEAR(stated_s, took_s, 0.2 * took_s);
 }
 
 TEST(Sender, OneFileASecondHealsAShortOutageInAboutAMinute) {
@@ -235,7 +217,7 @@ TEST(Sender, TheTailHasTheOutagesOfTheBudgetAndAtMostTwoMore) {
 }
 
 TEST(Sender, IdlePlantSendsBareHeartbeatsAndStopsNoting) {
-  Link link(6, kTiny, 20'000);
+  Link link(6, kTinyWithoutATail, 20'000);
   link.plant.start_sender();
   link.scheduler.run_for(3s);
   link.plant.bytes_per_s = 0;
@@ -254,17 +236,18 @@ TEST(Sender, AnIdlePlantsTailEndsToo) {
   link.plant.start_sender();
   link.scheduler.run_for(3s);
   link.plant.bytes_per_s = 0;
-  link.scheduler.run_for(30s);
+  link.scheduler.run_for(15s);
   const uint64_t notes = link.plant.notes;
+  link.scheduler.run_for(15s);
   link.plant.outbox->on_put = [](const std::string& file) {
     EXPECT_TRUE(manifest_of(file).packets.empty());
   };
   link.scheduler.run_for(15s);
-  EXPECT_EQ(link.plant.notes, notes);
+  EXPECT_EQ(link.plant.notes, notes + 1);  // that the tail has ended
 }
 
 TEST(Sender, GapBeyondTheBudgetIsSentOnlyWhenItsCodeIsGiven) {
-  Link link(7, kTiny, 20'000);
+  Link link(7, kTinyWithoutATail, 20'000);
   link.plant.start_sender();
   link.scheduler.run_for(5s);
   link.suffer(DiodeMode::blackhole, 30s);

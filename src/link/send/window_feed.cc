@@ -11,8 +11,9 @@ constexpr int kSealsRemembered = 4;
 // The sweep sends a run of layers out of every so many, and then the runs that follow those. So it
 // gives any outage its share, and takes as much from each column as from any other.
 constexpr uint64_t kSweepStride = 32;
-// A run should hold several spans, so that the office can store most of them as they come.
-constexpr uint64_t kSpansInARun = 8;
+// A run should hold whole spans, which the office can store as they come. But the longer it is, the
+// longer a short outage may have to wait for its next one.
+constexpr uint64_t kSpansInARun = 2;
 // The columns' order moves after this many rounds, or a link that fails once a round would always
 // lose the same ones.
 constexpr uint64_t kRoundsInOneOrder = 16;
