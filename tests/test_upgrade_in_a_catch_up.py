@@ -1,4 +1,4 @@
-"""An office of release 0.3 is upgraded with packets in its queue and in its solvers."""
+"""An office is upgraded with packets in its queue, in its solvers, or among its deferred uploads."""
 
 import shutil
 import subprocess
@@ -6,7 +6,8 @@ import subprocess
 import pytest
 
 from harness import BINARY, wait_until
-from harness.releases import THIRD
+from harness.releases import PREVIOUS, THIRD
+from test_upgrade import upgrade
 
 BUDGET = {"budget.outage": "25m", "budget.catch_up": "8s"}
 DIGEST = "SELECT count(*), bit_xor(hash(key, field, time_ns, value)) FROM samples"
@@ -76,3 +77,27 @@ def test_what_it_had_not_solved_is_taken_over(start_cluster, case):
     written = plant.leader().sql(DIGEST)["rows"]
     assert written[0][0] > 0
     wait_until(lambda: cluster.rows(DIGEST) == written, "the plant's rows")
+
+
+@pytest.mark.parametrize("released", [THIRD, PREVIOUS], ids=repr)
+def test_the_uploads_that_a_cut_off_node_has_kept_are_taken_over(start_cluster, released):
+    cluster = start_cluster(binary=released.program, settings=BUDGET)
+    [plant], host = cluster.substations, cluster.office[0]
+    plant.relay.restart("--set", f"relay.deliver={host.http}")
+    cluster.wait_current(plant)
+    for node in cluster.office:
+        node.kill()
+    host.start(wait=False)
+
+    wait_until(lambda: host.metrics(), "the lone node")
+    plant.write("kept value=7 1")
+
+    def has_kept_later_files():
+        plant.write("filler value=1")
+        return len(list(host.data.glob("deferred/s01/*.weir"))) > 40
+
+    wait_until(has_kept_later_files, "kept uploads")
+    plant.relay.kill()
+    upgrade(cluster.office)
+    cluster.wait_for_rows("SELECT value FROM samples WHERE key = 'kept'", [[7]])
+    wait_until(lambda: not bytes_in(host, "deferred/s01"), "an empty folder")

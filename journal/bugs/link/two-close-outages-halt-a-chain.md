@@ -24,10 +24,13 @@ The new course of the sender's tests also showed these, which are mended:
 
 Mixes over the longer window on every link were not built. A gigabit's leader would have to read three times as much from its disk, up to 960 MB/s.
 
+`Sender.RepeatsThatASlowDiskHoldsBackShowInTheStatedCatchUp` demanded a stated catch-up of over twice the budget when each task of the plant takes up to 2 s. That held only while the search for a file size had yet to end, which without a tail was so for one seed of four.
+Afterward the repeats have their full rate, and such a statement would be false. So there the test accepts the budget's time, if the longest outage then really heals within it.
+
 **Cost.** By `weir plan`, at 150,000 samples a second: the default budget takes 22.7% of a gigabit for 20.9%, and needs a link of 240 Mbit/s for 217. With `fastest`, 8 hours heal in 101 s for 99.
 On 100 Mbit/s, 15 minutes heal in 92 s for 73, and 8 hours in 21 min 7 s for 20 min 36 s. The leader there reads 152 MB/s for 60.
 On a full link of under about 50 times the live data, plant, gateway and replicas keep three windows of files. A plant whose disk is full gives the older two up, and takes writes.
 
 **Still a limit.** A link of under five times the live data, with a budget that `weir plan` refuses, carries under one copy for repeats. Three outages would need a window of up to ten, and it stays at three.
 
-**Tests.** `OutagesInARow.*`, `NarrowLink.HealsTwoCloseOutages`, `NarrowLink.HealsThreeCloseOutages`.
+**Tests.** `OutagesInARow.*`, `NarrowLink.HealsTwoCloseOutages`, `NarrowLink.HealsThreeCloseOutages`. `tests/test_outages_in_a_row.py` runs the tail beside the real release 0.4.0, which skips the new fields of manifests and notes, so none is behind the format level.
