@@ -21,11 +21,13 @@ enum class Worth : uint8_t {
   needed,  // the plant would send it again at once
 };
 
-Worth worth_of(const Chain& chain, const SpanId& span, bool has_gap) {
+Worth worth_of(const Chain& chain, const SpanId& span, bool has_gap, bool takes_resend) {
   const bool is_in_window =
       span.range.last > chain.cancels_after() && span.range.after <= chain.plant().furthest();
   if (chain.is_delivered(span)) {
     if (!is_in_window) return Worth::delivered;
+    // The solver of a resend holds on to all from there on, though its mixes are of a few spans.
+    if (takes_resend && span.range.last <= chain.plant().window_after()) return Worth::cancelling;
     return has_gap ? Worth::needed : Worth::cancelling;
   }
   if (is_in_window) return Worth::needed;
@@ -69,11 +71,12 @@ uint64_t drop_oldest(Chains& chains, Worth worth, uint64_t bytes, Losses& losses
   std::vector<Victim> victims;
   for (auto& [source, chain] : chains) {
     const bool has_gap = chain.has_gap();
+    const bool takes_resend = chain.resent_bytes() > 0;
     Duration age = Duration::max();
     uint64_t found = 0;
     for (const auto& [span, entry] : chain.cache().sealed.spans()) {
       if (found >= bytes) break;
-      if (!entry.is_whole || worth_of(chain, span, has_gap) != worth) continue;
+      if (!entry.is_whole || worth_of(chain, span, has_gap, takes_resend) != worth) continue;
       age = std::min(age, chain.plant().log_time() - entry.log_time);
       victims.push_back({age, &chain, span});
       found += span.size_bytes;

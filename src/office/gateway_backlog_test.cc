@@ -1,6 +1,4 @@
 // A backlog at a gateway must reach the office, whatever else goes on or fails meanwhile.
-#include <gtest/gtest-spi.h>
-
 #include "office/replica/replica.h"
 #include "office/test_gateway.h"
 #include "store/lineage/history.h"
@@ -273,7 +271,7 @@ TEST(BehindAGap, SpansThatPassThroughThePoolAreNotCalledLeftOut) {
   EXPECT_GT(world.chain().applied, Position{500});
 }
 
-TEST_F(ThroughAGateway, KnownBugAResendAtFullRateOverflowsAFullDisk) {
+TEST_F(ThroughAGateway, AResendIntoAFullDiskWorksTheFirstTime) {
   gateway_.machine.disk.faults.capacity_bytes = 1'500'000;
   gateway_.wan().is_cut = true;
   world_.run_for(100s);
@@ -281,9 +279,13 @@ TEST_F(ThroughAGateway, KnownBugAResendAtFullRateOverflowsAFullDisk) {
   gateway_.wan().bytes_per_s = 60e3;
   gateway_.wan().is_cut = false;
   ASSERT_TRUE(world_.reaches(ChainState::halted));
-  world_.resend_what_alarms_ask_for();
-  const bool works_the_first_time = comes_to_show(world_.plant().store().position(), 90s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(works_the_first_time), "works_the_first_time");
+  // The gap is larger than the disk, so no gateway could take it at the diode's rate.
+  const auto advice = [&] { return world_.chain().report.alarms.at(0); };
+  ASSERT_TRUE(world_.eventually(
+      [&] { return advice().alarm.action.find("--mbit 0.3`") != std::string::npos; }, 10s));
+  ASSERT_GT(waiting_bytes(), 500'000);
+  ASSERT_TRUE(world_.plant().sender().resend(advice().resend_code, 0.3).ok());
+  EXPECT_TRUE(comes_to_show(world_.plant().store().position(), 90s));
 }
 
 }  // namespace

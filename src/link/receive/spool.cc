@@ -8,8 +8,10 @@
 namespace weir {
 namespace {
 
-// Small, since one waiting record keeps its whole segment on the disk.
-constexpr uint64_t kSegmentBytes = 16 << 20;
+// One waiting record keeps its whole segment on the disk, so each is a small part of the spool.
+constexpr uint64_t kSegmentsAimedAt = 4;
+constexpr uint64_t kSegmentBytesMin = 64 << 10;
+constexpr uint64_t kSegmentBytesMax = 16 << 20;
 constexpr uint64_t kVersion = 1;
 
 struct Frame {
@@ -81,7 +83,8 @@ Result<Spool::Place> Spool::append(std::string_view head, std::string_view body)
   ++segment.records;
   segment.bytes += framed.size() + body.size();
   bytes_ += framed.size() + body.size();
-  if (!written.ok() || segment.bytes >= kSegmentBytes) appending_.reset();
+  const uint64_t full = std::clamp(bytes_ / kSegmentsAimedAt, kSegmentBytesMin, kSegmentBytesMax);
+  if (!written.ok() || segment.bytes >= full) appending_.reset();
   if (written.ok()) return place;
   release(place);
   return written;
