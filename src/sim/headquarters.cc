@@ -120,9 +120,15 @@ void Headquarters::hand_over(const Arrival& file) {
   if (OfficeNode* node = any_running()) hand_to(*node, file, [] {});
 }
 
-void Headquarters::hand_to(OfficeNode& node, const Arrival& file, Task elsewhere) const {
-  by_folder_ ? node.land(file.name, file.bytes)
-             : node.upload(file.bytes, file.upload_took, std::move(elsewhere));
+void Headquarters::hand_to(OfficeNode& node, const Arrival& file, Task elsewhere) {
+  const std::pair key(file.source, file.name);
+  unanswered_[key] = file;
+  if (by_folder_) return node.land(file.name, file.bytes, [=, this] { unanswered_.erase(key); });
+  node.upload(file.bytes, file.upload_took,
+              [=, this, elsewhere = std::move(elsewhere)](bool is_refused) mutable {
+                unanswered_.erase(key);
+                if (is_refused) elsewhere();
+              });
 }
 
 // The diode stays with a node until that is down, or sends it elsewhere.
@@ -244,7 +250,7 @@ void Headquarters::import(const std::vector<SharedBytes>& files) {
   if (node == nullptr || files.empty()) return;
   run_.note("{}: takes an import", node->name());
   run_.mark("import");
-  for (const SharedBytes& file : files) node->upload(file, {}, [] {});
+  for (const SharedBytes& file : files) node->upload(file, {}, [](bool) {});
 }
 
 void Headquarters::back_up(const std::string& source, Task done) {
@@ -372,6 +378,7 @@ void Headquarters::fill_caches_in_a_turn() {
 
 void Headquarters::struggle_for(Duration length) {
   const Duration end = run_.now() + length;
+  unanswered_.clear();
   const bool slow = run_.chooses("slow office", 0.35);
   const bool lossy = run_.chance(0.3);
   if (lossy) site_.network().faults.loss = 0.25;
@@ -390,15 +397,14 @@ void Headquarters::struggle_for(Duration length) {
       run_.chooses("full cache in a turn", 0.3) && (outposts_ || (is_whole && !splits && !lossy));
   if (is_full) fill_caches_in_a_turn();
 
-  // What waits in a node's memory is lost with it, so the diode holds its files back before a
-  // restart. It would also repeat an upload that a node which is cut off left unanswered.
-  const Duration quiet =
-      kFilesTakenWithin + (slow || lossy || overtaking || is_full ? kHandOverMax : 0s);
+  // A restart may come at any moment, and the diode repeats what was not answered. But a node whose
+  // disk takes no packets has them only in memory, so there the diode holds its files back first.
+  const Duration quiet = is_full ? kFilesTakenWithin + kHandOverMax : 0s;
   const bool seeks_room_for_long = is_full && (slow || overtaking);  // each node asked adds to it
   const bool restarts = is_whole && !splits && !seeks_room_for_long && length > quiet &&
                         run_.chooses("restart in a turn", slow ? 0.3 : 0.8);
   const Duration calm = run_.between(0s, length - (restarts ? quiet : 0s));
-  if (slow) slow_solvers(restarts ? calm + kHandOverMax : 3 * length);
+  if (slow) slow_solvers(3 * length);
   watch_for(calm);
   if (splits) {
     run_.note("the office's nodes lose each other");
@@ -407,9 +413,10 @@ void Headquarters::struggle_for(Duration length) {
   } else if (restarts) {
     files_wait_until_ = run_.now() + quiet + 1ms;
     watch_for(quiet);
-    run_.mark(quiet > kFilesTakenWithin ? "struggling office restarted within a turn"
-                                        : "office restarted within a turn");
+    run_.mark(slow || lossy || overtaking || is_full ? "struggling office restarted within a turn"
+                                                     : "office restarted within a turn");
     restart_all(false);
+    for (const auto& [key, file] : std::exchange(unanswered_, {})) hand_over(file);
   }
   watch_for(end - run_.now());
 }

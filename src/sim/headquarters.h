@@ -101,7 +101,7 @@ class Headquarters {
   OfficeNode* any_running();
   void hand_over(const Arrival& file);
   void hand_over_from(size_t first, size_t tries, const Arrival& file);
-  void hand_to(OfficeNode& node, const Arrival& file, Task elsewhere) const;
+  void hand_to(OfficeNode& node, const Arrival& file, Task elsewhere);
   // Those that run.
   void restart_all(bool without_kept_files);
   void fill_caches_in_a_turn();
@@ -117,6 +117,7 @@ class Headquarters {
   bool to_fixed_nodes_;
   std::map<std::string, size_t> targets_;  // the node that each source's diode delivers to
   Duration files_wait_until_{};
+  std::map<std::pair<std::string, std::string>, Arrival> unanswered_;  // by source and name
   Duration uploads_slow_until_{};
   std::map<std::string, Duration> uploads_end_at_;  // by source
   bool kept_files_spoilt_ = false;

@@ -72,18 +72,18 @@ std::string OfficeNode::describe() const {
   return text;
 }
 
-void OfficeNode::upload(const SharedBytes& bytes, Duration took, Task elsewhere) {
-  machine.post([this, bytes, took, elsewhere = std::move(elsewhere)]() mutable {
+void OfficeNode::upload(const SharedBytes& bytes, Duration took, Callback<bool> answered) {
+  machine.post([this, bytes, took, answered = std::move(answered)]() mutable {
     process->take_file(
         bytes,
-        [elsewhere = std::move(elsewhere)](const Result<office::Receipt>& receipt) mutable {
-          if (!receipt.ok() || receipt->cut_off) elsewhere();
+        [answered = std::move(answered)](const Result<office::Receipt>& receipt) mutable {
+          answered(!receipt.ok() || receipt->cut_off);
         },
         took);
   });
 }
 
-void OfficeNode::land(const std::string& name, const SharedBytes& bytes) {
+void OfficeNode::land(const std::string& name, const SharedBytes& bytes, Task written) {
   machine.disk.make_folder(kLanding).IgnoreError();
   const auto file = machine.disk.open(fmt::format("{}/{}", kLanding, name), OpenMode::replace);
   if (!file.ok()) return;
@@ -94,10 +94,12 @@ void OfficeNode::land(const std::string& name, const SharedBytes& bytes) {
     start.resize(bytes->size());
   }
   (*file)->write(0, start).IgnoreError();
-  if (at_once == bytes->size()) return;
-  machine.after(run_.between(0s, 500ms), [file = *file, bytes, at_once] {
-    file->write(at_once, std::string_view(*bytes).substr(at_once)).IgnoreError();
-  });
+  if (at_once == bytes->size()) return written();
+  machine.after(run_.between(0s, 500ms),
+                [file = *file, bytes, at_once, written = std::move(written)]() mutable {
+                  file->write(at_once, std::string_view(*bytes).substr(at_once)).IgnoreError();
+                  written();
+                });
 }
 
 std::vector<std::string> OfficeNode::paths_in(const std::string& folder) {

@@ -21,10 +21,10 @@ class OfficeNode final : public Server {
   bool recovered() const override;
   std::string describe() const override;
 
-  // `elsewhere` runs if the answer is that another node should get the file.
-  void upload(const SharedBytes& bytes, Duration took, Task elsewhere);
+  // `answered` learns whether another node should get the file. After a crash it does not run.
+  void upload(const SharedBytes& bytes, Duration took, Callback<bool> answered);
   // Into the landing folder: at once, growing, or with its full size before its bytes.
-  void land(const std::string& name, const SharedBytes& bytes);
+  void land(const std::string& name, const SharedBytes& bytes, Task written);
 
   // The plant's files that the replicas and the node's own gateway keep for solving packets.
   std::vector<std::string> window_files();
