@@ -6,6 +6,6 @@
 
 **Fix:** Resent spans do not count against `gateway.cache_max`, may use half of the disk's reserve, and go last. Their range is saved, since an independent test showed that a restart dropped them. Once a backlog has shown the WAN's rate, the office gives that as `--mbit` with the code.
 
-**Cost:** The cache can exceed its bound by the size of a resend. On a disk that is really full, a resend without that `--mbit` can still overflow it, with `cache_full`.
+**Cost:** The cache can exceed its bound by the size of a resend. A disk that is really full needs that `--mbit`, and had [two more faults](a-full-disk-dropped-a-paced-resend.md).
 
 **Test:** `ThroughASmallCache.TheResendAfterItHasOverflowedWorksTheFirstTime`.

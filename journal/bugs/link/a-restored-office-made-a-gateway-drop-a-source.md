@@ -10,4 +10,4 @@
 
 **Cost:** To end that without enrolling the source, an operator removes the gateway's file of keys.
 
-**Test:** `FilesOfASourceThatARestoredOfficeHasForgottenAreKept`.
+**Test:** `GatewayOfARestoredOffice.KeepsTheFilesOfAForgottenSource`.

@@ -43,6 +43,15 @@ Alarm refusal_alarm(std::string message) {
           "office the key, with `weir source add-key`."};
 }
 
+Alarm forgotten_key_alarm(const std::string& office, const std::string& source,
+                          const Keyring& forgotten) {
+  return {"files_not_enrolled",
+          fmt::format("the office {} no longer has the key {} of {}, as after a restore", office,
+                      forgotten.at(source).front().hex(), source),
+          "If the plant signs with it, add it there again with `weir source add-key`. The cache "
+          "keeps what comes meanwhile. If it is not to count, add the key that replaces it."};
+}
+
 }  // namespace
 
 GatewayStatus Gateway::status() const {
@@ -117,6 +126,9 @@ std::vector<std::pair<std::string, Alarm>> Gateway::alarms() const {
   for (const auto& [source, chain] : now.chains) {
     const Duration silent_for = chain.silent_for.value_or(environment_.runtime.now() - started_at_);
     for (const auto& [name, door] : doors_) {
+      if (door.view().forgotten_keys().contains(source))
+        alarms.emplace_back(source,
+                            forgotten_key_alarm(name, source, door.view().forgotten_keys()));
       if (!door.view().forgotten_sources().contains(source)) continue;
       alarms.emplace_back(
           source,

@@ -46,7 +46,10 @@ void DoorServer::answer(Look look, Call call) {
   const Result<const Keyring*> keys = office_.keys();
   if (!keys.ok()) return call.reply(reply_to(keys.status()));
   Look::Reply reply;
-  if (digest_of(**keys) != look.keys_digest) reply.keys = **keys;
+  if (digest_of(**keys) != look.keys_digest) {
+    reply.keys = **keys;
+    reply.ended_keys = office_.ended_keys();
+  }
   for (auto& [source, progress] : look.progress) {
     progress.gateway = call.gateway;
     if (office_.door.stock(source) != nullptr) office_.door.note(source, std::move(progress));

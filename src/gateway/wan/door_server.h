@@ -14,6 +14,7 @@ class DoorServer {
     std::function<void(Offer)> take;  // as an upload
     // Of all enrolled sources. An error while this node may have missed a change.
     std::function<Result<const Keyring*>()> keys;
+    std::function<std::vector<KeyId>()> ended_keys;  // revoked or retired
   };
 
   DoorServer(Environment environment, std::string folder, Office office)

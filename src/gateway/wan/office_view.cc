@@ -155,11 +155,13 @@ void OfficeView::looked(size_t node, Result<Look::Reply> reply) {
   }
   reached_at_ = environment_.runtime.now();
   has_been_reached_ = true;
-  if (reply->keys) adopt(*std::move(reply->keys));
+  if (reply->keys) adopt(*std::move(reply->keys), reply->ended_keys);
   for (auto& [source, stock] : reply->stocks) {
     const auto route = routes_.find(source);
     if (route == routes_.end()) continue;
     stock.keys = keys_.at(source);
+    if (forgotten_keys_.contains(source))
+      stock.keys.resize(stock.keys.size() - forgotten_keys_.at(source).size());
     consider(route->second, node, std::move(stock));
   }
 }
@@ -181,8 +183,28 @@ void OfficeView::consider(Route& route, size_t node, Stock stock) {
   }
 }
 
-void OfficeView::adopt(Keyring keys) {
+Keyring OfficeView::keys_missing_from(const Keyring& listed,
+                                      const std::vector<KeyId>& ended) const {
+  Keyring missing;
+  for (const auto& [source, known] : keys_) {
+    const auto now = listed.find(source);
+    if (now == listed.end()) continue;
+    // Whoever adds another key has passed over the forgotten ones, which may have been stolen.
+    const auto is_new = [&](const PublicKey& key) { return std::ranges::count(known, key) == 0; };
+    if (forgotten_keys_.contains(source) && std::ranges::any_of(now->second, is_new)) continue;
+    for (const PublicKey& key : known) {
+      if (std::ranges::count(now->second, key) == 0 && std::ranges::count(ended, key.id()) == 0)
+        missing[source].push_back(key);
+    }
+  }
+  return missing;
+}
+
+void OfficeView::adopt(Keyring keys, const std::optional<std::vector<KeyId>>& ended) {
   keys_digest_ = digest_of(keys);
+  forgotten_keys_ = ended ? keys_missing_from(keys, *ended) : Keyring{};
+  for (const auto& [source, missing] : forgotten_keys_)
+    std::ranges::copy(missing, std::back_inserter(keys.at(source)));
   forgotten_.clear();
   for (const auto& [source, known] : keys_) {
     if (!keys.try_emplace(source, known).second) continue;

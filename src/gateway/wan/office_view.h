@@ -21,7 +21,10 @@ class OfficeView {
 
   // An office loses a source only by a restore. Its keys then stay here, and for that chain the
   // office counts as away, so that the cache keeps what comes until it is enrolled again.
+  // A key that it has lost, and never revoked or retired, stays too, until that source gets
+  // another.
   const Keyring& keys() const { return keys_; }
+  const Keyring& forgotten_keys() const { return forgotten_keys_; }
   const std::set<std::string>& forgotten_sources() const { return forgotten_; }
   bool knows_keys() const { return has_been_reached_ || !keys_.empty(); }
   uint64_t keys_digest() const { return keys_digest_; }
@@ -63,7 +66,8 @@ class OfficeView {
   void look(size_t node, Look look);
   void looked(size_t node, Result<Look::Reply> reply);
   void consider(Route& route, size_t node, Stock stock);
-  void adopt(Keyring keys);
+  void adopt(Keyring keys, const std::optional<std::vector<KeyId>>& ended);
+  Keyring keys_missing_from(const Keyring& listed, const std::vector<KeyId>& ended) const;
 
   Environment environment_;
   Line& line_;
@@ -71,6 +75,7 @@ class OfficeView {
   std::string keys_path_;
   Keyring keys_;
   std::set<std::string> forgotten_;
+  Keyring forgotten_keys_;  // of sources that the office still has
   uint64_t keys_digest_;
   std::vector<Node> nodes_;
   std::map<std::string, Route> routes_;

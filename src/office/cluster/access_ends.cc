@@ -1,5 +1,6 @@
 #include "office/cluster/access_ends.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -53,6 +54,20 @@ Access unnoted_ends(const Directory& directory, const Access& earlier) {
     for (const std::string& key : before->second.value) add_end_of_key(access, source, key, ends);
   }
   return ends;
+}
+
+std::vector<KeyId> ended_keys(const Directory& directory) {
+  std::vector<KeyId> ids;
+  const Access unnoted = unnoted_ends(directory);
+  for (const Access* access : {&directory.access, &unnoted}) {
+    for (const auto& [name, entry] : access->keys) {
+      // "SOURCE:ID", and perhaps a mark. That of a token has no source.
+      const size_t colon = name.find(':');
+      if (colon == 0 || colon == std::string::npos) continue;
+      if (KeyId id = 0; absl::SimpleHexAtoi(key_id(name.substr(colon + 1)), &id)) ids.push_back(id);
+    }
+  }
+  return ids;
 }
 
 Access without_what_was_left_out(Access access, const Access& listed) {

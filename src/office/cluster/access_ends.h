@@ -3,6 +3,7 @@
 // choice.
 #pragma once
 
+#include "link/format/keys.h"
 #include "office/cluster/directory.h"
 
 namespace weir::office {
@@ -10,6 +11,9 @@ namespace weir::office {
 // The ends that the directory shows and has yet to note, as changes to it. `earlier` has keys that
 // it once had.
 Access unnoted_ends(const Directory& directory, const Access& earlier = {});
+
+// The keys, of any source, that a command has ever revoked or retired.
+std::vector<KeyId> ended_keys(const Directory& directory);
 
 // `access` as it would be had its list left out nothing of `listed`.
 Access without_what_was_left_out(Access access, const Access& listed);

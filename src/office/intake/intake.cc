@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "office/cluster/access_ends.h"
 #include "office/cluster/key_witnesses.h"
 #include "office/door/source_keys.h"
 
@@ -44,7 +45,8 @@ Intake::Intake(Environment environment, const OfficeOptions& options, const Rost
               {{"own", door, gateway::Checked::by_this_process}}),
       door_server_(environment, options.data_folder + "/incoming",
                    {door, std::bind_front(&Intake::take, this),
-                    std::bind_front(&Intake::keys_for_gateways, this)}),
+                    std::bind_front(&Intake::keys_for_gateways, this),
+                    [this] { return ended_keys(*directory_); }}),
       hand_over_(environment, roster, engine_, std::bind_front(&Intake::take, this)),
       exports_(environment.runtime, roster, engine_, std::move(ask_replica)),
       old_queues_(environment, options.data_folder, engine_) {}
