@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/version.h"
+#include "office/control/old_release.h"
 #include "office/control/unaudited.h"
 #include "store/read/series_fold.h"
 
@@ -88,6 +89,8 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
   calls_.serve<OfficeCommand>([this](const NodeName&, OfficeCommand command, auto respond) {
     DirectoryLog* log = seat_.log();
     if (log == nullptr) return respond(unavailable("the office's directory has a new leader"));
+    const Status safe = check_beside_old_release(command, self(), directory(), roster_);
+    if (!safe.ok()) return respond(safe);
     log->run(std::move(command), std::move(respond));
   });
 }
@@ -372,6 +375,8 @@ void Office::send_to_leader(const OfficeCommand& command, Duration given_at,
   for (const auto& [seat, node] : directory().seats) {
     const NodeReport* report = roster_.report_of(node);
     if (report != nullptr && report->leads && roster_.silent_for(node) + kSilenceUnseen < waited) {
+      const Status safe = check_beside_old_release(command, node, directory(), roster_);
+      if (!safe.ok()) return done(safe);
       return calls_.call(node, command, kCommandTimeout,
                          [done = std::move(done)](Result<std::string> outcome) mutable {
                            if (!absl::IsUnavailable(outcome.status()))

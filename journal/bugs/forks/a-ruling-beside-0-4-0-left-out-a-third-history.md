@@ -1,0 +1,11 @@
+# A ruling beside release 0.4.0 left out a third history
+
+**Found by** an independent test of the fixes, in an office that was half upgraded. A plant was restored twice, `new-lineage` named no risk, and about 40 saved writes were only in `spans_left_out`.
+
+**Cause.** Release 0.4.0 does not look for a third history. As a replica it reports none, and as the directory's leader it ignores what upgraded replicas report.
+
+**Fix.** An upgraded node that takes or runs the command checks it first. It names the risk if the leader would not, and refuses if no upgraded replica has compared the histories.
+
+**What is left.** A command that only nodes of 0.4.0 handle goes as in that release. Its spans are kept, and `admit` shows them after the upgrade.
+
+**Test.** `old_release_test.cc`.
