@@ -37,6 +37,18 @@ TEST_F(HeadlessTicks, AreAppliedOnceThePlantIsSilent) {
   EXPECT_EQ(applied_with(ticks), ticks.back()->header().last);
 }
 
+TEST_F(HeadlessTicks, AreAppliedAfterARestartOnceAGapOfThePlantWasGivenUp) {
+  world.start_plant("s01", shared, TestPlant::Start::with_memory);
+  halt_at_a_gap();
+  lose_the_plant();
+  shared = world.plant().history();
+  world.link().loss = 1;
+  world.restart("o1");
+  ASSERT_TRUE(world.eventually([&] { return rule(world, "new-lineage", "needless-loss").ok(); }));
+  const std::vector<SpanPtr> ticks = next_ticks();
+  EXPECT_EQ(applied_with(ticks), ticks.back()->header().last);
+}
+
 TEST_F(HeadlessTicks, WaitBesideOthersOfTheSamePositions) {
   EXPECT_EQ(applied_with({next_ticks().at(0), next_ticks().at(0)}), shared.back()->header().last);
 }

@@ -244,7 +244,8 @@ void Replica::tend_files(const Supply& supply, bool node_is_busy) {
 
 void Replica::tend_pool() {
   const Position newest = std::max({position(), chain_report_.newest, peers_.furthest_open()});
-  histories_.set_plant_silent(manifests_.heard_at() &&
+  // One that has started since cannot know what the plant's last files showed, but a ruling did.
+  histories_.set_plant_silent((manifests_.heard_at() || !record_.breaks.empty()) &&
                               diagnosis_.is_long_silent(manifests_, now()));
   histories_.tick(inlet_.mode() == Inlet::Mode::closed, copies_.sources(),
                   is_open() ? std::optional(newest) : std::nullopt, has_rested_);
