@@ -2,6 +2,7 @@
 
 #include "sim/workload.h"
 #include "store/lineage/history.h"
+#include "store/lineage/parting.h"
 
 namespace weir::sim {
 namespace {
@@ -45,6 +46,12 @@ Status Shown::begin_lineage(const Snapshot& snapshot, const ShownBreak& shown) {
       "the break at {} ends the old history at {}, and the new one shares {}; its seam ends by {}",
       shown.position, shown.facts.old_last, shown.facts.shared_through, shown.facts.stretch_end());
   if (!shown.facts.seam) return ok();
+  if (storage::continues_a_seam(shown.facts)) {
+    origin.overruled = earlier.overruled;
+    origin.ran_side_by_side = earlier.ran_side_by_side;
+    origin.within_seam = earlier.within_seam;
+    return ok();
+  }
   const storage::EraView& parent = snapshot.parts().eras.at(shown.facts.shared_era);
   WEIR_ASSIGN(const SnapshotPtr then, snapshot.as_of(parent.shown(shown.facts.shared_through)));
   WEIR_ASSIGN(const View shared, view_of(*then));

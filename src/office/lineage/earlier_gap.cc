@@ -1,6 +1,7 @@
 #include "office/lineage/earlier_gap.h"
 
 #include "link/format/resend_code.h"
+#include "office/lineage/seam_bounds.h"
 
 namespace weir::office {
 namespace {
@@ -86,6 +87,7 @@ void add_break(SourceRecord& source, BreakRecord record) {
     renumber(later.facts.shared_era, later.facts.shared_through);
     renumber(later.facts.election.era, later.facts.election.position);
   }
+  if (split > 0) continue_seam(source.breaks[split - 1].facts, split, record.facts);
   source.breaks.insert(source.breaks.begin() + static_cast<ptrdiff_t>(split), std::move(record));
 }
 

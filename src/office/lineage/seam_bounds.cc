@@ -7,6 +7,7 @@
 #include "base/wall.h"
 #include "consensus/epoch_id.h"
 #include "office/lineage/succession.h"
+#include "store/lineage/history.h"
 
 namespace weir::office {
 namespace {
@@ -110,6 +111,18 @@ void place_seam(const OfficeStore& store, const Manifest& rival, const Parting& 
       is_in_force(kFormatsOf041)) {
     add_old_last_write(rival, old.end.earliest, *facts.seam);
   }
+}
+
+void continue_seam(const LineageBreak& began, size_t era, LineageBreak& gap) {
+  if (!storage::goes_on_past_a_gap(gap) || !is_in_force(kFormatsOf041) || !began.seam ||
+      began.seam->through <= gap.new_after ||
+      !(began.seam->is_exact || began.seam->old_last_write)) {
+    return;
+  }
+  gap.seam = began.seam;
+  if (gap.seam->old_last_write) gap.seam->old_last_write->otherwise_through = {};
+  gap.shared_through = gap.old_last;
+  gap.shared_era = era;
 }
 
 }  // namespace weir::office

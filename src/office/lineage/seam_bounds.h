@@ -25,4 +25,8 @@ struct OldHistory {
 void place_seam(const OfficeStore& store, const Manifest& rival, const Parting& parting,
                 const OldHistory& old, LineageBreak& facts);
 
+// If `gap` is given up inside the seam that `began` gave to the era `era`, that goes on behind it.
+// One that ends soon after the parting does not, since the gap may hide its end.
+void continue_seam(const LineageBreak& began, size_t era, LineageBreak& gap);
+
 }  // namespace weir::office

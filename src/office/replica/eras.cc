@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "store/lineage/parting.h"
 
 namespace weir::office {
 namespace {
@@ -107,6 +108,8 @@ bool Eras::old_ends_are_disputed() const {
 std::optional<Alarm> Eras::alarm() const {
   const std::string& source = store_.source();
   if (const std::optional<size_t> era = wrong_era(); era && !has_peer_with(*era)) {
+    const LineageBreak& facts = store_.breaks()[*era];
+    const Position shared = storage::continues_a_seam(facts) ? Position{} : facts.shared_through;
     return Alarm{
         "old_history_wrong",
         fmt::format("what {} has of {} before its lineage break {} is another history than the one "
@@ -115,7 +118,7 @@ std::optional<Alarm> Eras::alarm() const {
         fmt::format("Start the node that has it, or restore a backup that does. Failing that, stop "
                     "the nodes, move the journal and all files that end after position {} out of "
                     "{}, and start them.",
-                    store_.breaks()[*era].shared_through, store_.folders_made_from(*era).back())};
+                    shared, store_.folders_made_from(*era).back())};
   }
   if (old_ends_are_disputed()) {
     return Alarm{"replicas_disagree",

@@ -1,5 +1,6 @@
 #include "store/lineage/conflicts.h"
 
+#include "store/lineage/parting.h"
 #include "store/lineage/stretch.h"
 
 namespace weir {
@@ -144,7 +145,7 @@ Status Finder::compare(const Selection& selection,
     }
     auto other = std::make_shared<SnapshotParts>(*usual);
     for (size_t era = seam.era + 1; era < other->eras.size(); ++era) {
-      if (!other->breaks[era - 1].facts.admitted) continue;
+      if (!is_admitted(*other, era)) continue;
       other->eras[era].stretch.reset();
       other->eras[era].repeated = other->eras[era].limit;
       seam.has_later_runs = true;

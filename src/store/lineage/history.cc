@@ -4,6 +4,7 @@
 #include "base/log.h"
 #include "store/lineage/cut_span.h"
 #include "store/lineage/late_file.h"
+#include "store/lineage/parting.h"
 #include "store/pool/pool_folder.h"
 
 namespace weir::storage {
@@ -365,7 +366,9 @@ Position History::held_after(size_t era) const {
     const LineageBreak& facts = breaks_[earlier - 1];
     const Position end = std::min(facts.stretch_end(), breaks_[earlier].old_last);
     const bool parts_at_its_end = facts.admitted && shown(earlier, end) == after;
-    if (end > facts.shared_through && (shown(earlier, end) > after || parts_at_its_end)) {
+    const bool goes_on = continues_a_seam(breaks_[earlier]) && shown(earlier, end) >= after;
+    if (goes_on ||
+        (end > facts.shared_through && (shown(earlier, end) > after || parts_at_its_end))) {
       after = std::min(after, parting(facts));
     }
   }

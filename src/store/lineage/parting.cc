@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/lineage/history.h"
+
 namespace weir {
 
 using namespace storage;
@@ -13,6 +15,15 @@ Range storage::unseen_in(const SnapshotParts& parts, size_t era) {
   if (facts.admitted) return {facts.new_after, floor};
   return {facts.skips_a_gap() ? facts.old_last : std::min(facts.shared_through, facts.new_after),
           floor};
+}
+
+bool storage::continues_a_seam(const LineageBreak& facts) {
+  return facts.seam && goes_on_past_a_gap(facts);
+}
+
+bool storage::is_admitted(const SnapshotParts& parts, size_t era) {
+  while (era > 0 && continues_a_seam(parts.breaks[era - 1].facts)) --era;
+  return era > 0 && parts.breaks[era - 1].facts.admitted;
 }
 
 const Piece* storage::piece_for(const SnapshotParts& parts, size_t era, Position position) {

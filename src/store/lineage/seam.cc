@@ -30,7 +30,7 @@ Result<Position> rank_of(const SnapshotParts& parts, size_t era, Position positi
   const EraView& view = parts.eras[era];
   if (!view.stretch || !view.stretch->locate) return view.shown(std::min(position, view.limit));
   WEIR_ASSIGN(const SeamPlace seam, view.stretch->locate(progress));
-  const bool is_inside = position < seam.end || parts.breaks[era - 1].facts.admitted;
+  const bool is_inside = position < seam.end || is_admitted(parts, era);
   return is_inside ? seam.parted : view.shown(position);
 }
 
@@ -114,10 +114,11 @@ std::optional<Doubt> find_seam(SnapshotParts& parts, const LineageBreak& facts) 
   }
   EraPosition shared = last_shared(parts, facts, provable);
   era.repeated = std::max(era.repeated, shared.position);
-  // What goes on from an admitted run ranks where that does.
+  // What goes on from an admitted run, or from a seam before a gap, ranks where that does.
   std::vector<Range> inherited;
-  while (shared.era > 0 && parts.breaks.at(shared.era - 1).facts.admitted) {
-    const auto& [begins, earlier] = parts.breaks[shared.era - 1];
+  for (bool goes_on = continues_a_seam(facts); goes_on || is_admitted(parts, shared.era);) {
+    const auto& [begins, earlier] = parts.breaks.at(shared.era - 1);
+    goes_on = continues_a_seam(earlier);
     const EraView& run = parts.eras[shared.era];
     inherited.push_back({begins, run.shown(std::min(shared.position, run.limit))});
     shared = {earlier.shared_era, earlier.shared_through};
@@ -229,7 +230,13 @@ Result<SeamPlace> SeamFinder::locate(const SnapshotParts& parts, const Doubt& do
   Found& found = walk.found;
   if (!goes_on) {
     const Position shared = doubt.parted - parts.eras[doubt.parted_era].offset;
-    WEIR_ASSIGN(const Position parted, rank_of(parts, doubt.parted_era, shared, progress));
+    WEIR_ASSIGN(Position parted, rank_of(parts, doubt.parted_era, shared, progress));
+    // Its part before the gap may have found a later parting than the ruling knew of.
+    if (const std::optional<Stretch>& before = parts.eras[doubt.era - 1].stretch;
+        continues_a_seam(walk.facts) && before && before->locate) {
+      WEIR_ASSIGN(const SeamPlace place, before->locate(progress));
+      parted = place.parted;
+    }
     found = {.place = {doubt.repeated, parted, doubt.repeated}, .seen = doubt.repeated};
   }
   for (auto piece = piece_at(parts, doubt.era, found.seen + 1);

@@ -1,6 +1,7 @@
 #include "store/lineage/stretch.h"
 
 #include "span/thinned.h"
+#include "store/lineage/parting.h"
 
 namespace weir::storage {
 
@@ -51,15 +52,12 @@ const Piece* first_piece_since(const SnapshotParts& parts, const Doubt& doubt) {
 const Piece* piece_at_break(const SnapshotParts& parts, const Doubt& doubt) {
   const auto own = piece_at(parts, doubt.era, Position{});
   if (own == parts.pieces.begin()) return nullptr;
-  const auto is_admitted = [&](size_t era) {
-    return era > 0 && parts.breaks[era - 1].facts.admitted;
-  };
   const auto later = std::partition_point(
       own, parts.pieces.end(), [&](const Piece& piece) { return piece.era <= doubt.era; });
-  if (own == later || !is_admitted(doubt.era)) return &*std::prev(own);
+  if (own == later || !is_admitted(parts, doubt.era)) return &*std::prev(own);
   const int64_t ended_ns = std::prev(later)->stored.header().last.wall_ns;
   return &*std::find_if(parts.pieces.begin(), std::prev(own), [&](const Piece& piece) {
-    return piece.stored.header().last.wall_ns >= ended_ns && !is_admitted(piece.era) &&
+    return piece.stored.header().last.wall_ns >= ended_ns && !is_admitted(parts, piece.era) &&
            is_compared(parts, doubt, piece);
   });
 }

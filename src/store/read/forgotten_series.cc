@@ -4,6 +4,7 @@
 #include <map>
 
 #include "span/delete_pattern.h"
+#include "store/lineage/parting.h"
 
 namespace weir::storage {
 namespace {
@@ -51,7 +52,7 @@ std::vector<ForgottenSeries> forgotten_series(const SnapshotParts& parts, size_t
   // An admitted run ranks before the eras that it follows.
   std::vector<const IdMap*> others;
   for (size_t other = 0; other < parts.eras.size(); ++other) {
-    if (other < era || (other > era && parts.breaks[other - 1].facts.admitted))
+    if (other < era || (other > era && is_admitted(parts, other)))
       others.push_back(parts.eras[other].ids.get());
   }
   if (others.empty()) return {};
