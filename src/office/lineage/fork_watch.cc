@@ -197,6 +197,7 @@ ForkWatch::Claim ForkWatch::judge(const Manifest& manifest, bool waited) {
   }
   if (is_its_newest && claim != Claim::retired) {
     head.heard_at = runtime_.now();
+    head.first_heard_at = std::min(head.first_heard_at, runtime_.now());
     last_heard_ = head.id;
   }
   if (claim == Claim::rival && !head.rival_since) head.rival_since = runtime_.now();

@@ -134,7 +134,8 @@ class ForkWatch {
   Landmarks named_by_the_record() const;
   const Head* own() const;
   const Head* rival() const;
-  OldHistory::End end_of(const Head* old, const Head& rival) const;
+  std::optional<bool> is_running(const Head& rival) const;
+  std::optional<OldHistory::End> end_of(const Head* old, const Head& rival) const;
 
   Runtime& runtime_;
   const OfficeStore& store_;

@@ -84,12 +84,24 @@ const Manifest* ForkWatch::furthest_own() const {
   return furthest != nullptr ? &furthest->manifest : nullptr;
 }
 
-// Each of the two times is taken both by its plant's clock and by the office's.
-OldHistory::End ForkWatch::end_of(const Head* old, const Head& rival) const {
+// Files that have waited somewhere come all at once, and then no more. Empty until that shows.
+std::optional<bool> ForkWatch::is_running(const Head& rival) const {
+  if (!rival.heard_at) return false;
+  const Duration first =
+      std::ranges::min(heads_.along(rival), {}, &Head::first_heard_at)->first_heard_at;
+  const Duration heard_for = *rival.heard_at - first;
+  const Duration silent_for = runtime_.now() - *rival.heard_at;
+  if (heard_for >= kContestedWithin) return silent_for < std::min(heard_for, kRetiredHeardFor);
+  return silent_for < kContestedWithin ? std::nullopt : std::optional(false);
+}
+
+// Each of the two times is taken both by its plant's clock and by the office's. Empty while files
+// that seem old may be either late, or those of a plant with a slow clock.
+std::optional<OldHistory::End> ForkWatch::end_of(const Head* old, const Head& rival) const {
   const bool is_further = old != nullptr && old->tip().position > store_.applied().position;
   const Boundary& written = is_further ? old->manifest.head : store_.applied();
   const int64_t written_ns = written.wall_ns;
-  if (written_ns == 0) return {};
+  if (written_ns == 0) return OldHistory::End{};
   const auto seconds = [](int64_t wall_ns) { return to_seconds(Duration(wall_ns)); };
   const double offset_s = to_seconds(manifests_.memory().lag.clock_offset.value_or(0s));
   const double sent_s = seconds(rival.manifest.wall_ns);
@@ -111,8 +123,14 @@ OldHistory::End ForkWatch::end_of(const Head* old, const Head& rival) const {
   const double by_old_clock_s = std::max(sent_s, heard_s - std::max(offset_s, old_late_s));
   const bool was_fast =
       seconds(written_ns) > by_old_clock_s + (seconds(runtime_.wall_ns()) - heard_s);
-  return {was_fast ? Duration::min() : log_time_by(by_old_clock_s, 0),
-          log_time_by(std::min(sent_s, heard_s), std::max(offset_s, 0.0))};
+  const bool seems_older =
+      !was_fast &&
+      sent_s < std::min(seconds(written_ns), by_old_clock_s - to_seconds(kContestedWithin));
+  const std::optional<bool> is_on_time = seems_older ? is_running(rival) : true;
+  if (!is_on_time) return std::nullopt;
+  return OldHistory::End{
+      was_fast ? Duration::min() : log_time_by(*is_on_time ? by_old_clock_s : sent_s, 0),
+      log_time_by(std::min(sent_s, heard_s), std::max(offset_s, 0.0))};
 }
 
 std::optional<Successor> ForkWatch::successor() const {
@@ -121,7 +139,9 @@ std::optional<Successor> ForkWatch::successor() const {
     return std::nullopt;
   }
   const Head* old = own();
-  Successor successor = successor_of_head(store_, heads_, tree_, old, end_of(old, *next), *next);
+  const std::optional<OldHistory::End> old_end = end_of(old, *next);
+  if (!old_end) return std::nullopt;
+  Successor successor = successor_of_head(store_, heads_, tree_, old, *old_end, *next);
   const bool has_beginning = beginning_ && !beginning_->rival.contradicts(*successor.rival);
   successor.began_ns = has_beginning
                            ? beginning_->wall_ns

@@ -31,6 +31,7 @@ struct Head : SignedHead {
   uint64_t place = 0;     // in the order in which this replica learnt of the histories
   bool has_come = false;  // in a file since this replica started, and not only from a peer
   std::optional<Duration> heard_at;
+  Duration first_heard_at = Duration::max();
   std::optional<Duration> rival_since;
   std::set<Duration> overdue_at;  // its first few log times that lay well beyond a held span
 

@@ -199,6 +199,31 @@ TEST_F(NamedRisks, DeferredUploadsDoNotMakeARestoredPlantTheOldHistory) {
   EXPECT_FALSE(has_alarm(world, "spans_left_out"));
 }
 
+TEST_F(NamedRisks, AnOldHistoryThatComesWhileTheRestoredPlantIsSilentOverrulesNothing) {
+  const std::vector<SpanPtr> backup = world.plant().history();
+  std::vector<SharedBytes> late;
+  world.link().divert = [&](const SharedBytes& file) { late.push_back(file); };
+  world.run_for(15s);
+  world.plant().stop();
+  world.link().divert = {};
+  world.start_plant("s01", backup);
+  world.run_for(8s);
+  world.link().loss = 1;
+  world.run_for(15s);
+  const test_store::Table before = test_store::table_of(world.read().value().snapshot);
+  const Position end = world.read().value().snapshot->position();
+  for (const SharedBytes& file : late) {
+    world.deliver(file, "o1");
+    world.run_for(2ms);
+  }
+  ASSERT_TRUE(world.eventually([&] { return rule(world, "new-lineage").ok(); }));
+  world.run_for(10s);
+  const SnapshotPtr after = world.read().value().snapshot;
+  ASSERT_GT(after->position(), end + 100);
+  const test_store::Table shown = test_store::table_of(after);
+  for (const auto& [sample, write] : before) ASSERT_EQ(shown.at(sample), write);
+}
+
 SeamBounds last_seam(World& world) {
   EXPECT_TRUE(world.reaches(ChainState::forked));
   world.run_for(15s);

@@ -1,0 +1,11 @@
+# A late old history passed for the new one
+
+**Found by** an independent test of the core. The old plant's last files arrived while the restored plant's diode was down. `new-lineage` followed them, and undid the restored plant's corrections with no conflict listed.
+
+**Cause.** A rival's clock may be slow, so its files were dated by their arrival. That holds only for a plant that is running.
+
+**Fix.** A rival whose files seem older than the chain's last write is dated by their arrival only if it has been heard for longer than it has been silent since. Otherwise its own clock counts, so all that it wrote is in the seam.
+
+**Cost.** A ruling on such a rival waits for 2 s after it is first heard. If its clock is slow and it has fallen silent, its writes lose to the old history's, and `conflicts` lists them.
+
+**Test.** `NamedRisks.AnOldHistoryThatComesWhileTheRestoredPlantIsSilentOverrulesNothing`.
