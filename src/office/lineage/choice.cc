@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/formats.h"
 #include "link/format/resend_code.h"
 #include "office/lineage/succession.h"
 
@@ -165,6 +166,12 @@ Successor successor_of_head(const OfficeStore& store, const Heads& heads, const 
   }
   Successor successor = successor_of_fork(store, manifest, parting,
                                           old_history(heads, tree, proved, old, old_end, rival));
+  // A plant that is lost before its first seal never sends the shared ticks of that seal again.
+  for (const Range& run : sent) {
+    const Position shared = parting.shared.position;
+    if (run.after <= shared && shared < run.last && is_in_force(kFormatsOf041))
+      successor.facts.new_after = std::max(successor.facts.new_after, run.after);
+  }
   Choice choice = choice_of(store, heads, &rival);
   successor.set_aside = std::move(choice.path.set_aside);
   std::ranges::copy(choice.retired_epochs, std::back_inserter(successor.retired_epochs));
