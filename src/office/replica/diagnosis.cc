@@ -370,7 +370,11 @@ ChainReport Diagnosis::examine(const Facts& facts) {
   }
 
   report.state = gaps.empty() ? ChainState::live : ChainState::repairing;
-  if (long_silent || !manifest) report.state = ChainState::silent;
+  // A head that a gateway tells again is no sign of life.
+  const bool is_only_retold = std::ranges::none_of(
+      hearing.diodes().all(), [](const HeardDiode& diode) { return diode.word.has_value(); });
+  if (long_silent || !manifest || (is_only_retold && gaps.empty()))
+    report.state = ChainState::silent;
   judge_halt(gaps, facts);
   if (facts.fork) {
     report.state = ChainState::forked;
