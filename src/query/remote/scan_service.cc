@@ -104,7 +104,7 @@ Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request, con
                               ? snapshot->rewound(*request.as_of, *request.registered)
                               : snapshot->as_of(*request.as_of));
   }
-  if (request.history && !has_history(*snapshot, *request.history)) {
+  if (request.history && *request.history != history_of(*snapshot)) {
     return refused(
         "the mark is of another history than this site has at position {}, or that has expired. "
         "After a restore, a mark holds only where it was taken, and only if that site still has "

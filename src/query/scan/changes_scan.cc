@@ -8,32 +8,14 @@
 namespace weir {
 
 // The log's hash covers one lineage, and each break says what is read of those before it.
-namespace {
-
-uint64_t hash_of(const Landmark& last, const std::vector<ShownBreak>& breaks) {
-  uint64_t sum = checksum(wire::encode(last));
-  for (const ShownBreak& shown : breaks) {
+uint64_t history_of(const Snapshot& snapshot) {
+  uint64_t sum = checksum(wire::encode(snapshot.last().landmark()));
+  for (const ShownBreak& shown : snapshot.breaks()) {
     const LineageBreak& facts = shown.facts;
     sum = checksum(wire::encode(std::pair(Range{facts.old_last, facts.new_after}, facts.wall_ns)),
                    sum);
   }
   return sum / 2;  // positive as a BIGINT
-}
-
-}  // namespace
-
-// At a break, the log's hash is known only once a file has come that begins earlier.
-uint64_t history_of(const Snapshot& snapshot) {
-  const std::vector<ShownBreak> breaks = snapshot.breaks();
-  Landmark last = snapshot.last().landmark();
-  if (!breaks.empty() && breaks.back().position == last.position) last.hash = 0;
-  return hash_of(last, breaks);
-}
-
-// Releases up to 0.4.0 took that hash if they knew it.
-bool has_history(const Snapshot& snapshot, uint64_t history) {
-  return history == history_of(snapshot) ||
-         history == hash_of(snapshot.last().landmark(), snapshot.breaks());
 }
 
 Status check_expired_mark(const Snapshot& snapshot, Position position,
@@ -54,7 +36,7 @@ Status check_continues(const Snapshot& snapshot, const ChangesScan& kind) {
   }
   if (!kind.history || !has_all_changes_after(snapshot, kind.since)) return ok();
   WEIR_ASSIGN(const SnapshotPtr earlier, snapshot.as_of(kind.since));
-  if (has_history(*earlier, *kind.history)) return ok();
+  if (history_of(*earlier) == kind.history) return ok();
   return refused(
       "the changes are to begin in another history than this site has at position {}, as after a "
       "restore or a ruling. Take a new mark, copy the samples as of it, and go on from there",

@@ -18,8 +18,6 @@ Status send_changes(const Snapshot&, const Selection&, const ChangesScan&, PageS
 
 // Differs if the snapshot's position was reached by another way.
 uint64_t history_of(const Snapshot& snapshot);
-// Whether this or an earlier release may have given that for the snapshot.
-bool has_history(const Snapshot& snapshot, uint64_t history);
 // For a mark whose position has expired: refused unless its time fits the snapshot's history.
 Status check_expired_mark(const Snapshot& snapshot, Position position,
                           std::optional<int64_t> complete_ns);
