@@ -85,12 +85,12 @@ def test_marks_that_expire_with_their_samples_withhold_nothing(start_cluster):
     assert site.rows(TREND.format("", "pmu", "v")) == [[50, 0.8]]
 
 
-def test_a_hold_that_has_run_out_gives_no_plain_mean(shared_cluster):
+def test_a_hold_that_has_run_out_gives_no_mean(shared_cluster):
     write(shared_cluster, "dead", "other", "1", "1", [0])
     trend = """SELECT mean, reason FROM trend(to_timestamp(0), to_timestamp(20), '10 seconds',
         hold := '1 minute') WHERE key = 'dead' AND field = 'v' ORDER BY time"""
     [[sampled, reason], unsampled] = shared_cluster.rows(trend)
-    assert sampled == 50 and "longer than its hold" in reason
+    assert sampled is None and "longer than its hold" in reason
     assert unsampled == [None, reason]
     shared_cluster.substations[0].write(f"dead v=50 {60 * 10**9}")
     shared_cluster.wait_for_rows(trend, [[50, None]] * 2)

@@ -206,8 +206,8 @@ def test_suggest_and_import_make_a_healthy_site_whole_and_vouch_for_no_freeze(cl
     assert after["solar_daily"] == {"right": 60}
     for kind in {series.kind for series in site if series.is_healthy}:
         assert after[kind].keys() == {"right"}, (kind, after[kind])
-    # A sensor that dies is held for its hold, here a day, which touches up to three daily means.
-    assert after.pop("deadband_with_outage")["wrong"] <= 2 * 3
+    # On the day of a death, the true mean also covers the time from the last sample to that death.
+    assert after.pop("deadband_with_outage")["wrong"] <= 2
     assert all(verdicts["wrong"] == 0 for verdicts in after.values()), after
     notes = {row["pattern"]: row["note"] for row in csv.DictReader(file.open())}
     for kind in ("frozen_once", "frozen_nightly", "solar_frozen_overnight"):

@@ -170,6 +170,9 @@ def test_a_silent_sensor_has_a_mean_only_by_its_hold(cluster):
             "declare its hold"
         ]
     ]
+    assert weeks(", hold := '1 hour'")["rows"] == [[None, 0]] * 6
+    plant.write(f"bay amps=9,polled=f {NOON + 3600 * SECOND}")
+    cluster.wait_current(plant)
     held = [[0.5, 3600], [None, 0], [None, 0], [None, 0], [1.0, 3600], [None, 0]]
     assert weeks(", hold := '1 hour'")["rows"] == held
 

@@ -4,13 +4,22 @@
 
 **Cause.** A declared hold was believed even once it had run out, which shows that the sensor died at some time in it.
 
-**Fix.** Each bucket that such a hold reaches has a reason. If it has no sample of its own, it has no mean either. The verdict goes by the samples and `complete_through` alone, so it is the same in every period.
-The console exports no state as known that rests on such a hold.
+**Fix.** A hold that runs out covers nothing: the value ends with its sample. A bucket that is left with no mean has a reason. The verdict goes by the samples and `complete_through` alone, so it is the same in every period.
+The console exports no state as known whose mean is withheld.
 
-**What was rejected.** Withholding every such bucket would take a day's mean from a polled sensor for one outage, whose hold is three periods. A hold is declared to get just those means.
+**What was tried,** on the 140 daily means of dying sensors and the 63,573 hourly means of real data in `bench/sensors.py answers`:
 
-**What no fix can give.** Until its hold runs out, a dead sensor has sent the same as a steady one. So a mean that was given then may be withheld later.
+| A bucket that such a hold reaches | Means that differ from the truth | Real means lost |
+|---|---|---|
+| keeps its mean, as before | 25 | 0 |
+| has a reason, and no mean if it has no sample | 12 | 0 |
+| has no mean if the hold is over a tenth of its time | 2 | 52 |
+| leaves the hold out of its coverage and its mean (kept) | 3 | 22 |
 
-**Cost.** A sensor that is sound, but silent for longer than its declared hold, loses the means of the empty buckets in that hold.
+The kept rule needs no threshold, and its mean is true of the time that `coverage` names. The measure's truth also covers the time from the last sample to the death, which no sample shows.
 
-**Tests.** `test_a_hold_that_has_run_out_gives_no_plain_mean`, `Trend.MeansOfGoodSamplesAreThoseOfAPlainModelInAnyPeriod`.
+**What no fix can give.** Until its hold runs out, a dead sensor has sent the same as a steady one. So a mean that was given then may change later.
+
+**Cost.** Each outage lowers `coverage` by one hold more. A sound sensor that is silent for longer than its declared hold has no value in that silence.
+
+**Tests.** `test_a_hold_that_has_run_out_gives_no_mean`, `Trend.MeansOfGoodSamplesAreThoseOfAPlainModelInAnyPeriod`.

@@ -126,7 +126,7 @@ class TrendFold final : public SeriesFold {
       WEIR_TRY(fold_first(last_ns >= edges_.back() ? kind_.horizon_ns
                                                    : std::min(last_ns, kind_.horizon_ns)));
     }
-    note_silence_until(kind_.horizon_ns);
+    WEIR_TRY(end_if_silent_until(kind_.horizon_ns));
     WEIR_TRY(follow_quality(edges_.back()).status());
     return release(edges_.back());
   }
@@ -180,7 +180,7 @@ class TrendFold final : public SeriesFold {
   }
 
   Status add_sample(int64_t time_ns, ValueType type, uint64_t bits) {
-    note_silence_until(std::min(time_ns, kind_.horizon_ns));
+    WEIR_TRY(end_if_silent_until(std::min(time_ns, kind_.horizon_ns)));
     WEIR_ASSIGN(const bool good, follow_quality(time_ns));
     if (!good || type == ValueType::string || is_filler(fillers_, type, bits))
       return release(time_ns);
@@ -188,10 +188,17 @@ class TrendFold final : public SeriesFold {
     return reach({time_ns, value_as_double(type, bits)});
   }
 
-  // This goes by the samples alone, so that a bucket is the same in every period.
-  void note_silence_until(int64_t time_ns) {
-    hold_lapses_ = held_ && hold_ns_ && *hold_ns_ != INT64_MAX &&
-                   time_ns > add_saturating(held_->time_ns, *hold_ns_);
+  // A sensor that is silent for longer than its hold may have died at any time in it, so its value
+  // ends with its sample. This goes by the samples alone, so a bucket is the same in every period.
+  Status end_if_silent_until(int64_t time_ns) {
+    if (!held_ || !hold_ns_ || *hold_ns_ == INT64_MAX) return ok();
+    const int64_t sample_ns = held_->time_ns;
+    const int64_t expiry_ns = add_saturating(sample_ns, *hold_ns_);
+    if (time_ns <= expiry_ns) return ok();
+    held_.reset();
+    return walk(sample_ns, expiry_ns, [&](int64_t, int64_t) {
+      if (!bucket_.lapsed_ns) bucket_.lapsed_ns = sample_ns;
+    });
   }
 
   bool in_period() const { return index_ + 1 < edges_.size(); }
@@ -279,7 +286,7 @@ class TrendFold final : public SeriesFold {
     if (time_ns <= expiry_ns) return ok();
     WEIR_TRY(walk(sample_ns, expiry_ns, [&](int64_t from_ns, int64_t to_ns) {
       bucket_.cover(to_ns - from_ns, held_->value, held_->value);
-      note_carried(sample_ns);
+      doubt_by_expiry(sample_ns);
       if (!hold_ns_ && slopes && !bucket_.line_doubt_ns) bucket_.line_doubt_ns = sample_ns;
     }));
     held_.reset();
@@ -319,13 +326,8 @@ class TrendFold final : public SeriesFold {
       const double middle_ns =
           (elapsed_ns(held_->time_ns, from_ns) + elapsed_ns(held_->time_ns, to_ns)) / 2;
       bucket_.cover(to_ns - from_ns, held_->value, held_->value + slope * middle_ns);
-      note_carried(held_->time_ns);
+      doubt_by_expiry(held_->time_ns);
     });
-  }
-
-  void note_carried(int64_t sample_ns) {
-    if (hold_lapses_ && !bucket_.lapsed_ns) bucket_.lapsed_ns = sample_ns;
-    doubt_by_expiry(sample_ns);
   }
 
   void doubt_by_expiry(int64_t sample_ns) {
@@ -349,8 +351,8 @@ class TrendFold final : public SeriesFold {
     return ok();
   }
 
-  // Empty if nothing is in doubt.
-  std::string_view reason_for(const Bucket& bucket) {
+  // Empty if no mean is withheld.
+  std::string_view reason_for(const Bucket& bucket, bool is_covered) {
     const auto explain = [&](std::string (*how)(int64_t), int64_t sample_ns) -> const std::string& {
       const std::pair cause(how, sample_ns);
       if (std::exchange(explained_, cause) != cause) reason_ = how(sample_ns);
@@ -359,7 +361,7 @@ class TrendFold final : public SeriesFold {
     if (bucket.lacks_marks) return lost_marks_reason_;
     if (const auto doubt_ns = bucket.doubt_ns ? bucket.doubt_ns : bucket.line_doubt_ns)
       return explain(hold_ns_ ? explain_back_fill : explain_doubt, *doubt_ns);
-    if (bucket.lapsed_ns) return explain(explain_lapse, *bucket.lapsed_ns);
+    if (bucket.lapsed_ns && !is_covered) return explain(explain_lapse, *bucket.lapsed_ns);
     return {};
   }
 
@@ -374,12 +376,11 @@ class TrendFold final : public SeriesFold {
     const bool sampled = totals_.samples() > 0 && !bucket.lacks_marks;
     const Point min = totals_.min();
     const Point max = totals_.max();
-    const bool is_withheld =
-        bucket.doubt_ns || bucket.lacks_marks || (bucket.lapsed_ns && !sampled);
+    const bool is_withheld = bucket.doubt_ns || bucket.lacks_marks;
     const auto mean = [&](Wide area, bool is_doubted) {
       return covered > 0 && !is_doubted ? Cell::of(static_cast<double>(area / covered)) : Cell{};
     };
-    const std::string_view reason = reason_for(bucket);
+    const std::string_view reason = reason_for(bucket, covered > 0);
     WEIR_TRY(out_.begin_row(series_, edges_[index_]));
     out_.end_row({Cell::of(totals_.samples()), mean(bucket.step_area, is_withheld),
                   mean(bucket.linear_area, is_withheld || bucket.line_doubt_ns),
@@ -408,7 +409,6 @@ class TrendFold final : public SeriesFold {
   Bucket bucket_;
   Totals totals_;  // of its samples
   std::optional<Point> held_;
-  bool hold_lapses_ = false;  // before the sample after the held one
   ValueType held_type_ = ValueType::float64;
   PollingPeriod period_;  // up to the held sample
   std::optional<int64_t> first_hold_ns_;

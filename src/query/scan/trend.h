@@ -12,8 +12,8 @@ namespace weir {
 
 // A row for each series and bucket [edges_ns[i], edges_ns[i + 1]), with the time of its start.
 // The means are weighted by time, over the share of the bucket in which a value was in force.
-// They are null, with a `reason`, if they depend on a `hold` that nobody has declared, on expired
-// rows, or on nothing but a hold that ran out.
+// They are null, with a `reason`, if they depend on a `hold` that nobody has declared, or on
+// expired rows. A declared hold that runs out covers nothing.
 struct TrendScan {
   enum Cells : uint8_t { samples, mean, mean_linear, coverage, min, min_ns, max, max_ns, reason };
   std::vector<int64_t> edges_ns;

@@ -98,24 +98,17 @@ struct Checker final : PageSink {
     double covered = 0;
     double held = 0;
     double linear = 0;
-    bool lapses = false;
     for (int second = start; second < start + kBucketS; ++second) {
       const std::optional<int> from = history.in_force(second);
       samples += from == second ? 1 : 0;
-      if (!from || second >= kHorizonS) continue;
+      if (!from || second >= kHorizonS || history.outlasts_hold(*from)) continue;
       covered += 1;
-      lapses = lapses || history.outlasts_hold(*from);
       held += history.values.at(*from);
       linear += history.on_line(*from, second);
     }
     EXPECT_EQ(cell(TrendScan::samples), samples) << start;
     EXPECT_NEAR(cell(TrendScan::coverage) * kBucketS, covered, 1e-9) << start;
-    EXPECT_EQ(page.cells[TrendScan::reason].type[row] != kNullType, lapses) << start;
-    if (lapses && samples == 0) {
-      EXPECT_EQ(page.cells[TrendScan::mean].type[row], kNullType) << start;
-      EXPECT_EQ(page.cells[TrendScan::mean_linear].type[row], kNullType) << start;
-      return;
-    }
+    EXPECT_EQ(page.cells[TrendScan::mean].type[row] != kNullType, covered > 0) << start;
     EXPECT_NEAR(cell(TrendScan::mean) * covered, held, 1e-9) << start;
     EXPECT_NEAR(cell(TrendScan::mean_linear) * covered, linear, 1e-9) << start;
   }
@@ -223,10 +216,13 @@ double held_after(const Gaps& gaps) {
     held_s.insert(plain.covered_s);
     const Write last = sample(0, 0);
     const double value = value_as_double(last.type, last.bits);
-    EXPECT_EQ(rows_of(holding, 0, 1'000'000, 1, {.hold = 1h}).at(0),
-              (Row{value, value, 3600,
-                   "the sensor was silent after 1970-01-01T00:00:00Z for longer than its hold, and "
-                   "may have died at any time in it"}));
+    const auto declared = [&](int64_t horizon_s) {
+      return rows_of(holding, 0, 1'000'000, 1, {.hold = 1h}, {.horizon_ns = horizon_s * kSecondNs})
+          .at(0);
+    };
+    EXPECT_EQ(declared(3600), (Row{value, value, 3600}));
+    EXPECT_THAT(declared(3601), testing::FieldsAre(std::nullopt, std::nullopt, 0,
+                                                   testing::HasSubstr("longer than its hold")));
     EXPECT_EQ(rows_of(holding, 0, 1'000'000, 1, {.hold = Sensor::kForever}).at(0),
               (Row{value, value, 1'000'000}));
   }
@@ -329,8 +325,8 @@ TEST(Trend, EachSeriesHasTheQualityThatTheCatalogGivesIt) {
 
 TEST(Trend, AnArgumentOutranksTheCatalog) {
   const TrendScan scan{
-      .horizon_ns = INT64_MAX, .hold_ns = 7 * kSecondNs, .fillers = std::vector<double>{}};
-  const Sensor declared{.hold = 1h, .fillers = {100.5}};
+      .horizon_ns = 7 * kSecondNs, .hold_ns = 7 * kSecondNs, .fillers = std::vector<double>{}};
+  const Sensor declared{.hold = 1s, .fillers = {100.5}};
   EXPECT_EQ(rows_of(holding_of(samples_of({})), 0, 1000, 1, declared, scan).at(0).covered_s, 7);
 }
 
