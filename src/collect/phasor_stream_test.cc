@@ -259,6 +259,31 @@ TEST_F(PhasorStreamTest, APathWhoseFramesAreInErrorCostsTheSoundOneNothing) {
   }
 }
 
+TEST_F(PhasorStreamTest, NorIfItWasInErrorFromTheStart) {
+  for (int frame = 0; frame < 15; ++frame, wait(1)) {
+    send_by("first", {"a", 60, 0, 0xC000});
+    send_by("second", {"a"});
+  }
+  EXPECT_THAT(saved, ElementsAre(Pair("a 60", 1), Pair("a 840", 15)));
+}
+
+TEST_F(PhasorStreamTest, ANamesakeInErrorDoesNotTakeOverInASilence) {
+  for (int frame = 0; frame < 20; ++frame, wait(1)) {
+    if (frame < 5 || frame >= 10) send_by("first", {"a"});
+    send_by("namesake", {"a", 60, 0, 0x4000});
+  }
+  EXPECT_THAT(saved, ElementsAre(Pair("a 840", 15)));
+}
+
+TEST_F(PhasorStreamTest, ASoundFrameDoesNotVouchForChannelsThatOnlyOneInErrorHas) {
+  send_by("first", {"a"});
+  send_by("second", {.name = "a", .channel = "I"});
+  wait(1);
+  send_by("first", {"a", 60, 0, 0xC000});
+  send_by("second", {.name = "a", .channel = "I"});
+  EXPECT_THAT(saved, ElementsAre(Pair("a 60", 1), Pair("a 840", 2), Pair("a,repeat=1 840", 1)));
+}
+
 TEST_F(PhasorStreamTest, AProvenPathTakesOverFromOneThatFrozeBeforeItDied) {
   for (int frame = 0; frame < 50; ++frame, wait(1)) {
     const int volts = frame < 30 ? 840 + frame % 2 : 60;

@@ -44,7 +44,7 @@ void PmuRegister::Pmu::judge(const Frame& known, const Frame& claimant) {
   Path& path = paths[claimant.stream];
   const Likeness likeness = compare(claimant.measurements, known.measurements);
   if (likeness.differs) {
-    if (known.is_in_error != claimant.is_in_error) return;
+    if (path.kin == Kin::same && known.is_in_error != claimant.is_in_error) return;
     path.kin = Kin::other;
     path.agreements = 0;
   } else if (likeness.shared > 0 || known.hash == claimant.hash) {
@@ -59,6 +59,8 @@ void PmuRegister::Pmu::judge(const Frame& known, const Frame& claimant) {
 std::optional<size_t> PmuRegister::place(Pmu& pmu, Frame frame, uint64_t period_ns) {
   std::optional<size_t> repeat;
   bool has_news = true;
+  size_t first = frame.is_in_leap_second ? 1 : 0;
+  bool is_known_path = frame.is_newest && pmu.paths[frame.stream].kin == Kin::same;
   for (const Frame& earlier : pmu.written) {
     if (!earlier.has_time_of(frame)) continue;
     if (earlier.stream == frame.stream) {
@@ -74,7 +76,12 @@ std::optional<size_t> PmuRegister::place(Pmu& pmu, Frame frame, uint64_t period_
         if (!is_copy) losses.add(Loss::lines_of_namesakes);
         return std::nullopt;
       }
-      repeat = earlier.repeat;
+      if (likeness.shared == earlier.measurements.size()) {
+        repeat = earlier.repeat;
+      } else {  // its `valid` would vouch for the other's further channels
+        first = earlier.repeat + 1;
+        is_known_path = false;
+      }
       continue;
     }
     if (likeness.differs || likeness.shared == 0) continue;
@@ -83,8 +90,7 @@ std::optional<size_t> PmuRegister::place(Pmu& pmu, Frame frame, uint64_t period_
     repeat = earlier.repeat;
     has_news &= !is_copy;
   }
-  const size_t first = frame.is_in_leap_second ? 1 : 0;
-  if (!repeat && frame.is_newest && pmu.paths[frame.stream].kin == Kin::same) {
+  if (!repeat && is_known_path) {
     // If the time is taken, then by this very frame, on a path that is far quicker.
     repeat = pmu.times.use(frame.time_ns, period_ns, first, first).value_or(first);
   }
@@ -110,6 +116,11 @@ void PmuRegister::write(const PmuBlock& block, uint64_t stream, Duration now, st
   Path& own = pmu.paths[stream];
   frame.is_newest = frame.time_ns > own.newest_ns;
   if (frame.is_newest) own.newest_ns = frame.time_ns;
+  // A stream that has had nothing but errors has no claim against a sound one.
+  if (!frame.is_in_error && !std::exchange(pmu.has_been_sound, true)) {
+    pmu.owner = stream;
+    if (own.kin == Kin::other) own.kin = Kin::unknown;
+  }
   const Duration silence = now - pmu.owner_heard_at - Duration(block.period_ns());
   if (silence > kOwnerSilenceMax && own.is_proven) own.kin = Kin::same;
   if (pmu.owner == 0 || (silence > kOwnerSilenceMax && own.kin != Kin::other)) pmu.owner = stream;

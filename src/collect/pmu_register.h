@@ -53,6 +53,7 @@ class PmuRegister {
   struct Pmu {
     uint64_t owner = 0;
     Duration owner_heard_at{};
+    bool has_been_sound = false;     // on any stream
     std::map<uint64_t, Path> paths;  // by stream
     std::deque<Frame> written;
     UsedTimes times;
