@@ -264,6 +264,15 @@ std::vector<std::pair<Retention, Duration>> ExpiredRows::floors_that_reach(
   return rules;
 }
 
+std::vector<HiddenRows> ExpiredRows::floors_within(Range range) const {
+  std::vector<HiddenRows> floors;
+  std::ranges::copy_if(facts_.hidden, std::back_inserter(floors), [&](const HiddenRows& rows) {
+    return !facts_.unconfirmed && !rows.setting.rules.empty() &&
+           range.has(hidden_end(history_, rows));
+  });
+  return floors;
+}
+
 void ExpiredRows::add_formerly_hidden(SnapshotParts& parts) const {
   for (const HiddenRows& rows : facts_.hidden) {
     const Position through = hidden_end(history_, rows);

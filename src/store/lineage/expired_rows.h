@@ -54,6 +54,8 @@ class ExpiredRows {
   // Each with the age that it had found the piece to have.
   std::vector<std::pair<Retention, Duration>> floors_that_reach(const Piece& piece,
                                                                 bool without_rules_too) const;
+  // Those of rules for single series that end at these shown positions.
+  std::vector<HiddenRows> floors_within(Range range) const;
   Duration age_of(const Piece& piece) const;
 
  private:

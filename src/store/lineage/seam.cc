@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "store/lineage/parting.h"
+#include "store/read/forgotten_series.h"
 #include "store/read/versions.h"
 
 namespace weir::storage {
@@ -78,6 +79,13 @@ Result<std::vector<size_t>> SeamJudge::operator()(const Rows& rows) const {
   }
   // Since the seam's own deletions rank at the parting, no reader applies them to its rows.
   std::vector<Deletion> deletions = deletions_of(*since, selection.series);
+  for (size_t old = 0; old + 1 < since->eras.size(); ++old) {
+    for (const auto& [own, series] : forgotten_series(*since, old, selection, era.ids.get())) {
+      for (const Deletion* one : own)
+        deletions.push_back(
+            {since->eras[old].shown(one->position), series, one->from_ns, one->to_ns});
+    }
+  }
   std::erase_if(deletions, [&](const Deletion& deletion) {
     return precedes(deletion.position) ||
            deletion.position > era.shown(std::min(limit, place.end)) ||
@@ -98,6 +106,24 @@ Result<std::vector<size_t>> SeamJudge::operator()(const Rows& rows) const {
     if (!sample || is_overruled(*sample, rows.position[row])) found.push_back(row);
   }
   return found;
+}
+
+// How far the seam had come by that wall time. A clock that is behind the parting dates nothing.
+Result<Position> written_by(const SnapshotParts& parts, const Doubt& doubt, int64_t wall_ns) {
+  Position through;
+  const Piece* parting = first_piece_since(parts, doubt);
+  if (parting == nullptr) return through;
+  const int64_t earliest_ns = parting->stored.header().after.wall_ns;
+  for (auto piece = piece_at(parts, doubt.era, doubt.repeated + 1);
+       piece != parts.pieces.end() && is_compared(parts, doubt, *piece); ++piece) {
+    WEIR_ASSIGN(const std::vector<Boundary> boundaries, all_boundaries(piece->stored));
+    for (const Boundary& boundary : std::span(boundaries).subspan(1)) {
+      if (boundary.position <= doubt.repeated) continue;
+      if (boundary.wall_ns > wall_ns || boundary.wall_ns < earliest_ns) return through;
+      through = boundary.position;
+    }
+  }
+  return through;
 }
 
 }  // namespace
@@ -262,9 +288,18 @@ std::optional<Position> SeamFinder::known_end() const {
 Result<Stretch::Expired> expired_in_seam(const SnapshotParts& parts, const Doubt& doubt,
                                          const SeamPlace& place) {
   WEIR_ASSIGN(std::set<SeriesName> erased, erased_since(parts, doubt));
-  return [erased = std::move(erased), catalog = parts.catalog, at_parting = doubt.expired,
-          at_break = doubt.expired_at_break, place](SeriesId series, Position position) {
+  std::vector<std::pair<Position, SeriesTest>> floors;
+  for (const auto& [wall_ns, expired] : doubt.expired_by_time) {
+    WEIR_ASSIGN(const Position through, written_by(parts, doubt, wall_ns));
+    floors.emplace_back(through, expired);
+  }
+  return [erased = std::move(erased), floors = std::move(floors), catalog = parts.catalog,
+          at_parting = doubt.expired, at_break = doubt.expired_at_break,
+          place](SeriesId series, Position position) {
     if (at_break && at_break(series)) return true;
+    for (const auto& [through, expired] : floors) {
+      if (position <= through && expired(series)) return true;
+    }
     return position <= place.repeats_end &&
            ((at_parting && at_parting(series)) ||
             (!erased.empty() && erased.contains(catalog->name(series).copy())));

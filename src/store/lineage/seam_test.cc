@@ -316,6 +316,32 @@ TEST_F(Seam, OfAHistoryThatReturnsLosesToTheOneThatStoodIn) {
   EXPECT_EQ(conflicts(), (Conflicts{"valve at 1: 6 over 7", "valve at 2: 6 over a delete"}));
 }
 
+TEST_F(Seam, BringsBackNoValueWhoseCorrectionHasExpired) {
+  for (Node* node : {&a, &b}) {
+    node->options.retention_rules = {{"valve*", 30s}};
+    node->start();
+  }
+  idle(old, 20);
+  old.add({.writes = write(6).writes, .closes_seal = true});
+  old.add_seals(30);
+  a.offer(old.live);
+  b.offer(old.sealed);
+  world.scheduler.run_for(10s);
+  idle(copy, 15);
+  copy.add(write(5));
+  rule(SeamBounds{copy.last().position, true});
+  EXPECT_EQ(value(), std::nullopt);
+  EXPECT_EQ(conflicts(), Conflicts{});
+}
+
+TEST_F(Seam, ASeriesThatItBeganLosesToTheOldHistorysDelete) {
+  copy.add({.writes = {{"valve,bay=2", 1, ValueType::integer, 5}}});
+  old.add({.erasure = Erasure{{"valve"}, 1, 9, "", SeriesPattern{.key = "valve"}}});
+  rule(SeamBounds{copy.last().position, true});
+  EXPECT_FALSE(a.table().contains({"valve,bay=2", 1}));
+  EXPECT_EQ(conflicts(), Conflicts{"valve,bay=2 at 1: a delete over 5"});
+}
+
 // A rule erased the old history's first rows long before the ruling.
 TEST_F(Seam, KeepsItsOwnYoungRowsAndBringsBackNoExpiredOne) {
   for (Node* node : {&a, &b}) {

@@ -11,6 +11,18 @@
 namespace weir::storage {
 namespace {
 
+SeriesTest expired_by_any(std::vector<std::pair<Retention, Duration>> rules,
+                          const SnapshotParts& parts) {
+  return [rules = std::move(rules), catalog = parts.catalog](SeriesId series) {
+    return std::ranges::any_of(rules, [&](const auto& rule) {
+      return rule.first.expired(catalog->name(series), rule.second);
+    });
+  };
+}
+
+}  // namespace
+namespace {
+
 // The era after these breaks shows only what follows this boundary. Past a gap, a restored plant
 // may still be repeating what an earlier era has.
 Position repeated_through(std::span<const LineageBreak> breaks) {
@@ -184,11 +196,7 @@ std::function<bool(SeriesId)> SnapshotMaker::rules_that_expired(const Piece* pie
   }
   for (const auto& [retention, age] : rules) stages += retention.stage(age);
   if (rules.empty()) return nullptr;
-  return [rules, catalog = parts.catalog](SeriesId series) {
-    return std::ranges::any_of(rules, [&](const auto& rule) {
-      return rule.first.expired(catalog->name(series), rule.second);
-    });
-  };
+  return expired_by_any(std::move(rules), parts);
 }
 
 // For the last era of `parts`.
@@ -209,7 +217,14 @@ void SnapshotMaker::add_stretch(SnapshotParts& parts, uint64_t& stages) {
   if (facts.seam) {
     if (!seams_[era]) seams_[era] = std::make_shared<SeamFinder>();
     seam = seams_[era];
-    doubt->expired_at_break = rules_that_expired(piece_at_break(parts, *doubt), parts, stages);
+    const auto own = piece_at(parts, era, Position{});
+    const Piece* newest_old = own == parts.pieces.begin() ? nullptr : &*std::prev(own);
+    doubt->expired_at_break = rules_that_expired(newest_old, parts, stages);
+    for (const HiddenRows& rows : expired_.floors_within({doubt->parted, doubt->era_begins})) {
+      stages += static_cast<uint64_t>(rows.wall_ns);
+      doubt->expired_by_time.emplace_back(
+          rows.wall_ns, expired_by_any({{Retention(rows.setting), rows.age}}, parts));
+    }
   }
   const auto resolver =
       std::make_shared<const StretchResolver>(parts, *doubt, stages, copies, seam);

@@ -1,7 +1,6 @@
 #include "store/lineage/stretch.h"
 
 #include "span/thinned.h"
-#include "store/lineage/parting.h"
 
 namespace weir::storage {
 
@@ -45,21 +44,6 @@ const Piece* first_piece_since(const SnapshotParts& parts, const Doubt& doubt) {
     first = piece_at(parts, doubt.era, doubt.repeated + 1);
   }
   return first != parts.pieces.end() && is_compared(parts, doubt, *first) ? &*first : nullptr;
-}
-
-// That is their last, unless the seam is an admitted run, which may have ended long before. What
-// corrected its rows then lies in the piece that was open at its end, or in a later one.
-const Piece* piece_at_break(const SnapshotParts& parts, const Doubt& doubt) {
-  const auto own = piece_at(parts, doubt.era, Position{});
-  if (own == parts.pieces.begin()) return nullptr;
-  const auto later = std::partition_point(
-      own, parts.pieces.end(), [&](const Piece& piece) { return piece.era <= doubt.era; });
-  if (own == later || !is_admitted(parts, doubt.era)) return &*std::prev(own);
-  const int64_t ended_ns = std::prev(later)->stored.header().last.wall_ns;
-  return &*std::find_if(parts.pieces.begin(), std::prev(own), [&](const Piece& piece) {
-    return piece.stored.header().last.wall_ns >= ended_ns && !is_admitted(parts, piece.era) &&
-           is_compared(parts, doubt, piece);
-  });
 }
 
 // A backup does not say how far a former rule had come, but its files do.

@@ -11,6 +11,8 @@
 
 namespace weir::storage {
 
+using SeriesTest = std::function<bool(SeriesId)>;
+
 struct Doubt {
   size_t era = 0;
   Position repeated;      // the last boundary known to be shared, as a plant position
@@ -25,9 +27,11 @@ struct Doubt {
   // Without a seam: whether only the first seconds after the parting are doubted, as in 0.3.0.
   bool ends_soon = false;
   // If set: whether a retention rule has expired this series at `parted`, and so in the stretch.
-  std::function<bool(SeriesId)> expired;
-  // The same in `piece_at_break`, and so in all of a seam.
-  std::function<bool(SeriesId)> expired_at_break;
+  SeriesTest expired;
+  // The same at the end of the earlier eras, and so in all of a seam.
+  SeriesTest expired_at_break;
+  // The same up to wall times between the two, and so in what a seam had written by then.
+  std::vector<std::pair<int64_t, SeriesTest>> expired_by_time;
 };
 
 using SampleId = std::pair<SeriesId, int64_t>;  // a store id, and a time
@@ -44,8 +48,6 @@ EraPosition last_shared(const SnapshotParts& parts, const LineageBreak& facts, P
 bool is_compared(const SnapshotParts& parts, const Doubt& doubt, const Piece& piece);
 // The first such piece, if there is one.
 const Piece* first_piece_since(const SnapshotParts& parts, const Doubt& doubt);
-// The piece of the earlier eras that a whole seam is as old as, if there is one.
-const Piece* piece_at_break(const SnapshotParts& parts, const Doubt& doubt);
 // The series that a rule has erased from those of the earlier eras. Blocks.
 Result<std::set<SeriesName>> erased_since(const SnapshotParts& parts, const Doubt& doubt);
 

@@ -4,7 +4,6 @@
 #include <map>
 
 #include "span/delete_pattern.h"
-#include "store/lineage/parting.h"
 
 namespace weir::storage {
 namespace {
@@ -48,13 +47,11 @@ std::map<SeriesPattern, Sought> patterns_of(const EraView& era, Duration after,
 }  // namespace
 
 std::vector<ForgottenSeries> forgotten_series(const SnapshotParts& parts, size_t era,
-                                              const Selection& selection) {
-  // An admitted run ranks before the eras that it follows.
+                                              const Selection& selection, const IdMap* seam) {
   std::vector<const IdMap*> others;
-  for (size_t other = 0; other < parts.eras.size(); ++other) {
-    if (other < era || (other > era && is_admitted(parts, other)))
-      others.push_back(parts.eras[other].ids.get());
-  }
+  for (const EraView& earlier : std::span(parts.eras).first(era))
+    others.push_back(earlier.ids.get());
+  if (seam != nullptr) others.push_back(seam);
   if (others.empty()) return {};
   std::map<SeriesPattern, Sought> patterns =
       patterns_of(parts.eras[era], followed_from(parts, era), selection);

@@ -16,7 +16,9 @@ struct ForgottenSeries {
 };
 
 // Among the selected series, for the deletions of that era that reach into the selected times.
+// `seam` has the series of a later era that ranks before it.
 std::vector<ForgottenSeries> forgotten_series(const SnapshotParts& parts, size_t era,
-                                              const Selection& selection);
+                                              const Selection& selection,
+                                              const IdMap* seam = nullptr);
 
 }  // namespace weir::storage
