@@ -243,6 +243,37 @@ TEST_F(Admitting, AsksWhileTheFollowedHistoryMayLackEarlierWrites) {
   EXPECT_TRUE(world.eventually([&] { return admit().ok(); })) << admit();
 }
 
+class AdmittedWhileNoPlantSends : public Admitting,
+                                  public testing::WithParamInterface<TestPlant::Start> {};
+
+TEST_P(AdmittedWhileNoPlantSends, TheAdmittedPlantForksTheChainWhenItReturns) {
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(6s);
+  lose_the_plant();
+  world.start_plant("s01", backup, GetParam());
+  world.run_for(2s);
+  lose_the_plant();
+  ASSERT_TRUE(world.eventually([&] { return rule(world, "dismiss-fork").ok(); }));
+  world.run_for(25s);
+  ASSERT_EQ(rule(world, "admit", "mixed-histories,unheard-writes"), ok());
+  world.run_for(5s);
+  const Position admitted_at = shown()->position();
+  const Position returned_at = world.plant().store().position();
+  world.start_plant("s01", world.plant().history(), GetParam());
+  world.run_for(30s);
+  ASSERT_EQ(world.chain().report.state, ChainState::forked);
+  EXPECT_EQ(shown()->position(), admitted_at);
+  follow_the_new_plant();
+  world.plant().idle = true;
+  world.run_for(3s);
+  saved = table_of(world.plant().store().snapshot());
+  expect_each_replica_to_have(saved_after(returned_at));
+}
+
+INSTANTIATE_TEST_SUITE_P(Admitting, AdmittedWhileNoPlantSends,
+                         testing::Values(TestPlant::Start::from_disk,
+                                         TestPlant::Start::with_memory));
+
 class DismissedCopy : public Admitting {
  protected:
   DismissedCopy() {

@@ -123,7 +123,11 @@ void History::begin_era(Opened opened, const LineageBreak* facts) {
   if (!goes_on_past_a_gap(*facts) && facts->shared_era < ingesters_.size()) {
     forerunner = {&ingesters_[facts->shared_era]->era(), facts->shared_through};
   }
-  if (facts->resumes) forerunner.shared_through = Position{UINT64_MAX};
+  if (facts->resumes) {
+    forerunner.shared_through = Position{UINT64_MAX};
+    const uint64_t hash = breaks_.at(facts->shared_era).old_hash;
+    forerunner.resumed_hash = hash != 0 ? hash : forerunner.era->origin_hash();
+  }
   if (facts->admitted) forerunner.shared_series = facts->admitted->shared_series;
   ingesters_.push_back(std::make_unique<SpanIngester>(context_, facts->lineage, facts->new_after,
                                                       std::move(opened.era), forerunner));

@@ -39,6 +39,8 @@ struct Forerunner {
   Position shared_through;
   // Set for an admitted run, which waits for no name. It shares only so many series.
   std::optional<SeriesId> shared_series;
+  // Set if the later one simply goes on where this ends: the hash there.
+  std::optional<uint64_t> resumed_hash;
 };
 
 class Era {
@@ -63,6 +65,7 @@ class Era {
 
   uint64_t lineage() const { return lineage_; }
   Position origin() const { return origin_; }
+  std::optional<uint64_t> origin_hash() const { return forerunner_.resumed_hash; }
   const Mark& floor() const { return floor_; }
   const Mark& sealed() const { return sealed_; }
   const Mark& applied() const { return applied_; }

@@ -107,7 +107,7 @@ void Era::presume_names(Arrival& arrival) {
 // If this era begins within the shared history, any other id is registered here, and so named anew
 // before it is read. Otherwise only those count that were registered by the end of that history.
 std::optional<SeriesId> Era::inherited_id(SeriesId id) const {
-  const auto& [earlier, shared, shared_series] = forerunner_;
+  const auto& [earlier, shared, shared_series, resumed_hash] = forerunner_;
   // An era that is still being copied may learn its lineage only after this one has begun.
   if (earlier == nullptr || earlier->lineage_ != given_lineage_) return std::nullopt;
   SeriesId count = earlier->applied_.series;

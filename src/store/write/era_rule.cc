@@ -24,6 +24,13 @@ bool passes_over(const SpanHeader& header, std::span<const Boundary> inner,
          !lists(inner, boundary);
 }
 
+// Whether the span has that position, but not that boundary.
+bool avoids(const SpanHeader& header, std::span<const Boundary> inner, Landmark landmark) {
+  return header.after.position <= landmark.position && landmark.position <= header.last.position &&
+         header.after.landmark() != landmark && header.last.landmark() != landmark &&
+         std::ranges::count(inner, landmark, &Boundary::landmark) == 0;
+}
+
 bool conflict(const SpanHeader& offered, std::span<const Boundary> inner, const SpanHeader& known) {
   for (const Mark& mark : {start_of(known), end_of(known)}) {
     if (clash(mark, start_of(offered)) || clash(mark, end_of(offered))) return true;
@@ -113,7 +120,11 @@ bool Era::conflicts(const SpanHeader& header, std::span<const Boundary> inner,
                     Position through) const {
   const uint64_t lineage = through > origin_ ? lineage_ : given_lineage_;
   if (lineage != 0 && header.lineage != lineage) return true;
-  // Nothing is known of the origin but its position.
+  if (origin_hash() && applied_.position() == origin_ &&
+      avoids(header, inner, {origin_, *origin_hash()})) {
+    return true;
+  }
+  // Otherwise nothing is known of the origin but its position.
   for (const Mark& mark : {floor_, applied_}) {
     if (mark.position() == origin_) continue;
     if (clash(mark, start_of(header)) || clash(mark, end_of(header))) return true;
@@ -152,6 +163,12 @@ Verdict Era::judge(const SpanHeader& header, std::span<const Boundary> inner) co
 bool Era::contradicts(uint64_t lineage, std::span<const Epoch> epochs,
                       const Boundary& newest) const {
   if (lineage_ != 0 && lineage != 0 && lineage != lineage_) return true;
+  if (origin_hash()) {
+    const Era& earlier = *forerunner_.era;
+    const bool is_beyond = newest.position >= earlier.applied_.position();
+    if (earlier.contradicts(lineage, epochs, is_beyond ? earlier.applied_.boundary : newest))
+      return true;
+  }
   const auto differs = [&](const Boundary& known) {
     return known.position == newest.position && known.position > origin_ &&
            known.hash != newest.hash;

@@ -1,0 +1,7 @@
+# Another history was spliced into the chain after an admission
+
+- **Found by:** An independent check of a record.
+- **Showed as:** A restored plant was dismissed and admitted while no plant sent, and was then switched on. The chain went `live` with no fork and no alarm. Of 500 saved samples, most showed under another series' name, and the rest not at all.
+- **Cause:** After an admission the followed history goes on in a new era. While that was empty, it knew neither the hash at its start nor any election, so any plant's spans fitted.
+- **Fix:** That era checks its first span against the hash at which the followed history had stopped, and each plant's elections against those of the era that it resumes.
+- **Test:** `AdmittedWhileNoPlantSends.TheAdmittedPlantForksTheChainWhenItReturns`.
