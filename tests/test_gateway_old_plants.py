@@ -78,9 +78,8 @@ def test_a_restored_office_gets_the_repeats(start_cluster, start_load, tmp_path)
     plant.write("m value=2 2")
     cluster.wait_for_rows(VALUES, [[1], [2]])
     # A flood closes a seal at once. Until then, that seal would be new to the gateway.
-    load = start_load(plant, rate=1_000_000, series=100, incompressible=True)
-    wait_until(lambda: list(plant.leader().data.glob("store/*/*.span")), "a seal", timeout=120)
-    load.stop()
+    with start_load(plant, rate=1_000_000, series=100, incompressible=True):
+        wait_until(lambda: list(plant.leader().data.glob("store/*/*.span")), "a seal", timeout=120)
     wait_until(
         lambda: all(list(node.data.glob("chains/s01/window/*")) for node in cluster.replicas()),
         "the plant's own file at each replica",
