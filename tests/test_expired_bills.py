@@ -110,3 +110,32 @@ def test_a_trend_counts_no_sample_whose_bad_quality_has_expired(start_cluster):
     while_writing(cluster, lambda: cluster.rows(left) == [[0]], "expiry")
     trend = f"SELECT max FROM trend({EDGES[0]}, {EDGES[-1]}, '1h') WHERE field = 'amps'"
     assert cluster.rows(trend) == [[None]]
+
+
+@pytest.mark.parametrize(
+    "field, good, bad", [("Quality", '"Good"', '"Bad"'), ("valid", "true", "false")]
+)
+def test_a_late_mark_vouches_for_no_later_sample(start_cluster, field, good, bad):
+    cluster = start_cluster(settings=SMALL_BUDGET | {"office.retention": "3s"})
+    plant = cluster.substations[0]
+    plant.write("\n".join(f"{key} {field}={bad} {EDGES[0] - 1}" for key in ("late", "own")))
+    cluster.wait_current(plant)
+    left = f"SELECT count(*) FROM samples WHERE field = '{field}'"
+    while_writing(cluster, lambda: cluster.rows(left) == [[0]], "expiry")
+    for replica in cluster.replicas():
+        replica.restart("--set", "office.retention=1d")
+
+    lines = [f"late {field}={good} {EDGES[0] - 2}"]
+    for index, time in enumerate(EDGES):
+        lines += [f"late wh={500 * index}i {time}", f"own wh={500 * index}i,{field}={good} {time}"]
+    plant.write("\n".join(lines))
+    cluster.wait_current(plant)
+    period = f"{EDGES[0]}, {EDGES[-1]}"
+    declared = f"quality := '{field}', good := '{good}'".replace('"', "")
+    for answer, right in [
+        (f"max FROM trend({period}, '1h')", 1500),
+        (f"max FROM trend({period}, '1h', {declared})", 1500),
+        (f"total FROM energy_total({period})", 2000),
+    ]:
+        query = f"SELECT {answer} WHERE field = 'wh' ORDER BY key"
+        assert cluster.rows(query) == [[None], [right]], query

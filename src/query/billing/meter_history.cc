@@ -190,27 +190,35 @@ class ReadingFold final : public SeriesFold {
   bool passed_edge_ = false;
 };
 
-Result<ExpiredFields> read_expired(const MeterScan& scan, SeriesId meter, int64_t since_ns) {
+Result<ExpiredFields> read_expired(const MeterScan& scan, SeriesId meter, const Selection& range) {
+  const int64_t since_ns = range.from_ns;
   const Snapshot& snapshot = scan.snapshot;
   ExpiredFields expired;
   if (snapshot.erasure() == 0 && !snapshot.is_overlaid()) return expired;
   WEIR_ASSIGN(expired.register_ns,
               samples_expired_until_ns(snapshot, meter, Needed::row, since_ns));
   const Sensor sensor = scan.sensors.find(snapshot.source(), snapshot.catalog().name(meter));
-  for (const std::string& field : sibling_fields_of(scan.metering, sensor)) {
+  std::vector<std::string> fields = sibling_fields_of(scan.metering, sensor);
+  if (!scan.metering.quality && !sensor.quality) fields.emplace_back(kValidField);
+  for (const std::string& field : fields) {
     WEIR_ASSIGN(const std::optional<SeriesId> id, sibling_of(snapshot, meter, field));
     if (!id) continue;
     WEIR_ASSIGN(const auto own_ns, samples_expired_until_ns(snapshot, *id, Needed::row, since_ns));
     auto& until_ns = field == scan.metering.serial_field ? expired.serial_ns : expired.quality_ns;
     until_ns = std::max(until_ns, own_ns);
+    if (!own_ns || field == scan.metering.serial_field) continue;
+    WEIR_ASSIGN(
+        const std::optional<int64_t> unmarked_ns,
+        last_unmarked_ns(snapshot, {{meter}, since_ns, range.to_ns}, *id, *own_ns, scan.out));
+    expired.unmarked_ns = std::max(expired.unmarked_ns, unmarked_ns);
   }
   return expired;
 }
 
 std::vector<SiblingChange> poor_until_known(SiblingCursor quality, int64_t known_from_ns) {
   std::vector<SiblingChange> changes{{INT64_MIN, kPoorQuality}};
-  if (quality.state_at(known_from_ns) == kGoodQuality)
-    changes.push_back({known_from_ns, kGoodQuality});
+  if (const SiblingState state = quality.state_at(known_from_ns); state != kPoorQuality)
+    changes.push_back({known_from_ns, state});
   while (const SiblingChange* change = quality.step(INT64_MAX)) changes.push_back(*change);
   return changes;
 }
@@ -238,11 +246,10 @@ Status MeterQualities::read(const MeterScan& scan, const Selection& range) {
   std::erase_if(others.series, [&](SeriesId series) { return filters(series); });
   WEIR_ASSIGN(undeclared_, read_undeclared_quality(scan.snapshot, others, scan.out));
   for (const SeriesId meter : range.series) {
-    WEIR_ASSIGN(const ExpiredFields expired, read_expired(scan, meter, range.from_ns));
+    WEIR_ASSIGN(const ExpiredFields expired, read_expired(scan, meter, range));
     expired_[meter] = expired;
-    if (!expired.quality_ns) continue;
-    std::vector<SiblingChange> changes = poor_until_known(
-        of(meter), expired.quality_ns > expired.register_ns ? *expired.quality_ns : INT64_MIN);
+    if (!expired.unmarked_ns) continue;
+    std::vector<SiblingChange> changes = poor_until_known(of(meter), *expired.unmarked_ns + 1);
     WEIR_TRY(undeclared_.memory.keep(changes.capacity() * sizeof(SiblingChange)));
     with_expired_[meter] = std::move(changes);
   }

@@ -111,6 +111,7 @@ struct ExpiredFields {
   std::optional<int64_t> register_ns;
   std::optional<int64_t> quality_ns;
   std::optional<int64_t> serial_ns;
+  std::optional<int64_t> unmarked_ns;  // the last reading whose quality may have expired
 };
 
 // A fast meter is thinned to about two readings a minute, and an idle one to the ends of its

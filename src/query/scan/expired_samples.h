@@ -10,6 +10,12 @@ namespace weir {
 Result<std::optional<int64_t>> samples_expired_until_ns(const Snapshot& snapshot, SeriesId series,
                                                         Needed needed, int64_t named_since_ns);
 
+// The time of the last selected sample, of one series, whose mark in force may have expired. That
+// is one with no row of `mark` at its own time, nor any between `expired_ns` and that.
+Result<std::optional<int64_t>> last_unmarked_ns(const Snapshot& snapshot, const Selection& samples,
+                                                SeriesId mark, int64_t expired_ns,
+                                                PageBuilder& out);
+
 // Answers ScanRequest::asks_expiry.
 Status send_expiry(const Snapshot& snapshot, const Selection& selection, Needed needed,
                    PageSink& sink);

@@ -306,21 +306,31 @@ Result<SiblingFields> read_kept_marks(const Snapshot& snapshot, Selection& selec
   return kept;
 }
 
-// An expired mark may have been in force until the first that is left. If marks expire sooner than
-// their samples, any sample from before the last of them was written may have had one.
-Status note_lost_marks(const Snapshot& snapshot, const SiblingFields& marks, std::string_view field,
-                       absl::flat_hash_map<SeriesId, LostMarks>& lost) {
-  const auto expired_ns = [&](SeriesId series) {
-    return samples_expired_until_ns(snapshot, series, Needed::row_or_rollup, INT64_MIN);
-  };
+// An expired mark may have been in force until the first that is left, or after a back-filled one.
+Status note_lost_marks(const Snapshot& snapshot, const Selection& period,
+                       const Neighbours& neighbours, const SiblingFields& marks,
+                       std::string_view field, absl::flat_hash_map<SeriesId, LostMarks>& lost,
+                       PageBuilder& out) {
+  const Rows& before = neighbours.before;
   for (const auto& [series, sibling] : marks.sibling_of) {
-    WEIR_ASSIGN(const std::optional<int64_t> marks_ns, expired_ns(sibling));
+    WEIR_ASSIGN(const std::optional<int64_t> marks_ns,
+                samples_expired_until_ns(snapshot, sibling, Needed::row_or_rollup, INT64_MIN));
     if (!marks_ns) continue;
-    WEIR_ASSIGN(const std::optional<int64_t> own_ns, expired_ns(series));
     int64_t through_ns = marks.of(series).same_until();
-    if (marks_ns > own_ns) through_ns = std::max(through_ns, *marks_ns);
-    LostMarks& known = lost.try_emplace(series, LostMarks{field, through_ns}).first->second;
-    if (through_ns > known.through_ns) known = {field, through_ns};
+    if (through_ns < *marks_ns) {
+      const auto own = std::ranges::equal_range(before.series, series);
+      const int64_t from_ns =
+          own.empty() ? period.from_ns : before.time_ns[own.begin() - before.series.begin()];
+      WEIR_ASSIGN(
+          const std::optional<int64_t> unmarked_ns,
+          last_unmarked_ns(snapshot, {{series}, from_ns, period.to_ns}, sibling, *marks_ns, out));
+      through_ns = std::max(through_ns, unmarked_ns.value_or(INT64_MIN));
+      // Rollups do not have each sample's time.
+      if (rolled_up_through_ns(snapshot, series)) through_ns = std::max(through_ns, *marks_ns);
+    }
+    const LostMarks found{std::string(field), through_ns};
+    LostMarks& known = lost.try_emplace(series, found).first->second;
+    if (through_ns > known.through_ns) known = found;
   }
   return ok();
 }
@@ -337,10 +347,10 @@ Result<SiblingFields> read_marks(const Snapshot& snapshot, const Selection& sele
     };
     Selection rest = selection;
     WEIR_ASSIGN(SiblingFields kept, read_kept_marks(snapshot, rest, neighbours, field, judge, out));
-    WEIR_TRY(note_lost_marks(snapshot, kept, field, lost));
+    WEIR_TRY(note_lost_marks(snapshot, selection, neighbours, kept, field, lost, out));
     add_field(all, std::move(kept));
     WEIR_ASSIGN(SiblingFields raw, read_qualities(snapshot, rest, neighbours, field, judge, out));
-    WEIR_TRY(note_lost_marks(snapshot, raw, field, lost));
+    WEIR_TRY(note_lost_marks(snapshot, selection, neighbours, raw, field, lost, out));
     add_field(all, std::move(raw));
     return ok();
   };
@@ -408,6 +418,9 @@ Status DeclaredQualities::read(const Snapshot& snapshot, const Selection& select
     const Selection group{std::move(series), selection.from_ns, selection.to_ns};
     WEIR_ASSIGN(SiblingFields fields,
                 read_quality(snapshot, group, neighbours, {filter.first, filter.second}, out));
+    if (heeds_marks_ && filter.second != "*")
+      WEIR_TRY(
+          note_lost_marks(snapshot, group, neighbours, fields, filter.first, lost_marks_, out));
     by_filter_.push_back(std::move(fields));
   }
   return ok();

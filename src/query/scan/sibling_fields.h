@@ -96,7 +96,7 @@ Result<SiblingFields> read_identity(const Snapshot& snapshot, const Selection& s
 
 // Samples up to this time may have been marked as bad by rows of a field that have expired.
 struct LostMarks {
-  std::string_view field;
+  std::string field;
   int64_t through_ns = 0;
 };
 
