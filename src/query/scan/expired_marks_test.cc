@@ -68,6 +68,13 @@ TEST_F(ExpiredMarks, AreRefusedInTheOther) {
   EXPECT_THAT(read_nothing(first, restored_mark), testing::Each(is_refused));
 }
 
+TEST_F(ExpiredMarks, KnownBugASoundOneIsRefusedAfterALongPowerCut) {
+  first.clock_error_ns = Duration(1min).count();
+  first.add({.writes = {whole("a", 2, 1)}, .opens_epoch = true});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_nothing(first, first_mark).front(), ok()),
+                          "another history");
+}
+
 TEST_F(ExpiredMarks, KnownBugThatOfACopyWhichRanSideBySidePasses) {
   const Boundary of_copy{
       .position = first_mark.position, .hash = first_mark.hash + 1, .wall_ns = first_mark.wall_ns};
