@@ -7,6 +7,7 @@ from test_store import SMALL_BUDGET, admin
 
 from harness import wait_until
 from harness.examples import SECOND, ns
+from harness.known import expect, known_bug
 
 EDGES = [ns("2024-10-01T00:00Z") + quarter * 900 * SECOND for quarter in range(5)]
 
@@ -112,10 +113,8 @@ def test_a_trend_counts_no_sample_whose_bad_quality_has_expired(start_cluster):
     assert cluster.rows(trend) == [[None]]
 
 
-@pytest.mark.parametrize(
-    "field, good, bad", [("Quality", '"Good"', '"Bad"'), ("valid", "true", "false")]
-)
-def test_a_late_mark_vouches_for_no_later_sample(start_cluster, field, good, bad):
+def site_with_a_late_mark(start_cluster, field, good, bad):
+    """Two keys lose a bad mark. Then `late` gets an older good one, and `own` one per sample."""
     cluster = start_cluster(settings=SMALL_BUDGET | {"office.retention": "3s"})
     plant = cluster.substations[0]
     plant.write("\n".join(f"{key} {field}={bad} {EDGES[0] - 1}" for key in ("late", "own")))
@@ -130,6 +129,14 @@ def test_a_late_mark_vouches_for_no_later_sample(start_cluster, field, good, bad
         lines += [f"late wh={500 * index}i {time}", f"own wh={500 * index}i,{field}={good} {time}"]
     plant.write("\n".join(lines))
     cluster.wait_current(plant)
+    return cluster
+
+
+@pytest.mark.parametrize(
+    "field, good, bad", [("Quality", '"Good"', '"Bad"'), ("valid", "true", "false")]
+)
+def test_a_late_mark_vouches_for_no_later_sample(start_cluster, field, good, bad):
+    cluster = site_with_a_late_mark(start_cluster, field, good, bad)
     period = f"{EDGES[0]}, {EDGES[-1]}"
     declared = f"quality := '{field}', good := '{good}'".replace('"', "")
     for answer, right in [
@@ -139,3 +146,11 @@ def test_a_late_mark_vouches_for_no_later_sample(start_cluster, field, good, bad
     ]:
         query = f"SELECT {answer} WHERE field = 'wh' ORDER BY key"
         assert cluster.rows(query) == [[None], [right]], query
+
+
+@known_bug("a named quality trusts a back-filled mark, though a later one has expired")
+def test_nor_does_it_for_raw_samples(start_cluster):
+    cluster = site_with_a_late_mark(start_cluster, "valid", "true", "false")
+    good = "FROM read_samples(quality := 'valid', good := 'true')"
+    answer = cluster.office[0].post("/sql", good + " WHERE key = 'late' AND field = 'wh'")
+    expect(answer.status == 409 or answer.json()["rows"] == [], answer.text)

@@ -11,6 +11,8 @@ A bucket in which such a sample counts has no means and no extremes, and its `re
 
 **What was rejected.** Leaving those samples out would empty the trend without a word. Refusing the query would let one sensor stop a report of thousands.
 
+**Open.** `read_samples` and `values_at` still trust a back-filled mark of a `quality` that the query names. They have no column for a reason, so they would have to refuse, or drop sound samples without a word. Neither was tried. `test_nor_does_it_for_raw_samples` shows it.
+
 **Cost.** A key whose only "good" has expired has no trend until its next mark. A renamed sensor of another source costs one more request for each of its marks.
 
 **Tests.** `test_a_late_mark_vouches_for_no_later_sample`, `test_bad_samples_stay_out_once_their_marks_have_expired`, `test_marks_that_expire_with_their_samples_withhold_nothing`, `test_a_trend_counts_no_sample_whose_bad_quality_has_expired`.
