@@ -63,7 +63,7 @@ class Planner {
     runs.resize(std::min(runs.size(), kRunsMax));
     for (const Run& run : runs) {
       WEIR_ASSIGN(LineageBreak facts, break_before(run));
-      const Claim* claim = claim_to(run);
+      const Claim* claim = claim_to(run.last.landmark());
       plan.runs.push_back(
           {std::move(facts), run.last, claim != nullptr ? newest_epoch(claim->history) : 0});
     }
@@ -138,30 +138,48 @@ class Planner {
            !claim.history.contradicts({era.lineage, era.notes->epochs, {.position = era.limit}});
   }
 
-  const Claim* claim_to(const Run& run) const {
-    const auto claim = std::ranges::find_if(
-        claims_, [&](const Claim& one) { return one.proved.contains(run.last.landmark()); });
+  const Claim* claim_to(const Landmark& last) const {
+    const auto claim =
+        std::ranges::find_if(claims_, [&](const Claim& one) { return one.proved.contains(last); });
     return claim == claims_.end() ? nullptr : &*claim;
+  }
+
+  // Whether the run's history has that boundary too, as far as their elections tell.
+  bool goes_on_from(const Run& run, const Landmark& earlier) const {
+    const Claim* own = claim_to(run.last.landmark());
+    const Claim* other = claim_to(earlier);
+    return own != nullptr && other != nullptr &&
+           run.first.header.after.position >= earlier.position &&
+           std::ranges::count(own->history.epochs, newest_epoch(other->history), &Epoch::id) > 0 &&
+           !own->history.contradicts(other->history);
+  }
+
+  // The end of the furthest admitted run that parted there too, and that this one goes on from.
+  EraPosition last_run_before(const Run& run, const EraPosition& parting) const {
+    const std::vector<ShownBreak>& breaks = snapshot_->parts().breaks;
+    EraPosition last = parting;
+    std::set<uint64_t> eras{parting.era};
+    for (size_t era = parting.era + 1; era < breaks.size(); ++era) {
+      const LineageBreak& facts = breaks[era - 1].facts;
+      const Landmark end{breaks[era].facts.old_last, breaks[era].facts.old_hash};
+      const bool parts_there =
+          eras.contains(facts.shared_era) &&
+          (facts.shared_era != parting.era || facts.shared_through == parting.position);
+      if (!facts.admitted || !parts_there || !goes_on_from(run, end)) continue;
+      eras.insert(era);
+      if (end.position > last.position) last = {era, end.position};
+    }
+    return last;
   }
 
   // The first to be admitted wins. Within one history positions tell the order, whatever its clocks
   // have said.
   void put_newest_first(std::vector<Run>& runs) const {
-    std::vector<const Claim*> claims;
-    for (const Run& run : runs) claims.push_back(claim_to(run));
-    const auto follows = [&](size_t later, size_t earlier) {
-      if (claims[later] == nullptr || claims[earlier] == nullptr) return false;
-      const Descent& history = claims[later]->history;
-      return runs[later].last.position > runs[earlier].last.position &&
-             std::ranges::count(history.epochs, newest_epoch(claims[earlier]->history),
-                                &Epoch::id) > 0 &&
-             !history.contradicts(claims[earlier]->history);
-    };
-    for (size_t one = 0; one < runs.size(); ++one) {
-      runs[one].rank_ns = runs[one].last.wall_ns;
-      for (size_t other = 0; other < runs.size(); ++other) {
-        if (follows(one, other))
-          runs[one].rank_ns = std::max(runs[one].rank_ns, runs[other].last.wall_ns);
+    for (Run& run : runs) {
+      run.rank_ns = run.last.wall_ns;
+      for (const Run& other : runs) {
+        if (goes_on_from(run, other.last.landmark()))
+          run.rank_ns = std::max(run.rank_ns, other.last.wall_ns);
       }
     }
     std::ranges::stable_sort(runs, std::greater(), [](const Run& run) {
@@ -173,7 +191,7 @@ class Planner {
     const SpanHeader& first = run.first.header;
     WEIR_ASSIGN(std::vector<Landmark> landmarks, landmarks_in(run.first));
     landmarks.push_back(first.after.landmark());
-    const Claim* claim = claim_to(run);
+    const Claim* claim = claim_to(run.last.landmark());
     if (claim != nullptr) {
       landmarks.insert(landmarks.end(), claim->proved.begin(),
                        claim->proved.lower_bound(first.after.landmark()));
@@ -194,8 +212,9 @@ class Planner {
 
   Result<LineageBreak> break_before(const Run& run) const {
     const SpanHeader& first = run.first.header;
-    WEIR_ASSIGN(const EraPosition shared, last_shared_by(run));
-    const bool is_linked = shared.position >= first.after.position;
+    WEIR_ASSIGN(const EraPosition proved, last_shared_by(run));
+    const bool is_linked = proved.position >= first.after.position;
+    const EraPosition shared = is_linked ? proved : last_run_before(run, proved);
     return LineageBreak{.lineage = first.lineage,
                         .new_after = first.after.position,
                         .shared_through = shared.position,
@@ -203,7 +222,7 @@ class Planner {
                         .doubted_through = shared.position,
                         .log_time = run.last.log_time,
                         .seam = SeamBounds{.through = run.last.position, .is_exact = true},
-                        .admitted = AdmittedRun{is_linked ? first.series_before : series_at(shared),
+                        .admitted = AdmittedRun{is_linked ? first.series_before : series_at(proved),
                                                 followed_.contains(run.last.landmark())}};
   }
 

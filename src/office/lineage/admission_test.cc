@@ -1,4 +1,6 @@
 // `admit` shows what a ruling has left out, and changes nothing that was shown before.
+#include <gtest/gtest-spi.h>
+
 #include "office/lineage/test_held_data.h"
 #include "store/lineage/test_conflicts.h"
 
@@ -227,6 +229,47 @@ TEST_F(Admitting, RunsOfOneHistoryRankByPositionThoughItsClockWentBack) {
   }
   ASSERT_GE(starts.size(), 2);
   EXPECT_TRUE(std::ranges::is_sorted(starts, std::greater()));
+}
+
+TEST_F(Admitting, ALaterRunGoesOnFromOneOfItsHistoryAcrossAGap) {
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(2s);
+  world.link().divert = [this](const SharedBytes& file) { late.push_back(file); };
+  world.run_for(2s);
+  const std::vector<SharedBytes> first_lot = std::exchange(late, {});
+  world.link().divert = [](const SharedBytes&) {};
+  world.run_for(40s);
+  hold_up_the_last_files(2s);
+  world.start_plant("s01", backup);
+  follow_the_new_plant();
+  world.run_for(10s);
+  for (const std::vector<SharedBytes>& lot : {first_lot, late}) {
+    deliver(lot);
+    world.run_for(15s);
+    admit_all();
+  }
+  const std::vector<LineageBreak>& breaks = world.office("o1").replica("s01")->store().breaks();
+  const LineageBreak& later = breaks.at(breaks.size() - 2);
+  ASSERT_GT(later.shared_era, 0);
+  EXPECT_TRUE(breaks.at(later.shared_era - 1).admitted) << "or its corrections would lose";
+}
+
+TEST_F(Admitting, KnownBugTicksLackANameThatAnotherRunHas) {
+  world.link().divert = [this](const SharedBytes& file) { late.push_back(file); };
+  world.run_for(500ms);
+  world.plant().has_second_series = true;
+  world.run_for(1s);
+  world.link().divert = {};
+  lose_the_plant_behind_a_gap_with_a_new_series();
+  rebuild_the_plant();
+  ASSERT_EQ(rule(world, "new-lineage", "old-gap"), ok());
+  world.run_for(15s);
+  deliver(late);
+  world.run_for(15s);
+  admit_all();
+  std::set<std::string> keys;
+  for (const auto& [sample, write] : table_of(shown())) keys.insert(write.key);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(keys, testing::SizeIs(2)), "unnamed:");
 }
 
 TEST_F(Admitting, AsksWhileTheFollowedHistoryMayLackEarlierWrites) {
