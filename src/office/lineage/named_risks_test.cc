@@ -203,10 +203,11 @@ TEST_F(NamedRisks, AnOldHistoryThatComesWhileTheRestoredPlantIsSilentOverrulesNo
   const std::vector<SpanPtr> backup = world.plant().history();
   std::vector<SharedBytes> late;
   world.link().divert = [&](const SharedBytes& file) { late.push_back(file); };
+  world.plant().sample_time_ns = 1;
   world.run_for(15s);
   world.plant().stop();
   world.link().divert = {};
-  world.start_plant("s01", backup);
+  world.start_plant("s01", backup).sample_time_ns = 1;
   world.run_for(8s);
   world.link().loss = 1;
   world.run_for(15s);
