@@ -60,10 +60,11 @@ OldHistory old_history(const Heads& heads, const SpanTree& tree, const Landmarks
 }
 
 // The rival's boundaries that a history which ends at `old_end` cannot go on to have.
-Landmarks only_rivals(const Heads& heads, const SpanTree& tree, const Head& rival,
+Landmarks only_rivals(const Heads& heads, const SpanTree& tree, const Head& rival, const Head* old,
                       Position old_end) {
   const std::optional<Landmark> apart = rival.parting->apart;
-  const Position from = apart ? std::min(apart->position, old_end + 1) : old_end + 1;
+  Position from = apart ? std::min(apart->position, old_end + 1) : old_end + 1;
+  if (old != nullptr && old->manifest.lineage != rival.manifest.lineage) from = Position{1};
   Landmarks landmarks = tree.proved_by(landmarks_of(heads.along(rival)));
   landmarks.erase(landmarks.begin(), landmarks.lower_bound({from, 0}));
   landmarks.insert(rival.tip());
@@ -99,7 +100,7 @@ std::optional<Range> left_out_by(const std::set<Tip>& set_aside, const Heads& he
   // A span without a head may be the rival's, which sends all again. If it is the old history's and
   // lies before that one's end, then it is shown, or falls in a gap that is a risk of its own.
   const Position old_end = std::max(applied, old != nullptr ? old->tip().position : applied);
-  const Landmarks rivals_next = tree.continuing(only_rivals(heads, tree, rival, old_end));
+  const Landmarks rivals_next = tree.continuing(only_rivals(heads, tree, rival, old, old_end));
   const Landmarks shown_next = tree.continuing(shown);
   const std::vector<Range> old_runs = tree.ranges_of(tree.proved_by(landmarks_of(olds)));
   for (const auto& [last, span] : tree.spans()) {

@@ -90,6 +90,24 @@ TEST_F(HeadlessSpans, ThoseWhoseSenderWasInAnEpochThatOnlyTheRivalHadAreNoRisk) 
   EXPECT_EQ(rule(world, "new-lineage"), ok());
 }
 
+TEST_F(HeadlessSpans, NorAreThoseThatGoOnFromARebuiltPlantsBoundary) {
+  lose_the_plant();
+  const Position old_end = replica().store().applied().position;
+  world.start_plant("s01");
+  ASSERT_TRUE(world.eventually([&] { return world.plant().store().position() > old_end + 20; }));
+  world.plant().stop();
+  const PlantStore& plant = world.plant().store();
+  std::vector<SpanPtr> ticks = world.plant().history();
+  std::erase_if(ticks, [&](const SpanPtr& tick) {
+    return !Range{old_end - 4, old_end + 4}.covers(range_of(tick->header()));
+  });
+  SignedHead head = head_of(Descent{plant.lineage(), plant.epochs(), plant.applied()});
+  head.landmarks.insert(ticks.front()->header().after.landmark());
+  replica().histories().forks().learn({head});
+  put_in_the_pool(ticks);
+  EXPECT_EQ(replica().histories().forks().successor().value().left_out, std::nullopt);
+}
+
 TEST_F(HeadlessSpans, AnyOthersBeyondTheOldHistorysEndAreARisk) {
   put_in_the_pool(restore_the_plant_after_a_gap());
   EXPECT_THAT(message_of(rule(world, "new-lineage")), testing::EndsWith("--accept third-history"));
