@@ -14,6 +14,24 @@ constexpr Duration kManifestPatience = 2s;
 constexpr size_t kUnheardEpochsMax = 256;
 constexpr size_t kSendersMax = 100'000;
 
+// How much of the head's history has expired in an earlier era, as that era's break proves.
+Position expired_of(const Head& head, const OfficeStore& store) {
+  Position end;
+  for (size_t index = 0; index < store.breaks().size(); ++index) {
+    const LineageBreak& facts = store.breaks()[index];
+    if (!head.landmarks.contains({facts.old_last, facts.old_hash})) continue;
+    const storage::Era& era = store.history().ingesters()[index]->era();
+    if (index < store.history().first_kept_era()) end = std::max(end, facts.old_last);
+    if (era.floor().position() > era.origin())
+      end = std::max(end, std::min(facts.old_last, era.floor().position()));
+  }
+  return end;
+}
+
+Position shared_by(const Head& head, const OfficeStore& store) {
+  return std::max(head.parting.value_or(Parting{}).shared.position, expired_of(head, store));
+}
+
 }  // namespace
 
 std::optional<ForkWatch::Claim> ForkWatch::judge(const SpanOrigin& origin) {
@@ -53,10 +71,12 @@ void ForkWatch::note_sent(const SpanId& span, const SpanOrigin& origin) {
 
 // All who are in one epoch have one history, unless a plant was resumed with its memory.
 Position ForkWatch::stored_through(const SpanOrigin& origin) const {
-  if (const Head* head = heads_.with(origin.head))
-    return head->parting.value_or(Parting{}).shared.position;
+  if (const Head* head = heads_.with(origin.head)) return shared_by(*head, store_);
+  std::vector<LineageExtent> eras = store_.lineages();
+  for (const Head& one : heads_.all())
+    eras.push_back({one.manifest.lineage, one.manifest.epochs, expired_of(one, store_)});
   Position through;
-  for (const LineageExtent& era : store_.lineages()) {
+  for (const LineageExtent& era : eras) {
     const auto epoch = std::ranges::find(era.epochs, origin.epoch, &Epoch::id);
     if (epoch == era.epochs.end()) continue;
     const bool is_last = std::next(epoch) == era.epochs.end();
@@ -68,7 +88,7 @@ Position ForkWatch::stored_through(const SpanOrigin& origin) const {
   }
   for (const Head& one : heads_.all()) {
     if (one.epoch() != origin.epoch || claim_of(one) == Claim::own) continue;
-    through = std::min(through, one.parting.value_or(Parting{}).shared.position);
+    through = std::min(through, shared_by(one, store_));
   }
   return through;
 }
