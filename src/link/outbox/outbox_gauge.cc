@@ -19,6 +19,9 @@ constexpr Duration kSlowPickUp = 1s;
 constexpr double kVisitShare = 0.92;
 constexpr double kFallenTo = 0.7;  // of its best visit
 constexpr int kFilesInAVisitMin = 3;
+constexpr double kRisingBy = 1.2;  // from one trial of a spacing to the next
+// Files must not be so far apart that their largest size would set the rate.
+constexpr double kSpacedFileShareMax = 0.85;
 // In this time the pacer regains its rate, if fewer files are what a quick poller needs.
 constexpr int kSpacingTrialTicks = 140;
 // Of the outbox, what files may fill that wait for link.remove_after.
@@ -138,12 +141,21 @@ void OutboxGauge::space_files(Duration now) {
   if (polls_seldom()) rate = pick_ups_.visit_bytes_per_s();
   best_visit_bytes_per_s_ =
       std::max(best_visit_bytes_per_s_, std::min(rate, rate_max_bytes_per_s()));
+  if (polls_seldom() && rate > 0) {
+    const Duration useful = scaled(1s, kSpacedFileShareMax * largest_file_bytes() / rate);
+    spacing_ = std::max(std::min(spacing_, useful), plan_.tick);
+  }
   const bool has_fallen = rate < kFallenTo * best_visit_bytes_per_s_;
   const Duration trial = polls_seldom() ? 3 * pick_up() : kSpacingTrialTicks * plan_.tick;
   if (polls && (!has_fallen || now < spaced_at_ + trial)) return;
   spaced_at_ = now;
-  spacing_ *= 2;
-  if (polls && kFilesInAVisitMin * spacing_ <= pick_up()) return;
+  const bool is_rising = rate > kRisingBy * std::exchange(spaced_bytes_per_s_, rate);
+  // The pick-up wavers, so a spacing near the widest counts as that.
+  if (const Duration widest = pick_up() / kFilesInAVisitMin; polls && spacing_ < widest * 3 / 4) {
+    spacing_ = std::min(2 * spacing_, widest);
+    return;
+  }
+  if (polls && is_rising) return;
   spacing_ = plan_.tick;
   best_visit_bytes_per_s_ = rate;
 }

@@ -91,7 +91,8 @@ class OutboxGauge {
   double taken_bytes_per_s_ = 0;
   Duration spacing_;  // between files, for a diode that polls
   Duration spaced_at_{};
-  Duration polled_at_{};  // when it last counted as one
+  double spaced_bytes_per_s_ = 0;  // the rate then
+  Duration polled_at_{};           // when it last counted as one
   double best_visit_bytes_per_s_ = 0;
   Pacer pacer_;
   std::optional<Pacer> before_polling_;  // as it was when the diode began to count as a slow poller

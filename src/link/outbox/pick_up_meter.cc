@@ -10,6 +10,10 @@ constexpr Duration kPickUpMax = 60s;
 constexpr Duration kVisitMemory = 150s;  // two of the slowest pick-ups
 // After a pause, files leave this many times as fast as if the pause had been one file's crossing.
 constexpr double kVisitSpeedUp = 3;
+// A known slow poller may get few and large files, and is then idle only for a moment between
+// visits.
+constexpr double kKnownVisitSpeedUp = 1.5;
+constexpr Duration kKnownPickUpMin = 1s;
 // A sender that does not know the rhythm yet stops early, and its first file after each pause is
 // far larger than the rest. No file is planned to take this long, so there a few files will do.
 constexpr Duration kLongPause = 3s;
@@ -76,7 +80,9 @@ bool PickUpMeter::is_visit(const Run& run) const {
     return true;
   }
   const auto blocker = static_cast<double>(std::max(run.blocker_bytes, run.taken.largest_bytes));
-  return bytes_per_s(run) > kVisitSpeedUp * blocker / to_seconds(run.pause);
+  const bool is_known = pick_up_ >= kKnownPickUpMin && !on_trial_;
+  return bytes_per_s(run) >
+         (is_known ? kKnownVisitSpeedUp : kVisitSpeedUp) * blocker / to_seconds(run.pause);
 }
 
 void PickUpMeter::note_visit(const Run& run) {

@@ -1,5 +1,4 @@
 // How much the real sender gets out of a diode that has limits on files, on bytes or on both.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "link/test_limits.h"
@@ -82,14 +81,23 @@ TEST(LimitedPoller, SoIsOneThatScansMoreThanOnceASecond) {
   EXPECT_LT(got.lag_p99, 1500ms);
 }
 
-TEST(LimitedPoller, KnownBugOneThatScansEveryTwoSecondsIsHalfFilled) {
-  const Limits limits{.mbit = 10, .files_per_s = 8, .scan = 2s};
+// The files that the diode takes in a second, and the seconds between its scans.
+class FewFilesInEachScan : public testing::TestWithParam<std::pair<double, double>> {};
+
+// It runs for longer than the sender remembers a visit.
+TEST_P(FewFilesInEachScan, FillTheDiodeForGood) {
+  const auto [files_per_s, scan_s] = GetParam();
+  const Limits limits{.mbit = 10, .files_per_s = files_per_s, .scan = from_seconds(scan_s)};
   LimitedLink link(1, kHungry, kHungryLiveBytesPerS, Way::folder, limits);
   link.run_for(80s);
-  const double used = link.run_for(3min).mbit / limits.mbit;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(used, 0.85), "used");
-  EXPECT_GT(used, 0.4);
+  const LimitedLink::Figures got = link.run_for(3min);
+  EXPECT_GT(got.mbit, 0.85 * limits.mbit);
+  EXPECT_LT(got.lag_p99, limits.scan + 1s);
 }
+
+INSTANTIATE_TEST_SUITE_P(Pollers, FewFilesInEachScan,
+                         testing::Values(std::pair(8, 1), std::pair(8, 2), std::pair(4, 1.5),
+                                         std::pair(4, 3)));
 
 }  // namespace
 }  // namespace weir::test_link
