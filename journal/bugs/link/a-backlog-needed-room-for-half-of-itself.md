@@ -14,4 +14,4 @@ Keeping the thin mixes next to the gap, with their riders, was not built. It gai
 **Still a limit.** A full link of under about 50 times the live data has no such pass. Its repeats are mostly mixes, which give nothing until all have come, and so need room for the whole backlog.
 Its window now lasts for three outages, so the chain heals without a resend if room is made within two.
 
-**Test.** `NoRoom.ABacklogHealsWithRoomForOnlyAPartOfIt`.
+**Test.** `NoRoom.ABacklogHealsWithRoomForOnlyAPartOfIt`. `RoomForFourSpans.KnownBugALinkWithoutATailNeedsAResend` is expected to fail.

@@ -13,6 +13,9 @@
 **Still open.** After outages of 30, 60, 90, 120 and 180 minutes, the worst error was 75, 43, 57, 20 and 46% of the time left. Useful packets come in spells, as the sweep goes in and out of the gap, and the last columns straggle.
 The office does not know the sweep's further course. Worked by hand on two of those traces, the plant's stated time as the pace gave 18% and 38%, so that was not built.
 
+[Shorter runs of the sweep](a-short-outage-missed-its-stated-catch-up.md) then brought the worst error to 35, 41, 18 and 14%, after 30, 60, 90 and 180 minutes.
+A replica that restarts late in a short catch-up seldom shows a time. The few that it shows are off by up to three quarters, so showing more of them would mislead.
+
 **Cost.** None.
 
-**Tests.** `TimeLeft.*`, of which `KnownBugAfterAShorterOutageItIsOffByMoreThanAFifth` is expected to fail.
+**Tests.** `TimeLeft.*`, of which the two with `KnownBug` in their names are expected to fail.

@@ -172,6 +172,8 @@ Status WindowSolver::add_plain(const Slice& slice, std::string_view bytes) {
   const SpanId& span = slice.spans[0].span;
   const ByteRange extent = slice.in_its_span();
   if (known_.has(span, extent)) return ok();
+  // A block of a resend or of the tail has an even id, and brings all of the span plain.
+  if (slice.stream % 2 == 0) held_up_.erase(span);
   const auto write = [&]() -> Status {
     const uint64_t room = bytes_max_ - std::min(spool_.bytes(), bytes_max_ / 4 * 3);
     if (known_.growing_bytes() + bytes.size() > room || known_.growing_spans() > kGrowingSpansMax) {

@@ -244,6 +244,16 @@ TEST_F(NarrowLink, HealsTwoCloseOutages) {
   EXPECT_LT(link.time_to_current(2min), 2min);
 }
 
+TEST_F(NarrowLink, KnownBugTwoCloseOutagesOnFourTimesTheLiveDataNeedAResend) {
+  Link& link = start(4);
+  for (int outage = 0; outage < 2; ++outage) {
+    link.suffer(DiodeMode::blackhole, 2min);
+    link.scheduler.run_for(5s);
+  }
+  const bool heals_unhelped = link.time_to_current(7min) < 7min;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals_unhelped), "heals_unhelped");
+}
+
 TEST_F(NarrowLink, KnownBugALinkOfTwiceTheLiveDataHasNoRoomForRepeats) {
   Link& link = start(2);
   link.suffer(DiodeMode::blackhole, 30s);

@@ -1,4 +1,6 @@
 // What becomes of packets that a replica cannot keep.
+#include <gtest/gtest-spi.h>
+
 #include "link/format/resend_code.h"
 #include "link/send/export.h"
 #include "office/test_world.h"
@@ -158,23 +160,72 @@ TEST(NoRoom, ABacklogHealsWithRoomForOnlyAPartOfIt) {
   }
 }
 
-TEST(SlowSolver, ARestartKeepsThePacketsThatWaitForIt) {
-  for (const bool restarts : {false, true}) {
-    World world({.nodes = 1});
-    world.run_for(3s);
+// The backlog has 18 spans, and the live data takes 0.13 Mbit/s.
+class RoomForFourSpans : public testing::Test {
+ protected:
+  World& suffer_an_outage_on(double link_mbit) {
+    World& world = world_.emplace(World::Options{
+        .nodes = 1,
+        .office = {.chain = {.store = {.held_bytes_max = 30'000}, .spool_bytes_max = 60'000}},
+        .budget = {
+            .outage = 20s, .catch_up = 4s, .link_mbit = link_mbit, .files_per_hour = 18'000}});
+    world.plant().rows_per_tick = 400;
+    world.run_for(70s);
     world.link().loss = 1;
-    world.run_for(10s);
-    const Position sealed = world.plant().store().sealed().position;
-    world.machine("o1").block({"solve-s01", Priority::bulk}, kSmallBudget.catch_up + 1s);
+    world.run_for(18s);
     world.link().loss = 0;
-    world.run_for(kSmallBudget.catch_up);
-    world.link().loss = 1;
-    if (restarts) {
-      world.kill("o1");
-      world.start("o1");
-    }
-    EXPECT_TRUE(world.eventually([&] { return world.chain().applied >= sealed; }, 10s)) << restarts;
+    return world;
   }
+  bool heals() {
+    const Position written = world_->plant().store().position();
+    return world_->eventually([&] { return world_->chain().applied >= written; }, 90s);
+  }
+
+  std::optional<World> world_;
+};
+
+TEST_F(RoomForFourSpans, TheTailCompletesASpanThatAThinMixHadHeldUp) {
+  suffer_an_outage_on(1000);
+  EXPECT_TRUE(heals());
+}
+
+TEST_F(RoomForFourSpans, KnownBugALinkWithoutATailNeedsAResend) {
+  World& world = suffer_an_outage_on(2);
+  const bool heals_unaided = heals();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals_unaided), "heals_unaided");
+  world.resend_what_alarms_ask_for();
+  EXPECT_TRUE(heals());
+}
+
+// One turn crosses while the solver is busy, and then no more files do.
+bool heals_in_one_turn_despite(const std::function<void(World&)>& fault) {
+  World world({.nodes = 1});
+  world.run_for(3s);
+  world.link().loss = 1;
+  world.run_for(10s);
+  const Position sealed = world.plant().store().sealed().position;
+  world.machine("o1").block({"solve-s01", Priority::bulk}, kSmallBudget.catch_up + 1s);
+  world.link().loss = 0;
+  world.run_for(kSmallBudget.catch_up);
+  world.link().loss = 1;
+  fault(world);
+  return world.eventually([&] { return world.chain().applied >= sealed; }, 10s);
+}
+
+TEST(SlowSolver, ARestartKeepsThePacketsThatWaitForIt) {
+  EXPECT_TRUE(heals_in_one_turn_despite([](World&) {}));
+  EXPECT_TRUE(heals_in_one_turn_despite([](World& world) {
+    world.kill("o1");
+    world.start("o1");
+  }));
+}
+
+TEST(SlowSolver, KnownBugAPowerCutLosesThePacketsThatWaitForIt) {
+  const bool heals = heals_in_one_turn_despite([](World& world) {
+    world.crash("o1");
+    world.start("o1");
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals), "heals");
 }
 
 }  // namespace

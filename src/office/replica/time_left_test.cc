@@ -156,6 +156,16 @@ TEST(TimeLeft, AfterARestartHalfWayTheShareDoneGoesOnFromThePeers) {
   EXPECT_LT(progress, 0.7);
 }
 
+TEST(TimeLeft, KnownBugAfterARestartInAShortCatchUpItIsSeldomShown) {
+  Stream rest = stream_after(30min, 1, false);
+  const double bytes_per_s = 40 * rest.bytes_per_s();
+  rest.steps.erase(rest.steps.begin(), rest.steps.begin() + std::ssize(rest.steps) * 7 / 10);
+  const auto forecasts = forecasts_of(rest, bytes_per_s, 0.7);
+  const size_t shown =
+      std::ranges::count_if(forecasts, [](const auto& one) { return one.second.is_shown; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(shown, forecasts.size() / 3), "shown");
+}
+
 TEST(TimeLeft, InAResendItIsWithinAFifth) {
   Budget budget{.outage = 1h, .link_mbit = 1000 * kScale, .files_per_hour = 10'000};
   budget.fastest = true;
