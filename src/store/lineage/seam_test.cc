@@ -77,6 +77,7 @@ class AdmittedRuns : public Seam {
                                .shared_through = after,
                                .shared_era = shared_era,
                                .doubted_through = after,
+                               .old_hash = a.store->applied().hash,
                                .log_time = run.last().log_time,
                                .seam = SeamBounds{run.last().position, true},
                                .hides_earlier_rows = true,
@@ -124,6 +125,11 @@ TEST_F(AdmittedRuns, TheStartOfAnEraKeepsItsMarkWhenAFileReachesBackPastIt) {
   ASSERT_GT(a.store->snapshot()->position(), marked.position);
   EXPECT_EQ(must(a.store->snapshot()->as_of(marked.position))->last().landmark(),
             marked.landmark());
+
+  const Table rows = a.table();
+  world.scheduler.run_for(5s);
+  a.power_cycle();
+  EXPECT_EQ(a.table(), rows) << "and that file outlasts a restart";
 }
 
 TEST_F(AdmittedRuns, AndWritesWhatThatHasDeleted) {

@@ -40,7 +40,8 @@ SpanIngester::SpanIngester(StoreContext& context, uint64_t lineage, Position ori
   for (Arrival& arrival : opened.recovered.spans) {
     const Stored& stored = arrival.stored;
     // A file that begins before the floor must list it, as it did when it came.
-    const std::vector<Boundary> inner{era_.floor().boundary};
+    std::vector<Boundary> inner{era_.floor().boundary};
+    if (inner.front().position == origin) inner.front().hash = era_.origin_hash().value_or(0);
     const Verdict verdict = era_.judge(stored.header(), inner);
     if (verdict == Verdict::apply || verdict == Verdict::hold) {
       era_.insert(std::move(arrival), true);
