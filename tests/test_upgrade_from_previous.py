@@ -28,7 +28,8 @@ def upgrade_with_a_step_back(nodes, cluster):
         cluster.wait_current(cluster.substations[0])
         for node in nodes[:2]:
             install(node, binary)
-    assert "now uses formats of level 5" in weir("upgrade", "finish", *nodes[0].target).stdout
+    said = weir("upgrade", "finish", *nodes[0].target).stdout
+    assert "now uses formats of level 5" in said and "takes a backup from before now" in said
     wait_until(lambda: all(formats_of(node) == 5 for node in nodes), "the new level")
     nodes[0].stop()
     nodes[0].command[0] = str(PREVIOUS.program)

@@ -44,7 +44,10 @@ Result<std::string> finish(const Rollout& rollout, const std::string& actor,
   if (level <= format_levels().in_force)
     return fmt::format("The site already uses formats of level {}.", level);
   WEIR_TRY(commit(actor, level));
-  return fmt::format("The site now uses formats of level {}.", level);
+  return fmt::format(
+      "The site now uses formats of level {}. Going back takes a backup from before now, so let no "
+      "later one overwrite the last.",
+      level);
 }
 
 void stop_if_unknown(uint64_t level) {
