@@ -373,6 +373,23 @@ def test_check_finds_a_certificate_that_ends_soon_on_a_node_without_peers(tmp_pa
     assert "within 30 days" in weir("check", "--config", node / "weir.toml", check=False).stderr
 
 
+def test_check_finds_an_empty_file_of_authorities(tmp_path):
+    plant, site, empty = tmp_path / "plant", tmp_path / "site", tmp_path / "empty.crt"
+    empty.touch()
+    init_plant(plant)
+    weir(
+        *("init", "gateway", "--dir", site, "--data", tmp_path / "data", "--hosts", "g1"),
+        *("--office", "main=o1", "--office-token", f"main={plant}/read.token"),
+        *("--office-ca", f"main={plant}/authority.crt", "--set", "gateway.landing=in"),
+    )
+    for node, key in [
+        (site / "gateway1", "offices.main.authority"),
+        (plant / "plant1", "link.outbox_authority"),
+    ]:
+        done = weir("check", "--config", node / "weir.toml", "--set", f"{key}={empty}", check=False)
+        assert f"cannot use the authority {empty}" in done.stderr and key in done.stderr
+
+
 @pytest.mark.parametrize("key", ["node.connections_max", "sql.workers", "sql.time_limit"])
 def test_check_finds_a_limit_of_zero(tmp_path, key):
     init_plant(tmp_path / "site")

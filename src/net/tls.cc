@@ -41,4 +41,8 @@ Result<TlsContext> make_tls_context(const TlsFiles& files, bool verify_peer) {
   return context;
 }
 
+Status check_authority(const std::string& path) {
+  return path.empty() ? ok() : make_tls_context({.authority = path}, true).status();
+}
+
 }  // namespace weir

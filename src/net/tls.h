@@ -21,6 +21,9 @@ using TlsContext = std::shared_ptr<ssl_ctx_st>;
 // TLS 1.2 or later. With `verify_peer`, the other side must show a certificate from the authority.
 Result<TlsContext> make_tls_context(const TlsFiles& files, bool verify_peer);
 
+// Whether a client could trust the authorities in that file. An empty path means the system's.
+Status check_authority(const std::string& path);
+
 // Why OpenSSL's last call on this thread failed.
 std::string take_tls_error();
 

@@ -126,10 +126,8 @@ Result<RelayOptions> read_relay_options(const Settings& settings) {
   WEIR_TRY(at(settings.where(kDeliverToken.key()), token.status()));
   options.urls = targets;
   options.credentials = {.token = *token, .tls = {.authority = settings.path(kDeliverAuthority)}};
-  if (const std::string& path = options.credentials.tls.authority; !path.empty()) {
-    WEIR_TRY(
-        at(settings.where(kDeliverAuthority.key()), read_file(posix_file_system(), path).status()));
-  }
+  WEIR_TRY(at(settings.where(kDeliverAuthority.key()),
+              check_authority(options.credentials.tls.authority)));
   return options;
 }
 

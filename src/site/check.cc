@@ -34,6 +34,7 @@ class Checker {
     check_folders_are_writable();
     if (kind != nullptr) check_revocations_can_be_noted(*kind);
     for (const Settings& path : paths_) check_outbox_files_are_readable(path);
+    check_authority_at("office.cold_authority", settings_);
     check_secrets_are_private();
     check_limits_leave_room();
     if (!mistakes_.empty() || kind == nullptr) return invalid("{}", fmt::join(mistakes_, "\n"));
@@ -115,11 +116,17 @@ class Checker {
 
   // The sender first opens these when it connects.
   void check_outbox_files_are_readable(const Settings& diode) {
-    for (const char* key : {"link.known_hosts", "link.ssh_key_file", "link.outbox_authority"}) {
+    for (const char* key : {"link.known_hosts", "link.ssh_key_file"}) {
       if (diode.text_of(key).empty()) continue;
       const std::string path = diode.resolve(diode.text_of(key));
       if (::access(path.c_str(), R_OK) != 0) note(key, invalid("{} cannot be read", path));
     }
+    check_authority_at("link.outbox_authority", diode);
+  }
+
+  void check_authority_at(const char* key, const Settings& settings) {
+    if (const std::string name = settings.text_of(key); !name.empty())
+      note(key, check_authority(settings.resolve(name)));
   }
 
   void check_ports(const NodeConfig& node) {

@@ -55,9 +55,7 @@ Result<OfficeAddress> read_office(const Settings& settings, const std::string& n
   const Result<std::string> token = read_secret(settings.path(kToken, name));
   WEIR_TRY(about("token_file", token.status()));
   office.credentials = {.token = *token, .tls = {.authority = settings.path(kAuthority, name)}};
-  if (const std::string& path = office.credentials.tls.authority; !path.empty()) {
-    WEIR_TRY(about("authority", read_file(posix_file_system(), path).status()));
-  }
+  WEIR_TRY(about("authority", check_authority(office.credentials.tls.authority)));
   return office;
 }
 
