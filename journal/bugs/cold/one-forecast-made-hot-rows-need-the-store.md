@@ -8,6 +8,8 @@
 
 **Fix:** It also lists the series with rows far ahead of their writing, and a read of later times passes over the file for all others.
 
-**Cost:** A stub grows by a few bytes for each such series. One from 0.4.0, or with over 4,096 such series, has no list, and its file is needed as before.
+**On the way:** At first a stub of 0.4.0 had no list, nor had one with over 4,096 such series. Now the scrub adds the list once the upgrade is finished, and a long one is kept as compressed bits.
 
-**Test:** `ColdFiles.AForecastMakesOnlyItsOwnSeriesNeedTheStore`.
+**Cost:** A stub grows by a few bytes for each such series, or by up to a bit for each series of the chain. An old stub waits for up to one `office.scrub_period`.
+
+**Test:** `ColdForecast.*`.

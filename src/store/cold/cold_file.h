@@ -16,9 +16,17 @@ namespace weir::storage {
 struct SeriesAhead {
   int64_t after_ns = 0;
   std::vector<SeriesId> series;  // sorted
+  // In place of a long list: a bit for each id, the lowest first, compressed unless that is longer.
+  std::string packed_bits;
+  uint64_t unpacked_bytes = 0;
 
-  // Blocks. Empty if no row is far ahead of its writing, or those of many series are.
+  // Whether the span has a row that is far ahead of its writing.
+  static bool are_in(const SpanHeader& header);
+  // Blocks. Empty if it has none, or cannot be read.
   static std::optional<SeriesAhead> of(const SpanPtr& span);
+
+  // Whether it has any of these, which are sorted.
+  bool has_any(std::span<const SeriesId> ids) const;
 };
 
 struct Stub {

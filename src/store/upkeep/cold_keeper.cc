@@ -138,7 +138,8 @@ bool ColdKeeper::needs_its_object(const Stored& stored) const {
 const Stored* ColdKeeper::stub_at(Place place) const {
   const Era::Entries& entries = history_.ingesters()[place.first]->era().entries();
   const auto found = entries.find(place.second);
-  return found != entries.end() && needs_its_object(found->second.stored) ? &found->second.stored : nullptr;
+  return found != entries.end() && needs_its_object(found->second.stored) ? &found->second.stored
+                                                                          : nullptr;
 }
 
 void ColdKeeper::forget_what_was_given_up() {
@@ -210,7 +211,7 @@ void ColdKeeper::check_next() {
       [stub, depth, folder = ingester.folder(), office = leave_.office,
        stages = stages_of_floors(history_, place.first, stub)]() -> Result<Stored> {
         Status checked = check_object(stub, depth);
-        if (checked.ok()) return stub;
+        if (checked.ok()) return with_series_ahead(stub, *folder);
         if (!absl::IsDataLoss(checked)) return checked;
         WEIR_TRY(check_is_the_store_of(stub.cold->object().key, *folder->cold_store()->objects(),
                                        office));

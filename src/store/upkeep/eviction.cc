@@ -114,6 +114,15 @@ Status check_object(const Stored& stub, ColdCheck depth) {
   return depth == ColdCheck::whole ? verify_bytes(*span) : ok();
 }
 
+Stored with_series_ahead(const Stored& stub, SegmentFolder& folder) {
+  if (!is_in_force(kFormatsOf041) || !SeriesAhead::are_in(stub.header())) return stub;
+  std::optional<Stub> record = Stub::read(*stub.file).value_or(std::nullopt);
+  if (!record || record->ahead) return stub;
+  record->ahead = SeriesAhead::of(stub.span);
+  if (!record->ahead) return stub;
+  return folder.make_stub(stub.range(), stub.file->name().thinned, record->encode()).value_or(stub);
+}
+
 Status check_is_the_store_of(const std::string& key, ObjectStore& objects,
                              const std::string& office) {
   const std::string writer = ObjectName::parse(key).value_or(ObjectName{}).office;
