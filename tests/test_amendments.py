@@ -142,3 +142,31 @@ def test_two_offices_behind_one_gateway_agree_on_a_bill(start_cluster):
     assert "weir sensors copy" in bill(second, "m", mark).text
     weir("sensors", "copy", "--to", second.http, "--to-token", second.token, *first.target)
     assert total(second, "m", mark) == total(first, "m", mark) == [76800, "amended"]
+
+
+def test_an_amendment_that_no_backup_has_raises_an_alarm(cluster, tmp_path):
+    node = cluster.office[0]
+
+    def is_raised(at):
+        return "amendments_not_backed_up" in str(at.status()["alarms"])
+
+    def restore(each, *options):
+        return weir("restore", tmp_path, *options, *each.command[2:], check=False).stdout
+
+    write(cluster, 0, readings("m", 0, 8))
+    wait_until(lambda: weir("backup", tmp_path, *node.target), "a backup")
+    assert not is_raised(node)
+    amend(node, "m", "--at", on_day(9), "--value", 86404)
+    wait_until(lambda: all(map(is_raised, cluster.office)), "the alarm")
+    cluster.office[-1].kill()
+    assert "has no amendment. " in restore(cluster.office[-1])
+    cluster.office[-1].start()
+
+    wait_until(lambda: weir("backup", tmp_path, *node.target), "a backup")
+    wait_until(lambda: not any(map(is_raised, cluster.office)), "the alarm's end")
+    for each in cluster.office:
+        each.wipe()
+        assert "has the amendments up to 20" in restore(each, "--confirm")
+    for each in cluster.office:
+        each.start()
+    assert wait_until(lambda: total(node, "m")) == [76800, "amended"] and not is_raised(node)

@@ -172,6 +172,18 @@ Result<office::DirectoryCopy::Opened> safe_directory(const Host& host, const std
   return office::DirectoryCopy::Opened{std::move(directory), std::move(kept)};
 }
 
+// The samples since the backup come again, so nothing else shows that a bill has gone back.
+void print_last_amendment(const office::Directory& backup) {
+  std::string last = "no amendment";
+  for (const AuditEvent& event : backup.audit) {
+    if (event.action == "amend") last = "the amendments up to " + format_wall(event.wall_ns);
+  }
+  fmt::print(
+      "The backup has {}. Unless a node has survived, repeat any later amendment or import of "
+      "sensors before you bill.\n",
+      last);
+}
+
 Status restore(const Result<Settings>& settings, const std::string& folder, const std::string& keep,
                bool confirmed) {
   WEIR_TRY(settings.status());
@@ -179,6 +191,7 @@ Status restore(const Result<Settings>& settings, const std::string& folder, cons
   WEIR_ASSIGN(const auto host, Host::create(*settings));
   WEIR_ASSIGN(const office::DirectoryCopy::Opened restored,
               safe_directory(*host, folder, absl::StrSplit(keep, ',', absl::SkipEmpty())));
+  print_last_amendment(restored.directory);
   if (!confirmed) return refused("nothing was restored; add --confirm");
   WEIR_ASSIGN(const auto reports, office::restore_node(posix_file_system(), folder, restored,
                                                        host->name(), host->data_folder()));

@@ -1,6 +1,7 @@
 #include "office/backup.h"
 
 #include "base/damage.h"
+#include "base/formats.h"
 #include "office/cluster/kinship.h"
 #include "office/cluster/state_file.h"
 #include "store/backup/cold_copy.h"
@@ -158,6 +159,15 @@ void ChainBackup::prepare(Office& office, const std::string& source,
   office.run(*naming, [read = std::move(read)](const auto& /*outcome*/) mutable { read(); });
 }
 
+std::optional<OfficeCommand> ChainBackup::note() const {
+  if (directory_.format_level < kFormatsOf041 ||
+      (directory_.backed_up && directory_.amendment_not_backed_up() == nullptr)) {
+    return std::nullopt;
+  }
+  return OfficeCommand{.verb = "backed-up",
+                       .arguments = {{"events", fmt::to_string(directory_.audit.size())}}};
+}
+
 // A folder is its writer's. It passes to an office that has been restored in that one's place, but
 // not to a second office or a drill, which run beside it.
 Status ChainBackup::check_writer(const BackupFolder& folder, const Directory& saved) const {
@@ -277,8 +287,9 @@ Result<std::string> ChainBackup::write(FileSystem& unfenced, const std::string& 
     storage::ColdCopy cold(
         fs, path, source_, store_.cold_store(), [&] { return folder.chain_and_asides(source_); },
         folder.contents().value_or(BackupContents{}).cold[source_]);
-    WEIR_ASSIGN(const storage::ColdCopy::Counts counts,
-                cold.add(store_.cold_files(), directory_.cold.name, copies_cold_files_, store_.breaks()));
+    WEIR_ASSIGN(
+        const storage::ColdCopy::Counts counts,
+        cold.add(store_.cold_files(), directory_.cold.name, copies_cold_files_, store_.breaks()));
     store_.distrust(counts.distrusted, counts.outage);
     notes += describe(counts);
     if (prune && !counts.is_faultless()) {

@@ -23,6 +23,8 @@ class ChainBackup {
       const std::function<void()>& on_step = [] {});
   // The backup then relies on the cold store for the files that it has no copy of yet.
   void leave_out_cold_files() { copies_cold_files_ = false; }
+  // What tells the office, once this is written, that its amendments are safe. Empty if it knows.
+  std::optional<OfficeCommand> note() const;
 
  private:
   // `directory` has the identity that this node goes by.

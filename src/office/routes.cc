@@ -74,7 +74,7 @@ HttpResponse command(Host& host, Office& office, const HttpRequest& request) {
   const std::string verb = request.path.substr(std::min(kCommandPath.size(), request.path.size()));
   // These have routes of their own, which do more than change the directory.
   if (verb == "token" || verb == "upgrade" || verb == "override" || verb == "retention" ||
-      verb.starts_with("cold"))
+      verb == "backed-up" || verb.starts_with("cold"))
     return say(not_found("no such route"));
   const Status safe = check_urls(request, host.config().clients.tls != nullptr);
   if (!safe.ok()) return say(safe);
@@ -98,8 +98,13 @@ Result<std::string> back_up(Environment environment, Office& office, BackupWatch
                                            ChainBackup::prepare(office, source, std::move(reply));
                                          }));
   if (request.parameter("without_cold") == "true") backup.leave_out_cold_files();
-  return backup.write(environment.fs, folder, word, request.parameter("prune") == "true",
-                      [&] { watch.step(environment.runtime.now()); });
+  WEIR_ASSIGN(std::string report,
+              backup.write(environment.fs, folder, word, request.parameter("prune") == "true",
+                           [&] { watch.step(environment.runtime.now()); }));
+  // Without a leader the backup is sound all the same, and the alarm stays until the next.
+  if (const std::optional<OfficeCommand> note = backup.note())
+    run(environment.runtime, office, *note).IgnoreError();
+  return report;
 }
 
 HttpResponse backup_stall(const std::optional<BackupWatch::Stall>& stall) {

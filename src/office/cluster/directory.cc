@@ -1,6 +1,7 @@
 #include "office/cluster/directory.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace weir::office {
 namespace {
@@ -73,6 +74,12 @@ Electorate Directory::electorate() const {
   return electorate;
 }
 
+const AuditEvent* Directory::amendment_not_backed_up() const {
+  const auto later = audit | std::views::drop(backed_up.value_or(audit.size()));
+  const auto found = std::ranges::find(later, "amend", &AuditEvent::action);
+  return found == later.end() ? nullptr : &*found;
+}
+
 void Directory::merge_access(const Access& other) {
   access.merge(other);
   for (const auto& [name, entry] : access.tokens) tokens[name] = entry.value;
@@ -104,6 +111,7 @@ bool apply(const Patch& patch, Directory& directory) {
   }
   if (patch.settles_sensors) directory.sensors_awaited = false;
   directory.format_level = std::max(directory.format_level, patch.format_level);
+  directory.backed_up = std::max(directory.backed_up, patch.backed_up);
   if (patch.settles_electorate) directory.earlier.clear();
   if (directory.electorate() != before) directory.earlier.push_back(before);
   if (patch.event) {

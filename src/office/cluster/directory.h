@@ -163,6 +163,8 @@ struct Directory {
   bool sensors_awaited = false;  // the last edit may not be settled yet (quorum.h)
   ColdRecord cold;
   uint64_t format_level = 0;  // in force, if it has ever been raised (base/formats.h)
+  // So many audit events are in a backup. It is noted again only for the sake of an amendment.
+  std::optional<uint64_t> backed_up;
 
   static constexpr size_t kPackedFields = 10;
 
@@ -177,6 +179,8 @@ struct Directory {
   // All nodes but the retired.
   std::vector<NodeName> members() const;
   Electorate electorate() const;
+  // The oldest such event. Null in an office that has noted no backup.
+  const AuditEvent* amendment_not_backed_up() const;
 
   void merge_access(const Access& other);
 };
@@ -196,6 +200,7 @@ struct Patch {
   std::map<std::string, RetentionRecord> retentions;  // by source
   std::optional<ColdRecord> cold;
   uint64_t format_level = 0;
+  std::optional<uint64_t> backed_up;
 
   static constexpr size_t kPackedFields = 8;
 };

@@ -42,6 +42,13 @@ Result<Patch> name_in_cold_store(const OfficeCommand& command, const Directory& 
   return Patch{.based_on = directory.version, .cold = std::move(record)};
 }
 
+// Nor is this, for the same reason.
+Result<Patch> note_backup(const OfficeCommand& command, const Directory& directory) {
+  std::map<std::string, std::string> arguments = command.arguments;
+  WEIR_ASSIGN(const uint64_t events, parse_setting<uint64_t>(arguments["events"]));
+  return Patch{.based_on = directory.version, .backed_up = events};
+}
+
 // Each verb fills in the patch, and says what it did.
 class Planner {
  public:
@@ -391,6 +398,7 @@ class Planner {
 Result<Patch> plan(const OfficeCommand& command, const Directory& directory, const Roster& roster,
                    int64_t wall_ns) {
   if (command.verb == "cold-name") return name_in_cold_store(command, directory);
+  if (command.verb == "backed-up") return note_backup(command, directory);
   return Planner(command, directory, roster, wall_ns).plan();
 }
 

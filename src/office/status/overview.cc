@@ -431,6 +431,13 @@ Overview survey(const Directory& directory, const std::map<NodeName, NodeRecord>
   for (const auto& [name, record] : nodes) {
     add_node(name, record, chains_on[name], directory, roster, overview);
   }
+  if (const AuditEvent* amendment = directory.amendment_not_backed_up()) {
+    overview.alarms.push_back(
+        {"amendments_not_backed_up",
+         fmt::format("no backup has the amendments from {} on", format_wall(amendment->wall_ns)),
+         "Run `weir backup`. No plant could send them again, so after a restore the bills would "
+         "be as they were before them."});
+  }
   std::vector<NodeName> down;
   for (const NodeView& node : overview.nodes) {
     if (node.down_alarm) down.push_back(node.name);
