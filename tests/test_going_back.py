@@ -2,9 +2,11 @@
 
 import re
 
+from test_aliases import PERIOD, readings, write
 from test_cold import while_writing
 from test_rollups import RAW, SOON, START_S, TREND, write_and_let_roll_up
 from test_scoped_tokens import add
+from test_sensors import declare
 from test_store import SMALL_BUDGET, span_files
 from test_token_ends import final_status
 
@@ -78,6 +80,20 @@ def test_kept_rollups_are_read_by_both_releases_wherever_they_were_made(start_cl
     check(refusals=True)
     install_all(cluster.office, BINARY)
     check(refusals=False)
+
+
+def test_each_release_bills_through_the_other_beside_an_alias_of_another_source(start_cluster):
+    cluster = start_cluster(substations=2, binary=PREVIOUS.program)
+    write(cluster, 0, readings("plain") + readings("former", 0, 5))
+    write(cluster, 1, readings("later", 5, 10))
+    rules = "source,pattern,alias,alias_source\ns02,later wh,former wh,s01\n"
+    declare(cluster.office[0], rules)
+    query = f"SELECT key, total FROM energy_total({PERIOD}) WHERE key != 'former' AND field = 'wh'"
+    expected = sorted(cluster.rows(query))
+    assert [key for key, total in expected if total] == ["later", "plain"]
+    install_all(cluster.replicas(), BINARY)
+    for node in cluster.office:
+        assert sorted(wait_until(lambda: node.sql(query), f"bills at {node}")["rows"]) == expected
 
 
 def test_both_releases_take_turns_at_one_backup(start_cluster, tmp_path):

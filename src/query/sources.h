@@ -12,6 +12,7 @@
 #include "base/runtime.h"
 #include "base/status.h"
 #include "base/transport.h"
+#include "base/wire.h"
 #include "query/sensors/sensor_edit.h"
 #include "query/time_doubt.h"
 #include "span/model.h"
@@ -34,6 +35,7 @@ struct SourceLocation {
   std::vector<ReplicaAddress> replicas;  // those believed to be up come first
   // The sensor catalog in force, which is one for all sources. A plant has none.
   std::optional<SensorsVersion> sensors;
+  wire::Retired<Position> unforked_through;
   // Most have been silent for so long that a statement must not keep its worker to wait for them.
   bool lacks_replicas = false;
 
