@@ -1,8 +1,10 @@
 #include "base/series_pattern.h"
 
 #include <absl/strings/ascii.h>
+#include <fnmatch.h>
 
 #include <algorithm>
+#include <clocale>
 #include <optional>
 #include <set>
 #include <vector>
@@ -104,6 +106,15 @@ std::vector<std::string> tag_names_in(const std::vector<std::string>& parts) {
 
 bool pattern_matches(const std::string& pattern, const std::string& text) {
   return wildcards_match(pattern, text, Backslash::is_ordinary);
+}
+
+bool pattern_matched_formerly(const std::string& pattern, const std::string& text) {
+  static const locale_t utf8 = ::newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
+  WEIR_CHECK(utf8 != nullptr);
+  const locale_t before = ::uselocale(utf8);
+  const bool matches = ::fnmatch(pattern.c_str(), text.c_str(), FNM_NOESCAPE) == 0;
+  ::uselocale(before);
+  return matches;
 }
 
 Status check_pattern(const std::string& pattern) {

@@ -12,6 +12,9 @@ namespace weir {
 // By characters of UTF-8. A backslash is an ordinary one, as it is in a key.
 bool pattern_matches(const std::string& pattern, const std::string& text);
 
+// As releases 0.3.0 and 0.4.0 did: by characters or else by bytes, and only up to a NUL.
+bool pattern_matched_formerly(const std::string& pattern, const std::string& text);
+
 // Refuses a pattern that no series can match, whose rule would keep nothing.
 Status check_pattern(const std::string& pattern);
 

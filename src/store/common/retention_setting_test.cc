@@ -64,6 +64,15 @@ TEST(RetentionSetting, APatternCountsCharactersAndNotBytes) {
   EXPECT_TRUE(expires(setting, "mötare", 91 * kDay));
 }
 
+TEST(RetentionSetting, NoSeriesGoesSoonerThanUnderThePatternsOfRelease040) {
+  EXPECT_FALSE(expires(*parse_retention({"[ÅÄ]*=10y", "90d"}), "Örebro", 91 * kDay));
+  EXPECT_FALSE(expires(*parse_retention({"[ÅÄ]*=90d", "10y"}), "Örebro", 91 * kDay));
+  EXPECT_TRUE(expires(*parse_retention({"Ö*=90d", "[ÅÄ]*=10y", "90d"}), "Örebro", 91 * kDay));
+  const storage::Retention rolled_up(*parse_retention({"[ÅÄ]*=9d+rollups", "m*=10y", "90d"}));
+  EXPECT_TRUE(rolled_up.has_only_rollups({"", "Örebro", "v"}, 91 * kDay));
+  EXPECT_FALSE(rolled_up.expired({"", "Örebro", "v"}, 89 * kDay));
+}
+
 TEST(RetentionSetting, AYearIsNeverShorterThanTheCalendars) {
   EXPECT_EQ(parse_retention({"5y"})->keep, 1830 * kDay);
   EXPECT_EQ(describe(*parse_retention({"pmu* *=0.5y", "10y"})), "'pmu* *' 183d, the rest 10y");

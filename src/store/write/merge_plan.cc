@@ -86,6 +86,17 @@ std::vector<Stored> plan_compaction(const Era& era, const StoreOptions& options,
   return {};
 }
 
+namespace {
+
+const RetentionRule& first_rule(const std::vector<RetentionRule>& rules, const SeriesView& name,
+                                bool (*matches)(const std::string&, const std::string&)) {
+  const std::string text = fmt::format("{} {}", name.key, name.field);
+  return *std::find_if(rules.begin(), rules.end() - 1,
+                       [&](const RetentionRule& rule) { return matches(pattern_of(rule), text); });
+}
+
+}  // namespace
+
 Retention::Retention(const RetentionSetting& setting) : rules_(setting.rules) {
   rules_.push_back({"*", setting.keep});
 }
@@ -111,24 +122,27 @@ std::set<Duration, std::greater<>> Retention::lengths() const {
 }
 
 const RetentionRule& Retention::rule_of(const SeriesView& name) const {
-  const std::string text = fmt::format("{} {}", name.key, name.field);
-  return *std::find_if(rules_.begin(), rules_.end() - 1, [&](const RetentionRule& rule) {
-    return pattern_matches(pattern_of(rule), text);
-  });
+  return first_rule(rules_, name, pattern_matches);
 }
 
+// A rule that is in force may have been confirmed when patterns matched otherwise. So a series
+// keeps whatever either meaning keeps.
 Duration Retention::keep_of(const SeriesView& name) const {
-  const Duration keep = rule_of(name).keep;
-  return keep > 0ns ? keep : Duration::max();
+  const auto length = [](const RetentionRule& rule) {
+    return rule.keep > 0ns ? rule.keep : Duration::max();
+  };
+  return std::max(length(rule_of(name)),
+                  length(first_rule(rules_, name, pattern_matched_formerly)));
 }
 
 Duration Retention::keep_of_rollups(const SeriesView& name) const {
-  return keeps_rollups(rule_of(name)) ? longest().value_or(Duration::max()) : keep_of(name);
+  const bool are_kept = keeps_rollups(rule_of(name)) ||
+                        keeps_rollups(first_rule(rules_, name, pattern_matched_formerly));
+  return are_kept ? longest().value_or(Duration::max()) : keep_of(name);
 }
 
 bool Retention::has_only_rollups(const SeriesView& name, Duration age) const {
-  const RetentionRule& rule = rule_of(name);
-  return keeps_rollups(rule) && age >= rule.keep && age < longest().value_or(Duration::max());
+  return age >= keep_of(name) && age < keep_of_rollups(name);
 }
 
 uint64_t Retention::stage(Duration age) const {
