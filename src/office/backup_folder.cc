@@ -57,7 +57,16 @@ Result<Directory> BackupFolder::directory() const {
   Result<Directory> first = read_directory(*fs_, path_ + kDirectoryName);
   if (first.ok()) return first;
   Result<Directory> second = read_directory(*fs_, path_ + kSecondDirectoryName);
-  return second.ok() ? std::move(second) : std::move(first);
+  if (!second.ok()) return first;
+  // Release 0.4.0 leaves the copy as it is, and takes the writer out of the contents.
+  if (const Result<BackupContents> noted = contents();
+      !is_aside() && noted.ok() && noted->writer.peer_urls.empty()) {
+    return corrupt(
+        "{}. Its copy may be older, since release 0.4.0 or an unfinished run wrote here last. To "
+        "use that all the same, and lose any later amendment or command, copy {}{} over it",
+        message_of(first.status()), path_, kSecondDirectoryName);
+  }
+  return second;
 }
 
 Status BackupFolder::check_directory() const {

@@ -219,6 +219,17 @@ TEST_F(OfficeBackupTest, ADamagedDirectoryIsAFaultAndStopsNoRestore) {
   }
 }
 
+TEST_F(OfficeBackupTest, ACopyOfTheDirectoryThatRelease040HasLeftBehindIsNotUsed) {
+  ASSERT_EQ(back_up(world), ok());
+  const BackupFolder folder(volume, "/backup");
+  ASSERT_EQ(folder.note_contents("s01", ColdRecord{}, {}), ok());
+  volume.flip_bit("/backup/directory", 200);
+  EXPECT_THAT(message_of(directory_in_backup(volume, "/backup", "o1").status()),
+              testing::HasSubstr("may be older"));
+  ASSERT_EQ(back_up(world), ok());
+  EXPECT_THAT(faults(), testing::IsEmpty());
+}
+
 TEST_F(OfficeBackupTest, TheLossOfAChainsExtentIsAFault) {
   ASSERT_EQ(back_up(world), ok());
   ASSERT_EQ(volume.remove("/backup/chains/s01/extent"), ok());
