@@ -2,9 +2,12 @@
 
 import time
 
+import pytest
 from test_forks import with_all_stopped
+from test_store import SMALL_BUDGET
 
 from harness import wait_until, weir
+from harness.known import expect, known_bug
 
 
 def retire(node, *options):
@@ -68,3 +71,22 @@ def test_a_source_with_a_gap_is_retired_only_if_the_loss_is_accepted(start_clust
     wait_until(lambda: "--accept lost-end" in retire(node).stderr)
     wait_until(lambda: retire(node, "--accept", "lost-end").returncode == 0)
     assert cluster.wait_for_state("s02", "retired")["alarms"] == []
+
+
+@known_bug("the rows of a retired source never expire")
+def test_the_rows_of_a_retired_source_expire(start_cluster):
+    cluster = start_cluster(substations=2, settings=SMALL_BUDGET | {"office.retention": "5s"})
+    node, closed = cluster.office[0], cluster.substations[1]
+    count = "SELECT count(*) FROM samples WHERE key = 'meter' AND source = '{}'".format
+    closed.write("meter wh=1 1")
+    cluster.wait_current(closed)
+    for each in closed.nodes:
+        each.kill()
+    wait_until(lambda: retire(node).returncode == 0)
+    if cluster.rows(count("s02")) == [[0]]:
+        pytest.skip("the row expired before its plant had stopped")
+    working = cluster.substations[0]
+    working.write("meter wh=1 1")
+    cluster.wait_current(working)
+    wait_until(lambda: working.write("clock v=1") or cluster.rows(count("s01")) == [[0]], "expiry")
+    expect(cluster.rows(count("s02")) == [[0]], "an older row of the retired source is still there")
