@@ -14,6 +14,14 @@ def test_a_batch_is_saved_and_each_refused_row_is_counted(shared_cluster, betwee
     assert shared_cluster.rows(count) == [[saved]]
 
 
+def test_nor_does_an_inch_mark_in_a_faulty_lines_tag_cost_a_batch(shared_cluster):
+    plant = shared_cluster.substations[0]
+    good = [f'batch,i={n} Quality="Good"' for n in range(100)]
+    lines = ['bad s="open', *good, 'pipe,size=12" flow=NaN']
+    answer = plant.leader().post("/write", "\n".join(lines))
+    assert answer.status == 400 and 'dropped=2"' in answer.text
+
+
 def test_no_row_of_a_long_text_is_saved_if_its_end_is_no_line(shared_cluster):
     plant = shared_cluster.substations[0]
     rows = [f'smuggled,i={n} name="K1"' for n in range(100)]

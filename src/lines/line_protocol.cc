@@ -354,7 +354,7 @@ void LineReader::skip_remaining_strings() {
 
 // A faulty line that leaves a string open may be the start of a text with bare quotes, whose rows
 // can read as lines. It is, if a later row makes no sense by itself and has the missing quote.
-// But many sound lines on end are a batch, if that row may be a line with a faulty string too.
+// But many sound lines on end are a batch, if that row may have been meant as a line too.
 bool LineReader::skip_rest_of_text(const char* start) {
   constexpr size_t kSoundRowsMax = 16;
   const std::string_view faulty(start, line_end_);
@@ -374,7 +374,7 @@ bool LineReader::skip_rest_of_text(const char* start) {
     const char* quote = find_odd_quote(row);
     if (quote == nullptr || line.fault == nullptr) continue;
     if (quote[-1] == '=') return false;  // it opens a string of its own
-    if (has_batch && row.find("=\"") != row.npos) return false;
+    if (has_batch && row.find('=') != row.npos) return false;
     number_ += std::count(line_end_, searched_to_, '\n');
     line_end_ = searched_to_;
     return true;

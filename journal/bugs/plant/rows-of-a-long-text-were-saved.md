@@ -4,7 +4,9 @@
 
 **Cause.** The search for the text's end gave up there, whatever came after.
 
-**Fix.** It goes on to the row with the missing quote. The lines count as a batch only if that row has a faulty string of its own, and so may have been meant as a line.
+**Fix.** It goes on to the row with the missing quote. The lines count as a batch only if that row has an `=`, and so may have been meant as a line.
+
+**On the way.** At first it needed a string of its own. An independent test showed that an inch mark in a faulty line's tag then cost the batch.
 
 **What cannot be fixed.** If it has, the same bytes are a text whose last row has bare quotes, and a batch between two faulty lines. The first must not be saved, and the second must be.
 No reader can do both. A collector does not send a refused batch again, so refusing would lose true samples. Saving stores only what the client sent as whole lines, and the answer is 400 either way.
