@@ -286,12 +286,21 @@ TEST_F(PhasorStreamTest, ASoundFrameDoesNotVouchForChannelsThatOnlyOneInErrorHas
 
 TEST_F(PhasorStreamTest, AProvenPathTakesOverFromOneThatFrozeBeforeItDied) {
   for (int frame = 0; frame < 50; ++frame, wait(1)) {
-    const int volts = frame < 30 ? 840 + frame % 2 : 60;
+    const int volts = (frame < 30 ? 840 : 60) + frame % 2;
     if (frame < 33) send_by("first", {"a", frame < 30 ? volts : 841});
     send_by("second", {"a", volts});
   }
-  EXPECT_EQ(saved["a 60"], 14);
+  EXPECT_EQ(saved["a 60"] + saved["a 61"], 14);
   EXPECT_EQ(pmus->losses.of(Loss::lines_of_namesakes), 6);
+}
+
+TEST_F(PhasorStreamTest, ButNotIfItIsTheOneThatFroze) {
+  for (int frame = 0; frame < 50; ++frame, wait(1)) {
+    const int volts = frame < 30 ? 840 + frame % 2 : 60;
+    if (frame < 33 || frame >= 40) send_by("first", {"a", volts});
+    send_by("second", {"a", frame < 30 ? volts : 841});
+  }
+  EXPECT_THAT(saved, ElementsAre(Pair("a 60", 13), Pair("a 840", 15), Pair("a 841", 15)));
 }
 
 TEST_F(PhasorStreamTest, ADeadBusDoesNotMakeAPathOfANamesake) {

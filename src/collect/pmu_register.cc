@@ -122,7 +122,10 @@ void PmuRegister::write(const PmuBlock& block, uint64_t stream, Duration now, st
     if (own.kin == Kin::other) own.kin = Kin::unknown;
   }
   const Duration silence = now - pmu.owner_heard_at - Duration(block.period_ns());
-  if (silence > kOwnerSilenceMax && own.is_proven) own.kin = Kin::same;
+  // Of two paths that have come to differ, one has frozen or is in error. That may be this one.
+  const bool is_lively =
+      std::exchange(own.last_hash, frame.hash) != frame.hash && !frame.is_in_error;
+  if (silence > kOwnerSilenceMax && own.is_proven && is_lively) own.kin = Kin::same;
   if (pmu.owner == 0 || (silence > kOwnerSilenceMax && own.kin != Kin::other)) pmu.owner = stream;
   for (const Frame& earlier : pmu.written) pmu.judge(earlier, frame);
   if (pmu.owner == stream) {

@@ -45,6 +45,7 @@ class PmuRegister {
     Kin kin = Kin::unknown;
     size_t agreements = 0;  // since it last differed
     uint64_t agreed_hash = 0;
+    uint64_t last_hash = 0;
     bool is_proven = false;  // it has once agreed for too long to be another device
     std::optional<uint64_t> newest_ns;
     std::deque<std::pair<Frame, std::string>> waiting;  // with their fields
