@@ -385,6 +385,41 @@ TEST_F(FilesOfAGivenUpGap, OfARebuiltPlantComeToShow) {
   expect_them_to_show();
 }
 
+TEST_F(Admitting, AResendOfAGapThatWasGivenUpMeanwhile) {
+  const Position heard = world.plant().store().position();
+  halt_at_a_gap();
+  world.link().divert = [this](const SharedBytes& file) { late.push_back(file); };
+  world.resend_what_alarms_ask_for();
+  world.run_for(20s);
+  lose_the_plant();
+  world.run_for(15s);
+  while (rule(world, "new-lineage", "needless-loss").ok()) world.run_for(3s);
+  world.run_for(30s);
+  deliver(late);
+  world.run_for(15s);
+  admit_all();
+  expect_each_replica_to_have(saved_after(heard));
+}
+
+TEST_F(Admitting, ARulingRetiresTheElectionsFromBeforeAnAdmission) {
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(2s);
+  hold_up_the_last_files(1s);
+  world.start_plant("s01", backup);
+  follow_the_new_plant();
+  const uint64_t followed = world.plant().store().epochs().back().id;
+  lose_the_plant();
+  deliver(late);
+  world.run_for(15s);
+  admit_all();
+  for (const NodeName& node : world.up()) world.restart(node);
+  rebuild_the_plant();
+  ASSERT_EQ(rule(world, "new-lineage"), ok());
+  world.run_for(15s);
+  EXPECT_TRUE(world.office("o1").directory().sources.at("s01").retired_epochs.contains(followed));
+  EXPECT_EQ(world.chain().report.state, ChainState::live);
+}
+
 TEST_F(Admitting, OneOfTwoThirdHistoriesByItsLastPosition) {
   const std::vector<SpanPtr> backup = world.plant().history();
   std::vector<TestPlant*> plants;

@@ -6,7 +6,8 @@
 
 namespace weir::office {
 
-bool fills_a_given_up_gap(const OfficeStore& store, Range range, bool is_own) {
+std::vector<Range> given_up_in(const OfficeStore& store, Range range, bool is_own) {
+  std::vector<Range> parts;
   const storage::History& history = store.history();
   const std::vector<LineageBreak>& breaks = store.breaks();
   const auto era_after = [&](size_t index) -> const storage::Era& {
@@ -23,9 +24,9 @@ bool fills_a_given_up_gap(const OfficeStore& store, Range range, bool is_own) {
       const Range read{breaks[later].new_after, era_after(later).read_through()};
       is_shown = (is_own || breaks[later].admitted) && read.covers(part);
     }
-    if (!is_shown) return true;
+    if (!is_shown) parts.push_back(part);
   }
-  return false;
+  return parts;
 }
 
 }  // namespace weir::office

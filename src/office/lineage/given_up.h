@@ -5,8 +5,8 @@
 
 namespace weir::office {
 
-// Whether a span of `range` may have samples of such a gap that the store shows nowhere, and that
-// have not expired. `is_own`: it is of the history that is followed.
-bool fills_a_given_up_gap(const OfficeStore& store, Range range, bool is_own);
+// The parts of `range` that lie in such a gap, that the store shows nowhere, and that have not
+// expired. `is_own`: it is of the history that is followed.
+std::vector<Range> given_up_in(const OfficeStore& store, Range range, bool is_own);
 
 }  // namespace weir::office

@@ -66,6 +66,11 @@ Successor successor_of_fork(const OfficeStore& store, const Manifest& rival, con
   close_seam_in_lost_file(rival, parting, successor.facts);
 
   std::vector<Epoch> left_behind = store.epochs();
+  const std::vector<LineageExtent> eras = store.lineages();
+  for (size_t era = store.breaks().size(); era > 0 && store.breaks()[era - 1].resumes;) {
+    era = store.breaks()[era - 1].shared_era;
+    std::ranges::copy(eras[era].epochs, std::back_inserter(left_behind));
+  }
   std::ranges::copy(old.epochs, std::back_inserter(left_behind));
   // The rival's earlier epochs may be among these. Its files of those times are replays anyway.
   for (const Epoch& epoch : left_behind) {

@@ -98,7 +98,7 @@ Inlet::Route Inlet::route(const SpanQuestion& question) {
   if (mode_ == Mode::closed || !claim) return {Holding::waits};
   const bool is_own = claim == ForkWatch::Claim::own && !histories_.is_stray(span);
   const bool is_given_up =
-      !(is_own && store_wants(span)) && fills_a_given_up_gap(store_, span.range, is_own);
+      !(is_own && store_wants(span)) && !given_up_in(store_, span.range, is_own).empty();
   if (is_own && mode_ == Mode::open && !is_given_up) return {holding_in_store(span)};
   // A ruling may yet send a held span to the pool, but not one that is only in memory.
   const bool is_stored =
@@ -229,7 +229,7 @@ Result<Holding> Inlet::note_verdict(const SpanQuestion& of, const Result<Verdict
     (span.kind == SpanKind::live ? live_bytes_ : sealed_bytes_) += span.size_bytes;
   // An earlier era may have taken a part, and the newest then needs it too.
   if (!store_wants(span))
-    return fills_a_given_up_gap(store_, span.range, true) ? Holding::waits : Holding::has;
+    return given_up_in(store_, span.range, true).empty() ? Holding::has : Holding::waits;
   if (*verdict != Verdict::discard) return Holding::waits;
   Status refusal = no_space("{} has no room for more spans behind its gap", store_.source());
   if (span.kind == SpanKind::sealed) {
@@ -262,6 +262,8 @@ Runs Inlet::sealed(const Holdings& holdings) const {
   const Position sealed = store_.sealed().position;
   std::vector<Range> damage = store_.shared_damage();
   std::ranges::copy(holdings.damaged, std::back_inserter(damage));
+  // Or no door would solve such a span, should it be sent after all.
+  std::ranges::copy(given_up_in(store_, {{}, sealed}, true), std::back_inserter(damage));
   std::ranges::sort(damage);
   Runs runs;
   Position sound_after;
