@@ -47,6 +47,22 @@ TEST_P(OutagesInARow, MoreLeaveAGapThatThePlantSaysItDoesNotSend) {
   EXPECT_LT(link_.office.store->applied().position, said.tail_after.value_or(said.sending_after));
 }
 
+// The back-fill leaves the tail at each point of a pass.
+TEST(Tail, ABackFillThatHasLeftItHoldsUpNoLaterSpans) {
+  const Budget budget{.outage = 20s, .catch_up = 4s, .files_per_hour = 9000};
+  for (Duration before = 60s; before < 74s; before += 4s) {
+    Link link(5, budget, 1000);
+    link.plant.start_sender();
+    link.scheduler.run_for(before);
+    link.plant.bytes_per_s = 2e6;
+    link.scheduler.run_for(2s);
+    link.plant.bytes_per_s = 1000;
+    link.scheduler.run_for(budget.outage + 6s);
+    link.suffer(DiodeMode::blackhole, budget.outages * budget.outage);
+    EXPECT_LT(link.time_to_current(1min), 1min) << format_duration(before);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(TimesTheLiveData, OutagesInARow, testing::Values(5, 14, 28, 32, 1000));
 
 }  // namespace

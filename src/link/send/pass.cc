@@ -31,6 +31,18 @@ bool Pass::holds_any_before(Position position) const {
   return oldest && oldest->stream->spans.front()->placed().span.range.after < position;
 }
 
+bool Pass::is_mostly_before(Position position) const {
+  const auto is_before = [&](const std::optional<Block>& block) {
+    if (!block) return false;
+    uint64_t bytes = 0;
+    for (const auto& span : block->stream->spans) {
+      if (span->placed().span.range.last <= position) bytes += span->extent().size();
+    }
+    return 2 * bytes > block->stream->extent().size();
+  };
+  return is_before(mending_) || is_before(flying_);
+}
+
 void Pass::begin_block() {
   const auto stream = std::make_shared<Stream>();
   const double bytes_max = std::min(bytes_per_s_ * to_seconds(kBlockTime), kBlockBytesMax);

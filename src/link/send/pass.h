@@ -25,6 +25,8 @@ class Pass {
   void go_on_after(Position position);
   bool is_between_blocks() const { return !flying_ && !mending_; }
   bool holds_any_before(Position position) const;
+  // Whether most bytes of a block that is under way lie before `position`.
+  bool is_mostly_before(Position position) const;
   Range range() const { return range_; }
   void set_rate(double bytes_per_s) { bytes_per_s_ = bytes_per_s; }
   void earn(Duration elapsed) { credit_.earn(bytes_per_s_, elapsed, plan_.arrears_max()); }

@@ -17,8 +17,10 @@ void TailFeed::move(Duration oldest, Position window_after) {
     }
   }
   if (after_ == window_after) demand_ = {};
-  // A block must not keep files on the disk that the store has dropped.
-  if (pass_.holds_any_before(store_.floor().position)) pass_.go_on_after(pass_.sent());
+  // A block must not keep files on the disk that the store has dropped. Nor does the rate allow for
+  // spans that have left the tail, so a back-fill among those would hold up all the others.
+  if (pass_.holds_any_before(store_.floor().position) || pass_.is_mostly_before(after_))
+    pass_.go_on_after(pass_.sent());
 }
 
 std::optional<SliceOrder> TailFeed::next(bool may_mix) {
