@@ -15,18 +15,24 @@ class GatewayOfARestoredOffice : public ThroughAGateway {
         [&] { return world_.run(verb, {{"source", "s09"}, {"key", World::key_of(owner)}}).ok(); });
   }
 
-  // The backup is from just before s09 got its key by `verb`. The gateway restarts afterward.
-  void restore_from_before(const std::string& verb) {
+  // The backup is from just before s09 got its key by `verb`, and any former key was revoked.
+  void restore_from_before(const std::string& verb, bool reaches_the_gateway = true) {
     std::map<NodeName, fake::Disk::Image> backup;
     stop_office_for(0s);
     for (const NodeName& node : nodes_) backup[node] = world_.machine(node).disk.image();
     start_office();
     ASSERT_TRUE(run(verb, "s09"));
+    if (verb == "add-key") {
+      ASSERT_TRUE(run("revoke-key", "former"));
+    }
     world_.start_plant("s09");
     world_.run_for(5s);
     ASSERT_TRUE(world_.catches_up("s09"));
 
     stop_office_for(1s);
+    gateway_.crash();
+    gateway_.start();
+    gateway_.wan().is_cut = !reaches_the_gateway;
     for (const NodeName& node : nodes_) world_.machine(node).disk.restore(backup.at(node));
     start_office();
     world_.forget_reads();
@@ -64,6 +70,15 @@ TEST_F(GatewayOfARestoredOffice, GivesUpAForgottenKeyOnceAnotherIsAdded) {
   restore_from_before("add-key");
   EXPECT_TRUE(takes_files_of_s09());
   ASSERT_TRUE(run("add-key", "next"));
+  EXPECT_FALSE(takes_files_of_s09());
+}
+
+TEST_F(GatewayOfARestoredOffice, AlsoIfThatWasAddedBeforeItReachedTheOffice) {
+  ASSERT_TRUE(run("enrol", "former"));
+  restore_from_before("add-key", false);
+  ASSERT_TRUE(run("add-key", "next"));
+  gateway_.wan().is_cut = false;
+  world_.run_for(5s);
   EXPECT_FALSE(takes_files_of_s09());
 }
 

@@ -9,6 +9,8 @@ namespace weir::gateway {
 namespace {
 
 constexpr std::string_view kMagic = "WEIRGKEY";
+constexpr std::string_view kEndedMagic = "WEIRGEND";
+constexpr const char* kEndedSuffix = "-ended";
 constexpr Duration kTickEvery = 100ms;
 constexpr Duration kLookEvery = 250ms;
 constexpr Duration kLookTimeout = 3s;
@@ -30,6 +32,8 @@ OfficeView::OfficeView(Environment environment, Line& line, FlowWindow& window,
       window_(window),
       keys_path_(std::move(keys_path)),
       keys_(load_record<Keyring>(environment.fs, keys_path_, kMagic)),
+      ended_keys_(
+          load_record<std::vector<KeyId>>(environment.fs, keys_path_ + kEndedSuffix, kEndedMagic)),
       keys_digest_(digest_of(keys_)),
       nodes_(line.nodes().size()),
       reached_at_(environment.runtime.now()) {}
@@ -190,8 +194,12 @@ Keyring OfficeView::keys_missing_from(const Keyring& listed,
     const auto now = listed.find(source);
     if (now == listed.end()) continue;
     // Whoever adds another key has passed over the forgotten ones, which may have been stolen.
-    const auto is_new = [&](const PublicKey& key) { return std::ranges::count(known, key) == 0; };
-    if (forgotten_keys_.contains(source) && std::ranges::any_of(now->second, is_new)) continue;
+    // But one that had ended has only come back with the backup.
+    const auto is_new = [&](const PublicKey& key) {
+      return std::ranges::count(known, key) == 0 &&
+             !std::ranges::binary_search(ended_keys_, key.id());
+    };
+    if (std::ranges::any_of(now->second, is_new)) continue;
     for (const PublicKey& key : known) {
       if (std::ranges::count(now->second, key) == 0 && std::ranges::count(ended, key.id()) == 0)
         missing[source].push_back(key);
@@ -203,6 +211,11 @@ Keyring OfficeView::keys_missing_from(const Keyring& listed,
 void OfficeView::adopt(Keyring keys, const std::optional<std::vector<KeyId>>& ended) {
   keys_digest_ = digest_of(keys);
   forgotten_keys_ = ended ? keys_missing_from(keys, *ended) : Keyring{};
+  if (ended) {
+    std::set<KeyId> all(ended_keys_.begin(), ended_keys_.end());
+    all.insert(ended->begin(), ended->end());
+    ended_keys_.assign(all.begin(), all.end());
+  }
   for (const auto& [source, missing] : forgotten_keys_)
     std::ranges::copy(missing, std::back_inserter(keys.at(source)));
   forgotten_.clear();
@@ -214,8 +227,9 @@ void OfficeView::adopt(Keyring keys, const std::optional<std::vector<KeyId>>& en
   keys_ = std::move(keys);
   environment_.runtime.offload(
       "office-keys",
-      [&fs = environment_.fs, path = keys_path_, keys = keys_]() -> Status {
+      [&fs = environment_.fs, path = keys_path_, keys = keys_, ended = ended_keys_]() -> Status {
         WEIR_TRY(fs.make_folder(folder_of(path)));
+        if (!ended.empty()) WEIR_TRY(save_record(fs, path + kEndedSuffix, kEndedMagic, ended));
         return save_record(fs, path, kMagic, keys);
       },
       [this](const Status& saved) {

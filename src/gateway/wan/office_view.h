@@ -75,7 +75,8 @@ class OfficeView {
   std::string keys_path_;
   Keyring keys_;
   std::set<std::string> forgotten_;
-  Keyring forgotten_keys_;  // of sources that the office still has
+  Keyring forgotten_keys_;         // of sources that the office still has
+  std::vector<KeyId> ended_keys_;  // all that the office has ever called revoked or retired, sorted
   uint64_t keys_digest_;
   std::vector<Node> nodes_;
   std::map<std::string, Route> routes_;
