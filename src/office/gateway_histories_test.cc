@@ -1,5 +1,7 @@
 // An office that is fed from a cache must end up like one that has heard all as it came, also when
 // the plant has been restored or rebuilt.
+#include <gtest/gtest-spi.h>
+
 #include "office/test_gateway.h"
 
 namespace weir::office {
@@ -57,6 +59,20 @@ class TwoHistoriesInACache : public ThroughAGateway {
   std::map<NodeName, fake::Disk::Image> images_;
   Position old_end_;
 };
+
+TEST_F(TwoHistoriesInACache, KnownBugARestoredOfficeCannotRepeatTwoRulings) {
+  back_up_office();
+  for (int ruling = 0; ruling < 2; ++ruling) {
+    restore_plant();
+    ASSERT_TRUE(world_.eventually([&] { return world_.run("new-lineage", kRuling).ok(); }));
+    ASSERT_TRUE(world_.catches_up());
+  }
+  restore_office();
+  ASSERT_TRUE(world_.reaches(ChainState::forked));
+  world_.run_for(20s);
+  const Status ruled = world_.run("new-lineage", kRuling).status();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ruled, ok()), "third-history");
+}
 
 TEST_F(TwoHistoriesInACache, AnOfficeThatWasAwayTakesTheEarlierForTheOld) {
   gateway_.wan().is_cut = true;

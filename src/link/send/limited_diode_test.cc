@@ -1,4 +1,5 @@
 // How much the real sender gets out of a diode that has limits on files, on bytes or on both.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "link/test_limits.h"
@@ -79,6 +80,17 @@ TEST(LimitedPoller, SoIsOneThatScansMoreThanOnceASecond) {
   const LimitedLink::Figures got = link.run_for(1min);
   EXPECT_GT(got.mbit, 0.85 * limits.mbit);
   EXPECT_LT(got.lag_p99, 1500ms);
+}
+
+TEST(LimitedPoller, KnownBugOneThatTakesTwoFilesASecondIsNotFilled) {
+  double least_mbit = 10;
+  for (const Duration scan : {2s, 3s}) {
+    LimitedLink link(1, kHungry, kHungryLiveBytesPerS, Way::folder,
+                     {.mbit = 10, .files_per_s = 2, .scan = scan});
+    link.run_for(80s);
+    least_mbit = std::min(least_mbit, link.run_for(1min).mbit);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(least_mbit, 8.5), "least_mbit");
 }
 
 // The files that the diode takes in a second, and the seconds between its scans.
