@@ -1,4 +1,4 @@
-"""An office is upgraded with packets in its queue, in its solvers, or among its deferred uploads."""
+"""An office is upgraded with packets in its queue, its solvers, or its deferred uploads."""
 
 import shutil
 import subprocess
