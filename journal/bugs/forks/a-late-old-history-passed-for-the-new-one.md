@@ -4,8 +4,12 @@
 
 **Cause.** A rival's clock may be slow, so its files were dated by their arrival. That holds only for a plant that is running.
 
-**Fix.** A rival whose files seem older than the chain's last write is dated by their arrival only if it has been heard for longer than it has been silent since. Otherwise its own clock counts, so all that it wrote is in the seam.
+**Fix.** A rival whose files seem older than the chain's last write is dated by their arrival only if they have kept the pace of their own log time, for longer than it has been silent since. Otherwise its own clock counts, so all that it wrote is in the seam.
 
-**Cost.** A ruling on such a rival waits for 2 s after it is first heard. If its clock is slow and it has fallen silent, its writes lose to the old history's, and `conflicts` lists them.
+**What failed.** At first any rival that was heard for 2 s counted as running. A test of that fix let the files trickle in.
 
-**Test.** `NamedRisks.AnOldHistoryThatComesWhileTheRestoredPlantIsSilentOverrulesNothing`.
+**Limit.** Files that come at exactly their own pace cannot be told from those of a running plant with a slow clock.
+
+**Cost.** A ruling on such a rival waits for up to 4 s after it is first heard. If its clock is slow and it has fallen silent, its writes lose to the old history's, and `conflicts` lists them.
+
+**Test.** `LateOldHistory.ThatComesWhileTheRestoredPlantIsSilentOverrulesNothing`.

@@ -84,15 +84,22 @@ const Manifest* ForkWatch::furthest_own() const {
   return furthest != nullptr ? &furthest->manifest : nullptr;
 }
 
-// Files that have waited somewhere come all at once, and then no more. Empty until that shows.
+// Files that have waited somewhere come at another pace than they were sent at, and then no more.
+// Empty until that can be told.
 std::optional<bool> ForkWatch::is_running(const Head& rival) const {
-  if (!rival.heard_at) return false;
-  const Duration first =
-      std::ranges::min(heads_.along(rival), {}, &Head::first_heard_at)->first_heard_at;
-  const Duration heard_for = *rival.heard_at - first;
-  const Duration silent_for = runtime_.now() - *rival.heard_at;
-  if (heard_for >= kContestedWithin) return silent_for < std::min(heard_for, kRetiredHeardFor);
-  return silent_for < kContestedWithin ? std::nullopt : std::optional(false);
+  std::map<Duration, Duration> times;
+  for (const Head* head : heads_.along(rival))
+    times.insert(head->log_times.begin(), head->log_times.end());
+  if (times.empty()) return false;
+  const auto [last_at, last_log_time] = *times.rbegin();
+  const Duration silent_for = runtime_.now() - last_at;
+  for (const auto& [at, log_time] : times) {
+    const Duration passed = last_at - at;
+    if (passed >= kContestedWithin && abs(last_log_time - log_time - passed) <= passed / 8)
+      return silent_for < std::min(passed, kRetiredHeardFor);
+  }
+  const bool is_new = runtime_.now() - times.begin()->first < 2 * kContestedWithin;
+  return is_new ? std::nullopt : std::optional(false);
 }
 
 // Each of the two times is taken both by its plant's clock and by the office's. Empty while files

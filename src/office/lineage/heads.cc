@@ -189,7 +189,7 @@ void Heads::absorb(Head& head, const Head& earlier) const {
   head.is_chosen |= earlier.is_chosen;
   if (earlier.rival_since) head.rival_since = earlier.rival_since;
   head.heard_at = std::max(head.heard_at, earlier.heard_at);
-  head.first_heard_at = std::min(head.first_heard_at, earlier.first_heard_at);
+  head.log_times.insert(earlier.log_times.begin(), earlier.log_times.end());
 }
 
 void Heads::defer_to(const std::vector<SignedHead>& theirs) {

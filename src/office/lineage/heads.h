@@ -31,7 +31,7 @@ struct Head : SignedHead {
   uint64_t place = 0;     // in the order in which this replica learnt of the histories
   bool has_come = false;  // in a file since this replica started, and not only from a peer
   std::optional<Duration> heard_at;
-  Duration first_heard_at = Duration::max();
+  std::map<Duration, Duration> log_times;  // of a rival, by arrival: the last of each second
   std::optional<Duration> rival_since;
   std::set<Duration> overdue_at;  // its first few log times that lay well beyond a held span
 

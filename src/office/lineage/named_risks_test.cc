@@ -199,7 +199,10 @@ TEST_F(NamedRisks, DeferredUploadsDoNotMakeARestoredPlantTheOldHistory) {
   EXPECT_FALSE(has_alarm(world, "spans_left_out"));
 }
 
-TEST_F(NamedRisks, AnOldHistoryThatComesWhileTheRestoredPlantIsSilentOverrulesNothing) {
+// Its files come at once, or at half of their own pace.
+class LateOldHistory : public NamedRisks, public testing::WithParamInterface<bool> {};
+
+TEST_P(LateOldHistory, ThatComesWhileTheRestoredPlantIsSilentOverrulesNothing) {
   const std::vector<SpanPtr> backup = world.plant().history();
   std::vector<SharedBytes> late;
   world.link().divert = [&](const SharedBytes& file) { late.push_back(file); };
@@ -215,7 +218,7 @@ TEST_F(NamedRisks, AnOldHistoryThatComesWhileTheRestoredPlantIsSilentOverrulesNo
   const Position end = world.read().value().snapshot->position();
   for (const SharedBytes& file : late) {
     world.deliver(file, "o1");
-    world.run_for(2ms);
+    world.run_for(GetParam() ? Duration(30s) / std::ssize(late) : 2ms);
   }
   ASSERT_TRUE(world.eventually([&] { return rule(world, "new-lineage").ok(); }));
   world.run_for(10s);
@@ -224,6 +227,8 @@ TEST_F(NamedRisks, AnOldHistoryThatComesWhileTheRestoredPlantIsSilentOverrulesNo
   const test_store::Table shown = test_store::table_of(after);
   for (const auto& [sample, write] : before) ASSERT_EQ(shown.at(sample), write);
 }
+
+INSTANTIATE_TEST_SUITE_P(Fork, LateOldHistory, testing::Bool());
 
 SeamBounds last_seam(World& world) {
   EXPECT_TRUE(world.reaches(ChainState::forked));
