@@ -6,10 +6,10 @@
 
 **Fix.** A rival whose files seem older than the chain's last write is dated by their arrival only if they have kept the pace of their own log time, for longer than it has been silent since. Otherwise its own clock counts, so all that it wrote is in the seam.
 
-**What failed.** At first any rival that was heard for 2 s counted as running. A test of that fix let the files trickle in.
+**What failed.** At first any rival that was heard for 2 s counted as running. A test of that fix let the files trickle in. And any rival that was silent for 10 s counted as dead, so a running plant with a slow clock lost its corrections behind a diode that delivers in batches. The ruling now waits until it can tell.
 
-**Limit.** Files that come at exactly their own pace cannot be told from those of a running plant with a slow clock.
+**Open.** Files that come at exactly their own pace cannot be told from those of a running plant with a slow clock.
 
-**Cost.** A ruling on such a rival waits for up to 4 s after it is first heard. If its clock is slow and it has fallen silent, its writes lose to the old history's, and `conflicts` lists them.
+**Cost.** A ruling on such a rival waits until that has kept pace for 2 s, or has been silent for 30 s. If its clock is slow and it has fallen silent, its writes lose to the old history's, and `conflicts` lists them.
 
-**Test.** `LateOldHistory.ThatComesWhileTheRestoredPlantIsSilentOverrulesNothing`.
+**Test.** `order_of_histories_test.cc`, which also keeps both open cases in view.

@@ -10,6 +10,9 @@
 namespace weir::office {
 namespace {
 
+// A diode may deliver in batches that its plant cannot see.
+constexpr Duration kBatchesWithin = 30s;
+
 // A rival's later head takes an earlier one's place, even if no hash links it to that one's tip.
 const Head* head_for(const Descent& chosen, const Heads& heads) {
   if (const Head* head = heads.with(chosen.head.landmark())) return head;
@@ -93,13 +96,16 @@ std::optional<bool> ForkWatch::is_running(const Head& rival) const {
   if (times.empty()) return false;
   const auto [last_at, last_log_time] = *times.rbegin();
   const Duration silent_for = runtime_.now() - last_at;
+  if (manifests_.heard_at() > last_at + kContestedWithin) return false;
+  const std::optional<Manifest>& own = manifests_.newest();
+  if (silent_for >= (own ? silence_allowed(own->budget, kBatchesWithin) : kBatchesWithin))
+    return false;
   for (const auto& [at, log_time] : times) {
     const Duration passed = last_at - at;
     if (passed >= kContestedWithin && abs(last_log_time - log_time - passed) <= passed / 8)
-      return silent_for < std::min(passed, kRetiredHeardFor);
+      return silent_for < passed ? std::optional(true) : std::nullopt;
   }
-  const bool is_new = runtime_.now() - times.begin()->first < 2 * kContestedWithin;
-  return is_new ? std::nullopt : std::optional(false);
+  return last_at - times.begin()->first < 2 * kBatchesWithin ? std::nullopt : std::optional(false);
 }
 
 // Each of the two times is taken both by its plant's clock and by the office's. Empty while files
@@ -131,7 +137,7 @@ std::optional<OldHistory::End> ForkWatch::end_of(const Head* old, const Head& ri
   const bool was_fast =
       seconds(written_ns) > by_old_clock_s + (seconds(runtime_.wall_ns()) - heard_s);
   const bool seems_older =
-      !was_fast &&
+      !was_fast && rival.manifest.wall_ns != 0 &&
       sent_s < std::min(seconds(written_ns), by_old_clock_s - to_seconds(kContestedWithin));
   const std::optional<bool> is_on_time = seems_older ? is_running(rival) : true;
   if (!is_on_time) return std::nullopt;

@@ -199,36 +199,14 @@ TEST_F(NamedRisks, DeferredUploadsDoNotMakeARestoredPlantTheOldHistory) {
   EXPECT_FALSE(has_alarm(world, "spans_left_out"));
 }
 
-// Its files come at once, or at half of their own pace.
-class LateOldHistory : public NamedRisks, public testing::WithParamInterface<bool> {};
-
-TEST_P(LateOldHistory, ThatComesWhileTheRestoredPlantIsSilentOverrulesNothing) {
+TEST_F(NamedRisks, ARulingIsRefusedWhileBothPlantsSend) {
   const std::vector<SpanPtr> backup = world.plant().history();
-  std::vector<SharedBytes> late;
-  world.link().divert = [&](const SharedBytes& file) { late.push_back(file); };
-  world.plant().sample_time_ns = 1;
-  world.run_for(15s);
-  world.plant().stop();
-  world.link().divert = {};
-  world.start_plant("s01", backup).sample_time_ns = 1;
-  world.run_for(8s);
-  world.link().loss = 1;
-  world.run_for(15s);
-  const test_store::Table before = test_store::table_of(world.read().value().snapshot);
-  const Position end = world.read().value().snapshot->position();
-  for (const SharedBytes& file : late) {
-    world.deliver(file, "o1");
-    world.run_for(GetParam() ? Duration(30s) / std::ssize(late) : 2ms);
-  }
-  ASSERT_TRUE(world.eventually([&] { return rule(world, "new-lineage").ok(); }));
-  world.run_for(10s);
-  const SnapshotPtr after = world.read().value().snapshot;
-  ASSERT_GT(after->position(), end + 100);
-  const test_store::Table shown = test_store::table_of(after);
-  for (const auto& [sample, write] : before) ASSERT_EQ(shown.at(sample), write);
+  world.run_for(3s);
+  world.start_plant("s01", backup);
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  world.run_for(5s);
+  EXPECT_THAT(message_of(rule(world, "new-lineage")), HasSubstr("still being sent"));
 }
-
-INSTANTIATE_TEST_SUITE_P(Fork, LateOldHistory, testing::Bool());
 
 SeamBounds last_seam(World& world) {
   EXPECT_TRUE(world.reaches(ChainState::forked));

@@ -1,0 +1,114 @@
+// A rival's files seem older than the chain's last write. They are late, or its clock is slow.
+#include <gtest/gtest-spi.h>
+
+#include "office/lineage/test_held_data.h"
+
+namespace weir::office {
+namespace {
+
+// Both plants write one sample again and again.
+class OrderOfHistories : public LostPlant {
+ protected:
+  static constexpr Duration kLateFilesLast = 15s;
+
+  OrderOfHistories() : LostPlant({.nodes = 3}), backup(world.plant().history()) {
+    world.plant().sample_time_ns = 1;
+  }
+
+  void hold_up_files() {
+    world.link().divert = [this](const SharedBytes& file) { held_up.push_back(file); };
+  }
+
+  void deliver_within(Duration time) {
+    const std::vector<SharedBytes> files = std::exchange(held_up, {});
+    for (const SharedBytes& file : files) {
+      world.deliver(file, "o1");
+      world.run_for(time / std::ssize(files));
+    }
+  }
+
+  void restore_with_a_clock_slow_by(Duration slow) {
+    TestPlant& restored = world.start_plant("s01", backup);
+    restored.machine().wall_origin_ns -= slow.count();
+    restored.sample_time_ns = 1;
+  }
+
+  bool comes_to_be_ruled() {
+    return world.eventually([&] { return rule(world, "new-lineage").ok(); }, 40s);
+  }
+
+  // The restored plant is shown, and then falls silent. The old one's last files come after that.
+  bool late_files_overrule_it(Duration delivered_within) {
+    hold_up_files();
+    world.run_for(kLateFilesLast);
+    world.plant().stop();
+    world.link().divert = {};
+    restore_with_a_clock_slow_by(0s);
+    world.run_for(8s);
+    world.link().loss = 1;
+    world.run_for(15s);
+    const SnapshotPtr before = world.read().value().snapshot;
+    deliver_within(delivered_within);
+    EXPECT_TRUE(comes_to_be_ruled());
+    world.run_for(10s);
+    const SnapshotPtr after = world.read().value().snapshot;
+    EXPECT_GT(after->position(), before->position() + 100);
+    const test_store::Table shown = test_store::table_of(after);
+    return std::ranges::any_of(test_store::table_of(before),
+                               [&](const auto& row) { return shown.at(row.first) != row.second; });
+  }
+
+  bool has_a_seam() {
+    const auto breaks = [&] { return world.any().directory().sources.at("s01").breaks; };
+    EXPECT_TRUE(world.eventually([&] { return !breaks().empty(); }));
+    return breaks().at(0).facts.seam != SeamBounds{backup.back()->header().last.position};
+  }
+
+  const std::vector<SpanPtr> backup;
+  std::vector<SharedBytes> held_up;
+};
+
+TEST_F(OrderOfHistories, LateFilesThatComeAtOnceOverruleNothing) {
+  EXPECT_FALSE(late_files_overrule_it(200ms));
+}
+
+TEST_F(OrderOfHistories, NorDoThoseThatTrickleIn) {
+  EXPECT_FALSE(late_files_overrule_it(2 * kLateFilesLast));
+}
+
+TEST_F(OrderOfHistories, KnownBugThoseThatComeAtTheirOwnPaceDo) {
+  const bool is_overruled = late_files_overrule_it(kLateFilesLast);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_overruled), "is_overruled");
+}
+
+TEST_F(OrderOfHistories, APlantWithASlowClockIsNotTakenForDeadBetweenBatches) {
+  world.run_for(3s);
+  lose_the_plant();
+  hold_up_files();
+  restore_with_a_clock_slow_by(1h);
+  bool is_ruled = false;
+  for (int batches = 0; batches < 3 && !is_ruled; ++batches) {
+    world.run_for(2s);
+    deliver_within(200ms);
+    world.run_for(11s);
+    is_ruled = rule(world, "new-lineage").ok();
+    world.run_for(1s);
+  }
+  ASSERT_TRUE(is_ruled);
+  EXPECT_FALSE(has_a_seam());
+}
+
+TEST_F(OrderOfHistories, KnownBugOneThatHasFallenSilentSeemsToHaveRunBesideTheOldOne) {
+  world.run_for(3s);
+  lose_the_plant();
+  restore_with_a_clock_slow_by(1h);
+  world.run_for(5s);
+  world.plant().stop();
+  world.run_for(40s);
+  ASSERT_TRUE(comes_to_be_ruled());
+  const bool overlaps = has_a_seam();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(overlaps), "overlaps");
+}
+
+}  // namespace
+}  // namespace weir::office
