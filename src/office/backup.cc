@@ -287,9 +287,8 @@ Result<std::string> ChainBackup::write(FileSystem& unfenced, const std::string& 
     storage::ColdCopy cold(
         fs, path, source_, store_.cold_store(), [&] { return folder.chain_and_asides(source_); },
         folder.contents().value_or(BackupContents{}).cold[source_]);
-    WEIR_ASSIGN(
-        const storage::ColdCopy::Counts counts,
-        cold.add(store_.cold_files(), directory_.cold.name, copies_cold_files_, store_.breaks()));
+    WEIR_ASSIGN(const storage::ColdCopy::Counts counts,
+                cold.add(store_.cold_files(), directory_.cold.name, copies_cold_files_));
     store_.distrust(counts.distrusted, counts.outage);
     notes += describe(counts);
     if (prune && !counts.is_faultless()) {

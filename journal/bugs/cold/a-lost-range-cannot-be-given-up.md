@@ -1,13 +1,14 @@
-# A range whose cold object was lost could not be given up
+# A range whose cold object is lost cannot be given up
 
-**Found by** an independent test of the cold store. If no plant or backup had the rows, queries that reached them failed until they expired. So did every backup, and none was pruned.
+**Found by** an independent test of the cold store. If no plant or backup has the rows, queries that reach them fail until they expire. **This is open.**
 
-**Cause.** The stub stayed applied, so the chain had no gap on which one could rule.
+**Cause.** The stub stays applied, so the chain has no gap on which one could rule.
 
-**Fix.** `new-lineage --accept lost-rows` adds a break at the chain's end, which lists the lost objects. Snapshots from that break on read their stubs as files without rows. An earlier mark lacks the break, so it still fails and never changes its answer.
+**What was tried.** By hand, once: all three replicas were stopped, and lost that stub and their journals. The chain halted with `gap_lost`, `weir source new-lineage` gave the range up, and queries worked again.
+A command would have to do that on all replicas through the directory, since a peer otherwise supplies the stub again. All later files would move to an era that needs every name in each stub, which an offline restore cannot get.
 
-**On the way.** Removing the stub by hand, and ruling on the gap, had worked once. It was not built: all later files would move to an era that needs every name in each stub, which an offline restore cannot get. It would also have dropped the file's deletes.
+A second way was built, and taken back: a ruling listed the lost objects in a break, from which on their stubs were read as files without rows. An independent test found two wrong answers where there had been a refusal.
+A bill became `ok` once the file with a meter's bad quality was given up. And a backup that had the file from when it was hot brought its rows back, under a mark from after the ruling. A follower whose cursor lay in the file also stayed stuck.
+A third try must name the range by era and positions, and count it as expired wherever expiry withholds an answer.
 
-**Cost.** A field at level 5. A value that a lost row had corrected shows again, which the risk names. A follower from before the break gets all up to the present in one step. A file that a seam is compared with cannot be given up, since the seam's stored copies would keep their old choice.
-
-**Test.** `test_a_range_whose_cold_object_is_lost_can_be_given_up`.
+**Test.** `test_a_range_whose_cold_object_is_lost_can_be_given_up`, which is expected to fail.

@@ -250,8 +250,7 @@ struct ReplicaReport {
   bool lacks_copies = false;
   std::set<NodeName>
       copied_from;  // in a move, and of old copies: the nodes of which it has all that
-  std::vector<Admission> admissible;             // of `left_out`, once it has been read
-  std::map<Position, std::string> lost_objects;  // as ColdKeeper gives them
+  std::vector<Admission> admissible;  // of `left_out`, once it has been read
 
   bool keeps_unshown() const {
     return pool_digest != 0 || !holdings.held.empty() || holdings.era < holdings.breaks;

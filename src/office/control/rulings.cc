@@ -4,7 +4,6 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "office/cluster/requests.h"
 #include "office/lineage/earlier_gap.h"
@@ -81,11 +80,6 @@ Status check_has_left_out(const std::string& name, const Witnesses& witnesses) {
   return ok();
 }
 
-Status check_is_upgraded() {
-  if (weir::is_in_force(kFormatsOf041)) return ok();
-  return refused("release 0.4.0 could not read what this stores. Run `weir upgrade finish` first");
-}
-
 void sign(LineageBreak& facts, const LineageBreak& ruled) {
   facts.wall_ns = ruled.wall_ns;
   facts.actor = ruled.actor;
@@ -129,37 +123,6 @@ Result<std::string> rule_on_late_history(OfficeCommand command, const Witnesses&
                      argument(command, "source"), reason);
 }
 
-// The break only marks from where on the files are read without their rows. It removes nothing.
-Result<std::string> rule_on_lost_files(const OfficeCommand& command, const Witnesses& witnesses,
-                                       int64_t wall_ns, SourceRecord& source) {
-  const std::string name = argument(command, "source");
-  WEIR_TRY(check_is_upgraded());
-  LineageBreak facts{
-      .wall_ns = wall_ns, .actor = command.actor, .reason = argument(command, "reason")};
-  const std::map<Position, std::string>& lost = witnesses.front()->lost_objects;
-  for (const ReplicaReport* report : witnesses) {
-    if (witnesses.size() < source.placement.replicas.size() || !report->chain.gaps.empty() ||
-        !std::ranges::equal(report->lost_objects | std::views::keys, lost | std::views::keys)) {
-      return unavailable(
-          "lost files of {} can be given up once all its replicas are up, have no gap, and miss "
-          "the same files",
-          name);
-    }
-    for (const auto& [last, key] : report->lost_objects) facts.given_up.insert(key);
-  }
-  const Risk loss{
-      "lost-rows",
-      fmt::format("this gives up the rows of {} cold files of {} for good, such as {}. A value "
-                  "that one of them had corrected shows again. A resend or `weir cold put-back` "
-                  "would lose nothing",
-                  lost.size(), name, lost.begin()->second)};
-  WEIR_TRY(accept({loss}, argument(command, "accept")).status());
-  source.pending_break = BreakRecord{.facts = facts};
-  ++source.placement.version;
-  return fmt::format("{} gives up {} lost cold files, whose last positions are {}: {}", name,
-                     lost.size(), fmt::join(lost | std::views::keys, ", "), facts.reason);
-}
-
 // An era for each run, and one in which the followed history goes on from where `replica` stands.
 std::vector<Risk> risks_of(const std::vector<Admission>& runs, const Witnesses& witnesses,
                            const std::string& name) {
@@ -192,8 +155,7 @@ SourceRecord after_admission(SourceRecord source, const ReplicaReport& replica) 
                                         .shared_through = applied,
                                         .shared_era = source.breaks.size(),
                                         .seam = SeamBounds{applied},
-                                        .resumes = true,
-                                        .given_up = ruled.facts.given_up}});
+                                        .resumes = true}});
   Landmark end{applied, replica.hash};
   Position shown_end = replica.position;
   for (const auto& [facts, last, epoch] : ruled.admissions) {
@@ -219,9 +181,6 @@ Result<std::string> rule_new_lineage(const OfficeCommand& command, const Witness
   const auto waits = [](const ReplicaReport* one) {
     return one->chain.state >= ChainState::halted || one->chain.successor;
   };
-  const auto has_lost = [](const ReplicaReport* one) { return !one->lost_objects.empty(); };
-  if (std::ranges::none_of(witnesses, waits) && std::ranges::any_of(witnesses, has_lost))
-    return rule_on_lost_files(command, witnesses, wall_ns, source);
   if (std::ranges::none_of(witnesses, waits))
     return refused("{} is neither halted nor forked, nor silent with data behind a gap", name);
   const auto differs = [&](const ReplicaReport* one) {
@@ -314,8 +273,7 @@ std::optional<std::string> reason_to_drop_ruling(const std::string& name,
 
 std::optional<SourceRecord> after_next_break(SourceRecord source, const Witnesses& witnesses) {
   const ReplicaReport& first = *witnesses.front();
-  if (!source.pending_break->admissions.empty() || !source.pending_break->facts.given_up.empty())
-    return after_admission(std::move(source), first);
+  if (!source.pending_break->admissions.empty()) return after_admission(std::move(source), first);
   BreakRecord record;
   if (!source.pending_break->followed) {
     record = *source.pending_break;
@@ -400,7 +358,9 @@ Result<std::string> rule_dismissal(const OfficeCommand& command, const Witnesses
 Result<std::string> rule_admission(const OfficeCommand& command, const Witnesses& witnesses,
                                    int64_t wall_ns, SourceRecord& source) {
   const std::string name = argument(command, "source");
-  WEIR_TRY(check_is_upgraded());
+  if (!weir::is_in_force(kFormatsOf041))
+    return refused(
+        "release 0.4.0 could not read what this stores. Run `weir upgrade finish` first");
   WEIR_TRY(check_has_left_out(name, witnesses));
   const auto is_halted = [](const ReplicaReport* one) {
     return one->chain.state == ChainState::halted;

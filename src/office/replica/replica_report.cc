@@ -179,7 +179,6 @@ ReplicaReport Replica::report() const {
   if (manifests_.newest()) report.signed_through = manifests_.newest()->head.position;
   report.cold_bytes = stats.cold_bytes;
   report.erasure_digest = store_->cold_keeper().erasure_digest();
-  report.lost_objects = store_->cold_keeper().lost_objects();
   histories_.add_to(report);
   copies_.add_to(report);
   return report;

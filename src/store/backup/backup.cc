@@ -422,7 +422,6 @@ std::vector<Stored> Backup::cold_files() const {
   return stubs;
 }
 
-const std::vector<LineageBreak>& Backup::breaks() const { return state_->breaks; }
 const std::shared_ptr<ColdStore>& Backup::cold_store() const { return state_->cold; }
 void Backup::distrust(std::set<std::string> cold_keys, Status outage) {
   state_->cold_outage = std::move(outage);

@@ -52,7 +52,6 @@ class Backup {
                                        const NewFolder& aside);
   // A write gives the backup only these stubs of the cold files: see cold_copy.h.
   std::vector<storage::Stored> cold_files() const;
-  const std::vector<LineageBreak>& breaks() const;
   const std::shared_ptr<storage::ColdStore>& cold_store() const;
   // The stubs of these take the place of no file that the backup has, unless that is set aside.
   // Without an `outage`

@@ -4,7 +4,6 @@
 #include "base/printable.h"
 #include "store/backup/files.h"
 #include "store/cold/cold_file.h"
-#include "store/read/given_up_files.h"
 #include "store/read/snapshot_parts.h"
 #include "store/upkeep/eviction.h"
 
@@ -143,8 +142,8 @@ Result<std::map<std::string, uint64_t>> ColdCopy::claim_and_list(
   return sizes;
 }
 
-auto ColdCopy::add(const std::vector<Stored>& stubs, const std::string& office, bool with_bytes,
-                   std::span<const LineageBreak> breaks) -> Result<Counts> {
+auto ColdCopy::add(const std::vector<Stored>& stubs, const std::string& office, bool with_bytes)
+    -> Result<Counts> {
   Counts counts;
   if (stubs.empty() && !store_) return counts;
   WEIR_ASSIGN(const Holdings had, read_holdings());
@@ -165,13 +164,6 @@ auto ColdCopy::add(const std::vector<Stored>& stubs, const std::string& office, 
   const Position reach = had.files.empty() ? Position{} : had.files.rbegin()->first.last;
   for (const auto& [key, stub] : wanted) {
     const uint64_t sum = checksum(key);
-    if (is_given_up(breaks, stub)) {
-      inventory_.lost.erase(sum);
-      if (present.contains(key)) continue;
-      inventory_.copied.erase(sum);
-      counts.distrusted.insert(key);
-      continue;
-    }
     const bool is_listed = (*sizes)[key] == stub.cold->object().size_bytes;
     const bool copies = with_bytes || present.contains(key) || inventory_.copied.contains(sum);
     Status found;

@@ -34,10 +34,8 @@ class ColdCopy {
   ColdCopy(FileSystem& fs, std::string backup, std::string source, std::shared_ptr<ColdStore> store,
            std::function<std::vector<std::string>()> chains, ColdInventory inventory);
 
-  // Must come before `stubs` take the place of any file. `office` and `breaks` are their
-  // store's.
-  Result<Counts> add(const std::vector<Stored>& stubs, const std::string& office, bool with_bytes,
-                     std::span<const LineageBreak> breaks = {});
+  // Must come before `stubs` take the place of any file. `office` is their store's.
+  Result<Counts> add(const std::vector<Stored>& stubs, const std::string& office, bool with_bytes);
   // Gives up the objects that no stub of the backup names.
   Status prune();
   const ColdInventory& inventory() const { return inventory_; }

@@ -6,7 +6,6 @@
 #include "store/cold/cold_file.h"
 #include "store/lineage/history.h"
 #include "store/pool/pool_folder.h"
-#include "store/read/given_up_files.h"
 #include "store/upkeep/retention_file.h"
 
 namespace weir {
@@ -38,7 +37,7 @@ class Verifier {
     }
     const auto [extent, held, has_retention_file, pool, has_expired] =
         sound(read_extent(fs_, backup_)).value_or(std::nullopt).value_or(storage::Extent{});
-    const std::vector<LineageBreak>& breaks = breaks_ =
+    const std::vector<LineageBreak> breaks =
         read_small(backup_ + "/" + kBreaksFileName, decode_breaks)
             .value_or(std::vector<LineageBreak>());
     if (const Status read = retention_file::check(fs_, backup_); !read.ok()) {
@@ -114,7 +113,7 @@ class Verifier {
     } else if (absl::IsNotFound(checked) && cold_.inventory.copied.contains(key)) {
       fault("{} is missing", path);
     } else if (absl::IsNotFound(checked)) {
-      if (!storage::is_given_up(breaks_, stub)) ++check_.only_cold_count;
+      ++check_.only_cold_count;
     } else if (!checked.ok()) {
       fault("{}: {}", path, message_of(checked));
     }
@@ -225,7 +224,6 @@ class Verifier {
   std::string scratch_;
   CheckDepth depth_;
   const ColdPart& cold_;
-  std::vector<LineageBreak> breaks_;
   Status scratch_failure_;
   BackupCheck check_;
 };

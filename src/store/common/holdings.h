@@ -6,7 +6,6 @@
 #pragma once
 
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -116,8 +115,6 @@ struct LineageBreak {
   // An admission makes a break for each run, and a last one that goes on with `shared_era`.
   std::optional<AdmittedRun> admitted;
   bool resumes = false;
-  // With `resumes`: the keys of cold objects that are lost for good (read/given_up_files.h).
-  std::set<std::string> given_up;
 
   bool is_of_an_admission() const { return admitted || resumes; }
   // The new era shows only what follows this boundary.

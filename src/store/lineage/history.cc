@@ -346,10 +346,6 @@ Range History::doubted(size_t era) const {
   return {facts.shared_through, std::min(facts.doubted_through, earlier_end)};
 }
 
-bool History::bears_on_a_stretch(size_t era, Range range) const {
-  return (resolved_[era] && doubted(era).overlaps(range)) || last_doubting(era, range.last);
-}
-
 size_t History::working_era() const {
   size_t era = 0;
   while (ingesters_[era]->era().complete()) ++era;

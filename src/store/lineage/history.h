@@ -31,8 +31,6 @@ class History {
   const std::vector<LineageBreak>& breaks() const { return breaks_; }
   // The plant positions that the era's doubted stretch may have. Empty without one.
   Range doubted(size_t era) const;
-  // Whether a stretch lies in this range, or is compared with it.
-  bool bears_on_a_stretch(size_t era, Range range) const;
   // Null for an era without a doubted stretch.
   const std::shared_ptr<ResolvedSpans>& resolved(size_t era) const { return resolved_[era]; }
   SpanIngester& newest() const { return *ingesters_.back(); }

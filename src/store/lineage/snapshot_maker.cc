@@ -5,7 +5,6 @@
 #include "store/lineage/history.h"
 #include "store/lineage/stretch_resolver.h"
 #include "store/read/cover.h"
-#include "store/read/given_up_files.h"
 #include "store/read/listed_series.h"
 #include "store/write/merge_plan.h"
 
@@ -140,12 +139,9 @@ void SnapshotMaker::list_files() {
 void SnapshotMaker::add_pieces(size_t era, Range range, std::vector<Piece>& pieces) const {
   const EraView view = view_of(era);
   if (view.floor.position == view.limit) return;
-  const auto breaks = std::span(history_.breaks()).first(history_.working_era());
   for (Era::Readable& next : history_.ingesters()[era]->era().readable_after(range.after)) {
     if (next.stored.range().after >= view.limit || next.stored.range().last > range.last) return;
-    pieces.push_back(is_given_up(breaks, next.stored)
-                         ? Piece{without_rows(next.stored), era, next.stored.span}
-                         : Piece{std::move(next.stored), era});
+    pieces.push_back({std::move(next.stored), era});
   }
 }
 

@@ -8,7 +8,6 @@
 #include "span/thinned.h"
 #include "store/read/deleted_samples.h"
 #include "store/read/erased_rows.h"
-#include "store/read/given_up_files.h"
 #include "store/read/versions.h"
 
 namespace weir {
@@ -287,13 +286,12 @@ std::unique_ptr<Scan> writes_after(const Snapshot& snapshot, Position since,
 
 Result<std::unique_ptr<ChangeFeed>> ChangeFeed::open(const Snapshot& snapshot, Position since,
                                                      const Selection& selection) {
-  const Snapshot left = always_without_given_up_files(snapshot);
   const SnapshotParts& parts = snapshot.parts();
   if (!began_after_floor(parts, selection.series)) WEIR_TRY(check_floors(parts, since));
   if (parts.guard) WEIR_TRY(parts.guard->check_confirmed(selection));
-  WEIR_ASSIGN(const std::optional<SeriesName> expired, find_expired(left, since, selection));
+  WEIR_ASSIGN(const std::optional<SeriesName> expired, find_expired(snapshot, since, selection));
   if (expired) return has_expired(fmt::format("changes of '{} {}'", expired->key, expired->field));
-  return std::make_unique<MergedFeed>(left, since, selection);
+  return std::make_unique<MergedFeed>(snapshot, since, selection);
 }
 
 bool has_all_changes_after(const Snapshot& snapshot, Position since) {
@@ -301,12 +299,7 @@ bool has_all_changes_after(const Snapshot& snapshot, Position since) {
 }
 
 Result<Stride> stride_from(const Snapshot& snapshot, Position since, uint64_t rows) {
-  // An end before the break that gave a file up would need that file.
-  const auto is_lacked = [&](const ShownBreak& shown) {
-    return gives_up_files(shown) && since < shown.position;
-  };
-  if (!has_all_changes_after(snapshot, since) ||
-      std::ranges::any_of(snapshot.parts().breaks, is_lacked)) {
+  if (!has_all_changes_after(snapshot, since)) {
     return Stride{snapshot.position(), snapshot.registered()};
   }
   WEIR_ASSIGN(Stride stride, stride_of_writes(snapshot, since, rows));

@@ -114,7 +114,7 @@ Result<std::vector<Cover>> annexes_of(const SnapshotParts& parts,
                                       int64_t to_ns) {
   std::vector<Cover> found;
   for (const size_t index : pieces_outside(parts, covers)) {
-    const auto& [stored, era, given_up] = parts.pieces[index];
+    const auto& [stored, era] = parts.pieces[index];
     if (!has_annex(*stored.span) || plausible_until(stored.header().last.wall_ns) < from_ns)
       continue;
     const Result<OpenAnnex> annex = open_annex(*stored.span);

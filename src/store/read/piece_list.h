@@ -13,7 +13,6 @@ namespace weir::storage {
 struct Piece {
   Stored stored;
   size_t era = 0;
-  SpanPtr given_up;  // the span with its rows, if `stored` is read without them (given_up_files.h)
 };
 
 class PieceList {

@@ -7,7 +7,6 @@
 #include "base/wall.h"
 #include "span/delete_pattern.h"
 #include "store/read/erased_rows.h"
-#include "store/read/given_up_files.h"
 #include "store/read/listed_series.h"
 
 namespace weir {
@@ -47,12 +46,6 @@ class BoundaryFinder {
       return shown(view, view.floor);
     }
     if (wanted == piece->stored.range().last) return shown(view, piece->stored.header().last);
-    if (piece->given_up) {  // its ticks are lost too, and it can be cut anywhere
-      Boundary inside = piece->stored.header().last;
-      inside.position = wanted;
-      inside.hash = 0;
-      return shown(view, inside);
-    }
     if (loaded_ != &*piece) {
       WEIR_ASSIGN(boundaries_, all_boundaries(piece->stored));
       loaded_ = &*piece;
@@ -140,9 +133,8 @@ Result<SnapshotPtr> Snapshot::as_of(Position position) const {
     return refused("{} has not reached position {}", source(), position);
   }
   auto parts = std::make_shared<SnapshotParts>(*parts_);
+  WEIR_ASSIGN(parts->last, BoundaryFinder(*parts_).at_or_before(position));
   const size_t era = era_at(*parts, position);
-  need_files_again(std::span(parts->breaks).subspan(era), *parts);
-  WEIR_ASSIGN(parts->last, BoundaryFinder(*parts).at_or_before(position));
   parts->eras.resize(era + 1);
   parts->breaks.resize(era);
   const Position limit = parts->eras[era].limit = parts->last.position - parts->eras[era].offset;

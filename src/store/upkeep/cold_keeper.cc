@@ -4,7 +4,6 @@
 
 #include "base/log.h"
 #include "store/cold/cold_file.h"
-#include "store/read/given_up_files.h"
 #include "store/upkeep/cold_sweep.h"
 #include "store/upkeep/file_round.h"
 #include "store/upkeep/merger.h"
@@ -24,7 +23,6 @@ constexpr int kIdleSweepEvery = 6;
 // Files that stay damaged are checked again, in a tenth of the time.
 constexpr int kRestPerCheck = 10;
 constexpr int kFailedSweepsMax = 2;
-constexpr size_t kLostReportedMax = 256;
 // In one scrub period. With the default of a week, that is under 7 MB/s for each chain.
 constexpr double kPatrolBytesMax = 4e12;
 
@@ -49,7 +47,6 @@ void ColdKeeper::set_leave(ColdLeave leave) {
 
 void ColdKeeper::advance() {
   if (making_blanks_ == 0) make_blanks();
-  forget_what_was_given_up();
   const std::shared_ptr<ColdStore>& cold = context_.options.cold;
   if (!cold || !cold->outage().ok() || leave_.office.empty()) return;
   if (evicting_.is_free(now())) evict_next();
@@ -131,28 +128,10 @@ void ColdKeeper::evict_next() {
 
 // ---- Checking ----
 
-bool ColdKeeper::needs_its_object(const Stored& stored) const {
-  return stored.cold && !is_given_up(history_.breaks(), stored);
-}
-
 const Stored* ColdKeeper::stub_at(Place place) const {
   const Era::Entries& entries = history_.ingesters()[place.first]->era().entries();
   const auto found = entries.find(place.second);
-  return found != entries.end() && needs_its_object(found->second.stored) ? &found->second.stored
-                                                                          : nullptr;
-}
-
-void ColdKeeper::forget_what_was_given_up() {
-  std::erase_if(faults_, [this](const auto& fault) {
-    const auto [index, last] = fault.first;
-    SpanIngester& ingester = *history_.ingesters()[index];
-    const auto found = ingester.era().entries().find(last);
-    if (found == ingester.era().entries().end()) return false;
-    const Stored& stub = found->second.stored;
-    if (!is_given_up(history_.breaks(), stub)) return false;
-    ingester.change([&](Era& era) { era.set_object_lost(stub, false); });
-    return true;
-  });
+  return found != entries.end() && found->second.stored.cold ? &found->second.stored : nullptr;
 }
 
 void ColdKeeper::check(EraPosition file, ColdCheck depth) {
@@ -173,7 +152,7 @@ void ColdKeeper::patrol() {
   if (!leave_.sweeps || period == 0ns || total_bytes == 0) return;
   if (!patrolled_) patrolled_ = {random_place(history_), now()};
   auto& [last, last_at] = *patrolled_;
-  const auto is_stub = [this](const Stored& stored) { return needs_its_object(stored); };
+  const auto is_stub = [](const Stored& stored) { return stored.cold != nullptr; };
   while (const std::optional<EraPosition> next = file_after(history_, last, is_stub)) {
     const Place place(next->era, next->position);
     const double share = static_cast<double>(stub_at(place)->span->size_bytes()) /
@@ -286,17 +265,6 @@ std::vector<std::pair<Stored, bool>> ColdKeeper::stubs() const {
   return stubs;
 }
 
-// A stretch's rows are chosen by those of the others, and its copies would keep the old choice.
-std::map<Position, std::string> ColdKeeper::lost_objects() const {
-  std::map<Position, std::string> keys;
-  for (const auto& [place, fault] : faults_ | std::views::take(kLostReportedMax)) {
-    const Stored* stub = stub_at(place);
-    if (stub == nullptr || history_.bears_on_a_stretch(place.first, stub->range())) continue;
-    keys[history_.shown_end(place.first, place.second)] = stub->cold->object().key;
-  }
-  return keys;
-}
-
 // ---- Deleting ----
 
 uint64_t ColdKeeper::erasure_digest() const {
@@ -356,8 +324,7 @@ std::vector<Alarm> ColdKeeper::alarms() const {
          fmt::format("{} files of {} are missing or damaged in the cold store, such as {}",
                      faults_.size(), source, message_of(faults_.begin()->second.cause)),
          "Run `weir cold put-back FOLDER`, with a backup of this office or of a second one. Or "
-         "give the plant the resend code that `weir status` shows. If no copy is left, `weir "
-         "source new-lineage` gives those rows up."});
+         "give the plant the resend code that `weir status` shows."});
   }
   if (failed_sweeps_ > kFailedSweepsMax && context_.options.cold->outage().ok()) {
     alarms.push_back({"cold_delete_failed",

@@ -44,8 +44,6 @@ class ColdKeeper {
   uint64_t erasure_digest() const;
   // Each with whether its object is known to be missing or damaged.
   std::vector<std::pair<Stored, bool>> stubs() const;
-  // The keys of such objects that a break could give up, by the shown ends of their files.
-  std::map<Position, std::string> lost_objects() const;
   size_t lost_count() const { return faults_.size(); }
   std::vector<Alarm> alarms() const;
 
@@ -59,14 +57,11 @@ class ColdKeeper {
 
   Duration now() const { return context_.runtime.now(); }
   Lane lane(std::string_view name) const;
-  bool needs_its_object(const Stored& stored) const;
-  // Null unless it needs its object.
   const Stored* stub_at(Place place) const;
   std::optional<Place> next_to_evict();
   void make_blanks();
   void evict_next();
   void patrol();
-  void forget_what_was_given_up();
   void check_next();
   void note_fault(Place place, const Stored& stub, Fault fault);
   void sweep();

@@ -3,7 +3,6 @@
 #include "base/log.h"
 #include "span/annex.h"
 #include "store/cold/cold_store.h"
-#include "store/read/given_up_files.h"
 #include "store/write/merge_plan.h"
 
 namespace weir::storage {
@@ -199,7 +198,7 @@ void Merger::thin() {
     SpanIngester& ingester = *history_.ingesters()[era];
     for (const auto& [last, entry] : ingester.era().entries()) {
       // Nothing reads it, and the floors hide its expired rows if it comes back.
-      if (entry.object_lost || is_given_up(history_.breaks(), entry.stored)) continue;
+      if (entry.object_lost) continue;
       if (last > ingester.era().sealed().position() || entry.damaged) return;
       const auto floor = std::ranges::find_if(
           floors,
