@@ -132,7 +132,7 @@ def test_another_office_gives_the_same_bill_or_names_what_it_lacks(start_cluster
     assert {mark: total(node, "m", mark) for mark in bills} == bills
 
 
-def test_two_offices_behind_one_gateway_agree_on_a_bill(start_cluster):
+def test_two_offices_behind_one_gateway_agree_on_a_bill(start_cluster, tmp_path):
     site = start_cluster(options=["--second-office"])
     first, second = site.office[0], site.second_office[0]
     write(site, 0, readings("m", 0, 8))
@@ -140,7 +140,9 @@ def test_two_offices_behind_one_gateway_agree_on_a_bill(start_cluster):
     mark = mark_at(first)
     site.at_second_office().wait_current(site.substations[0])
     assert "weir sensors copy" in bill(second, "m", mark).text
+    wait_until(lambda: weir("backup", tmp_path / "second", *second.target), "a backup")
     weir("sensors", "copy", "--to", second.http, "--to-token", second.token, *first.target)
+    wait_until(lambda: "amendments_not_backed_up" in str(second.status()["alarms"]), "the alarm")
     assert total(second, "m", mark) == total(first, "m", mark) == [76800, "amended"]
 
 

@@ -176,7 +176,7 @@ Result<office::DirectoryCopy::Opened> safe_directory(const Host& host, const std
 void print_last_amendment(const office::Directory& backup) {
   std::string last = "no amendment";
   for (const AuditEvent& event : backup.audit) {
-    if (event.action == "amend") last = "the amendments up to " + format_wall(event.wall_ns);
+    if (office::may_amend(event)) last = "the amendments up to " + format_wall(event.wall_ns);
   }
   fmt::print(
       "The backup has {}. Unless a node has survived, repeat any later amendment or import of "

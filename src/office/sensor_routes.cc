@@ -94,8 +94,8 @@ Result<HttpResponse> take_history(const CatalogDesk& desk, const HttpRequest& re
   const std::string version = spell_version(newest_version(*theirs));
   std::string done = fmt::format("version {} is in force already", version);
   if (!edits.empty()) {
-    done = fmt::format("version {} is in force, after {} changes from another office", version,
-                       edits.size());
+    done = fmt::format("version {} is in force, after {} {}", version, edits.size(),
+                       kFromAnotherOffice);
     WEIR_ASSIGN(done, desk.commit(request, "sensors", done, std::move(edits), true));
   }
   return json_response(boost::json::object{{"done", done}});

@@ -74,9 +74,14 @@ Electorate Directory::electorate() const {
   return electorate;
 }
 
+bool may_amend(const AuditEvent& event) {
+  return event.action == "amend" ||
+         (event.action == "sensors" && event.detail.ends_with(kFromAnotherOffice));
+}
+
 const AuditEvent* Directory::amendment_not_backed_up() const {
   const auto later = audit | std::views::drop(backed_up.value_or(audit.size()));
-  const auto found = std::ranges::find(later, "amend", &AuditEvent::action);
+  const auto found = std::ranges::find_if(later, may_amend);
   return found == later.end() ? nullptr : &*found;
 }
 

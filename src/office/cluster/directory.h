@@ -185,6 +185,11 @@ struct Directory {
   void merge_access(const Access& other);
 };
 
+// How the audit event of `weir sensors copy` ends.
+inline constexpr std::string_view kFromAnotherOffice = "changes from another office";
+// Whether it is an amendment, or a copy of a catalog, which may have some.
+bool may_amend(const AuditEvent& event);
+
 // A change to one version of the directory. Each record replaces the one of its name.
 struct Patch {
   uint64_t based_on = 0;
