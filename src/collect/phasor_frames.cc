@@ -178,6 +178,7 @@ class LineWriter {
       measure(",freq=", (pmu_.nominal_hz * 1000 + take_signed(in_)) / 1000, 1e-3);
       measure(",rocof=", take_signed(in_) / 100, 1e-2);
     }
+    for (Measurement& one : measurements_) one.is_of_waveform = true;
     for (const auto& [name, factor, offset] : pmu_.analogs) {
       const double sent = pmu_.has_float_analogs ? take_float(in_) : take_analog();
       measure(name, static_cast<float>(offset == 0 ? sent * factor : sent * factor + offset),

@@ -87,7 +87,8 @@ struct StreamLayout {
 struct Measurement {
   uint32_t name = 0;  // a hash of the field's
   float value = 0;
-  float step = 0;  // how far its encoding may have rounded it
+  float step = 0;               // how far its encoding may have rounded it
+  bool is_of_waveform = false;  // unlike analog and digital inputs, which may come from elsewhere
 };
 
 // One PMU's part of a data frame that fits the layout. It must not outlive either.

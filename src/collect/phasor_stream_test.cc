@@ -303,6 +303,46 @@ TEST_F(PhasorStreamTest, ButNotIfItIsTheOneThatFroze) {
   EXPECT_THAT(saved, ElementsAre(Pair("a 60", 13), Pair("a 840", 15), Pair("a 841", 15)));
 }
 
+TEST_F(PhasorStreamTest, NorIfItMakesOneStepInTheSilence) {
+  for (int frame = 0; frame < 60; ++frame, wait(1)) {
+    const int volts = 840 + frame % 2;
+    if (frame < 40 || frame >= 50) send_by("first", {"a", volts});
+    send_by("second", {"a", frame < 30 ? volts : frame < 47 ? 60 : 61});
+  }
+  EXPECT_EQ(saved["a 840"] + saved["a 841"], 50);
+  EXPECT_EQ(saved["a 61"], 0);
+}
+
+TEST_F(PhasorStreamTest, ATakeoverLastsOnlyUntilTheFirstPathIsBack) {
+  for (const bool spare_freezes : {true, false}) {
+    start_again();
+    for (int frame = 0; frame < 100; ++frame, wait(1)) {
+      const int volts = 840 + frame % 2;
+      if (frame < 30 || frame >= 50) send_by("first", {"a", volts});
+      send_by("second", {"a", frame < 50 ? volts : spare_freezes ? 60 : 60 + frame % 2});
+    }
+    EXPECT_EQ(saved["a 840"] + saved["a 841"], 100);
+    EXPECT_LE(saved["a 60"] + saved["a 61"], 1);
+  }
+}
+
+TEST_F(PhasorStreamTest, AFirstPathThatStandsStillGivesWayAndStaysOut) {
+  for (int frame = 0; frame < 100; ++frame, wait(1)) {
+    const int volts = 840 + frame % 2;
+    send_by("first", {"a", frame < 30 ? volts : frame < 70 ? 60 : 61});
+    send_by("second", {"a", volts});
+  }
+  EXPECT_THAT(saved, ElementsAre(Pair("a 60", 6), Pair("a 840", 47), Pair("a 841", 48)));
+}
+
+TEST_F(PhasorStreamTest, AnErrorOnBothPathsDoesNotEndTheSoundOne) {
+  for (int frame = 0; frame < 20; ++frame, wait(1)) {
+    send_by("first", frame < 3 ? Device{"a"} : Device{"a", 60, 0, 0xC000});
+    send_by("second", frame == 10 ? Device{"a", 61, 0, 0x4000} : Device{"a"});
+  }
+  EXPECT_EQ(saved["a 840"], 19);
+}
+
 TEST_F(PhasorStreamTest, ADeadBusDoesNotMakeAPathOfANamesake) {
   for (int frame = 0; frame < 50; ++frame, wait(1)) {
     if (frame < 40) send_by("first", {"a", 0});

@@ -1,6 +1,7 @@
 #include "collect/pmu_register.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <ranges>
 
@@ -36,6 +37,41 @@ bool PmuRegister::Frame::has_time_of(const Frame& other) const {
   return time_ns == other.time_ns && is_in_leap_second == other.is_in_leap_second;
 }
 
+void PmuRegister::Path::note_change(const Frame& frame) {
+  uint64_t values = 0;
+  for (const Measurement& one : frame.measurements) {
+    if (one.is_of_waveform) values = values * 1'000'003 + std::bit_cast<uint32_t>(one.value);
+  }
+  changes <<= 1;
+  changes[0] = std::exchange(last_values, values) != values && !frame.is_in_error;
+}
+
+bool PmuRegister::Path::is_lively() const { return changes.count() >= changes.size() / 2; }
+
+// Of two paths that have come to differ, either may be the faulty one. So each frame decides anew:
+// one whose values change goes before one that is silent or stands still, and else the earlier.
+void PmuRegister::Pmu::choose_owner(const Frame& frame, bool is_owner_silent) {
+  Path& own = paths[frame.stream];
+  if (!frame.is_in_error && sound_owners == 0) {
+    // A stream that has had nothing but errors has no claim against a sound one.
+    owner = frame.stream;
+    if (own.kin == Kin::other) own.kin = Kin::unknown;
+  } else if (own.kin != Kin::other) {
+    if (owner == 0 || is_owner_silent) owner = frame.stream;
+  } else if (own.changes[0] && own.is_lively()) {
+    const auto rival = paths.find(owner);
+    const bool is_contested = !is_owner_silent && rival != paths.end();
+    if (own.rank < owner_rank || (own.is_proven && !(is_contested && rival->second.is_lively()))) {
+      if (is_contested) rival->second.kin = Kin::other;
+      own.kin = Kin::same;
+      owner = frame.stream;
+    }
+  }
+  if (owner != frame.stream) return;
+  if (!frame.is_in_error && own.rank == kUnranked) own.rank = sound_owners++;
+  owner_rank = own.rank;
+}
+
 // A time that a clock repeats says nothing of who measured.
 void PmuRegister::Pmu::judge(const Frame& known, const Frame& claimant) {
   if (!known.has_time_of(claimant) || !known.is_newest || !claimant.is_newest) return;
@@ -44,7 +80,7 @@ void PmuRegister::Pmu::judge(const Frame& known, const Frame& claimant) {
   Path& path = paths[claimant.stream];
   const Likeness likeness = compare(claimant.measurements, known.measurements);
   if (likeness.differs) {
-    if (path.kin == Kin::same && known.is_in_error != claimant.is_in_error) return;
+    if (path.kin == Kin::same && (known.is_in_error || claimant.is_in_error)) return;
     path.kin = Kin::other;
     path.agreements = 0;
   } else if (likeness.shared > 0 || known.hash == claimant.hash) {
@@ -116,17 +152,9 @@ void PmuRegister::write(const PmuBlock& block, uint64_t stream, Duration now, st
   Path& own = pmu.paths[stream];
   frame.is_newest = frame.time_ns > own.newest_ns;
   if (frame.is_newest) own.newest_ns = frame.time_ns;
-  // A stream that has had nothing but errors has no claim against a sound one.
-  if (!frame.is_in_error && !std::exchange(pmu.has_been_sound, true)) {
-    pmu.owner = stream;
-    if (own.kin == Kin::other) own.kin = Kin::unknown;
-  }
-  const Duration silence = now - pmu.owner_heard_at - Duration(block.period_ns());
-  // Of two paths that have come to differ, one has frozen or is in error. That may be this one.
-  const bool is_lively =
-      std::exchange(own.last_hash, frame.hash) != frame.hash && !frame.is_in_error;
-  if (silence > kOwnerSilenceMax && own.is_proven && is_lively) own.kin = Kin::same;
-  if (pmu.owner == 0 || (silence > kOwnerSilenceMax && own.kin != Kin::other)) pmu.owner = stream;
+  own.note_change(frame);
+  pmu.choose_owner(frame,
+                   now - pmu.owner_heard_at - Duration(block.period_ns()) > kOwnerSilenceMax);
   for (const Frame& earlier : pmu.written) pmu.judge(earlier, frame);
   if (pmu.owner == stream) {
     pmu.owner_heard_at = now;

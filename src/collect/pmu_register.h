@@ -5,6 +5,7 @@
 // written. A later stream's frames wait until that is known.
 #pragma once
 
+#include <bitset>
 #include <deque>
 #include <mutex>
 
@@ -27,6 +28,7 @@ class PmuRegister {
 
  private:
   enum class Kin : uint8_t { unknown, same, other };
+  static constexpr size_t kUnranked = SIZE_MAX;
 
   struct Frame {
     uint64_t time_ns = 0;
@@ -45,20 +47,27 @@ class PmuRegister {
     Kin kin = Kin::unknown;
     size_t agreements = 0;  // since it last differed
     uint64_t agreed_hash = 0;
-    uint64_t last_hash = 0;
-    bool is_proven = false;  // it has once agreed for too long to be another device
+    uint64_t last_values = 0;  // their hash
+    std::bitset<8> changes;    // which of its last frames were sound and had new values
+    size_t rank = kUnranked;   // by when it first was the owner with a sound frame
+    bool is_proven = false;    // it has once agreed for too long to be another device
     std::optional<uint64_t> newest_ns;
     std::deque<std::pair<Frame, std::string>> waiting;  // with their fields
+
+    void note_change(const Frame& frame);
+    bool is_lively() const;
   };
 
   struct Pmu {
     uint64_t owner = 0;
     Duration owner_heard_at{};
-    bool has_been_sound = false;     // on any stream
+    size_t owner_rank = kUnranked;
+    size_t sound_owners = 0;
     std::map<uint64_t, Path> paths;  // by stream
     std::deque<Frame> written;
     UsedTimes times;
 
+    void choose_owner(const Frame& frame, bool is_owner_silent);
     void judge(const Frame& known, const Frame& claimant);
   };
 

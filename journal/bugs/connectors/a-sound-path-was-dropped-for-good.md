@@ -9,6 +9,6 @@
 **On the way.** An independent test of the first fix found two new faults. A namesake in test mode was never told apart, and took over in a silence. And a sound frame's `valid` vouched for channels that only the frame in error had.
 Such a sound frame now gets the tag `repeat`. A third was that a spare path which had itself frozen took over, so only one whose values change does (`ButNotIfItIsTheOneThatFroze`).
 
-**Cost.** After such an unmarked freeze, the sound path's frames are dropped and counted until the first has been silent for a second.
+**Cost.** After such an unmarked freeze, about five of the sound path's frames are dropped and counted.
 
 **Tests.** `APathWhoseFramesAreInErrorCostsTheSoundOneNothing`, the three after it, and `AProvenPathTakesOverFromOneThatFrozeBeforeItDied`.
