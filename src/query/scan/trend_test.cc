@@ -45,6 +45,14 @@ struct History {
     return (next == values.end() ? kHorizonS : std::min(next->first, kHorizonS)) > sample + hold_s;
   }
 
+  // Within the hold of a good sample, which ran out.
+  bool is_in_lapsed_hold(int second) const {
+    const auto next = values.upper_bound(second);
+    if (next == values.begin()) return false;
+    const int sample = std::prev(next)->first;
+    return in_force(sample) && second < sample + hold_s && outlasts_hold(sample);
+  }
+
   // In the middle of this second.
   double on_line(int from, int second) const {
     const double held = values.at(from);
@@ -98,9 +106,11 @@ struct Checker final : PageSink {
     double covered = 0;
     double held = 0;
     double linear = 0;
+    bool lapses = false;
     for (int second = start; second < start + kBucketS; ++second) {
       const std::optional<int> from = history.in_force(second);
       samples += from == second ? 1 : 0;
+      lapses = lapses || history.is_in_lapsed_hold(second);
       if (!from || second >= kHorizonS || history.outlasts_hold(*from)) continue;
       covered += 1;
       held += history.values.at(*from);
@@ -109,6 +119,9 @@ struct Checker final : PageSink {
     EXPECT_EQ(cell(TrendScan::samples), samples) << start;
     EXPECT_NEAR(cell(TrendScan::coverage) * kBucketS, covered, 1e-9) << start;
     EXPECT_EQ(page.cells[TrendScan::mean].type[row] != kNullType, covered > 0) << start;
+    EXPECT_EQ(page.cells[TrendScan::mean_linear].type[row] != kNullType, covered > 0) << start;
+    EXPECT_EQ(page.cells[TrendScan::reason].type[row] != kNullType, lapses && covered == 0)
+        << start;
     EXPECT_NEAR(cell(TrendScan::mean) * covered, held, 1e-9) << start;
     EXPECT_NEAR(cell(TrendScan::mean_linear) * covered, linear, 1e-9) << start;
   }
