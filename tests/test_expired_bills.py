@@ -113,6 +113,19 @@ def test_a_trend_counts_no_sample_whose_bad_quality_has_expired(start_cluster):
     assert cluster.rows(trend) == [[None]]
 
 
+@known_bug("the type of a field expires with its rows")
+def test_an_expired_number_named_valid_withholds_nothing(start_cluster):
+    cluster = start_cluster(settings=SMALL_BUDGET | {"office.retention": "* valid=2s"})
+    plant = cluster.substations[0]
+    plant.write("\n".join(f"meter wh={500 * n}i,valid=0i {time}" for n, time in enumerate(EDGES)))
+    cluster.wait_current(plant)
+    left = "SELECT count(*) FROM samples WHERE field = 'valid'"
+    while_writing(cluster, lambda: cluster.rows(left) == [[0]], "expiry")
+    bill = f"SELECT total FROM energy_total({EDGES[0]}, {EDGES[-1]}{{}}) WHERE field = 'wh'"
+    assert cluster.rows(bill.format(", quality := 'wh', good := '*'")) == [[2000]]
+    expect(cluster.rows(bill.format("")) == [[2000]], "the total is withheld")
+
+
 def site_with_a_late_mark(start_cluster, field, good, bad):
     """Two keys lose a bad mark. Then `late` gets an older good one, and `own` one per sample."""
     cluster = start_cluster(settings=SMALL_BUDGET | {"office.retention": "3s"})
