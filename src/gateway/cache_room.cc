@@ -40,7 +40,7 @@ void drop(Chain& chain, const SpanId& span, Losses& losses) {
   for (const Courier& courier : chain.couriers()) {
     if (!courier.is_delivered(span)) losses[courier.office().name] += span.size_bytes;
   }
-  chain.cache().sealed.remove(span);
+  span.kind == SpanKind::live ? chain.cache().live.remove(span) : chain.cache().sealed.remove(span);
 }
 
 void expire(Chain& chain, Duration keep) {
@@ -92,6 +92,29 @@ uint64_t drop_oldest(Chains& chains, Worth worth, uint64_t bytes, Losses& losses
   return freed;
 }
 
+// The same for live spans, which stay where no sealed span takes their place. Gives only the bytes
+// that were on the disk.
+uint64_t drop_oldest_live(Chains& chains, Worth worth, uint64_t bytes, Losses& losses) {
+  std::multimap<Duration, std::pair<Chain*, SpanId>> victims;
+  for (auto& [source, chain] : chains) {
+    for (const auto& [span, entry] : chain.cache().live.spans()) {
+      // No mix has a live span in it, so a delivered one is of no use to the solver.
+      const bool goes = chain.is_delivered(span)
+                            ? worth == Worth::delivered
+                            : entry.place && worth == worth_of(chain, span, false, false);
+      if (goes) victims.insert({entry.came_at, {&chain, span}});
+    }
+  }
+  uint64_t freed = 0;
+  for (const auto& [chain, span] : victims | std::views::values) {
+    if (bytes == 0) break;
+    bytes -= std::min(bytes, span.size_bytes);
+    if (chain->cache().live.spans().at(span).place) freed += span.size_bytes;
+    drop(*chain, span, losses);
+  }
+  return freed;
+}
+
 // The replicas beside it take the oldest first, and the plant still repeats the newest.
 void drop_newest_waiting(Chain& chain, uint64_t waiting_bytes_max, Losses& losses) {
   chain.want_through(Position{UINT64_MAX});
@@ -114,10 +137,12 @@ void drop_newest_waiting(Chain& chain, uint64_t waiting_bytes_max, Losses& losse
 Losses make_room(Chains& chains, const EngineOptions& options, const DiskSpace& disk) {
   Losses losses;
   uint64_t cached = 0;
+  uint64_t unsaved = 0;
   uint64_t resent = 0;
   for (auto& [source, chain] : chains) {
     expire(chain, options.keep);
     cached += chain.cache().sealed.bytes() + chain.cache().live.disk_bytes();
+    if (!options.is_in_office()) unsaved += chain.cache().live.memory_bytes();
     resent += chain.resent_bytes();
     if (!options.is_in_office()) continue;
     const uint64_t disk_allows = is_nearly_full(disk) ? kWaitingBytesOnAFullDisk : UINT64_MAX;
@@ -128,10 +153,14 @@ Losses make_room(Chains& chains, const EngineOptions& options, const DiskSpace& 
     const uint64_t excess = std::max(counted - std::min(counted, options.cache_bytes_max),
                                      reserve - std::min(reserve, disk.free_bytes));
     if (excess > freed) freed += drop_oldest(chains, worth, excess - freed, losses);
+    if (excess > freed && !options.is_in_office())
+      freed += drop_oldest_live(chains, worth, excess - freed, losses);
   };
   // Whatever else needs the disk stops at the reserve, so delivered spans make way before that.
+  // Live spans that are still in memory would take the room at once, so they count here.
   const uint64_t reserve = reserve_of(disk);
-  free_up(Worth::delivered, cached, options.is_in_office() ? reserve : reserve + reserve / 2);
+  free_up(Worth::delivered, cached + unsaved,
+          options.is_in_office() ? reserve : reserve + reserve / 2 + unsaved);
   // A resend comes faster than a WAN takes it, into a cache that is full. It must not open the next
   // gap, so it may go beyond the bound.
   for (const Worth worth :

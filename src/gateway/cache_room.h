@@ -1,4 +1,4 @@
-// Which sealed spans leave the cache, and when (docs/operate/gateway.md). No I/O of its own.
+// Which spans leave the cache, and when (docs/operate/gateway.md). No I/O of its own.
 #pragma once
 
 #include "gateway/chain.h"

@@ -1,4 +1,6 @@
 // A backlog at a gateway must reach the office, whatever else goes on or fails meanwhile.
+#include <gtest/gtest-spi.h>
+
 #include "office/replica/replica.h"
 #include "office/test_gateway.h"
 #include "store/lineage/history.h"
@@ -253,6 +255,37 @@ TEST_F(ThroughASmallCache, TheResendAfterItHasOverflowedWorksTheFirstTime) {
   EXPECT_TRUE(comes_to_show(world_.plant().store().position(), 70s));
 }
 
+class ThroughATinyCache : public ThroughAGateway {
+ protected:
+  static constexpr uint64_t kCacheBytes = 200'000;  // less than the plant repeats
+
+  ThroughATinyCache() : ThroughAGateway({.cache_bytes_max = kCacheBytes}) {}
+
+  bool outgrows_its_bound() {
+    const gateway::Cache& cache = gateway_.chain().cache();
+    // Room is made once a second, and live spans are saved every two.
+    return world_.eventually(
+        [&] { return cache.sealed.bytes() + cache.live.disk_bytes() > kCacheBytes * 3 / 2; }, 60s);
+  }
+};
+
+TEST_F(ThroughATinyCache, DeliveredLiveSpansMakeWay) {
+  EXPECT_FALSE(outgrows_its_bound());
+  EXPECT_THAT(gateway_.alarm_codes(), IsEmpty());
+  EXPECT_TRUE(world_.catches_up());
+}
+
+TEST_F(ThroughAGateway, LiveSpansThatTheOfficeLacksMakeWayWithAnAlarm) {
+  fake::Disk& disk = gateway_.machine.disk;
+  disk.faults.capacity_bytes = 1'500'000;
+  disk.faults.full_under = "/data/cache/s01/solver/";
+  gateway_.wan().is_cut = true;
+  world_.run_for(100s);
+  EXPECT_GT(gateway_.chain().cache().live.disk_bytes(), 500'000);
+  EXPECT_TRUE(world_.eventually([&] { return !is_nearly_full(*disk.space("/data")); }, 20s));
+  EXPECT_THAT(gateway_.alarm_codes(), Contains("cache_full"));
+}
+
 TEST(BehindAGap, SpansThatPassThroughThePoolAreNotCalledLeftOut) {
   World world({.nodes = 1});
   world.link().divert = [&, next = size_t{0}](const SharedBytes& bytes) mutable {
@@ -271,14 +304,26 @@ TEST(BehindAGap, SpansThatPassThroughThePoolAreNotCalledLeftOut) {
   EXPECT_GT(world.chain().applied, Position{500});
 }
 
-TEST_F(ThroughAGateway, AResendIntoAFullDiskWorksTheFirstTime) {
-  gateway_.machine.disk.faults.capacity_bytes = 1'500'000;
-  gateway_.wan().is_cut = true;
-  world_.run_for(100s);
-  world_.plant().rows_per_tick = 4;
-  gateway_.wan().bytes_per_s = 60e3;
-  gateway_.wan().is_cut = false;
-  ASSERT_TRUE(world_.reaches(ChainState::halted));
+class AfterAGatewaysDiskOverflowed : public ThroughAGateway {
+ protected:
+  void SetUp() override {
+    gateway_.machine.disk.faults.capacity_bytes = 1'500'000;
+    gateway_.wan().is_cut = true;
+    world_.run_for(100s);
+    world_.plant().rows_per_tick = 4;
+    gateway_.wan().bytes_per_s = 60e3;
+    gateway_.wan().is_cut = false;
+    ASSERT_TRUE(world_.reaches(ChainState::halted));
+  }
+};
+
+TEST_F(AfterAGatewaysDiskOverflowed, KnownBugAResendAtFullRateOverflowsItAgain) {
+  world_.resend_what_alarms_ask_for();
+  const bool works_the_first_time = comes_to_show(world_.plant().store().position(), 90s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(works_the_first_time), "works_the_first_time");
+}
+
+TEST_F(AfterAGatewaysDiskOverflowed, AResendAtTheAdvisedRateWorksTheFirstTime) {
   // The gap is larger than the disk, so no gateway could take it at the diode's rate.
   const auto advice = [&] { return world_.chain().report.alarms.at(0); };
   ASSERT_TRUE(world_.eventually(

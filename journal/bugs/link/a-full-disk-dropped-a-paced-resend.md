@@ -15,4 +15,4 @@ So the test now gives the `--mbit` that the alarm advises. The alarm has that on
 
 **Cost.** A small spool has a few more files.
 
-**Test.** `ThroughAGateway.AResendIntoAFullDiskWorksTheFirstTime`.
+**Test.** `AfterAGatewaysDiskOverflowed.AResendAtTheAdvisedRateWorksTheFirstTime`.

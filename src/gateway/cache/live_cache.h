@@ -27,6 +27,7 @@ class LiveCache {
 
   const std::map<SpanId, Entry>& spans() const { return spans_; }
   uint64_t disk_bytes() const { return disk_bytes_; }
+  uint64_t memory_bytes() const { return memory_bytes_; }
   // Those that found no room on the disk, and then none in memory.
   uint64_t dropped_bytes() const { return dropped_bytes_; }
 
