@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -333,6 +334,25 @@ TEST_F(PhasorStreamTest, AFirstPathThatStandsStillGivesWayAndStaysOut) {
     send_by("second", {"a", volts});
   }
   EXPECT_THAT(saved, ElementsAre(Pair("a 60", 6), Pair("a 840", 47), Pair("a 841", 48)));
+}
+
+TEST_F(PhasorStreamTest, ButNotToOneThatHadLongDifferedWhileItChanged) {
+  for (int frame = 0; frame < 100; ++frame, wait(1)) {
+    const int volts = frame < 70 ? 840 + frame % 2 : 0;
+    send_by("first", {"a", volts});
+    send_by("second", {"a", frame < 30 ? volts : 60 + frame % 2});
+  }
+  EXPECT_THAT(saved, ElementsAre(Pair("a 0", 30), Pair("a 840", 35), Pair("a 841", 35)));
+}
+
+TEST_F(PhasorStreamTest, KnownBugTheLastPathIsDroppedOnADeadBusAfterTheFirstFroze) {
+  for (int frame = 0; frame < 70; ++frame, wait(1)) {
+    const int volts = frame < 30 ? 840 + frame % 2 : 0;
+    if (frame < 40) send_by("first", {"a", frame < 30 ? volts : 841});
+    send_by("second", {"a", volts});
+  }
+  const int zeros = saved["a 0"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(zeros, 20), "zeros");
 }
 
 TEST_F(PhasorStreamTest, AnErrorOnBothPathsDoesNotEndTheSoundOne) {

@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kFramesKept = 512;
 constexpr size_t kMeasuredFramesKept = 16;  // of a PMU that has one stream
 constexpr size_t kAgreementsToMend = 20;
+// A path that freezes stands still from the first difference on.
+constexpr size_t kStrayingsMax = 16;
 // A device that restarts may come back as another stream.
 constexpr Duration kOwnerSilenceMax = 1s;
 
@@ -61,9 +63,12 @@ void PmuRegister::Pmu::choose_owner(const Frame& frame, bool is_owner_silent) {
   } else if (own.changes[0] && own.is_lively()) {
     const auto rival = paths.find(owner);
     const bool is_contested = !is_owner_silent && rival != paths.end();
-    if (own.rank < owner_rank || (own.is_proven && !(is_contested && rival->second.is_lively()))) {
+    const bool yields =
+        is_contested && (rival->second.is_lively() || own.strayings > kStrayingsMax);
+    if (own.rank < owner_rank || (own.is_proven && !yields)) {
       if (is_contested) rival->second.kin = Kin::other;
       own.kin = Kin::same;
+      own.strayings = 0;
       owner = frame.stream;
     }
   }
@@ -83,11 +88,13 @@ void PmuRegister::Pmu::judge(const Frame& known, const Frame& claimant) {
     if (path.kin == Kin::same && (known.is_in_error || claimant.is_in_error)) return;
     path.kin = Kin::other;
     path.agreements = 0;
+    if (paths[known.stream].changes[0]) ++path.strayings;
   } else if (likeness.shared > 0 || known.hash == claimant.hash) {
     // Any two agree on a dead bus.
     if (std::exchange(path.agreed_hash, claimant.hash) != claimant.hash) ++path.agreements;
     if (path.kin == Kin::other && path.agreements < kAgreementsToMend) return;
     path.kin = paths[known.stream].kin = Kin::same;
+    path.strayings = 0;
     if (path.agreements >= kAgreementsToMend) path.is_proven = paths[known.stream].is_proven = true;
   }
 }

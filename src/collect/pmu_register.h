@@ -46,6 +46,7 @@ class PmuRegister {
   struct Path {
     Kin kin = Kin::unknown;
     size_t agreements = 0;  // since it last differed
+    size_t strayings = 0;   // frames since it last was kin that differed from a changing path's
     uint64_t agreed_hash = 0;
     uint64_t last_values = 0;  // their hash
     std::bitset<8> changes;    // which of its last frames were sound and had new values
