@@ -91,8 +91,8 @@ std::string describe(const std::vector<Admission>& runs) {
   texts.reserve(runs.size());
   for (const Admission& run : runs) {
     texts.push_back(fmt::format("positions {} to {}, last written at {}",
-                                run.facts.read_after() + 1, run.last.position,
-                                format_wall(run.last.wall_ns)));
+                                std::max(run.facts.new_after, run.facts.shared_through) + 1,
+                                run.last.position, format_wall(run.last.wall_ns)));
   }
   return fmt::format("{}", fmt::join(texts, "; "));
 }

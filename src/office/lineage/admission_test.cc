@@ -246,6 +246,10 @@ TEST_F(Admitting, ALaterRunGoesOnFromOneOfItsHistoryAcrossAGap) {
   for (const std::vector<SharedBytes>& lot : {first_lot, late}) {
     deliver(lot);
     world.run_for(15s);
+    const std::string listed = message_of(rule(world, "admit"));
+    const size_t first = listed.find("positions ");
+    const std::string start = listed.substr(first, listed.find(" to ", first) - first);
+    EXPECT_EQ(listed.find(start, first + 1), std::string::npos) << "runs share a start: " << listed;
     admit_all();
   }
   const std::vector<LineageBreak>& breaks = world.office("o1").replica("s01")->store().breaks();
