@@ -8,8 +8,9 @@
 
 **What failed.** At first any rival that was heard for 2 s counted as running. A test of that fix let the files trickle in. And any rival that was silent for 10 s counted as dead, so a running plant with a slow clock lost its corrections behind a diode that delivers in batches. The ruling now waits until it can tell.
 
-**Open.** Files that come at exactly their own pace cannot be told from those of a running plant with a slow clock.
+**Open.** Files that come at exactly their own pace cannot be told from those of a running plant with a slow clock. A later test showed that one stretch at that pace is enough, as when files first trickle and then come at once.
+It also showed that this fix takes a running plant with a slow clock for dead after a minute behind a growing queue. The fix stays, since `conflicts` lists that loss, and did not list the former one.
 
 **Cost.** A ruling on such a rival waits until that has kept pace for 2 s, or has been silent for 30 s. If its clock is slow and it has fallen silent, its writes lose to the old history's, and `conflicts` lists them.
 
-**Test.** `order_of_histories_test.cc`, which also keeps both open cases in view.
+**Test.** `order_of_histories_test.cc`, which also keeps the open cases in view.

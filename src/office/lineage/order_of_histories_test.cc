@@ -98,6 +98,18 @@ TEST_F(OrderOfHistories, APlantWithASlowClockIsNotTakenForDeadBetweenBatches) {
   EXPECT_FALSE(has_a_seam());
 }
 
+TEST_F(OrderOfHistories, KnownBugOneBehindAGrowingQueueSeemsToHaveRunBesideTheOldOne) {
+  world.run_for(3s);
+  lose_the_plant();
+  hold_up_files();
+  restore_with_a_clock_slow_by(1h);
+  world.run_for(35s);
+  deliver_within(70s);
+  ASSERT_TRUE(comes_to_be_ruled());
+  const bool overlaps = has_a_seam();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(overlaps), "overlaps");
+}
+
 TEST_F(OrderOfHistories, KnownBugOneThatHasFallenSilentSeemsToHaveRunBesideTheOldOne) {
   world.run_for(3s);
   lose_the_plant();
