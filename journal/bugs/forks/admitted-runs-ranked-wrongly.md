@@ -6,4 +6,5 @@
 - **Fix:** A seam knows the runs that it goes on from, also across a gap if their elections agree. Runs of one history are ordered by position. Conflicts are looked for without the runs that were admitted later.
 - **What failed:** The first fix held only for lots that a hash joins.
 - **Open:** A delete in the second lot still loses to the first lot's write, and `conflicts` lists it. A delete takes effect at one position, and no position lies after the first lot but before the rows of the chain's own history.
+  So does a later given-up gap's correction to an earlier gap that was admitted first, since the two part at different places. No fix has been tried for that. `Admitting.KnownBugALaterGapDoesNotGoOnFromAnEarlierOne` shows it.
 - **Test:** `AdmittedRuns.*`, `Admitting.ALaterRunGoesOnFromOneOfItsHistoryAcrossAGap` and `Admitting.RunsOfOneHistoryRankByPositionThoughItsClockWentBack`.

@@ -1,6 +1,7 @@
 // `admit` shows what a ruling has left out, and changes nothing that was shown before.
 #include <gtest/gtest-spi.h>
 
+#include "office/lineage/given_up.h"
 #include "office/lineage/test_held_data.h"
 #include "store/lineage/test_conflicts.h"
 
@@ -256,6 +257,58 @@ TEST_F(Admitting, ALaterRunGoesOnFromOneOfItsHistoryAcrossAGap) {
   const LineageBreak& later = breaks.at(breaks.size() - 2);
   ASSERT_GT(later.shared_era, 0);
   EXPECT_TRUE(breaks.at(later.shared_era - 1).admitted) << "or its corrections would lose";
+}
+
+TEST_F(Admitting, AnEarlierLotIsKeptThoughALaterOneIsShown) {
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(2s);
+  const Position heard = world.plant().store().position();
+  world.link().divert = [this](const SharedBytes& file) { late.push_back(file); };
+  world.run_for(3s);
+  const Table wanted = table_of(world.plant().store().snapshot());
+  world.run_for(1s);
+  const std::vector<SharedBytes> first_lot = std::exchange(late, {});
+  world.link().divert = [](const SharedBytes&) {};
+  world.run_for(40s);
+  hold_up_the_last_files(2s);
+  world.start_plant("s01", backup);
+  follow_the_new_plant();
+  world.run_for(10s);
+  deliver(late);
+  world.run_for(15s);
+  admit_all();
+  for (const NodeName& node : world.up()) world.restart(node);
+  world.run_for(3s);
+  EXPECT_FALSE(
+      given_up_in(world.office("o1").replica("s01")->store(), {heard, heard + 4}, false).empty())
+      << "or a span whose head is unknown would count as stored";
+  deliver(first_lot);
+  world.run_for(15s);
+  admit_all();
+  saved = wanted;
+  expect_each_replica_to_have(saved_after(heard));
+}
+
+TEST_F(Admitting, KnownBugALaterGapDoesNotGoOnFromAnEarlierOne) {
+  std::vector<std::vector<SharedBytes>> lots(2);
+  for (std::vector<SharedBytes>& lot : lots) {
+    world.link().divert = [&lot](const SharedBytes& file) { lot.push_back(file); };
+    world.run_for(40s);
+    world.link().divert = {};
+    ASSERT_TRUE(world.reaches(ChainState::halted));
+    ASSERT_TRUE(world.eventually([&] { return rule(world, "new-lineage", "needless-loss").ok(); }));
+    ASSERT_TRUE(world.catches_up());
+  }
+  for (const std::vector<SharedBytes>& lot : lots) {
+    deliver(lot);
+    world.run_for(15s);
+    ASSERT_TRUE(world.eventually([&] { return admit().ok(); }));
+    world.run_for(15s);
+  }
+  const std::vector<LineageBreak>& breaks = world.office("o1").replica("s01")->store().breaks();
+  const uint64_t era = breaks.at(breaks.size() - 2).shared_era;
+  const bool goes_on_from_a_run = era > 0 && breaks.at(era - 1).admitted;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(goes_on_from_a_run), "goes_on_from_a_run");
 }
 
 TEST_F(Admitting, KnownBugTicksLackANameThatAnotherRunHas) {

@@ -15,12 +15,16 @@ std::vector<Range> given_up_in(const OfficeStore& store, Range range, bool is_ow
   };
   for (size_t gap = history.first_kept_era(); gap < breaks.size(); ++gap) {
     const LineageBreak& facts = breaks[gap];
-    Range part{std::max(range.after, facts.old_last), std::min(range.last, facts.new_after)};
-    if (!storage::goes_on_past_a_gap(facts) || era_after(gap).floor().position() > facts.new_after)
+    // A run that was admitted far from its parting lacks what lies between.
+    const bool precedes_a_run = facts.admitted && !is_own;
+    if (!(precedes_a_run || storage::goes_on_past_a_gap(facts)) ||
+        era_after(gap).floor().position() > facts.new_after)
       continue;
+    const Position after = precedes_a_run ? facts.shared_through : facts.old_last;
+    Range part{std::max(range.after, after), std::min(range.last, facts.new_after)};
     if (is_own) part.last = std::min(part.last, history.shared_with_newest(gap + 1));
     bool is_shown = part.after >= part.last;
-    for (size_t later = gap + 1; later < breaks.size() && !is_shown; ++later) {
+    for (size_t later = precedes_a_run ? 0 : gap + 1; later < breaks.size() && !is_shown; ++later) {
       const Range read{breaks[later].new_after, era_after(later).read_through()};
       is_shown = (is_own || breaks[later].admitted) && read.covers(part);
     }

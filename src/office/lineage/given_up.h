@@ -1,4 +1,5 @@
-// Gaps that a ruling has given up. A span of one may yet come, and is then the last copy.
+// Gaps that a ruling has given up, or that lie before an admitted run.
+// A span of one may yet come, and is then the last copy.
 #pragma once
 
 #include "store/office_store.h"
