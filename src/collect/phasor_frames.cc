@@ -354,6 +354,14 @@ bool PmuBlock::is_filler() const {
          });
 }
 
+bool PmuBlock::shows_dead_bus() const {
+  ByteReader in(bytes_.substr(sizeof kChangeFlag));
+  return !pmu_.phasors.empty() &&
+         std::ranges::all_of(pmu_.phasors, [&](const PmuLayout::Phasor& phasor) {
+           return take_magnitude_and_angle(pmu_, phasor, in).first == 0;
+         });
+}
+
 // By the standard, a leap second bears the time of the next one, and is still pending. Some devices
 // repeat the month's last second instead, and say that the leap has occurred.
 bool PmuBlock::is_in_leap_second() const {

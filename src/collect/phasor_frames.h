@@ -108,6 +108,8 @@ class PmuBlock {
   bool is_in_leap_second() const;
   // Its status says not to use its values, which a concentrator may then have made up.
   bool is_in_error() const;
+  // It has phasors, and each has the magnitude zero.
+  bool shows_dead_bus() const;
 
   // Its line, from the end of the key on. A field that has no number is left out of both.
   std::string fields(std::vector<Measurement>& measurements) const;

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -345,14 +344,13 @@ TEST_F(PhasorStreamTest, ButNotToOneThatHadLongDifferedWhileItChanged) {
   EXPECT_THAT(saved, ElementsAre(Pair("a 0", 30), Pair("a 840", 35), Pair("a 841", 35)));
 }
 
-TEST_F(PhasorStreamTest, KnownBugTheLastPathIsDroppedOnADeadBusAfterTheFirstFroze) {
+TEST_F(PhasorStreamTest, TheLastPathIsSavedOnADeadBusAfterTheFirstFroze) {
   for (int frame = 0; frame < 70; ++frame, wait(1)) {
     const int volts = frame < 30 ? 840 + frame % 2 : 0;
     if (frame < 40) send_by("first", {"a", frame < 30 ? volts : 841});
     send_by("second", {"a", volts});
   }
-  const int zeros = saved["a 0"];
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(zeros, 20), "zeros");
+  EXPECT_GT(saved["a 0"], 20);
 }
 
 TEST_F(PhasorStreamTest, AnErrorOnBothPathsDoesNotEndTheSoundOne) {

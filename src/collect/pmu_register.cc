@@ -39,33 +39,54 @@ bool PmuRegister::Frame::has_time_of(const Frame& other) const {
   return time_ns == other.time_ns && is_in_leap_second == other.is_in_leap_second;
 }
 
-void PmuRegister::Path::note_change(const Frame& frame) {
-  uint64_t values = 0;
-  for (const Measurement& one : frame.measurements) {
-    if (one.is_of_waveform) values = values * 1'000'003 + std::bit_cast<uint32_t>(one.value);
-  }
-  changes <<= 1;
-  changes[0] = std::exchange(last_values, values) != values && !frame.is_in_error;
+void PmuRegister::LastChange::catch_up(const LastChange& other) {
+  of_waveform_ns = std::max(of_waveform_ns, other.of_waveform_ns);
+  of_any_value_ns = std::max(of_any_value_ns, other.of_any_value_ns);
 }
 
-bool PmuRegister::Path::is_lively() const { return changes.count() >= changes.size() / 2; }
+void PmuRegister::Path::note_change(const Frame& frame) {
+  uint64_t waveform = 0;
+  for (const Measurement& one : frame.measurements) {
+    if (one.is_of_waveform) waveform = waveform * 1'000'003 + std::bit_cast<uint32_t>(one.value);
+  }
+  changes <<= 1;
+  changes[0] = std::exchange(last_waveform, waveform) != waveform && !frame.is_in_error;
+  if (changes[0]) last_change.of_waveform_ns = frame.time_ns;
+  if (std::exchange(last_hash, frame.hash) != frame.hash)
+    last_change.of_any_value_ns = frame.time_ns;
+  shows_dead_bus = frame.shows_dead_bus && !frame.is_in_error;
+  if (shows_dead_bus) changes.reset();
+}
+
+// Zeros that have stood still while another path's values changed are frozen like any other.
+auto PmuRegister::Pmu::life_of(const Path& path) const -> Life {
+  if (path.changes.count() >= path.changes.size() / 2) return Life::live;
+  const bool is_current = path.last_change.of_waveform_ns >= last_change.of_waveform_ns &&
+                          path.last_change.of_any_value_ns >= last_change.of_any_value_ns;
+  return path.shows_dead_bus && is_current ? Life::dead_bus : Life::none;
+}
 
 // Of two paths that have come to differ, either may be the faulty one. So each frame decides anew:
-// one whose values change goes before one that is silent or stands still, and else the earlier.
+// one that shows life goes before one that is silent or shows less, and else the earlier.
 void PmuRegister::Pmu::choose_owner(const Frame& frame, bool is_owner_silent) {
   Path& own = paths[frame.stream];
+  const Life life = life_of(own);
+  const bool shows_life = life == Life::dead_bus || (life == Life::live && own.changes[0]);
+  if (shows_life && own.is_proven) last_change.catch_up(own.last_change);
   if (!frame.is_in_error && sound_owners == 0) {
     // A stream that has had nothing but errors has no claim against a sound one.
     owner = frame.stream;
     if (own.kin == Kin::other) own.kin = Kin::unknown;
   } else if (own.kin != Kin::other) {
     if (owner == 0 || is_owner_silent) owner = frame.stream;
-  } else if (own.changes[0] && own.is_lively()) {
+  } else if (shows_life) {
     const auto rival = paths.find(owner);
     const bool is_contested = !is_owner_silent && rival != paths.end();
+    // A bus that has just come back is not yet live on any path.
+    const bool is_early = is_contested && life == Life::dead_bus && rival->second.changes.any();
     const bool yields =
-        is_contested && (rival->second.is_lively() || own.strayings > kStrayingsMax);
-    if (own.rank < owner_rank || (own.is_proven && !yields)) {
+        is_contested && (life_of(rival->second) >= life || own.strayings > kStrayingsMax);
+    if (!is_early && (own.rank < owner_rank || (own.is_proven && !yields))) {
       if (is_contested) rival->second.kin = Kin::other;
       own.kin = Kin::same;
       own.strayings = 0;
@@ -151,8 +172,8 @@ std::optional<size_t> PmuRegister::place(Pmu& pmu, Frame frame, uint64_t period_
 }
 
 void PmuRegister::write(const PmuBlock& block, uint64_t stream, Duration now, std::string& lines) {
-  Frame frame{block.time_ns(), block.is_in_leap_second(), block.hash(), stream,
-              block.is_in_error()};
+  Frame frame{block.time_ns(), block.is_in_leap_second(), block.hash(),
+              stream,          block.is_in_error(),       block.shows_dead_bus()};
   std::string fields = block.fields(frame.measurements);
   const std::scoped_lock lock(mutex_);
   Pmu& pmu = pmus_[block.key()];
@@ -168,6 +189,7 @@ void PmuRegister::write(const PmuBlock& block, uint64_t stream, Duration now, st
     for (const Frame& earlier : pmu.written) pmu.judge(frame, earlier);
     for (const Path& path : pmu.paths | std::views::values) {
       for (const Frame& claimant : path.waiting | std::views::keys) pmu.judge(frame, claimant);
+      for (const Frame& claimant : path.dropped) pmu.judge(frame, claimant);
     }
   }
   own.waiting.emplace_back(std::move(frame), std::move(fields));
@@ -179,6 +201,8 @@ void PmuRegister::write(const PmuBlock& block, uint64_t stream, Duration now, st
       auto& [next, text] = path.waiting.front();
       if (!is_trusted) {
         losses.add(Loss::lines_of_namesakes);
+        path.dropped.push_back(std::move(next));
+        if (path.dropped.size() > kFramesKept) path.dropped.pop_front();
       } else if (const auto repeat = place(pmu, std::move(next), block.period_ns())) {
         lines += block.key();
         if (*repeat > 0) lines += fmt::format(",repeat={}", *repeat);

@@ -28,6 +28,9 @@ class PmuRegister {
 
  private:
   enum class Kin : uint8_t { unknown, same, other };
+  // How far a path's frames show that it still measures. Only a dead bus gives values that stand
+  // still, and those are zero.
+  enum class Life : uint8_t { none, dead_bus, live };
   static constexpr size_t kUnranked = SIZE_MAX;
 
   struct Frame {
@@ -36,6 +39,7 @@ class PmuRegister {
     uint64_t hash = 0;
     uint64_t stream = 0;
     bool is_in_error = false;
+    bool shows_dead_bus = false;
     bool is_newest = false;                 // of its stream, when it came
     std::vector<Measurement> measurements;  // kept only where another stream may need them
     size_t repeat = 0;
@@ -43,20 +47,31 @@ class PmuRegister {
     bool has_time_of(const Frame& other) const;
   };
 
+  // The times of the last frames that differed from those before.
+  struct LastChange {
+    uint64_t of_waveform_ns = 0;
+    uint64_t of_any_value_ns = 0;
+
+    void catch_up(const LastChange& other);
+  };
+
   struct Path {
     Kin kin = Kin::unknown;
     size_t agreements = 0;  // since it last differed
     size_t strayings = 0;   // frames since it last was kin that differed from a changing path's
     uint64_t agreed_hash = 0;
-    uint64_t last_values = 0;  // their hash
-    std::bitset<8> changes;    // which of its last frames were sound and had new values
-    size_t rank = kUnranked;   // by when it first was the owner with a sound frame
-    bool is_proven = false;    // it has once agreed for too long to be another device
+    uint64_t last_hash = 0;
+    uint64_t last_waveform = 0;  // its hash
+    LastChange last_change;
+    bool shows_dead_bus = false;  // in a sound frame
+    std::bitset<8> changes;       // which of its last frames were sound and had a new waveform
+    size_t rank = kUnranked;      // by when it first was the owner with a sound frame
+    bool is_proven = false;       // it has once agreed for too long to be another device
     std::optional<uint64_t> newest_ns;
     std::deque<std::pair<Frame, std::string>> waiting;  // with their fields
+    std::deque<Frame> dropped;  // the owner's frames of their times may be yet to come
 
     void note_change(const Frame& frame);
-    bool is_lively() const;
   };
 
   struct Pmu {
@@ -67,7 +82,9 @@ class PmuRegister {
     std::map<uint64_t, Path> paths;  // by stream
     std::deque<Frame> written;
     UsedTimes times;
+    LastChange last_change;  // on any proven path that showed life
 
+    Life life_of(const Path& path) const;
     void choose_owner(const Frame& frame, bool is_owner_silent);
     void judge(const Frame& known, const Frame& claimant);
   };

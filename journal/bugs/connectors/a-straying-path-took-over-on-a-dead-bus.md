@@ -4,5 +4,4 @@
 - **Showed as:** A spare path sent wrong values that changed, and was rightly dropped. Then the line tripped, and the spare's values were saved in place of the sound path's zeros.
 - **Cause:** A path whose values stand still was taken for frozen, though the two had begun to differ long before.
 - **Fix:** A path that has differed from a changing one in over 16 frames displaces none that still sends.
-- **Open:** If the first path freezes and dies while the bus is dead, the only path left is dropped until its phasors change. The collector counts those frames. No fix has been tried.
-- **Test:** `PhasorStreamTest.ButNotToOneThatHadLongDifferedWhileItChanged`, and `KnownBugTheLastPathIsDroppedOnADeadBusAfterTheFirstFroze` for what is open.
+- **Test:** `PhasorStreamTest.ButNotToOneThatHadLongDifferedWhileItChanged`.
