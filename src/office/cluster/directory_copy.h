@@ -32,6 +32,7 @@ class DirectoryCopy {
     Access left_out;
   };
 
+  static std::string path_in(const std::string& folder) { return folder + "/directory"; }
   // These block on the disk. `load` gives `seed` if the folder has no copy yet.
   static Result<Directory> load(FileSystem& fs, const std::string& folder, const Directory& seed);
   static Status save(FileSystem& fs, const std::string& folder, const Directory& directory);
