@@ -4,10 +4,8 @@ from test_office import alarm_codes
 from test_scoped_tokens import add
 
 from harness import wait_until, weir
-from harness.known import expect, known_bug
 
 
-@known_bug("a survivor that is one command behind the backup counts as diverged")
 def test_a_survivor_that_is_one_command_behind_catches_up(cluster, tmp_path):
     first, survivor = cluster.office[0], cluster.office[3]
     cluster.wait_current(cluster.substations[0])
@@ -28,6 +26,7 @@ def test_a_survivor_that_is_one_command_behind_catches_up(cluster, tmp_path):
     def outcome():
         if any("directory_diverged" in alarm_codes(node.status()) for node in cluster.office):
             return "diverged"
-        return survivor.rows("SELECT count(*) FROM audit WHERE detail LIKE 'added late%'") == [[1]]
+        answer = survivor.post("/sql", "SELECT count(*) FROM audit WHERE detail LIKE 'added late%'")
+        return answer.status == 200 and answer.json()["rows"] == [[1]]
 
-    expect(wait_until(outcome, "an outcome") != "diverged", "the survivor is only older")
+    assert wait_until(outcome, "an outcome") != "diverged", "the survivor is only older"

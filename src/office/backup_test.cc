@@ -230,6 +230,30 @@ TEST_F(OfficeBackupTest, ACopyOfTheDirectoryThatRelease040HasLeftBehindIsNotUsed
   EXPECT_THAT(faults(), testing::IsEmpty());
 }
 
+TEST_F(OfficeBackupTest, AVoterThatMissedTheLastCommandCatchesUpWithTheRestoredOnes) {
+  const NodeName survivor = world.replicas().back();
+  world.crash(survivor);
+  world.run_for(5s);
+  const OfficeCommand command{"token", {{"name", "late"}}, make_token("late", Role::read)->record};
+  ASSERT_EQ(world
+                .outcome_of<Result<std::string>>(
+                    [&](const auto& done) { world.any().run(command, done); })
+                .status(),
+            ok());
+  ASSERT_EQ(back_up(world), ok());
+  const std::vector<AuditEvent> audit = world.any().directory().audit;
+  restore();
+  world.start(survivor);
+  world.run_for(10s);
+  ASSERT_NO_FATAL_FAILURE(add_tokens(world, 1));
+  for (const NodeName& node : world.up()) {
+    const Directory& directory = world.office(node).directory();
+    ASSERT_THAT(directory.audit, testing::SizeIs(audit.size() + 1)) << node;
+    EXPECT_TRUE(std::equal(audit.begin(), audit.end(), directory.audit.begin())) << node;
+  }
+  EXPECT_TRUE(world.catches_up("s01"));
+}
+
 TEST_F(OfficeBackupTest, TheLossOfAChainsExtentIsAFault) {
   ASSERT_EQ(back_up(world), ok());
   ASSERT_EQ(volume.remove("/backup/chains/s01/extent"), ok());

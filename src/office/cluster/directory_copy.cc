@@ -248,6 +248,20 @@ void DirectoryCopy::settle_keep_list() {
   save_next();
 }
 
+// A restored copy keeps its lower version for as long as it can, so as to yield to a true one.
+void DirectoryCopy::watch_rivals() {
+  const Duration now = environment_.runtime.now();
+  if (peers_.rivals().empty()) without_rivals_at_ = now;
+  const bool has_listened = current_ || now - started_ >= Roster::kDownAfter;
+  if (kept_ || !has_listened || newest_.version != directory_.version ||
+      peers_.hears_of_later_copy() || !peers_.has_false_rival()) {
+    return;
+  }
+  newest_.version = newest_.audit.back().position.value;
+  must_save_ = true;
+  save_next();
+}
+
 std::optional<TimeRange> DirectoryCopy::read_clocks() {
   const int64_t own_ns = environment_.runtime.wall_ns();
   const std::optional<TimeRange> now = directory_.nodes.size() == 1
@@ -349,7 +363,8 @@ std::vector<Alarm> DirectoryCopy::alarms() const {
          "this machine is retired, switch it off. To begin an empty office, run `weir override` "
          "against each node that says this."});
   }
-  if (!peers_.rivals().empty()) alarms.push_back(rivals_alarm());
+  if (!peers_.rivals().empty() && environment_.runtime.now() - without_rivals_at_ >= kAlarmAfter)
+    alarms.push_back(rivals_alarm());
   if (!access_saved_.ok()) {
     alarms.push_back({"access_unsaved", message_of(access_saved_),
                       "A restore could bring back a revoked token or key. Let this node write "
@@ -382,6 +397,7 @@ void DirectoryCopy::tick() {
   if (!unread_.ok()) return mend_unread();
   current_ = !grown_ && (current_ || has_heard_enough());
   settle_keep_list();
+  watch_rivals();
   note_expiries();
   if (current_ && std::exchange(note_is_withheld_, false)) retry_at_ = started_;
   const Duration now = environment_.runtime.now();

@@ -94,6 +94,7 @@ class DirectoryCopy {
   bool has_heard_enough() const;
   bool is_outvoted() const;
   void settle_keep_list();
+  void watch_rivals();
   std::optional<TimeRange> read_clocks();
   void note_expiries();
   Alarm rivals_alarm() const;
@@ -130,6 +131,7 @@ class DirectoryCopy {
   bool excused_ = false;
   bool was_erased_ = false;
   Duration started_;
+  Duration without_rivals_at_ = started_;
   std::map<NodeName, Duration> sent_at_;  // of the present copy, or when it was first missed
 };
 

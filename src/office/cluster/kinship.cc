@@ -40,6 +40,7 @@ bool may_be_of_one_office(const Pedigree& one, const Pedigree& other) {
 Ancestry::Ancestry(const Directory& directory) {
   for (const AuditEvent& event : directory.audit) {
     digests_.push_back(checksum(wire::encode(event), digests_.back()));
+    last_event_version_ = event.position.value;
   }
   pedigree_ = {.version = directory.version,
                .origin = directory.access.origin,
@@ -60,6 +61,12 @@ std::optional<Kinship> Ancestry::kinship_with(const Pedigree& other) const {
   return is_prefix && (other.event_count == own.event_count || other.version < own.version)
              ? Kinship::kin
              : Kinship::parted;
+}
+
+bool Ancestry::only_seems_parted_from(const Pedigree& other) const {
+  return kinship_with(other) == Kinship::parted && other.version < last_event_version_ &&
+         other.event_count < pedigree_.event_count &&
+         digests_[other.event_count] == other.all_events;
 }
 
 Kinship kinship_of(const Directory& one, const Directory& other) {

@@ -33,9 +33,14 @@ class Ancestry {
   const Pedigree& pedigree() const { return pedigree_; }
   // Empty if the other is later in every way, so that only its holder can tell.
   std::optional<Kinship> kinship_with(const Pedigree& other) const;
+  // A restore lowers a copy's version, so an ancestor that lacks only the last command may have
+  // the same one or more. Whether `other` is such a copy. It counts as parted until this one is
+  // back at the version of its last event.
+  bool only_seems_parted_from(const Pedigree& other) const;
 
  private:
   Pedigree pedigree_;
+  uint64_t last_event_version_ = 0;
   std::vector<uint64_t> digests_{0};  // by count: of the first so many events
 };
 

@@ -35,6 +35,12 @@ std::set<NodeName> PeerCopies::rivals() const {
   return rivals;
 }
 
+bool PeerCopies::has_false_rival() const {
+  return std::ranges::any_of(rivals(), [this](const NodeName& node) {
+    return own_.only_seems_parted_from(entries_.at(node).copy.pedigree);
+  });
+}
+
 std::optional<NodeName> PeerCopies::one_with_unread_file() const {
   for (const auto& [node, entry] : entries_) {
     if (of(node) != nullptr && entry.copy.has_unread_file) return node;

@@ -52,6 +52,8 @@ class PeerCopies {
   std::set<NodeName> rivals() const;
   // Whether any node but a rival has one, be it a node that this one has never known.
   bool hears_of_later_copy() const;
+  // Whether a rival only seems to have parted from this copy (kinship.h).
+  bool has_false_rival() const;
   // One that is not silent, and cannot read its own copy.
   std::optional<NodeName> one_with_unread_file() const;
 
