@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kSettleLimit = 30s;
 constexpr Duration kHealLimit = 60s;
 constexpr Duration kLagPromised = 10s;
+constexpr Duration kLateRuling = 25s;
 constexpr Duration kSlowWorkMax = 5min;
 
 Budget budget_for(Run& run, Chain::Fate fate) {
@@ -33,7 +34,7 @@ Chain::Chain(Run& run, std::string source, Fate fate, Headquarters& office)
       fate_(fate),
       office_(office),
       budget_(budget_for(run, fate)),
-      shown_(plants_, fate == Fate::cloned || fate == Fate::supplanted) {
+      shown_(run, plants_, fate == Fate::cloned || fate == Fate::supplanted) {
   if (fate != Fate::within_budget || run.scale == Scale::cramped) census_.emplace(source_);
   const uint64_t seed = fate == Fate::resumed ? run.random() : 0;
   Run& own = fate == Fate::resumed ? run.branch(seed) : run;
@@ -325,7 +326,11 @@ void Chain::require_convergence() {
   waited_too_long_ = run_.now() > budget_.outage;
   std::optional<View> whole = settle_plant();
   if (!whole) return;
-  if (has_rival() && !break_allowed_) leave_one_plant();
+  if (has_rival() && !break_allowed_) {
+    leave_one_plant();
+    if (run_.story.with.contains("late ruling")) whole = write_before_a_ruling();
+    if (!whole) return;
+  }
   break_allowed_ = has_rival();
   const auto is_whole = [&](const View& view) { return shown_.has_all_of(view, *whole); };
   if (!office_comes_to(is_whole, kHealLimit)) {
@@ -380,6 +385,12 @@ void Chain::leave_one_plant() {
     plants_.front()->site().shut_down();
   }
   run_.run_for(kOperatorPatience);
+}
+
+std::optional<View> Chain::write_before_a_ruling() {
+  run_.mark("writes before a late ruling");
+  for (const Duration end = run_.now() + kLateRuling; run_.now() < end; run_.run_for(500ms)) work();
+  return settle_plant();
 }
 
 bool Chain::office_comes_to(const std::function<bool(const View&)>& wanted, Duration limit,

@@ -87,6 +87,7 @@ class Chain {
                        bool live = true, const NodeName& spared = {});
   void require_a_write_beside_a_slow_disk();
   void leave_one_plant();
+  std::optional<View> write_before_a_ruling();
   void fail(std::string_view what);
 
   // rulings.cc

@@ -10,6 +10,8 @@ namespace {
 
 // Ten seconds of log time, and a tick's worth.
 constexpr Duration kSeamMax = 11s;
+// The office allows two plants' clocks to differ by 2 s, and a tick adds to that.
+constexpr Duration kClearlyEarlier = 3s;
 
 std::optional<std::string> value_in(const View& view, const Cell& cell) {
   const auto found = view.cells.find(cell);
@@ -47,6 +49,15 @@ std::set<Cell> Ledger::touched(const View& before, const View& after) const {
     for (const auto& [cell, value] : request.effects) cells.insert(cell);
   }
   return cells;
+}
+
+std::map<Cell, Duration> Ledger::written_apart(const Ledger& other, const View& view) const {
+  std::map<Cell, Duration> times;
+  for (const auto& [id, request] : requests_) {
+    if (!view.requests.contains(id) || other.requests_.contains(id)) continue;
+    for (const auto& [cell, value] : request.effects) times[cell] = request.submitted_at;
+  }
+  return times;
 }
 
 Status Ledger::judge(const View& view, const Views& others, const Origin& origin) const {
@@ -104,13 +115,20 @@ Status Ledger::equals(const View& view, const View& plant, const Origin& origin)
 bool Ledger::may_yield(RequestId id, const Origin& origin) const {
   if (origin.within_seam && !origin.within_seam->contains(id)) return false;
   const Request& request = requests_.at(id);
-  if (request.doubted || origin.lacks_some || origin.ran_side_by_side) return true;
+  if (request.doubted || origin.lacks_some || request.submitted_at < origin.overlap.end)
+    return true;
   // One that was made after the parting, and saved, proves the two histories to differ.
   const auto ends_seam = [&](const auto& other) {
     return other.second.submitted_at > parted_at_ && other.second.saved_at < request.submitted_at &&
            other.second.log_time < request.log_time - kSeamMax;
   };
   return keeps_epoch_ && std::ranges::none_of(requests_, ends_seam);
+}
+
+bool Ledger::must_yield(RequestId id, const Cell& cell, const Origin& origin) const {
+  const auto written = origin.overlap.written_at.find(cell);
+  return written != origin.overlap.written_at.end() &&
+         requests_.at(id).saved_at < written->second - kClearlyEarlier;
 }
 
 Status Ledger::judge_step(const View& before, const View& after, const Origin& origin) const {
@@ -143,6 +161,12 @@ Status Ledger::judge_step(const View& before, const View& after, const Origin& o
     if (value == value_in(before, cell) && is_kept(after, origin, cell) &&
         std::ranges::all_of(requests, [&](RequestId id) { return may_yield(id, origin); })) {
       continue;
+    }
+    if (!requests.empty() && value != value_in(before, cell) &&
+        std::ranges::all_of(
+            requests, [&, &cell = cell](RequestId id) { return must_yield(id, cell, origin); })) {
+      return violation("P1: request {} undoes the other plant's later write of {} at time {}",
+                       requests.back(), cell.first, cell.second);
     }
     // A request may have come last unless it had its place before another was made.
     const auto explains = [&, &cell = cell](RequestId id) {

@@ -41,6 +41,13 @@ using Effects = std::map<Cell, std::optional<std::string>>;
 // Reads that must all be prefixes of one history.
 using Views = std::map<Position, View>;
 
+// Of two plants that ran side by side, one of which a ruling has ended.
+struct Overlap {
+  Duration end = Duration::min();  // a request that was made before this may lose to that one's
+  // When that one was last asked to change each cell. What was saved well before must lose.
+  std::map<Cell, Duration> written_at;
+};
+
 // What a reader's part of the history comes on top of. By default, it is the whole history.
 struct Origin {
   View base;                 // what was shown up to a lineage break
@@ -48,9 +55,9 @@ struct Origin {
   std::set<Cell> overruled;  // after a fork: what `base` changed after the parting
   // If known: all requests up to the end of the seam. No later one may rank below `base`.
   std::optional<std::set<RequestId>> within_seam;
-  bool ran_side_by_side = false;  // so any request of the seam may rank below `base`
-  bool lacks_some = false;        // `base` is past a lost stretch, which the new history may share
-  RequestId first = 0;            // earlier requests were not read
+  Overlap overlap;
+  bool lacks_some = false;  // `base` is past a lost stretch, which the new history may share
+  RequestId first = 0;      // earlier requests were not read
 };
 
 // A request takes its place in the history within this long, or never
@@ -69,8 +76,13 @@ class Ledger {
   // This history goes on without an election, so its first new requests may do so too.
   void keep_epoch() { keeps_epoch_ = true; }
   RequestId newest() const { return requests_.empty() ? 0 : requests_.rbegin()->first; }
+  Duration last_request_at() const {
+    return requests_.empty() ? 0s : requests_.rbegin()->second.submitted_at;
+  }
   // The cells of the requests that only `after` has.
   std::set<Cell> touched(const View& before, const View& after) const;
+  // When each cell was last written by a request that `view` has, and `other` never took.
+  std::map<Cell, Duration> written_apart(const Ledger& other, const View& view) const;
 
   // Whether `view` can be a prefix of the history, given that all of `others` are.
   Status judge(const View& view, const Views& others, const Origin& origin = {}) const;
@@ -96,6 +108,7 @@ class Ledger {
   };
 
   bool may_yield(RequestId id, const Origin& origin) const;
+  bool must_yield(RequestId id, const Cell& cell, const Origin& origin) const;
   Status judge_step(const View& before, const View& after, const Origin& origin) const;
 
   std::map<RequestId, Request> requests_;

@@ -72,6 +72,19 @@ TEST_F(LedgerTest, OnlyARequestThatWasOpenAtTheBackupMayYieldToTheOldHistory) {
   EXPECT_FALSE(ledger.judge(yielded, {}, {origin.base, false, {hot}, {{1, 2}}}).ok());
 }
 
+TEST_F(LedgerTest, OfTwoPlantsThatRanSideBySideTheLaterWriteWins) {
+  Origin origin{.base = {Position{2}, {1, 7}, {{hot, "7"}}}, .overruled = {hot}};
+  const auto admits_value = [&](const char* value) {
+    return ledger.judge({Position{5}, {1, 2, 7}, {{hot, value}}}, {}, origin).ok();
+  };
+  origin.overlap = {.end = 2s, .written_at = {{hot, 1s}}};
+  EXPECT_TRUE(admits_value("2"));
+  EXPECT_FALSE(admits_value("7"));
+  origin.overlap = {.end = 20s, .written_at = {{hot, 10s}}};
+  EXPECT_FALSE(admits_value("2"));
+  EXPECT_TRUE(admits_value("7"));
+}
+
 TEST_F(LedgerTest, ALostRangeIsOneStretch) {
   ledger.submitted(4, {}, 6s);
   ledger.saved(4, 7s);

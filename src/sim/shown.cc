@@ -2,7 +2,6 @@
 
 #include "sim/workload.h"
 #include "store/lineage/history.h"
-#include "store/lineage/parting.h"
 
 namespace weir::sim {
 namespace {
@@ -10,6 +9,8 @@ namespace {
 // A one-way link cannot see the least delay that it ever had: up to 1.5 s of transit, 1 s between
 // scans, and a pause of 3 s at either end.
 constexpr Duration kLagSlack = 9s;
+// The office dates a write by the same link, and allows the plants' clocks 2 s.
+constexpr Duration kDatingSlack = kLagSlack + 2s;
 
 }  // namespace
 
@@ -45,28 +46,44 @@ Status Shown::begin_lineage(const Snapshot& snapshot, const ShownBreak& shown) {
   log::debug(
       "the break at {} ends the old history at {}, and the new one shares {}; its seam ends by {}",
       shown.position, shown.facts.old_last, shown.facts.shared_through, shown.facts.stretch_end());
-  if (!shown.facts.seam) return ok();
-  if (storage::continues_a_seam(shown.facts)) {
+  // What a plant wrote beside the other ranks the same on both sides of a gap.
+  if (!is_fork && may_overlap_) {
     origin.overruled = earlier.overruled;
-    origin.ran_side_by_side = earlier.ran_side_by_side;
+    origin.overlap = earlier.overlap;
     origin.within_seam = earlier.within_seam;
-    return ok();
   }
+  if (!is_fork || !shown.facts.seam) return ok();
   const storage::EraView& parent = snapshot.parts().eras.at(shown.facts.shared_era);
   WEIR_ASSIGN(const SnapshotPtr then, snapshot.as_of(parent.shown(shown.facts.shared_through)));
   WEIR_ASSIGN(const View shared, view_of(*then));
   for (const auto& plant : plants_) origin.overruled.merge(plant->ledger().touched(shared, base));
-  origin.ran_side_by_side = shown.facts.seam->is_exact;
-  if (origin.ran_side_by_side && !may_overlap_ && snapshot.breaks().size() == 1) {
+  if (shown.facts.seam->is_exact && !may_overlap_ && snapshot.breaks().size() == 1) {
     return violation("P1: one history began after the other, and its seam lasts until the ruling");
   }
-  origin.ran_side_by_side |= may_overlap_ && shown.facts.seam->old_last_write;
+  if (may_overlap_) origin.overlap = overlap_with(base);
   // A read ends at a boundary, so this one has all of the open tick.
   const Views& reads = plants_.back()->views();
   if (const auto read = reads.lower_bound(shown.facts.seam->through); read != reads.end()) {
     origin.within_seam = read->second.requests;
   }
   return ok();
+}
+
+// By a ruling the first plant has been stopped. To date its last write, the office needs right
+// clocks and the other's spans, which a cramped or restored office may lack.
+Overlap Shown::overlap_with(const View& base) const {
+  Overlap overlap{.end = run_.now()};
+  if (!has_right_clocks()) return overlap;
+  const Ledger& old = plants_.front()->ledger();
+  overlap.written_at = old.written_apart(plants_.back()->ledger(), base);
+  if (run_.scale != Scale::cramped && !is_restored_)
+    overlap.end = std::min(overlap.end, old.last_request_at() + kDatingSlack);
+  return overlap;
+}
+
+bool Shown::has_right_clocks() const {
+  return std::ranges::none_of(plants_,
+                              [](const auto& one) { return one->site().has_wrong_clock(); });
 }
 
 Status Shown::record(const View& view) {
@@ -107,11 +124,9 @@ Status Shown::judge_again() const {
 
 Status Shown::judge_status(const View& view, const SourceStatus& status, Duration began) const {
   const Origin& origin = lineage_of(view).origin;
-  const bool clocks_right =
-      std::ranges::none_of(plants_, [](const auto& one) { return one->site().has_wrong_clock(); });
   return for_some_plant([&](const Substation& plant) -> Status {
     WEIR_TRY(judge(view, plant));
-    if (status.complete_through_ns && clocks_right) {
+    if (status.complete_through_ns && has_right_clocks()) {
       const Duration through(*status.complete_through_ns - fake::kWallOriginNs);
       WEIR_TRY(at(fmt::format("is called complete through {} s", to_seconds(through)),
                   plant.ledger().covers(view, through, origin)));

@@ -9,8 +9,8 @@ namespace weir::sim {
 class Shown {
  public:
   // The original plant and any rival, and whether the office may hear the two at once.
-  Shown(const std::vector<std::unique_ptr<Substation>>& plants, bool may_overlap)
-      : plants_(plants), may_overlap_(may_overlap) {}
+  Shown(const Run& run, const std::vector<std::unique_ptr<Substation>>& plants, bool may_overlap)
+      : run_(run), plants_(plants), may_overlap_(may_overlap) {}
 
   // What the snapshot shows; a violation if that breaks a promise, and `corrupt` for damage.
   Result<View> admit(const Snapshot& snapshot);
@@ -20,7 +20,10 @@ class Shown {
   Status judge_again() const;
 
   // The office has been restored, so it begins again from less.
-  void forget() { lineages_ = {{Position{}, {}}}; }
+  void forget() {
+    lineages_ = {{Position{}, {}}};
+    is_restored_ = true;
+  }
 
   // Whether an admitted read has everything of `plant`, a read of the newest plant.
   bool has_all_of(const View& view, const View& plant) const;
@@ -32,14 +35,18 @@ class Shown {
   };
 
   Status begin_lineage(const Snapshot& snapshot, const ShownBreak& shown);
+  Overlap overlap_with(const View& base) const;
+  bool has_right_clocks() const;
   Status record(const View& view);
   Status judge(const View& view, const Substation& plant) const;
   // With a rival, either history will do, but the office must keep to one.
   Status for_some_plant(const std::function<Status(const Substation&)>& check) const;
   const Lineage& lineage_of(const View& view) const;
 
+  const Run& run_;
   const std::vector<std::unique_ptr<Substation>>& plants_;
   bool may_overlap_;
+  bool is_restored_ = false;
   std::map<Position, Lineage> lineages_{{Position{}, {}}};  // by first shown position
 };
 

@@ -27,6 +27,8 @@ Chain::Fate random_second_history(Run& run) {
   static constexpr std::array kFates{Chain::Fate::restored, Chain::Fate::restored,
                                      Chain::Fate::rebuilt, Chain::Fate::cloned,
                                      Chain::Fate::supplanted};
+  if (run.story.with.contains("side by side"))
+    return run.chance(0.5) ? Chain::Fate::cloned : Chain::Fate::supplanted;
   return run.chooses("resumed", 0.4) ? Chain::Fate::resumed : run.pick(kFates);
 }
 
