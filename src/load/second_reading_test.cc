@@ -20,6 +20,10 @@ std::string under_draft_of(const std::string& first, const std::string& later) {
 }
 
 TEST(Draft, AsksBeforeItMakesNumbersOfWhatWereCodes) {
+  EXPECT_THAT(
+      under_draft_of("Time,kW,Status\n2024-06-13T10:00Z,1.5,00A2\n2024-06-13T11:00Z,2.5,00B3\n",
+                     "Time,kW,Status\n2024-07-13T10:00Z,1.5,00E2\n2024-07-13T11:00Z,2.5,0042\n"),
+      stops_at("was-text"));
   for (const std::string code : {"00E2", "0042", "1.10"}) {
     EXPECT_THAT(under_draft_of("time,kW,Status\n1700000000,1.5,00A2\n",
                                "time,kW,Status\n1700000001,1.5," + code + "\n"),

@@ -60,6 +60,25 @@ TEST_P(OfficeWideOutage, LosingANodeMeanwhileCostsLittle) {
   expect_all_whole_within(kSmallBudget.catch_up + 2s);
 }
 
+TEST(ShareDone, AReplicaThatRestartsHalfWayGoesOnFromItsPeers) {
+  World world({.nodes = 3, .budget = {.outage = 60s, .catch_up = 30s, .link_mbit = 1.5}});
+  world.plant().rows_per_tick = 400;
+  world.run_for(3s);
+  world.link().loss = 1;
+  world.run_for(55s);
+  world.link().loss = 0;
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o1"); };
+  const auto share_on = [&](const NodeName& node) {
+    const Replica* replica = world.office(node).replica("s01");
+    const auto catch_up = replica == nullptr ? std::nullopt : replica->report().chain.catch_up;
+    return catch_up ? catch_up->progress : 0;
+  };
+  ASSERT_TRUE(world.eventually([&] { return share_on("o1") > 0.4; }, 2min));
+  world.restart("o2");
+  ASSERT_TRUE(world.eventually([&] { return share_on("o2") > 0; }));
+  EXPECT_GT(share_on("o2"), 0.4);
+}
+
 // Whether an outage heals, if the link is back for that long only, while the nodes are cut off.
 bool heals_apart(size_t landing_nodes, Duration heard_for) {
   World world({.nodes = 3});

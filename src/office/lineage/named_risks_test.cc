@@ -180,7 +180,7 @@ TEST_F(NamedRisks, DeferredUploadsDoNotMakeARestoredPlantTheOldHistory) {
   world.plant().stalled_link = 0;
   world.run_for(1s);
   world.plant().stalled_link.reset();
-  world.run_for(5s);
+  world.run_for(4800ms);
   saved = test_store::table_of(world.plant().store().snapshot());
   world.run_for(200ms);
   world.plant().stop();

@@ -156,6 +156,13 @@ TEST(TimeLeft, AfterARestartHalfWayTheShareDoneGoesOnFromThePeers) {
   EXPECT_LT(progress, 0.7);
 }
 
+TEST(TimeLeft, KnownBugAfterARestartHalfWayWithNoPeerToAskTheShareDoneBeginsAnew) {
+  Stream rest = stream_after(1h, 1, false);
+  rest.steps.erase(rest.steps.begin(), rest.steps.begin() + std::ssize(rest.steps) / 2);
+  const double progress = forecasts_of(rest, 40 * rest.bytes_per_s()).at(2s).estimate.progress;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(progress, 0.4), "progress");
+}
+
 TEST(TimeLeft, KnownBugAfterARestartInAShortCatchUpItIsSeldomShown) {
   Stream rest = stream_after(30min, 1, false);
   const double bytes_per_s = 40 * rest.bytes_per_s();
