@@ -161,9 +161,13 @@ def test_a_late_mark_vouches_for_no_later_sample(start_cluster, field, good, bad
         assert cluster.rows(query) == [[None], [right]], query
 
 
-@known_bug("a named quality trusts a back-filled mark, though a later one has expired")
 def test_nor_does_it_for_raw_samples(start_cluster):
     cluster = site_with_a_late_mark(start_cluster, "valid", "true", "false")
     good = "FROM read_samples(quality := 'valid', good := 'true')"
     answer = cluster.office[0].post("/sql", good + " WHERE key = 'late' AND field = 'wh'")
-    expect(answer.status == 409 or answer.json()["rows"] == [], answer.text)
+    assert answer.status == 409 and "written late" in answer.text, answer.text
+    assert len(cluster.rows(good + " WHERE key = 'own' AND field = 'wh'")) == len(EDGES)
+    every = good.replace("'true'", "'*'")
+    assert len(cluster.rows(every + " WHERE key = 'late' AND field = 'wh'")) == len(EDGES)
+    values = f"values_at({EDGES[1]}, quality := 'valid', good := 'true') WHERE field = 'wh'"
+    assert cluster.rows(f"SELECT value FROM {values} ORDER BY key") == [[None], [500]]

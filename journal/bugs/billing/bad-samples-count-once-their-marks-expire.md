@@ -11,7 +11,7 @@ A bucket in which such a sample counts has no means and no extremes, and its `re
 
 **What was rejected.** Leaving those samples out would empty the trend without a word. Refusing the query would let one sensor stop a report of thousands.
 
-**Open.** `read_samples` and `values_at` still trust a back-filled mark of a `quality` that the query names. They have no column for a reason, so they would have to refuse, or drop sound samples without a word. Neither was tried. `test_nor_does_it_for_raw_samples` shows it.
+`read_samples` and `values_at` were [mended later](../retention/a-late-mark-vouched-for-raw-samples.md).
 
 **Cost.** A key whose only "good" has expired has no trend until its next mark. A renamed sensor of another source costs one more request for each of its marks.
 

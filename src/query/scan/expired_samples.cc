@@ -1,9 +1,14 @@
 #include "query/scan/expired_samples.h"
 
+#include "base/wall.h"
 #include "query/sensors/joined_rows.h"
 
 namespace weir {
 namespace {
+
+// A live row is stamped a little before it is written, and so seems back-filled just before it
+// expires.
+constexpr Duration kEdgeOfRetention = 1min;
 
 // Gives the times of one series, in order.
 class Times {
@@ -55,6 +60,37 @@ Result<std::optional<int64_t>> last_unmarked_ns(const Snapshot& snapshot, const 
     if (mark_ns > expired_ns && mark_ns <= time_ns) return last_ns;
     if (mark_ns != time_ns) last_ns = time_ns;
   }
+}
+
+Result<std::optional<TimeBounds>> samples_in_doubt(const Snapshot& snapshot, Selection samples,
+                                                   SeriesId mark, int64_t first_mark_ns,
+                                                   PageBuilder& out) {
+  WEIR_ASSIGN(const std::optional<int64_t> expired_ns,
+              samples_expired_until_ns(snapshot, mark, Needed::row, INT64_MIN));
+  if (first_mark_ns > expired_ns || first_mark_ns > samples.to_ns) return std::nullopt;
+  samples.from_ns = std::max(samples.from_ns, first_mark_ns);
+  WEIR_ASSIGN(const auto last_ns, last_unmarked_ns(snapshot, samples, mark, *expired_ns, out));
+  if (!last_ns) return std::nullopt;
+  const int64_t edge_ns = add_saturating(*expired_ns, -kEdgeOfRetention.count());
+  WEIR_ASSIGN(const auto early_ns, last_unmarked_ns(snapshot, samples, mark, edge_ns, out));
+  if (!early_ns) return TimeBounds{edge_ns + 1, *last_ns};
+  const SeriesView name = snapshot.catalog().name(mark);
+  return refused(
+      "a row of '{} {}' was written late and later ones may have expired, so it cannot tell "
+      "whether the samples up to {} were good. Leave that time out, write the quality with each "
+      "sample, or ask a site that keeps it longer",
+      name.key, name.field, format_wall(*last_ns));
+}
+
+Result<bool> has_all_marks(const Snapshot& snapshot, const Selection& one, SeriesId mark,
+                           int64_t first_mark_ns, PageBuilder& out) {
+  WEIR_ASSIGN(const std::optional<int64_t> expired_ns,
+              samples_expired_until_ns(snapshot, mark, Needed::row, INT64_MIN));
+  if (first_mark_ns > expired_ns) return true;
+  WEIR_ASSIGN(const Rows in_force, snapshot.newest({.series = {mark}, .to_ns = one.from_ns}));
+  WEIR_TRY(out.pulse());
+  return in_force.size() > 0 &&
+         (in_force.time_ns[0] > expired_ns || in_force.time_ns[0] == one.to_ns);
 }
 
 Status send_expiry(const Snapshot& snapshot, const Selection& selection, Needed needed,

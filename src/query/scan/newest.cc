@@ -1,5 +1,6 @@
 #include "query/scan/newest.h"
 
+#include "query/scan/expired_samples.h"
 #include "query/scan/sibling_fields.h"
 #include "span/rows.h"
 #include "store/read/expired_series.h"
@@ -48,8 +49,15 @@ Status add_valueless_rows(std::map<SeriesId, int64_t>& passed_over, SeriesId end
   return ok();
 }
 
-bool stays_good(SiblingCursor quality, int64_t from_ns, int64_t to_ns) {
-  return quality.state_at(from_ns) == kGoodQuality && quality.step(to_ns) == nullptr;
+Result<bool> stays_good(const Snapshot& snapshot, const SiblingFields& qualities,
+                        const QualityFilter& filter, const Selection& one, PageBuilder& out) {
+  const SeriesId series = one.series.front();
+  SiblingCursor quality = qualities.of(series);
+  const int64_t first_ns = add_saturating(quality.same_until(), 1);
+  if (quality.state_at(one.from_ns) != kGoodQuality || quality.step(one.to_ns) != nullptr)
+    return false;
+  if (filter.good == "*") return true;
+  return has_all_marks(snapshot, one, qualities.sibling_of.at(series), first_ns, out);
 }
 
 }  // namespace
@@ -81,8 +89,11 @@ Status scan(const Snapshot& snapshot, const Selection& selection, const NewestSc
       }
       const auto later = passed_over.extract(rows.series[row]);
       WEIR_TRY(add_valueless_rows(passed_over, rows.series[row], out));
-      const bool good = !kind.quality ||
-                        stays_good(qualities.of(rows.series[row]), rows.time_ns[row], part.to_ns);
+      bool good = true;
+      if (kind.quality) {
+        const Selection one{{rows.series[row]}, rows.time_ns[row], part.to_ns};
+        WEIR_ASSIGN(good, stays_good(snapshot, qualities, *kind.quality, one, out));
+      }
       // Later samples than a back-filled one may have expired.
       const bool is_last =
           rows.time_ns[row] == kind.instant_ns ||

@@ -7,6 +7,7 @@
 #include <map>
 #include <tuple>
 
+#include "query/scan/expired_samples.h"
 #include "query/scan/joined_scan.h"
 #include "query/scan/scan_scope.h"
 #include "query/scan/sibling_fields.h"
@@ -30,6 +31,19 @@ Status scan(const Snapshot& snapshot, const Selection& selection, const SampleSc
     return ok();
   }
   WEIR_ASSIGN(const SiblingFields qualities, std::move(read));
+  absl::flat_hash_map<SeriesId, TimeBounds> doubts;
+  for (const auto& [one, mark] : qualities.sibling_of) {
+    if (kind.quality->good == "*") break;
+    WEIR_ASSIGN(const std::optional<TimeBounds> times,
+                samples_in_doubt(snapshot, {{one}, selection.from_ns, selection.to_ns}, mark,
+                                 add_saturating(qualities.of(one).same_until(), 1), out));
+    if (times) doubts[one] = *times;
+  }
+  const auto is_in_doubt = [&](SeriesId one, int64_t time_ns) {
+    const auto times = doubts.find(one);
+    return times != doubts.end() && time_ns >= times->second.from_ns &&
+           time_ns <= times->second.to_ns;
+  };
   const auto samples = snapshot.scan(selection);
   std::optional<SeriesId> series;
   SiblingCursor quality;
@@ -39,6 +53,7 @@ Status scan(const Snapshot& snapshot, const Selection& selection, const SampleSc
     for (size_t row = 0; row < rows.size(); ++row) {
       if (series != rows.series[row]) quality = qualities.of(series.emplace(rows.series[row]));
       if (quality.state_at(rows.time_ns[row]) != kGoodQuality) continue;
+      if (is_in_doubt(*series, rows.time_ns[row])) continue;
       WEIR_TRY(out.begin_row(*series, rows.time_ns[row]));
       out.end_row({out.value(rows, row)});
     }
