@@ -4,13 +4,12 @@
 #include <duckdb/common/types/decimal.hpp>
 #include <duckdb/execution/partition_info.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
-#include <duckdb/transaction/meta_transaction.hpp>
 #include <ranges>
 
-#include "query/scan/joined_scan.h"
 #include "query/scan/parts.h"
 #include "sql/tables/cells.h"
 #include "sql/tables/query.h"
+#include "sql/tables/scan_requests.h"
 
 namespace weir {
 namespace {
@@ -97,99 +96,6 @@ uint32_t wanted_cells(const ScanUse& use, const std::vector<column_t>& column_id
   return wanted;
 }
 
-int64_t statement_time_ns(ClientContext& context) {
-  return MetaTransaction::Get(context).start_timestamp.value * 1000;
-}
-
-ScanRequest request_for(const Query& query, const ScanUse& use, Selection selection) {
-  ScanRequest request{.selection = std::move(selection),
-                      .kind = use.kind.value_or(SampleScan{}),
-                      .may_be_cut = use.may_be_cut && query.threads() > 1,
-                      .scope = query.scope()};
-  if (heeds_sensors(request.kind)) {
-    request.sensors = use.mark ? use.mark->sensors : query.sensors();
-    request.sensors_are_past = request.sensors != query.sensors();
-    if (request.sensors_are_past) request.present_sensors = query.sensors();
-  } else if (!request.scope.patterns.empty() && quality_given(request.kind)) {
-    request.sensors = query.sensors();  // which may declare that field
-  }
-  return request;
-}
-
-Status add_others(Query& query, const ScanUse& use, const std::string& source,
-                  ScanRequest& request) {
-  std::vector<std::string> others = query.linked_to(source, request.sensors);
-  std::erase_if(others,
-                [&](const auto& other) { return use.mark && !use.mark->entries.contains(other); });
-  if (use.mark) {
-    for (const std::string& name : query.all_linked(request.sensors)) {
-      const auto entry = use.mark->entries.find(name);
-      if (entry == use.mark->entries.end() || std::ranges::count(others, name) > 0) continue;
-      const Delivered& marked = entry->second.delivered;
-      request.marked_others.push_back(
-          {{name}, marked.as_of, marked.registered, {}, marked.history});
-      request.marked_others.back().complete_ns = marked.complete_through_ns;
-    }
-  }
-  if (others.empty()) return ok();
-  for (const SourceView* view : query.pin(others)) {
-    const PinReply& facts = view->snapshot->facts();
-    WEIR_ASSIGN(const SourceLocation* location, query.location_of(view->snapshot->source()));
-    ScanRequest aimed{.as_of = facts.position, .registered = facts.registered};
-    if (use.mark) WEIR_TRY(aim_at(use.mark->entries.at(location->source), *location, facts, aimed));
-    const Delivered delivered = use.mark ? use.mark->entries.at(location->source).delivered
-                                         : delivered_now(facts.status, 0);
-    const int64_t through_ns =
-        delivered.is_retired ? INT64_MAX : delivered.complete_through_ns.value_or(INT64_MIN);
-    request.others.push_back({*location, aimed.as_of, aimed.registered, aimed.erasure,
-                              aimed.history, !facts.breaks.empty(), through_ns, aimed.complete_ns});
-  }
-  return ok();
-}
-
-// Every source is asked to fit, even one without a matching series: those may be yet to arrive.
-Result<ScanRequest> plan_source(ClientContext& context, const ScanUse& use, const Filters& filters,
-                                const NamedView& view) {
-  const PinReply& facts = view.snapshot->facts();
-  const std::string& source = view.snapshot->source();
-  Query& query = Query::of(context);
-  ScanRequest request =
-      request_for(query, use, filters.select(context, *view.names, view.series_count()));
-  const MarkEntry* marked = use.mark ? &use.mark->entries.at(source) : nullptr;
-  if (marked != nullptr) {
-    WEIR_TRY(aim_at(*marked, *query.take(query.location_of(source)), facts, request));
-  }
-  if (follows_aliases(request.kind) && !request.selection.series.empty())
-    WEIR_TRY(add_others(query, use, source, request));
-  if (use.since) request.kind = changes_since(*use.since, source);
-  if (!use.kind) {  // a replica leaves them out of a scan
-    std::erase_if(request.selection.series,
-                  [&](SeriesId id) { return std::ranges::binary_search(view.absent, id); });
-  }
-  WEIR_TRY(fit_to_delivery(marked != nullptr
-                               ? marked->delivered
-                               : delivered_now(facts.status, statement_time_ns(context)),
-                           request.kind, request.selection));
-  return request;
-}
-
-// What `plan_source` will probably give, apart from the fit, if that is little and can be told
-// before the pin.
-std::optional<ScanRequest> foresee(ClientContext& context, const ScanUse& use,
-                                   const Filters& filters, NameTable* known) {
-  const std::optional<Selection> range = filters.time_range();
-  if (!use.kind || use.mark || use.since || !range) return {};
-  ScanRequest request = request_for(Query::of(context), use, *range);
-  if (follows_aliases(request.kind) && Query::of(context).has_links(request.sensors)) return {};
-  const NameMatch match = filters.name_match();
-  if (match.is_indexed() && filters.match_is_exact()) return request;
-  if (known == nullptr || match.keys) return {};
-  request.selection = filters.select(context, *known, known->size());
-  const size_t count = request.selection.series.size();
-  if (count == 0 || count > PinRequest::kEarlySeriesMax) return {};
-  return request;
-}
-
 // The replicas can work side by side for a single reader, and an aggregate of a few thousand rows
 // takes DuckDB longer to share out among threads and put together than to compute.
 void ask_ahead_if_small(SharedScan& shared, size_t threads) {
@@ -232,34 +138,6 @@ void share_out(Part whole, const ScanUse& use, size_t sources, SharedScan& share
   }
 }
 
-// A source that a mark does not name was enrolled after it.
-std::vector<std::string> sources_to_read(ClientContext& context, const ScanUse& use,
-                                         const Filters& filters) {
-  Query& query = Query::of(context);
-  const auto named_by = [&](const Mark& given) {
-    const Mark mark = given.within(query.scope());
-    const auto names = std::views::keys(mark.entries);
-    std::vector<std::string> marked = filters.select_sources(context, {names.begin(), names.end()});
-    for (const std::string& source : marked) query.take(query.location_of(source));
-    return marked;
-  };
-  for (const std::string& source : named_by(use.since.value_or(Mark()))) {
-    if (!use.mark || use.mark->entries.contains(source)) continue;
-    query.fail(invalid("changes: since names {}, and until does not", source));
-  }
-  return use.mark ? named_by(*use.mark) : filters.select_sources(context, query.source_names());
-}
-
-// A mark and a bill can be refused for what a source has not delivered. A join must not spare a
-// source that check: its other side may lack the source for the very same reason, unless the
-// statement itself lists that side's rows.
-bool checks_each_source(const ScanUse& use) {
-  if (use.joins_only_constants) return false;
-  return use.mark || use.since ||
-         (use.kind && (std::holds_alternative<EnergyScan>(*use.kind) ||
-                       std::holds_alternative<EnergyTotalScan>(*use.kind)));
-}
-
 size_t threads_for(const ScanUse& use, size_t threads) {
   const size_t edges = use.kind ? bucket_edges_of(*use.kind) : 0;
   return std::clamp<size_t>(kBucketEdgesAtOnce / (edges + 1), 1, threads);
@@ -286,8 +164,7 @@ unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
   std::vector<LogicalType> types;
   std::ranges::transform(use.columns, std::back_inserter(types), type_of);
   filters.absorb_hints(input, types);
-  const std::vector<std::string> sources =
-      sources_to_read(context, use, checks_each_source(use) ? use.filters : filters);
+  const std::vector<std::string> sources = sources_to_read(context, use, filters);
 
   auto shared = make_uniq<SharedScan>();
   shared->threads_max = threads_for(use, query.threads());
