@@ -13,6 +13,9 @@ An independent review found a possible fix in two cases. Both were tried, and on
 - **Tried and dropped.** A total was withheld if its meter had no `rests` and was read less often than hourly. That removed the 54 wrong totals of [the census](../../declared-standstills.md), and all 65 right ones of its sound meters that are read every six hours.
   Those get their bills back only by a declaration, and with that the frozen ones are billed again too: 86 wrongly. No declaration can say that a collector never freezes. So the change moves the wrong totals, and stops every invoice of a daily meter at the upgrade.
   Nor is an hour a true border: at any polling period, a shorter freeze repeats no reading. The error is at most one period's energy, and the next bill makes up for it.
+- **No other fix is possible for a freeze between two polls.** Take the readings of any sound meter that is polled, and raise the site's load before one poll while lowering it by as much after. If the collector's value froze just before that extra load and thawed
+  before the next poll, it stores the very same readings, and the total up to that poll is too low. So every sound series has a faulty twin, at any polling period. A rule that gives no such wrong total gives no total at all.
+  Only more evidence tells them apart: a quality field, or the meter's own time on each reading.
 - **Fixed.** No mean rests on [a hold that has run out](../trends/a-dead-sensor-had-a-mean-for-its-hold.md).
 - A freeze within a declared `rests` stays believed, since the user vouched for it. The census has about 200 such wrong totals, and `suggest` drafts the values that the user vouches for.
 - Samples that fast clocks stamped cannot be moved back, since nothing recorded when the clocks went wrong, or by how much at each moment. They are saved samples, so only a user may delete them.

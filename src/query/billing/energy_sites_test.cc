@@ -78,6 +78,28 @@ TEST(EnergySites, KnownBugAFreezeBetweenRarePollsGivesAWrongTotal) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(plain.wrong, 0), "plain.wrong");
 }
 
+// So a sound site that took just the differences of those readings stores the same, and never rests
+// at an edge.
+TEST(EnergySites, NoSuchTotalRestsOnARepeatedReading) {
+  const Register& kind = *std::ranges::max_element(kRegisters, {}, &Register::poll);
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    for (size_t event = 0; event < kEventNames.size(); ++event) {
+      for (int load = 0; load < kLoads; ++load) {
+        const Site site(seed, kind, static_cast<Load>(load), static_cast<Event>(event));
+        if (bill(site, site.metering()).amount.value_or(site.taken()) == site.taken()) continue;
+        const auto readings = site.samples().writes;
+        for (const int edge : {kStart, kStop}) {
+          const auto at =
+              std::ranges::find(readings, edge * kMinuteNs, &test_store::Write::time_ns);
+          ASSERT_NE(at, readings.end());
+          EXPECT_TRUE(at[-1].bits < at->bits && (at + 1 == readings.end() || at->bits < at[1].bits))
+              << seed << ' ' << kEventNames[event] << ' ' << kLoadNames[load];
+        }
+      }
+    }
+  }
+}
+
 TEST(EnergySites, ABoilerWhosePollsComeBeforeARefreshIsBilled) {
   for (uint64_t seed = 0; seed < 4; ++seed) {
     const Site site(seed, {.name = "early", .poll = 10, .refresh = 15}, Load::boiler, Event::none);
