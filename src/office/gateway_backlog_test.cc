@@ -104,7 +104,7 @@ TEST_F(ThroughAGateway, SaysWhyItsOldestSpanReachesNoNode) {
   EXPECT_TRUE(world_.eventually([&] { return gateway_.alarm_codes().empty(); }));
 }
 
-class WithABadSectorInTheCache : public ThroughAGateway,
+class WithABadSectorInTheCache : public ThroughAGatewayWithoutATail,
                                  public testing::WithParamInterface<const char*> {
  protected:
   // The file of the oldest waiting span cannot be read, until it has been removed.
@@ -229,9 +229,9 @@ TEST_F(ThroughAGateway, HeadsThatListManyElectionsDoNotOverfillAThinWan) {
   }
 }
 
-class ThroughASmallCache : public ThroughAGateway {
+class ThroughASmallCache : public ThroughAGatewayWithoutATail {
  protected:
-  ThroughASmallCache() : ThroughAGateway({.cache_bytes_max = 1'000'000}) {}
+  ThroughASmallCache() : ThroughAGatewayWithoutATail({.cache_bytes_max = 1'000'000}) {}
 };
 
 TEST_F(ThroughASmallCache, TheResendAfterItHasOverflowedWorksTheFirstTime) {
@@ -275,7 +275,7 @@ TEST_F(ThroughATinyCache, DeliveredLiveSpansMakeWay) {
   EXPECT_TRUE(world_.catches_up());
 }
 
-TEST_F(ThroughAGateway, LiveSpansThatTheOfficeLacksMakeWayWithAnAlarm) {
+TEST_F(ThroughAGatewayWithoutATail, LiveSpansThatTheOfficeLacksMakeWayWithAnAlarm) {
   fake::Disk& disk = gateway_.machine.disk;
   disk.faults.capacity_bytes = 1'500'000;
   disk.faults.full_under = "/data/cache/s01/solver/";
@@ -304,7 +304,7 @@ TEST(BehindAGap, SpansThatPassThroughThePoolAreNotCalledLeftOut) {
   EXPECT_GT(world.chain().applied, Position{500});
 }
 
-class AfterAGatewaysDiskOverflowed : public ThroughAGateway {
+class AfterAGatewaysDiskOverflowed : public ThroughAGatewayWithoutATail {
  protected:
   void SetUp() override {
     gateway_.machine.disk.faults.capacity_bytes = 1'500'000;

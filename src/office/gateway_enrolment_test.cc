@@ -5,7 +5,7 @@ namespace {
 
 using testing::Contains;
 
-class GatewayOfARestoredOffice : public ThroughAGateway {
+class GatewayOfARestoredOffice : public ThroughAGatewayWithoutATail {
  protected:
   GatewayOfARestoredOffice() { gateway_.take_files_of("s09"); }
 

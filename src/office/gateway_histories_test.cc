@@ -9,7 +9,7 @@ namespace {
 
 using testing::Contains;
 
-class TwoHistoriesInACache : public ThroughAGateway {
+class TwoHistoriesInACache : public ThroughAGatewayWithoutATail {
  protected:
   // The plant goes on for a while, and is then restored to now.
   void restore_plant(bool seals_its_end = true) {

@@ -50,7 +50,7 @@ TEST_F(ThroughAGateway, AnOfficeThatWasDownForTenBudgetsNeedsNoResend) {
   EXPECT_TRUE(comes_to_show(written));
 }
 
-TEST_F(ThroughAGateway, PowerCutsWhileTheOfficeIsDownLoseNothing) {
+TEST_F(ThroughAGatewayWithoutATail, PowerCutsWhileTheOfficeIsDownLoseNothing) {
   stop_office_for(0s);
   for (int cut = 0; cut < 30; ++cut) {
     world_.run_for(3s + world_.scheduler.below(2000) * 1ms);
@@ -228,7 +228,7 @@ TEST_F(ThroughAGateway, SpansThatWereSpoiltOnTheirWayAreSoonPutAgain) {
   EXPECT_TRUE(comes_to_show(written, 5s));
 }
 
-TEST_F(ThroughAGateway, FilesOfASourceThatWasEnrolledWhileTheWanWasDownAreKept) {
+TEST_F(ThroughAGatewayWithoutATail, FilesOfASourceThatWasEnrolledWhileTheWanWasDownAreKept) {
   gateway_.wan().is_cut = true;
   gateway_.take_files_of("s09");
   world_.run_for(5s);
@@ -270,7 +270,7 @@ TEST_F(ThroughAGateway, AProofThatRotsInTheCacheIsTakenAgainFromTheRepeats) {
   EXPECT_EQ(gateway_.chain().couriers().front().last_refusal(), ok());
 }
 
-TEST_F(ThroughAGateway, SpansWhoseSyncHasFailedAreWrittenAnew) {
+TEST_F(ThroughAGatewayWithoutATail, SpansWhoseSyncHasFailedAreWrittenAnew) {
   stop_office_for(0s);
   gateway_.machine.disk.faults.sync_failure = 1;
   world_.run_for(3 * kSmallBudget.outage);
@@ -288,7 +288,7 @@ TEST_F(ThroughAGateway, SpansWhoseSyncHasFailedAreWrittenAnew) {
   EXPECT_EQ(gateway_.chain().cache().sealed.bytes(), cached);
 }
 
-TEST_F(ThroughAGateway, AnEmptyOneThatReachesNoOfficeKeepsTheFilesAndSaysSo) {
+TEST_F(ThroughAGatewayWithoutATail, AnEmptyOneThatReachesNoOfficeKeepsTheFilesAndSaysSo) {
   gateway_.wan().is_cut = true;
   gateway_.crash();
   gateway_.machine.disk.restore({});

@@ -121,4 +121,11 @@ class ThroughAGateway : public testing::Test {
   TestGateway gateway_;
 };
 
+// What is older than the window then comes only from the gateway, or by a resend.
+class ThroughAGatewayWithoutATail : public ThroughAGateway {
+ protected:
+  explicit ThroughAGatewayWithoutATail(const gateway::GatewayOptions& options = {})
+      : ThroughAGateway(options, {.nodes = 3, .budget = kWithoutATail}) {}
+};
+
 }  // namespace weir::office

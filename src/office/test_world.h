@@ -8,7 +8,9 @@
 
 namespace weir::office {
 
-inline constexpr Budget kSmallBudget{.outage = 20s, .catch_up = 4s, .outages = 1};
+inline constexpr Budget kSmallBudget{.outage = 20s, .catch_up = 4s};
+// For a test that needs a gap to last. By default, the repeats go on for several budgets.
+inline constexpr Budget kWithoutATail{.outage = 20s, .catch_up = 4s, .outages = 1};
 
 // The arguments of new-lineage or dismiss-fork.
 inline const std::map<std::string, std::string> kRuling = {{"source", "s01"},

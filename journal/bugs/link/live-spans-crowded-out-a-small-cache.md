@@ -17,4 +17,4 @@ A disk that overflows now loses live spans that used to wait in its reserve and 
 
 **Still open.** A resend at the diode's full rate overflows a disk that is smaller than the gap, since nothing can slow the plant but the operator: `AfterAGatewaysDiskOverflowed.KnownBugAResendAtFullRateOverflowsItAgain`.
 
-**Tests.** `ThroughATinyCache.DeliveredLiveSpansMakeWay` and `ThroughAGateway.LiveSpansThatTheOfficeLacksMakeWayWithAnAlarm`.
+**Tests.** `ThroughATinyCache.DeliveredLiveSpansMakeWay` and `ThroughAGatewayWithoutATail.LiveSpansThatTheOfficeLacksMakeWayWithAnAlarm`.

@@ -43,7 +43,7 @@ uint64_t deferred_bytes(World& world, const NodeName& node) {
 
 TEST(DeferredUploads, ACutLongerThanTheBudgetLosesNothing) {
   for (const NodeName node : {"o1", "o4", "o6"}) {
-    World world({});
+    World world({.budget = kWithoutATail});
     world.link().loss = 0.02;
     deliver_to_cut_off(world, node);
     world.run_for(kSmallBudget.outage);
@@ -59,7 +59,7 @@ TEST(DeferredUploads, ACutLongerThanTheBudgetLosesNothing) {
 }
 
 TEST(DeferredUploads, AnOutageOfTheLinkDuringTheCutHealsFromWhatWasKept) {
-  World world({});
+  World world({.budget = kWithoutATail});
   deliver_to_cut_off(world, "o6");
   world.run_for(5s);
   world.link().loss = 1;
@@ -165,7 +165,7 @@ TEST(DeferredUploads, KnownBugTheyDoIfItsWallClockStoodStillToo) {
 }
 
 TEST(DeferredUploads, UnderAKeyAddedMeanwhileAreTakenIn) {
-  World world({});
+  World world({.budget = kWithoutATail});
   world.run_for(3s);
   ASSERT_EQ(world.run("revoke-key", kKey).status(), ok());
   world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o5"); };

@@ -222,7 +222,7 @@ TEST(Landing, AFileThatCannotBeOpenedOrRemovedRaisesAnAlarm) {
 }
 
 TEST(Landing, APileLongerThanTheBudgetIsWorkedOffBehindNewFiles) {
-  World world({.office = kWithLanding});
+  World world({.office = kWithLanding, .budget = kWithoutATail});
   world.run_for(1s);
   size_t files = 0;
   world.link().divert = [&](const SharedBytes& file) {
@@ -246,7 +246,7 @@ TEST(Landing, APileLongerThanTheBudgetIsWorkedOffBehindNewFiles) {
 }
 
 TEST(Landing, APausedChainsPileHoldsUpNoOtherChains) {
-  World world({.office = kWithLanding});
+  World world({.office = kWithLanding, .budget = kWithoutATail});
   world.run_for(2s);
   // A new chain takes nothing until most nodes have saved its enrolment.
   for (const char* node : {"o3", "o4", "o5", "o6"})

@@ -41,14 +41,14 @@ void fill_disks(World& world) {
 }
 
 TEST(NoRoom, AnImportThatNoReplicaCanKeepFailsAndSaysWhy) {
-  World world({.office = {.chain = {.spool_bytes_max = 1000}}});
+  World world({.office = {.chain = {.spool_bytes_max = 1000}}, .budget = kWithoutATail});
   const Status imported = import_file(world, halt_and_export(world));
   EXPECT_TRUE(absl::IsUnavailable(imported)) << imported;
   EXPECT_THAT(message_of(imported), testing::HasSubstr("office.spool_max"));
 }
 
 TEST(Import, AForkedChainKeepsItForTheRuling) {
-  World world({});
+  World world({.budget = kWithoutATail});
   const SharedBytes gap = halt_and_export(world);
   world.plant().stop();
   world.start_plant("s01");
@@ -61,7 +61,7 @@ TEST(Import, AForkedChainKeepsItForTheRuling) {
 }
 
 TEST(Import, AnExportFromBeyondWhereARulingEndedItsHistoryIsRefused) {
-  World world({});
+  World world({.budget = kWithoutATail});
   const SharedBytes gap = halt_and_export(world);
   world.plant().stop();
   world.start_plant("s01");
@@ -74,7 +74,7 @@ TEST(Import, AnExportFromBeyondWhereARulingEndedItsHistoryIsRefused) {
 }
 
 TEST(NoRoom, OneReplicaWithRoomIsEnoughForAnImport) {
-  World world({});
+  World world({.budget = kWithoutATail});
   const SharedBytes gap = halt_and_export(world);
   const Position gap_end = world.chain().report.gaps.at(0).last;
   for (const char* node : {"o1", "o2"}) world.machine(node).disk.faults.full_under = "/data/c";
@@ -107,7 +107,7 @@ TEST(NoRoom, PacketsWaitWhereTheyLandedUntilAReplicaHasRoom) {
 }
 
 TEST(NoRoom, AFullDiskKeepsTheSpansBeyondAGapAndTakesTheGapOnceItHasRoom) {
-  World world({});
+  World world({.budget = kWithoutATail});
   const SharedBytes gap = halt_and_export(world);
   world.link().loss = 1;
   world.run_for(3s);
@@ -125,7 +125,7 @@ TEST(NoRoom, AFullDiskKeepsTheSpansBeyondAGapAndTakesTheGapOnceItHasRoom) {
 }
 
 TEST(NoRoom, SpansBeyondAGapStayIfTheDiskHasRoomAgain) {
-  World world({});
+  World world({.budget = kWithoutATail});
   const SharedBytes gap = halt_and_export(world);
   world.link().loss = 1;
   world.run_for(3s);
@@ -143,18 +143,17 @@ TEST(NoRoom, SpansBeyondAGapStayIfTheDiskHasRoomAgain) {
 // The backlog has about 90 kB. Its old shards cross with young ones riding on them, and the node
 // drops those young ones for room.
 TEST(NoRoom, ABacklogHealsWithRoomForOnlyAPartOfIt) {
-  for (const uint64_t room : {40'000, 15'000}) {
+  for (const auto& [room, limit] : std::map<uint64_t, Duration>{{15'000, 90s}, {40'000, 30s}}) {
     World world(
         {.nodes = 3,
-         .office = {.chain = {.store = {.held_bytes_max = 10'000}, .spool_bytes_max = room}},
-         .budget = {.outage = kSmallBudget.outage, .catch_up = kSmallBudget.catch_up}});
+         .office = {.chain = {.store = {.held_bytes_max = 10'000}, .spool_bytes_max = room}}});
     world.plant().rows_per_tick = 40;
     world.run_for(3s);
     world.link().divert = [](const SharedBytes&) {};
     world.run_for(kSmallBudget.outage - 2s);
     world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o1"); };
     const Position written = world.plant().store().position();
-    EXPECT_TRUE(world.eventually([&] { return world.chain().applied >= written; }, 90s)) << room;
+    EXPECT_TRUE(world.eventually([&] { return world.chain().applied >= written; }, limit)) << room;
     EXPECT_TRUE(world.catches_up()) << room;
     EXPECT_TRUE(world.reaches(ChainState::live)) << room;
   }

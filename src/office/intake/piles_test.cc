@@ -19,7 +19,7 @@ std::vector<std::string> landed(World& world) {
 }
 
 TEST(Pile, OfDeferredUploadsHealsItsOutagesLongAfterTheWindowHasMovedOn) {
-  World world({});
+  World world({.budget = kWithoutATail});
   world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o6"); };
   world.run_for(5s);
   const std::vector<NodeName> replicas = world.replicas();

@@ -58,7 +58,7 @@ class FastPlant : public testing::Test {
     }
   }
 
-  World world{{.nodes = 3}};
+  World world{{.nodes = 3, .budget = kWithoutATail}};
 };
 
 TEST_F(FastPlant, ARestartAddsNoPowerCutThatFollowedTheGap) {

@@ -113,7 +113,7 @@ TEST_P(TwoDiodes, AStalledOneKeepsNoBacklogOfWhatTheOtherHasFinishedRepeating) {
 
 TEST_P(TwoDiodes, AResendGoesThroughWhicheverWorks) {
   loss = {1, 1};
-  world.run_for(90s);
+  world.run_for(150s);
   loss[good] = 0;
   ASSERT_TRUE(world.reaches(ChainState::halted));
   world.resend_what_alarms_ask_for();

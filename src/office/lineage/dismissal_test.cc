@@ -77,7 +77,7 @@ class PartedInAGap : public testing::Test {
       EXPECT_EQ(world.read_on(node).value().snapshot->last(), plant->store().applied());
   }
 
-  World world{{.nodes = 3}};
+  World world{{.nodes = 3, .budget = kWithoutATail}};
   std::map<NodeName, std::vector<NodeName>> lands_on;
   TestPlant* original = nullptr;
   TestPlant* clone = nullptr;

@@ -19,7 +19,7 @@ class EarlierGapTest : public testing::Test {
     const std::vector<SpanPtr> backup = world.plant().history();
     parted = world.plant().store().applied().position;
     TestPlant clone(
-        world.network, "clone", "s01", kSmallBudget,
+        world.network, "clone", "s01", kWithoutATail,
         [this](const SharedBytes& file) { sent_by_a_clone = file; }, backup);
     world.run_for(40s);
     exported = export_after(world.plant(), {});
@@ -113,7 +113,7 @@ class EarlierGapTest : public testing::Test {
     EXPECT_EQ(world.alarm_codes(), alarms);
   }
 
-  World world{{.nodes = 3}};
+  World world{{.nodes = 3, .budget = kWithoutATail}};
   Position parted;
   Position old_last;
   SharedBytes exported;        // the old history

@@ -82,7 +82,7 @@ class HeldData : public testing::Test {
     return world.office(node).replica("s01")->store().first_held_seal();
   }
 
-  World world{{.nodes = 3}};
+  World world{{.nodes = 3, .budget = kWithoutATail}};
   std::vector<SpanPtr> early;
   Position after_gap;
 };
@@ -266,7 +266,7 @@ TEST_F(HeldData, ADismissedCloneThatRestartsDoesNotPassForThePlant) {
 }
 
 TEST(PartlyKeptGap, ARulingAsksForThePartThatThePlantStillHas) {
-  World world({.nodes = 3, .plant_retention = 150s});
+  World world({.nodes = 3, .plant_retention = 150s, .budget = kWithoutATail});
   world.run_for(3s);
   world.link().loss = 1;
   world.run_for(150s);
@@ -297,7 +297,7 @@ TEST(PartlyKeptGap, ARulingAsksForThePartThatThePlantStillHas) {
 }
 
 TEST(LostStart, ARulingNamesWhatTheNewPlantHasAlreadyDropped) {
-  World world({.nodes = 3, .plant_retention = 10s});
+  World world({.nodes = 3, .plant_retention = 10s, .budget = kWithoutATail});
   world.run_for(3s);
   world.plant().stop();
   world.link().loss = 1;
@@ -314,7 +314,7 @@ TEST(LostStart, ARulingNamesWhatTheNewPlantHasAlreadyDropped) {
 }
 
 TEST(LostStart, NothingIsLostIfThePoolHasThat) {
-  World world({.nodes = 3, .plant_retention = 10s});
+  World world({.nodes = 3, .plant_retention = 10s, .budget = kWithoutATail});
   world.run_for(3s);
   world.plant().stop();
   world.start_plant("s01");
@@ -330,7 +330,7 @@ TEST(LostStart, NothingIsLostIfThePoolHasThat) {
 }
 
 TEST(HeldByAResumedPlant, ItsOwnSpansAreNotShownAsTheOldHistorysThoughItWasDismissed) {
-  World world({.nodes = 3});
+  World world({.nodes = 3, .budget = kWithoutATail});
   world.run_for(3s);
   const std::vector<SpanPtr> snapshot = world.plant().history();
   world.run_for(1s);

@@ -252,7 +252,7 @@ TEST(Fork, ASecondRestoreJustAfterTheRulingIsAnotherFork) {
 }
 
 TEST(Fork, AnIdleOriginalIsARivalOfACopyThatWasOnlyHeardBeyondAGap) {
-  World world({.nodes = 3});
+  World world({.nodes = 3, .budget = kWithoutATail});
   world.run_for(3s);
   world.plant().idle = true;
   world.run_for(1s);

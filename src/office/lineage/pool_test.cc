@@ -161,7 +161,7 @@ TEST_F(DismissedCloneAndRetention, ItExpiresWithWhatWasShownAtTheTime) {
 }
 
 TEST(Pool, LiveSpansBehindAGapOutlastARestartOfTheWholeOffice) {
-  World world({.nodes = 3});
+  World world({.nodes = 3, .budget = kWithoutATail});
   world.run_for(3s);
   world.link().loss = 1;
   world.run_for(40s);

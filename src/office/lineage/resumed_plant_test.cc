@@ -32,7 +32,7 @@ TEST(ResumedPlant, FilesOfTheOldHistoryThatComeOnlyAfterTheRulingChangeNothing) 
 }
 
 TEST(ResumedPlant, OneThatIdlesInsideAGapIsAForkLongBeforeItReachesWhatIsHeld) {
-  World world({.nodes = 3});
+  World world({.nodes = 3, .budget = kWithoutATail});
   world.run_for(3s);
   world.link().loss = 1;
   world.run_for(5s);
@@ -46,7 +46,7 @@ TEST(ResumedPlant, OneThatIdlesInsideAGapIsAForkLongBeforeItReachesWhatIsHeld) {
 }
 
 TEST(ResumedPlant, IfOnlyTheOldHistoryGoesOnTheForkComesBack) {
-  World world({});
+  World world({.budget = kWithoutATail});
   world.run_for(8s);
   const std::vector<SpanPtr> snapshot = world.plant().history();
   world.run_for(30s);
@@ -113,7 +113,7 @@ TEST(ResumedPlant, OneThatWritesNothingLeavesTheChainSilent) {
 
 // Nothing tells its files from those that the plant itself would send for the gap.
 TEST(ResumedPlant, OneThatFillsAGapIsShownAsOneHistoryAndTheOtherIsKept) {
-  World world({.nodes = 3});
+  World world({.nodes = 3, .budget = kWithoutATail});
   world.run_for(3s);
   world.link().loss = 1;
   world.run_for(2s);
@@ -137,7 +137,7 @@ TEST(ResumedPlant, OneThatFillsAGapIsShownAsOneHistoryAndTheOtherIsKept) {
 
 // The office has followed the resumed plant, and has last heard the dead one at a later position.
 TEST(ResumedPlant, OneThatIsShownAndStillSendsIsNotGivenUpForTheDeadOne) {
-  World world({.nodes = 3});
+  World world({.nodes = 3, .budget = kWithoutATail});
   world.run_for(3s);
   world.link().loss = 1;
   world.run_for(2s);
@@ -174,7 +174,7 @@ TEST(ResumedPlant, OneThatIsShownAndStillSendsIsNotGivenUpForTheDeadOne) {
 }
 
 TEST(ResumedPlant, OneThatRestsInsideAGapIsFoundByItsTime) {
-  World world({.nodes = 3});
+  World world({.nodes = 3, .budget = kWithoutATail});
   world.run_for(3s);
   world.link().loss = 1;
   world.run_for(2s);
@@ -189,7 +189,7 @@ TEST(ResumedPlant, OneThatRestsInsideAGapIsFoundByItsTime) {
 }
 
 TEST(ResumedPlant, SoItIsIfTheOldHistoryHadAnElectionInThatGap) {
-  World world({.nodes = 3});
+  World world({.nodes = 3, .budget = kWithoutATail});
   world.run_for(3s);
   world.link().loss = 1;
   world.run_for(2s);

@@ -127,7 +127,7 @@ TEST(CompleteThrough, IsWithheldUntilARestoredPlantsSlowClockIsSet) {
 }
 
 TEST(CompleteThrough, StillCoversWhatCameBeforeThePartingIfThatPlantFallsSilent) {
-  World world({.nodes = 3});
+  World world({.nodes = 3, .budget = kWithoutATail});
   world.run_for(5s);
   const std::vector<SpanPtr> backup = world.plant().history();
   world.run_for(5s);
@@ -201,7 +201,7 @@ TEST(CompleteThrough, NorIsItWithheldWhenTheRightClocksComeToThatTime) {
 }
 
 TEST(CompleteThrough, NorIfTheLinkIsDownByThenAndTheReplicasRestart) {
-  World world({.nodes = 3});
+  World world({.nodes = 3, .budget = kWithoutATail});
   rule_under_fast_clocks(world);
   const int64_t before_ns = shown_ns(world).value();
   world.link().loss = 1;
@@ -213,7 +213,7 @@ TEST(CompleteThrough, NorIfTheLinkIsDownByThenAndTheReplicasRestart) {
 }
 
 TEST(CompleteThrough, DoesNotFollowTheClockWhileTheNewHistoryIsMissingAfterFastClocks) {
-  World world({.nodes = 3});
+  World world({.nodes = 3, .budget = kWithoutATail});
   const auto step_office = [&](Duration step) {
     for (const NodeName& name : world.up()) world.machine(name).wall_origin_ns += step.count();
   };
@@ -294,7 +294,7 @@ TEST(CompleteThrough, IsWithheldIfOnlyAPlantsFastClockTellsIt) {
 }
 
 TEST(CompleteThrough, AndStaysSoOnceTheOfficesClockHasReachedThatTime) {
-  World world({.nodes = 3});
+  World world({.nodes = 3, .budget = kWithoutATail});
   const int64_t cut_ns = lose_the_time(world, 1min);
   EXPECT_THAT(message_of(world.run("clock", kRuling).status()), HasSubstr("plant's clocks"));
   world.run_for(1min);
@@ -304,7 +304,7 @@ TEST(CompleteThrough, AndStaysSoOnceTheOfficesClockHasReachedThatTime) {
 }
 
 TEST(CompleteThrough, AnOperatorMayVouchForThePlantsClockInstead) {
-  World world({.nodes = 3});
+  World world({.nodes = 3, .budget = kWithoutATail});
   const int64_t cut_ns = lose_the_time(world, 0s);
   EXPECT_EQ(shown_ns(world), std::nullopt);
   accept_clocks(world);

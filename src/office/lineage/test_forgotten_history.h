@@ -125,7 +125,7 @@ class ForgottenHistory : public testing::Test {
     expect_shows_what_was_saved_after(held_after);
   }
 
-  World world{{.nodes = 3}};
+  World world{{.nodes = 3, .budget = kWithoutATail}};
   fake::Disk::Image disk_in_the_gap;
   std::vector<SpanPtr> backup;
   test_store::Table saved;

@@ -8,7 +8,14 @@ namespace weir::office {
 
 class LostPlant : public testing::Test {
  protected:
-  explicit LostPlant(World::Options options) : world(std::move(options)) { world.run_for(3s); }
+  explicit LostPlant(World::Options options) : world(without_a_tail(std::move(options))) {
+    world.run_for(3s);
+  }
+
+  static World::Options without_a_tail(World::Options options) {
+    options.budget = kWithoutATail;
+    return options;
+  }
 
   void halt_at_a_gap() {
     world.link().loss = 1;

@@ -270,7 +270,7 @@ TEST(Diagnosis, TheTimeLeftThatIsShownAfterAnOutageOfAnyLengthIsTrue) {
 }
 
 TEST(Diagnosis, AnOutageBeyondTheBudgetHaltsUntilTheCodeIsUsed) {
-  World world({});
+  World world({.budget = kWithoutATail});
   world.run_for(3s);
   lose_all_for(world, 60s);
   ASSERT_TRUE(world.reaches(ChainState::halted));
@@ -294,7 +294,7 @@ TEST(Diagnosis, AnOutageBeyondTheBudgetHaltsUntilTheCodeIsUsed) {
 }
 
 TEST(Diagnosis, AResendLongAfterTheHaltIsNotOverdue) {
-  World world({});
+  World world({.budget = kWithoutATail});
   world.run_for(3s);
   lose_all_for(world, 60s);
   ASSERT_TRUE(world.reaches(ChainState::halted));
@@ -363,7 +363,7 @@ TEST(Diagnosis, AChainIsHaltedIfOnlyOneReplicaGetsPastTheGap) {
 }
 
 TEST(Diagnosis, AChainIsHaltedIfTheOnlyReplicaPastTheGapHasDamageThere) {
-  World world({.office = {.chain = {.store = {.scrub_period = 4s}}}});
+  World world({.office = {.chain = {.store = {.scrub_period = 4s}}}, .budget = kWithoutATail});
   world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o6"); };
   const std::vector<NodeName> stopped = leave_one_replica_running(world);
   world.empty_caches();
@@ -445,7 +445,7 @@ TEST(Diagnosis, AHaltOutlastsRestartsUntilTheChainMoves) {
 }
 
 TEST(Diagnosis, AResendBringsAFileThatThePlantCouldNotReadAtFirst) {
-  World world({.nodes = 3});
+  World world({.nodes = 3, .budget = kWithoutATail});
   world.run_for(3s);
   lose_all_for(world, 80s);
   ASSERT_TRUE(world.reaches(ChainState::halted));

@@ -26,7 +26,7 @@ const OfficeOptions kLittleHeld{
     .chain = {.store = {.held_bytes_max = 10'000, .held_live_bytes_max = 10'000}}};
 
 TEST(Inlet, AHaltedChainKeepsNoMoreThanItHoldsAndThePlantsWindow) {
-  World world({.nodes = 3, .office = kLittleHeld});
+  World world({.nodes = 3, .office = kLittleHeld, .budget = kWithoutATail});
   halt_s01(world);
   world.run_for(1min);
   const size_t kept = files_in(world, "o1", "/data/chains/s01/window");
@@ -35,7 +35,8 @@ TEST(Inlet, AHaltedChainKeepsNoMoreThanItHoldsAndThePlantsWindow) {
 }
 
 TEST(Inlet, AHaltedChainDoesNotKeepAnotherFromCompacting) {
-  World world({.nodes = 3, .sources = {"s01", "s02"}, .office = kLittleHeld});
+  World world(
+      {.nodes = 3, .sources = {"s01", "s02"}, .office = kLittleHeld, .budget = kWithoutATail});
   halt_s01(world);
   const size_t files = files_in(world, "o1", "/data/chains/s02/store");
   world.run_for(2min);  // 120 seals

@@ -136,7 +136,7 @@ TEST(LinkAlarms, AGapIsNotOverdueByAShorterCatchUpThatIsStatedLater) {
 }
 
 TEST(LinkAlarms, AHaltAndItsCodeOutlastARollingRestartWhileTheDiodeIsDead) {
-  World world({});
+  World world({.budget = kWithoutATail});
   world.run_for(3s);
   lose_all_for(world, 3 * kSmallBudget.outage);
   ASSERT_TRUE(world.reaches(ChainState::halted));
