@@ -2,12 +2,11 @@
 
 import time
 
-import pytest
+from test_cold import SOON, confirm, while_writing
 from test_forks import with_all_stopped
-from test_store import SMALL_BUDGET
+from test_store import SMALL_BUDGET, span_files
 
 from harness import wait_until, weir
-from harness.known import expect, known_bug
 
 
 def retire(node, *options):
@@ -73,20 +72,52 @@ def test_a_source_with_a_gap_is_retired_only_if_the_loss_is_accepted(start_clust
     assert cluster.wait_for_state("s02", "retired")["alarms"] == []
 
 
-@known_bug("the rows of a retired source never expire")
 def test_the_rows_of_a_retired_source_expire(start_cluster):
     cluster = start_cluster(substations=2, settings=SMALL_BUDGET | {"office.retention": "5s"})
     node, closed = cluster.office[0], cluster.substations[1]
     count = "SELECT count(*) FROM samples WHERE key = 'meter' AND source = '{}'".format
-    closed.write("meter wh=1 1")
-    cluster.wait_current(closed)
-    for each in closed.nodes:
-        each.kill()
+
+    def stops_before_its_row_expires():
+        for each in closed.nodes:
+            if not each.up:
+                each.start()
+        closed.write("meter wh=1 1")
+        cluster.wait_current(closed)
+        for each in closed.nodes:
+            each.kill()
+        cluster.wait_for_state("s02", "silent")
+        return cluster.rows(count("s02")) == [[1]]
+
+    wait_until(stops_before_its_row_expires, "a silent source with a row")
     wait_until(lambda: retire(node).returncode == 0)
-    if cluster.rows(count("s02")) == [[0]]:
-        pytest.skip("the row expired before its plant had stopped")
     working = cluster.substations[0]
     working.write("meter wh=1 1")
     cluster.wait_current(working)
     wait_until(lambda: working.write("clock v=1") or cluster.rows(count("s01")) == [[0]], "expiry")
-    expect(cluster.rows(count("s02")) == [[0]], "an older row of the retired source is still there")
+    assert cluster.rows(count("s02")) == [[0]], "an older row of the retired source is still there"
+
+
+def test_the_files_of_a_retired_source_go_cold(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SOON | {"office.cold": tmp_path, "office.hot": "15s"})
+    node, closed = cluster.replicas()[0], cluster.substations[0]
+    confirm(cluster)
+
+    def last_position():
+        return max((int(file.name[13:25]) for file in span_files(node)), default=0)
+
+    closed.write("meter wh=1 1")
+    ends = {closed.position()}
+    first = min(ends)
+    # The newest eight seals always stay hot.
+    while_writing(cluster, lambda: ends.add(max(first, last_position())) or len(ends) > 20, "seals")
+    for each in closed.nodes:
+        each.kill()
+    words = ("source", "retire", "s01", "--reason", "Closed", "--accept", "lost-end")
+    wait_until(lambda: weir(*words, *node.target))
+
+    def is_cold():
+        holder = next(file for file in span_files(node) if int(file.name[13:25]) >= first)
+        return holder.read_bytes().startswith(b"WEIRCOLD")
+
+    wait_until(is_cold, "eviction")
+    assert cluster.rows("SELECT count(*) FROM samples WHERE key = 'meter'") == [[1]]

@@ -118,6 +118,7 @@ struct SourceRecord {
   std::optional<Retirement> retirement;
   std::optional<RetentionRecord> retention;  // with its floors
   std::optional<DueAdmission> due_admission;
+  std::vector<Standstill> standstills;  // one for each place at which it has been retired
 };
 
 // What the office is called in its cold store (cold/cold_tier.h).

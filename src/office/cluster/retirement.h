@@ -12,6 +12,7 @@ namespace weir::office {
 struct Retirement {
   Position applied;
   Position newest;
+  bool ages = false;  // its rows go on ageing, which release 0.4.0 promised that they would not
 
   bool operator==(const Retirement&) const = default;
 };

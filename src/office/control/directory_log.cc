@@ -245,6 +245,7 @@ void DirectoryLog::work() {
     patch = retention_chore(adopted_, roster_, runtime_.now() - floors_raised_at_);
     if (patch) floors_raised_at_ = runtime_.now();
   }
+  if (!patch && searches) patch = standstill_chore(adopted_, roster_, options_);
   if (searches) search_at_ = runtime_.now() + std::ssize(adopted_.sources) * kRestPerChain;
   if (!patch) return;
   if (patch->event) patch->event->wall_ns = runtime_.wall_ns();

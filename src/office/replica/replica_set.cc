@@ -214,6 +214,7 @@ void ReplicaSet::tick(bool directory_is_current, bool directory_is_saved) {
     } else if (slot.replica) {
       RetentionControl& retention = slot.replica->store().retention_control();
       if (record.retention) retention.apply(*record.retention, directory_is_saved);
+      retention.count_standstill(record.standstills, record.retirement && record.retirement->ages);
       retention.hold_for(strays_.reason_to_hold(options_for(source)));
       auto offering = old_copies.extract(source);
       slot.replica->hear_of_old_copies(offering ? std::move(offering.mapped())

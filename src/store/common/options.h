@@ -67,6 +67,21 @@ struct RetentionRecord {
   bool operator==(const RetentionRecord&) const = default;
 };
 
+// A place at which a retired chain has stood still. The rows up to there are at least as old as
+// they would be if the plant's log had come to `log_time`.
+struct Standstill {
+  EraPosition at;
+  // Whose position that is, as in HiddenRows.
+  uint64_t lineage = 0;
+  uint64_t epoch = 0;
+  Duration log_time{};
+
+  bool operator==(const Standstill&) const = default;
+  bool has_place_of(const Standstill& other) const {
+    return at == other.at && lineage == other.lineage && epoch == other.epoch;
+  }
+};
+
 // What a replica tells its peers, and the log's leader.
 struct RetentionReport {
   RetentionSetting setting;                  // by its own settings
@@ -76,6 +91,7 @@ struct RetentionReport {
   std::vector<HiddenRows> floors;  // that it hides by
   std::vector<HiddenRows> due;     // how much further its own setting reaches, and the one in force
   std::optional<RetentionRecord> proposal;  // for the log's next record
+  std::optional<Standstill> standstill;     // of a retired chain, by this replica's count
 };
 
 // Says, at any later time, whether the merged seal that ends at `last` may become a file.

@@ -134,6 +134,8 @@ RetentionRecord RetentionVote::next(const std::optional<RetentionSetting>& confi
   return record;
 }
 
+Duration pace_for(Duration age) { return std::clamp<Duration>(age / 64, 1s, 1h); }
+
 const RetentionRecord* choose_proposal(const std::optional<RetentionRecord>& logged,
                                        std::span<const RetentionReport* const> reports,
                                        Duration since_last) {
@@ -144,7 +146,7 @@ const RetentionRecord* choose_proposal(const std::optional<RetentionRecord>& log
     if (!proposal || (logged && proposal->version != logged->version + 1)) continue;
     if (!logged || proposal->setting != logged->setting) return &*proposal;
     for (const HiddenRows& rows : proposal->hidden) {
-      const Duration wait = std::clamp<Duration>(some_are_full ? 0s : rows.age / 64, 1s, 1h);
+      const Duration wait = pace_for(some_are_full ? 0s : rows.age);
       if (since_last >= wait && !covers(logged->hidden, {rows})) chosen = &*proposal;
     }
   }

@@ -64,9 +64,12 @@ class RetentionVote {
   std::optional<RetentionSetting> agreed_;
 };
 
+// How often the log notes which rows have come to this age: a 64th of it, between a second and an
+// hour.
+Duration pace_for(Duration age);
+
 // For the log's leader: the proposal to append after `logged`, or null. One that only raises floors
-// waits until `since_last` is a 64th of their age, between a second and an hour, unless a disk is
-// full.
+// waits until `since_last` is their pace, unless a disk is full.
 const RetentionRecord* choose_proposal(const std::optional<RetentionRecord>& logged,
                                        std::span<const RetentionReport* const> reports,
                                        Duration since_last);

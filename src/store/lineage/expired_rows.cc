@@ -146,9 +146,11 @@ size_t ExpiredRows::count_as_old_as(const PieceList& pieces, Duration age) const
   return std::ranges::partition_point(pieces, is_as_old) - pieces.begin();
 }
 
-// Whole seals only, or rows would come back when their live spans became one younger file.
+// Whole seals only, or rows would come back when their live spans became one younger file. But
+// the last seal of a retired chain never closes.
 size_t ExpiredRows::count_expired(const PieceList& pieces, Duration age) const {
   size_t count = count_as_old_as(pieces, age);
+  if (count == pieces.size() && !history_.context().standstills.empty()) return count;
   while (count > 0 && !pieces[count - 1].stored.file &&
          !pieces[count - 1].stored.header().closes_seal() &&
          (count == pieces.size() || pieces[count].era == pieces[count - 1].era)) {

@@ -1,5 +1,7 @@
 #include "store/lineage/hidden_rows.h"
 
+#include "store/lineage/standstill.h"
+
 namespace weir::storage {
 namespace {
 
@@ -35,11 +37,12 @@ size_t era_of(const History& history, const HiddenRows& rows) {
 HiddenRows hidden_rows(const History& history, const RetentionSetting& setting, Duration age,
                        size_t era, const Boundary& through) {
   const Era& spans = history.ingesters()[era]->era();
-  HiddenRows rows{setting, age, {era, through.position}, spans.lineage(), 0, through.wall_ns};
-  for (const Epoch& epoch : spans.notes()->epochs) {
-    if (epoch.first <= through.position) rows.epoch = epoch.id;
-  }
-  return rows;
+  return {setting,
+          age,
+          {era, through.position},
+          spans.lineage(),
+          epoch_at(spans, through.position),
+          through.wall_ns};
 }
 
 Position proved_end(const History& history, const HiddenRows& rows) {

@@ -401,7 +401,8 @@ Duration History::ruled_at(size_t era) const {
 
 // Each lineage has a log time of its own, so an age adds up the eras since. After a fork, an era
 // may begin with times that an earlier one has counted already, or that passed before the ruling.
-Duration History::age_of(size_t era, const SpanHeader& header) const {
+Duration History::age_at(size_t era, const SpanHeader& header, size_t last_era,
+                         Duration log_time) const {
   const auto passed_since = [&](size_t index, Duration since) {
     const Era& spans = ingesters_[index]->era();
     if (index > 0) since = std::max(since, ruled_at(index));
@@ -409,12 +410,13 @@ Duration History::age_of(size_t era, const SpanHeader& header) const {
       if (earlier->era().lineage() != spans.lineage()) continue;
       since = std::max(since, earlier->era().applied().boundary.log_time);
     }
-    return std::max(spans.applied().boundary.log_time - since, Duration{});
+    const Duration until = index == last_era ? log_time : spans.applied().boundary.log_time;
+    return std::max(until - since, Duration{});
   };
   const std::optional<size_t> held_by = last_doubting(era, header.last.position);
   Duration age = passed_since(era, header.last.log_time);
   Duration age_at_break{};  // what had expired by then stays so
-  for (size_t later = era + 1; later <= working_era(); ++later) {
+  for (size_t later = era + 1; later <= last_era; ++later) {
     if (later == held_by) age_at_break = std::exchange(age, {});
     const Era& spans = ingesters_[later]->era();
     if (spans.applied().position() == spans.floor().position()) continue;

@@ -39,7 +39,8 @@ class History {
   // A peer's ledger may show that part of an era has expired. So have all before it, then, even if
   // their files are still here: reading them would bring back values that were since replaced.
   size_t first_kept_era() const;
-  // How long ago, in log time, the span's last write was, or the break that it counts from.
+  // How long ago, in log time, the span's last write was, or the break that it counts from. A
+  // standstill since then counts too (standstill.h).
   Duration age_of(size_t era, const SpanHeader& header) const;
 
   Position shown(size_t era, Position plant_position) const;
@@ -88,6 +89,7 @@ class History {
                          SpanIngester::Done done);
   void announce_change();
   Duration ruled_at(size_t era) const;
+  Duration age_at(size_t era, const SpanHeader& header, size_t last_era, Duration log_time) const;
   Position held_after(size_t era) const;
   std::optional<size_t> last_doubting(size_t era, Position plant_position) const;
 

@@ -1,6 +1,7 @@
 #include "store/upkeep/retention_control.h"
 
 #include "store/lineage/history.h"
+#include "store/lineage/standstill.h"
 #include "store/write/merge_plan.h"
 
 namespace weir {
@@ -111,6 +112,7 @@ RetentionReport RetentionControl::report() const {
                          .floors = floors_,
                          .proposal = proposal_};
   if (!logged_ && inherited_ != RetentionRecord{}) report.inherited = inherited_;
+  if (is_retired_) report.standstill = standstill_;
   if (!held_for_.empty()) return report;
   report.due = due_under(own_);
   if (in_force_.setting != own_) merge(report.due, due_under(in_force_.setting));
@@ -146,6 +148,22 @@ void RetentionControl::hear_plant_at(Duration log_time) {
   just_before.last.log_time -= 1ns;
   const bool is_ageing = era == history_.breaks().size() && history_.age_of(era, just_before) > 0ns;
   plant_ahead_ = is_ageing ? std::max(ahead, 0ns) : 0ns;
+}
+
+void RetentionControl::count_standstill(const std::vector<Standstill>& logged, bool is_retired) {
+  StoreContext& context = history_.context();
+  is_retired_ = is_retired;
+  const Duration now = context.runtime.now();
+  standstill_.log_time += now - std::exchange(standstill_counted_at_, now);
+  const Standstill at_end = standstill_at_end(history_);
+  if (!standstill_.has_place_of(at_end)) standstill_ = at_end;
+  for (const Standstill& known : logged) {
+    if (known.has_place_of(standstill_))
+      standstill_.log_time = std::max(standstill_.log_time, known.log_time);
+  }
+  if (context.standstills == logged) return;
+  context.standstills = logged;
+  history_.snapshots().forget();
 }
 
 void RetentionControl::heed(std::vector<RetentionReport> heard, size_t replica_count) {

@@ -43,6 +43,9 @@ class RetentionControl {
   void hear_plant_at(Duration log_time);
   // How much older than they are here some replica takes the rows to be, for that reason.
   Duration extra_age() const { return some_are_full_ ? plant_ahead_ : Duration(); }
+  // Takes the log's standstills (lineage/standstill.h). While `is_retired`, the report has a count
+  // of the present one. To be called every tick.
+  void count_standstill(const std::vector<Standstill>& logged, bool is_retired);
 
   // Proposes `setting`, or is `refused` unless the replicas agree on it. The caller has audited it.
   Status confirm(const RetentionSetting& setting);
@@ -90,6 +93,9 @@ class RetentionControl {
   std::string held_for_;
   bool some_are_full_ = false;
   Duration plant_ahead_{};
+  Standstill standstill_{.at = {.era = UINT64_MAX}};
+  Duration standstill_counted_at_{};
+  bool is_retired_ = false;
   Lifetime lifetime_;
 };
 

@@ -48,6 +48,7 @@ struct StoreContext {
   // At a plant: durably keeps the files in a range that a peer's ledger is about to pass.
   std::function<void(Range, Callback<Status>)> keep_stranded;
   std::vector<RetentionSetting> retention_so_far;      // the settings that are or were in force
+  std::vector<Standstill> standstills;                 // as the office's directory has them
   Duration revivals_accepted_until = Duration::min();  // see lineage/late_file.h
   bool compaction_held = false;
   // How long that, or copying, may hold compaction back on end.
