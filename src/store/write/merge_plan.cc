@@ -88,11 +88,24 @@ std::vector<Stored> plan_compaction(const Era& era, const StoreOptions& options,
 
 namespace {
 
-const RetentionRule& first_rule(const std::vector<RetentionRule>& rules, const SeriesView& name,
-                                bool (*matches)(const std::string&, const std::string&)) {
+struct Lengths {
+  Duration of_rows{};
+  bool keeps_rollups = false;
+};
+
+// A rule that is in force may have been confirmed when patterns matched otherwise. So a series
+// keeps whatever either meaning keeps.
+Lengths lengths_under(const std::vector<RetentionRule>& rules, const SeriesView& name) {
   const std::string text = fmt::format("{} {}", name.key, name.field);
-  return *std::find_if(rules.begin(), rules.end() - 1,
-                       [&](const RetentionRule& rule) { return matches(pattern_of(rule), text); });
+  Lengths lengths;
+  for (const auto matches : {pattern_matches, pattern_matched_formerly}) {
+    const RetentionRule& rule =
+        *std::find_if(rules.begin(), rules.end() - 1,
+                      [&](const RetentionRule& one) { return matches(pattern_of(one), text); });
+    lengths.of_rows = std::max(lengths.of_rows, rule.keep > 0ns ? rule.keep : Duration::max());
+    lengths.keeps_rollups |= keeps_rollups(rule);
+  }
+  return lengths;
 }
 
 }  // namespace
@@ -121,28 +134,19 @@ std::set<Duration, std::greater<>> Retention::lengths() const {
   return lengths;
 }
 
-const RetentionRule& Retention::rule_of(const SeriesView& name) const {
-  return first_rule(rules_, name, pattern_matches);
-}
-
-// A rule that is in force may have been confirmed when patterns matched otherwise. So a series
-// keeps whatever either meaning keeps.
 Duration Retention::keep_of(const SeriesView& name) const {
-  const auto length = [](const RetentionRule& rule) {
-    return rule.keep > 0ns ? rule.keep : Duration::max();
-  };
-  return std::max(length(rule_of(name)),
-                  length(first_rule(rules_, name, pattern_matched_formerly)));
+  return lengths_under(rules_, name).of_rows;
 }
 
 Duration Retention::keep_of_rollups(const SeriesView& name) const {
-  const bool are_kept = keeps_rollups(rule_of(name)) ||
-                        keeps_rollups(first_rule(rules_, name, pattern_matched_formerly));
-  return are_kept ? longest().value_or(Duration::max()) : keep_of(name);
+  const Lengths lengths = lengths_under(rules_, name);
+  return lengths.keeps_rollups ? longest().value_or(Duration::max()) : lengths.of_rows;
 }
 
 bool Retention::has_only_rollups(const SeriesView& name, Duration age) const {
-  return age >= keep_of(name) && age < keep_of_rollups(name);
+  const Lengths lengths = lengths_under(rules_, name);
+  return lengths.keeps_rollups && age >= lengths.of_rows &&
+         age < longest().value_or(Duration::max());
 }
 
 uint64_t Retention::stage(Duration age) const {

@@ -42,8 +42,6 @@ class Retention {
   uint64_t stage(Duration age) const;
 
  private:
-  const RetentionRule& rule_of(const SeriesView& name) const;
-
   std::vector<RetentionRule> rules_;  // the last one matches everything
 };
 
