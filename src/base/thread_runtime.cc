@@ -4,6 +4,7 @@
 
 #include "base/event_loop.h"
 #include "base/lane_pool.h"
+#include "base/wall_clock.h"
 
 namespace weir {
 namespace {
@@ -35,9 +36,7 @@ void ThreadRuntime::stop() {
 
 Duration ThreadRuntime::now() const { return monotonic_now(); }
 
-int64_t ThreadRuntime::wall_ns() const {
-  return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
-}
+int64_t ThreadRuntime::wall_ns() const { return wall_now_ns(); }
 
 uint64_t ThreadRuntime::random() {
   uint64_t value = 0;

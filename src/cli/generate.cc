@@ -3,6 +3,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "base/log.h"
+#include "base/wall_clock.h"
 #include "cli/command.h"
 #include "demo/driver.h"
 #include "demo/stop_signal.h"

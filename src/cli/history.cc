@@ -2,6 +2,7 @@
 
 #include <boost/json/serialize.hpp>
 
+#include "base/wall_clock.h"
 #include "cli/command.h"
 #include "demo/driver.h"
 #include "demo/generator.h"

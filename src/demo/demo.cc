@@ -7,6 +7,7 @@
 
 #include "base/file_system.h"
 #include "base/settings.h"
+#include "base/wall_clock.h"
 #include "demo/children.h"
 #include "demo/display.h"
 #include "demo/driver.h"

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/log.h"
+#include "base/wall_clock.h"
 
 namespace weir {
 namespace {
@@ -33,10 +34,6 @@ double quantile_ms(const std::map<int64_t, uint64_t>& counts_by_us, double share
 }
 
 }  // namespace
-
-int64_t wall_now_ns() {
-  return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
-}
 
 Driver::Driver(DriveOptions options)
     : options_(std::move(options)),

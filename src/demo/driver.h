@@ -62,6 +62,4 @@ class Driver {
   std::vector<std::jthread> threads_;
 };
 
-int64_t wall_now_ns();
-
 }  // namespace weir

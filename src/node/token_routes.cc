@@ -7,6 +7,7 @@
 #include "base/name.h"
 #include "base/series_pattern.h"
 #include "base/wall.h"
+#include "base/wall_clock.h"
 #include "net/parameters.h"
 
 namespace weir {
@@ -22,7 +23,7 @@ Result<std::vector<std::string>> list_in(const HttpRequest& request, const std::
 }
 
 Result<int64_t> read_expiry(const std::string& text) {
-  const Duration now = std::chrono::system_clock::now().time_since_epoch();
+  const Duration now(wall_now_ns());
   const int64_t now_ns = Duration(std::chrono::floor<std::chrono::seconds>(now) + 1s).count();
   const Result<Duration> length = parse_duration(text);
   Result<int64_t> time_ns =

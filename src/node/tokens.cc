@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "base/file_system.h"
+#include "base/wall_clock.h"
 #include "base/wire.h"
 
 namespace weir {
@@ -183,9 +184,7 @@ Status TokenTable::standing_of(const TokenRecord& token) const {
     return unavailable("this node has heard no peer's clock, so the token '{}' may have expired",
                        token.name);
   const bool site_says_so = token.is_due_at(site_ns_);
-  // Abseil's clock would notice a step only after up to 2 s.
-  const Duration own_time = std::chrono::system_clock::now().time_since_epoch();
-  if (!site_says_so && !token.is_due_at(own_time.count())) return ok();
+  if (!site_says_so && !token.is_due_at(wall_now_ns())) return ok();
   return unavailable("the time of the token '{}' is over by {}", token.name,
                      site_says_so ? "this site's clocks" : "this node's clock");
 }
