@@ -8,6 +8,6 @@
 
 **What failed.** At first that held for any leader. An independent test of the fix showed that the time then stood still for a plant that came back with another clock. It now holds for a new leader only until its files keep a steady pace.
 
-**Left.** A clock that goes fast within the queue still hides the delay.
+A clock that went fast within the queue still hid the delay, which was [mended later](a-clock-that-went-fast-in-a-queue-hid-it.md).
 
 **Test.** `FastPlant.AReplicaWithoutABaselineTakesNoQueuedFileForANewOne`.

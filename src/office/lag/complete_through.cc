@@ -32,6 +32,10 @@ CompleteThrough::CompleteThrough(const std::optional<Anchor>& anchor, const Save
   reckoning_.began_empty |= !anchor && !saved.last_file;
   go_by(saved.last_file);
   if (saved.through_ns) ahead_ = {saved.position, *saved.through_ns};
+  if (!reckoning_.dated && reckoning_.elected_at <= 0s) {
+    reckoning_.elected_at = Duration::min();
+    unreckoned_ = ahead_;
+  }
   if (!anchor || last_file_ || ahead_ || doubt_ || saved.acceptances > 0) return;
   // Releases before 0.3.0 saved only the anchor.
   const int64_t arrived_ns = anchor->arrived.wall_ns;
@@ -51,6 +55,7 @@ void CompleteThrough::lower_to(std::optional<int64_t> ns) {
     *one = std::min(*one, ns);
   quiet_.reset();
   reckoning_.dated.reset();
+  unreckoned_.reset();
 }
 
 bool CompleteThrough::follow(std::vector<Ruling> rulings, const ClockAcceptance& accepted) {
@@ -147,7 +152,12 @@ void CompleteThrough::heard(Instant file, const Manifest& manifest) {
 
 // Empty if a peer knows better.
 std::optional<int64_t> CompleteThrough::latest_ns_of(Instant boundary) const {
-  if (boundary.monotonic >= reckoning_.elected_at) return INT64_MAX;
+  const bool follows_election = boundary.monotonic >= reckoning_.elected_at;
+  if (unreckoned_ && unreckoned_->first == position_ &&
+      (!follows_election || reckoning_.elected_at == Duration::min())) {
+    return unreckoned_->second;
+  }
+  if (follows_election) return INT64_MAX;
   if (reckoning_.dated) return allowed_by(*reckoning_.dated, boundary);
   if (reckoning_.began_empty && peer_may_have_time_) return std::nullopt;
   return add_saturating(boundary.wall_ns, -reckoning_.plant_lead.count());

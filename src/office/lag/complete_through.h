@@ -159,6 +159,8 @@ class CompleteThrough {
   Duration stamp_lead_;
   Reckoning reckoning_;
   bool peer_may_have_time_;
+  // Release 0.4.0 saved no reckoning, so only its saved time dates its saved position.
+  std::optional<std::pair<Position, int64_t>> unreckoned_;
   // A time that holds only once the store has come as far again, and that bounds any other so long.
   std::optional<std::pair<Position, int64_t>> ahead_;
 };

@@ -1,6 +1,5 @@
 // While the office's clocks are right, no fast clock at a plant makes `complete_through` too late.
-#include <gtest/gtest-spi.h>
-
+#include "office/cluster/state_file.h"
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -42,12 +41,23 @@ class FastPlant : public testing::Test {
     const int64_t sent_ns = true_ns();
     world.restart_from("o1", {});
     world.run_for(50s);
-    for (const SharedBytes& file : first) {
+    deliver(first);
+    return sent_ns;
+  }
+
+  void deliver(const std::vector<SharedBytes>& files) {
+    for (const SharedBytes& file : files) {
       world.deliver(file);
       world.run_for(2ms);
     }
     world.run_for(3s);
-    return sent_ns;
+  }
+
+  // A boot parts a machine's two clocks.
+  void reboot(const NodeName& name) {
+    world.crash(name);
+    world.machine(name).wall_origin_ns += Duration(300ms).count();
+    world.start(name);
   }
 
   void expect_just_before(int64_t limit_ns) {
@@ -64,6 +74,21 @@ class FastPlant : public testing::Test {
 TEST_F(FastPlant, ARestartAddsNoPowerCutThatFollowedTheGap) {
   const int64_t cut_ns = halt_after_a_power_cut(5min);
   world.restart("o2");
+  world.run_for(8s);
+  expect_just_before(cut_ns);
+}
+
+TEST_F(FastPlant, NorDoesAnUpgradeFromAReleaseThatSavedNoReckoning) {
+  const int64_t cut_ns = halt_after_a_power_cut(5min);
+  world.crash("o2");
+  fake::Disk& disk = world.machine("o2").disk;
+  for (const auto& [path, bytes] : disk.image()) {
+    if (!path.ends_with(CompleteThrough::Saved::kFileName)) continue;
+    CompleteThrough::Saved saved = load_state<CompleteThrough::Saved>(disk, path).value();
+    saved.reckoning = {.elected_at = 0s};  // as a missing field is read
+    ASSERT_EQ(save_state(disk, path, saved), ok());
+  }
+  world.start("o2");
   world.run_for(8s);
   expect_just_before(cut_ns);
 }
@@ -94,11 +119,34 @@ TEST_F(FastPlant, AReplicaWithoutABaselineTakesNoQueuedFileForANewOne) {
   expect_just_before(drain_a_queue_at_a_new_disk());
 }
 
-TEST_F(FastPlant, KnownBugItDoesIfTheClockWentFastInThatQueue) {
+TEST_F(FastPlant, NorIfTheClockWentFastInThatQueue) {
   set_clock_ahead(5min);
   const int64_t sent_ns = drain_a_queue_at_a_new_disk();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(world.read().value().status.shown_through_ns(), sent_ns),
-                          "sent_ns");
+  EXPECT_LE(world.read().value().status.shown_through_ns(), sent_ns);
+  expect_just_before(sent_ns);
+}
+
+TEST_F(FastPlant, NorDoOfficeMachinesThatAreRebootedWhileANewLeadersFilesQueue) {
+  for (const size_t rebooted : {1, 3}) {
+    std::vector<SharedBytes> queue;
+    world.link().divert = [&](const SharedBytes& file) { queue.push_back(file); };
+    const int64_t lead_ns = world.plant().machine().wall_origin_ns - fake::kWallOriginNs;
+    world.plant().stop();
+    world.start_plant("s01", std::vector(world.plant().history()));
+    set_clock_ahead(Duration(lead_ns) + (rebooted == 1 ? 5min : 20s));
+    world.run_for(5s);
+    const size_t early = queue.size();
+    const int64_t sent_ns = true_ns();
+    for (size_t node = 1; node <= rebooted; ++node) reboot(fmt::format("o{}", node));
+    world.run_for(50s);
+    deliver(std::vector(queue.begin(), queue.begin() + early));
+    expect_just_before(sent_ns + Duration(500ms).count());
+
+    world.link().divert = {};
+    deliver(std::vector(queue.begin() + early, queue.end()));
+    world.run_for(10s);
+    expect_just_before(true_ns() + Duration(1s).count());
+  }
 }
 
 TEST_F(FastPlant, ItsTimeGoesOnIfItComesBackFromABlackoutWithAnotherClock) {

@@ -273,12 +273,23 @@ Duration LagEstimator::delay() const {
 
 Duration LagEstimator::delay_at_most() const {
   if (session_.baseline) return delay();
-  // Another leader may have another clock, and a queue that drains keeps no steady pace.
-  const bool offset_holds =
-      offset_ && (!session_.paced || (anchor_ && anchor_->session == session_.id));
-  if (!earlier_)
-    return std::max(delay(), offset_holds ? expected_delay(last_sent_, last_arrived_) : 0s);
+  if (!earlier_) return std::max(delay(), borrowed_delay());
   return std::max(delay(), last_arrived_.monotonic - last_sent_.monotonic - earlier_->difference);
+}
+
+// For a replica that has measured nothing since its machine was booted.
+Duration LagEstimator::borrowed_delay() const {
+  const Duration difference = last_arrived_.monotonic - last_sent_.monotonic;
+  Duration most = session_.peers ? difference - session_.peers->difference : 0s;
+  // Another leader may have another clock, and a queue that drains keeps no steady pace.
+  if (offset_ && (!session_.paced || (anchor_ && anchor_->session == session_.id)))
+    most = std::max(most, expected_delay(last_sent_, last_arrived_));
+  if (last_arrived_.monotonic - session_.steady_since >= kSteadyFor) return most;
+  // These need no clock of the plant's. But they count its pauses too, so they must not last.
+  if (peers_difference_) most = std::max(most, difference - *peers_difference_);
+  if (!anchor_) return most;
+  const Duration since = wall_difference(last_arrived_.wall_ns, anchor_->arrived.wall_ns);
+  return std::max(most, anchor_->delay + since - (last_sent_.monotonic - anchor_->sent.monotonic));
 }
 
 // Before this session was first heard, the plant may have stood still for any time.

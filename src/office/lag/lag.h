@@ -90,6 +90,10 @@ class LagEstimator {
   // Another replica's `plant_clock`, which came at `now`. It can make the lag known, or larger,
   // or tell of a suspend.
   void suggest_clock(const PlantClock& clock, Duration now);
+  // The same, of any session of this history. It only bounds the delay.
+  void borrow_clock(const PlantClock& clock, Duration now) {
+    peers_difference_ = now - clock.log_time;
+  }
   std::optional<PlantClock> plant_clock(Duration now) const;
 
   // After each file, with the moment that the data ends at. An outage since then is remembered,
@@ -104,7 +108,7 @@ class LagEstimator {
   // The last file's, beyond the transit. With no baseline, how much it has grown in this session.
   Duration delay() const;
   // The same, but with no baseline it goes by the last leader's, and so includes the pause between.
-  // Without that too, it takes the wall clocks to be as far apart as they were.
+  // Without that too, it goes by its peers and by what it has saved.
   Duration delay_at_most() const;
 
   LagMemory memory() const { return {offset_, anchor_}; }
@@ -157,6 +161,7 @@ class LagEstimator {
   void notice_suspend(const Baseline& baseline, Instant sent, Instant arrived);
   void allow_for(Suspended suspended);
   void mark(Baseline& baseline, Instant sent, Instant arrived);
+  Duration borrowed_delay() const;
   bool seems_interrupted_since(Instant moment) const;
   bool may_hide_outage_since(Duration log_time) const;
   Duration wall_delay(Instant sent, Instant arrived) const;
@@ -169,6 +174,7 @@ class LagEstimator {
   bool heard_ = false;
   // Log time omits the pause between leaders, so a baseline never falls from one to the next.
   std::optional<Baseline> earlier_;
+  std::optional<Duration> peers_difference_;  // of the last clock that was borrowed
   // The baselines of the last few sessions, each by the log time from which it held.
   std::map<Duration, Duration> past_differences_;
   Window window_;

@@ -37,6 +37,7 @@ void ManifestTracker::start_over(bool keep_sessions) {
   CompleteThrough through = std::move(through_);
   *this = ManifestTracker(transit_, std::move(kept));
   through_ = std::move(through);
+  follows_ruling_ = !keep_sessions;
 }
 
 std::optional<int64_t> ManifestTracker::plant_wall_ns() const {
@@ -217,6 +218,7 @@ std::optional<PlantClock> ManifestTracker::plant_clock(Duration now) const {
 // A file that waited for this replica in the office crossed no later than the peer's last one did.
 void ManifestTracker::suggest_clock(const PlantClock& clock, Duration now) {
   estimator_.suggest_clock(clock, now);
+  if (!follows_ruling_) estimator_.borrow_clock(clock, now);
   if (!newest_ || !heard_at_ || clock.session != newest_->session) return;
   const Duration peer_heard_at = now - clock.silent_for;
   if (clock.link == newest_->link && clock.counter >= newest_->counter &&

@@ -120,6 +120,7 @@ class ManifestTracker {
   Duration newest_lead_{};
   bool is_contradicted_ = false;
   bool doubts_baseline_ = false;
+  bool follows_ruling_ = false;  // so a peer may still reckon in the other history's log time
 };
 
 }  // namespace weir::office
