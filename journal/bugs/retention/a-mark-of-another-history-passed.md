@@ -7,11 +7,12 @@ If that history alone had the series, the answer was empty. A follower's cursor 
 
 **Fix.** Elections never expire, and a restored plant holds one before it uses a position again. So the mark passes only if the leader of its position had been elected by the mark's time, and the expired files reach that time.
 
-**Cost.** An election's time is worked out backwards from the last expired file, so any time without a leader since then makes it seem later. A sound mark is refused if that time is longer than its leader had been in office.
-So is a mark that has no time, and any that a node of 0.4.0 asks with. The refusal says to leave the source out.
+**Cost.** A mark that has no time is refused, and so is any that a node of 0.4.0 asks with. The refusal says to leave the source out.
+At first one power cut could refuse a sound mark too, which was [mended later](a-power-cut-refused-a-sound-mark.md).
 
-**Open.** An independent test showed that one power cut is enough for that refusal, which then stays. Release 0.4.0 refused every such mark. The ledger could note each election's time as its file expires, which has not been built.
-
-Two copies of a plant that ran side by side both fit the time. Only a mark that names its leader could tell them apart, and no earlier release could read such a mark. Refusing all expired marks would bring the earlier bug back, which needs no fault at all.
+**Open.** Two copies of a plant that ran side by side both fit the time. Their marks then differ only in the hash of one position. To tell them apart, a site would have to keep the hash of every tick for ever, so no record of bounded size can mend this for today's marks.
+The ledger's new field does not, since each copy's leader was elected before that time.
+A mark that named its leader could be checked. But a site of 0.4.0 could not read it, and plants are upgraded long after their office. That has not been built.
+Refusing all expired marks would bring the earlier bug back, which needs no fault at all.
 
 **Tests.** `ExpiredMarks.*`.

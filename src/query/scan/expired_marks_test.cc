@@ -68,11 +68,19 @@ TEST_F(ExpiredMarks, AreRefusedInTheOther) {
   EXPECT_THAT(read_nothing(first, restored_mark), testing::Each(is_refused));
 }
 
-TEST_F(ExpiredMarks, KnownBugASoundOneIsRefusedAfterALongPowerCut) {
+TEST_F(ExpiredMarks, ASoundOnePassesAfterALongPowerCut) {
   first.clock_error_ns = Duration(1min).count();
   first.add({.writes = {whole("a", 2, 1)}, .opens_epoch = true});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_nothing(first, first_mark).front(), ok()),
-                          "another history");
+  EXPECT_THAT(read_nothing(first, first_mark), testing::Each(ok()));
+}
+
+TEST_F(ExpiredMarks, ButThatOfTheOtherHistoryDoesNot) {
+  for (const auto& [followed, mark] : {std::pair(&restored, first_mark), {&first, restored_mark}}) {
+    followed->add({.writes = {whole("a", 2, 1)}});
+    followed->clock_error_ns = Duration(10min).count();
+    followed->add({.writes = {whole("a", 3, 1)}, .opens_epoch = true});
+    EXPECT_THAT(read_nothing(*followed, mark), testing::Each(testing::Ne(ok())));
+  }
 }
 
 TEST_F(ExpiredMarks, KnownBugThatOfACopyWhichRanSideBySidePasses) {

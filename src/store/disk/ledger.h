@@ -23,6 +23,8 @@ struct Ledger {
   // `erased_ahead`. Releases up to 0.3.0 did not note it.
   std::optional<int64_t> dropped_through_ns;
   std::vector<FirstUse> first_uses;  // of `names`, as far as they may lie after the floor
+  // The last boundary of each leadership that has ended, in order. Up to 0.4.0 none was noted.
+  std::vector<Boundary> epoch_ends;
 
   static constexpr size_t kPackedFields = 5;
 };

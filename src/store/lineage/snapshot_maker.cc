@@ -156,7 +156,8 @@ EraView SnapshotMaker::view_of(size_t era) const {
                .used_ids = spans.used_ids(),
                .first_uses = spans.first_uses(),
                .notes = spans.notes(),
-               .erased_ahead = spans.erased_ahead()};
+               .erased_ahead = spans.erased_ahead(),
+               .epoch_ends = spans.epoch_ends()};
   if (era > 0 && view.floor.position == spans.origin()) {
     view.floor.wall_ns = history_.breaks()[era - 1].wall_ns;
   }

@@ -54,9 +54,17 @@ bool was_reached_at(const Snapshot& snapshot, Position expired, int64_t wall_ns)
   const std::vector<Epoch>& epochs = era.notes->epochs;
   const auto next = std::ranges::upper_bound(epochs, expired, {}, &Epoch::first);
   if (next == epochs.begin()) return true;
-  // Any time without a leader since then makes this too late, which errs on the safe side.
-  const Duration before_floor = floor.log_time - std::prev(next)->log_time;
-  return add_saturating(floor.wall_ns, -(before_floor + kMarkSlack).count()) <= wall_ns;
+  // Any time without a leader in between makes this too late, which errs on the safe side.
+  const auto was_elected_by = [&](const Boundary& later) {
+    const Duration before = later.log_time - std::prev(next)->log_time;
+    return add_saturating(later.wall_ns, -(before + kMarkSlack).count()) <= wall_ns;
+  };
+  if (was_elected_by(floor)) return true;
+  const std::vector<Boundary>& ends = *era.epoch_ends;
+  const auto end = std::ranges::lower_bound(ends, expired, {}, &Boundary::position);
+  // Only at its very end can a leader's heartbeats have brought a later time.
+  return end != ends.end() && was_elected_by(*end) &&
+         (expired == end->position || wall_ns <= add_saturating(end->wall_ns, kMarkSlack.count()));
 }
 
 }  // namespace weir

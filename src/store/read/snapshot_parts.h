@@ -59,6 +59,7 @@ struct EraView {
   std::shared_ptr<const std::vector<FirstUse>> first_uses;
   std::shared_ptr<const SpanNotes> notes;
   std::shared_ptr<const std::vector<StampedAhead>> erased_ahead;  // of its expired spans
+  std::shared_ptr<const std::vector<Boundary>> epoch_ends;        // the same
   std::optional<Stretch> stretch;                                 // of what follows `repeated`
 
   Position shown(Position position) const { return position + offset; }

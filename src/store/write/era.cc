@@ -277,6 +277,7 @@ Ledger Era::ledger_at(const Mark& floor) const {
                 .erased_ahead = *erased_ahead_,
                 .dropped_through_ns = dropped_through_ns_};
   ledger.first_uses = first_uses_;
+  ledger.epoch_ends = *epoch_ends_;
   copy_notes(*notes_, {Position{}, floor.position()}, ledger.notes);
   return ledger;
 }
@@ -290,6 +291,7 @@ void Era::raise_floor(const Ledger& ledger) {
   lineage_ = ledger.lineage;
   floor_ = ledger.floor;
   erased_ahead_ = std::make_shared<std::vector<StampedAhead>>(ledger.erased_ahead);
+  epoch_ends_ = std::make_shared<std::vector<Boundary>>(ledger.epoch_ends);
   erase_inside(entries_, {Position{}, position});
   erase_inside(patches_, {Position{}, position});
   std::erase_if(bundles_,

@@ -91,6 +91,7 @@ class Era {
   const std::shared_ptr<const std::vector<StampedAhead>>& erased_ahead() const {
     return erased_ahead_;
   }
+  const std::shared_ptr<const std::vector<Boundary>>& epoch_ends() const { return epoch_ends_; }
   int64_t dropped_through_ns() const { return dropped_through_ns_; }  // see Ledger
   // A row written by `written` is noted when it is erased if it is stamped after `ahead_after_ns`.
   // So none that is not noted is stamped after `plausible_through_ns`. The two differ if the
@@ -224,6 +225,8 @@ class Era {
   std::shared_ptr<const SpanNotes> notes_ = std::make_shared<SpanNotes>();
   std::shared_ptr<const std::vector<StampedAhead>> erased_ahead_ =
       std::make_shared<std::vector<StampedAhead>>();
+  std::shared_ptr<const std::vector<Boundary>> epoch_ends_ =
+      std::make_shared<std::vector<Boundary>>();
   int64_t dropped_through_ns_ = INT64_MIN;
   IdMap ids_;
   mutable std::shared_ptr<const IdMap> shared_ids_;

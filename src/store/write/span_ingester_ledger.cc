@@ -3,6 +3,7 @@
 
 #include "base/wall.h"
 #include "span/ahead.h"
+#include "store/read/snapshot_parts.h"
 #include "store/write/span_ingester.h"
 
 namespace weir::storage {
@@ -21,6 +22,21 @@ void note_ahead(std::vector<StampedAhead>& list, const SpanPtr& span, int64_t af
   if (read.ok() || header.max_time_ns <= after_ns) return;
   for (SeriesId series = 0; series < header.series_after; ++series) {
     add_ahead(list, {series, after_ns + 1, header.max_time_ns});
+  }
+}
+
+// A file that cannot be read gives none, which only makes a mark's check stricter.
+void note_epoch_ends(Ledger& ledger, const Stored& stored) {
+  const Range range = stored.range();
+  const auto begun = std::ranges::subrange(
+      std::ranges::upper_bound(ledger.notes.epochs, range.after, {}, &Epoch::first),
+      std::ranges::upper_bound(ledger.notes.epochs, range.last, {}, &Epoch::first));
+  if (begun.empty()) return;
+  const Result<std::vector<Boundary>> boundaries = all_boundaries(stored);
+  if (!boundaries.ok()) return;
+  for (const Epoch& epoch : begun) {
+    const auto next = std::ranges::lower_bound(*boundaries, epoch.first, {}, &Boundary::position);
+    if (next[-1].position > Position{}) ledger.epoch_ends.push_back(next[-1]);
   }
 }
 
@@ -52,6 +68,7 @@ void SpanIngester::expire(const Mark& floor, bool early, Callback<Status> done) 
         Ledger ledger = make();
         for (const auto& [stored, after_ns] : std::exchange(leaving, {})) {
           note_ahead(ledger.erased_ahead, stored.span, after_ns);
+          note_epoch_ends(ledger, stored);
           if (!early) continue;
           const std::optional through_ns = std::min(stored.header().max_time_ns, after_ns);
           ledger.dropped_through_ns = std::max(ledger.dropped_through_ns, through_ns);
