@@ -206,8 +206,10 @@ class LineWriter {
       add(phasor.magnitude, static_cast<float>(magnitude));
       add(phasor.angle, static_cast<float>(angle));
     }
-    const double step = pmu_.has_float_phasors ? (pmu_.is_polar ? 0 : magnitude * 1e-6)
-                                               : phasor.factor * phasor.scale / 1e5;
+    // A rectangular one is rounded in both its parts.
+    const double unit =
+        phasor.factor * phasor.scale / 1e5 * (pmu_.is_polar ? 1 : std::numbers::sqrt2);
+    const double step = pmu_.has_float_phasors ? (pmu_.is_polar ? 0 : magnitude * 1e-6) : unit;
     note(phasor.magnitude, magnitude, step);
     // Without its sign, which rounding may turn at a half turn.
     note(phasor.angle, std::abs(std::remainder(angle, 2 * std::numbers::pi)),

@@ -16,6 +16,9 @@ constexpr size_t kStrayingsMax = 16;
 // A device that restarts may come back as another stream.
 constexpr Duration kOwnerSilenceMax = 1s;
 
+// A time base of 1,000 is the coarsest in use.
+constexpr uint64_t kTimeRoundingMaxNs = 1'000'000;
+
 struct Likeness {
   size_t shared = 0;
   bool differs = false;
@@ -36,7 +39,9 @@ Likeness compare(const std::vector<Measurement>& these, const std::vector<Measur
 }  // namespace
 
 bool PmuRegister::Frame::has_time_of(const Frame& other) const {
-  return time_ns == other.time_ns && is_in_leap_second == other.is_in_leap_second;
+  const uint64_t apart_ns = std::max(time_ns, other.time_ns) - std::min(time_ns, other.time_ns);
+  return apart_ns <= (stream == other.stream ? 0 : std::min(rounding_ns, other.rounding_ns)) &&
+         is_in_leap_second == other.is_in_leap_second;
 }
 
 void PmuRegister::LastChange::catch_up(const LastChange& other) {
@@ -56,13 +61,15 @@ void PmuRegister::Path::note_change(const Frame& frame) {
     last_change.of_any_value_ns = frame.time_ns;
   shows_dead_bus = frame.shows_dead_bus && !frame.is_in_error;
   if (shows_dead_bus) changes.reset();
+  rounding_ns = frame.rounding_ns;
 }
 
 // Zeros that have stood still while another path's values changed are frozen like any other.
 auto PmuRegister::Pmu::life_of(const Path& path) const -> Life {
   if (path.changes.count() >= path.changes.size() / 2) return Life::live;
-  const bool is_current = path.last_change.of_waveform_ns >= last_change.of_waveform_ns &&
-                          path.last_change.of_any_value_ns >= last_change.of_any_value_ns;
+  const bool is_current =
+      path.last_change.of_waveform_ns + path.rounding_ns >= last_change.of_waveform_ns &&
+      path.last_change.of_any_value_ns + path.rounding_ns >= last_change.of_any_value_ns;
   return path.shows_dead_bus && is_current ? Life::dead_bus : Life::none;
 }
 
@@ -120,9 +127,27 @@ void PmuRegister::Pmu::judge(const Frame& known, const Frame& claimant) {
   }
 }
 
+void PmuRegister::Pmu::take_time_of_twin(Frame& frame, std::string& fields) {
+  if (paths.size() == 1) return;
+  const auto twin =
+      std::ranges::find_if(written, [&](const Frame& one) { return one.has_time_of(frame); });
+  if (twin == written.end() || twin->time_ns == frame.time_ns) return;
+  has_unequal_times = true;
+  frame.time_ns = twin->time_ns;
+  fields.resize(fields.rfind(' '));
+  fields += fmt::format(" {}\n", frame.time_ns);
+}
+
+// Its twin has come on a path that is so much quicker that the two cannot be compared.
+bool PmuRegister::Pmu::may_replace_unseen(const Frame& frame) const {
+  const bool is_frozen = paths.at(frame.stream).changes.none() && !frame.shows_dead_bus;
+  return !frame.is_in_error && !is_frozen && !has_unequal_times;
+}
+
 std::optional<size_t> PmuRegister::place(Pmu& pmu, Frame frame, uint64_t period_ns) {
   std::optional<size_t> repeat;
   bool has_news = true;
+  bool has_twin = false;
   size_t first = frame.is_in_leap_second ? 1 : 0;
   bool is_known_path = frame.is_newest && pmu.paths[frame.stream].kin == Kin::same;
   for (const Frame& earlier : pmu.written) {
@@ -131,11 +156,11 @@ std::optional<size_t> PmuRegister::place(Pmu& pmu, Frame frame, uint64_t period_
       if (earlier.hash == frame.hash) return std::nullopt;
       continue;
     }
+    has_twin = true;
     const Likeness likeness = compare(frame.measurements, earlier.measurements);
     const bool is_copy = likeness.shared == frame.measurements.size();
     // Of two paths' frames, the sound one counts, whichever comes first.
-    if (earlier.is_in_error != frame.is_in_error && earlier.is_newest && frame.is_newest &&
-        likeness.shared > 0) {
+    if (earlier.is_in_error != frame.is_in_error && earlier.is_newest && frame.is_newest) {
       if (frame.is_in_error) {
         if (!is_copy) losses.add(Loss::lines_of_namesakes);
         return std::nullopt;
@@ -156,7 +181,12 @@ std::optional<size_t> PmuRegister::place(Pmu& pmu, Frame frame, uint64_t period_
   }
   if (!repeat && is_known_path) {
     // If the time is taken, then by this very frame, on a path that is far quicker.
-    repeat = pmu.times.use(frame.time_ns, period_ns, first, first).value_or(first);
+    const bool is_free = pmu.times.use(frame.time_ns, period_ns, first, first).has_value();
+    if (!is_free && !has_twin && !pmu.may_replace_unseen(frame)) {
+      losses.add(Loss::lines_of_taken_times);
+      return std::nullopt;
+    }
+    repeat = first;
   }
   if (!repeat) repeat = pmu.times.use(frame.time_ns, period_ns, first, UsedTimes::kRepeatsMax);
   if (!repeat) {
@@ -174,6 +204,7 @@ std::optional<size_t> PmuRegister::place(Pmu& pmu, Frame frame, uint64_t period_
 void PmuRegister::write(const PmuBlock& block, uint64_t stream, Duration now, std::string& lines) {
   Frame frame{block.time_ns(), block.is_in_leap_second(), block.hash(),
               stream,          block.is_in_error(),       block.shows_dead_bus()};
+  frame.rounding_ns = std::min(kTimeRoundingMaxNs, block.period_ns() / 4);
   std::string fields = block.fields(frame.measurements);
   const std::scoped_lock lock(mutex_);
   Pmu& pmu = pmus_[block.key()];
@@ -199,6 +230,7 @@ void PmuRegister::write(const PmuBlock& block, uint64_t stream, Duration now, st
     const size_t kept = !is_trusted && path.kin == Kin::unknown ? kFramesKept : 0;
     for (; path.waiting.size() > kept; path.waiting.pop_front()) {
       auto& [next, text] = path.waiting.front();
+      if (is_trusted) pmu.take_time_of_twin(next, text);
       if (!is_trusted) {
         losses.add(Loss::lines_of_namesakes);
         path.dropped.push_back(std::move(next));

@@ -43,6 +43,7 @@ class PmuRegister {
     bool is_newest = false;                 // of its stream, when it came
     std::vector<Measurement> measurements;  // kept only where another stream may need them
     size_t repeat = 0;
+    uint64_t rounding_ns = 0;  // how far another stream's time base may have moved its time
 
     bool has_time_of(const Frame& other) const;
   };
@@ -64,9 +65,10 @@ class PmuRegister {
     uint64_t last_waveform = 0;  // its hash
     LastChange last_change;
     bool shows_dead_bus = false;  // in a sound frame
-    std::bitset<8> changes;       // which of its last frames were sound and had a new waveform
-    size_t rank = kUnranked;      // by when it first was the owner with a sound frame
-    bool is_proven = false;       // it has once agreed for too long to be another device
+    uint64_t rounding_ns = 0;
+    std::bitset<8> changes;   // which of its last frames were sound and had a new waveform
+    size_t rank = kUnranked;  // by when it first was the owner with a sound frame
+    bool is_proven = false;   // it has once agreed for too long to be another device
     std::optional<uint64_t> newest_ns;
     std::deque<std::pair<Frame, std::string>> waiting;  // with their fields
     std::deque<Frame> dropped;  // the owner's frames of their times may be yet to come
@@ -82,11 +84,14 @@ class PmuRegister {
     std::map<uint64_t, Path> paths;  // by stream
     std::deque<Frame> written;
     UsedTimes times;
-    LastChange last_change;  // on any proven path that showed life
+    bool has_unequal_times = false;  // its paths have given one frame two times
+    LastChange last_change;          // on any proven path that showed life
 
     Life life_of(const Path& path) const;
     void choose_owner(const Frame& frame, bool is_owner_silent);
     void judge(const Frame& known, const Frame& claimant);
+    void take_time_of_twin(Frame& frame, std::string& fields);
+    bool may_replace_unseen(const Frame& frame) const;
   };
 
   // The frame's tag `repeat`, or nothing if it is not to be written.

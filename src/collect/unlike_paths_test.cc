@@ -1,0 +1,118 @@
+// One PMU by two paths that encode or deliver its frames differently.
+#include <gtest/gtest.h>
+
+#include <ranges>
+
+#include "base/hash.h"
+#include "collect/pmu_register.h"
+
+namespace weir::c37118 {
+namespace {
+
+constexpr int kRate = 60;
+constexpr uint16_t kInError = 0x4000;
+
+class UnlikePaths : public testing::Test {
+ protected:
+  UnlikePaths() {
+    PmuLayout pmu{.key = "pmu", .is_polar = true};
+    pmu.phasors.push_back({",volts=", ",angle="});
+    layouts.fill({1'000'000, {pmu}, pmu.bytes(), 1'000'000'000 / kRate});
+  }
+
+  static int volts_of(int frame) { return 10'000 + frame % 50; }
+
+  void send(size_t path, int frame, uint16_t status = 0, std::optional<int> volts = {}) {
+    const double magnitude = volts.value_or(volts_of(frame));
+    const auto parts = layouts[path].pmus[0].is_polar
+                           ? std::pair(magnitude, 5'000.0)
+                           : std::pair(magnitude * std::cos(0.5), magnitude * std::sin(0.5));
+    send_hex(path, frame,
+             fmt::format("{:04x}{:04x}{:04x}00000000", status, std::lround(parts.first),
+                         std::lround(parts.second)));
+  }
+
+  void send_hex(size_t path, int frame, const std::string& body) {
+    const uint64_t base = layouts[path].time_base;
+    const PhasorFrame data{.second = static_cast<uint32_t>(frame / kRate),
+                           .fraction = static_cast<uint32_t>(frame % kRate * base / kRate),
+                           .body = *from_hex(body)};
+    newest_ = std::max(newest_, frame);
+    std::string lines;
+    pmus.write({layouts[path], 0, data}, path + 1, newest_ * 1000ms / kRate, lines);
+    for (const auto part : std::views::split(lines, '\n')) {
+      const std::string line(part.begin(), part.end());
+      if (!line.empty()) saved[std::stoull(line.substr(line.rfind(' ')))] = line;
+    }
+  }
+
+  void agree() {
+    for (int frame = 0; frame < 30; ++frame) {
+      send(0, frame);
+      send(1, frame);
+    }
+  }
+
+  // The frames that are saved once, as valid, and with their own values.
+  int sound() const {
+    int count = 0;
+    for (int frame = 0; const std::string& line : saved | std::views::values) {
+      const double volts = std::atof(line.c_str() + line.find("volts=") + 6);
+      count += std::abs(volts - volts_of(frame++)) < 1 && line.starts_with("pmu ") &&
+               line.find("valid=t") != line.npos;
+    }
+    return count;
+  }
+
+  std::array<StreamLayout, 2> layouts;
+  PmuRegister pmus;
+  std::map<uint64_t, std::string> saved;  // the last line of each time
+
+ private:
+  int newest_ = 0;
+};
+
+TEST_F(UnlikePaths, OtherTimeBasesGiveEachFrameOnce) {
+  layouts[1].time_base = (1 << 24) - 1;
+  layouts[1].pmus[0].digital_words = {",breakers="};
+  const auto send_more = [&](int frame) {
+    send_hex(1, frame, fmt::format("0000{:04x}1388000000000001", volts_of(frame)));
+  };
+  for (int frame = 0; frame < 200; ++frame) {
+    if (frame % 2 == 1) send_more(frame);
+    if (frame < 100) send(0, frame);
+    if (frame % 2 == 0) send_more(frame);
+  }
+  EXPECT_EQ(saved.size(), 200);
+  EXPECT_EQ(sound(), 200);
+  EXPECT_EQ(pmus.losses.text(), "");
+}
+
+TEST_F(UnlikePaths, ARectangularOneOfTheSameScaleTakesOver) {
+  layouts[1].pmus[0].is_polar = false;
+  agree();
+  for (int frame = 30; frame < 200; ++frame) send(1, frame);
+  EXPECT_EQ(sound(), 200);
+}
+
+TEST_F(UnlikePaths, AnErrorWithoutValuesLeavesTheSoundFrameValid) {
+  agree();
+  for (int frame = 30; frame < 50; ++frame) {
+    if (frame % 2 == 0) send(0, frame);
+    send_hex(1, frame, "c0000000800080008000");
+    if (frame % 2 == 1) send(0, frame);
+  }
+  EXPECT_EQ(sound(), 50);
+  EXPECT_EQ(pmus.losses.text(), "");
+}
+
+TEST_F(UnlikePaths, OneThatIsFarBehindReplacesNothingWithErrorsOrAFreeze) {
+  agree();
+  for (int frame = 30; frame < 700; ++frame) send(0, frame);
+  for (int frame = 30; frame < 60; ++frame) send(1, frame, kInError, 60);
+  for (int frame = 60; frame < 90; ++frame) send(1, frame, 0, 60);
+  EXPECT_EQ(sound(), 700);
+}
+
+}  // namespace
+}  // namespace weir::c37118
