@@ -5,6 +5,6 @@
 - **Cause:** A run ranks at its parting, and counted the run that it goes on from as a rival. Runs were ordered by wall time alone. And any later row settled a conflict, also one of another run, which is not known to be later.
 - **Fix:** A seam knows the runs that it goes on from, also across a gap if their elections agree. Runs of one history are ordered by position. Conflicts are looked for without the runs that were admitted later.
 - **What failed:** The first fix held only for lots that a hash joins.
-- **Open:** A delete in the second lot still loses to the first lot's write, and `conflicts` lists it. A delete takes effect at one position, and no position lies after the first lot but before the rows of the chain's own history.
-  So does a later given-up gap's correction to an earlier gap that was admitted first, since the two part at different places. No fix has been tried for that. `Admitting.KnownBugALaterGapDoesNotGoOnFromAnEarlierOne` shows it.
-- **Test:** `AdmittedRuns.*`, `Admitting.ALaterRunGoesOnFromOneOfItsHistoryAcrossAGap` and `Admitting.RunsOfOneHistoryRankByPositionThoughItsClockWentBack`.
+- **A delete in the second lot** still lost to the first lot's write. A delete took effect up to one position, and none lies after the first lot but before the rows of the chain's own history. It now also hides the range of each run that its seam goes on from.
+- **A later gap's correction** still lost to an earlier gap that was admitted first, since the two part at different places. The break of a run now lists the runs of its own history that come before it, wherever they parted. That is a new field of format level 5.
+- **Test:** `AdmittedRuns.*` and `AdmittedLots.*`.

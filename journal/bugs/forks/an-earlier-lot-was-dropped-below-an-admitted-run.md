@@ -2,7 +2,7 @@
 
 - **Found by:** An independent test of the fixes to forks.
 - **Showed as:** An old history's later files were admitted, and the office was restored. Its earlier files then came, and in 3 of 11 runs the first write was lost with no alarm.
-- **Cause:** By reading: a span whose head is not known yet counts as stored if it lies before the end of an era with its election. An admitted run may begin far after its parting.
+- **Cause:** A span counted as stored if it lay before the last boundary that its sender's head shares with the store. An admitted run puts that boundary far beyond the parting, though the store lacks what lies between. It showed only if the span came with a head that the replica could link to the run.
 - **Fix:** What lies between a run and its parting counts as a gap, so such spans go to the pool.
-- **What failed:** Under a virtual clock the loss did not show, so the test checks the gap itself. On real processes it showed in 1 of 12 further runs without the fix, and in none of 12 with it. That is too few to prove that this was the cause.
-- **Test:** `Admitting.AnEarlierLotIsKeptThoughALaterOneIsShown`.
+- **What failed:** The first test only delivered the files, whose heads happened not to link to the run, so it passed without the fix. It now asks a replica about the span with each head that the plant can have sent it with. Without the fix the replica says that it has the span.
+- **Test:** `AdmittedLots.AnEarlierOneIsKeptThoughALaterOneIsShown`.

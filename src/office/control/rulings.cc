@@ -123,7 +123,6 @@ Result<std::string> rule_on_late_history(OfficeCommand command, const Witnesses&
                      argument(command, "source"), reason);
 }
 
-// An era for each run, and one in which the followed history goes on from where `replica` stands.
 std::vector<Risk> risks_of(const std::vector<Admission>& runs, const Witnesses& witnesses,
                            const std::string& name) {
   std::vector<Risk> risks{
@@ -147,6 +146,7 @@ std::vector<Risk> risks_of(const std::vector<Admission>& runs, const Witnesses& 
   return risks;
 }
 
+// An era for each run, and one in which the followed history goes on from where `replica` stands.
 SourceRecord after_admission(SourceRecord source, const ReplicaReport& replica) {
   BreakRecord ruled = *std::exchange(source.pending_break, std::nullopt);
   const Position applied = replica.holdings.applied;

@@ -4,8 +4,8 @@
 
 #include "office/cluster/requests.h"
 #include "office/lineage/succession.h"
+#include "store/lineage/admitted_runs.h"
 #include "store/lineage/history.h"
-#include "store/lineage/parting.h"
 
 namespace weir::office {
 
@@ -19,6 +19,7 @@ constexpr size_t kRunsMax = 64;
 struct Claim {
   Descent history;
   Landmarks proved;
+  bool has_a_twin = false;  // another history is in its epoch, as a copy with its memory is
 };
 
 struct LeftSpan {
@@ -29,8 +30,17 @@ struct LeftSpan {
 struct Run {
   LeftSpan first;
   Boundary last;
+  SeriesId series = 0;  // how many were registered by its end
   int64_t rank_ns = 0;
+  LineageBreak facts;
 };
+
+bool has_a_twin(const Head& head, const Heads& heads) {
+  return std::ranges::any_of(heads.all(), [&](const Head& other) {
+    return other.epoch() == head.epoch() &&
+           (other.is_aside != head.is_aside || other.contradicts(head));
+  });
+}
 
 class Planner {
  public:
@@ -41,7 +51,8 @@ class Planner {
     for (size_t era = 0; era <= store.breaks().size(); ++era)
       whole_after_.push_back(store.history().whole_after(era));
     for (const Head& head : heads.all())
-      claims_.push_back({descent_of(head.manifest), tree.proved_by(head.landmarks)});
+      claims_.push_back(
+          {descent_of(head.manifest), tree.proved_by(head.landmarks), has_a_twin(head, heads)});
   }
 
   Result<AdmissionPlan> plan(const std::vector<PoolName>& files) const {
@@ -61,11 +72,18 @@ class Planner {
     WEIR_ASSIGN(std::vector<Run> runs, runs_of(std::move(unshown)));
     put_newest_first(runs);
     runs.resize(std::min(runs.size(), kRunsMax));
-    for (const Run& run : runs) {
-      WEIR_ASSIGN(LineageBreak facts, break_before(run));
+    for (Run& run : runs) {
+      WEIR_ASSIGN(run.facts, break_before(run));
+    }
+    put_names_first(runs);
+    for (Run& run : runs) {
+      for (const Admission& earlier : plan.runs) {
+        if (is_earlier_part(earlier.last.landmark(), run))
+          run.facts.admitted->goes_on_from.push_back(earlier.last.landmark());
+      }
       const Claim* claim = claim_to(run.last.landmark());
       plan.runs.push_back(
-          {std::move(facts), run.last, claim != nullptr ? newest_epoch(claim->history) : 0});
+          {std::move(run.facts), run.last, claim != nullptr ? newest_epoch(claim->history) : 0});
     }
     return plan;
   }
@@ -118,7 +136,7 @@ class Planner {
       for (const Landmark& landmark : covered) untaken.erase(landmark);
       const auto later = by_start.extract(span.header.last.landmark());
       const size_t run = later ? later.mapped() : runs.size();
-      if (!later) runs.push_back({.last = span.header.last});
+      if (!later) runs.push_back({.last = span.header.last, .series = span.header.series_after});
       runs[run].first = span;
       by_start.emplace(span.header.after.landmark(), run);
     }
@@ -154,20 +172,46 @@ class Planner {
            !own->history.contradicts(other->history);
   }
 
+  // The same, unless elections cannot tell the histories apart.
+  bool is_earlier_part(const Landmark& earlier, const Run& run) const {
+    return goes_on_from(run, earlier) && (!claim_to(earlier)->has_a_twin ||
+                                          claim_to(run.last.landmark())->proved.contains(earlier));
+  }
+
+  // The ends of the admitted runs that are earlier parts of this one's history. The followed
+  // history keeps no head for its own runs, but they are its own until a ruling follows another.
+  std::vector<Landmark> ends_of_runs_before(const Run& run) const {
+    const auto breaks = facts_in(snapshot_->parts());
+    std::vector<Landmark> ends;
+    bool is_followed = followed_.contains(run.last.landmark());
+    for (size_t era = breaks.size(); era > 0; --era) {
+      const LineageBreak& facts = breaks[era - 1];
+      is_followed &= facts.is_of_an_admission() || goes_on_past_a_gap(facts);
+      if (!facts.admitted) continue;
+      const Landmark end = breaks[last_era_of_run(era, breaks)].old_end();
+      const bool are_both_followed = is_followed && facts.admitted->is_of_followed;
+      if (end.position < run.last.position && (are_both_followed || is_earlier_part(end, run)))
+        ends.push_back(end);
+    }
+    return ends;
+  }
+
   // The end of the furthest admitted run that parted there too, and that this one goes on from.
   EraPosition last_run_before(const Run& run, const EraPosition& parting) const {
-    const std::vector<ShownBreak>& breaks = snapshot_->parts().breaks;
+    const auto breaks = facts_in(snapshot_->parts());
     EraPosition last = parting;
     std::set<uint64_t> eras{parting.era};
     for (size_t era = parting.era + 1; era < breaks.size(); ++era) {
-      const LineageBreak& facts = breaks[era - 1].facts;
-      const Landmark end{breaks[era].facts.old_last, breaks[era].facts.old_hash};
+      const LineageBreak& facts = breaks[era - 1];
+      if (!facts.admitted) continue;
+      const size_t last_era = last_era_of_run(era, breaks);
+      const Landmark end = breaks[last_era].old_end();
       const bool parts_there =
           eras.contains(facts.shared_era) &&
           (facts.shared_era != parting.era || facts.shared_through == parting.position);
-      if (!facts.admitted || !parts_there || !goes_on_from(run, end)) continue;
-      eras.insert(era);
-      if (end.position > last.position) last = {era, end.position};
+      if (!parts_there || !goes_on_from(run, end)) continue;
+      eras.insert(last_era);
+      if (end.position > last.position) last = {last_era, end.position};
     }
     return last;
   }
@@ -185,6 +229,23 @@ class Planner {
     std::ranges::stable_sort(runs, std::greater(), [](const Run& run) {
       return std::pair(run.rank_ns, run.last.position);
     });
+  }
+
+  // Ticks do not carry the names of their series. So a run that may lack one follows all earlier
+  // parts of its history, if any of those has more series than it shares.
+  void put_names_first(std::vector<Run>& runs) const {
+    for (auto run = runs.end(); run != runs.begin();) {
+      const SeriesId shared = (--run)->facts.admitted->shared_series;
+      if (run->first.header.series_before <= shared) continue;
+      auto behind = std::next(run);
+      bool has_names = false;
+      for (auto other = behind; other != runs.end(); ++other) {
+        if (!is_earlier_part(other->last.landmark(), *run)) continue;
+        behind = std::next(other);
+        has_names |= other->series > shared;
+      }
+      if (has_names) std::rotate(run, std::next(run), behind);
+    }
   }
 
   Result<EraPosition> last_shared_by(const Run& run) const {
@@ -215,15 +276,16 @@ class Planner {
     WEIR_ASSIGN(const EraPosition proved, last_shared_by(run));
     const bool is_linked = proved.position >= first.after.position;
     const EraPosition shared = is_linked ? proved : last_run_before(run, proved);
-    return LineageBreak{.lineage = first.lineage,
-                        .new_after = first.after.position,
-                        .shared_through = shared.position,
-                        .shared_era = shared.era,
-                        .doubted_through = shared.position,
-                        .log_time = run.last.log_time,
-                        .seam = SeamBounds{.through = run.last.position, .is_exact = true},
-                        .admitted = AdmittedRun{is_linked ? first.series_before : series_at(proved),
-                                                followed_.contains(run.last.landmark())}};
+    return LineageBreak{
+        .lineage = first.lineage,
+        .new_after = first.after.position,
+        .shared_through = shared.position,
+        .shared_era = shared.era,
+        .doubted_through = shared.position,
+        .log_time = run.last.log_time,
+        .seam = SeamBounds{.through = run.last.position, .is_exact = true},
+        .admitted = AdmittedRun{is_linked ? first.series_before : series_at(proved),
+                                followed_.contains(run.last.landmark()), ends_of_runs_before(run)}};
   }
 
   SnapshotPtr snapshot_;

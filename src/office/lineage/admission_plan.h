@@ -9,7 +9,7 @@
 namespace weir::office {
 
 struct AdmissionPlan {
-  // The latest comes first, since each loses to those before it.
+  // The latest comes first, since each loses to those before it, unless it goes on from them.
   std::vector<Admission> runs;
   // The store shows all spans of these files, though no one era does.
   std::vector<storage::PoolName> needless;

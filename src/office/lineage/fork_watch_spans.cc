@@ -19,7 +19,7 @@ Position expired_of(const Head& head, const OfficeStore& store) {
   Position end;
   for (size_t index = 0; index < store.breaks().size(); ++index) {
     const LineageBreak& facts = store.breaks()[index];
-    if (!head.landmarks.contains({facts.old_last, facts.old_hash})) continue;
+    if (!head.landmarks.contains(facts.old_end())) continue;
     const storage::Era& era = store.history().ingesters()[index]->era();
     if (index < store.history().first_kept_era()) end = std::max(end, facts.old_last);
     if (era.floor().position() > era.origin())

@@ -79,6 +79,9 @@ struct SeamBounds {
 struct AdmittedRun {
   SeriesId shared_series = 0;   // so many are numbered as in the era that it parted from
   bool is_of_followed = false;  // it lies in a range that the followed history had given up
+  // The ends of the runs of its own history that come before it, and were admitted before it. It
+  // overrules those wherever they parted, and may take the names of series from them.
+  std::vector<Landmark> goes_on_from;
 
   bool operator==(const AdmittedRun&) const = default;
 };
@@ -116,6 +119,7 @@ struct LineageBreak {
   std::optional<AdmittedRun> admitted;
   bool resumes = false;
 
+  Landmark old_end() const { return {old_last, old_hash}; }
   bool is_of_an_admission() const { return admitted || resumes; }
   // The new era shows only what follows this boundary.
   Position read_after() const {

@@ -2,9 +2,9 @@
 
 #include "base/damage.h"
 #include "base/log.h"
+#include "store/lineage/admitted_runs.h"
 #include "store/lineage/cut_span.h"
 #include "store/lineage/late_file.h"
-#include "store/lineage/parting.h"
 #include "store/pool/pool_folder.h"
 
 namespace weir::storage {
@@ -129,6 +129,9 @@ void History::begin_era(Opened opened, const LineageBreak* facts) {
     forerunner.resumed_hash = hash != 0 ? hash : forerunner.era->origin_hash();
   }
   if (facts->admitted) forerunner.shared_series = facts->admitted->shared_series;
+  for (const size_t run : eras_of_earlier_runs(breaks_.size(), breaks_))
+    forerunner.runs.push_back(&ingesters_[run]->era());
+  std::ranges::stable_sort(forerunner.runs, {}, &Era::origin);
   ingesters_.push_back(std::make_unique<SpanIngester>(context_, facts->lineage, facts->new_after,
                                                       std::move(opened.era), forerunner));
 }

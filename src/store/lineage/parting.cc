@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "store/lineage/admitted_runs.h"
 #include "store/lineage/history.h"
 
 namespace weir {
@@ -22,8 +23,7 @@ bool storage::continues_a_seam(const LineageBreak& facts) {
 }
 
 bool storage::is_admitted(const SnapshotParts& parts, size_t era) {
-  while (era > 0 && continues_a_seam(parts.breaks[era - 1].facts)) --era;
-  return era > 0 && parts.breaks[era - 1].facts.admitted;
+  return run_shown_by(era, facts_in(parts)) != nullptr;
 }
 
 const Piece* storage::piece_for(const SnapshotParts& parts, size_t era, Position position) {

@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "store/lineage/parting.h"
+#include "store/lineage/admitted_runs.h"
 #include "store/read/forgotten_series.h"
 #include "store/read/versions.h"
 
@@ -142,11 +142,17 @@ std::optional<Doubt> find_seam(SnapshotParts& parts, const LineageBreak& facts) 
   era.repeated = std::max(era.repeated, shared.position);
   // What goes on from an admitted run, or from a seam before a gap, ranks where that does.
   std::vector<Range> inherited;
+  const auto inherit_runs_before = [&](size_t later) {
+    for (const size_t run : eras_of_earlier_runs(later, facts_in(parts)))
+      inherited.push_back({parts.breaks[run - 1].position, parts.breaks[run].position - 1});
+  };
+  inherit_runs_before(index);
   for (bool goes_on = continues_a_seam(facts); goes_on || is_admitted(parts, shared.era);) {
     const auto& [begins, earlier] = parts.breaks.at(shared.era - 1);
     goes_on = continues_a_seam(earlier);
     const EraView& run = parts.eras[shared.era];
     inherited.push_back({begins, run.shown(std::min(shared.position, run.limit))});
+    inherit_runs_before(shared.era);
     shared = {earlier.shared_era, earlier.shared_through};
   }
   const EraView& parent = parts.eras.at(shared.era);
@@ -177,8 +183,7 @@ std::optional<Doubt> find_seam(SnapshotParts& parts, const LineageBreak& facts) 
                .last_shown = last_shown,
                .era_begins = parts.breaks.back().position,
                .offset = era.offset,
-               .stretch = {.through = through},
-               .inherited = std::move(inherited)};
+               .stretch = {.through = through, .inherited = std::move(inherited)}};
 }
 
 struct SeamFinder::Walk {
@@ -315,7 +320,7 @@ Result<RowJudge> judge_of_seam(const SnapshotParts& parts, const Doubt& doubt,
   };
   return SeamJudge{with_pieces(parts, is_earlier),
                    place,
-                   doubt.inherited,
+                   doubt.stretch.inherited,
                    doubt.era_begins,
                    limit,
                    std::move(expired),

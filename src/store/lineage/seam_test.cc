@@ -1,6 +1,4 @@
 // Requests close to a parting, which the files alone cannot place before or after it.
-#include <gtest/gtest-spi.h>
-
 #include "store/lineage/history.h"
 #include "store/lineage/test_conflicts.h"
 #include "store/read/test_changes.h"
@@ -137,10 +135,20 @@ TEST_F(AdmittedRuns, AndWritesWhatThatHasDeleted) {
   EXPECT_EQ(value(), 2);
 }
 
-TEST_F(AdmittedRuns, KnownBugItsDeleteLosesToAnEarlierOne) {
+TEST_F(AdmittedRuns, AndDeletesWhatThatHasWritten) {
   admit_two_lots(write(1), deleting());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value(), std::nullopt), "nullopt");
-  EXPECT_EQ(conflicts(), Conflicts{"valve at 1: 1 over a delete"});
+  EXPECT_EQ(value(), std::nullopt);
+  EXPECT_EQ(conflicts(), Conflicts{});
+  Table followed;
+  must(apply_changes(*a.store->snapshot(), {}, followed));
+  EXPECT_EQ(followed, a.table());
+}
+
+TEST_F(AdmittedRuns, ButNotWhatTheChainHasWrittenSinceTheParting) {
+  old.add({.writes = {{"valve", 2, ValueType::integer, 5}}});
+  admit_two_lots(write(1), deleting());
+  EXPECT_EQ(value(), std::nullopt);
+  EXPECT_EQ(conflicts(), Conflicts{"valve at 2: 5 over a delete"});
 }
 
 TEST_F(AdmittedRuns, OneSettlesNoConflictOfAnother) {

@@ -22,8 +22,6 @@ struct Doubt {
   Position era_begins;    // a shown position
   uint64_t offset = 0;    // from the era's plant positions to shown ones
   Stretch stretch;        // without its functions
-  // For a seam: the shown positions of the admitted runs that it goes on from.
-  std::vector<Range> inherited;
   // Without a seam: whether only the first seconds after the parting are doubted, as in 0.3.0.
   bool ends_soon = false;
   // If set: whether a retention rule has expired this series at `parted`, and so in the stretch.

@@ -8,8 +8,13 @@
 namespace weir::storage {
 namespace {
 
+void add_deletion(const Deletion& deletion, Range hidden, Timeline& timeline) {
+  if (hidden.after < hidden.last)
+    timeline.push_back({deletion.from_ns, deletion.to_ns, hidden.last, hidden.after});
+}
+
 // Where ranges overlap, the latest position wins.
-Timeline without_overlaps(const std::vector<DeletedRange>& ranges) {
+Timeline without_overlaps(const std::vector<DeletedRange>& ranges, Position spares) {
   struct Edge {
     __int128 time_ns = 0;
     bool opens = false;
@@ -28,7 +33,7 @@ Timeline without_overlaps(const std::vector<DeletedRange>& ranges) {
     edges[i].opens ? open.insert(edges[i].position) : open.erase(open.find(edges[i].position));
     if (open.empty() || edges[i].time_ns == edges[i + 1].time_ns) continue;
     timeline.push_back({static_cast<int64_t>(edges[i].time_ns),
-                        static_cast<int64_t>(edges[i + 1].time_ns - 1), *open.rbegin()});
+                        static_cast<int64_t>(edges[i + 1].time_ns - 1), *open.rbegin(), spares});
   }
   return timeline;
 }
@@ -47,9 +52,11 @@ Result<DeletionIndex> DeletionIndex::of_all(const SnapshotParts& parts, const Se
   DeletionIndex index;
   for (size_t era = 0; era < parts.eras.size(); ++era) {
     if (deletions_in(parts.eras[era]).empty()) continue;
-    WEIR_ASSIGN(const Rank rank, rank_in(parts.eras[era], progress));
-    index.add_era(parts.eras[era], selection, rank);
-    index.add_forgotten(parts, era, selection, rank);
+    WEIR_ASSIGN(const std::vector<Rank> ranks, ranks_in(parts.eras[era], progress));
+    for (const Rank& rank : ranks) {
+      index.add_era(parts.eras[era], selection, rank);
+      index.add_forgotten(parts, era, selection, rank);
+    }
   }
   index.finish(parts, selection);
   return index;
@@ -61,7 +68,8 @@ DeletionIndex DeletionIndex::of_expired(const SnapshotParts& parts, const Select
   return index;
 }
 
-auto DeletionIndex::rank_in(const EraView& era, const Progress& progress) -> Result<Rank> {
+auto DeletionIndex::ranks_in(const EraView& era, const Progress& progress)
+    -> Result<std::vector<Rank>> {
   const std::optional<Stretch>& stretch = era.stretch;
   Range early;
   Position rank;
@@ -73,9 +81,16 @@ auto DeletionIndex::rank_in(const EraView& era, const Progress& progress) -> Res
     early = {*stretch->election - 1, stretch->through};
     rank = stretch->elected;
   }
-  return [&era, early, rank](const Deletion& deletion) {
-    return early.has(deletion.position) ? rank : era.shown(deletion.position);
-  };
+  std::vector<Rank> ranks{[&era, early, rank](const Deletion& deletion) {
+    return Range{{}, early.has(deletion.position) ? rank : era.shown(deletion.position)};
+  }};
+  if (!stretch) return ranks;
+  for (const Range run : stretch->inherited) {
+    ranks.emplace_back([early, run](const Deletion& deletion) {
+      return early.has(deletion.position) ? run : Range{};
+    });
+  }
+  return ranks;
 }
 
 void DeletionIndex::finish(const SnapshotParts& parts, const Selection& selection) {
@@ -88,10 +103,10 @@ void DeletionIndex::finish(const SnapshotParts& parts, const Selection& selectio
     add_timeline(lapsed).push_back({selection.from_ns, selection.to_ns, lapse.through});
   }
   for (Timeline& timeline : timelines_) {
-    timeline = without_overlaps(timeline);
+    if (!timeline.empty()) timeline = without_overlaps(timeline, timeline.front().spares);
     of_any_series_.insert(of_any_series_.end(), timeline.begin(), timeline.end());
   }
-  of_any_series_ = without_overlaps(of_any_series_);
+  of_any_series_ = without_overlaps(of_any_series_, {});
 }
 
 void DeletionIndex::add_era(const EraView& era, const Selection& selection, const Rank& rank) {
@@ -109,8 +124,7 @@ void DeletionIndex::add_era(const EraView& era, const Selection& selection, cons
       known =
           by_set.emplace_hint(known, bytes, store_ids.empty() ? nullptr : &add_timeline(store_ids));
     }
-    if (known->second == nullptr) continue;
-    known->second->push_back({deletion.from_ns, deletion.to_ns, rank(deletion)});
+    if (known->second != nullptr) add_deletion(deletion, rank(deletion), *known->second);
   }
 }
 
@@ -118,9 +132,8 @@ void DeletionIndex::add_forgotten(const SnapshotParts& parts, size_t era,
                                   const Selection& selection, const Rank& rank) {
   for (const ForgottenSeries& forgotten : forgotten_series(parts, era, selection)) {
     Timeline& timeline = add_timeline(forgotten.store_ids);
-    for (const Deletion* deletion : forgotten.deletions) {
-      timeline.push_back({deletion->from_ns, deletion->to_ns, rank(*deletion)});
-    }
+    for (const Deletion* deletion : forgotten.deletions)
+      add_deletion(*deletion, rank(*deletion), timeline);
   }
 }
 
@@ -141,8 +154,9 @@ auto DeletionIndex::hidden(SeriesId store_id, int64_t from_ns, int64_t to_ns, Ra
   Hidden found = Hidden::none;
   for (const Timeline* timeline : of(store_id)) {
     for (const DeletedRange& range : overlapping(*timeline, from_ns, to_ns)) {
-      if (range.position <= written.after) continue;
-      if (range.position >= written.last && range.from_ns <= from_ns && range.to_ns >= to_ns)
+      const Range hides{range.spares, range.position};
+      if (hides.last <= written.after || hides.after >= written.last) continue;
+      if (hides.covers(written) && range.from_ns <= from_ns && range.to_ns >= to_ns)
         return Hidden::all;
       found = Hidden::perhaps;
     }

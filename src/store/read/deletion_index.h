@@ -20,9 +20,10 @@ struct DeletedRange {
   int64_t from_ns = 0;
   int64_t to_ns = 0;
   Position position;
+  Position spares;  // or no later than this one, at which an era begins
 };
 
-// In order of time, without overlaps.
+// In order of time, without overlaps. All its ranges spare the same rows.
 using Timeline = std::vector<DeletedRange>;
 
 std::span<const DeletedRange> overlapping(std::span<const DeletedRange> timeline, int64_t from_ns,
@@ -47,10 +48,10 @@ class DeletionIndex {
   Hidden hidden(SeriesId store_id, int64_t from_ns, int64_t to_ns, Range written) const;
 
  private:
-  // Gives the shown position at which a deletion of one era takes effect.
-  using Rank = std::function<Position(const Deletion&)>;
+  // Gives the shown positions whose rows a deletion of one era hides. They begin alike for all.
+  using Rank = std::function<Range(const Deletion&)>;
 
-  static Result<Rank> rank_in(const EraView& era, const Progress& progress);
+  static Result<std::vector<Rank>> ranks_in(const EraView& era, const Progress& progress);
   void add_era(const EraView& era, const Selection& selection, const Rank& rank);
   void add_forgotten(const SnapshotParts& parts, size_t era, const Selection& selection,
                      const Rank& rank);

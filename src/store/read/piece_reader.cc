@@ -87,10 +87,15 @@ Status PieceReader::report_progress() const {
   return *slice_.progress ? (*slice_.progress)() : ok();
 }
 
+bool PieceReader::may_hide(const DeletedRange& range) const {
+  return range.position > era_.shown(stored_.range().after) &&
+         range.spares < era_.shown(era_.limit);
+}
+
 auto PieceReader::reach_of(const Timeline& timeline, const BlockInfo& block) const -> Reach {
   Reach reach = Reach::none;
   for (const DeletedRange& range : overlapping(timeline, block.min_time_ns, block.max_time_ns)) {
-    if (range.position <= era_.shown(stored_.range().after)) continue;
+    if (!may_hide(range)) continue;
     if (range.position < era_.shown(stored_.range().last)) return Reach::by_position;
     reach = Reach::by_time;
   }
@@ -162,7 +167,6 @@ Status PieceReader::hide_repeats(const Rows& rows, std::vector<bool>& hidden) {
 // Rows and ranges leap over each other, so the cost follows whichever are fewer.
 void PieceReader::hide_deleted(const Timeline& timeline, const Rows& rows, Run run,
                                std::vector<bool>& hidden) const {
-  const Position span_begins = era_.shown(stored_.range().after);
   auto range = timeline.begin();
   for (size_t row = run.begin; row < run.end;) {
     range = std::ranges::lower_bound(range, timeline.end(), rows.time_ns[row], {},
@@ -170,7 +174,7 @@ void PieceReader::hide_deleted(const Timeline& timeline, const Rows& rows, Run r
     if (range == timeline.end()) return;
     row = gallop(rows.time_ns, row, run.end, range->from_ns);
     for (; row < run.end && rows.time_ns[row] <= range->to_ns; ++row) {
-      if (range->position <= span_begins) continue;
+      if (!may_hide(*range)) continue;
       if (rows.position.empty() || rows.position[row] <= range->position) hidden[row] = true;
     }
   }

@@ -61,6 +61,7 @@ class PieceReader {
   bool has_repeats() const;
   bool is_cut() const;
   Range wanted_writes() const;
+  bool may_hide(const DeletedRange& range) const;
   Reach reach_of(const Timeline& timeline, const BlockInfo& block) const;
   Reach reach_of_deletions(const BlockInfo& block) const;
   void hide_deleted(const Timeline& timeline, const Rows& rows, Run run,

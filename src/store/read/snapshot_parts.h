@@ -31,6 +31,9 @@ struct Stretch {
   std::optional<Position> resumed_after(Position position) const;
 
   Position through;
+  // For a seam: what its own history had before it, but shows only after the parting. These shown
+  // positions are of admitted runs, or of the seam's part before a gap. Each range begins an era.
+  std::vector<Range> inherited;
   // These four are for a break without a seam.
   std::optional<Position> election;
   Position elected;                    // the election's shown position, at which such entries rank

@@ -41,6 +41,8 @@ struct Forerunner {
   std::optional<SeriesId> shared_series;
   // Set if the later one simply goes on where this ends: the hash there.
   std::optional<uint64_t> resumed_hash;
+  // For an admitted run: the runs that it goes on from, in the order of their positions.
+  std::vector<const Era*> runs;
 };
 
 class Era {
@@ -198,6 +200,7 @@ class Era {
   void retire(const Stored& stored);
   void advance();
   std::optional<SeriesId> inherited_id(SeriesId id) const;
+  std::optional<SeriesId> shared_id(SeriesId id) const;
   bool knows_all_it_can_inherit() const;
   void name_for_next_span(std::vector<SeriesId>& unnamed);
   void presume(SeriesId id, const SeriesView& name);

@@ -106,8 +106,8 @@ void Era::presume_names(Arrival& arrival) {
 
 // If this era begins within the shared history, any other id is registered here, and so named anew
 // before it is read. Otherwise only those count that were registered by the end of that history.
-std::optional<SeriesId> Era::inherited_id(SeriesId id) const {
-  const auto& [earlier, shared, shared_series, resumed_hash] = forerunner_;
+std::optional<SeriesId> Era::shared_id(SeriesId id) const {
+  const auto& [earlier, shared, shared_series, resumed_hash, runs] = forerunner_;
   // An era that is still being copied may learn its lineage only after this one has begun.
   if (earlier == nullptr || earlier->lineage_ != given_lineage_) return std::nullopt;
   SeriesId count = earlier->applied_.series;
@@ -126,6 +126,16 @@ std::optional<SeriesId> Era::inherited_id(SeriesId id) const {
   return own ? own : earlier->inherited_id(id);
 }
 
+// A run may have made a name up. An earlier one is then the likelier to have the true one.
+std::optional<SeriesId> Era::inherited_id(SeriesId id) const {
+  std::optional<SeriesId> found = shared_id(id);
+  if (found || forerunner_.runs.empty() || !knows_all_it_can_inherit()) return found;
+  for (const Era* run : forerunner_.runs) {
+    if (!found) found = run->ids_.to_store(id);
+  }
+  return found;
+}
+
 void Era::name_by_forerunner(std::vector<SeriesId>& unnamed) {
   std::erase_if(unnamed, [&](SeriesId id) {
     if (sure_ids_.to_store(id)) return true;
@@ -142,7 +152,8 @@ void Era::name_by_forerunner(std::vector<SeriesId>& unnamed) {
 
 bool Era::knows_all_it_can_inherit() const {
   const Era* earlier = forerunner_.era;
-  return earlier == nullptr || (earlier->complete() && earlier->knows_all_it_can_inherit());
+  return std::ranges::all_of(forerunner_.runs, &Era::complete) &&
+         (earlier == nullptr || (earlier->complete() && earlier->knows_all_it_can_inherit()));
 }
 
 // No span that could name them will join an admitted run. Its end keeps the made-up names apart
