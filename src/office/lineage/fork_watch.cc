@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "office/cluster/requests.h"
+#include "store/lineage/admitted_runs.h"
 
 namespace weir::office {
 namespace {
@@ -250,7 +251,7 @@ void ForkWatch::tidy() {
                              head.tip().position <= store_.applied().position));
     // Without its head, a replayed file of an admitted history would pass for the chain's own.
     const size_t era = head.parting.value_or(Parting{}).era;
-    if (head.is_aside && era > 0 && store_.breaks()[era - 1].admitted) return false;
+    if (head.is_aside && storage::run_shown_by(era, store_.breaks()) != nullptr) return false;
     return is_passed && head.id != last_heard_ && !record_.pending_break &&
            head.tip() != store_.applied().landmark();
   });

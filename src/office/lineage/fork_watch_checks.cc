@@ -3,6 +3,7 @@
 
 #include "base/wall.h"
 #include "office/lineage/fork_watch.h"
+#include "store/lineage/admitted_runs.h"
 
 namespace weir::office {
 namespace {
@@ -134,10 +135,9 @@ void ForkWatch::check() {
 
 void ForkWatch::note(Head& head, HeadFinding finding) {
   const Parting& parting = finding.parting;
-  const std::optional<AdmittedRun> run =
-      parting.era > 0 ? store_.breaks()[parting.era - 1].admitted : std::nullopt;
+  const AdmittedRun* run = storage::run_shown_by(parting.era, store_.breaks());
   const bool shares_an_earlier_era =
-      !(run && run->is_of_followed) && parting.era < store_.breaks().size() &&
+      (run == nullptr || !run->is_of_followed) && parting.era < store_.breaks().size() &&
       parting.shared.position > store_.shared_with_newest(parting.era);
   head.is_ended = shares_an_earlier_era && is_in_an_ended_era(head.epoch()) &&
                   (parting.shared == head.tip() || parting.shared.position > parted_by());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "store/lineage/admitted_runs.h"
 #include "store/lineage/history.h"
 
 namespace weir::office {
@@ -35,7 +36,7 @@ bool PoolDrain::clear_store(const ForkWatch::Paths& paths, bool strictly) {
 
 SpanIngester* PoolDrain::admitted_era() const {
   const size_t era = store_.complete_through().era;
-  if (era == 0 || !store_.breaks()[era - 1].admitted) return nullptr;
+  if (run_shown_by(era, store_.breaks()) == nullptr) return nullptr;
   return store_.history().ingesters()[era].get();
 }
 
@@ -103,8 +104,7 @@ void PoolDrain::drain(const Landmarks& followed) {
 bool PoolDrain::drain_admitted() {
   if (!is_admitting()) return false;
   if (const size_t era = store_.complete_through().era; era < store_.breaks().size()) {
-    const LineageBreak& next = store_.breaks()[era];
-    drain(pool_.tree().proved_by({{next.old_last, next.old_hash}}));
+    drain(pool_.tree().proved_by({store_.breaks()[era].old_end()}));
   }
   return true;
 }
