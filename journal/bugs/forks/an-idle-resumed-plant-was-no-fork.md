@@ -10,5 +10,6 @@
 
 **With the snapshot's clock,** the office cannot tell. Had the plant never been reverted, and had its files of that time been delayed by the snapshot's age, the same bytes would come at the same moments. Calling that a fork would stop a chain that is healing.
 But the plant can tell, since the halt's code asks for positions that it has never had. It now holds an election when it is given such a code, and the new epoch shows the office the fork. A plant that has no fit peer asks for a restart instead.
+Until somebody uses the code or sets the clock, the chain is only halted. `IdleResumedPlant.KnownBugItsForkIsSeenLateWhileItsClockIsTheSnapshots` keeps that in view.
 
 **Tests.** `ResumedPlant.OneThatIdlesInsideAGapIsAForkLongBeforeItReachesWhatIsHeld`, the `IdleResumedPlant` tests, and `Substation.ACodeForPositionsThatItHasNeverHadBringsAnElection`.
