@@ -73,7 +73,10 @@ void Chain::rule(const office::ChainReport& report) {
     original_heard_.reset();
   }
   Census::Ticks received = census_->stored();
-  const Status outcome = order(command);
+  // The operator knows that the plant is running. That excuses no loss.
+  office::OfficeCommand sure = command;
+  if (risks.find("late-files") != std::string::npos) sure.arguments["accept"] += ",late-files";
+  const Status outcome = order(sure);
   const bool is_first = !absl::IsFailedPrecondition(outcome) && !std::exchange(has_ruled_, true);
   if (is_first && outcome.ok() && command.verb == "new-lineage" &&
       command.arguments["accept"].empty()) {

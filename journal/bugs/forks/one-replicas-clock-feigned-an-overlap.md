@@ -6,4 +6,7 @@
 
 **Fix.** The ruling goes by the majority of the replicas.
 
-**Test.** `SuccessorAmong.OneReplicasClockNeitherFeignsAnOverlapNorHidesOne`.
+**The old plant's clock** could still feign one, if it jumped ahead just before its end. The measured offset follows a jump only slowly. Each replica now notes when it first knew of the old history's last write, which cannot be later than that. One replica's proof is enough, since the others may have restarted.
+If all three have, nothing is left that tells the jump from a real overlap, and `conflicts` lists the writes that lose.
+
+**Tests.** `SuccessorAmong.OneReplicasClockNeitherFeignsAnOverlapNorHidesOne` and `OrderOfHistories.OneReplicaThatSawTheOldClockJumpIsEnough`.

@@ -81,9 +81,19 @@ std::optional<Successor> successor_among(const std::vector<const ReplicaReport*>
            one->facts.shared_through != best.facts.shared_through;
   });
   if (2 * doubters.size() > alike.size()) best.facts.seam = doubters.front()->facts.seam;
+  // That is a proof, which the others may have missed by a restart.
+  const auto old_end = [](const Successor& one) {
+    return one.old.value_or(Descent()).head.landmark();
+  };
+  const auto witness = std::ranges::find_if(alike, [&](const Successor* one) {
+    return one->saw_a_fast_clock && old_end(*one) == old_end(best) &&
+           one->facts.shared_through == best.facts.shared_through;
+  });
+  if (witness != alike.end()) best.facts.seam = (*witness)->facts.seam;
   best.contested |= best.rival && alike.size() < count && !best.silent_for;
   for (const Successor* other : alike) {
     best.contested |= other->contested;
+    best.may_be_late |= other->may_be_late;
     // One that has heard the rival for longer may know better when it began.
     best.began_ns = std::max(best.began_ns, other->began_ns);
     best.set_aside.insert(other->set_aside.begin(), other->set_aside.end());

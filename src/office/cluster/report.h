@@ -164,6 +164,10 @@ struct Successor {
   std::optional<Range> left_out;
   // The rival had ended before its files came, so the chain follows the new history already.
   bool came_late = false;
+  // The rival seems to run with a slow clock, but late files that keep their pace would look alike.
+  bool may_be_late = false;
+  // This replica knew of the old history's last write before the time that is stamped on it.
+  bool saw_a_fast_clock = false;
 };
 
 // A chain as one replica sees it.

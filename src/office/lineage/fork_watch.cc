@@ -231,6 +231,7 @@ void ForkWatch::look() {
   for (Head& head : heads_.all()) stand(head);
   look_for_overdue_spans();
   tidy();
+  note_newest_writes();
   const Head* first = fork_ || is_choosing() ? own() : nullptr;
   const std::vector<const Head*> along =
       first != nullptr ? heads_.along(*first) : std::vector<const Head*>();

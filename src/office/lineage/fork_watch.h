@@ -95,6 +95,11 @@ class ForkWatch {
     Duration at{};
     Position position;  // of the store
   };
+  struct Dating {
+    OldHistory::End end;
+    bool may_be_late = false;  // these two as in Successor
+    bool saw_a_fast_clock = false;
+  };
   struct Beginning {
     Descent rival;
     std::optional<int64_t> wall_ns;
@@ -131,11 +136,12 @@ class ForkWatch {
   void note_beginning(const Head& rival);
   void look_for_overdue_spans();
   void tidy();
+  void note_newest_writes();
   Landmarks named_by_the_record() const;
   const Head* own() const;
   const Head* rival() const;
   std::optional<bool> is_running(const Head& rival) const;
-  std::optional<OldHistory::End> end_of(const Head* old, const Head& rival) const;
+  std::optional<Dating> end_of(const Head* old, const Head& rival) const;
 
   Runtime& runtime_;
   const OfficeStore& store_;
@@ -148,6 +154,7 @@ class ForkWatch {
   std::deque<Heard> retired_heard_;     // the last file of each second in which some came
   std::optional<Duration> other_heard_at_;
   std::map<uint64_t, Duration> unheard_epochs_;  // since when their spans have been coming
+  std::map<Landmark, Duration> known_since_;     // the store's last boundary, and each head's
   std::map<Landmark, SpanOrigin> senders_;       // of the spans that came without a known head
   uint64_t last_heard_ = 0;                      // the id of a head
   uint64_t rulings_ = 0;

@@ -12,6 +12,10 @@ namespace {
 
 // A diode may deliver in batches that its plant cannot see.
 constexpr Duration kBatchesWithin = 30s;
+// Log time stands still for less in a failover, and for more in any restore.
+constexpr Duration kRestoreTakes = 5s;
+// A smaller error feigns no overlap.
+constexpr Duration kFastBy = 1s;
 
 // A rival's later head takes an earlier one's place, even if no hash links it to that one's tip.
 const Head* head_for(const Descent& chosen, const Heads& heads) {
@@ -27,7 +31,34 @@ bool had_ended_by(const Fork& fork, const Head& head, const ManifestTracker& hea
   return add_saturating(head.manifest.wall_ns, std::min(offset, 0ns).count()) < fork.found_ns;
 }
 
+// Whether its clock is behind the parting, and so dates nothing.
+bool has_a_useless_clock(const Head& rival) {
+  return add_saturating(rival.manifest.wall_ns, Duration(kRestoreTakes).count()) <
+         rival.parting->shared_boundary.wall_ns;
+}
+
+// Whether the store's history may itself have begun at the parting, as that of a restored plant.
+// Its log time has then stood still since, while the time of day went on.
+bool may_be_restored(const Parting& parting, const Boundary& newest, Duration clock_offset) {
+  const Boundary& shared = parting.shared_boundary;
+  const double stood_s = to_seconds(Duration(newest.wall_ns)) -
+                         to_seconds(Duration(shared.wall_ns)) - to_seconds(newest.log_time) +
+                         to_seconds(shared.log_time);
+  return shared.position > Position{} &&
+         (std::abs(stood_s) > to_seconds(kRestoreTakes) || clock_offset > kRestoreTakes);
+}
+
 }  // namespace
+
+void ForkWatch::note_newest_writes() {
+  std::map<Landmark, Duration> known{{store_.applied().landmark(), runtime_.now()}};
+  for (const Head& head : heads_.all()) known.emplace(head.tip(), runtime_.now());
+  for (auto& [boundary, since] : known) {
+    if (const auto before = known_since_.find(boundary); before != known_since_.end())
+      since = before->second;
+  }
+  known_since_ = std::move(known);
+}
 
 void ForkWatch::note_beginning(const Head& rival) {
   const Descent history = descent_of(rival.manifest);
@@ -97,6 +128,13 @@ std::optional<bool> ForkWatch::is_running(const Head& rival) const {
   const auto [last_at, last_log_time] = *times.rbegin();
   const Duration silent_for = runtime_.now() - last_at;
   if (manifests_.heard_at() > last_at + kContestedWithin) return false;
+  // Only arrival can date such a history then, unless its files came as a pile.
+  const auto [first_at, first_log_time] = *times.begin();
+  const Duration heard_for = last_at - first_at;
+  if (has_a_useless_clock(rival) && heard_for >= kContestedWithin &&
+      last_log_time - first_log_time <= heard_for + heard_for / 8) {
+    return true;
+  }
   const std::optional<Manifest>& own = manifests_.newest();
   if (silent_for >= (own ? silence_allowed(own->budget, kBatchesWithin) : kBatchesWithin))
     return false;
@@ -105,24 +143,24 @@ std::optional<bool> ForkWatch::is_running(const Head& rival) const {
     if (passed >= kContestedWithin && abs(last_log_time - log_time - passed) <= passed / 8)
       return silent_for < passed ? std::optional(true) : std::nullopt;
   }
-  return last_at - times.begin()->first < 2 * kBatchesWithin ? std::nullopt : std::optional(false);
+  return heard_for < 2 * kBatchesWithin ? std::nullopt : std::optional(false);
 }
 
 // Each of the two times is taken both by its plant's clock and by the office's. Empty while files
 // that seem old may be either late, or those of a plant with a slow clock.
-std::optional<OldHistory::End> ForkWatch::end_of(const Head* old, const Head& rival) const {
+auto ForkWatch::end_of(const Head* old, const Head& rival) const -> std::optional<Dating> {
   const bool is_further = old != nullptr && old->tip().position > store_.applied().position;
   const Boundary& written = is_further ? old->manifest.head : store_.applied();
   const int64_t written_ns = written.wall_ns;
-  if (written_ns == 0) return OldHistory::End{};
+  if (written_ns == 0) return Dating{};
   const auto seconds = [](int64_t wall_ns) { return to_seconds(Duration(wall_ns)); };
-  const double offset_s = to_seconds(manifests_.memory().lag.clock_offset.value_or(0s));
+  const Duration offset = manifests_.memory().lag.clock_offset.value_or(0s);
+  const double offset_s = to_seconds(offset);
   const double sent_s = seconds(rival.manifest.wall_ns);
-  const auto heard_s_of = [&](const Head& head) {
-    return seconds(runtime_.wall_ns()) -
-           to_seconds(runtime_.now() - head.heard_at.value_or(runtime_.now()));
+  const auto wall_s_at = [&](std::optional<Duration> at) {
+    return seconds(runtime_.wall_ns()) - to_seconds(runtime_.now() - at.value_or(runtime_.now()));
   };
-  const double heard_s = heard_s_of(rival);
+  const double heard_s = wall_s_at(rival.heard_at);
   const auto log_time_by = [&](double manifest_s, double late_s) {
     const double ago_s = manifest_s - (seconds(written_ns) + late_s);
     return from_seconds(std::clamp(to_seconds(rival.manifest.log_time) - ago_s, -4e9, 4e9));
@@ -131,7 +169,7 @@ std::optional<OldHistory::End> ForkWatch::end_of(const Head* old, const Head& ri
   // conflicts, while one that is missed undoes later writes. So only a proved error counts.
   // The offset follows a step of this node's clock only slowly, since the files may be late.
   const double old_late_s = old != nullptr && old->heard_at
-                                ? heard_s_of(*old) - seconds(old->manifest.wall_ns)
+                                ? wall_s_at(old->heard_at) - seconds(old->manifest.wall_ns)
                                 : offset_s;
   const double by_old_clock_s = std::max(sent_s, heard_s - std::max(offset_s, old_late_s));
   const bool was_fast =
@@ -141,9 +179,20 @@ std::optional<OldHistory::End> ForkWatch::end_of(const Head* old, const Head& ri
       sent_s < std::min(seconds(written_ns), by_old_clock_s - to_seconds(kContestedWithin));
   const std::optional<bool> is_on_time = seems_older ? is_running(rival) : true;
   if (!is_on_time) return std::nullopt;
-  return OldHistory::End{
-      was_fast ? Duration::min() : log_time_by(*is_on_time ? by_old_clock_s : sent_s, 0),
-      log_time_by(std::min(sent_s, heard_s), std::max(offset_s, 0.0))};
+  Dating dating{
+      .end = {was_fast ? Duration::min() : log_time_by(*is_on_time ? by_old_clock_s : sent_s, 0),
+              log_time_by(std::min(sent_s, heard_s), std::max(offset_s, 0.0))},
+      .may_be_late =
+          seems_older && *is_on_time && may_be_restored(*rival.parting, written, offset)};
+  // Nothing was written after this replica knew of it, whatever the old plant's clock said.
+  if (const auto known = known_since_.find(written.landmark());
+      *is_on_time && known != known_since_.end()) {
+    const Duration bound =
+        log_time_by(std::min(sent_s, heard_s), wall_s_at(known->second) - seconds(written_ns));
+    dating.saw_a_fast_clock = bound + kFastBy < dating.end.earliest;
+    if (dating.saw_a_fast_clock) dating.end = {bound, bound};
+  }
+  return dating;
 }
 
 std::optional<Successor> ForkWatch::successor() const {
@@ -152,9 +201,11 @@ std::optional<Successor> ForkWatch::successor() const {
     return std::nullopt;
   }
   const Head* old = own();
-  const std::optional<OldHistory::End> old_end = end_of(old, *next);
-  if (!old_end) return std::nullopt;
-  Successor successor = successor_of_head(store_, heads_, tree_, old, *old_end, *next);
+  const std::optional<Dating> dating = end_of(old, *next);
+  if (!dating) return std::nullopt;
+  Successor successor = successor_of_head(store_, heads_, tree_, old, dating->end, *next);
+  successor.may_be_late = dating->may_be_late;
+  successor.saw_a_fast_clock = dating->saw_a_fast_clock;
   const bool has_beginning = beginning_ && !beginning_->rival.contradicts(*successor.rival);
   successor.began_ns = has_beginning
                            ? beginning_->wall_ns

@@ -58,6 +58,15 @@ class OrderOfHistories : public LostPlant {
                                [&](const auto& row) { return shown.at(row.first) != row.second; });
   }
 
+  void rule_once_it_is_silent(Duration slow) {
+    lose_the_plant();
+    restore_with_a_clock_slow_by(slow);
+    world.run_for(5s);
+    world.plant().stop();
+    world.run_for(40s);
+    ASSERT_TRUE(comes_to_be_ruled());
+  }
+
   bool has_a_seam() {
     const auto breaks = [&] { return world.any().directory().sources.at("s01").breaks; };
     EXPECT_TRUE(world.eventually([&] { return !breaks().empty(); }));
@@ -76,9 +85,40 @@ TEST_F(OrderOfHistories, NorDoThoseThatTrickleIn) {
   EXPECT_FALSE(late_files_overrule_it(2 * kLateFilesLast));
 }
 
-TEST_F(OrderOfHistories, KnownBugThoseThatComeAtTheirOwnPaceDo) {
-  const bool is_overruled = late_files_overrule_it(kLateFilesLast);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_overruled), "is_overruled");
+TEST_F(OrderOfHistories, NorThoseThatComeAtTheirOwnPace) {
+  EXPECT_FALSE(late_files_overrule_it(kLateFilesLast));
+}
+
+TEST_F(OrderOfHistories, ASlowClockAfterAnEarlierStopLooksAlikeAndIsARisk) {
+  lose_the_plant();
+  world.run_for(20s);
+  world.start_plant("s01", world.plant().history());
+  world.run_for(3s);
+  lose_the_plant();
+  restore_with_a_clock_slow_by(20s);
+  world.run_for(8s);
+  EXPECT_THAT(message_of(rule(world, "new-lineage")), testing::EndsWith("--accept late-files"));
+  ASSERT_EQ(rule(world, "new-lineage", "late-files"), ok());
+  EXPECT_FALSE(has_a_seam());
+}
+
+TEST_F(OrderOfHistories, OneReplicaThatSawTheOldClockJumpIsEnough) {
+  world.run_for(3s);
+  world.plant().stop();
+  world.run_for(20s);
+  world.start_plant("s01", world.plant().history()).machine().wall_origin_ns +=
+      Duration(10s).count();
+  world.run_for(500ms);
+  world.plant().stop();
+  world.run_for(1s);
+  restore_with_a_clock_slow_by(0s);
+  world.run_for(12s);
+  for (const NodeName node : {"o1", "o3"}) {
+    world.restart(node);
+    world.run_for(5s);
+  }
+  ASSERT_TRUE(comes_to_be_ruled());
+  EXPECT_FALSE(has_a_seam());
 }
 
 TEST_F(OrderOfHistories, APlantWithASlowClockIsNotTakenForDeadBetweenBatches) {
@@ -98,7 +138,7 @@ TEST_F(OrderOfHistories, APlantWithASlowClockIsNotTakenForDeadBetweenBatches) {
   EXPECT_FALSE(has_a_seam());
 }
 
-TEST_F(OrderOfHistories, KnownBugOneBehindAGrowingQueueSeemsToHaveRunBesideTheOldOne) {
+TEST_F(OrderOfHistories, NorBehindAGrowingQueue) {
   world.run_for(3s);
   lose_the_plant();
   hold_up_files();
@@ -106,18 +146,19 @@ TEST_F(OrderOfHistories, KnownBugOneBehindAGrowingQueueSeemsToHaveRunBesideTheOl
   world.run_for(35s);
   deliver_within(70s);
   ASSERT_TRUE(comes_to_be_ruled());
-  const bool overlaps = has_a_seam();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(overlaps), "overlaps");
+  EXPECT_FALSE(has_a_seam());
 }
 
-TEST_F(OrderOfHistories, KnownBugOneThatHasFallenSilentSeemsToHaveRunBesideTheOldOne) {
+TEST_F(OrderOfHistories, OneThatHasFallenSilentIsStillTheLater) {
   world.run_for(3s);
-  lose_the_plant();
-  restore_with_a_clock_slow_by(1h);
-  world.run_for(5s);
-  world.plant().stop();
-  world.run_for(40s);
-  ASSERT_TRUE(comes_to_be_ruled());
+  rule_once_it_is_silent(1h);
+  EXPECT_FALSE(has_a_seam());
+}
+
+// A copy that did run beside it, and whose files were held up, would send the same.
+TEST_F(OrderOfHistories, KnownBugUnlessItsClockIsSlowByLessThanItsBackupIsOld) {
+  world.run_for(60s);
+  rule_once_it_is_silent(30s);
   const bool overlaps = has_a_seam();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(overlaps), "overlaps");
 }

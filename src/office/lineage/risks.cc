@@ -37,6 +37,16 @@ std::vector<Risk> risks_of(const Successor& successor, const std::string& source
                      "kept, but no query will show them",
                      source, left->after + 1, left->last)});
   }
+  if (successor.may_be_late) {
+    risks.push_back(
+        {"late-files",
+         fmt::format(
+             "the other history's files are older than the last write that {} shows. If its "
+             "plant is running with a slow clock, go on. But they may be the late files of "
+             "a plant from before a restore, and would then undo the restored plant's "
+             "corrections. In that case, rule again once they have ended",
+             source)});
+  }
   if (successor.plant_has_gap && successor.rival) {
     risks.push_back(
         {"needless-loss",
