@@ -44,8 +44,12 @@ void PlantTime::pin(bool is_current, Callback<Result<PinnedSource>> done) {
 std::optional<TimeRange> PlantTime::read_surely() const {
   const std::optional<TimeRange> now = clock_.read();
   if (!now || !now->is_agreed()) return now;
-  const int64_t sure_ns = std::min(now->earliest_ns, clock_.sure_ns().value_or(INT64_MAX));
+  const int64_t sure_ns = sure_part(now->earliest_ns);
   return TimeRange{sure_ns, sure_ns};
+}
+
+int64_t PlantTime::sure_part(int64_t agreed_ns) const {
+  return std::min(agreed_ns, clock_.sure_ns().value_or(INT64_MAX));
 }
 
 std::optional<Duration> PlantTime::stamp_lead() const {
@@ -120,7 +124,9 @@ void PlantTime::try_to_vouch(int tries_left, Callback<Status> done) {
       leads(last_ns, *now_ns) && !leads(last_ns, *now_ns, kWallStepMax)) {
     return done(unavailable("the plant's clocks have gone back behind {}", format_second(last_ns)));
   }
-  if (needs_note(*now_ns)) note(*now_ns, [](const Status&) {});
+  if (const int64_t sure_ns = sure_part(*now_ns); needs_note(sure_ns)) {
+    note(sure_ns, [](const Status&) {});
+  }
   done(ok());
 }
 
@@ -176,7 +182,8 @@ Result<int64_t> PlantTime::agreed_ns() const {
 }
 
 Result<Act> PlantTime::acceptance(const std::string& actor, const std::string& reason) const {
-  WEIR_ASSIGN(const int64_t now_ns, agreed_ns());
+  WEIR_ASSIGN(const int64_t agreed, agreed_ns());
+  const int64_t now_ns = sure_part(agreed);
   return Act{.actor = actor,
              .action = std::string(storage::kClockAction),
              .detail = describe_acceptance(passed_.wall_ns, now_ns, reason),

@@ -53,6 +53,9 @@ class PlantTime {
 
   // As SiteClock::read, but an agreed time is a sure one.
   std::optional<TimeRange> read_surely() const;
+  // As much of that time as two clocks have reached. No more may be noted, since every node states
+  // what was noted.
+  int64_t sure_part(int64_t agreed_ns) const;
   void try_to_pin(bool is_current, int tries_left, Callback<Result<PinnedSource>> done);
   void try_to_vouch(int tries_left, Callback<Status> done);
   SourceStatus status_of(TimeRange began, TimeRange now, Passed known) const;

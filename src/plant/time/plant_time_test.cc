@@ -172,6 +172,22 @@ TEST_F(CompleteThrough, ANodeThatIsALittleFastStatesItsOwnTimeOnlyOnceThatHasCom
   EXPECT_GE(through_ns(wrong()), asked_ns);
 }
 
+TEST_F(CompleteThrough, NorDoesItsStampOnALineMakeItsPeersStateThatTime) {
+  wrong().machine.wall_origin_ns += Duration(900ms).count();
+  scheduler.run_for(3s);
+  write_untimed(wrong(), "m v=0");
+  scheduler.run_for(100ms);
+  EXPECT_LE(through_ns(right()), true_ns());
+}
+
+TEST_F(CompleteThrough, NorDoesItsAcceptanceOfTheClocks) {
+  wrong().machine.wall_origin_ns += Duration(900ms).count();
+  scheduler.run_for(3s);
+  ASSERT_EQ(accept_clocks(wrong()), ok());
+  scheduler.run_for(100ms);
+  EXPECT_LE(through_ns(right()), true_ns());
+}
+
 TEST_F(CompleteThrough, TheOfficeIsToldHowFarTheLeadersStampsMayBeAhead) {
   const auto lead_s = [&] { return to_seconds(leader().plant->health().stamp_lead.value()); };
   scheduler.run_for(1s);
