@@ -3,6 +3,7 @@
 import contextlib
 import http.server
 import math
+import os
 import re
 import signal
 import socket
@@ -16,6 +17,7 @@ import pytest
 
 from harness import BINARY, wait_until, weir
 from harness.pmu import FIRST_SECOND, Pmu, Unit, frame
+from harness.program import ROOT, preloadable
 
 # In the order of a frame, as tshark prints them.
 DISSECTED = re.compile(
@@ -27,9 +29,9 @@ FIELDS = ("VA_mag", "VA_ang", "I 1_mag", "I 1_ang", "freq", "rocof", "MW", "digi
 
 
 @contextlib.contextmanager
-def collecting(plant, db, *urls, exit_code=0):
+def collecting(plant, db, *urls, exit_code=0, env=None):
     target = ("--url", ",".join(node.http for node in plant.nodes), "--token", plant.nodes[0].token)
-    with subprocess.Popen([BINARY, "collect", *urls, "--db", db, *target]) as process:
+    with subprocess.Popen([BINARY, "collect", *urls, "--db", db, *target], env=env) as process:
         try:
             yield process
         finally:
@@ -214,6 +216,124 @@ def test_a_backlog_crosses_a_slow_line_and_does_not_keep_the_collector_from_stop
             counts = set()
             wait_until(lambda: counts.add(len(plant.saved)) or len(counts) > 4, "progress")
     assert len(plant.saved) < 100 * 500
+
+
+def present_frame():
+    return 50 * (int(time.time()) - FIRST_SECOND)
+
+
+def numbers_of(lines):
+    """Of the frames that these lines come from."""
+    return [int(line.split()[-1]) // 20_000_000 - 50 * FIRST_SECOND for line in lines]
+
+
+@contextlib.contextmanager
+def streaming(pmu):
+    assert pmu.started.wait(60)
+    done = threading.Event()
+
+    def stream(number):
+        while not done.wait(0.02):
+            pmu.send(pmu.data(number := number + 1))
+
+    thread = threading.Thread(target=stream, args=[present_frame()])
+    thread.start()
+    try:
+        yield
+    finally:
+        done.set()
+        thread.join()
+
+
+def test_a_slow_node_is_left_for_one_that_keeps_up():
+    pmu = Pmu([Unit(n) for n in range(30)])
+    with (
+        made_up_plant(lambda body: time.sleep(1.1) or 204) as slow,
+        made_up_plant(lambda body: 204) as sound,
+    ):
+        slow.nodes += sound.nodes
+        with collecting(slow, "", pmu.url), streaming(pmu):
+            wait_until(lambda: len(sound.saved) > 2 * len(slow.saved) > 0, "a change of node")
+
+
+def test_requests_grow_though_every_answer_is_slow():
+    pmu = Pmu([Unit(n) for n in range(30)])
+    with made_up_plant(lambda body: time.sleep(1.1) or 204) as plant:
+        with collecting(plant, "", pmu.url):
+            assert pmu.started.wait(60)
+            pmu.send(b"".join(map(pmu.data, range(100))))
+            wait_until(lambda: plant.saved)
+    assert len(plant.saved) == 30 * 100
+
+
+def test_a_request_that_failed_is_not_overtaken():
+    pmu, first, bodies, saved = Pmu([Unit(n) for n in range(30)]), present_frame(), [], []
+
+    def status_for(body):
+        bodies.append(body)
+        return 503 if len(bodies) % 3 else saved.extend(body.splitlines()) or 204
+
+    with made_up_plant(status_for) as plant, collecting(plant, "", pmu.url):
+        assert pmu.started.wait(60)
+        pmu.send(b"".join(pmu.data(first + number) for number in range(100)))
+        wait_until(lambda: len(saved) == 30 * 100, "every frame")
+    assert numbers_of(saved) == sorted(numbers_of(saved))
+
+
+def test_a_full_buffer_drops_the_lines_that_have_waited_longest():
+    pmu, first, is_up = Pmu([Unit(1), Unit(2)]), present_frame(), threading.Event()
+    refusals = threading.Semaphore(0)
+    with made_up_plant(lambda body: 204 if is_up.is_set() else refusals.release() or 503) as plant:
+        with collecting(plant, "", pmu.url, "--buffer", "128KiB", exit_code=1):
+            assert pmu.started.wait(60)
+            for turn in range(20):
+                pmu.send(b"".join(pmu.data(first + 50 * turn + number) for number in range(50)))
+                assert refusals.acquire(timeout=60)
+            is_up.set()
+            wait_until(lambda: first + 999 in numbers_of(plant.saved.copy()), "the last frame")
+    saved = set(numbers_of(plant.saved))
+    assert min(saved) > first and saved == set(range(min(saved), first + 1000))
+
+
+def test_lines_that_are_held_back_turn_no_live_ones_to_another_node():
+    pmu, refused, asked = Pmu([Unit(1)]), [], []
+
+    def status_for(body):
+        is_held = f" {FIRST_SECOND}000000000".encode() in body and len(refused) < 20
+        return (refused.append(body) or 503) if is_held else 204
+
+    with (
+        made_up_plant(status_for) as plant,
+        made_up_plant(lambda body: asked.append(body) or 503) as other,
+    ):
+        plant.nodes += other.nodes
+        with collecting(plant, "", pmu.url), streaming(pmu):
+            pmu.send(pmu.data(0))
+            wait_until(lambda: len(refused) == 20)
+    assert len(asked) < 10  # a busy machine may hold up the live lines now and then
+
+
+def test_lines_that_have_grown_old_while_waiting_delay_no_live_ones(tmp_path):
+    pmu, first, clock = Pmu([Unit(1)]), present_frame(), tmp_path / "clock"
+    refused, has_room = threading.Event(), threading.Event()
+    clock.write_bytes(bytes(8))
+    library = preloadable(ROOT / "tests/checker/wrong_clock.c", tmp_path)
+    env = os.environ | {"LD_PRELOAD": str(library), "WRONG_CLOCK": str(clock)}
+
+    def status_for(body):
+        is_held = first in numbers_of(body.splitlines()) and not has_room.is_set()
+        return (refused.set() or 503) if is_held else 204
+
+    with made_up_plant(status_for) as plant, collecting(plant, "", pmu.url, env=env):
+        assert pmu.started.wait(60)
+        pmu.send(pmu.data(first))
+        assert refused.wait(60)
+        with clock.open("r+b") as file:
+            file.write(struct.pack("<q", 7200))
+        pmu.send(pmu.data(first + 50 * 7200))
+        wait_until(lambda: len(plant.saved) == 1)
+        has_room.set()
+    assert len(plant.saved) == 2
 
 
 def test_a_wrong_address_is_refused(shared_cluster):

@@ -57,10 +57,10 @@ const Command kCollect(
         for (const std::string& source : *sources) {
           WEIR_ASSIGN(addresses.emplace_back(), PmuAddress::parse(source));
         }
-        WEIR_ASSIGN(std::vector<std::string> urls, split_urls(target->url));
+        WEIR_ASSIGN(const std::vector<std::string> urls, split_urls(target->url));
         WEIR_ASSIGN(const ByteSize size, parse_setting<ByteSize>(*buffer));
         c37118::PmuRegister pmus;
-        LineQueue queue(std::move(urls), target->credentials, *db, size.bytes, pmus.losses);
+        LineQueue queue(urls, target->credentials, *db, size.bytes, pmus.losses);
         return collect(addresses, queue, pmus);
       };
     });
