@@ -646,6 +646,48 @@ def test_a_sum_of_a_series_is_divided_as_an_integer(agree):
     agree([twice + "SELECT sum(a.n) / 4 AS mean FROM s a, s b"])
 
 
+def test_lag_and_lead_have_the_type_of_their_default_too(agree, session):
+    values = ["n", "n::bigint", "n * 1.0", "n::float8", "sum(n::bigint)"]
+    defaults = ["0", "0::bigint", "0.0", "7::float8", "'0'", "NULL", "n", "count(*)"]
+    rows = "FROM (VALUES (1), (3)) v(n) GROUP BY n ORDER BY n"
+    for function in ("lag", "lead"):
+        calls = [f"{function}({one}, 1, {other})" for one in values for other in defaults]
+        agree([f"SELECT ({call} OVER (ORDER BY n) / 2)::float8 AS half {rows}" for call in calls])
+    agree([f"SELECT lag(n, 1, 0.0) OVER (ORDER BY n), lag('a'::text, 1, 'b') OVER () {rows}"])
+    with_parameter = f"SELECT lag(n, 1, %s) OVER (ORDER BY n) / 2 {rows}"
+    assert session.execute(with_parameter, [7.0]).fetchall() == [(3.5,), (0.5,)]
+    assert session.execute(with_parameter, [7]).fetchall() == [(3,), (0,)]
+
+
+def test_a_column_of_using_has_the_type_of_both_sides(agree):
+    sides = [f"(SELECT x::{kind} FROM (VALUES (7), (%d)) v(x))" for kind in ("int", "numeric")]
+    sides.append("(SELECT x::float8 FROM (VALUES (7), (%d)) v(x))")
+    joins = [
+        f"{left % 1} a {kind} JOIN {right % 3} b USING (x)"
+        for left in sides
+        for right in sides
+        for kind in ("INNER", "LEFT", "RIGHT", "FULL")
+    ]
+    joins.append(f"{sides[0] % 1} a NATURAL JOIN {sides[1] % 3} b JOIN {sides[0] % 5} c USING (x)")
+    half = "(x / 2)::float8 AS half"
+    agree([f"SELECT {half} FROM {join} GROUP BY x ORDER BY x" for join in joins])
+    agree([f"SELECT {half} FROM (SELECT * FROM {join}) t ORDER BY x" for join in joins])
+
+
+def test_counts_that_are_integers_in_postgresql_divide_as_such(agree):
+    rows = "FROM generate_series(1, 3) x"
+    agree(
+        [
+            f"SELECT sum(n) / 4 AS q FROM (SELECT ntile(3) OVER (ORDER BY x) n {rows}) t",
+            f"SELECT ntile(2) OVER (ORDER BY x), x {rows} ORDER BY ntile(2) OVER (ORDER BY x), x",
+            f"SELECT sum(g) / 2 AS q FROM (SELECT grouping(x) g {rows} GROUP BY ROLLUP (x)) t",
+            f"SELECT grouping(x), x {rows} GROUP BY ROLLUP (x) HAVING grouping(x) < 2 "
+            "ORDER BY grouping(x), x",
+            "SELECT json_array_length('[1,2,3]') / 2 AS q, json_array_length('[]')",
+        ]
+    )
+
+
 def test_nullif_gives_the_type_in_which_it_compares(agree, session):
     numbers = ["2", "2::bigint", "count(*)", "2.0", "2::float8", "sum(n::bigint)"]
     others = ["0", "0::bigint", "0.0", "0::float8", "0::float4", "'0'", "NULL", "2", "2.0"]

@@ -34,6 +34,13 @@ const Value* value_in(const ParsedExpression& expression) {
   return given != nullptr ? &given->value : nullptr;
 }
 
+// For a count that is a wider number in DuckDB, and so would keep the fraction of a quotient, or of
+// its sum's.
+Parsed as_integer(Parsed& count) {
+  count->ClearAlias();
+  return make_uniq<CastExpression>(LogicalType::INTEGER, std::move(count));
+}
+
 void order_nulls(vector<OrderByNode>& keys) {
   for (OrderByNode& key : keys) {
     if (key.type == OrderType::DESCENDING && key.null_order == OrderByNullType::ORDER_DEFAULT) {
@@ -158,6 +165,7 @@ Parsed rewrite_call(Parsed& expression, bool in_select_list) {
   if (arguments.size() == 1 && (name == "trim" || name == "ltrim" || name == "rtrim")) {
     arguments.push_back(constant(Value(" ")));
   }
+  if (name == "json_array_length" && arguments.size() == 1) return as_integer(expression);
   if (arguments.size() < 2) return nullptr;
   if (name == "date_part" && arguments.size() == 2) return rewrite_date_part(expression);
   if (name == "regexp_matches" && in_select_list) {
@@ -258,6 +266,8 @@ Parsed rewritten(Parsed& expression, bool in_select_list) {
       return rewrite_cast(expression->Cast<CastExpression>());
     case Type::FUNCTION:
       return rewrite_call(expression, in_select_list);
+    case Type::GROUPING_FUNCTION:
+      return as_integer(expression);
     case Type::ARRAY_EXTRACT:
     case Type::ARRAY_SLICE:
       check_indexes(expression->Cast<OperatorExpression>());
@@ -276,6 +286,12 @@ Parsed rewritten(Parsed& expression, bool in_select_list) {
   if (auto* window = dynamic_cast<WindowExpression*>(expression.get())) {
     order_nulls(window->orders);
     order_nulls(window->arg_orders);
+    if (type == Type::WINDOW_NTILE) return as_integer(expression);
+    // DuckDB's `lead` and `lag` keep the type of their values, whatever that of the default is.
+    if (window->default_expr && !window->children.empty()) {
+      Parsed& values = window->children[0];
+      values = call("postgresql_as_compared", std::move(values), window->default_expr->Copy());
+    }
   }
   const auto* comparison = dynamic_cast<const ComparisonExpression*>(expression.get());
   return comparison != nullptr ? compare_rows(type, *comparison->left, *comparison->right)

@@ -1,8 +1,10 @@
 // In PostgreSQL a quotient of integers drops its fraction. So whatever is an integer there must be
 // one here, and nothing else. The types that are sent as `numeric` count as that.
 #include <duckdb/catalog/catalog_entry/table_function_catalog_entry.hpp>
+#include <duckdb/planner/binder.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 
+#include "sql/duckdb_repairs/library_mends.h"
 #include "sql/duckdb_repairs/overloads.h"
 #include "sql/postgresql/postgresql.h"
 #include "sql/tables/expressions.h"
@@ -25,11 +27,12 @@ void divide(DataChunk& given, ExpressionState&, Vector& result) {
       });
 }
 
-bool is_integer(const ExpressionPtr& operand) {
-  const LogicalType& type = operand->return_type;
+bool is_integer_type(const LogicalType& type) {
   return type.IsIntegral() && type != LogicalType::UBIGINT &&
          GetTypeIdSize(type.InternalType()) <= sizeof(int64_t);
 }
+
+bool is_integer(const ExpressionPtr& operand) { return is_integer_type(operand->return_type); }
 
 bool is_long_integer(const ExpressionPtr& operand) {
   return operand->return_type == LogicalType::BIGINT ||
@@ -135,6 +138,23 @@ TableFunction series_of_short_bounds(TableFunction series) {
   return series;
 }
 
+// DuckDB takes a column of USING from one side. PostgreSQL gives it the type of both, and so does
+// DuckDB if no side is the primary one, as in a full join.
+void widen_merged_columns(BindContext& tables) {
+  std::map<UsingColumnSet*, std::set<bool>> integers;  // whether each of its numbers is one
+  for (const unique_ptr<Binding>& table : tables.GetBindingsList()) {
+    for (size_t at = 0; at < table->names.size() && table->alias.IsSet(); ++at) {
+      if (!table->types[at].IsNumeric()) continue;
+      if (auto merged = tables.GetUsingBinding(table->names[at], table->alias)) {
+        integers[merged.get()].insert(is_integer_type(table->types[at]));
+      }
+    }
+  }
+  for (const auto& [merged, kinds] : integers) {
+    if (kinds.size() > 1) merged->primary_binding = {};
+  }
+}
+
 }  // namespace
 
 void mend_postgresql_integers(ExtensionLoader& loader) {
@@ -170,3 +190,12 @@ void mend_postgresql_integers(ExtensionLoader& loader) {
 }
 
 }  // namespace weir
+
+// This takes the place of the library's own (duckdb_repairs/library_mends.h).
+duckdb::unique_ptr<duckdb::BoundTableRef> duckdb::Binder::Bind(JoinRef& ref) {
+  static const auto kBind = weir::library_version<unique_ptr<BoundTableRef>(Binder*, JoinRef&)>(
+      "_ZN6duckdb6Binder4BindERNS_7JoinRefE");
+  unique_ptr<BoundTableRef> bound = kBind(this, ref);
+  if (weir::speaks_postgresql(context)) weir::widen_merged_columns(bind_context);
+  return bound;
+}
