@@ -3,6 +3,8 @@
 #include <duckdb/function/window/window_aggregate_states.hpp>
 #include <duckdb/function/window/window_boundaries_state.hpp>
 #include <duckdb/planner/expression/bound_window_expression.hpp>
+#include <duckdb/planner/expression_binder/base_select_binder.hpp>
+#include <duckdb/planner/query_node/bound_select_node.hpp>
 
 #include "sql/duckdb_repairs/library_mends.h"
 #include "sql/tables/expressions.h"
@@ -10,6 +12,17 @@
 void weir::link_window_mends() {}
 
 namespace duckdb {
+
+// Gives a call the name by which the statement wrote it, as its alias. The library's version leaves
+// no way to tell `last` from `last_value`, or a statement's `row_number` from one of its own.
+BindResult BaseSelectBinder::BindWindow(WindowExpression& expr, idx_t depth) {
+  static const auto kBind =
+      weir::library_version<BindResult(BaseSelectBinder*, WindowExpression&, idx_t)>(
+          "_ZN6duckdb16BaseSelectBinder10BindWindowERNS_16WindowExpressionEm");
+  BindResult bound = kBind(this, expr, depth);
+  if (!bound.HasError()) node.windows.back()->SetAlias(expr.function_name);
+  return bound;
+}
 
 // Whether a window function is worked out as its rows pass, without keeping them. The library also
 // does that for `first_value` of a frame that moves, which it ignores, and for a `lag` of several

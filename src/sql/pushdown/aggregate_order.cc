@@ -23,7 +23,8 @@ using Columns = column_binding_set_t;
 // Of the rows that a step gives, in terms of its columns. Without keys, they have none.
 struct RowOrder {
   vector<BoundOrderByNode> keys;
-  bool is_by_time = false;  // the first key is a `time_ns`
+  bool is_by_time = false;     // the first key is a `time_ns`
+  bool is_per_series = false;  // as `latest` is
 
   void add(ExpressionPtr key) {
     keys.emplace_back(OrderType::ASCENDING, OrderByNullType::NULLS_LAST, std::move(key));
@@ -38,6 +39,10 @@ struct RowOrder {
 bool lacks_order(const ExpressionPtr& expression) {
   static const std::set<std::string, std::less<>> kNames{
       "arbitrary", "array_agg", "first", "group_concat", "last", "list", "listagg", "string_agg"};
+  // A window's alias is its function's name (duckdb_repairs/library_window_mends.cc).
+  if (const auto* window = dynamic_cast<const BoundWindowExpression*>(expression.get())) {
+    return window->arg_orders.empty() && !window->distinct && kNames.contains(window->GetAlias());
+  }
   const auto& call = expression->Cast<BoundAggregateExpression>();
   return !call.order_bys && !call.IsDistinct() && kNames.contains(call.function.name);
 }
@@ -63,10 +68,10 @@ void for_each_step(LogicalOperator& plan, const std::function<void(LogicalOperat
 }
 
 // DuckDB makes a row_number() of the ORDER BY and LIMIT of a subquery that refers to the outer row.
-// One that a statement writes has a frame of RANGE, unless it says otherwise.
+// One that a statement writes has an alias.
 bool stands_for_sort(const LogicalOperator& window) {
   const auto& call = window.expressions[0]->Cast<BoundWindowExpression>();
-  return window.expressions.size() == 1 && call.end == WindowBoundary::CURRENT_ROW_ROWS &&
+  return window.expressions.size() == 1 && call.GetAlias().empty() &&
          call.GetExpressionType() == ExpressionType::WINDOW_ROW_NUMBER;
 }
 
@@ -118,7 +123,9 @@ class Tracer {
   static RowOrder of_scan(LogicalGet& get) {
     ScanUse* use = scan_use_of(get);
     RowOrder order;
-    if (use == nullptr || gives_row_per_series(*use)) return order;
+    if (use == nullptr) return order;
+    order.is_per_series = gives_row_per_series(*use);
+    if (order.is_per_series && std::ranges::count(get.names, "time_ns") == 0) return order;
     if (use->columns.back().shape != Shape::rank) {
       use->columns.push_back({"rank", Shape::rank});
       get.names.push_back(use->columns.back().name);
@@ -182,17 +189,18 @@ class Tracer {
     return rows;
   }
 
-  // The side that is read leads. Where an outer join has no row of it, the other's time stands in.
+  // The side that is read leads, and of two such, one that has many rows of a series. Where an
+  // outer join has no row of it, the other's time stands in.
   RowOrder of_join(LogicalOperator& join, const Columns& read) {
     std::array<RowOrder, 2> sides;
-    std::array<std::pair<bool, bool>, 2> ranks;
+    std::array<std::tuple<bool, bool, bool>, 2> ranks;
     for (size_t side = 0; side < 2; ++side) {
       if (!gives_rows_of(join, side)) continue;
       sides[side] = trace(*join.children[side], read);
       const auto is_read = [&](const ColumnBinding& column) { return read.contains(column); };
       ranks[side] = {!sides[side].keys.empty() &&
                          std::ranges::any_of(join.children[side]->GetColumnBindings(), is_read),
-                     sides[side].is_by_time};
+                     sides[side].is_by_time, !sides[side].is_per_series};
     }
     auto& [leading, other] = sides;
     if (ranks[1] > ranks[0]) std::swap(leading, other);
@@ -314,17 +322,89 @@ class Tracer {
   LogicalOperator& root_;
 };
 
-void add_order(LogicalOperator& aggregate, Tracer& tracer) {
-  if (std::ranges::none_of(aggregate.expressions, lacks_order)) return;
+// Whether a frame depends on which rows are equal in the window's keys.
+bool heeds_peers(const BoundWindowExpression& call) {
+  using enum WindowBoundary;
+  static const std::set kOfRows{UNBOUNDED_PRECEDING, UNBOUNDED_FOLLOWING, CURRENT_ROW_ROWS,
+                                EXPR_PRECEDING_ROWS, EXPR_FOLLOWING_ROWS};
+  return !kOfRows.contains(call.start) || !kOfRows.contains(call.end) ||
+         call.exclude_clause == WindowExcludeMode::GROUP ||
+         call.exclude_clause == WindowExcludeMode::TIES;
+}
+
+// DuckDB cannot both sort a frame and ignore its NULLs (duckdb_repairs/unsound_forms.cc). So they
+// go to the end that is not taken.
+void sort_nulls_away(BoundWindowExpression& call) {
+  if (call.aggregate || !std::exchange(call.ignore_nulls, false)) return;
+  const bool takes_first = call.GetExpressionType() == ExpressionType::WINDOW_FIRST_VALUE;
+  auto is_null =
+      make_uniq<BoundOperatorExpression>(ExpressionType::OPERATOR_IS_NULL, LogicalType::BOOLEAN);
+  is_null->children.push_back(call.children[0]->Copy());
+  call.arg_orders.emplace_back(takes_first ? OrderType::ASCENDING : OrderType::DESCENDING,
+                               OrderByNullType::NULLS_LAST, std::move(is_null));
+}
+
+// Whether another call adds keys to this one's sort, and others than `refined` does.
+bool is_refined_otherwise(const BoundWindowExpression& call, const BoundWindowExpression& refined,
+                          const LogicalOperator& window) {
+  return std::ranges::any_of(window.expressions, [&](const ExpressionPtr& each) {
+    const auto& other = each->Cast<BoundWindowExpression>();
+    return other.PartitionsAreEquivalent(call) &&
+           other.GetSharedOrders(call) == call.orders.size() &&
+           other.GetSharedOrders(refined) < std::min(other.orders.size(), refined.orders.size());
+  });
+}
+
+void order_window(BoundWindowExpression& call, const RowOrder& order, LogicalOperator& window) {
+  if (call.orders.empty()) {  // all rows are peers
+    using enum WindowBoundary;
+    if (call.start == CURRENT_ROW_RANGE) call.start = UNBOUNDED_PRECEDING;
+    if (call.end == CURRENT_ROW_RANGE) call.end = UNBOUNDED_FOLLOWING;
+  }
+  auto refined = make_uniq<BoundWindowExpression>(ExpressionType::WINDOW_ROW_NUMBER,
+                                                  LogicalType::BIGINT, nullptr, nullptr);
+  refined->start = WindowBoundary::UNBOUNDED_PRECEDING;
+  refined->end = WindowBoundary::CURRENT_ROW_ROWS;
+  refined->SetAlias("row_number");
+  for (const ExpressionPtr& key : call.partitions) refined->partitions.push_back(key->Copy());
+  for (const BoundOrderByNode& key : call.orders) refined->orders.push_back(key.Copy());
+  for (const BoundOrderByNode& key : order.keys) refined->orders.push_back(key.Copy());
+
+  const bool sorts = !call.partitions.empty() || !call.orders.empty();
+  const bool takes_all = call.start == WindowBoundary::UNBOUNDED_PRECEDING &&
+                         call.end == WindowBoundary::UNBOUNDED_FOLLOWING;
+  if (!heeds_peers(call)) {
+    if (sorts) call.orders = std::move(refined->orders);
+    // A window that does not sort leaves its rows in place, and a frame that moves follows them.
+    if (sorts || !takes_all) return;
+  } else if (sorts && !takes_all && !is_refined_otherwise(call, *refined, window)) {
+    // Further keys of its own would change its peers. But DuckDB sorts only once for calls whose
+    // keys begin alike, by the longest.
+    window.expressions.push_back(std::move(refined));
+    return;
+  }
+  // Each frame is sorted for this call alone, which costs far more.
+  sort_nulls_away(call);
+  std::ranges::move(refined->orders, std::back_inserter(call.arg_orders));
+}
+
+// `step` is an aggregate or a window.
+void add_order(LogicalOperator& step, Tracer& tracer) {
+  if (std::ranges::none_of(step.expressions, lacks_order)) return;
   Columns read;
-  for (const ExpressionPtr& call : aggregate.expressions) {
+  for (const ExpressionPtr& call : step.expressions) {
     if (lacks_order(call)) add_columns_of(*call, read);
   }
   // All calls get the same order, so that their lists match element by element.
-  const RowOrder order = tracer.trace(*aggregate.children[0], read);
-  for (ExpressionPtr& call : aggregate.expressions) {
+  const RowOrder order = tracer.trace(*step.children[0], read);
+  for (size_t place = 0, count = step.expressions.size(); place < count; ++place) {
+    const ExpressionPtr& call = step.expressions[place];
     if (order.keys.empty() || !lacks_order(call)) continue;
-    call->Cast<BoundAggregateExpression>().order_bys = order.as_clause();
+    if (step.type == Type::LOGICAL_WINDOW) {
+      order_window(call->Cast<BoundWindowExpression>(), order, step);
+    } else {
+      call->Cast<BoundAggregateExpression>().order_bys = order.as_clause();
+    }
   }
 }
 
@@ -334,7 +414,7 @@ void visit(LogicalOperator& plan, bool feeds_pivot, Tracer& tracer) {
   for (const Plan& child : plan.children) {
     visit(*child, plan.type == Type::LOGICAL_PIVOT || (feeds_pivot && !aggregates), tracer);
   }
-  if (aggregates && !feeds_pivot) add_order(plan, tracer);
+  if ((aggregates && !feeds_pivot) || plan.type == Type::LOGICAL_WINDOW) add_order(plan, tracer);
 }
 
 }  // namespace

@@ -3,7 +3,7 @@
 // DuckDB gives an aggregate its rows in no fixed order: a filter holds small chunks back, threads
 // share the rows out, and a group may get several states, which are merged as they come. So such a
 // call without an ORDER BY is given one. Its keys are carried up from the scans that the rows come
-// from, or from the sort of a subquery.
+// from, or from the sort of a subquery. Over a window, they follow the window's own keys.
 #pragma once
 
 #include <duckdb.hpp>

@@ -125,5 +125,106 @@ TEST_F(AggregateOrderTest, ALateralSubqueryWithALimitKeepsItsOwnOrder) {
             R"(["2999 2998 2997"])");
 }
 
+TEST_F(AggregateOrderTest, ANumberingOfRowsIsNoSortWhateverItsFrame) {
+  expect_order(
+      "SELECT first(time_ns@), list(time_ns@) FROM (SELECT time_ns, row_number() OVER (ORDER BY "
+      "time_ns DESC ROWS UNBOUNDED PRECEDING) n FROM s) WHERE n <= 10");
+}
+
+TEST_F(AggregateOrderTest, OverAWindowTheyGoByTimeToo) {
+  for (const char* window : {"PARTITION BY key", "PARTITION BY time_ns // 10000000", ""}) {
+    expect_order(fmt::format(
+        "SELECT time_ns, first(int_value@) OVER w, last(int_value@) OVER w FROM s WINDOW w AS ({})",
+        window));
+    expect_order(fmt::format(
+        "SELECT time_ns, list(time_ns@) OVER w, string_agg(key, ','@) OVER w FROM s WHERE time_ns "
+        "% 200000000 < 100 WINDOW w AS ({})",
+        window));
+  }
+}
+
+// The expected rows are worked out without a window.
+TEST_F(AggregateOrderTest, AWindowKeepsItsFramesAndItsOwnKeysComeFirst) {
+  for (const auto& [window, frame] : std::vector<std::pair<const char*, const char*>>{
+           {"ORDER BY k", "b.k <= a.k"},
+           {"ORDER BY k RANGE BETWEEN 2 FOLLOWING AND 3 FOLLOWING", "b.k - a.k IN (2, 3)"},
+           {"ORDER BY k RANGE 1 PRECEDING EXCLUDE TIES", "b.k = a.k - 1 OR b.t = a.t"},
+           {"PARTITION BY k", "b.k = a.k"},
+           {"PARTITION BY t % 2 ORDER BY k", "b.t % 2 = a.t % 2 AND b.k <= a.k"},
+           {"ORDER BY k RANGE BETWEEN 1 PRECEDING AND 1 FOLLOWING", "abs(b.k - a.k) <= 1"},
+           {"ORDER BY k GROUPS CURRENT ROW EXCLUDE CURRENT ROW", "b.k = a.k AND b.t <> a.t"},
+           {"ORDER BY k ROWS UNBOUNDED PRECEDING", "(b.k, b.t) <= (a.k, a.t)"},
+           {"ORDER BY k ROWS UNBOUNDED PRECEDING EXCLUDE GROUP", "b.k < a.k"},
+           {"PARTITION BY k ROWS UNBOUNDED PRECEDING", "b.k = a.k AND b.t <= a.t"}}) {
+    const auto digest = [&](const std::string& rows) {
+      return run(
+          "WITH s AS (SELECT time_ns t, time_ns % 7 k, if(time_ns % 3 = 1, time_ns, NULL) v FROM "
+          "samples WHERE source = 's01' AND time_ns < 5e6) SELECT count(*), sum(hash(r)) FROM (" +
+          rows + ") r");
+    };
+    const std::string expected = digest(absl::StrReplaceAll(
+        "SELECT a.t, first(b.t@), last(b.t@), string_agg(b.t, ','@), first(b.v@) FILTER (b.v > 0), "
+        "last(b.v@) FILTER (b.v > 0) FROM s a LEFT JOIN s b ON ? GROUP BY a.t",
+        {{"@", " ORDER BY b.k, b.t"}, {"?", frame}}));
+    EXPECT_TRUE(expected.starts_with("[200,")) << expected;
+    // Other calls sort by the same keys, and then by others.
+    for (const char* other : {"1", "rank() OVER (ORDER BY k, -t)", "last(t) OVER (ORDER BY k, -t)",
+                              "rank() OVER (PARTITION BY k ORDER BY -t)"}) {
+      EXPECT_EQ(digest(fmt::format(
+                    "SELECT * EXCLUDE (other) FROM (SELECT {} other, t, first(t) OVER w, last(t) "
+                    "OVER w, string_agg(t, ',') OVER w, first(v IGNORE NULLS) OVER w, last(v "
+                    "IGNORE NULLS) OVER w FROM s WINDOW w AS ({})) WHERE other >= 0",
+                    other, window)),
+                expected)
+          << window << " beside " << other;
+    }
+  }
+}
+
+TEST_F(AggregateOrderTest, ThePeersOfALargeWindowGoByTime) {
+  EXPECT_EQ(run("SELECT count(*), count_if(a = b AND c = list_sort(c)) FROM (SELECT last(time_ns) "
+                "OVER w a, max(time_ns) OVER w b, list(time_ns) OVER w c FROM samples WHERE source "
+                "= 's01' WINDOW w AS (PARTITION BY time_ns % 3 ORDER BY time RANGE INTERVAL 1 "
+                "MILLISECOND PRECEDING))"),
+            "[120000,120000]");
+}
+
+TEST_F(AggregateOrderTest, AWindowOfAllRowsLeavesThemInTheOrderOfTheScan) {
+  EXPECT_EQ(run("SELECT time_ns, last(time_ns) OVER () FROM samples WHERE source = 's01' AND "
+                "time_ns IN (0, 1, 1000000)"),
+            run("VALUES (0, 1000000), (1000000, 1000000), (1, 1000000)"));
+  EXPECT_EQ(run("SELECT DISTINCT first(v IGNORE NULLS) OVER (), last(v IGNORE NULLS) OVER () FROM "
+                "(SELECT if(time_ns BETWEEN 5 AND 2000003, time_ns, NULL) v FROM samples WHERE "
+                "source = 's01')"),
+            "[5,2000003]");
+}
+
+class NewestOrderTest : public DatabaseTest {
+ protected:
+  NewestOrderTest() {
+    hold({whole("m,k=a", 1000, 0), whole("m,k=a", 9000, 3), whole("m,k=b", 4000, 1),
+          whole("m,k=c", 5000, 2)});
+  }
+};
+
+TEST_F(NewestOrderTest, TheNewestSamplesGoByTimeAndNotByName) {
+  for (const char* rows :
+       {"latest", "values_at('1971-01-01Z')", "series JOIN latest USING (source, key)",
+        "(SELECT source, int_value FROM latest WHERE key <> 'm,k=c' UNION ALL "
+        "SELECT source, int_value FROM samples WHERE key = 'm,k=c')"}) {
+    EXPECT_EQ(run(fmt::format("SELECT first(int_value)::INT, last(int_value)::INT, "
+                              "string_agg(int_value, ' ') FROM {} WHERE source = 's01'",
+                              rows)),
+              R"([1,3,"1 2 3"])")
+        << rows;
+  }
+}
+
+TEST_F(NewestOrderTest, SamplesThatAreJoinedToTheNewestKeepTheirOwnOrder) {
+  EXPECT_EQ(run("SELECT string_agg(s.int_value || ':' || l.int_value, ' ') FROM latest l JOIN "
+                "samples s USING (source, key) WHERE source = 's01'"),
+            R"(["0:3 1:1 2:2 3:3"])");
+}
+
 }  // namespace
 }  // namespace weir::test_query
