@@ -62,3 +62,15 @@ def test_a_site_is_not_well_while_a_node_is_gated(side, cluster, tmp_path):
 
     away.start()
     wait_until(well_status, "the end of the copy")
+
+
+def test_commands_take_the_list_of_nodes_that_the_collector_takes(cluster, tmp_path):
+    plant = cluster.substations[0]
+    dead, *_ = plant.nodes
+    dead.kill()
+    plant.leader()
+    target = ["--url", ",".join(node.http for node in plant.nodes), "--token", dead.token]
+    (tmp_path / "a.lp").write_text("m v=7 1700000000000000000\n")
+    weir("load", tmp_path / "a.lp", "--db", "d", *target)
+    assert "7" in weir("query", "SELECT value FROM samples", *target).stdout
+    assert dead.name in weir("status", *target, check=False).stdout

@@ -70,8 +70,9 @@ const Command kLoad("load", "Write history from CSV or line protocol files to a 
                       return [=]() -> Status {
                         WEIR_ASSIGN(const Duration retry_for, parse_duration(*patience));
                         WEIR_ASSIGN(const Options all, options());
+                        WEIR_ASSIGN(const std::string url, target->node());
                         return load::load_files(*files, all,
-                                                {target->url, target->credentials, *db, retry_for});
+                                                {url, target->credentials, *db, retry_for});
                       };
                     });
 

@@ -10,7 +10,6 @@
 
 #include "base/file_system.h"
 #include "cli/command.h"
-#include "feed/any_node.h"
 #include "sql/output/formats.h"
 #include "sql/output/partial_name.h"
 #include "sql/server/client.h"
@@ -128,7 +127,7 @@ const Command kQuery("query", "Run SQL on a node", [](Arguments& arguments) {
   auto parameters = arguments.option<std::vector<std::string>>("--param", "For $1, then $2, ...");
   auto target = arguments.target();
   return [=] {
-    WEIR_ASSIGN(const std::string url, pick_url(target->url, target->credentials));
+    WEIR_ASSIGN(const std::string url, target->node());
     const RemoteStatement statement{
         .url = url,
         .credentials = target->credentials,

@@ -33,8 +33,8 @@ Status tell_unmatched(const Target& target, const std::string& file, const std::
   WEIR_ASSIGN(std::vector<SensorRule> rules, read_sensor_csv(file, encoding));
   const SensorCatalog catalog(std::move(rules));
   std::vector<bool> matched(catalog.rules().size());
-  RemoteStatement statement{target.url, target.credentials,
-                            "SELECT source, key, field FROM series"};
+  WEIR_ASSIGN(const std::string url, target.node());
+  RemoteStatement statement{url, target.credentials, "SELECT source, key, field FROM series"};
   statement.on_columns = [](const auto&) { return ok(); };
   statement.on_batch = [&](const Batch& batch) {
     for (size_t row = 0; row < batch.rows; ++row) {

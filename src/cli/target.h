@@ -1,4 +1,4 @@
-// A running node that a command talks to.
+// The running nodes that a command may talk to.
 #pragma once
 
 #include <vector>
@@ -22,9 +22,12 @@ struct Target {
   // The body of a 2xx response; any other status is an error.
   Result<std::string> fetch(const Call& call) const;
   Result<boost::json::object> fetch_json(const Call& call) const;
+  // The one that all calls go to, which is picked when it is first needed.
+  Result<std::string> node() const;
 
-  std::string url;
+  std::string url;  // may list several
   Credentials credentials;
+  mutable std::string picked;
 };
 
 }  // namespace weir
