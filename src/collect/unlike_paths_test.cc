@@ -57,7 +57,7 @@ class UnlikePaths : public testing::Test {
   int sound() const {
     int count = 0;
     for (int frame = 0; const std::string& line : saved | std::views::values) {
-      const double volts = std::atof(line.c_str() + line.find("volts=") + 6);
+      const double volts = std::strtod(line.c_str() + line.find("volts=") + 6, nullptr);
       count += std::abs(volts - volts_of(frame++)) < 1 && line.starts_with("pmu ") &&
                line.find("valid=t") != line.npos;
     }

@@ -1,9 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "query/remote/remote_snapshot.h"
 #include "query/scan/changes_scan.h"
-#include "query/test_replica.h"
+#include "query/scan/test_expiry.h"
 
 namespace weir::test_query {
 namespace {
@@ -25,22 +24,9 @@ class ExpiredMarks : public testing::Test {
   // Reads no series at the mark, and no changes since, at a site where its position has expired.
   static std::vector<Status> read_nothing(Chain followed, const Boundary& mark) {
     followed.add_seals(20);
-    test_store::World world;
-    StoreOptions options = test_store::office_options();
-    options.retention = 10s;
-    test_store::Node node(world, "a", options);
-    for (const SpanPtr& span : followed.live) {
-      node.offer(span);
-      world.scheduler.run_for(1s);
-    }
-    const Replica replica(node.store->snapshot());
-    ReplicaLinks links{{.token = Replica::kSecret}};
-    const auto snapshot = must(RemoteSnapshot::pin(links, {"s01", {replica.address()}},
-                                                   {.source = "s01", .lease = 10min}));
+    ExpiringReplica replica(followed);
     const auto read = [&](ScanRequest request) {
-      Page page;
-      RemoteScan scan(*snapshot, std::move(request), {snapshot->facts().catalog_id});
-      return scan.next(page).status();
+      return replica.read(std::move(request)).status();
     };
     return {read({.as_of = mark.position,
                   .registered = 2,

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "query/remote/remote_snapshot.h"
-#include "query/test_replica.h"
+#include "query/scan/test_expiry.h"
 
 namespace weir::test_query {
 namespace {
@@ -17,27 +16,11 @@ Result<std::vector<int64_t>> good_samples_after_a_late_mark(Duration age) {
   chain.add({.writes = {whole("feeder valid", began_ns - age.count(), 1),
                         whole("feeder amps", began_ns + 1, 1), whole("feeder valid", now_ns, 1),
                         whole("feeder amps", now_ns + 1, 2)}});
-  test_store::World world;
-  StoreOptions options = test_store::office_options();
-  options.retention = 10s;
-  test_store::Node node(world, "a", options);
-  for (const SpanPtr& span : chain.live) {
-    node.offer(span);
-    world.scheduler.run_for(1s);
-  }
-  const Replica replica(node.store->snapshot());
-  ReplicaLinks links{{.token = Replica::kSecret}};
-  const auto snapshot = must(
-      RemoteSnapshot::pin(links, {"s01", {replica.address()}}, {.source = "s01", .lease = 10min}));
-  const SeriesId amps = *node.store->snapshot()->catalog().find({"", "feeder", "amps"});
-  RemoteScan scan(*snapshot,
-                  {.as_of = snapshot->facts().position,
-                   .selection = {{amps}},
-                   .kind = SampleScan{.quality = QualityFilter{"valid", "1"}},
-                   .wanted_cells = 1},
-                  {snapshot->facts().catalog_id});
-  Page page;
-  WEIR_TRY(scan.next(page).status());
+  ExpiringReplica replica(chain);
+  WEIR_ASSIGN(const Page page,
+              replica.read({.selection = {{*replica.catalog().find({"", "feeder", "amps"})}},
+                            .kind = SampleScan{.quality = QualityFilter{"valid", "1"}},
+                            .wanted_cells = 1}));
   if (page.cells.empty()) return std::vector<int64_t>();
   return std::vector<int64_t>(page.cells[0].bits.begin(), page.cells[0].bits.end());
 }
