@@ -138,10 +138,16 @@ void PmuRegister::Pmu::take_time_of_twin(Frame& frame, std::string& fields) {
   fields += fmt::format(" {}\n", frame.time_ns);
 }
 
-// Its twin has come on a path that is so much quicker that the two cannot be compared.
+// Its twin may have come on a path that is so much quicker that the two cannot be compared.
 bool PmuRegister::Pmu::may_replace_unseen(const Frame& frame) const {
-  const bool is_frozen = paths.at(frame.stream).changes.none() && !frame.shows_dead_bus;
-  return !frame.is_in_error && !is_frozen && !has_unequal_times;
+  const Path& own = paths.at(frame.stream);
+  const bool is_frozen = own.changes.none() && !frame.shows_dead_bus;
+  return std::ranges::none_of(paths | std::views::values, [&](const Path& other) {
+    if (&other == &own || other.forgotten_ns + frame.rounding_ns < frame.time_ns) return false;
+    // A path of a lower rate has brought only some of these frames.
+    return frame.is_in_error || is_frozen ||
+           (has_unequal_times && other.period_ns <= own.period_ns);
+  });
 }
 
 std::optional<size_t> PmuRegister::place(Pmu& pmu, Frame frame, uint64_t period_ns) {
@@ -195,7 +201,11 @@ std::optional<size_t> PmuRegister::place(Pmu& pmu, Frame frame, uint64_t period_
   }
   frame.repeat = *repeat;
   pmu.written.push_back(std::move(frame));
-  if (pmu.written.size() > kFramesKept) pmu.written.pop_front();
+  if (pmu.written.size() > kFramesKept) {
+    const auto path = pmu.paths.find(pmu.written.front().stream);
+    if (path != pmu.paths.end()) path->second.forgotten_ns = pmu.written.front().time_ns;
+    pmu.written.pop_front();
+  }
   if (pmu.paths.size() == 1 && pmu.written.size() > kMeasuredFramesKept)
     pmu.written.rbegin()[kMeasuredFramesKept].measurements = std::vector<Measurement>();
   return has_news ? repeat : std::nullopt;
@@ -211,6 +221,7 @@ void PmuRegister::write(const PmuBlock& block, uint64_t stream, Duration now, st
   Path& own = pmu.paths[stream];
   frame.is_newest = frame.time_ns > own.newest_ns;
   if (frame.is_newest) own.newest_ns = frame.time_ns;
+  own.period_ns = block.period_ns();
   own.note_change(frame);
   pmu.choose_owner(frame,
                    now - pmu.owner_heard_at - Duration(block.period_ns()) > kOwnerSilenceMax);

@@ -70,6 +70,8 @@ class PmuRegister {
     size_t rank = kUnranked;  // by when it first was the owner with a sound frame
     bool is_proven = false;   // it has once agreed for too long to be another device
     std::optional<uint64_t> newest_ns;
+    uint64_t period_ns = 0;
+    uint64_t forgotten_ns = 0;                          // of its last frame that has left `written`
     std::deque<std::pair<Frame, std::string>> waiting;  // with their fields
     std::deque<Frame> dropped;  // the owner's frames of their times may be yet to come
 

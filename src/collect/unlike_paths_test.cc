@@ -88,6 +88,17 @@ TEST_F(UnlikePaths, OtherTimeBasesGiveEachFrameOnce) {
   EXPECT_EQ(pmus.losses.text(), "");
 }
 
+TEST_F(UnlikePaths, AQuickerOneOfALowerRateCostsNoFrame) {
+  layouts[0].period_ns *= 6;
+  layouts[1].time_base = (1 << 24) - 1;
+  for (int frame = 0; frame < 1209; ++frame) {
+    if (frame % 6 == 0 && frame < 1200) send(0, frame);
+    if (frame >= 9) send(1, frame - 9);
+  }
+  EXPECT_EQ(saved.size(), 1200);
+  EXPECT_EQ(sound(), 1200);
+}
+
 TEST_F(UnlikePaths, ARectangularOneOfTheSameScaleTakesOver) {
   layouts[1].pmus[0].is_polar = false;
   agree();
