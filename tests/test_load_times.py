@@ -142,6 +142,9 @@ def headed(heading, month):
         ("Time (UTC-1)", 1, "UTC"),
         ("Time (UTC +1)", 1, "EET"),
         ("Date Time, GMT+01:00", 1, "Europe/Helsinki"),
+        ("Time (Z)", 1, "Europe/Stockholm"),
+        ("Tid (normaltid)", 7, "Europe/Stockholm"),
+        ("Time (local standard time)", 7, "America/New_York"),
     ],
 )
 def test_a_heading_that_names_another_zone_stops_the_load(run, heading, month, zone):
@@ -155,6 +158,10 @@ def test_a_heading_that_names_another_zone_stops_the_load(run, heading, month, z
         ("Time (Europe/Stockholm)", 7, "CET"),
         ("Time (CET)", 7, "Europe/Stockholm"),
         ("Time (CET)", 7, "+01:00"),
+        ("Time (Z)", 7, "UTC"),
+        ("Tid (normaltid)", 7, "+01:00"),
+        ("Tid (normaltid)", 1, "Europe/Stockholm"),
+        ("Time (standard time)", 1, "Europe/Dublin"),
         ("Time (CEST)", 1, "Europe/Stockholm"),
         ("Time (CEST)", 1, "Etc/GMT-2"),
         ("Time (UTC+5.5)", 1, "Asia/Kolkata"),

@@ -103,14 +103,31 @@ std::vector<Name> names_in(const std::string& text) {
   return abbreviations_in(text);
 }
 
+// A heading may also say `(Z)`, or that its clock ignores summer time.
+std::vector<Name> names_in_heading(const std::string& text) {
+  static const std::regex kZulu(R"([(\[] ?(z|zulu) ?[)\]])", std::regex::icase);
+  static const std::regex kStandardTime(
+      "(standard|winter|vinter|normal)[ _-]?(time|tid|zeit)(?![a-z])", std::regex::icase);
+  std::vector<Name> names = names_in(text);
+  if (!names.empty() || text.size() > kTextBytesMax) return names;
+  if (std::regex_search(text, kZulu)) return {{"UTC", {}, 0}};
+  std::smatch found;
+  if (!std::regex_search(text, found, kStandardTime)) return {};
+  return {{.text = found.str(), .is_standard_time = true}};
+}
+
 // CET fits a clock that follows summer time, and one that keeps its offset all year.
 bool fits(const Name& name, absl::Time time, const absl::TimeZone& zone) {
   const int offset_s = zone.At(time).offset;
+  const auto all_year = [&](auto holds) {
+    return std::ranges::all_of(std::array{0, 91, 182, 273}, [&](int days) {
+      return holds(zone.At(time + absl::Hours(24 * days)).offset);
+    });
+  };
+  if (name.is_standard_time) return all_year([&](int other_s) { return other_s >= offset_s; });
   if (!name.place) return offset_s == name.offset_s || name.text == zone.At(time).zone_abbr;
   return offset_s == name.place->At(time).offset ||
-         std::ranges::all_of(std::array{0, 91, 182, 273}, [&](int days) {
-           return zone.At(time + absl::Hours(24 * days)).offset == name.offset_s;
-         });
+         all_year([&](int other_s) { return other_s == name.offset_s; });
 }
 
 bool has_any(const std::string& name, std::initializer_list<std::string_view> words) {
@@ -189,13 +206,12 @@ std::vector<size_t> find_zone_columns(const TableHead& head) {
 
 StatedZones::StatedZones(const Table& table, const Options& options)
     : table_(table), options_(options) {
-  const auto add = [&](std::string_view text) {
-    std::vector<Name> names = names_in(std::string(text));
+  const auto add = [&](std::vector<Name> names) {
     if (!names.empty()) statements_.push_back(std::move(names));
   };
   for (const size_t column : {table.time_column, table.clock_column.value_or(table.time_column)}) {
-    add(table.columns[column].name);
-    for (const SampleRow& row : table.units) add(row.cell(column));
+    add(names_in_heading(table.columns[column].name));
+    for (const SampleRow& row : table.units) add(names_in_heading(std::string(row.cell(column))));
   }
   is_title_ = statements_.empty();
   for (const SampleRow& title : table.titles) {
@@ -209,7 +225,7 @@ StatedZones::StatedZones(const Table& table, const Options& options)
       if (has_any(plain_name(zone), {"local", "lokal", "format", "iso8601", "seconds"})) continue;
       statements_.push_back({{zone}});
     }
-    add(zone);
+    add(names_in(zone));
     // As in Windows' `GMT Standard Time`, that may be British local time.
     if (zone.starts_with("GMT") && statements_.back()[0].offset_s == 0)
       statements_.back().push_back({"GMT", zone_of_place("Europe/London"), 0});

@@ -19,6 +19,7 @@ class StatedZones {
     std::string text;
     std::optional<absl::TimeZone> place;  // for CET and its kin, one that has that time
     std::optional<int> offset_s;
+    bool is_standard_time = false;  // of any place
   };
 
   StatedZones(const Table& table, const Options& options);
