@@ -3,10 +3,13 @@
 import asyncio
 from datetime import datetime, timezone
 from decimal import Decimal
+from zoneinfo import ZoneInfo
 
 import asyncpg
 import psycopg
 import pytest
+
+from harness.known import expect, known_bug
 
 
 @pytest.fixture(scope="module")
@@ -598,6 +601,41 @@ def test_integers_are_divided_as_in_postgresql(agree):
     agree([f"SELECT {one} / {other} {rows}" for one in operands for other in ("2", "-4", "2.0")])
     agree(["SELECT 1714564800040000500 / 1", "SELECT 7 / '2'", "SELECT (-2147483648)::int / -1"])
     agree(["SELECT n / 2, count(*) FROM generate_series(1, 9) n GROUP BY n / 2 ORDER BY n / 2"])
+
+
+@pytest.mark.parametrize("form", ["%t", "%b"])
+def test_a_parameter_is_not_rounded_away_by_a_cast_to_numeric(session, form):
+    def cast(number):
+        return session.execute(f"SELECT {form}::numeric", [number]).fetchone()[0]
+
+    for tiny in (Decimal("1e-19"), Decimal("-1.2345678e-15"), Decimal("1e-60"), 1e-19, "1e-19"):
+        with pytest.raises(psycopg.Error, match="cast it to float"):
+            cast(tiny)
+    assert cast(Decimal(1) / 3) == Decimal("0." + "3" * 18)
+    for exact in (Decimal("1e-18"), Decimal("0e-25"), None):
+        assert cast(exact) == exact
+
+
+def test_fewer_digits_of_floats_are_refused(shared_cluster):
+    with psycopg.connect(shared_cluster.office[0].pg, autocommit=True) as connection:
+        for digits in ("0", "-3"):
+            with pytest.raises(psycopg.Error, match="all their digits"):
+                connection.execute(f"SET extra_float_digits = {digits}")
+        for digits in ("1", "2", "'3'", "DEFAULT"):
+            connection.execute(f"SET extra_float_digits = {digits}")
+
+
+@known_bug("before 1970, the session's zone has one set of rules to print and one to reckon")
+def test_a_time_before_1970_prints_the_hour_that_it_has(shared_cluster):
+    time = datetime(1945, 7, 1, 10, tzinfo=timezone.utc)
+    if time.astimezone(ZoneInfo("Europe/Stockholm")).hour != 11:
+        pytest.skip("this machine's tzdata gives Stockholm the past of Berlin, as ICU does")
+    with psycopg.connect(shared_cluster.office[0].pg, autocommit=True) as connection:
+        connection.execute("SET TIME ZONE 'Europe/Stockholm'")
+        asked = f"SELECT t, extract(hour FROM t) FROM (SELECT timestamptz '{time}' t) v"
+        printed, hour = connection.execute(asked).fetchone()
+    assert printed == time
+    expect(printed.hour == hour, f"{printed} is said to have the hour {hour}")
 
 
 def test_a_parameter_divides_by_its_type(shared_cluster, session):

@@ -72,6 +72,12 @@ Result<std::string> check_timeout(const std::string& value) {
   return value;
 }
 
+// Below 1, PostgreSQL rounds floats. From there on it sends all the digits that they need.
+Result<std::string> check_float_digits(const std::string& value) {
+  if (value == "1" || value == "2" || value == "3") return value;
+  return refused("floats are always sent with all their digits: give 1, 2 or 3");
+}
+
 struct Known {
   const char* name;
   const char* initial;
@@ -94,16 +100,16 @@ const std::vector<Known> kKnown = {
     {"bytea_output", "hex", nullptr, false},
     {"default_table_access_method", "heap", nullptr, false},
     {"default_transaction_isolation", "read committed", nullptr, false},
+    {"extra_float_digits", "3", check_float_digits, false},
     {"idle_in_transaction_session_timeout", "0", check_timeout, false},
     {"max_identifier_length", "63", nullptr, false},
     {"max_index_keys", "32", nullptr, false},
     {"server_version_num", "150000", nullptr, false},
     {"statement_timeout", "0", check_timeout, false},
     {"transaction_isolation", "read committed", nullptr, false},
-    // These change nothing: floats always round-trip, and nothing writes, locks or has a schema.
+    // These change nothing: nothing writes, locks or has a schema.
     {"client_min_messages", "notice", anything, false},
     {"default_transaction_read_only", "on", anything, false},
-    {"extra_float_digits", "3", anything, false},
     {"lock_timeout", "0", anything, false},
     {"search_path", "public", anything, false},
     {"transaction_read_only", "on", anything, false},

@@ -8,6 +8,7 @@
 #include <duckdb/optimizer/optimizer_extension.hpp>
 #include <duckdb/planner/expression/list.hpp>
 
+#include "sql/protocol/numerics.h"
 #include "sql/tables/filters.h"
 #include "sql/tables/time_text.h"
 #include "sql/tables/utc_clocks.h"
@@ -36,7 +37,24 @@ Status check_rounding(const BoundCastExpression& cast, const std::string& text) 
   return ok();
 }
 
+// A client's decimals may have more digits than a bare `numeric`, so a parameter may be rounded to
+// one. But it must keep nine digits, as must any other constant.
+Status check_tiny_constant(ClientContext& context, const BoundCastExpression& cast) {
+  constexpr double kNineDigitsMin = 1e-10;
+  if (cast.return_type != LogicalType::DECIMAL(38, kNumericScale) || cast.try_cast ||
+      !speaks_postgresql(context))
+    return ok();
+  const std::string text = value_of(context, *cast.child).value_or(Value()).ToString();
+  double number = 0;
+  if (!absl::SimpleAtod(text, &number) || std::abs(number) >= kNineDigitsMin ||
+      decimals_in(text) <= kNumericScale)
+    return ok();
+  return invalid("a bare numeric has {} decimals here, and {} has more: cast it to float",
+                 kNumericScale, text);
+}
+
 Status check_cast(ClientContext& context, const BoundCastExpression& cast) {
+  WEIR_TRY(check_tiny_constant(context, cast));
   const bool of_text = element_of(cast.child->return_type) == LogicalType::VARCHAR;
   const bool of_number = cast.child->return_type.IsNumeric() && is_implicit_cast(cast);
   const std::optional<Value> given =

@@ -1,0 +1,9 @@
+# A tiny parameter became zero
+
+**Found by** an independent test of the clients. `$1::numeric` made 0 of 1e-19.
+
+**Cause.** A bare `numeric` has 18 decimals. A literal with more was refused, but that check ran before the parameters were known.
+
+**Fix.** A parameter or other constant that the cast would round to under nine digits is refused. Others are still rounded, since a client's plain `Decimal(1) / 3` has 28.
+
+**Test.** `test_a_parameter_is_not_rounded_away_by_a_cast_to_numeric`.
