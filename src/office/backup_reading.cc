@@ -92,7 +92,7 @@ Result<std::map<std::string, BackupCheck>> survey(FileSystem& fs, const BackupFo
 
 // A restored store would wait for ever for an era that the directory ends and the backup has only
 // begun. Without that ruling the chain forks or halts again, and the operator repeats it.
-bool take_breaks_of_chain(const std::vector<LineageBreak>& breaks, SourceRecord& source) {
+bool take_breaks_of_chain(std::span<const LineageBreak> breaks, SourceRecord& source) {
   if (std::ranges::equal(breaks, source.breaks, is_same_break, {}, &BreakRecord::facts)) {
     return false;
   }
@@ -161,7 +161,9 @@ Result<Directory> directory_in_backup(FileSystem& fs, const std::string& path,
     const auto [record, added] = directory.sources.try_emplace(
         source, SourceRecord{.placement = {.replicas = directory.electorate().voters}});
     changed |= added;
-    if (chain.breaks) changed |= take_breaks_of_chain(*chain.breaks, record->second);
+    if (!chain.breaks) continue;
+    changed |= take_breaks_of_chain(std::span(*chain.breaks).first(chain.restorable_breaks),
+                                    record->second);
   }
   // A backup keeps rows that have expired, and puts no retention in force.
   for (auto& [source, record] : directory.sources) {

@@ -267,6 +267,33 @@ TEST_F(AsideTest, ABackupThatIsCutShortHasNoBreakBeyondAnUnfinishedEra) {
       [&] { EXPECT_EQ(node.office().complete_through().era, node.office().breaks().size()); });
 }
 
+TEST_F(AsideTest, ABackupThatIsCutShortRestoresAllOfAnAdmissionOrNone) {
+  chain.add_seals(2);
+  node.offer(chain.sealed);
+  must(back_up());
+  const Table before = node.table();
+  Chain run(2);
+  run.add({.writes = {{"late", 1}}, .closes_seal = true});
+  run.add({.writes = {{"later", 1}}, .closes_seal = true});
+  const Position resumed = chain.last().position;
+  ASSERT_EQ(node.start_lineage(
+                {.old_last = resumed, .lineage = run.lineage(), .admitted = AdmittedRun{}}),
+            ok());
+  node.offer(run.sealed);
+  ASSERT_EQ(node.start_lineage({.old_last = run.last().position,
+                                .lineage = chain.lineage(),
+                                .new_after = resumed,
+                                .shared_through = resumed,
+                                .resumes = true}),
+            ok());
+  const Table after = node.table();
+  ASSERT_NE(after, before);
+  cut_short_at_each_step([&] {
+    EXPECT_THAT(node.office().breaks().size(), testing::AnyOf(0, 2));
+    EXPECT_EQ(node.table(), node.office().breaks().empty() ? before : after);
+  });
+}
+
 TEST_F(AsideTest, ADamagedFileOfTheStoreKeepsNoLaterFileFromTheBackup) {
   chain.add_seals(4);
   node.offer(chain.sealed);

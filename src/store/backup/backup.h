@@ -95,6 +95,9 @@ struct BackupOutline {
   bool was_completed = false;
   bool lists_its_pool = false;                      // as none does up to release 0.4.0
   std::optional<std::vector<LineageBreak>> breaks;  // empty if their file is lost
+  // How many of those a restore takes. It leaves out an admission that a run had only begun to
+  // copy.
+  size_t restorable_breaks = 0;
 };
 Result<BackupOutline> outline_backup(FileSystem& fs, const std::string& backup);
 

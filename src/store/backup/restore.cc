@@ -70,6 +70,15 @@ bool is_unreadable(FileSystem& fs, const std::string& path, bool follows_another
   return is_bad_sector(read) || (!read.ok() && !follows_another);
 }
 
+// Takes out of `paths` the eras that are not to be restored, and the file that lists them.
+void leave_out_half_an_admission(const BackupOutline& outline, std::vector<std::string>& paths) {
+  for (size_t index = outline.restorable_breaks; index < outline.breaks->size(); ++index) {
+    const std::string era = era_folder_name(index + 1, &(*outline.breaks)[index]) + "/";
+    std::erase_if(paths, [&](const std::string& path) { return path.starts_with(era); });
+  }
+  std::erase(paths, kBreaksFileName);
+}
+
 }  // namespace
 
 Result<BackupOutline> outline_backup(FileSystem& fs, const std::string& backup) {
@@ -86,12 +95,15 @@ Result<BackupOutline> outline_backup(FileSystem& fs, const std::string& backup) 
   outline.lists_its_pool = extent && extent->pool;
   WEIR_ASSIGN(outline.breaks, read_breaks(fs, outline.folder));
   if (extent && extent->whole.era > outline.breaks->size()) outline.breaks.reset();
+  if (!outline.breaks) return outline;
+  size_t& count = outline.restorable_breaks = outline.breaks->size();
+  while (count > (extent ? extent->whole.era : 0) && (*outline.breaks)[count - 1].admitted) --count;
   return outline;
 }
 
 Result<BackupReport> restore_backup(FileSystem& fs, const std::string& backup,
                                     const std::string& folder) {
-  WEIR_ASSIGN(const std::vector<std::string> paths, list_store(fs, backup));
+  WEIR_ASSIGN(std::vector<std::string> paths, list_store(fs, backup));
   if (std::ranges::none_of(paths, [](const auto& path) { return path.starts_with("era-"); })) {
     return invalid("{} is not the backup of a chain", backup);
   }
@@ -107,6 +119,12 @@ Result<BackupReport> restore_backup(FileSystem& fs, const std::string& backup,
   const std::string scratch = fmt::format("{}/check{}", folder, kTemporarySuffix);
   WEIR_ASSIGN(BackupCheck check, verify_backup(fs, backup, scratch, CheckDepth::headers));
   BackupReport report{.faults = std::move(check.faults)};
+  if (const Result<BackupOutline> outline = outline_backup(fs, backup);
+      outline.ok() && outline->breaks && outline->restorable_breaks < outline->breaks->size()) {
+    leave_out_half_an_admission(*outline, paths);
+    WEIR_TRY(
+        write_breaks(fs, folder, std::span(*outline->breaks).first(outline->restorable_breaks)));
+  }
   bool last_was_unreadable = false;
   for (const std::string& path : paths) {
     const std::string from = fmt::format("{}/{}", backup, path);
