@@ -170,3 +170,41 @@ def test_what_either_release_ends_or_adds_again_holds_under_the_other(start_clus
     check()
     install_all(cluster.office + plant.nodes, BINARY)
     check()
+
+
+def test_a_pattern_keeps_its_old_meaning_until_the_new_one_is_confirmed(start_cluster):
+    settings = SMALL_BUDGET | {"office.retention": "[ÅÄ]*=5s"}
+    cluster = start_cluster(settings=settings, binary=PREVIOUS.program)
+    plant, node = cluster.substations[0], cluster.office[0]
+    values = "SELECT value FROM samples WHERE key = 'Örebro'"
+
+    def confirm(program):
+        wait_until(lambda: program("retention", "s01", "--confirm", *node.target), "confirmation")
+
+    def write_and_outlast_the_rule(value):
+        plant.write(f"Örebro v={value} 1\nÅre v=1 1")
+        cluster.wait_current(plant)
+        [[mark]] = cluster.rows("SELECT mark()")
+        witness = "SELECT value FROM samples WHERE key = 'Åre'"
+        while_writing(cluster, lambda: cluster.rows(witness) == [], "expiry")
+        return mark
+
+    confirm(PREVIOUS)
+    mark = write_and_outlast_the_rule(1)
+    marked = values.replace("samples", f"read_samples(as_of := '{mark}')")
+
+    def check(expected):
+        for one in cluster.office:
+            assert wait_until(lambda: one.sql(values))["rows"] == expected
+        reply = wait_until(lambda: (r := node.post("/sql", marked)).status != 503 and r)
+        assert "retention has erased" in reply.text
+
+    install_all(cluster.office, BINARY)
+    write_and_outlast_the_rule(2)
+    check([])
+    wait_until(lambda: weir("upgrade", "finish", *node.target), "the end of the upgrade")
+    wait_until(lambda: "by bytes" in str(cluster.chain()["alarms"]), "the alarm")
+    check([])
+    confirm(weir)
+    write_and_outlast_the_rule(3)
+    check([[3]])

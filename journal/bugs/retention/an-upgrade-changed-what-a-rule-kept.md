@@ -4,10 +4,8 @@
 
 **Cause.** The new matcher no longer tries bytes, and the vote on a retention compares only its text.
 
-**Fix.** A series keeps whatever either meaning keeps, rows and rollups alike.
+**Fix.** A rule keeps the meaning of 0.4.0 until the upgrade is finished and the retention is confirmed again.
 
-**On the way.** Letting the setting wait for a new confirmation, as after 0.2.0, would not do. The floors that are already in the log hide rows by the new meaning at once, while a peer of 0.4.0 still goes by the old.
+**On the way.** At first a series kept whatever either meaning keeps, which [gave wrong answers](a-stored-pattern-changed-its-meaning.md).
 
-**Cost.** A series that only the bytes of a longer rule match stays for that long, at new sites too. Each name is matched twice.
-
-**Test.** `RetentionSetting.NoSeriesGoesSoonerThanUnderThePatternsOfRelease040`.
+**Test.** `RetentionSetting.ARuleOfRelease040KeepsAndErasesJustWhatItDidThere`.

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 
+#include "base/formats.h"
 #include "base/series_pattern.h"
 
 namespace weir {
@@ -15,6 +16,7 @@ std::string stripped(std::string text) {
 
 constexpr std::string_view kRollups = "+rollups";
 constexpr std::string_view kRollupsLine = "\n+rollups";
+constexpr std::string_view kCharactersLine = "\n+characters";
 constexpr Duration kDay = 24h;
 constexpr Duration kYear = 366 * kDay;
 constexpr double kYearsMax = 199;
@@ -23,6 +25,16 @@ std::string describe_keep(Duration keep) {
   if (keep == 0ns) return "for ever";
   if (keep % kYear == 0ns) return fmt::format("{}y", keep / kYear);
   return keep % kDay == 0ns ? fmt::format("{}d", keep / kDay) : format_duration(keep);
+}
+
+std::string without(std::string_view line, std::string text) {
+  if (text.ends_with(line)) text.resize(text.size() - line.size());
+  return text;
+}
+
+bool has_outdated_meaning(const RetentionRule& rule) {
+  return is_in_force(kFormatsOf041) && !counts_characters(rule) &&
+         differs_by_bytes(pattern_of(rule));
 }
 
 // With a last rule for all series, and a length that compares.
@@ -40,7 +52,7 @@ std::vector<RetentionRule> rules_for_rollups(const RetentionSetting& setting) {
   std::vector<RetentionRule> rules = all_rules(setting);
   const Duration longest = std::ranges::max(rules, {}, &RetentionRule::keep).keep;
   for (RetentionRule& rule : rules) {
-    if (keeps_rollups(rule)) rule = {pattern_of(rule), longest};
+    if (keeps_rollups(rule)) rule = {without(kRollupsLine, rule.pattern), longest};
   }
   return rules;
 }
@@ -87,15 +99,26 @@ Result<RetentionSetting> checked(RetentionSetting setting) {
 bool keeps_rollups(const RetentionRule& rule) { return rule.pattern.ends_with(kRollupsLine); }
 
 std::string pattern_of(const RetentionRule& rule) {
-  return rule.pattern.substr(0,
-                             rule.pattern.size() - (keeps_rollups(rule) ? kRollupsLine.size() : 0));
+  return without(kCharactersLine, without(kRollupsLine, rule.pattern));
+}
+
+bool counts_characters(const RetentionRule& rule) {
+  return without(kRollupsLine, rule.pattern).ends_with(kCharactersLine);
+}
+
+RetentionSetting with_meaning_in_force(RetentionSetting setting) {
+  for (RetentionRule& rule : setting.rules) {
+    if (has_outdated_meaning(rule)) rule.pattern.insert(pattern_of(rule).size(), kCharactersLine);
+  }
+  return setting;
 }
 
 std::string describe(const RetentionSetting& setting) {
   std::string text;
   for (const RetentionRule& rule : setting.rules) {
-    text += fmt::format("'{}' {}{}, ", pattern_of(rule), describe_keep(rule.keep),
-                        keeps_rollups(rule) ? kRollups : "");
+    text += fmt::format("'{}'{} {}{}, ", pattern_of(rule),
+                        has_outdated_meaning(rule) ? " (also by bytes, as in 0.4.0)" : "",
+                        describe_keep(rule.keep), keeps_rollups(rule) ? kRollups : "");
   }
   return text + (text.empty() ? "" : "the rest ") + describe_keep(setting.keep);
 }

@@ -16,6 +16,13 @@ Result<Duration> parse_keep(std::string_view text);
 bool keeps_rollups(const RetentionRule& rule);
 std::string pattern_of(const RetentionRule& rule);
 
+// Files have been thinned by a stored pattern, so it never changes its meaning. That is the one of
+// release 0.4.0 (base/series_pattern.h), unless a further line says that it counts only characters.
+bool counts_characters(const RetentionRule& rule);
+// From the formats of 0.4.1 on, this adds that line wherever it may matter. The result is another
+// setting, which a chain with rows follows once it is confirmed.
+RetentionSetting with_meaning_in_force(RetentionSetting setting);
+
 // Each of `rules` is "PATTERN=KEEP" or "PATTERN=KEEP+rollups", or last of all just "KEEP". Whatever
 // `rules` do not match goes by `otherwise`.
 Result<RetentionSetting> parse_retention(const std::vector<std::string>& rules,

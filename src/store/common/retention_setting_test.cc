@@ -1,7 +1,9 @@
 #include "store/common/retention_setting.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "base/formats.h"
 #include "store/write/merge_plan.h"
 
 namespace weir {
@@ -64,13 +66,41 @@ TEST(RetentionSetting, APatternCountsCharactersAndNotBytes) {
   EXPECT_TRUE(expires(setting, "mötare", 91 * kDay));
 }
 
-TEST(RetentionSetting, NoSeriesGoesSoonerThanUnderThePatternsOfRelease040) {
+TEST(RetentionSetting, ARuleOfRelease040KeepsAndErasesJustWhatItDidThere) {
   EXPECT_FALSE(expires(*parse_retention({"[ÅÄ]*=10y", "90d"}), "Örebro", 91 * kDay));
-  EXPECT_FALSE(expires(*parse_retention({"[ÅÄ]*=90d", "10y"}), "Örebro", 91 * kDay));
+  EXPECT_TRUE(expires(*parse_retention({"[ÅÄ]*=90d", "10y"}), "Örebro", 91 * kDay));
   EXPECT_TRUE(expires(*parse_retention({"Ö*=90d", "[ÅÄ]*=10y", "90d"}), "Örebro", 91 * kDay));
   const storage::Retention rolled_up(*parse_retention({"[ÅÄ]*=9d+rollups", "m*=10y", "90d"}));
   EXPECT_TRUE(rolled_up.has_only_rollups({"", "Örebro", "v"}, 91 * kDay));
-  EXPECT_FALSE(rolled_up.expired({"", "Örebro", "v"}, 89 * kDay));
+  EXPECT_TRUE(rolled_up.has_only_rollups({"", "Örebro", "v"}, 10 * kDay));
+}
+
+TEST(RetentionSetting, AfterTheUpgradeItCountsOnlyCharactersAndThatMustBeConfirmed) {
+  raise_formats_in_force(kFormatsOf041);
+  for (const std::string length : {"9d", "10y", "9d+rollups"}) {
+    const RetentionSetting before = *parse_retention({"[ÅÄ]*=" + length, "90d"});
+    const RetentionSetting after = with_meaning_in_force(before);
+    EXPECT_FALSE(expires(after, "Örebro", 89 * kDay));
+    EXPECT_TRUE(expires(after, "Örebro", 91 * kDay));
+    EXPECT_EQ(expires(after, "Åre", 10 * kDay), expires(before, "Åre", 10 * kDay));
+    EXPECT_EQ(keeps_rollups(after.rules[0]), keeps_rollups(before.rules[0]));
+    EXPECT_TRUE(erases_more(before, after));
+    EXPECT_EQ(with_meaning_in_force(after), after);
+    EXPECT_EQ(describe(after), "'[ÅÄ]*' " + length + ", the rest 90d");
+    EXPECT_THAT(describe(before), testing::HasSubstr("by bytes"));
+  }
+  const RetentionSetting plain = *parse_retention({"meter[, ]*=10y", "pmu* *=9d", "90d"});
+  EXPECT_EQ(with_meaning_in_force(plain), plain);
+}
+
+TEST(RetentionSetting, ANameWithANulGetsTheRuleThatWasToKeepIt) {
+  EXPECT_FALSE(expires(*parse_retention({"m* energy=10y", "90d"}), {"m\0", 2}, 91 * kDay));
+}
+
+// There the name ended at the NUL, and so went by the last rule.
+TEST(RetentionSetting, KnownBugWhatRelease040ErasedOfSuchASeriesIsForgotten) {
+  const bool is_known = expires(*parse_retention({"m* energy=10y", "90d"}), {"m\0", 2}, 91 * kDay);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_known), "is_known");
 }
 
 TEST(RetentionSetting, AYearIsNeverShorterThanTheCalendars) {

@@ -1,5 +1,6 @@
 #include "store/upkeep/retention_control.h"
 
+#include "store/common/retention_setting.h"
 #include "store/lineage/history.h"
 #include "store/lineage/standstill.h"
 #include "store/write/merge_plan.h"
@@ -11,7 +12,7 @@ using namespace storage;
 namespace {
 
 RetentionSetting setting_of(const StoreOptions& options) {
-  return {options.retention, options.retention_rules};
+  return with_meaning_in_force({options.retention, options.retention_rules});
 }
 
 // Spans that are held behind a gap count: their names are not in the catalog yet.
@@ -167,6 +168,10 @@ void RetentionControl::count_standstill(const std::vector<Standstill>& logged, b
 }
 
 void RetentionControl::heed(std::vector<RetentionReport> heard, size_t replica_count) {
+  if (RetentionSetting own = with_meaning_in_force(own_); own != own_) {
+    own_ = std::move(own);  // the upgrade has just been finished
+    tell_store();
+  }
   for (const RetentionReport& report : heard) {
     hide(report.floors);
     is_new_chain_ = is_new_chain_ && !report.has_rows && report.setting == own_;

@@ -3,6 +3,7 @@
 #include "base/framing.h"
 #include "base/test_golden.h"
 #include "base/wire.h"
+#include "store/common/retention_setting.h"
 #include "store/test_node.h"
 #include "store/upkeep/erasure_preview.h"
 
@@ -98,7 +99,7 @@ TEST_F(RetentionControlTest, ARuleThatWasConfirmedWhilePatternsMatchedBytesWaits
             ok());
   restart_with(setting);
   EXPECT_EQ(node.table().size(), 200);
-  ASSERT_EQ(confirm(setting), ok());
+  ASSERT_EQ(confirm(with_meaning_in_force(setting)), ok());
   world.scheduler.run_for(5s);
   restart_with(setting);
   EXPECT_LT(node.table().size(), 200);

@@ -93,18 +93,22 @@ struct Lengths {
   bool keeps_rollups = false;
 };
 
-// A rule that is in force may have been confirmed when patterns matched otherwise. So a series
-// keeps whatever either meaning keeps.
+// Release 0.4.0 matched a name only up to a NUL. Such a series keeps whatever either way keeps.
 Lengths lengths_under(const std::vector<RetentionRule>& rules, const SeriesView& name) {
   const std::string text = fmt::format("{} {}", name.key, name.field);
   Lengths lengths;
-  for (const auto matches : {pattern_matches, pattern_matched_formerly}) {
+  const auto keep_by_first_match = [&](bool always_by_characters) {
     const RetentionRule& rule =
-        *std::find_if(rules.begin(), rules.end() - 1,
-                      [&](const RetentionRule& one) { return matches(pattern_of(one), text); });
+        *std::find_if(rules.begin(), rules.end() - 1, [&](const RetentionRule& one) {
+          return always_by_characters || counts_characters(one)
+                     ? pattern_matches(pattern_of(one), text)
+                     : pattern_matched_formerly(pattern_of(one), text);
+        });
     lengths.of_rows = std::max(lengths.of_rows, rule.keep > 0ns ? rule.keep : Duration::max());
     lengths.keeps_rollups |= keeps_rollups(rule);
-  }
+  };
+  keep_by_first_match(false);
+  if (text.find('\0') != text.npos) keep_by_first_match(true);
   return lengths;
 }
 
