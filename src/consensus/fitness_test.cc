@@ -118,6 +118,27 @@ TEST_F(Fitness, IfNoPathCarriesEntriesNoNodeSaysThatItSavesAndElectionsStayRare)
   EXPECT_LE(leader->log->status().term, term + 8);
 }
 
+TEST_F(Fitness, IfAllPathsAreNarrowANodeWhoseWritesFailHasAnAlarmUntilOneIsSaved) {
+  cluster.network.tap = [](std::string_view /*channel*/, std::string& message) {
+    if (message.size() > 1400) message.clear();
+  };
+  const auto write_on_each = [&] {
+    for (Member& member : cluster.members) {
+      cluster.propose(member, 2000);
+      cluster.propose(member);
+    }
+    wait(200ms);
+  };
+  for (int round = 0; round < 100; ++round) write_on_each();
+  for (int round = 0; round < 300; ++round, write_on_each()) {
+    for (const Member& member : cluster.members)
+      ASSERT_FALSE(member.log->status().alarms.empty()) << round;
+  }
+  cluster.network.tap = nullptr;
+  for (int round = 0; round < 50; ++round) write_on_each();
+  for (const Member& member : cluster.members) EXPECT_TRUE(member.log->status().alarms.empty());
+}
+
 TEST_F(Fitness, AFollowerWhoseOwnPortIsNarrowMovesTheLeadOnlyOnce) {
   cluster.network.faults.narrow = {second->machine.self()};
   const uint64_t term = leader->log->status().term;

@@ -64,6 +64,8 @@ std::optional<Alarm> voter_alarm(const VoterHealth& voter) {
 }  // namespace
 
 void ReplicatedLog::Node::watch_progress() {
+  // Those have an alarm of their own, which must not be followed by another once a leader is back.
+  if (environment_.runtime.now() - served_at_ >= kAlarmAfter) proposals_.failures().forget();
   const bool moved = std::exchange(applied_at_tick_, applied_.position) != applied_.position;
   behind_ticks_ = moved || applied_.position >= core_->saved() ? 0 : behind_ticks_ + 1;
   core_->set_condition({ailing_ || !keeps_up(), is_ill_served(), stopping_});
@@ -164,6 +166,12 @@ std::vector<Alarm> ReplicatedLog::Node::alarms() const {
   }
   for (const VoterHealth& voter : core_->voters()) {
     if (std::optional<Alarm> alarm = voter_alarm(voter)) alarms.push_back(*std::move(alarm));
+  }
+  if (alarms.empty() && proposals_.failures().length(environment_.runtime.now()) >= kAlarmAfter) {
+    alarms.push_back(
+        {"log_saves_nothing",
+         fmt::format("writes through {} keep failing, though it has a leader", group_.self),
+         "Check that large packets pass between the nodes, and that their disks are not slow."});
   }
   return alarms;
 }

@@ -278,6 +278,7 @@ void ReplicatedLog::Node::propose(SharedBytes payload, Callback<Result<Position>
     refusal = unavailable("this node's disk is failing: {}", message_of(disk_error_));
   } else if (proposals_.have_waited_in_vain() && gets_no_entries()) {
     refusal = unavailable("this node reaches no quorum, and nothing was saved; try another node");
+    proposals_.failures().note_failed(payload->size(), now);
   } else if (waiting > 0 && waiting + payload->size() > options_.proposed_bytes_max) {
     refusal = unavailable("{} bytes of writes are already waiting for a quorum", waiting);
   }

@@ -63,6 +63,7 @@ std::vector<Forward> Proposals::take_forwards(
 void Proposals::tick(Duration now, ProposalId taken) {
   while (!waiting_.empty() && waiting_.front().deadline <= now) {
     have_waited_in_vain_ = true;
+    failures_.note_failed(waiting_.front().payload->size(), now);
     finish_oldest(
         unavailable("no quorum confirmed the write in time; it may be saved nonetheless"));
   }
@@ -106,6 +107,7 @@ void Proposals::applied(const EntryHead& head, Duration now) {
     finish_oldest(unavailable("the write waited too long, and nothing of it was saved"));
   }
   if (!waiting_.empty() && waiting_.front().serial == head.proposal.serial) {
+    failures_.note_saved(waiting_.front().payload->size());
     finish_oldest(head.point.position);
   }
 }

@@ -7,6 +7,7 @@
 
 #include "base/runtime.h"
 #include "consensus/asker.h"
+#include "consensus/failure_run.h"
 #include "consensus/messages.h"
 
 namespace weir::raft {
@@ -33,6 +34,8 @@ class Proposals {
   bool are_unheard() const { return unheard_ticks_left_ > 0; }
   // Whether one has waited out its whole life, and no entry has been applied since.
   bool have_waited_in_vain() const { return have_waited_in_vain_; }
+  FailureRun& failures() { return failures_; }
+  const FailureRun& failures() const { return failures_; }
   bool has_unsent() const { return resume_ < newest_; }
   // What to send now to the leader whose opening was applied last. Log time is `log_time_lead`
   // ahead of that leader's clock.
@@ -81,6 +84,7 @@ class Proposals {
   unsigned stalled_ticks_ = 0;
   unsigned unheard_ticks_left_ = 0;
   bool have_waited_in_vain_ = false;
+  FailureRun failures_;
   Duration cold_opening_{};  // the log time of the last one
   Duration cold_opening_applied_at_ = Duration::min();
 };
