@@ -98,6 +98,27 @@ TEST_F(EarlierReadWithoutWitnesses, ThePledgeCoversAConfirmationThatWasLost) {
   EXPECT_GE(through_ns(world.read_on("o1").value()), through_ns(shown));
 }
 
+TEST_F(EarlierReadWithoutWitnesses, TheStatusCountsNoConfirmationThatWasLost) {
+  lose_a_confirmation();
+  world.network.faults.cut = {{"o1", "o3"}, {"o3", "o1"}};
+  world.network.faults.cut.insert({"o2", "o3"});  // so that o3 finishes no read of its own
+  world.run_for(2s);
+  const Position applied = world.office("o2").overview().chains.at(0).applied;
+  EXPECT_LE(applied, world.read_on("o1").value().snapshot->position());
+}
+
+TEST_F(EarlierReadWithoutWitnesses, NorDoesItPassOverAStuckReplicaWhoseReportIsLate) {
+  for (const Duration late_by : {1500ms, 5000ms}) {
+    world.network.faults.cut = {{"o2", "o3"}};
+    world.run_for(late_by);
+    const Position applied = world.office("o3").overview().chains.at(0).applied;
+    hear_only("o1", "o2");
+    EXPECT_LE(applied, world.read_on("o1").value().snapshot->position());
+    world.network.faults.cut.clear();
+    world.run_for(3s);
+  }
+}
+
 // The witnesses let o1 open without that point, which is then on o3's disk alone.
 TEST_F(EarlierRead, AConfirmationThatNoWitnessHasNotedIsNotShown) {
   const fake::Disk::Image old = world.machine("o1").disk.image();

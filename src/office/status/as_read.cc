@@ -21,18 +21,29 @@ std::optional<Position> position_as_read(const std::string& source, const Placem
                                          const Roster& roster) {
   std::vector<Position> open;
   std::vector<Position> lately_heard;
-  Position agreed;
+  std::vector<Position> agreed;
+  Position served;
+  Position laggards{UINT64_MAX};
   for (const NodeName& node : placement.replicas) {
+    // One that this node does not hear may still be the only peer of a reader.
+    if (const ReplicaReport* last = roster.last_replica_on(node, source);
+        last != nullptr && last->state == ReplicaState::open && last->trails) {
+      laggards = std::min(laggards, last->position);
+    }
     if (!roster.is_open(node, source)) continue;
     const ReplicaReport& report = *roster.replica_on(node, source);
-    agreed = std::max(agreed, report.agreed);
+    agreed.push_back(report.agreed);
+    served = std::max(served, std::min(report.served, report.position));
     open.push_back(report.position);
     if (roster.silent_for(node) < kReportLate) lately_heard.push_back(report.position);
   }
   // The last report of one that has died must not hold the figure back.
   if (lately_heard.size() >= placement.majority()) open = lately_heard;
   if (open.size() < placement.majority()) return std::nullopt;
-  return std::max(agreed, std::ranges::min(open));
+  // An agreement that only one side has noted, since its answer was lost, binds no later read.
+  std::ranges::sort(agreed, std::greater());
+  return std::max(
+      {served, agreed[placement.majority() - 1], std::min(laggards, std::ranges::min(open))});
 }
 
 std::optional<HeldReads> held_reads(const std::vector<const ReplicaReport*>& reports) {

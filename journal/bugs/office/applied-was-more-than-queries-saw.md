@@ -1,0 +1,16 @@
+# `applied` was more than later queries saw
+
+**Found by** an independent check of the record. In an office of three, one replica's disk hung, and the network between the other two flapped. The status gave 736, and later queries saw 199. No query saw less than an earlier one.
+
+**Cause.** There were two.
+
+- The status took the furthest point on which any replica had agreed. If that replica's answer is lost, only it knows of the point, and the other two may read from before it.
+- It left out a replica whose report was late, so that a dead one would not hold the figure back. A stuck replica that only the status's node does not hear may still be a reader's only peer.
+
+**Fix.** A point counts once a read has ended on it, or two replicas have agreed on it. A replica that trailed at its last report goes on holding the figure back.
+
+**Cost.** While a replica that trailed is down, `applied` goes by the trial reads, and so can be a second old.
+
+**Left.** A replica that gets stuck only after the status's node has stopped hearing it still counts as dead. `applied` can then be ahead by the second since the last trial read, if the other two also lose each other.
+
+**Tests.** `EarlierReadWithoutWitnesses.TheStatusCountsNoConfirmationThatWasLost` and `NorDoesItPassOverAStuckReplicaWhoseReportIsLate`.
