@@ -9,6 +9,8 @@ namespace {
 
 // Repeats come after 4, 8, 16... ticks without progress, as a large payload may just be slow.
 constexpr unsigned kRepeatTicksMin = 4;
+// While writes keep coming, the count never begins anew. A mended path must not wait for long.
+constexpr unsigned kRepeatTicksMax = 64;
 constexpr unsigned kUnheardAfterTicks = 60;
 // Long enough for a client to try the other follower too.
 constexpr unsigned kUnheardForTicks = 200;
@@ -72,7 +74,8 @@ void Proposals::tick(Duration now, ProposalId taken) {
   }
   if (taken.proposer == proposer_) note_taken(taken.serial);
   stalled_ticks_ = waiting_.empty() || taken_ >= sent_ ? 0 : stalled_ticks_ + 1;
-  if (stalled_ticks_ >= kRepeatTicksMin && std::has_single_bit(stalled_ticks_)) resume_ = taken_;
+  const bool is_due = std::has_single_bit(stalled_ticks_) || stalled_ticks_ % kRepeatTicksMax == 0;
+  if (stalled_ticks_ >= kRepeatTicksMin && is_due) resume_ = taken_;
   if (unheard_ticks_left_ > 0) --unheard_ticks_left_;
   if (stalled_ticks_ >= kUnheardAfterTicks) unheard_ticks_left_ = kUnheardForTicks;
 }

@@ -7,6 +7,9 @@
 **Fix.** Each node follows the fate of its own proposals, across elections. If they have kept failing for 10 s, and the log has no other alarm, it raises `log_saves_nothing`.
 Small entries still cross such a network, so only a saved one of 2 kB, or as large as those that failed, ends the alarm. It also ends 15 s after the last failure.
 
+**A second bug** showed in the test for that. A follower repeats what its leader has not taken after 4, 8, 16... ticks, and with steady writes that count never began anew.
+So once the network was mended, its writes could go on failing for as long again as the fault had lasted. It now repeats at least every 3.2 s.
+
 **Cost.** None.
 
 **Test.** `Fitness.IfAllPathsAreNarrowANodeWhoseWritesFailHasAnAlarmUntilOneIsSaved`.
