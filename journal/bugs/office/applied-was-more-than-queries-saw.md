@@ -12,5 +12,6 @@
 **Cost.** While a replica that trailed is down, `applied` goes by the trial reads, and so can be a second old.
 
 **Left.** A replica that gets stuck only after the status's node has stopped hearing it still counts as dead. `applied` can then be ahead by the second since the last trial read, if the other two also lose each other.
+To go by reads alone whenever a replica is unheard would mend that, but make `applied` up to 3 s old after every ordinary death of a node. That was not built. `EarlierReadsStatus.KnownBugItPassesOverOneThatGotStuckUnheard` is expected to fail.
 
 **Tests.** `EarlierReadWithoutWitnesses.TheStatusCountsNoConfirmationThatWasLost` and `NorDoesItPassOverAStuckReplicaWhoseReportIsLate`.

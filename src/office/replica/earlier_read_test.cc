@@ -1,4 +1,6 @@
 // With one replica down and one behind, reads answer as of an earlier point, and never go back.
+#include <gtest/gtest-spi.h>
+
 #include "office/test_world.h"
 #include "store/test_node.h"
 
@@ -117,6 +119,24 @@ TEST_F(EarlierReadWithoutWitnesses, NorDoesItPassOverAStuckReplicaWhoseReportIsL
     world.network.faults.cut.clear();
     world.run_for(3s);
   }
+}
+
+TEST(EarlierReadsStatus, KnownBugItPassesOverOneThatGotStuckUnheard) {
+  World world({.nodes = 3});
+  world.run_for(12s);
+  world.network.faults.cut = {{"o2", "o3"}};
+  world.run_for(100ms);
+  world.machine("o2").disk.faults.capacity_bytes = 1;
+  world.run_for(4s);
+  Position applied;
+  // Just before the next trial read.
+  world.eventually([&] {
+    applied = world.office("o3").overview().chains.at(0).applied;
+    return applied > world.office("o1").replica("s01")->report().agreed + 2;
+  });
+  world.network.isolate("o3");
+  const Position seen = world.read_on("o1").value().snapshot->position();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(applied, seen), "applied");
 }
 
 // The witnesses let o1 open without that point, which is then on o3's disk alone.
