@@ -266,7 +266,13 @@ def test_a_stalled_diode_that_never_deletes_loses_no_file(start_cluster, start_l
     load.wait()
     plant.faults(mode="pass")
     load.check(cluster)
-    assert cluster.chain()["link"]["files_lost"] == 0
+
+    def relay_has_read_all():
+        read = plant.stats()["files_in"]
+        return read == sum(node.metrics().get("weir_sender_files_total", 0) for node in plant.nodes)
+
+    wait_until(relay_has_read_all, "moment at which the relay has read all that the plant wrote")
+    assert cluster.chain()["link"]["files_lost"] == 0, "lost after the relay had read them"
 
 
 def test_no_file_is_removed_before_a_diode_that_never_deletes_has_begun(start_cluster):
