@@ -167,7 +167,7 @@ A query over all chains needs those that the slow node shared with the dead one.
 
 The second run refused nothing, but its p99 was 7.3 to 8.1 s. I had expected the loop to be the limit. It was 32 to 66% busy over that minute.
 My guess is that a query over all waits for the slowest of the chains that are catching up, for up to 3 s at each replica. The readers do not time the two kinds of query apart, so that is not shown.
-In that run's first catch-up, of all 1,000 chains at once, 80 also raised `chain_unreadable`, all within 20 s.
+In that run's first catch-up, of all 1,000 chains at once, 80 also raised `chain_unreadable`, all within 20 s. That was [traced later](bugs/office/reads-failed-while-many-chains-caught-up.md).
 
 | Option | Verdict |
 |---|---|

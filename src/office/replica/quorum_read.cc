@@ -10,11 +10,12 @@ constexpr Duration kPeersMayTrailFor = 15ms;
 // Longer than a sound replica trails its peers.
 constexpr Duration kGiveWayAfter = 200ms;
 constexpr uint64_t kNoRead = 0;
+constexpr std::string_view kNoAnswer = "does not answer";
 
 // What keeps an answer from completing a read, if the read fails.
 std::string_view obstacle_in(const Result<Confirm::Reply>& reply) {
   if (absl::IsFailedPrecondition(reply.status())) return "is ahead by more than it retains";
-  if (!reply.ok()) return "does not answer";
+  if (!reply.ok()) return kNoAnswer;
   if (!reply->open_at) return "is not open";
   if (reply->stuck_at) return "is stuck behind it";
   return reply->agrees ? "is ahead of it" : "holds another history";
@@ -104,8 +105,8 @@ std::string QuorumRead::why_unfinished(const Read& read) const {
   std::vector<std::string> parts;
   for (const NodeName& peer : reader_.peers()) {
     const auto obstacle = read.obstacles.find(peer);
-    parts.push_back(fmt::format(
-        "{} {}", peer, obstacle == read.obstacles.end() ? "does not answer" : obstacle->second));
+    parts.push_back(fmt::format("{} {}", peer,
+                                obstacle == read.obstacles.end() ? kNoAnswer : obstacle->second));
   }
   return fmt::format("{}", fmt::join(parts, " and "));
 }
@@ -126,6 +127,7 @@ void QuorumRead::advance_read(uint64_t id) {
                                   why_unfinished(read)));
   }
   if (read.attestation != 0) return;
+  note_overdue(read);
   if (read.may_give_way && read.ahead.size() > 1 && read.floor &&
       reader_.position() < read.floor->point.position &&
       runtime_.now() - read.began >= kGiveWayAfter) {
@@ -156,7 +158,7 @@ void QuorumRead::advance_read(uint64_t id) {
   const bool one_will_do =
       is_first_try && expects_quick_answer(peers, pinned.source.snapshot->position());
   for (const NodeName& peer : peers) {
-    if (!read.asking.insert(peer).second) continue;
+    if (!read.asking.emplace(peer, runtime_.now()).second) continue;
     if (one_will_do && peer != quickest_ && !read.held_back) {
       read.held_back = {peer, pinned};
     } else {
@@ -164,6 +166,17 @@ void QuorumRead::advance_read(uint64_t id) {
     }
   }
   go_back_if_stuck(id);
+}
+
+// Such a peer may be asked again.
+void QuorumRead::note_overdue(Read& read) {
+  std::erase_if(read.asking, [&](const auto& asked) {
+    const auto& [peer, since] = asked;
+    if (runtime_.now() - since < kConfirmTimeout) return false;
+    wanting_.insert(peer);
+    read.obstacles[peer] = kNoAnswer;
+    return true;
+  });
 }
 
 bool QuorumRead::expects_quick_answer(const std::vector<NodeName>& peers, Position position) const {
@@ -200,6 +213,8 @@ void QuorumRead::ask(uint64_t id, const NodeName& peer, const Pin& pinned, Askin
     const auto found = reads_.find(id);
     if (found == reads_.end()) return;
     Read& read = found->second;
+    // The peer may have answered a later question meanwhile.
+    if (!reply.ok() && runtime_.now() - read.began >= kReadTimeout) return;
     if (goes_back) {
       read.asking_for_pledge = false;
     } else {
@@ -217,7 +232,7 @@ void QuorumRead::ask(uint64_t id, const NodeName& peer, const Pin& pinned, Askin
   calls_.call(
       peer,
       Confirm{reader_.chain(), point_of(pinned.source), pinned.expired, is_pledge, is_inquiry},
-      kConfirmTimeout, lifetime_.guard(std::move(answered)));
+      goes_back ? kConfirmTimeout : kReadTimeout, lifetime_.guard(std::move(answered)));
 }
 
 void QuorumRead::take_agreement(uint64_t id, const NodeName& peer, const Pin& pinned, Asking asking,

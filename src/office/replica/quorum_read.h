@@ -116,7 +116,8 @@ class QuorumRead {
   void start_over();
 
  private:
-  // Short enough to ask again within a read, in case a message was lost.
+  // Short enough to ask again within a read, in case a message was lost. An answer that comes later
+  // still counts, since a peer that is behind spends half of this time on waiting to catch up.
   static constexpr Duration kConfirmTimeout = 1s;
 
   enum class Asking : uint8_t { first, above_floor, earlier, pledge };
@@ -141,8 +142,8 @@ class QuorumRead {
     bool checking_floor = false;
     std::optional<PeersPoint> stuck;  // the furthest open peer that is stuck on this history
     bool asking_for_pledge = false;
-    uint64_t placement_version = 0;  // under which those were given
-    std::set<NodeName> asking;
+    uint64_t placement_version = 0;                     // under which those were given
+    std::map<NodeName, Duration> asking;                // and since when
     std::optional<std::pair<NodeName, Pin>> held_back;  // one of `asking`
     std::map<NodeName, std::string_view> obstacles;     // what each peer's last answer lacked
     std::set<NodeName> ahead;                           // the peers that were
@@ -168,6 +169,7 @@ class QuorumRead {
   }
   void advance_read(uint64_t id);
   std::string why_unfinished(const Read& read) const;
+  void note_overdue(Read& read);
   void ask(uint64_t id, const NodeName& peer, const Pin& pinned, Asking asking);
   void take_agreement(uint64_t id, const NodeName& peer, const Pin& pinned, Asking asking,
                       const Confirm::Reply& reply);

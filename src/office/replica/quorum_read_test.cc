@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -59,6 +61,27 @@ TEST(QuorumRead, ReplicasWhoseDisksFillOneAfterAnotherStillAnswer) {
   ASSERT_LT(applied("o1"), applied("o2"));
   ASSERT_LT(applied("o2"), applied("o3"));
   EXPECT_EQ(world.read_on("o2").value().snapshot->position(), applied("o2"));
+}
+
+// As when many chains catch up at once: each replica is at another position, and each message waits
+// for a busy loop.
+TEST(QuorumRead, ReplicasAtThreePositionsAnswerThoughMessagesAreSlow) {
+  World world({});
+  world.run_for(2s);
+  for (const char* name : {"o1", "o2", "o3"}) {
+    world.machine(name).disk.faults.capacity_bytes = 1;
+    world.run_for(1s);
+  }
+  world.network.faults.delay_min = world.network.faults.delay_max = 300ms;
+  EXPECT_EQ(why_unreadable(world), "");
+  EXPECT_TRUE(world.read().ok());
+}
+
+TEST(QuorumRead, KnownBugMessagesThatTakeOverHalfASecondFailEveryRead) {
+  World world({});
+  world.run_for(2s);
+  world.network.faults.delay_min = world.network.faults.delay_max = 600ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(why_unreadable(world), ""), "cannot be read");
 }
 
 // Until its first read, only witnesses could tell it how much it showed before.
