@@ -92,6 +92,24 @@ bool Chain::is_delivered(const SpanId& span) const {
   return std::ranges::all_of(couriers_, [&](const Courier& one) { return one.is_delivered(span); });
 }
 
+bool Chain::keeps_undelivered_rows() const {
+  const auto is_lacked = [&](const SpanId& span) {
+    return std::ranges::any_of(couriers_, [&](const Courier& one) {
+      const Stock* stock = one.stock();
+      return !one.is_delivered(span) &&
+             (stock == nullptr || stock->by_hash || !stock->rows.covers(span.range));
+    });
+  };
+  const auto sealed_waits = [&](const auto& one) {
+    return one.second.is_whole && is_lacked(one.first);
+  };
+  const auto live_waits = [&](const auto& one) {
+    return runtime_.now() - one.second.came_at >= kSaveLiveAfter && is_lacked(one.first);
+  };
+  return !is_open_ || std::ranges::any_of(cache_.sealed.spans(), sealed_waits) ||
+         std::ranges::any_of(cache_.live.spans(), live_waits);
+}
+
 bool Chain::is_resent(const SpanId& span) const {
   return !options_.is_in_office() && plant_.resent(runtime_.now()).overlaps(span.range) &&
          !is_delivered(span);

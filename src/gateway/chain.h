@@ -63,6 +63,7 @@ class Chain {
   const std::string& source() const { return source_; }
   Cache& cache() { return cache_; }
   const Cache& cache() const { return cache_; }
+  std::list<Courier>& couriers() { return couriers_; }
   const std::list<Courier>& couriers() const { return couriers_; }
   const PlantView& plant() const { return plant_; }
   const ChainSolver::Stats& solving() const { return solver_.stats(); }
@@ -74,6 +75,8 @@ class Chain {
   bool is_failing() const { return runtime_.now() < failing_until_; }
   // To every office.
   bool is_delivered(const SpanId& span) const;
+  // Whether rows have waited here for some seconds, or may have, that an office lacks.
+  bool keeps_undelivered_rows() const;
   // Whether a resend has brought it, and it is still on its way.
   bool is_resent(const SpanId& span) const;
   uint64_t resent_bytes() const;

@@ -46,6 +46,7 @@ class Reception {
   uint64_t received_bytes() const { return received_bytes_; }
   const std::map<std::string, DeferredUploads>& deferred() const { return deferred_; }
   uint64_t deferred_bytes() const;
+  uint64_t too_new_bytes() const { return too_new_.bytes(); }
   uint64_t landing_files() const { return landing_.waiting_files(); }
   std::vector<Alarm> alarms() const;
   void report(Metrics& metrics) const;

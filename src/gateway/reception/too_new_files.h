@@ -14,6 +14,7 @@ class TooNewFiles {
 
   void start() { files_.set_offering(true); }
   void keep(FileBytes file, const Receipt& receipt);
+  uint64_t bytes() const { return files_.bytes(); }
   std::vector<Alarm> alarms(std::string_view section) const;
 
  private:

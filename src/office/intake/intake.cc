@@ -171,7 +171,27 @@ std::vector<Alarm> Intake::alarms() const {
                      last_cut_off_->second),
          "The diode works. Mend this node's network, or have the diode deliver to another node."});
   }
+  if (std::optional<Alarm> alarm = drain_alarm()) alarms.push_back(*std::move(alarm));
   return alarms;
+}
+
+std::optional<Alarm> Intake::drain_alarm() const {
+  const NodeName& self = environment_.transport.self();
+  if (directory_ == nullptr || !directory_->is_retired(self)) return std::nullopt;
+  std::set<std::string> waiting;
+  for (const auto& [source, chain] : engine_.chains()) {
+    if (chain.keeps_undelivered_rows()) waiting.insert(source);
+  }
+  for (const auto& [source, uploads] : reception_.deferred()) {
+    if (uploads.files().bytes() > 0) waiting.insert(source);
+  }
+  if (reception_.too_new_bytes() > 0) waiting.insert("a newer release");
+  if (waiting.empty()) return std::nullopt;
+  return Alarm{std::string(kDrainWaits),
+               fmt::format("{} has data of {} that no replica has taken yet", self,
+                           fmt::join(waiting, ", ")),
+               "Keep this node running, and do not erase it. See the other alarms for why the data "
+               "waits: fill the chain's gap, raise office.held_max, or upgrade this node."};
 }
 
 void Intake::report(Metrics& metrics) const {

@@ -15,6 +15,9 @@ namespace weir::office {
 
 using gateway::Receipt;
 
+// The alarm of a node that has given up its chains, but may have the only copy of some data.
+inline constexpr std::string_view kDrainWaits = "drain_waits";
+
 class Intake {
  public:
   // It moves what release 0.3 left on the disk, so call it before the loop runs.
@@ -41,6 +44,7 @@ class Intake {
   // Whether the chain's spans can be given to the door now.
   bool is_ready(const std::string& source) const;
   bool is_cut_off_from(const std::string& source) const;
+  std::optional<Alarm> drain_alarm() const;
   Result<const Keyring*> keys_for_gateways() const;
   void route(const gateway::UploadPtr& upload);
 

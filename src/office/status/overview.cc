@@ -5,6 +5,7 @@
 
 #include "office/cluster/disk_room.h"
 #include "office/cluster/quorum.h"
+#include "office/intake/intake.h"
 #include "office/status/as_read.h"
 #include "office/status/damage_alarm.h"
 
@@ -321,13 +322,18 @@ Alarm stuck_alarm(const NodeName& name, const NodeReport& report) {
                "other nodes by themselves after office.replace_after."};
 }
 
+bool has_handed_over(const NodeReport& report) {
+  return report.old_copies.empty() &&
+         std::ranges::count(report.alarms, kDrainWaits, &Alarm::code) == 0;
+}
+
 void add_node(const NodeName& name, const NodeRecord& record, size_t chains,
               const Directory& directory, const Roster& roster, Overview& overview) {
   const NodeReport* report = roster.report_of(name);
   const bool retired = directory.is_retired(name);
   if (retired && report == nullptr) return;
   NodeView& node = overview.nodes.emplace_back(NodeView{name, record.http, "active", chains});
-  if (record.draining) node.state = retired && report->old_copies.empty() ? "drained" : "draining";
+  if (record.draining) node.state = retired && has_handed_over(*report) ? "drained" : "draining";
   node.is_awaited = report == nullptr && roster.silent_for(name) < Roster::kDownAfter;
   if (report != nullptr) {
     node.report = {report->version,       report->votes, report->disk,  report->disk_days_left,

@@ -1,0 +1,13 @@
+# A drained node had the only copy in its cache
+
+**Found by** an independent test of the core. A chain was halted and its replicas were at `office.held_max`, so later spans waited on the node that takes the diode's files. The plant was lost.
+That node was drained, showed `drained`, and was erased as the manual says. About 113,000 of 188,000 samples were gone.
+
+**Cause.** `drained` asked only about the node's former replicas.
+
+**Fix.** A node that has given up its chains raises `drain_waits`, and shows as `draining`, while it has rows in its cache that the replicas lack, deferred uploads, or files of a newer release.
+A span that only passes through does not count, so the state is steady while a diode still delivers there. Unsolved packets do not count either: they go to the node that solves the chain next.
+
+**Cost.** Such a node stays until the gap is filled, or the replicas have room.
+
+**Tests.** `DrainingALandingNode.*`.

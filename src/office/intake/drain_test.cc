@@ -1,0 +1,51 @@
+// A node that takes a diode's files may have the only copy of some, though it holds no replica.
+#include "office/test_world.h"
+
+namespace weir::office {
+namespace {
+
+class DrainingALandingNode : public testing::Test {
+ protected:
+  DrainingALandingNode() {
+    world_.link().divert = [this](const SharedBytes& file) { world_.deliver(file, "o4"); };
+    world_.run_for(3s);
+  }
+
+  void blind_for(Duration length) {
+    world_.link().loss = 1;
+    world_.run_for(length);
+    world_.link().loss = 0;
+  }
+  bool shows_drained() {
+    const std::vector<NodeView> nodes = world_.any().overview().nodes;
+    return std::ranges::find(nodes, "o4", &NodeView::name)->state == "drained";
+  }
+
+  // No replica has room behind a gap.
+  World world_{{.nodes = 4,
+                .adjust = [](const NodeName&,
+                             OfficeOptions& options) { options.chain.store.held_bytes_max = 0; },
+                .budget = kWithoutATail}};
+};
+
+TEST_F(DrainingALandingNode, ItIsNotDrainedWhileSpansWaitInItsCache) {
+  blind_for(2 * kWithoutATail.outage);
+  ASSERT_TRUE(world_.reaches(ChainState::halted));
+  ASSERT_EQ(world_.run("drain-node", {{"node", "o4"}}).status(), ok());
+  EXPECT_FALSE(world_.eventually([&] { return shows_drained(); }, 15s));
+  EXPECT_THAT(world_.any().overview().alarms,
+              testing::Contains(testing::Field(&Alarm::code, "drain_waits")));
+
+  world_.resend_what_alarms_ask_for();
+  EXPECT_TRUE(world_.catches_up());
+  EXPECT_TRUE(world_.eventually([&] { return shows_drained(); }));
+}
+
+TEST_F(DrainingALandingNode, FilesThatOnlyPassThroughDoNotHoldItUp) {
+  ASSERT_EQ(world_.run("drain-node", {{"node", "o4"}}).status(), ok());
+  ASSERT_TRUE(world_.eventually([&] { return shows_drained(); }));
+  EXPECT_FALSE(world_.eventually([&] { return !shows_drained(); }, 15s));
+}
+
+}  // namespace
+}  // namespace weir::office
