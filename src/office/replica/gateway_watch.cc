@@ -10,6 +10,8 @@ constexpr size_t kHeardMax = 32;
 constexpr Duration kForgetAfter = 1h;
 // Less is only a new seal on its way.
 constexpr Duration kLastingWait = 2s;
+// Time for a person to order the resend.
+constexpr Duration kOverflowRememberedFor = 7 * 24h;
 
 }  // namespace
 
@@ -28,6 +30,10 @@ void GatewayWatch::hear(const NodeName& door, GatewayNote note, Duration now) {
   }
   if (before.waiting_bytes == 0) heard.waiting_since = now;
   const bool takes_files = note.progress.diode_silent_for.value_or(kForgetAfter) < kGatewayQuiet;
+  if (std::ranges::count(note.progress.alarms, "cache_full", &Alarm::code) > 0)
+    heard.overflowed_at = now;
+  // A gateway that restarts forgets it.
+  if (note.progress.wan_bytes_per_s == 0) note.progress.wan_bytes_per_s = before.wan_bytes_per_s;
   heard.note = std::move(note);
   heard.at = now;
   const auto oldest =
@@ -55,6 +61,10 @@ Supply GatewayWatch::supply(Duration now) const {
     supply.wan_is_slower |= !progress.gateway.empty() && progress.waiting_bytes > 0 &&
                             now - heard.waiting_since >= kLastingWait && !office_is_slower;
     supply.wan_bytes_per_s = std::max(supply.wan_bytes_per_s, progress.wan_bytes_per_s);
+    if (heard.overflowed_at && now - *heard.overflowed_at < kOverflowRememberedFor) {
+      supply.has_overflowed = true;
+      supply.awaits_wan_rate |= progress.waiting_bytes > 0 && progress.wan_bytes_per_s == 0;
+    }
     supply.feeds_others |= !fed.empty();
     is_fed |= std::ranges::count(fed, self_) > 0;
     (progress.gateway.empty() ? is_solved_inside : supply.crosses_a_wan) = true;
