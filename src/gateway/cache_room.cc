@@ -24,22 +24,27 @@ enum class Worth : uint8_t {
 Worth worth_of(const Chain& chain, const SpanId& span, bool has_gap, bool takes_resend) {
   const bool is_in_window =
       span.range.last > chain.cancels_after() && span.range.after <= chain.plant().furthest();
+  // The solver of a resend or of the tail holds on to all from there on, though its mixes are of a
+  // few spans.
+  const bool is_only_held =
+      (takes_resend || chain.plant().has_tail()) && span.range.last <= chain.plant().window_after();
   if (chain.is_delivered(span)) {
     if (!is_in_window) return Worth::delivered;
-    // The solver of a resend holds on to all from there on, though its mixes are of a few spans.
-    if (takes_resend && span.range.last <= chain.plant().window_after()) return Worth::cancelling;
+    if (is_only_held) return Worth::cancelling;
     return has_gap ? Worth::needed : Worth::cancelling;
   }
-  if (is_in_window) return Worth::needed;
-  if (chain.is_resent(span)) return Worth::resent;
+  if (chain.is_resent(span)) return is_in_window ? Worth::needed : Worth::resent;
+  if (is_in_window && !is_only_held) return Worth::needed;
   const auto has_it = [&](const Courier& one) { return one.stock() && one.is_delivered(span); };
   return std::ranges::any_of(chain.couriers(), has_it) ? Worth::at_an_office : Worth::at_no_office;
 }
 
+void count(const Courier& courier, uint64_t lost_bytes, Losses& losses) {
+  if (lost_bytes > 0) losses[courier.office().name] += lost_bytes;
+}
+
 void drop(Chain& chain, const SpanId& span, Losses& losses) {
-  for (const Courier& courier : chain.couriers()) {
-    if (!courier.is_delivered(span)) losses[courier.office().name] += span.size_bytes;
-  }
+  for (Courier& courier : chain.couriers()) count(courier, courier.note_dropped(span), losses);
   span.kind == SpanKind::live ? chain.cache().live.remove(span) : chain.cache().sealed.remove(span);
 }
 
@@ -61,13 +66,15 @@ void expire(Chain& chain, Duration keep) {
   for (const SpanId& span : expired) chain.cache().sealed.remove(span);
 }
 
-// Gives the bytes that it has freed. The oldest go first, of whichever chain.
-uint64_t drop_oldest(Chains& chains, Worth worth, uint64_t bytes, Losses& losses) {
-  struct Victim {
-    Duration age;
-    Chain* chain;
-    SpanId span;
-  };
+struct Victim {
+  Duration age;
+  Chain* chain;
+  SpanId span;
+  bool is_on_disk = true;
+};
+
+// Each chain's oldest of that worth, as far as they hold `bytes`.
+std::vector<Victim> sealed_victims(Chains& chains, Worth worth, uint64_t bytes) {
   std::vector<Victim> victims;
   for (auto& [source, chain] : chains) {
     const bool has_gap = chain.has_gap();
@@ -82,34 +89,33 @@ uint64_t drop_oldest(Chains& chains, Worth worth, uint64_t bytes, Losses& losses
       found += span.size_bytes;
     }
   }
-  std::ranges::stable_sort(victims, std::greater(), &Victim::age);
-  uint64_t freed = 0;
-  for (auto victim = victims.begin(); victim != victims.end() && freed < bytes; ++victim) {
-    if (worth == Worth::cancelling) victim->chain->note_short_of_room();
-    drop(*victim->chain, victim->span, losses);
-    freed += victim->span.size_bytes;
-  }
-  return freed;
+  return victims;
 }
 
-// The same for live spans, which stay where no sealed span takes their place. Gives only the bytes
-// that were on the disk.
-uint64_t drop_oldest_live(Chains& chains, Worth worth, uint64_t bytes, Losses& losses) {
-  std::multimap<Duration, std::pair<Chain*, SpanId>> victims;
+// Live spans stay where no sealed span takes their place.
+std::vector<Victim> live_victims(Chains& chains, Worth worth) {
+  std::vector<Victim> victims;
   for (auto& [source, chain] : chains) {
     for (const auto& [span, entry] : chain.cache().live.spans()) {
       // No mix has a live span in it, so a delivered one is of no use to the solver.
       const bool goes = chain.is_delivered(span)
                             ? worth == Worth::delivered
                             : entry.place && worth == worth_of(chain, span, false, false);
-      if (goes) victims.insert({entry.came_at, {&chain, span}});
+      if (goes) victims.push_back({-entry.came_at, &chain, span, entry.place.has_value()});
     }
   }
+  return victims;
+}
+
+// Gives the bytes that it has freed on the disk. The oldest go first, of whichever chain.
+uint64_t drop_oldest(std::vector<Victim> victims, Worth worth, uint64_t bytes, Losses& losses) {
+  std::ranges::stable_sort(victims, std::greater(), &Victim::age);
   uint64_t freed = 0;
-  for (const auto& [chain, span] : victims | std::views::values) {
+  for (const auto& [age, chain, span, is_on_disk] : victims) {
     if (bytes == 0) break;
     bytes -= std::min(bytes, span.size_bytes);
-    if (chain->cache().live.spans().at(span).place) freed += span.size_bytes;
+    if (is_on_disk) freed += span.size_bytes;
+    if (worth == Worth::cancelling) chain->note_short_of_room();
     drop(*chain, span, losses);
   }
   return freed;
@@ -140,6 +146,7 @@ Losses make_room(Chains& chains, const EngineOptions& options, const DiskSpace& 
   uint64_t unsaved = 0;
   uint64_t resent = 0;
   for (auto& [source, chain] : chains) {
+    for (Courier& courier : chain.couriers()) count(courier, courier.settle_doubt(), losses);
     expire(chain, options.keep);
     cached += chain.cache().sealed.bytes() + chain.cache().live.disk_bytes();
     if (!options.is_in_office()) unsaved += chain.cache().live.memory_bytes();
@@ -152,9 +159,11 @@ Losses make_room(Chains& chains, const EngineOptions& options, const DiskSpace& 
   const auto free_up = [&](Worth worth, uint64_t counted, uint64_t reserve) {
     const uint64_t excess = std::max(counted - std::min(counted, options.cache_bytes_max),
                                      reserve - std::min(reserve, disk.free_bytes));
-    if (excess > freed) freed += drop_oldest(chains, worth, excess - freed, losses);
+    if (excess > freed)
+      freed +=
+          drop_oldest(sealed_victims(chains, worth, excess - freed), worth, excess - freed, losses);
     if (excess > freed && !options.is_in_office())
-      freed += drop_oldest_live(chains, worth, excess - freed, losses);
+      freed += drop_oldest(live_victims(chains, worth), worth, excess - freed, losses);
   };
   // Whatever else needs the disk stops at the reserve, so delivered spans make way before that.
   // Live spans that are still in memory would take the room at once, so they count here.

@@ -164,6 +164,7 @@ void Courier::tick() {
 void Courier::heed(const Stock& stock) {
   const bool has_opened = !std::exchange(was_open_, stock.refusal.empty());
   if (!was_open_) return;
+  has_ever_opened_ = true;
   const Position reach = stock.reach();
   const bool has_shrunk =
       reach < std::exchange(reach_, stock.by_hash ? Position{UINT64_MAX} : reach);
@@ -388,6 +389,26 @@ bool Courier::is_delivered(const SpanId& span) const {
          (errand != errands_.end() &&
           (errand->second.answer == Errand::Answer::has ||
            (errand->second.answer == Errand::Answer::refused && !office_.is_remote())));
+}
+
+uint64_t Courier::note_dropped(const SpanId& span) {
+  if (is_delivered(span)) return 0;
+  const std::optional<SpanOrigin> origin = origin_of(span);
+  // Only of the history that was heard last can the stock's positions tell anything.
+  if (!office_.is_remote() || (has_ever_opened_ && doubtful_bytes_ == 0) || !origin ||
+      !cache_.heads.is_current(*origin))
+    return span.size_bytes;
+  if (doubtful_bytes_ == 0) doubtful_ = span.range;
+  doubtful_ = {std::min(doubtful_.after, span.range.after),
+               std::max(doubtful_.last, span.range.last)};
+  doubtful_bytes_ += span.size_bytes;
+  return 0;
+}
+
+uint64_t Courier::settle_doubt() {
+  if (!was_open_ || !is_open() || herald_.is_introducing()) return 0;
+  const uint64_t bytes = std::exchange(doubtful_bytes_, 0);
+  return !stock()->by_hash && stock()->rows.covers(doubtful_) ? 0 : bytes;
 }
 
 bool Courier::wants_newer_proof(const SpanId& span) const {

@@ -37,6 +37,13 @@ class Courier {
 
   // Whether the office has this very span, or has said that it does not take the chain.
   bool is_delivered(const SpanId& span) const;
+  // Call it before a span leaves the cache for lack of room. Gives the bytes that the office is
+  // sure to have missed by that.
+  uint64_t note_dropped(const SpanId& span);
+  // Of spans that were dropped before the office's first answer to this process. It may have them.
+  uint64_t doubtful_bytes() const { return doubtful_bytes_; }
+  // Ends that doubt once the office has answered. Gives those bytes, unless it has all their rows.
+  uint64_t settle_doubt();
   // Call it for each file, before asking whether its live spans are delivered.
   void note_live_spans(const Manifest& manifest);
   // Whether the office has turned the span down, and might take it from its present sender.
@@ -118,6 +125,10 @@ class Courier {
   Duration live_survey_at_ = Duration::min();
   std::optional<uint64_t> surveyed_epoch_;  // the current one, when each span was last looked at
 
+  Range doubtful_;  // around those spans
+  uint64_t doubtful_bytes_ = 0;
+
+  bool has_ever_opened_ = false;
   bool was_open_ = false;
   uint64_t generation_ = 0;
   std::vector<PublicKey> keys_;

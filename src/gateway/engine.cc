@@ -1,5 +1,7 @@
 #include "gateway/engine.h"
 
+#include <ranges>
+
 #include "base/name.h"
 
 namespace weir::gateway {
@@ -120,6 +122,22 @@ std::vector<Alarm> Engine::alarms() const {
            "Bring that office back, and give the gateway more disk or raise gateway.cache_max. "
            "The office will show a resend code for what it has missed."});
     }
+  }
+  std::map<std::string, uint64_t> doubtful_bytes;
+  for (const Chain& chain : chains_ | std::views::values) {
+    for (const Courier& courier : chain.couriers())
+      doubtful_bytes[courier.office().name] += courier.doubtful_bytes();
+  }
+  for (const auto& [office, bytes] : doubtful_bytes) {
+    const auto loss = overflow_.find(office);
+    if (bytes == 0 || (loss != overflow_.end() && is_recent(loss->second, kOverflowShownFor)))
+      continue;
+    alarms.push_back(
+        {"cache_full",
+         fmt::format("{} has no room, and has dropped {:.1f} MB that the office {} may lack, which "
+                     "has not answered since the gateway started",
+                     self, static_cast<double>(bytes) / 1e6, office),
+         "Bring that office back. This alarm then ends, if the office has those spans."});
   }
   for (const auto& [source, chain] : chains_) {
     const auto found = std::ranges::find_if(chain.couriers(), &Courier::unreadable_spans);

@@ -18,6 +18,7 @@ void PlantView::hear(const Manifest& manifest, Duration now) {
   if (manifest.standing != Standing::leading) return;
   head_ = manifest.head.position;
   log_time_ = manifest.log_time;
+  has_tail_ = manifest.tail_after.has_value();
   sealed_ = {manifest.sending_after, {}};
   for (const SealSum& seal : manifest.seals)
     sealed_.last = std::max(sealed_.last, seal.range.after);

@@ -14,6 +14,8 @@ class PlantView {
 
   // No packet that is still to come has a part of a span up to here.
   Position window_after() const { return window_after_; }
+  // Whether it still sends older spans too, plain, in passes that take hours.
+  bool has_tail() const { return has_tail_; }
   // A span that begins beyond it is of a history that is no longer being sent.
   Position furthest() const { return furthest_; }
   // What the plant still repeats, and every office should have by now.
@@ -36,6 +38,7 @@ class PlantView {
   std::deque<Heard> heard_;
   Position window_after_;
   Position furthest_{UINT64_MAX};
+  bool has_tail_ = false;
   Range sealed_;
   Position head_;
   Duration log_time_{};
