@@ -1,5 +1,7 @@
 """No answer leans on the absence of rows that retention has expired."""
 
+from time import time_ns
+
 import pytest
 from test_cold import while_writing
 from test_sensors import declare
@@ -164,10 +166,21 @@ def test_a_late_mark_vouches_for_no_later_sample(start_cluster, field, good, bad
 def test_nor_does_it_for_raw_samples(start_cluster):
     cluster = site_with_a_late_mark(start_cluster, "valid", "true", "false")
     good = "FROM read_samples(quality := 'valid', good := 'true')"
-    answer = cluster.office[0].post("/sql", good + " WHERE key = 'late' AND field = 'wh'")
-    assert answer.status == 409 and "written late" in answer.text, answer.text
+    assert cluster.rows(good + " WHERE key = 'late' AND field = 'wh'") == []
     assert len(cluster.rows(good + " WHERE key = 'own' AND field = 'wh'")) == len(EDGES)
     every = good.replace("'true'", "'*'")
     assert len(cluster.rows(every + " WHERE key = 'late' AND field = 'wh'")) == len(EDGES)
     values = f"values_at({EDGES[1]}, quality := 'valid', good := 'true') WHERE field = 'wh'"
     assert cluster.rows(f"SELECT value FROM {values} ORDER BY key") == [[None], [500]]
+
+
+def test_nor_for_a_sensor_with_a_former_name(start_cluster):
+    cluster = site_with_a_late_mark(start_cluster, "Quality", '"Good"', '"Bad"')
+    plant, now = cluster.substations[0], (time_ns() // SECOND + 1) * SECOND
+    plant.write(f"late wh=9998i {now - 1}\nlate wh=9999i {now}\nformer wh=1i {EDGES[0] - 9}")
+    declare(cluster.office[0], "pattern,alias\nlate *,former *\n")
+    cluster.wait_current(plant)
+    trend = f"SELECT key, max FROM trend({now}, {now + SECOND}, '1 second')"
+    through = f"SELECT epoch_ns(complete_through) > {now + SECOND} FROM chains"
+    cluster.wait_for_rows(through, [[True]])
+    assert cluster.rows(trend + " WHERE key = 'late' AND field = 'wh'") == [["late", None]]

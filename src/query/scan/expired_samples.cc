@@ -1,14 +1,9 @@
 #include "query/scan/expired_samples.h"
 
-#include "base/wall.h"
 #include "query/sensors/joined_rows.h"
 
 namespace weir {
 namespace {
-
-// A live row is stamped a little before it is written, and so seems back-filled just before it
-// expires.
-constexpr Duration kEdgeOfRetention = 1min;
 
 // Gives the times of one series, in order.
 class Times {
@@ -34,6 +29,25 @@ class Times {
   size_t row_ = 0;
 };
 
+// Tells of each sample whether its mark may have expired, until no later one's can have.
+Status visit_samples(const Snapshot& snapshot, const Selection& samples, SeriesId mark,
+                     int64_t expired_ns, PageBuilder& out,
+                     absl::FunctionRef<void(int64_t time_ns, bool is_unmarked)> visit) {
+  WEIR_ASSIGN(const Rows in_force, snapshot.newest({.series = {mark}, .to_ns = samples.from_ns}));
+  if (in_force.size() > 0 && in_force.time_ns[0] > expired_ns) return ok();
+  Times own(snapshot, samples, out);
+  Times marks(snapshot, {{mark}, samples.from_ns, samples.to_ns}, out);
+  for (int64_t mark_ns = INT64_MIN;;) {
+    WEIR_ASSIGN(const int64_t time_ns, own.next());
+    if (time_ns == INT64_MAX) return ok();
+    while (mark_ns < time_ns && mark_ns <= expired_ns) {
+      WEIR_ASSIGN(mark_ns, marks.next());
+    }
+    if (mark_ns > expired_ns && mark_ns <= time_ns) return ok();
+    visit(time_ns, mark_ns != time_ns);
+  }
+}
+
 }  // namespace
 
 Result<std::optional<int64_t>> samples_expired_until_ns(const Snapshot& snapshot, SeriesId series,
@@ -47,39 +61,29 @@ Result<std::optional<int64_t>> last_unmarked_ns(const Snapshot& snapshot, const 
                                                 SeriesId mark, int64_t expired_ns,
                                                 PageBuilder& out) {
   std::optional<int64_t> last_ns;
-  WEIR_ASSIGN(const Rows in_force, snapshot.newest({.series = {mark}, .to_ns = samples.from_ns}));
-  if (in_force.size() > 0 && in_force.time_ns[0] > expired_ns) return last_ns;
-  Times own(snapshot, samples, out);
-  Times marks(snapshot, {{mark}, samples.from_ns, samples.to_ns}, out);
-  for (int64_t mark_ns = INT64_MIN;;) {
-    WEIR_ASSIGN(const int64_t time_ns, own.next());
-    if (time_ns == INT64_MAX) return last_ns;
-    while (mark_ns < time_ns && mark_ns <= expired_ns) {
-      WEIR_ASSIGN(mark_ns, marks.next());
-    }
-    if (mark_ns > expired_ns && mark_ns <= time_ns) return last_ns;
-    if (mark_ns != time_ns) last_ns = time_ns;
-  }
+  const auto note = [&](int64_t time_ns, bool is_unmarked) {
+    if (is_unmarked) last_ns = time_ns;
+  };
+  WEIR_TRY(visit_samples(snapshot, samples, mark, expired_ns, out, note));
+  return last_ns;
 }
 
-Result<std::optional<TimeBounds>> samples_in_doubt(const Snapshot& snapshot, Selection samples,
-                                                   SeriesId mark, int64_t first_mark_ns,
-                                                   PageBuilder& out) {
+Result<std::vector<TimeBounds>> samples_in_doubt(const Snapshot& snapshot, Selection samples,
+                                                 SeriesId mark, int64_t first_mark_ns,
+                                                 PageBuilder& out) {
+  std::vector<TimeBounds> stretches;
   WEIR_ASSIGN(const std::optional<int64_t> expired_ns,
               samples_expired_until_ns(snapshot, mark, Needed::row, INT64_MIN));
-  if (first_mark_ns > expired_ns || first_mark_ns > samples.to_ns) return std::nullopt;
+  if (first_mark_ns > expired_ns || first_mark_ns > samples.to_ns) return stretches;
   samples.from_ns = std::max(samples.from_ns, first_mark_ns);
-  WEIR_ASSIGN(const auto last_ns, last_unmarked_ns(snapshot, samples, mark, *expired_ns, out));
-  if (!last_ns) return std::nullopt;
-  const int64_t edge_ns = add_saturating(*expired_ns, -kEdgeOfRetention.count());
-  WEIR_ASSIGN(const auto early_ns, last_unmarked_ns(snapshot, samples, mark, edge_ns, out));
-  if (!early_ns) return TimeBounds{edge_ns + 1, *last_ns};
-  const SeriesView name = snapshot.catalog().name(mark);
-  return refused(
-      "a row of '{} {}' was written late and later ones may have expired, so it cannot tell "
-      "whether the samples up to {} were good. Leave that time out, write the quality with each "
-      "sample, or ask a site that keeps it longer",
-      name.key, name.field, format_wall(*last_ns));
+  bool goes_on = false;
+  const auto note = [&](int64_t time_ns, bool is_unmarked) {
+    if (is_unmarked && !goes_on) stretches.push_back({time_ns, time_ns});
+    if (is_unmarked) stretches.back().to_ns = time_ns;
+    goes_on = is_unmarked;
+  };
+  WEIR_TRY(visit_samples(snapshot, samples, mark, *expired_ns, out, note));
+  return stretches;
 }
 
 Result<bool> has_all_marks(const Snapshot& snapshot, const Selection& one, SeriesId mark,

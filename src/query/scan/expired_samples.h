@@ -17,12 +17,11 @@ Result<std::optional<int64_t>> last_unmarked_ns(const Snapshot& snapshot, const 
                                                 SeriesId mark, int64_t expired_ns,
                                                 PageBuilder& out);
 
-// For a reader that has no column for a reason. The marks of `samples`, which are of one series,
-// have no row before `first_mark_ns`. Gives the times of those to leave out since a later mark than
-// the one in force may have expired, or refuses if that is more than the edge of the retention.
-Result<std::optional<TimeBounds>> samples_in_doubt(const Snapshot& snapshot, Selection samples,
-                                                   SeriesId mark, int64_t first_mark_ns,
-                                                   PageBuilder& out);
+// The times of all such samples, as stretches in order. `mark` has no row before `first_mark_ns`,
+// and the samples before that are not looked at.
+Result<std::vector<TimeBounds>> samples_in_doubt(const Snapshot& snapshot, Selection samples,
+                                                 SeriesId mark, int64_t first_mark_ns,
+                                                 PageBuilder& out);
 
 // Whether no mark that was in force from the sample of `one` to its end can have expired.
 Result<bool> has_all_marks(const Snapshot& snapshot, const Selection& one, SeriesId mark,

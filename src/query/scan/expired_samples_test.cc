@@ -6,7 +6,7 @@ namespace weir::test_query {
 namespace {
 
 // A key's first marks have expired. It then gets one that is stamped `age` before they were
-// written, and another now. A sample follows each.
+// written, and another now. A sample follows each, and one has the first one's time.
 Result<std::vector<int64_t>> good_samples_after_a_late_mark(Duration age) {
   Chain chain(1);
   const int64_t began_ns = chain.now_ns();
@@ -14,6 +14,7 @@ Result<std::vector<int64_t>> good_samples_after_a_late_mark(Duration age) {
   chain.add_seals(20);
   const int64_t now_ns = chain.now_ns();
   chain.add({.writes = {whole("feeder valid", began_ns - age.count(), 1),
+                        whole("feeder amps", began_ns - age.count(), 3),
                         whole("feeder amps", began_ns + 1, 1), whole("feeder valid", now_ns, 1),
                         whole("feeder amps", now_ns + 1, 2)}});
   ExpiringReplica replica(chain);
@@ -25,13 +26,9 @@ Result<std::vector<int64_t>> good_samples_after_a_late_mark(Duration age) {
   return std::vector<int64_t>(page.cells[0].bits.begin(), page.cells[0].bits.end());
 }
 
-TEST(LateMarks, OneAtTheEdgeOfTheRetentionCountsAsExpired) {
-  EXPECT_THAT(good_samples_after_a_late_mark(1s).value(), testing::ElementsAre(2));
-}
-
-TEST(LateMarks, AnOlderOneIsRefused) {
-  EXPECT_THAT(std::string(message_of(good_samples_after_a_late_mark(1h).status())),
-              testing::HasSubstr("written late"));
+TEST(LateMarks, VouchOnlyForASampleOfTheirOwnTime) {
+  for (const Duration age : {Duration(1s), Duration(1h)})
+    EXPECT_THAT(good_samples_after_a_late_mark(age).value(), testing::ElementsAre(3, 2));
 }
 
 }  // namespace

@@ -31,19 +31,14 @@ Status scan(const Snapshot& snapshot, const Selection& selection, const SampleSc
     return ok();
   }
   WEIR_ASSIGN(const SiblingFields qualities, std::move(read));
-  absl::flat_hash_map<SeriesId, TimeBounds> doubts;
-  for (const auto& [one, mark] : qualities.sibling_of) {
-    if (kind.quality->good == "*") break;
-    WEIR_ASSIGN(const std::optional<TimeBounds> times,
-                samples_in_doubt(snapshot, {{one}, selection.from_ns, selection.to_ns}, mark,
-                                 add_saturating(qualities.of(one).same_until(), 1), out));
-    if (times) doubts[one] = *times;
-  }
-  const auto is_in_doubt = [&](SeriesId one, int64_t time_ns) {
-    const auto times = doubts.find(one);
-    return times != doubts.end() && time_ns >= times->second.from_ns &&
-           time_ns <= times->second.to_ns;
+  const auto doubts_of = [&](SeriesId one) -> Result<std::vector<TimeBounds>> {
+    const auto mark = qualities.sibling_of.find(one);
+    if (mark == qualities.sibling_of.end() || kind.quality->good == "*")
+      return std::vector<TimeBounds>();
+    return samples_in_doubt(snapshot, {{one}, selection.from_ns, selection.to_ns}, mark->second,
+                            add_saturating(qualities.of(one).same_until(), 1), out);
   };
+  std::vector<TimeBounds> doubts;
   const auto samples = snapshot.scan(selection);
   std::optional<SeriesId> series;
   SiblingCursor quality;
@@ -51,9 +46,14 @@ Status scan(const Snapshot& snapshot, const Selection& selection, const SampleSc
     WEIR_ASSIGN(const bool more, samples->next(rows));
     if (!more) return ok();
     for (size_t row = 0; row < rows.size(); ++row) {
-      if (series != rows.series[row]) quality = qualities.of(series.emplace(rows.series[row]));
+      if (series != rows.series[row]) {
+        quality = qualities.of(series.emplace(rows.series[row]));
+        WEIR_ASSIGN(doubts, doubts_of(*series));
+      }
       if (quality.state_at(rows.time_ns[row]) != kGoodQuality) continue;
-      if (is_in_doubt(*series, rows.time_ns[row])) continue;
+      const auto doubt =
+          std::ranges::lower_bound(doubts, rows.time_ns[row], {}, &TimeBounds::to_ns);
+      if (doubt != doubts.end() && doubt->from_ns <= rows.time_ns[row]) continue;
       WEIR_TRY(out.begin_row(*series, rows.time_ns[row]));
       out.end_row({out.value(rows, row)});
     }

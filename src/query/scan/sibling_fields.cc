@@ -317,7 +317,8 @@ Status note_lost_marks(const Snapshot& snapshot, const Selection& period,
                 samples_expired_until_ns(snapshot, sibling, Needed::row_or_rollup, INT64_MIN));
     if (!marks_ns) continue;
     int64_t through_ns = marks.of(series).same_until();
-    if (through_ns < *marks_ns) {
+    // A renamed sensor's first change has the time at which the reading began, and not its own.
+    if (through_ns < *marks_ns || snapshot.is_overlaid()) {
       const auto own = std::ranges::equal_range(before.series, series);
       const int64_t from_ns =
           own.empty() ? period.from_ns : before.time_ns[own.begin() - before.series.begin()];
