@@ -1,4 +1,6 @@
 // While the office's clocks are right, no fast clock at a plant makes `complete_through` too late.
+#include <gtest/gtest-spi.h>
+
 #include "office/cluster/state_file.h"
 #include "office/test_world.h"
 
@@ -51,6 +53,23 @@ class FastPlant : public testing::Test {
       world.run_for(2ms);
     }
     world.run_for(3s);
+  }
+
+  int64_t drain_in_spurts_after_rebooting(const std::vector<NodeName>& names) {
+    std::vector<SharedBytes> queue;
+    world.link().divert = [&](const SharedBytes& file) { queue.push_back(file); };
+    world.plant().stop();
+    world.start_plant("s01", std::vector(world.plant().history()));
+    set_clock_ahead(10min);
+    world.run_for(5s);
+    const size_t half = queue.size() / 2;
+    const int64_t sent_ns = true_ns();
+    for (const NodeName& name : names) reboot(name);
+    world.run_for(50s);
+    deliver(std::vector(queue.begin(), queue.begin() + half));
+    world.run_for(2s);
+    deliver(std::vector(queue.begin() + half, queue.begin() + 2 * half));
+    return sent_ns + Duration(500ms).count();
   }
 
   // A boot parts a machine's two clocks.
@@ -147,6 +166,16 @@ TEST_F(FastPlant, NorDoOfficeMachinesThatAreRebootedWhileANewLeadersFilesQueue) 
     world.run_for(10s);
     expect_just_before(true_ns() + Duration(1s).count());
   }
+}
+
+TEST_F(FastPlant, NorDoesOneWhileThatQueueDrainsInSpurts) {
+  expect_just_before(drain_in_spurts_after_rebooting({"o1"}));
+}
+
+TEST_F(FastPlant, KnownBugAllThreeDoIfItDrainsInSpurts) {
+  const int64_t sent_ns = drain_in_spurts_after_rebooting({"o1", "o2", "o3"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(world.read().value().status.shown_through_ns(), sent_ns),
+                          "sent_ns");
 }
 
 TEST_F(FastPlant, ItsTimeGoesOnIfItComesBackFromABlackoutWithAnotherClock) {

@@ -284,10 +284,10 @@ Duration LagEstimator::borrowed_delay() const {
   // Another leader may have another clock, and a queue that drains keeps no steady pace.
   if (offset_ && (!session_.paced || (anchor_ && anchor_->session == session_.id)))
     most = std::max(most, expected_delay(last_sent_, last_arrived_));
-  if (last_arrived_.monotonic - session_.steady_since >= kSteadyFor) return most;
-  // These need no clock of the plant's. But they count its pauses too, so they must not last.
+  // These two need no clock of the plant's, but count its pauses too. Peers end theirs by telling
+  // of a new baseline. The saved one has to end by itself.
   if (peers_difference_) most = std::max(most, difference - *peers_difference_);
-  if (!anchor_) return most;
+  if (!anchor_ || last_arrived_.monotonic - session_.steady_since >= kSteadyFor) return most;
   const Duration since = wall_difference(last_arrived_.wall_ns, anchor_->arrived.wall_ns);
   return std::max(most, anchor_->delay + since - (last_sent_.monotonic - anchor_->sent.monotonic));
 }
