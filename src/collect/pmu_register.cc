@@ -5,6 +5,8 @@
 #include <cmath>
 #include <ranges>
 
+#include "base/hash.h"
+
 namespace weir::c37118 {
 namespace {
 
@@ -16,6 +18,8 @@ constexpr size_t kStrayingsMax = 16;
 // A device that restarts may come back as another stream.
 constexpr Duration kOwnerSilenceMax = 1s;
 
+// A delay on the way varies by less.
+constexpr Duration kLeapMin = 2s;
 // A time base of 1,000 is the coarsest in use.
 constexpr uint64_t kTimeRoundingMaxNs = 1'000'000;
 
@@ -36,6 +40,26 @@ Likeness compare(const std::vector<Measurement>& these, const std::vector<Measur
   return likeness;
 }
 
+// A name's commas, spaces and equals signs are escaped, and no value has any.
+void leave_out(const std::vector<Measurement>& known, std::string& fields) {
+  const auto find = [&](std::string_view signs, size_t at) {
+    while (at < fields.size() && signs.find(fields[at]) == signs.npos)
+      at += fields[at] == '\\' ? 2 : 1;
+    return at;
+  };
+  for (size_t at = find(",", 0); at < fields.size() && fields[at] == ',';) {
+    const size_t value = find("=", at) + 1;
+    const size_t end = find(", ", value);
+    const auto name =
+        static_cast<uint32_t>(checksum(std::string_view(fields).substr(at, value - at)));
+    if (std::ranges::count(known, name, &Measurement::name) > 0) {
+      fields.erase(at, end - at);
+    } else {
+      at = end;
+    }
+  }
+}
+
 }  // namespace
 
 bool PmuRegister::Frame::has_time_of(const Frame& other) const {
@@ -47,6 +71,33 @@ bool PmuRegister::Frame::has_time_of(const Frame& other) const {
 void PmuRegister::LastChange::catch_up(const LastChange& other) {
   of_waveform_ns = std::max(of_waveform_ns, other.of_waveform_ns);
   of_any_value_ns = std::max(of_any_value_ns, other.of_any_value_ns);
+}
+
+void PmuRegister::LastChange::cap_at(uint64_t time_ns) {
+  of_waveform_ns = std::min(of_waveform_ns, time_ns);
+  of_any_value_ns = std::min(of_any_value_ns, time_ns);
+}
+
+// Whether this frame goes on from before a leap, whose times were then wrong.
+bool PmuRegister::Path::take_back_leap(uint64_t time_ns, Duration now) {
+  const auto lead_over = [&](uint64_t then_ns, Duration then) {
+    return Duration(static_cast<int64_t>(time_ns - then_ns)) - (now - then);
+  };
+  if (time_ns > newest_ns) {
+    const bool leaps = newest_ns && lead_over(*newest_ns, newest_came_at) > kLeapMin;
+    if (leaps && !has_just_leapt) before_leap = {*newest_ns, newest_came_at};
+    has_just_leapt = leaps;
+    newest_came_at = now;
+    return false;
+  }
+  if (!before_leap || time_ns <= before_leap->first || time_ns + kLeapMin.count() > *newest_ns ||
+      abs(lead_over(before_leap->first, before_leap->second)) > kLeapMin) {
+    return false;
+  }
+  newest_ns = std::exchange(before_leap, std::nullopt)->first;
+  newest_came_at = now;
+  has_just_leapt = false;
+  return true;
 }
 
 void PmuRegister::Path::note_change(const Frame& frame) {
@@ -118,6 +169,9 @@ void PmuRegister::Pmu::judge(const Frame& known, const Frame& claimant) {
     path.agreements = 0;
     if (paths[known.stream].changes[0]) ++path.strayings;
   } else if (likeness.shared > 0 || known.hash == claimant.hash) {
+    // Neither has missed a change so far.
+    for (Path* one : {&path, &paths[known.stream]})
+      one->last_change.catch_up({known.time_ns, known.time_ns});
     // Any two agree on a dead bus.
     if (std::exchange(path.agreed_hash, claimant.hash) != claimant.hash) ++path.agreements;
     if (path.kin == Kin::other && path.agreements < kAgreementsToMend) return;
@@ -150,7 +204,8 @@ bool PmuRegister::Pmu::may_replace_unseen(const Frame& frame) const {
   });
 }
 
-std::optional<size_t> PmuRegister::place(Pmu& pmu, Frame frame, uint64_t period_ns) {
+std::optional<size_t> PmuRegister::place(Pmu& pmu, Frame frame, std::string& fields,
+                                         uint64_t period_ns) {
   std::optional<size_t> repeat;
   bool has_news = true;
   bool has_twin = false;
@@ -184,6 +239,7 @@ std::optional<size_t> PmuRegister::place(Pmu& pmu, Frame frame, uint64_t period_
     if (!is_copy && earlier.is_newest != frame.is_newest) continue;
     repeat = earlier.repeat;
     has_news &= !is_copy;
+    if (has_news) leave_out(earlier.measurements, fields);
   }
   if (!repeat && is_known_path) {
     // If the time is taken, then by this very frame, on a path that is far quicker.
@@ -219,6 +275,10 @@ void PmuRegister::write(const PmuBlock& block, uint64_t stream, Duration now, st
   const std::scoped_lock lock(mutex_);
   Pmu& pmu = pmus_[block.key()];
   Path& own = pmu.paths[stream];
+  if (own.take_back_leap(frame.time_ns, now)) {
+    own.last_change.cap_at(frame.time_ns);
+    pmu.last_change.cap_at(frame.time_ns);
+  }
   frame.is_newest = frame.time_ns > own.newest_ns;
   if (frame.is_newest) own.newest_ns = frame.time_ns;
   own.period_ns = block.period_ns();
@@ -246,7 +306,7 @@ void PmuRegister::write(const PmuBlock& block, uint64_t stream, Duration now, st
         losses.add(Loss::lines_of_namesakes);
         path.dropped.push_back(std::move(next));
         if (path.dropped.size() > kFramesKept) path.dropped.pop_front();
-      } else if (const auto repeat = place(pmu, std::move(next), block.period_ns())) {
+      } else if (const auto repeat = place(pmu, std::move(next), text, block.period_ns())) {
         lines += block.key();
         if (*repeat > 0) lines += fmt::format(",repeat={}", *repeat);
         lines += text;

@@ -54,6 +54,7 @@ class PmuRegister {
     uint64_t of_any_value_ns = 0;
 
     void catch_up(const LastChange& other);
+    void cap_at(uint64_t time_ns);
   };
 
   struct Path {
@@ -70,11 +71,16 @@ class PmuRegister {
     size_t rank = kUnranked;  // by when it first was the owner with a sound frame
     bool is_proven = false;   // it has once agreed for too long to be another device
     std::optional<uint64_t> newest_ns;
+    Duration newest_came_at{};
+    // Its last time before its clock leapt ahead of the collector's, and when that came.
+    std::optional<std::pair<uint64_t, Duration>> before_leap;
+    bool has_just_leapt = false;
     uint64_t period_ns = 0;
     uint64_t forgotten_ns = 0;                          // of its last frame that has left `written`
     std::deque<std::pair<Frame, std::string>> waiting;  // with their fields
     std::deque<Frame> dropped;  // the owner's frames of their times may be yet to come
 
+    bool take_back_leap(uint64_t time_ns, Duration now);
     void note_change(const Frame& frame);
   };
 
@@ -96,8 +102,9 @@ class PmuRegister {
     bool may_replace_unseen(const Frame& frame) const;
   };
 
-  // The frame's tag `repeat`, or nothing if it is not to be written.
-  std::optional<size_t> place(Pmu& pmu, Frame frame, uint64_t period_ns);
+  // The frame's tag `repeat`, or nothing if it is not to be written. Takes from `fields` the values
+  // that another path has brought.
+  std::optional<size_t> place(Pmu& pmu, Frame frame, std::string& fields, uint64_t period_ns);
 
   std::atomic<uint64_t> streams_ = 0;
   std::mutex mutex_;

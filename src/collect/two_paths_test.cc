@@ -181,6 +181,20 @@ TEST(TwoPaths, AFaultOfTheSecondCostsNoFrame) {
   }
 }
 
+TEST(TwoPaths, TheSoundOneIsSavedIfTheOtherSawTheTripLateAndThenDied) {
+  for (uint32_t seed = 1; seed <= 30 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    TwoPaths paths(seed);
+    paths.is_bus_dead = true;
+    paths.fail(0, Fault::freezes);
+    paths.run(1 + static_cast<int>(seed % 5));
+    paths.fail(0, Fault::none);
+    paths.expect_all_saved();
+    paths.fail(0, Fault::silent);
+    paths.expect_all_saved();
+  }
+}
+
 TEST(TwoPaths, OneThatFrozeFillsNoSilenceOfTheSoundOne) {
   for (uint32_t seed = 1; seed <= 300 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);

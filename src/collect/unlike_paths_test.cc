@@ -32,17 +32,17 @@ class UnlikePaths : public testing::Test {
                          std::lround(parts.second)));
   }
 
-  void send_hex(size_t path, int frame, const std::string& body) {
+  void send_hex(size_t path, int frame, const std::string& body, bool is_on_time = true) {
     const uint64_t base = layouts[path].time_base;
     const PhasorFrame data{.second = static_cast<uint32_t>(frame / kRate),
                            .fraction = static_cast<uint32_t>(frame % kRate * base / kRate),
                            .body = *from_hex(body)};
-    newest_ = std::max(newest_, frame);
+    if (is_on_time) newest_ = std::max(newest_, frame);
     std::string lines;
     pmus.write({layouts[path], 0, data}, path + 1, newest_ * 1000ms / kRate, lines);
     for (const auto part : std::views::split(lines, '\n')) {
       const std::string line(part.begin(), part.end());
-      if (!line.empty()) saved[std::stoull(line.substr(line.rfind(' ')))] = line;
+      if (!line.empty()) saved[std::stoull(line.substr(line.rfind(' ')))] += line;
     }
   }
 
@@ -57,16 +57,16 @@ class UnlikePaths : public testing::Test {
   int sound() const {
     int count = 0;
     for (int frame = 0; const std::string& line : saved | std::views::values) {
-      const double volts = std::strtod(line.c_str() + line.find("volts=") + 6, nullptr);
-      count += std::abs(volts - volts_of(frame++)) < 1 && line.starts_with("pmu ") &&
-               line.find("valid=t") != line.npos;
+      const double volts = std::strtod(line.c_str() + line.rfind("volts=") + 6, nullptr);
+      count += std::abs(volts - volts_of(frame++)) < 1 && line.find("repeat") == line.npos &&
+               line.rfind("valid=t") == line.rfind("valid=");
     }
     return count;
   }
 
   std::array<StreamLayout, 2> layouts;
   PmuRegister pmus;
-  std::map<uint64_t, std::string> saved;  // the last line of each time
+  std::map<uint64_t, std::string> saved;  // the lines of each time, end to end
 
  private:
   int newest_ = 0;
@@ -97,6 +97,28 @@ TEST_F(UnlikePaths, AQuickerOneOfALowerRateCostsNoFrame) {
   }
   EXPECT_EQ(saved.size(), 1200);
   EXPECT_EQ(sound(), 1200);
+}
+
+TEST_F(UnlikePaths, ACoarserOneAddsOnlyItsFurtherChannels) {
+  for (StreamLayout& layout : layouts) layout.pmus[0].phasors[0].magnitude = R"(,a\,\ b\=volts=)";
+  layouts[1].pmus[0].phasors[0].scale *= 7;
+  layouts[1].pmus[0].digital_words = {",breakers="};
+  send(0, 0);
+  send_hex(1, 0, fmt::format("0000{:04x}1388000000000001", volts_of(0) / 7));
+  EXPECT_EQ(saved[0].substr(saved[0].rfind("pmu")),
+            "pmu stat=0i,valid=t,time_quality=0i,breakers=1i 0");
+}
+
+TEST_F(UnlikePaths, AFrameFromTheFutureDoesNotLetAnErrorReplaceSoundOnes) {
+  agree();
+  for (const size_t path : {0, 1}) send_hex(path, 3600 * kRate, "00002710138800000000", false);
+  saved.erase(Duration(1h).count());
+  for (int frame = 30; frame < 50; ++frame) {
+    send(1, frame, kInError, 60);
+    send(0, frame);
+  }
+  EXPECT_EQ(saved.size(), 50);
+  EXPECT_EQ(sound(), 50);
 }
 
 TEST_F(UnlikePaths, ARectangularOneOfTheSameScaleTakesOver) {

@@ -1,0 +1,8 @@
+# A frame from the future ended the judging of paths
+
+- **Found by:** A reading of the code, in an independent check of the collector's record.
+- **Showed as:** After one frame with a time far ahead, a PMU's two paths were no longer compared, and a frame in error kept the sound one out of its series.
+- **Cause:** Only a stream's newest frames are compared, and that one stayed the newest.
+- **Fix:** A leap of over 2 s is taken back when the stream goes on from before it, in step with the collector's clock.
+- **Cost:** None.
+- **Test:** `UnlikePaths.AFrameFromTheFutureDoesNotLetAnErrorReplaceSoundOnes`.
