@@ -12,6 +12,8 @@ At first one power cut could refuse a sound mark too, which was [mended later](a
 
 **Open.** Two copies of a plant that ran side by side both fit the time. Their marks then differ only in the hash of one position. To tell them apart, a site would have to keep the hash of every tick for ever, so no record of bounded size can mend this for today's marks.
 The ledger's new field does not, since each copy's leader was elected before that time.
+A check of the mark's count of series was tried, and kept. It refuses a copy that had more series than this history had at the end of its expired files (`OneWithMoreSeriesThanThisHistoryHadThenIsRefused`), but not one with as many.
+A site that has ruled on two histories refuses every expired mark already. In this case it has seen only one.
 A mark that named its leader could be checked. But a site of 0.4.0 could not read it, and plants are upgraded long after their office. That has not been built.
 Refusing all expired marks would bring the earlier bug back, which needs no fault at all.
 

@@ -15,6 +15,7 @@
 #include "query/remote/pinning.h"
 #include "query/scan/expired_samples.h"
 #include "query/sensors/sensor_history.h"
+#include "store/read/expired_series.h"
 #include "store/read/kept_rollups.h"
 
 namespace weir {
@@ -97,8 +98,12 @@ bool needs_nothing_of_expired_mark(const Snapshot& snapshot, const ScanRequest& 
 Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request, const Sources& sources,
                  ReplicaLinks& links) {
   WEIR_ASSIGN(const SensorHistory::CatalogPtr sensors, sensors_for(request, sources));
-  if (needs_nothing_of_expired_mark(*snapshot, request))
-    return check_expired_mark(*snapshot, *request.as_of, request.complete_ns);
+  if (needs_nothing_of_expired_mark(*snapshot, request)) {
+    // With more series than this history had by then, the mark's time proves nothing.
+    const bool may_fit = *request.registered <= registered_by_floor(*snapshot);
+    return check_expired_mark(*snapshot, *request.as_of,
+                              may_fit ? request.complete_ns : std::nullopt);
+  }
   if (request.as_of) {
     WEIR_ASSIGN(snapshot, request.registered
                               ? snapshot->rewound(*request.as_of, *request.registered)

@@ -69,6 +69,25 @@ TEST_F(ExpiredMarks, ButThatOfTheOtherHistoryDoesNot) {
   }
 }
 
+TEST_F(ExpiredMarks, OneWithMoreSeriesThanThisHistoryHadThenIsRefused) {
+  first.add_seals(20);
+  first.add({.writes = {whole("new", 1, 1)}});
+  ExpiringReplica replica(first);
+  for (const SeriesId registered : {2, 4}) {
+    const Result<Page> page = replica.read({.as_of = first_mark.position,
+                                            .registered = registered,
+                                            .history = history_at(first_mark),
+                                            .complete_ns = first_mark.wall_ns});
+    EXPECT_EQ(page.ok(), registered == 2);
+  }
+}
+
+TEST_F(ExpiredMarks, KnownBugOneWithANewLeadersPositionAndAnOlderTimeIsRefused) {
+  restored_mark.wall_ns = first_mark.wall_ns;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_nothing(restored, restored_mark).front(), ok()),
+                          "another history");
+}
+
 TEST_F(ExpiredMarks, KnownBugThatOfACopyWhichRanSideBySidePasses) {
   const Boundary of_copy{
       .position = first_mark.position, .hash = first_mark.hash + 1, .wall_ns = first_mark.wall_ns};

@@ -44,6 +44,12 @@ std::optional<int64_t> expired_until_ns(const Snapshot& snapshot, SeriesId serie
   return until_ns;
 }
 
+SeriesId registered_by_floor(const Snapshot& snapshot) {
+  const auto& pieces = snapshot.parts().pieces;
+  return pieces.begin() == pieces.end() ? snapshot.registered()
+                                        : pieces.begin()->stored.header().series_before;
+}
+
 bool was_reached_at(const Snapshot& snapshot, Position expired, int64_t wall_ns) {
   const EraView& era = snapshot.parts().eras.front();
   const Boundary& floor = era.floor;

@@ -17,6 +17,9 @@ std::optional<int64_t> expired_until_ns(const Snapshot& snapshot, SeriesId serie
 // A mark's time may be earlier than its position's by a file interval.
 inline constexpr Duration kMarkSlack = 1s;
 
+// No expired position had more series.
+SeriesId registered_by_floor(const Snapshot& snapshot);
+
 // For a position whose files have expired, so that its hash is unknown: whether the leader that
 // wrote it here had been elected by that time, and those files reach that time. A restored plant
 // elects a leader before it uses a position again, so a mark of its other history fails this.
