@@ -99,6 +99,7 @@ class PmuBlock {
   const std::string& key() const { return pmu_.key; }
   uint64_t time_ns() const;
   uint64_t period_ns() const { return layout_.period_ns; }
+  uint32_t time_base() const { return layout_.time_base; }
   uint64_t hash() const;  // of its values
 
   // For a change of configuration.

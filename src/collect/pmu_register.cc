@@ -40,6 +40,19 @@ Likeness compare(const std::vector<Measurement>& these, const std::vector<Measur
   return likeness;
 }
 
+void set_time(std::string& fields, uint64_t time_ns) {
+  fields.resize(fields.rfind(' '));
+  fields += fmt::format(" {}\n", time_ns);
+}
+
+// Frames are due at equal parts of each second.
+uint64_t nearest_due_ns(uint64_t time_ns, uint64_t period_ns) {
+  constexpr uint64_t kNs = 1'000'000'000;
+  const uint64_t rate =
+      std::max<uint64_t>((kNs + period_ns / 2) / std::max<uint64_t>(period_ns, 1), 1);
+  return time_ns / kNs * kNs + (time_ns % kNs * rate + kNs / 2) / kNs * kNs / rate;
+}
+
 // A name's commas, spaces and equals signs are escaped, and no value has any.
 void leave_out(const std::vector<Measurement>& known, std::string& fields) {
   const auto find = [&](std::string_view signs, size_t at) {
@@ -188,8 +201,7 @@ void PmuRegister::Pmu::take_time_of_twin(Frame& frame, std::string& fields) {
   if (twin == written.end() || twin->time_ns == frame.time_ns) return;
   has_unequal_times = true;
   frame.time_ns = twin->time_ns;
-  fields.resize(fields.rfind(' '));
-  fields += fmt::format(" {}\n", frame.time_ns);
+  set_time(fields, frame.time_ns);
 }
 
 // Its twin may have come on a path that is so much quicker that the two cannot be compared.
@@ -274,6 +286,14 @@ void PmuRegister::write(const PmuBlock& block, uint64_t stream, Duration now, st
   std::string fields = block.fields(frame.measurements);
   const std::scoped_lock lock(mutex_);
   Pmu& pmu = pmus_[block.key()];
+  if (pmu.time_base == 0) pmu.time_base = block.time_base();
+  pmu.has_two_time_bases |= pmu.time_base != block.time_base();
+  // Another collector may hear the other path first, and must give the frame the same time.
+  if (const uint64_t due_ns = nearest_due_ns(frame.time_ns, block.period_ns());
+      pmu.has_two_time_bases &&
+      std::max(due_ns, frame.time_ns) - std::min(due_ns, frame.time_ns) <= frame.rounding_ns) {
+    set_time(fields, frame.time_ns = due_ns);
+  }
   Path& own = pmu.paths[stream];
   if (own.take_back_leap(frame.time_ns, now)) {
     own.last_change.cap_at(frame.time_ns);

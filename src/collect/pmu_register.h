@@ -92,6 +92,8 @@ class PmuRegister {
     std::map<uint64_t, Path> paths;  // by stream
     std::deque<Frame> written;
     UsedTimes times;
+    uint32_t time_base = 0;  // of its first frame
+    bool has_two_time_bases = false;
     bool has_unequal_times = false;  // its paths have given one frame two times
     LastChange last_change;          // on any proven path that showed life
 

@@ -88,6 +88,14 @@ TEST_F(UnlikePaths, OtherTimeBasesGiveEachFrameOnce) {
   EXPECT_EQ(pmus.losses.text(), "");
 }
 
+TEST_F(UnlikePaths, TheirTimesDoNotDependOnWhichIsQuicker) {
+  layouts[1].time_base = (1 << 24) - 1;
+  for (int frame = 0; frame < 100; ++frame) {
+    for (const size_t path : {frame % 2, 1 - frame % 2}) send(path, frame);
+    EXPECT_EQ(saved.rbegin()->first, frame * 1'000'000'000ULL / kRate);
+  }
+}
+
 TEST_F(UnlikePaths, AQuickerOneOfALowerRateCostsNoFrame) {
   layouts[0].period_ns *= 6;
   layouts[1].time_base = (1 << 24) - 1;
