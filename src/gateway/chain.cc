@@ -472,6 +472,9 @@ void Chain::tell_progress(const Courier& courier) const {
   // An office node that once took a file of the chain is not its gateway for ever.
   if (options_.is_in_office() && is_idle() && courier.waiting_bytes() == 0) return;
   if (courier.stock() == nullptr) return;
+  std::vector<Alarm> alarms;
+  if (std::optional<Alarm> stuck = options_.is_in_office() ? std::nullopt : courier.stuck_alarm())
+    alarms.push_back(*std::move(stuck));
   courier.office().door.note(
       source_,
       {.gateway = options_.name,
@@ -481,6 +484,7 @@ void Chain::tell_progress(const Courier& courier) const {
        .missing_bytes = solving().missing_bytes,
        .taken_bytes = solving().taken_bytes,
        .waiting_bytes = courier.waiting_bytes(),
+       .alarms = std::move(alarms),
        .unfinished_bytes = solving().solver.partial_bytes + solving().solver.unsolved_bytes,
        .wan_bytes_per_s = courier.backlog_bytes_per_s()});
 }

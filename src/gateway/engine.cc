@@ -123,22 +123,6 @@ std::vector<Alarm> Engine::alarms() const {
            "The office will show a resend code for what it has missed."});
     }
   }
-  std::map<std::string, uint64_t> doubtful_bytes;
-  for (const Chain& chain : chains_ | std::views::values) {
-    for (const Courier& courier : chain.couriers())
-      doubtful_bytes[courier.office().name] += courier.doubtful_bytes();
-  }
-  for (const auto& [office, bytes] : doubtful_bytes) {
-    const auto loss = overflow_.find(office);
-    if (bytes == 0 || (loss != overflow_.end() && is_recent(loss->second, kOverflowShownFor)))
-      continue;
-    alarms.push_back(
-        {"cache_full",
-         fmt::format("{} has no room, and has dropped {:.1f} MB that the office {} may lack, which "
-                     "has not answered since the gateway started",
-                     self, static_cast<double>(bytes) / 1e6, office),
-         "Bring that office back. This alarm then ends, if the office has those spans."});
-  }
   for (const auto& [source, chain] : chains_) {
     const auto found = std::ranges::find_if(chain.couriers(), &Courier::unreadable_spans);
     if (found == chain.couriers().end()) continue;
@@ -153,6 +137,29 @@ std::vector<Alarm> Engine::alarms() const {
         {"packets_dropped", fmt::format("{} has no room for packets that are needed", self),
          fmt::format("Free some disk, or raise {}.spool_max. The plant's repeats bring them again.",
                      options_.section())});
+  }
+  return alarms;
+}
+
+std::vector<Alarm> Engine::doubts() const {
+  const NodeName& self = environment_.transport.self();
+  std::vector<Alarm> alarms;
+  std::map<std::string, uint64_t> doubtful_bytes;
+  for (const Chain& chain : chains_ | std::views::values) {
+    for (const Courier& courier : chain.couriers()) {
+      if (!courier.is_open()) doubtful_bytes[courier.office().name] += courier.doubtful_bytes();
+    }
+  }
+  for (const auto& [office, bytes] : doubtful_bytes) {
+    const auto loss = overflow_.find(office);
+    if (bytes == 0 || (loss != overflow_.end() && is_recent(loss->second, kOverflowShownFor)))
+      continue;
+    alarms.push_back(
+        {"cache_full",
+         fmt::format("{} has no room, and has dropped {:.1f} MB that the office {} may lack, which "
+                     "has not answered since the gateway started",
+                     self, static_cast<double>(bytes) / 1e6, office),
+         "Bring that office back. This alarm then ends, if the office has those spans."});
   }
   return alarms;
 }

@@ -27,6 +27,8 @@ class Engine {
   const EngineOptions& options() const { return options_; }
   const DiskSpace& disk() const { return disk_; }
   std::vector<Alarm> alarms() const;
+  // Alarms that an office ends by answering, and so need not be told of.
+  std::vector<Alarm> doubts() const;
   void report(Metrics& metrics) const;
 
  private:

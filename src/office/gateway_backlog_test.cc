@@ -97,6 +97,8 @@ TEST_F(ThroughAGateway, SaysWhyItsOldestSpanReachesNoNode) {
   blind_for(kSmallBudget.outage);
   world_.run_for(75s);
   EXPECT_THAT(gateway_.alarm_codes(), Contains("spans_stuck"));
+  EXPECT_THAT(world_.alarm_codes(), Contains("spans_stuck"));
+  EXPECT_NE(world_.chain().report.at_fault, Leg::gateway);
   for (const NodeName& node : nodes_) world_.machine(node).disk.faults = {};
   EXPECT_TRUE(world_.catches_up());
   EXPECT_TRUE(world_.eventually([&] { return gateway_.alarm_codes().empty(); }));

@@ -47,6 +47,12 @@ TEST_F(OverflowBesideATail, NoCodeIsShownBeforeItHasARate) {
   EXPECT_LT(world_.plant().sender().stats().resend_mbit.value_or(1000), 60e3 * 8e-6);
 }
 
+TEST_F(OverflowBesideATail, ABacklogOfLiveSpansShowsTheRateToo) {
+  gateway_.machine.disk.faults.full_under = "/data/cache/s01/solver/";
+  halt_the_chain();
+  EXPECT_TRUE(world_.eventually([&] { return mbit_in(halt().resend_code).has_value(); }, 15s));
+}
+
 TEST_F(OverflowBesideATail, TheCodeKeepsItsRateThroughTheGatewaysRestart) {
   halt_the_chain();
   ASSERT_TRUE(world_.eventually([&] { return mbit_in(halt().resend_code).has_value(); }, 15s));
@@ -69,18 +75,20 @@ class RestartWithAFullCache : public ThroughAGateway {
     world_.run_for(length);
     EXPECT_THAT(gateway_.alarm_codes(), Contains("cache_full"));
     gateway_.wan().is_cut = false;
-    world_.run_for(8s);
   }
 };
 
 TEST_F(RestartWithAFullCache, TheAlarmEndsIfTheOfficeHasWhatWasDropped) {
   mend_the_wan_after(14s);
+  EXPECT_FALSE(world_.eventually(
+      [&] { return std::ranges::count(world_.alarm_codes(), "cache_full") > 0; }, 8s));
   EXPECT_THAT(gateway_.alarm_codes(), testing::IsEmpty());
   EXPECT_TRUE(world_.catches_up());
 }
 
 TEST_F(RestartWithAFullCache, ItStaysIfTheOfficeLacksSome) {
   mend_the_wan_after(60s);
+  world_.run_for(8s);
   EXPECT_THAT(gateway_.alarm_codes(), Contains("cache_full"));
 }
 

@@ -6,7 +6,7 @@
 
 **What no gateway can do.** It cannot keep more than its disk holds, and cannot slow the plant. Only what a person carries there can, and the one thing that they must carry is the code.
 
-**Fix.** Once a gateway has overflowed, the code has the WAN's rate as a further group, and the plant obeys it. The office shows no resend code until the rate is known. It remembers the rate through the gateway's restart.
+**Fix.** Once a gateway has overflowed, the code has the WAN's rate as a further group, and the plant obeys it. The office shows no resend code until the rate is known. A backlog of only live spans shows the rate too. The office remembers it through the gateway's restart.
 A plant of 0.4.0 or earlier cannot read such a code, so it gets the old one, with `--mbit` beside it.
 
 **What would not do.** A rate in every code behind a gateway: a short stall can pass for a slow WAN, and would then slow an ordinary resend for hours. Nor a rate after three seconds of backlog, which was a third too low.

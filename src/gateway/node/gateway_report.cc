@@ -114,6 +114,7 @@ std::vector<Alarm> Gateway::own_alarms() const {
 std::vector<std::pair<std::string, Alarm>> Gateway::alarms() const {
   std::vector<std::pair<std::string, Alarm>> alarms;
   for (Alarm& alarm : own_alarms()) alarms.emplace_back("", std::move(alarm));
+  for (Alarm& alarm : engine_.doubts()) alarms.emplace_back("", std::move(alarm));
   const GatewayStatus now = status();
   for (const auto& [name, office] : now.offices) {
     if (office.unreached_for < options_.silence) continue;
@@ -156,16 +157,8 @@ std::vector<std::pair<std::string, Alarm>> Gateway::alarms() const {
   }
   for (const auto& [source, chain] : engine_.chains()) {
     for (const Courier& courier : chain.couriers()) {
-      if (const Status hindrance = courier.hindrance(); !hindrance.ok()) {
-        alarms.emplace_back(
-            source,
-            Alarm{
-                "spans_stuck",
-                fmt::format("the oldest span of {} that the office {} lacks does not get there: {}",
-                            source, courier.office().name, message_of(hindrance)),
-                "Look at that office's alarms and disks, and check that the WAN passes large "
-                "packets. The cache keeps the span."});
-      }
+      if (std::optional<Alarm> alarm = courier.stuck_alarm())
+        alarms.emplace_back(source, *std::move(alarm));
       if (courier.refused_spans() == 0) continue;
       alarms.emplace_back(
           source, refusal_alarm(fmt::format("the office {} refuses {} spans of {}: {}",

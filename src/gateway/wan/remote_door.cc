@@ -42,7 +42,7 @@ void RemoteDoor::hear(Arrival arrival, const FileHead* /*checked*/) {
 }
 
 void RemoteDoor::note(const std::string& source, Progress progress) {
-  progress.alarms = alarms_;
+  std::ranges::copy(alarms_, std::back_inserter(progress.alarms));
   view_.note(source, std::move(progress));
 }
 

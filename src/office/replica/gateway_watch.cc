@@ -51,8 +51,15 @@ Supply GatewayWatch::supply(Duration now) const {
   bool is_fed = false;
   bool is_solved_inside = false;
   for (const auto& [name, heard] : heard_) {
-    if (now - heard.at >= kGatewayQuiet) continue;
     const auto& [source, progress, fed, office_is_slower] = heard.note;
+    // A short break of the WAN must not bring a resend code without its rate.
+    if (now - heard.at >= kGatewaySilent) continue;
+    supply.wan_bytes_per_s = std::max(supply.wan_bytes_per_s, progress.wan_bytes_per_s);
+    if (heard.overflowed_at && now - *heard.overflowed_at < kOverflowRememberedFor) {
+      supply.has_overflowed = true;
+      supply.awaits_wan_rate |= progress.waiting_bytes > 0 && progress.wan_bytes_per_s == 0;
+    }
+    if (now - heard.at >= kGatewayQuiet) continue;
     lower(supply.filling_after, progress.filling_after);
     lower(supply.missing_bytes, progress.missing_bytes);
     if (supply.missing_bytes == progress.missing_bytes)
@@ -60,11 +67,6 @@ Supply GatewayWatch::supply(Duration now) const {
     supply.waiting_bytes = std::max(supply.waiting_bytes, progress.waiting_bytes);
     supply.wan_is_slower |= !progress.gateway.empty() && progress.waiting_bytes > 0 &&
                             now - heard.waiting_since >= kLastingWait && !office_is_slower;
-    supply.wan_bytes_per_s = std::max(supply.wan_bytes_per_s, progress.wan_bytes_per_s);
-    if (heard.overflowed_at && now - *heard.overflowed_at < kOverflowRememberedFor) {
-      supply.has_overflowed = true;
-      supply.awaits_wan_rate |= progress.waiting_bytes > 0 && progress.wan_bytes_per_s == 0;
-    }
     supply.feeds_others |= !fed.empty();
     is_fed |= std::ranges::count(fed, self_) > 0;
     (progress.gateway.empty() ? is_solved_inside : supply.crosses_a_wan) = true;
@@ -79,8 +81,11 @@ std::vector<GatewayReport> GatewayWatch::reports(Duration now) const {
   for (const auto& [key, heard] : heard_) {
     if (key.first.empty()) continue;
     const gateway::Progress& progress = heard.note.progress;
+    // The WAN or the office is at fault for spans that are stuck.
+    const bool has_own_alarms = std::ranges::any_of(
+        progress.alarms, [](const Alarm& one) { return one.code != "spans_stuck"; });
     reports.push_back({key.first, now - heard.at, progress.diode_silent_for, progress.waiting_bytes,
-                       !progress.alarms.empty()});
+                       has_own_alarms});
   }
   return reports;
 }
