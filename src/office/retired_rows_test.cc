@@ -1,4 +1,5 @@
 // The rows of a retired source go on ageing.
+#include "office/lineage/test_held_data.h"
 #include "office/test_backup.h"
 #include "store/test_chain.h"
 
@@ -84,6 +85,8 @@ TEST_F(RetiredRows, StayIfTheSourceIsOnlySilent) {
 }
 
 TEST_F(RetiredRows, StayExpiredIfThePlantReturnsAndMakeNoNewRowOlder) {
+  world.run_for(200ms);
+  ASSERT_FALSE(world.plant().history().back()->header().closes_seal());
   const size_t saved = close();
   const std::vector<SpanPtr> past = world.plant().history();
   run_until_stopped_for(kKeep + 5s);
@@ -98,6 +101,13 @@ TEST_F(RetiredRows, StayExpiredIfThePlantReturnsAndMakeNoNewRowOlder) {
   EXPECT_EQ(rows(), written);
   for (const NodeName& node : world.up()) world.restart(node);
   world.run_for(10s);
+  EXPECT_EQ(rows(), written);
+
+  // A restore forgets the floors, and the last seal has since been closed with younger rows.
+  ASSERT_EQ(back_up(world), ok());
+  restore();
+  ASSERT_EQ(world.office("o1").replica("s01")->store().retention_control().confirm({kKeep}), ok());
+  world.run_for(5s);
   EXPECT_EQ(rows(), written);
 }
 
@@ -116,6 +126,30 @@ TEST_F(RetiredRows, AgeOnlyOnceForATimeInWhichThePlantRanUnheard) {
   world.run_for(3s);
   ASSERT_LT(world.scheduler.now(), kKeep);
   EXPECT_EQ(rows(), test_store::table_of(world.plant().store().snapshot()).size());
+}
+
+TEST_F(RetiredRows, ExpireAfterAnAdmissionToo) {
+  const std::vector<SpanPtr> past = world.plant().history();
+  world.run_for(2s);
+  std::vector<SharedBytes> late;
+  world.link().divert = [&](const SharedBytes& file) { late.push_back(file); };
+  world.run_for(1s);
+  world.plant().stop();
+  world.link().divert = nullptr;
+  world.start_plant("s01", past);
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  world.run_for(4s);
+  ASSERT_EQ(rule(world, "new-lineage"), ok());
+  ASSERT_TRUE(world.catches_up());
+  world.plant().stop();
+  for (const SharedBytes& file : late) {
+    world.deliver(file, "o1");
+    world.run_for(5ms);
+  }
+  ASSERT_TRUE(world.eventually([&] { return rule(world, "admit", "mixed-histories").ok(); }));
+  ASSERT_GT(close(), 0);
+  run_until_stopped_for(kKeep + 10s);
+  EXPECT_EQ(rows(), 0);
 }
 
 class RetiredRowsUnderARule : public RetiredRows {

@@ -75,6 +75,9 @@ struct Standstill {
   uint64_t lineage = 0;
   uint64_t epoch = 0;
   Duration log_time{};
+  // The plant's clocks at that position.
+  Duration written_at{};
+  int64_t wall_ns = 0;
 
   bool operator==(const Standstill&) const = default;
   bool has_place_of(const Standstill& other) const {

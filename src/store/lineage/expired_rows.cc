@@ -6,6 +6,7 @@
 #include "store/common/retention_setting.h"
 #include "store/lineage/hidden_rows.h"
 #include "store/lineage/history.h"
+#include "store/lineage/standstill.h"
 #include "store/write/merge_plan.h"
 
 namespace weir::storage {
@@ -29,6 +30,25 @@ void add_rolled_up(const std::vector<HiddenRows>& floors, SnapshotParts& parts) 
 
 bool is_thinned(const Stored& stored, const std::set<uint64_t>& stages) {
   return stored.file && stages.contains(stored.file->name().thinned);
+}
+
+// A plant that was retired may have gone on with its open seal, which is then younger than the rows
+// from before the standstill. Gives where those end, if `next` begins that seal and they are as old
+// as `age`.
+std::optional<Boundary> expired_in_a_seal(const History& history, const Piece& next, Duration age) {
+  const Position applied = history.ingesters()[next.era]->era().applied().position();
+  std::optional<Boundary> end;
+  for (const Standstill& standstill : history.context().standstills) {
+    const Boundary last{.position = standstill.at.position,
+                        .log_time = standstill.written_at,
+                        .wall_ns = standstill.wall_ns};
+    if (standstill.at.era == next.era && last.position > next.stored.range().after &&
+        last.position <= applied && is_of(history, standstill) &&
+        history.age_of(next.era, {.last = last}) >= age) {
+      end = last;
+    }
+  }
+  return end;
 }
 
 void raise(Position& position, Position to) { position = std::max(position, to); }
@@ -220,7 +240,12 @@ std::vector<HiddenRows> ExpiredRows::expired_by(const PieceList& pieces,
     while (reach == Reach::erased && count > 0 && !is_thinned(pieces[count - 1].stored, stages)) {
       --count;
     }
-    if (count > 0) {
+    const std::optional<Boundary> inside = reach == Reach::whole_seals && count < pieces.size()
+                                               ? expired_in_a_seal(history_, pieces[count], age)
+                                               : std::nullopt;
+    if (inside) {
+      hidden.push_back(hidden_rows(history_, setting, age, pieces[count].era, *inside));
+    } else if (count > 0) {
       const Piece& last = pieces[count - 1];
       hidden.push_back(hidden_rows(history_, setting, age, last.era, last.stored.header().last));
     } else if (erased.last.position > oldest.origin() && history_.age_of(era, erased) >= age) {

@@ -402,19 +402,24 @@ Duration History::ruled_at(size_t era) const {
   return breaks_[era - 1].log_time;
 }
 
-// Each lineage has a log time of its own, so an age adds up the eras since. After a fork, an era
-// may begin with times that an earlier one has counted already, or that passed before the ruling.
+// After a fork, an era may begin with times that an earlier one has counted already, or that passed
+// before the ruling.
+Duration History::ages_rows_from(size_t era) const {
+  Duration from = era > 0 ? ruled_at(era) : Duration::min();
+  for (const auto& earlier : std::span(ingesters_).first(era)) {
+    if (earlier->era().lineage() != ingesters_[era]->era().lineage()) continue;
+    from = std::max(from, earlier->era().applied().boundary.log_time);
+  }
+  return from;
+}
+
+// Each lineage has a log time of its own, so an age adds up the eras since.
 Duration History::age_at(size_t era, const SpanHeader& header, size_t last_era,
                          Duration log_time) const {
   const auto passed_since = [&](size_t index, Duration since) {
     const Era& spans = ingesters_[index]->era();
-    if (index > 0) since = std::max(since, ruled_at(index));
-    for (const auto& earlier : std::span(ingesters_).first(index)) {
-      if (earlier->era().lineage() != spans.lineage()) continue;
-      since = std::max(since, earlier->era().applied().boundary.log_time);
-    }
     const Duration until = index == last_era ? log_time : spans.applied().boundary.log_time;
-    return std::max(until - since, Duration{});
+    return std::max(until - std::max(since, ages_rows_from(index)), Duration{});
   };
   const std::optional<size_t> held_by = last_doubting(era, header.last.position);
   Duration age = passed_since(era, header.last.log_time);
@@ -422,8 +427,11 @@ Duration History::age_at(size_t era, const SpanHeader& header, size_t last_era,
   for (size_t later = era + 1; later <= last_era; ++later) {
     if (later == held_by) age_at_break = std::exchange(age, {});
     const Era& spans = ingesters_[later]->era();
-    if (spans.applied().position() == spans.floor().position()) continue;
-    age += passed_since(later, spans.entries().begin()->second.stored.header().after.log_time);
+    // Even an empty era may have had a standstill.
+    age +=
+        passed_since(later, spans.applied().position() == spans.floor().position()
+                                ? spans.applied().boundary.log_time
+                                : spans.entries().begin()->second.stored.header().after.log_time);
   }
   return std::max(age, age_at_break);
 }

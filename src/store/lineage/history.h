@@ -42,6 +42,8 @@ class History {
   // How long ago, in log time, the span's last write was, or the break that it counts from. A
   // standstill since then counts too (standstill.h).
   Duration age_of(size_t era, const SpanHeader& header) const;
+  // No earlier log time of this era makes a row older.
+  Duration ages_rows_from(size_t era) const;
 
   Position shown(size_t era, Position plant_position) const;
   // The same for the end of a span, which may go on past what is read of its era.

@@ -17,4 +17,7 @@ uint64_t epoch_at(const Era& era, Position position);
 // A standstill that begins now.
 Standstill standstill_at_end(const History& history);
 
+// A store that has lost its files may since have been given another history.
+bool is_of(const History& history, const Standstill& standstill);
+
 }  // namespace weir::storage
