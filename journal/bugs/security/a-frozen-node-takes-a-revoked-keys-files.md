@@ -10,4 +10,6 @@
 
 **Left to try:** The same roll call where files come in, with those that it cannot confirm kept in `deferred/`, and again at the gateways' port. Those tests would then need another way to give one replica a file.
 
+By reading, that variant cannot ride on the nodes' reports: an answer would take up to two report intervals for every file, and longer from an idle peer. It needs a call of its own, and was not built.
+
 **Test:** `DeferredUploads.KnownBugTheyDoIfItsWallClockStoodStillToo` is expected to fail.
