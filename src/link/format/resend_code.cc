@@ -99,7 +99,8 @@ std::optional<double> mbit_in(std::string_view code) {
   if (rate_digits_in(digits) == 0) return std::nullopt;
   const uint64_t group =
       std::stoul(digits.substr(digits.size() - kGroupDigits - kRateDigits, kRateDigits));
-  return static_cast<double>(group / 10 * unit_of(group % 10)) / 10;
+  const uint64_t tenths = group / 10 * unit_of(group % 10);
+  return static_cast<double>(tenths) / 10;
 }
 
 }  // namespace weir

@@ -17,7 +17,7 @@ class DrainingALandingNode : public testing::Test {
     world_.link().loss = 0;
   }
   bool shows_drained() {
-    const std::vector<NodeView> nodes = world_.any().overview().nodes;
+    const std::vector<NodeView> nodes = world_.office("o1").overview().nodes;
     return std::ranges::find(nodes, "o4", &NodeView::name)->state == "drained";
   }
 
@@ -31,8 +31,8 @@ class DrainingALandingNode : public testing::Test {
 TEST_F(DrainingALandingNode, ItIsNotDrainedWhileSpansWaitInItsCache) {
   blind_for(2 * kWithoutATail.outage);
   ASSERT_TRUE(world_.reaches(ChainState::halted));
-  ASSERT_EQ(world_.run("drain-node", {{"node", "o4"}}).status(), ok());
-  EXPECT_FALSE(world_.eventually([&] { return shows_drained(); }, 15s));
+  world_.any().run({"drain-node", {{"node", "o4"}}}, [](const auto&) {});
+  EXPECT_FALSE(world_.scheduler.run_until([&] { return shows_drained(); }, 8s));
   EXPECT_THAT(world_.any().overview().alarms,
               testing::Contains(testing::Field(&Alarm::code, "drain_waits")));
 

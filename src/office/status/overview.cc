@@ -322,8 +322,9 @@ Alarm stuck_alarm(const NodeName& name, const NodeReport& report) {
                "other nodes by themselves after office.replace_after."};
 }
 
-bool has_handed_over(const NodeReport& report) {
-  return report.old_copies.empty() &&
+// A node says what it still holds only once it knows that it is retired.
+bool has_handed_over(const NodeReport& report, const Directory& directory) {
+  return report.directory_version >= directory.version && report.old_copies.empty() &&
          std::ranges::count(report.alarms, kDrainWaits, &Alarm::code) == 0;
 }
 
@@ -333,7 +334,8 @@ void add_node(const NodeName& name, const NodeRecord& record, size_t chains,
   const bool retired = directory.is_retired(name);
   if (retired && report == nullptr) return;
   NodeView& node = overview.nodes.emplace_back(NodeView{name, record.http, "active", chains});
-  if (record.draining) node.state = retired && has_handed_over(*report) ? "drained" : "draining";
+  if (record.draining)
+    node.state = retired && has_handed_over(*report, directory) ? "drained" : "draining";
   node.is_awaited = report == nullptr && roster.silent_for(name) < Roster::kDownAfter;
   if (report != nullptr) {
     node.report = {report->version,       report->votes, report->disk,  report->disk_days_left,
