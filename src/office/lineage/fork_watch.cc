@@ -19,8 +19,7 @@ std::string evidence_against(const Head& head, uint64_t own_lineage) {
   return fmt::format("it is at position {}, by another way", head.tip().position);
 }
 
-void note_arrival(Duration now, Duration log_time, Head& head) {
-  std::map<Duration, Duration>& times = head.log_times;
+void note_arrival(Duration now, Duration log_time, std::map<Duration, Duration>& times) {
   times.erase(times.lower_bound(std::chrono::floor<std::chrono::seconds>(now)), times.end());
   times[now] = log_time;
   while (times.size() > kArrivalsRemembered) times.erase(times.begin());
@@ -205,7 +204,8 @@ ForkWatch::Claim ForkWatch::judge(const Manifest& manifest, bool waited) {
   }
   if (is_its_newest && claim != Claim::retired) {
     head.heard_at = runtime_.now();
-    if (claim == Claim::rival) note_arrival(runtime_.now(), manifest.log_time, head);
+    note_arrival(runtime_.now(), manifest.log_time,
+                 claim == Claim::rival ? head.log_times : own_log_times_);
     last_heard_ = head.id;
   }
   if (claim == Claim::rival && !head.rival_since) head.rival_since = runtime_.now();

@@ -150,8 +150,9 @@ class ForkWatch {
   const SpanTree& tree_;
   Heads heads_;
   std::optional<Fork> fork_;
-  std::optional<Beginning> beginning_;  // as the rival's first files showed it
-  std::deque<Heard> retired_heard_;     // the last file of each second in which some came
+  std::optional<Beginning> beginning_;          // as the rival's first files showed it
+  std::deque<Heard> retired_heard_;             // the last file of each second in which some came
+  std::map<Duration, Duration> own_log_times_;  // as Head::log_times is for a rival
   std::optional<Duration> other_heard_at_;
   std::map<uint64_t, Duration> unheard_epochs_;  // since when their spans have been coming
   std::map<Landmark, Duration> known_since_;     // the store's last boundary, and each head's

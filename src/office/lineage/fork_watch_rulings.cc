@@ -31,6 +31,17 @@ bool had_ended_by(const Fork& fork, const Head& head, const ManifestTracker& hea
   return add_saturating(head.manifest.wall_ns, std::min(offset, 0ns).count()) < fork.found_ns;
 }
 
+// The longest time up to the last file in which the files came at the pace of their log time.
+std::optional<Duration> paced_for(const std::map<Duration, Duration>& times) {
+  constexpr Duration kAtLeast = 2s;
+  for (const auto& [at, log_time] : times) {
+    const Duration passed = times.rbegin()->first - at;
+    if (passed >= kAtLeast && abs(times.rbegin()->second - log_time - passed) <= passed / 8)
+      return passed;
+  }
+  return std::nullopt;
+}
+
 // Whether its clock is behind the parting, and so dates nothing.
 bool has_a_useless_clock(const Head& rival) {
   return add_saturating(rival.manifest.wall_ns, Duration(kRestoreTakes).count()) <
@@ -138,11 +149,8 @@ std::optional<bool> ForkWatch::is_running(const Head& rival) const {
   const std::optional<Manifest>& own = manifests_.newest();
   if (silent_for >= (own ? silence_allowed(own->budget, kBatchesWithin) : kBatchesWithin))
     return false;
-  for (const auto& [at, log_time] : times) {
-    const Duration passed = last_at - at;
-    if (passed >= kContestedWithin && abs(last_log_time - log_time - passed) <= passed / 8)
-      return silent_for < passed ? std::optional(true) : std::nullopt;
-  }
+  if (const std::optional<Duration> paced = paced_for(times))
+    return silent_for < *paced ? std::optional(true) : std::nullopt;
   return heard_for < 2 * kBatchesWithin ? std::nullopt : std::optional(false);
 }
 
@@ -167,8 +175,9 @@ auto ForkWatch::end_of(const Head* old, const Head& rival) const -> std::optiona
   };
   // The offset takes this node's own error out. An overlap that a fast clock feigns only lists
   // conflicts, while one that is missed undoes later writes. So only a proved error counts.
-  // The offset follows a step of this node's clock only slowly, since the files may be late.
-  const double old_late_s = old != nullptr && old->heard_at
+  // The offset follows a step of this node's clock only slowly, since the files may be late. Those
+  // that have not even kept pace say nothing of a clock.
+  const double old_late_s = old != nullptr && old->heard_at && paced_for(own_log_times_)
                                 ? wall_s_at(old->heard_at) - seconds(old->manifest.wall_ns)
                                 : offset_s;
   const double by_old_clock_s = std::max(sent_s, heard_s - std::max(offset_s, old_late_s));

@@ -149,6 +149,21 @@ TEST_F(OrderOfHistories, NorBehindAGrowingQueue) {
   EXPECT_FALSE(has_a_seam());
 }
 
+TEST_F(OrderOfHistories, NorBecauseTheOldPlantsLastFilesCameLate) {
+  world.run_for(20s);
+  hold_up_files();
+  lose_the_plant();
+  restore_with_a_clock_slow_by(1h);
+  const std::vector<SharedBytes> last_files = std::exchange(held_up, {});
+  world.run_for(15s);
+  held_up.insert(held_up.begin(), last_files.begin(), last_files.end());
+  deliver_within(200ms);
+  world.link().divert = {};
+  world.run_for(10s);
+  ASSERT_TRUE(comes_to_be_ruled());
+  EXPECT_FALSE(has_a_seam());
+}
+
 TEST_F(OrderOfHistories, OneThatHasFallenSilentIsStillTheLater) {
   world.run_for(3s);
   rule_once_it_is_silent(1h);
