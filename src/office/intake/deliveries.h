@@ -10,11 +10,10 @@ namespace weir::office {
 struct OldExport {
   static constexpr uint8_t kId = 1;
   struct Reply {
-    bool is_ended = false;  // it is proved to be of a history that a ruling has ended
-    bool has_gaps = false;  // some earlier era lacks something
-    // Of the spans that end in this file.
-    bool lacks_some = false;
-    bool leaves_some_out = false;  // since no earlier era has a place for them
+    bool is_ended = false;         // it is proved to be of a history that a ruling has ended
+    bool has_gaps = false;         // some earlier era lacks something
+    bool lacks_some = false;       // of the spans that end in this file
+    bool leaves_some_out = false;  // no earlier era has a place for them, nor has the pool got them
   };
 
   std::string source;

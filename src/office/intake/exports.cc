@@ -17,9 +17,11 @@ Status outcome_of(const OldExport::Reply& reply, const std::string& source) {
         source);
   }
   if (!reply.leaves_some_out) return ok();
-  return refused(
-      "this was exported by a history of {} that a ruling has ended or dismissed. Some of it lies "
-      "outside what the office keeps of that, and it takes nothing more. Keep the export",
+  return unavailable(
+      "this was exported by a history of {} that a ruling has ended or dismissed, and not all of "
+      "it "
+      "is kept for `weir source admit`. Look for the alarm pool_full, and import all its files "
+      "again. Keep the export",
       source);
 }
 
@@ -68,16 +70,18 @@ std::map<NodeName, const ReplicaReport*> Exports::replicas_of(const Job& job) co
 void Exports::sort(const JobPtr& job, bool retired) {
   ask_earlier_eras(job, {}, [this, job, retired](const OldExport::Reply& reply) {
     if (!retired && !reply.is_ended) return take_as_newest(job);
-    if (job->upload->asks_if_stored() || !reply.has_gaps) {
-      return job->done(outcome_of(reply, job->head().source));
-    }
+    if (job->upload->asks_if_stored()) return job->done(outcome_of(reply, job->head().source));
+    // What no earlier era takes goes the way of late files, into the pool.
+    const auto keep_the_rest = [this, job](const OldExport::Reply& last) {
+      last.leaves_some_out ? take_as_newest(job) : job->done(ok());
+    };
+    if (!reply.has_gaps) return keep_the_rest(reply);
     runtime_.offload(
         Lane("exports", Priority::bulk),
         [upload = job->upload] { return upload->unpack([](const PacketLabel&) { return true; }); },
-        [this, job](Unpacked unpacked) {
+        [this, job, keep_the_rest](Unpacked unpacked) {
           job->upload->note_faults(unpacked);
-          ask_earlier_eras(job, std::move(unpacked.packets),
-                           [job](const OldExport::Reply&) { job->done(ok()); });
+          ask_earlier_eras(job, std::move(unpacked.packets), keep_the_rest);
         });
   });
 }

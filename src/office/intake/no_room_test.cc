@@ -4,6 +4,7 @@
 #include "link/format/resend_code.h"
 #include "link/send/export.h"
 #include "office/test_world.h"
+#include "store/test_node.h"
 
 namespace weir::office {
 namespace {
@@ -60,17 +61,32 @@ TEST(Import, AForkedChainKeepsItForTheRuling) {
   EXPECT_EQ(world.read().value().snapshot->breaks().size(), 1);
 }
 
-TEST(Import, AnExportFromBeyondWhereARulingEndedItsHistoryIsRefused) {
+TEST(Import, AnExportFromBeyondWhereARulingEndedItsHistoryCanBeAdmitted) {
   World world({.budget = kWithoutATail});
   const SharedBytes gap = halt_and_export(world);
+  world.plant().idle = true;
+  world.run_for(3s);
+  const test_store::Table saved = test_store::table_of(world.plant().store().snapshot());
   world.plant().stop();
-  world.start_plant("s01");
+  world.start_plant("s01").idle = true;
   ASSERT_TRUE(world.reaches(ChainState::forked));
   std::map<std::string, std::string> ruling = kRuling;
   ruling["accept"] = "old-gap";
   ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", ruling).ok(); }, 60s));
   world.run_for(3s);
-  EXPECT_THAT(message_of(import_file(world, gap)), testing::HasSubstr("takes nothing more"));
+  const SharedBytes head = share(gap->substr(0, read_head_unverified(*gap).head_bytes));
+  EXPECT_THAT(message_of(import_file(world, head)), testing::HasSubstr("not all of it is kept"));
+  ASSERT_EQ(import_file(world, gap), ok());
+  world.run_for(1s);
+  EXPECT_EQ(import_file(world, head), ok());
+  ruling["accept"] = "mixed-histories";
+  ASSERT_TRUE(world.eventually([&] { return world.run("admit", ruling).ok(); }));
+  world.run_for(5s);
+  const test_store::Table shown = test_store::table_of(world.read().value().snapshot);
+  for (const auto& [sample, write] : saved) {
+    const bool is_rewritten = write.time_ns < 4;  // by the new plant's first tick
+    ASSERT_TRUE(is_rewritten || shown.at(sample).bits == write.bits) << write;
+  }
 }
 
 TEST(NoRoom, OneReplicaWithRoomIsEnoughForAnImport) {

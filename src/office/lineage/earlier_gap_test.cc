@@ -153,11 +153,12 @@ TEST_F(EarlierGapTest, AnExportOfTheOldHistoryFillsIt) {
   expect_all_is_back_but({});
 }
 
-TEST_F(EarlierGapTest, AnExportThatGoesOnBeyondTheOldEndFillsThatEndAndSaysWhatIsLeftOut) {
+TEST_F(EarlierGapTest, AnExportThatGoesOnBeyondTheOldEndFillsThatEndAndKeepsTheRest) {
   lose_files_at(old_last);
   expect_halts_with("gap_lost");
-  EXPECT_THAT(message_of(import(exported_later)), HasSubstr("takes nothing more"));
-  expect_all_is_back_but({});
+  EXPECT_EQ(import(exported_later), ok());
+  world.run_for(15s);
+  expect_all_is_back_but({}, {"spans_left_out"});
 }
 
 TEST_F(EarlierGapTest, AClonesExportDoesNotFillIt) {

@@ -157,9 +157,8 @@ OldExport::Reply OldImport::reply_to(const Job& job) const {
   }
   for (const PacketLabel& packet : job.file.manifest.packets) {
     const Term& term = packet.terms.front();
-    if (!ends_its_span(term)) continue;
     const Fit fit = fit_of(history_, job.proof, term.span.range, packet.kind());
-    reply.lacks_some |= fit == Fit::wanted;
+    reply.lacks_some |= fit == Fit::wanted && ends_its_span(term);
     reply.leaves_some_out |= fit == Fit::foreign;
   }
   return reply;

@@ -339,7 +339,20 @@ void Replica::take(const HeardFile& file) {
 void Replica::take(OldExport file, OldImport::Done done) {
   if (eras_.is_between_lineages() || eras_.wrong_era())
     return done(unavailable("{} is starting a new lineage", store_->source()));
-  old_import_.take(std::move(file), std::move(done));
+  std::vector<SpanQuestion> spans;
+  for (const PacketLabel& packet : file.manifest.packets) {
+    if (packet.well_formed())
+      spans.push_back({id_of(packet.terms.front().span), origin_of(file.manifest)});
+  }
+  old_import_.take(std::move(file), [this, spans = std::move(spans), done = std::move(done)](
+                                        Result<OldExport::Reply> reply) mutable {
+    const auto is_kept = [this](const SpanQuestion& one) {
+      return inlet_.holding(one) == Holding::has;
+    };
+    if (reply.ok() && reply->leaves_some_out)
+      reply->leaves_some_out = !std::ranges::all_of(spans, is_kept);
+    done(std::move(reply));
+  });
 }
 
 // And acts on a fork, whoever found it.
