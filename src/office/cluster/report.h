@@ -255,6 +255,7 @@ struct ReplicaReport {
   std::set<NodeName>
       copied_from;  // in a move, and of old copies: the nodes of which it has all that
   std::vector<Admission> admissible;  // of `left_out`, once it has been read
+  bool pool_is_full = false;          // so it copies no more from its peers
 
   bool keeps_unshown() const {
     return pool_digest != 0 || !holdings.held.empty() || holdings.era < holdings.breaks;

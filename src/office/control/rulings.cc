@@ -97,7 +97,14 @@ std::string describe(const std::vector<Admission>& runs) {
   return fmt::format("{}", fmt::join(texts, "; "));
 }
 
-std::vector<Admission> agreed_runs(const Witnesses& witnesses) {
+// A full pool never catches up, so it has no say. If all are full, any one's runs make room. A
+// replica fetches what it lacks of a run from the others.
+std::vector<Admission> agreed_runs(Witnesses witnesses) {
+  if (std::ranges::all_of(witnesses, &ReplicaReport::pool_is_full)) {
+    return std::ranges::max(witnesses, {}, [](const auto* one) { return !one->admissible.empty(); })
+        ->admissible;
+  }
+  std::erase_if(witnesses, [](const ReplicaReport* one) { return one->pool_is_full; });
   const std::vector<Admission>& runs = witnesses.front()->admissible;
   const auto agrees = [&](const ReplicaReport* report) {
     return std::ranges::equal(report->admissible, runs, {}, &Admission::last, &Admission::last);

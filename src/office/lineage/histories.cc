@@ -353,6 +353,7 @@ void Histories::add_to(ReplicaReport& report) const {
   report.takes_all = forks_.fork() || is_choosing() || forks_.hears_another();
   report.pool_digest = digest_;
   report.lacks_pools = lacks_pools_;
+  report.pool_is_full = pool_.is_full();
   report.choices = choices_;
   if (forks_.fork()) {
     std::vector<Range> ranges;

@@ -12,7 +12,7 @@ class Admitting : public LostPlant {
  protected:
   using Table = test_store::Table;
 
-  Admitting() : LostPlant({.nodes = 3}) {}
+  explicit Admitting(World::Options options = {.nodes = 3}) : LostPlant(std::move(options)) {}
 
   SnapshotPtr shown() { return world.read().value().snapshot; }
   Status admit() { return rule(world, "admit", accepted); }
