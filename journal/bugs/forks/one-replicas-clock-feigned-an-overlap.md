@@ -7,6 +7,7 @@
 **Fix.** The ruling goes by the majority of the replicas.
 
 **The old plant's clock** could still feign one, if it jumped ahead just before its end. The measured offset follows a jump only slowly. Each replica now notes when it first knew of the old history's last write, which cannot be later than that. One replica's proof is enough, since the others may have restarted.
-If all three have, nothing is left that tells the jump from a real overlap, and `conflicts` lists the writes that lose.
+At first a replica whose own clock had been set back gave a false proof, which hid an overlap behind a slow diode. An independent test of the fix found that. The proof now counts only if the new plant's files come when their stamps say.
+If all three have restarted, nothing is left that tells the jump from a real overlap, and `conflicts` lists the writes that lose.
 
-**Tests.** `SuccessorAmong.OneReplicasClockNeitherFeignsAnOverlapNorHidesOne` and `OrderOfHistories.OneReplicaThatSawTheOldClockJumpIsEnough`.
+**Tests.** `SuccessorAmong.OneReplicasClockNeitherFeignsAnOverlapNorHidesOne` and `OrderOfHistories.OneReplicaThatSawTheOldClockJumpIsEnough` with `OneWhoseOwnClockWentBackIsNot`.

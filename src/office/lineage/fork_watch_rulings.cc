@@ -55,8 +55,8 @@ bool may_be_restored(const Parting& parting, const Boundary& newest, Duration cl
   const double stood_s = to_seconds(Duration(newest.wall_ns)) -
                          to_seconds(Duration(shared.wall_ns)) - to_seconds(newest.log_time) +
                          to_seconds(shared.log_time);
-  return shared.position > Position{} &&
-         (std::abs(stood_s) > to_seconds(kRestoreTakes) || clock_offset > kRestoreTakes);
+  return shared.position == Position{} || std::abs(stood_s) > to_seconds(kRestoreTakes) ||
+         clock_offset > kRestoreTakes;
 }
 
 }  // namespace
@@ -188,14 +188,16 @@ auto ForkWatch::end_of(const Head* old, const Head& rival) const -> std::optiona
       sent_s < std::min(seconds(written_ns), by_old_clock_s - to_seconds(kContestedWithin));
   const std::optional<bool> is_on_time = seems_older ? is_running(rival) : true;
   if (!is_on_time) return std::nullopt;
+  const bool is_fresh = std::abs(heard_s - sent_s) <= to_seconds(kContestedWithin);
   Dating dating{
       .end = {was_fast ? Duration::min() : log_time_by(*is_on_time ? by_old_clock_s : sent_s, 0),
               log_time_by(std::min(sent_s, heard_s), std::max(offset_s, 0.0))},
-      .may_be_late =
-          seems_older && *is_on_time && may_be_restored(*rival.parting, written, offset)};
-  // Nothing was written after this replica knew of it, whatever the old plant's clock said.
+      .may_be_late = seems_older && *is_on_time && !is_fresh &&
+                     may_be_restored(*rival.parting, written, offset)};
+  // Nothing was written after this replica knew of it, whatever the old plant's clock said. That
+  // takes a right clock here and a prompt diode, which the rival's clock must bear out.
   if (const auto known = known_since_.find(written.landmark());
-      *is_on_time && known != known_since_.end()) {
+      is_fresh && known != known_since_.end()) {
     const Duration bound =
         log_time_by(std::min(sent_s, heard_s), wall_s_at(known->second) - seconds(written_ns));
     dating.saw_a_fast_clock = bound + kFastBy < dating.end.earliest;

@@ -121,6 +121,36 @@ TEST_F(OrderOfHistories, OneReplicaThatSawTheOldClockJumpIsEnough) {
   EXPECT_FALSE(has_a_seam());
 }
 
+TEST_F(OrderOfHistories, OneWhoseOwnClockWentBackIsNot) {
+  TestPlant copy(
+      world.network, "copy", "s01", kWithoutATail,
+      [this](const SharedBytes& file) {
+        world.scheduler.at(world.scheduler.now() + 12s, [this, file] { world.deliver(file); });
+      },
+      backup);
+  world.run_for(25s);
+  world.plant().stop();
+  const Position beside = copy.store().position();
+  world.run_for(20s);
+  world.machine("o2").wall_origin_ns -= Duration(1min).count();
+  world.run_for(2s);
+  ASSERT_TRUE(comes_to_be_ruled());
+  ASSERT_TRUE(has_a_seam());
+  EXPECT_GE(world.any().directory().sources.at("s01").breaks.at(0).facts.seam->through, beside);
+}
+
+TEST_F(OrderOfHistories, AnUnheardPlantsFilesMayBeLateToo) {
+  TestPlant unheard(world.network, "unheard", "s01", kWithoutATail,
+                    [this](const SharedBytes& file) { held_up.push_back(file); });
+  world.run_for(kLateFilesLast);
+  unheard.stop();
+  world.run_for(5s);
+  lose_the_plant();
+  world.run_for(15s);
+  deliver_within(kLateFilesLast);
+  EXPECT_THAT(message_of(rule(world, "new-lineage")), testing::HasSubstr("late-files"));
+}
+
 TEST_F(OrderOfHistories, APlantWithASlowClockIsNotTakenForDeadBetweenBatches) {
   world.run_for(3s);
   lose_the_plant();

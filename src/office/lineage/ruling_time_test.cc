@@ -183,7 +183,9 @@ void rule_under_fast_clocks(World& world) {
   world.plant().stop();
   world.start_plant("s01");
   world.run_for(4s);
-  ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  std::map<std::string, std::string> ruling = kRuling;
+  ruling["accept"] = "late-files";  // only the rebuilt plant's clock is right, so it seems slow
+  ASSERT_EQ(world.run("new-lineage", ruling).status(), ok());
   world.run_for(3s);
   step_office(-1min);
   world.run_for(10s);
