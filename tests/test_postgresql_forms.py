@@ -616,6 +616,11 @@ def test_a_parameter_is_not_rounded_away_by_a_cast_to_numeric(session, form):
         assert cast(exact) == exact
 
 
+def test_but_a_floats_residue_can_be_rounded(agree, session):
+    agree(["SELECT round(cos(radians(90))::numeric, 4), trunc(2 * cos(radians(90))::numeric)"])
+    assert session.execute("SELECT round(%s::numeric, 2)", [5.5e-17]).fetchall() == [(0,)]
+
+
 def test_fewer_digits_of_floats_are_refused(shared_cluster):
     with psycopg.connect(shared_cluster.office[0].pg, autocommit=True) as connection:
         for digits in ("0", "-3"):
@@ -710,6 +715,15 @@ def test_a_column_of_using_has_the_type_of_both_sides(agree):
     half = "(x / 2)::float8 AS half"
     agree([f"SELECT {half} FROM {join} GROUP BY x ORDER BY x" for join in joins])
     agree([f"SELECT {half} FROM (SELECT * FROM {join}) t ORDER BY x" for join in joins])
+
+
+def test_it_is_still_the_column_of_a_side_that_has_that_type(agree, session):
+    floats = "(SELECT x::float8 FROM (VALUES (1), (3)) v(x)) s"
+    using = "(VALUES (1), (2)) c(x) USING (x)"
+    agree([f"SELECT x, count(*) FROM {floats} JOIN {using} GROUP BY s.x ORDER BY 1"])
+    agree([f"SELECT s.x, count(*) FROM {floats} LEFT JOIN {using} GROUP BY x ORDER BY 1"])
+    asof = "SELECT x FROM (SELECT 1.5::float8 x) c ASOF RIGHT JOIN (SELECT 1 x) s USING (x)"
+    assert session.execute(asof).fetchall() == [(1,)]
 
 
 def test_counts_that_are_integers_in_postgresql_divide_as_such(agree):

@@ -8,4 +8,8 @@
 
 **What would not do.** Rewriting the name of a `USING` column before binding misses `*`, and breaks `GROUP BY`, as the types are not known then. So the join's binding is changed, and only where the types differ in this way.
 
+**What failed.** The first fix merged the column even where its side already had the wider type, so `GROUP BY` no longer took it for that side's, and an `ASOF RIGHT JOIN` gave the other side's value. An independent test of the fix found both; `test_it_is_still_the_column_of_a_side_that_has_that_type` shows them.
+
+**Cost.** Where the column is widened, `SELECT x ... GROUP BY a.x` is refused. Group by `x`.
+
 **Tests.** In `test_postgresql_forms.py`, against a real PostgreSQL: `test_lag_and_lead_have_the_type_of_their_default_too`, `test_a_column_of_using_has_the_type_of_both_sides` and `test_counts_that_are_integers_in_postgresql_divide_as_such`.

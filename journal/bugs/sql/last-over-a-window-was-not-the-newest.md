@@ -17,3 +17,5 @@ A moving frame of `ROWS` in a window with no keys follows the rows as they come,
 **Cost.** Over two million rows, `last(value) OVER ()` takes 1 s instead of 0.1 s, and `first(value) OVER ()` now holds its rows. A `list` over 200,000 whole partitions takes about 10 s instead of 0.4 s. The other forms that were timed are as quick as before.
 
 **Tests.** In `AggregateOrderTest`: `OverAWindowTheyGoByTimeToo`, `AWindowKeepsItsFramesAndItsOwnKeysComeFirst`, `ThePeersOfALargeWindowGoByTime` and `AWindowOfAllRowsLeavesThemInTheOrderOfTheScan`.
+
+A further cost: a moving `list` beside a window with a finer order sorts each frame. On 500,000 rows an independent test measured 15 to 20 s for 0.6.

@@ -1,6 +1,7 @@
 // In PostgreSQL a quotient of integers drops its fraction. So whatever is an integer there must be
 // one here, and nothing else. The types that are sent as `numeric` count as that.
 #include <duckdb/catalog/catalog_entry/table_function_catalog_entry.hpp>
+#include <duckdb/parser/tableref/joinref.hpp>
 #include <duckdb/planner/binder.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 
@@ -141,17 +142,22 @@ TableFunction series_of_short_bounds(TableFunction series) {
 // DuckDB takes a column of USING from one side. PostgreSQL gives it the type of both, and so does
 // DuckDB if no side is the primary one, as in a full join.
 void widen_merged_columns(BindContext& tables) {
-  std::map<UsingColumnSet*, std::set<bool>> integers;  // whether each of its numbers is one
+  std::set<UsingColumnSet*> from_an_integer;
+  std::set<UsingColumnSet*> with_a_fraction;
   for (const unique_ptr<Binding>& table : tables.GetBindingsList()) {
     for (size_t at = 0; at < table->names.size() && table->alias.IsSet(); ++at) {
       if (!table->types[at].IsNumeric()) continue;
-      if (auto merged = tables.GetUsingBinding(table->names[at], table->alias)) {
-        integers[merged.get()].insert(is_integer_type(table->types[at]));
+      auto merged = tables.GetUsingBinding(table->names[at], table->alias);
+      if (!merged) continue;
+      if (!is_integer_type(table->types[at])) {
+        with_a_fraction.insert(merged.get());
+      } else if (merged->primary_binding == table->alias) {
+        from_an_integer.insert(merged.get());
       }
     }
   }
-  for (const auto& [merged, kinds] : integers) {
-    if (kinds.size() > 1) merged->primary_binding = {};
+  for (UsingColumnSet* merged : from_an_integer) {
+    if (with_a_fraction.contains(merged)) merged->primary_binding = {};
   }
 }
 
@@ -196,6 +202,9 @@ duckdb::unique_ptr<duckdb::BoundTableRef> duckdb::Binder::Bind(JoinRef& ref) {
   static const auto kBind = weir::library_version<unique_ptr<BoundTableRef>(Binder*, JoinRef&)>(
       "_ZN6duckdb6Binder4BindERNS_7JoinRefE");
   unique_ptr<BoundTableRef> bound = kBind(this, ref);
-  if (weir::speaks_postgresql(context)) weir::widen_merged_columns(bind_context);
+  // The sides of an ASOF join differ, so the column must stay that of one.
+  if (weir::speaks_postgresql(context) && ref.ref_type != JoinRefType::ASOF) {
+    weir::widen_merged_columns(bind_context);
+  }
   return bound;
 }

@@ -54,7 +54,6 @@ Status check_tiny_constant(ClientContext& context, const BoundCastExpression& ca
 }
 
 Status check_cast(ClientContext& context, const BoundCastExpression& cast) {
-  WEIR_TRY(check_tiny_constant(context, cast));
   const bool of_text = element_of(cast.child->return_type) == LogicalType::VARCHAR;
   const bool of_number = cast.child->return_type.IsNumeric() && is_implicit_cast(cast);
   const std::optional<Value> given =
@@ -70,13 +69,23 @@ Status check_cast(ClientContext& context, const BoundCastExpression& cast) {
   return check_rounding(cast, given->ToString());
 }
 
-Status check_casts(ClientContext& context, const Expression& expression) {
+bool rounds(const Expression& expression) {
+  if (expression.GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) return false;
+  const std::string& name = expression.Cast<BoundFunctionExpression>().function.name;
+  return name == "round" || name == "trunc";
+}
+
+// `is_rounded`: the statement asks for fewer digits anyway, as PostgreSQL's users round a float.
+Status check_casts(ClientContext& context, const Expression& expression, bool is_rounded = false) {
   Status clear;
-  visit_operands(expression,
-                 [&](const Expression& child) { clear.Update(check_casts(context, child)); });
+  visit_operands(expression, [&](const Expression& child) {
+    clear.Update(check_casts(context, child, is_rounded || rounds(expression)));
+  });
   WEIR_TRY(clear);
   if (operand_of_cast(expression) == nullptr) return ok();
-  return check_cast(context, expression.Cast<BoundCastExpression>());
+  const auto& cast = expression.Cast<BoundCastExpression>();
+  if (!is_rounded) WEIR_TRY(check_tiny_constant(context, cast));
+  return check_cast(context, cast);
 }
 
 }  // namespace
