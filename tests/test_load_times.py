@@ -144,6 +144,7 @@ def headed(heading, month):
         ("Date Time, GMT+01:00", 1, "Europe/Helsinki"),
         ("Time (Z)", 1, "Europe/Stockholm"),
         ("Tid (normaltid)", 7, "Europe/Stockholm"),
+        ("Tid (CET normaltid)", 7, "Europe/Stockholm"),
         ("Time (local standard time)", 7, "America/New_York"),
     ],
 )
@@ -161,6 +162,9 @@ def test_a_heading_that_names_another_zone_stops_the_load(run, heading, month, z
         ("Time (Z)", 7, "UTC"),
         ("Tid (normaltid)", 7, "+01:00"),
         ("Tid (normaltid)", 1, "Europe/Stockholm"),
+        ("Tid (CET normaltid)", 7, "+01:00"),
+        ("Tid (sommartid/vintertid)", 7, "Europe/Stockholm"),
+        ("Zeit (Sommer-/Winterzeit)", 7, "Europe/Berlin"),
         ("Time (standard time)", 1, "Europe/Dublin"),
         ("Time (CEST)", 1, "Europe/Stockholm"),
         ("Time (CEST)", 1, "Etc/GMT-2"),

@@ -103,16 +103,26 @@ std::vector<Name> names_in(const std::string& text) {
   return abbreviations_in(text);
 }
 
-// A heading may also say `(Z)`, or that its clock ignores summer time.
+// A heading may also say `(Z)`.
 std::vector<Name> names_in_heading(const std::string& text) {
   static const std::regex kZulu(R"([(\[] ?(z|zulu) ?[)\]])", std::regex::icase);
-  static const std::regex kStandardTime(
-      "(standard|winter|vinter|normal)[ _-]?(time|tid|zeit)(?![a-z])", std::regex::icase);
   std::vector<Name> names = names_in(text);
-  if (!names.empty() || text.size() > kTextBytesMax) return names;
-  if (std::regex_search(text, kZulu)) return {{"UTC", {}, 0}};
+  if (names.empty() && text.size() <= kTextBytesMax && std::regex_search(text, kZulu)) {
+    return {{"UTC", {}, 0}};
+  }
+  return names;
+}
+
+// Or it says that its clock ignores summer time.
+std::vector<Name> standard_time_in(const std::string& text) {
+  static const std::regex kStandard("(standard|winter|vinter|normal)[ _-]?(time|tid|zeit)(?![a-z])",
+                                    std::regex::icase);
+  static const std::regex kSummer("s[ou]mm[ae]r|daylight", std::regex::icase);
   std::smatch found;
-  if (!std::regex_search(text, found, kStandardTime)) return {};
+  if (text.size() > kTextBytesMax || std::regex_search(text, kSummer) ||
+      !std::regex_search(text, found, kStandard)) {
+    return {};
+  }
   return {{.text = found.str(), .is_standard_time = true}};
 }
 
@@ -209,9 +219,13 @@ StatedZones::StatedZones(const Table& table, const Options& options)
   const auto add = [&](std::vector<Name> names) {
     if (!names.empty()) statements_.push_back(std::move(names));
   };
+  const auto add_heading = [&](const std::string& text) {
+    add(names_in_heading(text));
+    add(standard_time_in(text));
+  };
   for (const size_t column : {table.time_column, table.clock_column.value_or(table.time_column)}) {
-    add(names_in_heading(table.columns[column].name));
-    for (const SampleRow& row : table.units) add(names_in_heading(std::string(row.cell(column))));
+    add_heading(table.columns[column].name);
+    for (const SampleRow& row : table.units) add_heading(std::string(row.cell(column)));
   }
   is_title_ = statements_.empty();
   for (const SampleRow& title : table.titles) {
