@@ -20,6 +20,8 @@ constexpr Duration kOwnerSilenceMax = 1s;
 
 // A delay on the way varies by less.
 constexpr Duration kLeapMin = 2s;
+// After its path's last frame, as for a silence. No frame is due at just that time.
+constexpr uint64_t kOtherBaseLastsNs = 1'002'000'000;
 // A time base of 1,000 is the coarsest in use.
 constexpr uint64_t kTimeRoundingMaxNs = 1'000'000;
 
@@ -286,11 +288,15 @@ void PmuRegister::write(const PmuBlock& block, uint64_t stream, Duration now, st
   std::string fields = block.fields(frame.measurements);
   const std::scoped_lock lock(mutex_);
   Pmu& pmu = pmus_[block.key()];
-  if (pmu.time_base == 0) pmu.time_base = block.time_base();
-  pmu.has_two_time_bases |= pmu.time_base != block.time_base();
+  // By the frames' own times, so that two collectors change over at the same frame.
+  const bool has_two_time_bases = std::ranges::any_of(pmu.paths, [&](const auto& entry) {
+    const auto& [number, other] = entry;
+    return number != stream && other.time_base != block.time_base() &&
+           other.newest_ns.value_or(0) + kOtherBaseLastsNs >= frame.time_ns;
+  });
   // Another collector may hear the other path first, and must give the frame the same time.
   if (const uint64_t due_ns = nearest_due_ns(frame.time_ns, block.period_ns());
-      pmu.has_two_time_bases &&
+      has_two_time_bases &&
       std::max(due_ns, frame.time_ns) - std::min(due_ns, frame.time_ns) <= frame.rounding_ns) {
     set_time(fields, frame.time_ns = due_ns);
   }
@@ -302,6 +308,7 @@ void PmuRegister::write(const PmuBlock& block, uint64_t stream, Duration now, st
   frame.is_newest = frame.time_ns > own.newest_ns;
   if (frame.is_newest) own.newest_ns = frame.time_ns;
   own.period_ns = block.period_ns();
+  own.time_base = block.time_base();
   own.note_change(frame);
   pmu.choose_owner(frame,
                    now - pmu.owner_heard_at - Duration(block.period_ns()) > kOwnerSilenceMax);

@@ -96,6 +96,14 @@ TEST_F(UnlikePaths, TheirTimesDoNotDependOnWhichIsQuicker) {
   }
 }
 
+TEST_F(UnlikePaths, TheOneThatIsLeftHasItsOwnTimesAgain) {
+  layouts[1].time_base = (1 << 24) - 1;
+  agree();
+  for (int frame = 30; frame <= 3 * kRate + 1; ++frame) send(0, frame);
+  EXPECT_EQ(saved.rbegin()->first, 3'016'666'000);
+  EXPECT_EQ(sound(), 3 * kRate + 2);
+}
+
 TEST_F(UnlikePaths, AQuickerOneOfALowerRateCostsNoFrame) {
   layouts[0].period_ns *= 6;
   layouts[1].time_base = (1 << 24) - 1;
