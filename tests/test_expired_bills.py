@@ -166,7 +166,8 @@ def test_a_late_mark_vouches_for_no_later_sample(start_cluster, field, good, bad
 def test_nor_does_it_for_raw_samples(start_cluster):
     cluster = site_with_a_late_mark(start_cluster, "valid", "true", "false")
     good = "FROM read_samples(quality := 'valid', good := 'true')"
-    assert cluster.rows(good + " WHERE key = 'late' AND field = 'wh'") == []
+    answer = cluster.office[0].sql(good + " WHERE key = 'late' AND field = 'wh'")
+    assert answer["rows"] == [] and "written late" in answer["notices"][0]
     assert len(cluster.rows(good + " WHERE key = 'own' AND field = 'wh'")) == len(EDGES)
     every = good.replace("'true'", "'*'")
     assert len(cluster.rows(every + " WHERE key = 'late' AND field = 'wh'")) == len(EDGES)

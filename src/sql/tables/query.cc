@@ -397,6 +397,12 @@ std::vector<std::string> Query::notices() {
         "latest has passed over samples that are stamped ahead of the clocks: see its column "
         "passed_over");
   }
+  if (may_lack_marks) {
+    notices.emplace_back(
+        "rows have expired, so read_samples leaves out any sample whose quality has expired, or "
+        "was "
+        "written late and is not of the sample's own time. To see them all, name no quality");
+  }
   if (withheld_back_fill) {
     notices.emplace_back(
         "latest or values_at gives NULL for a sample that was written late, since later ones may "

@@ -99,7 +99,8 @@ class Query final : public duckdb::ClientContextState {
   std::vector<std::string> notices();
   // They stay the same for as long as this does.
   size_t notices_version() const {
-    return pinned_ + (passed_over ? 1 : 0) + (withheld_back_fill ? 1 : 0);
+    return pinned_ + (passed_over ? 1 : 0) + (withheld_back_fill ? 1 : 0) +
+           (may_lack_marks ? 1 : 0);
   }
   // From the pins so far.
   DirectoryStates directories();
@@ -109,7 +110,8 @@ class Query final : public duckdb::ClientContextState {
   std::set<std::string> sources_to_come;
   std::atomic<bool> passed_over = false;         // a sample, in `latest`
   std::atomic<bool> withheld_back_fill = false;  // in `latest` or `values_at`
-  int loose_utc_clocks = 0;  // of those that have been bound so far (utc_clocks.h)
+  std::atomic<bool> may_lack_marks = false;  // `read_samples` has a quality, and rows have expired
+  int loose_utc_clocks = 0;                  // of those that have been bound so far (utc_clocks.h)
   // A scan that was begun before DuckDB asked for it.
   duckdb::unique_ptr<duckdb::GlobalTableFunctionState> opened_scan;
 

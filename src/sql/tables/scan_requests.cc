@@ -105,6 +105,11 @@ Result<ScanRequest> plan_source(ClientContext& context, const ScanUse& use, cons
   }
   if (follows_aliases(request.kind) && !request.selection.series.empty())
     WEIR_TRY(add_others(query, use, source, request));
+  if (const auto* samples = std::get_if<SampleScan>(&request.kind);
+      samples != nullptr && samples->quality && facts.erasure != 0 &&
+      !request.selection.series.empty()) {
+    query.may_lack_marks = true;
+  }
   if (use.since) request.kind = changes_since(*use.since, source);
   if (!use.kind) {  // a replica leaves them out of a scan
     std::erase_if(request.selection.series,
