@@ -93,6 +93,7 @@ class Chain {
   // rulings.cc
   void answer_alarms(const office::ChainView& chain);
   void fill_gap(const std::string& code);
+  bool is_last_resort(const std::string& risks, const office::ChainReport& report);
   void rule(const office::ChainReport& report);
   Status order(const office::OfficeCommand& command);
 
@@ -129,6 +130,7 @@ class Chain {
   std::string refusal_;           // of the last `new-lineage`
   std::string last_code_;         // of a `gap_lost`
   size_t advice_followed_ = 0;
+  std::optional<Duration> unproved_since_;  // when a refusal first named a third history
   // How far the original's files have gone that reached a calm office while its clone ran, unless a
   // ruling has named their loss.
   std::optional<Position> original_heard_;

@@ -36,6 +36,16 @@ void Chain::fill_gap(const std::string& code) {
   by_disk ? office_.import(plant().export_range(code)) : plant().resend(code);
 }
 
+// A full pool has no room for the spans that would prove whose the others are.
+bool Chain::is_last_resort(const std::string& risks, const office::ChainReport& report) {
+  constexpr Duration kPatience = 35s;  // most of the time that an office has to heal
+  if (risks.find("third-history") == std::string::npos) return false;
+  unproved_since_ = unproved_since_.value_or(run_.now());
+  const auto is_full = [](const auto& one) { return one.alarm.code == "pool_full"; };
+  return run_.scale == Scale::cramped && run_.now() - *unproved_since_ >= kPatience &&
+         std::ranges::any_of(report.alarms, is_full);
+}
+
 // The operator tries what a refusal advises, and then accepts just the risks that it names, of
 // those that a second history can cause. A refusal for any other must end by itself.
 void Chain::rule(const office::ChainReport& report) {
@@ -63,7 +73,8 @@ void Chain::rule(const office::ChainReport& report) {
   } else if (report.successor && !report.successor->contested) {
     command.verb = "new-lineage";
     std::vector<std::string_view> taken{"old-gap", "needless-loss", "lost-start"};
-    if (fate_ == Fate::resumed) taken.emplace_back("third-history");
+    if (fate_ == Fate::resumed || is_last_resort(risks, report))
+      taken.emplace_back("third-history");
     if (run_.theme == Theme::forks) taken.emplace_back("unseen-parting");
     std::erase_if(taken, [&](auto risk) { return risks.find(risk) == std::string::npos; });
     command.arguments["accept"] = fmt::format("{}", fmt::join(taken, ","));
