@@ -101,6 +101,7 @@ bool PmuRegister::Path::take_back_leap(uint64_t time_ns, Duration now) {
   if (time_ns > newest_ns) {
     const bool leaps = newest_ns && lead_over(*newest_ns, newest_came_at) > kLeapMin;
     if (leaps && !has_just_leapt) before_leap = {*newest_ns, newest_came_at};
+    if (leaps && !has_just_leapt) leapt_to_ns = time_ns;
     has_just_leapt = leaps;
     newest_came_at = now;
     return false;
@@ -109,6 +110,8 @@ bool PmuRegister::Path::take_back_leap(uint64_t time_ns, Duration now) {
       abs(lead_over(before_leap->first, before_leap->second)) > kLeapMin) {
     return false;
   }
+  used_from_ns = used_to_ns < time_ns ? leapt_to_ns : std::min(used_from_ns, leapt_to_ns);
+  used_to_ns = std::max(used_to_ns, *newest_ns);
   newest_ns = std::exchange(before_leap, std::nullopt)->first;
   newest_came_at = now;
   has_just_leapt = false;
@@ -307,6 +310,8 @@ void PmuRegister::write(const PmuBlock& block, uint64_t stream, Duration now, st
   }
   frame.is_newest = frame.time_ns > own.newest_ns;
   if (frame.is_newest) own.newest_ns = frame.time_ns;
+  frame.is_newest &= frame.time_ns + frame.rounding_ns < own.used_from_ns ||
+                     frame.time_ns > own.used_to_ns + frame.rounding_ns;
   own.period_ns = block.period_ns();
   own.time_base = block.time_base();
   own.note_change(frame);

@@ -75,6 +75,10 @@ class PmuRegister {
     // Its last time before its clock leapt ahead of the collector's, and when that came.
     std::optional<std::pair<uint64_t, Duration>> before_leap;
     bool has_just_leapt = false;
+    uint64_t leapt_to_ns = 0;
+    // The leaps that were taken back have used these times, which are not new when they come.
+    uint64_t used_from_ns = UINT64_MAX;
+    uint64_t used_to_ns = 0;
     uint64_t period_ns = 0;
     uint32_t time_base = 0;
     uint64_t forgotten_ns = 0;                          // of its last frame that has left `written`

@@ -137,6 +137,16 @@ TEST_F(UnlikePaths, AFrameFromTheFutureDoesNotLetAnErrorReplaceSoundOnes) {
   EXPECT_EQ(sound(), 50);
 }
 
+TEST_F(UnlikePaths, NorIsItReplacedWhenItsTimeComes) {
+  agree();
+  for (const size_t path : {0, 1}) send_hex(path, 4 * kRate, "0000003c138800000000", false);
+  for (int frame = 30; frame < 5 * kRate; ++frame) {
+    for (const size_t path : {0, 1}) send(path, frame);
+  }
+  EXPECT_NE(saved[Duration(4s).count()].find("pmu,repeat=1"), std::string::npos);
+  EXPECT_EQ(pmus.losses.text(), "");
+}
+
 TEST_F(UnlikePaths, ARectangularOneOfTheSameScaleTakesOver) {
   layouts[1].pmus[0].is_polar = false;
   agree();
