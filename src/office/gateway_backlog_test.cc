@@ -1,4 +1,6 @@
 // A backlog at a gateway must reach the office, whatever else goes on or fails meanwhile.
+#include <gtest/gtest-spi.h>
+
 #include "office/replica/replica.h"
 #include "office/test_gateway.h"
 #include "store/lineage/history.h"
@@ -50,6 +52,22 @@ TEST(BehindAGap, AReplicaHoldsOnlySoManyLiveSpans) {
     world.office("o1").replica("s01")->take(file);
   }
   EXPECT_EQ(live_spans_held_on(world, "o1"), 4096);
+}
+
+TEST_F(ThroughAGateway, KnownBugTheTimeLeftOverASlowWanLeavesOutNewData) {
+  world_.plant().rows_per_tick = 1000;
+  gateway_.wan().is_cut = true;
+  world_.run_for(90s);
+  gateway_.wan().bytes_per_s = 3.0 * static_cast<double>(waiting_bytes()) / 90;
+  gateway_.wan().is_cut = false;
+  world_.run_for(10s);
+  const auto left = [&] { return world_.chain().report.catch_up.value_or(CatchUp{}).left; };
+  ASSERT_TRUE(world_.eventually([&] { return left().has_value(); }, 20s));
+  const double shown_s = to_seconds(*left());
+  const Duration shown_at = world_.scheduler.now();
+  ASSERT_TRUE(world_.eventually([&] { return world_.chain().report.lag.value_or(1h) < 1s; }, 90s));
+  const double true_s = to_seconds(world_.scheduler.now() - shown_at);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(shown_s, 0.8 * true_s), "shown_s");
 }
 
 class ThroughAGatewayToASmallOffice : public ThroughAGateway {

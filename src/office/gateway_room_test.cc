@@ -1,4 +1,6 @@
 // A gateway's disk or cache overflows in a cut of its WAN.
+#include <gtest/gtest-spi.h>
+
 #include "link/format/resend_code.h"
 #include "office/test_gateway.h"
 
@@ -60,6 +62,18 @@ TEST_F(OverflowBesideATail, TheCodeKeepsItsRateThroughTheGatewaysRestart) {
   gateway_.start();
   world_.run_for(3s);
   EXPECT_NE(mbit_in(halt().resend_code), std::nullopt);
+}
+
+// No overflow has come before the resend, so its code has no rate.
+TEST_F(ThroughAGatewayWithoutATail, KnownBugTheResendOfADiodesGapOverflowsASmallerDisk) {
+  gateway_.machine.disk.faults.capacity_bytes = 1'500'000;
+  blind_for(120s);
+  world_.plant().rows_per_tick = 4;
+  gateway_.wan().bytes_per_s = 60e3;
+  ASSERT_TRUE(world_.reaches(ChainState::halted));
+  world_.resend_what_alarms_ask_for();
+  const bool works_the_first_time = comes_to_show(world_.plant().store().position(), 150s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(works_the_first_time), "works_the_first_time");
 }
 
 class RestartWithAFullCache : public ThroughAGateway {

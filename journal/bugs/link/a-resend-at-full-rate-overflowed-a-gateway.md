@@ -13,6 +13,6 @@ A plant of 0.4.0 or earlier cannot read such a code, so it gets the old one, wit
 
 **Cost.** Such a code has three more digits. A resend by the code alone now runs at the WAN's rate even where the gateway had room for more, and the link's repeats share that rate meanwhile. `--mbit` overrides it.
 
-**Still a limit.** A gap that the diode made can be larger than the gateway's disk too. So can one whose replicas have restarted since the overflow. The rate is then only in the alarm's text, if a backlog has shown it. Without `--mbit`, a second resend is needed, whose code has the rate.
+**Still open.** A gap that the diode made can be larger than the gateway's disk too. So can one whose replicas have restarted since the overflow. The rate is then only in the alarm's text, if a backlog has shown it. Without `--mbit`, a second resend is needed, and that needs `--mbit` too: `ThroughAGatewayWithoutATail.KnownBugTheResendOfADiodesGapOverflowsASmallerDisk`.
 
 **Tests.** `AfterAGatewaysDiskOverflowed.TheCodeAloneWorksTheFirstTime`, `OverflowBesideATail.NoCodeIsShownBeforeItHasARate`, `OverflowBesideATail.TheCodeKeepsItsRateThroughTheGatewaysRestart` and `ResendCode.*`.
