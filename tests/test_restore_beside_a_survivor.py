@@ -1,9 +1,13 @@
 """A node outlasts the loss of the others, which are restored from a backup."""
 
+import time
+
 from test_office import alarm_codes
 from test_scoped_tokens import add
 
 from harness import wait_until, weir
+
+ALARM_DELAY_S = 5
 
 
 def test_a_survivor_that_is_one_command_behind_catches_up(cluster, tmp_path):
@@ -30,3 +34,10 @@ def test_a_survivor_that_is_one_command_behind_catches_up(cluster, tmp_path):
         return answer.status == 200 and answer.json()["rows"] == [[1]]
 
     assert wait_until(outcome, "an outcome") != "diverged", "the survivor is only older"
+    cluster.substations[0].write("after v=1 1")
+    cluster.wait_current(cluster.substations[0])
+    count = "SELECT count(*) FROM samples WHERE key = 'after'"
+    for node in cluster.office:
+        assert wait_until(lambda: node.sql(count), f"a read at {node}")["rows"] == [[1]]
+    time.sleep(ALARM_DELAY_S + 1)
+    assert outcome() != "diverged", "nor does the alarm come late"
