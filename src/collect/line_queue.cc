@@ -7,6 +7,7 @@
 #include <charconv>
 
 #include "base/log.h"
+#include "base/wall_clock.h"
 
 namespace weir {
 namespace {
@@ -34,7 +35,7 @@ Duration age_of(std::string_view line, Duration now) {
 }
 
 bool is_nearly_a_back_fill(std::string_view lines) {
-  const Duration now = std::chrono::system_clock::now().time_since_epoch();
+  const Duration now(wall_now_ns());
   while (!lines.empty()) {
     if (age_of(take_line(lines), now) > kWaitingAgeMax) return true;
   }
@@ -63,7 +64,7 @@ void LineQueue::add(std::string_view lines) {
 }
 
 void LineQueue::append(std::string_view lines) {
-  const Duration now = std::chrono::system_clock::now().time_since_epoch();
+  const Duration now(wall_now_ns());
   while (!lines.empty()) {
     const std::string_view line = take_line(lines);
     Texts& texts = std::chrono::abs(age_of(line, now)) < kFreshAgeMax ? fresh_ : old_;
