@@ -12,6 +12,8 @@
 
 **Weighed.** Taking the shorter meaning for readers would mend only the first answer. Adding the line to every pattern would make each office with rules confirm them again, and refuse marks between two offices meanwhile.
 
+**On the way.** An independent test found that a new office with the same retention then refused an upgraded one's marks for every series, since it had never had the old meaning. It now knows both, and refuses only the series that the old one erased sooner (`FormerMeaning.*`).
+
 **Cost.** An office with such a pattern raises `retention_unconfirmed` after `weir upgrade finish`, and expires nothing until that is confirmed. Before the finish it erases what 0.4.0 did.
 
 **Still open.** Release 0.4.0 matched a name only up to a NUL, under any pattern. Such a series keeps whatever either way keeps, so the three answers remain possible for it at an upgraded office. `RetentionSetting.KnownBugWhatRelease040ErasedOfSuchASeriesIsForgotten` is expected to fail.

@@ -113,6 +113,14 @@ RetentionSetting with_meaning_in_force(RetentionSetting setting) {
   return setting;
 }
 
+RetentionSetting with_former_meaning(RetentionSetting setting) {
+  for (RetentionRule& rule : setting.rules) {
+    if (counts_characters(rule))
+      rule.pattern.erase(pattern_of(rule).size(), kCharactersLine.size());
+  }
+  return setting;
+}
+
 std::string describe(const RetentionSetting& setting) {
   std::string text;
   for (const RetentionRule& rule : setting.rules) {

@@ -22,6 +22,8 @@ bool counts_characters(const RetentionRule& rule);
 // From the formats of 0.4.1 on, this adds that line wherever it may matter. The result is another
 // setting, which a chain with rows follows once it is confirmed.
 RetentionSetting with_meaning_in_force(RetentionSetting setting);
+// The same text, as release 0.4.0 stored it.
+RetentionSetting with_former_meaning(RetentionSetting setting);
 
 // Each of `rules` is "PATTERN=KEEP" or "PATTERN=KEEP+rollups", or last of all just "KEEP". Whatever
 // `rules` do not match goes by `otherwise`.

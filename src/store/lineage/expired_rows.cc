@@ -51,6 +51,18 @@ std::optional<Boundary> expired_in_a_seal(const History& history, const Piece& n
   return end;
 }
 
+// The marks of an upgraded office also name the former meaning of its patterns. The series which
+// that has erased sooner are due with no stage, since no file here has been thinned of them.
+void add_due_by_former_meaning(const RetentionSetting& setting, SnapshotParts& parts) {
+  const RetentionSetting former = with_former_meaning(setting);
+  if (former == setting) return;
+  const auto goes_sooner = [then = Retention(former),
+                            now = Retention(setting)](const SeriesView& name) {
+    return then.keep_of(name) < now.keep_of(name);
+  };
+  parts.due.push_back({{Position{UINT64_MAX}, goes_sooner}, 0});
+}
+
 void raise(Position& position, Position to) { position = std::max(position, to); }
 
 }  // namespace
@@ -80,7 +92,10 @@ void ExpiredRows::list_rule_sets() {
     }
   }
   std::set<uint32_t> known = used;
-  for (const RetentionSetting& setting : facts_.so_far) add(setting, known);
+  for (const RetentionSetting& setting : facts_.so_far) {
+    add(setting, known);
+    add(with_former_meaning(setting), known);
+  }
   rule_sets_used_.assign(used.begin(), used.end());
   rule_sets_known_.assign(known.begin(), known.end());
 }
@@ -395,6 +410,7 @@ void ExpiredRows::add_erasures(SnapshotParts& parts) const {
   }
   for (const RetentionSetting& setting : facts_.so_far) {
     if (setting != own) add_lifted(setting, parts);
+    add_due_by_former_meaning(setting, parts);
   }
 }
 

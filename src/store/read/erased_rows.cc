@@ -202,7 +202,10 @@ Status ErasedRows::add_missing_at_mark(const SnapshotParts& parts, const MarkedE
   // Under the same rules, another office may have expired what this one has not yet.
   for (const auto& [lapse, stage] : parts.due) {
     if (marked.rule_sets.empty()) break;
-    WEIR_TRY(add_stored(parts, {{}, std::min(lapse.through, then.by_rules)}, lapse.expired, stage));
+    // One with no stage is of a meaning that the same rules may have had there, and never here.
+    if (stage == 0 && std::ranges::includes(parts.rule_sets_used, marked.rule_sets)) continue;
+    WEIR_TRY(add_stored(parts, {{}, std::min(lapse.through, then.by_rules)}, lapse.expired,
+                        stage == 0 ? std::nullopt : std::optional(stage)));
   }
   if (then.by_rules <= gone.by_rules) return ok();
   if (!parts.has_had_rules) {
