@@ -35,6 +35,10 @@ struct Run {
   LineageBreak facts;
 };
 
+bool keeps_history(const LineageBreak& facts) {
+  return facts.is_of_an_admission() || goes_on_past_a_gap(facts);
+}
+
 bool has_a_twin(const Head& head, const Heads& heads) {
   return std::ranges::any_of(heads.all(), [&](const Head& other) {
     return other.epoch() == head.epoch() &&
@@ -180,16 +184,20 @@ class Planner {
 
   // The ends of the admitted runs that are earlier parts of this one's history. The followed
   // history keeps no head for its own runs, but they are its own until a ruling follows another.
-  std::vector<Landmark> ends_of_runs_before(const Run& run) const {
+  std::vector<Landmark> ends_of_runs_before(const Run& run, const EraPosition& shared) const {
     const auto breaks = facts_in(snapshot_->parts());
     std::vector<Landmark> ends;
     bool is_followed = followed_.contains(run.last.landmark());
     for (size_t era = breaks.size(); era > 0; --era) {
       const LineageBreak& facts = breaks[era - 1];
-      is_followed &= facts.is_of_an_admission() || goes_on_past_a_gap(facts);
+      is_followed &= keeps_history(facts);
       if (!facts.admitted) continue;
       const Landmark end = breaks[last_era_of_run(era, breaks)].old_end();
-      const bool are_both_followed = is_followed && facts.admitted->is_of_followed;
+      // Or this run parted, after that one's end, from the history that was followed then.
+      const bool is_past = shared.era < era && end.position <= shared.position &&
+                           std::all_of(breaks.begin() + static_cast<ptrdiff_t>(shared.era),
+                                       breaks.begin() + static_cast<ptrdiff_t>(era), keeps_history);
+      const bool are_both_followed = (is_followed || is_past) && facts.admitted->is_of_followed;
       if (end.position < run.last.position && (are_both_followed || is_earlier_part(end, run)))
         ends.push_back(end);
     }
@@ -276,16 +284,16 @@ class Planner {
     WEIR_ASSIGN(const EraPosition proved, last_shared_by(run));
     const bool is_linked = proved.position >= first.after.position;
     const EraPosition shared = is_linked ? proved : last_run_before(run, proved);
-    return LineageBreak{
-        .lineage = first.lineage,
-        .new_after = first.after.position,
-        .shared_through = shared.position,
-        .shared_era = shared.era,
-        .doubted_through = shared.position,
-        .log_time = run.last.log_time,
-        .seam = SeamBounds{.through = run.last.position, .is_exact = true},
-        .admitted = AdmittedRun{is_linked ? first.series_before : series_at(proved),
-                                followed_.contains(run.last.landmark()), ends_of_runs_before(run)}};
+    return LineageBreak{.lineage = first.lineage,
+                        .new_after = first.after.position,
+                        .shared_through = shared.position,
+                        .shared_era = shared.era,
+                        .doubted_through = shared.position,
+                        .log_time = run.last.log_time,
+                        .seam = SeamBounds{.through = run.last.position, .is_exact = true},
+                        .admitted = AdmittedRun{is_linked ? first.series_before : series_at(proved),
+                                                followed_.contains(run.last.landmark()),
+                                                ends_of_runs_before(run, shared)}};
   }
 
   SnapshotPtr snapshot_;

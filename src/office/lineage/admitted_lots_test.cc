@@ -120,9 +120,12 @@ TEST_F(AdmittedLots, AnEarlierOneIsKeptThoughALaterOneIsShown) {
   expect_each_replica_to_have(saved_after(heard));
 }
 
-// The plant writes one sample again and again, but only in the two gaps.
-TEST_F(AdmittedLots, ALaterGapCorrectsAnEarlierOne) {
-  constexpr int64_t kTime = 1;
+// The plant writes one sample again and again, but only in the two gaps. It may be rebuilt between
+// the two admissions.
+class TwoGaps : public AdmittedLots, public testing::WithParamInterface<bool> {};
+
+TEST_P(TwoGaps, TheLaterCorrectsTheEarlier) {
+  constexpr int64_t kTime = 1000;
   std::vector<Files> lots(2);
   for (Files& lot : lots) {
     world.plant().sample_time_ns = kTime;
@@ -132,14 +135,24 @@ TEST_F(AdmittedLots, ALaterGapCorrectsAnEarlierOne) {
     give_up_the_gap();
   }
   saved = table_of(world.plant().store().snapshot());
+  if (GetParam()) lose_the_plant();
   for (const Files& lot : lots) {
+    if (GetParam() && &lot == &lots.back()) {
+      for (const NodeName& node : world.up()) world.restart(node);
+      rebuild_the_plant();
+      ASSERT_EQ(rule(world, "new-lineage"), ok());
+      world.run_for(15s);
+    }
     bring(lot);
+    ASSERT_NE(world.chain().report.state, ChainState::forked);
     ASSERT_TRUE(world.eventually([&] { return admit().ok(); }));
     world.run_for(15s);
   }
   EXPECT_EQ(table_of(shown()).at({"volts", kTime}).bits, saved.at({"volts", kTime}).bits);
   EXPECT_EQ(test_store::conflicts_of(shown()), test_store::Conflicts{});
 }
+
+INSTANTIATE_TEST_SUITE_P(AdmittedLots, TwoGaps, testing::Bool());
 
 TEST_F(AdmittedLots, TicksTakeANameThatAnotherRunHas) {
   bring(lose_a_name_and_rule());

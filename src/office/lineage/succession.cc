@@ -4,6 +4,7 @@
 
 #include "base/wall.h"
 #include "office/lineage/seam_bounds.h"
+#include "store/lineage/history.h"
 
 namespace weir::office {
 namespace {
@@ -68,8 +69,10 @@ Successor successor_of_fork(const OfficeStore& store, const Manifest& rival, con
   std::vector<Epoch> left_behind = store.epochs();
   const std::vector<LineageExtent> eras = store.lineages();
   for (size_t era = store.breaks().size(); era > 0 && store.breaks()[era - 1].resumes;) {
-    era = store.breaks()[era - 1].shared_era;
-    std::ranges::copy(eras[era].epochs, std::back_inserter(left_behind));
+    era = store.breaks()[era - 1].shared_era + 1;
+    do {
+      std::ranges::copy(eras[--era].epochs, std::back_inserter(left_behind));
+    } while (era > 0 && storage::goes_on_past_a_gap(store.breaks()[era - 1]));
   }
   std::ranges::copy(old.epochs, std::back_inserter(left_behind));
   // The rival's earlier epochs may be among these. Its files of those times are replays anyway.
