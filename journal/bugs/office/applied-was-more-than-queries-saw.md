@@ -9,9 +9,11 @@
 
 **Fix.** A point counts once a read has ended on it, or two replicas have agreed on it. A replica that trailed at its last report goes on holding the figure back.
 
+An independent test of the fix found that a node which hears too few replicas still gave its own position. It now heeds a replica that trailed too.
+
 **Cost.** While a replica that trailed is down, `applied` goes by the trial reads, and so can be a second old.
 
 **Left.** A replica that gets stuck only after the status's node has stopped hearing it still counts as dead. `applied` can then be ahead by the second since the last trial read, if the other two also lose each other.
 To go by reads alone whenever a replica is unheard would mend that, but make `applied` up to 3 s old after every ordinary death of a node. That was not built. `EarlierReadsStatus.KnownBugItPassesOverOneThatGotStuckUnheard` is expected to fail.
 
-**Tests.** `EarlierReadWithoutWitnesses.TheStatusCountsNoConfirmationThatWasLost` and `NorDoesItPassOverAStuckReplicaWhoseReportIsLate`.
+**Tests.** `EarlierReadWithoutWitnesses.TheStatusCountsNoConfirmationThatWasLost`, `NorDoesItPassOverAStuckReplicaWhoseReportIsLate` and `NorAtANodeThatIsCutOffFromBoth`.

@@ -121,6 +121,16 @@ TEST_F(EarlierReadWithoutWitnesses, NorDoesItPassOverAStuckReplicaWhoseReportIsL
   }
 }
 
+TEST_F(EarlierReadWithoutWitnesses, NorAtANodeThatIsCutOffFromBoth) {
+  world.run_for(2s);
+  world.network.isolate("o3");
+  for (int second = 0; second < 10; ++second) {
+    world.run_for(1s);
+    const Position applied = world.office("o3").overview().chains.at(0).applied;
+    EXPECT_LE(applied, world.read_on("o1").value().snapshot->position()) << second;
+  }
+}
+
 TEST(EarlierReadsStatus, KnownBugItPassesOverOneThatGotStuckUnheard) {
   World world({.nodes = 3});
   world.run_for(12s);

@@ -39,7 +39,10 @@ std::optional<Position> position_as_read(const std::string& source, const Placem
   }
   // The last report of one that has died must not hold the figure back.
   if (lately_heard.size() >= placement.majority()) open = lately_heard;
-  if (open.size() < placement.majority()) return std::nullopt;
+  if (open.size() < placement.majority()) {
+    if (open.empty() || laggards >= std::ranges::min(open)) return std::nullopt;
+    return std::max(served, laggards);
+  }
   // An agreement that only one side has noted, since its answer was lost, binds no later read.
   std::ranges::sort(agreed, std::greater());
   return std::max(
