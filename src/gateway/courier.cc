@@ -334,12 +334,6 @@ void Courier::put_more() {
   } else if (!backlog_since_) {
     backlog_since_ = runtime_.now();
   }
-  if (!has_dropped_ || !office_.is_remote() || backlog_since_ || live_.under_way.empty()) {
-    live_backlog_since_.reset();
-    live_backlog_bytes_ = 0;
-  } else if (!live_backlog_since_) {
-    live_backlog_since_ = runtime_.now();
-  }
 }
 
 void Courier::put(const SpanId& span) {
@@ -381,13 +375,6 @@ void Courier::was_put(const SpanId& span, const Result<Need>& need) {
     const Duration took = runtime_.now() - *backlog_since_;
     if (took >= kBacklogLastsAfter) backlog_bytes_per_s_ = backlog_bytes_ * 1000 / (took / 1ms);
   }
-  if (need.ok() && live_backlog_since_) {
-    live_backlog_bytes_ += span.size_bytes;
-    const Duration took = runtime_.now() - *live_backlog_since_;
-    if (took >= kBacklogLastsAfter)
-      backlog_bytes_per_s_ =
-          std::max(backlog_bytes_per_s_, live_backlog_bytes_ * 1000 / (took / 1ms));
-  }
   answered(span, need);
   put_more();
 }
@@ -406,7 +393,6 @@ bool Courier::is_delivered(const SpanId& span) const {
 
 uint64_t Courier::note_dropped(const SpanId& span) {
   if (is_delivered(span)) return 0;
-  has_dropped_ = true;
   const std::optional<SpanOrigin> origin = origin_of(span);
   // Only of the history that was heard last can the stock's positions tell anything.
   if (!office_.is_remote() || (has_ever_opened_ && doubtful_bytes_ == 0) || !origin ||

@@ -121,10 +121,6 @@ class Courier {
   std::optional<Duration> backlog_since_;  // sealed spans have been under way without a pause
   uint64_t backlog_bytes_ = 0;             // that have been put since
   uint64_t backlog_bytes_per_s_ = 0;
-  // A cache that has overflowed may have only live spans left to show the WAN's rate.
-  bool has_dropped_ = false;
-  std::optional<Duration> live_backlog_since_;
-  uint64_t live_backlog_bytes_ = 0;
   Duration sealed_wait_until_ = Duration::min();  // for one that has failed to be asked about again
   Duration survey_at_ = Duration::min();
   Duration live_survey_at_ = Duration::min();

@@ -264,7 +264,7 @@ TEST_F(ThroughASmallCache, TheResendAfterItHasOverflowedWorksTheFirstTime) {
   const ChainAlarm halt = world_.chain().report.alarms.at(0);
   EXPECT_THAT(halt.alarm.action, testing::HasSubstr("--mbit 0."));
   gateway_.wan().is_cut = true;
-  ASSERT_TRUE(world_.plant().sender().resend(halt.resend_code, kWithoutATail.link_mbit).ok());
+  ASSERT_TRUE(world_.plant().sender().resend(halt.resend_code).ok());
   ASSERT_TRUE(world_.eventually([&] { return world_.plant().sender().stats().resending.empty(); }));
   gateway_.crash();
   gateway_.start();
@@ -332,24 +332,22 @@ class AfterAGatewaysDiskOverflowed : public ThroughAGatewayWithoutATail {
     gateway_.wan().bytes_per_s = 60e3;
     gateway_.wan().is_cut = false;
     ASSERT_TRUE(world_.reaches(ChainState::halted));
-    // The gap is larger than the disk, so no gateway could take it at the diode's rate.
-    const auto advice = [&] { return world_.chain().report.alarms.at(0); };
-    ASSERT_TRUE(world_.eventually(
-        [&] { return advice().alarm.action.find("--mbit 0.3`") != std::string::npos; }, 10s));
-    ASSERT_GT(waiting_bytes(), 500'000);
-    code_ = advice().resend_code;
   }
-
-  std::string code_;
 };
 
-TEST_F(AfterAGatewaysDiskOverflowed, TheCodeAloneWorksTheFirstTime) {
-  ASSERT_TRUE(world_.plant().sender().resend(code_).ok());
-  EXPECT_TRUE(comes_to_show(world_.plant().store().position(), 90s));
+TEST_F(AfterAGatewaysDiskOverflowed, KnownBugAResendAtFullRateOverflowsItAgain) {
+  world_.resend_what_alarms_ask_for();
+  const bool works_the_first_time = comes_to_show(world_.plant().store().position(), 90s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(works_the_first_time), "works_the_first_time");
 }
 
 TEST_F(AfterAGatewaysDiskOverflowed, AResendAtTheAdvisedRateWorksTheFirstTime) {
-  ASSERT_TRUE(world_.plant().sender().resend(code_, 0.3).ok());
+  // The gap is larger than the disk, so no gateway could take it at the diode's rate.
+  const auto advice = [&] { return world_.chain().report.alarms.at(0); };
+  ASSERT_TRUE(world_.eventually(
+      [&] { return advice().alarm.action.find("--mbit 0.3`") != std::string::npos; }, 10s));
+  ASSERT_GT(waiting_bytes(), 500'000);
+  ASSERT_TRUE(world_.plant().sender().resend(advice().resend_code, 0.3).ok());
   EXPECT_TRUE(comes_to_show(world_.plant().store().position(), 90s));
 }
 

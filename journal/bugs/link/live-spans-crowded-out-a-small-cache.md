@@ -15,6 +15,6 @@ Since [a gateway keeps them until they are sealed](a-cache-forgot-the-unsealed-e
 **Cost.** A cache with no room even for the window may not keep a history's unsealed end for a restored office.
 A disk that overflows now loses live spans that used to wait in its reserve and in memory. In the second case the gap grew from about 900 positions to 1,600.
 
-A resend at the diode's full rate still overflowed a disk that is smaller than the gap, until [the code carried the rate](a-resend-at-full-rate-overflowed-a-gateway.md).
+**Still open.** A resend at the diode's full rate overflows a disk that is smaller than the gap, since nothing can slow the plant but the operator: `AfterAGatewaysDiskOverflowed.KnownBugAResendAtFullRateOverflowsItAgain`.
 
 **Tests.** `ThroughATinyCache.DeliveredLiveSpansMakeWay` and `ThroughAGatewayWithoutATail.LiveSpansThatTheOfficeLacksMakeWayWithAnAlarm`.

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 #include <charconv>
-#include <cmath>
-#include <cstring>
 
 #include "base/hash.h"
 
@@ -13,8 +11,6 @@ namespace {
 // The digits are E, CCC, S...S and KKKK: the range begins at S units of 10^E and is C units long,
 // and K checks them. Zeros pad S to fill the last group of four.
 constexpr size_t kGroupDigits = 4;
-// A shorter group RRX may come before K: a rate of R × 10^X tenths of a Mbit/s.
-constexpr size_t kRateDigits = 3;
 constexpr uint64_t kUnitsMax = 999;
 constexpr uint64_t kExponentMax = 9;
 // A prime modulus catches every wrong digit, and every swap of two.
@@ -28,31 +24,9 @@ std::string check_digits(std::string_view source, uint64_t lineage, std::string_
   return fmt::format("{:04}", sum);
 }
 
-std::string rate_group(double mbit) {
-  uint64_t tenths = std::llround(std::clamp(mbit * 10, 1.0, 1e10));
-  uint64_t exponent = 0;
-  for (; tenths > 99; tenths /= 10) ++exponent;
-  return fmt::format("{:02}{}", tenths, exponent);
-}
-
-std::string digits_of(std::string_view code) {
-  std::string digits(code);
-  std::erase_if(digits, [](char c) { return c == ' ' || c == '-'; });
-  return digits;
-}
-
-size_t rate_digits_in(std::string_view digits) {
-  return digits.size() % kGroupDigits == kRateDigits ? kRateDigits : 0;
-}
-
 }  // namespace
 
-bool reads_rates_in_codes(const std::string& release) {
-  return strverscmp(release.c_str(), "0.4.1") >= 0;
-}
-
-std::string resend_code(std::string_view source, uint64_t lineage, Range missing,
-                        std::optional<double> mbit) {
+std::string resend_code(std::string_view source, uint64_t lineage, Range missing) {
   const auto units = [&](uint64_t unit) {
     return (missing.last.value - 1) / unit + 1 - missing.after.value / unit;
   };
@@ -61,8 +35,8 @@ std::string resend_code(std::string_view source, uint64_t lineage, Range missing
   const uint64_t unit = unit_of(exponent);
   std::string start = std::to_string(missing.after.value / unit);
   start.insert(0, (kGroupDigits - start.size() % kGroupDigits) % kGroupDigits, '0');
-  const std::string digits = fmt::format("{}{:03}{}{}", exponent, std::min(units(unit), kUnitsMax),
-                                         start, mbit ? rate_group(*mbit) : "");
+  const std::string digits =
+      fmt::format("{}{:03}{}", exponent, std::min(units(unit), kUnitsMax), start);
 
   std::string code;
   for (size_t i = 0; i < digits.size(); i += kGroupDigits) {
@@ -72,12 +46,11 @@ std::string resend_code(std::string_view source, uint64_t lineage, Range missing
 }
 
 Result<Range> parse_resend_code(std::string_view source, uint64_t lineage, std::string_view code) {
-  const std::string digits = digits_of(code);
-  const size_t rate_digits = rate_digits_in(digits);
-  if (digits.size() < 3 * kGroupDigits || digits.size() % kGroupDigits != rate_digits ||
+  std::string digits(code);
+  std::erase_if(digits, [](char c) { return c == ' ' || c == '-'; });
+  if (digits.size() < 3 * kGroupDigits || digits.size() % kGroupDigits != 0 ||
       digits.find_first_not_of("0123456789") != std::string::npos) {
-    return invalid(
-        "a resend code is three or more groups of four digits, and at most one of three");
+    return invalid("a resend code is three or more groups of four digits");
   }
   const std::string_view body = std::string_view(digits).substr(0, digits.size() - kGroupDigits);
   const auto number = [&](size_t from, size_t to, uint64_t& value) {
@@ -87,20 +60,10 @@ Result<Range> parse_resend_code(std::string_view source, uint64_t lineage, std::
   uint64_t units = 0;
   uint64_t start = 0;
   if (!digits.ends_with(check_digits(source, lineage, body)) || !number(1, kGroupDigits, units) ||
-      !number(kGroupDigits, body.size() - rate_digits, start) ||
-      start > UINT64_MAX / unit - units) {
+      !number(kGroupDigits, body.size(), start) || start > UINT64_MAX / unit - units) {
     return invalid("the code is mistyped, or is not meant for this history of {}", source);
   }
   return Range{{start * unit}, {(start + units) * unit}};
-}
-
-std::optional<double> mbit_in(std::string_view code) {
-  const std::string digits = digits_of(code);
-  if (rate_digits_in(digits) == 0) return std::nullopt;
-  const uint64_t group =
-      std::stoul(digits.substr(digits.size() - kGroupDigits - kRateDigits, kRateDigits));
-  const uint64_t tenths = group / 10 * unit_of(group % 10);
-  return static_cast<double>(tenths) / 10;
 }
 
 }  // namespace weir

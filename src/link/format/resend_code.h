@@ -3,7 +3,6 @@
 // so a code works only at the plant that it is meant for.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <string_view>
 
@@ -13,17 +12,10 @@
 namespace weir {
 
 // Such as "7412-0883-5512-0317". The range that it names may be a little wider than `missing`.
-// `lineage` is that of the plant's manifests. `mbit` is a rate that the resend must stay below, of
-// which two digits are kept.
-std::string resend_code(std::string_view source, uint64_t lineage, Range missing,
-                        std::optional<double> mbit = {});
-
-// Whether a plant of that release can read a code that has a rate.
-bool reads_rates_in_codes(const std::string& release);
+// `lineage` is that of the plant's manifests.
+std::string resend_code(std::string_view source, uint64_t lineage, Range missing);
 
 // Ignores spaces and dashes. `invalid` for a mistyped code, or one meant for another chain.
 Result<Range> parse_resend_code(std::string_view source, uint64_t lineage, std::string_view code);
-// The rate in a code that `parse_resend_code` accepts, if it has one.
-std::optional<double> mbit_in(std::string_view code);
 
 }  // namespace weir

@@ -19,22 +19,9 @@ TEST(ResendCode, NamesTheRangeOrALittleMore) {
   }
 }
 
-TEST(ResendCode, KeepsTwoDigitsOfARate) {
-  const Range range{{10}, {20}};
-  EXPECT_EQ(mbit_in(resend_code("s01", 7, range)), std::nullopt);
-  for (const auto& [given, kept] : {std::pair(0.01, 0.1), {0.3, 0.3}, {8.1, 8.1}, {987.0, 980.0}}) {
-    const std::string code = resend_code("s01", 7, range, given);
-    EXPECT_EQ(parse_resend_code("s01", 7, code).value(), range);
-    EXPECT_EQ(mbit_in(code), kept);
-  }
-}
-
-TEST(ResendCode, OnlyPlantsAfter040ReadARate) {
-  for (const char* release : {"", "0.1.0", "0.4.0"}) EXPECT_FALSE(reads_rates_in_codes(release));
-  for (const char* release : {"0.4.1", "0.10.0"}) EXPECT_TRUE(reads_rates_in_codes(release));
-}
-
-void expect_every_wrong_digit_and_every_swap_is_caught(const std::string& code) {
+TEST(ResendCode, EveryWrongDigitAndEverySwapIsCaught) {
+  const std::string code = resend_code("s01", 7, {{123'456'789}, {125'000'000}});
+  EXPECT_EQ(code.size(), 19);
   for (size_t i = 0; i < code.size(); ++i) {
     for (char digit = '0'; digit <= '9'; ++digit) {
       std::string typed = code;
@@ -48,14 +35,6 @@ void expect_every_wrong_digit_and_every_swap_is_caught(const std::string& code) 
       EXPECT_EQ(parse_resend_code("s01", 7, typed).ok(), typed == code) << typed;
     }
   }
-}
-
-TEST(ResendCode, EveryWrongDigitAndEverySwapIsCaught) {
-  const Range range{{123'456'789}, {125'000'000}};
-  const std::string code = resend_code("s01", 7, range);
-  EXPECT_EQ(code.size(), 19);
-  expect_every_wrong_digit_and_every_swap_is_caught(code);
-  expect_every_wrong_digit_and_every_swap_is_caught(resend_code("s01", 7, range, 8.1));
 }
 
 TEST(ResendCode, WorksOnlyForItsOwnChain) {

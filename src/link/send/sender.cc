@@ -4,7 +4,6 @@
 #include "base/tagged.h"
 #include "base/version.h"
 #include "base/wall.h"
-#include "link/format/resend_code.h"
 #include "link/send/describe.h"
 #include "link/send/loader.h"
 
@@ -340,8 +339,6 @@ Result<Range> Sender::resend(std::string_view code, std::optional<double> mbit) 
     return invalid("{} Mbit/s leaves no room beside the live data; give at least {:.1f}", *mbit,
                    mbit_min + 0.05);
   }
-  if (const std::optional<double> advised = mbit_in(code); advised && !mbit)
-    mbit = std::max(*advised, mbit_min);
   WEIR_TRY(state_->loader->schedule().resend(range));
   state_->resend_limit.begin(
       {range, mbit ? std::optional(*mbit * 1e6 / 8) : std::nullopt, state_->host.log_time()},

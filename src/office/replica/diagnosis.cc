@@ -69,31 +69,22 @@ ChainAlarm resend_alarm(std::string code, std::string_view why, const Diagnosis:
   const Manifest& manifest = *facts.hearing.newest();
   const std::optional<double> mbit = advised_mbit(facts.hearing, facts.supply.wan_bytes_per_s);
   ChainAlarm result;
-  const std::string plain_code = resend_code(store.source(), manifest.lineage, range_of(gap));
-  // The resend would overflow that gateway again, and only the code is sure to reach the plant.
-  const bool is_paced =
-      facts.supply.has_overflowed && reads_rates_in_codes(manifest.health.version);
-  if (!facts.supply.awaits_wan_rate) {
-    result.resend_code = resend_code(store.source(), manifest.lineage, range_of(gap),
-                                     is_paced ? mbit : std::nullopt);
-  }
+  result.resend_code = resend_code(store.source(), manifest.lineage, range_of(gap));
   if (manifest.health.retention > 0s) {
     const int64_t written_ns =
         gap.after.wall_ns != 0 ? gap.after.wall_ns : gap.last.wall_ns - gap.last.log_time.count();
     result.resend_until_ns = written_ns + manifest.health.retention.count();
   }
-  const std::string resend =
-      facts.supply.awaits_wan_rate
-          ? "Wait for the resend code, which comes once the gateway has measured its WAN. Or at "
-            "the plant, run"
-          : fmt::format("At the plant, run `weir resend {}{}`, or", result.resend_code,
-                        mbit ? fmt::format(" --mbit {}", *mbit) : "");
   result.alarm = {
       std::move(code), fmt::format("{}, {}", describe(store, gap), why),
-      fmt::format("{} `weir export {} FOLDER` and bring the disk. {}", resend, plain_code,
-                  result.resend_until_ns ? fmt::format("It has the data until {}.",
-                                                       format_second(*result.resend_until_ns))
-                                         : "It keeps the data for as long as its disk allows.")};
+      fmt::format(
+          "At the plant, run `weir resend {0}{2}`, or `weir export {0} FOLDER` and bring the "
+          "disk. {1}",
+          result.resend_code,
+          result.resend_until_ns
+              ? fmt::format("It has the data until {}.", format_second(*result.resend_until_ns))
+              : "It keeps the data for as long as its disk allows.",
+          mbit ? fmt::format(" --mbit {}", *mbit) : "")};
   return result;
 }
 

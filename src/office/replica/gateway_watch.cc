@@ -10,8 +10,6 @@ constexpr size_t kHeardMax = 32;
 constexpr Duration kForgetAfter = 1h;
 // Less is only a new seal on its way.
 constexpr Duration kLastingWait = 2s;
-// Time for a person to order the resend.
-constexpr Duration kOverflowRememberedFor = 7 * 24h;
 
 }  // namespace
 
@@ -30,10 +28,6 @@ void GatewayWatch::hear(const NodeName& door, GatewayNote note, Duration now) {
   }
   if (before.waiting_bytes == 0) heard.waiting_since = now;
   const bool takes_files = note.progress.diode_silent_for.value_or(kForgetAfter) < kGatewayQuiet;
-  if (std::ranges::count(note.progress.alarms, "cache_full", &Alarm::code) > 0)
-    heard.overflowed_at = now;
-  // A gateway that restarts forgets it.
-  if (note.progress.wan_bytes_per_s == 0) note.progress.wan_bytes_per_s = before.wan_bytes_per_s;
   heard.note = std::move(note);
   heard.at = now;
   const auto oldest =
@@ -51,15 +45,8 @@ Supply GatewayWatch::supply(Duration now) const {
   bool is_fed = false;
   bool is_solved_inside = false;
   for (const auto& [name, heard] : heard_) {
-    const auto& [source, progress, fed, office_is_slower] = heard.note;
-    // A short break of the WAN must not bring a resend code without its rate.
-    if (now - heard.at >= kGatewaySilent) continue;
-    supply.wan_bytes_per_s = std::max(supply.wan_bytes_per_s, progress.wan_bytes_per_s);
-    if (heard.overflowed_at && now - *heard.overflowed_at < kOverflowRememberedFor) {
-      supply.has_overflowed = true;
-      supply.awaits_wan_rate |= progress.waiting_bytes > 0 && progress.wan_bytes_per_s == 0;
-    }
     if (now - heard.at >= kGatewayQuiet) continue;
+    const auto& [source, progress, fed, office_is_slower] = heard.note;
     lower(supply.filling_after, progress.filling_after);
     lower(supply.missing_bytes, progress.missing_bytes);
     if (supply.missing_bytes == progress.missing_bytes)
@@ -67,6 +54,7 @@ Supply GatewayWatch::supply(Duration now) const {
     supply.waiting_bytes = std::max(supply.waiting_bytes, progress.waiting_bytes);
     supply.wan_is_slower |= !progress.gateway.empty() && progress.waiting_bytes > 0 &&
                             now - heard.waiting_since >= kLastingWait && !office_is_slower;
+    supply.wan_bytes_per_s = std::max(supply.wan_bytes_per_s, progress.wan_bytes_per_s);
     supply.feeds_others |= !fed.empty();
     is_fed |= std::ranges::count(fed, self_) > 0;
     (progress.gateway.empty() ? is_solved_inside : supply.crosses_a_wan) = true;

@@ -18,9 +18,6 @@ struct Supply {
   bool feeds_others = false;     // a backlog is going to other replicas, and not to this one
   bool crosses_a_wan = false;    // all of those gateways are outside the office
   uint64_t wan_bytes_per_s = 0;  // the fastest of those that are known
-  bool has_overflowed = false;   // a gateway, within a week
-  // Its backlog has yet to show how slow a resend must be.
-  bool awaits_wan_rate = false;
 };
 
 class GatewayWatch {
@@ -41,7 +38,6 @@ class GatewayWatch {
     GatewayNote note;
     Duration at{};
     Duration waiting_since{};
-    std::optional<Duration> overflowed_at;
   };
 
   NodeName self_;
