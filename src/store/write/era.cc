@@ -40,7 +40,7 @@ Era::Era(std::shared_ptr<Catalog> catalog, uint64_t lineage, Position origin, Fo
       given_lineage_(lineage),
       lineage_(lineage),
       origin_(origin),
-      forerunner_(forerunner),
+      forerunner_(std::move(forerunner)),
       floor_{.boundary = {.position = origin}},
       sealed_(floor_),
       applied_(floor_),
