@@ -18,7 +18,8 @@ class DrainingALandingNode : public testing::Test {
   }
   bool shows_drained() {
     const std::vector<NodeView> nodes = world_.office("o1").overview().nodes;
-    return std::ranges::find(nodes, "o4", &NodeView::name)->state == "drained";
+    const auto node = std::ranges::find(nodes, "o4", &NodeView::name);
+    return node != nodes.end() && node->state == "drained";
   }
 
   // No replica has room behind a gap.
@@ -35,6 +36,8 @@ TEST_F(DrainingALandingNode, ItIsNotDrainedWhileSpansWaitInItsCache) {
   EXPECT_FALSE(world_.scheduler.run_until([&] { return shows_drained(); }, 8s));
   EXPECT_THAT(world_.any().overview().alarms,
               testing::Contains(testing::Field(&Alarm::code, "drain_waits")));
+  world_.restart("o4");
+  EXPECT_FALSE(world_.scheduler.run_until([&] { return shows_drained(); }, 5s));
 
   world_.resend_what_alarms_ask_for();
   EXPECT_TRUE(world_.catches_up());

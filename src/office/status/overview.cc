@@ -322,9 +322,12 @@ Alarm stuck_alarm(const NodeName& name, const NodeReport& report) {
                "other nodes by themselves after office.replace_after."};
 }
 
-// A node says what it still holds only once it knows that it is retired.
+// A node says what it still holds only once it knows that it is retired, and has looked at its
+// disk.
 bool has_handed_over(const NodeReport& report, const Directory& directory) {
-  return report.directory_version >= directory.version && report.old_copies.empty() &&
+  constexpr uint64_t kReportsAtStart = 3s / Roster::kReportEvery;
+  return report.sequence > kReportsAtStart && report.directory_version >= directory.version &&
+         report.old_copies.empty() &&
          std::ranges::count(report.alarms, kDrainWaits, &Alarm::code) == 0;
 }
 
