@@ -3,6 +3,7 @@
 
 #include "link/format/resend_code.h"
 #include "link/send/export.h"
+#include "office/lineage/test_pool.h"
 #include "office/test_world.h"
 #include "store/test_node.h"
 
@@ -87,6 +88,30 @@ TEST(Import, AnExportFromBeyondWhereARulingEndedItsHistoryCanBeAdmitted) {
     const bool is_rewritten = write.time_ns < 4;  // by the new plant's first tick
     ASSERT_TRUE(is_rewritten || shown.at(sample).bits == write.bits) << write;
   }
+}
+
+TEST(Import, KnownBugAnExportThatWasDiscardedIsTakenAgainButNotKept) {
+  World world({.budget = kWithoutATail});
+  const SharedBytes gap = halt_and_export(world);
+  world.plant().stop();
+  world.start_plant("s01");
+  ASSERT_TRUE(world.eventually([&] { return rule(world, "new-lineage", "old-gap").ok(); }, 90s));
+  world.run_for(3s);
+  // As `weir import` does: the file, and then its head alone.
+  const auto is_taken = [&] {
+    const Status whole = import_file(world, gap);
+    world.run_for(1s);
+    const SharedBytes head = share(gap->substr(0, read_head_unverified(*gap).head_bytes));
+    return whole.ok() && import_file(world, head).ok();
+  };
+  const auto is_kept = [&] { return has_alarm(world, "spans_left_out"); };
+  ASSERT_TRUE(is_taken());
+  ASSERT_TRUE(world.eventually(is_kept));
+  ASSERT_TRUE(world.eventually([&] { return rule(world, "discard", "deletion").ok(); }));
+  world.run_for(15s);
+  ASSERT_FALSE(is_kept());
+  const bool is_refused_or_kept = !is_taken() || world.eventually(is_kept);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused_or_kept), "is_refused_or_kept");
 }
 
 TEST(NoRoom, OneReplicaWithRoomIsEnoughForAnImport) {
