@@ -20,8 +20,8 @@ constexpr Duration kOwnerSilenceMax = 1s;
 
 // A delay on the way varies by less.
 constexpr Duration kLeapMin = 2s;
-// After its path's last frame, as for a silence. No frame is due at just that time.
-constexpr uint64_t kOtherBaseLastsNs = 1'002'000'000;
+// Further ones are merged into the last.
+constexpr size_t kLeapsMax = 64;
 // A time base of 1,000 is the coarsest in use.
 constexpr uint64_t kTimeRoundingMaxNs = 1'000'000;
 
@@ -110,8 +110,11 @@ bool PmuRegister::Path::take_back_leap(uint64_t time_ns, Duration now) {
       abs(lead_over(before_leap->first, before_leap->second)) > kLeapMin) {
     return false;
   }
-  used_from_ns = used_to_ns < time_ns ? leapt_to_ns : std::min(used_from_ns, leapt_to_ns);
-  used_to_ns = std::max(used_to_ns, *newest_ns);
+  std::erase_if(used_by_leaps, [&](const auto& used) { return used.second < time_ns; });
+  if (used_by_leaps.size() < kLeapsMax) used_by_leaps.emplace_back(leapt_to_ns, *newest_ns);
+  auto& [from_ns, to_ns] = used_by_leaps.back();
+  from_ns = std::min(from_ns, leapt_to_ns);
+  to_ns = std::max(to_ns, *newest_ns);
   newest_ns = std::exchange(before_leap, std::nullopt)->first;
   newest_came_at = now;
   has_just_leapt = false;
@@ -291,15 +294,11 @@ void PmuRegister::write(const PmuBlock& block, uint64_t stream, Duration now, st
   std::string fields = block.fields(frame.measurements);
   const std::scoped_lock lock(mutex_);
   Pmu& pmu = pmus_[block.key()];
-  // By the frames' own times, so that two collectors change over at the same frame.
-  const bool has_two_time_bases = std::ranges::any_of(pmu.paths, [&](const auto& entry) {
-    const auto& [number, other] = entry;
-    return number != stream && other.time_base != block.time_base() &&
-           other.newest_ns.value_or(0) + kOtherBaseLastsNs >= frame.time_ns;
-  });
+  if (pmu.time_base == 0) pmu.time_base = block.time_base();
+  pmu.has_two_time_bases |= pmu.time_base != block.time_base();
   // Another collector may hear the other path first, and must give the frame the same time.
   if (const uint64_t due_ns = nearest_due_ns(frame.time_ns, block.period_ns());
-      has_two_time_bases &&
+      pmu.has_two_time_bases &&
       std::max(due_ns, frame.time_ns) - std::min(due_ns, frame.time_ns) <= frame.rounding_ns) {
     set_time(fields, frame.time_ns = due_ns);
   }
@@ -310,10 +309,11 @@ void PmuRegister::write(const PmuBlock& block, uint64_t stream, Duration now, st
   }
   frame.is_newest = frame.time_ns > own.newest_ns;
   if (frame.is_newest) own.newest_ns = frame.time_ns;
-  frame.is_newest &= frame.time_ns + frame.rounding_ns < own.used_from_ns ||
-                     frame.time_ns > own.used_to_ns + frame.rounding_ns;
+  frame.is_newest &= std::ranges::all_of(own.used_by_leaps, [&](const auto& used) {
+    return frame.time_ns + frame.rounding_ns < used.first ||
+           frame.time_ns > used.second + frame.rounding_ns;
+  });
   own.period_ns = block.period_ns();
-  own.time_base = block.time_base();
   own.note_change(frame);
   pmu.choose_owner(frame,
                    now - pmu.owner_heard_at - Duration(block.period_ns()) > kOwnerSilenceMax);

@@ -77,10 +77,8 @@ class PmuRegister {
     bool has_just_leapt = false;
     uint64_t leapt_to_ns = 0;
     // The leaps that were taken back have used these times, which are not new when they come.
-    uint64_t used_from_ns = UINT64_MAX;
-    uint64_t used_to_ns = 0;
+    std::vector<std::pair<uint64_t, uint64_t>> used_by_leaps;  // each from and to
     uint64_t period_ns = 0;
-    uint32_t time_base = 0;
     uint64_t forgotten_ns = 0;                          // of its last frame that has left `written`
     std::deque<std::pair<Frame, std::string>> waiting;  // with their fields
     std::deque<Frame> dropped;  // the owner's frames of their times may be yet to come
@@ -97,6 +95,8 @@ class PmuRegister {
     std::map<uint64_t, Path> paths;  // by stream
     std::deque<Frame> written;
     UsedTimes times;
+    uint32_t time_base = 0;  // of its first frame
+    bool has_two_time_bases = false;
     bool has_unequal_times = false;  // its paths have given one frame two times
     LastChange last_change;          // on any proven path that showed life
 
