@@ -145,6 +145,8 @@ def headed(heading, month):
         ("Time (Z)", 1, "Europe/Stockholm"),
         ("Tid (normaltid)", 7, "Europe/Stockholm"),
         ("Tid (CET normaltid)", 7, "Europe/Stockholm"),
+        ("Tid (normaltid ej sommartid)", 7, "Europe/Stockholm"),
+        ("Time (standard time - no daylight saving)", 7, "Europe/Stockholm"),
         ("Time (local standard time)", 7, "America/New_York"),
     ],
 )

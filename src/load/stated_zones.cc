@@ -117,9 +117,13 @@ std::vector<Name> names_in_heading(const std::string& text) {
 std::vector<Name> standard_time_in(const std::string& text) {
   static const std::regex kStandard("(standard|winter|vinter|normal)[ _-]?(time|tid|zeit)(?![a-z])",
                                     std::regex::icase);
-  static const std::regex kSummer("s[ou]mm[ae]r|daylight", std::regex::icase);
+  // As in `sommartid/vintertid`, and not as in `no daylight saving`.
+  static const std::regex kOrSummer(
+      "(s[ou]mm[ae]r|daylight)[a-z -]*/ ?(standard|winter|vinter|normal)|/ "
+      "?(s[ou]mm[ae]r|daylight)",
+      std::regex::icase);
   std::smatch found;
-  if (text.size() > kTextBytesMax || std::regex_search(text, kSummer) ||
+  if (text.size() > kTextBytesMax || std::regex_search(text, kOrSummer) ||
       !std::regex_search(text, found, kStandard)) {
     return {};
   }

@@ -6,7 +6,7 @@
 
 **Fix.** `Z` in brackets is UTC. Standard or winter time, in English, Swedish or German, stops the load at a row that `--zone` would place in summer time. Titles are left alone, since Windows calls zones with summer time "Standard Time".
 
-**What failed.** An independent test of the fix found that it stopped `Tid (sommartid/vintertid)`, and still loaded `Tid (CET normaltid)` an hour off. Standard time now counts beside a zone's name, and not where summer time is named too.
+**What failed.** An independent test of the fix found that it stopped `Tid (sommartid/vintertid)`, and still loaded `Tid (CET normaltid)` an hour off. Standard time now counts beside a zone's name, and not where a slash gives summer time as the other choice. Leaving it out wherever summer time was named let `normaltid ej sommartid` load an hour off.
 
 **Cost.** A heading with a name from Windows, such as `W. Europe Standard Time`, stops a summer's load, with a message that says how to go on.
 
