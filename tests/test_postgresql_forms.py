@@ -617,8 +617,14 @@ def test_a_parameter_is_not_rounded_away_by_a_cast_to_numeric(session, form):
 
 
 def test_but_a_floats_residue_can_be_rounded(agree, session):
-    agree(["SELECT round(cos(radians(90))::numeric, 4), trunc(2 * cos(radians(90))::numeric)"])
+    agree(["SELECT round(cos(radians(90))::numeric, 4), trunc(cos(radians(90))::numeric)"])
     assert session.execute("SELECT round(%s::numeric, 2)", [5.5e-17]).fetchall() == [(0,)]
+    for needs_its_digits in (
+        "round(%s::numeric * 1000000000000000000, 2)",
+        "round(%s::numeric, 22)",
+    ):
+        with pytest.raises(psycopg.Error, match="cast it to float"):
+            session.execute(f"SELECT {needs_its_digits}", [Decimal("1.602e-19")])
 
 
 def test_fewer_digits_of_floats_are_refused(shared_cluster):
@@ -723,7 +729,8 @@ def test_it_is_still_the_column_of_a_side_that_has_that_type(agree, session):
     agree([f"SELECT x, count(*) FROM {floats} JOIN {using} GROUP BY s.x ORDER BY 1"])
     agree([f"SELECT s.x, count(*) FROM {floats} LEFT JOIN {using} GROUP BY x ORDER BY 1"])
     asof = "SELECT x FROM (SELECT 1.5::float8 x) c ASOF RIGHT JOIN (SELECT 1 x) s USING (x)"
-    assert session.execute(asof).fetchall() == [(1,)]
+    for more in ("", " CROSS JOIN (SELECT 2 y) o"):
+        assert session.execute(asof + more).fetchall() == [(1,)]
 
 
 def test_counts_that_are_integers_in_postgresql_divide_as_such(agree):

@@ -141,12 +141,16 @@ TableFunction series_of_short_bounds(TableFunction series) {
 
 // DuckDB takes a column of USING from one side. PostgreSQL gives it the type of both, and so does
 // DuckDB if no side is the primary one, as in a full join.
-void widen_merged_columns(BindContext& tables) {
+void widen_merged_columns(const JoinRef& join, BindContext& tables) {
+  // The sides of an ASOF join differ, so its column must stay that of one, also in later joins.
+  if (join.ref_type == JoinRefType::ASOF) return;
+  const case_insensitive_set_t named(join.using_columns.begin(), join.using_columns.end());
   std::set<UsingColumnSet*> from_an_integer;
   std::set<UsingColumnSet*> with_a_fraction;
   for (const unique_ptr<Binding>& table : tables.GetBindingsList()) {
     for (size_t at = 0; at < table->names.size() && table->alias.IsSet(); ++at) {
       if (!table->types[at].IsNumeric()) continue;
+      if (join.ref_type != JoinRefType::NATURAL && !named.contains(table->names[at])) continue;
       auto merged = tables.GetUsingBinding(table->names[at], table->alias);
       if (!merged) continue;
       if (!is_integer_type(table->types[at])) {
@@ -202,9 +206,6 @@ duckdb::unique_ptr<duckdb::BoundTableRef> duckdb::Binder::Bind(JoinRef& ref) {
   static const auto kBind = weir::library_version<unique_ptr<BoundTableRef>(Binder*, JoinRef&)>(
       "_ZN6duckdb6Binder4BindERNS_7JoinRefE");
   unique_ptr<BoundTableRef> bound = kBind(this, ref);
-  // The sides of an ASOF join differ, so the column must stay that of one.
-  if (weir::speaks_postgresql(context) && ref.ref_type != JoinRefType::ASOF) {
-    weir::widen_merged_columns(bind_context);
-  }
+  if (weir::speaks_postgresql(context)) weir::widen_merged_columns(ref, bind_context);
   return bound;
 }

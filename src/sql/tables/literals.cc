@@ -69,8 +69,11 @@ Status check_cast(ClientContext& context, const BoundCastExpression& cast) {
   return check_rounding(cast, given->ToString());
 }
 
-bool rounds(const Expression& expression) {
-  if (expression.GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) return false;
+bool drops_decimals(const Expression& expression) {
+  const LogicalType& type = expression.return_type;
+  if (expression.GetExpressionClass() != ExpressionClass::BOUND_FUNCTION ||
+      type.id() != Id::DECIMAL || DecimalType::GetScale(type) >= kNumericScale)
+    return false;
   const std::string& name = expression.Cast<BoundFunctionExpression>().function.name;
   return name == "round" || name == "trunc";
 }
@@ -79,7 +82,7 @@ bool rounds(const Expression& expression) {
 Status check_casts(ClientContext& context, const Expression& expression, bool is_rounded = false) {
   Status clear;
   visit_operands(expression, [&](const Expression& child) {
-    clear.Update(check_casts(context, child, is_rounded || rounds(expression)));
+    clear.Update(check_casts(context, child, drops_decimals(expression)));
   });
   WEIR_TRY(clear);
   if (operand_of_cast(expression) == nullptr) return ok();
