@@ -19,8 +19,7 @@ Status outcome_of(const OldExport::Reply& reply, const std::string& source) {
   if (!reply.leaves_some_out) return ok();
   return unavailable(
       "this was exported by a history of {} that a ruling has ended or dismissed, and not all of "
-      "it "
-      "is kept for `weir source admit`. Look for the alarm pool_full, and import all its files "
+      "it is kept for `weir source admit`. Look for the alarm pool_full, and import all its files "
       "again. Keep the export",
       source);
 }
