@@ -8,7 +8,9 @@ That node was drained, showed `drained`, and was erased as the manual says. Abou
 **Fix.** A node that has given up its chains raises `drain_waits`, and shows as `draining`, while it has rows in its cache that the replicas lack, deferred uploads, or files of a newer release.
 A span that only passes through does not count, so the state is steady while a diode still delivers there. Unsolved packets do not count either: they go to the node that solves the chain next.
 
-**What failed on the way.** With only that, the script still lost data in one run of two. Other nodes showed `drained` for a moment, from a report that the node had made before it learnt of its retirement. So its report must now be of the current directory. An independent test then saw `drained` for a moment after each restart, so its reports of the first 3 s do not count either. A disk that takes longer to list could still show that.
+**What failed on the way.** With only that, the script still lost data in one run of two. Other nodes showed `drained` for a moment, from a report that the node had made before it learnt of its retirement. So its report must now be of the current directory. An independent test then saw `drained` for a moment after each restart, so its reports of the first 3 s do not count either.
+
+**Left open.** A disk that takes longer to list still shows that, as another independent test saw: `DrainingALandingNode.KnownBugItIsForAWhileIfItRestartsOnASlowDisk`. The node should raise `drain_waits` until its listing has succeeded. That has not been tried.
 
 **Cost.** Such a node stays until the gap is filled, or the replicas have room.
 

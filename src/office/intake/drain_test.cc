@@ -1,4 +1,6 @@
 // A node that takes a diode's files may have the only copy of some, though it holds no replica.
+#include <gtest/gtest-spi.h>
+
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -42,6 +44,19 @@ TEST_F(DrainingALandingNode, ItIsNotDrainedWhileSpansWaitInItsCache) {
   world_.resend_what_alarms_ask_for();
   EXPECT_TRUE(world_.catches_up());
   EXPECT_TRUE(world_.eventually([&] { return shows_drained(); }));
+}
+
+TEST_F(DrainingALandingNode, KnownBugItIsForAWhileIfItRestartsOnASlowDisk) {
+  blind_for(2 * kWithoutATail.outage);
+  ASSERT_TRUE(world_.reaches(ChainState::halted));
+  world_.any().run({"drain-node", {{"node", "o4"}}}, [](const auto&) {});
+  ASSERT_FALSE(world_.scheduler.run_until([&] { return shows_drained(); }, 8s));
+  world_.link().loss = 1;
+  world_.crash("o4");
+  world_.machine("o4").block("cache-room", 8s);
+  world_.start("o4");
+  const bool is_drained = world_.scheduler.run_until([&] { return shows_drained(); }, 8s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_drained), "is_drained");
 }
 
 TEST_F(DrainingALandingNode, FilesThatOnlyPassThroughDoNotHoldItUp) {
