@@ -31,6 +31,7 @@ void Engine::start() {
         for (const std::string& source : sources) {
           if (check_name(source).ok()) chain(source);
         }
+        has_listed_ = true;
         look_at_disk();
       });
   tick();

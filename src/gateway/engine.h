@@ -24,6 +24,8 @@ class Engine {
   // Opens it if need be.
   Chain& chain(const std::string& source);
   const Chains& chains() const { return chains_; }
+  // Until then, its folder may have spans of chains that are not open.
+  bool has_listed_its_folder() const { return has_listed_; }
   const EngineOptions& options() const { return options_; }
   const DiskSpace& disk() const { return disk_; }
   std::vector<Alarm> alarms() const;
@@ -47,6 +49,7 @@ class Engine {
   EngineOptions options_;
   std::vector<Destination> offices_;
   Chains chains_;
+  bool has_listed_ = false;
   DiskSpace disk_;
   uint64_t unsolved_bytes_ = 0;           // of files that have been accepted
   Loss dropped_;                          // packets

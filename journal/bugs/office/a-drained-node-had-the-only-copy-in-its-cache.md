@@ -10,7 +10,7 @@ A span that only passes through does not count, so the state is steady while a d
 
 **What failed on the way.** With only that, the script still lost data in one run of two. Other nodes showed `drained` for a moment, from a report that the node had made before it learnt of its retirement. So its report must now be of the current directory. An independent test then saw `drained` for a moment after each restart, so its reports of the first 3 s do not count either.
 
-**Left open.** A disk that takes longer to list still shows that, as another independent test saw: `DrainingALandingNode.KnownBugItIsForAWhileIfItRestartsOnASlowDisk`. The node should raise `drain_waits` until its listing has succeeded. That has not been tried.
+Another independent test saw it on a disk that took 5 s to list. So the node also raises `drain_waits` until it has listed its cache: `DrainingALandingNode.NorIfItRestartsOnASlowDisk`. A listing that fails still counts as empty.
 
 **Cost.** Such a node stays until the gap is filled, or the replicas have room.
 

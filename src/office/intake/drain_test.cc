@@ -1,6 +1,4 @@
 // A node that takes a diode's files may have the only copy of some, though it holds no replica.
-#include <gtest/gtest-spi.h>
-
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -46,7 +44,7 @@ TEST_F(DrainingALandingNode, ItIsNotDrainedWhileSpansWaitInItsCache) {
   EXPECT_TRUE(world_.eventually([&] { return shows_drained(); }));
 }
 
-TEST_F(DrainingALandingNode, KnownBugItIsForAWhileIfItRestartsOnASlowDisk) {
+TEST_F(DrainingALandingNode, NorIfItRestartsOnASlowDisk) {
   blind_for(2 * kWithoutATail.outage);
   ASSERT_TRUE(world_.reaches(ChainState::halted));
   world_.any().run({"drain-node", {{"node", "o4"}}}, [](const auto&) {});
@@ -56,7 +54,7 @@ TEST_F(DrainingALandingNode, KnownBugItIsForAWhileIfItRestartsOnASlowDisk) {
   world_.machine("o4").block("cache-room", 8s);
   world_.start("o4");
   const bool is_drained = world_.scheduler.run_until([&] { return shows_drained(); }, 8s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_drained), "is_drained");
+  EXPECT_FALSE(is_drained);
 }
 
 TEST_F(DrainingALandingNode, FilesThatOnlyPassThroughDoNotHoldItUp) {

@@ -178,6 +178,10 @@ std::vector<Alarm> Intake::alarms() const {
 std::optional<Alarm> Intake::drain_alarm() const {
   const NodeName& self = environment_.transport.self();
   if (directory_ == nullptr || !directory_->is_retired(self)) return std::nullopt;
+  if (!engine_.has_listed_its_folder()) {
+    return Alarm{std::string(kDrainWaits), fmt::format("{} has yet to list its cache", self),
+                 "Keep this node running, and do not erase it. If this lasts, check its disk."};
+  }
   std::set<std::string> waiting;
   for (const auto& [source, chain] : engine_.chains()) {
     if (chain.keeps_undelivered_rows()) waiting.insert(source);
