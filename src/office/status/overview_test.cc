@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -58,6 +60,28 @@ TEST(Overview, TheLagOfADeadLinkGoesOnGrowingWhenAReplicaFallsSilent) {
       }
     }
   }
+}
+
+// What one node shows 5 s after the last file has reached all three.
+double lag_of_a_dead_link_s(Duration delay_between_nodes) {
+  World world({.nodes = 3});
+  world.run_for(5s);
+  world.network.faults.delay_min = world.network.faults.delay_max = delay_between_nodes;
+  world.link().divert = [&](const SharedBytes& file) {
+    for (const NodeName& node : world.up()) world.deliver(file, node);
+  };
+  world.run_for(6s);
+  world.link().divert = [](const SharedBytes&) {};
+  world.run_for(5s);
+  const ChainReport chain = world.office("o1").overview().chains.at(0).report;
+  EXPECT_EQ(chain.lag_basis, LagBasis::clocks);
+  return to_seconds(chain.lag.value());
+}
+
+TEST(Overview, KnownBugReportsThatArriveLateUnderstateTheLag) {
+  ASSERT_NEAR(lag_of_a_dead_link_s(1ms), 5, 1);
+  const double lag_s = lag_of_a_dead_link_s(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(lag_s, 4), "lag_s");
 }
 
 }  // namespace
