@@ -1,10 +1,14 @@
 // Late files of one history that a gap parts, and that are admitted together or one lot at a time.
+#include <gtest/gtest-spi.h>
+
 #include "office/lineage/test_admission.h"
 
 namespace weir::office {
 namespace {
 
 using Files = std::vector<SharedBytes>;
+
+constexpr int64_t kTime = 1000;
 
 class AdmittedLots : public Admitting {
  protected:
@@ -29,6 +33,20 @@ class AdmittedLots : public Admitting {
     ASSERT_TRUE(world.reaches(ChainState::halted));
     ASSERT_TRUE(world.eventually([&] { return rule(world, "new-lineage", "needless-loss").ok(); }));
     ASSERT_TRUE(world.catches_up());
+  }
+
+  // The plant writes the sample at `kTime` again and again, but only in the two gaps.
+  std::vector<Files> give_up_two_gaps() {
+    std::vector<Files> lots(2);
+    for (Files& lot : lots) {
+      world.plant().sample_time_ns = kTime;
+      lot = hold_up_files_for(2s);
+      world.plant().sample_time_ns.reset();
+      std::ranges::copy(hold_up_files_for(38s), std::back_inserter(lot));
+      give_up_the_gap();
+    }
+    saved = table_of(world.plant().store().snapshot());
+    return lots;
   }
 
   void bring(const Files& lot) {
@@ -120,21 +138,11 @@ TEST_F(AdmittedLots, AnEarlierOneIsKeptThoughALaterOneIsShown) {
   expect_each_replica_to_have(saved_after(heard));
 }
 
-// The plant writes one sample again and again, but only in the two gaps. It may be rebuilt between
-// the two admissions.
+// The plant may be rebuilt between the two admissions.
 class TwoGaps : public AdmittedLots, public testing::WithParamInterface<bool> {};
 
 TEST_P(TwoGaps, TheLaterCorrectsTheEarlier) {
-  constexpr int64_t kTime = 1000;
-  std::vector<Files> lots(2);
-  for (Files& lot : lots) {
-    world.plant().sample_time_ns = kTime;
-    lot = hold_up_files_for(2s);
-    world.plant().sample_time_ns.reset();
-    std::ranges::copy(hold_up_files_for(38s), std::back_inserter(lot));
-    give_up_the_gap();
-  }
-  saved = table_of(world.plant().store().snapshot());
+  const std::vector<Files> lots = give_up_two_gaps();
   if (GetParam()) lose_the_plant();
   for (const Files& lot : lots) {
     if (GetParam() && &lot == &lots.back()) {
@@ -153,6 +161,24 @@ TEST_P(TwoGaps, TheLaterCorrectsTheEarlier) {
 }
 
 INSTANTIATE_TEST_SUITE_P(AdmittedLots, TwoGaps, testing::Bool());
+
+TEST_F(AdmittedLots, KnownBugARebuildBeforeBothAdmissionsUndoesALaterGapsCorrection) {
+  const std::vector<Files> lots = give_up_two_gaps();
+  lose_the_plant();
+  rebuild_the_plant();
+  ASSERT_EQ(rule(world, "new-lineage"), ok());
+  world.run_for(15s);
+  for (const Files& lot : lots) {
+    bring(lot);
+    ASSERT_TRUE(world.eventually([&] { return admit().ok(); }));
+    world.run_for(15s);
+  }
+  const auto corrected = saved.at({"volts", kTime}).bits;
+  // The correction has been admitted, whether it wins or not.
+  ASSERT_EQ(test_store::table_with_lost_writes(shown()).at({"volts", kTime}).bits, corrected);
+  const auto bits = table_of(shown()).at({"volts", kTime}).bits;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(bits, corrected), "corrected");
+}
 
 TEST_F(AdmittedLots, TicksTakeANameThatAnotherRunHas) {
   bring(lose_a_name_and_rule());
