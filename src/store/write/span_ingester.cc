@@ -32,7 +32,7 @@ bool names_a_lost_object(const Era& era, const Stored& stored) {
 SpanIngester::SpanIngester(StoreContext& context, uint64_t lineage, Position origin,
                            OpenedEra opened, Forerunner forerunner)
     : context_(context),
-      era_(context.catalog, lineage, origin, forerunner),
+      era_(context.catalog, lineage, origin, std::move(forerunner)),
       folder_(std::move(opened.folder)),
       journal_(context, era_, folder_, std::move(opened.journal), [this] { settle(); }),
       sweeper_(context, folder_, std::move(opened.recovered.lost)) {
