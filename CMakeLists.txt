@@ -4,7 +4,8 @@ project(weir VERSION 0.4.1 LANGUAGES CXX)
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
-set(CMAKE_CXX_COMPILER_LAUNCHER ccache)
+# Paths are made relative to the checkout, so that all checkouts on a machine share the cache.
+set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_BASEDIR=${CMAKE_SOURCE_DIR} CCACHE_NOHASHDIR=1 ccache)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 # The codec must round the same way on every machine, so products are never fused.
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off

@@ -15,7 +15,6 @@ function(weir_module name)
   if(tests AND GTest_FOUND AND rapidcheck)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test weir_${name} weir_fake GTest::gmock_main ${rapidcheck})
-    target_compile_definitions(${name}_test PRIVATE WEIR_GOLDEN="${CMAKE_SOURCE_DIR}/tests/golden/")
     gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
                          DISCOVERY_TIMEOUT 60 PROPERTIES ENVIRONMENT RC_PARAMS=seed=1 TIMEOUT 1500)
   endif()

@@ -5,7 +5,8 @@
 
 namespace weir {
 
-inline std::string golden_path(const std::string& name) { return WEIR_GOLDEN + name; }
+// Defined in fake/golden.cc, so that only one object depends on where the checkout is.
+std::string golden_path(const std::string& name);
 
 inline std::string golden(const std::string& name) {
   return read_file(posix_file_system(), golden_path(name)).value();

@@ -7,7 +7,6 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_library(weir_fuzz_targets OBJECT ${sources})
 target_link_libraries(weir_fuzz_targets PUBLIC weir_plant weir_office weir_pg weir_load weir_fake GTest::gtest
   weir_collect ZLIB::ZLIB)
-target_compile_definitions(weir_fuzz_targets PRIVATE WEIR_GOLDEN="${CMAKE_SOURCE_DIR}/tests/golden/")
 
 if(WEIR_FUZZ)
   add_executable(weir_fuzz)
