@@ -47,9 +47,9 @@ def test_a_site_is_upgraded_under_load_and_can_go_back_until_that_is_finished(
             install(node, NEXT)
         assert not have_had_the_new_message(nodes)
 
-        assert "now uses formats of level 6" in weir("upgrade", "finish", *first.target).stdout
+        assert "now uses formats of level 7" in weir("upgrade", "finish", *first.target).stdout
         wait_until(lambda: have_had_the_new_message(nodes), "new message")
-        wait_until(lambda: first.get("/status/upgrade").json()["formats"] == 6, "new level")
+        wait_until(lambda: first.get("/status/upgrade").json()["formats"] == 7, "new level")
         first.stop()
         first.command[0] = str(BINARY)
         assert refuses_to_run(first)

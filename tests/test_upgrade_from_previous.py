@@ -16,7 +16,7 @@ def formats_of(node):
 
 def test_a_new_site_has_no_upgrade_to_finish(cluster):
     for node in cluster.office + cluster.substations[0].nodes:
-        wait_until(lambda: (formats_of(node), node.metrics()["weir_upgrade_unfinished"]) == (5, 0))
+        wait_until(lambda: (formats_of(node), node.metrics()["weir_upgrade_unfinished"]) == (6, 0))
 
 
 def upgrade_with_a_step_back(nodes, cluster):
@@ -29,8 +29,8 @@ def upgrade_with_a_step_back(nodes, cluster):
         for node in nodes[:2]:
             install(node, binary)
     said = weir("upgrade", "finish", *nodes[0].target).stdout
-    assert "now uses formats of level 5" in said and "takes a backup from before now" in said
-    wait_until(lambda: all(formats_of(node) == 5 for node in nodes), "the new level")
+    assert "now uses formats of level 6" in said and "takes a backup from before now" in said
+    wait_until(lambda: all(formats_of(node) == 6 for node in nodes), "the new level")
     nodes[0].stop()
     nodes[0].command[0] = str(PREVIOUS.program)
     assert refuses_to_run(nodes[0])

@@ -5,7 +5,7 @@
 namespace weir {
 namespace {
 
-constexpr uint64_t kKnownFormatLevel = kFormatsOf041;
+constexpr uint64_t kKnownFormatLevel = kFormatsOf050;
 
 std::atomic<uint64_t>& in_force() {
   static std::atomic<uint64_t> level = kFirstFormatLevel;

@@ -9,8 +9,10 @@ namespace weir {
 
 // That of a site which has never raised it.
 inline constexpr uint64_t kFirstFormatLevel = 4;
-// What release 0.4.1 adds.
+// What release 0.4.1 added. Every node must know it.
 inline constexpr uint64_t kFormatsOf041 = 5;
+// What release 0.5.0 adds. Only a plant waits for it: an office stops as a whole for that release.
+inline constexpr uint64_t kFormatsOf050 = 6;
 
 struct FormatLevels {
   uint64_t known = 0;
