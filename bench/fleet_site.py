@@ -4,7 +4,7 @@ import collections
 import urllib.parse
 from pathlib import Path
 
-from harness import Cluster, Node, Substation, site_nodes, weir
+from harness import Cluster, Node, Substation, site_nodes, wait_until, weir
 
 FIRST_PORT = 8086
 
@@ -95,18 +95,19 @@ def read_fleet(folder: Path) -> Cluster:
     return cluster
 
 
-def add_gateways(fleet: Cluster, data: str, addresses: list[str]) -> list[Node]:
+def add_gateways(fleet: Cluster, data: str, addresses: list[str], suffix: str = "") -> list[Node]:
     """Shares the diodes out among new gateways, before the relays start. Each diode falls back on
-    the next gateway. The office must be running."""
-    office, token = fleet.office[0], fleet.folder / "gateway.token"
-    command = ("token", "add", "gateways", "--role", "gateway", "--ca", office.authority)
+    the next gateway. The office must be running. Each further call needs a `suffix` of its own."""
+    name = f"gateways{suffix}"
+    office, token = fleet.office[0], fleet.folder / f"{name}.token"
+    command = ("token", "add", name, "--role", "gateway", "--ca", office.authority, *office.target)
     token.touch(0o600)
-    token.write_text(weir(*command, *office.target).stdout)
+    token.write_text(wait_until(lambda: weir(*command).stdout, "a token", 120))
     hosts = (fleet.folder / "office/addresses").read_text().replace(" ", ",")
-    site = fleet.folder / "gateways"
+    site = fleet.folder / name
     weir(
         *("init", "gateway", "--dir", site, "--hosts", ",".join(addresses)),
-        *("--data", f"{data}/gateways", "--office", f"main={hosts}"),
+        *("--data", f"{data}/{name}", "--office", f"main={hosts}"),
         *("--office-token", f"main={token}", "--office-ca", f"main={office.authority}"),
     )
     (site / "addresses").write_text(" ".join(addresses))

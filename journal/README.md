@@ -6,6 +6,7 @@ A page says what was true when it was written. [The manual](../README.md) descri
 ## The whole
 
 - [The baseline](baseline.md)
+- [Where the time goes: the main job at full size](where-the-time-goes.md)
 - [One loop for the logic, a thread for each connection](process-model.md)
 - [Tagged records](tagged-records.md)
 - [Rolling upgrades](rolling-upgrades.md)
