@@ -9,8 +9,7 @@ import os
 import psycopg
 from harness import wait_until
 from harness.browser import open_page
-from harness.process import children_of
-from harness.workers import wait_for_work
+from harness.workers import trials, wait_for_work
 from test_sql import send
 from test_status_command import show
 
@@ -56,17 +55,13 @@ def test_a_statement_that_misses_its_first_trial_gets_a_longer_one(start_cluster
     with contextlib.ExitStack() as stack:
         for _ in range(2):
             hold_a_worker(node, stack)
-        held = set(children_of(node.pid))
         assert node.sql("SELECT 1")["rows"] == [[1]]
-        [spare] = set(children_of(node.pid)) - held
+        before = trials(node)
         with concurrent.futures.ThreadPoolExecutor() as pool:
             endless = pool.submit(
                 node.post, "/sql", "SELECT sum(hash(range)) FROM range(1e15::BIGINT)"
             )
-            tried = {spare}
-            while len(tried) < 2 and not endless.done():
-                tried |= set(children_of(node.pid)) - held
-            assert len(tried) > 1
+            wait_until(lambda: trials(node) >= before + 2, "its second trial")
             assert node.sql("SELECT 2")["rows"] == [[2]]
             assert endless.result().status == 503
 
@@ -109,9 +104,9 @@ def test_short_statements_pass_long_ones_that_hold_all_workers(start_cluster):
             assert short["rows"] == [[7]]
             wait_until(lambda: node.post("/sql", "FROM nowhere").status == 404, "its error")
             # Too large for a trial, so it waits for its turn and starts again.
-            spare = set(children_of(node.pid))
+            before = trials(node)
             large = pool.submit(node.sql, "FROM range(500000)")
-            wait_until(lambda: spare - set(children_of(node.pid)), "the end of its trial")
+            wait_until(lambda: trials(node) >= before + 2, "the end of its first trial")
             assert not large.done()
         assert large.result()["rows"] == [[n] for n in range(500000)]
 

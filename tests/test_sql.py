@@ -12,7 +12,7 @@ import pytest
 from harness import wait_until, weir
 from harness.process import children_of, process_stat
 from harness.times import rfc3339
-from harness.workers import wait_for_work
+from harness.workers import is_at_rest, wait_for_work
 
 ENDLESS = "SELECT count(*) FROM range(1000000000000000)"
 GREEDY = [
@@ -142,15 +142,18 @@ def test_a_runaway_is_killed_and_replication_goes_on(start_cluster, limit, value
         assert node.sql("SELECT 1")["rows"] == [[1]]
 
 
-def test_a_worker_ends_with_its_client_and_with_its_node(cluster):
+def test_a_statement_ends_with_its_client_and_a_worker_with_its_node(cluster):
     node = cluster.office[0]
     connection = send(node, ENDLESS)
     worker = busy_worker(node)
     connection.close()
-    wait_until(lambda: ended(worker), "the abandoned worker's end")
+    wait_until(lambda: is_at_rest(worker), "the abandoned statement's end")
 
+    used_s = sum(process_stat(pid).user_s for pid in workers(node))
     connection = send(node, ENDLESS)
-    busy_worker(node)
+    wait_until(
+        lambda: sum(process_stat(pid).user_s for pid in workers(node)) > used_s + 0.5, "work"
+    )
     all_workers = workers(node)
     node.kill()
     wait_until(lambda: all(map(ended, all_workers)), "the orphans' end")

@@ -3,6 +3,10 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <array>
+#include <map>
+#include <mutex>
+
 namespace weir {
 
 std::string take_tls_error() {
@@ -37,6 +41,18 @@ Result<TlsContext> make_tls_context(const TlsFiles& files, bool verify_peer) {
       return invalid("cannot use the authority {}: {}", files.authority, take_tls_error());
     }
     SSL_CTX_set_verify(raw, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  }
+  return context;
+}
+
+Result<TlsContext> client_tls_context(const TlsFiles& files) {
+  static std::mutex mutex;
+  // Never destroyed, since a thread may still connect while the process exits.
+  static auto& made = *new std::map<std::array<std::string, 3>, TlsContext>();
+  const std::scoped_lock lock(mutex);
+  TlsContext& context = made[{files.certificate, files.key, files.authority}];
+  if (context == nullptr) {
+    WEIR_ASSIGN(context, make_tls_context(files, true));
   }
   return context;
 }

@@ -23,7 +23,7 @@ Result<std::unique_ptr<Socket>> connect_upgraded(const std::string& url, const s
   WEIR_ASSIGN(const Address address, parse_address(url));
   WEIR_ASSIGN(auto socket, Socket::connect(address.host, address.port, timeout));
   if (address.tls) {
-    WEIR_ASSIGN(const TlsContext tls, make_tls_context(credentials.tls, true));
+    WEIR_ASSIGN(const TlsContext tls, client_tls_context(credentials.tls));
     WEIR_TRY(socket->connect_tls(tls, address.host));
   }
   WEIR_TRY(socket->write(fmt::format(

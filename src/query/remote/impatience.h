@@ -1,4 +1,5 @@
-// Lets a statement give up its worker, instead of waiting in it for a source's pin.
+// Lets a statement give up its worker: instead of waiting in it for a source's pin, or because
+// nobody wants its answer any more.
 #pragma once
 
 #include <mutex>
@@ -38,7 +39,17 @@ class Impatience {
     return outcome_;
   }
 
-  // The same. From now on the statement is patient.
+  // From now on every check fails.
+  void abandon() {
+    const std::scoped_lock lock(mutex_);
+    outcome_ = absl::CancelledError("the query was abandoned");
+  }
+  Status check_wanted() {
+    const std::scoped_lock lock(mutex_);
+    return absl::IsCancelled(outcome_) ? outcome_ : ok();
+  }
+
+  // As `check`. From now on the statement is patient.
   Status end() {
     const std::scoped_lock lock(mutex_);
     slow_sources_.reset();

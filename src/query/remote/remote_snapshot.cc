@@ -80,7 +80,7 @@ Result<PinReply> RemoteSnapshot::pin_at(size_t replica, Duration patience,
   WEIR_ASSIGN(ReplicaLinks::Call call, links_.call(url, request_, patience));
   Frame frame;
   const Status answered = call.next(frame, may_wait);
-  if (absl::IsAborted(answered)) links_.drop_tether(url);
+  if (absl::IsAborted(answered) || absl::IsCancelled(answered)) links_.drop_tether(url);
   WEIR_TRY(answered);
   if (frame.kind != FrameKind::head) return corrupt("a pin without a reply");
   absl::Cleanup abandon = [&] { links_.drop_tether(url); };

@@ -19,6 +19,7 @@ ReplicaLinks::Call::Call(ReplicaLinks& links, std::string url, std::unique_ptr<S
 Status ReplicaLinks::Call::next(Frame& frame, absl::FunctionRef<Status()> may_wait) {
   WEIR_CHECK(socket_ != nullptr);
   do {
+    WEIR_TRY(links_->impatience_.check_wanted());
     if (Status read = read_frame(*socket_, frame); !read.ok()) {
       return links_->note_failure(url_, read);
     }
@@ -58,6 +59,7 @@ void ReplicaLinks::drop_tether(const std::string& url) {
 
 Result<ReplicaLinks::Call> ReplicaLinks::call(const std::string& url, const ReplicaRequest& request,
                                               Duration patience) {
+  if (!std::holds_alternative<ReleaseRequest>(request)) WEIR_TRY(impatience_.check_wanted());
   std::unique_ptr<Socket> socket = take_idle(url);
   if (socket == nullptr) {
     WEIR_ASSIGN(socket, connect(url, {}, patience));

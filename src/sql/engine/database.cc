@@ -287,6 +287,7 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
 Result<std::string> Database::answer(const WorkerRequest& request, const Send& to_node) {
   Impatience& impatience = state_->world.links.impatience();
   impatience.begin(request.slow_sources);
+  state_->runner->context().interrupted = false;
   const Send send = [&](FrameKind kind, std::string_view body) {
     WEIR_TRY(impatience.end());  // the node can begin anew only until the first frame
     return to_node(kind, body);
@@ -301,6 +302,11 @@ Result<std::string> Database::answer(const WorkerRequest& request, const Send& t
   Status error = impatience.end();
   error.Update(shortened(answer.status()));
   return state_->is_broken() ? absl::InternalError(error.message()) : error;
+}
+
+void Database::abandon() {
+  state_->world.links.impatience().abandon();
+  state_->runner->context().Interrupt();
 }
 
 size_t Database::plans_made() const { return state_->runner->plans_made(); }

@@ -17,6 +17,10 @@ class Database {
   // have left DuckDB unusable, so that the worker must get no further request.
   Result<std::string> answer(const WorkerRequest& request, const Send& send);
 
+  // From any thread: has the statement under way end soon, with an error. One that is only
+  // beginning may miss this, so repeat it. It must not overlap the start of the next `answer`.
+  void abandon();
+
   // The work that need not delay an answer: releases its snapshots and its memory. False if an
   // internal error has left DuckDB unusable.
   bool tidy();

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <mutex>
 #include <thread>
 
 #include "base/priority.h"
@@ -31,6 +32,38 @@ void die_with_node() {
     _exit(0);
   }).detach();
 }
+
+// Takes the node's word that it has abandoned a request.
+class Abandonment {
+ public:
+  // Before any other thread is started, since they inherit which signals are blocked.
+  Abandonment() {
+    sigemptyset(&signals_);
+    sigaddset(&signals_, kAbandonSignal);
+    pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
+  }
+
+  // Both this and `database` must last until the process exits.
+  void watch(Database& database) {
+    std::thread([this, &database] {
+      for (siginfo_t signal{};;) {
+        if (sigwaitinfo(&signals_, &signal) < 0) continue;
+        const std::scoped_lock lock(mutex_);
+        if (signal.si_value.sival_int == static_cast<int>(requests_)) database.abandon();
+      }
+    }).detach();
+  }
+
+  void note_request() {
+    const std::scoped_lock lock(mutex_);
+    ++requests_;
+  }
+
+ private:
+  sigset_t signals_{};
+  std::mutex mutex_;
+  uint32_t requests_ = 0;
+};
 
 // A thread that blocks in reading a Unix socket is also woken when its last answer is taken.
 Status read_request(Socket& socket, Frame& frame) {
@@ -61,6 +94,7 @@ Result<std::string> answer(Database& database, WorkerRequest request, Translate 
 
 Status run_sql_worker(Translate translate) {
   yield_to_node();
+  Abandonment abandonment;
   // So that it goes on while the node sends a piece of the answer to its client.
   constexpr int kSendBufferBytes = 512 << 10;
   setsockopt(kWorkerDescriptor, SOL_SOCKET, SO_SNDBUF, &kSendBufferBytes, sizeof kSendBufferBytes);
@@ -71,10 +105,13 @@ Status run_sql_worker(Translate translate) {
   WEIR_ASSIGN(const WorkerSetup setup, tagged::decode<WorkerSetup>(frame.body));
   WEIR_ASSIGN(const auto database, Database::open(setup));
   FrameWriter writer(socket);
+  abandonment.watch(*database);
   while (read_request(socket, frame).ok()) {
-    WEIR_ASSIGN(WorkerRequest request, tagged::decode<WorkerRequest>(frame.body));
+    abandonment.note_request();
+    Result<WorkerRequest> request = tagged::decode<WorkerRequest>(frame.body);
+    WEIR_CHECK(request.ok());
     const bool answered =
-        writer.finish(answer(*database, std::move(request), translate, writer)).ok();
+        writer.finish(answer(*database, *std::move(request), translate, writer)).ok();
     if (!answered || !database->tidy()) break;
   }
   _exit(0);

@@ -1,6 +1,7 @@
 // What a node says to its SQL workers, in frames (query/remote/frames.h). Both ends are one binary.
 #pragma once
 
+#include <csignal>
 #include <set>
 #include <span>
 
@@ -12,6 +13,10 @@ namespace weir {
 
 // The worker's end of its socket.
 inline constexpr int kWorkerDescriptor = 3;
+
+// Has a worker end its answer early. The signal's value is the number of the request, from 1. A
+// worker that is still starting ignores it.
+inline constexpr int kAbandonSignal = SIGURG;
 
 // The first request. It is not answered.
 struct WorkerSetup {

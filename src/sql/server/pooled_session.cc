@@ -65,27 +65,29 @@ class Exchange {
  public:
   explicit Exchange(PooledSession& session) : session_(session) {}
   Exchange(const Exchange&) = delete;
-  ~Exchange() { give_back(false); }
+  ~Exchange() { give_back(); }
 
   // `locate` runs once a worker is free, so that a queue costs the node nothing.
   Status begin(WorkerRequest request, absl::FunctionRef<Result<Locations>()> locate,
                bool is_patient = true) {
-    for (WorkerPool::Turn turn{session_.caller_};; give_back(false)) {
+    for (WorkerPool::Turn turn{session_.caller_};; give_back()) {
       WEIR_ASSIGN(worker_, session_.pool_.acquire(turn, session_.may_go_on_));
       const Result<Locations> sources = locate();
-      if (!sources.ok()) give_back(true);
+      if (!sources.ok()) give_back();
       WEIR_TRY(sources.status());
       const Locations allowed = session_.within_scope(*sources);
       if (turn.is_crowded && !is_patient) request.slow_sources = session_.slow_.names();
       if (!turn.is_on_trial) return worker_->send(request, allowed);
       if (take_short_answer(turn, request, allowed).ok()) return ok();
+      WEIR_TRY(session_.may_go_on_());
     }
   }
 
   // Only until an `end` or an error.
   Status receive(Frame& frame) {
     if (at_hand_.empty()) return receive_from_worker(frame, session_.may_go_on_);
-    WEIR_ASSIGN(frame, std::move(at_hand_.front()));
+    if (!at_hand_.front().ok()) return std::exchange(at_hand_, {}).front().status();
+    frame = *std::move(at_hand_.front());
     at_hand_.pop_front();
     return ok();
   }
@@ -93,19 +95,15 @@ class Exchange {
   bool has_more_at_hand() const { return worker_ != nullptr && worker_->has_sent_more(); }
   bool was_killed() const { return worker_ != nullptr && !worker_->fate().ok(); }
 
-  void give_back(bool finished) {
-    if (worker_ != nullptr) session_.pool_.release(std::exchange(worker_, nullptr), finished);
+  void give_back() {
+    if (worker_ != nullptr) session_.pool_.release(std::exchange(worker_, nullptr));
   }
 
  private:
   Status receive_from_worker(Frame& frame, const std::function<Status()>& may_go_on) {
-    const Status received = worker_->receive(frame, may_go_on);
-    const Status outcome =
-        received.ok() && frame.kind == FrameKind::error ? decode_error(frame.body) : received;
-    // After an internal error the worker is about to end, and the next statement would go with it.
-    const bool is_broken = absl::IsInternal(outcome);
-    if (!outcome.ok() || frame.kind == FrameKind::end) give_back(received.ok() && !is_broken);
-    return is_broken ? absl::UnavailableError(outcome.message()) : outcome;
+    Status received = worker_->receive(frame, may_go_on);
+    if (!received.ok() || frame.kind == FrameKind::end) give_back();
+    return received;
   }
 
   // Takes the whole answer, which may end in an error. Fails, and keeps nothing, if that is long.
@@ -169,7 +167,7 @@ class WorkerCursor final : public Cursor {
 
   Result<const Batch*> next() override {
     if (error_.ok() && frame_.kind != FrameKind::end) error_ = advance();
-    if (!error_.ok()) exchange_.give_back(false);
+    if (!error_.ok()) exchange_.give_back();
     WEIR_TRY(error_);
     return frame_.kind == FrameKind::end ? nullptr : &batch_;
   }

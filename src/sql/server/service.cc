@@ -51,6 +51,13 @@ class Service final : public SqlEngine {
         pool_, slow_, common_, [this] { return begin_locating(); }, std::move(caller), access_log_);
   }
 
+  void report(Metrics& metrics) const {
+    metrics.counter("weir_sql_workers_started_total", "SQL workers that this node has started.",
+                    static_cast<double>(pool_.workers_started()));
+    metrics.counter("weir_sql_trials_total", "Trials that spare workers have given statements.",
+                    static_cast<double>(pool_.trials_given()));
+  }
+
   Duration time_limit() const override { return pool_.time_limit(); }
 
  private:
@@ -92,6 +99,7 @@ class Service final : public SqlEngine {
 Result<std::unique_ptr<SqlEngine>> mount_sql(Host& host, Sources& sources) {
   auto service = std::make_unique<Service>(host, sources);
   WEIR_TRY(service->start());
+  host.add_metrics(std::bind_front(&Service::report, service.get()));
   mount_sql_route(host.http(), *service);
   mount_suggest_route(host.http(), *service, sources);
   return service;

@@ -24,6 +24,8 @@ constexpr Duration kClientPollInterval = 50ms;
 constexpr Duration kQueuePollInterval = 250ms;
 constexpr Duration kTrialsAfter = 50ms;     // for which no worker has come free
 constexpr Duration kFirstTrialMax = 250ms;  // each further one may take three times the last
+constexpr Duration kWindDownWorkMax = 60ms;
+constexpr Duration kWindDownMax = 3s;  // outlasts a wait for a silent replica
 constexpr int kTrialsMax = 3;
 constexpr size_t kWorkersPerTrial = 8;  // or part of that; a lone worker stays alone
 
@@ -74,6 +76,8 @@ WorkerProcess::~WorkerProcess() {
 
 Status WorkerProcess::send(WorkerRequest request, const Locations& sources) {
   watched_at_ = Clock::now();
+  ++requests_;
+  is_answering_ = true;
   request.same_sources = sources == nullptr || std::exchange(sources_, sources) == sources;
   if (!request.same_sources) request.sources = *sources;
   return FrameWriter(socket_).request(request).ok() ? ok() : lost();
@@ -83,10 +87,37 @@ Status WorkerProcess::receive(Frame& frame, const std::function<Status()>& may_g
   do {
     if (Clock::now() - watched_at_ < kClientPollInterval) continue;
     watched_at_ = Clock::now();
-    if (Status reason = may_go_on(); !reason.ok()) kill(std::move(reason));
+    WEIR_TRY(may_go_on());
   } while (!socket_.has_input_within(kClientPollInterval));
   WEIR_TRY(fate());
-  return read_frame(socket_, frame).ok() ? ok() : lost();
+  if (!read_frame(socket_, frame).ok()) return lost();
+  is_answering_ = frame.kind != FrameKind::end && frame.kind != FrameKind::error;
+  if (frame.kind != FrameKind::error) return ok();
+  Status error = decode_error(frame.body);
+  if (!absl::IsInternal(error)) return error;
+  // The worker is about to end, and the next statement would go with it.
+  kill(absl::UnavailableError(error.message()));
+  return fate();
+}
+
+void WorkerProcess::wind_down() {
+  const auto began = Clock::now();
+  const Duration worked = processor_time();
+  const auto insist = [&] {
+    sigqueue(pid_, kAbandonSignal, {.sival_int = static_cast<int>(requests_)});
+    if (processor_time() - worked > kWindDownWorkMax || Clock::now() - began > kWindDownMax)
+      kill(absl::CancelledError("the query was abandoned"));
+    return fate();
+  };
+  watched_at_ = {};
+  for (Frame frame; is_answering_ && fate().ok();) receive(frame, insist).IgnoreError();
+}
+
+Duration WorkerProcess::processor_time() const {
+  clockid_t clock{};
+  timespec time{};
+  if (clock_getcpuclockid(pid_, &clock) == 0) clock_gettime(clock, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
 }
 
 Status WorkerProcess::lost() {
@@ -123,6 +154,7 @@ WorkerPool::WorkerPool(WorkerSetup setup, size_t workers_max)
       supervisor_([this] { supervise(); }) {}
 
 WorkerPool::~WorkerPool() {
+  winding_down_.stop();
   {
     const std::scoped_lock lock(mutex_);
     stopping_ = true;
@@ -144,8 +176,13 @@ Status WorkerPool::start() {
   return add_worker();
 }
 
+Result<std::shared_ptr<WorkerProcess>> WorkerPool::start_worker() {
+  ++workers_started_;
+  return WorkerProcess::start(setup_);
+}
+
 Status WorkerPool::add_worker() {
-  WEIR_ASSIGN(auto worker, WorkerProcess::start(setup_));
+  WEIR_ASSIGN(auto worker, start_worker());
   idle_.push_front(std::move(worker));
   return ok();
 }
@@ -154,19 +191,36 @@ Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire(
     Turn& turn, const std::function<Status()>& may_go_on) {
   Waiter waiter{turn};
   std::unique_lock lock(mutex_);
+  if (!has_room_for(turn)) return all_are_busy();
   const auto place = waiters_.emplace(turn.came_at, &waiter);
   call_waiters();
   while (!waiter.called.wait_for(lock, kQueuePollInterval,
                                  [&] { return waiter.worker.has_value(); })) {
     Status goes_on = may_go_on();
     if (WorkerProcess::Clock::now() - turn.came_at > kQueueWaitMax) {
-      goes_on.Update(unavailable("all {} SQL workers are busy (sql.workers)", workers_max_));
+      is_overloaded_ = true;
+      goes_on.Update(all_are_busy());
     }
     if (goes_on.ok()) continue;
     waiters_.erase(place);
     return goes_on;
   }
   return std::move(waiter.worker).value();
+}
+
+// One that has had a trial keeps its place.
+bool WorkerPool::has_room_for(const Turn& turn) {
+  is_overloaded_ = is_overloaded_ && !waiters_.empty();
+  while (!calls_.empty() && WorkerProcess::Clock::now() - calls_.front() > 1s) calls_.pop_front();
+  if (!is_overloaded_ || turn.trials > 0) return true;
+  const size_t waiting = std::ranges::count(waiters_, turn.caller.token, [](const auto& waiter) {
+    return std::string_view(waiter.second->turn.caller.token);
+  });
+  return waiting < std::max(workers_max_, calls_.size());
+}
+
+Status WorkerPool::all_are_busy() const {
+  return unavailable("all {} SQL workers are busy (sql.workers)", workers_max_);
 }
 
 WorkerPool::Waiters::iterator WorkerPool::next_for_a_worker() {
@@ -209,6 +263,8 @@ bool WorkerPool::is_trial_over(const Turn& turn, Duration has_run_for) {
 }
 
 void WorkerPool::call(Waiters::iterator waiter, bool on_trial) {
+  if (is_overloaded_) calls_.push_back(WorkerProcess::Clock::now());
+  trials_given_ += on_trial ? 1 : 0;
   waiter->second->turn.is_on_trial = on_trial;
   waiter->second->turn.trials += on_trial ? 1 : 0;
   waiter->second->turn.is_crowded = 2 * (busy_.size() + 1) > workers_max_;
@@ -230,7 +286,7 @@ Result<std::shared_ptr<WorkerProcess>> WorkerPool::take_worker(const Turn& turn)
   std::shared_ptr<WorkerProcess> worker = take_idle(turn.caller.scope);
   if (worker == nullptr) worker = take_idle(std::nullopt);
   if (worker == nullptr) {
-    WEIR_ASSIGN(worker, WorkerProcess::start(setup_));
+    WEIR_ASSIGN(worker, start_worker());
     if (!idle_.empty() && idle_.size() + busy_.size() >= workers_max_) idle_.pop_front();
   }
   worker->scope = turn.caller.scope;
@@ -244,11 +300,17 @@ Result<std::shared_ptr<WorkerProcess>> WorkerPool::take_worker(const Turn& turn)
   return worker;
 }
 
-void WorkerPool::release(std::shared_ptr<WorkerProcess> worker, bool finished) {
+void WorkerPool::release(std::shared_ptr<WorkerProcess> worker) {
+  if (worker->is_answering() && worker->fate().ok()) {
+    return winding_down_.run(fmt::format("sql-stop {}", worker->pid()), [this, worker] {
+      worker->wind_down();
+      release(worker);
+    });
+  }
   const auto now = WorkerProcess::Clock::now();
   // A long query may leave a worker bloated; a short one cannot.
-  const bool reusable = finished && (now - worker->since < kWatchInterval ||
-                                     worker->resident_bytes() < setup_.memory_bytes / 2);
+  const bool reusable = worker->fate().ok() && (now - worker->since < kWatchInterval ||
+                                                worker->resident_bytes() < setup_.memory_bytes / 2);
   if (!reusable) worker->kill(absl::CancelledError("the query was abandoned"));
   const std::scoped_lock lock(mutex_);
   busy_.erase(worker);
