@@ -30,6 +30,7 @@ void PhasorReader::take(std::string_view bytes, Duration now, std::string& lines
       pmus_.losses.add(Loss::undecoded_frames);
     } else if (frame->type == FrameType::data) {
       stream->has_sent_data = true;
+      if (stream->frames.has_had_configuration() && problem.ok()) ++signs_of_life;
       const size_t before = stream->frames.held_bytes();
       stream->frames.take_data(*std::move(frame), now, writer(*stream, now, lines));
       held_bytes_ += stream->frames.held_bytes() - before;

@@ -41,6 +41,8 @@ class PhasorReader {
 
   std::optional<uint16_t> last_stream;
   uint64_t read_blocks = 0;
+  // Data frames of streams that have had a configuration, also those that now wait for another.
+  uint64_t signs_of_life = 0;
   Status problem;  // with the last configuration
 
  private:

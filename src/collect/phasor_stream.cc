@@ -5,8 +5,8 @@
 namespace weir::c37118 {
 namespace {
 
-// A flag is up for a minute. Half of that leaves room for devices that cut it short.
-constexpr Duration kUnheardMax = 30s;
+// A flag should be up for a minute, but devices cut it short. One could pass in such a silence.
+constexpr Duration kFlagMin = 1s;
 // A flag that has been up for so long may be about to fall.
 constexpr uint32_t kRipeSeconds = 55;
 // One that is up for longer may have fallen unseen, and risen again.
@@ -19,6 +19,11 @@ bool is_unchanged(const PmuLayout& former, const PmuLayout& later) {
 }
 
 bool is_calm(const PmuBlock& block) { return !block.is_filler() && !block.is_flagged(); }
+
+// The flag can fall and rise again in a single frame that is lost, or replaced by a filler.
+bool lacks_frames(uint64_t earlier_ns, const PmuBlock& later) {
+  return later.time_ns() - earlier_ns > later.period_ns() * 3 / 2;
+}
 
 // Many devices never count, so 0 does not mean that nothing has changed.
 bool has_changed_twice(const PmuLayout& former, const PmuLayout& later) {
@@ -40,6 +45,10 @@ std::vector<std::optional<size_t>> predecessors(const std::optional<StreamLayout
 
 }  // namespace
 
+Duration PhasorStream::unheard_max(const StreamLayout& layout) {
+  return kFlagMin + Duration(layout.period_ns);
+}
+
 bool PhasorStream::is_certain(const Held& data) const {
   if (needs_configuration() || data.follows_interruption || !layout_->fits(data.frame)) {
     return false;
@@ -48,7 +57,7 @@ bool PhasorStream::is_certain(const Held& data) const {
     const PmuBlock block(*layout_, pmu++, data.frame);
     if (block.is_filler()) continue;
     if (block.is_flagged() || watch.is_flagged == true) return false;
-    if (data.came_at - watch.heard_at > kUnheardMax) return false;
+    if (data.came_at - watch.heard_at > unheard_max(*layout_)) return false;
   }
   return true;
 }
@@ -92,27 +101,53 @@ size_t PhasorStream::end_of_old(size_t pmu, const Heard& heard) const {
   const bool was_flagged = watch.is_flagged.value_or(false);
   if (was_flagged && !watch.gives_notice) return 0;
   Duration heard_at = watch.heard_at;
+  uint64_t last_ns = watch.last_ns;
+  size_t unbroken = held_.size();  // the frames before the first that is missing under the flag
   for (size_t at = 0; at < held_.size(); ++at) {
     const Held& data = held_[at];
     if (data.follows_interruption) return was_flagged ? 0 : at;
-    if (!layout_->fits(data.frame)) return at;
+    if (!layout_->fits(data.frame)) return std::min(at, unbroken);
     const PmuBlock block(*layout_, pmu, data.frame);
     if (block.is_filler()) continue;
-    if (data.came_at - std::exchange(heard_at, data.came_at) > kUnheardMax)
-      return was_flagged ? 0 : at;
-    if (block.is_flagged() != was_flagged) return at;
-    if (was_flagged && data.frame.second > watch.flagged_in_second + kNoticeSecondsMax) return 0;
+    const Duration unheard = data.came_at - std::exchange(heard_at, data.came_at);
+    if (block.is_flagged() != was_flagged) return std::min(at, unbroken);
+    if (!was_flagged && unheard > unheard_max(*layout_)) return at;
+    if (!was_flagged) continue;
+    if (data.frame.second > watch.flagged_in_second + kNoticeSecondsMax) return 0;
+    if (lacks_frames(std::exchange(last_ns, block.time_ns()), block)) {
+      unbroken = std::min(at, unbroken);
+    }
   }
   // Only its end proves that a flag was a notice.
   if (was_flagged && heard.next != nullptr) {
     const bool has_ended = !layout_->fits(*heard.next) || is_calm({*layout_, pmu, *heard.next});
-    return has_ended ? held_.size() : 0;
+    return has_ended ? unbroken : 0;
   }
-  return !was_flagged && (is_interrupted_ || heard.at - heard_at > kUnheardMax) ? held_.size() : 0;
+  const bool was_unheard = is_interrupted_ || heard.at - heard_at > unheard_max(*layout_);
+  return !was_flagged && was_unheard ? held_.size() : 0;
 }
 
-// Back to the last such place. Under a flag every place is one, unless the flag is young and there
-// has been only one change, which then came as it rose.
+// A notice ends with its change. So if a flag is seen to stay up across the new configuration, the
+// change came before it. This gives the first frame of that unbroken run.
+size_t PhasorStream::begin_of_lasting_flag(const Heard& heard, size_t pmu) const {
+  size_t begin = held_.size();
+  const auto is_flagged = [&](const PhasorFrame* frame) {
+    if (frame == nullptr || !heard.layout.fits(*frame)) return false;
+    const PmuBlock block(heard.layout, pmu, *frame);
+    return !block.is_filler() && block.is_flagged();
+  };
+  for (const PhasorFrame* later = heard.next; begin > 0; later = &held_[--begin].frame) {
+    const PhasorFrame& earlier = held_[begin - 1].frame;
+    if (!is_flagged(later) || !is_flagged(&earlier) ||
+        lacks_frames(PmuBlock(heard.layout, pmu, earlier).time_ns(), {heard.layout, pmu, *later})) {
+      break;
+    }
+  }
+  return begin;
+}
+
+// Back to the last such place. Under a flag every place is one, unless the flag is young, outlasts
+// the new configuration, and there has been only one change.
 size_t PhasorStream::begin_of_new(std::optional<size_t> former, const Heard& heard,
                                   size_t pmu) const {
   const size_t none = held_.size();
@@ -124,7 +159,8 @@ size_t PhasorStream::begin_of_new(std::optional<size_t> former, const Heard& hea
   Duration heard_at = heard.at;
   for (size_t at = none; at-- > 0 && !follows_break;) {
     const Held& data = held_[at];
-    follows_break = !heard.layout.fits(data.frame) || heard_at - data.came_at > kUnheardMax;
+    follows_break =
+        !heard.layout.fits(data.frame) || heard_at - data.came_at > unheard_max(heard.layout);
     if (follows_break) break;
     if (const PmuBlock block(heard.layout, pmu, data.frame); !block.is_filler()) {
       if (is_flagged == !block.is_flagged()) {
@@ -139,7 +175,9 @@ size_t PhasorStream::begin_of_new(std::optional<size_t> former, const Heard& hea
   }
   if (is_flagged == false && heard.next != nullptr && heard.layout.fits(*heard.next)) {
     const PmuBlock next(heard.layout, pmu, *heard.next);
-    if (next.is_filler() ? former.has_value() : next.is_flagged()) return none;
+    const PmuBlock last(heard.layout, pmu, held_.back().frame);
+    const Duration unheard(static_cast<int64_t>(next.time_ns() - last.time_ns()));
+    if (!is_calm(next) || unheard > unheard_max(heard.layout)) return none;
   }
   if (!former) return is_flagged == true ? none : begin;
   const Watch& watch = watches_[*former];
@@ -147,11 +185,12 @@ size_t PhasorStream::begin_of_new(std::optional<size_t> former, const Heard& hea
   if (is_flagged == true) {
     const bool is_young = held_.back().frame.second < held_[begin].frame.second + kRipeSeconds;
     const bool is_single = !has_changed_twice(layout_->pmus[*former], heard.layout.pmus[pmu]);
-    return is_young && is_single && (follows_break || has_flipped) ? begin : none;
+    if (!is_young || !is_single || !(follows_break || has_flipped)) return none;
+    return std::max(begin, begin_of_lasting_flag(heard, pmu));
   }
   const bool has_sign = !is_flagged || follows_break || has_flipped ||
                         heard.layout.body_bytes != layout_->body_bytes ||
-                        heard_at - watch.heard_at > kUnheardMax;
+                        heard_at - watch.heard_at > unheard_max(*layout_);
   return has_sign ? begin : none;
 }
 
@@ -179,8 +218,11 @@ PhasorStream::Watch PhasorStream::watch_after(std::optional<size_t> former, cons
   for (const Held& data : held_) {
     if (!heard.layout.fits(data.frame)) continue;
     const PmuBlock block(heard.layout, pmu, data.frame);
-    if (block.is_filler() || watch.is_flagged == block.is_flagged()) continue;
-    watch = {block.is_flagged(), data.frame.second, watch.is_flagged == false};
+    if (block.is_filler()) continue;
+    if (watch.is_flagged != block.is_flagged()) {
+      watch = {block.is_flagged(), data.frame.second, watch.is_flagged == false};
+    }
+    watch.last_ns = block.time_ns();
   }
   if (!former || !is_unchanged(layout_->pmus[*former], heard.layout.pmus[pmu])) {
     watch.gives_notice = false;

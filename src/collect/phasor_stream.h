@@ -35,6 +35,7 @@ class PhasorStream {
   bool needs_configuration() const {
     return !layout_ || is_interrupted_ || is_doubted_ || !held_.empty();
   }
+  bool has_had_configuration() const { return layout_ || coming_; }
   size_t held_bytes() const { return held_bytes_; }
   Duration period() const { return Duration(layout_ ? layout_->period_ns : 0); }
 
@@ -52,6 +53,7 @@ class PhasorStream {
     // Its configuration is the same as before the flag rose, so the change is yet to come.
     bool gives_notice = false;
     Duration heard_at{};
+    uint64_t last_ns = 0;  // the time of its last frame, while it is flagged
   };
 
   // Of one PMU's held frames: those before `old_end` are of the former configuration, and those
@@ -67,10 +69,12 @@ class PhasorStream {
     const PhasorFrame* next = nullptr;  // the data frame that followed it
   };
 
+  static Duration unheard_max(const StreamLayout& layout);
   bool is_certain(const Held& data) const;
   void adopt(Heard heard, const Sink& sink);
   Sides sides_of(std::optional<size_t> former, const Heard& heard, std::optional<size_t> pmu) const;
   size_t end_of_old(size_t pmu, const Heard& heard) const;
+  size_t begin_of_lasting_flag(const Heard& heard, size_t pmu) const;
   size_t begin_of_new(std::optional<size_t> former, const Heard& heard, size_t pmu) const;
   Watch watch_after(std::optional<size_t> former, const Heard& heard, size_t pmu) const;
 

@@ -58,11 +58,12 @@ class PhasorStreamTest : public testing::Test {
     }
   }
 
-  // The frame that is due, with no time passing.
+  // The frame that is due, with no time passing. After a silence, its configuration comes first.
   void send_by(const std::string& host, const Device& device) {
     sender.host = host;
     devices = {device};
-    if (!sent.contains(host)) describe();
+    if (!sent.contains(host) || now - sent_at[host] > 1s) describe();
+    sent_at[host] = now;
     ++sent[host];
     measure(1);
     wait(-1);
@@ -99,6 +100,7 @@ class PhasorStreamTest : public testing::Test {
   int64_t number = 0;
   Duration now{};
   std::map<std::string, int> sent;
+  std::map<std::string, Duration> sent_at;
   std::map<std::string, int> saved;  // by the station and the volts
 };
 
@@ -131,6 +133,41 @@ TEST_F(PhasorStreamTest, AWholeMinuteUnderAFlagMayBeOfEitherEdition) {
   measure(1);
   EXPECT_THAT(saved, ElementsAre(Pair("a 840", 5)));
   EXPECT_EQ(undecoded(), kMinute);
+}
+
+TEST_F(PhasorStreamTest, SoMayAShortFlagThatEndsWithTheNewConfiguration) {
+  describe();
+  measure(5);
+  devices[0].status = kFlag;
+  measure(40 * kRate);
+  ++devices[0].changes;
+  describe();
+  devices[0].status = 0;
+  measure(1);
+  EXPECT_THAT(saved, ElementsAre(Pair("a 840", 5)));
+  EXPECT_EQ(undecoded(), 40 * kRate);
+}
+
+TEST_F(PhasorStreamTest, FramesThatWaitUnderAFlagAreASignOfLife) {
+  measure(2);
+  EXPECT_EQ(reader->signs_of_life, 0);  // it may never send a configuration
+  describe();
+  devices[0].status = kFlag;
+  measure(1);
+  const uint64_t before = reader->signs_of_life;
+  measure(3);
+  EXPECT_EQ(reader->signs_of_life, before + 3);
+}
+
+TEST_F(PhasorStreamTest, AShortFlagMayPassInAShortSilence) {
+  describe();
+  measure(5);
+  wait(2 * kRate);
+  ++devices[0].changes;
+  measure(5);
+  describe();
+  measure(1);
+  EXPECT_THAT(saved, ElementsAre(Pair("a 840", 11)));
 }
 
 TEST_F(PhasorStreamTest, ASecondChangeUnderOneFlagIsNotMissed) {
@@ -464,6 +501,46 @@ TEST_F(PhasorStreamTest, UnderEitherEditionEachFrameIsDecodedRightlyOrCounted) {
     ASSERT_THAT(saved, ElementsAre(Pair("2005 840", testing::Gt(sent["2005"] * share_min)),
                                    Pair("2011 840", testing::Gt(sent["2011"] * share_min)),
                                    Pair("steady 840", sent["steady"])));
+    for (const std::string name : {"2005", "2011"}) {
+      EXPECT_GE(undecoded(), sent[name] - saved[name + " 840"]);
+    }
+  }
+}
+
+TEST_F(PhasorStreamTest, NorDoesAFlagOfAnyLengthMisleadIt) {
+  for (uint32_t seed = 1; seed <= 400; ++seed) {
+    std::mt19937 dice(seed);
+    start_again();
+    const bool counts = seed % 2 == 0;
+    const uint32_t described_one_in = seed % 4 < 2 ? 3 : 100;
+    const uint32_t changed_one_in = seed % 8 < 4 ? 4 : 200;
+    devices = {{"2005", 840, 0, 0, counts}, {"2011", 840, 0, 0, counts}};
+    std::array<uint32_t, 2> flagged_for{};
+    uint32_t calm_for = 0;  // of the first, whose flag may be cut short but must be seen to fall
+    for (int frame = 0; frame < 10 * kMinute; ++frame) {
+      bool has_changed = false;
+      for (size_t edition = 0; edition < 2; ++edition) {
+        uint32_t& left = flagged_for[edition];
+        const bool may_rise = left == 0 && (edition == 1 || counts || calm_for > 5);
+        const bool falls = left == 1;
+        if (left > 0) --left;
+        const bool rises = may_rise && dice() % changed_one_in == 0;
+        if (rises) left = 3 + dice() % (dice() % 2 == 0 ? 10 : 3 * kMinute / 2);
+        if (edition == 0 ? rises : falls) {
+          ++devices[edition].changes;
+          has_changed = true;
+        }
+        devices[edition].status = dice() % 20 == 0 ? kFiller : left > 0 ? kFlag : 0;
+      }
+      calm_for = flagged_for[0] > 0 ? 0 : calm_for + 1;
+      if (dice() % (has_changed ? 2 : described_one_in) == 0) describe();
+      dice() % 20 == 0 ? wait(1) : measure(1);
+    }
+    describe();
+    measure(1);
+    describe();
+    SCOPED_TRACE(seed);
+    ASSERT_THAT(saved, ElementsAre(testing::Key("2005 840"), testing::Key("2011 840")));
     for (const std::string name : {"2005", "2011"}) {
       EXPECT_GE(undecoded(), sent[name] - saved[name + " 840"]);
     }

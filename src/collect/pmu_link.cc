@@ -95,7 +95,7 @@ class PmuSession {
     const ssize_t size = ::recvfrom(socket_, bytes_.data(), bytes_.size(), 0, from, &from_size);
     if (size == 0 && address_.way == PmuAddress::Way::tcp) return unavailable("it has hung up");
     if (size < 0 && errno != EAGAIN && errno != EINTR) return system_error();
-    const uint64_t read_before = reader_.read_blocks;
+    const uint64_t signs_before = reader_.signs_of_life + reader_.read_blocks;
     lines_.clear();
     if (size > 0) {
       reader_.take({bytes_.data(), static_cast<size_t>(size)}, monotonic_now(), lines_,
@@ -110,7 +110,7 @@ class PmuSession {
     // While this process stood still, the device was not silent.
     const Duration now = monotonic_now();
     heard_at_ += std::max(now - std::exchange(turned_at_, now) - kTurnMax, Duration{});
-    if (reader_.read_blocks > read_before) {
+    if (reader_.signs_of_life + reader_.read_blocks > signs_before) {
       if (!std::exchange(is_receiving, true)) log::info("{}: receiving", address_.url);
       heard_at_ = now;
     }
