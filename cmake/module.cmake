@@ -3,9 +3,11 @@ include(GoogleTest)
 
 # weir_module(NAME LIBRARY...) builds the sources under this folder into the library weir_NAME, and its
 # *_test.cc files into the program NAME_test, which may also use the simulated environment.
+# The module's readers of old formats, in src/compat/NAME, belong to it too.
 function(weir_module name)
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
-  file(GLOB_RECURSE tests CONFIGURE_DEPENDS *_test.cc)
+  set(compat ${CMAKE_SOURCE_DIR}/src/compat/${name})
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc ${compat}/*.cc)
+  file(GLOB_RECURSE tests CONFIGURE_DEPENDS *_test.cc ${compat}/*_test.cc)
   list(FILTER sources EXCLUDE REGEX "_(test|main)\\.cc$")
 
   add_library(weir_${name} STATIC ${sources})

@@ -24,3 +24,10 @@ This tries a new field and a new message, but no new file format.
 
 The node that is asked may still hold the last report of one that has just been stopped. So `weir upgrade wait` must hear yes for longer than a report stays good.
 `weir upgrade finish` first had no such wait, and was accepted just after a node was killed.
+
+## Release 0.5.0 stops an office once
+
+A rolling upgrade of the office would have kept the old read path and the door's protocol for one more release, beside their replacements. So offices and gateways got a new protocol name, and stop together.
+An office has level 6 in force from its first start, since a way back until `weir upgrade finish` would mean writing every new format in two ways. A plant cannot stop, so it keeps its name and its `finish`.
+
+A plant node of 0.4.0 has that name too. Reporting level 5 makes it exit, but then one new node would stop two old ones, and the plant with them. If the new node exited instead, one old node that returned late would stop two new ones. So the minority exits.

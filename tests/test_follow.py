@@ -9,7 +9,7 @@ import time
 
 from test_forks import rule, with_all_stopped
 
-from harness import BINARY, ROOT, wait_until, weir
+from harness import BINARY, wait_until, weir
 from harness.examples import Examples
 
 STATE = "SELECT source, key, field, time_ns, value, text_value FROM samples WHERE db = '{}'"
@@ -360,20 +360,3 @@ def test_a_source_that_was_not_asked_at_now_is_not_read_from_its_start(shared_cl
     assert follow_once(node, "--since", mark, "--where", "source = 's02'") == []
     run = weir("follow", "--once", "--since", mark, "--where", "true", *node.target, check=False)
     assert run.stdout == "" and "its place is unknown" in run.stderr
-
-
-def test_a_cursor_that_leaves_out_a_source_serves_at_a_node_of_0_4_0(start_cluster, tmp_path):
-    cluster = start_cluster(substations=2, binary=ROOT / "build/released/0.4.0/weir")
-    new, old, plant = cluster.office[0], cluster.office[1], cluster.substations[0]
-    for each in cluster.substations:
-        each.write("m v=1 1")
-        cluster.wait_current(each)
-    new.stop()
-    new.command[0] = str(BINARY)
-    new.start()
-    wait_until(lambda: new.sql("SELECT mark()"))
-    options = ("--cursor", tmp_path / "c", "--where", "source = 's01' AND key = 'm'")
-    assert len(follow_once(new, *options)) == 1
-    plant.write("m v=2 2")
-    cluster.wait_current(plant)
-    assert [json.loads(line)["time_ns"] for line in follow_once(old, *options)] == [2]

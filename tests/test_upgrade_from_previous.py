@@ -55,11 +55,14 @@ def test_both_sites_are_upgraded_under_load_and_keep_all(
     wait_until(lambda: PREVIOUS("backup", tmp_path / "backup", *office.target))
 
     load = start_load(plant, rate=2000)
+    together = cluster.office + ([plant.gateway] if plant.gateway else [])
+    for node in together:
+        node.stop()
+        node.command[0] = str(BINARY)
+    for node in together:
+        node.start()
+    cluster.wait_current(plant)
     with Probe(cluster, plant) as probe:
-        upgrade_with_a_step_back(cluster.office, cluster)
-        if plant.gateway:
-            plant.gateway.command[0] = str(BINARY)
-            plant.gateway.restart()
         upgrade_with_a_step_back(plant.nodes, cluster)
         probe.finish()
     plant.write("kept v=5 100")

@@ -27,8 +27,7 @@ void print_outcome(const boost::json::object& answer) {
   const boost::json::array& examples = answer.at("examples").as_array();
   for (const auto& name : examples) fmt::print("  {}\n", printable(name.as_string()));
   if (std::cmp_less(examples.size(), series)) fmt::print("  ...\n");
-  // Release 0.4.0 says no more.
-  if (answer.contains("uncounted")) print_reach(answer);
+  print_reach(answer);
   if (!deleted) fmt::print("This was a dry run. Add --confirm to delete.\n");
 }
 

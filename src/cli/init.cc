@@ -46,14 +46,15 @@ const Command kPlant(
       });
     });
 
-const Command kOffice("init office", "Write the office's configs, tokens and certificates",
-                      [](Arguments& arguments) {
-                        const auto sources =
-                            arguments.option<Texts>("--source", "A plant's .pub file, or its text");
-                        return site_action(arguments, [=](const InitOptions& options) {
-                          return init_office(options, *sources);
-                        });
-                      });
+const Command kOffice(
+    "init office", "Write the office's configs, tokens and certificates", [](Arguments& arguments) {
+      const auto sources = arguments.option<Texts>("--source", "A plant's .pub file, or its text");
+      const auto zones =
+          arguments.option<Text>("--zones", "Each host's rack or room, with commas between");
+      return site_action(arguments, [=](const InitOptions& options) {
+        return init_office(options, *sources, absl::StrSplit(*zones, ',', absl::SkipEmpty()));
+      });
+    });
 
 const Command kGateway("init gateway", "Write a gateway's config, tokens and certificate",
                        [](Arguments& arguments) {

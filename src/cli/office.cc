@@ -1,6 +1,7 @@
 #include "cli/command.h"
 #include "console/console.h"
 #include "gateway/reception/udp_listeners.h"
+#include "net/upgrade.h"
 #include "office/amendment_routes.h"
 #include "office/routes.h"
 #include "pg/server.h"
@@ -39,6 +40,7 @@ Status run_office(const LoadSettings& load) {
   WEIR_TRY(settings.status());
   if (settings->values().contains("plant.source"))
     return invalid("this config is a plant's: run `weir plant`");
+  set_peer_protocol(kOfficeProtocol);
   WEIR_ASSIGN(const auto host, Host::create(*settings));
   WEIR_ASSIGN(auto options, office::OfficeOptions::from(*settings, host->config()));
   WEIR_ASSIGN(const auto node, office::Office::open(host->environment(), std::move(options)));

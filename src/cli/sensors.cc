@@ -93,11 +93,10 @@ const Command kImport(
         Target::Call call{.method = "PUT",
                           .path = "/admin/sensors",
                           .parameters = {{"merge", fmt::to_string(*merge)},
+                                         {"replace", fmt::to_string(*replace)},
                                          {"dry_run", fmt::to_string(*dry_run)},
                                          {"encoding", *encoding}},
                           .timeout = 5min};
-        // Release 0.4.0 refuses this parameter.
-        if (*replace) call.parameters.insert(call.parameters.end(), {"replace", "true"});
         return import(*target, *file, std::move(call), *dry_run, *encoding);
       };
     });

@@ -120,8 +120,21 @@ void print_nodes(const json::array& nodes) {
                node.at("up").as_bool() ? text(node.at("state"))
                : is_awaited(node)      ? "not heard yet"
                                        : "DOWN");
+    if (const json::value zone = newer(node, "zone"); !zone.is_null())
+      fmt::print(" in {}", text(zone));
   }
   fmt::print("\n");
+}
+
+void print_losses(const json::array& losses) {
+  if (!losses.empty()) fmt::print("\nWould the office survive the loss of\n");
+  for (const json::value& loss : losses) {
+    const std::string lost = !loss.at("zone").is_null() ? "zone " + text(loss.at("zone"))
+                             : loss.at("nodes") == 1    ? "any one node"
+                                                        : "any two nodes";
+    fmt::print("  {:<16} {}\n", lost,
+               loss.at("survived").as_bool() ? "yes" : "no: " + text(loss.at("harm")));
+  }
 }
 
 // Each alarm with its subject.
@@ -209,6 +222,7 @@ void print_status(const Target& target, const json::object& status, bool all) {
   if (status.contains("chains")) {
     print_sickest_chains(status.at("chains").as_array(), listed_max);
     print_nodes(status.at("nodes").as_array());
+    if (status.contains("losses")) print_losses(status.at("losses").as_array());
   } else if (status.contains("gateway")) {
     print_gateway_status(status);
   } else {

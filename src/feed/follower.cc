@@ -133,13 +133,8 @@ class Follower {
       }
       return ok();
     };
-    const Status asked = ask(fmt::format(kLeftOutSql, options_.condition), take).status();
-    const bool is_old =
-        message_of(asked).find("weir_source_names does not exist") != std::string::npos;
-    if (!is_old) WEIR_TRY(asked);
-    if (is_old) mark_ = without_unread_sources(mark_);
-    left_out_ = is_old ? std::nullopt
-                       : std::optional(fmt::format("[{}]::VARCHAR[]", fmt::join(names, ", ")));
+    WEIR_TRY(ask(fmt::format(kLeftOutSql, options_.condition), take).status());
+    left_out_ = fmt::format("[{}]::VARCHAR[]", fmt::join(names, ", "));
     choose_at_ = monotonic_now() + kChooseSourcesEvery;
     return ok();
   }
@@ -191,11 +186,10 @@ class Follower {
   Result<Effort> spell(const std::string& changes, const ChangeLines::Sink& sink) {
     Duration spelling{};
     std::optional<ChangeLines> lines;
-    // A node of release 0.4.0 has no `through_ns`.
     RemoteStatement statement{
         .text = fmt::format(
             "SELECT source, db, key, {}field, time, time_ns, type, value, int_value, text_value, "
-            "op, COLUMNS('sequence|through_ns') {}",
+            "op, sequence, through_ns {}",
             options_.with_tags ? "measurement, tags, " : "", changes)};
     statement.on_columns = [&](const std::vector<ColumnInfo>& columns) {
       lines.emplace(columns, sink);
@@ -292,7 +286,7 @@ class Follower {
   const FollowOptions& options_;
   AnyNode site_;
   std::string mark_;  // all before it has been printed
-  // A list of sources, in SQL. None without a condition, or at a node of release 0.4.0 or earlier.
+  // A list of sources, in SQL. None without a condition.
   std::optional<std::string> left_out_;
   Duration choose_at_{};
   bool has_cursor_ = false;

@@ -202,11 +202,11 @@ bool HttpConnection::respond(HttpResponse response) {
   Socket& socket = state_->socket;
   if (response.upgrade) {
     const std::string_view asked = state_->parser->get()[http::field::upgrade];
-    if (asked != kPeerProtocol) response = refuse_protocol(asked);
+    if (asked != peer_protocol()) response = refuse_protocol(asked);
   }
   if (response.upgrade) {
     response.status = 101;
-    response.headers = {{"Connection", "Upgrade"}, {"Upgrade", std::string(kPeerProtocol)}};
+    response.headers = {{"Connection", "Upgrade"}, {"Upgrade", peer_protocol()}};
     // The client waits for this answer, so nothing of the next protocol is in `unparsed`.
     if (socket.write(head_of(response, "", true)).ok()) state_->upgraded = response.upgrade(socket);
     return false;

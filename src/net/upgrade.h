@@ -8,9 +8,19 @@
 
 namespace weir {
 
-// What two nodes must have in common to talk, named in the Upgrade header by both. Messages grow
-// without a new name (base/formats.h), since that would stop a whole site for its upgrade.
-inline constexpr std::string_view kPeerProtocol = "weir/4";
+// What two nodes must have in common to talk. Both name it, in the Upgrade header or else in
+// `kProtocolHeader`. Messages grow without a new name (base/formats.h), since a new one stops a
+// whole site for its upgrade.
+inline constexpr std::string_view kPlantProtocol = "weir/4";
+inline constexpr std::string_view kOfficeProtocol = "weir/5";  // also that of its gateways
+inline constexpr const char* kProtocolHeader = "weir-protocol";
+
+// That of this process: a plant's, unless another is set before any thread starts.
+const std::string& peer_protocol();
+void set_peer_protocol(std::string_view protocol);
+
+// Fails unless the node at `url`, which has answered in `protocol`, speaks this one's.
+Status check_protocol_of(const std::string& url, std::string_view protocol);
 
 // The answer to a node that asks for `protocol`, which is another.
 HttpResponse refuse_protocol(std::string_view protocol);

@@ -4,6 +4,7 @@
 
 #include "base/await.h"
 #include "net/parameters.h"
+#include "node/early_releases.h"
 
 namespace weir {
 namespace {
@@ -60,9 +61,16 @@ void stop_if_unknown(uint64_t level) {
 }
 
 void watch(Runtime& runtime, const std::function<Rollout()>& survey) {
-  for (const auto& [name, release] : survey().nodes) {
+  const Rollout rollout = survey();
+  for (const auto& [name, release] : rollout.nodes) {
     if (release) stop_if_unknown(release->formats.in_force);
   }
+  const Result<uint64_t> level = level_against_early_releases(rollout);
+  if (!level.ok()) {
+    log::error("{}", message_of(level.status()));
+    std::_Exit(1);
+  }
+  raise_formats_in_force(*level);
   runtime.after(kWatchEvery, [&runtime, survey] { watch(runtime, survey); });
 }
 

@@ -1,7 +1,6 @@
 #include "office/backup.h"
 
 #include "base/damage.h"
-#include "base/formats.h"
 #include "office/cluster/kinship.h"
 #include "office/cluster/state_file.h"
 #include "store/backup/cold_copy.h"
@@ -160,10 +159,7 @@ void ChainBackup::prepare(Office& office, const std::string& source,
 }
 
 std::optional<OfficeCommand> ChainBackup::note() const {
-  if (directory_.format_level < kFormatsOf041 ||
-      (directory_.backed_up && directory_.amendment_not_backed_up() == nullptr)) {
-    return std::nullopt;
-  }
+  if (directory_.backed_up && directory_.amendment_not_backed_up() == nullptr) return std::nullopt;
   return OfficeCommand{.verb = "backed-up",
                        .arguments = {{"events", fmt::to_string(directory_.audit.size())}}};
 }

@@ -4,7 +4,6 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 
-#include "base/formats.h"
 #include "office/cluster/directory_copy.h"
 #include "office/cluster/kinship.h"
 #include "office/cluster/state_file.h"
@@ -172,9 +171,7 @@ Result<Directory> directory_in_backup(FileSystem& fs, const std::string& path,
   // The office that was backed up may still be writing under its name.
   changed |= !std::exchange(directory.cold, {}).name.empty();
   // The backup is older than the office's note of it.
-  if (directory.format_level >= kFormatsOf041) {
-    changed |= std::exchange(directory.backed_up, directory.audit.size()) != directory.audit.size();
-  }
+  changed |= std::exchange(directory.backed_up, directory.audit.size()) != directory.audit.size();
   // So that it yields to the true copy of that version, if a node has survived with one.
   if (changed && directory.version > 1) --directory.version;
   return directory;

@@ -4,7 +4,6 @@
 
 #include "base/log.h"
 #include "base/version.h"
-#include "office/control/old_release.h"
 #include "office/control/unaudited.h"
 #include "store/read/series_fold.h"
 
@@ -89,8 +88,6 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
   calls_.serve<OfficeCommand>([this](const NodeName&, OfficeCommand command, auto respond) {
     DirectoryLog* log = seat_.log();
     if (log == nullptr) return respond(unavailable("the office's directory has a new leader"));
-    const Status safe = check_beside_old_release(command, self(), directory(), roster_);
-    if (!safe.ok()) return respond(safe);
     log->run(std::move(command), std::move(respond));
   });
 }
@@ -146,7 +143,7 @@ void Office::take_addresses(std::vector<Peer> peers) {
 }
 
 void Office::directory_changed() {
-  raise_formats_in_force(directory().format_level);
+  raise_formats_in_force(std::max(directory().format_level, kFormatsOf050));
   for (const auto& [name, record] : addresses_.nodes_of(directory())) {
     if (guides_.erase(name) > 0 || nodes_[name].url != record.url) {
       environment_.transport.locate(name, record.url);
@@ -158,6 +155,7 @@ void Office::directory_changed() {
   // None from the settings alone: a statement takes a list of the same length for the same list.
   if (directory().version > 0) readers_.adopt(directory(), nodes_);
   publish_readers(true);
+  zones_.adopt(directory(), environment_.runtime.now());
   door_.adopt();
   intake_.adopt(directory());
   witness_.adopt();
@@ -233,6 +231,7 @@ void Office::send_report() {
                     .room = intake_.room(),
                     .failing_reads = replicas_.failing_reads()};
   report.formats = format_levels();
+  report.zone = options_.zone;
   report.other_addresses = addresses_.to_report(directory(), roster_);
   report.can_stand_in = roll_call_.state().vouched_for && witness_.is_ready() &&
                         (log == nullptr || log->is_complete());
@@ -375,8 +374,6 @@ void Office::send_to_leader(const OfficeCommand& command, Duration given_at,
   for (const auto& [seat, node] : directory().seats) {
     const NodeReport* report = roster_.report_of(node);
     if (report != nullptr && report->leads && roster_.silent_for(node) + kSilenceUnseen < waited) {
-      const Status safe = check_beside_old_release(command, node, directory(), roster_);
-      if (!safe.ok()) return done(safe);
       return calls_.call(node, command, kCommandTimeout,
                          [done = std::move(done)](Result<std::string> outcome) mutable {
                            if (!absl::IsUnavailable(outcome.status()))
@@ -475,6 +472,8 @@ void Office::check_invariants() const {
 
 Overview Office::overview(std::string_view only_source) const {
   Overview overview = survey(directory(), nodes_, roster_, only_source);
+  if (std::optional<Alarm> alarm = zones_.alarm(environment_.runtime.now()))
+    overview.alarms.push_back(*std::move(alarm));
   overview.node = self();
   overview.wall_ns = environment_.runtime.wall_ns();
   return overview;
@@ -487,6 +486,8 @@ std::vector<std::pair<std::string, Alarm>> Office::own_alarms() const {
   if (const NodeReport* own = roster_.report_of(self())) {
     for (const Alarm& alarm : own->alarms) alarms.emplace_back("", alarm);
   }
+  if (std::optional<Alarm> alarm = zones_.alarm(environment_.runtime.now()))
+    alarms.emplace_back("", *std::move(alarm));
   const Overview all = overview();
   for (const NodeView& node : all.nodes) {
     if (node.down_alarm) alarms.emplace_back(node.name, *node.down_alarm);

@@ -18,6 +18,7 @@
 #include "office/cluster/report_pace.h"
 #include "office/cluster/roll_call.h"
 #include "office/cluster/stamped_transport.h"
+#include "office/cluster/zones.h"
 #include "office/cold/cold_tier.h"
 #include "office/control/seat.h"
 #include "office/door/office_door.h"
@@ -92,6 +93,7 @@ class Office final : public Sources {
   // For the simulator. They stand with the class Replica.
   void check_invariants() const;
   Overview overview(std::string_view only_source = {}) const;
+  std::vector<PossibleLoss> losses() const { return survey_losses(directory(), roster_); }
   const LagHistory& lag_history() const { return lag_history_; }
   // Those that this node is the one to raise, by source, or by "" for the rest.
   std::vector<std::pair<std::string, Alarm>> own_alarms() const;
@@ -158,6 +160,7 @@ class Office final : public Sources {
   DiskWatch disk_;
   DiskJudge disk_judge_;
   LagHistory lag_history_;
+  ZoneWatch zones_;
   std::map<NodeName, int64_t> deaf_for_ticks_;
   std::map<NodeName, Duration> unproven_at_;  // when such a report last came
   Duration client_seen_at_ = Duration::min();

@@ -38,7 +38,9 @@ HttpResponse status(Runtime& runtime, const Office& office, const HttpRequest& r
       const bool is_shown = source.empty() || source == name;
       if ((with_history && is_shown) || listed.contains(name)) history.emplace(name, steps);
     }
-    return std::pair(office.overview(source), std::move(history));
+    Overview overview = office.overview(source);
+    overview.losses = office.losses();
+    return std::pair(std::move(overview), std::move(history));
   });
   if (!state.ok()) return error_response(state.status());
   narrow_to(request.scope, state->first);

@@ -27,6 +27,7 @@ class World {
     std::function<void(const NodeName&, OfficeOptions&)> adjust;  // one node's, at each start
     std::optional<Budget> twin;                                   // of each plant's second diode
     Budget budget = kSmallBudget;
+    std::map<NodeName, std::string> zones;  // as under [peers]
   };
   struct Link {
     double loss = 0;
@@ -62,7 +63,8 @@ class World {
     OfficeOptions options = options_.office;
     if (options_.adjust) options_.adjust(name, options);
     options.data_folder = "/data";
-    options.seed = seed_directory(peers, sources);
+    options.seed = seed_directory(peers, sources, options_.zones);
+    if (options_.zones.contains(name)) options.zone = options_.zones.at(name);
     return Office::open(host.environment(), options).value();
   }
   // In the settings of each node that starts from now on.

@@ -6,11 +6,8 @@ SiteClock::Members members_of(const NodeName& self, Replica& replica) {
   const auto own = [self, &replica] {
     return SiteClock::Badge{replica.store().lineage(), replica.registers().replaced_at(self)};
   };
-  const auto includes = [&replica](const NodeName& peer,
-                                   const std::optional<SiteClock::Badge>& badge) {
-    if (badge) return replica.is_member(peer, badge->lineage, badge->replaced_at);
-    const NodeReport* report = replica.reports().last(peer);
-    return report != nullptr && report->formats.known < kFormatsOf041;
+  const auto includes = [&replica](const NodeName& peer, const SiteClock::Badge& badge) {
+    return replica.is_member(peer, badge.lineage, badge.replaced_at);
   };
   return {own, includes};
 }

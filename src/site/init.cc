@@ -110,6 +110,19 @@ Status check_office_size(const InitOptions& options, size_t nodes) {
       options.folder);
 }
 
+Status add_zones(const std::vector<std::string>& zones, SitePlan& plan) {
+  if (zones.size() != plan.nodes.size())
+    return invalid("--zones names {}, and must name one for each of the {} hosts", zones.size(),
+                   plan.nodes.size());
+  for (size_t index = 0; index < zones.size(); ++index) {
+    WEIR_TRY(at("--zones", check_name(zones[index])));
+    plan.nodes[index].settings["node.zone"] = zones[index];
+    for (NodePlan& node : plan.nodes)
+      node.settings["peers." + plan.nodes[index].name + ".zone"] = zones[index];
+  }
+  return ok();
+}
+
 Result<std::string> write_site(const InitOptions& options, SitePlan plan, const std::string& role) {
   const SiteFolder site(options.folder);
   WEIR_TRY(site.check_keeps_settings(plan));
@@ -231,10 +244,11 @@ Result<std::string> init_plant(const InitOptions& options, const std::string& so
                             source, key.hex());
 }
 
-Result<std::string> init_office(const InitOptions& options,
-                                const std::vector<std::string>& sources) {
+Result<std::string> init_office(const InitOptions& options, const std::vector<std::string>& sources,
+                                const std::vector<std::string>& zones) {
   WEIR_ASSIGN(SitePlan plan, plan_site(options, "office"));
   WEIR_TRY(check_office_size(options, plan.nodes.size()));
+  if (!zones.empty()) WEIR_TRY(add_zones(zones, plan));
   std::map<std::string, boost::json::array> keys;
   for (const std::string& argument : sources) {
     WEIR_ASSIGN(const auto source, read_source(argument));

@@ -27,9 +27,9 @@ Result<std::pair<std::string, PublicKey>> read_source(const std::string& argumen
 // Each returns what to tell the technician. On a mistake in the options, nothing is written.
 Result<std::string> init_plant(const InitOptions& options, const std::string& source,
                                const std::vector<std::string>& outboxes, bool has_gateway);
-// Each source is as `read_source` takes it.
-Result<std::string> init_office(const InitOptions& options,
-                                const std::vector<std::string>& sources);
+// Each source is as `read_source` takes it. `zones` has one for each host, or is empty.
+Result<std::string> init_office(const InitOptions& options, const std::vector<std::string>& sources,
+                                const std::vector<std::string>& zones);
 Result<std::string> init_relay(const InitOptions& options);
 
 // Each list has one entry for an office, which begins with a name for it and `=`.

@@ -15,6 +15,7 @@ from harness import Node, Substation
 FIRST_PORT = 7100
 REMEMBERED_MAX = 2000
 TIMEOUT_S = 5
+PROTOCOL = "Weir-Protocol"
 # The requests that carry what a plant has made.
 SIGNED = {f"/door/{verb}" for verb in ("hear", "put-live", "piece", "put-sealed")}
 Request = tuple[str, bytes]
@@ -79,9 +80,11 @@ class Liar(Storm):
                 size = int(self.headers["Content-Length"])
                 if len(body := self.rfile.read(size)) < size:
                     raise ConnectionError("the gateway hung up")
+                protocol = {PROTOCOL: self.headers[PROTOCOL]}
                 for path, told in liar._requests_for(self.path, body):
-                    reply = self.office.request("POST", path, told)
+                    reply = self.office.request("POST", path, told, protocol)
                 self.send_response_only(reply.status)
+                self.send_header(PROTOCOL, reply.headers.get(PROTOCOL, ""))
                 self.send_header("Content-Length", str(len(reply.body)))
                 self.end_headers()
                 self.wfile.write(reply.body)

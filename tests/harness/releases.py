@@ -29,4 +29,4 @@ class Release:
 # A site of one of these stops as a whole for its upgrade.
 RELEASES = FIRST, SECOND, THIRD = Release("0.1.0"), Release("0.2.0"), Release("0.3.0")
 # The release whose nodes work side by side with this one's.
-PREVIOUS = Release("0.4.0")
+PREVIOUS = Release("0.4.1")

@@ -9,6 +9,7 @@
 #include "gateway/node/settings.h"
 #include "gateway/reception/udp_listeners.h"
 #include "gateway/wan/http_line.h"
+#include "net/upgrade.h"
 #include "node/disk_probe.h"
 #include "node/host.h"
 
@@ -90,6 +91,7 @@ void keep_large_buffers() {
 }  // namespace
 
 Status run_gateway(Settings settings) {
+  set_peer_protocol(kOfficeProtocol);
   WEIR_ASSIGN(const std::unique_ptr<Host> host, Host::create(std::move(settings)));
   keep_large_buffers();
   WEIR_ASSIGN(const GatewaySettings read,

@@ -1,6 +1,7 @@
 #include "gateway/wan/http_line.h"
 
 #include "base/await.h"
+#include "net/upgrade.h"
 
 namespace weir::gateway {
 namespace {
@@ -24,9 +25,17 @@ void HttpLine::call(size_t node, std::string_view verb, std::string body, Durati
       [&http = clients_[client], url = fmt::format("{}{}{}", urls_[node], kDoorPath, verb),
        body = std::move(body), timeout]() -> Result<std::string> {
         WEIR_ASSIGN(HttpResponse response,
-                    http.call({.method = "POST", .url = url, .body = body, .timeout = timeout}));
+                    http.call({.method = "POST",
+                               .url = url,
+                               .body = body,
+                               .headers = {{kProtocolHeader, peer_protocol()}},
+                               .timeout = timeout}));
         if (const Status status = status_of(response); !status.ok()) {
           return unavailable("{}: {}", url, message_of(status));
+        }
+        if (const Status same = check_protocol_of(url, response.headers[kProtocolHeader]);
+            !same.ok()) {
+          return unavailable("{}", message_of(same));
         }
         return std::move(response.body);
       },
@@ -41,12 +50,15 @@ void mount_door(HttpServer& http, Runtime& runtime, DoorServer& server) {
     // This one gives samples away, as a query does.
     const Status allowed = request.path.ends_with(Fetch::kVerb) ? request.pass.confirm() : ok();
     if (!allowed.ok()) return error_response(allowed);
+    if (const std::string asked = request.header(kProtocolHeader); asked != peer_protocol())
+      return refuse_protocol(asked);
     auto reply = await<Result<std::string>, &Runtime::dispatch>(
         runtime, kAnswerWithin,
         [&server, gateway = request.principal, body = std::move(request.body),
          verb = request.path.substr(std::min(kDoorPath.size(), request.path.size()))](
             auto done) mutable { server.serve(gateway, verb, std::move(body), std::move(done)); });
-    return reply.ok() ? HttpResponse{.body = *std::move(reply)} : error_response(reply.status());
+    if (!reply.ok()) return error_response(reply.status());
+    return HttpResponse{.body = *std::move(reply), .headers = {{kProtocolHeader, peer_protocol()}}};
   };
   http.route("POST", std::string(kDoorPath) + "*", Role::gateway, handle, kRequestBytesMax);
 }

@@ -108,12 +108,11 @@ void Access::merge(const Access& other) {
 
 decltype(Access::keys) Access::fates_after(const std::string& source,
                                            const std::vector<std::string>& before,
-                                           const std::vector<std::string>& after,
-                                           bool with_fates) const {
+                                           const std::vector<std::string>& after) const {
   decltype(keys) fates;
   for (const std::string& key : before) {
     const std::string name = fate_name(source, key);
-    if (with_fates && std::ranges::count(after, key) == 0) fates[name] = next_entry(keys, name, {});
+    if (std::ranges::count(after, key) == 0) fates[name] = next_entry(keys, name, {});
   }
   for (const std::string& key : after) {
     if (std::ranges::count(before, key) > 0) continue;

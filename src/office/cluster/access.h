@@ -48,7 +48,7 @@ struct Access {
   }
   // The fates that change with a source's keys. Unless `with_fates`, it only lifts their ends.
   decltype(keys) fates_after(const std::string& source, const std::vector<std::string>& before,
-                             const std::vector<std::string>& after, bool with_fates) const;
+                             const std::vector<std::string>& after) const;
 
   // A list ends what it leaves out, and so hides what a command had ended before it. Nor did 0.4.0
   // note fates. So `keys` also has each such end (access_ends.h), under these names, with the count

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <deque>
 
+#include "office/cluster/zones.h"
+
 namespace weir::office {
 namespace {
 
@@ -90,36 +92,68 @@ bool Balance::has_room_to_land(const NodeName& node, Weight weight) const {
 }
 
 std::optional<NodeName> Balance::best_for(const SourceRecord& source, Weight weight,
+                                          const std::vector<NodeName>& staying,
                                           const Usable& usable) const {
+  std::vector<std::string> zones;
+  zones.reserve(staying.size());
+  for (const NodeName& node : staying) zones.push_back(zone_of(directory_, node));
   const auto rank = [&](const NodeName& node) {
     const Load& load = loads_.at(node);
     const bool lands = node == source.lands_on && has_room_to_land(node, weight);
     // Two nodes that are down stop every chain that they share.
     int shared = 0;
-    for (const NodeName& replica : source.placement.replicas) {
+    for (const NodeName& replica : staying) {
       const auto chains = load.shared.find(replica);
       if (chains != load.shared.end()) shared += chains->second * chains->second;
     }
     // Among equals, the next by name, counting round from the landing node.
-    return std::tuple(!lands, std::round(in_units(load.stored, weight)), shared,
+    return std::tuple(std::ranges::count(zones, zone_of(directory_, node)), !lands,
+                      std::round(in_units(load.stored, weight)), shared,
                       std::round(load.received / weight.work), node < source.lands_on);
   };
   std::optional<NodeName> best;
+  decltype(rank({})) best_rank;
   for (const NodeName& node : nodes_) {
-    if (source.placement.is_replica(node) || (best && rank(node) >= rank(*best))) continue;
-    if (usable(node)) best = node;
+    if (source.placement.is_replica(node)) continue;
+    const auto its_rank = rank(node);
+    if ((best && its_rank >= best_rank) || !usable(node)) continue;
+    best = node;
+    best_rank = its_rank;
   }
   return best;
 }
 
-std::optional<NodeName> Balance::destination(const std::string& name, const Usable& usable) const {
-  return best_for(directory_.sources.at(name), weight_of(name), usable);
+std::optional<NodeName> Balance::destination(const std::string& name,
+                                             const std::vector<NodeName>& staying,
+                                             const Usable& usable) const {
+  return best_for(directory_.sources.at(name), weight_of(name), staying, usable);
+}
+
+std::optional<Move> Balance::move_off(const std::string& name, const NodeName& leaving,
+                                      const Usable& usable, size_t zones_gained) const {
+  const Placement& placement = directory_.sources.at(name).placement;
+  std::vector<NodeName> staying = placement.replicas;
+  std::erase(staying, leaving);
+  const std::optional<NodeName> joining = destination(name, staying, usable);
+  if (!joining) return std::nullopt;
+  const Move move{*joining, leaving};
+  const bool suits = crowding_after(directory_, placement, move) + zones_gained <=
+                     crowding_of(directory_, placement.replicas);
+  return suits ? std::optional(move) : std::nullopt;
+}
+
+std::vector<NodeName> Balance::fullest_first(std::vector<NodeName> nodes, Weight weight) const {
+  std::ranges::stable_sort(nodes, std::greater(), [&](const NodeName& node) {
+    return in_units(loads_.at(node).stored, weight);
+  });
+  return nodes;
 }
 
 std::vector<NodeName> Balance::fill(const SourceRecord& source) const {
   SourceRecord filled = source;
   while (filled.placement.replicas.size() < kReplicasPerChain) {
-    const std::optional<NodeName> node = best_for(filled, {}, [](const NodeName&) { return true; });
+    const std::optional<NodeName> node =
+        best_for(filled, {}, filled.placement.replicas, [](const NodeName&) { return true; });
     if (!node) break;
     filled.placement.replicas.push_back(*node);
   }
@@ -175,15 +209,27 @@ Balance::Orders Balance::reordering(const Filter& may_change) const {
   return {};
 }
 
+std::optional<Move> Balance::move_for_zones(const std::string& name) const {
+  const SourceRecord& source = directory_.sources.at(name);
+  if (crowding_of(directory_, source.placement.replicas) == 0) return std::nullopt;
+  for (const NodeName& leaving : fullest_first(movable(source), weight_of(name))) {
+    if (std::optional<Move> move = move_off(name, leaving, [](const NodeName&) { return true; }, 1))
+      return move;
+  }
+  return std::nullopt;
+}
+
 std::optional<Move> Balance::move_to_landing(const std::string& name) const {
   const SourceRecord& source = directory_.sources.at(name);
   const Weight weight = weight_of(name);
   if (source.placement.is_replica(source.lands_on) || !has_room_to_land(source.lands_on, weight)) {
     return std::nullopt;
   }
-  return Move{source.lands_on, std::ranges::max(movable(source), {}, [&](const NodeName& node) {
-                return in_units(loads_.at(node).stored, weight);
-              })};
+  const auto is_landing = [&](const NodeName& node) { return node == source.lands_on; };
+  for (const NodeName& leaving : fullest_first(movable(source), weight)) {
+    if (std::optional<Move> move = move_off(name, leaving, is_landing)) return move;
+  }
+  return std::nullopt;
 }
 
 std::optional<Move> Balance::move_to_lighter(const std::string& name, const Usable& usable) const {
@@ -198,12 +244,17 @@ std::optional<Move> Balance::move_to_lighter(const std::string& name, const Usab
       in_units(loads_.at(source.lands_on).landed, weight) - 1 < share) {
     std::erase(replicas, source.lands_on);
   }
-  if (replicas.empty()) return std::nullopt;
-  const NodeName fullest = std::ranges::max(replicas, {}, stored);
-  const double stored_max = stored(fullest) - std::max(kDifferenceMin, kTolerance * share);
-  const std::optional<NodeName> joining = destination(
-      name, [&](const NodeName& node) { return stored(node) <= stored_max && usable(node); });
-  return joining ? std::optional(Move{*joining, fullest}) : std::nullopt;
+  const double idlest = nodes_.empty() ? 0 : stored(std::ranges::min(nodes_, {}, stored));
+  // The fullest may be unable to leave its zone.
+  for (const NodeName& leaving : fullest_first(replicas, weight)) {
+    const double stored_max = stored(leaving) - std::max(kDifferenceMin, kTolerance * share);
+    if (idlest > stored_max) break;
+    const auto is_lighter = [&](const NodeName& node) {
+      return stored(node) <= stored_max && usable(node);
+    };
+    if (std::optional<Move> move = move_off(name, leaving, is_lighter)) return move;
+  }
+  return std::nullopt;
 }
 
 std::optional<Move> Balance::move_back(const std::string& name) const {
@@ -226,11 +277,11 @@ std::optional<Move> Balance::move_for_network(const std::string& name) const {
   const std::vector<NodeName> order = feeding_order(source);
   for (const NodeName& leaving : movable(source)) {
     if (leaving == order.back()) continue;
-    const std::optional<NodeName> joining = destination(name, [&](const NodeName& node) {
+    std::optional<Move> move = move_off(name, leaving, [&](const NodeName& node) {
       return node != source.lands_on && stored(node) + 1 <= stored(leaving) &&
              receives_more(leaving, node, weight.work);
     });
-    if (joining) return Move{*joining, leaving};
+    if (move) return move;
   }
   return std::nullopt;
 }

@@ -5,6 +5,9 @@
 // replica, which saves a copy. With 14 chains on six nodes, each then stores seven, and receives
 // four or five: from a diode, or as the second replica.
 //
+// Zones come before all that. A node that must be replaced is replaced in a zone that the chain
+// lacks, if there is one, and no other move puts more of a chain's replicas into one zone.
+//
 // Chains count by their weights. Each step lowers the sum of the squares of the nodes' loads, and
 // by a margin, so the steps come to an end and a weight that wavers moves nothing back.
 #pragma once
@@ -28,13 +31,15 @@ class Balance {
 
   // The three replicas of a new chain that has fewer so far, or as many as there are nodes.
   std::vector<NodeName> fill(const SourceRecord& source) const;
-  // The best node to join the chain, of those that are `usable`.
-  std::optional<NodeName> destination(const std::string& name, const Usable& usable) const;
+  // The best node to join the chain, of those that are `usable`. `staying` will be its peers.
+  std::optional<NodeName> destination(const std::string& name, const std::vector<NodeName>& staying,
+                                      const Usable& usable) const;
   // Gives the directory's record of a new chain other replicas.
   void place(SourceRecord& source, std::vector<NodeName> replicas);
 
   // The steps towards an even load, in the order to try them. A reordering moves no data.
   Orders reordering(const Filter& may_change) const;
+  std::optional<Move> move_for_zones(const std::string& name) const;
   std::optional<Move> move_to_landing(const std::string& name) const;
   std::optional<Move> move_back(const std::string& name) const;  // to the node with an old copy
   std::optional<Move> move_for_disk(const std::string& name) const;
@@ -51,7 +56,12 @@ class Balance {
   Weight weight_of(const std::string& name) const;
   void count(const SourceRecord& source, Weight weight, int sign);
   std::optional<NodeName> best_for(const SourceRecord& source, Weight weight,
+                                   const std::vector<NodeName>& staying,
                                    const Usable& usable) const;
+  // To the best `usable` node that leaves the chain in as many zones, or in `zones_gained` more.
+  std::optional<Move> move_off(const std::string& name, const NodeName& leaving,
+                               const Usable& usable, size_t zones_gained = 0) const;
+  std::vector<NodeName> fullest_first(std::vector<NodeName> nodes, Weight weight) const;
   bool has_room_to_land(const NodeName& node, Weight weight) const;
   std::optional<Move> move_to_lighter(const std::string& name, const Usable& usable) const;
   bool receives_more(const NodeName& busy, const NodeName& other, double work) const;

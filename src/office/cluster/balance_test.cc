@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "office/cluster/zones.h"
 #include "office/control/placement_planner.h"
 #include "office/test_world.h"
 
@@ -14,7 +15,8 @@ using Chains = std::map<std::string, ReplicaReport>;  // with their sizes
 NodeName node_name(size_t index) { return fmt::format("o{:02}", index); }
 std::string source_name(size_t index) { return fmt::format("s{:03}", index); }
 
-Directory office_of(size_t chains, size_t nodes, const Landings& landing) {
+Directory office_of(size_t chains, size_t nodes, const Landings& landing,
+                    const std::map<NodeName, std::string>& zones = {}) {
   std::vector<Peer> peers(nodes);
   for (size_t node = 0; node < nodes; ++node) peers[node] = World::peer(node_name(node));
   std::vector<SeedSource> sources(chains);
@@ -22,7 +24,7 @@ Directory office_of(size_t chains, size_t nodes, const Landings& landing) {
     sources[chain] = {.name = source_name(chain),
                       .lands_on = landing ? node_name(landing(chain)) : ""};
   }
-  return seed_directory(peers, sources);
+  return seed_directory(peers, sources, zones);
 }
 
 // Runs the real planner against replicas that are always ready. Returns how many moved.
@@ -39,6 +41,7 @@ size_t settle(Directory& directory, const Chains& chains = {}) {
     }
     for (const auto& [node, record] : directory.nodes) {
       reports[node].sequence = 1;
+      reports[node].zone = record.zone;
       reports[node].disk.free_bytes = uint64_t{1} << 60;
       reports[node].directory_version = directory.version;
       roster.record(node, std::move(reports[node]));
@@ -100,6 +103,83 @@ TEST(Balance, StatedLandingNodesGiveTheBestPlacementFromTheStart) {
         office_of(size.chains, size.nodes, [&](size_t chain) { return chain % size.nodes; });
     EXPECT_EQ(worst_of(directory), size.best);
     EXPECT_EQ(settle(directory), 0);
+  }
+}
+
+std::map<NodeName, std::string> racks(size_t nodes, size_t count) {
+  std::map<NodeName, std::string> zones;
+  for (size_t node = 0; node < nodes; ++node)
+    zones[node_name(node)] = fmt::format("r{}", node * count / nodes);
+  return zones;
+}
+
+size_t crowded_chains(const Directory& directory) {
+  return std::ranges::count_if(directory.sources, [&](const auto& chain) {
+    std::set<std::string> zones;
+    for (const NodeName& node : chain.second.placement.replicas)
+      zones.insert(directory.nodes.at(node).zone);
+    return zones.size() < 3;
+  });
+}
+
+TEST(Balance, ZonesCostNoEvenness) {
+  for (const Size& size : kSizes) {
+    Directory directory = office_of(
+        size.chains, size.nodes, [&](size_t chain) { return chain % size.nodes; },
+        racks(size.nodes, 3));
+    EXPECT_EQ(crowded_chains(directory), 0);
+    EXPECT_EQ(worst_of(directory), size.best);
+    EXPECT_EQ(settle(directory), 0);
+  }
+}
+
+TEST(Balance, ZonesThatAreNamedLaterAreMetWithFewMoves) {
+  for (const size_t zones : {3, 4, 6}) {
+    Directory directory = office_of(140, 24, [](size_t chain) { return chain % 24; });
+    for (const auto& [node, zone] : racks(24, zones)) directory.nodes.at(node).zone = zone;
+    size_t needed = 0;
+    for (const auto& [name, source] : directory.sources)
+      needed += crowding_of(directory, source.placement.replicas);
+    EXPECT_LE(settle(directory), needed + 140 / 10) << zones;
+    EXPECT_EQ(crowded_chains(directory), 0) << zones;
+    EXPECT_LE(worst_of(directory).stored, 19) << zones;
+    EXPECT_LE(worst_of(directory).received, 13) << zones;
+  }
+}
+
+TEST(Balance, NoEvennessOrLandingNodeIsWorthAZone) {
+  std::map<NodeName, std::string> zones = racks(6, 1);
+  zones[node_name(0)] = "small";
+  zones[node_name(1)] = "other";
+  Directory directory = office_of(14, 6, {}, zones);
+  for (size_t chain = 0; auto& [name, source] : directory.sources)
+    source.lands_on = node_name(chain++ % 6);
+  settle(directory);
+  EXPECT_EQ(crowded_chains(directory), 0);
+  EXPECT_EQ(worst_of(directory).away, 0);
+}
+
+// A lost node's chains are copied from its partners, to the nodes that take them over.
+TEST(Balance, ARebuildLoadsAllOtherNodesAboutEqually) {
+  for (const size_t zones : {3, 6, 24}) {
+    Directory directory =
+        office_of(480, 24, [](size_t chain) { return chain % 24; }, racks(24, zones));
+    const Directory before = directory;
+    directory.nodes.at(node_name(0)).draining = true;
+    settle(directory);
+    EXPECT_EQ(crowded_chains(directory), 0);
+    std::map<NodeName, size_t> gives;
+    std::map<NodeName, size_t> takes;
+    for (const auto& [name, source] : before.sources) {
+      if (!source.placement.is_replica(node_name(0))) continue;
+      for (const NodeName& node : directory.sources.at(name).placement.replicas)
+        ++(source.placement.is_replica(node) ? gives : takes)[node];
+    }
+    // It had 60. With three zones, only its own can take them.
+    const size_t givers = 24 - 24 / zones;
+    const size_t takers = zones == 3 ? 7 : 23;
+    for (const auto& [node, chains] : gives) EXPECT_LE(chains, 120 / givers + 3) << zones << node;
+    for (const auto& [node, chains] : takes) EXPECT_LE(chains, 60 / takers + 2) << zones << node;
   }
 }
 

@@ -117,6 +117,10 @@ bool apply(const Patch& patch, Directory& directory) {
   if (patch.settles_sensors) directory.sensors_awaited = false;
   directory.format_level = std::max(directory.format_level, patch.format_level);
   directory.backed_up = std::max(directory.backed_up, patch.backed_up);
+  for (const auto list : {&KeyCommands::named, &KeyCommands::retired}) {
+    const std::set<std::string>& added = patch.key_commands.*list;
+    (directory.key_commands.*list).insert(added.begin(), added.end());
+  }
   if (patch.settles_electorate) directory.earlier.clear();
   if (directory.electorate() != before) directory.earlier.push_back(before);
   if (patch.event) {

@@ -34,6 +34,7 @@ struct NodeRecord {
   // These two as in addresses.h.
   uint64_t commands = 0;
   std::set<std::string> overruled;
+  std::string zone;  // as its `node.zone`; empty if it is in a zone of its own (zones.h)
 
   static constexpr size_t kPackedFields = 4;
 };
@@ -147,6 +148,13 @@ struct Heir {
   uint64_t boot = 0;
 };
 
+// The ids of the plants' keys that this office's own commands have been about. It may have learned
+// of other revocations and retirements from its machines' notes, as after a restore.
+struct KeyCommands {
+  std::set<std::string> named;
+  std::set<std::string> retired;  // of those
+};
+
 struct Directory {
   uint64_t version = 0;  // 0 until the settings of one node have been agreed on
   std::map<NodeName, NodeRecord> nodes;
@@ -166,6 +174,7 @@ struct Directory {
   uint64_t format_level = 0;  // in force, if it has ever been raised (base/formats.h)
   // So many audit events are in a backup. It is noted again only for the sake of an amendment.
   std::optional<uint64_t> backed_up;
+  KeyCommands key_commands;
 
   static constexpr size_t kPackedFields = 10;
 
@@ -207,6 +216,7 @@ struct Patch {
   std::optional<ColdRecord> cold;
   uint64_t format_level = 0;
   std::optional<uint64_t> backed_up;
+  KeyCommands key_commands;
 
   static constexpr size_t kPackedFields = 8;
 };

@@ -6,13 +6,13 @@
 
 namespace weir::office {
 
-// Reads either version. Gives `fallback` if the file is missing or damaged.
+// Reads any version. Gives `fallback` if the file is missing or damaged.
 Result<Directory> load_directory(FileSystem& fs, const std::string& path,
                                  const Directory& fallback);
 // The bytes of such a file.
 std::string frame_directory(const Directory& directory);
 
-// Entries that release 0.2.0 wrote to the log are upgraded as they are read.
+// Entries that earlier releases wrote to the log are upgraded as they are read.
 std::string encode_entry(const DirectoryEntry& entry);
 Result<DirectoryEntry> decode_entry(std::string_view bytes);
 

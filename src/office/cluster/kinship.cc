@@ -8,17 +8,13 @@
 namespace weir::office {
 namespace {
 
-// The audit trail names each key that was revoked.
 bool has_had_a_key_of(const Directory& one, const Directory& other) {
   for (const auto& [name, source] : other.sources) {
     const auto own = one.sources.find(name);
     if (own == one.sources.end()) continue;
     for (const std::string& key : source.keys) {
-      const auto names_it = [&](const AuditEvent& event) {
-        return event.detail.find(key_id(key)) != std::string::npos;
-      };
       if (std::ranges::count(own->second.keys, key) > 0 ||
-          std::ranges::any_of(one.audit, names_it)) {
+          one.key_commands.named.contains(key_id(key))) {
         return true;
       }
     }

@@ -14,6 +14,12 @@ namespace {
 
 using List = Setting<std::vector<std::string>>;
 
+const Setting<std::string> kZone{
+    "node.zone", "",
+    "An office node's rack or room. A chain's replicas are kept in different ones."};
+const Setting<std::string> kPeerZone{
+    "peers.*.zone", "",
+    "That node's zone, so that a new office places its chains well from the start."};
 const List kKeys{"sources.*.keys", "",
                  "The plant's public keys, in hex. Read when it is enrolled."};
 const List kReplicas{"sources.*.replicas", "",
@@ -51,6 +57,11 @@ const Setting<Duration> kScrubPeriod{"office.scrub_period", "168h",
 const Setting<uint64_t> kRollupSeals{
     "office.rollup_seals", "64",
     "The seals in the smallest rollup: 8, 64 or 512. 0 makes no more rollups."};
+
+Result<std::string> read_zone(std::string zone, const std::string& where) {
+  if (!zone.empty()) WEIR_TRY(at(where, check_name(zone)));
+  return zone;
+}
 
 // With an empty `source`, the options of one that the settings do not name.
 Result<ChainOptions> read_chain(const Settings& settings, const std::string& source) {
@@ -130,15 +141,24 @@ Result<OfficeOptions> OfficeOptions::from(const Settings& settings, const NodeCo
     // Without keys it only tunes a source that a command enrolled.
     if (!source.keys.empty()) sources.push_back(std::move(source));
   }
-  options.seed = seed_directory(node.peers, std::move(sources));
+  WEIR_ASSIGN(options.zone, read_zone(settings.get(kZone), settings.where(kZone.key())));
+  std::map<NodeName, std::string> zones;
+  for (const Peer& peer : node.peers) {
+    WEIR_ASSIGN(zones[peer.name], read_zone(settings.get(kPeerZone, peer.name),
+                                            settings.where("peers." + peer.name + ".zone")));
+  }
+  if (options.zone.empty()) options.zone = zones[node.name];
+  options.seed = seed_directory(node.peers, std::move(sources), zones);
   return options;
 }
 
-Directory seed_directory(const std::vector<Peer>& nodes, std::vector<SeedSource> sources) {
+Directory seed_directory(const std::vector<Peer>& nodes, std::vector<SeedSource> sources,
+                         const std::map<NodeName, std::string>& zones) {
   Directory directory;
   for (const Peer& peer : nodes) {
     directory.nodes[peer.name] = {.url = peer.url, .http = peer.http, .founder = true};
   }
+  for (const auto& [node, zone] : zones) directory.nodes.at(node).zone = zone;
   const std::vector<NodeName> names = directory.members();
   for (size_t seat = 0; seat < (names.size() >= kVoters ? kVoters : 1); ++seat) {
     directory.seats[names.at(seat)] = names.at(seat);

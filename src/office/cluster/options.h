@@ -30,6 +30,7 @@ struct OfficeOptions {
   uint64_t log_bytes_max = 4 << 20;   // of changes in the directory's log, until it is trimmed
   std::shared_ptr<ObjectStore> cold;  // null for none
   Duration hot = 168h;
+  std::string zone;  // this node's (zones.h)
 
   // An error names the key and its line.
   static Result<OfficeOptions> from(const Settings& settings, const NodeConfig& node);
@@ -43,6 +44,7 @@ struct SeedSource {
 };
 
 // The same on every node that is given the same nodes and sources, in any order.
-Directory seed_directory(const std::vector<Peer>& nodes, std::vector<SeedSource> sources);
+Directory seed_directory(const std::vector<Peer>& nodes, std::vector<SeedSource> sources,
+                         const std::map<NodeName, std::string>& zones = {});
 
 }  // namespace weir::office

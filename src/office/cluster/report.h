@@ -260,10 +260,6 @@ struct ReplicaReport {
   bool keeps_unshown() const {
     return pool_digest != 0 || !holdings.held.empty() || holdings.era < holdings.breaks;
   }
-  // Whether its holdings describe all that, as they do in a chain with one history.
-  bool keeps_only_held() const {
-    return !takes_all && left_out.empty() && holdings.era == holdings.breaks;
-  }
   bool has_unshown_of(const NodeName& node, const ReplicaReport& its) const {
     return !its.keeps_unshown() || copied_from.contains(node);
   }
@@ -317,6 +313,7 @@ struct NodeReport {
   // The chains that have moved away, and whose replicas have yet to take what only this node may
   // have (replica/old_copies.h).
   std::set<std::string> old_copies;
+  std::string zone;  // its `node.zone`
 };
 
 }  // namespace weir::office

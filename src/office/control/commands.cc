@@ -177,8 +177,9 @@ class Planner {
     return added + "; " + drained + ", by force";
   }
 
-  Result<std::string> key_argument() const {
+  Result<std::string> key_argument() {
     WEIR_ASSIGN(const PublicKey key, PublicKey::parse(argument("key")));
+    patch_.key_commands.named = {key_id(key.hex())};
     return key.hex();
   }
 
@@ -223,6 +224,7 @@ class Planner {
     if (std::erase_if(source->keys, std::bind_front(&Planner::is_named, this)) == 0) {
       return not_found("{} has no key '{}'", argument("source"), key);
     }
+    patch_.key_commands.named = {key_id(key)};
     return fmt::format("{} may no longer sign with {}, and has {} keys left", argument("source"),
                        key, source->keys.size());
   }
@@ -255,6 +257,7 @@ class Planner {
           name);
     }
     source->keys.push_back(SourceKeys::retired(key, *through));
+    patch_.key_commands = {{key_id(key)}, {key_id(key)}};
     return fmt::format(
         "{} may no longer sign with {}, which still proves its spans up to position {}", name,
         key_id(key), *through);

@@ -42,6 +42,16 @@ bool needs_settling(const OfficeCommand& command) {
          (command.verb == "token" && command.token);
 }
 
+// An office stores these from its first start. The note keeps earlier releases off its folders.
+std::optional<Patch> formats_in_use(const Directory& directory) {
+  if (directory.format_level >= kFormatsOf050) return std::nullopt;
+  return Patch{.based_on = directory.version,
+               .event = AuditEvent{.actor = "office",
+                                   .action = "upgrade",
+                                   .detail = fmt::format("formats of level {}", kFormatsOf050)},
+               .format_level = kFormatsOf050};
+}
+
 }  // namespace
 
 void SeatTransport::send(const NodeName& to, std::string_view channel, std::string message) {
@@ -128,11 +138,10 @@ void DirectoryLog::carry_out(Waiting waiting) {
       return waiting.done(able);
   }
   for (const auto& [name, source] : patch->sources) {
-    // 0.4.0 could add a key again, and leave its fate.
     const auto before = adopted_.sources.find(name);
     patch->access.keys.merge(adopted_.access.fates_after(
         name, before == adopted_.sources.end() ? std::vector<std::string>{} : before->second.keys,
-        source.keys, weir::is_in_force(kFormatsOf041)));
+        source.keys));
   }
   patch->access.raise_counts_to(adopted_.access.list_count());
   Spreading change{std::move(waiting), patch->based_on + 1,
@@ -237,7 +246,8 @@ void DirectoryLog::work() {
   if (patch_bytes_ > options_.log_bytes_max + whole_bytes_ && !voters_are_full(adopted_, roster_)) {
     return propose(agreed_, ignore);
   }
-  std::optional<Patch> patch = enrolment_from_settings();
+  std::optional<Patch> patch = formats_in_use(adopted_);
+  if (!patch) patch = enrolment_from_settings();
   if (!patch) patch = landings_.news(adopted_, roster_);
   const bool searches = runtime_.now() >= search_at_;
   if (!patch) patch = next_chore(adopted_, roster_, options_.replace_after, searches);

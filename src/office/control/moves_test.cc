@@ -56,20 +56,6 @@ TEST_F(Moves, OneOffANodeThatIsStillOpeningItsCopyWaitsForIt) {
   EXPECT_FALSE(next_placement());
 }
 
-TEST_F(Moves, OneToANodeOfTheLastReleaseGoesByItsHoldings) {
-  begin_move({100});
-  const Holdings held{.held = {{{200}, {300}}}, .held_files = {{{200}, {290}}}};
-  reports["o3"] = reports["o1"];
-  reports["o3"].replicas["s01"].holdings = held;
-  reports["o4"].formats.known = kFirstFormatLevel;
-  reports["o4"].replicas["s01"].lacks_copies = true;  // until it has passed its gate
-  EXPECT_FALSE(next_placement());
-  reports["o4"].replicas["s01"].holdings = held;
-  EXPECT_TRUE(next_placement());
-  reports["o4"].formats.known = kFormatsOf041;
-  EXPECT_FALSE(next_placement());
-}
-
 TEST_F(Moves, NoneBeginsOrGoesOnThatWouldFillADisk) {
   reports["o4"].disk.free_bytes = 1100;
   EXPECT_TRUE(next_placement().value().move);

@@ -5,6 +5,7 @@
 #include "office/cluster/balance.h"
 #include "office/cluster/disk_room.h"
 #include "office/cluster/quorum.h"
+#include "office/cluster/zones.h"
 #include "office/control/ruling_replicas.h"
 #include "office/control/rulings.h"
 
@@ -30,10 +31,6 @@ bool is_working(const Roster& roster, const NodeName& node) {
   return roster.is_up(node) && !roster.is_stuck(node);
 }
 
-bool covers(const std::vector<Range>& runs, const std::vector<Range>& wanted) {
-  return std::ranges::all_of(wanted, std::bind_front(&Runs::covers, Runs{runs}));
-}
-
 class PlacementPlanner {
  public:
   PlacementPlanner(const Directory& directory, const Roster& roster, Duration replace_after)
@@ -44,6 +41,7 @@ class PlacementPlanner {
       return Patch{
           .based_on = directory_.version, .settles_electorate = true, .settles_sensors = true};
     }
+    if (std::optional<Patch> patch = note_zones()) return patch;
     if (std::optional<Patch> patch = admit()) return patch;
     if (!all_have_this_version()) return std::nullopt;
     for (const auto step : {&PlacementPlanner::place_again, &PlacementPlanner::finish_break,
@@ -152,7 +150,7 @@ class PlacementPlanner {
     for (const NodeName& node : source.placement.replicas) {
       if (is_working(roster_, node) && !has_failed(node, name)) continue;
       SourceRecord next = source;
-      if (const std::optional<NodeName> spare = destination(name, source)) {
+      if (const std::optional<NodeName> spare = destination(name, source, node)) {
         std::ranges::replace(next.placement.replicas, node, *spare);
       } else if (source.placement.replicas.size() == kReplicasPerChain) {
         std::erase(next.placement.replicas, node);
@@ -164,6 +162,21 @@ class PlacementPlanner {
       return change(name, std::move(next), event("replica moved", detail));
     }
     return std::nullopt;
+  }
+
+  std::optional<Patch> note_zones() const {
+    Patch patch{.based_on = directory_.version};
+    std::vector<std::string> changes;
+    for (const auto& [node, record] : directory_.nodes) {
+      const NodeReport* report = roster_.report_of(node);
+      if (report == nullptr || report->zone == record.zone) continue;
+      (patch.nodes[node] = record).zone = report->zone;
+      changes.push_back(fmt::format("{} is in {}", node,
+                                    report->zone.empty() ? "a zone of its own" : report->zone));
+    }
+    if (changes.empty()) return std::nullopt;
+    patch.event = event("zone", fmt::format("{}", fmt::join(changes, "; ")));
+    return patch;
   }
 
   // All at once, since each change of the directory costs every node time for each chain.
@@ -224,10 +237,13 @@ class PlacementPlanner {
             (joining.chain.lag && *joining.chain.lag <= kNearlyCurrent));
   }
 
-  std::optional<NodeName> destination(const std::string& name, const SourceRecord& source) const {
-    const std::optional<Move>& move = source.placement.move;
-    return balance().destination(name, [&](const NodeName& node) {
-      return can_take(node, name) && !(move && move->joining == node);
+  std::optional<NodeName> destination(const std::string& name, const SourceRecord& source,
+                                      const NodeName& leaving = {}) const {
+    std::vector<NodeName> staying = source.placement.replicas;
+    std::erase(staying, leaving);
+    if (source.placement.move) staying.push_back(source.placement.move->joining);
+    return balance().destination(name, staying, [&](const NodeName& node) {
+      return std::ranges::count(staying, node) == 0 && can_take(node, name);
     });
   }
 
@@ -256,18 +272,6 @@ class PlacementPlanner {
     const ReplicaReport* joining = roster_.replica_on(node, name);
     return joining != nullptr && joining->state == ReplicaState::joining &&
            nearly_current(name, placement, *joining);
-  }
-
-  bool has_copied_unshown(const std::string& name, const Move& move) const {
-    const ReplicaReport& joining = *roster_.replica_on(move.joining, name);
-    const ReplicaReport& leaving = *roster_.replica_on(move.leaving, name);
-    if (joining.has_unshown_of(move.leaving, leaving)) return true;
-    // Release 0.4.0 makes no audit. Its holdings will do for a chain with one history.
-    const Holdings& wanted = leaving.holdings;
-    return roster_.report_of(move.joining)->formats.known < kFormatsOf041 &&
-           leaving.keeps_only_held() && !joining.lacks_pools &&
-           covers(joining.holdings.held, wanted.held) &&
-           covers(joining.holdings.held_files, wanted.held_files);
   }
 
   std::optional<Patch> advance_move(const std::string& name, const SourceRecord& source) const {
@@ -308,7 +312,8 @@ class PlacementPlanner {
     if (is_working(roster_, move.leaving) && roster_.replica_on(move.leaving, name) == nullptr)
       return std::nullopt;
     const bool planned = can_hand_over(move.leaving, name, roster_);
-    if (planned && !has_copied_unshown(name, move)) return std::nullopt;
+    if (planned && !joining->has_unshown_of(move.leaving, *roster_.replica_on(move.leaving, name)))
+      return std::nullopt;
     if (planned && move.stopped) {
       const ReplicaReport& leaving = *roster_.replica_on(move.leaving, name);
       if (leaving.placement_version != source.placement.version || !leaving.at_rest ||
@@ -347,7 +352,7 @@ class PlacementPlanner {
   std::optional<Patch> replace(const std::string& name, const SourceRecord& source,
                                const NodeName& leaving) const {
     if (!others_open(name, source.placement, leaving)) return std::nullopt;
-    const std::optional<NodeName> joining = destination(name, source);
+    const std::optional<NodeName> joining = destination(name, source, leaving);
     if (!joining) return std::nullopt;
     return begin_move(name, source,
                       {.joining = *joining, .leaving = leaving, .is_forced = !leaving.empty()});
@@ -396,8 +401,9 @@ class PlacementPlanner {
     }
     if (!reordered.sources.empty()) return reordered;
 
-    for (const auto step : {&Balance::move_to_landing, &Balance::move_back, &Balance::move_for_disk,
-                            &Balance::move_for_network}) {
+    for (const auto step :
+         {&Balance::move_for_zones, &Balance::move_to_landing, &Balance::move_back,
+          &Balance::move_for_disk, &Balance::move_for_network}) {
       bool waiting = false;
       for (const auto& [name, source] : directory_.sources) {
         const std::optional<Move> move =
@@ -413,7 +419,7 @@ class PlacementPlanner {
   }
 
   // To the log, a seat's new holder is the old voter back with an empty disk. So the other voters
-  // must be sound, and one seat moves at a time.
+  // must be sound, and one seat moves at a time. Seats, too, are kept in different zones.
   std::optional<Patch> move_seat() const {
     std::vector<NodeName> spare = available_nodes(directory_, roster_);
     std::erase_if(spare, [&](const NodeName& node) { return directory_.seat_of(node); });
@@ -423,11 +429,21 @@ class PlacementPlanner {
         const NodeReport* report = roster_.report_of(other.second);
         return other.first == seat || (report != nullptr && report->votes);
       });
-      if (!must_go(holder) || !others_vote) continue;
-      return Patch{
-          .based_on = directory_.version,
-          .seats = {{seat, spare.front()}},
-          .event = event("seat moved", fmt::format("from {} to {}", holder, spare.front()))};
+      if (!others_vote) continue;
+      const auto crowding_with = [&](const NodeName& heir) {
+        std::vector<NodeName> voters{heir};
+        for (const auto& [other, node] : directory_.seats) {
+          if (other != seat) voters.push_back(node);
+        }
+        return crowding_of(directory_, voters);
+      };
+      const NodeName heir = std::ranges::min(spare, {}, crowding_with);
+      const bool spreads = roster_.is_up(holder) && !roster_.report_of(holder)->leads &&
+                           crowding_with(heir) < crowding_with(holder);
+      if (!must_go(holder) && !spreads) continue;
+      return Patch{.based_on = directory_.version,
+                   .seats = {{seat, heir}},
+                   .event = event("seat moved", fmt::format("from {} to {}", holder, heir))};
     }
     return std::nullopt;
   }

@@ -1,14 +1,11 @@
 #include "office/control/retire_command.h"
 
-#include "base/formats.h"
-
 namespace weir::office {
 
 Result<std::string> retire_source(const std::string& name, const std::string& reason,
                                   bool accepts_loss, const Witnesses& witnesses,
                                   SourceRecord& source) {
-  Retirement retirement{witnesses.front()->position, witnesses.front()->position,
-                        weir::is_in_force(kFormatsOf041)};
+  Retirement retirement{witnesses.front()->position, witnesses.front()->position, true};
   std::optional<int64_t> through_ns;
   bool has_left_out = false;
   for (const ReplicaReport* witness : witnesses) {
@@ -38,12 +35,9 @@ Result<std::string> retire_source(const std::string& name, const std::string& re
         name, retirement.newest, retirement.applied);
   }
   source.retirement = retirement;
-  return fmt::format(
-      "{} is retired, having delivered {}{}{}: {}", name,
-      through_ns ? "through " + format_wall(*through_ns) : "through no known time",
-      has_loss ? ", accepting lost-end" : "",
-      retirement.ages ? "" : ". Its rows age only if you repeat this after `weir upgrade finish`",
-      reason);
+  return fmt::format("{} is retired, having delivered {}{}: {}", name,
+                     through_ns ? "through " + format_wall(*through_ns) : "through no known time",
+                     has_loss ? ", accepting lost-end" : "", reason);
 }
 
 }  // namespace weir::office

@@ -210,8 +210,7 @@ Result<std::string> rule_new_lineage(const OfficeCommand& command, const Witness
     return refused("no plant has been heard for {} to follow; try again when its files arrive",
                    name);
   }
-  if (successor->came_late && weir::is_in_force(kFormatsOf041))
-    return rule_on_late_history(command, witnesses, wall_ns, source);
+  if (successor->came_late) return rule_on_late_history(command, witnesses, wall_ns, source);
   if (successor->contested) {
     return refused(
         "the old history of {} is still being sent. Stop one of the two plants first; to keep the "
@@ -365,9 +364,6 @@ Result<std::string> rule_dismissal(const OfficeCommand& command, const Witnesses
 Result<std::string> rule_admission(const OfficeCommand& command, const Witnesses& witnesses,
                                    int64_t wall_ns, SourceRecord& source) {
   const std::string name = argument(command, "source");
-  if (!weir::is_in_force(kFormatsOf041))
-    return refused(
-        "release 0.4.0 could not read what this stores. Run `weir upgrade finish` first");
   WEIR_TRY(check_has_left_out(name, witnesses));
   const auto is_halted = [](const ReplicaReport* one) {
     return one->chain.state == ChainState::halted;

@@ -52,10 +52,7 @@ HeardFile heard_file(gateway::Arrival arrival, const FileHead& head) {
 // every history under that key by then, and any other is of someone who has kept the key.
 bool is_from_before_a_retirement(const Directory& directory, const std::string& source) {
   return std::ranges::any_of(directory.sources.at(source).keys, [&](const std::string& key) {
-    const auto retires_it = [&](const AuditEvent& event) {
-      return event.action == "retire-key" && event.detail.find(key_id(key)) != std::string::npos;
-    };
-    return SourceKeys::is_retired(key) && std::ranges::none_of(directory.audit, retires_it);
+    return SourceKeys::is_retired(key) && !directory.key_commands.retired.contains(key_id(key));
   });
 }
 

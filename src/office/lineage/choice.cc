@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/formats.h"
 #include "link/format/resend_code.h"
 #include "office/lineage/succession.h"
 
@@ -170,7 +169,7 @@ Successor successor_of_head(const OfficeStore& store, const Heads& heads, const 
   // A plant that is lost before its first seal never sends the shared ticks of that seal again.
   for (const Range& run : sent) {
     const Position shared = parting.shared.position;
-    if (run.after <= shared && shared < run.last && is_in_force(kFormatsOf041))
+    if (run.after <= shared && shared < run.last)
       successor.facts.new_after = std::max(successor.facts.new_after, run.after);
   }
   Choice choice = choice_of(store, heads, &rival);

@@ -1,5 +1,4 @@
 // A copy ran beside the old plant, and a gap in what it wrote meanwhile is given up.
-#include "base/formats.h"
 #include "office/lineage/earlier_gap.h"
 #include "store/lineage/test_conflicts.h"
 #include "store/test_node.h"
@@ -17,8 +16,6 @@ enum class Kind : uint8_t { heard, unheard, admitted };
 
 class GapInASeam : public testing::TestWithParam<Kind> {
  protected:
-  GapInASeam() { raise_formats_in_force(kFormatsOf041); }
-
   void rule(const LineageBreak& facts) {
     add_break(source, {.facts = facts});
     ASSERT_EQ(node.start_lineage(source.breaks.back().facts), ok());

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/formats.h"
 #include "base/wall.h"
 #include "consensus/epoch_id.h"
 #include "office/lineage/succession.h"
@@ -107,15 +106,13 @@ void place_seam(const OfficeStore& store, const Manifest& rival, const Parting& 
   facts.seam->through = std::min(facts.seam->through, before_first_of(own));
   const bool has_run_since_it_began =
       !own.empty() && own.front() == rival.epochs.back() && own.front().follows == parting.shared;
-  if (!has_run_since_it_began && old.end.earliest != Duration::min() && parting.lost.empty() &&
-      is_in_force(kFormatsOf041)) {
+  if (!has_run_since_it_began && old.end.earliest != Duration::min() && parting.lost.empty()) {
     add_old_last_write(rival, old.end.earliest, *facts.seam);
   }
 }
 
 void continue_seam(const LineageBreak& began, size_t era, LineageBreak& gap) {
-  if (!storage::goes_on_past_a_gap(gap) || !is_in_force(kFormatsOf041) || !began.seam ||
-      began.seam->through <= gap.new_after ||
+  if (!storage::goes_on_past_a_gap(gap) || !began.seam || began.seam->through <= gap.new_after ||
       !(began.seam->is_exact || began.seam->old_last_write)) {
     return;
   }

@@ -11,14 +11,6 @@ constexpr Duration kAlarmAfter = 5s;
 // No plant is about to send what it lacks.
 bool stands_still(ChainState state) { return state >= ChainState::silent; }
 
-Alarm no_audit_alarm(const std::string& source, const Move& move) {
-  return {"copies_missing",
-          fmt::format("the move of {} to {} waits, since release 0.4.0 cannot check that it has "
-                      "copied all that {} keeps of other histories",
-                      source, move.joining, move.leaving),
-          fmt::format("Upgrade {}.", move.joining)};
-}
-
 }  // namespace
 
 // A hung disk would hold up a move for good, so it counts as a lost one.
@@ -190,13 +182,6 @@ void CopyWatch::add_to(ReplicaReport& report) const {
       report.copied_from.insert(name);
     if (std::optional<Alarm> alarm = alarm_about(name, peer))
       report.alarms.push_back(*std::move(alarm));
-  }
-  const std::optional<Move>& move = record_.placement.move;
-  const NodeReport* joining =
-      move && move->leaving == peers_.self ? peers_.roster.report_of(move->joining) : nullptr;
-  if (joining != nullptr && joining->formats.known < kFormatsOf041 && report.keeps_unshown() &&
-      !report.keeps_only_held()) {
-    report.alarms.push_back(no_audit_alarm(peers_.source, *move));
   }
 }
 

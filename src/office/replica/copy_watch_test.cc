@@ -46,31 +46,6 @@ TEST_F(LastCopies, ANodeIsDrainedOnlyOnceItsSuccessorHasWhatItHeld) {
   EXPECT_TRUE(std::ranges::includes(ticks_on(world, std::ranges::max(world.replicas())), held));
 }
 
-TEST_F(LastCopies, AForkedChainSaysWhyItWaitsToMoveToAnEarlierRelease) {
-  lose_the_plant();
-  rebuild_the_plant();
-  world.network.tap = [](std::string_view channel, std::string& bytes) {
-    if (channel != "office-reports") return;
-    ReportMessage message = tagged::decode<ReportMessage>(bytes).value();
-    message.report.formats.known = kFirstFormatLevel;
-    for (SharedBytes& replica : message.replicas.replicas) {
-      auto entry = tagged::decode<std::pair<std::string, ReplicaReport>>(*replica).value();
-      entry.second.copied_from.clear();
-      replica = share(tagged::encode(entry));
-    }
-    bytes = tagged::encode(message);
-  };
-  world.run_for(1s);
-  ASSERT_EQ(world.run("drain-node", {{"node", "o1"}}).status(), ok());
-  world.run_for(15s);
-  EXPECT_FALSE(is_drained("o1"));
-  EXPECT_TRUE(has_alarm(world, "copies_missing"));
-
-  world.network.tap = {};
-  EXPECT_TRUE(
-      world.eventually([&] { return is_drained("o1") && !has_alarm(world, "copies_missing"); }));
-}
-
 TEST_F(LastCopies, AReplicaWithoutRoomForThemStaysGated) {
   lose_the_plant();
   cramped() = {"o1"};

@@ -337,6 +337,7 @@ void add_node(const NodeName& name, const NodeRecord& record, size_t chains,
   const bool retired = directory.is_retired(name);
   if (retired && report == nullptr) return;
   NodeView& node = overview.nodes.emplace_back(NodeView{name, record.http, "active", chains});
+  node.zone = record.zone;
   if (record.draining)
     node.state = retired && has_handed_over(*report, directory) ? "drained" : "draining";
   node.is_awaited = report == nullptr && roster.silent_for(name) < Roster::kDownAfter;

@@ -7,6 +7,7 @@
 #include "office/cluster/directory.h"
 #include "office/cluster/roster.h"
 #include "office/status/copy_progress.h"
+#include "office/status/losses.h"
 
 namespace weir::office {
 
@@ -58,6 +59,7 @@ struct NodeView {
   std::optional<NodeHealth> report;  // empty if down
   std::optional<Alarm> down_alarm;
   bool is_awaited = false;  // this node has only just started, and has not heard that one yet
+  std::string zone;
 };
 
 struct Overview {
@@ -68,6 +70,7 @@ struct Overview {
   std::vector<Alarm> alarms;
   std::vector<NodeView> nodes;
   std::vector<ChainView> chains;
+  std::vector<PossibleLoss> losses;
 };
 
 // `nodes` are the directory's, with this node's own addresses for them. With `only_source`, the

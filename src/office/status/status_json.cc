@@ -207,6 +207,7 @@ object node_json(const NodeView& node) {
           {"up", node.report.has_value()},
           {"awaited", node.is_awaited},
           {"state", node.state},
+          {"zone", text_or_null(node.zone)},
           {"version", text_or_null(report.version)},
           {"chains", node.chains},
           {"disk_free_bytes", if_up(report.disk.free_bytes)},
@@ -215,6 +216,13 @@ object node_json(const NodeView& node) {
           {"landing_files", if_up(report.landing_files)},
           {"files", std::move(files)},
           {"alarms", alarms_json(report.alarms)}};
+}
+
+object possible_loss_json(const PossibleLoss& loss) {
+  return {{"zone", text_or_null(loss.zone)},
+          {"nodes", loss.nodes},
+          {"survived", loss.harm.empty()},
+          {"harm", text_or_null(loss.harm)}};
 }
 
 }  // namespace
@@ -234,6 +242,7 @@ value status_json(const Overview& overview, const LagHistory::Steps& history) {
                 {"directory", object{{"version", overview.directory_version},
                                      {"leader", text_or_null(overview.leader)}}},
                 {"nodes", each(overview.nodes, node_json)},
+                {"losses", each(overview.losses, possible_loss_json)},
                 {"chains", std::move(chains)}};
 }
 

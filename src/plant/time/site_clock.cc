@@ -27,8 +27,8 @@ SiteClock::SiteClock(Environment environment, std::vector<NodeName> nodes)
 
 void SiteClock::hear(const NodeName& from, const std::string& bytes) {
   const Result<Message> message = tagged::decode<Message>(bytes);
-  if (!message.ok() || std::ranges::count(peers_, from) == 0 ||
-      !members_.includes(from, message->badge)) {
+  if (!message.ok() || std::ranges::count(peers_, from) == 0 || !message->badge ||
+      !members_.includes(from, *message->badge)) {
     return;
   }
   const std::lock_guard lock(mutex_);

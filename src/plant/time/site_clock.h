@@ -23,9 +23,9 @@ class SiteClock final : public Runtime {
   };
   struct Members {
     std::function<Badge()> own = [] { return Badge(); };
-    // Release 0.4.0 sends no badge.
-    std::function<bool(const NodeName&, const std::optional<Badge>&)> includes =
-        [](const auto&, const auto&) { return true; };
+    std::function<bool(const NodeName&, const Badge&)> includes = [](const auto&, const auto&) {
+      return true;
+    };
   };
 
   // `nodes` may include this one.

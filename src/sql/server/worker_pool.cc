@@ -13,6 +13,8 @@
 #include <csignal>
 #include <fstream>
 
+#include "net/upgrade.h"
+
 namespace weir {
 namespace {
 
@@ -39,7 +41,8 @@ Result<pid_t> spawn_worker(int descriptor) {
   posix_spawn_file_actions_addclosefrom_np(&actions, kWorkerDescriptor + 1);
   std::string program = "weir";
   std::string command = "sql-worker";
-  const std::array<char*, 3> arguments{program.data(), command.data(), nullptr};
+  std::string protocol = "--protocol=" + peer_protocol();
+  const std::array<char*, 4> arguments{program.data(), command.data(), protocol.data(), nullptr};
   pid_t pid = 0;
   // This path runs the node's own binary even after an upgrade has replaced the file.
   const int error =

@@ -314,15 +314,6 @@ Result<Mark> parse_since(const std::string& text) {
   return mark;
 }
 
-std::string without_unread_sources(const std::string& text) {
-  Result<Mark> mark = parse_since(text);
-  const auto is_at_start = [](const auto& entry) {
-    return is_unread(entry.second) && !has_no_beginning(entry.second);
-  };
-  if (!mark.ok() || std::erase_if(mark->entries, is_at_start) == 0) return text;
-  return mark->entries.empty() ? "start" : spell(*mark);
-}
-
 ChangesScan changes_since(const Mark& since, const std::string& source) {
   const auto entry = since.entries.find(source);
   if (entry == since.entries.end() || is_unread(entry->second)) return {};

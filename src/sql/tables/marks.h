@@ -32,8 +32,6 @@ struct Mark {
 Result<Mark> parse_mark(const std::string& text);
 // Also takes "start", which names no source.
 Result<Mark> parse_since(const std::string& text);
-// The same beginning of changes, as release 0.4.0 can read it.
-std::string without_unread_sources(const std::string& text);
 // A source that the mark does not name is read from its start.
 ChangesScan changes_since(const Mark& since, const std::string& source);
 

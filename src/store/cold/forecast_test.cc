@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "base/formats.h"
 #include "store/cold/claims.h"
 #include "store/cold/cold_file.h"
 #include "store/cold/object_name.h"
@@ -14,7 +13,6 @@ namespace {
 class ColdForecast : public testing::Test {
  protected:
   void let_go_cold(size_t forecast_count) {
-    raise_formats_in_force(kFormatsOf041);
     ASSERT_EQ(share.make_folder("cold"), ok());
     ASSERT_EQ(objects->put_text(storage::office_note("first", storage::kConfirmedWord), ""), ok());
     node.options.hot = 30s;

@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 
-#include "base/formats.h"
 #include "base/series_pattern.h"
 
 namespace weir {
@@ -33,8 +32,7 @@ std::string without(std::string_view line, std::string text) {
 }
 
 bool has_outdated_meaning(const RetentionRule& rule) {
-  return is_in_force(kFormatsOf041) && !counts_characters(rule) &&
-         differs_by_bytes(pattern_of(rule));
+  return !counts_characters(rule) && differs_by_bytes(pattern_of(rule));
 }
 
 // With a last rule for all series, and a length that compares.

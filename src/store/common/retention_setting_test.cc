@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "base/formats.h"
 #include "store/write/merge_plan.h"
 
 namespace weir {
@@ -76,7 +75,6 @@ TEST(RetentionSetting, ARuleOfRelease040KeepsAndErasesJustWhatItDidThere) {
 }
 
 TEST(RetentionSetting, AfterTheUpgradeItCountsOnlyCharactersAndThatMustBeConfirmed) {
-  raise_formats_in_force(kFormatsOf041);
   for (const std::string length : {"9d", "10y", "9d+rollups"}) {
     const RetentionSetting before = *parse_retention({"[ÅÄ]*=" + length, "90d"});
     const RetentionSetting after = with_meaning_in_force(before);

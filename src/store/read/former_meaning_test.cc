@@ -1,7 +1,6 @@
 // Marks from an office at which the same retention patterns have had the meaning of release 0.4.0.
 #include <gmock/gmock.h>
 
-#include "base/formats.h"
 #include "base/hash.h"
 #include "base/wire.h"
 #include "store/read/erased_rows.h"
@@ -11,7 +10,6 @@ namespace weir::test_store {
 namespace {
 
 TEST(FormerMeaning, ItsMarksAreRefusedOnlyForTheSeriesThatItErasedSooner) {
-  raise_formats_in_force(kFormatsOf041);
   const RetentionSetting setting{.rules = {{"[ÅÄ]*", 5s}}};
   StoreOptions options = office_options();
   options.retention_rules = setting.rules;

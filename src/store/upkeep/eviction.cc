@@ -1,6 +1,5 @@
 #include "store/upkeep/eviction.h"
 
-#include "base/formats.h"
 #include "span/annex.h"
 #include "store/cold/cold_file.h"
 #include "store/cold/object_name.h"
@@ -61,9 +60,8 @@ Result<Stored> adopt(const ObjectInfo& object, const Stored& own, SegmentFolder&
   if (absl::IsDataLoss(checked)) return not_found("{}: {}", object.key, message_of(checked));
   WEIR_TRY(checked);
   WEIR_ASSIGN(Stub stub, Stub::of(**span, object.key, folder.is_partial()));
-  if (is_in_force(kFormatsOf041))
-    stub.ahead =
-        SeriesAhead::of((*span)->fingerprint() == own.span->fingerprint() ? own.span : *span);
+  stub.ahead =
+      SeriesAhead::of((*span)->fingerprint() == own.span->fingerprint() ? own.span : *span);
   return folder.make_stub(own.range(), is_thinner ? name.thinned : own.file->name().thinned,
                           stub.encode());
 }
@@ -115,7 +113,7 @@ Status check_object(const Stored& stub, ColdCheck depth) {
 }
 
 Stored with_series_ahead(const Stored& stub, SegmentFolder& folder) {
-  if (!is_in_force(kFormatsOf041) || !SeriesAhead::are_in(stub.header())) return stub;
+  if (!SeriesAhead::are_in(stub.header())) return stub;
   std::optional<Stub> record = Stub::read(*stub.file).value_or(std::nullopt);
   if (!record || record->ahead) return stub;
   record->ahead = SeriesAhead::of(stub.span);

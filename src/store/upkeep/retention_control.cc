@@ -168,10 +168,6 @@ void RetentionControl::count_standstill(const std::vector<Standstill>& logged, b
 }
 
 void RetentionControl::heed(std::vector<RetentionReport> heard, size_t replica_count) {
-  if (RetentionSetting own = with_meaning_in_force(own_); own != own_) {
-    own_ = std::move(own);  // the upgrade has just been finished
-    tell_store();
-  }
   for (const RetentionReport& report : heard) {
     hide(report.floors);
     is_new_chain_ = is_new_chain_ && !report.has_rows && report.setting == own_;

@@ -1,0 +1,82 @@
+#include "office/status/losses.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "office/cluster/quorum.h"
+#include "office/cluster/zones.h"
+
+namespace weir::office {
+namespace {
+
+using Nodes = std::vector<NodeName>;
+
+class Survival {
+ public:
+  Survival(const Directory& directory, const Roster& roster)
+      : roster_(roster), electorate_(directory.electorate()) {
+    for (const auto& [source, record] : directory.sources) {
+      Nodes open = record.placement.replicas;
+      std::erase_if(open, [&, &source = source](const NodeName& node) {
+        return !roster.is_open(node, source);
+      });
+      std::ranges::sort(open);
+      chains_.try_emplace({std::move(open), record.placement.majority()}, source);
+    }
+  }
+
+  std::string harm_without(const Nodes& lost) const {
+    const auto stays = [&](const NodeName& node) { return std::ranges::count(lost, node) == 0; };
+    const auto runs = [&](const NodeName& node) { return stays(node) && roster_.is_up(node); };
+    const auto votes = [&](const NodeName& node) {
+      return runs(node) && roster_.report_of(node)->votes;
+    };
+    const auto without = [&](std::string_view harm) {
+      return fmt::format("without {}, {}", fmt::join(lost, " and "), harm);
+    };
+    // A read is known to two replicas and a witness.
+    const bool lacks_witness =
+        electorate_.has_witnesses && std::ranges::count_if(electorate_.members, runs) < 3;
+    if (lacks_witness || !is_quorum(electorate_, runs)) return without("no query would work");
+    for (const auto& [replicas, source] : chains_) {
+      const auto& [open, needed] = replicas;
+      if (std::cmp_less(std::ranges::count_if(open, stays), needed))
+        return without(source + " could not be read");
+    }
+    if (2 * std::ranges::count_if(electorate_.voters, votes) <= std::ssize(electorate_.voters))
+      return without("no command would work");
+    return "";
+  }
+
+  // Of the first set of that many members that does any.
+  std::string harm_without_any(size_t count, const Nodes& lost = {}) const {
+    if (lost.size() == std::min(count, electorate_.members.size())) return harm_without(lost);
+    for (const NodeName& node : electorate_.members) {
+      if (!lost.empty() && node <= lost.back()) continue;
+      Nodes more = lost;
+      more.push_back(node);
+      if (std::string harm = harm_without_any(count, more); !harm.empty()) return harm;
+    }
+    return "";
+  }
+
+ private:
+  const Roster& roster_;
+  Electorate electorate_;
+  // One chain for each set of open replicas, and the number of them that a read needs.
+  std::map<std::pair<Nodes, size_t>, std::string> chains_;
+};
+
+}  // namespace
+
+std::vector<PossibleLoss> survey_losses(const Directory& directory, const Roster& roster) {
+  const Survival survival(directory, roster);
+  std::vector<PossibleLoss> losses;
+  for (const size_t count : {1, 2}) losses.push_back({"", count, survival.harm_without_any(count)});
+  for (const auto& [zone, nodes] : named_zones(directory))
+    losses.push_back({zone, nodes.size(), survival.harm_without(nodes)});
+  return losses;
+}
+
+}  // namespace weir::office
