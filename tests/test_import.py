@@ -6,12 +6,10 @@ import random
 import shutil
 import time
 
-import pytest
 from test_link_repair import TINY, resend_code
 from test_plant_faults import fill, give_volume
 
 from harness import wait_until, weir
-from harness.releases import RELEASES, THIRD
 
 
 def halt_behind_a_large_span(cluster):
@@ -55,17 +53,6 @@ def test_an_export_can_be_imported_in_several_lots(start_cluster, tmp_path):
         file.rename(lot / file.name)
         weir("import", lot, *cluster.office[0].target, timeout=120)
     assert number > 0
-    cluster.wait_for_state("s01", "live")
-
-
-@pytest.mark.parametrize("released", RELEASES, ids=repr)
-def test_an_import_at_an_office_of_an_earlier_release_succeeds(released, start_cluster, tmp_path):
-    settings = {key: value for key, value in TINY.items() if key != "budget.outages"}
-    cluster = start_cluster(settings=settings, binary=released.program)
-    code, disk = halt_behind_a_large_span(cluster), tmp_path / "disk"
-    weir("export", code, disk, *cluster.substations[0].leader().target)
-    said = weir("import", disk, *cluster.office[0].target).stdout
-    assert ("0.2.0 or earlier" in said) == (released is not THIRD)
     cluster.wait_for_state("s01", "live")
 
 

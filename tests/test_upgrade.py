@@ -128,28 +128,6 @@ def test_the_released_folders_open_whole_with_outages_in_them(
 
 
 @each_release
-def test_an_upgraded_office_takes_the_released_plants_files(released, start_cluster, start_load):
-    settings = {"budget.outage": "8s", "budget.catch_up": "2s", "budget.loss": 0.05}
-    cluster = start_cluster(settings=settings, binary=released.program)
-    plant = cluster.substations[0]
-    load = start_load(plant, rate=5000)
-    plant.faults(drop=0.02)
-    cluster.wait_current(plant)
-    upgrade(cluster.office)
-    cluster.wait_current(plant)
-    blind_outage(plant, 5)
-    cluster.wait_current(plant)
-
-    blind_outage(plant, 20)
-    alarms = cluster.wait_for_state("s01", "halted")["alarms"]
-    code = next(alarm["resend_code"] for alarm in alarms if alarm.get("resend_code"))
-    wait_until(lambda: released("resend", code, *plant.nodes[0].target), "a resend")
-    load.stop()
-    load.check(cluster)
-    assert cluster.chain()["plant"]["version"] == released.version
-
-
-@each_release
 def test_an_upgrade_gives_no_earlier_complete_through_of_an_idle_chain(released, start_cluster):
     cluster = start_cluster(settings=BUDGET, binary=released.program)
     plant = cluster.substations[0]

@@ -110,12 +110,7 @@ Status import_from(const Target& office, const std::string& folder) {
   }
   // The office answers a head alone by whether a replica has stored the spans that it names.
   for (const auto& [name, head] : heads) {
-    const Status stored = put(client, url_of(name), head, kCheckAttempts);
-    if (message_of(stored).starts_with(name_of(Rejection::truncated))) {
-      fmt::print("An office of 0.2.0 or earlier does not tell whether it has stored the files.\n");
-      break;
-    }
-    WEIR_TRY(at(name, stored));
+    WEIR_TRY(at(name, put(client, url_of(name), head, kCheckAttempts)));
   }
   fmt::print("The office took {} files. `weir status` shows whether the gap has closed.\n",
              names.size());

@@ -6,7 +6,7 @@
 #include "link/format/diode_file.h"
 #include "link/format/packet_hash.h"
 #include "link/receive/live_assembler.h"
-#include "link/receive/solver.h"
+#include "link/receive/window_solver.h"
 #include "link/test_key.h"
 
 namespace weir::fuzz {
@@ -47,7 +47,7 @@ void solve(const std::vector<Packet>& packets) {
   fake::Disk disk(scheduler);
   FolderShelf shelf(disk, "/spool/kept");
   WEIR_CHECK(shelf.recover().ok());
-  Solver solver(disk, shelf, "/spool", 1 << 20);
+  WindowSolver solver(disk, shelf, "/spool", 1 << 20);
   WEIR_CHECK(solver.recover().ok());
   LiveAssembler live;
   for (const auto& [label, bytes, digests] : packets) {
@@ -67,7 +67,7 @@ void solve(const std::vector<Packet>& packets) {
     }
   }
   solver.solve(UINT64_MAX);
-  WEIR_CHECK(Solver(disk, shelf, "/spool", 1 << 20).recover().ok());
+  WEIR_CHECK(WindowSolver(disk, shelf, "/spool", 1 << 20).recover().ok());
 }
 
 const Target kDiodeFile("diode_file", files, [](std::string_view file) {

@@ -18,8 +18,8 @@ namespace {
 
 using namespace gateway;
 
-constexpr std::array kVerbs = {Look::kVerb,  Hear::kVerb,      Ask::kVerb,   PutLive::kVerb,
-                               Piece::kVerb, PutSealed::kVerb, Fetch::kVerb, PassFile::kVerb};
+constexpr std::array kVerbs = {Look::kVerb,  Hear::kVerb,      Ask::kVerb,  PutLive::kVerb,
+                               Piece::kVerb, PutSealed::kVerb, Fetch::kVerb};
 
 // A few live spans, and then the sealed one that they make.
 const std::vector<SpanPtr>& spans() {
@@ -51,8 +51,7 @@ std::vector<std::string> requests() {
   const gateway::Progress progress{"g", 1s, 1s, Position{1},
                                    1,   1,  1,  {{"code", "message", "action"}}};
   std::vector<std::string> made{
-      input_of(Look{.sources = {source()}, .progress = {{source(), progress}}}),
-      input_of(PassFile{{head.size(), {{0, share(std::string(head))}}}})};
+      input_of(Look{.sources = {source()}, .progress = {{source(), progress}}})};
   for (const SpanPtr& span : spans()) {
     const std::string bytes = **span->bytes();
     const SpanProof proof =

@@ -1,12 +1,13 @@
 // The small files and notes that a node reads back. An input's first byte picks the kind of file.
 
 #include "base/test_golden.h"
+#include "compat/link/test_old_partials.h"
 #include "fake/machine.h"
 #include "fuzz/target.h"
 #include "link/format/cut_span.h"
-#include "link/format/test_old_packets.h"
-#include "link/receive/solver.h"
+#include "link/receive/window_solver.h"
 #include "link/send/cursors.h"
+#include "link/send/slicer.h"
 #include "office/cluster/directory_file.h"
 #include "office/cluster/state_file.h"
 #include "office/replica/replica.h"
@@ -115,20 +116,35 @@ const Target kLedger("store_ledger", ledgers, [](std::string_view bytes) {
 
 // ---- Packets that wait on a disk: the folder's byte, a name, a line feed, and the contents ----
 
-constexpr std::array<std::string_view, 3> kFolders = {"/spool/partial/", "/spool/unsolved/",
-                                                      "/shelf/"};
+constexpr std::array<std::string_view, 5> kFolders = {
+    "/spool/growing/", "/spool/mixes/", "/spool/stream", "/spool/partial/", "/shelf/"};
 
-// Three spans: the first plain, the second XORed with it, and the third with both.
-std::vector<Packet> make_packets() {
-  std::vector<Packet> packets;
-  std::vector<std::vector<Packet>> earlier;
+std::vector<SpanPtr> sealed_spans() {
+  std::vector<SpanPtr> spans;
   for (const SpanPtr& live : test_spans::make_chain(1, 2, 3, 8).spans) {
-    const SpanPtr sealed = merge_spans({&live, 1}, test_spans::sealing()).value();
-    const std::vector<Packet> own = test_old_packets::shards_of(sealed, 64, 2);
-    std::ranges::reverse_copy(test_old_packets::overlay(own, earlier), std::back_inserter(packets));
-    earlier.push_back(own);
+    spans.push_back(merge_spans({&live, 1}, test_spans::sealing()).value());
   }
-  return packets;
+  return spans;
+}
+
+// Three spans: a mix of each column, and then all of them plain.
+std::vector<Packet> make_packets() {
+  constexpr uint32_t kShardBytes = 64;
+  const auto stream = std::make_shared<Stream>(Stream{1});
+  Slice mix{.stream = 1, .column = {uint64_t{4} * kShardBytes, 0, kShardBytes}};
+  for (const SpanPtr& span : sealed_spans()) {
+    stream->spans.push_back(std::make_shared<StreamSpan>(span, stream->extent().to));
+    mix.spans.push_back(stream->spans.back()->placed());
+  }
+  mix.extent = stream->extent();
+  std::vector<SliceOrder> orders;
+  for (; mix.column.start < mix.column.layer_bytes; mix.column.start += kShardBytes) {
+    orders.push_back({stream, mix, std::make_shared<MixStock>()});
+  }
+  for (uint64_t at = 0; at < mix.extent.to; at = orders.back().slice.extent.to) {
+    orders.push_back(SliceOrder::plain(stream, at, kShardBytes));
+  }
+  return Slicer().cut(orders, 1).packets;
 }
 
 const std::vector<Packet>& packets() {
@@ -142,12 +158,15 @@ fake::Disk::Image make_spool() {
   fake::Machine machine(network, "a");
   FolderShelf shelf(machine.disk, "/shelf");
   WEIR_CHECK(shelf.recover().ok());
-  Solver solver(machine.disk, shelf, "/spool", 1 << 20);
+  WindowSolver solver(machine.disk, shelf, "/spool", 1 << 20);
   WEIR_CHECK(solver.recover().ok());
-  // The first span is whole, the second has two shards, and the last packets wait.
-  for (size_t count = 0; const auto& [label, bytes, digests] : packets()) {
-    if (label.terms.size() != 2 || ++count <= 2) solver.add(label, *bytes).IgnoreError();
+  // The first span is whole, the second is begun, and the mixes wait.
+  for (const Packet& packet : std::span(packets()).first(packets().size() / 2 + 2)) {
+    WEIR_CHECK(solver.add(packet.label, *packet.bytes).ok());
   }
+  while (solver.has_work()) solver.solve(UINT64_MAX);
+  solver.tidy([](const SpanId&) { return true; }, {});
+  test_old_partials::write(machine.disk, "/spool", *sealed_spans().back(), 64);
   return machine.disk.image();
 }
 
@@ -183,7 +202,7 @@ const Target kSpoolFile("spool_file", spool_files, [](std::string_view input) {
 
   FolderShelf shelf(machine.disk, "/shelf");
   WEIR_CHECK(shelf.recover().ok());
-  Solver solver(machine.disk, shelf, "/spool", 1 << 20);
+  WindowSolver solver(machine.disk, shelf, "/spool", 1 << 20);
   WEIR_CHECK(solver.recover().ok());
   solver.solve(UINT64_MAX);
   for (const auto& [label, bytes, digests] : packets()) solver.add(label, *bytes).IgnoreError();

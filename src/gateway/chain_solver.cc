@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "link/receive/missing_shards.h"
+#include "link/receive/unnamed_spans.h"
 
 namespace weir::gateway {
 namespace {
@@ -20,34 +20,26 @@ struct ChainSolver::Worker {
   Status start() {
     if (solver) return ok();
     WEIR_TRY(shelf->recover());
-    auto started =
-        std::make_unique<Solver>(fs, *shelf, options.folder, options.bytes_max, options.threads);
+    auto started = std::make_unique<WindowSolver>(fs, *shelf, options.folder, options.bytes_max,
+                                                  options.threads);
     WEIR_TRY(started->recover());
     solver = std::move(started);
     return ok();
   }
 
-  static auto is_in(const std::vector<Range>& ranges) {
-    return [&ranges](Range range) {
-      return std::ranges::any_of(ranges, [&](Range one) { return one.overlaps(range); });
-    };
-  }
-
   void note_gaps(const Demand& demand) {
-    gaps = demand.gaps;
-    older_gaps.clear();
-    for (const Range& gap : gaps) {
+    std::vector<Range> older_gaps;
+    for (const Range& gap : demand.gaps) {
       if (gap.after < demand.window_after)
         older_gaps.push_back({gap.after, std::min(gap.last, demand.window_after)});
     }
-    if (gaps.empty()) missing = {};
-    if (older_gaps.empty()) older = {};
+    older.set_gaps(std::move(older_gaps));
   }
 
   // The solver knows what it lacks of the window, but nothing of a resend's later blocks.
   std::optional<uint64_t> missing_bytes(const SolverStats& stats) const {
-    const uint64_t older_bytes = older.unnamed_bytes_in(older_gaps);
-    if (!stats.missing_bytes && older_bytes == 0) return missing.bytes_in(gaps);
+    const uint64_t older_bytes = older.bytes();
+    if (!stats.missing_bytes && older_bytes == 0) return std::nullopt;
     return stats.missing_bytes.value_or(0) + older_bytes;
   }
 
@@ -55,9 +47,8 @@ struct ChainSolver::Worker {
     Status kept;
     for (const Packet& packet : packets) {
       taken_bytes += packet.bytes->size();
-      packet.label.slice ? older.note(packet.label, is_in(older_gaps))
-                         : missing.note(packet.label, is_in(gaps));
       for (const SpanId& span : spans_in(packet.label)) {
+        older.name(span);
         if (demand.lacks(span) && !shelf->has(span)) filling = nearer(filling, span.range.after);
       }
       kept.Update(solver->add(packet.label, *packet.bytes));
@@ -67,8 +58,6 @@ struct ChainSolver::Worker {
 
   void tidy(const Demand& demand) {
     solver->tidy([&](const SpanId& span) { return demand.needs(span); }, demand.window_after);
-    missing.retain(is_in(gaps));
-    older.retain(is_in(older_gaps));
     filled = std::exchange(filling, std::nullopt);
     lacking = solver->lacking();
     if (!solver->has_work()) exhausted_through = demand.window_after;
@@ -82,11 +71,8 @@ struct ChainSolver::Worker {
   FileSystem& fs;
   Options options;
   std::shared_ptr<FolderShelf> shelf;
-  std::unique_ptr<Solver> solver;
-  MissingShards missing;
-  MissingShards older;
-  std::vector<Range> gaps;
-  std::vector<Range> older_gaps;  // the parts of those that have left the window
+  std::unique_ptr<WindowSolver> solver;
+  UnnamedSpans older;  // in the gaps that have left the window
   uint64_t taken_bytes = 0;
   // The plant repeats nothing up to here, and the mixes that wait have given all that they can.
   Position exhausted_through;

@@ -1,9 +1,9 @@
-// Runs one chain's Solver on a lane of its own, so that no sealed byte touches the loop.
+// Runs one chain's solver on a lane of its own, so that no sealed byte touches the loop.
 #pragma once
 
 #include "base/environment.h"
 #include "gateway/upload.h"
-#include "link/receive/solver.h"
+#include "link/receive/window_solver.h"
 #include "store/common/runs.h"
 
 namespace weir::gateway {
@@ -42,7 +42,8 @@ class ChainSolver {
     std::optional<uint64_t> missing_bytes;
     // Where the nearest span begins that an office lacks, and that packets have lately come for.
     std::optional<Position> filling_after;
-    std::vector<SpanId> lacking;  // as Solver::lacking, less those that have been finished since
+    std::vector<SpanId>
+        lacking;  // as WindowSolver::lacking, less those that have been finished since
   };
 
   // `changed` runs after each piece of work, which may have changed the shelf.

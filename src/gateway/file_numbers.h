@@ -12,7 +12,6 @@ class FileNumbers {
       : numbering_(checksum(environment.transport.self(), environment.runtime.wall_ns())) {}
 
   Passage next(const Upload& upload) {
-    if (upload.offer.passage) return *upload.offer.passage;
     if (upload.offer.is_handed_over || upload.is_export()) return {};
     const uint32_t link = upload.head.manifest.link % kLinksMax;
     return {.numbering = numbering_ + link, .number = ++numbers_[link]};

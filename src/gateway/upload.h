@@ -49,8 +49,7 @@ struct Offer {
   // Another office node has counted it and told its head, and left the solving to this one.
   bool is_handed_over = false;
   bool is_from_a_full_node = false;  // so this one should solve the chain from now on
-  std::optional<Passage> passage;    // if a gateway has passed the file on
-  bool has_holes = false;            // in place of packets that were not needed
+  bool is_deferred = false;          // so it has holes in place of packets that were not needed
 };
 
 struct Upload {
@@ -78,7 +77,7 @@ struct Upload {
     return is_export() && size == head.head_bytes &&
            std::holds_alternative<SharedBytes>(offer.file);
   }
-  // Plants up to release 0.3 sign packets, and no spans.
+  // Releases up to 0.3 signed packets, and no spans.
   bool has_proofs() const { return head.version >= 3; }
 
   // It is in memory, and checking it takes the loop less time than it takes to wake a thread.

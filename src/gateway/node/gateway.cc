@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
+#include "compat/gateway/old_packet_queues.h"
+
 namespace weir::gateway {
 namespace {
 
 constexpr Duration kTickEvery = 200ms;
 // A key that an office has just enrolled is known here within this time.
 constexpr Duration kKeyPatience = 1s;
-constexpr size_t kQueueingMax = 256;
 
 std::string folder_for(const GatewayOptions& options, const std::string& office) {
   return options.data_folder + "/offices/" + office;
@@ -41,7 +42,7 @@ Gateway::Gateway(Environment environment, GatewayOptions options,
                  {"gateway", options_.data_folder, options_.landing, options_.spool_bytes_max,
                   options_.too_new_bytes_max},
                  std::bind_front(&Gateway::route, this),
-                 std::bind_front(&Gateway::note_damaged, this)),
+                 std::bind_front(&Engine::note_damaged, &engine_)),
       engine_(
           environment,
           {environment.transport.self(), options_.data_folder + "/cache", options_.spool_bytes_max,
@@ -50,10 +51,8 @@ Gateway::Gateway(Environment environment, GatewayOptions options,
       started_at_(environment.runtime.now()) {
   update_keys();
   for (const auto& [office, door] : doors_) {
-    const auto sources = environment.fs.list(folder_for(options_, office) + "/packets");
-    for (const std::string& source : sources.value_or(std::vector<std::string>{})) {
-      packet_courier(source, office);
-    }
+    std::ranges::move(alarms_of_old_packet_queues(environment.fs, folder_for(options_, office)),
+                      std::back_inserter(old_queue_alarms_));
   }
   environment.runtime.post([this] { start(); });
 }
@@ -73,10 +72,6 @@ void Gateway::tick() {
   reception_.offer_deferred([&](const std::string& source) {
     return reaches_one && (reception_.keys().contains(source) || reaches_every_office());
   });
-  for (auto& [names, courier] : packet_couriers_) {
-    courier.tick();
-    if (passes_packets(names.first, courier)) courier.tell_progress();
-  }
   disk_judge_.tick(environment_.runtime.now(), data_disk_delays());
   const std::vector<Alarm> alarms = own_alarms();
   for (auto& [office, door] : doors_) door.set_alarms(alarms);
@@ -120,43 +115,7 @@ void Gateway::route(const UploadPtr& upload) {
     }
   }
   if (rejection) return reception_.finish(upload, ok());
-  if (!upload->has_proofs()) return pass_packets(upload, doors_.begin(), ok());
   engine_.take(upload, std::bind_front(&Reception::finish, &reception_, upload));
-}
-
-// A plant may have been upgraded, or have gone back.
-bool Gateway::passes_packets(const std::string& source, const PacketCourier& courier) const {
-  const auto chain = engine_.chains().find(source);
-  return chain == engine_.chains().end() ||
-         courier.silent_for().value_or(Duration::max()) <
-             chain->second.silent_for().value_or(Duration::max());
-}
-
-void Gateway::note_damaged(const UploadPtr& upload) {
-  if (upload->has_proofs()) return engine_.note_damaged(upload);
-  for (auto& [names, courier] : packet_couriers_) {
-    if (names.first == upload->head.source) courier.note_damaged(*upload);
-  }
-}
-
-void Gateway::pass_packets(const UploadPtr& upload, Doors::iterator next, const Status& so_far) {
-  const std::string& source = upload->head.source;
-  while (next != doors_.end() && next->second.stock(source) == nullptr) ++next;
-  if (next == doors_.end()) {
-    const bool must_stay = upload->patient() && !so_far.ok();
-    return reception_.finish(upload, must_stay ? unavailable("{}", message_of(so_far)) : ok());
-  }
-  packet_courier(source, next->first).take(upload, [=, this](const Status& kept) {
-    pass_packets(upload, std::next(next), kept.ok() ? so_far : kept);
-  });
-}
-
-PacketCourier& Gateway::packet_courier(const std::string& source, const std::string& office) {
-  return packet_couriers_
-      .try_emplace({source, office}, environment_, source, doors_.at(office),
-                   ParkedFiles::Options{folder_for(options_, office) + "/packets/" + source,
-                                        options_.cache_bytes_max, kQueueingMax})
-      .first->second;
 }
 
 }  // namespace weir::gateway

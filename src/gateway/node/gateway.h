@@ -9,8 +9,8 @@
 
 #include "base/disk_delays.h"
 #include "gateway/engine.h"
-#include "gateway/node/packet_courier.h"
 #include "gateway/reception/reception.h"
+#include "gateway/wan/remote_door.h"
 
 namespace weir::gateway {
 
@@ -34,7 +34,6 @@ struct GatewayStatus {
   };
   struct Chain {
     std::optional<Duration> silent_for;
-    bool passes_packets = false;  // its plant is of release 0.3 or earlier
     bool is_retired = false;
     Position newest;
     uint64_t cache_bytes = 0;
@@ -79,10 +78,6 @@ class Gateway {
   void update_keys();
   bool reaches_every_office() const;
   void route(const UploadPtr& upload);
-  void note_damaged(const UploadPtr& upload);
-  bool passes_packets(const std::string& source, const PacketCourier& courier) const;
-  void pass_packets(const UploadPtr& upload, Doors::iterator next, const Status& so_far);
-  PacketCourier& packet_courier(const std::string& source, const std::string& office);
   std::vector<Alarm> own_alarms() const;
 
   Environment environment_;
@@ -92,8 +87,7 @@ class Gateway {
   Reception reception_;
   Engine engine_;
   DiskJudge disk_judge_;
-  // By source, then office.
-  std::map<std::pair<std::string, std::string>, PacketCourier> packet_couriers_;
+  std::vector<Alarm> old_queue_alarms_;
   std::vector<uint64_t> keys_digests_;
   Duration started_at_;
   Duration stranger_seen_at_ = started_at_ - 1h;

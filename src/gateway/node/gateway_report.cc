@@ -72,17 +72,6 @@ GatewayStatus Gateway::status() const {
       if (courier.stock()) add_waiting(source, courier.office().name, courier.waiting_bytes());
     }
   }
-  for (const auto& [names, courier] : packet_couriers_) {
-    add_waiting(names.first, names.second, courier.queue().files().bytes());
-    GatewayStatus::Chain& chain = status.chains[names.first];
-    if (!passes_packets(names.first, courier)) continue;
-    chain.silent_for = courier.silent_for();
-    chain.passes_packets = true;
-    chain.is_retired = std::ranges::all_of(doors_, [&](const auto& door) {
-      const Stock* stock = door.second.stock(names.first);
-      return stock == nullptr || stock->ended_ns;
-    });
-  }
   for (const auto& [source, deferred] : reception_.deferred()) {
     if (deferred.files().bytes() > 0)
       status.chains[source].solving_bytes += deferred.files().bytes();
@@ -100,14 +89,7 @@ std::vector<Alarm> Gateway::own_alarms() const {
     alarms.push_back(*std::move(alarm));
   }
   if (more_alarms_) std::ranges::move(more_alarms_(), std::back_inserter(alarms));
-  for (const auto& [names, courier] : packet_couriers_) {
-    if (!courier.queue().is_dropping()) continue;
-    alarms.push_back(
-        {"packets_dropped",
-         fmt::format("{} has no room for the packets of {} that wait for the office {}",
-                     environment_.transport.self(), names.first, names.second),
-         "Bring that office back, or give the gateway more disk."});
-  }
+  std::ranges::copy(old_queue_alarms_, std::back_inserter(alarms));
   return alarms;
 }
 
@@ -146,14 +128,6 @@ std::vector<std::pair<std::string, Alarm>> Gateway::alarms() const {
     alarms.emplace_back(
         source, Alarm{"diode_silent", fmt::format("no file of {} reaches this gateway", source),
                       "Check the diode, and then the plant."});
-  }
-  for (const auto& [names, courier] : packet_couriers_) {
-    if (const uint64_t files = courier.queue().files().declined_files(); files > 0) {
-      alarms.emplace_back(
-          names.first,
-          refusal_alarm(fmt::format("the office {} refuses {} files of {}: it lacks their key",
-                                    names.second, files, names.first)));
-    }
   }
   for (const auto& [source, chain] : engine_.chains()) {
     for (const Courier& courier : chain.couriers()) {

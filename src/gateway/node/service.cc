@@ -32,7 +32,6 @@ json::object chain_json(const std::string& source, const GatewayStatus::Chain& c
   }
   return {{"source", source},
           {"silent_s", chain.silent_for ? json::value(to_seconds(*chain.silent_for)) : nullptr},
-          {"passes_packets", chain.passes_packets},
           {"newest", chain.newest.value},
           {"cache_bytes", chain.cache_bytes},
           {"cache_reach_s", to_seconds(chain.cache_reach)},

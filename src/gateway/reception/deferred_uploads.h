@@ -9,7 +9,6 @@
 
 #include "gateway/reception/parked_files.h"
 #include "gateway/upload.h"
-#include "store/common/runs.h"
 
 namespace weir::gateway {
 
@@ -25,11 +24,10 @@ class DeferredUploads {
 
   DeferredUploads(Environment environment, ParkedFiles::Options options, ParkedFiles::Take take);
 
-  // Forgets which packets have been kept. Those of the `known` spans need not be.
-  void start_over(Runs known = {});
+  // Forgets which packets have been kept.
+  void start_over();
   void keep(const Upload& upload, Owner owner, Callback<Status> done);
   void set_offering(bool offering) { files_.set_offering(offering); }
-  void offer_declined() { files_.offer_declined(); }
 
   const ParkedFiles& files() const { return files_; }
   // Whether the last upload of some owner found no room, or its files have had to make some.
@@ -40,7 +38,6 @@ class DeferredUploads {
 
   Runtime& runtime_;
   ParkedFiles files_;
-  Runs known_;
   std::map<Owner, std::shared_ptr<Sieve>> sieves_;  // used on the files' lane alone
   std::set<Owner> dropping_;
 };

@@ -1,17 +1,17 @@
-// Those of this release's plants are tested with a whole office, in office/intake.
+// Slices are tested with a whole office, in office/intake.
 #include "gateway/reception/deferred_uploads.h"
 
 #include <gtest/gtest.h>
 
 #include "fake/machine.h"
-#include "link/format/test_old_packets.h"
+#include "link/format/cut_span.h"
 #include "link/test_key.h"
 #include "span/test_spans.h"
 
 namespace weir::gateway {
 namespace {
 
-class DeferredOldPackets : public testing::Test {
+class DeferredLivePieces : public testing::Test {
  protected:
   // Says whether a file with just this packet is kept.
   bool keeps(const Packet& packet) {
@@ -31,24 +31,10 @@ class DeferredOldPackets : public testing::Test {
   DeferredUploads deferred_{machine_.environment(), {"/deferred", 1 << 20}, nullptr};
 };
 
-TEST_F(DeferredOldPackets, OneThatCannotBeSolvedYetIsKeptAndARepeatOfASolvedOneIsNot) {
-  std::vector<std::vector<Packet>> shards;
-  for (const SpanPtr& live : test_spans::make_chain(1, 2, 2, 8).spans) {
-    const SpanPtr sealed = merge_spans({&live, 1}, test_spans::sealing()).value();
-    shards.push_back(test_old_packets::shards_of(sealed, 64, 2));
-  }
-  const Packet sum = test_old_packets::overlay(shards[0], {shards[1]}).front();
-  EXPECT_TRUE(keeps(sum));
-  EXPECT_TRUE(keeps(shards[0].front()));
-  EXPECT_FALSE(keeps(shards[0].front()));
-  EXPECT_TRUE(keeps(shards[1].front()));
-  EXPECT_FALSE(keeps(sum));
-}
-
-TEST_F(DeferredOldPackets, AfterAFileHasFoundNoRoomOnlyItsOwnPacketsAreNewAgain) {
+TEST_F(DeferredLivePieces, AfterAFileHasFoundNoRoomOnlyItsOwnPacketsAreNewAgain) {
   const SpanPtr live = test_spans::make_chain(1, 2, 2, 8).spans.front();
-  const std::vector<Packet> shards =
-      test_old_packets::shards_of(merge_spans({&live, 1}, test_spans::sealing()).value(), 64, 2);
+  const auto pieces = std::make_shared<CutSpan>(live, 64);
+  const std::vector<Packet> shards = cut({{pieces, 0}, {pieces, 1}}).packets;
   EXPECT_TRUE(keeps(shards[0]));
   machine_.disk.faults.full_under = "/deferred";
   EXPECT_FALSE(keeps(shards[1]));

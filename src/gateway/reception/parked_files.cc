@@ -49,6 +49,15 @@ Result<Sizes> list(FileSystem& fs, const std::string& folder) {
   return sizes;
 }
 
+Result<SharedBytes> whole(const FileBytes& file) {
+  if (const auto* bytes = std::get_if<SharedBytes>(&file)) return *bytes;
+  const File& opened = *std::get<1>(file);
+  WEIR_ASSIGN(const uint64_t size, opened.size());
+  if (size > kFileBytesMax) return too_large("a file of {} bytes", size);
+  WEIR_ASSIGN(std::string bytes, opened.read(0, size));
+  return share(std::move(bytes));
+}
+
 enum class Room : uint8_t { none, unless_the_disk_is_full, made };
 
 // Gives the file, if it has added one.
@@ -132,6 +141,15 @@ void ParkedFiles::keep(std::function<Result<Contents>()> make, Callback<Status> 
       });
 }
 
+void ParkedFiles::keep_whole(FileBytes file) {
+  keep(
+      [file = std::move(file)]() -> Result<Contents> {
+        WEIR_ASSIGN(const SharedBytes bytes, whole(file));
+        return Contents{fmt::format("{:016x}", checksum(*bytes)), {{0, bytes}}};
+      },
+      [](const Status& /*kept*/) {});
+}
+
 void ParkedFiles::written(const Result<Sizes>& added, Callback<Status> done) {
   --writing_;
   dropped_files_ += added.ok() ? 0 : 1;
@@ -169,11 +187,6 @@ void ParkedFiles::remove(const std::string& name, uint64_t size) {
 void ParkedFiles::set_offering(bool offering) {
   if (std::exchange(offering_, offering) == offering) return;
   last_offered_.clear();
-  offer_more();
-}
-
-void ParkedFiles::offer_declined() {
-  waiting_.merge(std::exchange(declined_, {}));
   offer_more();
 }
 

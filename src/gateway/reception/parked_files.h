@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/environment.h"
+#include "gateway/upload.h"
 
 namespace weir::gateway {
 
@@ -39,10 +40,10 @@ class ParkedFiles {
 
   // `make` runs on lane(). No pieces, or a file that is there already, add nothing.
   void keep(std::function<Result<Contents>()> make, Callback<Status> done);
+  // The same for a file as it came. One that finds no room is only counted.
+  void keep_whole(FileBytes file);
   // Offering begins again at the first name whenever it is switched on.
   void set_offering(bool offering);
-  // Those that have stayed get another turn.
-  void offer_declined();
 
   // Removes the newest files of `owner` that wait. Says whether they had `bytes`.
   bool drop_newest(uint64_t owner, uint64_t bytes);
@@ -51,7 +52,6 @@ class ParkedFiles {
   const Lane& lane() const { return lane_; }
   const std::string& folder() const { return options_.folder; }
   uint64_t files() const { return waiting_.size() + taking_ + declined_.size(); }
-  uint64_t declined_files() const { return declined_.size(); }
   uint64_t bytes() const { return bytes_; }
   uint64_t dropped_files() const { return dropped_files_; }
 

@@ -53,6 +53,7 @@ Reception::Reception(Environment environment, Options options, Route route, Rout
       early_answers_(environment, options_.data_folder + "/deferred"),
       too_new_(environment, options_.data_folder + "/too-new", options_.too_new_bytes_max,
                std::bind_front(&Reception::take, this)),
+      too_old_(environment, options_.data_folder + "/too-old", options_.too_new_bytes_max),
       landing_(environment, options_.landing, std::bind_front(&Reception::take, this)) {}
 
 void Reception::start() {
@@ -101,7 +102,7 @@ void Reception::take_deferred(std::shared_ptr<const File> file, Callback<Result<
             [done = std::move(done)](const Result<Receipt>& receipt) mutable {
               receipt.ok() ? done(true) : done(receipt.status());
             },
-        .has_holes = true});
+        .is_deferred = true});
 }
 
 void Reception::take(Offer offer) {
@@ -132,6 +133,10 @@ void Reception::take_verified(const UploadPtr& upload, const Status& read) {
   if (upload->size < upload->head.file_bytes && !upload->asks_if_stored()) {
     upload->damage = Rejection::truncated;
   }
+  // An office node trusts its own work, so it can use what an old plant has left behind.
+  const bool may_be_old =
+      options_.section == "office" && (upload->is_export() || upload->offer.is_deferred);
+  if (!may_be_old) refuse_if_too_old(upload->head);
   if (upload->is_export()) upload->offer.pace = Pace::patient;
   upload->accept_early = std::bind_front(&EarlyAnswers::answer, &early_answers_);
   route_(upload);
@@ -160,9 +165,10 @@ void Reception::finish(const UploadPtr& upload, const Status& status) {
       last_stranger_ = {environment_.runtime.now(), receipt->detail};
     }
     if (rejection == Rejection::too_new) too_new_.keep(offer.file, *receipt);
+    if (rejection == Rejection::too_old && !upload->is_export()) too_old_.keep(*upload);
   }
   if (receipt.ok() && receipt->damaged() && !upload->head.rejection && !offer.is_handed_over &&
-      !offer.has_holes) {
+      !offer.is_deferred) {
     damaged_(upload);
   }
   early_answers_.note_finished(upload);
@@ -178,6 +184,7 @@ uint64_t Reception::deferred_bytes() const {
 
 std::vector<Alarm> Reception::alarms() const {
   std::vector<Alarm> alarms = too_new_.alarms(options_.section);
+  std::ranges::move(too_old_.alarms(), std::back_inserter(alarms));
   std::ranges::move(landing_.alarms(options_.section), std::back_inserter(alarms));
   for (const auto& [source, deferred] : deferred_) {
     if (!deferred.is_dropping()) continue;

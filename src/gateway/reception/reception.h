@@ -8,6 +8,7 @@
 #include "gateway/reception/early_answers.h"
 #include "gateway/reception/landing.h"
 #include "gateway/reception/too_new_files.h"
+#include "gateway/reception/too_old_files.h"
 
 namespace weir::gateway {
 
@@ -66,6 +67,7 @@ class Reception {
   std::map<std::string, DeferredUploads> deferred_;  // by source
   EarlyAnswers early_answers_;
   TooNewFiles too_new_;
+  TooOldFiles too_old_;
   Landing landing_;
 
   std::map<std::string, uint64_t> files_;

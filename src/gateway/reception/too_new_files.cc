@@ -1,20 +1,6 @@
 #include "gateway/reception/too_new_files.h"
 
-#include "base/hash.h"
-
 namespace weir::gateway {
-namespace {
-
-Result<SharedBytes> whole(const FileBytes& file) {
-  if (const auto* bytes = std::get_if<SharedBytes>(&file)) return *bytes;
-  const File& opened = *std::get<1>(file);
-  WEIR_ASSIGN(const uint64_t size, opened.size());
-  if (size > kFileBytesMax) return too_large("a file of {} bytes", size);
-  WEIR_ASSIGN(std::string bytes, opened.read(0, size));
-  return share(std::move(bytes));
-}
-
-}  // namespace
 
 TooNewFiles::TooNewFiles(Environment environment, std::string folder, uint64_t bytes_max,
                          std::function<void(Offer)> take)
@@ -36,12 +22,7 @@ void TooNewFiles::offer(std::shared_ptr<const File> file, Callback<Result<bool>>
 
 void TooNewFiles::keep(FileBytes file, const Receipt& receipt) {
   detail_ = receipt.detail;
-  files_.keep(
-      [file = std::move(file)]() -> Result<ParkedFiles::Contents> {
-        WEIR_ASSIGN(const SharedBytes bytes, whole(file));
-        return ParkedFiles::Contents{fmt::format("{:016x}", checksum(*bytes)), {{0, bytes}}};
-      },
-      [](const Status& /*kept*/) {});
+  files_.keep_whole(std::move(file));
 }
 
 std::vector<Alarm> TooNewFiles::alarms(std::string_view section) const {

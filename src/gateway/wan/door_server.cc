@@ -21,8 +21,7 @@ void DoorServer::serve(const std::string& gateway, std::string_view verb, std::s
   Call call{gateway, bytes, *bytes, std::move(reply)};
   if (dispatch<Hear>(verb, call) || dispatch<Look>(verb, call) || dispatch<Piece>(verb, call) ||
       dispatch<Ask>(verb, call) || dispatch<PutLive>(verb, call) ||
-      dispatch<PutSealed>(verb, call) || dispatch<Fetch>(verb, call) ||
-      dispatch<PassFile>(verb, call)) {
+      dispatch<PutSealed>(verb, call) || dispatch<Fetch>(verb, call)) {
     return;
   }
   call.reply(reply_to(too_new("the office does not know that request, and needs an upgrade")));
@@ -112,22 +111,6 @@ void DoorServer::answer(const Fetch& fetch, Call call) {
                 [reply = std::move(call.reply)](Result<std::string> read) mutable {
                   reply(read.ok() ? *std::move(read) : reply_to(read.status()));
                 });
-}
-
-// What has been left out is no damage to count.
-void DoorServer::answer(PassFile file, Call call) {
-  office_.take(
-      {.file = std::move(file.parts).as_file(),
-       .pace = file.pace == Pace::live ? Pace::live : Pace::patient,
-       .may_be_unfinished = true,
-       .finished =
-           [reply = std::move(call.reply)](const Result<Receipt>& taken) mutable {
-             // The gateway must keep it, since the office may yet be given that key.
-             const bool is_stranger = taken.ok() && taken->rejection == Rejection::unknown_key;
-             reply(reply_to(is_stranger ? forbidden("{}", taken->detail) : taken.status()));
-           },
-       .passage = file.passage,
-       .has_holes = true});
 }
 
 }  // namespace weir::gateway

@@ -11,7 +11,6 @@ class DoorServer {
  public:
   struct Office {
     Door& door;
-    std::function<void(Offer)> take;  // as an upload
     // Of all enrolled sources. An error while this node may have missed a change.
     std::function<Result<const Keyring*>()> keys;
     std::function<std::vector<KeyId>()> ended_keys;  // revoked or retired
@@ -41,7 +40,6 @@ class DoorServer {
   void answer(const Piece& piece, Call call);
   void answer(PutSealed put, Call call);
   void answer(const Fetch& fetch, Call call);
-  void answer(PassFile file, Call call);
 
   Office office_;
   Staging staging_;

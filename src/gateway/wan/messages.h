@@ -94,16 +94,6 @@ struct Fetch {
   uint64_t offset = 0;
 };
 
-// A file of a plant that signs no spans, for the office node to solve.
-struct PassFile {
-  static constexpr std::string_view kVerb = "file";
-  using Reply = Nothing;
-
-  FileParts parts;
-  Pace pace = Pace::live;
-  Passage passage;
-};
-
 // Gives the record, and leaves the bytes that follow it in `body`.
 template <class Record>
 Result<Record> take_record(std::string_view& body) {

@@ -120,9 +120,4 @@ void RemoteDoor::fetch(const std::string& source, SpanId span, std::string path,
   transfers_.fetch({source, span, std::move(path), std::move(done), *node});
 }
 
-void RemoteDoor::pass_file(const std::string& source, const PassFile& file, Callback<Status> done) {
-  queue(source, std::nullopt, file,
-        [done = std::move(done)](const Result<Nothing>& taken) mutable { done(taken.status()); });
-}
-
 }  // namespace weir::gateway

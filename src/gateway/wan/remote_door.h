@@ -30,7 +30,6 @@ class RemoteDoor final : public Door {
   void fetch(const std::string& source, SpanId span, std::string path,
              Callback<Status> done) override;
 
-  void pass_file(const std::string& source, const PassFile& file, Callback<Status> done);
   // The gateway's own, which the office shows too.
   void set_alarms(std::vector<Alarm> alarms) { alarms_ = std::move(alarms); }
 

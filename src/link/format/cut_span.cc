@@ -13,7 +13,8 @@ uint64_t divide_up(uint64_t size, uint64_t part) { return (size + part - 1) / pa
 
 SpanLabel shape_of(const Span& span, uint32_t shard_bytes_max) {
   const SpanHeader& header = span.header();
-  SpanLabel shape = cut_of(header.kind, span.size_bytes(), shard_bytes_max);
+  SpanLabel shape = cut_of(span.size_bytes(), shard_bytes_max);
+  shape.kind = header.kind;
   shape.range = range_of(header);
   shape.last_hash = header.last.hash;
   shape.fingerprint = span.fingerprint();
@@ -22,13 +23,10 @@ SpanLabel shape_of(const Span& span, uint32_t shard_bytes_max) {
 
 }  // namespace
 
-SpanLabel cut_of(SpanKind kind, uint64_t size_bytes, uint32_t shard_bytes_max) {
-  SpanLabel cut{.kind = kind, .size_bytes = size_bytes};
+SpanLabel cut_of(uint64_t size_bytes, uint32_t shard_bytes_max) {
   const uint64_t shards = divide_up(size_bytes, shard_bytes_max);
-  const uint64_t stripes = kind == SpanKind::sealed ? divide_up(shards, kDataShardsMax) : shards;
-  cut.data_shards = divide_up(shards, stripes);
-  cut.shard_bytes = divide_up(size_bytes, stripes * cut.data_shards);
-  return cut;
+  return {.size_bytes = size_bytes,
+          .shard_bytes = static_cast<uint32_t>(divide_up(size_bytes, shards))};
 }
 
 CutSpan::CutSpan(SpanPtr span, uint32_t shard_bytes_max)

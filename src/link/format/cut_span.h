@@ -1,4 +1,4 @@
-// A live span on its way out, or any span in an export, as the shards that it is cut into.
+// A live span on its way out, as the shards that it is cut into.
 #pragma once
 
 #include <memory>
@@ -18,9 +18,9 @@ inline constexpr uint32_t kSliceLabelBytes = 84;
 inline constexpr uint32_t kListingBytes = 52;
 inline constexpr uint32_t kListedLayerBytes = 4;
 
-// How a span of `size_bytes` is cut. Only the size and the cut are filled in. A live span is
-// repeated rather than coded, so each of its pieces is a stripe of its own.
-SpanLabel cut_of(SpanKind kind, uint64_t size_bytes, uint32_t shard_bytes_max);
+// How a span of `size_bytes` is cut. Only the size and the cut are filled in. Each piece is a
+// stripe of its own.
+SpanLabel cut_of(uint64_t size_bytes, uint32_t shard_bytes_max);
 
 // Safe on any thread.
 class CutSpan {

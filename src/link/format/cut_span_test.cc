@@ -8,8 +8,8 @@
 namespace weir {
 namespace {
 
-bool gives(const std::shared_ptr<CutSpan>& span, uint32_t shard) {
-  return cut(std::vector{ShardOrder{span, 0, shard}}).packets.size() == 1;
+bool gives(const std::shared_ptr<CutSpan>& span, uint32_t stripe) {
+  return cut(std::vector{ShardOrder{span, stripe}}).packets.size() == 1;
 }
 
 class CutSpanTest : public testing::Test {
@@ -45,7 +45,7 @@ TEST_F(CutSpanTest, ADamagedSpanDoesNotHoldUpOthers) {
   const auto sound = stored(1);
   const auto damaged = stored(2);
   disk_.flip_bit("/2", 800);
-  const CutPackets made = cut({{damaged, 0, 0}, {sound, 0, 0}, {damaged, 0, 1}});
+  const CutPackets made = cut({{damaged, 0, 0}, {sound, 0, 0}, {damaged, 1, 0}});
   ASSERT_EQ(made.packets.size(), 1);
   EXPECT_EQ(made.packets[0].label.terms, (std::vector<Term>{{sound->shape(), 0, 0}}));
   EXPECT_EQ(*made.packets[0].bytes, *sound->span()->read(0, sound->shape().shard_bytes));
@@ -55,7 +55,7 @@ TEST_F(CutSpanTest, ADamagedSpanDoesNotHoldUpOthers) {
 TEST(Cut, LargeSpansOfAnySizeHaveShardsOfAboutOneSize) {
   constexpr uint32_t kFull = 256 << 10;
   for (uint64_t size = 16 * kFull; size < 200 << 20; size += size / 50) {
-    const SpanLabel cut = cut_of(SpanKind::sealed, size, kFull);
+    const SpanLabel cut = cut_of(size, kFull);
     EXPECT_LE(cut.shard_bytes, kFull);
     EXPECT_GE(cut.shard_bytes, 0.94 * kFull) << size;
   }

@@ -6,7 +6,7 @@
 
 #include "base/tagged.h"
 #include "base/wire.h"
-#include "link/format/manifest_v1.h"
+#include "compat/link/manifest_v1.h"
 #include "link/format/packet_hash.h"
 
 namespace weir {
@@ -166,10 +166,7 @@ bool decode_contents(std::string_view start, FileHead& head) {
 
 bool list_packets(std::string_view start, FileHead& head) {
   if (head.version == kDiodeFileVersion && !decode_contents(start, head)) return false;
-  const auto fits = [&](const PacketLabel& label) {
-    return label.well_formed() && !(label.slice && head.manifest.standing == Standing::exported);
-  };
-  if (!std::ranges::all_of(head.manifest.packets, fits)) {
+  if (!std::ranges::all_of(head.manifest.packets, &PacketLabel::well_formed)) {
     return reject(head, Rejection::corrupt, "its manifest is malformed");
   }
   head.file_bytes = head.head_bytes;
@@ -222,8 +219,8 @@ std::string write_contents(const std::string& source, Manifest& manifest,
 }  // namespace
 
 std::string_view name_of(Rejection cause) {
-  constexpr std::array<std::string_view, 6> kNames = {"truncated",   "corrupt",      "unsigned",
-                                                      "unknown_key", "misdelivered", "too_new"};
+  constexpr std::array<std::string_view, 7> kNames = {
+      "truncated", "corrupt", "unsigned", "unknown_key", "misdelivered", "too_new", "too_old"};
   return kNames.at(static_cast<size_t>(cause));
 }
 

@@ -30,8 +30,9 @@ enum class Rejection : uint8_t {
   unknown_key,   // an enrolled source, but none of its keys
   misdelivered,  // a source that is not enrolled here
   too_new,       // genuine, but of a later format: worth keeping until an upgrade
+  too_old,       // genuine, but from a plant up to release 0.3; a gateway says so, not `read_head`
 };
-// "truncated", "corrupt", "unsigned", "unknown_key", "misdelivered" or "too_new".
+// As above, but "unsigned".
 std::string_view name_of(Rejection cause);
 
 // The public keys of each enrolled source.

@@ -16,7 +16,7 @@ const Keyring kKeyring = {{"s01", {kKey.public_key()}}};
 bool all(const PacketLabel& /*label*/) { return true; }
 
 Packet packet_of(uint64_t last, const std::string& bytes) {
-  SpanLabel span = cut_of(SpanKind::live, bytes.size(), kShardBytesMax);
+  SpanLabel span = cut_of(bytes.size(), kShardBytesMax);
   span.range = {{last - 1}, {last}};
   return {{.terms = {{span}}, .hash = packet_hash(bytes)}, share(bytes)};
 }

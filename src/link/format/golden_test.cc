@@ -6,7 +6,7 @@
 #include "link/format/cut_span.h"
 #include "link/format/reed_solomon.h"
 #include "link/format/resend_code.h"
-#include "link/receive/solver.h"
+#include "link/receive/window_solver.h"
 #include "link/send/cursors.h"
 #include "link/test_key.h"
 #include "span/reader.h"
@@ -56,9 +56,7 @@ TEST(Golden, DiodeFileOfVersion2Opens) {
   const SpanLabel& label = unpacked.packets[1].label.terms.at(0).span;
   const std::string span = golden("span-2-sealed.bin");
   EXPECT_EQ(label.fingerprint, Span::open(share(span)).value()->fingerprint());
-  std::string sum = *unpacked.packets[1].bytes;
-  xor_into(sum, *unpacked.packets[0].bytes);
-  EXPECT_EQ(sum.substr(0, label.shard_bytes), span.substr(0, label.shard_bytes));
+  for (const Packet& packet : unpacked.packets) EXPECT_FALSE(piece_of(packet.label));
 }
 
 // Slices of a stream that has one sealed span, with that span's proof.
@@ -73,7 +71,7 @@ TEST(Golden, DiodeFileOfVersion3Opens) {
   fake::Scheduler scheduler(1);
   fake::Disk disk(scheduler);
   FolderShelf shelf(disk, "/shelf");
-  Solver solver(disk, shelf, "/spool", 1 << 30);
+  WindowSolver solver(disk, shelf, "/spool", 1 << 30);
   ASSERT_TRUE(shelf.recover().ok() && solver.recover().ok());
   for (const Packet& packet : unpack(head, file, [](const PacketLabel&) { return true; }).packets) {
     ASSERT_EQ(solver.add(packet.label, *packet.bytes), ok());

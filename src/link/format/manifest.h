@@ -23,7 +23,7 @@ inline constexpr size_t kEpochsListed = 256;
 inline constexpr size_t kLandmarksMax = 128;  // two for each bit of a position
 
 // One span's bytes, and how they are cut: into stripes of `data_shards` shards each, the last
-// padded with zeros. Shards with equal labels combine, whichever turn or node they came from.
+// padded with zeros. This release writes only stripes of one shard.
 struct SpanLabel {
   Range range;
   SpanKind kind = SpanKind::live;
@@ -50,9 +50,9 @@ struct Term {
   auto operator<=>(const Term&) const = default;
 };
 
-// A sealed span crosses the link as slices. A live span, or one in an export, has packets of one
-// term. Plants up to release 0.3 also send the XOR of several terms' shards, each padded with zeros
-// to the length of the longest.
+// A sealed span crosses the link as slices, and a live span as packets of one term. Releases up to
+// 0.4 export sealed spans as terms too. Only files of plants up to release 0.3 have parity, or the
+// XOR of several terms' shards, and no such packet is used.
 struct PacketLabel {
   static constexpr size_t kPackedFields = 2;
 

@@ -33,21 +33,7 @@ void multiply(uint8_t* rows, std::vector<uint8_t*>& inputs, std::vector<uint8_t*
                  outputs.data());
 }
 
-}  // namespace
-
-std::vector<std::string> make_parity(std::string_view stripe, uint32_t data_shards,
-                                     uint32_t count) {
-  const size_t shard_bytes = stripe.size() / data_shards;
-  std::vector<std::string> parity(count, std::string(shard_bytes, '\0'));
-  std::vector<uint8_t*> inputs(data_shards);
-  std::vector<uint8_t*> outputs(count);
-  for (size_t i = 0; i < data_shards; ++i) inputs[i] = bytes_at(stripe.data() + i * shard_bytes);
-  for (size_t i = 0; i < count; ++i) outputs[i] = bytes_at(parity[i].data());
-  std::vector<uint8_t> matrix = generator(data_shards, data_shards + count);
-  multiply(matrix.data() + size_t{data_shards} * data_shards, inputs, outputs, shard_bytes);
-  return parity;
-}
-
+// `sum` grows with zeros to the length of `term`.
 void xor_into(std::string& sum, std::string_view term) {
   // ISA-L's own XOR needs aligned buffers. A block that is wider than a register is slower.
   using Block = uint64_t __attribute__((vector_size(16)));
@@ -63,6 +49,21 @@ void xor_into(std::string& sum, std::string_view term) {
     std::memcpy(out + done, &left, sizeof left);
   }
   for (; done < term.size(); ++done) out[done] ^= term[done];
+}
+
+}  // namespace
+
+std::vector<std::string> make_parity(std::string_view stripe, uint32_t data_shards,
+                                     uint32_t count) {
+  const size_t shard_bytes = stripe.size() / data_shards;
+  std::vector<std::string> parity(count, std::string(shard_bytes, '\0'));
+  std::vector<uint8_t*> inputs(data_shards);
+  std::vector<uint8_t*> outputs(count);
+  for (size_t i = 0; i < data_shards; ++i) inputs[i] = bytes_at(stripe.data() + i * shard_bytes);
+  for (size_t i = 0; i < count; ++i) outputs[i] = bytes_at(parity[i].data());
+  std::vector<uint8_t> matrix = generator(data_shards, data_shards + count);
+  multiply(matrix.data() + size_t{data_shards} * data_shards, inputs, outputs, shard_bytes);
+  return parity;
 }
 
 void rebuild_stripe(std::span<char> stripe, uint32_t data_shards,

@@ -14,9 +14,6 @@ namespace weir {
 // The first `count` parity shards of `stripe`, which is `data_shards` equal shards back to back.
 std::vector<std::string> make_parity(std::string_view stripe, uint32_t data_shards, uint32_t count);
 
-// `sum` grows with zeros to the length of `term`.
-void xor_into(std::string& sum, std::string_view term);
-
 struct ParityShard {
   uint32_t index = 0;
   std::string bytes;

@@ -39,6 +39,18 @@ std::vector<SpanId> spans_in(const PacketLabel& label) {
   return spans;
 }
 
+std::optional<SpanPiece> piece_of(const PacketLabel& label) {
+  if (label.slice) {
+    if (label.slice->is_mix()) return std::nullopt;
+    return SpanPiece{label.slice->spans[0].span, label.slice->in_its_span()};
+  }
+  const auto& [span, stripe, shard] = label.terms.front();
+  const uint64_t from = stripe * span.stripe_bytes() + uint64_t{shard} * span.shard_bytes;
+  const ByteRange bytes = ByteRange{from, from + span.shard_bytes}.within({0, span.size_bytes});
+  if (label.terms.size() > 1 || shard >= span.data_shards || bytes.empty()) return std::nullopt;
+  return SpanPiece{id_of(span), bytes};
+}
+
 SpanOrigin origin_of(const Manifest& manifest) {
   return {manifest.epochs.empty() ? 0 : manifest.epochs.back().id, manifest.head.landmark()};
 }

@@ -16,6 +16,17 @@ SpanId id_of(const SpanLabel& label);
 // The spans that a label names.
 std::vector<SpanId> spans_in(const PacketLabel& label);
 
+// Some of one span's bytes.
+struct SpanPiece {
+  SpanId span;
+  ByteRange bytes;
+
+  bool ends_its_span() const { return bytes.to == span.size_bytes; }
+};
+
+// What a packet begins with, unless it is a sum. Padding may follow. The label is well formed.
+std::optional<SpanPiece> piece_of(const PacketLabel& label);
+
 // Which history was sending a span. These structs are tagged records.
 struct SpanOrigin {
   uint64_t epoch = 0;  // the id of the sender's newest
@@ -42,8 +53,8 @@ struct SpanProof {
 
   static SpanProof sign(const std::string& source, const SpanDigest& span, const SpanOrigin& origin,
                         std::span<const SigningKey> keys);
-  // Plants up to release 0.3 sign only packets. This stands for a span that has been put together
-  // from packets which `key` signed. It proves nothing to anyone else.
+  // Releases up to 0.3 signed only packets. This stands for a span that has been put together from
+  // such packets, as of an old export, which `key` signed. It proves nothing to anyone else.
   static SpanProof by_packets(const SpanId& span, const SpanOrigin& origin, KeyId key);
   bool is_by_packets() const { return digest == Digest{}; }
 

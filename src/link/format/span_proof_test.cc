@@ -67,12 +67,12 @@ TEST(SpanProof, NoChangedBitOfTheProofOrTheSpanPasses) {
 TEST(SpanProof, ComesWithOneShardOfTheSpan) {
   const auto span = std::make_shared<CutSpan>(sealed_span(), sealed_span()->size_bytes() / 6);
   uint32_t shards_without = 0;
-  for (uint32_t shard = 0; shard < span->shape().data_shards; ++shard) {
-    const FileHead head = read_head(file_of({{span, 0, shard}}), {{"s01", kNew}});
+  for (uint32_t shard = 0; shard < span->shape().stripes(); ++shard) {
+    const FileHead head = read_head(file_of({{span, shard}}), {{"s01", kNew}});
     shards_without += head.proofs.empty() ? 1 : 0;
     for (const SpanProof& proof : head.proofs) EXPECT_EQ(proof, whole_spans_proof());
   }
-  EXPECT_EQ(shards_without, span->shape().data_shards - 1);
+  EXPECT_EQ(shards_without, span->shape().stripes() - 1);
 }
 
 TEST(SpanProof, AFileHashesAsItsBytesDo) {

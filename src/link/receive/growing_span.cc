@@ -1,6 +1,7 @@
 #include "link/receive/growing_span.h"
 
 #include "base/hash.h"
+#include "compat/link/manifest_v1.h"
 #include "link/receive/shelf.h"
 
 namespace weir {
@@ -44,7 +45,9 @@ Status GrowingSpan::finish() const {
   WEIR_ASSIGN(const auto file, fs_.open(path_, OpenMode::update));
   WEIR_TRY(file->truncate(id_.size_bytes));
   WEIR_ASSIGN(const SpanPtr span, Span::open(file));
-  if (id_of(*span) != id_) return corrupt("its label is that of another span");
+  if (id_of(*span) != id_ && !has_id_of_version_1(*span, id_)) {
+    return corrupt("its label is that of another span");
+  }
   return verify_bytes(*span);
 }
 

@@ -15,7 +15,7 @@ struct SolverStats {
   uint64_t partial_spans = 0;
   uint64_t partial_bytes = 0;
   uint64_t unsolved_bytes = 0;
-  uint64_t rebuilt_shards = 0;  // from mixes or parity
+  uint64_t rebuilt_shards = 0;  // from mixes
   uint64_t solved_late = 0;     // packets that had to wait for others
   uint64_t dropped_shards = 0;  // wanted, but past the bound or lost to the disk
   uint64_t dropped_bytes = 0;

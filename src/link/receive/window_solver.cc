@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "base/log.h"
 #include "base/tagged.h"
+#include "compat/link/old_partials.h"
 #include "span/span.h"
 
 namespace weir {
@@ -23,6 +24,8 @@ constexpr uint32_t kActiveTidies = 30;
 constexpr size_t kWrongOutcomesMax = 3;
 
 using SavedMaps = std::map<uint32_t, std::vector<PlacedSpan>>;
+
+Status spool_is_full() { return too_large("unfinished spans have reached their bound"); }
 
 // Calls `work(job, thread)` for each job. The caller is thread 0.
 void in_parallel(size_t jobs, size_t threads, absl::FunctionRef<void(size_t, size_t)> work) {
@@ -65,6 +68,7 @@ WindowSolver::WindowSolver(FileSystem& fs, SpanShelf& shelf, const std::string& 
                            uint64_t bytes_max, size_t threads)
     : fs_(fs),
       shelf_(shelf),
+      folder_(folder),
       maps_path_(folder + "/streams"),
       bytes_max_(bytes_max),
       known_(fs, shelf, folder + "/growing"),
@@ -87,6 +91,11 @@ Status WindowSolver::recover() {
       spool_.release(place);
     }
   }
+  const auto take = [this](const Term& term, std::string_view bytes) {
+    return add(PacketLabel{{term}}, bytes);
+  };
+  // What finds no room now stays for the next start.
+  take_old_partials(fs_, folder_, take).IgnoreError();
   return ok();
 }
 
@@ -146,6 +155,12 @@ void WindowSolver::list(Stream& stream, const PlacedSpan& placed) {
   maps_changed_ = true;
 }
 
+bool WindowSolver::wants(const PacketLabel& label, SpanFilter needed) {
+  if (label.slice) return wants(*label.slice, needed);
+  const std::optional<SpanPiece> piece = piece_of(label);
+  return piece && !known_.has(piece->span, piece->bytes) && needed(piece->span);
+}
+
 bool WindowSolver::wants(const Slice& slice, SpanFilter needed) {
   Stream& stream = hear(slice);
   if (!slice.is_mix()) {
@@ -156,24 +171,37 @@ bool WindowSolver::wants(const Slice& slice, SpanFilter needed) {
   return stream.solving && has_unknown(slice.column, slice.extent, stream.map.known, slice.layers);
 }
 
+Status WindowSolver::add(const PacketLabel& label, std::string_view bytes) {
+  if (label.slice) return add(*label.slice, bytes);
+  const std::optional<SpanPiece> piece = piece_of(label);
+  if (!piece) return ok();
+  held_up_.erase(piece->span);
+  return counting_drops(add_plain(*piece, bytes.substr(0, piece->bytes.size())), bytes.size());
+}
+
 Status WindowSolver::add(const Slice& slice, std::string_view bytes) {
   Stream& stream = hear(slice);
-  stream.has_given |= !slice.is_mix();
-  Status added = slice.is_mix() ? add_mix(stream, slice, bytes) : add_plain(slice, bytes);
+  if (slice.is_mix()) return counting_drops(add_mix(stream, slice, bytes), bytes.size());
+  stream.has_given = true;
+  const SpanPiece piece{slice.spans[0].span, slice.in_its_span()};
+  // A block of a resend or of the tail has an even id, and brings all of the span plain.
+  if (slice.stream % 2 == 0) held_up_.erase(piece.span);
+  return counting_drops(add_plain(piece, bytes), bytes.size());
+}
+
+Status WindowSolver::counting_drops(Status added, uint64_t bytes) {
   if (!added.ok()) {
     ++stats_.dropped_shards;
-    stats_.dropped_bytes += bytes.size();
+    stats_.dropped_bytes += bytes;
   }
   return added;
 }
 
 // At a bound the mixes make room, and then the newest spans, so that a gap's filler always lands.
-Status WindowSolver::add_plain(const Slice& slice, std::string_view bytes) {
-  const SpanId& span = slice.spans[0].span;
-  const ByteRange extent = slice.in_its_span();
+Status WindowSolver::add_plain(const SpanPiece& piece, std::string_view bytes) {
+  const SpanId& span = piece.span;
+  const ByteRange extent = piece.bytes;
   if (known_.has(span, extent)) return ok();
-  // A block of a resend or of the tail has an even id, and brings all of the span plain.
-  if (slice.stream % 2 == 0) held_up_.erase(span);
   const auto write = [&]() -> Status {
     const uint64_t room = bytes_max_ - std::min(spool_.bytes(), bytes_max_ / 4 * 3);
     if (known_.growing_bytes() + bytes.size() > room || known_.growing_spans() > kGrowingSpansMax) {
@@ -424,7 +452,8 @@ std::vector<SpanId> WindowSolver::lacking() const {
   return spans;
 }
 
-void WindowSolver::add_to(Leftovers& leftovers) const {
+Leftovers WindowSolver::leftovers() const {
+  Leftovers leftovers(fs_);
   for (const auto& [id, stream] : streams_) {
     for (const PlacedSpan& placed : stream.map.spans_in()) {
       const std::optional<std::string> path = known_.path_of(placed.span);
@@ -447,6 +476,7 @@ void WindowSolver::add_to(Leftovers& leftovers) const {
     WEIR_ASSIGN(Slice mix, tagged::decode<Slice>(head));
     return PacketLabel{.slice = std::move(mix)};
   });
+  return leftovers;
 }
 
 SolverStats WindowSolver::stats() const {

@@ -3,38 +3,49 @@
 // A plain slice goes into its place in the span's file. A mix waits on the disk until its column
 // has as many mixes as unknown shards. The known shards are then cancelled out, and the rest
 // solved.
+//
+// Blocks, and belongs to one lane, on which alone spans may leave the shelf. All that it holds
+// outlasts a restart. A wrong byte can spoil others, but no span reaches the shelf before it has
+// passed its checksums.
 #pragma once
 
 #include "link/receive/leftovers.h"
-#include "link/receive/span_solver.h"
+#include "link/receive/solver_stats.h"
 #include "link/receive/unmix.h"
 #include "link/receive/waiting_mixes.h"
 
 namespace weir {
 
-class WindowSolver final : public SpanSolver {
+class WindowSolver {
  public:
   // It uses up to `threads`, as far as the solvers of other chains leave it cores.
   WindowSolver(FileSystem& fs, SpanShelf& shelf, const std::string& folder, uint64_t bytes_max,
                size_t threads = 1);
 
-  Status recover() override;
-  bool wants(const PacketLabel& label, SpanFilter needed) override {
-    return wants(*label.slice, needed);
-  }
-  Status add(const PacketLabel& label, std::string_view bytes) override {
-    return add(*label.slice, bytes);
-  }
-  bool wants(const Slice& slice, SpanFilter needed);
-  Status add(const Slice& slice, std::string_view bytes);
-  void note_whole(const SpanId& span) override;
-  void solve(uint64_t bytes_max) override;
-  bool has_work() const override;
-  void tidy(SpanFilter needed, Position window_after) override;
-  std::vector<SpanId> lacking() const override;
-  SolverStats stats() const override;
+  // Call it first, and until it succeeds.
+  Status recover();
 
-  void add_to(Leftovers& leftovers) const;
+  // Whether the packet may help to finish a span that is `needed`. Ask it for every sealed packet.
+  bool wants(const PacketLabel& label, SpanFilter needed);
+  bool wants(const Slice& slice, SpanFilter needed);
+  // `label` is well formed, and vouches for `bytes`. An error says why the packet was not kept:
+  // `too_large` at the bound, or the disk's own.
+  Status add(const PacketLabel& label, std::string_view bytes);
+  Status add(const Slice& slice, std::string_view bytes);
+  // The shelf has got it from elsewhere.
+  void note_whole(const SpanId& span);
+
+  // Solves what the calls above have made solvable, up to about `bytes_max`.
+  void solve(uint64_t bytes_max);
+  bool has_work() const;
+
+  // Drops what is of no more use. The plant no longer repeats anything up to `window_after`.
+  void tidy(SpanFilter needed, Position window_after);
+
+  // The spans that waiting packets have a part of, and that the shelf lacked at the last tidying.
+  std::vector<SpanId> lacking() const;
+  SolverStats stats() const;
+  Leftovers leftovers() const;
 
  private:
   struct Stream {
@@ -52,7 +63,8 @@ class WindowSolver final : public SpanSolver {
   Stream& stream_of(uint32_t id);
   Stream& hear(const Slice& slice);
   void list(Stream& stream, const PlacedSpan& placed);
-  Status add_plain(const Slice& slice, std::string_view bytes);
+  Status add_plain(const SpanPiece& piece, std::string_view bytes);
+  Status counting_drops(Status added, uint64_t bytes);
   Status add_mix(Stream& stream, const Slice& slice, std::string_view bytes);
   Status learn(const SpanId& span, const GrowingSpan::Receipt& receipt, bool was_solved);
   void tell_streams(const SpanId& span, ByteRange bytes);
@@ -73,6 +85,7 @@ class WindowSolver final : public SpanSolver {
 
   FileSystem& fs_;
   SpanShelf& shelf_;
+  std::string folder_;
   std::string maps_path_;
   uint64_t bytes_max_;
   KnownBytes known_;

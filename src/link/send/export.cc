@@ -5,11 +5,14 @@
 #include "link/format/resend_code.h"
 #include "link/send/describe.h"
 #include "link/send/live_feed.h"
+#include "link/send/slicer.h"
 
 namespace weir {
 namespace {
 
 constexpr uint64_t kExportFileBytes = 16 << 20;
+// A slice with a proof takes as much of a file's head as this many terms.
+constexpr size_t kLabelsOfASlice = 4;
 
 }  // namespace
 
@@ -54,18 +57,33 @@ Status Export::write(const std::function<Status(std::string_view piece)>& sink,
     return ok();
   };
 
+  const auto add = [&](uint64_t cost_bytes, CutPackets made) -> Status {
+    if (!made.failures.empty()) {
+      unreadable(range_of(made.failures.front().first->header()));
+      return made.failures.front().second;
+    }
+    while (!room.take(cost_bytes, kLabelsOfASlice)) WEIR_TRY(flush());
+    packets.push_back(std::move(made.packets.front()));
+    return ok();
+  };
+
+  Slicer slicer;
+  uint64_t offset = 0;
   for (const SpanPtr& span : spans_) {
-    const auto cut_span = std::make_shared<CutSpan>(span, kShardBytesMax);
-    const SpanLabel& shape = cut_span->shape();
-    for (uint32_t shard = 0; shard < shape.stripes() * shape.data_shards; ++shard) {
-      while (!room.take(shape.shard_bytes + kLabelBytes)) WEIR_TRY(flush());
-      CutPackets made = cut(
-          std::vector{ShardOrder{cut_span, shard / shape.data_shards, shard % shape.data_shards}});
-      if (!made.failures.empty()) {
-        unreadable(shape.range);
-        return made.failures.front().second;
+    if (span->header().kind == SpanKind::live) {
+      const auto pieces = std::make_shared<CutSpan>(span, kShardBytesMax);
+      for (ShardOrder order{pieces}; order.stripe < pieces->shape().stripes(); ++order.stripe) {
+        WEIR_TRY(add(order.cost_bytes(), cut({order})));
       }
-      packets.push_back(std::move(made.packets.front()));
+      continue;
+    }
+    // An even id says that all of the stream comes plain.
+    const auto stream = std::make_shared<Stream>(Stream{
+        static_cast<uint32_t>(manifest.session) * 2, {std::make_shared<StreamSpan>(span, offset)}});
+    while (offset < stream->extent().to) {
+      const SliceOrder order = SliceOrder::plain(stream, offset, kShardBytesMax);
+      WEIR_TRY(add(order.cost_bytes(), slicer.cut({order}, 0)));
+      offset = order.slice.extent.to;
     }
   }
   return flush();

@@ -21,9 +21,4 @@ struct OldExport {
   std::vector<Packet> packets;  // none, to ask only
 };
 
-// A span that goes on in the next file is asked for there, which may be in a later import.
-inline bool ends_its_span(const Term& term) {
-  return term.stripe + 1 >= term.span.stripes() && term.shard + 1 >= term.span.data_shards;
-}
-
 }  // namespace weir::office

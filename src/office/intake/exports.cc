@@ -27,9 +27,9 @@ Status outcome_of(const OldExport::Reply& reply, const std::string& source) {
 std::vector<SpanId> spans_ending_in(const Manifest& manifest) {
   std::vector<SpanId> spans;
   for (const PacketLabel& packet : manifest.packets) {
-    if (!packet.terms.empty() && ends_its_span(packet.terms.front())) {
-      spans.push_back(id_of(packet.terms.front().span));
-    }
+    // A span that goes on in the next file is asked for there, which may be in a later import.
+    const std::optional<SpanPiece> piece = piece_of(packet);
+    if (piece && piece->ends_its_span()) spans.push_back(piece->span);
   }
   return spans;
 }

@@ -4,27 +4,12 @@
 
 #include "office/cluster/access_ends.h"
 #include "office/cluster/key_witnesses.h"
-#include "office/door/source_keys.h"
 
 namespace weir::office {
 namespace {
 
 constexpr Duration kCutOffShownFor = 5s;
 constexpr Duration kDiodeWaitMax = 3s;
-
-// A plant up to release 0.3 signs no spans, so its backlog at a gateway consists of files. A
-// retired key vouches for those as it does for spans. The door checks each span's position again.
-void admit_under_a_retired_key(gateway::Upload& upload, const SourceRecord& record) {
-  if (upload.head.rejection != Rejection::unknown_key || !upload.offer.passage ||
-      !upload.patient() || upload.has_proofs()) {
-    return;
-  }
-  const std::string source = upload.head.source;
-  const Position position = read_head_unverified(upload.start).manifest.head.position;
-  FileHead head =
-      read_head(upload.start, {{source, SourceKeys(source, record.keys).retired_after(position)}});
-  if (!head.rejection) upload.head = std::move(head);
-}
 
 }  // namespace
 
@@ -44,8 +29,7 @@ Intake::Intake(Environment environment, const OfficeOptions& options, const Rost
                .solver_threads = options.solver_threads},
               {{"own", door, gateway::Checked::by_this_process}}),
       door_server_(environment, options.data_folder + "/incoming",
-                   {door, std::bind_front(&Intake::take, this),
-                    std::bind_front(&Intake::keys_for_gateways, this),
+                   {door, std::bind_front(&Intake::keys_for_gateways, this),
                     [this] { return ended_keys(*directory_); }}),
       hand_over_(environment, roster, engine_, std::bind_front(&Intake::take, this)),
       exports_(environment.runtime, roster, engine_, std::move(ask_replica)),
@@ -113,7 +97,6 @@ void Intake::route(const gateway::UploadPtr& upload) {
   const auto& [source, record] = *found;
   const Duration now = environment_.runtime.now();
   const bool in_touch = knows_keys(record);
-  admit_under_a_retired_key(*upload, record);
   // A node that is out of touch may have missed a key's enrolment too.
   if (head.rejection && (in_touch || head.rejection != Rejection::unknown_key)) {
     return reception_.finish(upload, ok());

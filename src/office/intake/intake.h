@@ -2,6 +2,7 @@
 // spans to this node's own door. Being busy makes it slower, but drops nothing.
 #pragma once
 
+#include "compat/office/old_queues.h"
 #include "gateway/reception/reception.h"
 #include "gateway/wan/door_server.h"
 #include "office/cluster/options.h"
@@ -9,7 +10,6 @@
 #include "office/intake/diode_turns.h"
 #include "office/intake/exports.h"
 #include "office/intake/hand_over.h"
-#include "office/intake/old_queues.h"
 
 namespace weir::office {
 

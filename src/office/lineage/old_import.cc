@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "link/receive/solver.h"
+#include "link/receive/known_bytes.h"
 #include "office/lineage/succession.h"
 
 namespace weir::office {
@@ -21,29 +21,42 @@ struct OldImport::Job {
 struct OldImport::Worker {
   Status add(const OldExport& file) {
     if (file.packets.empty()) return ok();
-    if (const Landmark head = file.manifest.head.landmark(); !solver || head != exporter) {
-      solver.reset();
+    if (const Landmark head = file.manifest.head.landmark(); !known || head != exporter) {
+      known.reset();
       WEIR_TRY(fs.make_folder(folder));
       WEIR_TRY(fs.remove(folder));
       shelf = std::make_unique<FolderShelf>(fs, folder + "/whole");
       WEIR_TRY(shelf->recover());
-      auto fresh = std::make_unique<Solver>(fs, *shelf, folder, bytes_max);
+      auto fresh = std::make_unique<KnownBytes>(fs, *shelf, folder + "/growing");
       WEIR_TRY(fresh->recover());
-      solver = std::move(fresh);
+      known = std::move(fresh);
       exporter = head;
     }
-    for (const auto& [label, bytes, digests] : file.packets) WEIR_TRY(solver->add(label, *bytes));
+    for (const Packet& packet : file.packets) WEIR_TRY(add(*piece_of(packet.label), *packet.bytes));
     return ok();
+  }
+
+  Status add(const SpanPiece& piece, std::string_view bytes) const {
+    const auto& [span, extent] = piece;
+    if (known->has(span, extent)) return ok();
+    if (known->growing_bytes() + extent.size() > bytes_max) {
+      return too_large("unfinished spans have reached their bound");
+    }
+    GrowingSpan& growing = known->grow(span);
+    WEIR_ASSIGN(const auto receipt, growing.write(extent.from, bytes.substr(0, extent.size())));
+    WEIR_TRY(known->note(span, receipt, false));
+    if (!growing.complete()) return ok();
+    WEIR_TRY(growing.finish());
+    return known->shelve(span);
   }
 
   // Lists the whole spans in `job`, and gives all the exporter's boundaries that may prove them.
   Result<std::vector<Landmark>> survey(Job& job, const std::vector<Position>& ends) const {
     std::vector<Landmark> landmarks = landmarks_in(job.file.manifest);
     for (const PacketLabel& packet : job.file.manifest.packets) {
-      const SpanLabel& span = packet.terms.front().span;
-      landmarks.push_back({span.range.last, span.last_hash});
+      landmarks.push_back(piece_of(packet)->span.last());
     }
-    if (!solver || exporter != job.file.manifest.head.landmark()) return landmarks;
+    if (!known || exporter != job.file.manifest.head.landmark()) return landmarks;
     for (const SpanId& whole : shelf->spans()) {
       const std::string path = shelf->path_of(whole).value_or("");
       WEIR_ASSIGN(const auto file, fs.open(path, OpenMode::read));
@@ -65,7 +78,7 @@ struct OldImport::Worker {
   std::string folder;
   uint64_t bytes_max = 0;
   std::unique_ptr<FolderShelf> shelf;
-  std::unique_ptr<Solver> solver;
+  std::unique_ptr<KnownBytes> known;
   Landmark exporter;  // its head
 };
 
@@ -77,14 +90,17 @@ OldImport::OldImport(Environment environment, OfficeStore& store, std::string fo
       worker_(std::make_shared<Worker>(Worker{environment.fs, std::move(folder), bytes_max})) {}
 
 void OldImport::take(OldExport file, Done done) {
-  if (!std::ranges::all_of(file.manifest.packets, &PacketLabel::well_formed))
+  const auto is_plain = [](const PacketLabel& label) {
+    return label.well_formed() && piece_of(label);
+  };
+  if (!std::ranges::all_of(file.manifest.packets, is_plain))
     return done(invalid("a packet's label is not well formed"));
   if (std::exchange(busy_, true)) return done(unavailable("another import is under way"));
   const Proof none(history_.breaks().size());
   std::erase_if(file.packets, [&](const Packet& packet) {
     const PacketLabel& label = packet.label;
-    return !label.well_formed() || packet.bytes->size() != label.size_bytes() ||
-           fit_of(history_, none, label.terms.front().span.range, label.kind()) != Fit::wanted;
+    return !is_plain(label) || packet.bytes->size() != label.size_bytes() ||
+           fit_of(history_, none, piece_of(label)->span.range, label.kind()) != Fit::wanted;
   });
   std::vector<Position> ends;
   std::ranges::transform(history_.breaks(), std::back_inserter(ends), &LineageBreak::old_last);
@@ -139,7 +155,7 @@ void OldImport::finish(const JobPtr& job, const Status& status) {
     for (const SpanId& span : offered.empty() ? std::vector<SpanId>() : worker->shelf->spans()) {
       if (std::ranges::count(offered, span.range.last) > 0) worker->shelf->remove(span);
     }
-    if (failed) worker->solver.reset();
+    if (failed) worker->known.reset();
   });
   busy_ = false;
   if (!status.ok()) return job->done(unavailable("{}", message_of(status)));
@@ -156,9 +172,9 @@ OldExport::Reply OldImport::reply_to(const Job& job) const {
                                                 history_.breaks().back().doubted_through);
   }
   for (const PacketLabel& packet : job.file.manifest.packets) {
-    const Term& term = packet.terms.front();
-    const Fit fit = fit_of(history_, job.proof, term.span.range, packet.kind());
-    reply.lacks_some |= fit == Fit::wanted && ends_its_span(term);
+    const SpanPiece piece = *piece_of(packet);
+    const Fit fit = fit_of(history_, job.proof, piece.span.range, packet.kind());
+    reply.lacks_some |= fit == Fit::wanted && piece.ends_its_span();
     reply.leaves_some_out |= fit == Fit::foreign;
   }
   return reply;

@@ -341,8 +341,8 @@ void Replica::take(OldExport file, OldImport::Done done) {
     return done(unavailable("{} is starting a new lineage", store_->source()));
   std::vector<SpanQuestion> spans;
   for (const PacketLabel& packet : file.manifest.packets) {
-    if (packet.well_formed())
-      spans.push_back({id_of(packet.terms.front().span), origin_of(file.manifest)});
+    if (const auto piece = packet.well_formed() ? piece_of(packet) : std::nullopt)
+      spans.push_back({piece->span, origin_of(file.manifest)});
   }
   old_import_.take(std::move(file), [this, spans = std::move(spans), done = std::move(done)](
                                         Result<OldExport::Reply> reply) mutable {

@@ -1,4 +1,4 @@
-#include "link/format/cut_span.h"
+#include "compat/link/test_old_partials.h"
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -24,27 +24,21 @@ TEST(OldQueues, QueuedPacketsFinishTheSpansThatAnEarlierReleaseHadBegun) {
   world.kill("o1");
 
   fake::Disk& disk = world.machine("o1").disk;
-  FolderShelf shelf(disk, "/unused");
-  Solver replica(disk, shelf, "/data/chains/s01/spool/0", 1 << 30);
-  ASSERT_EQ(replica.recover(), ok());
   Spool queue(disk, "/data/queue/s01");
   Position last;
   for (const SpanPtr& span : store.spans_after({})) {
     if (span->header().kind != SpanKind::sealed || span->header().last.landmark() > origin.head)
       break;
     last = span->header().last.position;
-    const auto shards = std::make_shared<CutSpan>(span, 1024);
-    for (uint32_t stripe = 0; stripe < shards->shape().stripes(); ++stripe) {
-      for (uint32_t shard = 0; shard < shards->shape().data_shards; ++shard) {
-        const Packet packet = cut(std::vector{ShardOrder{shards, stripe, shard}}).packets.at(0);
-        const OldHead head{"s01", origin.epoch, origin.head, packet.label.terms, packet.label.hash};
-        ASSERT_EQ(shard % 2 == 0 ? replica.add(packet.label, *packet.bytes)
-                                 : queue.append(wire::encode(head), *packet.bytes).status(),
-                  ok());
-      }
+    test_old_partials::write(disk, "/data/chains/s01/spool/0", *span, 1024);
+    const std::vector<Packet> shards = test_old_partials::shards_of(*span, 1024);
+    for (size_t odd = 1; odd < shards.size(); odd += 2) {
+      const auto& [label, bytes, digests] = shards[odd];
+      const OldHead head{"s01", origin.epoch, origin.head, label.terms, label.hash};
+      ASSERT_EQ(queue.append(wire::encode(head), *bytes).status(), ok());
     }
   }
-  ASSERT_GT(replica.stats().partial_spans, 5);
+  ASSERT_GT(disk.list("/data/chains/s01/spool/0/partial")->size(), 5);
 
   world.start("o1");
   EXPECT_TRUE(world.eventually([&] {

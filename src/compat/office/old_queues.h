@@ -1,7 +1,7 @@
 // What releases 0.2 and 0.3 left of packets on their way in, where each replica solved them.
 //
-// A replica's unfinished spans and unsolved packets become those of this node's solver, which has
-// the same formats. The verified packets that waited in `queue/` for a replica are solved here.
+// A replica's unfinished spans go to this node's solver (compat/link/old_partials.h). So do the
+// verified packets that waited in `queue/` for a replica.
 #pragma once
 
 #include "gateway/engine.h"

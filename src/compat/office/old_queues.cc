@@ -1,4 +1,4 @@
-#include "office/intake/old_queues.h"
+#include "compat/office/old_queues.h"
 
 #include "base/log.h"
 #include "base/wire.h"

@@ -1,4 +1,4 @@
-#include "link/format/manifest_v1.h"
+#include "compat/link/manifest_v1.h"
 
 #include "base/wire.h"
 
@@ -93,8 +93,7 @@ PlantHealth upgraded(const PlantHealthV1& old) {
           .alarms = old.alarms};
 }
 
-// The old content hash is no fingerprint, but tells encodings apart as well. No packet of version 1
-// has two terms, so none is ever cancelled by a stored file.
+// The old content hash is no fingerprint, but tells encodings apart as well.
 PacketLabel upgraded(const PacketLabelV1& old) {
   const SpanLabel span{.range = old.range,
                        .kind = old.kind,
@@ -129,6 +128,11 @@ Result<Manifest> decode_manifest_v1(std::string_view bytes) {
   }
   for (const PacketLabelV1& label : old.packets) manifest.packets.push_back(upgraded(label));
   return manifest;
+}
+
+bool has_id_of_version_1(const Span& span, const SpanId& id) {
+  const Result<SharedBytes> bytes = span.bytes();
+  return bytes.ok() && range_of(span.header()) == id.range && checksum(**bytes) == id.fingerprint;
 }
 
 }  // namespace weir
