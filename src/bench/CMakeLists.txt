@@ -24,3 +24,6 @@ target_link_libraries(aged_store weir_store)
 
 add_executable(link_code code_main.cc plain_main.cc)
 target_link_libraries(link_code weir_link)
+
+add_executable(weir_board_bench board_main.cc)
+target_link_libraries(weir_board_bench weir_board weir_net)

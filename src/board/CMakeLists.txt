@@ -1,0 +1,1 @@
+weir_module(board weir_base)

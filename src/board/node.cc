@@ -1,0 +1,233 @@
+#include "board/node.h"
+
+#include "base/hash.h"
+#include "base/log.h"
+#include "board/codec.h"
+
+namespace weir::board {
+namespace {
+
+constexpr std::string_view kChannel = "office-board";
+constexpr std::string_view kLane = "board";
+constexpr size_t kEditsMax = 256;
+constexpr Duration kWriteAgainAfter = 200ms;
+constexpr Duration kDiskHangsAfter = 3s;
+constexpr Duration kStrangerFor = 3s;
+
+}  // namespace
+
+Node::Node(Environment environment, Options options)
+    : environment_(environment),
+      runtime_(environment.runtime),
+      options_(std::move(options)),
+      storage_(environment.fs, options_.folder),
+      timer_(runtime_) {}
+
+Result<std::unique_ptr<Node>> Node::open(Environment environment, Options options) {
+  std::unique_ptr<Node> node(new Node(environment, std::move(options)));
+  WEIR_ASSIGN(node->found_, node->storage_.open(!node->options_.is_alone));
+  return node;
+}
+
+// A machine that is reverted twice to one snapshot draws the same numbers, but not at the same
+// time.
+uint64_t Node::draw_boot() {
+  return checksum(fmt::format("{}", runtime_.wall_ns()), runtime_.random()) | 1;
+}
+
+void Node::start(const std::optional<Seed>& seed, Listener listener) {
+  WEIR_CHECK(!core_);
+  Kept kept = found_;
+  if (seed && kept.board->id.term == Term{}) kept.board = board_of(*seed);
+  core_.emplace(environment_.transport.self(), draw_boot(), kept, options_.timing, runtime_.now());
+  listener_ = std::move(listener);
+  environment_.transport.listen(kChannel, [this](const NodeName& from, const std::string& bytes) {
+    Result<Envelope> envelope = decode_envelope(bytes);
+    if (!envelope.ok()) return;
+    core_->hear(from, *std::move(envelope), runtime_.now());
+    turn();
+  });
+  turn();
+}
+
+void Node::pass_barrier(Callback<Result<BoardPtr>> done) {
+  {
+    const std::lock_guard lock(mutex_);
+    arrivals_.push_back(std::move(done));
+    if (std::exchange(will_take_arrivals_, true)) return;
+  }
+  runtime_.dispatch([this] { turn(); });
+}
+
+// While a passage is under way, those who come need not trouble the loop: its end takes them in.
+void Node::take_arrivals() {
+  const std::lock_guard lock(mutex_);
+  for (auto& done : arrivals_) {
+    waiting_.push_back({std::move(done), core_ ? core_->request_barrier() : 0,
+                        runtime_.now() + (core_ ? options_.barrier_timeout : 0s)});
+  }
+  arrivals_.clear();
+  will_take_arrivals_ = !waiting_.empty();
+}
+
+void Node::report(const std::string& chain, Report report) {
+  core_->report(chain, std::move(report));
+  turn_soon();
+}
+
+void Node::edit(Planner planner, Callback<Result<BoardPtr>> done) {
+  if (edits_.size() >= kEditsMax) return done(unavailable("too many changes are waiting"));
+  edits_.push_back({std::move(planner), std::move(done)});
+  turn_soon();
+}
+
+void Node::doubt_disk() {
+  if (!core_) return;
+  core_->doubt(draw_boot(), runtime_.now());
+  turn_soon();
+}
+
+void Node::set_ailing(bool is_ailing) { is_ailing_ = is_ailing; }
+
+bool Node::prepare_to_stop() {
+  if (!core_) return true;
+  core_->prepare_to_stop();
+  turn_soon();
+  const Keepers& keepers = core_->best()->keepers();
+  if (keepers.all().size() == 1 || !core_->hears_clerk(runtime_.now())) return true;
+  const bool is_one_of_three =
+      keepers.all().size() == 3 && keepers.has(environment_.transport.self());
+  return !is_one_of_three && !state().is_clerk;
+}
+
+void Node::override_quorum(Nodes survivors) {
+  core_->force(std::move(survivors), runtime_.now());
+  turn_soon();
+}
+
+Node::State Node::state() const {
+  if (!core_) return {};
+  State state{core_->keeper().is_open(), core_->desk() != nullptr && core_->desk()->is_in_office(),
+              core_->hears_clerk(runtime_.now()), disk_};
+  for (const auto& [node, heard_at] : core_->strangers()) {
+    if (runtime_.now() - heard_at < kStrangerFor) state.strangers.insert(node);
+  }
+  return state;
+}
+
+// Many reports of one task then share a turn, and no callback runs within its own call.
+void Node::turn_soon() {
+  if (!std::exchange(turns_again_, true) && !is_turning_) runtime_.post([this] { turn(); });
+}
+
+void Node::turn() {
+  turns_again_ = true;
+  if (std::exchange(is_turning_, true)) return;
+  while (std::exchange(turns_again_, false)) {
+    take_arrivals();
+    if (core_) {
+      const bool hangs = writing_since_ && runtime_.now() - *writing_since_ > kDiskHangsAfter;
+      core_->set_unfit(is_ailing_ || hangs || !disk_.ok());
+      send(core_->advance(runtime_.now()));
+      write();
+      tell_listener();
+    }
+    turns_again_ |= advance_edits();
+    end_barriers();
+  }
+  is_turning_ = false;
+}
+
+void Node::send(Turn turn) {
+  for (Outgoing& outgoing : turn.mail) {
+    const std::string bytes = encode(Envelope{core_->office(), std::move(outgoing.message)});
+    for (const NodeName& to : outgoing.to) environment_.transport.send(to, kChannel, bytes);
+  }
+  // A timer that is set too early only costs a turn, and setting one for each passage costs more.
+  if (turn.wake_at >= timer_at_) return;
+  timer_at_ = turn.wake_at;
+  timer_.set(timer_at_ - turn.now, [this] {
+    timer_at_ = Duration::max();
+    this->turn();
+  });
+}
+
+void Node::write() {
+  const Keeper& keeper = core_->keeper();
+  if (writing_since_ || keeper.kept() == keeper.on_disk() || runtime_.now() < write_at_) return;
+  writing_since_ = runtime_.now();
+  runtime_.offload(
+      kLane, [this, kept = keeper.kept()] { return storage_.save(kept); },
+      [this, kept = keeper.kept()](const Status& saved) {
+        if (!saved.ok() && disk_.ok()) log::error("saving the board: {}", message_of(saved));
+        writing_since_.reset();
+        disk_ = saved;
+        if (saved.ok()) core_->synced(kept, runtime_.now());
+        if (!saved.ok()) write_at_ = runtime_.now() + kWriteAgainAfter;
+        turn();
+      });
+}
+
+void Node::tell_listener() {
+  const BoardPtr settled = core_->keeper().settled();
+  if (settled == told_) return;
+  latest_ = settled;
+  const BoardPtr before = std::exchange(told_, settled);
+  if (settled->keepers() != before->keepers() && !settled->keepers().is_joint()) {
+    log::info("the board's keepers are {}", fmt::join(settled->keepers().present, ", "));
+  }
+  listener_(*before, *settled);
+}
+
+// True if the core has more to do.
+bool Node::advance_edits() {
+  while (!edits_.empty()) {
+    Editing& first = edits_.front();
+    const Desk* desk = core_ ? core_->desk() : nullptr;
+    Status failure;
+    if (first.proposed && core_->has_settled(*first.proposed)) {
+      waiting_.push_back({std::move(first.done), core_->request_barrier(),
+                          runtime_.now() + options_.barrier_timeout});
+      edits_.pop_front();
+      return true;
+    }
+    if (first.proposed) {
+      if (desk != nullptr && desk->clerk().term() == first.proposed->term) return false;
+      failure = unavailable("the office's clerk has changed");
+    } else if (desk == nullptr || !desk->is_in_office()) {
+      failure = unavailable("{} is not the office's clerk", environment_.transport.self());
+    } else if (!core_->may_edit()) {
+      return false;
+    } else {
+      const Result<Edit> edit = first.planner(*told_, desk->tally());
+      const Result<BoardId> id = edit.ok() ? core_->edit(*edit, runtime_.now()) : edit.status();
+      if (id.ok()) {
+        first.proposed = *id;
+        return true;
+      }
+      failure = id.status();
+    }
+    auto done = std::move(first.done);
+    edits_.pop_front();
+    done(failure);
+  }
+  return false;
+}
+
+void Node::end_barriers() {
+  while (!waiting_.empty()) {
+    const bool has_passed = core_ && waiting_.front().passage <= core_->barrier().ended();
+    if (!has_passed && runtime_.now() < waiting_.front().deadline) return;
+    auto done = std::move(waiting_.front().done);
+    waiting_.pop_front();
+    turns_again_ |= waiting_.empty();
+    if (has_passed) {
+      done(core_->barrier().board());
+    } else {
+      done(unavailable("{} reaches too few of the office's keepers to tell what it may show",
+                       environment_.transport.self()));
+    }
+  }
+}
+
+}  // namespace weir::board

@@ -1,0 +1,136 @@
+// One office node's part in the board (docs/internals/board.md). It performs what Core asks for.
+//
+//     WEIR_ASSIGN(auto node, board::Node::open(environment, {.folder = "/data/board"}));
+//     node->start(seed, [](const Board& before, const Board& settled) { ... });
+//     node->report("s01", report);                        // whenever that replica has synced more
+//     node->pass_barrier([](Result<BoardPtr> board) {});  // once for each statement
+//
+// Methods run on the loop unless they say otherwise. The node must outlive the loop's tasks.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <memory>
+#include <mutex>
+
+#include "base/environment.h"
+#include "base/timer.h"
+#include "board/core.h"
+#include "board/storage.h"
+
+namespace weir::board {
+
+class Node {
+ public:
+  struct Options {
+    std::string folder;
+    // It has no peer from which to get a damaged board again, so damage fails `open`.
+    bool is_alone = false;
+    Timing timing;
+    Duration barrier_timeout = 3s;
+  };
+  // Runs for each board that the node learns to be settled. It may skip some. `before` is the one
+  // of the last call, and blank at first.
+  using Listener = std::function<void(const Board& before, const Board& settled)>;
+  // Makes an edit to the board that it is to follow directly. An error goes to the edit's `done`.
+  using Planner = absl::AnyInvocable<Result<Edit>(const Board& last, const Tally& tally)>;
+
+  struct State {
+    bool is_open = false;
+    bool is_clerk = false;  // and has taken over
+    bool hears_clerk = false;
+    Status disk;      // why the last write failed
+    Nodes strangers;  // that have lately spoken for another office
+  };
+
+  // Blocks on the disk. From any thread.
+  static Result<std::unique_ptr<Node>> open(Environment environment, Options options);
+
+  // What `open` has found. It may be old, or never have been settled.
+  const BoardPtr& found() const { return found_.board; }
+  // The node takes no part before this. `seed` counts only if it has no board from a clerk.
+  void start(const std::optional<Seed>& seed, Listener listener);
+  bool is_started() const { return core_.has_value(); }
+
+  // From any thread that holds no lock which a task takes. `done` runs on the loop, and must be
+  // quick. Its board is no older than that of any barrier, on any node, that had ended before this
+  // call. All who wait share one round of messages. It gives `unavailable` after the timeout.
+  void pass_barrier(Callback<Result<BoardPtr>> done);
+  // From any thread: the latest settled board that this node knows, or the blank one. Most barriers
+  // give just that one, so a statement may begin its scan with it, and check afterward.
+  BoardPtr latest() const { return latest_.load(); }
+
+  // Call it when the replica has synced more, has applied a ruling or has become whole, and when
+  // the listener finds that `report_of(chain)->is_silent_on` the chain.
+  void report(const std::string& chain, Report report);
+  const Report* report_of(const std::string& chain) const { return core_->reporter().find(chain); }
+
+  // For the clerk. `done` gets a board with the edit, once every later statement will see it. After
+  // `unavailable`, the edit may yet take effect.
+  void edit(Planner planner, Callback<Result<BoardPtr>> done);
+
+  // The machine may have been reverted with its memory. The node is gated, as after a start.
+  void doubt_disk();
+  // An unfit node is replaced as keeper, and as clerk. A failing disk makes it so by itself.
+  void set_ailing(bool is_ailing);
+  // Hands over what the office could miss. Call it until it is true, or for a few seconds.
+  bool prepare_to_stop();
+  // An operator's way out of the loss of a quorum: this node takes over from the highest board that
+  // the `survivors` have, and makes them the keepers. What only the others had is lost, so a read
+  // may go back and a revocation may be undone. Should those return as a majority that cannot reach
+  // the survivors, they go on as a second office.
+  void override_quorum(Nodes survivors);
+
+  State state() const;
+
+ private:
+  struct Waiting {
+    Callback<Result<BoardPtr>> done;
+    uint64_t passage = 0;
+    Duration deadline{};
+  };
+  struct Editing {
+    Planner planner;
+    Callback<Result<BoardPtr>> done;
+    std::optional<BoardId> proposed;
+  };
+
+  Node(Environment environment, Options options);
+
+  uint64_t draw_boot();
+  void take_arrivals();
+  void turn();
+  void turn_soon();
+  void send(Turn turn);
+  void write();
+  void tell_listener();
+  bool advance_edits();
+  void end_barriers();
+
+  Environment environment_;
+  Runtime& runtime_;
+  const Options options_;
+  Storage storage_;  // on its lane, once the node has started
+  Kept found_;
+  std::optional<Core> core_;
+  Listener listener_;
+  BoardPtr told_ = blank_board();
+  std::atomic<BoardPtr> latest_{blank_board()};
+
+  std::mutex mutex_;  // for the next two
+  std::vector<Callback<Result<BoardPtr>>> arrivals_;
+  bool will_take_arrivals_ = false;
+
+  std::deque<Waiting> waiting_;
+  std::deque<Editing> edits_;
+  Timer timer_;
+  Duration timer_at_ = Duration::max();
+  std::optional<Duration> writing_since_;
+  Duration write_at_ = kLongAgo;
+  Status disk_;
+  bool is_ailing_ = false;
+  bool is_turning_ = false;
+  bool turns_again_ = false;
+};
+
+}  // namespace weir::board
