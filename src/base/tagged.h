@@ -8,7 +8,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <bitset>
+#include <span>
 
 #include "base/wire.h"
 
@@ -44,9 +44,23 @@ struct Field {
 void put_varint(std::string& out, uint32_t number, uint64_t bits);
 void put_fixed64(std::string& out, uint32_t number, uint64_t bits);
 void put_bytes(std::string& out, uint32_t number, std::string_view bytes);
-// `fill` appends the nested fields to `out`. With none, nothing is written unless `always`.
-void put_nested(std::string& out, uint32_t number, bool always, absl::FunctionRef<void()> fill);
-Fault for_each_field(std::string_view message, absl::FunctionRef<Fault(const Field&)> take);
+// The templates below are compiled in every file that uses a record, so each is kept to a few
+// lines, and what they share takes a plain pointer and a function that knows its type.
+using Writer = void (*)(std::string& out, const void* value);
+// `field` is null for a member that the message lacks.
+using Reader = Fault (*)(const Field* field, bool is_first, void* value);
+
+// A member of a record that is being read.
+struct Slot {
+  void* value = nullptr;
+  Reader read = nullptr;  // null if it is retired
+  bool is_vital = false;
+};
+
+// `write` appends the nested fields to `out`. With none, nothing is written unless `always`.
+void put_nested(std::string& out, uint32_t number, bool always, Writer write, const void* value);
+Fault read_slots(std::string_view message, std::span<const Slot> slots);
+Fault read_each(std::string_view message, Reader read, void* value);
 Status status_of(Fault fault, size_t message_bytes);
 
 template <class T>
@@ -55,7 +69,7 @@ concept Number =
 template <class T>
 concept Text = std::is_same_v<T, std::string> || std::is_same_v<T, SharedBytes>;
 template <class T>
-concept List = std::ranges::range<T> && !Text<T> && !FixedArray<T>;
+concept List = wire::Container<T> && !Text<T> && !FixedArray<T>;
 // It is written as any number of fields, so it needs a message of its own to be an element.
 template <class T>
 concept Countable = List<T> || kIs<T, std::optional>;
@@ -96,33 +110,7 @@ bool set_bits(T& value, uint64_t bits) {
 }
 
 template <class T>
-auto members_of(T& record) {
-  if constexpr (kIs<std::remove_const_t<T>, std::pair>) {
-    return std::tie(record.first, record.second);
-  } else if constexpr (std::is_empty_v<T>) {
-    return std::tuple();
-  } else {
-    return boost::pfr::structure_tie(record);
-  }
-}
-
-// Calls `visit(number, member)` for each in turn.
-template <class Members, class Visit>
-void for_each_member(const Members& members, Visit visit) {
-  uint32_t place = 0;
-  const auto step = [&]<class Member>(Member& member) {
-    ++place;
-    if constexpr (kIs<std::remove_const_t<Member>, Vital>) {
-      visit(place + kVitalAfter, member.value);
-    } else if constexpr (!kIs<std::remove_const_t<Member>, wire::Retired>) {
-      visit(place, member);
-    }
-  };
-  std::apply([&](auto&... member) { (step(member), ...); }, members);
-}
-
-template <class T>
-void write_message(std::string& out, const T& value);
+void write_message(std::string& out, const void* message);
 
 // Exactly one field, or none for a zero unless `always`.
 template <class T>
@@ -139,32 +127,49 @@ void write_one(std::string& out, uint32_t number, const T& value, bool always) {
   } else if constexpr (FixedArray<T>) {
     if (always || value != T{}) put_bytes(out, number, wire::encode(value));
   } else {
-    put_nested(out, number, always, [&] { write_message(out, value); });
+    put_nested(out, number, always, write_message<T>, &value);
+  }
+}
+
+template <class T>
+void write_numbers(std::string& out, const void* list) {
+  for (const typename T::value_type element : *static_cast<const T*>(list)) {
+    ByteWriter(out).varint(bits_of(element));
   }
 }
 
 template <class T>
 void write_member(std::string& out, uint32_t number, const T& value) {
-  if constexpr (kIs<T, std::optional>) {
+  if constexpr (kIs<T, Vital>) {
+    write_member(out, number + kVitalAfter, value.value);
+  } else if constexpr (kIs<T, wire::Retired>) {
+    return;
+  } else if constexpr (kIs<T, std::optional>) {
     if (value) write_one(out, number, *value, true);
   } else if constexpr (!List<T>) {
     write_one(out, number, value, false);
   } else if constexpr (Number<typename T::value_type>) {
-    put_nested(out, number, false, [&] {
-      for (const typename T::value_type element : value) ByteWriter(out).varint(bits_of(element));
-    });
+    if (!value.empty()) put_nested(out, number, false, write_numbers<T>, &value);
   } else {
     for (const auto& element : value) write_one(out, number, element, true);
   }
 }
 
+template <class Variant, size_t... Index>
+void write_alternative(std::string& out, const Variant& value, std::index_sequence<Index...>) {
+  ((value.index() == Index ? write_one(out, Index + 1, std::get<Index>(value), true) : void()),
+   ...);
+}
+
 template <class T>
-void write_message(std::string& out, const T& value) {
+void write_message(std::string& out, const void* message) {
+  const T& value = *static_cast<const T*>(message);
   if constexpr (kIs<T, std::variant>) {
-    std::visit([&](const auto& held) { write_one(out, value.index() + 1, held, true); }, value);
+    write_alternative(out, value, std::make_index_sequence<std::variant_size_v<T>>());
   } else if constexpr (Record<T>) {
-    for_each_member(members_of(value), [&](uint32_t number, const auto& member) {
-      write_member(out, number, member);
+    with_members(value, [&](const auto&... member) {
+      [[maybe_unused]] uint32_t number = 0;
+      (write_member(out, ++number, member), ...);
     });
   } else {
     write_member(out, 1, value);
@@ -181,7 +186,11 @@ void clear(T& value) {
   } else if constexpr (kIs<T, std::variant>) {
     clear(value.template emplace<0>());
   } else if constexpr (Record<T>) {
-    for_each_member(members_of(value), [](uint32_t, auto& member) { clear(member); });
+    read_message({}, value);
+  } else if constexpr (kIs<T, std::optional>) {
+    value.reset();
+  } else if constexpr (List<T> || std::is_same_v<T, std::string>) {
+    value.clear();
   } else {
     value = T{};
   }
@@ -238,48 +247,47 @@ Fault read_member(const Field& field, T& value) {
   }
 }
 
-template <class Members>
-Fault read_members(std::string_view bytes, const Members& members) {
-  std::bitset<std::tuple_size_v<Members> + 1> seen;
-  const Fault fault = for_each_field(bytes, [&](const Field& field) {
-    Fault found = field.number > kVitalAfter ? Fault::too_new : Fault::none;
-    for_each_member(members, [&]<class Member>(uint32_t number, Member& member) {
-      if (number != field.number) return;
-      if constexpr (List<Member>) {
-        if (!seen[number % kVitalAfter]) member.clear();
-      }
-      seen[number % kVitalAfter] = true;
-      found = read_member(field, member);
-    });
-    return found;
-  });
-  for_each_member(members, [&](uint32_t number, auto& member) {
-    if (!seen[number % kVitalAfter]) clear(member);
-  });
-  return fault;
+template <class T>
+Fault read_slot(const Field* field, bool is_first, void* member) {
+  T& value = *static_cast<T*>(member);
+  if (field == nullptr || (List<T> && is_first)) clear(value);
+  return field == nullptr ? Fault::none : read_member(*field, value);
 }
 
-template <size_t Index = 0, class Variant>
-Fault read_alternative(const Field& field, Variant& value) {
+template <class T>
+Slot slot_of(T& member) {
+  if constexpr (kIs<T, Vital>) {
+    return {&member.value, read_slot<decltype(member.value)>, true};
+  } else if constexpr (kIs<T, wire::Retired>) {
+    return {};
+  } else {
+    return {&member, read_slot<T>};
+  }
+}
+
+template <class Variant, size_t Index = 0>
+Fault read_alternative(const Field* field, bool is_first, void* variant) {
   if constexpr (Index == std::variant_size_v<Variant>) {
     return Fault::too_new;
-  } else if (field.number == Index + 1) {
-    return read_one(field, value.template emplace<Index>());
+  } else if (field->number == Index + 1) {
+    return read_one(*field, static_cast<Variant*>(variant)->template emplace<Index>());
   } else {
-    return read_alternative<Index + 1>(field, value);
+    return read_alternative<Variant, Index + 1>(field, is_first, variant);
   }
 }
 
 template <class T>
 Fault read_message(std::string_view bytes, T& value) {
   if constexpr (kIs<T, std::variant>) {
-    if (bytes.empty()) return Fault::malformed;
-    return for_each_field(bytes,
-                          [&](const Field& field) { return read_alternative(field, value); });
+    return bytes.empty() ? Fault::malformed : read_each(bytes, read_alternative<T>, &value);
   } else if constexpr (Record<T>) {
-    return read_members(bytes, members_of(value));
+    return with_members(value, [&](auto&... member) {
+      const Slot slots[] = {slot_of(member)..., {}};  // an array may not be empty
+      return read_slots(bytes, slots);
+    });
   } else {
-    return read_members(bytes, std::tie(value));
+    const Slot slots[] = {slot_of(value)};
+    return read_slots(bytes, slots);
   }
 }
 
@@ -288,7 +296,7 @@ Fault read_message(std::string_view bytes, T& value) {
 // T is of the types that base/wire.h lists. A SharedBytes is never null.
 template <class T>
 void append(std::string& bytes, const T& value) {
-  detail::write_message(bytes, value);
+  detail::write_message<T>(bytes, &value);
 }
 
 template <class T>

@@ -10,13 +10,13 @@
 #pragma once
 
 #include <array>
-#include <boost/pfr/core.hpp>
 #include <optional>
 #include <ranges>
 #include <utility>
 #include <variant>
 
 #include "base/bytes.h"
+#include "base/members.h"
 #include "base/ordinal.h"
 #include "base/status.h"
 #include "base/time.h"
@@ -29,7 +29,9 @@ template <template <class...> class Template, class... Args>
 inline constexpr bool kIs<Template<Args...>, Template> = true;
 
 template <class T>
-concept FixedArray = std::ranges::range<T> && requires { std::tuple_size<T>::value; };
+concept Container = requires(T& container) { container.begin(); };
+template <class T>
+concept FixedArray = Container<T> && requires { std::tuple_size<T>::value; };
 
 // Keeps the place of a field of type T that is no longer used.
 template <class T>
@@ -65,25 +67,27 @@ void write(ByteWriter& out, const T& value) {
   } else if constexpr (kIs<T, std::variant>) {
     out.varint(value.index());
     std::visit([&](const auto& held) { write(out, held); }, value);
-  } else if constexpr (kIs<T, std::pair>) {
-    write(out, value.first);
-    write(out, value.second);
-  } else if constexpr (std::ranges::range<T>) {
+  } else if constexpr (Container<T>) {
     if constexpr (!FixedArray<T>) out.varint(value.size());
     for (const auto& element : value) write(out, element);
   } else if constexpr (!std::is_empty_v<T>) {
-    boost::pfr::for_each_field(value, [&](const auto& field) { write(out, field); });
+    with_members(value, [&](const auto&... field) { (write(out, field), ...); });
   }
 }
 
 template <class T>
 void read(ByteReader& in, T& value);
 
+// The members after the first `Count` may be of any type.
+template <size_t Count, class First, class... Rest>
+void read_leading(ByteReader& in, First& first, Rest&... rest) {
+  read(in, first);
+  if constexpr (Count > 1) read_leading<Count - 1>(in, rest...);
+}
+
 template <size_t Count, class T>
 void read_first(ByteReader& in, T& value) {
-  [&]<size_t... Place>(std::index_sequence<Place...>) {
-    (read(in, boost::pfr::get<Place>(value)), ...);
-  }(std::make_index_sequence<Count>());
+  with_members(value, [&](auto&... field) { read_leading<Count>(in, field...); });
 }
 
 template <size_t Index = 0, class Variant>
@@ -145,12 +149,9 @@ void read(ByteReader& in, T& value) {
     if (in.fixed<uint8_t>() != 0) read(in, value.emplace());
   } else if constexpr (kIs<T, std::variant>) {
     read_alternative(in, in.varint(), value);
-  } else if constexpr (kIs<T, std::pair>) {
-    read(in, value.first);
-    read(in, value.second);
   } else if constexpr (FixedArray<T>) {
     for (auto& element : value) read(in, element);
-  } else if constexpr (std::ranges::range<T>) {
+  } else if constexpr (Container<T>) {
     read_elements(in, value);
   } else if constexpr (kIs<T, Retired>) {
     typename T::Former former{};
@@ -158,7 +159,7 @@ void read(ByteReader& in, T& value) {
   } else if constexpr (Grown<T>) {
     read_first<T::kPackedFields>(in, value);
   } else if constexpr (!std::is_empty_v<T>) {
-    boost::pfr::for_each_field(value, [&](auto& field) { read(in, field); });
+    with_members(value, [&](auto&... field) { (read(in, field), ...); });
   }
 }
 

@@ -6,6 +6,7 @@
 #include "query/scan/scan_extent.h"
 #include "query/scan/scans.h"
 #include "query/sources.h"
+#include "store/common/lineage_break.h"
 #include "store/read/changes.h"
 
 namespace weir {

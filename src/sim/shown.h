@@ -3,6 +3,7 @@
 
 #include "query/sources.h"
 #include "sim/substation.h"
+#include "store/common/lineage_break.h"
 
 namespace weir::sim {
 

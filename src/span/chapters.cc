@@ -31,7 +31,7 @@ void fold_into_chapters(SpanOutline& outline, std::string_view trailer) {
   if (pages.size() <= kResidentPagesMax) return;
   ByteReader in(trailer);
   SpanLayout passed;
-  wire::read_first<boost::pfr::tuple_size_v<SpanLayout> - 1>(in, passed);
+  wire::read_first<kMemberCount<SpanLayout> - 1>(in, passed);
   in.varint();
   outline.chapters.reserve((pages.size() + kChapterPages - 1) / kChapterPages);
   for (size_t first = 0; first < pages.size(); first += kChapterPages) {

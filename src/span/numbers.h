@@ -6,11 +6,11 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <boost/pfr/core.hpp>
 #include <span>
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/members.h"
 #include "base/status.h"
 
 namespace weir::codec {
@@ -117,7 +117,7 @@ class NumberReader {
 template <class Group, class Visit>
 void for_each_stream(Group& group, const Visit& visit) {
   if constexpr (std::is_aggregate_v<Group>) {
-    boost::pfr::for_each_field(group, [&](auto& member) { for_each_stream(member, visit); });
+    with_members(group, [&](auto&... member) { (for_each_stream(member, visit), ...); });
   } else {
     visit(group);
   }

@@ -5,6 +5,8 @@
 #include <span>
 
 #include "store/common/descent.h"
+#include "store/common/holdings.h"
+#include "store/common/lineage_break.h"
 #include "store/store.h"
 
 namespace weir {

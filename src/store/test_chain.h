@@ -6,6 +6,7 @@
 #include "base/hash.h"
 #include "span/delete_pattern.h"
 #include "span/test_spans.h"
+#include "store/common/lineage_break.h"
 #include "store/read/snapshot.h"
 #include "store/test_selection.h"
 

@@ -3,6 +3,7 @@
 // format.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 

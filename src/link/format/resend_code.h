@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "base/status.h"
-#include "store/common/holdings.h"
+#include "store/common/range.h"
 
 namespace weir {
 

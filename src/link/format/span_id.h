@@ -1,7 +1,7 @@
 #pragma once
 
 #include "span/header.h"
-#include "store/common/holdings.h"
+#include "store/common/range.h"
 
 namespace weir {
 

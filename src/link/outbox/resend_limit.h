@@ -8,7 +8,7 @@
 
 #include <optional>
 
-#include "store/common/holdings.h"
+#include "store/common/range.h"
 
 namespace weir {
 

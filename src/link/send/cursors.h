@@ -9,7 +9,7 @@
 #include "link/outbox/resend_limit.h"
 #include "link/send/tail_feed.h"
 #include "link/send/window_feed.h"
-#include "store/common/holdings.h"
+#include "store/common/range.h"
 
 namespace weir {
 

@@ -4,6 +4,8 @@
 // the longest, it gives the old shard, as soon as the sweep has brought the young ones plain.
 #pragma once
 
+#include <optional>
+
 #include "link/format/slice.h"
 #include "link/plan/bands.h"
 

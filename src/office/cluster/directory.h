@@ -18,7 +18,7 @@
 #include "office/cluster/retirement.h"
 #include "query/sensors/sensor_edit.h"
 #include "store/common/descent.h"
-#include "store/common/holdings.h"
+#include "store/common/range.h"
 
 namespace weir::office {
 

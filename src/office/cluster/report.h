@@ -19,6 +19,7 @@
 #include "query/time_doubt.h"
 #include "store/common/descent.h"
 #include "store/common/holdings.h"
+#include "store/common/lineage_break.h"
 #include "store/common/options.h"
 #include "store/common/runs.h"
 

@@ -9,6 +9,7 @@
 #include "link/format/manifest.h"
 #include "office/lineage/span_tree.h"
 #include "store/common/descent.h"
+#include "store/common/parting.h"
 
 namespace weir::office {
 

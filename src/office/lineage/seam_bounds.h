@@ -2,6 +2,7 @@
 #pragma once
 
 #include "link/format/manifest.h"
+#include "store/common/parting.h"
 #include "store/office_store.h"
 
 namespace weir::office {

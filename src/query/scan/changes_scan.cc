@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "base/wire.h"
+#include "store/common/lineage_break.h"
 #include "store/read/changes.h"
 #include "store/read/expired_series.h"
 

@@ -1,8 +1,10 @@
 // What things are called in a cold store (docs/internals/formats/cold.md).
 #pragma once
 
+#include <optional>
+
 #include "span/span.h"
-#include "store/common/holdings.h"
+#include "store/common/range.h"
 
 namespace weir::storage {
 

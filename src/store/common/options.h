@@ -8,7 +8,7 @@
 #include "base/ordinal.h"
 #include "base/runtime.h"
 #include "base/time.h"
-#include "store/common/holdings.h"
+#include "store/common/range.h"
 
 namespace weir {
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "store/common/holdings.h"
+#include "store/common/range.h"
 
 namespace weir {
 

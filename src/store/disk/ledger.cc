@@ -4,6 +4,7 @@
 #include "base/tagged.h"
 #include "base/wire.h"
 #include "span/ahead.h"
+#include "store/common/unhashed_break.h"
 
 namespace weir::storage {
 namespace {

@@ -1,6 +1,7 @@
 // The store's two small files (docs/internals/formats/store.md).
 #pragma once
 
+#include "store/common/lineage_break.h"
 #include "store/disk/stored.h"
 
 namespace weir::storage {

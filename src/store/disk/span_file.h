@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/file_system.h"
-#include "store/common/holdings.h"
+#include "store/common/range.h"
 
 namespace weir::storage {
 

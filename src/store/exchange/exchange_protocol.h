@@ -9,7 +9,8 @@
 #include "base/bytes.h"
 #include "base/time.h"
 #include "base/transport.h"
-#include "store/common/holdings.h"
+#include "store/common/lineage_break.h"
+#include "store/common/range.h"
 
 namespace weir::storage::exchange {
 

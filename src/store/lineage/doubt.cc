@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "store/common/parting.h"
 #include "store/lineage/history.h"
 #include "store/read/versions.h"
 

@@ -1,5 +1,6 @@
 // A doubted stretch: its stored result, and under retention.
 #include "span/layout.h"
+#include "store/common/parting.h"
 #include "store/lineage/history.h"
 #include "store/read/test_changes.h"
 #include "store/test_node.h"

@@ -2,6 +2,7 @@
 
 #include "base/damage.h"
 #include "base/log.h"
+#include "store/common/parting.h"
 #include "store/lineage/admitted_runs.h"
 #include "store/lineage/cut_span.h"
 #include "store/lineage/late_file.h"

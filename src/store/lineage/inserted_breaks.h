@@ -5,7 +5,8 @@
 #include <span>
 
 #include "base/file_system.h"
-#include "store/common/holdings.h"
+#include "store/common/lineage_break.h"
+#include "store/common/range.h"
 
 namespace weir::storage {
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "store/common/parting.h"
 #include "store/lineage/admitted_runs.h"
 #include "store/lineage/history.h"
 

@@ -1,5 +1,6 @@
 // Random histories with deletions, gaps, repeated forks and retention, against a plain model: one
 // list of ticks in the order in which they count.
+#include "store/common/parting.h"
 #include "store/lineage/test_conflicts.h"
 #include "store/read/test_changes.h"
 #include "store/test_node.h"

@@ -8,7 +8,7 @@
 #include <span>
 
 #include "span/span.h"
-#include "store/common/holdings.h"
+#include "store/common/range.h"
 
 namespace weir::storage {
 

@@ -11,9 +11,12 @@
 
 #include "span/header.h"
 #include "store/common/catalog.h"
-#include "store/common/holdings.h"
+#include "store/common/range.h"
 
 namespace weir {
+
+struct Parting;     // store/common/parting.h
+struct ShownBreak;  // store/common/lineage_break.h
 
 // Bounds are inclusive.
 struct Selection {
@@ -69,11 +72,6 @@ class CorrectionScan {
 // A read calls this for each block that it visits, whether or not that gives rows. An error ends
 // it.
 using Progress = std::function<Status()>;
-
-struct ShownBreak {
-  Position position;  // later than every row before the break, and earlier than every row after
-  LineageBreak facts;
-};
 
 // In place of the rule sets of a mark that release 0.3.0 gave after a rule had expired rows. No
 // site can tell whether those rules were its own.

@@ -9,7 +9,7 @@
 
 #include "span/layout.h"
 #include "store/cold/cold_store.h"
-#include "store/common/holdings.h"
+#include "store/common/range.h"
 #include "store/rollup/track.h"
 
 namespace weir::storage {

@@ -9,6 +9,7 @@
 #include <span>
 
 #include "store/common/catalog.h"
+#include "store/common/holdings.h"
 #include "store/disk/ledger.h"
 
 namespace weir::storage {
