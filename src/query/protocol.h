@@ -47,10 +47,9 @@ struct ScanRequest {
   std::optional<MarkedErasure> erasure;
   // Of the selection's series, as in Names, if its ids are another catalog's. Pages keep those ids.
   std::optional<std::string> names;
-  // With the `as_of` of a mark that has it: the PinReply's `history` when that was taken.
+  // With the `as_of` of a mark: the PinReply's `history` when that was taken.
   std::optional<uint64_t> history;
-  // With the `as_of` of a mark that lacks it: the time through which the source was then complete.
-  std::optional<int64_t> marked_ns;
+  wire::Retired<std::optional<int64_t>> marked_ns;
   SensorsVersion sensors = kNoSensors;
   // It is a mark's, and no longer in force. So a replica that lacks it is not merely behind.
   bool sensors_are_past = false;
@@ -217,10 +216,6 @@ struct SurveyAnswer {
   SurveyFinds finds;
   DirectoryStates directories;
 };
-
-inline constexpr const char* kConvertMarkAdvice =
-    "If you know that it was taken at this site, of the history that is here now, give it to "
-    "convert_mark(), and use the result";
 
 // The scan whose pages follow that reply. An error if none does.
 Result<ScanRequest> early_scan_of(const PinRequest& request, const PinReply& reply);

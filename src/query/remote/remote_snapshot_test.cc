@@ -277,37 +277,5 @@ TEST_F(RemoteSnapshotTest, AGatedReplicaIsPassedOver) {
   EXPECT_EQ(must(pin())->facts().position, ahead.snapshot()->position());
 }
 
-// A mark of 0.2.0 has only a position and a time. The plant had written 2 there. It may then have
-// been restored, which takes a minute and an election, and have written 3.
-Result<uint64_t> value_at_an_old_mark(bool is_restored) {
-  Chain plant(1);
-  plant.add({.writes = {whole("a", 1, 1)}, .opens_epoch = true});
-  Chain put_back = plant;
-  plant.add({.writes = {whole("a", 1, 2)}});
-  put_back.clock_error_ns = Duration(1min).count();
-  put_back.add({.writes = {whole("a", 1, 3)}, .opens_epoch = true});
-
-  const Holding holding(is_restored ? put_back : plant);
-  const Replica replica(holding.snapshot());
-  ReplicaLinks links{{.token = Replica::kSecret}};
-  WEIR_ASSIGN(const auto snapshot, RemoteSnapshot::pin(links, {"s01", {replica.address()}},
-                                                       {.source = "s01", .lease = 10min}));
-  RemoteScan scan(*snapshot,
-                  {.as_of = plant.last().position,
-                   .selection = {.series = {0}},
-                   .wanted_cells = 1,
-                   .erasure = MarkedErasure{.of_earlier_release = true},
-                   .marked_ns = plant.last().wall_ns},
-                  {snapshot->facts().catalog_id});
-  Page page;
-  WEIR_ASSIGN(const std::optional<size_t> begin, scan.next(page));
-  return page.cells[0].bits[begin.value()];
-}
-
-TEST(OldMarks, AreRefusedIfTheirPositionWasWrittenAfterALaterElection) {
-  EXPECT_EQ(must(value_at_an_old_mark(false)), 2);
-  EXPECT_TRUE(absl::IsFailedPrecondition(value_at_an_old_mark(true).status()));
-}
-
 }  // namespace
 }  // namespace weir::test_query

@@ -58,17 +58,6 @@ bool needs_lease(const PinRequest& request, const PinReply& reply) {
   return !request.is_only_scan || (reply.scanned.empty() && !matches_nothing);
 }
 
-// Marks of release 0.2.0 or earlier do not name their history. But a plant that is restored holds
-// an election before it uses a position again, and no mark covers a leader of later than its time.
-Status check_age_of_mark(const Snapshot& snapshot, int64_t marked_ns) {
-  const std::optional<int64_t> elected_ns = snapshot.elected_ns();
-  if (!elected_ns || *elected_ns <= add_saturating(marked_ns, kMarkSlack.count())) return ok();
-  return refused(
-      "the mark is of {}, but what this site has at position {} was written after {}. So the plant "
-      "may have been restored since. {}",
-      format_wall(marked_ns), snapshot.position(), format_wall(*elected_ns), kConvertMarkAdvice);
-}
-
 Result<SensorHistory::CatalogPtr> sensors_for(const auto& request, const Sources& sources) {
   Result<SensorHistory::CatalogPtr> sensors = sources.sensors().catalog(request.sensors);
   // The worker's node may have been the first to hear of an import.
@@ -116,7 +105,6 @@ Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request, con
         "what it marked",
         snapshot->position());
   }
-  if (request.marked_ns) WEIR_TRY(check_age_of_mark(*snapshot, *request.marked_ns));
   WEIR_ASSIGN(snapshot, snapshot->for_query(request.erasure));
   std::vector<SeriesId>& series = request.selection.series;
   if (std::ranges::adjacent_find(series, std::greater_equal()) != series.end()) {

@@ -4,12 +4,14 @@
 //     SOURCE:POSITION:REGISTERED[:COMPLETE_THROUGH_NS[:TAKEN_BACK_NS]][~ERASURE][@HISTORY[SITE][r]]
 //
 // ERASURE is Snapshot::erasure, and then each of Snapshot::rule_sets after a dot.
-// SITE is an "o" or a "p", in a mark that was converted at the office or at a plant.
+// SITE is an "o" or a "p", in a mark of 0.2.0 or earlier that was converted at the office or at a
+// plant. Before that it had no HISTORY.
 // An "r" says that the source was retired.
 // "SOURCE:0:0@0" stands for one that a follower has never read, and "SOURCE:0:1@0" for one that
 // it could not ask when it began at "now".
 #include "sql/tables/marks.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
@@ -41,7 +43,6 @@ bool read_entry(absl::string_view text, Mark& mark) {
   const std::pair<std::string, std::string> halves = absl::StrSplit(named.first, '~');
   const std::vector<std::string> parts = absl::StrSplit(halves.first, ':');
   auto& [delivered, origin, rule_sets] = mark.entries[parts[0]];
-  if (named.second.empty()) origin = Origin::old;
   delivered.is_retired = absl::ConsumeSuffix(&named.second, "r");
   if (absl::ConsumeSuffix(&named.second, "o")) origin = Origin::old_of_office;
   if (absl::ConsumeSuffix(&named.second, "p")) origin = Origin::old_of_plant;
@@ -52,7 +53,7 @@ bool read_entry(absl::string_view text, Mark& mark) {
   }
   std::ranges::sort(rule_sets);
   return parts.size() >= 3 && parts.size() <= 5 &&
-         (origin == Origin::old || absl::SimpleAtoi(named.second, &delivered.history.emplace())) &&
+         absl::SimpleAtoi(named.second, &delivered.history.emplace()) &&
          (halves.second.empty() || absl::SimpleAtoi(erasure[0], &*delivered.erasure)) &&
          absl::SimpleAtoi(parts[1], &delivered.as_of.emplace().value) &&
          absl::SimpleAtoi(parts[2], &delivered.registered.emplace()) &&
@@ -61,7 +62,6 @@ bool read_entry(absl::string_view text, Mark& mark) {
          (parts.size() < 5 || absl::SimpleAtoi(parts[4], &delivered.taken_back_ns.emplace()));
 }
 
-// No entry is `old`.
 std::string spell(const Mark& mark) {
   std::string text;
   for (const auto& [source, entry] : mark.entries) {
@@ -118,25 +118,13 @@ Mark take_mark(Query& query, const std::vector<std::string>& sources) {
   return mark;
 }
 
-Result<Mark> convert(Query& query, const std::string& text, const Value& sensors) {
+Result<Mark> pair_with_catalog(Query& query, const std::string& text, const Value& sensors) {
   WEIR_ASSIGN(Mark mark, parse_mark(text));
   if (sensors.IsNull()) return invalid("an argument is NULL");
   if (const std::string version = sensors.ToString(); version == "current") {
     mark.sensors = query.sensors();
   } else if (!version.empty()) {
     WEIR_ASSIGN(mark.sensors, read_version(version));
-  }
-  for (auto& [source, entry] : mark.entries) {
-    if (entry.origin != Origin::old && entry.rule_sets != std::vector{kUnnamedRules}) continue;
-    WEIR_ASSIGN(const SourceLocation* location, query.location_of(source));
-    const PinReply& facts = query.pin({source})[0]->snapshot->facts();
-    WEIR_TRY(at(source, check_reached(*entry.delivered.as_of, facts.position)));
-    // A plant has no rules, so that mark is an office's.
-    if (entry.origin != Origin::old && origin_at(*location) == Origin::old_of_plant) continue;
-    entry.rule_sets = facts.rule_sets;
-    if (entry.origin != Origin::old) continue;
-    WEIR_ASSIGN(entry.delivered.history, query.history_at(*location, *entry.delivered.as_of));
-    entry.origin = origin_at(*location);
   }
   return mark;
 }
@@ -254,7 +242,7 @@ unique_ptr<GlobalTableFunctionState> start(ClientContext& context, TableFunction
   const Mark mark = given.empty() ? take_mark(query, query.source_names())
                     : given[1].type() == LogicalType::BIGINT
                         ? query.take(next_after(query, given[0], given[1], query.source_names()))
-                        : query.take(convert(query, given[0].ToString(), given[1]));
+                        : query.take(pair_with_catalog(query, given[0].ToString(), given[1]));
   scan->row = {value_of(mark)};
   return scan;
 }
@@ -291,6 +279,12 @@ Result<Mark> parse_mark(const std::string& text) {
     WEIR_ASSIGN(mark.sensors, read_version(halves.second));
   }
   for (const absl::string_view entry : absl::StrSplit(halves.first, ',')) {
+    if (!absl::StrContains(entry, '@')) {
+      return refused(
+          "the mark is from release 0.2.0 or earlier, and names no history. Use what "
+          "convert_mark() "
+          "of release 0.4.1 makes of it, at the site that gave it");
+    }
     if (!read_entry(entry, mark)) return invalid("as_of takes a text that mark() gave");
   }
   for (auto& [source, entry] : mark.entries) {
@@ -304,12 +298,8 @@ Result<Mark> parse_mark(const std::string& text) {
 Result<Mark> parse_since(const std::string& text) {
   if (text == "start") return Mark();
   Result<Mark> mark = parse_mark(text);
-  if (!mark.ok()) {
+  if (absl::IsInvalidArgument(mark.status())) {
     return invalid("changes begin at 'start', or at a text that mark() gave, whole and unchanged");
-  }
-  for (const auto& [source, entry] : mark->entries) {
-    if (entry.origin != Origin::old) continue;
-    return refused("the mark is from release 0.2.0 or earlier. {}", kConvertMarkAdvice);
   }
   return mark;
 }
@@ -334,9 +324,7 @@ Status aim_at(const MarkEntry& entry, const SourceLocation& location, const PinR
                                   .of_earlier_release = entry.origin != Origin::recent,
                                   .is_of_this_site = entry.origin == origin_at(location),
                                   .rule_sets = entry.rule_sets};
-  if (entry.origin != Origin::old) return ok();
-  return refused("the mark is from release 0.2.0 or earlier, and names no history. {}",
-                 kConvertMarkAdvice);
+  return ok();
 }
 
 void register_mark_table(ExtensionLoader& loader) {

@@ -12,9 +12,9 @@ class ExtensionLoader;
 namespace weir {
 
 struct MarkEntry {
-  // Releases up to 0.2.0 named no history, and kept only a hash of what had expired. Converting
-  // such a mark adds the history, and says at which site it was taken.
-  enum class Origin : uint8_t { recent, old, old_of_office, old_of_plant };
+  // Releases up to 0.2.0 kept only a hash of what had expired. Such a mark is read only as releases
+  // up to 0.4.1 converted it, which added the history and the site at which it was taken.
+  enum class Origin : uint8_t { recent, old_of_office, old_of_plant };
 
   Delivered delivered;
   Origin origin = Origin::recent;

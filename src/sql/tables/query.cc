@@ -84,13 +84,6 @@ Result<const SourceLocation*> Query::location_of(const std::string& source) cons
   return refused("the mark names {}, which is not a source here", source);
 }
 
-Result<uint64_t> Query::history_at(const SourceLocation& location, Position position) {
-  PinRequest request{
-      .source = location.source, .as_of = position, .lease = world_.setup.time_limit};
-  WEIR_ASSIGN(const auto snapshot, RemoteSnapshot::pin(world_.links, location, std::move(request)));
-  return snapshot->facts().history;
-}
-
 // What it does not bring is left to `pin_all`.
 void Query::survey(const PinRequest& request) {
   for (const SourceLocation& location : sources_) {

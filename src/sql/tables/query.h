@@ -66,8 +66,6 @@ class Query final : public duckdb::ClientContextState {
   SensorsVersion sensors() const;
   // For a source that a mark names.
   Result<const SourceLocation*> location_of(const std::string& source) const;
-  // As PinReply::history was there.
-  Result<uint64_t> history_at(const SourceLocation& location, Position position);
   // Pins, side by side, those that the statement has not read yet.
   std::vector<SourceView*> pin(const std::vector<std::string>& sources);
   // The only way to a source's series. The views have no name outside the scope. A source that has

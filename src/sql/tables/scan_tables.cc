@@ -38,8 +38,10 @@ Status changes(const CallArguments& given, ScanUse& use) {
   WEIR_ASSIGN(use.since, parse_since(*since));
   if (const auto until = given.text("until")) {
     const Result<Mark> mark = parse_mark(*until);
-    if (!mark.ok()) return invalid("until takes a text that mark() gave, whole and unchanged");
-    use.mark = *mark;
+    if (absl::IsInvalidArgument(mark.status())) {
+      return invalid("until takes a text that mark() gave, whole and unchanged");
+    }
+    WEIR_ASSIGN(use.mark, mark);
   }
   return ok();
 }

@@ -82,7 +82,8 @@ bool is_unchanged(const SnapshotParts& parts, const MarkedErasure& marked) {
 const char* remedy_for(const MarkedErasure& marked, const SnapshotParts& parts) {
   if (knows_rules_of(marked, parts)) return "restore a backup";
   if (marked.rule_sets.front() == kUnnamedRules) {
-    return "give the mark to convert_mark() at the office that gave it, and use the result. "
+    return "use what convert_mark() of release 0.4.1 makes of the mark, at the office that gave "
+           "it. "
            "Release 0.3.0 did not name its retention rules";
   }
   return "ask the office that gave the mark, since this site has never had its retention rules";

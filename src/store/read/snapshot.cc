@@ -74,17 +74,6 @@ bool Snapshot::has_plant_ids() const { return parts_->has_plant_ids; }
 SeriesId Snapshot::registered() const { return parts_->registered; }
 std::vector<ShownBreak> Snapshot::breaks() const { return parts_->breaks; }
 
-std::optional<int64_t> Snapshot::elected_ns() const {
-  const EraView& era = parts_->eras.back();
-  const Position position = last().position - era.offset;
-  if (position <= std::max(era.floor.position, era.repeated)) return std::nullopt;
-  for (const Epoch& epoch : era.notes->epochs | std::views::reverse) {
-    if (epoch.first > position) continue;
-    return add_saturating(last().wall_ns, (epoch.log_time - last().log_time).count());
-  }
-  return std::nullopt;
-}
-
 std::vector<Deletion> Snapshot::deletions(const std::vector<SeriesId>& series) const {
   return deletions_of(*parts_, series);
 }

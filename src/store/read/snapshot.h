@@ -128,9 +128,6 @@ class Snapshot {
 
   const std::string& source() const;
   uint64_t lineage() const;
-  // When the leader that wrote `last` was elected, by the plant's clock. Empty if the last lineage
-  // break is all that `last` shows.
-  std::optional<int64_t> elected_ns() const;
   const Boundary& last() const;
   Position position() const { return last().position; }
 
