@@ -4,7 +4,7 @@ PYTHON = /usr/bin/python3
 PYTEST = $(PYTHON) -m pytest -q --dist loadfile -n $$(( (3 * $(JOBS) + 7) / 8 ))
 QUICK_TESTS = main_job plant_writes sql_examples billing load_manual postgresql status_command
 
-.PHONY: build demo package unit quick test lint format sanitize clean
+.PHONY: build demo package try unit quick test lint format sanitize clean
 
 build:
 	@tools/install build
@@ -17,6 +17,11 @@ demo: build
 package: build
 	@tools/install package
 	tools/package build/release/weir dist
+
+try:
+	@tools/install build test
+	@cmake --preset release >/dev/null
+	JOBS=$(JOBS) tools/try $(MODULE)
 
 unit:
 	@tools/install build test
@@ -46,7 +51,7 @@ format:
 sanitize:
 	@tools/install build test
 	@cmake --preset asan >/dev/null
-	@cmake --build build/asan -j $(JOBS)
+	@cmake --build build/asan -j $(JOBS) --target unit_tests
 	ctest --test-dir build/asan -j $(JOBS) --output-on-failure
 
 clean:

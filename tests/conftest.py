@@ -6,7 +6,9 @@ import shutil
 import pytest
 
 from harness import Cluster, Load
+from harness.old_site import OldSite
 from harness.postgresql import agree, compare, postgresql  # noqa: F401
+from harness.program import RECORDING
 from harness.site import release_hosts
 
 # Each takes minutes, and would otherwise be left running alone at the end.
@@ -14,6 +16,8 @@ LONG_FILES = {"test_upgrade", "test_slow_office", "test_store", "test_office", "
 
 
 def pytest_collection_modifyitems(items):
+    if RECORDING:
+        items[:] = [item for item in items if "old_site" in item.fixturenames]
     items.sort(key=lambda item: item.path.stem not in LONG_FILES)
 
 
@@ -24,15 +28,10 @@ def _ports_of_a_file():
 
 
 @contextlib.contextmanager
-def _clusters(folders):
+def _watching():
     started = []
-
-    def start(**options):
-        started.append(Cluster(folders.mktemp("demo"), **options))
-        return started[-1].start()
-
     try:
-        yield start
+        yield started
         crashed = [node for cluster in started for node in cluster.crashed()]
         assert not crashed, "\n".join(node.obituary() for node in crashed)
     finally:
@@ -40,8 +39,36 @@ def _clusters(folders):
             cluster.stop()
             for node in cluster.nodes():
                 # pytest shows this only for a test that failed.
-                print(f"--- {node}\n{node.log_tail(8)}")
+                print(f"--- {node}\n{node.log_tail(8) if node.log.exists() else ''}")
                 shutil.rmtree(node.data, ignore_errors=True)
+
+
+@contextlib.contextmanager
+def _clusters(folders):
+    with _watching() as started:
+
+        def start(**options):
+            started.append(Cluster(folders.mktemp("demo"), **options))
+            return started[-1].start()
+
+        yield start
+
+
+@pytest.fixture
+def old_site(tmp_path_factory):
+    """old_site(release, scene, settings={...}) gives the OldSite that the scene has left."""
+    with _watching() as started:
+
+        def open_site(release, scene, settings=None, options=(), variant=""):
+            name = "-".join(filter(None, [scene.__name__, variant]))
+            started.append(site := OldSite(tmp_path_factory.mktemp("site"), release, name))
+            if not RECORDING:
+                return site.unpack()
+            if not site.archive.exists():
+                site.record(scene, settings or {}, options)
+            pytest.skip("recorded")
+
+        yield open_site
 
 
 @pytest.fixture

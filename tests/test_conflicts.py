@@ -1,5 +1,7 @@
 """How two histories of a plant are ordered, and what is listed where that cannot be known."""
 
+import shutil
+
 from test_forks import rule, with_all_stopped
 from test_upgrade import upgrade
 
@@ -76,10 +78,15 @@ def test_what_loses_to_the_old_history_is_listed_and_not_billed(cluster, tmp_pat
     assert cluster.rows(as_of_mark) == listed
 
 
-def test_the_breaks_of_release_0_3_0_read_as_before(start_cluster, tmp_path):
-    cluster = start_cluster(binary=THIRD.program)
-    return_to_a_history_that_went_on_unheard(cluster, tmp_path)
-    before = cluster.rows(VALUES)
+def two_breaks(site, released):
+    return_to_a_history_that_went_on_unheard(site, site.folder / "copies")
+    shutil.rmtree(site.folder / "copies")
+    return site.rows(VALUES)
+
+
+def test_the_breaks_of_release_0_3_0_read_as_before(old_site):
+    cluster = old_site(THIRD, two_breaks)
+    before = cluster.facts
     assert before == [["gone", 1], ["m", 2], ["tuesday", 1], ["unheard", 1]]
     upgrade(cluster.office)
     cluster.wait_for_rows(VALUES, before)

@@ -4,7 +4,7 @@ import time
 
 import pytest
 from test_store import SMALL_BUDGET, admin, span_files
-from test_upgrade import upgrade
+from test_upgrade import converted_aside, upgrade
 
 from harness import wait_until, weir
 from harness.releases import FIRST, SECOND
@@ -40,17 +40,19 @@ def assert_refused_until_confirmed(cluster):
     assert cluster.rows(OLD) == []
 
 
-def test_rows_that_the_first_release_had_hidden_stay_gone_after_the_upgrade(start_cluster):
-    cluster = start_cluster(settings=HIDING, binary=FIRST.program)
-    write_and_outlive(cluster)
+def hidden_rows(site, released):
+    write_and_outlive(site)
+
+
+def test_rows_that_the_first_release_had_hidden_stay_gone_after_the_upgrade(old_site):
+    cluster = old_site(FIRST, hidden_rows, HIDING)
     upgrade(cluster.office)
     assert cluster.rows("SELECT value FROM samples WHERE key = 'kept'") == [[2]]
     assert_refused_until_confirmed(cluster)
 
 
-def test_rows_that_the_second_release_hid_in_an_open_seal_stay_gone(start_cluster):
-    cluster = start_cluster(settings=HIDING, binary=SECOND.program)
-    write_and_outlive(cluster)
+def test_rows_that_the_second_release_hid_in_an_open_seal_stay_gone(old_site):
+    cluster = old_site(SECOND, hidden_rows, HIDING)
     upgrade(cluster.office)
     assert cluster.rows(OLD) == []
     assert cluster.rows("SELECT value FROM samples WHERE key = 'kept'") == [[2]]
@@ -108,11 +110,10 @@ def test_a_mark_outlives_a_rule_that_matched_nothing(start_cluster, later, state
     assert cluster.rows(query) == [[1]]
 
 
-def test_a_first_release_mark_is_refused_for_an_erased_forecast(start_cluster):
-    rule = {"office.retention": "forecast *=5s"}
-    cluster = start_cluster(settings=SMALL_BUDGET | rule, binary=FIRST.program)
-    plant, next_month_ns = cluster.substations[0], time.time_ns() + 30 * DAY_NS
-    plant.write(f"forecast v=1 {next_month_ns}\nmeter v=2 {next_month_ns}")
+def erased_forecast(cluster, released):
+    # It is still a forecast when the test runs.
+    plant, forecast_ns = cluster.substations[0], time.time_ns() + 100 * 365 * DAY_NS
+    plant.write(f"forecast v=1 {forecast_ns}\nmeter v=2 {forecast_ns}")
     cluster.wait_current(plant)
     [[mark]] = cluster.rows("SELECT mark()")
 
@@ -123,10 +124,15 @@ def test_a_first_release_mark_is_refused_for_an_erased_forecast(start_cluster):
 
     for node in cluster.replicas():
         wait_until(lambda: has_erased(node), "expiry")
-    upgrade(cluster.office)
+    return converted_aside(cluster, mark), forecast_ns
+
+
+def test_a_first_release_mark_is_refused_for_an_erased_forecast(old_site):
+    cluster = old_site(FIRST, erased_forecast, SMALL_BUDGET | {"office.retention": "forecast *=5s"})
+    plant, (mark, forecast_ns) = cluster.substations[0], cluster.facts
+    upgrade(cluster.office + plant.nodes)
     cluster.wait_current(plant)
-    [[mark]] = cluster.rows(f"SELECT convert_mark('{mark}')")
-    query = f"SELECT value FROM read_samples(as_of := '{mark}') WHERE time_ns >= {next_month_ns}"
+    query = f"SELECT value FROM read_samples(as_of := '{mark}') WHERE time_ns >= {forecast_ns}"
     assert verdict(cluster.office[0], query).status == 409
     confirm(cluster)
     answer = verdict(cluster.office[0], query)

@@ -2,7 +2,8 @@
 
 import time
 
-from harness import wait_until, weir
+from harness import Load, wait_until, weir
+from harness.load import check_report
 from test_upgrade import each_release, upgrade
 
 FASTEST = {"budget.outage": "1h", "budget.catch_up": "fastest", "link.mbit": 20}
@@ -36,21 +37,27 @@ def test_it_fills_its_share_and_heals_through_heavy_loss_and_a_failover(start_cl
     assert "Link use        90.0% of 20 Mbit/s" in planned
 
 
+def outage_under_way(site, released):
+    plant = site.substations[0]
+    with Load(plant, rate=1000) as load:
+        site.wait_current(plant)
+        plant.faults(mode="blackhole")
+        time.sleep(4)
+        return load.stop()
+
+
 @each_release
-def test_an_outage_heals_though_the_plant_is_upgraded_in_it(released, start_cluster, start_load):
-    settings = {"budget.outage": "2m", "budget.catch_up": "4s"}
-    cluster = start_cluster(settings=settings, binary=released.program)
-    plant = cluster.substations[0]
-    load = start_load(plant, rate=5000)
-    upgrade(cluster.office)
-    cluster.wait_current(plant)
+def test_an_outage_heals_though_the_plant_is_upgraded_in_it(released, old_site, start_load):
+    site = old_site(released, outage_under_way, {"budget.outage": "2m", "budget.catch_up": "4s"})
+    plant = site.substations[0]
     plant.faults(mode="blackhole")
-    time.sleep(4)
-    upgrade(plant.nodes)
+    upgrade(site.office + plant.nodes)
+    later = start_load(plant, db="later", rate=5000)
     plant.write("m v=1")
     plant.faults(mode="pass")
-    load.stop()
-    load.check(cluster)
+    check_report(site.facts, "load", plant, site)
+    later.stop()
+    later.check(site)
 
 
 def test_a_plant_with_a_gateway_is_set_up_for_it_and_others_are_not(tmp_path):

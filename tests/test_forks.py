@@ -5,10 +5,10 @@ import time
 
 from test_store import span_files
 
-from harness import BINARY, ROOT, wait_until, weir
+from harness import wait_until, weir
 from harness.clocks import Clocks
+from harness.releases import SECOND
 
-RELEASED = ROOT / "build/released/0.2.0/weir"
 VALUES = "SELECT value FROM samples WHERE key = 'm' ORDER BY time"
 
 
@@ -178,8 +178,7 @@ def test_a_restored_office_gives_up_nothing_from_before_a_parting(start_cluster,
     cluster.wait_for_state("s01", "live")
 
 
-def test_replicas_that_release_0_2_0_left_with_the_wrong_history_are_mended(start_cluster):
-    cluster = start_cluster(binary=RELEASED)
+def break_with_a_longer_new_era(cluster, released):
     plant = cluster.substations[0]
     plant.write("m value=1 1")
     cluster.wait_current(plant)
@@ -194,17 +193,24 @@ def test_replicas_that_release_0_2_0_left_with_the_wrong_history_are_mended(star
     right, *wrong = cluster.replicas()
     for node in wrong:
         wait_until(lambda node=node: position_on(cluster, node) > 2 * old_end, "its new era")
+    return [node.name for node in wrong], right.name
+
+
+def test_replicas_that_release_0_2_0_left_with_the_wrong_history_are_mended(old_site):
+    cluster = old_site(SECOND, break_with_a_longer_new_era)
+    wrong, right = cluster.facts
 
     def take_the_new_history_for_the_old(node):
         store = node.data / "chains/s01/store"
-        if node in wrong:
+        if node.name in wrong:
             shutil.rmtree(store / "era-0")
             shutil.copytree(next(store.glob("era-1-*")), store / "era-0")
-        node.command[0] = str(BINARY)
 
     with_all_stopped(cluster.office, take_the_new_history_for_the_old)
+    for node in cluster.substations[0].nodes:
+        node.start()
     wait_until(lambda: states_of(cluster) == ["open"] * 3, "three open replicas")
-    right.kill()
+    next(node for node in cluster.office if node.name == right).kill()
     assert cluster.rows(VALUES) == [[1], [2]]
 
 

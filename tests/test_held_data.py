@@ -35,8 +35,8 @@ def has_file_through(node, position):
     return any(int(path.name.split("-")[1]) >= position for path in span_files(node))
 
 
-def halt_and_restore_the_plant(cluster, tmp_path, copy_after, meanwhile=lambda: None):
-    """2 is in the gap, 3 and 4 behind it. The plant loses all after `copy_after`, and saves 5."""
+def halt_with_a_copy_of_the_plant(cluster, tmp_path, copy_after):
+    """2 is in the gap, and 3 and 4 are behind it."""
     plant = cluster.substations[0]
 
     def save(value):
@@ -62,6 +62,16 @@ def halt_and_restore_the_plant(cluster, tmp_path, copy_after, meanwhile=lambda: 
     save(3)
     save(4)
     assert cluster.rows(VALUES) == [[1]]
+
+
+def halt_and_restore_the_plant(cluster, tmp_path, copy_after, meanwhile=lambda: None):
+    halt_with_a_copy_of_the_plant(cluster, tmp_path, copy_after)
+    restore_the_plant(cluster, tmp_path, meanwhile)
+
+
+def restore_the_plant(cluster, tmp_path, meanwhile):
+    """It loses all that its copy lacks, and saves 5."""
+    plant = cluster.substations[0]
     plant.faults(mode="blackhole")
     meanwhile()
     with_all_stopped(plant.nodes, lambda node: node.restore(tmp_path / node.name))
@@ -130,10 +140,14 @@ def test_a_restored_office_keeps_what_it_holds(start_cluster, tmp_path, copy_aft
     follow_the_advice(cluster)
 
 
-def test_what_release_0_3_0_held_behind_a_gap_is_shown_after_a_ruling(start_cluster, tmp_path):
-    cluster = start_cluster(settings=SMALL_BUDGET, binary=THIRD.program)
-    halt_and_restore_the_plant(cluster, tmp_path, 2, lambda: upgrade(cluster.office))
-    follow_the_advice(cluster)
+def held_behind_a_gap(site, released):
+    halt_with_a_copy_of_the_plant(site, site.folder / "copies", 2)
+
+
+def test_what_release_0_3_0_held_behind_a_gap_is_shown_after_a_ruling(old_site):
+    site = old_site(THIRD, held_behind_a_gap, SMALL_BUDGET)
+    restore_the_plant(site, site.folder / "copies", lambda: upgrade(site.office))
+    follow_the_advice(site)
 
 
 def test_a_dismissed_history_opens_on_a_spare_office_and_goes_by_discard(start_cluster, tmp_path):

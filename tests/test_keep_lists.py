@@ -7,9 +7,9 @@ import pytest
 from test_scoped_tokens import add
 from test_token_ends import final_status, renew_machines, restore
 
-from harness import BINARY, wait_until, weir
+from harness import wait_until, weir
 from harness.known import expect, known_bug
-from harness.releases import PREVIOUS
+from harness.releases import FOURTH, PREVIOUS
 
 
 def test_a_second_restore_keeps_what_was_revoked_before_the_first(cluster, tmp_path):
@@ -108,18 +108,20 @@ def test_a_drill_with_the_offices_own_list_changes_nothing_in_it(start_cluster, 
     assert [final_status(node, one) for one in (token, trainee)] == [200, 401]
 
 
+def key_revoked_after_a_backup(site, released):
+    old = wait_until(lambda: site.chain()["keys"])[0]
+    wait_until(lambda: released("backup", site.folder / "backup", *site.office[0].target))
+    released("source", "revoke-key", "s01", old, *site.office[-1].target)
+
+
+@pytest.mark.parametrize("released", [FOURTH, PREVIOUS], ids=repr)
 @pytest.mark.parametrize("keeps_its_data", [True, False])
 def test_a_key_added_after_a_restore_revives_none_that_the_last_release_revoked(
-    start_cluster, tmp_path, keeps_its_data
+    old_site, tmp_path, keeps_its_data, released
 ):
-    cluster, backup = start_cluster(binary=PREVIOUS.program), tmp_path / "backup"
+    cluster = old_site(released, key_revoked_after_a_backup)
     *renewed, survivor = cluster.office
-    node, old = renewed[0], cluster.chain()["keys"][0]
-    wait_until(lambda: PREVIOUS("backup", backup, *node.target), "a backup")
-    PREVIOUS("source", "revoke-key", "s01", old, *survivor.target)
-    for one in cluster.office:
-        one.kill()
-        one.command[0] = str(BINARY)
+    node, backup = renewed[0], cluster.folder / "backup"
     renew_machines(renewed)
     restore(renewed, backup, "demo,s01")
     new = weir("key", "new", tmp_path / "next.key").stdout.strip()

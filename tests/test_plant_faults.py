@@ -6,11 +6,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
-import pytest
-
 from harness import small_volume, wait_until, weir
 from harness.lone_plant import LonePlant
-from harness.program import BINARY, ROOT, preloadable
+from harness.program import ROOT, preloadable
 from harness.releases import FIRST
 
 COUNT = "SELECT count(*) FROM samples"
@@ -220,40 +218,61 @@ def put_disks_back(plant, folder):
         shutil.copytree(folder / node.name, node.data, dirs_exist_ok=True)
 
 
-@pytest.mark.parametrize("missed_by", ["an earlier release", "a node that was away"])
-def test_a_restore_revives_no_token_whose_secret_a_node_never_saw_go(tmp_path, missed_by):
-    upgrades = missed_by == "an earlier release"
-    first = FIRST.program if upgrades else BINARY
-    with LonePlant(tmp_path, {"budget.catch_up": "4s"}, first) as plant:
-        plant.start()
-        away, node, _ = plant.nodes
-        wait_until(lambda: node.sql(COUNT), "the node")
-        secret = node.post("/admin/tokens?name=rtu&role=write").ok().json()["token"]
-        copy_disks(plant, tmp_path / "copy")
-        plant.start()
-        if not upgrades:
-            away.wipe()
-        wait_until(lambda: node.request("DELETE", "/admin/tokens?name=rtu").status in (204, 404))
-        revoked_at = node.status()["committed"]
+def revoke_after_a_copy(plant, folder, away=None):
+    """Returns the secret, once the revocation has left the logs of all nodes but `away`."""
+    node = plant.nodes[1]
+    wait_until(lambda: node.sql(COUNT), "the node")
+    secret = node.post("/admin/tokens?name=rtu&role=write").ok().json()["token"]
+    copy_disks(plant, folder)
+    start_all(plant)
+    if away:
+        away.wipe()
+    wait_until(lambda: node.request("DELETE", "/admin/tokens?name=rtu").status in (204, 404))
+    revoked_at = node.status()["committed"]
 
-        def is_trimmed():
-            plant.write("m v=1")
-            running = plant.nodes if upgrades else plant.nodes[1:]
-            return all(each.status()["log_first"] > revoked_at for each in running)
+    def is_trimmed():
+        plant.write("m v=1")
+        return all(each.status()["log_first"] > revoked_at for each in plant.nodes if each.up)
 
-        wait_until(is_trimmed, "a checkpoint")
-        for each in plant.nodes:
-            each.kill()
-            each.command[0] = str(BINARY)
+    wait_until(is_trimmed, "a checkpoint")
+    return secret
+
+
+def start_all(plant):
+    for node in plant.nodes:
+        node.start()
+    plant.leader()
+
+
+def expect_no_revival_from_the_copy(plant, folder, secret):
+    away, node, _ = plant.nodes
+    for each in plant.nodes:
+        each.kill()
+    start_all(plant)
+    wait_until(lambda: away.sql(COUNT), "the node")
+    put_disks_back(plant, folder)
+    start_all(plant)
+    for each in plant.nodes:
+        wait_until(lambda: each.sql(COUNT), "the node")
+        assert each.post("/write", "m v=1", token=secret).status in (401, 503)
+    renewed = node.post("/admin/tokens?name=rtu&role=write").ok().json()["token"]
+    wait_until(lambda: away.post("/write", "m v=1", token=renewed).status == 204)
+
+
+def test_a_restore_revives_no_token_that_went_while_a_node_was_away(tmp_path):
+    with LonePlant(tmp_path, {"budget.catch_up": "4s"}) as plant:
         plant.start()
-        wait_until(lambda: away.sql(COUNT), "the node")
-        put_disks_back(plant, tmp_path / "copy")
-        plant.start()
-        for each in plant.nodes:
-            wait_until(lambda: each.sql(COUNT), "the node")
-            assert each.post("/write", "m v=1", token=secret).status in (401, 503)
-        renewed = node.post("/admin/tokens?name=rtu&role=write").ok().json()["token"]
-        wait_until(lambda: away.post("/write", "m v=1", token=renewed).status == 204)
+        secret = revoke_after_a_copy(plant, tmp_path / "copy", plant.nodes[0])
+        expect_no_revival_from_the_copy(plant, tmp_path / "copy", secret)
+
+
+def token_revoked_after_a_copy(site, released):
+    return revoke_after_a_copy(site.substations[0], site.folder / "copy")
+
+
+def test_a_restore_revives_no_token_that_an_earlier_release_revoked(old_site):
+    site = old_site(FIRST, token_revoked_after_a_copy, {"budget.catch_up": "4s"})
+    expect_no_revival_from_the_copy(site.substations[0], site.folder / "copy", site.facts)
 
 
 def test_a_node_without_a_quorum_refuses_no_series_for_good(tmp_path):

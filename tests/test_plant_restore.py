@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from harness import BINARY, wait_until, weir
-from harness.releases import FIRST, RELEASES
+from harness.releases import FIFTH, FIRST, PREVIOUS, RELEASES
 
 
 @pytest.fixture
@@ -134,50 +134,82 @@ def renew(plant):
     return plant.nodes[0].post("/admin/tokens?name=rtu&role=write").ok().json()["token"]
 
 
-@pytest.mark.parametrize("released", RELEASES, ids=repr)
-def test_a_token_made_again_after_a_rollback_outlasts_the_next_upgrade(
-    released, start_cluster, tmp_path
-):
-    plant = start_cluster(binary=released.program).substations[0]
+def renew_in_a_rollback(plant, copies, earlier, later):
     renew(plant)
     for node in plant.nodes:
-        node.back_up(tmp_path / node.name)
-    switch(plant, BINARY)
+        node.back_up(copies / node.name)
+    switch(plant, later)
     for _ in range(500):
         plant.write("a b=1 1")
     renew(plant)
     for node in plant.nodes:
-        node.restore(tmp_path / node.name)
-    switch(plant, released.program)
-    secret = renew(plant)
+        node.restore(copies / node.name)
+    shutil.rmtree(copies)
+    switch(plant, earlier)
+    return renew(plant)
+
+
+def token_made_in_a_rollback(site, released):
+    plant, copies = site.substations[0], site.folder / "copies"
+    plant.leader()
+    return renew_in_a_rollback(plant, copies, released.program, FIFTH.program)
+
+
+@pytest.mark.parametrize("released", RELEASES[:3], ids=repr)
+def test_a_token_made_again_after_a_rollback_outlasts_the_next_upgrade(released, old_site):
+    site = old_site(released, token_made_in_a_rollback)
+    switch(plant := site.substations[0], BINARY)
+    assert [verdict(node, site.facts) for node in plant.nodes] == [204] * 3
+
+
+def test_so_does_one_made_after_a_rollback_from_this_release(start_cluster, tmp_path):
+    plant = start_cluster(binary=PREVIOUS.program).substations[0]
+    secret = renew_in_a_rollback(plant, tmp_path / "copies", PREVIOUS.program, BINARY)
     switch(plant, BINARY)
     assert [verdict(node, secret) for node in plant.nodes] == [204] * 3
 
 
-def test_a_token_made_in_a_plant_that_was_rebuilt_between_two_upgrades_works(start_cluster):
-    plant = start_cluster(binary=FIRST.program).substations[0]
+def token_late_in_the_log(site, released):
     for _ in range(2000):
-        plant.write("a b=1 1")
-    first = renew(plant)
-    switch(plant, BINARY)
-    assert [verdict(node, first) for node in plant.nodes] == [204] * 3
+        site.substations[0].write("a b=1 1")
+    return renew(site.substations[0])
+
+
+def test_a_token_that_the_first_release_made_late_in_its_log_works(old_site):
+    site = old_site(FIRST, token_late_in_the_log)
+    switch(plant := site.substations[0], BINARY)
+    assert [verdict(node, site.facts) for node in plant.nodes] == [204] * 3
+
+
+def plant_rebuilt_after_an_upgrade(site, released):
+    token_late_in_the_log(site, released)
+    switch(plant := site.substations[0], FIFTH.program)
     for node in plant.nodes:
         node.wipe()
-    switch(plant, FIRST.program)
-    secret = renew(plant)
-    switch(plant, BINARY)
-    verdicts = [verdict(node, secret) for node in plant.nodes]
+    switch(plant, released.program)
+    return renew(plant)
+
+
+def test_a_token_made_in_a_plant_that_was_rebuilt_between_two_upgrades_works(old_site):
+    site = old_site(FIRST, plant_rebuilt_after_an_upgrade)
+    switch(plant := site.substations[0], BINARY)
+    verdicts = [verdict(node, site.facts) for node in plant.nodes]
     assert verdict(plant.leader(), renew(plant)) == 204
     assert verdicts == [204] * 3
 
 
-def test_a_secret_that_the_first_release_replaced_stays_dead(start_cluster, tmp_path):
-    settings = {"budget.catch_up": "4s"}
-    plant = start_cluster(binary=FIRST.program, settings=settings).substations[0]
+def token_in_a_copy(site, released):
+    plant = site.substations[0]
+    plant.write("a b=1 1")
     secret = renew(plant)
     for node in plant.nodes:
-        node.back_up(tmp_path / node.name)
-    switch(plant, FIRST.program)
+        node.back_up(site.folder / "copies" / node.name)
+    return secret
+
+
+def token_replaced_after_a_copy(site, released):
+    plant, secret = site.substations[0], token_in_a_copy(site, released)
+    switch(plant, released.program)
     renew(plant)
     replaced_at = plant.nodes[0].status()["committed"]
 
@@ -186,9 +218,15 @@ def test_a_secret_that_the_first_release_replaced_stays_dead(start_cluster, tmp_
         return all(node.status()["log_first"] > replaced_at for node in plant.nodes)
 
     wait_until(is_trimmed, "a checkpoint")
+    return secret
+
+
+def test_a_secret_that_the_first_release_replaced_stays_dead(old_site):
+    site = old_site(FIRST, token_replaced_after_a_copy, {"budget.catch_up": "4s"})
+    plant, secret = site.substations[0], site.facts
     switch(plant, BINARY)
     for node in plant.nodes:
-        node.restore(tmp_path / node.name)
+        node.restore(site.folder / "copies" / node.name)
     switch(plant, BINARY)
     for node in plant.nodes:
         wait_until(lambda: node.sql("SELECT 1"), "the node")
@@ -210,15 +248,13 @@ def test_one_machine_that_was_not_reverted_keeps_a_token_revoked_on_all(restored
     expect_revoked(plant, secrets["eve"])
 
 
-def test_one_old_machine_keeps_a_token_of_an_earlier_releases_copy_revoked(start_cluster, tmp_path):
-    plant = start_cluster(binary=FIRST.program).substations[0]
-    secret = renew(plant)
-    for node in plant.nodes:
-        node.back_up(tmp_path / node.name)
+def test_one_old_machine_keeps_a_token_of_an_earlier_releases_copy_revoked(old_site):
+    site = old_site(FIRST, token_in_a_copy)
+    plant, secret = site.substations[0], site.facts
     switch(plant, BINARY)
     revoke(plant)
     for node in plant.nodes:
-        node.restore(tmp_path / node.name)
+        node.restore(site.folder / "copies" / node.name)
     for node in plant.nodes[1:]:
         (node.folder / "revoked").unlink()
         assert keep(node, "demo,rtu").stderr == ""

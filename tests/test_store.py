@@ -1,6 +1,7 @@
 """Stored files on running processes: rot is repaired from peers, and each side expires alone."""
 
 import re
+import shutil
 import time
 from pathlib import Path
 
@@ -251,15 +252,21 @@ def test_a_rare_backup_restores_no_value_that_was_corrected(start_cluster, tmp_p
     assert "earlier" in said
 
 
-@pytest.mark.parametrize("side", ["office", "plant"])
-def test_a_typo_made_with_the_upgrade_erases_nothing_when_it_comes_due(start_cluster, side):
-    cluster = start_cluster(
-        settings=SMALL_BUDGET | {f"{side}.retention": "12d"}, binary=FIRST.program
-    )
-    plant = cluster.substations[0]
+def hundred_rows(site, released):
+    plant = site.substations[0]
     plant.write("\n".join(f"old v={time} {time}" for time in range(100)))
-    cluster.wait_current(plant)
-    nodes = cluster.replicas() if side == "office" else plant.nodes
+    site.wait_current(plant)
+    wait_until(lambda: all(map(span_files, plant.nodes)), "a seal")
+    return site.chain()["replicas"]
+
+
+@pytest.mark.parametrize("side", ["office", "plant"])
+def test_a_typo_made_with_the_upgrade_erases_nothing_when_it_comes_due(old_site, side):
+    settings = SMALL_BUDGET | {f"{side}.retention": "12d"}
+    cluster = old_site(FIRST, hundred_rows, settings, variant=side)
+    plant = cluster.substations[0]
+    replicas = [node for node in cluster.office if node.http in cluster.facts]
+    nodes = replicas if side == "office" else plant.nodes
     for node in cluster.office if side == "office" else plant.nodes:
         node.command += ["--set", f"{side}.retention=12s"]
     upgrade(cluster.office)
@@ -267,8 +274,9 @@ def test_a_typo_made_with_the_upgrade_erases_nothing_when_it_comes_due(start_clu
 
     def all_would_go():
         plant.write("clock v=1")
-        erased = re.search(r"would at once erase (\d+) of", admin(nodes[0], "retention"))
-        return erased and int(erased[1]) > 100
+        erased = re.search(r"would at once erase (\d+) of", said := admin(nodes[0], "retention"))
+        assert erased, said
+        return int(erased[1]) > 100
 
     wait_until(all_would_go, "a preview of the rows that are past the new retention")
     wait_for_alarm(nodes[0], "retention_unconfirmed")
@@ -300,12 +308,10 @@ def erase_all_that_is_due(cluster, plant):
         )
 
 
-@pytest.mark.parametrize("erased", [False, True], ids=["at once", "once erased"])
-def test_a_released_store_keeps_its_lineage_break_and_its_retention(
-    start_cluster, tmp_path, erased
-):
-    rule = {"office.retention": "old *=3s"}
-    cluster = start_cluster(settings=SMALL_BUDGET | rule, binary=FIRST.program)
+OLD_AND_CORRECTED = "SELECT value FROM samples WHERE key IN ('old', 'm') ORDER BY time"
+
+
+def break_and_hidden_rows(cluster, released):
     plant, office = cluster.substations[0], cluster.office[0]
     plant.write("old v=1 1\nm v=100 1")
     cluster.wait_current(plant)
@@ -313,7 +319,7 @@ def test_a_released_store_keeps_its_lineage_break_and_its_retention(
         for node in plant.nodes:
             node.kill()
         for number, node in enumerate(plant.nodes):
-            getattr(node, step)(tmp_path / f"plant{number}")
+            getattr(node, step)(cluster.folder / f"copies/{number}")
         for node in plant.nodes:
             node.start()
         plant.write("m v=110 1" if step == "back_up" else "m v=2 2")
@@ -321,12 +327,26 @@ def test_a_released_store_keeps_its_lineage_break_and_its_retention(
             cluster.wait_current(plant)
     cluster.wait_for_state("s01", "forked")
     ruling = ("source", "new-lineage", "s01", "--reason", "restored", *office.target)
-    wait_until(lambda: FIRST(*ruling), "a ruling")
-    query = "SELECT value FROM samples WHERE key IN ('old', 'm') ORDER BY time"
-    wait_until(lambda: plant.write("clock v=1") or cluster.rows(query) == [[110], [2]], "expiry")
+    wait_until(lambda: released(*ruling), "a ruling")
+    shutil.rmtree(cluster.folder / "copies")
 
-    if erased:
-        erase_all_that_is_due(cluster, plant)
+    def has_expired():
+        plant.write("clock v=1")
+        return cluster.rows(OLD_AND_CORRECTED) == [[110], [2]]
+
+    wait_until(has_expired, "expiry")
+
+
+def break_and_erased_rows(cluster, released):
+    break_and_hidden_rows(cluster, released)
+    erase_all_that_is_due(cluster, cluster.substations[0])
+
+
+@pytest.mark.parametrize("erased", [False, True], ids=["at once", "once erased"])
+def test_a_released_store_keeps_its_lineage_break_and_its_retention(old_site, erased):
+    scene = break_and_erased_rows if erased else break_and_hidden_rows
+    cluster = old_site(FIRST, scene, SMALL_BUDGET | {"office.retention": "old *=3s"})
+    office, query = cluster.office[0], OLD_AND_CORRECTED
     upgrade(cluster.office)
     answer = wait_until(lambda: (answer := office.post("/sql", query)).status != 503 and answer)
     if erased or answer.status == 200:

@@ -2,6 +2,8 @@
 
 import contextlib
 import http.client
+import http.server
+import json
 import shutil
 import threading
 import time
@@ -12,9 +14,9 @@ import pytest
 from test_plant_restore import verdict
 from test_scoped_tokens import add, ask
 
-from harness import BINARY, free_hosts, wait_until, weir
+from harness import free_hosts, wait_until, weir
 from harness.clocks import Clocks
-from harness.releases import SECOND, THIRD
+from harness.releases import SECOND
 
 LONG = "SELECT 'long', range FROM range(20000000)"
 
@@ -155,13 +157,34 @@ def test_an_alarm_comes_before_a_writers_token_expires(shared_cluster):
     wait_until(lambda: "token_expiring" not in str(node.status()["alarms"]), "its end")
 
 
-def test_a_limit_that_an_earlier_release_would_drop_is_refused(start_cluster):
-    node = start_cluster(binary=THIRD.program).office[0]
-    done = weir(
-        "token", "add", "acme", "--role", "read", "--match", "m *", *node.target, check=False
-    )
+class TokensWithoutLimits(http.server.BaseHTTPRequestHandler):
+    """As a node of 0.3.0 or earlier, which ignores the parameters that it does not know."""
+
+    def answer(self):
+        given = dict(urllib.parse.parse_qsl(urllib.parse.urlsplit(self.path).query))
+        tokens = reply = self.server.tokens
+        if self.command == "POST":
+            tokens[given["name"]], reply = given["role"], {"token": "weir_secret"}
+        if self.command == "DELETE":
+            del tokens[given["name"]]
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(json.dumps(reply).encode())
+
+    do_GET = do_POST = do_DELETE = answer
+
+
+def test_a_limit_that_an_earlier_release_would_drop_is_refused():
+    with http.server.HTTPServer(("127.0.0.1", 0), TokensWithoutLimits) as node:
+        node.tokens = {}
+        threading.Thread(target=node.serve_forever, daemon=True).start()
+        target = ("--url", f"http://127.0.0.1:{node.server_port}", "--token", "admin")
+        done = weir(
+            "token", "add", "acme", "--role", "read", "--match", "m *", *target, check=False
+        )
+        node.shutdown()
     assert (done.returncode, done.stdout) == (1, "") and "cannot limit" in done.stderr
-    assert "acme" not in wait_until(lambda: node.get("/admin/tokens").ok()).json()
+    assert node.tokens == {}
 
 
 def test_sensors_copy_sends_no_token_to_an_office_that_it_is_not_for(shared_cluster):
@@ -279,26 +302,33 @@ def test_a_note_from_after_a_change_of_addresses_counts_at_the_former_ones(clust
     assert node.get("/status", token=token).status == 401
 
 
-def test_newer_data_does_not_start_over_what_was_revoked_during_a_rollback(start_cluster, tmp_path):
-    cluster = start_cluster(binary=SECOND.program)
-    node = cluster.office[0]
-    add(node, "eve")
-    wait_until(lambda: SECOND("backup", tmp_path / "backup", *node.target))
-    node.back_up(tmp_path / "aside")
-    renew_machines(cluster.office)
-    restore(cluster.office, tmp_path / "backup", "demo,eve,s01", SECOND)
-    wait_until(lambda: SECOND("token", "revoke", "eve", *node.target))
-    node.restore(tmp_path / "aside")
+def newer_data_after_a_rollback(site, released):
+    node, backup = site.office[0], site.folder / "backup"
+    wait_until(lambda: add(node, "eve"))
+    wait_until(lambda: released("backup", backup, *node.target))
+    node.back_up(site.folder / "aside")
+    renew_machines(site.office)
+    restore(site.office, backup, "demo,eve,s01", released)
+    wait_until(lambda: released("token", "revoke", "eve", *node.target))
+    node.restore(site.folder / "aside")
+
+
+def test_newer_data_does_not_start_over_what_was_revoked_during_a_rollback(old_site):
+    node = old_site(SECOND, newer_data_after_a_rollback).office[0]
     refusal = weir("office", "--config", node.folder / "weir.toml", check=False, timeout=60)
     assert "revoked the token eve" in refusal.stderr
 
 
-def test_a_copy_of_an_early_release_on_new_machines_revives_no_token(start_cluster, tmp_path):
-    nodes = start_cluster(binary=SECOND.program).substations[0].nodes
-    token = add(nodes[0], "eve", role="write")
+def plant_with_a_token(site, released):
+    site.substations[0].write("m v=1 1")
+    return add(site.substations[0].nodes[0], "eve", role="write")
+
+
+def test_a_copy_of_an_early_release_on_new_machines_revives_no_token(old_site, tmp_path):
+    site = old_site(SECOND, plant_with_a_token)
+    nodes, token = site.substations[0].nodes, site.facts
     for node in nodes:
         node.back_up(tmp_path / node.name)
-        node.command[0] = str(BINARY)
     for node in nodes:
         node.start()
     wait_until(lambda: nodes[0].request("DELETE", "/admin/tokens?name=eve").status in (204, 404))
@@ -315,10 +345,13 @@ def test_a_copy_of_an_early_release_on_new_machines_revives_no_token(start_clust
 
 
 def test_nor_does_a_mirror_whose_folders_are_older_than_its_data(start_cluster):
-    plant = start_cluster(binary=SECOND.program).substations[0]
+    plant = start_cluster().substations[0]
     node = plant.nodes[0]
     plant.write("m v=1 1")
     node.kill()
+    # No archive keeps the ages of folders. Up to 0.2.0, a node had neither of these files.
+    (node.data / "revoked-file-id").unlink()
+    (node.folder / "revoked").unlink()
     config = ("--config", node.folder / "weir.toml")
     assert "starts without a list" in weir("token", "keep", "demo", *config, check=False).stderr
     time.sleep(0.1)

@@ -1,10 +1,12 @@
-"""One node at a time, from the real program of the release before this one."""
+"""From the real program of the release before this one."""
+
+import time
 
 import pytest
 from test_cold import OLD, ROWS, SOON, write_and_let_go_cold
 from test_follow import follow_once, replay, state_of
 from test_rolling_upgrade import install, refuses_to_run
-from test_upgrade import wait_until_sound
+from test_upgrade import BUDGET, BY_HAND, blind_outage, upgrade, wait_until_sound
 
 from harness import BINARY, Probe, wait_until, weir
 from harness.releases import PREVIOUS
@@ -55,12 +57,7 @@ def test_both_sites_are_upgraded_under_load_and_keep_all(
     wait_until(lambda: PREVIOUS("backup", tmp_path / "backup", *office.target))
 
     load = start_load(plant, rate=2000)
-    together = cluster.office + ([plant.gateway] if plant.gateway else [])
-    for node in together:
-        node.stop()
-        node.command[0] = str(BINARY)
-    for node in together:
-        node.start()
+    upgrade(cluster.office + ([plant.gateway] if plant.gateway else []))
     cluster.wait_current(plant)
     with Probe(cluster, plant) as probe:
         upgrade_with_a_step_back(plant.nodes, cluster)
@@ -74,3 +71,91 @@ def test_both_sites_are_upgraded_under_load_and_keep_all(
     wait_until_sound(cluster)
     weir("backup", tmp_path / "backup", *office.target)
     weir("verify-backup", tmp_path / "backup")
+
+
+def test_the_status_of_a_released_site_can_be_shown(start_cluster):
+    cluster = start_cluster(settings=BUDGET, binary=PREVIOUS.program)
+    plant = cluster.substations[0]
+    cluster.wait_current(plant)
+    for node in (cluster.office[0], plant.nodes[0]):
+        shown = weir("status", *node.target, check=False)
+        assert shown.returncode in (0, 1, 2) and "s01" in shown.stdout, shown.stderr
+
+
+def test_an_upgraded_office_takes_the_released_plants_files(start_cluster, start_load):
+    settings = {"budget.outage": "8s", "budget.catch_up": "2s", "budget.loss": 0.05}
+    cluster = start_cluster(settings=settings | {"budget.outages": 1}, binary=PREVIOUS.program)
+    plant = cluster.substations[0]
+    load = start_load(plant, rate=5000)
+    plant.faults(drop=0.02)
+    cluster.wait_current(plant)
+    upgrade(cluster.office)
+    cluster.wait_current(plant)
+    blind_outage(plant, 5)
+    cluster.wait_current(plant)
+
+    blind_outage(plant, 20)
+    alarms = cluster.wait_for_state("s01", "halted")["alarms"]
+    code = next(alarm["resend_code"] for alarm in alarms if alarm.get("resend_code"))
+    wait_until(lambda: PREVIOUS("resend", code, *plant.nodes[0].target), "a resend")
+    load.stop()
+    load.check(cluster)
+    assert cluster.chain()["plant"]["version"] == PREVIOUS.version
+
+
+def test_an_upgraded_plant_does_not_send_its_history_again(start_cluster, start_load):
+    settings = {"budget.outage": "5s", "budget.catch_up": "2s", "budget.outages": 1}
+    cluster = start_cluster(settings=settings, binary=PREVIOUS.program)
+    plant = cluster.substations[0]
+    load = start_load(plant, rate=100_000, duration="5s", incompressible=True)
+    load.check(cluster)
+    stored = plant.leader().status()["stored_bytes"]
+
+    def sent_during(act):
+        before = plant.stats()["bytes_in"]
+        act()
+        time.sleep(4)
+        return plant.stats()["bytes_in"] - before
+
+    wait_until(lambda: sent_during(lambda: None) < stored / 10, "the end of the repeats")
+    upgrade(cluster.office)
+    assert sent_during(lambda: (upgrade(plant.nodes), cluster.wait_current(plant))) < stored / 2
+    load.check(cluster)
+    wait_until_sound(cluster)
+
+
+def test_plant_and_office_can_be_rolled_back(start_cluster, tmp_path):
+    cluster = start_cluster(settings=BUDGET, binary=PREVIOUS.program)
+    plant, query = cluster.substations[0], f"SELECT value {BY_HAND}"
+    plant.write("m value=1 1")
+    cluster.wait_current(plant)
+    PREVIOUS("backup", tmp_path / "backup", *cluster.office[0].target)
+    upgrade(cluster.office)
+    plant.write("m value=2 2")
+    cluster.wait_current(plant)
+    add = ("token", "add", "interim", "--role", "read", *cluster.office[0].target)
+    interim = wait_until(lambda: weir(*add), "a token").stdout.strip()
+
+    for node in cluster.office:
+        node.renew()
+    for node in cluster.office:
+        config = ("--config", node.folder / "weir.toml")
+        PREVIOUS("restore", tmp_path / "backup", "--confirm", "--keep", "demo,s01", *config)
+    upgrade(cluster.office, PREVIOUS.program)
+    cluster.wait_for_rows(query, [[1], [2]])
+
+    upgrade(cluster.office)
+    assert {node.get("/status", token=interim).status for node in cluster.office} == {401}
+    for node in plant.nodes:
+        node.back_up(tmp_path / node.name)
+    upgrade(plant.nodes)
+    plant.write("m value=3 3")
+    cluster.wait_current(plant)
+    for node in plant.nodes:
+        node.restore(tmp_path / node.name)
+    upgrade(plant.nodes, PREVIOUS.program)
+    plant.write("m value=4 4")
+    cluster.wait_for_state("s01", "forked")
+    ruling = ("source", "new-lineage", "s01", "--reason", "rolled back", *cluster.office[0].target)
+    wait_until(lambda: weir(*ruling), "a new lineage")
+    cluster.wait_for_rows(query, [[1], [2], [3], [4]])

@@ -1,10 +1,13 @@
 """The collectors' clocks are right, and those of the plant's nodes are not."""
 
+import subprocess
+import tempfile
 import time
+from pathlib import Path
 
 import pytest
 
-from harness import BINARY, wait_until, weir
+from harness import wait_until, weir
 from harness.clocks import Clocks
 from harness.lone_plant import LonePlant
 from harness.releases import THIRD
@@ -245,23 +248,26 @@ def test_one_slow_office_clock_hides_nothing_from_latest_of_a_slow_plant(cluster
         assert wait_until(lambda: node.sql(LATEST))["rows"] == [[0]], node
 
 
-def test_a_fast_time_that_the_last_release_had_given_up_stays_so_after_an_upgrade(tmp_path):
-    with LonePlant(tmp_path / "plant", binary=THIRD.program) as plant:
-        plant.start()
-        clocks = Clocks(plant.nodes, tmp_path)
+def lead_s(plant, now_s):
+    [[through_ns]] = plant.leader().sql("SELECT complete_through_ns FROM chains")["rows"]
+    return int(through_ns or 0) / 10**9 - now_s
+
+
+def fast_time_given_up(site, released):
+    plant = site.substations[0]
+    right_s = int(time.time()) - int(subprocess.check_output(["/bin/date", "+%s"], env={}))
+    with tempfile.TemporaryDirectory() as folder:
+        clocks = Clocks(plant.nodes, Path(folder), right_s)
         plant.write("breaker closed=1 1")
+        clocks.set(plant.nodes, right_s + 2 * 86400)
+        wait_until(lambda: lead_s(plant, time.time()) > 86400, "a fast time")
+        clocks.set(plant.nodes, right_s)
+        wait_until(lambda: abs(lead_s(plant, time.time())) < 60, "the right time")
 
-        def lead_s():
-            [[through_ns]] = plant.leader().sql("SELECT complete_through_ns FROM chains")["rows"]
-            return (int(through_ns or 0) - time.time_ns()) / 10**9
 
-        clocks.set(plant.nodes, 2 * 86400)
-        wait_until(lambda: lead_s() > 86400, "a fast time")
-        clocks.set(plant.nodes, 0)
-        wait_until(lambda: abs(lead_s()) < 60, "the right time")
-        for node in plant.nodes:
-            node.kill()
-            node.command[0] = str(BINARY)
-        plant.start()
-        wait_until(lambda: abs(lead_s()) < 60, "the right time after the upgrade")
-        plant.write("breaker closed=0")
+def test_a_fast_time_that_release_0_3_0_had_given_up_stays_so_after_an_upgrade(old_site, tmp_path):
+    site = old_site(THIRD, fast_time_given_up)
+    plant, back_s = site.substations[0], site.ended_at_s + 1 - int(time.time())
+    Clocks(plant.nodes, tmp_path, back_s)
+    wait_until(lambda: abs(lead_s(plant, time.time() + back_s)) < 60, "the right time")
+    plant.write("breaker closed=0")

@@ -9,13 +9,13 @@ from harness.program import ROOT, preloadable
 
 
 class Clocks:
-    """Restarts `nodes`, each with a clock of its own that is right at first."""
+    """Restarts `nodes`, each with a clock of its own that is `ahead_s` at first."""
 
-    def __init__(self, nodes: Iterable[Node], folder: Path):
+    def __init__(self, nodes: Iterable[Node], folder: Path, ahead_s: int = 0):
         self._library = preloadable(ROOT / "tests/checker/wrong_clock.c", folder)
         self._files = {node: folder / f"{node.name}.clock" for node in nodes}
         for node, file in self._files.items():
-            file.write_bytes(bytes(8))
+            file.write_bytes(struct.pack("<q", ahead_s))
             node.kill()
         for node in self._files:
             node.start(env=self.environment(node))

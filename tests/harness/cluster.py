@@ -123,7 +123,10 @@ class Cluster:
         except BaseException:
             self.stop()
             raise
-        described = json.loads(listing.read_text())
+        return self.adopt(json.loads(listing.read_text()))
+
+    def adopt(self, described: Any) -> "Cluster":
+        """Takes its nodes from what cluster.json says."""
         token = self.token = described["token"]
         self.office = [Node(entry, token) for entry in described["office"]]
         self.second_office = [Node(entry, token) for entry in described.get("second_office", [])]

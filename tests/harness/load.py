@@ -6,7 +6,7 @@ import tempfile
 from typing import Any
 
 from harness.cluster import Cluster, Substation
-from harness.program import BINARY
+from harness.program import BINARY, CLOCK
 
 
 class Load:
@@ -30,7 +30,7 @@ class Load:
             command,
             stdout=self._output,
             stderr=subprocess.PIPE,
-            env={"WEIR_TOKEN": plant.nodes[0].token},
+            env={"WEIR_TOKEN": plant.nodes[0].token} | CLOCK,
         )
 
     def __enter__(self) -> "Load":
@@ -56,13 +56,18 @@ class Load:
 
     def check(self, cluster: Cluster, timeout: float = 120) -> None:
         """After the end: the office has exactly what was acknowledged, bit for bit."""
-        report = self.wait()
-        cluster.wait_current(self.plant, timeout)
-        where = f"source = '{self.plant.name}' AND db = '{self.db}'"
-        rows = cluster.rows(report["query"].replace("{where}", where), timeout)
-        found, expected = set(map(tuple, rows)), set(map(tuple, report["series"]))
-        assert expected, "nothing was acknowledged"
-        assert found == expected, (
-            f"{self.plant.name}: {len(expected - found)} of {len(expected)} series differ; "
-            f"acknowledged {sorted(expected - found)[:3]}, found {sorted(found - expected)[:3]}"
-        )
+        check_report(self.wait(), self.db, self.plant, cluster, timeout)
+
+
+def check_report(
+    report: Any, db: str, plant: Substation, cluster: Cluster, timeout: float = 120
+) -> None:
+    cluster.wait_current(plant, timeout)
+    where = f"source = '{plant.name}' AND db = '{db}'"
+    rows = cluster.rows(report["query"].replace("{where}", where), timeout)
+    found, expected = set(map(tuple, rows)), set(map(tuple, report["series"]))
+    assert expected, "nothing was acknowledged"
+    assert found == expected, (
+        f"{plant.name}: {len(expected - found)} of {len(expected)} series differ; "
+        f"acknowledged {sorted(expected - found)[:3]}, found {sorted(found - expected)[:3]}"
+    )

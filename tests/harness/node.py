@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from harness.process import peak_memory_bytes, started_at_tick
-from harness.program import wait_until
+from harness.program import CLOCK, wait_until
 
 
 @dataclass
@@ -224,7 +224,7 @@ class Node:
         assert self.pid is None, f"{self} is running"
         with self.log.open("ab") as log:
             self._child = subprocess.Popen(
-                [*self.command, *arguments], stdout=log, stderr=log, env=env or {}
+                [*self.command, *arguments], stdout=log, stderr=log, env=env or CLOCK
             )
         self.pid = self._child.pid
         if wait:

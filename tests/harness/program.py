@@ -11,6 +11,9 @@ from typing import TypeVar
 ROOT = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("WEIR_BINARY", ROOT / "build/release/weir")).resolve()
 SHARED_DATA = Path(os.environ.get("WEIR_SHARED_DATA", ROOT.parent / "shared/data"))
+# Under tools/record-released, the whole run has a clock that is set back, and so must its nodes.
+RECORDING = "WEIR_RECORD" in os.environ
+CLOCK = {name: os.environ[name] for name in ("LD_PRELOAD", "WRONG_CLOCK") if RECORDING}
 
 T = TypeVar("T")
 

@@ -1,4 +1,4 @@
-"""The released programs, which tools/build-released builds."""
+"""The releases of Weir. Tests run only the last one's program, and open the others' folders."""
 
 import subprocess
 from pathlib import Path
@@ -16,7 +16,7 @@ class Release:
     @property
     def program(self) -> Path:
         program = ROOT / "build/released" / self.version / "weir"
-        assert program.exists(), "run tools/build-released first, as `make test` does"
+        assert program.exists(), f"run `tools/build-released {self.version}` first"
         return program
 
     def __call__(self, *arguments: object) -> subprocess.CompletedProcess[str]:
@@ -26,7 +26,7 @@ class Release:
         return done
 
 
-# A site of one of these stops as a whole for its upgrade.
-RELEASES = FIRST, SECOND, THIRD = Release("0.1.0"), Release("0.2.0"), Release("0.3.0")
-# The release whose nodes work side by side with this one's.
-PREVIOUS = Release("0.4.1")
+RELEASES = [Release(version) for version in ("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.4.1")]
+FIRST, SECOND, THIRD, FOURTH, FIFTH = RELEASES
+# `make test` builds this one.
+PREVIOUS = RELEASES[-1]
