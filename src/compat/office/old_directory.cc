@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/formats.h"
+#include "compat/store/unhashed_break.h"
 #include "link/format/keys.h"
 
 namespace weir::office {

@@ -3,8 +3,8 @@
 #include "base/hash.h"
 #include "base/tagged.h"
 #include "base/wire.h"
+#include "compat/store/unhashed_break.h"
 #include "span/ahead.h"
-#include "store/common/unhashed_break.h"
 
 namespace weir::storage {
 namespace {

@@ -2,7 +2,7 @@
 // Immutable, and every call blocks.
 #pragma once
 
-#include "store/lineage/doubt.h"
+#include "compat/store/doubt.h"
 #include "store/lineage/resolved_spans.h"
 #include "store/lineage/seam.h"
 

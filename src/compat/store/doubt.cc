@@ -1,4 +1,4 @@
-#include "store/lineage/doubt.h"
+#include "compat/store/doubt.h"
 
 #include <absl/container/flat_hash_map.h>
 
