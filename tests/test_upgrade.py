@@ -222,7 +222,7 @@ def export_of_a_gap(site, released):
 @each_release
 def test_a_released_plants_export_fills_its_gap(released, old_site):
     settings = {"budget.outage": "3s", "budget.catch_up": "2s"}
-    settings |= {} if released in RELEASES[:3] else {"budget.outages": 1}
+    settings |= {} if released in RELEASES[:4] else {"budget.outages": 1}
     site = old_site(released, export_of_a_gap, settings)
     query = "SELECT count(*), sum(value) FROM samples WHERE key = 'm'"
     upgrade(site.office)

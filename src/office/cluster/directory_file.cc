@@ -2,7 +2,6 @@
 
 #include "compat/office/old_directory.h"
 #include "office/cluster/state_file.h"
-#include "store/common/unhashed_break.h"
 #include "store/disk/spare_files.h"
 
 namespace weir::office {
