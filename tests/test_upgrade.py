@@ -17,7 +17,8 @@ TABLES = [
     f"SELECT key, field, time_ns, type, value, int_value, text_value {BY_HAND}",
     "SELECT key, field, value FROM latest WHERE db = '' ORDER BY ALL",
     "SELECT key, old_value, new_value FROM corrections WHERE db = '' ORDER BY ALL",
-    "SELECT action, actor, detail FROM audit ORDER BY ALL",
+    # An office adds its own upgrade to the audit.
+    "SELECT action, actor, detail FROM audit WHERE action <> 'upgrade' ORDER BY ALL",
 ]
 
 

@@ -29,8 +29,8 @@ CASES = {
     "queue": ("queue/s01", 4096, "wanted_bytes_total", "--length=1m --rate=2000"),
     # Each span takes many files. One alone might be as good as finished.
     "partial": (f"{SPOOL}/partial", 1e5, "spool_bytes", "--length=12s --rate=25000"),
-    # Only spans of different ages are XORed.
-    "unsolved": (f"{SPOOL}/unsolved", 1e4, "unsolved_bytes", "--length=20m --rate=50"),
+    # Only spans of different ages are XORed. Nothing solves those now, so the plant's repeats must.
+    "unsolved": (f"{SPOOL}/unsolved", 1e4, None, "--length=20m --rate=50"),
 }
 
 
@@ -77,7 +77,8 @@ def test_what_it_had_not_solved_is_taken_over(old_site, case):
     for one in site.office:
         one.start("--set", "office.spool_max=1GB")
     wait_until(lambda: not bytes_in(node, folder), "end of the old folder")
-    wait_until(lambda: metric(node, f"weir_office_{shown_by}") > 0, shown_by)
+    if shown_by:
+        wait_until(lambda: metric(node, f"weir_office_{shown_by}") > 0, shown_by)
     assert metric(node, "weir_office_files_total") == 0
     upgrade(site.substations[0].nodes)
     assert written[0][0] > 0

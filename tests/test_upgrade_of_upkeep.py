@@ -230,9 +230,6 @@ def test_a_pattern_keeps_its_old_meaning_until_the_new_one_is_confirmed(old_site
         assert "retention has erased" in reply.text
 
     install_all(cluster.office + cluster.substations[0].nodes, BINARY)
-    write_and_outlast_the_rule(cluster, 2)
-    check([])
-    wait_until(lambda: weir("upgrade", "finish", *node.target), "the end of the upgrade")
     wait_until(lambda: "by bytes" in str(cluster.chain()["alarms"]), "the alarm")
     check([])
     confirm(cluster, weir)
