@@ -47,7 +47,6 @@ struct SeamJudge {
   SeamPlace place;
   std::vector<Range> inherited;
   Position era_begins;
-  Position limit;
   Stretch::Expired expired;
   Progress progress;
 };
@@ -77,7 +76,7 @@ Result<std::vector<size_t>> SeamJudge::operator()(const Rows& rows) const {
       if (sample != is_rewritten.end()) sample->second |= !precedes(old.position[row]);
     }
   }
-  // Since the seam's own deletions rank at the parting, no reader applies them to its rows.
+  // Readers apply the seam's own deletions, so that one copy serves every snapshot.
   std::vector<Deletion> deletions = deletions_of(*since, selection.series);
   for (size_t old = 0; old + 1 < since->eras.size(); ++old) {
     for (const auto& [own, series] : forgotten_series(*since, old, selection, era.ids.get())) {
@@ -87,15 +86,11 @@ Result<std::vector<size_t>> SeamJudge::operator()(const Rows& rows) const {
     }
   }
   std::erase_if(deletions, [&](const Deletion& deletion) {
-    return precedes(deletion.position) ||
-           deletion.position > era.shown(std::min(limit, place.end)) ||
+    return precedes(deletion.position) || deletion.position >= era_begins ||
            deletion.to_ns < selection.from_ns || deletion.from_ns > selection.to_ns;
   });
   const auto is_overruled = [&](SampleId sample, Position position) {
-    const auto hides = [&](const Deletion& deletion) {
-      return (deletion.position < era_begins || deletion.position >= era.shown(position)) &&
-             covers(deletion, sample);
-    };
+    const auto hides = [&](const Deletion& deletion) { return covers(deletion, sample); };
     return is_rewritten.at(sample) || expired(sample.first, position) ||
            std::ranges::any_of(deletions, hides);
   };
@@ -312,7 +307,7 @@ Result<Stretch::Expired> expired_in_seam(const SnapshotParts& parts, const Doubt
 }
 
 Result<RowJudge> judge_of_seam(const SnapshotParts& parts, const Doubt& doubt,
-                               const SeamPlace& place, Position limit, Progress progress) {
+                               const SeamPlace& place, Progress progress) {
   WEIR_ASSIGN(Stretch::Expired expired, expired_in_seam(parts, doubt, place));
   const auto is_earlier = [&](const Piece& piece) {
     return piece.era < doubt.era &&
@@ -322,7 +317,6 @@ Result<RowJudge> judge_of_seam(const SnapshotParts& parts, const Doubt& doubt,
                    place,
                    doubt.stretch.inherited,
                    doubt.era_begins,
-                   limit,
                    std::move(expired),
                    std::move(progress)};
 }

@@ -45,9 +45,9 @@ class SeamFinder {
 // positions. Blocks on the disk.
 using RowJudge = std::function<Result<std::vector<size_t>>(const Rows&)>;
 
-// For an era that is read up to `limit`. Both block on the disk.
+// Both block on the disk.
 Result<RowJudge> judge_of_seam(const SnapshotParts& parts, const Doubt& doubt,
-                               const SeamPlace& place, Position limit, Progress progress);
+                               const SeamPlace& place, Progress progress);
 Result<Stretch::Expired> expired_in_seam(const SnapshotParts& parts, const Doubt& doubt,
                                          const SeamPlace& place);
 

@@ -103,6 +103,39 @@ TEST_F(AdmittedRuns, ALaterLotOfOneHistoryCorrectsAnEarlierOne) {
   EXPECT_EQ(conflicts(), Conflicts{});
 }
 
+TEST_F(AdmittedRuns, TheirOwnDeletesEraseNoCorrection) {
+  old.add({.writes = {{"valve", 20}}});
+  a.offer(old.live);
+  for (const Tick& tick : {write(1), write(2), deleting()}) copy.add(tick);
+  admit(copy, parted);
+  EXPECT_EQ(value(), std::nullopt);
+  const SnapshotPtr snapshot = a.store->snapshot();
+  Corrections corrections;
+  ASSERT_TRUE(snapshot->corrections(everything(*snapshot))->next(corrections).value());
+  ASSERT_EQ(corrections.after.size(), 1);
+  EXPECT_EQ(corrections.after.bits[0], 2);
+}
+
+TEST_F(Seam, ListingItsDeletesMakesNoFurtherCopyOfAFile) {
+  old.add({.writes = {{"valve", 20}}});
+  for (uint64_t round = 0; round < 10; ++round) {
+    copy.add(write(round));
+    copy.add(deleting());
+  }
+  rule(SeamBounds{copy.last().position, true});
+  const auto copies = [&] {
+    return std::ranges::count_if(b.span_files(), [](const std::string& path) {
+      return path.find("/resolved/") != std::string::npos;
+    });
+  };
+  const auto before = copies();
+  ASSERT_GT(before, 0);
+  Table followed;
+  EXPECT_EQ(apply_changes(*b.store->snapshot(), {}, followed).value().deletes, 11);
+  EXPECT_EQ(followed, b.table());
+  EXPECT_EQ(copies(), before);
+}
+
 TEST_F(AdmittedRuns, TheStartOfAnEraKeepsItsMarkWhenAFileReachesBackPastIt) {
   old.add(write(1));
   a.offer(old.live);

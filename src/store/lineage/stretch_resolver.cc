@@ -9,12 +9,12 @@
 namespace weir::storage {
 
 // The earlier history is complete, and expires only together with the stretch. Of the era's own,
-// only the spans before this one count, and the deletions that follow.
+// only the spans before this one count, and without a seam the deletions that follow.
 uint64_t StretchResolver::key_of(const Stored& span, Position limit) const {
   const SpanHeader& header = span.header();
   const uint64_t deletions =
       std::ranges::count_if(deletions_in(parts.eras.back()), [&](const Deletion& deletion) {
-        return deletion.position > header.after.position && deletion.position <= limit &&
+        return !seam && deletion.position > header.after.position && deletion.position <= limit &&
                deletion.from_ns <= header.max_time_ns && deletion.to_ns >= header.min_time_ns;
       });
   const std::array facts{span.span->fingerprint(), doubt.parted.value, doubt.stretch.through.value,
@@ -37,7 +37,7 @@ Result<RowJudge> StretchResolver::judge_for(const Stored& span, Position limit,
                                             const Progress& progress) const {
   if (seam) {
     WEIR_ASSIGN(const SeamPlace place, locate(progress));
-    return judge_of_seam(parts, doubt, place, limit, progress);
+    return judge_of_seam(parts, doubt, place, progress);
   }
   WEIR_ASSIGN(StretchJudge judge, StretchJudge::make(parts, doubt, span, limit, progress));
   return std::bind_front(&StretchJudge::overruled, std::move(judge));

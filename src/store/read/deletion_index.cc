@@ -52,7 +52,7 @@ Result<DeletionIndex> DeletionIndex::of_all(const SnapshotParts& parts, const Se
   DeletionIndex index;
   for (size_t era = 0; era < parts.eras.size(); ++era) {
     if (deletions_in(parts.eras[era]).empty()) continue;
-    WEIR_ASSIGN(const std::vector<Rank> ranks, ranks_in(parts.eras[era], progress));
+    WEIR_ASSIGN(const std::vector<Rank> ranks, ranks_in(parts, era, progress));
     for (const Rank& rank : ranks) {
       index.add_era(parts.eras[era], selection, rank);
       index.add_forgotten(parts, era, selection, rank);
@@ -68,8 +68,9 @@ DeletionIndex DeletionIndex::of_expired(const SnapshotParts& parts, const Select
   return index;
 }
 
-auto DeletionIndex::ranks_in(const EraView& era, const Progress& progress)
+auto DeletionIndex::ranks_in(const SnapshotParts& parts, size_t index, const Progress& progress)
     -> Result<std::vector<Rank>> {
+  const EraView& era = parts.eras[index];
   const std::optional<Stretch>& stretch = era.stretch;
   Range early;
   Position rank;
@@ -84,7 +85,12 @@ auto DeletionIndex::ranks_in(const EraView& era, const Progress& progress)
   std::vector<Rank> ranks{[&era, early, rank](const Deletion& deletion) {
     return Range{{}, early.has(deletion.position) ? rank : era.shown(deletion.position)};
   }};
-  if (!stretch) return ranks;
+  if (!stretch || !stretch->locate) return ranks;
+  // A deletion in a seam ranks at the parting. It also hides the seam's own earlier rows.
+  ranks.emplace_back(
+      [&era, early, begins = parts.breaks[index - 1].position](const Deletion& deletion) {
+        return early.has(deletion.position) ? Range{begins, era.shown(deletion.position)} : Range{};
+      });
   for (const Range run : stretch->inherited) {
     ranks.emplace_back([early, run](const Deletion& deletion) {
       return early.has(deletion.position) ? run : Range{};

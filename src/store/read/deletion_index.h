@@ -51,7 +51,8 @@ class DeletionIndex {
   // Gives the shown positions whose rows a deletion of one era hides. They begin alike for all.
   using Rank = std::function<Range(const Deletion&)>;
 
-  static Result<std::vector<Rank>> ranks_in(const EraView& era, const Progress& progress);
+  static Result<std::vector<Rank>> ranks_in(const SnapshotParts& parts, size_t index,
+                                            const Progress& progress);
   void add_era(const EraView& era, const Selection& selection, const Rank& rank);
   void add_forgotten(const SnapshotParts& parts, size_t era, const Selection& selection,
                      const Rank& rank);
