@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <ranges>
 
 #include "office/cluster/directory_copy.h"
 #include "office/cluster/kinship.h"
@@ -103,8 +104,15 @@ bool take_breaks_of_chain(std::span<const LineageBreak> breaks, SourceRecord& so
     records.push_back(known == source.breaks.end() ? BreakRecord{facts, facts.old_last} : *known);
     records.back().facts = facts;  // which number the eras as the chain does
   }
+  // An admission chooses no history, so without one the last choice still holds.
+  const auto is_ruled = [](const BreakRecord& one) { return !one.facts.is_of_an_admission(); };
+  const bool has_same_rulings = std::ranges::equal(
+      records | std::views::filter(is_ruled), source.breaks | std::views::filter(is_ruled),
+      is_same_break, &BreakRecord::facts, &BreakRecord::facts);
+  const bool was_choosing = source.pending_break && source.pending_break->followed;
   source.breaks = std::move(records);
   source.pending_break.reset();
+  if (has_same_rulings && !was_choosing) return true;
   source.retired_epochs.clear();
   source.path = {};
   return true;

@@ -1,6 +1,4 @@
 // An office that is restored from a backup which was made just after an admission.
-#include <gtest/gtest-spi.h>
-
 #include "office/lineage/test_pool.h"
 #include "office/test_backup.h"
 
@@ -52,12 +50,11 @@ TEST_F(BackupOfAnAdmission, AWholeOneRestoresWithoutAFork) {
   EXPECT_FALSE(forks_after_a_restore());
 }
 
-TEST_F(BackupOfAnAdmission, KnownBugOneThatIsCutShortComesUpForkedByTheEndedHistory) {
+TEST_F(BackupOfAnAdmission, SoDoesOneThatIsCutShort) {
   volume.faults.capacity_bytes = volume.used_bytes() + 6400;  // for some of the admitted spans
   ASSERT_TRUE(absl::IsResourceExhausted(back_up(world)));
   volume.faults = {};
-  const bool forks = forks_after_a_restore();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(forks), "forks");
+  EXPECT_FALSE(forks_after_a_restore());
 }
 
 }  // namespace
