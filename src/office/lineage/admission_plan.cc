@@ -27,16 +27,33 @@ struct LeftSpan {
   SpanHeader header;
 };
 
+// The end of a run, and the places in the store whose history is proved to have it.
+struct RunEnd {
+  Landmark landmark;
+  std::vector<EraPosition> heirs;
+};
+
 struct Run {
   LeftSpan first;
   Boundary last;
+  RunEnd end;
+  EraPosition parting;  // the last place in the store that is proved to come before it
   SeriesId series = 0;  // how many were registered by its end
   int64_t rank_ns = 0;
   LineageBreak facts;
 };
 
-bool keeps_history(const LineageBreak& facts) {
-  return facts.is_of_an_admission() || goes_on_past_a_gap(facts);
+// The plant position up to which the histories that lead to two places are one. A gap that was
+// given up belongs to the history that goes on behind it.
+Position shared_by(EraPosition one, EraPosition other, const SnapshotParts& parts) {
+  while (one.era != other.era) {
+    EraPosition& later = one.era > other.era ? one : other;
+    const LineageBreak& facts = parts.breaks[later.era - 1].facts;
+    later = goes_on_past_a_gap(facts)
+                ? EraPosition{later.era - 1, std::min(later.position, facts.old_last)}
+                : EraPosition{facts.shared_era, std::min(later.position, facts.shared_through)};
+  }
+  return std::min(one.position, other.position);
 }
 
 bool has_a_twin(const Head& head, const Heads& heads) {
@@ -74,17 +91,23 @@ class Planner {
     }
     std::erase_if(unshown, [this](const LeftSpan& span) { return has_expired(span.header); });
     WEIR_ASSIGN(std::vector<Run> runs, runs_of(std::move(unshown)));
+    for (Run& run : runs) {
+      WEIR_ASSIGN(run.end, end_at(run.last.landmark(), followed_.contains(run.last.landmark())
+                                                           ? std::optional(newest())
+                                                           : std::nullopt));
+      WEIR_ASSIGN(run.parting, last_shared_by(run));
+    }
     put_newest_first(runs);
     runs.resize(std::min(runs.size(), kRunsMax));
-    for (Run& run : runs) {
-      WEIR_ASSIGN(run.facts, break_before(run));
-    }
+    WEIR_ASSIGN(std::vector<RunEnd> admitted, admitted_ends());
+    for (Run& run : runs) run.facts = break_before(run);
     put_names_first(runs);
     for (Run& run : runs) {
-      for (const Admission& earlier : plan.runs) {
-        if (is_earlier_part(earlier.last.landmark(), run))
-          run.facts.admitted->goes_on_from.push_back(earlier.last.landmark());
+      for (const RunEnd& earlier : admitted) {
+        if (is_earlier_part(earlier, run))
+          run.facts.admitted->goes_on_from.push_back(earlier.landmark);
       }
+      admitted.push_back(run.end);
       const Claim* claim = claim_to(run.last.landmark());
       plan.runs.push_back(
           {std::move(run.facts), run.last, claim != nullptr ? newest_epoch(claim->history) : 0});
@@ -176,30 +199,66 @@ class Planner {
            !own->history.contradicts(other->history);
   }
 
-  // The same, unless elections cannot tell the histories apart.
-  bool is_earlier_part(const Landmark& earlier, const Run& run) const {
-    return goes_on_from(run, earlier) && (!claim_to(earlier)->has_a_twin ||
-                                          claim_to(run.last.landmark())->proved.contains(earlier));
+  // By hashes, or by elections where those can tell the histories apart.
+  bool is_earlier_part(const RunEnd& earlier, const Run& run) const {
+    const Landmark& end = earlier.landmark;
+    if (end.position >= run.last.position) return false;
+    const auto has_it = [&](const EraPosition& place) { return leads_to(earlier, place); };
+    if (has_it(run.parting) || std::ranges::any_of(run.end.heirs, has_it)) return true;
+    return goes_on_from(run, end) &&
+           (!claim_to(end)->has_a_twin || claim_to(run.last.landmark())->proved.contains(end));
   }
 
-  // The ends of the admitted runs that are earlier parts of this one's history. The followed
-  // history keeps no head for its own runs, but they are its own until a ruling follows another.
-  std::vector<Landmark> ends_of_runs_before(const Run& run, const EraPosition& shared) const {
+  bool leads_to(const RunEnd& end, const EraPosition& place) const {
+    return std::ranges::any_of(end.heirs, [&](const EraPosition& heir) {
+      return shared_by(heir, place, snapshot_->parts()) >= end.landmark.position;
+    });
+  }
+
+  EraPosition newest() const {
+    const std::vector<EraView>& eras = snapshot_->parts().eras;
+    return {eras.size() - 1, eras.back().limit};
+  }
+
+  // A run that fills a gap ends with the boundary at which the next era begins, and needs no head.
+  // `follower` is where the followed history stood when it was known to have that run.
+  Result<RunEnd> end_at(const Landmark& end, std::optional<EraPosition> follower) const {
+    const SnapshotParts& parts = snapshot_->parts();
+    RunEnd found{end};
+    if (follower) found.heirs.push_back(*follower);
+    const Claim* claim = claim_to(end);
+    std::vector<Landmark> later;
+    if (claim != nullptr) later.assign(claim->proved.upper_bound(end), claim->proved.end());
+    for (size_t era = 1; era < parts.eras.size(); ++era) {
+      const LineageBreak& facts = parts.breaks[era - 1].facts;
+      if (facts.is_of_an_admission() || end.position < facts.new_after) continue;
+      const auto first = piece_at(parts, era, facts.new_after + 1);
+      if (first == parts.pieces.end() || first->era != era ||
+          end.position > first->stored.range().last) {
+        continue;
+      }
+      WEIR_ASSIGN(const std::vector<Boundary> boundaries, all_boundaries(first->stored));
+      if (std::ranges::count(boundaries, end, &Boundary::landmark) > 0)
+        found.heirs.push_back({era, end.position});
+    }
+    if (later.empty()) return found;
+    WEIR_ASSIGN(const Parting parting,
+                snapshot_->parting_from(claim->history.lineage, std::move(later)));
+    found.heirs.push_back({parting.era, parting.shared.position});
+    return found;
+  }
+
+  Result<std::vector<RunEnd>> admitted_ends() const {
     const auto breaks = facts_in(snapshot_->parts());
-    std::vector<Landmark> ends;
-    bool is_followed = followed_.contains(run.last.landmark());
-    for (size_t era = breaks.size(); era > 0; --era) {
+    std::vector<RunEnd> ends;
+    EraPosition followed;  // at the last admission
+    for (size_t era = 1; era <= breaks.size(); ++era) {
       const LineageBreak& facts = breaks[era - 1];
-      is_followed &= keeps_history(facts);
+      if (run_shown_by(era - 1, breaks) == nullptr) followed = {era - 1, facts.old_last};
       if (!facts.admitted) continue;
-      const Landmark end = breaks[last_era_of_run(era, breaks)].old_end();
-      // Or this run parted, after that one's end, from the history that was followed then.
-      const bool is_past = shared.era < era && end.position <= shared.position &&
-                           std::all_of(breaks.begin() + static_cast<ptrdiff_t>(shared.era),
-                                       breaks.begin() + static_cast<ptrdiff_t>(era), keeps_history);
-      const bool are_both_followed = (is_followed || is_past) && facts.admitted->is_of_followed;
-      if (end.position < run.last.position && (are_both_followed || is_earlier_part(end, run)))
-        ends.push_back(end);
+      WEIR_ASSIGN(ends.emplace_back(),
+                  end_at(breaks[last_era_of_run(era, breaks)].old_end(),
+                         facts.admitted->is_of_followed ? std::optional(followed) : std::nullopt));
     }
     return ends;
   }
@@ -225,12 +284,12 @@ class Planner {
   }
 
   // The first to be admitted wins. Within one history positions tell the order, whatever its clocks
-  // have said.
+  // have said. Between histories the stamps only draft the list that the operator accepts.
   void put_newest_first(std::vector<Run>& runs) const {
     for (Run& run : runs) {
       run.rank_ns = run.last.wall_ns;
       for (const Run& other : runs) {
-        if (goes_on_from(run, other.last.landmark()))
+        if (goes_on_from(run, other.last.landmark()) || is_earlier_part(other.end, run))
           run.rank_ns = std::max(run.rank_ns, other.last.wall_ns);
       }
     }
@@ -248,7 +307,7 @@ class Planner {
       auto behind = std::next(run);
       bool has_names = false;
       for (auto other = behind; other != runs.end(); ++other) {
-        if (!is_earlier_part(other->last.landmark(), *run)) continue;
+        if (!is_earlier_part(other->end, *run)) continue;
         behind = std::next(other);
         has_names |= other->series > shared;
       }
@@ -279,9 +338,9 @@ class Planner {
     return header.last.position == shared.position ? header.series_after : header.series_before;
   }
 
-  Result<LineageBreak> break_before(const Run& run) const {
+  LineageBreak break_before(const Run& run) const {
     const SpanHeader& first = run.first.header;
-    WEIR_ASSIGN(const EraPosition proved, last_shared_by(run));
+    const EraPosition& proved = run.parting;
     const bool is_linked = proved.position >= first.after.position;
     const EraPosition shared = is_linked ? proved : last_run_before(run, proved);
     return LineageBreak{.lineage = first.lineage,
@@ -292,8 +351,8 @@ class Planner {
                         .log_time = run.last.log_time,
                         .seam = SeamBounds{.through = run.last.position, .is_exact = true},
                         .admitted = AdmittedRun{is_linked ? first.series_before : series_at(proved),
-                                                followed_.contains(run.last.landmark()),
-                                                ends_of_runs_before(run, shared)}};
+                                                followed_.contains(run.last.landmark()) ||
+                                                    leads_to(run.end, newest())}};
   }
 
   SnapshotPtr snapshot_;

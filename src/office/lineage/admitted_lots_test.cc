@@ -1,6 +1,4 @@
 // Late files of one history that a gap parts, and that are admitted together or one lot at a time.
-#include <gtest/gtest-spi.h>
-
 #include "office/lineage/test_admission.h"
 
 namespace weir::office {
@@ -138,20 +136,43 @@ TEST_F(AdmittedLots, AnEarlierOneIsKeptThoughALaterOneIsShown) {
   expect_each_replica_to_have(saved_after(heard));
 }
 
-// The plant may be rebuilt between the two admissions.
-class TwoGaps : public AdmittedLots, public testing::WithParamInterface<bool> {};
+enum class Rebuilt : uint8_t { never, before_both, between_them };
+// What is left of a lot's heads by the time of its admission.
+enum class KeptHeads : uint8_t { all, saved, none };
+
+class TwoGaps : public AdmittedLots,
+                public testing::WithParamInterface<std::tuple<Rebuilt, KeptHeads>> {
+ protected:
+  void restart_the_office(KeptHeads left) {
+    const std::vector<NodeName> nodes = world.up();
+    for (const NodeName& node : nodes) world.crash(node);
+    if (left == KeptHeads::none) world.empty_caches();
+    for (const NodeName& node : nodes) {
+      if (left == KeptHeads::none) {
+        ASSERT_EQ(world.machine(node).disk.remove(PoolMemory::path_in("/data/chains/s01/store")),
+                  ok());
+      }
+      world.start(node);
+    }
+    world.run_for(15s);
+  }
+};
 
 TEST_P(TwoGaps, TheLaterCorrectsTheEarlier) {
+  const auto [rebuilt, heads] = GetParam();
   const std::vector<Files> lots = give_up_two_gaps();
-  if (GetParam()) lose_the_plant();
+  if (rebuilt != Rebuilt::never) lose_the_plant();
   for (const Files& lot : lots) {
-    if (GetParam() && &lot == &lots.back()) {
-      for (const NodeName& node : world.up()) world.restart(node);
+    if (rebuilt == (&lot == &lots.front() ? Rebuilt::before_both : Rebuilt::between_them)) {
+      if (rebuilt == Rebuilt::between_them) {
+        for (const NodeName& node : world.up()) world.restart(node);
+      }
       rebuild_the_plant();
       ASSERT_EQ(rule(world, "new-lineage"), ok());
       world.run_for(15s);
     }
     bring(lot);
+    if (heads != KeptHeads::all) restart_the_office(heads);
     ASSERT_NE(world.chain().report.state, ChainState::forked);
     ASSERT_TRUE(world.eventually([&] { return admit().ok(); }));
     world.run_for(15s);
@@ -160,25 +181,10 @@ TEST_P(TwoGaps, TheLaterCorrectsTheEarlier) {
   EXPECT_EQ(test_store::conflicts_of(shown()), test_store::Conflicts{});
 }
 
-INSTANTIATE_TEST_SUITE_P(AdmittedLots, TwoGaps, testing::Bool());
-
-TEST_F(AdmittedLots, KnownBugARebuildBeforeBothAdmissionsUndoesALaterGapsCorrection) {
-  const std::vector<Files> lots = give_up_two_gaps();
-  lose_the_plant();
-  rebuild_the_plant();
-  ASSERT_EQ(rule(world, "new-lineage"), ok());
-  world.run_for(15s);
-  for (const Files& lot : lots) {
-    bring(lot);
-    ASSERT_TRUE(world.eventually([&] { return admit().ok(); }));
-    world.run_for(15s);
-  }
-  const auto corrected = saved.at({"volts", kTime}).bits;
-  // The correction has been admitted, whether it wins or not.
-  ASSERT_EQ(test_store::table_with_lost_writes(shown()).at({"volts", kTime}).bits, corrected);
-  const auto bits = table_of(shown()).at({"volts", kTime}).bits;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(bits, corrected), "corrected");
-}
+INSTANTIATE_TEST_SUITE_P(
+    AdmittedLots, TwoGaps,
+    testing::Combine(testing::Values(Rebuilt::never, Rebuilt::before_both, Rebuilt::between_them),
+                     testing::Values(KeptHeads::all, KeptHeads::saved, KeptHeads::none)));
 
 TEST_F(AdmittedLots, TicksTakeANameThatAnotherRunHas) {
   bring(lose_a_name_and_rule());

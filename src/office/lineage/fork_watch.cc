@@ -25,6 +25,14 @@ void note_arrival(Duration now, Duration log_time, std::map<Duration, Duration>&
   while (times.size() > kArrivalsRemembered) times.erase(times.begin());
 }
 
+Landmarks ends_of_admitted_runs(const std::vector<LineageBreak>& breaks) {
+  Landmarks ends;
+  for (size_t era = 1; era < breaks.size(); ++era) {
+    if (storage::run_shown_by(era, breaks) != nullptr) ends.insert(breaks[era].old_end());
+  }
+  return ends;
+}
+
 }  // namespace
 
 void ForkWatch::start(ForkMemory memory, const std::vector<SignedHead>& heads) {
@@ -245,7 +253,8 @@ void ForkWatch::look() {
 // The store itself stands for a head that it has passed.
 void ForkWatch::tidy() {
   if (!record_.pending_break) heads_.drop_those_without_spans(tree_);
-  heads_.all().remove_if([this](const Head& head) {
+  const Landmarks admitted = ends_of_admitted_runs(store_.breaks());
+  heads_.all().remove_if([&](const Head& head) {
     const bool is_passed = head.parting && head.checked->first == head.tip() &&
                            (head.parting->shared == head.tip() ||
                             (!head.is_off && !head.is_aside && !needs_a_check(head) &&
@@ -253,6 +262,12 @@ void ForkWatch::tidy() {
     // Without its head, a replayed file of an admitted history would pass for the chain's own.
     const size_t era = head.parting.value_or(Parting{}).era;
     if (head.is_aside && storage::run_shown_by(era, store_.breaks()) != nullptr) return false;
+    // A late span of a gap that was given up may have no other proof of whose it is.
+    const auto ends_a_late_run = [&](const Landmark& landmark) {
+      return tree_.spans().contains(landmark) || (head.is_aside && admitted.contains(landmark));
+    };
+    if (is_passed && breaks_ > 0 && std::ranges::any_of(head.landmarks, ends_a_late_run))
+      return false;
     return is_passed && head.id != last_heard_ && !record_.pending_break &&
            head.tip() != store_.applied().landmark();
   });
@@ -263,7 +278,8 @@ void ForkWatch::tidy() {
 }
 
 Landmarks ForkWatch::named_by_the_record() const {
-  Landmarks named{record_.path.head.head.landmark()};
+  Landmarks named = ends_of_admitted_runs(store_.breaks());
+  named.insert(record_.path.head.head.landmark());
   if (is_choosing()) named.insert(record_.pending_break->followed->head.landmark());
   for (const Tip& tip : record_.path.set_aside) named.insert(tip.landmark);
   return named;
